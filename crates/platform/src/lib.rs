@@ -1,0 +1,53 @@
+//! Everything that cluster code takes from its machine, behind traits, so that the shipped code also runs in a
+//! seeded simulation.
+//!
+//! Code on top of this crate stays replayable by keeping four rules: it measures and waits with `tokio::time`, draws
+//! randomness from [`Machine::random`], writes `biased;` in each `select!`, and never iterates a randomly seeded map.
+
+mod disk;
+mod network;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use disk::Disk;
+pub use network::{Handler, NetError, Network, Service};
+
+/// Given once, to a node that starts with an empty disk, and never used again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
+
+impl std::fmt::Display for NodeId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+pub trait Machine: Send + Sync + 'static {
+    /// Unix time on this machine's clock, which may be wrong and may jump.
+    fn wall_ns(&self) -> i64;
+
+    fn random(&self) -> u64;
+
+    /// How many cores the work may use. A simulation has one, and with one no work may leave the calling thread.
+    fn cores(&self) -> usize;
+
+    /// Runs CPU-bound work off the async threads. Inside it, rayon's parallel iterators use the machine's cores.
+    fn spawn_compute(&self, work: Box<dyn FnOnce() + Send>);
+}
+
+#[derive(Clone)]
+pub struct Platform {
+    pub machine: Arc<dyn Machine>,
+    pub network: Arc<dyn Network>,
+    pub disk: Arc<dyn Disk>,
+}
+
+impl Platform {
+    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (done, result) = tokio::sync::oneshot::channel();
+        self.machine.spawn_compute(Box::new(move || drop(done.send(work()))));
+        result.await.expect("compute work panicked")
+    }
+}

@@ -1,0 +1,64 @@
+//! Calls between nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Each service has its own connections, so that bulk data never delays a heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Service {
+    Consensus,
+    Blobs,
+    Assemble,
+    Query,
+    Reports,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NetError {
+    /// The request may or may not have been handled.
+    #[error("no answer: {0}")]
+    NoAnswer(String),
+    #[error("the peer refused: {0}")]
+    Refused(String),
+}
+
+#[async_trait]
+pub trait Handler: Send + Sync + 'static {
+    /// Runs to its end even if the caller gives up. Calls are handled at once, in any order.
+    async fn handle(&self, request: Bytes) -> Result<Bytes, String>;
+}
+
+#[async_trait]
+pub trait Network: Send + Sync + 'static {
+    /// Sends the parts as one request to the node that listens at `address`.
+    async fn call(
+        &self,
+        address: &str,
+        service: Service,
+        request: Vec<Bytes>,
+        limit: Duration,
+    ) -> Result<Bytes, NetError>;
+
+    /// Until a service has a handler, its calls are refused.
+    fn serve(&self, service: Service, handler: Arc<dyn Handler>);
+}
+
+impl dyn Network {
+    /// A call whose request and answer are in postcard's format.
+    pub async fn ask<Request: Serialize + Sync, Answer: DeserializeOwned>(
+        &self,
+        address: &str,
+        service: Service,
+        request: &Request,
+        limit: Duration,
+    ) -> Result<Answer, NetError> {
+        let request = postcard::to_stdvec(request).expect("requests serialize");
+        let answer = self.call(address, service, vec![request.into()], limit).await?;
+        postcard::from_bytes(&answer).map_err(|cause| NetError::Refused(format!("unreadable answer: {cause}")))
+    }
+}

@@ -1,0 +1,41 @@
+//! What one agent saw since its previous batch.
+
+use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Name, Span};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Batch {
+    pub host: Name,
+    /// On the host's clock. Every span that ended before it is in this batch or an earlier one,
+    /// and every other span that began before it is in `open`.
+    pub watermark_ns: i64,
+    /// Spans that ended, and those whose end will never be seen.
+    pub spans: Vec<Span>,
+    /// All requests and calls still open at the watermark, with the ids that they will keep. They are not counted.
+    pub open: Vec<Span>,
+    /// The addresses that the host had while this batch was gathered.
+    pub addresses: Vec<IpAddr>,
+    pub anchor: Option<ClockAnchor>,
+    /// The agent knows that it lost spans or packets since its previous batch.
+    pub lossy: bool,
+    /// The agent is stopping: nothing that began before the watermark will follow.
+    pub last: bool,
+}
+
+impl Batch {
+    pub fn empty(host: Name, watermark_ns: i64) -> Self {
+        let (spans, open, addresses) = Default::default();
+        Batch { host, watermark_ns, spans, open, addresses, anchor: None, lossy: false, last: false }
+    }
+}
+
+/// The host's clock against cluster time, from round trips.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockAnchor {
+    /// Host time minus cluster time.
+    pub offset_ns: i64,
+    pub uncertainty_ns: i64,
+}

@@ -1,0 +1,73 @@
+//! What the link stage hands to the assemble stage.
+
+use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClockAnchor, Name, Span, SpanId};
+
+/// One step's output for one host. Every span of a batch ends in exactly one fragment.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Linked {
+    pub fragments: Vec<Fragment>,
+    /// Spans that began before `progress.linked_ns` and are in no fragment yet, because they or their request are
+    /// still open. Each is announced once, and comes in a fragment later unless its agent dies.
+    pub unfinished: Vec<Span>,
+    pub progress: HostProgress,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Fragment {
+    /// A server span and the calls that it made, in order of start. Each call lies inside the request.
+    Request { request: Span, calls: Vec<Call> },
+    /// A call with no parent: background work, or one whose request was never recorded.
+    /// `parent_lost` says that the second is the likelier.
+    Lone { call: Span, parent_lost: bool },
+    /// A call that `cause` made but cannot hold: it outlived the request, or came after the request had left.
+    Detached { call: Call, cause: SpanId },
+}
+
+impl Fragment {
+    pub fn head(&self) -> &Span {
+        match self {
+            Fragment::Request { request, .. } => request,
+            Fragment::Lone { call, .. } => call,
+            Fragment::Detached { call, .. } => &call.span,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Call {
+    pub span: Span,
+    pub inference: Inference,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inference {
+    /// The probability that the link is right.
+    pub confidence: f32,
+    /// Other likely parents of an unsure link, best first.
+    pub runners_up: Box<[RunnerUp]>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunnerUp {
+    pub parent: SpanId,
+    pub confidence: f32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostProgress {
+    pub host: Name,
+    /// On the host's clock. Every span that began before it is in a fragment, or was announced as unfinished.
+    pub linked_ns: i64,
+    /// The newest batch's watermark, and its addresses and anchor.
+    pub watermark_ns: i64,
+    pub addresses: Vec<IpAddr>,
+    pub anchor: Option<ClockAnchor>,
+    /// Some batch of this step was lossy.
+    pub lossy: bool,
+    /// The agent said that it was stopping.
+    pub last: bool,
+}

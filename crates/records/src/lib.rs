@@ -1,0 +1,28 @@
+//! The data that every stage shares: a span, and the batch, fragment and trace that carry it in turn.
+
+mod batch;
+pub mod files;
+mod fragment;
+mod name;
+mod record;
+mod shipment;
+mod span;
+pub mod status;
+mod trace;
+
+pub use batch::{Batch, ClockAnchor};
+pub use fragment::{Call, Fragment, HostProgress, Inference, Linked, RunnerUp};
+pub use name::{Instance, NAME_BYTES_MAX, Name};
+pub use record::Record;
+pub use shipment::{Ack, CaptureGap, EncodedBatch, SHIPMENT_BYTES_MAX, Shipment, StreamId, StreamReport};
+pub use span::{Endpoint, Kind, Span, SpanId};
+pub use trace::{Cause, FirstFailure, PlacedSpan, Reason, Trace, TraceId};
+
+pub const MILLISECOND_NS: i64 = 1_000_000;
+pub const SECOND_NS: i64 = 1_000_000_000;
+
+/// A trace that is not final this long after its root ended is marked incomplete.
+pub const FINAL_WITHIN_NS: i64 = 10 * SECOND_NS;
+
+/// The longest that a request is waited for before what is known of it is sealed as incomplete.
+pub const REQUEST_NS_MAX: i64 = 15 * 60 * SECOND_NS;

@@ -1,0 +1,180 @@
+//! Interned names, so that a span is plain data that is copied and compared without touching text.
+//!
+//! Hashes and order depend on the text alone, never on addresses, so every process agrees on them.
+
+use std::cmp::Ordering;
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The longest name that input may carry.
+pub const NAME_BYTES_MAX: usize = 1024;
+
+const SHARDS: usize = 64;
+/// What a table slot and the allocator add to each name, roughly.
+const ENTRY_OVERHEAD_BYTES: usize = 80;
+
+type Table<K, V> = LazyLock<[RwLock<FxHashMap<K, V>>; SHARDS]>;
+
+static NAMES: Table<&'static str, Name> = LazyLock::new(|| std::array::from_fn(|_| RwLock::default()));
+static INSTANCES: Table<[Name; 3], Instance> = LazyLock::new(|| std::array::from_fn(|_| RwLock::default()));
+static TABLE_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// A host, service, instance, method or reason. Names live as long as the process.
+#[derive(Clone, Copy)]
+pub struct Name(&'static NameEntry);
+
+struct NameEntry {
+    hash: u64,
+    text: Box<str>,
+}
+
+impl Name {
+    pub fn new(text: &str) -> Self {
+        Self::existing(text).unwrap_or_else(|| {
+            let hash = xxh3_64(text.as_bytes());
+            let mut shard = NAMES[hash as usize % SHARDS].write();
+            shard.get(text).copied().unwrap_or_else(|| {
+                TABLE_BYTES.fetch_add(text.len() + ENTRY_OVERHEAD_BYTES, Relaxed);
+                let name = Name(Box::leak(Box::new(NameEntry { hash, text: text.into() })));
+                shard.insert(name.as_str(), name);
+                name
+            })
+        })
+    }
+
+    /// Looks a name up without adding it, for text that must not grow the table.
+    pub fn existing(text: &str) -> Option<Self> {
+        NAMES[xxh3_64(text.as_bytes()) as usize % SHARDS].read().get(text).copied()
+    }
+
+    /// Memory held by all names and instances of this process.
+    pub fn table_bytes() -> usize {
+        TABLE_BYTES.load(Relaxed)
+    }
+
+    pub fn as_str(self) -> &'static str {
+        &self.0.text
+    }
+
+    pub fn stable_hash(self) -> u64 {
+        self.0.hash
+    }
+}
+
+/// One process of a service on a host.
+#[derive(Clone, Copy)]
+pub struct Instance(&'static InstanceEntry);
+
+struct InstanceEntry {
+    hash: u64,
+    names: [Name; 3],
+}
+
+impl Instance {
+    pub fn new(host: Name, service: Name, name: Name) -> Self {
+        let names = [host, service, name];
+        let hash = xxh3_64(names.map(|name| name.stable_hash().to_le_bytes()).as_flattened());
+        let shard = &INSTANCES[hash as usize % SHARDS];
+        let known = shard.read().get(&names).copied();
+        known.unwrap_or_else(|| {
+            *shard.write().entry(names).or_insert_with(|| {
+                TABLE_BYTES.fetch_add(ENTRY_OVERHEAD_BYTES, Relaxed);
+                Instance(Box::leak(Box::new(InstanceEntry { hash, names })))
+            })
+        })
+    }
+
+    pub fn named(host: &str, service: &str, name: &str) -> Self {
+        Self::new(host.into(), service.into(), name.into())
+    }
+
+    pub fn host(self) -> Name {
+        self.0.names[0]
+    }
+
+    pub fn service(self) -> Name {
+        self.0.names[1]
+    }
+
+    pub fn name(self) -> Name {
+        self.0.names[2]
+    }
+
+    pub fn stable_hash(self) -> u64 {
+        self.0.hash
+    }
+}
+
+macro_rules! compare_interned {
+    ($type:ty, $content:ident) => {
+        impl PartialEq for $type {
+            fn eq(&self, other: &Self) -> bool {
+                std::ptr::eq(self.0, other.0)
+            }
+        }
+        impl Eq for $type {}
+        impl Hash for $type {
+            fn hash<H: Hasher>(&self, state: &mut H) {
+                state.write_u64(self.0.hash);
+            }
+        }
+        impl Ord for $type {
+            fn cmp(&self, other: &Self) -> Ordering {
+                self.0.$content.cmp(&other.0.$content)
+            }
+        }
+        impl PartialOrd for $type {
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
+        impl fmt::Debug for $type {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.$content.fmt(f)
+            }
+        }
+        impl Serialize for $type {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                self.0.$content.serialize(serializer)
+            }
+        }
+    };
+}
+compare_interned!(Name, text);
+compare_interned!(Instance, names);
+
+impl From<&str> for Name {
+    fn from(text: &str) -> Self {
+        Name::new(text)
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.as_str())
+    }
+}
+
+impl<'de> Deserialize<'de> for Name {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        crate::span::parse_text(deserializer, |text| {
+            if text.len() > NAME_BYTES_MAX {
+                return Err(format!("a name is longer than {NAME_BYTES_MAX} bytes"));
+            }
+            Ok(Name::new(text))
+        })
+    }
+}
+
+impl<'de> Deserialize<'de> for Instance {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        <[Name; 3]>::deserialize(deserializer).map(|[host, service, name]| Instance::new(host, service, name))
+    }
+}

@@ -1,0 +1,97 @@
+//! A span as one line of a call-record file.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Endpoint, Instance, Kind, Name, Span, SpanId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Line", into = "Line")]
+pub struct Record {
+    pub span: Span,
+    /// When the agent sends this record, on the true timeline.
+    pub shipped_ns: Option<i64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Line {
+    id: SpanId,
+    host: Name,
+    service: Name,
+    instance: Name,
+    kind: Kind,
+    method: Name,
+    start_ns: i64,
+    end_ns: Option<i64>,
+    local: Endpoint,
+    peer: Endpoint,
+    seq: u32,
+    status: u16,
+    error: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    opaque: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    req_bytes: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    resp_bytes: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    thread: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    end_thread: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    shipped_ns: Option<i64>,
+}
+
+impl From<Line> for Record {
+    fn from(line: Line) -> Self {
+        let size = |bytes: Option<u64>| bytes.map_or(0, |bytes| u32::try_from(bytes).unwrap_or(u32::MAX));
+        // Threads are only compared, so an id as wide as a pointer can be folded.
+        let thread = |id: Option<u64>| id.map_or(0, |id| (id ^ (id >> 32)) as u32);
+        let span = Span {
+            id: line.id,
+            ordinal: 0,
+            instance: Instance::new(line.host, line.service, line.instance),
+            kind: line.kind,
+            method: line.method,
+            start_ns: line.start_ns,
+            end_ns: line.end_ns,
+            local: line.local,
+            peer: line.peer,
+            seq: line.seq,
+            status: line.status,
+            error: line.error,
+            opaque: line.opaque == Some(true),
+            req_bytes: size(line.req_bytes),
+            resp_bytes: size(line.resp_bytes),
+            thread: thread(line.thread),
+            end_thread: thread(line.end_thread),
+        };
+        Record { span, shipped_ns: line.shipped_ns }
+    }
+}
+
+impl From<Record> for Line {
+    fn from(Record { span, shipped_ns }: Record) -> Self {
+        let known = |value: u32| (value != 0).then_some(u64::from(value));
+        Line {
+            id: span.id,
+            host: span.instance.host(),
+            service: span.instance.service(),
+            instance: span.instance.name(),
+            kind: span.kind,
+            method: span.method,
+            start_ns: span.start_ns,
+            end_ns: span.end_ns,
+            local: span.local,
+            peer: span.peer,
+            seq: span.seq,
+            status: span.status,
+            error: span.error,
+            opaque: span.opaque.then_some(true),
+            req_bytes: known(span.req_bytes),
+            resp_bytes: known(span.resp_bytes),
+            thread: known(span.thread),
+            end_thread: known(span.end_thread),
+            shipped_ns,
+        }
+    }
+}

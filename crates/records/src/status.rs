@@ -1,0 +1,96 @@
+//! The cluster's account of itself, as `reqpath status` prints it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CaptureGap, Name};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub now_ns: i64,
+    pub nodes: Vec<NodeStatus>,
+    pub agents: Vec<AgentStatus>,
+    /// How long ago the oldest batch that is not yet linked was acknowledged.
+    pub lag_ms: u64,
+    pub ledger: Ledger,
+    pub storage: StorageStatus,
+}
+
+/// In spans: `captured = stored + in_flight + dropped + refused`, and `stored = in_traces + pending + expired`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ledger {
+    pub captured: u64,
+    pub stored: u64,
+    pub in_flight: u64,
+    pub dropped: u64,
+    pub refused: u64,
+    pub in_traces: u64,
+    pub pending: u64,
+    pub expired: u64,
+    pub dropped_by_reason: BTreeMap<Name, u64>,
+    pub refused_by_reason: BTreeMap<Name, u64>,
+    /// Losses that never became spans, each in its own unit.
+    pub unseen: BTreeMap<Name, u64>,
+}
+
+impl Ledger {
+    pub fn adds_up(&self) -> bool {
+        self.captured == self.stored + self.in_flight + self.dropped + self.refused
+            && self.stored == self.in_traces + self.pending + self.expired
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub id: u64,
+    pub url: String,
+    pub state: NodeState,
+    pub leader: bool,
+    pub voter: bool,
+    /// How many hosts it links.
+    pub hosts: u64,
+    pub lag_ms: u64,
+    pub blob_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    Working,
+    Draining,
+    Down,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AgentStatus {
+    pub host: Name,
+    pub state: AgentState,
+    /// The node that links it.
+    pub node: Option<u64>,
+    pub heard_ns: i64,
+    /// How far its newest stored watermark is behind now.
+    pub lag_ms: u64,
+    pub ledger: Ledger,
+    pub gaps: Vec<CaptureGap>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum AgentState {
+    Prompt,
+    Late,
+    Silent,
+    Stopped,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StorageStatus {
+    pub blobs: u64,
+    /// Of one copy of every blob.
+    pub bytes: u64,
+    /// Of one copy of the sealed traces alone.
+    pub trace_bytes: u64,
+    pub blobs_short_of_copies: u64,
+    pub blobs_unreachable: u64,
+}
