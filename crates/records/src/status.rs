@@ -11,7 +11,7 @@ pub struct Status {
     pub now_ns: i64,
     pub nodes: Vec<NodeStatus>,
     pub agents: Vec<AgentStatus>,
-    /// How long ago the oldest batch that is not yet linked was acknowledged.
+    /// How far linking is behind what agents have shipped or are waiting to ship.
     pub lag_ms: u64,
     pub ledger: Ledger,
     pub storage: StorageStatus,
@@ -59,6 +59,8 @@ pub struct NodeStatus {
 pub enum NodeState {
     Working,
     Draining,
+    /// Alive, but kept from work for a while because it was slow or could not reach its peers.
+    Benched,
     Down,
 }
 
