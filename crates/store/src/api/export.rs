@@ -1,0 +1,39 @@
+use reqpath_records::{Trace, TraceId};
+use serde::{Deserialize, Serialize};
+
+use super::Filter;
+
+pub const EXPORT_SPANS_MAX: usize = 200_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExportQuery {
+    pub filter: Filter,
+    /// The `next` of the previous page, or the default to begin with the oldest commit.
+    pub after: ExportCursor,
+    /// A page ends with the trace that reaches this many spans. From 1 to [`EXPORT_SPANS_MAX`].
+    pub spans: usize,
+}
+
+/// A place in the order of commits. It is good on every node and for ever, whatever is compacted or expired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct ExportCursor {
+    pub(crate) sequence: u64,
+    pub(crate) id: TraceId,
+}
+
+impl Default for ExportCursor {
+    fn default() -> Self {
+        ExportCursor { sequence: 0, id: TraceId(0) }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExportPage {
+    pub traces: Vec<Trace>,
+    pub next: ExportCursor,
+    /// Nothing that was visible when the page was asked for lies after `next`.
+    pub caught_up: bool,
+    /// `after` was a place of its own, and retention has since removed traces beyond it.
+    pub overtaken: bool,
+}

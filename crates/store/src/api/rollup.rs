@@ -1,0 +1,109 @@
+use reqpath_records::{Name, SECOND_NS, TraceId};
+use serde::{Deserialize, Serialize};
+
+use super::{Operation, Partial};
+
+pub const ROLLUP_STEPS_MAX: usize = 1_000;
+/// With [`RollupQuery::operations`], whose cells are many.
+pub const ROLLUP_OPERATION_STEPS_MAX: usize = 30;
+pub const REQUEST_GRAIN_NS: i64 = SECOND_NS;
+pub const OPERATION_GRAIN_NS: i64 = 10 * SECOND_NS;
+
+/// The start is rounded down and the step up, to the grain of what is asked for. The last step may pass `until_ns`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RollupQuery {
+    pub from_ns: i64,
+    pub until_ns: i64,
+    /// Zero gives one step.
+    pub step_ns: i64,
+    /// Only traces whose root has this service and this method.
+    pub entry_service: Option<String>,
+    pub entry_method: Option<String>,
+    /// Also fill `time`, `services` and `edges`, at [`OPERATION_GRAIN_NS`] instead of [`REQUEST_GRAIN_NS`].
+    pub operations: bool,
+}
+
+/// Every list named `steps` has one item for each step. A request is a trace with no `caused_by`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rollup {
+    pub from_ns: i64,
+    pub step_ns: i64,
+    pub steps: Vec<Step>,
+    /// Requests by their root, over the whole range, the busiest first.
+    pub entries: Vec<Entry>,
+    /// Failed requests by the first failure that they name, the heaviest first.
+    pub failures: Vec<FailureGroup>,
+    /// The same failed requests, after following each timeout into what the abandoned callees were doing.
+    pub culprits: Vec<FailureGroup>,
+    /// Where the requests' time went, the largest share first.
+    pub time: Vec<TimeSpent>,
+    /// Server spans by service, sorted by name.
+    pub services: Vec<ServiceLoad>,
+    /// Client spans by caller and callee, sorted by name.
+    pub edges: Vec<Edge>,
+    pub partial: Option<Partial>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    pub requests: Load,
+    /// With or without a `caused_by`, like `incomplete`.
+    pub traces: u64,
+    pub incomplete: u64,
+}
+
+/// Latencies leave out spans with no end. Quantiles are within 12%.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    pub count: u64,
+    pub failed: u64,
+    pub mean_ns: i64,
+    pub p50_ns: i64,
+    pub p90_ns: i64,
+    pub p99_ns: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub operation: Operation,
+    pub requests: Load,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FailureGroup {
+    pub operation: Operation,
+    /// The commonest of the first failures' reasons.
+    pub reason: Name,
+    /// A fraction only among culprits, where one call's timeouts are shared out.
+    pub requests: f64,
+    /// Each request counts by its first failure's confidence.
+    pub weight: f64,
+    /// The weight in each step.
+    pub steps: Vec<f64>,
+    /// A few failed requests, the surest and then the newest first.
+    pub examples: Vec<TraceId>,
+}
+
+/// An operation's own time on the critical paths of requests. For a client span that is the network, or the whole
+/// call if nothing was seen beyond it. The time of calls that timed out goes to what their callees were doing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TimeSpent {
+    pub operation: Operation,
+    /// In nanoseconds, over all requests of the step: divide by their count to compare two steps.
+    pub steps: Vec<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ServiceLoad {
+    pub service: Name,
+    pub steps: Vec<Load>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Edge {
+    pub caller: Name,
+    /// `None` gathers the caller's calls to peers with no agent, such as databases.
+    pub callee: Option<Name>,
+    pub steps: Vec<Load>,
+}
