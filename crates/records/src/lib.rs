@@ -1,6 +1,7 @@
 //! The data that every stage shares: a span, and the batch, fragment and trace that carry it in turn.
 
 mod batch;
+mod codec;
 pub mod files;
 mod fragment;
 mod name;
@@ -11,6 +12,10 @@ pub mod status;
 mod trace;
 
 pub use batch::{Batch, ClockAnchor};
+pub use codec::{
+    BATCH_ADDRESSES_MAX, BATCH_BYTES_MAX, BATCH_SPANS_MAX, DecodeError, NAME_TABLE_BYTES_MAX, REPORT_ITEMS_MAX,
+    SHIPMENT_BATCHES_MAX, TIME_NS_MAX,
+};
 pub use fragment::{Call, Fragment, HostProgress, Inference, Linked, RunnerUp};
 pub use name::{Instance, NAME_BYTES_MAX, Name};
 pub use record::Record;

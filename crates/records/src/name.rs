@@ -79,16 +79,24 @@ struct InstanceEntry {
 
 impl Instance {
     pub fn new(host: Name, service: Name, name: Name) -> Self {
-        let names = [host, service, name];
-        let hash = xxh3_64(names.map(|name| name.stable_hash().to_le_bytes()).as_flattened());
-        let shard = &INSTANCES[hash as usize % SHARDS];
-        let known = shard.read().get(&names).copied();
-        known.unwrap_or_else(|| {
-            *shard.write().entry(names).or_insert_with(|| {
+        Self::existing(host, service, name).unwrap_or_else(|| {
+            let names = [host, service, name];
+            let hash = Self::hash_of(names);
+            *INSTANCES[hash as usize % SHARDS].write().entry(names).or_insert_with(|| {
                 TABLE_BYTES.fetch_add(ENTRY_OVERHEAD_BYTES, Relaxed);
                 Instance(Box::leak(Box::new(InstanceEntry { hash, names })))
             })
         })
+    }
+
+    /// Looks an instance up without adding it.
+    pub fn existing(host: Name, service: Name, name: Name) -> Option<Self> {
+        let names = [host, service, name];
+        INSTANCES[Self::hash_of(names) as usize % SHARDS].read().get(&names).copied()
+    }
+
+    fn hash_of(names: [Name; 3]) -> u64 {
+        xxh3_64(names.map(|name| name.stable_hash().to_le_bytes()).as_flattened())
     }
 
     pub fn named(host: &str, service: &str, name: &str) -> Self {

@@ -9,6 +9,12 @@ use crate::Name;
 
 pub const SHIPMENT_BYTES_MAX: usize = 8 << 20;
 
+impl Shipment {
+    /// Where on a node's HTTP address shipments are posted, and as what.
+    pub const PATH: &str = "/api/ingest";
+    pub const CONTENT_TYPE: &str = "application/x-reqpath-shipment";
+}
+
 /// Drawn at random at each start of an agent, so that batch numbers are never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct StreamId(pub u64);

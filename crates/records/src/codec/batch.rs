@@ -1,0 +1,276 @@
+//! A batch as bytes: a header, then one row per span.
+//!
+//! Most of a span repeats, so a row refers to a *shape* (instance, method, outcome and the like) and to a peer's
+//! address. Each is spelled out where it first occurs, and is a small index from then on. What remains is close to
+//! random: id, sequence number, client port and two times.
+
+use std::hash::Hash;
+use std::net::Ipv6Addr;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::wire::{Reader, Writer, intern, low_bytes_mask};
+use super::{DecodeError, check_limit};
+use crate::{Batch, ClockAnchor, Endpoint, Instance, Kind, Name, Span, SpanId};
+
+const VERSION: u8 = 1;
+
+/// Applies to `spans` and to `open`, each.
+pub const BATCH_SPANS_MAX: usize = 65_536;
+pub const BATCH_BYTES_MAX: usize = 6 << 20;
+pub const BATCH_ADDRESSES_MAX: usize = 16_384;
+/// Times and offsets lie within this of zero (146 years), so that any two can be added or subtracted.
+pub const TIME_NS_MAX: i64 = i64::MAX / 2;
+
+/// A row's two indexes, sequence number, port and start.
+const ROW_BYTES_MIN: usize = 9;
+const ROW_BYTES_TYPICAL: usize = 32;
+
+impl Batch {
+    /// Ordinals are not carried. [`Batch::decode`] enforces the limits, so split a large batch first.
+    pub fn encode(&self) -> Bytes {
+        let rows = || self.spans.iter().chain(&self.open);
+        let mut out = Writer(Vec::with_capacity(256 + ROW_BYTES_TYPICAL * (self.spans.len() + self.open.len())));
+        out.0.push(VERSION);
+        out.text(self.host.as_str());
+        out.signed(self.watermark_ns);
+        out.flags([self.lossy, self.last, self.anchor.is_some()]);
+        if let Some(anchor) = self.anchor {
+            out.signed(anchor.offset_ns);
+            out.signed(anchor.uncertainty_ns);
+        }
+        out.number(self.addresses.len() as u64);
+        self.addresses.iter().for_each(|&ip| out.address(Endpoint::new(ip, 0).octets));
+
+        // An agent's ids often differ only in their low bytes.
+        let first_id = rows().next().map_or(0, |span| span.id.0);
+        let id_bytes = 8 - rows().fold(0, |varying, span| varying | span.id.0 ^ first_id).leading_zeros() as usize / 8;
+        out.number(id_bytes as u64);
+        out.number(first_id & !low_bytes_mask(id_bytes));
+
+        let mut encoder = RowEncoder { id_bytes, previous_start_ns: self.watermark_ns, ..RowEncoder::default() };
+        for spans in [&self.spans, &self.open] {
+            out.number(spans.len() as u64);
+            spans.iter().for_each(|span| encoder.row(span, &mut out));
+        }
+        out.0.into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Batch, DecodeError> {
+        check_limit(bytes.len() as u64, BATCH_BYTES_MAX, "bytes in a batch")?;
+        let mut input = Reader(bytes);
+        input.version(VERSION)?;
+        let host = input.name()?;
+        let watermark_ns = checked_time(input.signed()?)?;
+        let [lossy, last, anchored] = input.flags()?;
+        let anchor = anchored.then(|| read_anchor(&mut input)).transpose()?;
+        let addresses = input.list(BATCH_ADDRESSES_MAX, "addresses in a batch", |input| {
+            Ok(Ipv6Addr::from(input.address()?).to_canonical())
+        })?;
+        let id_bytes = check_limit(input.number()?, 8, "bytes in an id")?;
+        let id_high = input.number()?;
+
+        let (names, shapes, peers) = Default::default();
+        let mut decoder = RowDecoder { host, id_bytes, id_high, previous_start_ns: watermark_ns, names, shapes, peers };
+        let spans = decoder.rows(&mut input)?;
+        let open = decoder.rows(&mut input)?;
+        input.finish()?;
+        Ok(Batch { host, watermark_ns, spans, open, addresses, anchor, lossy, last })
+    }
+}
+
+fn read_anchor(input: &mut Reader) -> Result<ClockAnchor, DecodeError> {
+    Ok(ClockAnchor { offset_ns: checked_time(input.signed()?)?, uncertainty_ns: checked_time(input.signed()?)? })
+}
+
+#[inline]
+pub(super) fn checked_time(ns: i64) -> Result<i64, DecodeError> {
+    if ns.unsigned_abs() <= TIME_NS_MAX as u64 { Ok(ns) } else { Err(DecodeError::Malformed("a time is out of range")) }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Shape {
+    instance: Instance,
+    method: Name,
+    local_address: u128,
+    server_port: u16,
+    status: u16,
+    client: bool,
+    error: Option<bool>,
+    opaque: bool,
+    has_end: bool,
+    has_sizes: bool,
+    has_threads: bool,
+}
+
+#[derive(Default)]
+struct RowEncoder {
+    id_bytes: usize,
+    previous_start_ns: i64,
+    names: FxHashMap<Name, u64>,
+    shapes: FxHashMap<Shape, u64>,
+    peers: FxHashMap<u128, u64>,
+}
+
+/// Writes the key's index, and says whether the key is new, so that its definition must follow.
+#[inline]
+fn write_index<Key: Hash + Eq>(table: &mut FxHashMap<Key, u64>, key: Key, out: &mut Writer) -> bool {
+    let next = table.len() as u64;
+    let index = *table.entry(key).or_insert(next);
+    out.number(index);
+    index == next
+}
+
+impl RowEncoder {
+    #[inline]
+    fn row(&mut self, span: &Span, out: &mut Writer) {
+        let client = span.kind == Kind::Client;
+        let (client_side, server_side) = if client { (span.local, span.peer) } else { (span.peer, span.local) };
+        let shape = Shape {
+            instance: span.instance,
+            method: span.method,
+            local_address: u128::from_be_bytes(span.local.octets),
+            server_port: server_side.port,
+            status: span.status,
+            client,
+            error: span.error,
+            opaque: span.opaque,
+            has_end: span.end_ns.is_some(),
+            has_sizes: span.req_bytes | span.resp_bytes != 0,
+            has_threads: span.thread | span.end_thread != 0,
+        };
+        if write_index(&mut self.shapes, shape, out) {
+            self.define(&shape, out);
+        }
+        if write_index(&mut self.peers, u128::from_be_bytes(span.peer.octets), out) {
+            out.address(span.peer.octets);
+        }
+        out.fixed(span.id.0, self.id_bytes);
+        out.fixed(u64::from(client_side.port) << 32 | u64::from(span.seq), 6);
+        out.signed(span.start_ns.wrapping_sub(self.previous_start_ns));
+        self.previous_start_ns = span.start_ns;
+        if let Some(end_ns) = span.end_ns {
+            out.signed(end_ns.wrapping_sub(span.start_ns));
+        }
+        if shape.has_sizes {
+            out.number(span.req_bytes.into());
+            out.number(span.resp_bytes.into());
+        }
+        if shape.has_threads {
+            out.number(span.thread.into());
+            out.number((span.thread ^ span.end_thread).into());
+        }
+    }
+
+    fn define(&mut self, shape: &Shape, out: &mut Writer) {
+        let Shape { instance, client, error, opaque, has_end, has_sizes, has_threads, .. } = *shape;
+        for name in [instance.host(), instance.service(), instance.name(), shape.method] {
+            if write_index(&mut self.names, name, out) {
+                out.text(name.as_str());
+            }
+        }
+        out.address(shape.local_address.to_be_bytes());
+        out.number(shape.server_port.into());
+        out.number(shape.status.into());
+        out.flags([client, error.is_some(), error == Some(true), opaque, has_end, has_sizes, has_threads]);
+    }
+}
+
+struct RowDecoder {
+    host: Name,
+    id_bytes: usize,
+    id_high: u64,
+    previous_start_ns: i64,
+    names: Vec<Name>,
+    shapes: Vec<Shape>,
+    peers: Vec<[u8; 16]>,
+}
+
+#[inline]
+fn read_indexed<'table, 'input, T>(
+    table: &'table mut Vec<T>,
+    input: &mut Reader<'input>,
+    define: impl FnOnce(&mut Reader<'input>) -> Result<T, DecodeError>,
+) -> Result<&'table T, DecodeError> {
+    let index: usize = input.narrow()?;
+    if index == table.len() {
+        table.push(define(input)?);
+    }
+    table.get(index).ok_or(DecodeError::Malformed("an index names nothing"))
+}
+
+impl RowDecoder {
+    fn rows(&mut self, input: &mut Reader) -> Result<Vec<Span>, DecodeError> {
+        let count = input.count(BATCH_SPANS_MAX, "spans in a batch")?;
+        let mut spans = Vec::with_capacity(count.min(input.0.len() / ROW_BYTES_MIN));
+        for _ in 0..count {
+            spans.push(self.row(input)?);
+        }
+        Ok(spans)
+    }
+
+    #[inline]
+    fn row(&mut self, input: &mut Reader) -> Result<Span, DecodeError> {
+        let shape = read_indexed(&mut self.shapes, input, |input| read_shape(self.host, &mut self.names, input))?;
+        let peer_octets = *read_indexed(&mut self.peers, input, Reader::address)?;
+        let id = SpanId(self.id_high | input.fixed(self.id_bytes)?);
+        let port_and_seq = input.fixed(6)?;
+        let start_ns = checked_time(self.previous_start_ns.wrapping_add(input.signed()?))?;
+        self.previous_start_ns = start_ns;
+        let end_ns = if shape.has_end { Some(checked_time(start_ns.wrapping_add(input.signed()?))?) } else { None };
+        let (req_bytes, resp_bytes) = if shape.has_sizes { (input.narrow()?, input.narrow()?) } else { (0, 0) };
+        let (thread, change): (u32, u32) = if shape.has_threads { (input.narrow()?, input.narrow()?) } else { (0, 0) };
+
+        let client_port = (port_and_seq >> 32) as u16;
+        let (kind, local_port, peer_port) = match shape.client {
+            true => (Kind::Client, client_port, shape.server_port),
+            false => (Kind::Server, shape.server_port, client_port),
+        };
+        Ok(Span {
+            id,
+            ordinal: 0,
+            instance: shape.instance,
+            kind,
+            method: shape.method,
+            start_ns,
+            end_ns,
+            local: Endpoint { octets: shape.local_address.to_be_bytes(), port: local_port },
+            peer: Endpoint { octets: peer_octets, port: peer_port },
+            seq: port_and_seq as u32,
+            status: shape.status,
+            error: shape.error,
+            opaque: shape.opaque,
+            req_bytes,
+            resp_bytes,
+            thread,
+            end_thread: thread ^ change,
+        })
+    }
+}
+
+fn read_shape(host: Name, names: &mut Vec<Name>, input: &mut Reader) -> Result<Shape, DecodeError> {
+    let mut name = || read_indexed(names, input, Reader::name).copied();
+    if name()? != host {
+        return Err(DecodeError::Malformed("a span belongs to another host"));
+    }
+    let (service, process, method) = (name()?, name()?, name()?);
+    let instance = intern(Instance::existing(host, service, process), || Instance::new(host, service, process))?;
+    let local_address = u128::from_be_bytes(input.address()?);
+    let (server_port, status) = (input.narrow()?, input.narrow()?);
+    let [client, outcome_seen, failed, opaque, has_end, has_sizes, has_threads] = input.flags()?;
+    let error = outcome_seen.then_some(failed);
+    Ok(Shape {
+        instance,
+        method,
+        local_address,
+        server_port,
+        status,
+        client,
+        error,
+        opaque,
+        has_end,
+        has_sizes,
+        has_threads,
+    })
+}

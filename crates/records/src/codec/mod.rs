@@ -1,0 +1,44 @@
+//! The binary forms of what agents send. Any bytes decode to a value or an error, within bounded memory.
+
+mod batch;
+mod shipment;
+mod wire;
+
+pub use batch::{BATCH_ADDRESSES_MAX, BATCH_BYTES_MAX, BATCH_SPANS_MAX, TIME_NS_MAX};
+pub use shipment::{REPORT_ITEMS_MAX, SHIPMENT_BATCHES_MAX};
+
+/// Names are never freed, so input may add no more once this process holds this much of them.
+pub const NAME_TABLE_BYTES_MAX: usize = 512 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("format version {0} is not known to this release")]
+    UnknownVersion(u8),
+    #[error("the checksum does not match")]
+    Checksum,
+    #[error("the data ends too soon")]
+    Truncated,
+    #[error("malformed: {0}")]
+    Malformed(&'static str),
+    #[error("more than {limit} {what}")]
+    OverLimit { what: &'static str, limit: u64 },
+    #[error("it brings a new name, and the table of names has passed {NAME_TABLE_BYTES_MAX} bytes")]
+    NameTableFull,
+}
+
+impl DecodeError {
+    /// What the ledger counts the refused spans under.
+    pub fn reason(self) -> &'static str {
+        match self {
+            DecodeError::UnknownVersion(_) => "unknown_version",
+            DecodeError::Checksum | DecodeError::Truncated | DecodeError::Malformed(_) => "malformed",
+            DecodeError::OverLimit { .. } => "over_limit",
+            DecodeError::NameTableFull => "name_table_full",
+        }
+    }
+}
+
+fn check_limit(count: u64, limit: usize, what: &'static str) -> Result<usize, DecodeError> {
+    let limit = limit as u64;
+    if count <= limit { Ok(count as usize) } else { Err(DecodeError::OverLimit { what, limit }) }
+}

@@ -1,0 +1,133 @@
+//! A shipment and its answer as bytes: a version, the fields, and a CRC-32 of both.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::batch::checked_time;
+use super::wire::{Reader, Writer};
+use super::{DecodeError, check_limit};
+use crate::{Ack, CaptureGap, EncodedBatch, Name, SHIPMENT_BYTES_MAX, Shipment, StreamId, StreamReport};
+
+const VERSION: u8 = 1;
+
+pub const SHIPMENT_BATCHES_MAX: usize = 1024;
+/// Applies to each of a report's lists: drop reasons, unseen reasons and gaps.
+pub const REPORT_ITEMS_MAX: usize = 64;
+/// Years of a whole cluster's spans, yet far enough from overflow that counts can be summed.
+const COUNT_MAX: usize = 1 << 48;
+
+impl Shipment {
+    pub fn encode(&self) -> Bytes {
+        let body_bytes: usize = self.batches.iter().map(|batch| batch.body.len() + 32).sum();
+        seal(body_bytes, |out| {
+            out.text(self.host.as_str());
+            out.fixed(self.stream.0, 8);
+            write_report(&self.report, out);
+            out.number(self.batches.len() as u64);
+            for batch in &self.batches {
+                out.number(batch.number);
+                out.number(batch.spans.into());
+                out.signed(batch.cut_ns);
+                out.number(batch.body.len() as u64);
+                out.0.extend_from_slice(&batch.body);
+            }
+        })
+    }
+
+    /// The batches' bodies are slices of `bytes`, and are not looked into.
+    pub fn decode(bytes: &Bytes) -> Result<Shipment, DecodeError> {
+        check_limit(bytes.len() as u64, SHIPMENT_BYTES_MAX, "bytes in a shipment")?;
+        let mut input = unseal(bytes)?;
+        let host = input.name()?;
+        let stream = StreamId(input.fixed(8)?);
+        let report = read_report(&mut input)?;
+        let batches: Vec<_> = input.list(SHIPMENT_BATCHES_MAX, "batches in a shipment", |input| {
+            let (number, spans, cut_ns) = (read_count(input)?, input.narrow()?, checked_time(input.signed()?)?);
+            let length = input.narrow()?;
+            Ok(EncodedBatch { number, spans, cut_ns, body: bytes.slice_ref(input.take(length)?) })
+        })?;
+        input.finish()?;
+        if !batches.is_sorted_by(|earlier, later| earlier.number + 1 == later.number) {
+            return Err(DecodeError::Malformed("batch numbers are not consecutive"));
+        }
+        Ok(Shipment { host, stream, report, batches })
+    }
+}
+
+impl Ack {
+    pub fn encode(&self) -> Bytes {
+        seal(0, |out| {
+            out.number(self.next_number);
+            out.signed(self.received_ns);
+            out.signed(self.replied_ns);
+            out.number(self.owner_url.is_some().into());
+            self.owner_url.iter().for_each(|url| out.text(url));
+        })
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Ack, DecodeError> {
+        let mut input = unseal(bytes)?;
+        let next_number = input.number()?;
+        let (received_ns, replied_ns) = (checked_time(input.signed()?)?, checked_time(input.signed()?)?);
+        let [has_owner] = input.flags()?;
+        let owner_url = has_owner.then(|| input.text().map(str::to_owned)).transpose()?;
+        input.finish()?;
+        Ok(Ack { next_number, received_ns, replied_ns, owner_url })
+    }
+}
+
+fn seal(bytes_expected: usize, write: impl FnOnce(&mut Writer)) -> Bytes {
+    let mut out = Writer(Vec::with_capacity(bytes_expected + 256));
+    out.0.push(VERSION);
+    write(&mut out);
+    out.fixed(crc32fast::hash(&out.0).into(), 4);
+    out.0.into()
+}
+
+fn unseal(bytes: &[u8]) -> Result<Reader<'_>, DecodeError> {
+    let (content, checksum) = bytes.split_last_chunk().ok_or(DecodeError::Truncated)?;
+    let mut input = Reader(content);
+    input.version(VERSION)?;
+    if crc32fast::hash(content) == u32::from_le_bytes(*checksum) { Ok(input) } else { Err(DecodeError::Checksum) }
+}
+
+fn write_report(report: &StreamReport, out: &mut Writer) {
+    for count in [report.captured, report.acknowledged, report.in_flight] {
+        out.number(count);
+    }
+    for reasons in [&report.dropped, &report.unseen] {
+        out.number(reasons.len() as u64);
+        for (reason, &count) in reasons {
+            out.text(reason.as_str());
+            out.number(count);
+        }
+    }
+    out.number(report.gaps.len() as u64);
+    for gap in &report.gaps {
+        out.signed(gap.from_ns);
+        out.signed(gap.until_ns);
+    }
+    out.flags([report.ended]);
+}
+
+fn read_report(input: &mut Reader) -> Result<StreamReport, DecodeError> {
+    let (captured, acknowledged, in_flight) = (read_count(input)?, read_count(input)?, read_count(input)?);
+    let (dropped, unseen) = (read_reasons(input, read_count)?, read_reasons(input, Reader::number)?);
+    let gaps = input.list(REPORT_ITEMS_MAX, "gaps in a report", |input| {
+        Ok(CaptureGap { from_ns: checked_time(input.signed()?)?, until_ns: checked_time(input.signed()?)? })
+    })?;
+    let [ended] = input.flags()?;
+    Ok(StreamReport { captured, acknowledged, in_flight, dropped, unseen, gaps, ended })
+}
+
+fn read_reasons<'a>(
+    input: &mut Reader<'a>,
+    count: impl Fn(&mut Reader<'a>) -> Result<u64, DecodeError>,
+) -> Result<BTreeMap<Name, u64>, DecodeError> {
+    input.list(REPORT_ITEMS_MAX, "reasons in a report", |input| Ok((input.name()?, count(input)?)))
+}
+
+fn read_count(input: &mut Reader) -> Result<u64, DecodeError> {
+    check_limit(input.number()?, COUNT_MAX, "in a count").map(|count| count as u64)
+}

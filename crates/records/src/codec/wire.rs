@@ -1,0 +1,155 @@
+//! Numbers, text and addresses as bytes.
+//!
+//! A number's length is the count of trailing zeros in its first byte, plus one. Unlike LEB128 that is read and
+//! written without a branch per byte, which matters for times, whose lengths cannot be predicted.
+
+use std::net::Ipv6Addr;
+
+use super::{DecodeError, NAME_TABLE_BYTES_MAX, check_limit};
+use crate::{NAME_BYTES_MAX, Name};
+
+#[derive(Default)]
+pub(super) struct Writer(pub Vec<u8>);
+
+impl Writer {
+    /// The low `width` bytes of the value.
+    #[inline]
+    pub fn fixed(&mut self, value: u64, width: usize) {
+        let end = self.0.len() + width;
+        self.0.extend_from_slice(&value.to_le_bytes());
+        self.0.truncate(end);
+    }
+
+    #[inline]
+    pub fn number(&mut self, value: u64) {
+        let width = (value | 1).ilog2() as usize / 7 + 1;
+        if width <= 8 {
+            self.fixed((value << 1 | 1) << (width - 1), width);
+        } else {
+            self.0.push(0);
+            self.fixed(value, 8);
+        }
+    }
+
+    #[inline]
+    pub fn signed(&mut self, value: i64) {
+        self.number((value << 1 ^ value >> 63) as u64);
+    }
+
+    /// Up to 64 flags, the first in the lowest bit.
+    pub fn flags<const N: usize>(&mut self, flags: [bool; N]) {
+        self.number(flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u64::from(flag)));
+    }
+
+    pub fn text(&mut self, text: &str) {
+        self.number(text.len() as u64);
+        self.0.extend_from_slice(text.as_bytes());
+    }
+
+    pub fn address(&mut self, octets: [u8; 16]) {
+        let octets = if Ipv6Addr::from(octets).to_ipv4_mapped().is_some() { &octets[12..] } else { &octets[..] };
+        self.0.push(octets.len() as u8);
+        self.0.extend_from_slice(octets);
+    }
+}
+
+pub(super) struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    #[inline]
+    pub fn take(&mut self, length: usize) -> Result<&'a [u8], DecodeError> {
+        self.0.split_off(..length).ok_or(DecodeError::Truncated)
+    }
+
+    #[inline]
+    pub fn fixed(&mut self, width: usize) -> Result<u64, DecodeError> {
+        let word = self.0.first_chunk().copied().unwrap_or_else(|| {
+            let mut padded = [0; 8];
+            padded[..self.0.len()].copy_from_slice(self.0);
+            padded
+        });
+        self.take(width)?;
+        Ok(u64::from_le_bytes(word) & low_bytes_mask(width))
+    }
+
+    #[inline]
+    pub fn number(&mut self) -> Result<u64, DecodeError> {
+        let width = self.0.first().ok_or(DecodeError::Truncated)?.trailing_zeros() as usize + 1;
+        if width <= 8 {
+            return Ok(self.fixed(width)? >> width);
+        }
+        self.take(1)?;
+        self.fixed(8)
+    }
+
+    #[inline]
+    pub fn narrow<T: TryFrom<u64>>(&mut self) -> Result<T, DecodeError> {
+        T::try_from(self.number()?).map_err(|_| DecodeError::Malformed("a number is too large for its field"))
+    }
+
+    #[inline]
+    pub fn signed(&mut self) -> Result<i64, DecodeError> {
+        self.number().map(|folded| (folded >> 1) as i64 ^ -((folded & 1) as i64))
+    }
+
+    pub fn flags<const N: usize>(&mut self) -> Result<[bool; N], DecodeError> {
+        let bits = self.number()?;
+        if bits >> N != 0 {
+            return Err(DecodeError::Malformed("an unknown flag is set"));
+        }
+        Ok(std::array::from_fn(|place| bits >> place & 1 == 1))
+    }
+
+    /// A count of items that follow. Each takes a byte or more, so a false count cannot claim much memory.
+    pub fn count(&mut self, limit: usize, what: &'static str) -> Result<usize, DecodeError> {
+        let count = check_limit(self.number()?, limit, what)?;
+        if count <= self.0.len() { Ok(count) } else { Err(DecodeError::Truncated) }
+    }
+
+    pub fn list<T, List: FromIterator<T>>(
+        &mut self,
+        limit: usize,
+        what: &'static str,
+        mut item: impl FnMut(&mut Self) -> Result<T, DecodeError>,
+    ) -> Result<List, DecodeError> {
+        (0..self.count(limit, what)?).map(|_| item(self)).collect()
+    }
+
+    pub fn text(&mut self) -> Result<&'a str, DecodeError> {
+        let length = self.count(NAME_BYTES_MAX, "bytes in a name")?;
+        str::from_utf8(self.take(length)?).map_err(|_| DecodeError::Malformed("a name is not UTF-8"))
+    }
+
+    pub fn name(&mut self) -> Result<Name, DecodeError> {
+        let text = self.text()?;
+        intern(Name::existing(text), || Name::new(text))
+    }
+
+    pub fn address(&mut self) -> Result<[u8; 16], DecodeError> {
+        let length = self.fixed(1)? as usize;
+        if length != 4 && length != 16 {
+            return Err(DecodeError::Malformed("an address is neither IPv4 nor IPv6"));
+        }
+        let mut octets = std::net::Ipv4Addr::UNSPECIFIED.to_ipv6_mapped().octets();
+        octets[16 - length..].copy_from_slice(self.take(length)?);
+        Ok(octets)
+    }
+
+    pub fn version(&mut self, known: u8) -> Result<(), DecodeError> {
+        let version = self.fixed(1)? as u8;
+        if version == known { Ok(()) } else { Err(DecodeError::UnknownVersion(version)) }
+    }
+
+    pub fn finish(self) -> Result<(), DecodeError> {
+        if self.0.is_empty() { Ok(()) } else { Err(DecodeError::Malformed("bytes follow the end")) }
+    }
+}
+
+#[inline]
+pub(super) fn low_bytes_mask(width: usize) -> u64 {
+    ((1u128 << (8 * width)) - 1) as u64
+}
+
+pub(super) fn intern<T>(existing: Option<T>, add: impl FnOnce() -> T) -> Result<T, DecodeError> {
+    existing.or_else(|| (Name::table_bytes() <= NAME_TABLE_BYTES_MAX).then(add)).ok_or(DecodeError::NameTableFull)
+}

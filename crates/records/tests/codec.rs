@@ -1,0 +1,139 @@
+//! Round trips and fuzzing of what agents send. `PROPTEST_CASES` and `PROPTEST_RNG_SEED` widen the search.
+
+use bytes::Bytes;
+use proptest::collection::{btree_map, vec};
+use proptest::option;
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use proptest::test_runner::RngSeed;
+use reqpath_records::*;
+
+fn time() -> impl Strategy<Value = i64> {
+    prop_oneof![-TIME_NS_MAX..=TIME_NS_MAX, Just(TIME_NS_MAX), Just(-TIME_NS_MAX), 0..SECOND_NS]
+}
+
+fn name() -> impl Strategy<Value = Name> {
+    select(&["", "GET /orders/{id}", "billing", "größe ✓"][..]).prop_map(Name::new)
+}
+
+fn endpoint() -> impl Strategy<Value = Endpoint> {
+    let usual = select(&["10.0.0.1:80", "10.0.0.2:80", "[::1]:443"][..]).prop_map(|text| text.parse().unwrap());
+    prop_oneof![usual, any::<(std::net::IpAddr, u16)>().prop_map(|(ip, port)| Endpoint::new(ip, port))]
+}
+
+prop_compose! {
+    fn span()(
+        (id, id_shift) in (any::<u64>(), 0..64u32),
+        (service, method) in (name(), name()),
+        (start_ns, end_ns) in (time(), option::of(time())),
+        (local, peer) in (endpoint(), endpoint()),
+        (client, seq, status, error, opaque) in any::<(bool, u32, u16, Option<bool>, bool)>(),
+        extras in any::<[Option<u32>; 4]>(),
+    ) -> Span {
+        let [req_bytes, resp_bytes, thread, end_thread] = extras.map(Option::unwrap_or_default);
+        Span {
+            id: SpanId(!(id >> id_shift)), ordinal: 0, instance: Instance::new("h1".into(), service, service),
+            kind: if client { Kind::Client } else { Kind::Server },
+            method, start_ns, end_ns, local, peer, seq, status, error, opaque,
+            req_bytes, resp_bytes, thread, end_thread,
+        }
+    }
+}
+
+prop_compose! {
+    fn batch()(
+        watermark_ns in time(),
+        (spans, open) in (vec(span(), 0..12), vec(span(), 0..3)),
+        addresses in vec(endpoint().prop_map(Endpoint::ip), 0..3),
+        anchor in option::of((time(), time())),
+        (lossy, last) in any::<(bool, bool)>(),
+    ) -> Batch {
+        let anchor = anchor.map(|(offset_ns, uncertainty_ns)| ClockAnchor { offset_ns, uncertainty_ns });
+        Batch { host: "h1".into(), watermark_ns, spans, open, addresses, anchor, lossy, last }
+    }
+}
+
+prop_compose! {
+    fn shipment()(
+        (stream, first, captured, ended) in any::<(u64, u32, u32, bool)>(),
+        bodies in vec((any::<u32>(), time(), vec(any::<u8>(), 0..40)), 0..4),
+        (dropped, unseen) in (btree_map(name(), 0..99u64, 0..3), btree_map(name(), any::<u64>(), 0..3)),
+        gaps in vec((time(), time()).prop_map(|(from_ns, until_ns)| CaptureGap { from_ns, until_ns }), 0..3),
+    ) -> Shipment {
+        let batches = (first.into()..).zip(bodies).map(|(number, (spans, cut_ns, body))| {
+            EncodedBatch { number, spans, cut_ns, body: body.into() }
+        });
+        let captured = captured.into();
+        let report = StreamReport { captured, acknowledged: 3, in_flight: 4, dropped, unseen, gaps, ended };
+        Shipment { host: "h1".into(), stream: StreamId(stream), report, batches: batches.collect() }
+    }
+}
+
+type Edits = Vec<(Index, u8, u8)>;
+
+fn edits() -> impl Strategy<Value = Edits> {
+    vec((any::<Index>(), 0..4u8, any::<u8>()), 1..5)
+}
+
+fn mutate(original: &[u8], edits: &Edits) -> Vec<u8> {
+    let mut bytes = original.to_vec();
+    for &(place, how, value) in edits {
+        let place = place.index(bytes.len());
+        match how {
+            0 => bytes[place] = value,
+            1 => bytes[place] ^= 1 << (value % 8),
+            2 => bytes.insert(place, value),
+            _ => drop(bytes.remove(place)),
+        }
+    }
+    bytes
+}
+
+fn seeded() -> ProptestConfig {
+    ProptestConfig { cases: 2000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() }
+}
+
+proptest! {
+    #![proptest_config(seeded())]
+
+    #[test]
+    fn a_batch_survives_and_no_prefix_of_it_decodes(batch in batch(), cut in any::<Index>()) {
+        let bytes = batch.encode();
+        prop_assert_eq!(Batch::decode(&bytes), Ok(batch));
+        prop_assert!(Batch::decode(&bytes[..cut.index(bytes.len())]).is_err());
+    }
+
+    #[test]
+    fn a_damaged_batch_is_refused_or_is_a_valid_batch(batch in batch(), attempts in vec(edits(), 50)) {
+        let bytes = batch.encode();
+        for decoded in attempts.iter().flat_map(|edits| Batch::decode(&mutate(&bytes, edits))) {
+            prop_assert_eq!(Batch::decode(&decoded.encode()), Ok(decoded));
+        }
+    }
+
+    #[test]
+    fn a_shipment_survives_and_damage_is_noticed(shipment in shipment(), edits in edits()) {
+        let bytes = shipment.encode();
+        prop_assert_eq!(Shipment::decode(&bytes), Ok(shipment));
+        let damaged = Bytes::from(mutate(&bytes, &edits));
+        prop_assert!(damaged == bytes || Shipment::decode(&damaged).is_err());
+    }
+
+    #[test]
+    fn damage_under_a_right_checksum_is_refused_or_valid(shipment in shipment(), attempts in vec(edits(), 50)) {
+        let bytes = shipment.encode();
+        for edits in &attempts {
+            let mut damaged = mutate(&bytes[..bytes.len() - 4], edits);
+            damaged.extend(crc32fast::hash(&damaged).to_le_bytes());
+            if let Ok(decoded) = Shipment::decode(&damaged.into()) {
+                prop_assert_eq!(Shipment::decode(&decoded.encode()), Ok(decoded));
+            }
+        }
+    }
+
+    #[test]
+    fn an_ack_survives(next_number in any::<u64>(), times in (time(), time()), owner_url in option::of(".*")) {
+        let ack = Ack { next_number, received_ns: times.0, replied_ns: times.1, owner_url };
+        prop_assert_eq!(Ack::decode(&ack.encode()), Ok(ack));
+    }
+}
