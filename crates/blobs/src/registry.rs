@@ -1,0 +1,33 @@
+//! What blob storage needs from the catalog.
+
+use async_trait::async_trait;
+use reqpath_platform::NodeId;
+
+use crate::{BlobCommand, BlobTable};
+
+/// A member of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Peer {
+    pub id: NodeId,
+    /// As `Network::call` takes it.
+    pub address: String,
+    pub up: bool,
+    pub draining: bool,
+}
+
+#[async_trait]
+pub trait Registry: Send + Sync + 'static {
+    fn node_id(&self) -> NodeId;
+
+    /// Calls `read` once with this node's copy of the table, which may be stale. `read` never calls the registry.
+    fn with_table(&self, read: &mut dyn FnMut(&BlobTable));
+
+    /// Returns once this node's table holds all that was committed before the call.
+    async fn barrier(&self) -> Result<(), String>;
+
+    /// Returns once the command is committed. A command may safely be committed late, or twice.
+    async fn propose(&self, command: BlobCommand) -> Result<(), String>;
+
+    /// All members, this node included, in the order of their ids.
+    fn peers(&self) -> Vec<Peer>;
+}
