@@ -1,0 +1,141 @@
+//! One host: routes its batches to its instances, and keeps the promise about progress.
+
+use reqpath_records::{Batch, HostProgress, Instance, Linked, MILLISECOND_NS, Name, Span};
+use rustc_hash::FxHashMap;
+
+use crate::instance::{Horizon, InstanceLinker};
+use crate::window::clamp_time;
+use crate::{InstanceReport, Library, Options};
+
+/// Batches closer together than this are matched as one round.
+const ROUND_NS_MIN: i64 = 200 * MILLISECOND_NS;
+/// A span still held this long after it began is announced, so that progress need not wait for it.
+const ANNOUNCE_AFTER_NS: i64 = 700 * MILLISECOND_NS;
+/// A watermark that goes back by more than this has left the spans in custody in its future.
+const CLOCK_STEP_NS: i64 = 500 * MILLISECOND_NS;
+const SAVE_VERSION: u8 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error("saved models have version {0}, and this program reads version {SAVE_VERSION}")]
+    Version(u8),
+    #[error("saved models are damaged: {0}")]
+    Damaged(#[from] postcard::Error),
+}
+
+/// Links the calls of every process on one host.
+pub struct HostLinker {
+    instances: Vec<InstanceLinker>,
+    places: FxHashMap<Instance, usize>,
+    progress: HostProgress,
+}
+
+/// One instance's share of a round.
+#[derive(Clone, Default)]
+struct Arrivals<'a> {
+    finished: Vec<&'a Span>,
+    open: Vec<&'a Span>,
+}
+
+impl HostLinker {
+    pub fn new(host: Name, _options: Options) -> Self {
+        let (addresses, anchor) = Default::default();
+        let progress =
+            HostProgress { host, linked_ns: 0, watermark_ns: 0, addresses, anchor, lossy: false, last: false };
+        HostLinker { instances: Vec::new(), places: FxHashMap::default(), progress }
+    }
+
+    /// Starts from the models that [`save`](Self::save) wrote, with no spans in custody.
+    pub fn restore(host: Name, options: Options, bytes: &[u8]) -> Result<Self, RestoreError> {
+        match postcard::take_from_bytes::<u8>(bytes)? {
+            (SAVE_VERSION, _) => Ok(Self::new(host, options)),
+            (version, _) => Err(RestoreError::Version(version)),
+        }
+    }
+
+    /// The learned models, without any span.
+    pub fn save(&self) -> Vec<u8> {
+        vec![SAVE_VERSION]
+    }
+
+    /// Takes the host's next batches, in order.
+    pub fn step(&mut self, batches: &[Batch], _library: &Library) -> Linked {
+        self.progress.lossy = batches.iter().any(|batch| batch.lossy);
+        let mut first = 0;
+        for (index, batch) in batches.iter().enumerate() {
+            let moved_ns = batch.watermark_ns.saturating_sub(self.progress.watermark_ns);
+            let is_final = batch.last || moved_ns < -CLOCK_STEP_NS;
+            if is_final || moved_ns >= ROUND_NS_MIN || index + 1 == batches.len() {
+                self.run_round(&batches[first..=index], is_final);
+                first = index + 1;
+            }
+        }
+        self.collect()
+    }
+
+    /// Emits all that is held, for an agent that has gone silent. It may come back.
+    pub fn flush(&mut self) -> Linked {
+        let horizon = Horizon { watermark_ns: clamp_time(self.progress.watermark_ns), is_final: true };
+        self.instances.iter_mut().for_each(|linker| linker.advance(&[], &[], horizon));
+        self.progress.lossy = false;
+        self.collect()
+    }
+
+    /// Every span that was announced as unfinished and still is.
+    pub fn unfinished(&self) -> Vec<Span> {
+        self.instances.iter().flat_map(|linker| linker.window.announced()).collect()
+    }
+
+    pub fn reports(&self) -> Vec<InstanceReport> {
+        self.instances.iter().map(|linker| linker.report(false)).collect()
+    }
+
+    /// Like [`reports`](Self::reports), with the learned call plans.
+    pub fn reports_with_plans(&self) -> Vec<InstanceReport> {
+        self.instances.iter().map(|linker| linker.report(true)).collect()
+    }
+
+    fn run_round(&mut self, batches: &[Batch], is_final: bool) {
+        let Some(newest) = batches.last() else { return };
+        let mut arrivals = vec![Arrivals::default(); self.instances.len()];
+        for span in batches.iter().flat_map(|batch| &batch.spans) {
+            self.arrivals_of(span.instance, &mut arrivals).finished.push(span);
+        }
+        for span in &newest.open {
+            self.arrivals_of(span.instance, &mut arrivals).open.push(span);
+        }
+        let horizon = Horizon { watermark_ns: clamp_time(newest.watermark_ns), is_final };
+        for (linker, arrivals) in self.instances.iter_mut().zip(&arrivals) {
+            linker.advance(&arrivals.finished, &arrivals.open, horizon);
+        }
+        self.progress.watermark_ns = newest.watermark_ns;
+        self.progress.addresses.clone_from(&newest.addresses);
+        self.progress.anchor = newest.anchor;
+        self.progress.last = newest.last;
+    }
+
+    fn arrivals_of<'a, 'b>(&mut self, instance: Instance, arrivals: &'b mut Vec<Arrivals<'a>>) -> &'b mut Arrivals<'a> {
+        let place = *self.places.entry(instance).or_insert_with(|| {
+            self.instances.push(InstanceLinker::new(instance));
+            arrivals.push(Arrivals::default());
+            arrivals.len() - 1
+        });
+        &mut arrivals[place]
+    }
+
+    fn collect(&mut self) -> Linked {
+        let (mut fragments, mut unfinished) = (Vec::new(), Vec::new());
+        let announce_before_ns = self.progress.watermark_ns.saturating_sub(ANNOUNCE_AFTER_NS);
+        self.progress.linked_ns = self.progress.watermark_ns;
+        for InstanceLinker { window, .. } in &mut self.instances {
+            let earliest_ns = window.announce(announce_before_ns, &mut unfinished);
+            self.progress.linked_ns = self.progress.linked_ns.min(earliest_ns);
+            if fragments.is_empty() {
+                fragments = std::mem::take(&mut window.fragments);
+            } else {
+                fragments.append(&mut window.fragments);
+            }
+        }
+        Linked { fragments, unfinished, progress: self.progress.clone() }
+    }
+}

@@ -1,0 +1,74 @@
+//! One process: its spans in custody, and the matcher that decides them.
+
+use reqpath_records::{Instance, Kind, MILLISECOND_NS, SECOND_NS, Span};
+
+use crate::InstanceReport;
+use crate::greedy::Greedy;
+use crate::window::{Changes, Window};
+
+/// How long after a request's end its rivals get to show how they end.
+const DECISION_DELAY_NS: i64 = 450 * MILLISECOND_NS;
+/// A time this far past the watermark comes from a clock step, and is not waited for.
+const FUTURE_NS: i64 = 2 * SECOND_NS;
+/// Past this many spans in custody, all are decided at once. Only a stalled watermark gets here.
+const HELD_SPANS_MAX: usize = 1 << 20;
+const ACCURACY_FLOOR: f32 = 0.9;
+
+/// How far the input is known.
+#[derive(Clone, Copy)]
+pub struct Horizon {
+    pub watermark_ns: i64,
+    /// No more input is to be waited for.
+    pub is_final: bool,
+}
+
+impl Horizon {
+    /// Whether something that happened at this time must be decided now.
+    pub fn is_due(self, time_ns: i64) -> bool {
+        self.is_final || !(-FUTURE_NS..DECISION_DELAY_NS).contains(&(self.watermark_ns - time_ns))
+    }
+}
+
+pub struct InstanceLinker {
+    pub instance: Instance,
+    pub window: Window,
+    matcher: Greedy,
+    concurrency: f32,
+    overflowed: bool,
+}
+
+impl InstanceLinker {
+    pub fn new(instance: Instance) -> Self {
+        let (window, matcher) = Default::default();
+        InstanceLinker { instance, window, matcher, concurrency: 0.0, overflowed: false }
+    }
+
+    pub fn advance(&mut self, finished: &[&Span], open: &[&Span], mut horizon: Horizon) {
+        let mut changes = Changes::default();
+        self.window.admit(finished, open, &mut changes);
+        let open_requests = open.iter().filter(|span| span.kind == Kind::Server).count();
+        self.concurrency += 0.2 * (open_requests as f32 - self.concurrency);
+        self.overflowed = self.window.len() > HELD_SPANS_MAX;
+        horizon.is_final |= self.overflowed;
+        self.matcher.advance(&mut self.window, &changes, horizon);
+        if horizon.is_final {
+            self.window.clear();
+            self.matcher = Greedy::default();
+        }
+    }
+
+    pub fn report(&self, _with_plans: bool) -> InstanceReport {
+        let tally = &self.window.tally;
+        let expected_accuracy = (tally.linked_calls > 0).then_some(tally.confidence);
+        InstanceReport {
+            instance: self.instance,
+            expected_accuracy,
+            below_floor: expected_accuracy.is_some_and(|accuracy| accuracy < ACCURACY_FLOOR),
+            concurrency: self.concurrency,
+            cut_short: self.overflowed,
+            linked_calls: tally.linked_calls,
+            lone_calls: tally.lone_calls,
+            plans: Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! The link stage: infers which request caused each outgoing call of a process.
+//!
+//! It reads no clock, socket or disk, and the same batches always give the same fragments.
+
+mod greedy;
+mod host;
+mod instance;
+mod library;
+mod report;
+mod window;
+
+pub use host::{HostLinker, RestoreError};
+pub use library::Library;
+pub use report::{GapQuantiles, InstanceReport, PlanReport, StepReport};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Options {
+    pub matcher: Matcher,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Matcher {
+    /// Learns each process's call plans and delays, and lets requests compete for calls.
+    #[default]
+    Belief,
+    /// The baseline: each call goes to the request with the latest event.
+    Greedy,
+}

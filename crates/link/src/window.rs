@@ -1,0 +1,271 @@
+//! Custody of one instance's spans: whatever a matcher decides, each finished span leaves in exactly one fragment.
+
+use std::mem;
+
+use reqpath_records::{Call, Fragment, Inference, Kind, Span, SpanId};
+use rustc_hash::FxHashMap;
+
+/// A span's place in the window. It is reused once the span has left and the matcher has forgotten it.
+pub type Slot = u32;
+
+/// Times are clamped to this, so that sums and differences of a few of them cannot overflow.
+pub const TIME_NS_MAX: i64 = i64::MAX / 2 - (1 << 50);
+
+pub fn clamp_time(time_ns: i64) -> i64 {
+    time_ns.clamp(0, TIME_NS_MAX)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Open,
+    Finished,
+    /// It was open, and then its agent stopped reporting it.
+    Vanished,
+}
+
+enum Fate {
+    Undecided,
+    /// A call that waits in its request's list.
+    Linked,
+    /// A call that leaves on its own as soon as it finishes.
+    Alone(Solo),
+    Left,
+}
+
+enum Solo {
+    Lone { parent_lost: bool },
+    Detached { cause: SpanId, inference: Inference },
+}
+
+struct Held {
+    span: Span,
+    phase: Phase,
+    fate: Fate,
+    calls: Vec<(Slot, Inference)>,
+    /// The last round in which the agent listed it as open.
+    listed_round: u32,
+    announced: bool,
+    forgotten: bool,
+}
+
+/// What a round of batches changed.
+#[derive(Default)]
+pub struct Changes {
+    pub admitted: Vec<Slot>,
+    /// Spans that were open and no longer are.
+    pub closed: Vec<Slot>,
+}
+
+#[derive(Default)]
+pub struct Tally {
+    pub linked_calls: u64,
+    pub lone_calls: u64,
+    /// A moving average over recent links.
+    pub confidence: f32,
+}
+
+const TALLY_LINKS: u64 = 4000;
+
+#[derive(Default)]
+pub struct Window {
+    held: Vec<Held>,
+    free: Vec<Slot>,
+    open: FxHashMap<SpanId, Slot>,
+    round: u32,
+    calls_held: usize,
+    pub fragments: Vec<Fragment>,
+    pub tally: Tally,
+}
+
+impl Window {
+    pub fn span(&self, slot: Slot) -> &Span {
+        &self.held[slot as usize].span
+    }
+
+    pub fn phase(&self, slot: Slot) -> Phase {
+        self.held[slot as usize].phase
+    }
+
+    pub fn len(&self) -> usize {
+        self.held.len() - self.free.len()
+    }
+
+    /// Takes in the spans that finished and the list of those still open.
+    pub fn admit(&mut self, finished: &[&Span], open: &[&Span], changes: &mut Changes) {
+        self.round = self.round.wrapping_add(1);
+        let no_calls = self.calls_held == 0 && finished.iter().chain(open).all(|span| span.kind == Kind::Server);
+        for &span in finished {
+            match self.take_open(span) {
+                Some(slot) => self.close(slot, Some(span), changes),
+                None if no_calls => self.fragments.push(Fragment::Request { request: *span, calls: Vec::new() }),
+                None => changes.admitted.push(self.hold(span, Phase::Finished)),
+            }
+        }
+        for &span in open {
+            if let Some(&slot) = self.open.get(&span.id) {
+                self.held[slot as usize].listed_round = self.round;
+            } else {
+                let slot = self.hold(span, Phase::Open);
+                self.open.insert(span.id, slot);
+                changes.admitted.push(slot);
+            }
+        }
+        let unlisted = self.open.extract_if(|_, slot| self.held[*slot as usize].listed_round != self.round);
+        let mut vanished: Vec<Slot> = unlisted.map(|(_, slot)| slot).collect();
+        vanished.sort_unstable();
+        vanished.into_iter().for_each(|slot| self.close(slot, None, changes));
+    }
+
+    /// A span that only shares its id with an open one is a different span.
+    fn take_open(&mut self, span: &Span) -> Option<Slot> {
+        let slot = *self.open.get(&span.id)?;
+        let known = self.span(slot);
+        (known.kind == span.kind && known.start_ns == span.start_ns).then(|| self.open.remove(&span.id))?
+    }
+
+    fn hold(&mut self, span: &Span, phase: Phase) -> Slot {
+        self.calls_held += usize::from(span.kind == Kind::Client);
+        let (fate, calls) = (Fate::Undecided, Vec::new());
+        let held =
+            Held { span: *span, phase, fate, calls, listed_round: self.round, announced: false, forgotten: false };
+        if let Some(slot) = self.free.pop() {
+            self.held[slot as usize] = held;
+            return slot;
+        }
+        self.held.push(held);
+        self.held.len() as Slot - 1
+    }
+
+    fn close(&mut self, slot: Slot, finished: Option<&Span>, changes: &mut Changes) {
+        let held = &mut self.held[slot as usize];
+        held.phase = if finished.is_some() { Phase::Finished } else { Phase::Vanished };
+        held.span = *finished.unwrap_or(&held.span);
+        if !held.forgotten {
+            changes.closed.push(slot);
+        }
+        match mem::replace(&mut held.fate, Fate::Undecided) {
+            Fate::Alone(solo) => self.send_alone(slot, solo),
+            fate => held.fate = fate,
+        }
+    }
+
+    pub fn link(&mut self, call: Slot, request: Slot, inference: Inference) {
+        self.tally.linked_calls += 1;
+        let weight = 1.0 / self.tally.linked_calls.min(TALLY_LINKS) as f32;
+        self.tally.confidence += weight * (inference.confidence - self.tally.confidence);
+        self.held[call as usize].fate = Fate::Linked;
+        self.held[request as usize].calls.push((call, inference));
+    }
+
+    pub fn leave_unlinked(&mut self, call: Slot, parent_lost: bool) {
+        self.tally.lone_calls += 1;
+        self.send_alone(call, Solo::Lone { parent_lost });
+    }
+
+    /// Gives up the calls linked to a request that cannot be waited for.
+    pub fn abandon_calls(&mut self, request: Slot) {
+        for (call, _) in mem::take(&mut self.held[request as usize].calls) {
+            self.send_alone(call, Solo::Lone { parent_lost: true });
+        }
+    }
+
+    /// Sends off a request that is no longer open, with the calls linked to it.
+    pub fn release(&mut self, slot: Slot) {
+        if self.phase(slot) == Phase::Finished {
+            let request = *self.span(slot);
+            let linked = mem::take(&mut self.held[slot as usize].calls);
+            let mut calls = Vec::with_capacity(linked.len());
+            for (call, inference) in linked {
+                if self.phase(call) == Phase::Finished && contains(&request, self.span(call)) {
+                    calls.push(Call { span: *self.span(call), inference });
+                    self.mark_left(call);
+                } else {
+                    self.send_alone(call, Solo::Detached { cause: request.id, inference });
+                }
+            }
+            calls.sort_by_key(|call| call.span.start_ns);
+            self.fragments.push(Fragment::Request { request, calls });
+        } else {
+            self.abandon_calls(slot);
+        }
+        self.mark_left(slot);
+    }
+
+    fn send_alone(&mut self, slot: Slot, solo: Solo) {
+        let held = &mut self.held[slot as usize];
+        let span = held.span;
+        match (held.phase, solo) {
+            (Phase::Open, solo) => return held.fate = Fate::Alone(solo),
+            (Phase::Vanished, _) => {}
+            (Phase::Finished, Solo::Lone { parent_lost }) => {
+                self.fragments.push(Fragment::Lone { call: span, parent_lost });
+            }
+            (Phase::Finished, Solo::Detached { cause, inference }) => {
+                self.fragments.push(Fragment::Detached { call: Call { span, inference }, cause });
+            }
+        }
+        self.mark_left(slot);
+    }
+
+    fn mark_left(&mut self, slot: Slot) {
+        let held = &mut self.held[slot as usize];
+        held.fate = Fate::Left;
+        self.calls_held -= usize::from(held.span.kind == Kind::Client);
+        if held.forgotten {
+            self.free.push(slot);
+        }
+    }
+
+    /// The matcher has decided this span and will not mention its slot again.
+    pub fn forget(&mut self, slot: Slot) {
+        let held = &mut self.held[slot as usize];
+        held.forgotten = true;
+        if matches!(held.fate, Fate::Left) {
+            self.free.push(slot);
+        }
+    }
+
+    /// Sends off every finished span that remains, and drops the open ones, which their agent will list again.
+    pub fn clear(&mut self) {
+        for kind in [Kind::Server, Kind::Client] {
+            for slot in 0..self.held.len() as Slot {
+                match &self.held[slot as usize] {
+                    Held { fate: Fate::Undecided, span, .. } if span.kind != kind => {}
+                    Held { fate: Fate::Undecided, .. } if kind == Kind::Server => self.release(slot),
+                    Held { fate: Fate::Undecided, .. } => self.leave_unlinked(slot, true),
+                    _ => {}
+                }
+            }
+        }
+        *self =
+            Window { fragments: mem::take(&mut self.fragments), tally: mem::take(&mut self.tally), ..Self::default() };
+    }
+
+    /// Announces the waiting spans that began before `before_ns`, and gives the earliest start among the others.
+    pub fn announce(&mut self, before_ns: i64, unfinished: &mut Vec<Span>) -> i64 {
+        let mut earliest_ns = i64::MAX;
+        for held in self.held.iter_mut().filter(|held| held.is_waiting() && !held.announced) {
+            if held.span.start_ns < before_ns {
+                held.announced = true;
+                unfinished.push(held.span);
+            } else {
+                earliest_ns = earliest_ns.min(held.span.start_ns);
+            }
+        }
+        earliest_ns
+    }
+
+    pub fn announced(&self) -> impl Iterator<Item = Span> {
+        self.held.iter().filter(|held| held.is_waiting() && held.announced).map(|held| held.span)
+    }
+}
+
+impl Held {
+    fn is_waiting(&self) -> bool {
+        !matches!(self.fate, Fate::Left) && self.phase != Phase::Vanished
+    }
+}
+
+fn contains(request: &Span, call: &Span) -> bool {
+    request.start_ns <= call.start_ns && (request.end_ns.is_none() || call.last_ns() <= request.last_ns())
+}
