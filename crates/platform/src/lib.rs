@@ -1,18 +1,25 @@
 //! Everything that cluster code takes from its machine, behind traits, so that the shipped code also runs in a
 //! seeded simulation.
 //!
-//! Code on top of this crate stays replayable by keeping four rules: it measures and waits with `tokio::time`, draws
-//! randomness from [`Machine::random`], writes `biased;` in each `select!`, and never iterates a randomly seeded map.
+//! Code on top of this crate stays replayable by keeping five rules: it measures and waits with `tokio::time`, starts
+//! tasks with [`spawn`], draws randomness from [`Machine::random`], writes `biased;` in each `select!`, and never
+//! iterates a randomly seeded map.
 
 mod disk;
+mod local;
 mod network;
+#[cfg(feature = "simulation")]
+pub mod simulation;
+mod task;
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 pub use disk::Disk;
-pub use network::{Handler, NetError, Network, Service};
+pub use local::{LocalDisk, LocalMachine, TcpNetwork};
+pub use network::{Handler, MESSAGE_BYTES_MAX, NetError, Network, Service};
+pub use task::{owned, spawn};
 
 /// Given once, to a node that starts with an empty disk, and never used again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -35,6 +42,11 @@ pub trait Machine: Send + Sync + 'static {
 
     /// Runs CPU-bound work off the async threads. Inside it, rayon's parallel iterators use the machine's cores.
     fn spawn_compute(&self, work: Box<dyn FnOnce() + Send>);
+
+    /// Where small tasks with short deadlines run, so that they never queue behind bulk work.
+    fn urgent_runtime(&self) -> tokio::runtime::Handle {
+        tokio::runtime::Handle::current()
+    }
 }
 
 #[derive(Clone)]

@@ -5,17 +5,33 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// The largest request or answer.
+pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
 
 /// Each service has its own connections, so that bulk data never delays a heartbeat.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Service {
     Consensus,
     Blobs,
     Assemble,
     Query,
     Reports,
+}
+
+pub(crate) fn check_size(parts: &[Bytes]) -> Result<(), String> {
+    match parts.iter().map(Bytes::len).sum::<usize>() {
+        0..=MESSAGE_BYTES_MAX => Ok(()),
+        bytes => Err(format!("a message of {bytes} bytes is over the limit of {MESSAGE_BYTES_MAX}")),
+    }
+}
+
+pub(crate) async fn dispatch(handler: Option<Arc<dyn Handler>>, request: Bytes) -> Result<Bytes, String> {
+    let answer = handler.ok_or("it is still starting")?.handle(request).await?;
+    check_size(std::slice::from_ref(&answer))?;
+    Ok(answer)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,6 +41,12 @@ pub enum NetError {
     NoAnswer(String),
     #[error("the peer refused: {0}")]
     Refused(String),
+}
+
+impl NetError {
+    pub(crate) fn timed_out(address: &str, limit: Duration) -> Self {
+        Self::NoAnswer(format!("{address} was silent for {limit:?}"))
+    }
 }
 
 #[async_trait]

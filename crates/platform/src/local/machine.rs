@@ -1,0 +1,37 @@
+use std::sync::LazyLock;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::Machine;
+
+/// A thread that mostly sleeps gets a core as soon as it wakes, however busy the other threads are.
+static URGENT: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_multi_thread().worker_threads(1).thread_name("urgent").enable_all().build().expect("a thread starts")
+});
+
+/// This machine's clock, and its cores through rayon's global pool.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LocalMachine;
+
+impl Machine for LocalMachine {
+    fn wall_ns(&self) -> i64 {
+        SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as i64)
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn cores(&self) -> usize {
+        rayon::current_num_threads()
+    }
+
+    fn spawn_compute(&self, work: Box<dyn FnOnce() + Send>) {
+        rayon::spawn(work);
+    }
+
+    fn urgent_runtime(&self) -> Handle {
+        URGENT.handle().clone()
+    }
+}

@@ -1,0 +1,12 @@
+//! The real machine.
+
+mod client;
+mod disk;
+mod machine;
+mod server;
+mod tcp;
+mod wire;
+
+pub use disk::LocalDisk;
+pub use machine::LocalMachine;
+pub use tcp::TcpNetwork;

@@ -1,0 +1,99 @@
+//! The answering side of connections.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use tokio::io::AsyncRead;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::tcp::runtime_for;
+use super::wire::{self, CALLS_MAX, Frame, Stream};
+use crate::network::dispatch;
+use crate::{Handler, MESSAGE_BYTES_MAX, Service};
+
+const GREETING_LIMIT: Duration = Duration::from_secs(2);
+/// Connections that have not yet shown that they are a node's.
+const STRANGERS_MAX: usize = 512;
+
+pub(super) struct Server {
+    pub handlers: RwLock<BTreeMap<Service, Arc<dyn Handler>>>,
+    pub runtime: Handle,
+}
+
+impl Server {
+    /// Dropping this future closes every connection that it accepted.
+    pub async fn accept(self: Arc<Self>, listener: TcpListener) {
+        let strangers = Arc::new(Semaphore::new(STRANGERS_MAX));
+        let mut connections = JoinSet::new();
+        while let Ok(stranger) = strangers.clone().acquire_owned().await {
+            while connections.try_join_next().is_some() {}
+            match listener.accept().await {
+                Ok((socket, peer)) => {
+                    let served = self.clone().greet_and_serve(socket, stranger);
+                    connections.spawn(async move {
+                        served.await.unwrap_or_else(|cause| tracing::debug!(%peer, %cause, "connection closed"));
+                    });
+                }
+                Err(cause) => {
+                    tracing::warn!(%cause, "cannot accept a connection");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+
+    async fn greet_and_serve(self: Arc<Self>, mut socket: TcpStream, stranger: OwnedSemaphorePermit) -> io::Result<()> {
+        wire::tune(&socket)?;
+        // Greeting first tells a peer of another version why it is turned away.
+        wire::send_greeting(&mut socket, Service::Consensus).await?;
+        let service = timeout(GREETING_LIMIT, wire::read_greeting(&mut socket)).await??;
+        // A socket is polled by the runtime that it is registered with, so it has to move along with its task.
+        let (socket, runtime, mut task) = (socket.into_std()?, runtime_for(service, &self.runtime), JoinSet::new());
+        let served = async move {
+            let stream = Box::new(TcpStream::from_std(socket)?);
+            drop(stranger);
+            self.serve(stream, service).await
+        };
+        task.spawn_on(served, &runtime);
+        task.join_next().await.expect("one task was started")?
+    }
+
+    async fn serve(&self, stream: Box<dyn Stream>, service: Service) -> io::Result<()> {
+        let (reader, writer) = wire::split(stream);
+        let (answers, mut ready) = mpsc::channel(CALLS_MAX);
+        tokio::select! {
+            biased;
+            ended = wire::write_frames(writer, &mut ready, Some) => ended,
+            ended = self.read_requests(reader, service, answers) => ended,
+        }
+    }
+
+    /// Stops reading, and so holds the peer back, while too many calls or bytes are being handled.
+    async fn read_requests(
+        &self,
+        mut reader: impl AsyncRead + Unpin,
+        service: Service,
+        answers: mpsc::Sender<Frame<Vec<Bytes>>>,
+    ) -> io::Result<()> {
+        let bytes_free = Arc::new(Semaphore::new(MESSAGE_BYTES_MAX));
+        while let Ok(slot) = answers.clone().reserve_owned().await {
+            let Frame { call, body, .. } = wire::read_frame(&mut reader).await?;
+            let held = bytes_free.clone().acquire_many_owned(body.len() as u32).await;
+            let handler = self.handlers.read().get(&service).cloned();
+            tokio::spawn(async move {
+                let answer = dispatch(handler, body).await;
+                slot.send(Frame { call, refused: answer.is_err(), body: vec![answer.unwrap_or_else(Bytes::from)] });
+                drop(held);
+            });
+        }
+        Ok(())
+    }
+}

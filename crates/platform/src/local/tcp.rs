@@ -1,0 +1,91 @@
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::runtime::Handle;
+use tokio::task::AbortHandle;
+
+use super::client::Connection;
+use super::server::Server;
+use crate::network::check_size;
+use crate::{Handler, LocalMachine, Machine, NetError, Network, Service};
+
+/// One TCP connection for each peer and service, shared by all calls to it and reopened on demand.
+pub struct TcpNetwork {
+    address: SocketAddr,
+    server: Arc<Server>,
+    accepting: AbortHandle,
+    connections: Mutex<HashMap<(String, Service), Arc<Connection>>>,
+}
+
+impl TcpNetwork {
+    /// Listens at a loopback address. Handlers run on the caller's runtime, except that of consensus.
+    pub async fn bind(address: &str) -> io::Result<Self> {
+        let naming = |cause: io::Error| io::Error::new(cause.kind(), format!("cannot listen on {address}: {cause}"));
+        let listener = listen(address).await.map_err(naming)?;
+        let address = listener.local_addr()?;
+        let server = Arc::new(Server { handlers: Default::default(), runtime: Handle::current() });
+        let urgent = LocalMachine.urgent_runtime();
+        let _entered = urgent.enter();
+        let accepting = tokio::spawn(server.clone().accept(TcpListener::from_std(listener)?)).abort_handle();
+        Ok(Self { address, server, accepting, connections: Mutex::default() })
+    }
+
+    pub fn local_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    fn connection(&self, address: &str, service: Service) -> Arc<Connection> {
+        let open = || Arc::new(Connection::open(address.to_owned(), service, &self.server.runtime));
+        let mut connections = self.connections.lock();
+        let connection = connections.entry((address.to_owned(), service)).or_insert_with(open);
+        if connection.has_failed() {
+            *connection = open();
+        }
+        connection.clone()
+    }
+}
+
+async fn listen(address: &str) -> io::Result<std::net::TcpListener> {
+    let addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+    if !addresses.iter().all(|address| address.ip().is_loopback()) {
+        let reason = "off loopback a node needs TLS and credentials, which `reqpath init` creates";
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason));
+    }
+    TcpListener::bind(&addresses[..]).await?.into_std()
+}
+
+pub(super) fn runtime_for(service: Service, usual: &Handle) -> Handle {
+    if service == Service::Consensus { LocalMachine.urgent_runtime() } else { usual.clone() }
+}
+
+impl Drop for TcpNetwork {
+    fn drop(&mut self) {
+        self.accepting.abort();
+    }
+}
+
+#[async_trait]
+impl Network for TcpNetwork {
+    async fn call(
+        &self,
+        address: &str,
+        service: Service,
+        request: Vec<Bytes>,
+        limit: Duration,
+    ) -> Result<Bytes, NetError> {
+        check_size(&request).map_err(NetError::Refused)?;
+        let answer = tokio::time::timeout(limit, self.connection(address, service).call(request)).await;
+        answer.map_err(|_| NetError::timed_out(address, limit))?
+    }
+
+    fn serve(&self, service: Service, handler: Arc<dyn Handler>) {
+        self.server.handlers.write().insert(service, handler);
+    }
+}

@@ -1,0 +1,75 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+
+use super::{Process, SimDisk, World};
+use crate::{Machine, Platform};
+
+/// A machine. Its disk and its clock outlast its processes.
+pub struct Host {
+    pub address: String,
+    pub disk: Arc<SimDisk>,
+    machine: Arc<SimMachine>,
+    process: Mutex<Process>,
+}
+
+struct SimMachine {
+    world: World,
+    clock_error_ns: AtomicI64,
+}
+
+impl Host {
+    pub(super) fn new(world: World, address: &str) -> Self {
+        let process = Process::default();
+        process.kill();
+        Self {
+            address: address.to_owned(),
+            disk: Arc::new(SimDisk::new(world.dice.clone())),
+            machine: Arc::new(SimMachine { world, clock_error_ns: AtomicI64::new(0) }),
+            process: Mutex::new(process),
+        }
+    }
+
+    /// Kills the process that is running, if any, and starts a new one with no tasks.
+    pub fn boot(&self) -> (Process, Platform) {
+        let process = Process::default();
+        std::mem::replace(&mut *self.process.lock(), process.clone()).kill();
+        let network = self.machine.world.network.attach(&self.address, process.clone());
+        (process, Platform { machine: self.machine.clone(), network, disk: self.disk.clone() })
+    }
+
+    /// The latest process.
+    pub fn process(&self) -> Process {
+        self.process.lock().clone()
+    }
+
+    /// Kills the process, loses or tears what it had not synced, and leaves callers without even a refusal.
+    pub fn lose_power(&self) {
+        self.process().kill();
+        self.machine.world.network.detach(&self.address);
+        self.disk.lose_power();
+    }
+
+    pub fn jump_clock(&self, by_ns: i64) {
+        self.machine.clock_error_ns.fetch_add(by_ns, Relaxed);
+    }
+}
+
+impl Machine for SimMachine {
+    fn wall_ns(&self) -> i64 {
+        self.world.now_ns() + self.clock_error_ns.load(Relaxed)
+    }
+
+    fn random(&self) -> u64 {
+        self.world.dice.random()
+    }
+
+    fn cores(&self) -> usize {
+        1
+    }
+
+    fn spawn_compute(&self, work: Box<dyn FnOnce() + Send>) {
+        crate::spawn(async move { work() });
+    }
+}

@@ -1,0 +1,169 @@
+//! Each request and each answer is delayed or lost by itself, so messages overtake each other more than TCP allows.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Dice, Process};
+use crate::network::{check_size, dispatch};
+use crate::{Handler, NetError, Network, Service};
+
+const USUAL_DELAY: RangeInclusive<Duration> = Duration::ZERO..=Duration::from_millis(2);
+
+pub struct SimNetwork {
+    dice: Dice,
+    /// Runs messages in flight, which arrive even if their sender dies.
+    wires: Process,
+    endpoints: Mutex<BTreeMap<String, Arc<Endpoint>>>,
+    faults: Mutex<Faults>,
+}
+
+#[derive(Default)]
+struct Faults {
+    delay: Option<RangeInclusive<Duration>>,
+    loss: f64,
+    slow: BTreeMap<String, Duration>,
+    /// By sender and receiver.
+    cuts: BTreeMap<(String, String), Cut>,
+}
+
+struct Cut {
+    since: Instant,
+    /// The link is down for this long, then up for as long, and so on.
+    flap: Duration,
+}
+
+struct Endpoint {
+    network: Arc<SimNetwork>,
+    address: String,
+    process: Process,
+    handlers: Mutex<BTreeMap<Service, Arc<dyn Handler>>>,
+}
+
+impl SimNetwork {
+    pub(super) fn new(dice: Dice) -> Self {
+        Self { dice, wires: Process::default(), endpoints: Mutex::default(), faults: Mutex::default() }
+    }
+
+    /// The one-way delay of every message; up to 2 ms until set.
+    pub fn set_delay(&self, delay: RangeInclusive<Duration>) {
+        self.faults.lock().delay = Some(delay);
+    }
+
+    /// The share of messages that are lost.
+    pub fn set_loss(&self, probability: f64) {
+        self.faults.lock().loss = probability;
+    }
+
+    /// Adds to the delay of all that a host sends or receives.
+    pub fn slow_down(&self, address: &str, extra: Duration) {
+        self.faults.lock().slow.insert(address.to_owned(), extra);
+    }
+
+    /// Loses what `from` sends to `to`, answers included.
+    pub fn cut_one_way(&self, from: &str, to: &str) {
+        self.flap_one_way(from, to, Duration::MAX);
+    }
+
+    pub fn cut(&self, one: &str, other: &str) {
+        self.flap(one, other, Duration::MAX);
+    }
+
+    /// Cuts and restores a link both ways, each for `period`, until healed.
+    pub fn flap(&self, one: &str, other: &str, period: Duration) {
+        self.flap_one_way(one, other, period);
+        self.flap_one_way(other, one, period);
+    }
+
+    fn flap_one_way(&self, from: &str, to: &str, flap: Duration) {
+        self.faults.lock().cuts.insert((from.to_owned(), to.to_owned()), Cut { since: Instant::now(), flap });
+    }
+
+    /// Ends every fault of the network.
+    pub fn heal(&self) {
+        *self.faults.lock() = Faults::default();
+    }
+
+    pub(super) fn attach(self: &Arc<Self>, address: &str, process: Process) -> Arc<dyn Network> {
+        self.detach(address);
+        let address = address.to_owned();
+        let endpoint = Arc::new(Endpoint { network: self.clone(), address, process, handlers: Mutex::default() });
+        self.endpoints.lock().insert(endpoint.address.clone(), endpoint.clone());
+        endpoint
+    }
+
+    pub(super) fn detach(&self, address: &str) {
+        let endpoint = self.endpoints.lock().remove(address);
+        drop(endpoint.map(|endpoint| std::mem::take(&mut *endpoint.handlers.lock())));
+    }
+
+    pub(super) fn close(&self) {
+        let addresses: Vec<_> = self.endpoints.lock().keys().cloned().collect();
+        addresses.iter().for_each(|address| self.detach(address));
+    }
+
+    /// How long a message sent now takes, unless it is lost.
+    fn transit(&self, from: &str, to: &str) -> Option<Duration> {
+        let faults = self.faults.lock();
+        let cut = faults.cuts.get(&(from.to_owned(), to.to_owned()));
+        let is_cut = cut.is_some_and(|cut| (cut.since.elapsed().as_nanos() / cut.flap.as_nanos()).is_multiple_of(2));
+        let extra: Duration = [from, to].iter().filter_map(|address| faults.slow.get(*address)).sum();
+        let delay = self.dice.duration(faults.delay.clone().unwrap_or(USUAL_DELAY));
+        (!is_cut && !self.dice.chance(faults.loss)).then_some(delay + extra)
+    }
+
+    async fn round_trip(
+        &self,
+        from: &str,
+        to: &str,
+        service: Service,
+        request: Bytes,
+    ) -> Option<Result<Bytes, NetError>> {
+        sleep(self.transit(from, to)?).await;
+        let endpoint = self.endpoints.lock().get(to).cloned()?;
+        let handler = endpoint.handlers.lock().get(&service).cloned();
+        let (done, handled) = oneshot::channel();
+        endpoint.process.spawn(async move { drop(done.send(dispatch(handler, request).await)) });
+        let answer = match handled.await {
+            Ok(answer) => answer.map_err(NetError::Refused),
+            Err(_) if self.endpoints.lock().contains_key(to) => Err(NetError::NoAnswer(format!("{to} is not running"))),
+            Err(_) => return None,
+        };
+        sleep(self.transit(to, from)?).await;
+        Some(answer)
+    }
+}
+
+#[async_trait]
+impl Network for Endpoint {
+    async fn call(
+        &self,
+        address: &str,
+        service: Service,
+        request: Vec<Bytes>,
+        limit: Duration,
+    ) -> Result<Bytes, NetError> {
+        check_size(&request).map_err(NetError::Refused)?;
+        let (network, from, to) = (self.network.clone(), self.address.clone(), address.to_owned());
+        let trip = async move { network.round_trip(&from, &to, service, request.concat().into()).await };
+        let trip = self.process.is_alive().then(|| self.network.wires.spawn(trip));
+        let answer = async {
+            match async { trip?.await.ok()? }.await {
+                Some(answer) => answer,
+                None => std::future::pending().await,
+            }
+        };
+        timeout(limit, answer).await.map_err(|_| NetError::timed_out(address, limit))?
+    }
+
+    fn serve(&self, service: Service, handler: Arc<dyn Handler>) {
+        self.handlers.lock().insert(service, handler);
+    }
+}
