@@ -3,6 +3,10 @@
 
 mod api;
 mod critical_path;
+mod summary;
+mod table;
 
 pub use api::*;
 pub use critical_path::critical_path_ns;
+pub use summary::{Bounds, Coverage, SegmentSummary};
+pub use table::{Effects, Segment, SegmentCommand, SegmentTable, SegmentTotals};

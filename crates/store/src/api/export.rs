@@ -18,13 +18,16 @@ pub struct ExportQuery {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct ExportCursor {
+    /// With `id`, the first place that has not been given out.
     pub(crate) sequence: u64,
     pub(crate) id: TraceId,
+    /// The table's count when the cursor was made, by which later expiry is told from earlier.
+    pub(crate) spans_expired: u64,
 }
 
 impl Default for ExportCursor {
     fn default() -> Self {
-        ExportCursor { sequence: 0, id: TraceId(0) }
+        ExportCursor { sequence: 0, id: TraceId(0), spans_expired: 0 }
     }
 }
 
@@ -34,6 +37,6 @@ pub struct ExportPage {
     pub next: ExportCursor,
     /// Nothing that was visible when the page was asked for lies after `next`.
     pub caught_up: bool,
-    /// `after` was a place of its own, and retention has since removed traces beyond it.
+    /// Retention has removed traces beyond `after` since that cursor was given out.
     pub overtaken: bool,
 }

@@ -86,22 +86,21 @@ pub struct Services {
     pub partial: Option<Partial>,
 }
 
-/// Gives a cursor a text form, which is also its serialized form.
+/// Gives a cursor a text form, its fields joined by dots, which is also its serialized form.
 macro_rules! text_cursor {
-    ($type:ident, $number:ident: $number_type:ty) => {
+    ($type:ident { $($field:ident),* }) => {
         impl std::fmt::Display for $type {
             fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                write!(f, "{}.{}", self.$number, self.id)
+                f.write_str(&[$(self.$field.to_string()),*].join("."))
             }
         }
         impl std::str::FromStr for $type {
             type Err = String;
 
             fn from_str(text: &str) -> Result<Self, String> {
-                let parts = text.split_once('.');
-                let parsed =
-                    parts.and_then(|(number, id)| Some((number.parse::<$number_type>().ok()?, id.parse().ok()?)));
-                parsed.map(|($number, id)| $type { $number, id }).ok_or_else(|| format!("{text:?} is not a cursor"))
+                let mut fields = text.split('.');
+                let mut parse = || Some($type { $($field: fields.next()?.parse().ok()?),* });
+                parse().filter(|_| fields.next().is_none()).ok_or_else(|| format!("{text:?} is not a cursor"))
             }
         }
         impl From<$type> for String {
@@ -118,5 +117,5 @@ macro_rules! text_cursor {
         }
     };
 }
-text_cursor!(SearchCursor, start_ns: i64);
-text_cursor!(ExportCursor, sequence: u64);
+text_cursor!(SearchCursor { start_ns, id });
+text_cursor!(ExportCursor { sequence, id, spans_expired });

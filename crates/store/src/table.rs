@@ -1,0 +1,190 @@
+//! The catalog's list of segments: a pure state machine.
+//!
+//! Each added segment takes the next sequence number. Compaction only replaces neighbours, so the segments always
+//! cover disjoint runs of numbers, and a trace keeps its number for ever. That is what an export's cursor holds.
+
+use std::collections::BTreeMap;
+
+use reqpath_blobs::{BlobId, NewBlob};
+use reqpath_records::Name;
+use serde::{Deserialize, Serialize};
+
+use crate::{Bounds, ExportCursor, SegmentSummary};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SegmentTable {
+    /// By first sequence number.
+    visible: BTreeMap<u64, Segment>,
+    /// In order of commit. They take their numbers as they become visible.
+    unpublished: Vec<(u64, BlobId, SegmentSummary)>,
+    last_sequence: u64,
+    totals: SegmentTotals,
+    /// The greatest number of a dropped segment, and `spans_expired` just after the last drop.
+    dropped_sequence: u64,
+    dropped_at: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Segment {
+    pub blob: BlobId,
+    pub summary: SegmentSummary,
+    pub first_sequence: u64,
+    pub last_sequence: u64,
+    /// The stamps of its traces.
+    pub sealed_ns: Bounds,
+    /// How many merges it has been through. At level zero its traces take their number and stamp from here.
+    pub level: u8,
+    /// For a segment that holds only failed traces, `spans_expired` just after the others were removed.
+    pub thinned_at: Option<u64>,
+}
+
+/// Of one copy, unpublished segments included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentTotals {
+    pub segments: u64,
+    pub bytes: u64,
+    pub traces: u64,
+    pub spans: u64,
+    pub spans_expired: u64,
+}
+
+/// Replaces neighbouring segments with one or none. It has no effect unless they are all still there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SegmentCommand {
+    pub first_sequence: u64,
+    pub inputs: Vec<BlobId>,
+    pub output: Option<(NewBlob, SegmentSummary)>,
+    /// The output holds only what outlasts the shorter retention.
+    pub thinned: bool,
+    /// The spans left out, by host. Those of a segment that was dropped unread are missing.
+    pub expired: Vec<(Name, u64)>,
+}
+
+impl SegmentCommand {
+    /// Check that it can be admitted before applying the command.
+    pub fn new_blob(&self) -> Option<&NewBlob> {
+        self.output.as_ref().map(|(blob, _)| blob)
+    }
+}
+
+/// Empty if the command came twice, lost a race or did not add up.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Effects {
+    pub admit: Option<NewBlob>,
+    pub release: Vec<BlobId>,
+    pub expired: Vec<(Name, u64)>,
+}
+
+impl SegmentTable {
+    /// Commit indexes never go down from one call to the next.
+    pub fn add(&mut self, blob: BlobId, summary: SegmentSummary, commit_index: u64) {
+        self.totals.add(&summary);
+        self.unpublished.push((commit_index, blob, summary));
+    }
+
+    /// Makes the segments committed up to this index visible, stamped with this time.
+    pub fn publish(&mut self, through_index: u64, time_ns: i64) {
+        let ready = self.unpublished.partition_point(|&(index, ..)| index <= through_index);
+        for (_, blob, summary) in self.unpublished.drain(..ready) {
+            self.last_sequence += 1;
+            let (first_sequence, last_sequence) = (self.last_sequence, self.last_sequence);
+            let sealed_ns = Bounds::at(time_ns);
+            let segment =
+                Segment { blob, summary, first_sequence, last_sequence, sealed_ns, level: 0, thinned_at: None };
+            self.visible.insert(first_sequence, segment);
+        }
+    }
+
+    pub fn has_unpublished(&self) -> bool {
+        !self.unpublished.is_empty()
+    }
+
+    pub fn apply(&mut self, command: SegmentCommand) -> Effects {
+        let Some(inputs) = self.inputs_of(&command) else { return Effects::default() };
+        let spans_before = self.totals.spans;
+        for input in &inputs {
+            self.visible.remove(&input.first_sequence);
+            self.totals.remove(&input.summary);
+        }
+        command.output.iter().for_each(|(_, summary)| self.totals.add(summary));
+        self.totals.spans_expired += spans_before - self.totals.spans;
+
+        let last = inputs[inputs.len() - 1];
+        if let Some((blob, summary)) = &command.output {
+            let thinned_at = inputs.iter().map(|input| input.thinned_at).max().flatten();
+            let newly_thinned = command.thinned && last.thinned_at.is_none();
+            let level = inputs.iter().map(|input| input.level).max().filter(|_| !newly_thinned).unwrap_or(0);
+            let segment = Segment {
+                blob: blob.id,
+                summary: *summary,
+                first_sequence: command.first_sequence,
+                last_sequence: last.last_sequence,
+                sealed_ns: inputs.iter().fold(Bounds::default(), |all, input| all.union(input.sealed_ns)),
+                level: level.saturating_add(1),
+                thinned_at: if newly_thinned { Some(self.totals.spans_expired) } else { thinned_at },
+            };
+            self.visible.insert(segment.first_sequence, segment);
+        } else {
+            self.dropped_sequence = self.dropped_sequence.max(last.last_sequence);
+            self.dropped_at = self.totals.spans_expired;
+        }
+        Effects { admit: command.output.map(|(blob, _)| blob), release: command.inputs, expired: command.expired }
+    }
+
+    /// The command's inputs, if they are all there and the spans add up.
+    fn inputs_of(&self, command: &SegmentCommand) -> Option<Vec<Segment>> {
+        let found = self.visible.range(command.first_sequence..).take(command.inputs.len());
+        let inputs: Vec<Segment> = found.map(|(_, segment)| *segment).collect();
+        let present = inputs.first()?.first_sequence == command.first_sequence
+            && inputs.iter().map(|input| &input.blob).eq(&command.inputs);
+        let spans: u64 = inputs.iter().map(|input| input.summary.spans).sum();
+        let expired: u64 = command.expired.iter().map(|(_, spans)| spans).sum();
+        let adds_up = match &command.output {
+            Some((_, output)) => output.spans + expired == spans && (command.thinned || expired == 0),
+            None => expired <= spans,
+        };
+        (present && adds_up).then_some(inputs)
+    }
+
+    pub fn totals(&self) -> SegmentTotals {
+        self.totals
+    }
+
+    /// The published segments, oldest first.
+    pub fn visible(&self) -> impl DoubleEndedIterator<Item = &Segment> {
+        self.visible.values()
+    }
+
+    /// The visible segments that end at or after this number.
+    pub(crate) fn visible_from(&self, sequence: u64) -> impl Iterator<Item = &Segment> {
+        let first = self.visible.range(..=sequence).next_back().map_or(0, |(&first, _)| first);
+        self.visible.range(first..).map(|(_, segment)| segment).filter(move |segment| segment.last_sequence >= sequence)
+    }
+
+    /// Whether retention has removed traces ahead of the cursor since it was given out.
+    pub(crate) fn has_overtaken(&self, cursor: ExportCursor) -> bool {
+        let thinned = |segment: &Segment| segment.thinned_at > Some(cursor.spans_expired);
+        let dropped = self.dropped_sequence >= cursor.sequence && self.dropped_at > cursor.spans_expired;
+        cursor != ExportCursor::default() && (dropped || self.visible_from(cursor.sequence).any(thinned))
+    }
+
+    pub(crate) fn next_sequence(&self) -> u64 {
+        self.last_sequence + 1
+    }
+}
+
+impl SegmentTotals {
+    fn add(&mut self, summary: &SegmentSummary) {
+        self.segments += 1;
+        self.bytes += summary.bytes;
+        self.traces += summary.traces;
+        self.spans += summary.spans;
+    }
+
+    fn remove(&mut self, summary: &SegmentSummary) {
+        self.segments -= 1;
+        self.bytes -= summary.bytes;
+        self.traces -= summary.traces;
+        self.spans -= summary.spans;
+    }
+}
