@@ -10,6 +10,7 @@ mod shipment;
 mod span;
 pub mod status;
 mod trace;
+mod trace_line;
 
 pub use batch::{Batch, ClockAnchor};
 pub use codec::{
@@ -22,6 +23,7 @@ pub use record::Record;
 pub use shipment::{Ack, CaptureGap, EncodedBatch, SHIPMENT_BYTES_MAX, Shipment, StreamId, StreamReport};
 pub use span::{Endpoint, Kind, Span, SpanId};
 pub use trace::{Cause, FirstFailure, PlacedSpan, Reason, Trace, TraceId};
+pub use trace_line::TraceLine;
 
 pub const MILLISECOND_NS: i64 = 1_000_000;
 pub const SECOND_NS: i64 = 1_000_000_000;

@@ -75,6 +75,24 @@ pub struct Reason {
     pub subject: Option<Name>,
 }
 
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.subject {
+            Some(subject) => write!(f, "{}:{subject}", self.code),
+            None => self.code.fmt(f),
+        }
+    }
+}
+
+impl From<&str> for Reason {
+    fn from(text: &str) -> Self {
+        match text.split_once(':') {
+            Some((code, subject)) => Reason { code: code.into(), subject: Some(subject.into()) },
+            None => Reason { code: text.into(), subject: None },
+        }
+    }
+}
+
 /// The span in another trace that caused a root but cannot contain it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cause {
