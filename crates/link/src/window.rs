@@ -34,7 +34,7 @@ enum Fate {
 
 enum Solo {
     Lone { parent_lost: bool },
-    Detached { cause: SpanId, inference: Inference },
+    Detached { cause: Box<Span>, inference: Inference },
 }
 
 struct Held {
@@ -180,7 +180,7 @@ impl Window {
                     calls.push(Call { span: *self.span(call), inference });
                     self.mark_left(call);
                 } else {
-                    self.send_alone(call, Solo::Detached { cause: request.id, inference });
+                    self.send_alone(call, Solo::Detached { cause: Box::new(request), inference });
                 }
             }
             calls.sort_by_key(|call| call.span.start_ns);
@@ -201,7 +201,8 @@ impl Window {
                 self.fragments.push(Fragment::Lone { call: span, parent_lost });
             }
             (Phase::Finished, Solo::Detached { cause, inference }) => {
-                self.fragments.push(Fragment::Detached { call: Call { span, inference }, cause });
+                let late = contains(&cause, &span);
+                self.fragments.push(Fragment::Detached { call: Call { span, inference }, cause: cause.id, late });
             }
         }
         self.mark_left(slot);

@@ -24,7 +24,8 @@ pub enum Fragment {
     /// `parent_lost` says that the second is the likelier.
     Lone { call: Span, parent_lost: bool },
     /// A call that `cause` made but cannot hold: it outlived the request, or came after the request had left.
-    Detached { call: Call, cause: SpanId },
+    /// `late` says that its times lie inside the request's.
+    Detached { call: Call, cause: SpanId, late: bool },
 }
 
 impl Fragment {
