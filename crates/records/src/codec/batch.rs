@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::wire::{Reader, Writer, intern, low_bytes_mask};
-use super::{DecodeError, check_limit};
+use super::{DecodeError, NAME_TABLE_BYTES_MAX, check_limit};
 use crate::{Batch, ClockAnchor, Endpoint, Instance, Kind, Name, Span, SpanId};
 
 const VERSION: u8 = 1;
@@ -58,10 +58,19 @@ impl Batch {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Batch, DecodeError> {
+        Self::decode_within(bytes, NAME_TABLE_BYTES_MAX)
+    }
+
+    /// For a batch that some node has accepted, which must not be refused because this one holds more names.
+    pub fn decode_stored(bytes: &[u8]) -> Result<Batch, DecodeError> {
+        Self::decode_within(bytes, usize::MAX)
+    }
+
+    fn decode_within(bytes: &[u8], table_bytes_max: usize) -> Result<Batch, DecodeError> {
         check_limit(bytes.len() as u64, BATCH_BYTES_MAX, "bytes in a batch")?;
         let mut input = Reader(bytes);
         input.version(VERSION)?;
-        let host = input.name()?;
+        let host = input.name(table_bytes_max)?;
         let watermark_ns = checked_time(input.signed()?)?;
         let [lossy, last, anchored] = input.flags()?;
         let anchor = anchored.then(|| read_anchor(&mut input)).transpose()?;
@@ -71,8 +80,9 @@ impl Batch {
         let id_bytes = check_limit(input.number()?, 8, "bytes in an id")?;
         let id_high = input.number()?;
 
-        let (names, shapes, peers) = Default::default();
-        let mut decoder = RowDecoder { host, id_bytes, id_high, previous_start_ns: watermark_ns, names, shapes, peers };
+        let names = Names { host, table_bytes_max, known: Vec::new() };
+        let (shapes, peers) = Default::default();
+        let mut decoder = RowDecoder { id_bytes, id_high, previous_start_ns: watermark_ns, names, shapes, peers };
         let spans = decoder.rows(&mut input)?;
         let open = decoder.rows(&mut input)?;
         input.finish()?;
@@ -177,12 +187,17 @@ impl RowEncoder {
     }
 }
 
-struct RowDecoder {
+struct Names {
     host: Name,
+    table_bytes_max: usize,
+    known: Vec<Name>,
+}
+
+struct RowDecoder {
     id_bytes: usize,
     id_high: u64,
     previous_start_ns: i64,
-    names: Vec<Name>,
+    names: Names,
     shapes: Vec<Shape>,
     peers: Vec<[u8; 16]>,
 }
@@ -212,7 +227,7 @@ impl RowDecoder {
 
     #[inline]
     fn row(&mut self, input: &mut Reader) -> Result<Span, DecodeError> {
-        let shape = read_indexed(&mut self.shapes, input, |input| read_shape(self.host, &mut self.names, input))?;
+        let shape = read_indexed(&mut self.shapes, input, |input| read_shape(&mut self.names, input))?;
         let peer_octets = *read_indexed(&mut self.peers, input, Reader::address)?;
         let id = SpanId(self.id_high | input.fixed(self.id_bytes)?);
         let port_and_seq = input.fixed(6)?;
@@ -249,13 +264,15 @@ impl RowDecoder {
     }
 }
 
-fn read_shape(host: Name, names: &mut Vec<Name>, input: &mut Reader) -> Result<Shape, DecodeError> {
-    let mut name = || read_indexed(names, input, Reader::name).copied();
+fn read_shape(names: &mut Names, input: &mut Reader) -> Result<Shape, DecodeError> {
+    let Names { host, table_bytes_max, .. } = *names;
+    let mut name = || read_indexed(&mut names.known, input, |input| input.name(table_bytes_max)).copied();
     if name()? != host {
         return Err(DecodeError::Malformed("a span belongs to another host"));
     }
     let (service, process, method) = (name()?, name()?, name()?);
-    let instance = intern(Instance::existing(host, service, process), || Instance::new(host, service, process))?;
+    let existing = Instance::existing(host, service, process);
+    let instance = intern(existing, table_bytes_max, || Instance::new(host, service, process))?;
     let local_address = u128::from_be_bytes(input.address()?);
     let (server_port, status) = (input.narrow()?, input.narrow()?);
     let [client, outcome_seen, failed, opaque, has_end, has_sizes, has_threads] = input.flags()?;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::batch::checked_time;
 use super::wire::{Reader, Writer};
-use super::{DecodeError, check_limit};
+use super::{DecodeError, NAME_TABLE_BYTES_MAX, check_limit};
 use crate::{Ack, CaptureGap, EncodedBatch, Name, SHIPMENT_BYTES_MAX, Shipment, StreamId, StreamReport};
 
 const VERSION: u8 = 1;
@@ -39,7 +39,7 @@ impl Shipment {
     pub fn decode(bytes: &Bytes) -> Result<Shipment, DecodeError> {
         check_limit(bytes.len() as u64, SHIPMENT_BYTES_MAX, "bytes in a shipment")?;
         let mut input = unseal(bytes)?;
-        let host = input.name()?;
+        let host = input.name(NAME_TABLE_BYTES_MAX)?;
         let stream = StreamId(input.fixed(8)?);
         let report = read_report(&mut input)?;
         let batches: Vec<_> = input.list(SHIPMENT_BATCHES_MAX, "batches in a shipment", |input| {
@@ -125,7 +125,7 @@ fn read_reasons<'a>(
     input: &mut Reader<'a>,
     count: impl Fn(&mut Reader<'a>) -> Result<u64, DecodeError>,
 ) -> Result<BTreeMap<Name, u64>, DecodeError> {
-    input.list(REPORT_ITEMS_MAX, "reasons in a report", |input| Ok((input.name()?, count(input)?)))
+    input.list(REPORT_ITEMS_MAX, "reasons in a report", |input| Ok((input.name(NAME_TABLE_BYTES_MAX)?, count(input)?)))
 }
 
 fn read_count(input: &mut Reader) -> Result<u64, DecodeError> {

@@ -5,7 +5,7 @@
 
 use std::net::Ipv6Addr;
 
-use super::{DecodeError, NAME_TABLE_BYTES_MAX, check_limit};
+use super::{DecodeError, check_limit};
 use crate::{NAME_BYTES_MAX, Name};
 
 #[derive(Default)]
@@ -120,9 +120,9 @@ impl<'a> Reader<'a> {
         str::from_utf8(self.take(length)?).map_err(|_| DecodeError::Malformed("a name is not UTF-8"))
     }
 
-    pub fn name(&mut self) -> Result<Name, DecodeError> {
+    pub fn name(&mut self, table_bytes_max: usize) -> Result<Name, DecodeError> {
         let text = self.text()?;
-        intern(Name::existing(text), || Name::new(text))
+        intern(Name::existing(text), table_bytes_max, || Name::new(text))
     }
 
     pub fn address(&mut self) -> Result<[u8; 16], DecodeError> {
@@ -150,6 +150,10 @@ pub(super) fn low_bytes_mask(width: usize) -> u64 {
     ((1u128 << (8 * width)) - 1) as u64
 }
 
-pub(super) fn intern<T>(existing: Option<T>, add: impl FnOnce() -> T) -> Result<T, DecodeError> {
-    existing.or_else(|| (Name::table_bytes() <= NAME_TABLE_BYTES_MAX).then(add)).ok_or(DecodeError::NameTableFull)
+pub(super) fn intern<T>(
+    existing: Option<T>,
+    table_bytes_max: usize,
+    add: impl FnOnce() -> T,
+) -> Result<T, DecodeError> {
+    existing.or_else(|| (Name::table_bytes() <= table_bytes_max).then(add)).ok_or(DecodeError::NameTableFull)
 }
