@@ -1,0 +1,106 @@
+//! How every command reaches a node over HTTP.
+
+use std::error::Error;
+use std::str::FromStr;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use reqpath_records::{Ack, Shipment};
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{Client, Url};
+
+use crate::Transport;
+
+const CONNECT_LIMIT: Duration = Duration::from_secs(5);
+/// Enough for an acknowledgement or an error message.
+const ANSWER_BYTES_MAX: usize = 2048;
+
+/// Nodes' HTTP addresses, each as [`parse_url`] spells it. Parsed from a comma-separated list; never empty.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Urls(Vec<String>);
+
+impl Urls {
+    pub fn as_slice(&self) -> &[String] {
+        &self.0
+    }
+}
+
+impl FromStr for Urls {
+    type Err = String;
+
+    fn from_str(list: &str) -> Result<Self, String> {
+        let mut urls = Vec::new();
+        for text in list.split(',').filter(|text| !text.trim().is_empty()) {
+            let url = parse_url(text)?;
+            if !urls.contains(&url) {
+                urls.push(url);
+            }
+        }
+        if urls.is_empty() { Err("no node's address is given".into()) } else { Ok(Urls(urls)) }
+    }
+}
+
+/// A node's address, with a scheme (`http` if none is given) and without a final slash, so that a path can follow.
+pub fn parse_url(text: &str) -> Result<String, String> {
+    let text = text.trim();
+    let refuse = |cause: &str| format!("{text:?} is not a node's address, such as http://127.0.0.1:7700: {cause}");
+    let spelled = if text.contains("://") { text.to_owned() } else { format!("http://{text}") };
+    let url = Url::parse(&spelled).map_err(|cause| refuse(&cause.to_string()))?;
+    if !url.username().is_empty() || url.password().is_some() {
+        return Err("a node's address must not hold a user name or password".into());
+    }
+    if !matches!(url.scheme(), "http" | "https") {
+        return Err(refuse("the scheme must be http or https"));
+    }
+    if url.query().is_some() || url.fragment().is_some() {
+        return Err(refuse("it has a query or a fragment"));
+    }
+    // The URL standard reads a bare number as an IPv4 address, but whoever types one means a port.
+    if text.bytes().all(|byte| byte.is_ascii_digit()) {
+        return Err(refuse("it has no host"));
+    }
+    Ok(url.as_str().trim_end_matches('/').to_owned())
+}
+
+/// A client that talks only to the addresses it is given: it uses no proxy and follows no redirect.
+pub fn http_client() -> reqwest::Result<Client> {
+    // This fails only if a provider is already installed.
+    #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    Client::builder()
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
+        .connect_timeout(CONNECT_LIMIT)
+        .tls_certs_only([])
+        .build()
+}
+
+/// One can serve any number of shippers, which then share its connections.
+pub struct HttpTransport(pub Client);
+
+#[async_trait]
+impl Transport for HttpTransport {
+    async fn send(&self, url: &str, shipment: &Shipment) -> Result<Ack, String> {
+        let request = self.0.post(format!("{url}{}", Shipment::PATH)).header(CONTENT_TYPE, Shipment::CONTENT_TYPE);
+        let mut response = request.body(shipment.encode()).send().await.map_err(root_cause)?;
+        let mut answer = Vec::new();
+        while answer.len() < ANSWER_BYTES_MAX
+            && let Some(chunk) = response.chunk().await.map_err(root_cause)?
+        {
+            answer.extend_from_slice(&chunk);
+        }
+        answer.truncate(ANSWER_BYTES_MAX);
+        if !response.status().is_success() {
+            return Err(format!("{}: {}", response.status(), String::from_utf8_lossy(&answer).trim().escape_debug()));
+        }
+        Ack::decode(&answer).map_err(|cause| format!("the answer is not an acknowledgement: {cause}"))
+    }
+}
+
+fn root_cause(error: reqwest::Error) -> String {
+    let mut cause: &dyn Error = &error;
+    while let Some(source) = cause.source() {
+        cause = source;
+    }
+    cause.to_string()
+}

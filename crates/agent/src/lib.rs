@@ -1,0 +1,15 @@
+//! The shipping side of an agent, shared by captured, replayed and simulated hosts.
+//!
+//! A [`Shipper`] numbers batches, keeps them in a bounded spool, and sends them until a node acknowledges them.
+
+mod clock;
+mod http;
+mod nodes;
+mod sender;
+mod shipper;
+mod split;
+mod spool;
+
+pub use http::{HttpTransport, Urls, http_client, parse_url};
+pub use sender::Transport;
+pub use shipper::{HostClock, Shipper, ShipperConfig, ShipperStatus};

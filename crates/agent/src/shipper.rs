@@ -1,0 +1,275 @@
+//! The handle through which a source of spans fills the spool.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use reqpath_platform::Disk;
+use reqpath_records::{
+    Batch, CaptureGap, EncodedBatch, NAME_BYTES_MAX, Name, REPORT_ITEMS_MAX, StreamId, StreamReport, TIME_NS_MAX,
+};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+
+use crate::clock::ClusterTime;
+use crate::sender::Sender;
+use crate::split::{self, Piece};
+use crate::spool::{Log, Place, Queued, Spool, Stream, recover};
+use crate::{Transport, Urls};
+
+/// With a disk, a backlog beyond this is kept only there.
+const MEMORY_BYTES_MAX: u64 = 16 << 20;
+const SEGMENT_BYTES_MAX: u64 = 4 << 20;
+
+/// Unix nanoseconds on the clock that times the host's spans.
+pub type HostClock = Arc<dyn Fn() -> i64 + Send + Sync>;
+
+pub struct ShipperConfig {
+    pub host: Name,
+    pub urls: Urls,
+    pub clock: HostClock,
+    /// Where the spool lives, for this shipper alone. Without one it is in memory, and is lost in a crash.
+    pub disk: Option<Arc<dyn Disk>>,
+    /// An empty spool takes any one batch, however large.
+    pub spool_bytes_max: u64,
+    /// Names the stream, so it must differ at each start against the same cluster.
+    pub seed: u64,
+}
+
+impl ShipperConfig {
+    /// The system's clock, a spool of 256 MiB in memory, and a fresh seed.
+    pub fn new(host: Name, urls: Urls) -> Self {
+        let clock = Arc::new(|| SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as i64);
+        ShipperConfig { host, urls, clock, disk: None, spool_bytes_max: 256 << 20, seed: rand::random() }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ShipperStatus {
+    /// Of this start, leaving out what earlier ones left in the spool.
+    pub report: StreamReport,
+    pub spool_bytes: u64,
+    /// Why the latest request failed, if it did.
+    pub error: Option<String>,
+}
+
+/// Dropping it stops the shipping at once, as a crash would.
+pub struct Shipper {
+    shared: Arc<Shared>,
+    host: Name,
+    clock: HostClock,
+    spool_bytes_max: u64,
+    /// The latest counts, which reach the spool with the next batch.
+    counts: Mutex<StreamReport>,
+    tail: tokio::sync::Mutex<Tail>,
+    _sender: JoinSet<()>,
+}
+
+pub(crate) struct Shared {
+    pub state: Mutex<State>,
+    pub log: Option<Log>,
+    pub spooled: Notify,
+    pub acknowledged: Notify,
+}
+
+pub(crate) struct State {
+    pub spool: Spool,
+    pub cluster_time: Option<ClusterTime>,
+    pub error: Option<String>,
+    pub finished: bool,
+}
+
+/// What the previous write left for the next.
+#[derive(Default)]
+struct Tail {
+    serial: u64,
+    place: Option<Place>,
+    watermark_ns: Option<i64>,
+    /// The count of dropped spans that an earlier batch has already owned up to.
+    dropped_flagged: u64,
+    /// A batch was dropped, perhaps one with no spans but word of a loss.
+    lossy: bool,
+    disk_is_failing: bool,
+}
+
+impl Shipper {
+    /// Begins by sending what earlier starts left on the disk.
+    pub async fn start(config: ShipperConfig, transport: Arc<dyn Transport>) -> io::Result<Shipper> {
+        let ShipperConfig { host, urls, clock, disk, spool_bytes_max, seed } = config;
+        if host.as_str().len() > NAME_BYTES_MAX {
+            return Err(io::Error::other(format!("the host's name is longer than {NAME_BYTES_MAX} bytes")));
+        }
+        let log = disk.map(|disk| Log { disk, segment_bytes: (spool_bytes_max / 8).min(SEGMENT_BYTES_MAX) });
+        let mut earlier = match &log {
+            Some(log) => recover(log).await?,
+            None => Default::default(),
+        };
+        let mut random = SmallRng::seed_from_u64(seed ^ host.stable_hash());
+        earlier.streams.push(Stream::new(earlier.next_order, host, StreamId(random.random())));
+        let state = State { spool: Spool(earlier.streams.into()), cluster_time: None, error: None, finished: false };
+        let shared = Arc::new(Shared { state: state.into(), log, spooled: Notify::new(), acknowledged: Notify::new() });
+
+        let mut sender = JoinSet::new();
+        sender.spawn(reqpath_platform::owned(Sender::new(shared.clone(), transport, &urls, random).run()));
+        let (counts, tail) = Default::default();
+        let shipper = Shipper { shared, host, clock, spool_bytes_max, counts, tail, _sender: sender };
+        if let Some(from_ns) = earlier.last_cut_ns {
+            shipper.note_gap(CaptureGap { from_ns, until_ns: (shipper.clock)().max(from_ns) });
+        }
+        Ok(shipper)
+    }
+
+    /// Returns once the batch is in the spool, or is counted as dropped because that is full. It never waits for the
+    /// cluster. Do not cancel it, unless the shipper is dropped too.
+    pub async fn ship(&self, batch: Batch) {
+        self.take(batch, false).await;
+    }
+
+    /// Like `ship`, but waits for room instead of dropping, for a source that can be paused.
+    pub async fn ship_waiting(&self, batch: Batch) {
+        self.take(batch, true).await;
+    }
+
+    /// Spans that were captured but will be in no batch. Like the other counts, they leave with the next batch.
+    pub fn count_dropped(&self, reason: &str, spans: u64) {
+        let mut counts = self.counts.lock();
+        counts.captured += spans;
+        add_count(&mut counts.dropped, reason, spans);
+    }
+
+    /// Losses that never became spans, since the previous call.
+    pub fn count_unseen(&self, reason: &str, amount: u64) {
+        add_count(&mut self.counts.lock().unseen, reason, amount);
+    }
+
+    pub fn note_gap(&self, gap: CaptureGap) {
+        let [from_ns, until_ns] = [gap.from_ns, gap.until_ns].map(|ns| ns.clamp(-TIME_NS_MAX, TIME_NS_MAX));
+        let gaps = &mut self.counts.lock().gaps;
+        gaps.drain(..gaps.len().saturating_sub(REPORT_ITEMS_MAX - 1));
+        gaps.push(CaptureGap { from_ns, until_ns });
+    }
+
+    pub fn status(&self) -> ShipperStatus {
+        let mut state = self.shared.state.lock();
+        let report = state.spool.running().report();
+        ShipperStatus { report, spool_bytes: state.spool.bytes(), error: state.error.clone() }
+    }
+
+    /// Ends the stream and waits, without limit, until the cluster has all of it and its final counts.
+    /// Nothing may be shipped afterwards.
+    pub async fn finish(&self) -> StreamReport {
+        let mut tail = self.tail.lock().await;
+        if !std::mem::replace(&mut self.counts.lock().ended, true) {
+            self.commit(&mut tail, None).await;
+        }
+        drop(tail);
+        self.wait_until(|state| state.finished).await;
+        self.status().report
+    }
+
+    async fn take(&self, mut batch: Batch, wait_for_room: bool) {
+        let tail = &mut *self.tail.lock().await;
+        assert!(!self.counts.lock().ended, "a batch was shipped after `finish`");
+        batch.host = self.host;
+        split::remove_invalid(&mut batch).into_iter().for_each(|reason| self.count_dropped(reason, 1));
+        let dropped = self.counts.lock().dropped.values().sum();
+        batch.lossy |= dropped > std::mem::replace(&mut tail.dropped_flagged, dropped);
+        batch.lossy |= std::mem::take(&mut tail.lossy);
+        let host_now_ns = (self.clock)();
+        batch.anchor = self.shared.state.lock().cluster_time.map(|time| time.anchor(host_now_ns));
+        let cut_ns = (host_now_ns - batch.anchor.map_or(0, |anchor| anchor.offset_ns)).clamp(-TIME_NS_MAX, TIME_NS_MAX);
+
+        let (watermark_ns, last) = (batch.watermark_ns, batch.last);
+        let mut pieces = Vec::new();
+        split::encode(batch, tail.watermark_ns.replace(watermark_ns).unwrap_or(i64::MIN), &mut pieces);
+        let mut pieces = pieces.into_iter().peekable();
+        while let Some(piece) = pieces.peek() {
+            let (cost, bytes_max) = (Queued::cost(piece.body.len()), self.spool_bytes_max);
+            let has_room = |state: &State| state.spool.bytes() == 0 || state.spool.bytes() + cost <= bytes_max;
+            if wait_for_room {
+                self.wait_until(has_room).await;
+            } else if !has_room(&self.shared.state.lock()) {
+                break;
+            }
+            self.commit(tail, pieces.next().map(|piece| (piece, cut_ns))).await;
+        }
+
+        // Dropping the newest, before it has a number, means that nothing dropped was ever sent.
+        if let Some(spans) = pieces.map(|piece| u64::from(piece.spans)).reduce(|sum, spans| sum + spans) {
+            self.count_dropped("spool_full", spans);
+            tail.lossy = true;
+            let farewell = Batch { lossy: true, last, ..Batch::empty(self.host, watermark_ns) };
+            self.commit(tail, last.then(|| (Piece { spans: 0, body: farewell.encode() }, cut_ns))).await;
+        }
+    }
+
+    /// Writes the counts, and the piece if there is one, and only then lets the sender see them.
+    async fn commit(&self, tail: &mut Tail, piece: Option<(Piece, i64)>) {
+        let counts = {
+            let mut counts = self.counts.lock();
+            counts.captured += piece.as_ref().map_or(0, |(piece, _)| u64::from(piece.spans));
+            counts.clone()
+        };
+        tail.serial += 1;
+        let (order, mut frame) = {
+            let mut state = self.shared.state.lock();
+            let stream = state.spool.running();
+            let number = stream.next_number();
+            let batch = piece.map(|(Piece { spans, body }, cut_ns)| EncodedBatch { number, spans, cut_ns, body });
+            (stream.order, stream.frame(tail.serial, counts.clone(), batch))
+        };
+        if let Some(log) = &self.shared.log {
+            let written = match frame.shipment.batches.is_empty() {
+                true => log.write_counts(order, &frame).await,
+                false => log.append(order, &frame, tail.place.take()).await.map(|place| tail.place = Some(place)),
+            };
+            self.note_write(tail, written);
+        }
+
+        let mut state = self.shared.state.lock();
+        let only_on_disk = tail.place.is_some() && state.spool.bytes() > MEMORY_BYTES_MAX;
+        let stream = state.spool.running();
+        stream.counts = counts;
+        if let Some(batch) = frame.shipment.batches.pop() {
+            let body_bytes = batch.body.len();
+            let batch = if only_on_disk { EncodedBatch { body: Bytes::new(), ..batch } } else { batch };
+            stream.push(Queued { batch, body_bytes, place: tail.place.clone() });
+        }
+        self.shared.spooled.notify_one();
+    }
+
+    /// A host whose disk is full is one worth tracing, so shipping goes on from memory.
+    fn note_write(&self, tail: &mut Tail, written: io::Result<()>) {
+        if let Err(cause) = &written {
+            self.count_unseen("spool_write_errors", 1);
+            if !tail.disk_is_failing {
+                tracing::error!(%cause, "cannot write the spool; batches are kept in memory until that works again");
+            }
+        }
+        tail.disk_is_failing = written.is_err();
+    }
+
+    async fn wait_until(&self, done: impl Fn(&State) -> bool) {
+        loop {
+            let acknowledged = self.shared.acknowledged.notified();
+            if done(&self.shared.state.lock()) {
+                return;
+            }
+            acknowledged.await;
+        }
+    }
+}
+
+/// Reasons past the limit of a report share one count.
+fn add_count(counts: &mut BTreeMap<Name, u64>, reason: &str, amount: u64) {
+    if amount > 0 {
+        let reason = Name::new(&reason[..reason.floor_char_boundary(NAME_BYTES_MAX)]);
+        let has_place = counts.contains_key(&reason) || counts.len() < REPORT_ITEMS_MAX - 1;
+        *counts.entry(if has_place { reason } else { Name::new("other") }).or_default() += amount;
+    }
+}

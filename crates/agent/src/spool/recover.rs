@@ -1,0 +1,103 @@
+//! Rebuilds the streams that earlier starts left on disk.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use reqpath_records::{EncodedBatch, StreamReport};
+
+use super::frame::Frame;
+use super::log::{ALIAS, FOLDER, VERSION};
+use super::{Alias, Log, Place, Queued, Stream};
+
+#[derive(Default)]
+pub(crate) struct Recovered {
+    pub streams: Vec<Stream>,
+    pub next_order: u64,
+    /// When the latest batch was cut.
+    pub last_cut_ns: Option<i64>,
+}
+
+#[derive(Default)]
+struct Found {
+    latest: Option<Frame>,
+    alias: Option<Alias>,
+    batches: BTreeMap<u64, Queued>,
+    segments: Vec<u64>,
+}
+
+pub(crate) async fn recover(log: &Log) -> io::Result<Recovered> {
+    let mut found: BTreeMap<u64, Found> = BTreeMap::new();
+    for (name, _) in log.disk.list(FOLDER).await? {
+        let path = format!("{FOLDER}/{name}");
+        let failed = |cause: &dyn std::fmt::Display| io::Error::other(format!("{path}: {cause}"));
+        let [order, part, version] = name.split('.').collect::<Vec<_>>()[..] else { continue };
+        let Ok(order) = order.parse::<u32>() else { continue };
+        if version != VERSION {
+            return Err(failed(&"this release does not know the file's format"));
+        }
+        let file = log.disk.read(&path).await.map_err(|cause| failed(&cause))?;
+        found.entry(order.into()).or_default().add_file(part, &file);
+    }
+
+    let mut recovered = Recovered::default();
+    for (order, mut found) in found {
+        recovered.next_order = order + 1;
+        let last_cut_ns = found.batches.values().next_back().map(|queued| queued.batch.cut_ns);
+        recovered.last_cut_ns = last_cut_ns.or(recovered.last_cut_ns);
+        match found.latest.take() {
+            Some(latest) => recovered.streams.push(found.into_stream(order, latest)),
+            None => log.remove_stream(order, found.segments).await,
+        }
+    }
+    Ok(recovered)
+}
+
+impl Found {
+    fn add_file(&mut self, part: &str, file: &Bytes) {
+        let segment = part.parse().ok();
+        self.segments.extend(segment);
+        for (mut frame, range) in Frame::scan(file) {
+            if part == ALIAS {
+                let Frame { first_number, shipment, .. } = frame;
+                self.alias = Some(Alias { id: shipment.stream, first_number, counts: shipment.report });
+                continue;
+            }
+            if let (Some(segment), Some(batch)) = (segment, frame.shipment.batches.pop()) {
+                let (body_bytes, place) = (batch.body.len(), Some(Place { segment, range }));
+                let batch = EncodedBatch { body: Bytes::new(), ..batch };
+                self.batches.insert(batch.number, Queued { batch, body_bytes, place });
+            }
+            if self.latest.as_ref().is_none_or(|latest| latest.serial < frame.serial) {
+                self.latest = Some(frame);
+            }
+        }
+    }
+
+    /// A damaged batch keeps its number and an empty body, so that the cluster counts its spans as refused.
+    fn into_stream(mut self, order: u64, latest: Frame) -> Stream {
+        let Frame { first_number, next_number, shipment, .. } = latest;
+        let waiting = first_number..next_number.max(first_number);
+        let spans_found: u64 = self.batches.range(waiting.clone()).map(|(_, found)| u64::from(found.batch.spans)).sum();
+        let spans_missing = shipment.report.in_flight.saturating_sub(spans_found) as u32;
+        let last_missing = waiting.clone().rev().find(|number| !self.batches.contains_key(number));
+
+        let mut stream = Stream::new(order, shipment.host, shipment.stream);
+        stream.counts = StreamReport { ended: true, ..shipment.report };
+        stream.first_number = first_number;
+        for number in waiting {
+            stream.push(self.batches.remove(&number).unwrap_or_else(|| {
+                let spans = if Some(number) == last_missing { spans_missing } else { 0 };
+                let batch = EncodedBatch { number, spans, cut_ns: 0, body: Bytes::new() };
+                Queued { batch, body_bytes: 0, place: None }
+            }));
+        }
+        self.segments.sort_unstable();
+        let ends = self.segments.iter().skip(1).copied().chain([next_number]);
+        stream.segments = self.segments.iter().copied().zip(ends).collect();
+        stream.alias = self.alias;
+        // Batches from before an alias began were acknowledged, though no frame may say so yet.
+        stream.acknowledge(0);
+        stream
+    }
+}
