@@ -13,6 +13,14 @@ pub struct BlobId {
     pub number: u32,
 }
 
+impl BlobId {
+    /// An order of the nodes that differs from blob to blob and that all nodes agree on.
+    pub(crate) fn rank(self, node: NodeId) -> u64 {
+        let words = [self.writer.0, self.generation, self.number.into(), node.0];
+        xxhash_rust::xxh3::xxh3_64(words.map(u64::to_le_bytes).as_flattened())
+    }
+}
+
 impl fmt::Display for BlobId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}-{}", self.writer, self.generation, self.number)

@@ -1,11 +1,23 @@
 //! Immutable, checksummed blobs: all of the cluster's bulk data.
 //!
-//! A blob is first written to its holders, and exists once the catalog has admitted it to the [`BlobTable`].
+//! A blob is first written to its holders, and exists once the catalog has admitted it to the [`BlobTable`]. From
+//! then on each node compares the table with its own disk, and corrects whichever is wrong.
 
+mod blobs;
+mod cache;
+mod format;
+mod hedge;
 mod id;
+mod node;
+mod protocol;
+mod put;
+mod read;
 mod registry;
+mod shelf;
 mod table;
+mod upkeep;
 
+pub use blobs::{BLOB_BYTES_MAX, BlobError, Blobs, BlobsConfig, DiskSpace};
 pub use id::{BlobId, NewBlob};
 pub use registry::{Peer, Registry};
 pub use table::{AdmitError, BlobCommand, BlobTable};

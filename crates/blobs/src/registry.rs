@@ -15,6 +15,12 @@ pub struct Peer {
     pub draining: bool,
 }
 
+impl Peer {
+    pub(crate) fn takes_copies(&self) -> bool {
+        self.up && !self.draining
+    }
+}
+
 #[async_trait]
 pub trait Registry: Send + Sync + 'static {
     fn node_id(&self) -> NodeId;

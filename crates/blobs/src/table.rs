@@ -23,6 +23,16 @@ pub struct BlobTable {
 pub(crate) struct Entry {
     pub bytes: u64,
     pub holders: Vec<NodeId>,
+    /// Copies that fail a checksum somewhere. They do not count, but their other blocks can still be read.
+    pub damaged: Vec<NodeId>,
+}
+
+pub(crate) enum Fate<'a> {
+    Live(&'a Entry),
+    /// It may yet be admitted.
+    Pending,
+    /// Released, or never admitted and now too late. This is final, so even a stale table can be trusted on it.
+    Gone,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -38,7 +48,9 @@ pub enum BlobCommand {
     /// Opens a generation above all of the writer's others, and closes all but its latest few.
     OpenGeneration { writer: NodeId, generation: u64 },
     /// How what a node really holds differs from the table.
-    Copies { node: NodeId, added: Vec<BlobId>, lost: Vec<BlobId> },
+    Copies { node: NodeId, added: Vec<BlobId>, damaged: Vec<BlobId>, lost: Vec<BlobId> },
+    /// Gives up the node's copy of each blob that would still have enough.
+    Shed { node: NodeId, blobs: Vec<BlobId> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -67,7 +79,7 @@ impl BlobTable {
         let byte = blob.id.number as usize / 8;
         admitted.resize(admitted.len().max(byte + 1), 0);
         admitted[byte] |= 1 << (blob.id.number % 8);
-        self.blobs.insert(blob.id, Entry { bytes: blob.bytes, holders: blob.copies.clone() });
+        self.blobs.insert(blob.id, Entry { bytes: blob.bytes, holders: blob.copies.clone(), damaged: Vec::new() });
         Ok(())
     }
 
@@ -79,18 +91,24 @@ impl BlobTable {
     pub fn apply(&mut self, command: BlobCommand) {
         match command {
             BlobCommand::OpenGeneration { writer, generation } => self.open_generation(writer, generation),
-            BlobCommand::Copies { node, added, lost } => {
-                let forgotten = self.is_forgotten(node);
-                lost.iter().for_each(|id| self.set_holder(id, node, false));
-                added.iter().for_each(|id| self.set_holder(id, node, !forgotten));
+            BlobCommand::Copies { node, .. } if self.is_forgotten(node) => {}
+            BlobCommand::Copies { node, added, damaged, lost } => {
+                self.edit(&[&added[..], &damaged, &lost].concat(), |entry| entry.remove_copy(node));
+                self.edit(&added, |entry| entry.holders.push(node));
+                self.edit(&damaged, |entry| entry.damaged.push(node));
             }
+            BlobCommand::Shed { node, blobs } => self.edit(&blobs, |entry| {
+                if entry.holders.iter().filter(|&&holder| holder != node).count() >= COPIES {
+                    entry.remove_copy(node);
+                }
+            }),
         }
     }
 
     /// The node has left for good: its copies are written off, and it can commit no more blobs.
     pub fn forget_node(&mut self, node: NodeId) {
         self.writers.insert(node, Writer { open: BTreeMap::new(), forgotten: true });
-        self.blobs.values_mut().for_each(|entry| entry.holders.retain(|&holder| holder != node));
+        self.blobs.values_mut().for_each(|entry| entry.remove_copy(node));
     }
 
     /// The size of a blob that is admitted and not released.
@@ -122,8 +140,27 @@ impl BlobTable {
     /// Whether each blob on this node has all its copies on nodes that are up and staying, so that it may leave.
     pub fn is_drained(&self, node: NodeId, peers: &[Peer]) -> bool {
         let wanted = copies_wanted(peers);
-        let mut held = self.blobs.values().filter(|entry| entry.holders.contains(&node));
-        held.all(|entry| entry.count_holders(peers, |peer| peer.up && !peer.draining && peer.id != node) >= wanted)
+        let mut held = self.blobs.values().filter(|entry| entry.has_copy_on(node));
+        held.all(|entry| entry.count_holders(peers, |peer| peer.takes_copies() && peer.id != node) >= wanted)
+    }
+
+    pub(crate) fn entries(&self) -> impl Iterator<Item = (BlobId, &Entry)> {
+        self.blobs.iter().map(|(&id, entry)| (id, entry))
+    }
+
+    pub(crate) fn fate(&self, id: BlobId) -> Fate<'_> {
+        if let Some(entry) = self.blobs.get(&id) {
+            return Fate::Live(entry);
+        }
+        let gone = match self.admitted_numbers(id) {
+            Some(admitted) => has_bit(admitted, id.number),
+            None => self.is_forgotten(id.writer) || self.latest_generation(id.writer) > id.generation,
+        };
+        if gone { Fate::Gone } else { Fate::Pending }
+    }
+
+    pub(crate) fn latest_generation(&self, writer: NodeId) -> u64 {
+        self.writers.get(&writer).and_then(|writer| writer.open.keys().next_back().copied()).unwrap_or(0)
     }
 
     fn open_generation(&mut self, writer: NodeId, generation: u64) {
@@ -136,10 +173,9 @@ impl BlobTable {
         }
     }
 
-    fn set_holder(&mut self, id: &BlobId, node: NodeId, holds: bool) {
-        if let Some(entry) = self.blobs.get_mut(id) {
-            entry.holders.retain(|&holder| holder != node);
-            entry.holders.extend(holds.then_some(node));
+    fn edit(&mut self, ids: &[BlobId], change: impl Fn(&mut Entry)) {
+        for id in ids {
+            self.blobs.get_mut(id).map(&change);
         }
     }
 
@@ -156,6 +192,15 @@ impl Entry {
     pub(crate) fn count_holders(&self, peers: &[Peer], counts: impl Fn(&Peer) -> bool) -> usize {
         let peer = |id: &NodeId| peers.binary_search_by_key(id, |peer| peer.id).ok().map(|place| &peers[place]);
         self.holders.iter().filter_map(peer).filter(|peer| counts(peer)).count()
+    }
+
+    pub(crate) fn has_copy_on(&self, node: NodeId) -> bool {
+        self.holders.contains(&node) || self.damaged.contains(&node)
+    }
+
+    fn remove_copy(&mut self, node: NodeId) {
+        self.holders.retain(|&holder| holder != node);
+        self.damaged.retain(|&holder| holder != node);
     }
 }
 

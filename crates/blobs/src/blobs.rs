@@ -1,0 +1,106 @@
+//! A node's handle on the cluster's blobs.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use reqpath_platform::{NodeId, Platform, Service};
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+
+use crate::node::Node;
+use crate::protocol::Server;
+use crate::table::Fate;
+use crate::{BlobId, NewBlob, Registry, upkeep};
+
+pub const BLOB_BYTES_MAX: u64 = 1 << 30;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BlobsConfig {
+    /// Blobs leave this much of the disk free for the catalog's log, or a tenth of the disk if that is less.
+    pub reserve_bytes: u64,
+    pub repair_bytes_per_second: std::num::NonZeroU64,
+    pub scrub_bytes_per_second: std::num::NonZeroU64,
+}
+
+impl Default for BlobsConfig {
+    fn default() -> Self {
+        let rate = |bytes| std::num::NonZeroU64::new(bytes).expect("not zero");
+        BlobsConfig {
+            reserve_bytes: 2 << 30,
+            repair_bytes_per_second: rate(64 << 20),
+            scrub_bytes_per_second: rate(8 << 20),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BlobError {
+    #[error("blob {0} is gone: it was released, or never admitted")]
+    Gone(BlobId),
+    #[error("bytes {range:?} are not within blob {id}, which has {bytes}")]
+    OutOfRange { id: BlobId, range: Range<u64>, bytes: u64 },
+    #[error("a blob of {0} bytes is over the limit of {BLOB_BYTES_MAX}")]
+    TooLarge(u64),
+    /// Trying again later may work.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpace {
+    pub total_bytes: u64,
+    /// What new blobs may still take: the free space less the reserve.
+    pub available_bytes: u64,
+    /// This node's copies, those that wait for removal included.
+    pub blob_bytes: u64,
+}
+
+/// Repair, scrubbing and cleaning run until the last clone is dropped.
+#[derive(Clone)]
+pub struct Blobs {
+    node: Arc<Node>,
+    _upkeep: Arc<JoinSet<()>>,
+}
+
+impl Blobs {
+    /// Needs only the disk. The first `put` waits for the catalog.
+    pub async fn start(platform: Platform, registry: Arc<dyn Registry>, config: BlobsConfig) -> io::Result<Blobs> {
+        let node = Arc::new(Node::open(platform, registry, config).await?);
+        node.platform.network.serve(Service::Blobs, Arc::new(Server(Arc::downgrade(&node))));
+        Ok(Blobs { _upkeep: Arc::new(upkeep::start(&node)), node })
+    }
+
+    /// Writes the parts as one blob to three nodes, and returns once two have synced it (one, in a cluster of one).
+    /// The catalog must then admit it within two minutes.
+    pub async fn put(&self, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
+        self.node.put(parts).await
+    }
+
+    /// Never returns bytes that fail their checksum. Works from the moment that `put` returns, on any node.
+    pub async fn read(&self, id: BlobId, range: Range<u64>) -> Result<Bytes, BlobError> {
+        self.node.read(id, range).await
+    }
+
+    /// The nodes with a sound copy, by this node's table, whether or not they are up.
+    pub fn holders(&self, id: BlobId) -> Vec<NodeId> {
+        self.node.table(|table| match table.fate(id) {
+            Fate::Live(entry) => entry.holders.clone(),
+            Fate::Pending | Fate::Gone => Vec::new(),
+        })
+    }
+
+    pub async fn space(&self) -> io::Result<DiskSpace> {
+        let (available_bytes, total_bytes) = self.node.shelf.space().await?;
+        let blob_bytes = self.node.shelf.copies.lock().values().map(|copy| copy.file_bytes).sum();
+        Ok(DiskSpace { total_bytes, available_bytes, blob_bytes })
+    }
+
+    /// Running counts since this node started, such as `damaged_copies` and `repaired_bytes`.
+    pub fn counters(&self) -> BTreeMap<&'static str, u64> {
+        self.node.counters.lock().clone()
+    }
+}

@@ -1,0 +1,47 @@
+//! Blobs that were just written, since most are read within a second and never again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::BlobId;
+
+const BYTES_MAX: usize = 128 << 20;
+const BLOBS_MAX: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Cache {
+    blobs: BTreeMap<BlobId, Bytes>,
+    /// The blobs that may be evicted, oldest first, with their sizes.
+    queue: VecDeque<(BlobId, usize)>,
+    queued_bytes: usize,
+}
+
+impl Cache {
+    pub fn add(&mut self, id: BlobId, data: Bytes) {
+        self.queued_bytes += data.len();
+        self.queue.push_back((id, data.len()));
+        self.pin(id, data);
+        while (self.queued_bytes > BYTES_MAX || self.queue.len() > BLOBS_MAX)
+            && let Some((oldest, bytes)) = self.queue.pop_front()
+        {
+            self.queued_bytes -= bytes;
+            self.remove(oldest);
+        }
+    }
+
+    /// Keeps the blob, outside the limits, until it is removed.
+    pub fn pin(&mut self, id: BlobId, data: Bytes) {
+        self.blobs.insert(id, data);
+    }
+
+    pub fn remove(&mut self, id: BlobId) {
+        self.blobs.remove(&id);
+    }
+
+    pub fn read(&self, id: BlobId, range: &Range<u64>) -> Option<Bytes> {
+        let data = self.blobs.get(&id)?;
+        data.get(range.start as usize..range.end as usize).map(|part| data.slice_ref(part))
+    }
+}

@@ -1,0 +1,133 @@
+//! Writing a blob to its holders.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use reqpath_platform::NodeId;
+use tokio::sync::oneshot;
+
+use crate::format::BlobFile;
+use crate::hedge::Hedge;
+use crate::node::Node;
+use crate::protocol::Request;
+use crate::table::{COPIES, NUMBERS_PER_GENERATION};
+use crate::{BLOB_BYTES_MAX, BlobError, BlobId, NewBlob, Peer};
+
+const QUORUM: usize = 2;
+const PATIENCE: Duration = Duration::from_millis(200);
+const GENERATION_WAIT: Duration = Duration::from_secs(5);
+/// A larger blob is pulled in pieces, so that it does not hold up the small ones on the same connection.
+const PUSH_BYTES_MAX: u64 = 16 << 20;
+
+type Outcome = Result<Vec<NodeId>, String>;
+
+impl Node {
+    pub async fn put(self: &Arc<Self>, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
+        let bytes = parts.iter().map(|part| part.len() as u64).sum();
+        if bytes > BLOB_BYTES_MAX {
+            return Err(BlobError::TooLarge(bytes));
+        }
+        let id = self.take_id().await?;
+        let file = self.seal(id, parts).await;
+        let (quorum, reached) = oneshot::channel();
+        reqpath_platform::spawn(self.clone().replicate(file, quorum));
+        let copies = reached.await.unwrap_or_else(|_| Err("the node is stopping".into())).map_err(|causes| {
+            self.count("failed_puts", 1);
+            BlobError::Unavailable(format!("too few nodes took a blob: {causes}"))
+        })?;
+        self.count("put_bytes", bytes);
+        Ok(NewBlob { id, bytes, copies })
+    }
+
+    pub async fn store_here(&self, file: &BlobFile) -> Result<(), String> {
+        self.shelf.write(file).await.map_err(|cause| {
+            self.count("refused_copies", 1);
+            cause.to_string()
+        })
+    }
+
+    /// Reads a whole blob from wherever it is sound, and stores it on this node.
+    pub async fn copy_here(&self, id: BlobId, bytes: u64) -> Result<(), String> {
+        let (available, _) = self.shelf.space().await.map_err(|cause| cause.to_string())?;
+        if available < bytes {
+            return Err("the disk is full, but for its reserve".into());
+        }
+        let data = self.read(id, 0..bytes).await.map_err(|cause| cause.to_string())?;
+        self.store_here(&self.seal(id, vec![data]).await).await
+    }
+
+    async fn take_id(&self) -> Result<BlobId, BlobError> {
+        let usable = |next: &Option<BlobId>| next.is_some_and(|id| id.number < NUMBERS_PER_GENERATION);
+        let _ = tokio::time::timeout(GENERATION_WAIT, self.next_id.subscribe().wait_for(usable).map(drop)).await;
+        let mut taken = None;
+        self.next_id.send_if_modified(|next| {
+            taken = Some(*next).filter(usable).flatten();
+            *next = taken.map(|id| BlobId { number: id.number + 1, ..id }).or(*next);
+            false
+        });
+        taken.ok_or_else(|| BlobError::Unavailable("the catalog has not granted this node names for its blobs".into()))
+    }
+
+    async fn seal(&self, id: BlobId, parts: Vec<Bytes>) -> BlobFile {
+        let is_large = parts.iter().map(|part| part.len() as u64).sum::<u64>() > PUSH_BYTES_MAX;
+        let seal = move || BlobFile::new(id, if parts.len() == 1 { parts[0].clone() } else { parts.concat().into() });
+        if is_large { self.platform.compute(seal).await } else { seal() }
+    }
+
+    /// Reports once a quorum has the blob, and goes on until all copies are made. Their holders record those.
+    async fn replicate(self: Arc<Self>, file: BlobFile, quorum: oneshot::Sender<Outcome>) {
+        let is_pulled = file.bytes() > PUSH_BYTES_MAX;
+        match is_pulled {
+            true => self.cache.lock().pin(file.id, file.data.clone()),
+            false => self.cache.lock().add(file.id, file.data.clone()),
+        }
+        let peers = self.placement(file.id);
+        let needed = peers.len().clamp(1, QUORUM);
+        let wanted = peers.iter().filter(|peer| peer.takes_copies()).count().clamp(needed, COPIES);
+        let mut hedge = Hedge::new(&self, peers, PATIENCE, file.bytes(), |peer| self.store_on(peer, &file).boxed());
+        (0..wanted).for_each(|_| hedge.ask_another());
+
+        let outcome = async {
+            let mut copies = Vec::new();
+            while copies.len() < needed {
+                copies.push(hedge.next_success().await?.0);
+            }
+            Ok(copies)
+        };
+        // Nobody will commit a blob whose writer has stopped waiting.
+        if quorum.send(outcome.await).is_ok() {
+            hedge.untried.retain(Peer::takes_copies);
+            for _ in needed..wanted {
+                let _ = hedge.next_success().await;
+            }
+        }
+        if is_pulled {
+            self.cache.lock().remove(file.id);
+        }
+    }
+
+    /// Nodes that are down or draining come last, but they come: the cluster's view of them may be stale.
+    fn placement(&self, id: BlobId) -> Vec<Peer> {
+        let mut peers = self.registry.peers();
+        peers.sort_by_cached_key(|peer| {
+            (!peer.up, peer.draining, self.laggards.contains(peer.id), peer.id != self.id, id.rank(peer.id))
+        });
+        peers
+    }
+
+    async fn store_on(self: &Arc<Self>, peer: Peer, file: &BlobFile) -> Result<(), String> {
+        let (id, bytes) = (file.id, file.bytes());
+        if peer.id == self.id {
+            let (node, file) = (self.clone(), file.clone());
+            let stored = reqpath_platform::spawn(async move { node.store_here(&file).await });
+            return stored.await.map_err(|cause| cause.to_string())?;
+        }
+        let (request, payload) = match bytes > PUSH_BYTES_MAX {
+            true => (Request::Pull { id, bytes }, Vec::new()),
+            false => (Request::Store { id }, file.parts()),
+        };
+        request.send(self, &peer, payload, bytes).await.map(drop)
+    }
+}

@@ -1,0 +1,130 @@
+//! Reading a range of a blob from the nearest sound copy.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+
+use crate::hedge::Hedge;
+use crate::node::Node;
+use crate::protocol::Request;
+use crate::shelf::ReadError;
+use crate::table::Fate;
+use crate::{BLOB_BYTES_MAX, BlobError, BlobId, Peer};
+
+/// Each piece finds its own source, so copies that are damaged in different places still add up to a whole.
+pub(crate) const PIECE_BYTES: u64 = 2 << 20;
+const PIECES_AT_ONCE: usize = 4;
+const PATIENCE: Duration = Duration::from_millis(100);
+const BARRIER_LIMIT: Duration = Duration::from_secs(2);
+
+pub(crate) fn pieces(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    range.clone().step_by(PIECE_BYTES as usize).map(move |start| start..(start + PIECE_BYTES).min(range.end))
+}
+
+impl Node {
+    pub async fn read(&self, id: BlobId, range: Range<u64>) -> Result<Bytes, BlobError> {
+        if let Some(data) = self.cache.lock().read(id, &range) {
+            return Ok(data);
+        }
+        self.check_range(id, &range)?;
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        if range.end - range.start <= PIECE_BYTES {
+            return self.read_piece(id, range).await;
+        }
+        let mut data = Vec::with_capacity((range.end - range.start) as usize);
+        let reads = futures::stream::iter(pieces(range)).map(|piece| self.read_piece(id, piece));
+        let mut reads = std::pin::pin!(reads.buffered(PIECES_AT_ONCE));
+        while let Some(piece) = reads.try_next().await? {
+            data.extend_from_slice(&piece);
+        }
+        Ok(data.into())
+    }
+
+    pub async fn read_here(&self, id: BlobId, range: Range<u64>) -> Result<Bytes, String> {
+        let cached = self.cache.lock().read(id, &range);
+        match cached {
+            Some(data) => Ok(data),
+            None => self.read_disk(id, range).await,
+        }
+    }
+
+    pub async fn read_disk(&self, id: BlobId, range: Range<u64>) -> Result<Bytes, String> {
+        self.shelf.read(id, range).await.map_err(|error| match error {
+            ReadError::NotHeld => "it has no such copy".into(),
+            ReadError::StillBad(cause) => cause.to_string(),
+            ReadError::NewlyBad(cause) => {
+                tracing::warn!(blob = %id, %cause, "this node's copy is damaged, and will be replaced");
+                self.count("damaged_copies", 1);
+                cause.to_string()
+            }
+        })
+    }
+
+    fn check_range(&self, id: BlobId, range: &Range<u64>) -> Result<(), BlobError> {
+        let bytes = self.table(|table| table.size(id)).unwrap_or(BLOB_BYTES_MAX);
+        let fits = range.start <= range.end && range.end <= bytes;
+        if fits { Ok(()) } else { Err(BlobError::OutOfRange { id, range: range.clone(), bytes }) }
+    }
+
+    /// A failure may come of a stale table, so it is believed only after the table has caught up.
+    async fn read_piece(&self, id: BlobId, range: Range<u64>) -> Result<Bytes, BlobError> {
+        let sources = self.sources(id);
+        let mut outcome = self.read_from(sources.clone(), id, &range).await;
+        if outcome.is_err() && !self.is_gone(id) {
+            let _ = tokio::time::timeout(BARRIER_LIMIT, self.registry.barrier()).await;
+            self.check_range(id, &range)?;
+            let untried: Vec<_> = self.sources(id).into_iter().filter(|peer| !sources.contains(peer)).collect();
+            if !untried.is_empty() {
+                outcome = self.read_from(untried, id, &range).await;
+            }
+        }
+        outcome.map_err(|causes| match self.is_gone(id) {
+            true => BlobError::Gone(id),
+            false => {
+                self.count("failed_reads", 1);
+                BlobError::Unavailable(format!("no copy of blob {id} can be read: {causes}"))
+            }
+        })
+    }
+
+    fn is_gone(&self, id: BlobId) -> bool {
+        self.table(|table| matches!(table.fate(id), Fate::Gone))
+    }
+
+    /// Best first. For a blob that the table does not list, the writer is the best guess, and any node may have it.
+    fn sources(&self, id: BlobId) -> Vec<Peer> {
+        let mut peers = self.registry.peers();
+        let is_held_here = self.shelf.blob_bytes(id).is_some();
+        let doubtful = self.table(|table| match table.fate(id) {
+            Fate::Live(entry) => {
+                peers.retain(|peer| entry.has_copy_on(peer.id) || peer.id == self.id && is_held_here);
+                entry.damaged.clone()
+            }
+            Fate::Pending | Fate::Gone => {
+                let ids = peers.iter().map(|peer| peer.id);
+                ids.filter(|&node| node != id.writer && !(node == self.id && is_held_here)).collect()
+            }
+        });
+        peers.sort_by_cached_key(|peer| {
+            let is_slow = self.laggards.contains(peer.id);
+            (!peer.up, doubtful.contains(&peer.id), is_slow, peer.id != self.id, id.rank(peer.id))
+        });
+        peers
+    }
+
+    async fn read_from(&self, sources: Vec<Peer>, id: BlobId, range: &Range<u64>) -> Result<Bytes, String> {
+        let bytes = range.end - range.start;
+        let read = |peer: Peer| async move {
+            match peer.id == self.id {
+                true => self.read_here(id, range.clone()).await,
+                false => Request::Read { id, range: range.clone() }.send(self, &peer, Vec::new(), bytes).await,
+            }
+        };
+        let (_, data) = Hedge::new(self, sources, PATIENCE, bytes, |peer| read(peer).boxed()).next_success().await?;
+        Ok(data)
+    }
+}

@@ -1,0 +1,60 @@
+//! A node's background work. No node directs another: each reads the table and does its own part.
+
+mod generations;
+mod reconcile;
+mod repair;
+mod scrub;
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reqpath_platform::owned;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+
+use crate::node::Node;
+use crate::{BlobCommand, BlobId};
+
+const TICK: Duration = Duration::from_secs(1);
+const CATALOG_LIMIT: Duration = Duration::from_secs(5);
+
+pub(crate) fn start(node: &Arc<Node>) -> JoinSet<()> {
+    let mut tasks = JoinSet::new();
+    tasks.spawn(owned(generations::run(node.clone())));
+    tasks.spawn(owned(reconcile::run(node.clone())));
+    tasks.spawn(owned(repair::run(node.clone())));
+    tasks.spawn(owned(scrub::run(node.clone())));
+    tasks
+}
+
+/// Whether this node's table has caught up. Upkeep that fails is simply done again later.
+async fn catch_up(node: &Node) -> bool {
+    matches!(timeout(CATALOG_LIMIT, node.registry.barrier()).await, Ok(Ok(())))
+}
+
+async fn propose(node: &Node, command: BlobCommand) -> bool {
+    matches!(timeout(CATALOG_LIMIT, node.registry.propose(command)).await, Ok(Ok(())))
+}
+
+/// Waits out the time that `bytes` may take at this rate. A small file costs a disk nearly as much as a larger one.
+async fn throttle(began: Instant, bytes: u64, bytes_per_second: NonZeroU64) {
+    let seconds = bytes.max(64 << 10) as f64 / bytes_per_second.get() as f64;
+    tokio::time::sleep_until(began + Duration::from_secs_f64(seconds)).await;
+}
+
+/// For how long each blob has been in some condition without a break.
+#[derive(Default)]
+struct Ages(BTreeMap<BlobId, Instant>);
+
+impl Ages {
+    fn update(&mut self, ids: impl Iterator<Item = BlobId>) {
+        let now = Instant::now();
+        self.0 = ids.map(|id| (id, self.0.get(&id).copied().unwrap_or(now))).collect();
+    }
+
+    fn of(&self, id: BlobId) -> Duration {
+        self.0.get(&id).map_or(Duration::ZERO, Instant::elapsed)
+    }
+}

@@ -1,0 +1,99 @@
+//! Compares this node's disk with the table every second, and corrects whichever is wrong.
+//!
+//! The one comparison records third copies and repairs, reports what an emptied or rolled-back disk lacks, and finds
+//! what to remove. A report that is lost or comes late is put right by the next.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::{Ages, TICK, catch_up, propose};
+use crate::node::Node;
+use crate::shelf::{Copy, CopyState};
+use crate::table::{COPIES, Entry, Fate};
+use crate::{BlobCommand, BlobId, BlobTable, Peer, format};
+
+/// For readers that chose a blob just before its release.
+const REMOVAL_GRACE: Duration = Duration::from_secs(5);
+/// Most blobs are released sooner, and their spare copies go without a catalog entry.
+const SURPLUS_GRACE: Duration = Duration::from_secs(60);
+/// Keeps catalog entries small. The rest follow in later ones.
+const IDS_PER_LIST_MAX: usize = 4096;
+
+#[derive(Default)]
+struct Differences {
+    added: Vec<BlobId>,
+    damaged: Vec<BlobId>,
+    lost: Vec<BlobId>,
+    gone: Vec<BlobId>,
+    surplus: Vec<BlobId>,
+}
+
+pub(super) async fn run(node: Arc<Node>) {
+    let (mut gone_for, mut surplus_for) = (Ages::default(), Ages::default());
+    loop {
+        let peers = node.registry.peers();
+        let Differences { mut added, mut damaged, mut lost, mut gone, mut surplus } =
+            node.table(|table| compare(&node, table, &peers));
+        gone_for.update(gone.iter().copied());
+        gone.retain(|&id| gone_for.of(id) >= REMOVAL_GRACE);
+        surplus_for.update(surplus.iter().copied());
+        surplus.retain(|&id| surplus_for.of(id) >= SURPLUS_GRACE);
+        for list in [&mut added, &mut damaged, &mut lost, &mut surplus] {
+            list.truncate(IDS_PER_LIST_MAX);
+        }
+
+        if added.len() + damaged.len() + lost.len() > 0 {
+            node.count("lost_copies_reported", lost.len() as u64);
+            propose(&node, BlobCommand::Copies { node: node.id, added, damaged, lost }).await;
+        }
+        for id in gone.into_iter().chain(shed(&node, surplus).await) {
+            node.cache.lock().remove(id);
+            let removed = node.shelf.remove(id).await;
+            node.count(if removed.is_ok() { "removed_copies" } else { "failed_removals" }, 1);
+        }
+        sleep(TICK).await;
+    }
+}
+
+fn compare(node: &Node, table: &BlobTable, peers: &[Peer]) -> Differences {
+    let mut found = Differences::default();
+    let mut copies = node.shelf.copies.lock();
+    for (&id, copy) in copies.iter_mut() {
+        match table.fate(id) {
+            Fate::Live(entry) if is_damaged(node, copy, entry) => {
+                copy.state = CopyState::Damaged;
+                found.damaged.extend((!entry.damaged.contains(&node.id)).then_some(id));
+            }
+            Fate::Live(entry) if !entry.holders.contains(&node.id) => found.added.push(id),
+            Fate::Live(entry) => found.surplus.extend(is_surplus(node, id, entry, peers).then_some(id)),
+            Fate::Pending => {}
+            Fate::Gone => found.gone.push(id),
+        }
+    }
+    let listed = table.entries().filter(|(_, entry)| entry.has_copy_on(node.id));
+    found.lost = listed.map(|(id, _)| id).filter(|id| !copies.contains_key(id)).collect();
+    found
+}
+
+fn is_damaged(node: &Node, copy: &Copy, entry: &Entry) -> bool {
+    copy.state == CopyState::Damaged
+        || copy.state == CopyState::Found && entry.damaged.contains(&node.id)
+        || copy.file_bytes != format::file_bytes(entry.bytes)
+}
+
+fn is_surplus(node: &Node, id: BlobId, entry: &Entry, peers: &[Peer]) -> bool {
+    let is_better = |peer: &Peer| peer.takes_copies() && id.rank(peer.id) < id.rank(node.id);
+    entry.holders.len() > COPIES && entry.count_holders(peers, is_better) >= COPIES
+}
+
+/// Returns the copies that the catalog has agreed to do without.
+async fn shed(node: &Node, mut blobs: Vec<BlobId>) -> Vec<BlobId> {
+    let command = BlobCommand::Shed { node: node.id, blobs: blobs.clone() };
+    if blobs.is_empty() || !(propose(node, command).await && catch_up(node).await) {
+        return Vec::new();
+    }
+    node.table(|table| blobs.retain(|&id| matches!(table.fate(id), Fate::Live(entry) if !entry.has_copy_on(node.id))));
+    blobs
+}

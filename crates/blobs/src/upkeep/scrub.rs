@@ -1,0 +1,39 @@
+//! Reads every copy on this node in turn, so that damage is found while other copies are still sound.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use super::throttle;
+use crate::node::Node;
+use crate::read::pieces;
+
+/// A pass takes only the copies that outlive this, which leaves out the many that are released within seconds.
+const SETTLE: Duration = Duration::from_secs(45);
+/// A node with little data rests between passes, up to this long.
+const REST_MAX: Duration = Duration::from_secs(600);
+
+pub(super) async fn run(node: Arc<Node>) {
+    loop {
+        let mut ids: Vec<_> = node.shelf.copies.lock().keys().copied().collect();
+        // A node that often restarts would otherwise never reach the end.
+        let first = node.platform.machine.random() as usize % ids.len().max(1);
+        ids.rotate_left(first);
+        sleep(SETTLE).await;
+
+        let pass_began = Instant::now();
+        for id in ids {
+            for piece in pieces(0..node.shelf.blob_bytes(id).unwrap_or(0)) {
+                let (began, bytes) = (Instant::now(), piece.end - piece.start);
+                let is_sound = node.read_disk(id, piece).await.is_ok();
+                node.count("scrubbed_bytes", bytes);
+                throttle(began, bytes, node.config.scrub_bytes_per_second).await;
+                if !is_sound {
+                    break;
+                }
+            }
+        }
+        sleep((10 * pass_began.elapsed()).min(REST_MAX)).await;
+    }
+}
