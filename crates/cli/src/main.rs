@@ -1,5 +1,8 @@
 //! The `reqpath` command. Each subcommand has a file of its own, with its `Args` and a `run`.
 
+mod score;
+mod sim;
+
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -16,10 +19,18 @@ struct Cli {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Run a simulated service mesh, into files or into a cluster
+    Sim(sim::Args),
+    /// Judge traces against the truth
+    Score(score::Args),
+}
 
 fn run(command: Command) -> anyhow::Result<()> {
-    match command {}
+    match command {
+        Command::Sim(args) => sim::run(args),
+        Command::Score(args) => score::run(args),
+    }
 }
 
 fn main() -> ExitCode {

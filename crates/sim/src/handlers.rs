@@ -1,0 +1,141 @@
+//! The callee's side of a call: a thread, the endpoint's plan step by step, and the response.
+
+use rand::Rng as _;
+use reqpath_records::Kind;
+
+use crate::agent::Outcome;
+use crate::cell::Cell;
+use crate::events::{CallRef, Event, Task};
+use crate::journey::Call;
+use crate::plan::{EndpointPlan, StepPlan};
+use crate::scheduler::Turn;
+
+/// An instance sheds requests beyond this.
+const OPEN_REQUESTS_MAX: u32 = 20_000;
+const SHED_NS: i64 = 20_000;
+const ERROR_RESP_BYTES: u32 = 180;
+
+impl Cell {
+    pub fn arrive(&mut self, at: CallRef) {
+        let (server, now_ns) = (self.begin_span(at, Kind::Server), self.now_ns);
+        let call = self.call(at);
+        (call.server, call.handler.arrived_ns) = (Some(server), now_ns);
+        let callee = call.connection.callee;
+        let process = &mut self.layout.processes[callee as usize];
+        process.open_requests += 1;
+        if process.open_requests > OPEN_REQUESTS_MAX {
+            self.call(at).handler.response = Some(Outcome { status: 503, resp_bytes: ERROR_RESP_BYTES });
+            self.events.add(now_ns + SHED_NS, Event::Respond(at));
+        } else if process.scheduler.runtime.threads.is_some_and(|threads| process.busy_threads >= threads.0) {
+            process.backlog.push_back(at);
+        } else {
+            process.busy_threads += 1;
+            self.start_handler(at);
+        }
+    }
+
+    fn start_handler(&mut self, at: CallRef) {
+        let Call { endpoint, connection, .. } = *self.call(at);
+        let (plan, trouble) = (&self.plans.endpoints[endpoint as usize], self.trouble(connection.callee));
+        let fails = plan.error_chance.happens(&mut self.rng) || trouble.error_chance.happens(&mut self.rng);
+        let fails_at_step = fails.then(|| self.rng.random_range(0..=plan.steps.len() as u32));
+        let handler = &mut self.call(at).handler;
+        (handler.has_thread, handler.fails_at_step) = (true, fails_at_step);
+        self.submit(Task::Handle(at));
+    }
+
+    /// Follows the plan until the handler must wait or has responded.
+    pub fn proceed(&mut self, at: CallRef, turn: &mut Turn) {
+        let plans = self.plans.clone();
+        let plan = &plans.endpoints[self.call(at).endpoint as usize];
+        loop {
+            let handler = self.call(at).handler;
+            if handler.rounds_left > 0 {
+                if self.play_round(at, &plan.steps[handler.next_step as usize - 1], turn) {
+                    return;
+                }
+            } else if handler.fails_at_step == Some(handler.next_step) {
+                return self.finish(at, None, turn);
+            } else if let Some(step) = plan.steps.get(handler.next_step as usize) {
+                let taken = step.chance.is_none_or(|chance| chance.happens(&mut self.rng));
+                let rounds = if taken { step.times.draw(&mut self.rng) } else { 0 };
+                let handler = &mut self.call(at).handler;
+                (handler.next_step, handler.rounds_left) = (handler.next_step + 1, rounds);
+            } else {
+                return self.finish(at, Some(plan), turn);
+            }
+        }
+    }
+
+    /// Returns whether the handler must now wait.
+    fn play_round(&mut self, at: CallRef, step: &StepPlan, turn: &mut Turn) -> bool {
+        let call = self.call(at);
+        let (process, handler) = (call.connection.callee, &mut call.handler);
+        if let Some(wait_ms) = step.wait_ms.filter(|_| !handler.waited) {
+            handler.waited = true;
+            let wait_ms = wait_ms.draw(&mut self.rng) * self.layout.slowness * self.trouble(process).waits;
+            self.events.add(turn.at_ns + (wait_ms * 1e6) as i64, Event::Ready(Task::Handle(at)));
+            return true;
+        }
+        let awaited = if step.policy.detached { 0 } else { step.targets.len() as u32 };
+        (handler.waited, handler.rounds_left, handler.awaited_calls) = (false, handler.rounds_left - 1, awaited);
+        for target in &step.targets {
+            let child = self.new_call(at.journey, Some(at.call), process, target, step.policy);
+            self.emit(process, turn, Event::Connect(child));
+        }
+        awaited > 0
+    }
+
+    /// One awaited call is over. `fatal` is its first attempt, if its failure is not handled.
+    pub fn resume(&mut self, at: CallRef, fatal: Option<CallRef>, turn: &mut Turn) {
+        let call = self.call(at);
+        let (process, handler) = (call.connection.callee, &mut call.handler);
+        if handler.response.is_some() {
+            return;
+        }
+        handler.awaited_calls -= 1;
+        handler.callee_failed |= fatal.is_some();
+        let (all_back, failed) = (handler.awaited_calls == 0, handler.callee_failed);
+        if let Some(fatal) = fatal {
+            self.call(fatal).fatal = true;
+        }
+        if failed && (all_back || self.layout.processes[process as usize].scheduler.runtime.fail_fast) {
+            self.finish(at, None, turn);
+        } else if all_back {
+            self.proceed(at, turn);
+        }
+    }
+
+    /// Responds with success if `completed` names the plan, and else with an error.
+    fn finish(&mut self, at: CallRef, completed: Option<&EndpointPlan>, turn: &mut Turn) {
+        let response = match completed {
+            Some(plan) => Outcome { status: 200, resp_bytes: plan.resp_bytes.draw(&mut self.rng) },
+            None => Outcome { status: 500, resp_bytes: ERROR_RESP_BYTES },
+        };
+        let call = self.call(at);
+        call.handler.response = Some(response);
+        let process = call.connection.callee;
+        self.emit(process, turn, Event::Respond(at));
+    }
+
+    pub fn respond(&mut self, at: CallRef) {
+        let Call { connection, server, handler, .. } = *self.call(at);
+        self.end_span(at, connection.callee, server, handler.response.expect("the response was chosen"));
+        let journey = &mut self.journeys[at.journey as usize];
+        if at.call == 0 {
+            journey.root_end_ns = self.now_ns;
+        }
+        let returns_ns = self.now_ns + self.one_way_ns();
+        self.events.add(returns_ns, Event::Return(at));
+
+        let process = &mut self.layout.processes[connection.callee as usize];
+        process.open_requests -= 1;
+        process.served_ns += (self.now_ns - handler.arrived_ns) as f64;
+        if handler.has_thread {
+            match process.backlog.pop_front() {
+                Some(next) => self.start_handler(next),
+                None => process.busy_threads -= 1,
+            }
+        }
+    }
+}
