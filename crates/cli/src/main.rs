@@ -1,5 +1,7 @@
 //! The `reqpath` command. Each subcommand has a file of its own, with its `Args` and a `run`.
 
+mod export;
+mod remote;
 mod score;
 mod sim;
 
@@ -24,12 +26,14 @@ enum Command {
     Sim(sim::Args),
     /// Judge traces against the truth
     Score(score::Args),
+    Export(export::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Sim(args) => sim::run(args),
         Command::Score(args) => score::run(args),
+        Command::Export(args) => export::run(args),
     }
 }
 

@@ -1,0 +1,197 @@
+//! A typed client of the API, which moves on to another node when one fails.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::body::Bytes;
+use reqpath_agent::Urls;
+use reqpath_records::status::Status;
+use reqpath_records::{Trace, TraceId, TraceLine};
+use reqpath_store::ExportPage;
+use reqwest::StatusCode;
+use reqwest::header::{ACCEPT, CONTENT_TYPE};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+
+use crate::Moment;
+use crate::problem::Problem;
+use crate::v1::{BINARY_PAGE, Found, InstanceHealth, Overview, OverviewQuery, ProcessUse, Selection, TraceView};
+
+const JSON: &str = "application/json";
+const ANSWER_WITHIN: Duration = Duration::from_secs(15);
+/// How long an export waits for the cluster to recover, and how often it asks meanwhile.
+const EXPORT_PATIENCE: Duration = Duration::from_secs(60);
+const EXPORT_RETRY_PAUSE: Duration = Duration::from_millis(250);
+const QUOTED_CHARACTERS_MAX: usize = 300;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// Asking again will not help.
+    #[error("{message}")]
+    Refused { status: StatusCode, message: String },
+    /// One cause for each node.
+    #[error("no node could answer ({})", causes.join("; "))]
+    Unanswered { causes: Vec<String>, any_listening: bool },
+}
+
+/// Clones share their connections, and which node is being asked.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    urls: Urls,
+    current: Arc<AtomicUsize>,
+}
+
+enum Miss {
+    Refused(StatusCode, String),
+    NotListening(String),
+    NoAnswer(String),
+}
+
+impl From<reqwest::Error> for Miss {
+    fn from(error: reqwest::Error) -> Self {
+        let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+        let cause = causes.last().map(ToString::to_string).unwrap_or_default();
+        if error.is_connect() { Miss::NotListening(cause) } else { Miss::NoAnswer(cause) }
+    }
+}
+
+impl Client {
+    pub fn new(http: reqwest::Client, urls: Urls) -> Self {
+        Client { http, urls, current: Arc::default() }
+    }
+
+    /// The address of the node that answered last.
+    pub fn url(&self) -> &str {
+        &self.urls.as_slice()[self.current.load(Relaxed)]
+    }
+
+    pub async fn status(&self) -> Result<Status, ClientError> {
+        self.json("status", &()).await
+    }
+
+    pub async fn instances(&self) -> Result<Vec<InstanceHealth>, ClientError> {
+        self.json("instances", &()).await
+    }
+
+    /// Of whichever node answers, so make a client for each node.
+    pub async fn process(&self) -> Result<ProcessUse, ClientError> {
+        self.json("process", &()).await
+    }
+
+    pub async fn overview(&self, query: &OverviewQuery) -> Result<Overview, ClientError> {
+        self.json("overview", query).await
+    }
+
+    pub async fn search(&self, selection: &Selection) -> Result<Found, ClientError> {
+        self.json("traces", selection).await
+    }
+
+    pub async fn tree(&self, id: TraceId) -> Result<TraceView, ClientError> {
+        self.json(&format!("traces/{id}/tree"), &()).await
+    }
+
+    /// `None` if it is not stored.
+    pub async fn trace(&self, id: TraceId) -> Result<Option<Trace>, ClientError> {
+        let read = |body: Bytes| Trace::try_from(read_json::<TraceLine>(body)?);
+        match self.get(&format!("traces/{id}"), &(), JSON, read).await {
+            Err(ClientError::Refused { status: StatusCode::NOT_FOUND, .. }) => Ok(None),
+            answer => answer.map(Some),
+        }
+    }
+
+    /// Relative times are fixed now, so that they do not move from page to page.
+    pub fn export(&self, selection: Selection) -> Export {
+        let now_ns = jiff::Timestamp::now().as_nanosecond() as i64;
+        let [since, until] =
+            [selection.since, selection.until].map(|time| Some(Moment::UnixNs(time?.unix_ns(now_ns).max(0))));
+        Export { client: self.clone(), selection: Selection { since, until, ..selection }, has_begun: false }
+    }
+
+    async fn json<T: DeserializeOwned>(&self, route: &str, query: &impl Serialize) -> Result<T, ClientError> {
+        self.get(route, query, JSON, read_json).await
+    }
+
+    /// Asks each node once, beginning with the one that answered last.
+    async fn get<T>(
+        &self,
+        route: &str,
+        query: &impl Serialize,
+        media_type: &str,
+        read: fn(Bytes) -> Result<T, String>,
+    ) -> Result<T, ClientError> {
+        let urls = self.urls.as_slice();
+        let (mut causes, mut any_listening) = (Vec::new(), false);
+        for (index, url) in urls.iter().enumerate().cycle().skip(self.current.load(Relaxed)).take(urls.len()) {
+            let request = self.http.get(format!("{url}/api/v1/{route}")).query(query);
+            let cause = match ask(request, media_type).await.and_then(|body| read(body).map_err(Miss::NoAnswer)) {
+                Ok(answer) => {
+                    self.current.store(index, Relaxed);
+                    return Ok(answer);
+                }
+                Err(Miss::Refused(status, message)) => return Err(ClientError::Refused { status, message }),
+                Err(Miss::NotListening(cause)) => cause,
+                Err(Miss::NoAnswer(cause)) => {
+                    any_listening = true;
+                    cause
+                }
+            };
+            causes.push(format!("{url}: {cause}"));
+        }
+        Err(ClientError::Unanswered { causes, any_listening })
+    }
+}
+
+async fn ask(request: reqwest::RequestBuilder, media_type: &str) -> Result<Bytes, Miss> {
+    let response = request.header(ACCEPT, media_type).timeout(ANSWER_WITHIN).send().await?;
+    let (status, url) = (response.status(), response.url().origin().ascii_serialization());
+    let is_as_asked = response.headers().get(CONTENT_TYPE).is_some_and(|given| given == media_type);
+    let body = response.bytes().await?;
+    if status.is_success() {
+        let stranger = || format!("{url} is not a node of reqpath {}", env!("CARGO_PKG_VERSION"));
+        return if is_as_asked { Ok(body) } else { Err(Miss::Refused(status, stranger())) };
+    }
+    let quoted = || String::from_utf8_lossy(&body).trim().chars().take(QUOTED_CHARACTERS_MAX).collect::<String>();
+    let ours = serde_json::from_slice::<Problem>(&body).map(|problem| problem.error);
+    if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
+        return Err(Miss::NoAnswer(ours.unwrap_or_else(|_| format!("{status} {:?}", quoted()))));
+    }
+    Err(Miss::Refused(status, ours.unwrap_or_else(|_| format!("{url} answered {status} {:?}", quoted()))))
+}
+
+fn read_json<T: DeserializeOwned>(body: Bytes) -> Result<T, String> {
+    serde_json::from_slice(&body).map_err(|cause| format!("unreadable answer: {cause}"))
+}
+
+/// Every selected trace exactly once, in the order in which they became final.
+pub struct Export {
+    client: Client,
+    selection: Selection,
+    has_begun: bool,
+}
+
+impl Export {
+    /// Waits up to a minute for a cluster in trouble. After an error or a cancellation it may be called again, and
+    /// loses nothing. Past a page that is `caught_up`, it gives the traces that have become final since.
+    pub async fn next_page(&mut self) -> Result<ExportPage, ClientError> {
+        let read = |body: Bytes| postcard::from_bytes(&body).map_err(|cause| format!("unreadable page: {cause}"));
+        let give_up = Instant::now() + EXPORT_PATIENCE;
+        let page: ExportPage = loop {
+            match self.client.get("export", &self.selection, BINARY_PAGE, read).await {
+                // Addresses at which nothing has ever listened are more likely mistyped than recovering.
+                Err(ClientError::Unanswered { any_listening, .. })
+                    if (any_listening || self.has_begun) && Instant::now() < give_up =>
+                {
+                    self.has_begun = true;
+                    sleep(EXPORT_RETRY_PAUSE).await;
+                }
+                answer => break answer?,
+            }
+        };
+        self.has_begun = true;
+        self.selection.after = Some(page.next.to_string());
+        Ok(page)
+    }
+}

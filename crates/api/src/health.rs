@@ -1,0 +1,40 @@
+//! What the API needs from a node, beside its traces.
+
+use async_trait::async_trait;
+use reqpath_assemble::ClockReport;
+use reqpath_link::InstanceReport;
+use reqpath_records::Name;
+use reqpath_records::status::Status;
+
+/// All but `measures` speak for the whole cluster. An error says why there is no answer for now.
+#[async_trait]
+pub trait Health: Send + Sync + 'static {
+    async fn status(&self) -> Result<Status, String>;
+
+    /// Every instance, without its plans.
+    async fn instances(&self) -> Result<Vec<InstanceReport>, String>;
+
+    /// One host's instances, with their plans.
+    async fn plans(&self, host: Name) -> Result<Vec<InstanceReport>, String>;
+
+    async fn clocks(&self) -> Result<Vec<ClockReport>, String>;
+
+    /// This node's own counters and queue lengths, for `/metrics`.
+    fn measures(&self) -> Vec<Measure>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Measure {
+    /// Without the prefix `reqpath_`, and for a counter without the suffix `_total`.
+    pub name: &'static str,
+    /// A sentence without its full stop.
+    pub help: &'static str,
+    pub kind: MeasureKind,
+    pub value: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MeasureKind {
+    Counter,
+    Gauge,
+}

@@ -1,0 +1,45 @@
+//! What a node serves to people and tools: our own API under `/api/v1`, Jaeger's, `/metrics` and the web UI.
+
+mod assets;
+mod client;
+mod health;
+mod metrics;
+mod problem;
+mod sources;
+pub mod text;
+mod time;
+pub mod v1;
+
+use std::sync::Arc;
+
+use axum::Router;
+use reqpath_store::Traces;
+use tower_http::CompressionLevel;
+use tower_http::compression::CompressionLayer;
+
+pub use client::{Client, ClientError, Export};
+pub use health::{Health, Measure, MeasureKind};
+pub use time::{Length, Moment, Period};
+
+use sources::Sources;
+
+/// All routes of a node. It has no fallback, so others can be merged with it.
+pub fn router(traces: Arc<dyn Traces>, health: Arc<dyn Health>) -> Router {
+    routes(Sources::new(traces, Some(health)))
+}
+
+/// The same for traces with no cluster behind them. Relative times count back from the newest trace.
+pub fn router_without_cluster(traces: Arc<dyn Traces>) -> Router {
+    routes(Sources::new(traces, None))
+}
+
+fn routes(sources: Sources) -> Router {
+    let sources = Arc::new(sources);
+    Router::new()
+        .merge(v1::routes())
+        .merge(metrics::routes())
+        .route_layer(axum::middleware::from_fn_with_state(sources.clone(), metrics::time_request))
+        .merge(assets::routes())
+        .layer(CompressionLayer::new().quality(CompressionLevel::Fastest))
+        .with_state(sources)
+}

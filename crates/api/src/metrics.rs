@@ -1,0 +1,193 @@
+//! `/metrics`, for Prometheus. Every node reports the whole cluster's figures, and its own.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use axum::Router;
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use reqpath_assemble::ClockReport;
+use reqpath_link::InstanceReport;
+use reqpath_records::Name;
+use reqpath_records::status::{AgentState, Ledger, NodeState, Status};
+use tokio::time::Instant;
+
+use crate::MeasureKind::{self, Counter as Total, Gauge as Level};
+use crate::problem::Problem;
+use crate::sources::{Shared, Sources, in_time};
+use crate::v1::ProcessUse;
+
+/// How many of the least accurate instances get a series of their own.
+const NAMED_INSTANCES_MAX: usize = 100;
+
+type Labels = Vec<(&'static str, String)>;
+
+#[derive(Clone)]
+pub(crate) struct RequestTimes(Family<Labels, Histogram, fn() -> Histogram>);
+
+impl Default for RequestTimes {
+    fn default() -> Self {
+        RequestTimes(Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 4.0, 8))))
+    }
+}
+
+pub(crate) fn routes() -> Router<Arc<Sources>> {
+    Router::new().route("/metrics", get(scrape))
+}
+
+pub(crate) async fn time_request(State(sources): Shared, route: MatchedPath, request: Request, next: Next) -> Response {
+    let began = Instant::now();
+    let response = next.run(request).await;
+    let labels = vec![("route", route.as_str().to_owned()), ("code", response.status().as_str().to_owned())];
+    sources.request_times.0.get_or_create(&labels).observe(began.elapsed().as_secs_f64());
+    response
+}
+
+async fn scrape(State(sources): Shared) -> Result<Response, Problem> {
+    let health = sources.health()?;
+    let (status, instances, clocks) =
+        tokio::join!(in_time(health.status()), in_time(health.instances()), in_time(health.clocks()));
+    let mut page = Page(Registry::with_prefix("reqpath"));
+    let reached = status.is_ok() && instances.is_ok() && clocks.is_ok();
+    page.one(Level, "cluster_reachable", "Whether this node could gather the cluster's figures", f64::from(reached));
+    status.iter().for_each(|status| page.status(status));
+    instances.into_iter().for_each(|instances| page.instances(instances));
+    clocks.iter().for_each(|clocks| page.clocks(clocks));
+    page.process(ProcessUse::now());
+    for measure in health.measures() {
+        page.one(measure.kind, measure.name, measure.help, measure.value);
+    }
+    page.0.register("api_request_seconds", "How long this node took to answer", sources.request_times.0.clone());
+
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &page.0).expect("a string takes any text");
+    Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text).into_response())
+}
+
+struct Page(Registry);
+
+impl Page {
+    fn many(&mut self, kind: MeasureKind, name: &str, help: &str, series: impl IntoIterator<Item = (Labels, f64)>) {
+        let series = series.into_iter();
+        match kind {
+            Total => {
+                let family = Family::<Labels, Counter<f64, AtomicU64>>::default();
+                series.for_each(|(labels, value)| _ = family.get_or_create(&labels).inc_by(value));
+                self.0.register(name, help, family);
+            }
+            Level => {
+                let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
+                series.for_each(|(labels, value)| _ = family.get_or_create(&labels).inc_by(value));
+                self.0.register(name, help, family);
+            }
+        }
+    }
+
+    fn one(&mut self, kind: MeasureKind, name: &str, help: &str, value: f64) {
+        self.many(kind, name, help, [(Labels::new(), value)]);
+    }
+
+    /// Every state has a series, so that a rule sees a zero and not a gap.
+    fn by_state<S: PartialEq + std::fmt::Debug>(&mut self, name: &str, help: &str, states: &[S], found: Vec<S>) {
+        let series = states.iter().map(|state| {
+            let label = ("state", format!("{state:?}").to_lowercase());
+            (vec![label], found.iter().filter(|found| *found == state).count() as f64)
+        });
+        self.many(Level, name, help, series);
+    }
+
+    fn by_reason(&mut self, name: &str, help: &str, counts: &BTreeMap<Name, u64>) {
+        let series = counts.iter().map(|(reason, &count)| (vec![("reason", reason.to_string())], count as f64));
+        self.many(Total, name, help, series);
+    }
+
+    fn status(&mut self, status: &Status) {
+        let node_states = [NodeState::Working, NodeState::Draining, NodeState::Benched, NodeState::Down];
+        self.by_state(
+            "nodes",
+            "Nodes of the cluster",
+            &node_states,
+            status.nodes.iter().map(|node| node.state).collect(),
+        );
+        let agent_states = [AgentState::Prompt, AgentState::Late, AgentState::Silent, AgentState::Stopped];
+        self.by_state("agents", "Agents", &agent_states, status.agents.iter().map(|agent| agent.state).collect());
+        self.one(Level, "lag_seconds", "How far linking is behind the agents", status.lag_ms as f64 / 1e3);
+        let storage = &status.storage;
+        for (name, help, value) in [
+            ("blobs", "Stored files", storage.blobs),
+            ("blobs_short_of_copies", "Files with fewer copies than they should have", storage.blobs_short_of_copies),
+            ("blobs_unreachable", "Files with no copy on a live node", storage.blobs_unreachable),
+            ("stored_bytes", "The size of one copy of all files", storage.bytes),
+            ("trace_bytes", "The size of one copy of the final traces", storage.trace_bytes),
+        ] {
+            self.one(Level, name, help, value as f64);
+        }
+        self.ledger(&status.ledger);
+    }
+
+    fn ledger(&mut self, ledger: &Ledger) {
+        for (kind, name, help, spans) in [
+            (Total, "spans_captured", "Spans that agents captured", ledger.captured),
+            (Total, "spans_stored", "Spans that the cluster made durable", ledger.stored),
+            (Total, "spans_dropped", "Spans that agents dropped", ledger.dropped),
+            (Total, "spans_refused", "Spans that the cluster refused", ledger.refused),
+            (Total, "spans_expired", "Spans that retention removed", ledger.expired),
+            (Level, "spans_in_flight", "Spans that agents still hold", ledger.in_flight),
+            (Level, "spans_pending", "Stored spans that are not yet in a final trace", ledger.pending),
+            (Level, "spans_in_traces", "Spans in stored final traces", ledger.in_traces),
+        ] {
+            self.one(kind, name, help, spans as f64);
+        }
+        self.one(Level, "ledger_adds_up", "Whether every captured span is accounted for", f64::from(ledger.adds_up()));
+        self.by_reason("spans_dropped_by_reason", "Spans that agents dropped", &ledger.dropped_by_reason);
+        self.by_reason("spans_refused_by_reason", "Spans that the cluster refused", &ledger.refused_by_reason);
+        self.by_reason("unseen", "Losses that never became spans, each in its own unit", &ledger.unseen);
+    }
+
+    fn instances(&mut self, mut reports: Vec<InstanceReport>) {
+        self.one(Level, "instances", "Processes whose calls are being linked", reports.len() as f64);
+        reports.retain(|report| report.below_floor);
+        self.one(
+            Level,
+            "instances_below_floor",
+            "Those expected to have under 90% of links right",
+            reports.len() as f64,
+        );
+        let accuracy = |report: &InstanceReport| f64::from(report.expected_accuracy.unwrap_or(0.0));
+        reports.sort_by(|a, b| accuracy(a).total_cmp(&accuracy(b)));
+        let series = reports.iter().take(NAMED_INSTANCES_MAX).map(|report| {
+            // Prometheus keeps the label `instance` for the scraped node.
+            let names = [
+                ("host", report.instance.host()),
+                ("service", report.instance.service()),
+                ("process", report.instance.name()),
+            ];
+            (names.map(|(label, name)| (label, name.to_string())).to_vec(), accuracy(report))
+        });
+        self.many(
+            Level,
+            "instance_expected_accuracy_ratio",
+            "The share of links expected right, where under 90%",
+            series,
+        );
+    }
+
+    fn clocks(&mut self, clocks: &[ClockReport]) {
+        let far_off = clocks.iter().filter(|clock| clock.far_off).count();
+        self.one(Level, "clocks_far_off", "Hosts whose clock is far from cluster time", far_off as f64);
+    }
+
+    fn process(&mut self, used: ProcessUse) {
+        self.one(Total, "process_cpu_seconds", "CPU time that this node has used", used.cpu_seconds);
+        self.one(Level, "process_resident_memory_bytes", "Memory that this node holds", used.resident_bytes as f64);
+    }
+}

@@ -1,0 +1,70 @@
+//! Why a request has no answer.
+
+use axum::Json;
+use axum::extract::FromRequestParts;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use reqpath_store::QueryError;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Comes with status 400 for a wrong question, 404 for a thing that is not stored, or 503 for data out of reach.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub(crate) struct Problem {
+    #[serde(skip)]
+    pub status: StatusCode,
+    pub error: String,
+}
+
+pub(crate) type Answer<T> = Result<Json<T>, Problem>;
+
+impl Problem {
+    pub fn invalid(error: impl ToString) -> Self {
+        Problem { status: StatusCode::BAD_REQUEST, error: error.to_string() }
+    }
+
+    pub fn not_found(error: impl ToString) -> Self {
+        Problem { status: StatusCode::NOT_FOUND, error: error.to_string() }
+    }
+
+    pub fn unavailable(error: impl ToString) -> Self {
+        Problem { status: StatusCode::SERVICE_UNAVAILABLE, error: error.to_string() }
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        (self.status, Json(self)).into_response()
+    }
+}
+
+impl From<QueryError> for Problem {
+    fn from(error: QueryError) -> Self {
+        match error {
+            QueryError::Invalid(_) => Problem::invalid(error),
+            QueryError::Unavailable(_) => Problem::unavailable(error),
+        }
+    }
+}
+
+impl From<QueryRejection> for Problem {
+    fn from(rejection: QueryRejection) -> Self {
+        Problem::invalid(rejection.body_text().trim_start_matches("Failed to deserialize query string: "))
+    }
+}
+
+impl From<PathRejection> for Problem {
+    fn from(rejection: PathRejection) -> Self {
+        Problem::invalid(rejection.body_text())
+    }
+}
+
+/// Like axum's, but a refusal is a [`Problem`].
+#[derive(FromRequestParts)]
+#[from_request(via(axum::extract::Query), rejection(Problem))]
+pub(crate) struct Query<T>(pub T);
+
+#[derive(FromRequestParts)]
+#[from_request(via(axum::extract::Path), rejection(Problem))]
+pub(crate) struct Path<T>(pub T);

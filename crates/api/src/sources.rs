@@ -1,0 +1,127 @@
+//! What the routes read from, and how far its answers can be trusted just now.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use reqpath_records::status::{AgentState, Status};
+use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS};
+use reqpath_store::{Partial, Traces};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
+use utoipa::ToSchema;
+
+use crate::metrics::RequestTimes;
+use crate::problem::Problem;
+use crate::{Health, Period};
+
+/// The status of a large fleet is costly to gather, so questions share one for this long.
+const PULSE_LIFE: Duration = Duration::from_secs(1);
+const HEALTH_ANSWER_WITHIN: Duration = Duration::from_secs(4);
+/// Linking that is less far behind than this is keeping up.
+const USUAL_LAG_MS: u64 = 3_000;
+
+pub(crate) type Shared = State<Arc<Sources>>;
+
+pub(crate) struct Sources {
+    pub traces: Arc<dyn Traces>,
+    pub request_times: RequestTimes,
+    health: Option<Arc<dyn Health>>,
+    pulse: Mutex<Option<(Instant, Pulse)>>,
+}
+
+impl Sources {
+    pub fn new(traces: Arc<dyn Traces>, health: Option<Arc<dyn Health>>) -> Self {
+        Sources { traces, health, request_times: RequestTimes::default(), pulse: Mutex::default() }
+    }
+
+    pub fn health(&self) -> Result<&dyn Health, Problem> {
+        self.health
+            .as_deref()
+            .ok_or_else(|| Problem::not_found("these traces come from a file, so there is no cluster"))
+    }
+
+    pub async fn pulse(&self) -> Result<Pulse, Problem> {
+        let Some(health) = &self.health else {
+            let newest_ns = self.traces.time_range().await?.map_or(0, |(_, newest_ns)| newest_ns);
+            return Ok(Pulse { now_ns: newest_ns.saturating_add(1), ..Pulse::default() });
+        };
+        let mut kept = self.pulse.lock().await;
+        if let Some((taken, pulse)) = kept.as_ref().filter(|(taken, _)| taken.elapsed() < PULSE_LIFE) {
+            return Ok(Pulse { now_ns: pulse.now_ns + taken.elapsed().as_nanos() as i64, ..pulse.clone() });
+        }
+        let pulse = match in_time(health.status()).await {
+            Ok(status) => Pulse::of(&status),
+            Err(_) => {
+                Pulse { now_ns: jiff::Timestamp::now().as_nanosecond() as i64, unknown: true, ..Pulse::default() }
+            }
+        };
+        *kept = Some((Instant::now(), pulse.clone()));
+        Ok(pulse)
+    }
+
+    /// From the oldest trace to the newest.
+    pub async fn stored(&self) -> Result<Option<Period>, Problem> {
+        let range = self.traces.time_range().await?;
+        Ok(range.map(|(oldest_ns, newest_ns)| Period::around(oldest_ns, newest_ns.saturating_add(1))))
+    }
+}
+
+/// Health matters most when the cluster is unwell, so it is never waited for long.
+pub(crate) async fn in_time<T>(answer: impl Future<Output = Result<T, String>>) -> Result<T, Problem> {
+    let answer = timeout(HEALTH_ANSWER_WITHIN, answer).await;
+    answer.map_err(|_| Problem::unavailable("the cluster did not answer in time"))?.map_err(Problem::unavailable)
+}
+
+/// The cluster's time, and who is behind it.
+#[derive(Clone, Default)]
+pub(crate) struct Pulse {
+    pub now_ns: i64,
+    late_by_ms: Vec<u64>,
+    silent_for_ms: Vec<u64>,
+    lag_ms: u64,
+    unknown: bool,
+}
+
+/// Whether an answer may lack traces, and why.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Coverage {
+    /// Such as `2 agents are late`. Empty unless the answer may be partial.
+    pub partial_because: Vec<String>,
+}
+
+impl Pulse {
+    fn of(status: &Status) -> Self {
+        let lags_ms =
+            |state| status.agents.iter().filter(|agent| agent.state == state).map(|agent| agent.lag_ms).collect();
+        Pulse {
+            now_ns: status.now_ns,
+            late_by_ms: lags_ms(AgentState::Late),
+            silent_for_ms: lags_ms(AgentState::Silent),
+            lag_ms: status.lag_ms,
+            unknown: false,
+        }
+    }
+
+    pub fn coverage(&self, period: Period, partial: Option<&Partial>) -> Coverage {
+        // A request that began in the period may still have been running a little after it.
+        let age_ms = (self.now_ns - FINAL_WITHIN_NS) / MILLISECOND_NS - period.until_ms;
+        let reaches_period = |lag_ms: u64| lag_ms as i64 > age_ms;
+        let agents =
+            |lags_ms: &[u64], state: &str| match lags_ms.iter().filter(|&&lag_ms| reaches_period(lag_ms)).count() {
+                0 => None,
+                1 => Some(format!("1 agent is {state}")),
+                many => Some(format!("{many} agents are {state}")),
+            };
+        let is_behind = self.lag_ms > USUAL_LAG_MS && reaches_period(self.lag_ms);
+        let causes = [
+            agents(&self.late_by_ms, "late"),
+            agents(&self.silent_for_ms, "silent"),
+            is_behind.then(|| format!("linking is {} s behind", self.lag_ms / 1000)),
+            self.unknown.then(|| "the cluster's status is out of reach".to_owned()),
+            partial.map(|partial| format!("some stored traces are out of reach ({})", partial.cause)),
+        ];
+        Coverage { partial_because: causes.into_iter().flatten().collect() }
+    }
+}

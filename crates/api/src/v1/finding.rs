@@ -1,0 +1,135 @@
+//! The one sentence that an overview comes to.
+//!
+//! News comes first: failures that have risen, then added time, and only then failures that were there before. So a
+//! service that always fails a little does not hide the one that broke a minute ago.
+
+use std::collections::BTreeMap;
+
+use reqpath_records::TraceId;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::overview::Totals;
+use super::{FailureGroup, Place, Slowdown};
+use crate::text::{counted, duration, percent, rate};
+
+// The thresholds are judgement, not measurement. The tables below the finding show everything either way.
+/// Failures have risen at this many times the earlier rate, if chance cannot explain it.
+const RISEN_FACTOR: f64 = 2.0;
+const CHANCE_DEVIATIONS: f64 = 3.0;
+/// A rise that makes up less of all failures than this is not the news.
+const RISEN_SHARE_MIN: f64 = 0.1;
+/// Requests are slow at this many times the earlier mean, if there are enough of them to tell.
+const SLOW_FACTOR: f64 = 1.5;
+const SLOW_REQUESTS_MIN: u64 = 30;
+/// Steady failures are still a finding at this share of requests.
+const STEADY_FAILED_SHARE_MIN: f64 = 0.01;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Mood {
+    Failing,
+    Slow,
+    Calm,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Finding {
+    pub mood: Mood,
+    /// The guilty service, and its method that has the largest part.
+    pub place: Option<Place>,
+    /// Goes on from the service's name, if there is one.
+    pub headline: String,
+    pub detail: String,
+    #[schema(value_type = Option<String>)]
+    pub example: Option<TraceId>,
+}
+
+impl Finding {
+    pub(super) fn of(now: &Totals, before: Option<&Totals>, failures: &[FailureGroup], slowdowns: &[Slowdown]) -> Self {
+        let suspects = by_service(failures, |group| &group.place, |group| group.share);
+        let risen = suspects.iter().find(|suspect| suspect.share >= RISEN_SHARE_MIN && has_risen(&suspect.groups));
+        let is_slow = before.is_some_and(|before| {
+            now.requests.calls.min(before.requests.calls) >= SLOW_REQUESTS_MIN
+                && now.mean_ns as f64 > before.mean_ns as f64 * SLOW_FACTOR
+        });
+        let slowest = by_service(slowdowns, |it| &it.place, |it| it.share).into_iter().next().filter(|_| is_slow);
+        let fails_often = now.requests.failed as f64 >= now.requests.calls as f64 * STEADY_FAILED_SHARE_MIN;
+        let steady = suspects.first().filter(|_| fails_often || before.is_none());
+        match (risen, slowest, steady) {
+            (Some(suspect), ..) | (None, None, Some(suspect)) => failing(now, suspect),
+            (None, Some(suspect), _) => slow(&suspect),
+            (None, None, None) => calm(now),
+        }
+    }
+}
+
+/// One service's groups, the largest first.
+struct Suspect<'a, Group> {
+    groups: Vec<&'a Group>,
+    share: f64,
+}
+
+/// The largest share first. The groups must come in that order too.
+fn by_service<G>(groups: &[G], place: fn(&G) -> &Place, share: fn(&G) -> f64) -> Vec<Suspect<'_, G>> {
+    let mut services = BTreeMap::new();
+    for group in groups {
+        let suspect = services.entry(&place(group).service).or_insert(Suspect { groups: Vec::new(), share: 0.0 });
+        suspect.groups.push(group);
+        suspect.share = (suspect.share + share(group)).min(1.0);
+    }
+    let mut suspects: Vec<_> = services.into_values().collect();
+    suspects.sort_by(|a, b| b.share.total_cmp(&a.share));
+    suspects
+}
+
+fn has_risen(groups: &[&FailureGroup]) -> bool {
+    let seen: f64 = groups.iter().map(|group| group.requests).sum();
+    let expected =
+        groups.iter().map(|group| Some(group.requests * group.baseline_per_second? / group.per_second.max(1e-9)));
+    expected
+        .sum::<Option<f64>>()
+        .is_some_and(|expected| seen > expected * RISEN_FACTOR + CHANCE_DEVIATIONS * (expected + 1.0).sqrt())
+}
+
+fn within(place: &Place) -> String {
+    if place.outgoing { format!("its outgoing call {}", place.method) } else { place.method.clone() }
+}
+
+fn failing(now: &Totals, suspect: &Suspect<FailureGroup>) -> Finding {
+    let worst = suspect.groups[0];
+    let before = worst.baseline_per_second.map_or(String::new(), |before| format!(", against {} before", rate(before)));
+    let unseen =
+        if worst.place.outgoing { " The other side was not seen to fail, so the cause may lie beyond it." } else { "" };
+    Finding {
+        mood: Mood::Failing,
+        place: Some(worst.place.clone()),
+        headline: format!("is where {} of {} began", percent(suspect.share), counted(now.requests.failed, "failure")),
+        detail: format!("Most often in {}, at {}{before}.{unseen}", within(&worst.place), rate(worst.per_second)),
+        example: worst.examples.first().copied(),
+    }
+}
+
+fn slow(suspect: &Suspect<Slowdown>) -> Finding {
+    let place = &suspect.groups[0].place;
+    let added_ns = suspect.groups.iter().map(|slowdown| slowdown.added_ns).sum();
+    Finding {
+        mood: Mood::Slow,
+        place: Some(place.clone()),
+        headline: format!("adds {} to the average request", duration(added_ns)),
+        detail: format!("That is {} of all added time, most of it in {}.", percent(suspect.share), within(place)),
+        example: None,
+    }
+}
+
+fn calm(now: &Totals) -> Finding {
+    let requests = counted(now.requests.calls, "request");
+    let (headline, detail) = match (now.requests.calls, now.requests.failed) {
+        (0, _) => ("No requests in this period", String::new()),
+        (_, 0) => ("Nothing is failing or slower than before", format!("None of {requests} failed.")),
+        (_, failed) => {
+            ("Nothing new is failing or slow", format!("{failed} of {requests} failed, which is no clear rise."))
+        }
+    };
+    Finding { mood: Mood::Calm, place: None, headline: headline.into(), detail, example: None }
+}

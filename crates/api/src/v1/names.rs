@@ -1,0 +1,49 @@
+use std::collections::BTreeSet;
+
+use axum::Json;
+use axum::extract::State;
+use reqpath_records::Name;
+use reqpath_store::Operation;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use crate::problem::{Answer, Problem, Query};
+use crate::sources::{Shared, Sources};
+
+impl Sources {
+    /// Those of one service, or of all.
+    pub(crate) async fn operations(&self, service: Option<&str>) -> Result<Vec<Operation>, Problem> {
+        let mut operations = self.traces.services(i64::MIN, i64::MAX).await?.operations;
+        operations.retain(|operation| service.is_none_or(|service| operation.service.as_str() == service));
+        Ok(operations)
+    }
+
+    pub(crate) async fn service_names(&self) -> Result<BTreeSet<Name>, Problem> {
+        Ok(self.operations(None).await?.iter().map(|operation| operation.service).collect())
+    }
+
+    pub(crate) async fn method_names(&self, service: Option<&str>) -> Result<BTreeSet<Name>, Problem> {
+        Ok(self.operations(service).await?.iter().map(|operation| operation.method).collect())
+    }
+}
+
+/// The names of all services in stored traces
+#[utoipa::path(get, path = "/api/v1/services",
+    responses((status = OK, body = Vec<String>), (status = "default", body = Problem)))]
+pub(super) async fn services(State(sources): Shared) -> Answer<BTreeSet<Name>> {
+    sources.service_names().await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct MethodsQuery {
+    /// Only those that this service serves or calls
+    service: Option<String>,
+}
+
+/// The names of all methods in stored traces
+#[utoipa::path(get, path = "/api/v1/methods", params(MethodsQuery),
+    responses((status = OK, body = Vec<String>), (status = "default", body = Problem)))]
+pub(super) async fn methods(State(sources): Shared, Query(query): Query<MethodsQuery>) -> Answer<BTreeSet<Name>> {
+    sources.method_names(query.service.as_deref()).await.map(Json)
+}

@@ -1,0 +1,94 @@
+use std::net::IpAddr;
+
+use axum::Json;
+use axum::extract::State;
+use reqpath_records::{MILLISECOND_NS, SECOND_NS, TraceId};
+use reqpath_store::{Filter, Search};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Coverage, Place, Selection};
+use crate::problem::{Answer, Problem, Query};
+use crate::sources::Shared;
+use crate::{Length, Period};
+
+const USUAL_PERIOD: Length = Length(15 * 60 * SECOND_NS);
+const USUAL_LIMIT: usize = 100;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Found {
+    pub period: Period,
+    /// Newest first.
+    pub traces: Vec<TraceSummary>,
+    /// If more may match, the `after` of the next page.
+    pub next: Option<String>,
+    pub coverage: Coverage,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TraceSummary {
+    #[schema(value_type = String)]
+    pub id: TraceId,
+    pub entry: Place,
+    pub start_ms: i64,
+    /// Null if the root's end was never seen.
+    pub duration_ns: Option<i64>,
+    pub status: u16,
+    #[schema(value_type = Option<String>)]
+    pub client: Option<IpAddr>,
+    pub spans: u32,
+    pub error_spans: u32,
+    pub complete: bool,
+    /// It is a timed-out, fire-and-forget or late part of another trace.
+    pub detached: bool,
+    pub first_failure: Option<FailureSummary>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FailureSummary {
+    pub place: Place,
+    pub reason: String,
+    pub confidence: f32,
+}
+
+impl From<reqpath_store::TraceSummary> for TraceSummary {
+    fn from(trace: reqpath_store::TraceSummary) -> Self {
+        TraceSummary {
+            id: trace.id,
+            entry: trace.entry.into(),
+            start_ms: trace.start_ns.div_euclid(MILLISECOND_NS),
+            duration_ns: trace.duration_ns,
+            status: trace.status,
+            client: trace.client,
+            spans: trace.spans,
+            error_spans: trace.error_spans,
+            complete: trace.complete,
+            detached: trace.caused,
+            first_failure: trace.failure.map(|failure| FailureSummary {
+                place: failure.operation.into(),
+                reason: failure.reason.to_string(),
+                confidence: failure.confidence,
+            }),
+        }
+    }
+}
+
+/// Search for traces
+///
+/// A trace must meet every condition. With no `since`, the last 15 minutes are searched.
+#[utoipa::path(get, path = "/api/v1/traces", params(Selection),
+    responses((status = OK, body = Found), (status = "default", body = Problem)))]
+pub(super) async fn search(State(sources): Shared, Query(selection): Query<Selection>) -> Answer<Found> {
+    let pulse = sources.pulse().await?;
+    let period = Period::asked(selection.since, selection.until, USUAL_PERIOD, pulse.now_ns)?;
+    let asked = selection.filter(pulse.now_ns)?;
+    let filter = Filter { from_ns: asked.from_ns.or(Some(period.since_ns())), ..asked };
+    let search = Search { filter, limit: selection.limit.unwrap_or(USUAL_LIMIT), after: selection.cursor()? };
+    let answer = sources.traces.search(&search).await?;
+    Ok(Json(Found {
+        period,
+        traces: answer.traces.into_iter().map(Into::into).collect(),
+        next: answer.next.map(String::from),
+        coverage: pulse.coverage(period, answer.partial.as_ref()),
+    }))
+}

@@ -1,0 +1,104 @@
+use std::net::IpAddr;
+use std::str::FromStr;
+
+use reqpath_store::Filter;
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
+
+use crate::problem::Problem;
+use crate::{Length, Moment};
+
+/// Which traces to search or export. The same words are parameters of the API and options of the commands.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams, clap::Args)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Selection {
+    /// Began at or after this time: `15m` (ago), RFC 3339, or Unix time
+    #[arg(long, value_name = "TIME")]
+    #[param(value_type = Option<String>)]
+    pub since: Option<Moment>,
+    /// Began before this time
+    #[arg(long, value_name = "TIME")]
+    #[param(value_type = Option<String>)]
+    pub until: Option<Moment>,
+    /// Passes through this service
+    #[arg(long)]
+    pub service: Option<String>,
+    /// Has a span with this method, in that service if one is given
+    #[arg(long)]
+    pub method: Option<String>,
+    /// Entered at this service
+    #[arg(long, value_name = "SERVICE")]
+    pub entry_service: Option<String>,
+    /// Entered with this method
+    #[arg(long, value_name = "METHOD")]
+    pub entry_method: Option<String>,
+    /// Passes through this instance
+    #[arg(long)]
+    pub instance: Option<String>,
+    /// Took at least this long, such as `250ms`
+    #[arg(long, value_name = "DURATION")]
+    pub min_duration: Option<Length>,
+    /// Took at most this long
+    #[arg(long, value_name = "DURATION")]
+    pub max_duration: Option<Length>,
+    /// Failed, or did not. An error that was handled is no failure
+    #[arg(long, num_args = 0..=1, default_missing_value = "true")]
+    pub failed: Option<bool>,
+    /// First failed in this service
+    #[arg(long, value_name = "SERVICE")]
+    pub failure_service: Option<String>,
+    /// First failed in this method
+    #[arg(long, value_name = "METHOD")]
+    pub failure_method: Option<String>,
+    /// Was called from this IP address
+    #[arg(long, value_name = "ADDRESS")]
+    #[param(value_type = Option<String>)]
+    pub client: Option<IpAddr>,
+    /// Is complete, or is not
+    #[arg(long, num_args = 0..=1, default_missing_value = "true")]
+    pub complete: Option<bool>,
+    /// The size of a page: traces for a search (100, at most 2,000), spans for an export (50,000, at most 200,000)
+    #[arg(skip)]
+    pub limit: Option<usize>,
+    /// The `next` of the previous page
+    #[arg(skip)]
+    pub after: Option<String>,
+}
+
+impl Selection {
+    pub(crate) fn filter(&self, now_ns: i64) -> Result<Filter, Problem> {
+        let Selection {
+            service, method, entry_service, entry_method, instance, failure_service, failure_method, ..
+        } = self.clone();
+        let [from_ns, until_ns] = [self.since, self.until].map(|moment| moment.map(|moment| moment.unix_ns(now_ns)));
+        let [duration_ns_min, duration_ns_max] =
+            [self.min_duration, self.max_duration].map(|length| length.map(|length| length.0));
+        if from_ns.zip(until_ns).is_some_and(|(from_ns, until_ns)| from_ns >= until_ns) {
+            return Err(Problem::invalid("`since` must be before `until`"));
+        }
+        if duration_ns_min.zip(duration_ns_max).is_some_and(|(min, max)| min > max) {
+            return Err(Problem::invalid("`min_duration` must not exceed `max_duration`"));
+        }
+        Ok(Filter {
+            from_ns,
+            until_ns,
+            service,
+            method,
+            entry_service,
+            entry_method,
+            instance,
+            duration_ns_min,
+            duration_ns_max,
+            failed: self.failed,
+            failure_service,
+            failure_method,
+            client: self.client.map(|address| address.to_canonical()),
+            complete: self.complete,
+        })
+    }
+
+    pub(crate) fn cursor<Cursor: FromStr<Err = String>>(&self) -> Result<Option<Cursor>, Problem> {
+        self.after.as_deref().map(str::parse).transpose().map_err(Problem::invalid)
+    }
+}

@@ -1,0 +1,44 @@
+// All state that is worth sharing lives in the address, after its `#`, so the UI also works behind a path prefix.
+
+/** @typedef {Record<string, string | number | boolean | null | undefined>} Parameters */
+/** @typedef {{ section: string, item: string | undefined, query: Record<string, string | undefined> }} Address */
+
+/** @returns {Address} */
+export function currentAddress() {
+  const url = new URL(`ui:/${location.hash.replace(/^#\/*/, "")}`);
+  const [, section, item] = url.pathname.split("/");
+  return { section, item, query: Object.fromEntries(url.searchParams) };
+}
+
+/** @param {Parameters} parameters */
+export function queryString(parameters) {
+  const given = Object.entries(parameters).filter(([, value]) => value != null && value !== "");
+  return given.length ? `?${new URLSearchParams(given.map(([name, value]) => [name, String(value)]))}` : "";
+}
+
+/** The address of another view, over the same period. @param {string} path @param {Parameters} parameters */
+export function linkTo(path, parameters = {}) {
+  const { since, until } = currentAddress().query;
+  return `#/${path}${queryString({ since, until, ...parameters })}`;
+}
+
+/** The address of this view with some parameters changed. @param {Parameters} changes */
+export function linkWith(changes) {
+  const { section, item, query } = currentAddress();
+  return linkTo(item ? `${section}/${item}` : section, { ...query, ...changes });
+}
+
+/** @param {string} link */
+export function go(link) {
+  location.hash = link;
+}
+
+/** Notes a change that the view has already drawn. @param {Parameters} changes */
+export function remember(changes) {
+  history.replaceState(null, "", linkWith(changes));
+}
+
+/** @param {number} sinceMs @param {number} untilMs */
+export function fixedPeriod(sinceMs, untilMs) {
+  return { since: new Date(sinceMs).toISOString(), until: new Date(untilMs).toISOString() };
+}

@@ -1,0 +1,36 @@
+import { queryString } from "./address.js";
+
+/** @typedef {import("schema").paths} Paths */
+/** @typedef {{ [Path in keyof Paths]: Path extends `/api/v1/${infer Route}` ? Route : never }[keyof Paths]} Route */
+/**
+ * @template {Route} R
+ * @typedef {Paths[`/api/v1/${R}`]["get"]["responses"][200] extends { content: { "application/json": infer Body } } ? Body : never} Answer
+ */
+
+const ANSWER_WITHIN_MS = 30_000;
+
+export class ApiError extends Error {
+  /** @param {number} status Zero if there was no answer. @param {string} message */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/**
+ * @template {Route} R
+ * @param {R} route
+ * @param {import("./address.js").Parameters} parameters `id` fills the route's `{id}`.
+ * @returns {Promise<Answer<R>>}
+ */
+export async function get(route, { id, ...parameters } = {}) {
+  const path = `api/v1/${route.replace("{id}", encodeURIComponent(String(id)))}${queryString(parameters)}`;
+  // A relative address would inherit a user name and password from the page's, and `fetch` refuses those.
+  const url = new URL(path, location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(ANSWER_WITHIN_MS) }).catch(() => {
+    throw new ApiError(0, "This node did not answer. Every other node of the cluster serves the same pages.");
+  });
+  if (response.ok) return response.json();
+  const isOurs = response.headers.get("content-type") === "application/json";
+  throw new ApiError(response.status, isOurs ? (await response.json()).error : await response.text());
+}

@@ -1,0 +1,60 @@
+import { linkTo, linkWith } from "../address.js";
+import { get } from "../api.js";
+import { h } from "../dom.js";
+import { count, counted, period } from "../format.js";
+import { card, chip, coverageNotice, empty, line, stack, toned } from "../widgets/blocks.js";
+import { filterForm, serviceField } from "../widgets/fields.js";
+import { figure, table } from "../widgets/table.js";
+import { TRAFFIC_COLUMNS } from "../widgets/traffic.js";
+import { drawing } from "./drawing.js";
+import { columnsAround, columnsOfFleet } from "./layout.js";
+
+/** @typedef {import("schema").ServiceMap} ServiceMap */
+
+const KEY = "Calls run left to right. Each box shows rate, failed share and 99th percentile; a dashed one has no agent.";
+
+/** @param {import("../address.js").Address} address */
+export async function mapView({ query }) {
+  const map = await get("map", { since: query.since, until: query.until });
+  const focus = query.service;
+  const whole = focus && h("a", { class: "button", href: linkWith({ service: null }) }, "Whole fleet");
+  if (!map.services.some(({ name }) => !focus || name === focus)) {
+    const title = focus ? `No calls to or from ${focus}` : "No calls in this period";
+    return stack(coverageNotice(map.coverage), card(null, null, empty(title, `Looked at ${period(map.period)}. Try a longer period.`, whole)));
+  }
+  const columns = focus ? columnsAround(map, focus) : columnsOfFleet(map);
+  const drawn = columns.flat().length;
+  const choice = focus ? "the nearest" : "those failing, then the busiest";
+  const hint = drawn < map.services.length ? `${count(drawn)} of ${counted(map.services.length, "service")}: ${choice}` : `all ${counted(drawn, "service")}`;
+  const traces = focus && h("a", { class: "button", href: linkTo("search", { service: focus }) }, "Its traces");
+  const finder = filterForm("Show", serviceField("Centre on service", "service", query), );
+  return stack(
+    coverageNotice(map.coverage),
+    h("div", { class: "toolbar" }, finder, line(traces, whole)),
+    card(focus ? `Around ${focus}` : "Service map", `${hint}; ${period(map.period)}`, drawing(map, columns, focus), h("p", { class: "legend" }, KEY)),
+    focus ? edgeCards(map, focus) : card("All services", null, servicesTable(map)),
+  );
+}
+
+/** @param {string} name */
+const serviceLink = (name) => h("a", { href: linkWith({ service: name }) }, name);
+
+/** @param {ServiceMap} map */
+function servicesTable({ services }) {
+  return table("Services", services, [
+    { title: "Service", sortBy: ({ name }) => name, cell: ({ name, unobserved }) => [serviceLink(name), " ", unobserved && chip("muted", "no agent")] },
+    figure("First failures", ({ first_failures }) => first_failures, count, "Requests whose failure began here"),
+    ...TRAFFIC_COLUMNS,
+  ], 20);
+}
+
+/** @param {ServiceMap} map @param {string} focus */
+function edgeCards({ edges }, focus) {
+  /** @param {string} title @param {"caller" | "callee"} near @param {"caller" | "callee"} far */
+  function side(title, near, far) {
+    const rows = edges.filter((edge) => edge[near] === focus);
+    const columns = [{ title: "Service", cell: (/** @type {import("schema").MapEdge} */ edge) => serviceLink(edge[far]) }, ...TRAFFIC_COLUMNS];
+    return card(title, "as the caller saw it", rows.length ? table(title, rows, columns) : toned("muted", "None observed."));
+  }
+  return h("div", { class: "columns" }, side("Called by", "callee", "caller"), side("Calls", "caller", "callee"));
+}

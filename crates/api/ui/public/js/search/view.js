@@ -1,0 +1,90 @@
+import { linkTo } from "../address.js";
+import { ApiError, get } from "../api.js";
+import { h, percentOf } from "../dom.js";
+import { clock, count, counted, dateTime, duration, period, words } from "../format.js";
+import { card, chip, coverageNotice, empty, notice, operationName, stack, toned } from "../widgets/blocks.js";
+import { choiceField, filterForm, operationFields, textField } from "../widgets/fields.js";
+import { logScale, plot, shareOfPeriod } from "../widgets/plot.js";
+import { figure, table } from "../widgets/table.js";
+
+/** @typedef {import("schema").TraceSummary} Summary */
+/** @typedef {import("../address.js").Address["query"]} Query */
+
+/** @param {import("../address.js").Address} address */
+export async function searchView({ query }) {
+  const results = await get("traces", query).then(
+    (found) => resultCards(found, query),
+    (error) => {
+      // A mistyped filter is shown beside the form, where it can be put right.
+      if (error instanceof ApiError && error.status === 400) return notice("bad", "Check the filters:", error.message);
+      throw error;
+    },
+  );
+  return stack(card(null, null, searchForm(query)), results);
+}
+
+/** @param {Query} query */
+function searchForm(query) {
+  return filterForm(
+    "Search",
+    operationFields(["Passes through service", "and method"], "", query),
+    operationFields(["First failed in service", "and method"], "failure_", query),
+    textField("Takes at least", "min_duration", query, "such as 250ms"),
+    textField("Takes at most", "max_duration", query, "such as 2s"),
+    textField("Client address", "client", query, "such as 203.0.113.7"),
+    choiceField("Outcome", "failed", query, [["", "any"], ["true", "failed"], ["false", "did not fail"]]),
+    choiceField("Completeness", "complete", query, [["", "any"], ["true", "complete"], ["false", "incomplete"]]),
+    choiceField("Order", "order", query, [["", "newest first"], ["slowest", "slowest first"]]),
+    choiceField("Show", "limit", query, [["", "100 traces"], ["1000", "1,000 traces"]]),
+  );
+}
+
+/** @param {import("schema").Found} found @param {Query} query */
+function resultCards({ traces, more, period: searched, coverage }, query) {
+  if (traces.length === 0) {
+    const advice = `Nothing from ${period(searched)} passes all the filters. Names must match exactly. Try a longer period.`;
+    const clear = h("a", { class: "button", href: linkTo("search") }, "Clear the filters");
+    return [coverageNotice(coverage), card(null, null, empty("No traces found", advice, clear))];
+  }
+  const title = more ? `The ${count(traces.length)} ${query.order ?? "newest"} matches` : counted(traces.length, "trace");
+  const hint = `${period(searched)}${more ? "; more match, so narrow the search or drag across the plot" : ""}`;
+  return [coverageNotice(coverage), card(title, hint, latencyPlot(traces), resultTable(traces))];
+}
+
+/** @param {Summary[]} traces */
+function latencyPlot(traces) {
+  const starts = traces.map(({ start_ms }) => start_ms);
+  const covered = { since_ms: Math.min(...starts) - 50, until_ms: Math.max(...starts) + 50 };
+  const scale = logScale(traces.map(({ duration_ns }) => duration_ns ?? 0));
+  const marks = traces.map((trace) =>
+    h("a", {
+      class: `dot ${trace.failed ? "bad" : ""}`,
+      href: linkTo(`trace/${trace.id}`),
+      title: `${trace.service} ${trace.method}, ${duration(trace.duration_ns)}`,
+      // The table below holds the same links.
+      tabindex: -1,
+      style: { left: percentOf(shareOfPeriod(covered, trace.start_ms)), bottom: percentOf(scale.share(trace.duration_ns ?? 0)) },
+    }),
+  );
+  return plot({ label: "Duration of each trace over time", period: covered, scale, format: duration, marks });
+}
+
+/** @param {Summary} trace */
+function outcome({ failed, first_failure: first, complete }) {
+  return [
+    !complete && [chip("warn", "incomplete"), " "],
+    first ? [chip("bad", words(first.reason)), " ", operationName(first)] : failed && chip("bad", "failed"),
+  ];
+}
+
+/** @param {Summary[]} traces */
+function resultTable(traces) {
+  return table("Traces", traces, [
+    { title: "Start", sortBy: ({ start_ms }) => start_ms, cell: ({ start_ms }) => h("span", { title: dateTime(start_ms) }, clock(start_ms)) },
+    { title: "Request", cell: (trace) => h("a", { href: linkTo(`trace/${trace.id}`) }, operationName(trace)) },
+    figure("Duration", ({ duration_ns }) => duration_ns ?? 0, (_, { duration_ns }) => duration(duration_ns)),
+    figure("Spans", ({ spans }) => spans, count),
+    { title: "Client", cell: ({ client }) => toned("muted", client) },
+    { title: "First failure", cell: outcome },
+  ], 100);
+}

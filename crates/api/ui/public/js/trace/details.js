@@ -1,0 +1,93 @@
+// All that is known about the selected call.
+
+import { linkTo } from "../address.js";
+import { h } from "../dom.js";
+import { bytes, count, duration, percent, signedDuration } from "../format.js";
+import { facts, meter, operationName, stack, toned } from "../widgets/blocks.js";
+import { calleeOf, isUnsure } from "./calls.js";
+
+/** @typedef {import("./calls.js").Span} Span */
+/** @typedef {import("schema").TraceView} Trace */
+
+/** Kept while the selection moves, so that raw times can be compared. */
+let showsRawTimes = false;
+
+/** @param {import("./calls.js").Call} call @param {Trace} trace */
+export function callDetails(call, trace) {
+  const criticalNs = [call.client, call.server].flatMap((span) => span?.critical ?? []).reduce((sum, [from, to]) => sum + to - from, 0);
+  return stack(
+    h("h2", {}, operationName({ service: calleeOf(call), method: call.last.method })),
+    facts([
+      ["Starts at", signedDuration(call.first.offset_ns)],
+      ["Critical path", criticalNs > 0 ? `${duration(criticalNs)} of its own` : "no time of its own"],
+      ["Depth", count(call.depth)],
+    ]),
+    call.first.confidence != null && parentage(call, trace),
+    call.client && side("Caller", call.client, trace),
+    call.server ? side("Callee", call.server, trace) : h("p", { class: "muted" }, missingCallee(call.first)),
+    rawTimes([call.client, call.server].filter((span) => span !== undefined)),
+  );
+}
+
+/** @param {Span} client */
+function missingCallee({ unobserved_beyond, peer }) {
+  return unobserved_beyond ? `Not observed beyond here: ${peer} has no agent.` : `No record of this call came from ${peer}.`;
+}
+
+/** @param {import("./calls.js").Call} call @param {Trace} trace */
+function parentage(call, trace) {
+  const { confidence, runners_up = [], host, service, instance, offset_ns } = call.first;
+  const near = { host, service, instance, near: new Date(trace.start_ms + offset_ns / 1e6).toISOString() };
+  /** @param {number} share @param {import("../dom.js").Child} name @param {import("../widgets/blocks.js").Tone} tone */
+  const candidate = (share, name, tone) => h("div", { class: "line spread" }, name, h("span", {}, percent(share), meter(tone, share)));
+  const others = runners_up.map(({ parent, confidence }) =>
+    candidate(confidence, h("a", { href: linkTo(`span/${parent}`, near) }, "Runner-up ", h("code", {}, parent)), "muted"),
+  );
+  const chosen = candidate(confidence ?? 0, "The request above", isUnsure(call) ? "warn" : "good");
+  return h("section", {}, h("h3", {}, "Which request made this call?"), chosen, others);
+}
+
+/** @param {Span} span */
+function outcome({ error, status }) {
+  if (error == null) return toned("warn", "not seen");
+  return toned(error ? "bad" : "", error ? "failed" : "succeeded", status ? `, status ${status}` : "");
+}
+
+/** @param {string} title @param {Span} span @param {Trace} trace */
+function side(title, span, trace) {
+  const part = trace.parts[span.part];
+  const detached = span.link === "caused" && [
+    "It outlived its parent or was reported late, so it is stored as ",
+    h("a", { href: linkTo(`trace/${part.id}`) }, "a trace of its own"),
+    ".",
+  ];
+  const pairs = facts([
+    ["Service", h("a", { href: linkTo("map", { service: span.service }) }, span.service)],
+    ["Instance", `${span.instance} on ${span.host}`],
+    ["Took", span.duration_ns == null ? toned("warn", "no end was seen") : duration(span.duration_ns)],
+    ["Outcome", outcome(span)],
+    ["Connection", span.kind === "client" ? `${span.local} → ${span.peer}` : `${span.peer} → ${span.local}`],
+    ["Sizes", span.req_bytes + span.resp_bytes > 0 && `${bytes(span.req_bytes)} request, ${bytes(span.resp_bytes)} response`],
+    ["Protocol", span.opaque && "unreadable, so the call was made out from the connection's turns"],
+    ["Detached", detached],
+  ]);
+  return h("section", {}, h("h3", {}, title), pairs);
+}
+
+/** @param {Span[]} spans */
+function rawTimes(spans) {
+  const code = (/** @type {string | null | undefined} */ text) => text && h("code", {}, text);
+  const sides = spans.map((span) =>
+    facts([
+      [span.kind === "client" ? "Caller span" : "Callee span", code(span.id)],
+      ["Raw start, ns", code(span.raw_start_ns)],
+      ["Raw end, ns", code(span.raw_end_ns)],
+      ["Clock offset", `${signedDuration(span.clock_offset_ns)} on ${span.host}`],
+    ]),
+  );
+  const details = h("details", { open: showsRawTimes }, h("summary", {}, "Raw times and clock offsets"), stack(sides));
+  details.addEventListener("toggle", () => {
+    showsRawTimes = details.open;
+  });
+  return details;
+}

@@ -1,0 +1,80 @@
+// One call in the waterfall.
+
+import { h, percentOf } from "../dom.js";
+import { count, duration, percent, serviceColour } from "../format.js";
+import { chip, swatch, toned } from "../widgets/blocks.js";
+import { calleeOf, endOf, hasFailed, isDetached, isUnsure } from "./calls.js";
+
+/** @typedef {import("./calls.js").Call} Call */
+/** @typedef {{ fromNs: number, toNs: number }} Extent */
+
+/** @param {Extent} extent @param {number} ns */
+const shareOf = ({ fromNs, toNs }, ns) => Math.min(1, Math.max(0, (ns - fromNs) / (toNs - fromNs)));
+
+/** @param {string} kind @param {Extent} extent @param {number} fromNs @param {number} toNs */
+function bar(kind, extent, fromNs, toNs) {
+  if (toNs < extent.fromNs || fromNs > extent.toNs) return null;
+  const [left, right] = [shareOf(extent, fromNs), shareOf(extent, toNs)];
+  return h("span", { class: `bar ${kind}`, style: { left: percentOf(left), width: percentOf(right - left) } });
+}
+
+/** @param {import("./calls.js").Span | undefined} span @param {Extent} extent @param {boolean} isAlone */
+function spanBars(span, extent, isAlone) {
+  if (!span) return [];
+  const isEndless = span.duration_ns == null;
+  const kind = [isAlone ? "server" : span.kind, span.link === "caused" && "detached", isEndless && "endless"];
+  return [
+    bar(kind.filter(Boolean).join(" "), extent, span.offset_ns, isEndless ? extent.toNs : endOf(span)),
+    ...(span.critical ?? []).map(([fromNs, toNs]) => bar("critical", extent, fromNs, toNs)),
+  ];
+}
+
+/** @param {Call} call @param {Extent} extent */
+function timeline(call, extent) {
+  const colour = hasFailed(call) ? "var(--series-0)" : serviceColour(calleeOf(call));
+  const bars = [...spanBars(call.client, extent, !call.server), ...spanBars(call.server, extent, true)];
+  return h("div", { class: "timeline", style: { color: colour } }, bars);
+}
+
+/** @param {Call} call @param {boolean} isFirstFailure */
+function marks(call, isFirstFailure) {
+  const status = call.first.status || call.last.status;
+  return [
+    isFirstFailure && chip("bad", "first failure"),
+    hasFailed(call) && !isFirstFailure && chip("bad", call.first.error && !call.first.status ? "no answer" : String(status || "error")),
+    isUnsure(call) && chip("warn", `${percent(call.first.confidence)} sure`),
+    isDetached(call) && chip("muted", "detached"),
+    call.folded && chip("muted", `+${count(call.descendants)}`),
+  ];
+}
+
+/**
+ * @param {Call} call
+ * @param {{ extent: Extent, indentPx: number, isSelected: boolean, isFirstFailure: boolean }} look
+ */
+export function callRow(call, { extent, indentPx, isSelected, isFirstFailure }) {
+  const canFold = call.descendants > 0;
+  const label = h(
+    "div",
+    { class: "label", style: { paddingLeft: `${indentPx}px` } },
+    h("span", { class: "fold", "aria-hidden": true }, canFold && (call.folded ? "▸" : "▾")),
+    swatch(call.server ? serviceColour(calleeOf(call)) : "var(--line)"),
+    h("span", { class: "name" }, call.server ? h("strong", {}, calleeOf(call)) : toned("muted", calleeOf(call)), " ", call.last.method),
+    marks(call, isFirstFailure),
+  );
+  const attributes = {
+    id: `span-${call.first.id}`,
+    class: `call ${isUnsure(call) ? "unsure" : ""} ${isFirstFailure ? "first-failure" : ""}`,
+    role: "treeitem",
+    "aria-level": call.depth + 1,
+    "aria-selected": isSelected,
+    "aria-expanded": canFold && String(!call.folded),
+  };
+  return h("div", attributes, label, h("div", { class: "number muted" }, duration(call.first.duration_ns)), timeline(call, extent));
+}
+
+/** @param {Extent} extent */
+export function axis({ fromNs, toNs }) {
+  const ticks = [0, 0.25, 0.5, 0.75, 1].map((share) => h("span", {}, duration(Math.round(fromNs + share * (toNs - fromNs)))));
+  return [h("div", { class: "label" }, "Call"), h("div", { class: "number" }, "Took"), h("div", { class: "ticks" }, ticks)];
+}

@@ -1,0 +1,22 @@
+import { duration, percent, rate } from "../format.js";
+import { toned } from "./blocks.js";
+import { figure } from "./table.js";
+
+/** @typedef {{ traffic: import("schema").Traffic }} Row */
+
+/** @param {Row} row */
+export const failedShare = ({ traffic }) => (traffic.calls ? traffic.failed / traffic.calls : 0);
+
+/** @param {number} share @returns {import("./blocks.js").Tone} */
+export function failureTone(share) {
+  if (share >= 0.05) return "bad";
+  return share >= 0.005 ? "warn" : "";
+}
+
+/** @type {import("./table.js").Column<Row>[]} */
+export const TRAFFIC_COLUMNS = [
+  figure("Rate", ({ traffic }) => traffic.per_second, rate),
+  figure("Failed", failedShare, (share) => toned(failureTone(share), percent(share))),
+  figure("Median", ({ traffic }) => traffic.p50_ns ?? 0, (_, { traffic }) => duration(traffic.p50_ns)),
+  figure("99th", ({ traffic }) => traffic.p99_ns ?? 0, (_, { traffic }) => duration(traffic.p99_ns)),
+];

@@ -1,0 +1,17 @@
+//! The option of every command that asks a cluster something.
+
+use reqpath_agent::{Urls, http_client};
+use reqpath_api::Client;
+
+#[derive(clap::Args)]
+pub struct Remote {
+    /// Nodes' HTTP addresses, separated by commas. When one fails, the next is asked
+    #[arg(long, value_name = "URLS", env = "REQPATH_FROM", default_value = "http://127.0.0.1:7700")]
+    from: Urls,
+}
+
+impl Remote {
+    pub fn client(&self) -> anyhow::Result<Client> {
+        Ok(Client::new(http_client()?, self.from.clone()))
+    }
+}
