@@ -1,0 +1,241 @@
+//! Each host's clock against cluster time.
+//!
+//! Joined calls say precisely how clocks differ from each other, and agents' anchors say roughly where cluster time
+//! is. So offsets come from the calls, and each connected group of hosts is then moved to agree with its median anchor.
+//! A sample that contradicts the current picture is set aside until it is clear whose clock jumped, so that one jump
+//! never moves other hosts.
+
+use std::cmp::Reverse;
+
+use reqpath_records::{ClockAnchor, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::clock_tree::{self, ClockSample, Relative};
+
+const SOLVE_EVERY_NS: i64 = SECOND_NS;
+/// How soon a host that no call has placed yet is worth solving again for.
+const SOLVE_FOR_NEW_HOST_NS: i64 = 100 * MILLISECOND_NS;
+/// An old sample grows less certain as the clocks drift apart, by 1 ns in this many.
+const DRIFT_PARTS: i64 = 5000;
+const DRIFT_PPM_MAX: f64 = 500.0;
+const DRIFT_BASELINE_NS: i64 = 10 * SECOND_NS;
+const UNCERTAINTY_NS_MIN: i64 = MILLISECOND_NS;
+const UNKNOWN_UNCERTAINTY_NS: i64 = 500 * MILLISECOND_NS;
+/// The least disagreement, beyond all uncertainty, that counts as a jump.
+const STEP_NS_MIN: i64 = 20 * MILLISECOND_NS;
+/// Samples from before a jump keep arriving for as long as agents may be late.
+const UNSETTLED_NS: i64 = 10 * SECOND_NS;
+const FAR_OFF_NS: i64 = SECOND_NS;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClockReport {
+    pub host: Name,
+    /// Host time minus cluster time.
+    pub offset_ns: i64,
+    pub uncertainty_ns: i64,
+    pub drift_ppm: f64,
+    /// More than a second off.
+    pub far_off: bool,
+    /// When the clock last jumped, in cluster time.
+    pub stepped_ns: Option<i64>,
+}
+
+#[derive(Default)]
+pub struct Clocks {
+    clocks: FxHashMap<Name, Clock>,
+    /// The tightest sample of each pair of hosts since the last solution.
+    fresh: FxHashMap<[Name; 2], ClockSample>,
+    forest: Vec<ClockSample>,
+    has_new_host: bool,
+    solved_ns: Option<i64>,
+}
+
+#[derive(Default)]
+struct Clock {
+    offset_ns: i64,
+    /// When it had that offset, in cluster time.
+    at_ns: i64,
+    drift_ppm: f64,
+    uncertainty_ns: i64,
+    anchor: Option<ClockAnchor>,
+    /// The hosts of one group have been compared by calls.
+    group: Option<usize>,
+    /// The time and offset from which drift is measured.
+    baseline: Option<(i64, i64)>,
+    stepped_ns: Option<i64>,
+    /// Most of its samples contradicted the previous solution too.
+    was_doubted: bool,
+}
+
+impl Clock {
+    fn set(&mut self, offset_ns: i64, uncertainty_ns: i64, now_ns: i64) {
+        (self.offset_ns, self.at_ns) = (offset_ns, now_ns);
+        self.uncertainty_ns = uncertainty_ns.max(0).saturating_add(UNCERTAINTY_NS_MIN);
+    }
+
+    fn measure_drift(&mut self) {
+        let (from_ns, from_offset_ns) = *self.baseline.get_or_insert((self.at_ns, self.offset_ns));
+        let (elapsed_ns, gained_ns) =
+            (self.at_ns.saturating_sub(from_ns), self.offset_ns.saturating_sub(from_offset_ns));
+        if elapsed_ns >= DRIFT_BASELINE_NS {
+            self.drift_ppm = (1e6 * gained_ns as f64 / elapsed_ns as f64).clamp(-DRIFT_PPM_MAX, DRIFT_PPM_MAX);
+        }
+    }
+
+    fn is_unsettled(&self, now_ns: i64) -> bool {
+        self.stepped_ns.is_some_and(|stepped_ns| now_ns.saturating_sub(stepped_ns) < UNSETTLED_NS)
+    }
+}
+
+impl Clocks {
+    /// Host time minus cluster time, around a time on the host's clock. Whole microseconds, which store smaller.
+    pub fn offset_ns(&self, host: Name, host_ns: i64) -> i64 {
+        let Some(clock) = self.clocks.get(&host) else { return 0 };
+        let since_ns = host_ns.saturating_sub(clock.offset_ns).saturating_sub(clock.at_ns);
+        let since_s = since_ns.clamp(-REQUEST_NS_MAX, REQUEST_NS_MAX) / SECOND_NS;
+        clock.offset_ns.saturating_add((since_s as f64 * clock.drift_ppm * 1e3) as i64) / 1000 * 1000
+    }
+
+    pub(crate) fn correct(&self, host: Name, host_ns: i64) -> i64 {
+        host_ns.saturating_sub(self.offset_ns(host, host_ns))
+    }
+
+    pub(crate) fn uncertainty_ns(&self, host: Name) -> i64 {
+        self.clocks.get(&host).map_or(UNKNOWN_UNCERTAINTY_NS, |clock| clock.uncertainty_ns)
+    }
+
+    pub(crate) fn has_stepped(&self, host: Name) -> bool {
+        self.clocks.get(&host).is_some_and(|clock| clock.stepped_ns.is_some())
+    }
+
+    pub fn anchor(&mut self, host: Name, anchor: ClockAnchor, now_ns: i64) {
+        let clock = self.clocks.entry(host).or_default();
+        let is_jump = |old: ClockAnchor| {
+            let allowed_ns = old.uncertainty_ns.saturating_add(anchor.uncertainty_ns).saturating_add(STEP_NS_MIN);
+            old.offset_ns.saturating_sub(anchor.offset_ns).saturating_abs() > allowed_ns
+        };
+        if clock.anchor.replace(anchor).is_some_and(is_jump) {
+            self.note_step(host, now_ns);
+        }
+        if let Some(clock) = self.clocks.get_mut(&host).filter(|clock| clock.group.is_none()) {
+            clock.set(anchor.offset_ns, anchor.uncertainty_ns, now_ns);
+        }
+    }
+
+    fn note_step(&mut self, host: Name, now_ns: i64) {
+        let clock = self.clocks.entry(host).or_default();
+        (clock.stepped_ns, clock.group, clock.baseline, clock.was_doubted) = (Some(now_ns), None, None, false);
+        self.drop_samples_of(host);
+    }
+
+    fn drop_samples_of(&mut self, host: Name) {
+        self.forest.retain(|sample| !sample.hosts.contains(&host));
+        self.fresh.retain(|hosts, _| !hosts.contains(&host));
+    }
+
+    pub(crate) fn forget(&mut self, host: Name) {
+        self.clocks.remove(&host);
+        self.drop_samples_of(host);
+    }
+
+    pub fn observe(&mut self, sample: ClockSample) {
+        let best = self.fresh.entry(sample.hosts).or_insert(sample);
+        if sample.uncertainty_ns < best.uncertainty_ns {
+            *best = sample;
+        }
+        self.has_new_host |=
+            sample.hosts.iter().any(|host| self.clocks.get(host).is_none_or(|clock| clock.group.is_none()));
+    }
+
+    /// Takes in the samples observed so far, unless it did so only a moment ago.
+    pub fn solve(&mut self, now_ns: i64) {
+        let elapsed_ns = self.solved_ns.map_or(i64::MAX, |solved_ns| now_ns.saturating_sub(solved_ns));
+        if self.fresh.is_empty() || elapsed_ns < if self.has_new_host { SOLVE_FOR_NEW_HOST_NS } else { SOLVE_EVERY_NS }
+        {
+            return;
+        }
+        (self.solved_ns, self.has_new_host) = (Some(now_ns), false);
+        self.set_contradictions_aside(now_ns);
+        self.forest.retain_mut(|old| {
+            old.uncertainty_ns = old.uncertainty_ns.saturating_add(elapsed_ns / DRIFT_PARTS);
+            old.uncertainty_ns < UNKNOWN_UNCERTAINTY_NS
+        });
+        self.forest.extend(self.fresh.drain().map(|(_, sample)| sample));
+        self.clocks.values_mut().for_each(|clock| clock.group = None);
+        for (number, group) in clock_tree::solve(&mut self.forest).iter().enumerate() {
+            let shift_ns = self.shift_to_cluster_time(group);
+            for member in group {
+                let clock = self.clocks.entry(member.host).or_default();
+                clock.set(member.offset_ns.saturating_add(shift_ns), member.uncertainty_ns, now_ns);
+                clock.group = Some(number);
+                clock.measure_drift();
+            }
+        }
+    }
+
+    fn contradicts(&self, sample: &ClockSample) -> bool {
+        let [Some(caller), Some(callee)] = sample.hosts.map(|host| self.clocks.get(&host)) else { return false };
+        let allowed = [caller.uncertainty_ns, callee.uncertainty_ns, sample.uncertainty_ns];
+        let error_ns = callee.offset_ns.saturating_sub(caller.offset_ns).saturating_sub(sample.offset_ns);
+        let is_comparable = caller.group.is_some() && caller.group == callee.group;
+        is_comparable && error_ns.saturating_abs() > allowed.into_iter().fold(STEP_NS_MIN, i64::saturating_add)
+    }
+
+    /// A host jumped if most of its samples contradict the picture: two or more at once, or one twice in a row.
+    /// Its contradicting samples then replace all its others.
+    fn set_contradictions_aside(&mut self, now_ns: i64) {
+        let mut against: Vec<ClockSample> =
+            self.fresh.values().copied().filter(|sample| self.contradicts(sample)).collect();
+        self.fresh.retain(|hosts, _| against.iter().all(|sample| sample.hosts != *hosts));
+        let count =
+            |samples: &[ClockSample], host| samples.iter().filter(|sample| sample.hosts.contains(&host)).count();
+        let mut suspects: Vec<Name> = against.iter().flat_map(|sample| sample.hosts).collect();
+        suspects.sort_by_cached_key(|&host| (Reverse(count(&against, host)), !self.has_stepped(host), host));
+        suspects.dedup();
+        self.clocks.iter_mut().for_each(|(host, clock)| clock.was_doubted &= suspects.contains(host));
+        for host in suspects {
+            let is_excused = |other: &Name| *other != host && self.clocks[other].is_unsettled(now_ns);
+            let counts = |sample: &&ClockSample| sample.hosts.contains(&host) && !sample.hosts.iter().any(is_excused);
+            let (contradicting, agreeing) =
+                (against.iter().filter(counts).count(), self.fresh.values().filter(counts).count());
+            let clock = self.clocks.entry(host).or_default();
+            if contradicting > agreeing && (std::mem::replace(&mut clock.was_doubted, true) || contradicting > 1) {
+                self.note_step(host, now_ns);
+                self.fresh.extend(
+                    against.extract_if(.., |sample| sample.hosts.contains(&host)).map(|sample| (sample.hosts, sample)),
+                );
+            }
+        }
+    }
+
+    /// By the group's anchors or, without any, by where its clocks were thought to be. Hosts that never jumped come first.
+    fn shift_to_cluster_time(&self, group: &[Relative]) -> i64 {
+        let witness = |member: &Relative| {
+            let clock = self.clocks.get(&member.host);
+            let anchor = clock.and_then(|clock| clock.anchor).map(|anchor| anchor.offset_ns);
+            let believed_ns = anchor.or(clock.map(|clock| clock.offset_ns)).unwrap_or(0);
+            ((anchor.is_none(), self.has_stepped(member.host)), believed_ns.saturating_sub(member.offset_ns))
+        };
+        let mut witnesses: Vec<_> = group.iter().map(witness).collect();
+        witnesses.sort_unstable();
+        let best = witnesses.partition_point(|(rank, _)| *rank == witnesses[0].0);
+        // Of two middle values, the one that leaves the group's first host, a caller, nearer to cluster time.
+        let middle = [witnesses[(best - 1) / 2].1, witnesses[best / 2].1];
+        middle.into_iter().min_by_key(|shift_ns| shift_ns.unsigned_abs()).unwrap_or(0)
+    }
+
+    pub fn reports(&self) -> Vec<ClockReport> {
+        let report = |(&host, clock): (&Name, &Clock)| ClockReport {
+            host,
+            offset_ns: clock.offset_ns,
+            uncertainty_ns: clock.uncertainty_ns,
+            drift_ppm: clock.drift_ppm,
+            far_off: clock.offset_ns.saturating_abs() > FAR_OFF_NS,
+            stepped_ns: clock.stepped_ns,
+        };
+        let mut reports: Vec<_> = self.clocks.iter().map(report).collect();
+        reports.sort_by_key(|report| report.host);
+        reports
+    }
+}

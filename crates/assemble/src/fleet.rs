@@ -1,0 +1,169 @@
+//! What a member knows of all hosts. Shards only read it, and hand in lessons between passes.
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+
+use reqpath_records::{HostProgress, MILLISECOND_NS, Name, SECOND_NS, Span};
+use rustc_hash::FxHashMap;
+
+use crate::addresses::Addresses;
+use crate::reasons::Gap;
+use crate::routes::{RouteLesson, Routes};
+use crate::{ClockSample, Clocks, WAIT_NS};
+
+/// Added to the clocks' uncertainty wherever a time decides that something will not come. It covers a clock step
+/// that has not been noticed yet.
+pub(crate) const MARGIN_NS: i64 = 250 * MILLISECOND_NS;
+const FORGET_AFTER_NS: i64 = 3600 * SECOND_NS;
+const TIDY_EVERY_NS: i64 = 30 * SECOND_NS;
+const LOSSY_PERIODS_MAX: usize = 64;
+
+pub(crate) struct Fleet {
+    pub now_ns: i64,
+    /// The least of all members' horizons.
+    pub horizon_ns: i64,
+    pub clocks: Clocks,
+    pub routes: Routes,
+    addresses: Addresses,
+    hosts: FxHashMap<Name, Host>,
+    /// On each host's clock, oldest first.
+    lossy_periods: FxHashMap<Name, VecDeque<(i64, i64)>>,
+    tidy_ns: i64,
+}
+
+struct Host {
+    /// On the host's clock, like `watermark_ns`.
+    linked_ns: i64,
+    watermark_ns: i64,
+    heard_ns: i64,
+    addresses: Vec<IpAddr>,
+    stopped: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Lessons {
+    pub clocks: Vec<ClockSample>,
+    pub routes: Vec<RouteLesson>,
+}
+
+impl Fleet {
+    pub fn new() -> Self {
+        let (clocks, routes, addresses, hosts, lossy_periods) = Default::default();
+        let never = i64::MIN;
+        Fleet { now_ns: never, horizon_ns: never, clocks, routes, addresses, hosts, lossy_periods, tidy_ns: never }
+    }
+
+    /// Progress speaks of fragments, which a new view drops.
+    pub fn forget_progress(&mut self) {
+        self.horizon_ns = i64::MIN;
+        for host in self.hosts.values_mut() {
+            (host.linked_ns, host.stopped) = (i64::MIN, false);
+        }
+    }
+
+    pub fn hear(&mut self, progress: HostProgress) {
+        let HostProgress { host: name, linked_ns, watermark_ns, addresses, anchor, lossy, last } = progress;
+        if let Some(anchor) = anchor {
+            self.clocks.anchor(name, anchor, self.now_ns);
+        }
+        let heard = Host { linked_ns, watermark_ns, heard_ns: self.now_ns, addresses: Vec::new(), stopped: last };
+        let before = self.hosts.insert(name, heard);
+        let (since_ns, had) = before.map_or((i64::MIN, Vec::new()), |host| (host.watermark_ns, host.addresses));
+        if lossy {
+            self.note_loss(name, since_ns.min(watermark_ns), watermark_ns);
+        }
+        self.change_addresses(name, &had, &addresses, since_ns);
+        if last {
+            self.change_addresses(name, &addresses, &[], watermark_ns);
+        } else if let Some(host) = self.hosts.get_mut(&name) {
+            host.addresses = addresses;
+        }
+    }
+
+    fn change_addresses(&mut self, host: Name, had: &[IpAddr], has: &[IpAddr], host_ns: i64) {
+        if had == has {
+            return;
+        }
+        let time_ns = self.clocks.correct(host, host_ns);
+        had.iter().filter(|ip| !has.contains(ip)).for_each(|&ip| self.addresses.lose(host, ip, time_ns));
+        has.iter().filter(|ip| !had.contains(ip)).for_each(|&ip| self.addresses.gain(host, ip, time_ns));
+    }
+
+    fn note_loss(&mut self, host: Name, from_ns: i64, until_ns: i64) {
+        let periods = self.lossy_periods.entry(host).or_default();
+        match periods.back_mut() {
+            Some(newest) if newest.1 == from_ns => newest.1 = until_ns,
+            _ => periods.push_back((from_ns, until_ns)),
+        }
+        if periods.len() > LOSSY_PERIODS_MAX
+            && let Some((oldest_ns, _)) = periods.pop_front()
+        {
+            periods[0].0 = periods[0].0.min(oldest_ns);
+        }
+    }
+
+    pub fn learn(&mut self, lessons: &mut Lessons) {
+        lessons.clocks.drain(..).for_each(|sample| self.clocks.observe(sample));
+        lessons.routes.drain(..).for_each(|lesson| self.routes.learn(lesson, self.horizon_ns));
+    }
+
+    pub fn tidy(&mut self) {
+        if self.horizon_ns < self.tidy_ns {
+            return;
+        }
+        self.tidy_ns = self.horizon_ns.saturating_add(TIDY_EVERY_NS);
+        let stale_ns = self.horizon_ns.saturating_sub(FORGET_AFTER_NS);
+        for (name, host) in self.hosts.extract_if(|_, host| host.heard_ns < stale_ns) {
+            host.addresses.iter().for_each(|&ip| self.addresses.lose(name, ip, host.heard_ns));
+            self.lossy_periods.remove(&name);
+            self.clocks.forget(name);
+        }
+        self.addresses.forget_before(stale_ns);
+        self.routes.tidy(self.horizon_ns);
+    }
+
+    /// The monitored host that had the address of a span's peer while the span was open.
+    pub fn peer_owner(&self, span: &Span) -> Option<Name> {
+        let host = span.instance.host();
+        let offset_ns = self.clocks.offset_ns(host, span.start_ns);
+        let from_ns = span.start_ns.saturating_sub(offset_ns).saturating_sub(MARGIN_NS);
+        let until_ns = span.last_ns().saturating_sub(offset_ns).saturating_add(MARGIN_NS);
+        let owner = self.addresses.owner(span.peer, from_ns, until_ns);
+        owner.or_else(|| (span.peer.octets == span.local.octets).then_some(host))
+    }
+
+    /// The cluster time before which every span that began on the host has surely sent a stub.
+    pub fn reported_until_ns(&self, name: Name) -> i64 {
+        match self.hosts.get(&name) {
+            Some(host) if host.stopped => i64::MAX,
+            Some(host) => self.clocks.correct(name, host.linked_ns).saturating_sub(self.clocks.uncertainty_ns(name)),
+            None => i64::MIN,
+        }
+    }
+
+    /// The same on the host's own clock.
+    pub fn linked_ns(&self, name: Name) -> i64 {
+        self.hosts.get(&name).map_or(i64::MIN, |host| host.linked_ns)
+    }
+
+    /// Whether it is pointless to wait for the host's unfinished spans.
+    pub fn has_stalled(&self, name: Name) -> bool {
+        self.hosts.get(&name).is_none_or(|host| host.stopped || self.is_silent(host))
+    }
+
+    fn is_silent(&self, host: &Host) -> bool {
+        host.heard_ns.saturating_add(WAIT_NS) < self.horizon_ns
+    }
+
+    /// Why a host has not reported something.
+    pub fn blame(&self, name: Name) -> Gap {
+        let heard_lately = |host: &Host| !host.stopped && host.heard_ns > self.horizon_ns.saturating_sub(WAIT_NS / 2);
+        if self.hosts.get(&name).is_some_and(heard_lately) { Gap::AgentLate(name) } else { Gap::AgentSilent(name) }
+    }
+
+    /// Whether the span's agent knows that it lost something while the span was open.
+    pub fn was_lossy_during(&self, span: &Span) -> bool {
+        let overlaps = |&(from_ns, until_ns): &(i64, i64)| from_ns <= span.last_ns() && span.start_ns <= until_ns;
+        self.lossy_periods.get(&span.instance.host()).is_some_and(|periods| periods.iter().any(overlaps))
+    }
+}

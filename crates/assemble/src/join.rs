@@ -1,0 +1,260 @@
+//! Where the two sides of a call meet. Every stub of a held span gets its verdict here, by its deadline at the latest.
+
+mod search;
+mod table;
+
+use reqpath_records::{Cause, Kind, MILLISECOND_NS, REQUEST_NS_MAX, SECOND_NS, Span};
+use slotmap::DefaultKey;
+
+use self::search::{Search, search};
+use self::table::Table;
+use crate::absence::{Absence, LoneSpan};
+use crate::fleet::{Fleet, Lessons};
+use crate::mail::{Beyond, SeqHash, Stub, Verdict};
+use crate::pairing::{Pair, route_lesson};
+use crate::post::Post;
+use crate::reasons::Gap;
+use crate::{ClockSample, WAIT_NS};
+
+/// Chance puts two or three stubs on one number. Many more mean that the numbers are not real, and would make the
+/// search quadratic.
+const STUBS_PER_SEQ_MAX: usize = 64;
+/// Answered stubs are not kept in a shard's table beyond this size.
+const STUBS_KEPT_MAX: usize = 1 << 20;
+/// How long an answered stub stays for a partner that is known to be missing.
+const GAP_KEPT_NS: i64 = 120 * SECOND_NS;
+const RECHECK_NS: i64 = 500 * MILLISECOND_NS;
+/// About this many of a shard's stubs in each step teach the clocks and routes.
+const SAMPLED_STUBS: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Joiner {
+    table: Table,
+    pub lessons: Lessons,
+    stubs_in_step: usize,
+    sample_one_in: usize,
+}
+
+/// A joiner with what it needs for one pass.
+pub(crate) struct Joining<'a> {
+    pub joiner: &'a mut Joiner,
+    pub fleet: &'a Fleet,
+    pub post: &'a mut Post,
+}
+
+/// One side of a joined call.
+#[derive(Clone, Copy)]
+struct Side<'a> {
+    stub: &'a Stub,
+    answered: bool,
+}
+
+impl Joiner {
+    pub fn begin_step(&mut self) {
+        self.sample_one_in = std::mem::take(&mut self.stubs_in_step) / SAMPLED_STUBS;
+    }
+
+    pub fn due_count(&self, horizon_ns: i64) -> usize {
+        self.table.due_count(horizon_ns)
+    }
+
+    fn is_sampled(&self, span: &Span) -> bool {
+        SeqHash::of(span.seq).is_one_in(self.sample_one_in)
+    }
+}
+
+impl Joining<'_> {
+    /// The hosts' progress already counts these stubs, so none is judged to be alone until all are in.
+    pub fn take_all<'a>(&mut self, stubs: impl Iterator<Item = &'a Stub>) {
+        let mut to_examine: Vec<DefaultKey> = stubs.filter_map(|stub| self.take(stub)).collect();
+        to_examine.extend(self.joiner.table.take_due(self.fleet.horizon_ns));
+        for key in to_examine {
+            if self.joiner.table.contains(key) {
+                self.examine(key);
+            }
+        }
+    }
+
+    /// Returns the stub's key, unless it could be dealt with at once.
+    fn take(&mut self, stub: &Stub) -> Option<DefaultKey> {
+        self.joiner.stubs_in_step += 1;
+        let identity = |span: &Span| (span.id, span.instance, span.kind);
+        let (mut sharing, mut last, mut announced) = (0, None, None);
+        for (key, other) in self.joiner.table.with_seq(stub.span.seq) {
+            if other.is_open() && identity(&other.stub.span) == identity(&stub.span) {
+                announced = Some(key);
+            }
+            (sharing, last) = (sharing + 1, Some(key));
+        }
+        if let Some(key) = announced {
+            let deadline_ns = self.deadline_ns(stub);
+            let waiting = &mut self.joiner.table[key];
+            (waiting.stub, waiting.deadline_ns) = (*stub, deadline_ns);
+            return Some(key);
+        }
+        match last {
+            Some(only) if sharing == 1 && self.is_plain_partner(only, stub) => {
+                self.settle(Side { stub, answered: false }, only)
+            }
+            _ if sharing >= STUBS_PER_SEQ_MAX => self.send(stub, Beyond::Nothing, Some(Gap::AmbiguousJoin), None),
+            _ => return Some(self.joiner.table.insert(stub, self.deadline_ns(stub))),
+        }
+        None
+    }
+
+    /// The usual case, which needs neither clocks nor routes.
+    fn is_plain_partner(&self, key: DefaultKey, stub: &Stub) -> bool {
+        let other = &self.joiner.table[key];
+        stub.spot.is_some()
+            && !other.is_open()
+            && other.stub.span.kind != stub.span.kind
+            && Pair::of(&stub.span, &other.stub.span).client_end_agrees()
+    }
+
+    fn deadline_ns(&self, stub: &Stub) -> i64 {
+        let Fleet { now_ns, horizon_ns, clocks, .. } = self.fleet;
+        if stub.spot.is_none() {
+            return now_ns.saturating_add(REQUEST_NS_MAX + WAIT_NS);
+        }
+        // A span ends before it arrives, whatever its clock says. One that arrives past its deadline gets a new one,
+        // so that what was held up together is still assembled together.
+        let ended_ns = clocks.correct(stub.span.instance.host(), stub.fragment_end_ns).min(*now_ns);
+        let deadline_ns = ended_ns.saturating_add(WAIT_NS);
+        if deadline_ns > *horizon_ns { deadline_ns } else { now_ns.saturating_add(WAIT_NS) }
+    }
+
+    fn examine(&mut self, key: DefaultKey) {
+        let table = &mut self.joiner.table;
+        let waiting = &table[key];
+        let is_past_deadline = self.fleet.horizon_ns >= waiting.deadline_ns;
+        let is_kept_for_partner = waiting.answered && waiting.partner.is_some();
+        if is_past_deadline && (waiting.is_open() || waiting.answered) && !is_kept_for_partner {
+            let partner = waiting.partner;
+            table.remove(key);
+            return partner.into_iter().for_each(|partner| self.examine(partner));
+        }
+        match waiting.partner.map_or_else(|| search(table, key, self.fleet), Search::Found) {
+            Search::Found(partner) => self.examine_pair(key, partner),
+            _ if waiting.is_open() || waiting.answered => self.sleep(key),
+            Search::Unsure if is_past_deadline => self.let_go(key, Absence::Gap(Gap::AmbiguousJoin), None),
+            Search::Unsure => self.wait(key, RECHECK_NS),
+            Search::Nobody => self.examine_alone(key, is_past_deadline),
+        }
+    }
+
+    fn examine_alone(&mut self, key: DefaultKey, is_past_deadline: bool) {
+        let span = &self.joiner.table[key].stub.span;
+        let lone = LoneSpan::new(span, self.fleet);
+        let absence = lone.judge(is_past_deadline);
+        if let Absence::Wait(wait_ns) = absence {
+            return self.wait(key, wait_ns);
+        }
+        let lesson = lone.lesson(absence, self.joiner.is_sampled(span));
+        self.joiner.lessons.routes.extend(lesson);
+        self.let_go(key, absence, None);
+    }
+
+    fn examine_pair(&mut self, one: DefaultKey, other: DefaultKey) {
+        let table = &mut self.joiner.table;
+        (table[one].partner, table[other].partner) = (Some(other), Some(one));
+        let (held, open) = if table[one].is_open() { (other, one) } else { (one, other) };
+        if !table[open].is_open() {
+            let (stub, answered) = (table[held].stub, table[held].answered);
+            table.remove(held);
+            return self.settle(Side { stub: &stub, answered }, open);
+        }
+        self.sleep(open);
+        match &self.joiner.table[held] {
+            waiting if waiting.is_open() => self.sleep(held),
+            waiting if waiting.answered => {}
+            _ => self.wait_for_open_partner(held, open),
+        }
+    }
+
+    fn wait_for_open_partner(&mut self, held: DefaultKey, open: DefaultKey) {
+        let (waiting, partner) = (&self.joiner.table[held], &self.joiner.table[open].stub.span);
+        let pair = Pair::of(&waiting.stub.span, partner);
+        let cannot_fit = match partner.kind {
+            Kind::Server => pair.server_has_outlived_client(self.fleet),
+            Kind::Client => !pair.fits(self.fleet),
+        };
+        // A call with no end yet may never be stored, so it cannot be named.
+        let cause = (partner.kind == Kind::Client && partner.end_ns.is_some()).then(|| cause_of(partner));
+        let host = partner.instance.host();
+        if cannot_fit {
+            self.let_go(held, Absence::Elsewhere, cause);
+        } else if self.fleet.horizon_ns >= waiting.deadline_ns && self.fleet.has_stalled(host) {
+            self.let_go(held, Absence::Gap(self.fleet.blame(host)), cause);
+        } else {
+            self.wait(held, RECHECK_NS);
+        }
+    }
+
+    /// Both sides are in fragments, so the call is decided for good.
+    fn settle(&mut self, one: Side, other: DefaultKey) {
+        let waiting = &self.joiner.table[other];
+        let sides = [one, Side { stub: &waiting.stub, answered: waiting.answered }];
+        let [client, server] = if one.stub.span.kind == Kind::Client { sides } else { [sides[1], sides[0]] };
+        let pair = Pair { client: &client.stub.span, server: &server.stub.span };
+        let fits = pair.fits(self.fleet);
+        match (client.stub.spot, server.stub.spot) {
+            (Some(to), Some(callee)) if fits && !client.answered && !server.answered => {
+                self.post.verdict(Verdict { to, beyond: Beyond::Callee(callee.home), gap: None, cause: None });
+            }
+            _ => {
+                let gap = fits.then(|| Gap::SealedApart.into());
+                for (side, cause) in [(client, None), (server, Some(cause_of(pair.client)))] {
+                    if let Some(to) = side.stub.spot.filter(|_| !side.answered) {
+                        self.post.verdict(Verdict { to, beyond: Beyond::Nothing, gap, cause });
+                    }
+                }
+            }
+        }
+        let sampled = self.joiner.is_sampled(pair.client);
+        let lessons = &mut self.joiner.lessons;
+        lessons.routes.extend(route_lesson(pair.client, pair.server, client.answered && fits, sampled, self.fleet));
+        lessons.routes.extend(route_lesson(pair.server, pair.client, server.answered && fits, sampled, self.fleet));
+        if sampled {
+            lessons.clocks.extend(ClockSample::of(pair.client, pair.server));
+        }
+        self.joiner.table.remove(other);
+    }
+
+    fn let_go(&mut self, key: DefaultKey, absence: Absence, cause: Option<Cause>) {
+        let (beyond, gap, kept_ns) = match absence {
+            Absence::Gap(gap) => (Beyond::Nothing, Some(gap), GAP_KEPT_NS),
+            Absence::Unobserved => (Beyond::Unobserved, None, WAIT_NS),
+            Absence::Elsewhere | Absence::Wait(_) => (Beyond::Nothing, None, GAP_KEPT_NS),
+        };
+        let waiting = &mut self.joiner.table[key];
+        (waiting.answered, waiting.deadline_ns) = (true, self.fleet.horizon_ns.saturating_add(kept_ns));
+        let (stub, is_alone) = (waiting.stub, waiting.partner.is_none());
+        self.send(&stub, beyond, gap, cause);
+        if is_alone && self.joiner.table.len() > STUBS_KEPT_MAX {
+            self.joiner.table.remove(key);
+        } else {
+            self.sleep(key);
+        }
+    }
+
+    fn send(&mut self, stub: &Stub, beyond: Beyond, gap: Option<Gap>, cause: Option<Cause>) {
+        if let Some(to) = stub.spot {
+            self.post.verdict(Verdict { to, beyond, gap: gap.map(Into::into), cause });
+        }
+    }
+
+    fn wait(&mut self, key: DefaultKey, wait_ns: i64) {
+        let (horizon_ns, deadline_ns) = (self.fleet.horizon_ns, self.joiner.table[key].deadline_ns);
+        // Never long, since what is known of routes and hosts changes meanwhile.
+        let again_ns = horizon_ns.saturating_add(wait_ns.min(2 * RECHECK_NS));
+        self.joiner.table.wake_at(key, if deadline_ns > horizon_ns { again_ns.min(deadline_ns) } else { again_ns });
+    }
+
+    fn sleep(&mut self, key: DefaultKey) {
+        self.joiner.table.wake_at(key, self.joiner.table[key].deadline_ns.max(self.fleet.horizon_ns));
+    }
+}
+
+fn cause_of(call: &Span) -> Cause {
+    Cause { span: call.id, instance: call.instance }
+}

@@ -1,0 +1,169 @@
+//! What is behind each address that spans talk to, learned from which calls found their other side.
+
+use reqpath_records::{Endpoint, Kind, Name, SECOND_NS, Span};
+use rustc_hash::FxHashMap;
+
+/// A route that is not learned costs time but no answer: its spans wait out their deadline.
+const ROUTES_MAX: usize = 1 << 20;
+const HOSTS_MAX: usize = 256;
+const ROUTE_KEPT_NS: i64 = 3600 * SECOND_NS;
+const HOST_KEPT_NS: i64 = 300 * SECOND_NS;
+/// Counts are halved here, so that a route follows a change behind it.
+const COUNT_MAX: u32 = 512;
+/// Below this count every call teaches, not only the sampled ones.
+const COUNT_MATURE: u32 = 32;
+/// One miss may be a lost record.
+const MISSES_TO_BELIEVE: u32 = 2;
+/// More than one miss to this many joins is not loss, but peers with no agent.
+const JOINS_PER_LOSS: u32 = 20;
+/// After this many different callers with no agent, a service is taken to face the outside.
+const STRANGERS_TO_BELIEVE: u32 = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum RouteKey {
+    /// Loopback addresses mean something else on each host.
+    Callee {
+        peer: Endpoint,
+        loopback_of: Option<Name>,
+    },
+    Caller {
+        service: Name,
+        address: [u8; 16],
+    },
+}
+
+impl RouteKey {
+    pub fn of(span: &Span) -> Self {
+        match span.kind {
+            Kind::Client => {
+                let loopback_of = span.peer.ip().is_loopback().then(|| span.instance.host());
+                RouteKey::Callee { peer: span.peer, loopback_of }
+            }
+            Kind::Server => RouteKey::Caller { service: span.instance.service(), address: span.peer.octets },
+        }
+    }
+}
+
+pub(crate) struct RouteLesson {
+    pub key: RouteKey,
+    pub outcome: Outcome,
+}
+
+pub(crate) enum Outcome {
+    /// `given_up` says that the span had already been told that nothing would come.
+    Joined { host: Name, translated: bool, given_up: bool },
+    /// `stranger` says that no monitored host has the address.
+    Missed { stranger: bool },
+}
+
+#[derive(Default)]
+pub(crate) struct Route {
+    /// The hosts that were on the other side, each with when it last was.
+    hosts: FxHashMap<Name, i64>,
+    joins: u32,
+    misses: u32,
+    /// The other side saw a different address: there is a virtual IP or NAT in between.
+    pub translated: bool,
+    pub first_miss_ns: Option<i64>,
+    taught_ns: i64,
+}
+
+impl Route {
+    pub fn hosts(&self) -> impl Iterator<Item = Name> {
+        self.hosts.keys().copied()
+    }
+
+    pub fn knows_all_hosts(&self) -> bool {
+        self.hosts.len() < HOSTS_MAX
+    }
+
+    pub fn has_joined(&self) -> bool {
+        self.joins > 0
+    }
+
+    /// All or some of its peers have no agent.
+    pub fn often_misses(&self) -> bool {
+        self.misses >= MISSES_TO_BELIEVE && self.misses * JOINS_PER_LOSS > self.joins
+    }
+
+    pub fn is_mature(&self) -> bool {
+        self.joins + self.misses >= COUNT_MATURE
+    }
+
+    pub fn would_learn_from(&self, host: Name) -> bool {
+        !self.is_mature() || self.knows_all_hosts() && !self.hosts.contains_key(&host)
+    }
+
+    fn learn(&mut self, outcome: Outcome, time_ns: i64) {
+        self.taught_ns = time_ns;
+        match outcome {
+            Outcome::Joined { host, translated, .. } => {
+                self.joins += 1;
+                self.translated |= translated;
+                if self.knows_all_hosts() || self.hosts.contains_key(&host) {
+                    self.hosts.insert(host, time_ns);
+                }
+            }
+            Outcome::Missed { .. } => {
+                self.misses += 1;
+                self.first_miss_ns.get_or_insert(time_ns);
+            }
+        }
+        if self.joins + self.misses > COUNT_MAX {
+            (self.joins, self.misses) = (self.joins / 2, self.misses / 2);
+        }
+    }
+}
+
+/// How a service's callers from addresses never seen before turned out.
+#[derive(Default)]
+struct Strangers {
+    outside: u32,
+    mistaken: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Routes {
+    routes: FxHashMap<RouteKey, Route>,
+    strangers: FxHashMap<Name, Strangers>,
+}
+
+impl Routes {
+    pub fn get(&self, key: &RouteKey) -> Option<&Route> {
+        self.routes.get(key)
+    }
+
+    /// Whether a caller from a new address can be taken to have no agent.
+    pub fn faces_outside(&self, key: &RouteKey) -> bool {
+        let RouteKey::Caller { service, .. } = key else { return false };
+        self.strangers.get(service).is_some_and(|strangers| {
+            strangers.outside >= STRANGERS_TO_BELIEVE && strangers.outside > strangers.mistaken * JOINS_PER_LOSS
+        })
+    }
+
+    pub fn learn(&mut self, RouteLesson { key, outcome }: RouteLesson, time_ns: i64) {
+        if let Some(route) = self.routes.get_mut(&key) {
+            return route.learn(outcome, time_ns);
+        }
+        // The addresses of outside users are endless, so they are not kept once they have made their point.
+        let is_user = matches!(outcome, Outcome::Missed { stranger: true }) && self.faces_outside(&key);
+        if let RouteKey::Caller { service, .. } = key {
+            let strangers = self.strangers.entry(service).or_default();
+            strangers.outside += u32::from(matches!(outcome, Outcome::Missed { stranger: true }));
+            strangers.mistaken += u32::from(matches!(outcome, Outcome::Joined { given_up: true, .. }));
+            if strangers.outside + strangers.mistaken > COUNT_MAX {
+                *strangers = Strangers { outside: strangers.outside / 2, mistaken: strangers.mistaken / 2 };
+            }
+        }
+        if !is_user && self.routes.len() < ROUTES_MAX {
+            self.routes.entry(key).or_default().learn(outcome, time_ns);
+        }
+    }
+
+    pub fn tidy(&mut self, time_ns: i64) {
+        self.routes.retain(|_, route| {
+            route.hosts.retain(|_, joined_ns| joined_ns.saturating_add(HOST_KEPT_NS) > route.taught_ns);
+            route.taught_ns.saturating_add(ROUTE_KEPT_NS) > time_ns
+        });
+    }
+}
