@@ -9,24 +9,41 @@ use reqpath_records::Trace;
 /// The path is walked back from a span's end: it enters the child that ended last, and goes on from that child's
 /// start. A child that was still running at that point was not being waited for, and is passed over.
 pub fn critical_path_ns(trace: &Trace) -> Vec<i64> {
-    let spans = &trace.spans;
-    let mut calls: Vec<u32> = (1..spans.len() as u32).collect();
-    calls.sort_unstable_by_key(|&at| (spans[at as usize].parent, Reverse(spans[at as usize].last_ns()), at));
+    Walker::default().own_ns(trace).to_vec()
+}
 
-    let duration_ns = |at: usize| spans[at].last_ns().saturating_sub(spans[at].start_ns).max(0);
-    let mut own_ns = vec![0; spans.len()];
-    // For spans on the path, the time back to which it has been walked.
-    let mut walked_to_ns = vec![None; spans.len()];
-    own_ns[0] = duration_ns(0);
-    walked_to_ns[0] = Some(spans[0].last_ns());
-    for at in calls.into_iter().map(|at| at as usize) {
-        let (span, parent) = (&spans[at], spans[at].parent.unwrap_or(0) as usize);
-        if walked_to_ns[parent].is_some_and(|walked_to_ns| span.last_ns() <= walked_to_ns) {
-            own_ns[at] = duration_ns(at).min(own_ns[parent]);
-            own_ns[parent] -= own_ns[at];
-            walked_to_ns[parent] = Some(span.start_ns);
-            walked_to_ns[at] = Some(span.last_ns());
+/// Keeps its buffers from one trace to the next.
+#[derive(Clone, Default)]
+pub(crate) struct Walker {
+    /// All spans but the root: the parent, the end and the index.
+    children: Vec<(u32, Reverse<i64>, u32)>,
+    own_ns: Vec<i64>,
+    /// For each span on the path, the time back to which it has been walked.
+    walked_to_ns: Vec<Option<i64>>,
+}
+
+impl Walker {
+    pub fn own_ns(&mut self, trace: &Trace) -> &[i64] {
+        let (Walker { children, own_ns, walked_to_ns }, spans) = (self, &trace.spans);
+        children.clear();
+        children.extend((0..).zip(spans).filter_map(|(at, span)| Some((span.parent?, Reverse(span.last_ns()), at))));
+        children.sort_unstable();
+        own_ns.clear();
+        own_ns.resize(spans.len(), 0);
+        walked_to_ns.clear();
+        walked_to_ns.resize(spans.len(), None);
+
+        let duration_ns = |at: usize| spans[at].last_ns().saturating_sub(spans[at].start_ns).max(0);
+        (own_ns[0], walked_to_ns[0]) = (duration_ns(0), Some(spans[0].last_ns()));
+        for &(parent, Reverse(last_ns), at) in children.iter() {
+            let (parent, at) = (parent as usize, at as usize);
+            if walked_to_ns[parent] >= Some(last_ns) {
+                own_ns[at] = duration_ns(at).min(own_ns[parent]);
+                own_ns[parent] -= own_ns[at];
+                walked_to_ns[parent] = Some(spans[at].start_ns);
+                walked_to_ns[at] = Some(last_ns);
+            }
         }
+        own_ns
     }
-    own_ns
 }

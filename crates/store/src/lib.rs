@@ -3,10 +3,24 @@
 
 mod api;
 mod critical_path;
+mod format;
+mod memory;
+mod merge;
+mod plan;
+mod query;
+mod rollup;
 mod summary;
 mod table;
+#[cfg(test)]
+mod tests;
 
 pub use api::*;
 pub use critical_path::critical_path_ns;
+pub use format::Corrupt;
+pub use format::draft::{EncodedSegment, encode};
+pub use memory::{MemoryBackend, MemoryTraces};
+pub use merge::Merger;
+pub use plan::{Action, Job, Limits, plan};
+pub use query::{Backend, Engine, Outcome, ReadError, Reader, Source, Task};
 pub use summary::{Bounds, Coverage, SegmentSummary};
 pub use table::{Effects, Segment, SegmentCommand, SegmentTable, SegmentTotals};

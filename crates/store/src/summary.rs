@@ -42,7 +42,7 @@ impl Bounds {
 /// Enough to pass over a segment, or a page of one, that cannot hold what a query wants.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coverage {
-    /// Of the roots.
+    /// Of the roots. One with no end counts as both its start and the latest that it may have ended.
     pub start_ns: Bounds,
     pub end_ns: Bounds,
     /// Of the trace ids: their times, and a bit for each assembler modulo 64.
@@ -51,10 +51,10 @@ pub struct Coverage {
 }
 
 impl Coverage {
-    pub(crate) fn of(id: TraceId, start_ns: i64, end_ns: i64) -> Self {
+    pub(crate) fn of(id: TraceId, start_ns: i64, end_ns: Bounds) -> Self {
         Coverage {
             start_ns: Bounds::at(start_ns),
-            end_ns: Bounds::at(end_ns),
+            end_ns,
             assembled_ns: Bounds::at(id.assembled_ns()),
             assemblers: assembler_bit(id),
         }
@@ -92,4 +92,10 @@ pub struct SegmentSummary {
     pub spans: u64,
     /// Still covers traces that have expired, since their roll-ups are kept.
     pub coverage: Coverage,
+}
+
+impl SegmentSummary {
+    pub(crate) fn head(&self) -> std::ops::Range<u64> {
+        self.bytes.saturating_sub(self.head_bytes.into())..self.bytes
+    }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use reqpath_blobs::{BlobId, NewBlob};
-use reqpath_records::Name;
+use reqpath_records::{Name, Trace};
 use serde::{Deserialize, Serialize};
 
 use crate::{Bounds, ExportCursor, SegmentSummary};
@@ -36,6 +36,18 @@ pub struct Segment {
     pub level: u8,
     /// For a segment that holds only failed traces, `spans_expired` just after the others were removed.
     pub thinned_at: Option<u64>,
+}
+
+impl Segment {
+    /// The stamp that its traces are still to be given.
+    pub(crate) fn stamp_ns(&self) -> Option<i64> {
+        (self.level == 0 && self.sealed_ns.min == self.sealed_ns.max).then_some(self.sealed_ns.min)
+    }
+
+    /// Whether that stamp makes any trace late, which the segment's index and roll-ups cannot know.
+    pub(crate) fn hides_lateness(&self) -> bool {
+        self.stamp_ns().is_some_and(|sealed_ns| Trace::is_late(self.summary.coverage.end_ns.min, sealed_ns))
+    }
 }
 
 /// Of one copy, unpublished segments included.
@@ -84,11 +96,15 @@ impl SegmentTable {
 
     /// Makes the segments committed up to this index visible, stamped with this time.
     pub fn publish(&mut self, through_index: u64, time_ns: i64) {
+        self.reveal(through_index, Bounds::at(time_ns));
+    }
+
+    /// With empty bounds, traces keep whatever stamps they were encoded with.
+    pub(crate) fn reveal(&mut self, through_index: u64, sealed_ns: Bounds) {
         let ready = self.unpublished.partition_point(|&(index, ..)| index <= through_index);
         for (_, blob, summary) in self.unpublished.drain(..ready) {
             self.last_sequence += 1;
             let (first_sequence, last_sequence) = (self.last_sequence, self.last_sequence);
-            let sealed_ns = Bounds::at(time_ns);
             let segment =
                 Segment { blob, summary, first_sequence, last_sequence, sealed_ns, level: 0, thinned_at: None };
             self.visible.insert(first_sequence, segment);
@@ -166,6 +182,11 @@ impl SegmentTable {
         let thinned = |segment: &Segment| segment.thinned_at > Some(cursor.spans_expired);
         let dropped = self.dropped_sequence >= cursor.sequence && self.dropped_at > cursor.spans_expired;
         cursor != ExportCursor::default() && (dropped || self.visible_from(cursor.sequence).any(thinned))
+    }
+
+    /// The times of all visible traces.
+    pub(crate) fn start_ns(&self) -> Bounds {
+        self.visible().fold(Bounds::default(), |all, segment| all.union(segment.summary.coverage.start_ns))
     }
 
     pub(crate) fn next_sequence(&self) -> u64 {

@@ -1,0 +1,274 @@
+use reqpath_records::{Inference, Instance, Kind, Name, PlacedSpan, Span, Trace};
+use rustc_hash::FxHashMap;
+
+use super::{CHILDREN_IN_SHAPE, Dictionary, Frame, Header, OfInstance, OfOperation, OfPart, Shape, flag};
+use crate::Operation;
+use crate::format::packing::{Menus, Numbering, Packer};
+use crate::format::{doubt_per_mille, write_page};
+
+const VALUES_PER_SPAN: usize = 11;
+
+pub(crate) struct EncodedPart {
+    pub dictionary: Vec<u8>,
+    pub bodies: Vec<u8>,
+    /// Where each trace's body ends.
+    pub ends: Vec<u32>,
+}
+
+pub(crate) fn encode_part(traces: &[&Trace]) -> EncodedPart {
+    let spans: usize = traces.iter().map(|trace| trace.spans.len()).sum();
+    let mut encoder = Encoder { packer: Packer::with_capacity(spans * VALUES_PER_SPAN), ..Encoder::default() };
+    let (mut tree, mut path) = Default::default();
+    traces.iter().for_each(|trace| encoder.trace(trace, &mut tree, &mut path));
+    encoder.finish()
+}
+
+/// A trace's links, downward.
+#[derive(Default)]
+struct Tree {
+    nodes: Vec<Node>,
+    depth_first: bool,
+}
+
+/// Zero, the root's index, stands for none.
+#[derive(Clone, Copy, Default)]
+struct Node {
+    first_child: u32,
+    next_sibling: u32,
+    children: u32,
+    descendants: u32,
+}
+
+impl Tree {
+    fn load(&mut self, spans: &[PlacedSpan]) {
+        self.nodes.clear();
+        self.nodes.resize(spans.len(), Node::default());
+        self.depth_first = true;
+        for at in (1..spans.len() as u32).rev() {
+            let parent = spans[at as usize].parent.filter(|&parent| parent < at).expect("parents come before children");
+            let (node, next_sibling) = (self.nodes[at as usize], self.nodes[parent as usize].first_child);
+            self.depth_first &= node.first_child == 0 || node.first_child == at + 1;
+            self.depth_first &= next_sibling == 0 || next_sibling == at + node.descendants + 1;
+            self.nodes[at as usize].next_sibling = next_sibling;
+            let parent = &mut self.nodes[parent as usize];
+            parent.first_child = at;
+            parent.children += 1;
+            parent.descendants += node.descendants + 1;
+        }
+    }
+}
+
+#[derive(Default)]
+struct Encoder {
+    packer: Packer,
+    headers: Numbering<Header>,
+    operations: Numbering<Operation>,
+    services: Numbering<Name>,
+    service_of_operation: Vec<u32>,
+    instances: Vec<Instance>,
+    /// An instance's number, and its place among its service's.
+    instance_numbers: FxHashMap<Instance, (u32, u32)>,
+    instances_by_service: Menus<u32>,
+    shapes: Menus<Shape>,
+    addresses: Menus<[u8; 16]>,
+    peers: Menus<[u8; 16]>,
+}
+
+impl Encoder {
+    fn trace(&mut self, trace: &Trace, tree: &mut Tree, path: &mut Vec<Frame>) {
+        tree.load(&trace.spans);
+        self.header(trace, !tree.depth_first);
+        let mut at = 0;
+        loop {
+            if !tree.depth_first {
+                self.packer.put(OfPart::Place as u32, at);
+            }
+            let frame = self.enter(&trace.spans, at, tree.nodes[at as usize], path.last());
+            path.push(frame);
+            at = tree.nodes[at as usize].first_child;
+            while at == 0 {
+                let Some(frame) = path.pop() else { return self.packer.mark() };
+                let placed = &trace.spans[frame.at as usize];
+                self.leave(placed, &frame);
+                path.last_mut().into_iter().for_each(|parent| parent.child_left(placed.start_ns, placed.last_ns()));
+                at = tree.nodes[frame.at as usize].next_sibling;
+            }
+        }
+    }
+
+    fn header(&mut self, trace: &Trace, reordered: bool) {
+        let header = Header {
+            reasons: trace.reasons.clone(),
+            cause_instance: trace.caused_by.map(|cause| cause.instance),
+            failure_reason: trace.first_failure.map(|failure| failure.reason),
+            sealed: trace.sealed_ns.is_some(),
+            reordered,
+        };
+        self.packer.put(OfPart::Header as u32, self.headers.number(header));
+        if let Some(sealed_ns) = trace.sealed_ns {
+            self.packer.put(OfPart::SealedNs as u32, sealed_ns);
+        }
+        if let Some(cause) = trace.caused_by {
+            self.packer.put(OfPart::CauseSpan as u32, cause.span.0 as i64);
+        }
+        if let Some(failure) = trace.first_failure {
+            self.packer.put(OfPart::FailureSpan as u32, failure.span);
+            self.packer.put(OfPart::FailureDoubt as u32, doubt_per_mille(failure.confidence));
+        }
+    }
+
+    fn enter(&mut self, spans: &[PlacedSpan], at: u32, node: Node, parent: Option<&Frame>) -> Frame {
+        let placed = &spans[at as usize];
+        let (span, shift_ns) = (&placed.span, placed.start_ns.wrapping_sub(placed.span.start_ns));
+        let peer_is_child = node.children > 0 && spans[node.first_child as usize].span.local == span.peer;
+        let shape = Shape {
+            operation: self.operation(Operation::of(span)),
+            flags: own_flags(placed, shift_ns)
+                | flag_if(peer_is_child, flag::PEER_IS_CHILD)
+                | parent.map_or(0, |parent| relative_flags(placed, shift_ns, &spans[parent.at as usize].span, parent)),
+            status: span.status,
+            children: node.children.min(CHILDREN_IN_SHAPE.into()) as u8,
+        };
+        let (menu, context) = Shape::menu_under(parent);
+        self.packer.put(context, self.shapes.place(menu, shape));
+        if shape.children == CHILDREN_IN_SHAPE {
+            self.packer.put(OfOperation::Children.at(shape.operation), node.children);
+        }
+        let instance = match parent {
+            Some(parent) if shape.has(flag::SAME_INSTANCE) => parent.instance,
+            _ => self.instance(span.instance, shape.operation),
+        };
+        let (context, from_ns) = shape.start_from(parent);
+        self.packer.put(context, placed.start_ns.wrapping_sub(from_ns));
+        match parent {
+            _ if shape.has(flag::SAME_SHIFT) => {}
+            Some(parent) if shape.has(flag::SAME_INSTANCE) => {
+                self.packer.put(OfInstance::Stretch.at(instance), shift_ns.wrapping_sub(parent.shift_ns));
+            }
+            _ => self.packer.put(OfInstance::Shift.at(instance), shift_ns),
+        }
+        let frame = Frame::new(at, shape, instance, placed.start_ns, shift_ns);
+        self.endpoints(span, &frame);
+        self.numbers(span, &frame);
+        placed.inference.iter().for_each(|inference| self.inference(inference, &frame));
+        frame
+    }
+
+    fn leave(&mut self, placed: &PlacedSpan, frame: &Frame) {
+        if let Some(end_ns) = placed.end_ns {
+            self.packer.put(frame.end_context(), end_ns.wrapping_sub(frame.busy_until_ns));
+        }
+        if frame.has(flag::STRETCHED) {
+            self.packer.put(OfInstance::Stretch.at(frame.instance), stretch_ns(placed, frame.shift_ns));
+        }
+    }
+
+    fn operation(&mut self, operation: Operation) -> u32 {
+        let number = self.operations.number(operation);
+        if number as usize == self.service_of_operation.len() {
+            self.service_of_operation.push(self.services.number(operation.service));
+        }
+        number
+    }
+
+    fn instance(&mut self, instance: Instance, operation: u32) -> u32 {
+        let (number, place) = *self.instance_numbers.entry(instance).or_insert_with(|| {
+            let number = self.instances.len() as u32;
+            self.instances.push(instance);
+            (number, self.instances_by_service.place(self.service_of_operation[operation as usize], number))
+        });
+        self.packer.put(OfOperation::Instance.at(operation), place);
+        number
+    }
+
+    fn endpoints(&mut self, span: &Span, frame: &Frame) {
+        let operation = frame.shape.operation;
+        self.packer
+            .put(OfInstance::Address.at(frame.instance), self.addresses.place(frame.instance, span.local.octets));
+        self.packer.put(OfOperation::LocalPort.at(operation), span.local.port);
+        if !frame.has(flag::PEER_IS_CHILD | flag::SAME_PEER_ADDRESS) {
+            self.packer.put(OfOperation::PeerAddress.at(operation), self.peers.place(operation, span.peer.octets));
+        }
+        if !frame.has(flag::PEER_IS_CHILD | flag::SAME_PEER_PORT) {
+            self.packer.put(OfOperation::PeerPort.at(operation), span.peer.port);
+        }
+    }
+
+    fn numbers(&mut self, span: &Span, frame: &Frame) {
+        self.packer.put(OfInstance::Id.at(frame.instance), span.id.0 as i64);
+        if !frame.has(flag::SAME_SEQ) {
+            self.packer.put(OfPart::Seq as u32, span.seq);
+        }
+        if !frame.has(flag::SAME_SIZES) {
+            self.packer.put(OfOperation::RequestBytes.at(frame.shape.operation), span.req_bytes);
+            self.packer.put(OfOperation::ResponseBytes.at(frame.shape.operation), span.resp_bytes);
+        }
+        if !frame.has(flag::SAME_THREAD) {
+            self.packer.put(OfInstance::Thread.at(frame.instance), span.thread);
+        }
+        if !frame.has(flag::ENDS_ON_OWN_THREAD) {
+            self.packer.put(OfInstance::Thread.at(frame.instance), span.end_thread);
+        }
+    }
+
+    fn inference(&mut self, inference: &Inference, frame: &Frame) {
+        self.packer.put(OfOperation::Doubt.at(frame.shape.operation), doubt_per_mille(inference.confidence));
+        self.packer.put(OfOperation::RunnersUp.at(frame.shape.operation), inference.runners_up.len() as u32);
+        for runner_up in &inference.runners_up {
+            self.packer.put(OfInstance::Id.at(frame.instance), runner_up.parent.0 as i64);
+            self.packer.put(OfPart::RunnerUpDoubt as u32, doubt_per_mille(runner_up.confidence));
+        }
+    }
+
+    fn finish(self) -> EncodedPart {
+        let packed = self.packer.finish();
+        let dictionary = Dictionary {
+            codes: packed.codes,
+            headers: self.headers.list,
+            operations: self.operations.list.into_iter().zip(self.service_of_operation).collect(),
+            instances: self.instances,
+            shapes: self.shapes.lists,
+            instances_by_service: self.instances_by_service.lists,
+            addresses_by_instance: self.addresses.lists,
+            peers_by_operation: self.peers.lists,
+        };
+        EncodedPart { dictionary: write_page(&dictionary, &[]), bodies: packed.bytes, ends: packed.ends }
+    }
+}
+
+fn flag_if(condition: bool, flag: u32) -> u32 {
+    u32::from(condition) * flag
+}
+
+fn stretch_ns(placed: &PlacedSpan, shift_ns: i64) -> i64 {
+    placed.span.end_ns.map_or(0, |raw_end_ns| placed.last_ns().wrapping_sub(raw_end_ns).wrapping_sub(shift_ns))
+}
+
+fn own_flags(placed: &PlacedSpan, shift_ns: i64) -> u32 {
+    let span = &placed.span;
+    flag_if(placed.end_ns.is_some(), flag::ENDED)
+        | flag_if(span.end_ns.is_some(), flag::RAW_ENDED)
+        | flag_if(span.error.is_some(), flag::OUTCOME_SEEN)
+        | flag_if(span.failed(), flag::FAILED)
+        | flag_if(span.opaque, flag::OPAQUE)
+        | flag_if(placed.unobserved_beyond, flag::UNOBSERVED_BEYOND)
+        | flag_if(placed.inference.is_some(), flag::INFERRED)
+        | flag_if(stretch_ns(placed, shift_ns) != 0, flag::STRETCHED)
+        | flag_if(span.end_thread == span.thread, flag::ENDS_ON_OWN_THREAD)
+}
+
+fn relative_flags(placed: &PlacedSpan, shift_ns: i64, parent: &Span, frame: &Frame) -> u32 {
+    let span = &placed.span;
+    let flags = flag_if(frame.previous.is_some() && placed.start_ns < frame.busy_until_ns, flag::OVERLAPS)
+        | flag_if(span.instance == parent.instance, flag::SAME_INSTANCE)
+        | flag_if(shift_ns == frame.shift_ns, flag::SAME_SHIFT)
+        | flag_if(span.thread == parent.thread, flag::SAME_THREAD);
+    if span.kind == Kind::Client {
+        return flags;
+    }
+    flags
+        | flag_if(span.seq == parent.seq, flag::SAME_SEQ)
+        | flag_if((span.req_bytes, span.resp_bytes) == (parent.req_bytes, parent.resp_bytes), flag::SAME_SIZES)
+        | flag_if(span.peer.octets == parent.local.octets, flag::SAME_PEER_ADDRESS)
+        | flag_if(span.peer.port == parent.local.port, flag::SAME_PEER_PORT)
+}

@@ -1,0 +1,156 @@
+//! A segment that is being written, from new traces or from other segments.
+
+use bytes::Bytes;
+use reqpath_records::{Instance, Name, Trace};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::body::encode_part;
+use super::head::{Extent, Head, Part, RollupPage, RowPage};
+use super::index::{Field, Postings, Term};
+use super::rows::{ROWS_PER_PAGE, Row, encode_rows};
+use super::write_page;
+use crate::rollup::Cells;
+use crate::{Coverage, Operation, SegmentSummary, TraceSummary};
+
+/// A part ends with the trace that reaches this many spans.
+pub(crate) const PART_SPANS: usize = 400_000;
+
+#[derive(Clone, Debug)]
+pub struct EncodedSegment {
+    pub bytes: Bytes,
+    pub summary: SegmentSummary,
+}
+
+/// One segment, or several for very many traces. It works on the calling thread alone.
+///
+/// # Panics
+/// If a trace has no span, or lists a child before its parent.
+pub fn encode(traces: &[Trace]) -> Vec<EncodedSegment> {
+    let mut traces: Vec<&Trace> = traces.iter().collect();
+    traces.sort_unstable_by_key(|trace| trace.id);
+    let mut spans = 0;
+    let is_full = |trace: &&Trace| {
+        spans = if spans >= PART_SPANS { 0 } else { spans } + trace.spans.len();
+        spans >= PART_SPANS
+    };
+    traces.split_inclusive(is_full).map(encode_segment).collect()
+}
+
+fn encode_segment(traces: &[&Trace]) -> EncodedSegment {
+    let mut draft = Draft::default();
+    let mut rows = Vec::with_capacity(traces.len());
+    for trace in traces {
+        let summary = TraceSummary::of(trace);
+        draft.describe(trace, &summary, rows.len() as u32);
+        draft.cells.add(trace, &summary);
+        rows.push(Row { summary, sequence: 0, sealed_ns: None, part: 0, body: 0..0 });
+    }
+    draft.encode_part(traces, rows);
+    draft.finish()
+}
+
+#[derive(Default)]
+pub(crate) struct Draft {
+    bytes: Vec<u8>,
+    head: Head,
+    rows: Vec<Row>,
+    pub postings: Postings,
+    pub cells: Cells,
+    pub operations: FxHashSet<Operation>,
+    pub hosts: FxHashMap<Name, u64>,
+    /// Of the traces that only the roll-ups still tell of.
+    pub coverage: Coverage,
+    /// From `describe`: the rows in which each occurs, and for an instance its spans.
+    operation_rows: FxHashMap<Operation, Vec<u32>>,
+    instance_rows: FxHashMap<Instance, (Vec<u32>, u64)>,
+}
+
+impl Draft {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Draft { bytes: Vec::with_capacity(bytes), ..Draft::default() }
+    }
+
+    /// Enters the trace that is to have this row in the index and the lists of operations and hosts.
+    pub fn describe(&mut self, trace: &Trace, summary: &TraceSummary, row: u32) {
+        self.postings.add_summary(summary, row);
+        trace.caused_by.into_iter().for_each(|cause| self.postings.add(Term::cause(cause.span), row));
+        let add_row = |rows: &mut Vec<u32>| rows.extend((rows.last() != Some(&row)).then_some(row));
+        for placed in &trace.spans {
+            add_row(self.operation_rows.entry(Operation::of(&placed.span)).or_default());
+            let (rows, spans) = self.instance_rows.entry(placed.span.instance).or_default();
+            add_row(rows);
+            *spans += 1;
+        }
+    }
+
+    /// Appends traces with their rows, whose places are filled in here.
+    pub fn encode_part(&mut self, traces: &[&Trace], mut rows: Vec<Row>) {
+        let part = encode_part(traces);
+        let mut start = 0;
+        for (row, &end) in rows.iter_mut().zip(&part.ends) {
+            row.body = std::mem::replace(&mut start, end)..end;
+        }
+        self.copy_part(&part.dictionary, &part.bodies, rows);
+    }
+
+    pub fn copy_part(&mut self, dictionary: &[u8], bodies: &[u8], rows: Vec<Row>) {
+        let part = self.head.parts.len() as u32;
+        self.rows.extend(rows.into_iter().map(|row| Row { part, ..row }));
+        let (dictionary, bodies) = (append(&mut self.bytes, dictionary), append(&mut self.bytes, bodies));
+        self.head.parts.push(Part { dictionary, bodies });
+    }
+
+    /// Moves what `describe` gathered to where it is written from.
+    pub fn index_spans(&mut self) {
+        for (operation, rows) in self.operation_rows.drain() {
+            let (service, method) = (operation.service.stable_hash(), operation.method.stable_hash());
+            self.postings.add_all(Term::new(Field::Service, service), &rows);
+            self.postings.add_all(Term::qualified(Field::Method, method, service), &rows);
+            self.operations.insert(operation);
+        }
+        for (instance, (rows, spans)) in self.instance_rows.drain() {
+            self.postings.add_all(Term::new(Field::Instance, instance.name().stable_hash()), &rows);
+            *self.hosts.entry(instance.host()).or_default() += spans;
+        }
+    }
+
+    pub fn finish(mut self) -> EncodedSegment {
+        self.index_spans();
+        let Draft { mut bytes, mut head, rows, postings, cells, operations, hosts, mut coverage, .. } = self;
+        for page in rows.chunks(ROWS_PER_PAGE) {
+            let covered = page.iter().fold(Coverage::default(), |all, row| all.union(row.summary.coverage()));
+            let last = &page[page.len() - 1];
+            let extent = append(&mut bytes, &encode_rows(page));
+            head.rows.push(RowPage { extent, coverage: covered, last: (last.sequence, last.summary.id) });
+            coverage = coverage.union(covered);
+        }
+        for (terms, page) in postings.encode() {
+            head.index.push((terms, append(&mut bytes, &page)));
+        }
+        for (detail, start_ns, page) in cells.encode() {
+            head.rollups.push(RollupPage { extent: append(&mut bytes, &page), detail, start_ns });
+        }
+        head.operations = append(&mut bytes, &write_page(&sorted(operations), &[]));
+        head.hosts = append(&mut bytes, &write_page(&sorted(hosts), &[]));
+        let head = append(&mut bytes, &head.encode());
+        let summary = SegmentSummary {
+            bytes: head.end,
+            head_bytes: (head.end - head.start) as u32,
+            traces: rows.len() as u64,
+            spans: rows.iter().map(|row| u64::from(row.summary.spans)).sum(),
+            coverage,
+        };
+        EncodedSegment { bytes: bytes.into(), summary }
+    }
+}
+
+fn append(bytes: &mut Vec<u8>, more: &[u8]) -> Extent {
+    bytes.extend_from_slice(more);
+    (bytes.len() - more.len()) as u64..bytes.len() as u64
+}
+
+pub(crate) fn sorted<T: Ord>(items: impl IntoIterator<Item = T>) -> Vec<T> {
+    let mut items: Vec<T> = items.into_iter().collect();
+    items.sort_unstable();
+    items
+}

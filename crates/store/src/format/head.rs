@@ -1,0 +1,74 @@
+//! The directory at the end of a segment.
+
+use std::ops::Range;
+
+use reqpath_records::TraceId;
+use serde::{Deserialize, Serialize};
+
+use super::index::Terms;
+use super::{Corrupt, read_page, write_page};
+use crate::rollup::Detail;
+use crate::{Bounds, Coverage};
+
+const MAGIC: [u8; 4] = *b"rqps";
+const VERSION: u8 = 1;
+
+/// Where some bytes lie in the segment.
+pub(crate) type Extent = Range<u64>;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Head {
+    pub parts: Vec<Part>,
+    pub rows: Vec<RowPage>,
+    pub index: Vec<(Terms, Extent)>,
+    pub rollups: Vec<RollupPage>,
+    /// A page with the operations of all spans.
+    pub operations: Extent,
+    /// A page with the number of spans from each host.
+    pub hosts: Extent,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub dictionary: Extent,
+    pub bodies: Extent,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RowPage {
+    pub extent: Extent,
+    pub coverage: Coverage,
+    /// The sequence number, as stored, and the id of its last row.
+    pub last: (u64, TraceId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RollupPage {
+    pub extent: Extent,
+    pub detail: Detail,
+    pub start_ns: Bounds,
+}
+
+impl Head {
+    pub fn encode(&self) -> Vec<u8> {
+        write_page(self, &[MAGIC.as_slice(), &[VERSION]].concat())
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Corrupt> {
+        match bytes.split_last() {
+            Some((&VERSION, rest)) if rest.ends_with(&MAGIC) => Ok(read_page(rest)?.0),
+            Some((version, rest)) if rest.ends_with(&MAGIC) => {
+                Err(Corrupt::new(format!("its format has version {version}, and this build reads version {VERSION}")))
+            }
+            _ => Err(Corrupt::new("it does not end as a segment does")),
+        }
+    }
+
+    pub fn part(&self, number: u32) -> Result<&Part, Corrupt> {
+        self.parts.get(number as usize).ok_or(Corrupt::BAD_REFERENCE)
+    }
+}
+
+pub(crate) fn slice<'a>(bytes: &'a [u8], extent: &Extent) -> Result<&'a [u8], Corrupt> {
+    bytes.get(extent.start as usize..extent.end as usize).ok_or(Corrupt::BAD_REFERENCE)
+}

@@ -1,0 +1,60 @@
+//! A filter as conditions on the index and a check of each row.
+
+use reqpath_records::Name;
+
+use crate::format::index::{Field, Term, Terms, hash_text};
+use crate::{Bounds, Filter, Segment, TraceSummary};
+
+impl Filter {
+    pub(crate) fn start_ns(&self) -> Bounds {
+        Bounds::between(self.from_ns, self.until_ns)
+    }
+
+    fn duration_ns(&self) -> Option<Bounds> {
+        let (min, max) = (self.duration_ns_min, self.duration_ns_max);
+        min.or(max).map(|_| Bounds { min: min.unwrap_or(i64::MIN), max: max.unwrap_or(i64::MAX) })
+    }
+
+    /// Those that tend to match fewest rows come first, since a search stops reading once none is left.
+    pub(super) fn conditions(&self, segment: &Segment) -> Vec<Vec<Terms>> {
+        let named = |field, text: &Option<String>| text.as_ref().map(|text| Term::new(field, hash_text(text)).alone());
+        let flag = |field, wanted: Option<bool>| wanted.map(|wanted| Term::new(field, wanted.into()).alone());
+        let operation = match (&self.service, self.method.as_deref().map(hash_text)) {
+            (Some(service), Some(method)) => Some(Term::qualified(Field::Method, method, hash_text(service)).alone()),
+            (None, Some(method)) => Some(Term::however_qualified(Field::Method, method)),
+            (service, None) => named(Field::Service, service),
+        };
+        let conditions = [
+            self.client.map(|client| Term::client(client).alone()),
+            named(Field::FailureMethod, &self.failure_method),
+            named(Field::FailureService, &self.failure_service),
+            flag(Field::Failed, self.failed),
+            flag(Field::Complete, self.complete.filter(|&complete| complete || !segment.hides_lateness())),
+            named(Field::Instance, &self.instance),
+            named(Field::EntryMethod, &self.entry_method),
+            operation,
+            self.duration_ns().map(|bounds| Term::duration(bounds.min)..=Term::duration(bounds.max)),
+            named(Field::EntryService, &self.entry_service),
+        ];
+        conditions.into_iter().flatten().map(|terms| vec![terms]).collect()
+    }
+
+    /// Checks all but what only spans can tell.
+    pub(super) fn admits(&self, trace: &TraceSummary) -> bool {
+        let is = |wanted: &Option<String>, name: Option<Name>| {
+            wanted.is_none() || wanted.as_deref() == name.map(Name::as_str)
+        };
+        let failure = trace.failure.map(|failure| failure.operation);
+        self.start_ns().holds(trace.start_ns)
+            && self
+                .duration_ns()
+                .is_none_or(|bounds| trace.duration_ns.is_some_and(|duration_ns| bounds.holds(duration_ns)))
+            && self.failed.is_none_or(|failed| failed == failure.is_some())
+            && self.complete.is_none_or(|complete| complete == trace.complete)
+            && self.client.is_none_or(|client| Some(client.to_canonical()) == trace.client)
+            && is(&self.entry_service, Some(trace.entry.service))
+            && is(&self.entry_method, Some(trace.entry.method))
+            && is(&self.failure_service, failure.map(|failure| failure.service))
+            && is(&self.failure_method, failure.map(|failure| failure.method))
+    }
+}

@@ -1,0 +1,231 @@
+//! The logic of queries, for any [`Backend`]: picks segments, has tasks run on them, and joins the outcomes.
+
+mod directory;
+mod filter;
+mod reader;
+mod task;
+
+use std::cmp::Reverse;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use reqpath_records::{Instance, MILLISECOND_NS, SECOND_NS, SpanId, Trace, TraceId};
+use rustc_hash::FxHashMap;
+
+use crate::format::draft::sorted;
+use crate::rollup::Window;
+use crate::*;
+use directory::Directory;
+use task::{EFFECTS_MAX, Work};
+
+pub use reader::{ReadError, Reader, Source};
+pub use task::{Outcome, Task};
+
+/// How far a root may begin outside the trace that caused it.
+const LINK_SLACK_NS: i64 = 3 * SECOND_NS;
+/// Nearly every link is this close, so that is tried first.
+const CLOSE_SLACK_NS: i64 = 20 * MILLISECOND_NS;
+/// Most searches end in the newest few segments. Each further round takes this many times more.
+const SEARCH_GROWTH: usize = 8;
+const EXPORT_SEGMENTS_MAX: usize = 64;
+
+#[async_trait]
+pub trait Backend: Send + Sync + 'static {
+    /// Reads a table that holds all that was published before the call.
+    async fn table<T: Send>(&self, read: impl for<'a> FnOnce(&'a SegmentTable) -> T + Send) -> Result<T, QueryError>;
+
+    /// Calls [`Task::run`] for each segment, or notes it as unread. Segments that share an outcome keep their order,
+    /// unless the task [reads everything](Task::reads_everything).
+    async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome;
+}
+
+pub struct Engine<B> {
+    backend: B,
+    directory: Mutex<Directory>,
+}
+
+impl<B: Backend> Engine<B> {
+    pub fn over(backend: B) -> Self {
+        Engine { backend, directory: Mutex::default() }
+    }
+
+    pub fn backend(&self) -> &B {
+        &self.backend
+    }
+
+    /// Newest first.
+    async fn segments_for(&self, task: &Task) -> Result<Vec<Segment>, QueryError> {
+        let concerned = |segment: &&Segment| task.concerns(&segment.summary.coverage);
+        self.backend.table(|table| table.visible().rev().filter(concerned).copied().collect()).await
+    }
+
+    async fn gather(&self, work: Work) -> Result<Outcome, QueryError> {
+        let task = Task(work);
+        Ok(self.backend.run(&task, self.segments_for(&task).await?).await)
+    }
+}
+
+fn unavailable(outcome: Outcome) -> QueryError {
+    QueryError::Unavailable(outcome.cause)
+}
+
+fn check_limit(name: &str, value: usize, max: usize) -> Result<(), QueryError> {
+    match (1..=max).contains(&value) {
+        true => Ok(()),
+        false => Err(QueryError::Invalid(format!("{name} must be from 1 to {max}, not {value}"))),
+    }
+}
+
+fn widened(from_ns: i64, to_ns: i64, slack_ns: i64) -> Bounds {
+    Bounds { min: from_ns.saturating_sub(slack_ns), max: to_ns.saturating_add(slack_ns) }
+}
+
+#[async_trait]
+impl<B: Backend> Traces for Engine<B> {
+    async fn traces(&self, ids: &[TraceId]) -> Result<Vec<Trace>, QueryError> {
+        check_limit("the number of traces", ids.len().max(1), SEARCH_LIMIT_MAX)?;
+        let mut distinct = sorted(ids.iter().copied());
+        distinct.dedup();
+        let wanted = distinct.len();
+        let outcome = self.gather(Work::LookUp(distinct)).await?;
+        if outcome.traces.len() < wanted && outcome.partial().is_some() {
+            return Err(unavailable(outcome));
+        }
+        let mut found: FxHashMap<_, _> = outcome.traces.into_iter().map(|(_, trace)| (trace.id, trace)).collect();
+        Ok(ids.iter().filter_map(|id| found.remove(id)).collect())
+    }
+
+    async fn holder(&self, span: SpanId, instance: Instance, near_ns: i64) -> Result<Option<Trace>, QueryError> {
+        for slack_ns in [CLOSE_SLACK_NS, LINK_SLACK_NS] {
+            let active_ns = widened(near_ns, near_ns, slack_ns);
+            let mut outcome = self.gather(Work::Holder { span, instance: instance.name(), active_ns }).await?;
+            if let Some((_, trace)) = outcome.traces.pop() {
+                return Ok(Some(trace));
+            } else if outcome.partial().is_some() {
+                return Err(unavailable(outcome));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn linked(&self, trace: &Trace) -> Result<LinkedTraces, QueryError> {
+        let root = trace.root();
+        let last_ns = trace.spans.iter().map(|placed| placed.last_ns()).max().unwrap_or(root.start_ns);
+        let spans = sorted(trace.spans.iter().map(|placed| placed.span.id));
+        let outcome =
+            self.gather(Work::Effects { spans, start_ns: widened(root.start_ns, last_ns, LINK_SLACK_NS) }).await?;
+        let mut partial = outcome.partial();
+        let mut effects: Vec<Trace> = outcome.traces.into_iter().map(|(_, effect)| effect).collect();
+        effects.sort_by_key(|effect| (effect.root().start_ns, effect.id));
+        if effects.len() > EFFECTS_MAX {
+            effects.truncate(EFFECTS_MAX);
+            partial.get_or_insert(Partial {
+                segments_unread: 0,
+                cause: format!("it caused more than {EFFECTS_MAX} traces"),
+            });
+        }
+        let cause = match trace.caused_by {
+            None => None,
+            Some(cause) => self.holder(cause.span, cause.instance, root.start_ns).await.unwrap_or_else(|error| {
+                partial.get_or_insert(Partial { segments_unread: 1, cause: error.to_string() });
+                None
+            }),
+        };
+        Ok(LinkedTraces { cause, effects, partial })
+    }
+
+    async fn search(&self, search: &Search) -> Result<SearchAnswer, QueryError> {
+        let (limit, after, mut filter) = (search.limit, search.after, search.filter.clone());
+        check_limit("the limit", limit, SEARCH_LIMIT_MAX)?;
+        let task = |filter: &Filter| Task(Work::Search { filter: filter.clone(), limit, after });
+        let mut segments = self.segments_for(&task(&filter)).await?;
+        segments.sort_by_key(|segment| Reverse(segment.summary.coverage.start_ns.max));
+        let (mut outcome, mut round_segments) = (Outcome::default(), 2);
+        while !segments.is_empty() && outcome.unread.len() < SEARCH_GROWTH * SEARCH_GROWTH {
+            let round = segments.drain(..round_segments.min(segments.len())).collect();
+            outcome.merge(self.backend.run(&task(&filter), round).await);
+            filter.from_ns = filter.from_ns.max(outcome.keep_newest(limit));
+            segments.retain(|segment| segment.summary.coverage.start_ns.overlaps(filter.start_ns()));
+            round_segments *= SEARCH_GROWTH;
+        }
+        outcome.unread.extend(segments.iter().map(|segment| segment.first_sequence));
+        let next = outcome.summaries.get(limit - 1).map(TraceSummary::cursor);
+        Ok(SearchAnswer { partial: outcome.partial(), traces: outcome.summaries, next })
+    }
+
+    async fn services(&self, from_ns: i64, until_ns: i64) -> Result<Services, QueryError> {
+        let range_ns = Bounds::between(Some(from_ns), Some(until_ns));
+        let (unknown, stored_ns) = self.backend.table(|table| self.directory.lock().unknown(table, range_ns)).await?;
+        let outcome = self.backend.run(&Task(Work::Operations), unknown.clone()).await;
+        let partial = outcome.partial();
+        let mut directory = self.directory.lock();
+        directory.learn(&unknown, outcome, stored_ns);
+        Ok(Services { operations: directory.operations(range_ns), partial })
+    }
+
+    async fn rollup(&self, query: &RollupQuery) -> Result<Rollup, QueryError> {
+        let window = Window::new(query)?;
+        let outcome = self.gather(Work::Rollup(window.clone())).await?;
+        Ok(window.answer(&outcome.cells, outcome.partial()))
+    }
+
+    async fn export(&self, query: &ExportQuery) -> Result<ExportPage, QueryError> {
+        check_limit("a page's spans", query.spans, EXPORT_SPANS_MAX)?;
+        let task = Task(Work::Export(query.clone()));
+        let (segments, mut page) = self.backend.table(|table| plan_export(table, &task, query)).await??;
+        let mut outcome = self.backend.run(&task, segments).await;
+        outcome.traces.sort_by_key(|(sequence, trace)| (*sequence, trace.id));
+        let first_unread = outcome.unread.iter().copied().min();
+        let readable =
+            outcome.traces.partition_point(|&(sequence, _)| first_unread.is_none_or(|first| sequence < first));
+        if let Some(sequence) = first_unread {
+            if readable == 0 {
+                return Err(unavailable(outcome));
+            }
+            (page.next.sequence, page.caught_up) = (sequence, false);
+        }
+        let mut spans = 0;
+        for (sequence, trace) in outcome.traces.into_iter().take(readable) {
+            spans += trace.spans.len();
+            let (id, carry) = trace.id.0.overflowing_add(1);
+            page.traces.push(trace);
+            if spans >= query.spans {
+                (page.next.sequence, page.next.id, page.caught_up) = (sequence + u64::from(carry), TraceId(id), false);
+                break;
+            }
+        }
+        Ok(page)
+    }
+
+    async fn time_range(&self) -> Result<Option<(i64, i64)>, QueryError> {
+        let stored_ns = self.backend.table(SegmentTable::start_ns).await?;
+        Ok((stored_ns.min <= stored_ns.max).then_some((stored_ns.min, stored_ns.max)))
+    }
+}
+
+/// The next segments, and the page as it will be if all that they hold fits in it.
+fn plan_export(
+    table: &SegmentTable,
+    task: &Task,
+    query: &ExportQuery,
+) -> Result<(Vec<Segment>, ExportPage), QueryError> {
+    if query.after.sequence > table.next_sequence() {
+        return Err(QueryError::Invalid(
+            "the cursor lies beyond this cluster's last commit, so it is another's".into(),
+        ));
+    }
+    let mut ahead = table.visible_from(query.after.sequence).filter(|segment| task.concerns(&segment.summary.coverage));
+    let (mut segments, mut spans) = (Vec::new(), 0);
+    while spans < query.spans as u64
+        && segments.len() < EXPORT_SEGMENTS_MAX
+        && let Some(segment) = ahead.next()
+    {
+        spans += segment.summary.spans;
+        segments.push(*segment);
+    }
+    let beyond = ahead.next().map(|segment| segment.first_sequence);
+    let sequence = beyond.unwrap_or(table.next_sequence());
+    let next = ExportCursor { sequence, id: TraceId(0), spans_expired: table.totals().spans_expired };
+    let overtaken = table.has_overtaken(query.after);
+    Ok((segments, ExportPage { traces: Vec::new(), next, caught_up: beyond.is_none(), overtaken }))
+}

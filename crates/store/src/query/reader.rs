@@ -1,0 +1,194 @@
+//! Reads the pages of segments, and keeps the decoded ones that were used last.
+
+use std::any::Any;
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use lru::LruCache;
+use parking_lot::Mutex;
+use reqpath_blobs::BlobId;
+use reqpath_records::{Name, Trace};
+use rustc_hash::FxBuildHasher;
+
+use crate::Segment;
+use crate::format::body::Dictionary;
+use crate::format::head::{Extent, Head, slice};
+use crate::format::index::{Terms, for_each_list};
+use crate::format::rows::{ROWS_PER_PAGE, Row, decode_rows};
+use crate::format::{Corrupt, read_page};
+
+/// Bodies that lie closer together than this are fetched in one read.
+const READ_GAP_BYTES: u32 = 64 << 10;
+/// How much larger a compressed page is in memory, on the safe side.
+const DECODED_BYTES_PER_BYTE: usize = 16;
+
+#[async_trait]
+pub trait Source: Send + Sync + 'static {
+    /// The bytes must have been checked against a checksum.
+    async fn read(&self, blob: BlobId, range: Range<u64>) -> Result<Bytes, String>;
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error("{0}")]
+    Unreachable(String),
+    #[error(transparent)]
+    Corrupt(#[from] Corrupt),
+}
+
+pub struct Reader {
+    source: Arc<dyn Source>,
+    cache_bytes_max: usize,
+    cache: Mutex<Cache>,
+}
+
+type SizedPage = (Arc<dyn Any + Send + Sync>, usize);
+
+struct Cache {
+    /// By blob and offset.
+    pages: LruCache<(BlobId, u64), SizedPage, FxBuildHasher>,
+    bytes: usize,
+}
+
+impl Reader {
+    pub fn new(source: Arc<dyn Source>, cache_bytes_max: usize) -> Self {
+        let cache = Cache { pages: LruCache::unbounded_with_hasher(FxBuildHasher), bytes: 0 };
+        Reader { source, cache_bytes_max, cache: Mutex::new(cache) }
+    }
+
+    pub fn cached_bytes(&self) -> usize {
+        self.cache.lock().bytes
+    }
+
+    /// A segment's spans by host.
+    pub async fn hosts(&self, segment: &Segment) -> Result<Vec<(Name, u64)>, ReadError> {
+        let open = self.open(segment).await?;
+        Ok(read_page(&open.read(&open.head.hosts).await?)?.0)
+    }
+
+    pub(crate) async fn open<'a>(&'a self, segment: &'a Segment) -> Result<OpenSegment<'a>, ReadError> {
+        let head = self.cached(segment.blob, &segment.summary.head(), DECODED_BYTES_PER_BYTE, Head::decode).await?;
+        Ok(OpenSegment { reader: self, segment, head })
+    }
+
+    async fn read(&self, blob: BlobId, extent: &Extent) -> Result<Bytes, ReadError> {
+        if extent.is_empty() {
+            return Ok(Bytes::new());
+        }
+        self.source.read(blob, extent.clone()).await.map_err(ReadError::Unreachable)
+    }
+
+    async fn cached<T: Send + Sync + 'static>(
+        &self,
+        blob: BlobId,
+        extent: &Extent,
+        bytes_per_byte: usize,
+        decode: impl FnOnce(&[u8]) -> Result<T, Corrupt>,
+    ) -> Result<Arc<T>, ReadError> {
+        let key = (blob, extent.start);
+        if let Some(page) = self.cache.lock().pages.get(&key).and_then(|(page, _)| page.clone().downcast().ok()) {
+            return Ok(page);
+        }
+        let bytes = self.read(blob, extent).await?;
+        let (page, size) = (Arc::new(decode(&bytes)?), bytes.len() * bytes_per_byte);
+        let mut evicted = Vec::new();
+        let mut cache = self.cache.lock();
+        cache.bytes += size;
+        cache.bytes -= cache.pages.put(key, (page.clone(), size)).map_or(0, |(_, size)| size);
+        while cache.bytes > self.cache_bytes_max
+            && let Some((_, (old, size))) = cache.pages.pop_lru()
+        {
+            cache.bytes -= size;
+            // Freed after the lock is let go.
+            evicted.push(old);
+        }
+        Ok(page)
+    }
+}
+
+pub(crate) struct OpenSegment<'a> {
+    reader: &'a Reader,
+    pub segment: &'a Segment,
+    pub head: Arc<Head>,
+}
+
+/// A bit for each row of a segment.
+pub(crate) struct RowSet(Vec<u64>);
+
+impl RowSet {
+    pub fn has(&self, row: usize) -> bool {
+        self.0[row / 64] >> (row % 64) & 1 == 1
+    }
+
+    pub fn touches_page(&self, page: usize) -> bool {
+        self.0.iter().skip(page * ROWS_PER_PAGE / 64).take(ROWS_PER_PAGE / 64).any(|&word| word != 0)
+    }
+}
+
+impl OpenSegment<'_> {
+    pub async fn read(&self, extent: &Extent) -> Result<Bytes, ReadError> {
+        self.reader.read(self.segment.blob, extent).await
+    }
+
+    /// With their stamps.
+    pub async fn rows(&self, page: usize) -> Result<Arc<Vec<Row>>, ReadError> {
+        let decode = |bytes: &[u8]| {
+            let mut rows = decode_rows(bytes)?;
+            rows.iter_mut().for_each(|row| _ = row.stamp(self.segment));
+            Ok(rows)
+        };
+        self.reader.cached(self.segment.blob, &self.head.rows[page].extent, DECODED_BYTES_PER_BYTE, decode).await
+    }
+
+    /// The rows that meet all conditions. A row meets a condition by having a term in any of its sorted ranges.
+    pub async fn matching(&self, conditions: &[Vec<Terms>]) -> Result<RowSet, ReadError> {
+        let words = self.head.rows.len() * ROWS_PER_PAGE / 64;
+        let mut matching = vec![u64::MAX; words];
+        for ranges in conditions {
+            let wanted = |terms: &Terms| {
+                let first = ranges.get(ranges.partition_point(|range| range.end() < terms.start()));
+                first.is_some_and(|range| range.start() <= terms.end())
+            };
+            let mut met = vec![0_u64; words];
+            for (terms, extent) in &self.head.index {
+                if wanted(terms) {
+                    let page = self.reader.cached(self.segment.blob, extent, 1, |page| Ok(page.to_vec())).await?;
+                    let mut add =
+                        |row: u32| met.get_mut(row as usize / 64).into_iter().for_each(|word| *word |= 1 << (row % 64));
+                    for_each_list(&page, |term, rows| {
+                        wanted(&term.alone()).then_some(rows).into_iter().flatten().for_each(&mut add)
+                    })?;
+                }
+            }
+            matching.iter_mut().zip(met).for_each(|(word, met)| *word &= met);
+            if matching.iter().all(|&word| word == 0) {
+                break;
+            }
+        }
+        Ok(RowSet(matching))
+    }
+
+    /// The published traces of these rows, which are in the segment's order.
+    pub async fn traces(&self, rows: &[Row]) -> Result<Vec<Trace>, ReadError> {
+        let mut traces = Vec::with_capacity(rows.len());
+        let near = |row: &Row, next: &Row| {
+            row.part == next.part && next.body.start.wrapping_sub(row.body.end) < READ_GAP_BYTES
+        };
+        for run in rows.chunk_by(near).collect::<Vec<_>>() {
+            let (blob, part) = (self.segment.blob, self.head.part(run[0].part)?);
+            let dictionary =
+                self.reader.cached(blob, &part.dictionary, DECODED_BYTES_PER_BYTE, Dictionary::decode).await?;
+            let (start, end) = (u64::from(run[0].body.start), u64::from(run[run.len() - 1].body.end));
+            let bodies = self.read(&(part.bodies.start + start..part.bodies.start + end)).await?;
+            for row in run {
+                let body = slice(&bodies, &(u64::from(row.body.start) - start..u64::from(row.body.end) - start))?;
+                let mut trace = dictionary.trace(row.summary.id, row.summary.spans, body)?;
+                row.sealed_ns.into_iter().for_each(|sealed_ns| trace.publish(sealed_ns));
+                traces.push(trace);
+            }
+        }
+        Ok(traces)
+    }
+}

@@ -1,0 +1,270 @@
+//! The share of a query that runs where the segments are.
+
+use std::cmp::Reverse;
+
+use reqpath_records::{Name, SpanId, Trace, TraceId};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::reader::{OpenSegment, ReadError, Reader};
+use crate::format::index::{Field, Term, Terms};
+use crate::format::read_page;
+use crate::format::rows::{ROWS_PER_PAGE, Row, decode_rows};
+use crate::rollup::{Cells, Window};
+use crate::{Bounds, Coverage, ExportQuery, Filter, Operation, Partial, SearchCursor, Segment, TraceSummary};
+
+/// A trace's effects are listed up to this many.
+pub(super) const EFFECTS_MAX: usize = 1_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Task(pub(super) Work);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Work {
+    /// The ids are sorted.
+    LookUp(Vec<TraceId>),
+    /// The traces caused by one of these sorted spans.
+    Effects {
+        spans: Vec<SpanId>,
+        start_ns: Bounds,
+    },
+    /// The trace that holds a span, among those that were running in this time.
+    Holder {
+        span: SpanId,
+        instance: Name,
+        active_ns: Bounds,
+    },
+    Search {
+        filter: Filter,
+        limit: usize,
+        after: Option<SearchCursor>,
+    },
+    Export(ExportQuery),
+    Rollup(Window),
+    Operations,
+}
+
+/// What a task found in some segments.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Outcome {
+    /// Each with its sequence number.
+    pub(super) traces: Vec<(u64, Trace)>,
+    /// Newest first, and no more than the search's limit.
+    pub(super) summaries: Vec<TraceSummary>,
+    pub(super) cells: Cells,
+    /// Each with the times of the segments that have it.
+    pub(super) operations: FxHashMap<Operation, Bounds>,
+    /// The first sequence numbers of the segments that could not be read, and why.
+    pub(super) unread: Vec<u64>,
+    pub(super) cause: String,
+}
+
+impl TraceSummary {
+    pub(super) fn cursor(&self) -> SearchCursor {
+        SearchCursor { start_ns: self.start_ns, id: self.id }
+    }
+}
+
+impl Outcome {
+    pub fn add_unread(&mut self, segment: &Segment, cause: impl ToString) {
+        self.unread.push(segment.first_sequence);
+        self.cause = cause.to_string();
+    }
+
+    pub fn merge(&mut self, other: Outcome) {
+        self.traces.extend(other.traces);
+        self.summaries.extend(other.summaries);
+        self.cells.merge(&other.cells);
+        other.operations.into_iter().for_each(|(operation, seen_ns)| self.add_operation(operation, seen_ns));
+        if !other.unread.is_empty() {
+            self.unread.extend(other.unread);
+            self.cause = other.cause;
+        }
+    }
+
+    fn add_operation(&mut self, operation: Operation, seen_ns: Bounds) {
+        let known_ns = self.operations.entry(operation).or_default();
+        *known_ns = known_ns.union(seen_ns);
+    }
+
+    /// Keeps the newest summaries. Once there are enough, returns the time before which no trace can join them.
+    pub(super) fn keep_newest(&mut self, limit: usize) -> Option<i64> {
+        self.summaries.sort_by_key(|summary| Reverse(summary.cursor()));
+        self.summaries.truncate(limit);
+        self.summaries.get(limit.checked_sub(1)?).map(|oldest| oldest.start_ns)
+    }
+
+    pub(super) fn partial(&self) -> Option<Partial> {
+        (!self.unread.is_empty())
+            .then(|| Partial { segments_unread: self.unread.len() as u64, cause: self.cause.clone() })
+    }
+
+    fn spans(&self) -> usize {
+        self.traces.iter().map(|(_, trace)| trace.spans.len()).sum()
+    }
+}
+
+impl Task {
+    /// Whether it is a look-up, which must not wait behind scans.
+    pub fn is_quick(&self) -> bool {
+        matches!(&self.0, Work::LookUp(ids) if ids.len() == 1)
+    }
+
+    /// Whether its segments may be read in any order, and so at once. Other tasks stop early if read in order.
+    pub fn reads_everything(&self) -> bool {
+        matches!(self.0, Work::Rollup(_) | Work::Operations | Work::LookUp(_))
+    }
+
+    /// Whether a segment or a page that covers this much can matter.
+    pub(super) fn concerns(&self, coverage: &Coverage) -> bool {
+        match &self.0 {
+            Work::LookUp(ids) => {
+                let from = ids.partition_point(|id| id.assembled_ns() < coverage.assembled_ns.min);
+                let mut in_time = ids[from..].iter().take_while(|id| id.assembled_ns() <= coverage.assembled_ns.max);
+                in_time.any(|&id| coverage.may_hold(id))
+            }
+            Work::Effects { start_ns, .. } => coverage.start_ns.overlaps(*start_ns),
+            Work::Holder { active_ns, .. } => coverage.active_ns().overlaps(*active_ns),
+            Work::Search { filter, after, .. } => {
+                coverage.start_ns.overlaps(filter.start_ns())
+                    && after.is_none_or(|after| coverage.start_ns.min <= after.start_ns)
+            }
+            Work::Export(query) => coverage.start_ns.overlaps(query.filter.start_ns()),
+            Work::Rollup(window) => coverage.start_ns.overlaps(window.start_ns()),
+            Work::Operations => true,
+        }
+    }
+
+    /// Adds what one segment holds to the outcome, or notes there that it could not be read.
+    pub async fn run(&self, reader: &Reader, segment: &Segment, outcome: &mut Outcome) {
+        if !self.is_settled(segment, outcome) {
+            let read = async { self.visit(&reader.open(segment).await?, outcome).await };
+            if let Err(cause) = read.await {
+                outcome.add_unread(segment, format_args!("blob {}: {cause}", segment.blob));
+            }
+        }
+    }
+
+    /// Whether the outcome has all that it needs without this segment.
+    pub fn is_settled(&self, segment: &Segment, outcome: &mut Outcome) -> bool {
+        match &self.0 {
+            Work::LookUp(ids) => outcome.traces.len() >= ids.len(),
+            Work::Effects { .. } => outcome.traces.len() > EFFECTS_MAX,
+            Work::Holder { .. } => !outcome.traces.is_empty(),
+            Work::Search { limit, .. } => outcome.keep_newest(*limit) > Some(segment.summary.coverage.start_ns.max),
+            Work::Export(query) => outcome.spans() >= query.spans,
+            Work::Rollup(_) | Work::Operations => false,
+        }
+    }
+
+    async fn visit(&self, open: &OpenSegment<'_>, outcome: &mut Outcome) -> Result<(), ReadError> {
+        match &self.0 {
+            Work::LookUp(ids) => {
+                let wanted = |row: &Row| ids.binary_search(&row.summary.id).is_ok();
+                self.fetch(open, &[], outcome, wanted, |_| true).await
+            }
+            Work::Effects { spans, .. } => {
+                let mut terms: Vec<Terms> = spans.iter().map(|&span| Term::cause(span).alone()).collect();
+                terms.sort_unstable_by_key(|terms| *terms.start());
+                let is_effect =
+                    |trace: &Trace| trace.caused_by.is_some_and(|cause| spans.binary_search(&cause.span).is_ok());
+                self.fetch(open, &[terms], outcome, |_| true, is_effect).await
+            }
+            Work::Holder { span, instance, .. } => {
+                let terms = vec![Term::new(Field::Instance, instance.stable_hash()).alone()];
+                let holds = |trace: &Trace| trace.spans.iter().any(|placed| placed.span.id == *span);
+                self.fetch(open, &[terms], outcome, |row| self.concerns(&row.summary.coverage()), holds).await
+            }
+            Work::Export(ExportQuery { filter, after, .. }) => {
+                let wanted = |row: &Row| {
+                    (row.sequence, row.summary.id) >= (after.sequence, after.id) && filter.admits(&row.summary)
+                };
+                self.fetch(open, &filter.conditions(open.segment), outcome, wanted, |_| true).await
+            }
+            Work::Search { filter, limit, after } => self.search(open, filter, *limit, *after, outcome).await,
+            Work::Rollup(window) => roll_up(open, window, &mut outcome.cells).await,
+            Work::Operations => {
+                let (operations, _) = read_page::<Vec<Operation>>(&open.read(&open.head.operations).await?)?;
+                let seen_ns = open.segment.summary.coverage.start_ns;
+                operations.into_iter().for_each(|operation| outcome.add_operation(operation, seen_ns));
+                Ok(())
+            }
+        }
+    }
+
+    /// Adds the traces that pass the index, the check of their rows and the check of their spans, in order.
+    async fn fetch(
+        &self,
+        open: &OpenSegment<'_>,
+        conditions: &[Vec<Terms>],
+        outcome: &mut Outcome,
+        wants_row: impl Fn(&Row) -> bool,
+        wants_trace: impl Fn(&Trace) -> bool,
+    ) -> Result<(), ReadError> {
+        let matching = open.matching(conditions).await?;
+        for (number, page) in open.head.rows.iter().enumerate() {
+            let last = (page.last.0.max(open.segment.first_sequence), page.last.1);
+            let exported = matches!(&self.0, Work::Export(query) if last < (query.after.sequence, query.after.id));
+            if exported || !self.concerns(&page.coverage) || !matching.touches_page(number) {
+                continue;
+            }
+            if self.is_settled(open.segment, outcome) {
+                break;
+            }
+            let rows = open.rows(number).await?;
+            let rows =
+                (number * ROWS_PER_PAGE..).zip(rows.iter()).filter(|&(at, row)| matching.has(at) && wants_row(row));
+            let rows: Vec<Row> = rows.map(|(_, row)| row.clone()).collect();
+            let traces = rows.iter().map(|row| row.sequence).zip(open.traces(&rows).await?);
+            outcome.traces.extend(traces.filter(|(_, trace)| wants_trace(trace)));
+        }
+        Ok(())
+    }
+
+    async fn search(
+        &self,
+        open: &OpenSegment<'_>,
+        filter: &Filter,
+        limit: usize,
+        after: Option<SearchCursor>,
+        outcome: &mut Outcome,
+    ) -> Result<(), ReadError> {
+        let matching = open.matching(&filter.conditions(open.segment)).await?;
+        let pages = open.head.rows.iter().map(|page| page.coverage).enumerate();
+        let mut pages: Vec<_> =
+            pages.filter(|(number, page)| self.concerns(page) && matching.touches_page(*number)).collect();
+        pages.sort_by_key(|(_, page)| Reverse(page.start_ns.max));
+        for (number, page) in pages {
+            if outcome.keep_newest(limit) > Some(page.start_ns.max) {
+                break;
+            }
+            for (at, Row { summary, .. }) in (number * ROWS_PER_PAGE..).zip(open.rows(number).await?.iter()) {
+                if matching.has(at) && filter.admits(summary) && after.is_none_or(|after| summary.cursor() < after) {
+                    outcome.summaries.push(*summary);
+                }
+            }
+        }
+        outcome.keep_newest(limit);
+        Ok(())
+    }
+}
+
+async fn roll_up(open: &OpenSegment<'_>, window: &Window, cells: &mut Cells) -> Result<(), ReadError> {
+    for page in &open.head.rollups {
+        if window.wants(page.detail) && page.start_ns.overlaps(window.start_ns()) {
+            window.add_page(cells, &open.read(&page.extent).await?)?;
+        }
+    }
+    if open.segment.hides_lateness() {
+        let mut late = Cells::default();
+        for page in &open.head.rows {
+            for mut row in decode_rows(&open.read(&page.extent).await?)? {
+                if row.stamp(open.segment) {
+                    late.add_incomplete(&row.summary);
+                }
+            }
+        }
+        window.add_cells(cells, &late);
+    }
+    Ok(())
+}
