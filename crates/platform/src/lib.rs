@@ -25,6 +25,12 @@ pub use task::{owned, spawn};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NodeId(pub u64);
 
+impl From<u64> for NodeId {
+    fn from(id: u64) -> Self {
+        Self(id)
+    }
+}
+
 impl std::fmt::Display for NodeId {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.0.fmt(f)
@@ -43,6 +49,11 @@ pub trait Machine: Send + Sync + 'static {
     /// Runs CPU-bound work off the async threads. Inside it, rayon's parallel iterators use the machine's cores.
     fn spawn_compute(&self, work: Box<dyn FnOnce() + Send>);
 
+    /// The same for long jobs, which get their own threads and a lower priority, so that short ones never wait.
+    fn spawn_bulk(&self, work: Box<dyn FnOnce() + Send>) {
+        self.spawn_compute(work);
+    }
+
     /// Where small tasks with short deadlines run, so that they never queue behind bulk work.
     fn urgent_runtime(&self) -> tokio::runtime::Handle {
         tokio::runtime::Handle::current()
@@ -58,8 +69,20 @@ pub struct Platform {
 
 impl Platform {
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let (done, result) = tokio::sync::oneshot::channel();
-        self.machine.spawn_compute(Box::new(move || drop(done.send(work()))));
-        result.await.expect("compute work panicked")
+        result_of(work, |work| self.machine.spawn_compute(work)).await
     }
+
+    /// For linking, compaction, large scans and other work that takes more than tens of milliseconds.
+    pub async fn compute_bulk<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        result_of(work, |work| self.machine.spawn_bulk(work)).await
+    }
+}
+
+async fn result_of<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+    start: impl FnOnce(Box<dyn FnOnce() + Send>),
+) -> T {
+    let (done, result) = tokio::sync::oneshot::channel();
+    start(Box::new(move || drop(done.send(work()))));
+    result.await.expect("compute work panicked")
 }

@@ -10,6 +10,20 @@ static URGENT: LazyLock<Runtime> = LazyLock::new(|| {
     Builder::new_multi_thread().worker_threads(1).thread_name("urgent").enable_all().build().expect("a thread starts")
 });
 
+static BULK: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads()).thread_name(|_| "bulk".into());
+    pool.start_handler(|_| lower_thread_priority()).build().expect("threads start")
+});
+
+/// Only on Linux does each thread have a nice value of its own.
+fn lower_thread_priority() {
+    if cfg!(target_os = "linux")
+        && let Err(cause) = rustix::process::nice(5)
+    {
+        tracing::debug!(%cause, "bulk work keeps the usual priority");
+    }
+}
+
 /// This machine's clock, and its cores through rayon's global pool.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LocalMachine;
@@ -29,6 +43,10 @@ impl Machine for LocalMachine {
 
     fn spawn_compute(&self, work: Box<dyn FnOnce() + Send>) {
         rayon::spawn(work);
+    }
+
+    fn spawn_bulk(&self, work: Box<dyn FnOnce() + Send>) {
+        BULK.spawn(work);
     }
 
     fn urgent_runtime(&self) -> Handle {
