@@ -38,6 +38,7 @@ fn run(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
+    #[expect(deprecated, reason = "ring lacks post-quantum key exchange; aws-lc adds two CPU minutes to each build")]
     rustls::crypto::ring::default_provider().install_default().expect("no provider is installed before main");
     let filter =
         EnvFilter::try_from_env("REQPATH_LOG").unwrap_or_else(|_| EnvFilter::new("warn,reqpath=info,openraft=off"));

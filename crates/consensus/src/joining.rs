@@ -1,0 +1,131 @@
+//! How a node with an empty disk gets an identity.
+//!
+//! It joins any cluster that it can find, under an id that was never used. Only when every founder says that it has
+//! never belonged to one does the first of them found a cluster, with itself as the only member. The others then join
+//! it like any new node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::{ChangeMembers, EntryPayload};
+use reqpath_platform::NodeId;
+use tokio::time::{sleep, sleep_until};
+
+use crate::Unavailable;
+use crate::messages::Request;
+use crate::node::{Node, RETRY_PAUSE};
+use crate::session::Session;
+use crate::storage::Record;
+use crate::survey::Survey;
+use crate::types::{Entry, Identity, LogId, Seat, Vote};
+
+const ADMIT_LIMIT: Duration = Duration::from_secs(2);
+/// A lone founder knows nothing of nodes that joined later. They call it several times within this time.
+const LISTEN_FOR: Duration = Duration::from_millis(1200);
+
+impl Node {
+    pub async fn join(self: &Arc<Self>, loss: Option<String>) -> Identity {
+        if let Some(loss) = &loss {
+            tracing::warn!("{loss}; this node will join under a new id");
+        }
+        self.listen_if_lone_founder().await;
+        let seat = Seat { address: self.config.address.clone(), ticket: self.platform.machine.random() };
+        let (identity, first_entry) = loop {
+            match self.find_identity(&seat).await {
+                Ok(found) => break found,
+                Err(reason) => {
+                    self.wait_because(loss.iter().fold(reason, |reason, loss| format!("{loss}, and {reason}")))
+                }
+            }
+            sleep(RETRY_PAUSE).await;
+        };
+        self.wait_because("it is writing its new identity to its disk");
+        self.machine.reset(identity.ticket).await;
+        self.log.write([Record::Identity(identity)].into_iter().chain(first_entry)).await;
+        identity
+    }
+
+    pub async fn listen_if_lone_founder(&self) {
+        if self.config.founders == [self.config.address.as_str()] {
+            sleep_until(self.started + LISTEN_FOR).await;
+        }
+    }
+
+    async fn find_identity(self: &Arc<Self>, seat: &Seat) -> Result<(Identity, Option<Record>), String> {
+        let survey = self.survey_widely([]).await;
+        if let Some(leader) = self.find_leader(&survey).await {
+            let founders = &self.config.founders;
+            let wanted = founders.iter().position(|founder| *founder == seat.address).map(|at| NodeId(at as u64 + 1));
+            let request = Request::Admit { seat: seat.clone(), wanted, founders: founders.len() as u64 };
+            let admitted = self.ask(&leader, None, request, ADMIT_LIMIT).await;
+            return Ok((admitted.map_err(|cause| format!("the leader has not admitted it: {cause}"))?, None));
+        }
+        self.may_found(&survey)?;
+        let identity = Identity { cluster: self.platform.machine.random(), id: NodeId(1), ticket: seat.ticket };
+        tracing::info!("founding a new cluster");
+        let entry = membership_entry(Vote::new(0, identity.id), 0, &[(identity.id, seat.clone())], 1);
+        Ok((identity, Some(Record::Entry(entry))))
+    }
+
+    /// The leader may be a node that joined later, known only from the membership that a founder reports.
+    async fn find_leader(self: &Arc<Self>, survey: &Survey) -> Option<String> {
+        let leader_in = |survey: &Survey| {
+            let leaders = survey.answers.iter().filter(|(_, standing)| standing.is_leader);
+            let term = |history: &Option<crate::messages::History>| history.as_ref().map(|history| history.floor.log);
+            leaders.max_by_key(|(_, standing)| term(&standing.history)).map(|(address, _)| address.clone())
+        };
+        let histories = survey.answers.values().filter_map(|standing| standing.history.as_ref());
+        let members = histories.flat_map(|history| history.membership.nodes()).map(|(_, seat)| seat.address.clone());
+        match (leader_in(survey), members.collect()) {
+            (None, members) => leader_in(&self.survey(members, true).await),
+            (leader, _) => leader,
+        }
+    }
+
+    fn may_found(&self, survey: &Survey) -> Result<(), String> {
+        let founders = &self.config.founders;
+        if survey.answers.values().any(|standing| !standing.is_new) {
+            return Err("it waits to join, but the cluster has no leader that it can reach".into());
+        }
+        let silent: Vec<_> = founders.iter().filter_map(|founder| survey.silence(founder)).collect();
+        if !silent.is_empty() {
+            return Err(format!("it has no data, and waits to hear from {}", silent.join(", ")));
+        }
+        match founders.first() {
+            Some(first) if *first == self.config.address => Ok(()),
+            Some(first) => Err(format!("it waits for {first} to found the cluster")),
+            None => Err("its configuration names no founder".into()),
+        }
+    }
+}
+
+/// A membership that no leader has proposed, in which the first seats vote.
+pub(crate) fn membership_entry(author: Vote, index: u64, seats: &[(NodeId, Seat)], voters: usize) -> Entry {
+    let voters = seats.iter().take(voters).map(|(id, _)| *id).collect();
+    let seats = std::collections::BTreeMap::from_iter(seats.iter().cloned());
+    let membership = openraft::Membership::new(vec![voters], seats).expect("each voter has a seat");
+    Entry { log_id: LogId::new(author.leader_id, index), payload: EntryPayload::Membership(membership) }
+}
+
+impl Session {
+    pub async fn admit(
+        &self,
+        node: &Node,
+        seat: Seat,
+        wanted: Option<NodeId>,
+        founders: u64,
+    ) -> Result<Identity, Unavailable> {
+        let _changing = self.changing.lock().await;
+        node.machine.wait_until_applied(self.read_index().await?).await;
+        let (known, used) = node.machine.read(|image| (image.books.membership.clone(), image.books.ids_used.clone()));
+        let identity = |id| Identity { id, ticket: seat.ticket, ..self.identity };
+        if let Some((id, _)) = known.nodes().find(|(_, taken)| **taken == seat) {
+            return Ok(identity(*id));
+        }
+        let next = NodeId(used.last().map_or(0, |id| id.0).max(founders) + 1);
+        let id = wanted.filter(|id| !used.contains(id)).unwrap_or(next);
+        self.change(&known, ChangeMembers::AddNodes([(id, seat.clone())].into())).await?;
+        tracing::info!(%id, address = seat.address, "admitted a node");
+        Ok(identity(id))
+    }
+}

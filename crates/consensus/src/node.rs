@@ -1,0 +1,192 @@
+//! What all of a replica's tasks share, and the loop that runs its life.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use reqpath_platform::{NodeId, Platform, Service};
+use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::clock::Clock;
+use crate::messages::{Envelope, Request};
+use crate::proposals::Queues;
+use crate::runtime::Seeded;
+use crate::serve::Server;
+use crate::session::Session;
+use crate::state::Kind;
+use crate::storage::{self, Log, Machine};
+use crate::types::{Identity, encode};
+use crate::{Config, Unavailable};
+
+/// Between attempts at anything that has to wait for other nodes.
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// Every start waits a little; only a longer wait is worth a line in the log.
+const QUIET_WAIT: Duration = Duration::from_secs(5);
+
+pub(crate) struct Node {
+    pub platform: Platform,
+    pub config: Config,
+    pub started: Instant,
+    pub log: Log,
+    pub machine: Machine,
+    pub clock: Clock,
+    pub queues: Queues,
+    /// Raft runs only in a session, and a node that has none refuses Raft's messages.
+    pub session: Mutex<Option<Arc<Session>>>,
+    pub leader: watch::Sender<Option<NodeId>>,
+    pub readiness: watch::Sender<Result<(), String>>,
+    /// The disk belonged to a cluster once, so this node may join one but never found one.
+    pub has_past: AtomicBool,
+    /// Once it has, its id must not change.
+    pub has_served: AtomicBool,
+    /// Where nodes were last heard from, which overrules the membership when a node has moved.
+    pub addresses: Mutex<BTreeMap<NodeId, String>>,
+    pub reaches: Mutex<BTreeSet<NodeId>>,
+    /// An override that waits to be carried out.
+    pub takeover: watch::Sender<Option<crate::takeover::Takeover>>,
+    last_warning: Mutex<String>,
+}
+
+impl Node {
+    pub fn open(platform: Platform, config: Config, kind: Kind) -> Arc<Self> {
+        let node = Arc::new(Self {
+            machine: Machine::new(platform.clone(), kind),
+            platform,
+            config,
+            started: Instant::now(),
+            log: Log::default(),
+            clock: Clock::new(),
+            queues: Queues::default(),
+            session: Mutex::default(),
+            leader: Default::default(),
+            readiness: watch::Sender::new(Err("it is reading its disk".into())),
+            has_past: AtomicBool::new(false),
+            has_served: AtomicBool::new(false),
+            addresses: Mutex::default(),
+            reaches: Mutex::default(),
+            takeover: Default::default(),
+            last_warning: Mutex::default(),
+        });
+        node.spawn(node.log.clone().keep_writing(node.platform.disk.clone()));
+        node.spawn(node.clone().live());
+        node.start_queues();
+        node
+    }
+
+    pub fn spawn<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
+        let machine = &self.platform.machine;
+        machine.urgent_runtime().spawn(reqpath_platform::owned(Seeded::scope(machine.random(), task)))
+    }
+
+    async fn live(self: Arc<Self>) {
+        let mut loss = self.load().await;
+        self.platform.network.serve(Service::Consensus, Arc::new(Server(self.clone())));
+        loop {
+            let identity = match self.identity() {
+                Some(identity) => identity,
+                None => self.join(loss.take()).await,
+            };
+            let end = tokio::select! {
+                biased;
+                takeover = self.takeover_ordered() => Ok(takeover),
+                end = self.recover_and_serve(identity) => Err(end),
+            };
+            self.end_session().await;
+            match end {
+                Ok(takeover) => self.take_over(identity, takeover).await,
+                Err(End::Removed) if !self.has_served.load(Relaxed) => {
+                    self.has_past.store(true, Relaxed);
+                    self.log.replace(Default::default());
+                    loss = Some(format!("node {} was removed from the cluster", identity.id));
+                }
+                Err(End::Removed) => return self.wait_because("it was removed; a restart makes it join as a new node"),
+                Err(End::Failed(cause)) => return self.wait_because(format!("Raft has stopped: {cause}")),
+            }
+        }
+    }
+
+    /// Says what is wrong with the disk's contents, if they count as lost.
+    async fn load(&self) -> Option<String> {
+        loop {
+            match storage::load(&*self.platform.disk, &self.log, &self.machine).await {
+                Ok(()) => return None,
+                Err(cause) if cause.kind() == ErrorKind::InvalidData => {
+                    self.has_past.store(true, Relaxed);
+                    return Some(cause.to_string());
+                }
+                Err(cause) => self.wait_because(format!("its disk cannot be read: {cause}")),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    pub fn wait_because(&self, reason: impl Into<String>) {
+        let (reason, mut last_warning) = (reason.into(), self.last_warning.lock());
+        if self.started.elapsed() > QUIET_WAIT && *last_warning != reason {
+            tracing::warn!("this node cannot serve: {reason}");
+            last_warning.clone_from(&reason);
+        }
+        self.readiness.send_modify(|readiness| *readiness = Err(reason));
+    }
+
+    pub fn identity(&self) -> Option<Identity> {
+        self.log.read(|log| log.identity)
+    }
+
+    pub fn session(&self) -> Result<Arc<Session>, Unavailable> {
+        self.session.lock().clone().ok_or_else(|| Unavailable::because("the node is still recovering"))
+    }
+
+    pub fn now_ns(&self) -> i64 {
+        self.clock.now_ns().unwrap_or_else(|| self.platform.machine.wall_ns())
+    }
+
+    pub async fn ask<Answer: DeserializeOwned>(
+        self: &Arc<Self>,
+        address: &str,
+        to: Option<NodeId>,
+        request: Request,
+        limit: Duration,
+    ) -> Result<Answer, Unavailable> {
+        let envelope = Envelope { from: self.identity(), from_address: self.config.address.clone(), to, request };
+        let answer = if address == self.config.address {
+            let answer = timeout(limit, self.spawn(self.clone().answer(envelope))).await;
+            answer
+                .map_err(|_| Unavailable::because("the cluster did not answer in time"))?
+                .map_err(Unavailable::because)??
+        } else {
+            let call = self.platform.network.call(address, Service::Consensus, vec![encode(&envelope)], limit);
+            call.await.map_err(Unavailable::because)?
+        };
+        postcard::from_bytes(&answer).map_err(Unavailable::because)
+    }
+
+    /// Gives up as soon as another node leads.
+    pub async fn ask_leader<Answer: DeserializeOwned>(
+        self: &Arc<Self>,
+        request: Request,
+        limit: Duration,
+    ) -> Result<Answer, Unavailable> {
+        let mut leaders = self.leader.subscribe();
+        let leader = *leaders.borrow_and_update();
+        let address = leader.and_then(|id| self.addresses.lock().get(&id).cloned());
+        let address = address.ok_or_else(|| Unavailable::because("no leader is known"))?;
+        tokio::select! {
+            biased;
+            answer = self.ask(&address, leader, request, limit) => answer,
+            _ = leaders.wait_for(|now| now.is_some() && *now != leader) => Err(Unavailable::because("the leader changed")),
+        }
+    }
+}
+
+/// Why a node stops taking part under its id.
+pub(crate) enum End {
+    Removed,
+    Failed(String),
+}

@@ -1,0 +1,165 @@
+//! The crate's public face.
+
+use std::any::Any;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reqpath_platform::{NodeId, Platform};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::messages::Request;
+use crate::node::Node;
+use crate::proposals::ANSWER_LIMIT;
+use crate::state::{Applied, Kind, State};
+use crate::types::encode;
+
+const COMMAND_BYTES_MAX: usize = 8 << 20;
+const REMOVE_LIMIT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Where the other nodes reach this one.
+    pub address: String,
+    /// The addresses of the nodes that the cluster starts with, in the same order on every node. They get the ids
+    /// 1, 2, 3 and so on. A node that is not in the list joins through them.
+    pub founders: Vec<String>,
+}
+
+impl Config {
+    pub(crate) fn voters_at_founding(&self) -> usize {
+        self.founders.len().min(3)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    pub id: NodeId,
+    pub address: String,
+    pub voter: bool,
+}
+
+/// What was asked may or may not have happened, and may still happen.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Unavailable(pub String);
+
+impl Unavailable {
+    pub(crate) fn because(reason: impl ToString) -> Self {
+        Self(reason.to_string())
+    }
+}
+
+/// One node's copy of a replicated state. It runs until its process ends.
+pub struct Replica<S> {
+    node: Arc<Node>,
+    state: PhantomData<fn() -> S>,
+}
+
+impl<S> Clone for Replica<S> {
+    fn clone(&self) -> Self {
+        Self { node: self.node.clone(), state: PhantomData }
+    }
+}
+
+impl<S: State> Replica<S> {
+    /// Returns at once, so that the caller can report [`readiness`](Self::readiness) and take an override while the
+    /// replica joins or recovers. Until it is [`ready`](Self::ready), its id, members and state mean nothing.
+    pub fn open(platform: Platform, config: Config) -> Self {
+        Self { node: Node::open(platform, config, Kind::of::<S>()), state: PhantomData }
+    }
+
+    /// [`open`](Self::open), then [`ready`](Self::ready).
+    pub async fn start(platform: Platform, config: Config) -> Self {
+        let replica = Self::open(platform, config);
+        replica.ready().await;
+        replica
+    }
+
+    /// Waits until the id is final and the state includes all that was committed before this start.
+    pub async fn ready(&self) {
+        drop(self.node.readiness.subscribe().wait_for(Result::is_ok).await);
+    }
+
+    /// Says why the replica cannot serve, as far as it knows.
+    pub fn readiness(&self) -> Result<(), String> {
+        self.node.readiness.borrow().clone()?;
+        self.node.log.trouble().map_or(Ok(()), Err)?;
+        self.node.check_quorum()
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.node.identity().map(|identity| identity.id).unwrap_or_default()
+    }
+
+    /// Commits a command, and returns once this replica has applied it. Gives up after a second.
+    pub async fn propose(&self, command: S::Command) -> Result<S::Reply, Unavailable> {
+        let command = encode(&command);
+        let bytes = command.len();
+        if bytes > COMMAND_BYTES_MAX {
+            return Err(Unavailable(format!("a command of {bytes} bytes is over the limit of {COMMAND_BYTES_MAX}")));
+        }
+        let reply = self.once_applied(self.node.queues.commands.submit(command, bytes)).await?;
+        postcard::from_bytes(&reply).map_err(Unavailable::because)
+    }
+
+    /// Afterwards the local state includes all that was committed before the call. Gives up after a second.
+    pub async fn barrier(&self) -> Result<(), Unavailable> {
+        self.once_applied(async { Ok((self.node.queues.barriers.submit((), 0).await?, ())) }).await
+    }
+
+    async fn once_applied<T>(
+        &self,
+        ask: impl Future<Output = Result<(u64, T), Unavailable>>,
+    ) -> Result<T, Unavailable> {
+        let applied = timeout(ANSWER_LIMIT, async {
+            self.ready().await;
+            let (log_index, answer) = ask.await?;
+            self.node.machine.wait_until_applied(log_index).await;
+            Ok(answer)
+        });
+        let why_not = |_| Unavailable(self.readiness().err().unwrap_or("the catalog did not answer in time".into()));
+        applied.await.map_err(why_not)?
+    }
+
+    /// Looks at the local state, which may lag. Commands wait meanwhile, so be brief, and call no other method of the
+    /// replica from inside.
+    pub fn read<T>(&self, look: impl FnOnce(&S) -> T) -> T {
+        self.node.machine.read(|image| look((&*image.state as &dyn Any).downcast_ref().expect("it was made as an S")))
+    }
+
+    pub fn applied(&self) -> watch::Receiver<Applied> {
+        self.node.machine.applied()
+    }
+
+    /// Cluster time. One voter's clock cannot move it, given three voters.
+    pub fn now_ns(&self) -> i64 {
+        self.node.now_ns()
+    }
+
+    /// For a moment after a node returns with an empty disk, its old and new ids are both listed.
+    pub fn members(&self) -> Vec<Member> {
+        let membership = self.node.machine.read(|image| image.books.membership.clone());
+        let is_voter = |id| membership.voter_ids().any(|voter| voter == id);
+        let seats = membership.nodes();
+        seats.map(|(&id, seat)| Member { id, address: seat.address.clone(), voter: is_voter(id) }).collect()
+    }
+
+    /// The last leader that this replica heard of.
+    pub fn leader(&self) -> Option<NodeId> {
+        *self.node.leader.borrow()
+    }
+
+    /// Removes a member for good. Refuses if the rest would have no working majority.
+    pub async fn remove(&self, id: NodeId) -> Result<(), Unavailable> {
+        self.node.ask_leader(Request::Remove(id), REMOVE_LIMIT).await
+    }
+
+    /// The operator's override: removes every member that does not answer now, without their consent, and returns
+    /// their ids. Whatever only they had is lost, and if they still run they may go on as a cluster of their own.
+    /// Refuses while a leader has a majority.
+    pub async fn abandon_missing(&self) -> Result<Vec<NodeId>, Unavailable> {
+        self.node.spawn(self.node.clone().order_takeover()).await.map_err(Unavailable::because)?
+    }
+}

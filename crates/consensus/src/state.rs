@@ -1,0 +1,125 @@
+//! The user's state machine, and our own books beside it.
+
+use std::any::Any;
+use std::collections::BTreeSet;
+use std::io;
+
+use bytes::Bytes;
+use openraft::EntryPayload;
+use reqpath_platform::NodeId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::types::{Entry, LogId, Membership, encode};
+use crate::voters::settled_voters;
+
+/// `apply` must be deterministic and touch nothing but `self`: it also runs on a second copy, to make snapshots.
+pub trait State: Default + Serialize + DeserializeOwned + Send + Sync + 'static {
+    type Command: Serialize + DeserializeOwned + Send;
+    type Reply: Serialize + DeserializeOwned + Send;
+
+    fn apply(&mut self, at: Applied, command: Self::Command) -> Self::Reply;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Applied {
+    /// Counts commands, from 1.
+    pub index: u64,
+    /// Cluster time when the leader took the command. It never goes back.
+    pub time_ns: i64,
+}
+
+/// A [`State`] seen through bytes, so that the rest of this crate is compiled once and has no type parameter.
+pub(crate) trait Opaque: Any + Send + Sync {
+    fn apply_encoded(&mut self, at: Applied, command: &[u8]) -> postcard::Result<Bytes>;
+    fn encode_after(&self, prefix: Vec<u8>) -> postcard::Result<Vec<u8>>;
+}
+
+impl<S: State> Opaque for S {
+    fn apply_encoded(&mut self, at: Applied, command: &[u8]) -> postcard::Result<Bytes> {
+        Ok(encode(&self.apply(at, postcard::from_bytes(command)?)))
+    }
+
+    fn encode_after(&self, prefix: Vec<u8>) -> postcard::Result<Vec<u8>> {
+        postcard::to_extend(self, prefix)
+    }
+}
+
+/// The constructors of one type of [`State`].
+#[derive(Clone, Copy)]
+pub(crate) struct Kind {
+    new: fn() -> Box<dyn Opaque>,
+    decode: fn(&[u8]) -> postcard::Result<Box<dyn Opaque>>,
+}
+
+impl Kind {
+    pub fn of<S: State>() -> Self {
+        Self { new: || Box::new(S::default()), decode: |bytes| Ok(Box::new(postcard::from_bytes::<S>(bytes)?)) }
+    }
+
+    pub fn empty(self) -> Image {
+        Image { books: Books::default(), state: (self.new)() }
+    }
+
+    pub fn decode(self, bytes: &[u8]) -> io::Result<Image> {
+        let (books, state) = postcard::take_from_bytes(bytes).map_err(unreadable)?;
+        Ok(Image { books, state: (self.decode)(state).map_err(unreadable)? })
+    }
+}
+
+fn unreadable(cause: postcard::Error) -> io::Error {
+    io::Error::new(
+        io::ErrorKind::InvalidData,
+        format!("the catalog is in a form that this version cannot read: {cause}"),
+    )
+}
+
+/// All that a prefix of the log adds up to.
+pub(crate) struct Image {
+    pub books: Books,
+    pub state: Box<dyn Opaque>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Books {
+    pub last: Option<LogId>,
+    pub applied: Applied,
+    pub membership: Membership,
+    pub ids_used: BTreeSet<NodeId>,
+    /// The most voters that the cluster ever had, which tells whether its founding was completed.
+    pub voters_most: usize,
+}
+
+impl Books {
+    pub fn is_removed(&self, id: NodeId) -> bool {
+        self.ids_used.contains(&id) && self.membership.get_node(&id).is_none()
+    }
+}
+
+impl Image {
+    /// Gives a reply for each command in the entry.
+    pub fn apply(&mut self, entry: &Entry) -> io::Result<Vec<Bytes>> {
+        let (books, mut replies) = (&mut self.books, Vec::new());
+        match &entry.payload {
+            EntryPayload::Blank => {}
+            EntryPayload::Normal(batch) => {
+                books.applied.time_ns = books.applied.time_ns.max(batch.time_ns);
+                for command in &batch.commands {
+                    books.applied.index += 1;
+                    replies.push(self.state.apply_encoded(books.applied, command).map_err(unreadable)?);
+                }
+            }
+            EntryPayload::Membership(membership) => {
+                books.ids_used.extend(membership.nodes().map(|(id, _)| *id));
+                books.membership = Membership::new(Some(entry.log_id), membership.clone());
+                books.voters_most = books.voters_most.max(settled_voters(&books.membership));
+            }
+        }
+        books.last = Some(entry.log_id);
+        Ok(replies)
+    }
+
+    pub fn encode(&self) -> io::Result<Bytes> {
+        self.state.encode_after(encode(&self.books).into()).map(Bytes::from).map_err(io::Error::other)
+    }
+}

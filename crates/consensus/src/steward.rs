@@ -1,0 +1,127 @@
+//! The leader's care for the membership: it promotes learners, replaces dead voters, removes ids whose address has
+//! passed to another node, and steps aside for a voter that is better placed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::{ChangeMembers, LogIdOptionExt};
+use reqpath_platform::NodeId;
+use tokio::time::{Instant, timeout};
+
+use crate::Unavailable;
+use crate::node::Node;
+use crate::session::Session;
+use crate::survey::Survey;
+use crate::types::Membership;
+use crate::voters::{Claim, choose_voters};
+
+/// Longer than a restart takes.
+const REPLACE_VOTER_AFTER: Duration = Duration::from_secs(10);
+/// Longer than the voters' surveys can disagree about a node that has just died or started.
+const STEP_ASIDE_AFTER: Duration = Duration::from_millis(1500);
+/// A member further behind than this would hold up commits as a voter.
+const LAG_ENTRIES_MAX: u64 = 1000;
+const CHANGE_LIMIT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Steward {
+    unfit_since: BTreeMap<NodeId, Instant>,
+    outdone_since: Option<Instant>,
+}
+
+impl Steward {
+    /// The membership must be from before the survey, or a node admitted meanwhile would seem to have been replaced.
+    pub async fn tend(&mut self, node: &Node, session: &Session, membership: Membership, survey: &Survey) {
+        if !session.raft.is_leader() {
+            *self = Self::default();
+            return;
+        }
+        let claims = self.claims(node, session, &membership, survey);
+        if let Some(successor) = self.successor(node, session, &claims, survey) {
+            tracing::info!(%successor, "handing the catalog's leadership to a node that is better placed");
+            return drop(session.raft.trigger().transfer_leader(successor).await);
+        }
+        let superseded = membership.nodes().filter(|(id, seat)| {
+            let is_heir = |other: NodeId| other != **id && membership.get_node(&other).is_some();
+            survey.of(**id).is_none() && survey.members().any(|(other, at, _)| at == seat.address && is_heir(other))
+        });
+        let leaving = superseded.map(|(id, _)| *id).collect();
+        if let Ok(_changing) = session.changing.try_lock() {
+            let outcome = timeout(CHANGE_LIMIT, session.reshape(membership, claims, leaving)).await;
+            tracing::trace!(?outcome, "tended the membership");
+        }
+    }
+
+    fn claims(
+        &mut self,
+        node: &Node,
+        session: &Session,
+        membership: &Membership,
+        survey: &Survey,
+    ) -> Vec<(Claim, NodeId)> {
+        let last_index = node.log.read(|log| log.last().next_index());
+        let is_fit =
+            |id| survey.of(id).is_some_and(|peer| peer.is_fit && peer.last_index + LAG_ENTRIES_MAX > last_index);
+        let unfit = membership.nodes().map(|(id, _)| *id).filter(|id| !is_fit(*id));
+        self.unfit_since =
+            unfit.map(|id| (id, self.unfit_since.get(&id).copied().unwrap_or_else(Instant::now))).collect();
+        let claim = |id: NodeId| match (membership.voter_ids().any(|voter| voter == id), self.unfit_since.get(&id)) {
+            _ if id == session.identity.id => Claim::Leader,
+            (true, None) => Claim::FitVoter,
+            (true, Some(since)) if since.elapsed() < REPLACE_VOTER_AFTER => Claim::AilingVoter,
+            (true, Some(_)) => Claim::DeadVoter,
+            (false, None) => Claim::FitLearner,
+            (false, Some(_)) => Claim::UnfitLearner,
+        };
+        membership.nodes().map(|(id, _)| (claim(*id), *id)).collect()
+    }
+
+    /// A leader that holds its majority is never voted out, even if its disk is stuck or some nodes cannot reach it.
+    fn successor(
+        &mut self,
+        node: &Node,
+        session: &Session,
+        claims: &[(Claim, NodeId)],
+        survey: &Survey,
+    ) -> Option<NodeId> {
+        let fit_voters = claims.iter().filter(|(claim, _)| *claim == Claim::FitVoter);
+        let best = fit_voters.filter_map(|(_, id)| Some((survey.of(*id)?.reaches.len(), *id))).max();
+        let is_unfit = self.unfit_since.contains_key(&session.identity.id);
+        let better = best.filter(|(reach, _)| is_unfit || *reach > node.reaches.lock().len());
+        self.outdone_since = better.map(|_| self.outdone_since.unwrap_or_else(Instant::now));
+        self.outdone_since.take_if(|since| is_unfit || since.elapsed() >= STEP_ASIDE_AFTER)?;
+        better.map(|(_, id)| id)
+    }
+}
+
+impl Session {
+    pub async fn remove(&self, node: &Arc<Node>, id: NodeId) -> Result<(), Unavailable> {
+        let _changing = self.changing.lock().await;
+        self.read_index().await?;
+        let membership = self.membership();
+        let addresses = membership.nodes().map(|(id, seat)| node.address_of(*id, seat)).collect();
+        let claims = Steward::default().claims(node, self, &membership, &node.survey(addresses, false).await);
+        self.reshape(membership, claims, [id].into()).await
+    }
+
+    async fn reshape(
+        &self,
+        mut membership: Membership,
+        mut claims: Vec<(Claim, NodeId)>,
+        mut leaving: BTreeSet<NodeId>,
+    ) -> Result<(), Unavailable> {
+        claims.retain(|(_, id)| !leaving.contains(id));
+        let voters = choose_voters(claims).ok_or_else(|| Unavailable::because("no working majority would be left"))?;
+        if *membership.get_joint_config() != [voters.clone()] {
+            membership = self.change(&membership, ChangeMembers::ReplaceAllVoters(voters.clone())).await?;
+            tracing::info!(voters = ?Vec::from_iter(voters.iter().map(|id| id.0)), "changed the catalog's voters");
+        }
+        leaving.retain(|id| membership.get_node(id).is_some());
+        if !leaving.is_empty() {
+            self.change(&membership, ChangeMembers::RemoveNodes(leaving.clone())).await?;
+            leaving.iter().for_each(|id| tracing::info!(%id, "removed a node"));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,133 @@
+//! Asks many nodes at once how they stand. Joining, recovery, the clock and the steward all work from surveys.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use openraft::LogIdOptionExt;
+use reqpath_platform::NodeId;
+use tokio::time::Instant;
+
+use crate::messages::{Floor, History, Request, Standing};
+use crate::node::Node;
+use crate::types::Seat;
+use crate::voters::settled_voters;
+
+const ANSWER_LIMIT: Duration = Duration::from_millis(500);
+
+pub(crate) struct Survey {
+    cluster: Option<u64>,
+    /// By address.
+    pub answers: BTreeMap<String, Standing>,
+    /// Why the other addresses gave none.
+    pub failures: BTreeMap<String, String>,
+}
+
+impl Survey {
+    /// The answers from the asker's own cluster.
+    pub fn members(&self) -> impl Iterator<Item = (NodeId, &str, &Standing)> {
+        self.answers.iter().filter_map(|(address, standing)| {
+            let identity = standing.identity.filter(|identity| Some(identity.cluster) == self.cluster)?;
+            Some((identity.id, address.as_str(), standing))
+        })
+    }
+
+    pub fn of(&self, id: NodeId) -> Option<&Standing> {
+        self.members().find(|(member, ..)| *member == id).map(|(.., standing)| standing)
+    }
+
+    pub fn says_removed(&self) -> bool {
+        self.members().any(|(.., standing)| standing.asker_is_removed)
+    }
+
+    /// The history with the best log, and the address that has it.
+    pub fn best_history(&self) -> Option<(&str, &History)> {
+        let histories = self.members().filter_map(|(_, address, standing)| Some((address, standing.history.as_ref()?)));
+        histories.max_by_key(|(_, history)| history.floor.log)
+    }
+
+    /// The highest vote and the best log of all that answered.
+    pub fn floor(&self) -> Floor {
+        let floors = || self.members().filter_map(|(.., standing)| Some(standing.history.as_ref()?.floor));
+        Floor {
+            vote: floors().filter_map(|floor| floor.vote).max_by_key(|vote| vote.leader_id),
+            log: floors().filter_map(|floor| floor.log).max(),
+        }
+    }
+
+    /// Why an address tells us nothing of our cluster, unless it does. An empty disk tells us that its node is gone.
+    pub fn silence(&self, address: &str) -> Option<String> {
+        match self.answers.get(address).map(|standing| standing.identity) {
+            None => Some(self.failures.get(address).map_or(address.to_owned(), |why| format!("{address} ({why})"))),
+            Some(Some(other)) if Some(other.cluster) != self.cluster => Some(format!("{address} (in another cluster)")),
+            Some(_) => None,
+        }
+    }
+}
+
+impl Node {
+    pub async fn survey(self: &Arc<Self>, addresses: BTreeSet<String>, with_history: bool) -> Survey {
+        let asks = addresses.into_iter().map(async |address| {
+            let asked = Instant::now();
+            let answer = self.ask::<Standing>(&address, None, Request::Standing { with_history }, ANSWER_LIMIT).await;
+            (address, answer, asked..Instant::now())
+        });
+        let cluster = self.identity().map(|identity| identity.cluster);
+        let mut survey = Survey { cluster, answers: BTreeMap::new(), failures: BTreeMap::new() };
+        for (address, answer, round_trip) in futures::future::join_all(asks).await {
+            match answer {
+                Ok(standing) => {
+                    if let Some(member) = standing.identity.filter(|identity| Some(identity.cluster) == cluster) {
+                        self.note_address(member, &address);
+                        self.clock.sample(member.id, standing.wall_ns, standing.cluster_ns, round_trip);
+                    }
+                    survey.answers.insert(address, standing);
+                }
+                Err(failure) => drop(survey.failures.insert(address, failure.0)),
+            }
+        }
+        survey
+    }
+
+    /// Asks every address that might belong to the cluster.
+    pub async fn survey_widely(self: &Arc<Self>, also: impl IntoIterator<Item = String>) -> Survey {
+        let mut addresses: BTreeSet<_> = self.config.founders.iter().cloned().chain(also).collect();
+        addresses.insert(self.config.address.clone());
+        addresses.extend(self.addresses.lock().values().cloned());
+        addresses.extend(self.history().membership.nodes().map(|(_, seat)| seat.address.clone()));
+        self.survey(addresses, true).await
+    }
+
+    pub fn address_of(&self, id: NodeId, seat: &Seat) -> String {
+        self.addresses.lock().get(&id).unwrap_or(&seat.address).clone()
+    }
+
+    pub fn standing(&self, with_history: bool, asker_is_removed: bool) -> Standing {
+        let (identity, session) = (self.identity(), self.session().ok());
+        Standing {
+            identity,
+            is_new: identity.is_none() && !self.has_past.load(Relaxed) && self.addresses.lock().is_empty(),
+            is_leader: session.as_ref().is_some_and(|session| session.raft.is_leader()),
+            is_fit: session.is_some_and(|session| session.has_recovered.load(Relaxed)) && self.log.trouble().is_none(),
+            last_index: self.log.read(|log| log.last().next_index()),
+            reaches: self.reaches.lock().clone(),
+            wall_ns: self.platform.machine.wall_ns(),
+            cluster_ns: self.clock.now_ns(),
+            asker_is_removed,
+            history: with_history.then(|| self.history()),
+        }
+    }
+
+    pub fn history(&self) -> History {
+        let (applied, voters_most) =
+            self.machine.read(|image| (image.books.membership.clone(), image.books.voters_most));
+        let (floor, logged): (_, Vec<_>) =
+            self.log.read(|log| (Floor { vote: log.vote, log: log.last() }, log.memberships().collect()));
+        History {
+            floor,
+            voters_most: logged.iter().map(settled_voters).fold(voters_most, usize::max),
+            membership: logged.into_iter().last().filter(|last| last.log_id() > applied.log_id()).unwrap_or(applied),
+        }
+    }
+}

@@ -1,0 +1,14 @@
+//! Whole clusters in the simulation.
+
+mod coming_back;
+mod membership;
+mod random_faults;
+mod rig;
+mod service;
+
+/// Runs a story on a running cluster, with several seeds.
+fn on_cluster<F: Future<Output = ()>>(nodes: usize, story: impl Fn(rig::Rig) -> F) {
+    for seed in 0..10 {
+        reqpath_platform::simulation::run(seed, async |world| story(rig::Rig::running(world, nodes).await).await);
+    }
+}

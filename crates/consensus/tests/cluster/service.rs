@@ -1,0 +1,105 @@
+//! What users of a replica can count on while nodes and links fail.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::on_cluster;
+use crate::rig::SECOND;
+
+const HOUR_NS: i64 = 3_600_000_000_000;
+
+#[test]
+fn commands_flow_again_soon_after_the_leader_dies() {
+    for nodes in [3, 6] {
+        on_cluster(nodes, async |mut rig| {
+            sleep(2 * SECOND).await;
+            let leader = rig.leader().unwrap();
+            rig.stop(leader);
+            let survivor = rig.others(leader)[0];
+            let took = rig.wait_until("commit", 5 * SECOND, async |rig| rig.commits(survivor).await).await;
+            assert!(took < Duration::from_millis(1300), "{took:?}");
+        });
+    }
+}
+
+#[test]
+fn a_node_that_was_cut_off_does_not_unseat_the_leader() {
+    on_cluster(3, async |rig| {
+        let leader = rig.leader().unwrap();
+        let outcast = rig.others(leader)[0];
+        rig.isolate(outcast);
+        sleep(20 * SECOND).await;
+        assert!(!rig.commits(outcast).await);
+        assert!(rig.replicas[&outcast].readiness().unwrap_err().contains("no majority"));
+        rig.world.network.heal();
+        rig.settle().await;
+        assert_eq!(rig.leader(), Some(leader));
+    });
+}
+
+#[test]
+fn a_half_connected_leader_steps_aside() {
+    on_cluster(3, async |rig| {
+        let leader = rig.leader().unwrap();
+        let [stranded, middle] = rig.others(leader)[..] else { unreachable!() };
+        rig.cut(leader, stranded);
+        rig.wait_until("commit", 5 * SECOND, async |rig| rig.commits(stranded).await).await;
+        assert_eq!(rig.leader(), Some(middle));
+    });
+}
+
+#[test]
+fn a_leader_that_hears_nothing_is_replaced() {
+    on_cluster(3, async |rig| {
+        let leader = rig.leader().unwrap();
+        for other in rig.others(leader) {
+            rig.world.network.cut_one_way(&rig.hosts[other].address, &rig.hosts[leader].address);
+        }
+        rig.wait_until("commit", 3 * SECOND, async |rig| rig.commits(rig.others(leader)[0]).await).await;
+    });
+}
+
+#[test]
+fn a_leader_with_a_full_disk_steps_aside_and_serves_again_once_there_is_room() {
+    on_cluster(3, async |rig| {
+        let leader = rig.leader().unwrap();
+        rig.hosts[leader].disk.set_full(true);
+        sleep(SECOND / 2).await;
+        rig.wait_until("commit", 2 * SECOND, async |rig| rig.commits(rig.others(leader)[0]).await).await;
+        assert!(rig.replicas[&leader].readiness().unwrap_err().contains("cannot be written"));
+        sleep(20 * SECOND).await;
+        rig.hosts[leader].disk.set_full(false);
+        rig.settle().await;
+        assert_eq!(rig.ids(leader, true), [1, 2, 3]);
+    });
+}
+
+#[test]
+fn one_wrong_clock_moves_nothing() {
+    for jump_ns in [HOUR_NS, -HOUR_NS] {
+        on_cluster(3, async |mut rig| {
+            let leader = rig.leader().unwrap();
+            rig.hosts[leader].jump_clock(jump_ns);
+            for restarted in [vec![], vec![leader], vec![0, 1, 2]] {
+                restarted.into_iter().for_each(|node| rig.start(node));
+                sleep(2 * SECOND).await;
+                rig.settle().await;
+                for replica in rig.replicas.values() {
+                    let stamp_ns = rig.checker.write(replica, rig.world.dice.random()).await.unwrap().time_ns;
+                    assert!((stamp_ns - rig.world.now_ns()).abs() < 50_000_000);
+                    assert!((replica.now_ns() - rig.world.now_ns()).abs() < 5_000_000);
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn cluster_time_follows_the_majority_of_clocks() {
+    on_cluster(3, async |rig| {
+        rig.hosts[..2].iter().for_each(|host| host.jump_clock(HOUR_NS));
+        sleep(SECOND).await;
+        assert!((rig.replicas[&2].now_ns() - rig.world.now_ns() - HOUR_NS).abs() < 5_000_000);
+    });
+}
