@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -13,7 +14,7 @@ use tokio::task::JoinSet;
 use crate::node::Node;
 use crate::protocol::Server;
 use crate::table::Fate;
-use crate::{BlobId, NewBlob, Registry, upkeep};
+use crate::{BlobId, NewBlob, Registry, S3Config, upkeep};
 
 pub const BLOB_BYTES_MAX: u64 = 1 << 30;
 
@@ -22,17 +23,20 @@ pub const BLOB_BYTES_MAX: u64 = 1 << 30;
 pub struct BlobsConfig {
     /// Blobs leave this much of the disk free for the catalog's log, or a tenth of the disk if that is less.
     pub reserve_bytes: u64,
-    pub repair_bytes_per_second: std::num::NonZeroU64,
-    pub scrub_bytes_per_second: std::num::NonZeroU64,
+    pub repair_bytes_per_second: NonZeroU64,
+    pub scrub_bytes_per_second: NonZeroU64,
+    /// If given, new blobs go there instead of to the nodes' disks.
+    pub s3: Option<S3Config>,
 }
 
 impl Default for BlobsConfig {
     fn default() -> Self {
-        let rate = |bytes| std::num::NonZeroU64::new(bytes).expect("not zero");
+        let rate = |bytes| NonZeroU64::new(bytes).expect("not zero");
         BlobsConfig {
             reserve_bytes: 2 << 30,
             repair_bytes_per_second: rate(64 << 20),
             scrub_bytes_per_second: rate(8 << 20),
+            s3: None,
         }
     }
 }

@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use reqpath_platform::NodeId;
 use tokio::time::{Instant, timeout};
 
-use crate::Peer;
 use crate::node::Node;
+use crate::{BUCKET, Peer};
 
 /// Long enough for the cluster to notice a dead node, so that only the first request waits for it.
 const LAGGARD_FOR: Duration = Duration::from_secs(3);
@@ -72,6 +72,7 @@ impl<'a, T: 'a, Ask: Fn(Peer) -> BoxFuture<'a, Result<T, String>>> Hedge<'a, T, 
                     self.waiting_for.retain(|&other| other != id);
                     match answer {
                         Ok(value) => return Ok((id, value)),
+                        Err(cause) if id == BUCKET => self.failures.push(format!("S3: {cause}")),
                         Err(cause) => self.failures.push(format!("node {id}: {cause}")),
                     }
                 }

@@ -4,6 +4,7 @@
 //! then on each node compares the table with its own disk, and corrects whichever is wrong.
 
 mod blobs;
+mod bucket;
 mod cache;
 mod format;
 mod hedge;
@@ -18,6 +19,7 @@ mod table;
 mod upkeep;
 
 pub use blobs::{BLOB_BYTES_MAX, BlobError, Blobs, BlobsConfig, DiskSpace};
+pub use bucket::{BUCKET, S3Config};
 pub use id::{BlobId, NewBlob};
 pub use registry::{Peer, Registry};
 pub use table::{AdmitError, BlobCommand, BlobTable};

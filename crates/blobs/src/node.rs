@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use reqpath_platform::{NodeId, Platform};
 use tokio::sync::{Semaphore, watch};
 
+use crate::bucket::{Bucket, Folder};
 use crate::cache::Cache;
 use crate::hedge::Laggards;
 use crate::shelf::Shelf;
@@ -22,6 +23,7 @@ pub(crate) struct Node {
     pub registry: Arc<dyn Registry>,
     pub config: BlobsConfig,
     pub shelf: Shelf,
+    pub bucket: Option<Bucket>,
     pub cache: Mutex<Cache>,
     pub laggards: Laggards,
     pub pulls: Semaphore,
@@ -32,16 +34,25 @@ pub(crate) struct Node {
 
 impl Node {
     pub async fn open(platform: Platform, registry: Arc<dyn Registry>, config: BlobsConfig) -> io::Result<Self> {
+        let bucket = config.s3.as_ref().map(Bucket::open).transpose();
+        let bucket = bucket.map_err(|cause| io::Error::other(format!("[blobs.s3]: {cause}")))?;
         let shelf = Shelf::open(platform.disk.clone(), config.reserve_bytes).await?;
         let (cache, laggards, next_id, counters) = Default::default();
         let (id, pulls) = (registry.node_id(), Semaphore::new(PULLS_AT_ONCE));
-        Ok(Node { id, platform, registry, config, shelf, cache, laggards, pulls, next_id, counters })
+        Ok(Node { id, platform, registry, config, shelf, bucket, cache, laggards, pulls, next_id, counters })
     }
 
     pub fn table<T>(&self, read: impl FnOnce(&BlobTable) -> T) -> T {
         let (mut read, mut result) = (Some(read), None);
         self.registry.with_table(&mut |table| result = read.take().map(|read| read(table)));
         result.expect("the registry reads the table once")
+    }
+
+    pub fn bucket_folder(&self) -> io::Result<Folder<'_>> {
+        let bucket = self.bucket.as_ref().ok_or_else(|| io::Error::other("this node has no [blobs.s3] settings"))?;
+        let name =
+            self.table(|table| table.cluster_name).ok_or_else(|| io::Error::other("the catalog is not ready"))?;
+        Ok(bucket.folder(name))
     }
 
     pub fn count(&self, counter: &'static str, amount: u64) {

@@ -8,12 +8,13 @@ use futures::FutureExt;
 use reqpath_platform::NodeId;
 use tokio::sync::oneshot;
 
+use crate::bucket::Bucket;
 use crate::format::BlobFile;
 use crate::hedge::Hedge;
 use crate::node::Node;
 use crate::protocol::Request;
 use crate::table::{COPIES, NUMBERS_PER_GENERATION};
-use crate::{BLOB_BYTES_MAX, BlobError, BlobId, NewBlob, Peer};
+use crate::{BLOB_BYTES_MAX, BUCKET, BlobError, BlobId, NewBlob, Peer};
 
 const QUORUM: usize = 2;
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -35,7 +36,7 @@ impl Node {
         reqpath_platform::spawn(self.clone().replicate(file, quorum));
         let copies = reached.await.unwrap_or_else(|_| Err("the node is stopping".into())).map_err(|causes| {
             self.count("failed_puts", 1);
-            BlobError::Unavailable(format!("too few nodes took a blob: {causes}"))
+            BlobError::Unavailable(format!("cannot store a blob: {causes}"))
         })?;
         self.count("put_bytes", bytes);
         Ok(NewBlob { id, bytes, copies })
@@ -110,6 +111,9 @@ impl Node {
 
     /// Nodes that are down or draining come last, but they come: the cluster's view of them may be stale.
     fn placement(&self, id: BlobId) -> Vec<Peer> {
+        if self.bucket.is_some() {
+            return vec![Bucket::as_peer()];
+        }
         let mut peers = self.registry.peers();
         peers.sort_by_cached_key(|peer| {
             (!peer.up, peer.draining, self.laggards.contains(peer.id), peer.id != self.id, id.rank(peer.id))
@@ -119,6 +123,9 @@ impl Node {
 
     async fn store_on(self: &Arc<Self>, peer: Peer, file: &BlobFile) -> Result<(), String> {
         let (id, bytes) = (file.id, file.bytes());
+        if peer.id == BUCKET {
+            return async { self.bucket_folder()?.write(file).await }.await.map_err(|cause| cause.to_string());
+        }
         if peer.id == self.id {
             let (node, file) = (self.clone(), file.clone());
             let stored = reqpath_platform::spawn(async move { node.store_here(&file).await });

@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use reqpath_platform::NodeId;
 
+use crate::bucket::Bucket;
 use crate::hedge::Hedge;
 use crate::node::Node;
 use crate::protocol::Request;
 use crate::shelf::ReadError;
 use crate::table::Fate;
-use crate::{BLOB_BYTES_MAX, BlobError, BlobId, Peer};
+use crate::{BLOB_BYTES_MAX, BUCKET, BlobError, BlobId, Peer};
 
 /// Each piece finds its own source, so copies that are damaged in different places still add up to a whole.
 pub(crate) const PIECE_BYTES: u64 = 2 << 20;
@@ -77,7 +79,8 @@ impl Node {
         if outcome.is_err() && !self.is_gone(id) {
             let _ = tokio::time::timeout(BARRIER_LIMIT, self.registry.barrier()).await;
             self.check_range(id, &range)?;
-            let untried: Vec<_> = self.sources(id).into_iter().filter(|peer| !sources.contains(peer)).collect();
+            let mut untried = self.sources(id);
+            untried.retain(|peer| !sources.contains(peer) || peer.id == BUCKET);
             if !untried.is_empty() {
                 outcome = self.read_from(untried, id, &range).await;
             }
@@ -95,36 +98,47 @@ impl Node {
         self.table(|table| matches!(table.fate(id), Fate::Gone))
     }
 
-    /// Best first. For a blob that the table does not list, the writer is the best guess, and any node may have it.
+    /// Best first. A blob that the table does not list may be on any node, and is likeliest on its writer.
     fn sources(&self, id: BlobId) -> Vec<Peer> {
-        let mut peers = self.registry.peers();
-        let is_held_here = self.shelf.blob_bytes(id).is_some();
-        let doubtful = self.table(|table| match table.fate(id) {
-            Fate::Live(entry) => {
-                peers.retain(|peer| entry.has_copy_on(peer.id) || peer.id == self.id && is_held_here);
-                entry.damaged.clone()
-            }
-            Fate::Pending | Fate::Gone => {
-                let ids = peers.iter().map(|peer| peer.id);
-                ids.filter(|&node| node != id.writer && !(node == self.id && is_held_here)).collect()
-            }
+        let entry = self.table(|table| match table.fate(id) {
+            Fate::Live(entry) => Some(entry.clone()),
+            Fate::Pending | Fate::Gone => None,
         });
+        let mut peers = self.registry.peers();
+        if entry.as_ref().map_or(self.bucket.is_some(), |entry| entry.has_copy_on(BUCKET)) {
+            // The writer's cache is quicker and cheaper than the store, if it still has the blob.
+            peers.retain(|peer| peer.id == id.writer && peer.up && !self.laggards.contains(peer.id));
+            peers.push(Bucket::as_peer());
+            return peers;
+        }
+        let is_held_here = self.shelf.blob_bytes(id).is_some();
+        let is_unlisted_here = |node: NodeId| node == self.id && is_held_here;
+        peers.retain(|peer| entry.as_ref().is_none_or(|entry| entry.has_copy_on(peer.id)) || is_unlisted_here(peer.id));
         peers.sort_by_cached_key(|peer| {
-            let is_slow = self.laggards.contains(peer.id);
-            (!peer.up, doubtful.contains(&peer.id), is_slow, peer.id != self.id, id.rank(peer.id))
+            let is_doubtful = match &entry {
+                Some(entry) => entry.damaged.contains(&peer.id),
+                None => peer.id != id.writer && !is_unlisted_here(peer.id),
+            };
+            (!peer.up, is_doubtful, self.laggards.contains(peer.id), peer.id != self.id, id.rank(peer.id))
         });
         peers
     }
 
     async fn read_from(&self, sources: Vec<Peer>, id: BlobId, range: &Range<u64>) -> Result<Bytes, String> {
-        let bytes = range.end - range.start;
-        let read = |peer: Peer| async move {
-            match peer.id == self.id {
-                true => self.read_here(id, range.clone()).await,
-                false => Request::Read { id, range: range.clone() }.send(self, &peer, Vec::new(), bytes).await,
-            }
-        };
-        let (_, data) = Hedge::new(self, sources, PATIENCE, bytes, |peer| read(peer).boxed()).next_success().await?;
+        let read = |source| self.read_source(source, id, range.clone()).boxed();
+        let (_, data) = Hedge::new(self, sources, PATIENCE, range.end - range.start, read).next_success().await?;
         Ok(data)
+    }
+
+    async fn read_source(&self, source: Peer, id: BlobId, range: Range<u64>) -> Result<Bytes, String> {
+        if source.id == BUCKET {
+            let read = async { self.bucket_folder()?.read(id, self.table(|table| table.size(id)), range).await };
+            read.await.map_err(|cause| cause.to_string())
+        } else if source.id == self.id {
+            self.read_here(id, range).await
+        } else {
+            let bytes = range.end - range.start;
+            Request::Read { id, range }.send(self, &source, Vec::new(), bytes).await
+        }
     }
 }

@@ -85,7 +85,9 @@ impl Shelf {
             Err(cause) => Err(cause),
         };
         self.writing_bytes.fetch_sub(file_bytes, Relaxed);
-        written.map(|()| drop(self.copies.lock().insert(file.id, Copy { file_bytes, state: CopyState::Written })))
+        written?;
+        self.copies.lock().insert(file.id, Copy { file_bytes, state: CopyState::Written });
+        Ok(())
     }
 
     pub async fn read(&self, id: BlobId, range: Range<u64>) -> Result<Bytes, ReadError> {
@@ -106,6 +108,6 @@ impl Shelf {
     /// A file that cannot be removed stays listed, so that it is tried again.
     pub async fn remove(&self, id: BlobId) -> io::Result<()> {
         let Some(copy) = self.copies.lock().remove(&id) else { return Ok(()) };
-        self.disk.remove(&path(id)).await.inspect_err(|_| drop(self.copies.lock().insert(id, copy)))
+        self.disk.remove(&path(id)).await.inspect_err(|_| self.copies.lock().extend([(id, copy)]))
     }
 }

@@ -6,7 +6,7 @@ use reqpath_platform::NodeId;
 use reqpath_records::status::StorageStatus;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobId, NewBlob, Peer};
+use crate::{BUCKET, BlobId, NewBlob, Peer};
 
 pub(crate) const COPIES: usize = 3;
 /// Bounds the bitmap of admitted numbers. A writer moves to a new generation long before this.
@@ -17,6 +17,8 @@ const OPEN_GENERATIONS_MAX: usize = 3;
 pub struct BlobTable {
     blobs: BTreeMap<BlobId, Entry>,
     writers: BTreeMap<NodeId, Writer>,
+    /// Names the cluster's folder in an S3-compatible store.
+    pub(crate) cluster_name: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,6 +53,8 @@ pub enum BlobCommand {
     Copies { node: NodeId, added: Vec<BlobId>, damaged: Vec<BlobId>, lost: Vec<BlobId> },
     /// Gives up the node's copy of each blob that would still have enough.
     Shed { node: NodeId, blobs: Vec<BlobId> },
+    /// Only the first has any effect.
+    NameCluster { name: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -90,6 +94,7 @@ impl BlobTable {
 
     pub fn apply(&mut self, command: BlobCommand) {
         match command {
+            BlobCommand::NameCluster { name } => self.cluster_name = self.cluster_name.or(Some(name)),
             BlobCommand::OpenGeneration { writer, generation } => self.open_generation(writer, generation),
             BlobCommand::Copies { node, .. } if self.is_forgotten(node) => {}
             BlobCommand::Copies { node, added, damaged, lost } => {
@@ -190,6 +195,9 @@ impl BlobTable {
 
 impl Entry {
     pub(crate) fn count_holders(&self, peers: &[Peer], counts: impl Fn(&Peer) -> bool) -> usize {
+        if self.holders == [BUCKET] {
+            return COPIES;
+        }
         let peer = |id: &NodeId| peers.binary_search_by_key(id, |peer| peer.id).ok().map(|place| &peers[place]);
         self.holders.iter().filter_map(peer).filter(|peer| counts(peer)).count()
     }

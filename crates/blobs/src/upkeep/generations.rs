@@ -28,6 +28,9 @@ pub(super) async fn run(node: Arc<Node>) {
 async fn open_next(node: &Node) -> Option<u64> {
     let latest = || node.table(|table| table.latest_generation(node.id));
     catch_up(node).await.then_some(())?;
+    if node.table(|table| table.cluster_name.is_none()) {
+        propose(node, BlobCommand::NameCluster { name: node.platform.machine.random() }).await.then_some(())?;
+    }
     // The clock keeps names apart even when the catalog itself goes back to a backup.
     let generation = (latest() + 1).max((node.platform.machine.wall_ns() / SECOND_NS).max(0) as u64);
     // Retries repeat the number, or proposals that only seemed to fail could close the generation in use.

@@ -4,6 +4,7 @@ mod generations;
 mod reconcile;
 mod repair;
 mod scrub;
+mod sweep;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
@@ -18,6 +19,8 @@ use crate::node::Node;
 use crate::{BlobCommand, BlobId};
 
 const TICK: Duration = Duration::from_secs(1);
+/// For readers that chose a blob just before its release.
+const REMOVAL_GRACE: Duration = Duration::from_secs(5);
 const CATALOG_LIMIT: Duration = Duration::from_secs(5);
 
 pub(crate) fn start(node: &Arc<Node>) -> JoinSet<()> {
@@ -26,6 +29,9 @@ pub(crate) fn start(node: &Arc<Node>) -> JoinSet<()> {
     tasks.spawn(owned(reconcile::run(node.clone())));
     tasks.spawn(owned(repair::run(node.clone())));
     tasks.spawn(owned(scrub::run(node.clone())));
+    if node.bucket.is_some() {
+        tasks.spawn(owned(sweep::run(node.clone())));
+    }
     tasks
 }
 

@@ -8,14 +8,12 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::{Ages, TICK, catch_up, propose};
+use super::{Ages, REMOVAL_GRACE, TICK, catch_up, propose};
 use crate::node::Node;
 use crate::shelf::{Copy, CopyState};
 use crate::table::{COPIES, Entry, Fate};
 use crate::{BlobCommand, BlobId, BlobTable, Peer, format};
 
-/// For readers that chose a blob just before its release.
-const REMOVAL_GRACE: Duration = Duration::from_secs(5);
 /// Most blobs are released sooner, and their spare copies go without a catalog entry.
 const SURPLUS_GRACE: Duration = Duration::from_secs(60);
 /// Keeps catalog entries small. The rest follow in later ones.
