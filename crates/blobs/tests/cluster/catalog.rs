@@ -1,0 +1,82 @@
+//! A stand-in for the replicated catalog: one true table, and on each node a copy that lags behind it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use reqpath_blobs::{BlobCommand, BlobTable, Peer, Registry};
+use reqpath_platform::NodeId;
+use reqpath_platform::simulation::Dice;
+use tokio::time::{Instant, sleep};
+
+const LAG: Duration = Duration::from_millis(700);
+const COMMIT_TIME: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub struct Catalog {
+    pub table: BlobTable,
+    pub peers: Vec<Peer>,
+    /// Their tables stand still. What they propose is reported to fail, yet may be committed much later.
+    pub cut_off: BTreeSet<NodeId>,
+    pub stragglers: Vec<BlobCommand>,
+    pub entries: u64,
+}
+
+pub struct Replica {
+    id: NodeId,
+    catalog: Arc<Mutex<Catalog>>,
+    copy: Mutex<(Instant, BlobTable)>,
+    dice: Dice,
+}
+
+impl Replica {
+    pub fn new(id: NodeId, catalog: Arc<Mutex<Catalog>>, dice: Dice) -> Self {
+        Replica { id, catalog, copy: Mutex::new((Instant::now(), BlobTable::default())), dice }
+    }
+
+    fn refresh(&self) -> Result<(), String> {
+        let catalog = self.catalog.lock();
+        if catalog.cut_off.contains(&self.id) {
+            return Err("no leader".into());
+        }
+        *self.copy.lock() = (Instant::now(), catalog.table.clone());
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Registry for Replica {
+    fn node_id(&self) -> NodeId {
+        self.id
+    }
+
+    fn with_table(&self, read: &mut dyn FnMut(&BlobTable)) {
+        if self.copy.lock().0.elapsed() > LAG {
+            let _ = self.refresh();
+        }
+        read(&self.copy.lock().1);
+    }
+
+    async fn barrier(&self) -> Result<(), String> {
+        sleep(COMMIT_TIME).await;
+        self.refresh()
+    }
+
+    async fn propose(&self, command: BlobCommand) -> Result<(), String> {
+        sleep(COMMIT_TIME).await;
+        let mut catalog = self.catalog.lock();
+        if catalog.cut_off.contains(&self.id) {
+            catalog.stragglers.extend(self.dice.chance(0.3).then_some(command));
+            return Err("no leader".into());
+        }
+        catalog.entries += 1;
+        catalog.table.apply(command);
+        Ok(())
+    }
+
+    fn peers(&self) -> Vec<Peer> {
+        self.catalog.lock().peers.clone()
+    }
+}

@@ -1,0 +1,172 @@
+use bytes::Bytes;
+use reqpath_blobs::{AdmitError, BlobId};
+use reqpath_platform::simulation::run;
+use reqpath_platform::{Disk, NodeId};
+
+use crate::rig::{Cluster, content, path, wait};
+
+async fn fill(cluster: &Cluster, count: usize, bytes: usize) -> Vec<(BlobId, Bytes)> {
+    let mut blobs = Vec::new();
+    for seed in 0..count {
+        let data = content(seed as u64, bytes);
+        blobs.push((cluster.commit(seed % cluster.nodes.len(), &data).await, data));
+    }
+    wait(3).await;
+    blobs
+}
+
+#[test]
+fn third_copies_are_recorded_in_a_few_entries() {
+    run(1, |world| async move {
+        let cluster = Cluster::start(world, 5).await;
+        let entries_before = cluster.catalog.lock().entries;
+        fill(&cluster, 300, 100).await;
+        assert_eq!(cluster.short_of_copies(), 0);
+        assert!(cluster.catalog.lock().entries - entries_before < 30);
+    });
+}
+
+#[test]
+fn a_brief_absence_costs_no_repair_and_a_long_one_is_repaired_once() {
+    run(1, |world| async move {
+        let mut cluster = Cluster::start(world, 6).await;
+        let blobs = fill(&cluster, 60, 1000).await;
+        let held = cluster.hosts[0].disk.paths().len() as u64;
+        cluster.take_down(0);
+        wait(50).await;
+        assert_eq!((cluster.short_of_copies(), cluster.counter("repaired_bytes")), (held, 0));
+        wait(15).await;
+        assert_eq!((cluster.short_of_copies(), cluster.counter("repaired_bytes")), (0, held * 1000));
+
+        cluster.restart(0).await;
+        wait(70).await;
+        for (id, data) in &blobs {
+            cluster.assert_three_sound_copies(*id, data).await;
+        }
+    });
+}
+
+#[test]
+fn a_last_copy_is_repaired_within_seconds_and_a_full_node_is_passed_over() {
+    run(1, |world| async move {
+        let cluster = Cluster::start(world, 6).await;
+        let id = fill(&cluster, 1, 1000).await[0].0;
+        let holders = cluster.files(id);
+        holders.iter().skip(1).for_each(|&node| cluster.take_down(node));
+        cluster.hosts[(0..6).find(|node| !holders.contains(node)).unwrap()].disk.set_full(true);
+        wait(7).await;
+        assert!(cluster.files(id).len() > 3);
+        wait(100).await;
+        assert_eq!(cluster.short_of_copies(), 0);
+    });
+}
+
+#[test]
+fn repair_keeps_to_its_rate() {
+    run(1, |world| async move {
+        let mut cluster = Cluster::start(world, 1).await;
+        let data = content(0, 8 << 20);
+        for _ in 0..20 {
+            cluster.commit(0, &data).await;
+        }
+        cluster.add_node().await;
+        while cluster.counter("repaired_bytes") == 0 {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+        wait(1).await;
+        assert!((56 << 20..=72 << 20).contains(&cluster.counter("repaired_bytes")));
+    });
+}
+
+#[test]
+fn a_drained_node_can_leave_with_nothing_lost() {
+    run(1, |world| async move {
+        let cluster = Cluster::start(world, 4).await;
+        let blobs = fill(&cluster, 20, 1000).await;
+        let is_drained = || {
+            let catalog = cluster.catalog.lock();
+            catalog.table.is_drained(NodeId(0), &catalog.peers)
+        };
+        cluster.change_peer(0, |peer| peer.draining = true);
+        assert!(!is_drained());
+        assert!(!cluster.put(0, &blobs[0].1).await.unwrap().copies.contains(&NodeId(0)));
+        wait(8).await;
+        assert!(is_drained());
+        cluster.take_down(0);
+        cluster.hosts[0].disk.restore(Default::default());
+        cluster.catalog.lock().table.forget_node(NodeId(0));
+        wait(1).await;
+        for (id, data) in &blobs {
+            cluster.assert_three_sound_copies(*id, data).await;
+        }
+    });
+}
+
+#[test]
+fn a_rolled_back_disk_reuses_no_name_and_is_filled_again() {
+    run(1, |world| async move {
+        let mut cluster = Cluster::start(world, 3).await;
+        let old_disk = cluster.hosts[0].disk.image();
+        let blobs = fill(&cluster, 9, 1000).await;
+        cluster.take_down(0);
+        cluster.hosts[0].disk.restore(old_disk);
+        cluster.hosts[0].jump_clock(-3_600_000_000_000);
+        cluster.restart(0).await;
+        wait(3).await;
+        assert_eq!(cluster.short_of_copies(), 9);
+        assert!(cluster.put(0, &blobs[0].1).await.unwrap().id.generation > blobs[0].0.generation);
+        wait(65).await;
+        for (id, data) in &blobs {
+            cluster.assert_three_sound_copies(*id, data).await;
+        }
+    });
+}
+
+#[test]
+fn scrubbing_finds_a_flipped_bit_a_short_file_and_a_missing_one() {
+    run(1, |world| async move {
+        let cluster = Cluster::start(world, 3).await;
+        let blobs = fill(&cluster, 3, 50_000).await;
+        cluster.hosts[0].disk.corrupt(&path(blobs[0].0));
+        cluster.hosts[1].disk.truncate(&path(blobs[1].0));
+        cluster.hosts[2].disk.remove(&path(blobs[2].0)).await.unwrap();
+        wait(100).await;
+        assert_eq!(cluster.counter("damaged_copies"), 3);
+        for (id, data) in &blobs {
+            cluster.assert_three_sound_copies(*id, data).await;
+        }
+    });
+}
+
+#[test]
+fn three_copies_damaged_in_different_places_mend_each_other() {
+    run(1, |world| async move {
+        let mut cluster = Cluster::start(world, 3).await;
+        let (id, data) = fill(&cluster, 1, 6_000_000).await.remove(0);
+        for node in 0..3 {
+            let disk = cluster.hosts[node].disk.clone();
+            let mut file = disk.read(&path(id)).await.unwrap().to_vec();
+            file[node * 2_500_000] ^= 1;
+            disk.write(&path(id), vec![file.into()]).await.unwrap();
+            cluster.restart(node).await;
+        }
+        wait(60).await;
+        cluster.assert_three_sound_copies(id, &data).await;
+    });
+}
+
+#[test]
+fn a_paused_writer_cannot_commit_a_blob_that_was_cleaned_away() {
+    run(1, |world| async move {
+        let cluster = Cluster::start(world, 3).await;
+        let blob = cluster.put(0, &content(0, 100)).await.unwrap();
+        for second in 0..200 {
+            let admissible = cluster.catalog.lock().table.check(&blob).is_ok();
+            assert!(admissible || second >= 120);
+            wait(1).await;
+            assert!(!admissible || cluster.files(blob.id).len() == 3);
+        }
+        assert!(cluster.files(blob.id).is_empty());
+        assert_eq!(cluster.catalog.lock().table.admit(&blob), Err(AdmitError::GenerationClosed));
+    });
+}
