@@ -6,9 +6,10 @@ use rustc_hash::FxHashMap;
 /// What one call says of two clocks: the callee's reads `offset_ns ± uncertainty_ns` more than the caller's.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct ClockSample {
-    pub(crate) hosts: [Name; 2],
-    pub(crate) offset_ns: i64,
-    pub(crate) uncertainty_ns: i64,
+    /// The caller, then the callee.
+    pub hosts: [Name; 2],
+    pub offset_ns: i64,
+    pub uncertainty_ns: i64,
 }
 
 impl ClockSample {

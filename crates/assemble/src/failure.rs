@@ -3,7 +3,7 @@
 //! The walk follows failed calls down from the root. At each request it asks which failed call the request did not
 //! get past: one that a retry made good, or after which the request went on to other work, was handled.
 
-use reqpath_records::{FirstFailure, Kind, PlacedSpan, Span};
+use reqpath_records::{FirstFailure, Kind, Name, PlacedSpan, Span};
 
 /// Statuses with which a caller or a proxy reports that it stopped waiting: gRPC's `CANCELLED` and
 /// `DEADLINE_EXCEEDED`, HTTP's 408 and 504, and nginx's 499.
@@ -31,6 +31,17 @@ pub(crate) fn first_failure(spans: &[PlacedSpan]) -> Option<FirstFailure> {
             Err(reason) => return Some(FirstFailure { span: at as u32, reason: reason.into(), confidence }),
         }
         confidence *= spans[at].inference.as_ref().map_or(1.0, |link| link.confidence);
+    }
+}
+
+/// Why a span was named as the first failure. A code that is not known here is returned as it is.
+pub fn explain_first_failure(reason: Name) -> &'static str {
+    match reason.as_str() {
+        "own_error" => "This request failed, and no failed call of its own explains that.",
+        "timeout" => "The caller stopped waiting for this call, or lost its connection.",
+        "peer_error" => "The peer answered this call with an error, and nothing beyond it was observed.",
+        "failed_in_transit" => "The callee recorded no error, but the caller received one.",
+        code => code,
     }
 }
 

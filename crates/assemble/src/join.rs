@@ -180,10 +180,14 @@ impl Joining<'_> {
         };
         // A call with no end yet may never be stored, so it cannot be named.
         let cause = (partner.kind == Kind::Client && partner.end_ns.is_some()).then(|| cause_of(partner));
-        let host = partner.instance.host();
-        if cannot_fit {
+        let (host, is_past_deadline) = (partner.instance.host(), self.fleet.horizon_ns >= waiting.deadline_ns);
+        // A callee that answered has ended, whatever its agent says.
+        let is_overdue = cannot_fit && partner.end_ns.is_none() && !pair.client.failed();
+        if cannot_fit && !is_overdue {
             self.let_go(held, Absence::Elsewhere, cause);
-        } else if self.fleet.horizon_ns >= waiting.deadline_ns && self.fleet.has_stalled(host) {
+        } else if is_past_deadline && is_overdue {
+            self.let_go(held, Absence::Gap(Gap::CalleeMissing(Some(host))), None);
+        } else if is_past_deadline && self.fleet.has_stalled(host) {
             self.let_go(held, Absence::Gap(self.fleet.blame(host)), cause);
         } else {
             self.wait(held, RECHECK_NS);

@@ -29,6 +29,8 @@ use reqpath_records::MILLISECOND_NS;
 pub use assembler::{Assembler, Step};
 pub use clock_tree::ClockSample;
 pub use clocks::{ClockReport, Clocks};
+pub use failure::explain_first_failure;
+pub use reasons::explain_reason;
 pub use wire::MalformedMessage;
 
 /// How long after a fragment's end, in horizon time, the other sides of its spans are waited for. It covers an agent

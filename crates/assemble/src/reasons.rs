@@ -1,4 +1,4 @@
-//! Why a trace is incomplete. docs/assembly.md explains each code to users.
+//! Why a trace is incomplete.
 
 use reqpath_records::{Name, Reason};
 
@@ -33,5 +33,24 @@ impl From<Gap> for Reason {
             Gap::NeverClaimed => ("never_claimed", None),
         };
         Reason { code: code.into(), subject }
+    }
+}
+
+/// A sentence for the reader of an incomplete trace. A code that is not known here is returned as it is.
+pub fn explain_reason(reason: Reason) -> String {
+    let host = reason.subject.map_or("the other host", Name::as_str);
+    match reason.code.as_str() {
+        "agent_late" => format!("The agent on {host} had not caught up by the deadline."),
+        "agent_silent" => format!("The agent on {host} was silent."),
+        "agent_dropped" => format!("The agent on {host} lost data during this request."),
+        "callee_missing" => format!("A call was made, but {host} has no record of serving it."),
+        "caller_missing" => format!("This request was served, but {host} has no record of making it."),
+        "parent_missing" => format!("The request that made this call on {host} was not recorded."),
+        "end_not_seen" => format!("The agent on {host} never saw a request end."),
+        "sealed_apart" => "Part of this call tree could not be joined in time, and is a trace of its own.".into(),
+        "ambiguous_join" => "Several calls looked alike, so their two sides were not joined.".into(),
+        "never_claimed" => "The links above this request form a cycle, which was cut here.".into(),
+        "late" => "The trace became final more than 10 s after its root ended.".into(),
+        _ => reason.to_string(),
     }
 }

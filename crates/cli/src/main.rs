@@ -2,6 +2,8 @@
 
 mod export;
 mod remote;
+mod reconstruct;
+mod replay;
 mod score;
 mod sim;
 
@@ -24,6 +26,10 @@ struct Cli {
 enum Command {
     /// Run a simulated service mesh, into files or into a cluster
     Sim(sim::Args),
+    /// Ship a file of call records to a cluster in real time
+    Replay(replay::Args),
+    /// Turn a file of call records into traces, without a cluster
+    Reconstruct(reconstruct::Args),
     /// Judge traces against the truth
     Score(score::Args),
     Export(export::Args),
@@ -32,6 +38,8 @@ enum Command {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Sim(args) => sim::run(args),
+        Command::Replay(args) => replay::run(args),
+        Command::Reconstruct(args) => reconstruct::run(args),
         Command::Score(args) => score::run(args),
         Command::Export(args) => export::run(args),
     }

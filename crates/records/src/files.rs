@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::de::DeserializeOwned;
 
 #[derive(Debug, thiserror::Error)]
@@ -24,15 +25,20 @@ fn extension(path: &Path) -> Option<&str> {
     path.extension()?.to_str()
 }
 
+/// The file's text as UTF-8, without any byte order mark.
 pub fn open(path: &Path) -> Result<Box<dyn BufRead + Send>, FileError> {
-    let failed = |cause: io::Error| FileError::new(path, None, cause);
-    let file = File::open(path).map_err(failed)?;
+    unpack(path, File::open(path).map_err(|cause| FileError::new(path, None, cause))?)
+}
+
+/// Like [`open`], for a caller that reads the file's bytes itself.
+pub fn unpack(path: &Path, file: impl Read + Send + 'static) -> Result<Box<dyn BufRead + Send>, FileError> {
     let plain: Box<dyn Read + Send> = match extension(path) {
         Some("gz") => Box::new(flate2::read::MultiGzDecoder::new(file)),
-        Some("zst") => Box::new(zstd::Decoder::new(file).map_err(failed)?),
+        Some("zst") => Box::new(zstd::Decoder::new(file).map_err(|cause| FileError::new(path, None, cause))?),
         _ => Box::new(file),
     };
-    Ok(Box::new(BufReader::with_capacity(1 << 20, plain)))
+    let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(plain);
+    Ok(Box::new(BufReader::with_capacity(1 << 20, text)))
 }
 
 /// Flush the writer before dropping it, to see any error.
@@ -47,18 +53,31 @@ pub fn create(path: &Path) -> Result<Box<dyn Write + Send>, FileError> {
     Ok(Box::new(BufWriter::with_capacity(1 << 20, packed)))
 }
 
+/// `None` for a blank line.
+pub fn parse_line<T: DeserializeOwned>(path: &Path, number: u64, line: &[u8]) -> Result<Option<T>, FileError> {
+    let failed = |cause: String| FileError::new(path, Some(number), cause);
+    let text = str::from_utf8(line).map_err(|cause| failed(format!("not UTF-8 text: {cause}")))?.trim_end();
+    if text.is_empty() {
+        return Ok(None);
+    }
+    if !text.trim_start().starts_with('{') {
+        return Err(failed("expected one JSON object on each line".into()));
+    }
+    serde_json::from_str(text).map_err(|cause| match cause.is_eof() {
+        true => failed("the line is cut short; expected one whole JSON object on each line".into()),
+        false => failed(cause.to_string().replace(" at line 1 column ", " at column ")),
+    })
+}
+
 /// Each value with its line number. Blank lines are passed over.
 pub fn read_lines<T: DeserializeOwned>(
     path: &Path,
 ) -> Result<impl Iterator<Item = Result<(u64, T), FileError>> + use<T>, FileError> {
-    let lines = open(path)?.lines();
+    let lines = open(path)?.split(b'\n');
     let path = path.to_owned();
     Ok((1..).zip(lines).filter_map(move |(number, line)| {
-        let value = match line {
-            Ok(text) if text.trim().is_empty() => return None,
-            Ok(text) => serde_json::from_str(&text).map_err(|cause| cause.to_string()),
-            Err(cause) => Err(cause.to_string()),
-        };
-        Some(value.map(|value| (number, value)).map_err(|cause| FileError::new(&path, Some(number), cause)))
+        let line = line.map_err(|cause| FileError::new(&path, Some(number), cause));
+        let value = line.and_then(|line| parse_line(&path, number, &line)).transpose()?;
+        Some(value.map(|value| (number, value)))
     }))
 }

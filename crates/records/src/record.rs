@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Endpoint, Instance, Kind, Name, Span, SpanId};
+use crate::{Endpoint, Instance, Kind, Name, Span, SpanId, TIME_NS_MAX};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(from = "Line", into = "Line")]
+#[serde(try_from = "Line", into = "Line")]
 pub struct Record {
     pub span: Span,
     /// When the agent sends this record, on the true timeline.
@@ -21,11 +21,14 @@ struct Line {
     kind: Kind,
     method: Name,
     start_ns: i64,
+    /// Required, so that a misspelt name is not read as "never seen".
+    #[serde(deserialize_with = "Option::deserialize")]
     end_ns: Option<i64>,
     local: Endpoint,
     peer: Endpoint,
     seq: u32,
     status: u16,
+    #[serde(deserialize_with = "Option::deserialize")]
     error: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     opaque: Option<bool>,
@@ -41,8 +44,14 @@ struct Line {
     shipped_ns: Option<i64>,
 }
 
-impl From<Line> for Record {
-    fn from(line: Line) -> Self {
+impl TryFrom<Line> for Record {
+    type Error = String;
+
+    fn try_from(line: Line) -> Result<Self, String> {
+        let mut times = [Some(line.start_ns), line.end_ns, line.shipped_ns].into_iter().flatten();
+        if let Some(time_ns) = times.find(|time_ns| !(-TIME_NS_MAX..=TIME_NS_MAX).contains(time_ns)) {
+            return Err(format!("the time {time_ns} is more than 146 years from 1970"));
+        }
         let size = |bytes: Option<u64>| bytes.map_or(0, |bytes| u32::try_from(bytes).unwrap_or(u32::MAX));
         // Threads are only compared, so an id as wide as a pointer can be folded.
         let thread = |id: Option<u64>| id.map_or(0, |id| (id ^ (id >> 32)) as u32);
@@ -65,7 +74,7 @@ impl From<Line> for Record {
             thread: thread(line.thread),
             end_thread: thread(line.end_thread),
         };
-        Record { span, shipped_ns: line.shipped_ns }
+        Ok(Record { span, shipped_ns: line.shipped_ns })
     }
 }
 

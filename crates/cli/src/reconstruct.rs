@@ -1,0 +1,70 @@
+//! `reqpath reconstruct`: traces from a file, without a cluster.
+
+use std::path::PathBuf;
+
+use reqpath_link::Matcher;
+use reqpath_offline::{Options, Recording, Summary, reconstruct};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Call records as JSON Lines: plain, .gz or .zst
+    spans: PathBuf,
+    /// Write the traces here, compressed if the name ends in .gz or .zst
+    #[arg(long, value_name = "TRACES")]
+    out: PathBuf,
+    /// See only what a cluster would have seen by each moment, instead of learning from the file first
+    #[arg(long)]
+    live: bool,
+    /// How calls are linked to the requests that made them
+    #[arg(long, value_enum, default_value_t = MatcherName::Belief)]
+    matcher: MatcherName,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum MatcherName {
+    /// Learn each process's call plans and delays
+    Belief,
+    /// The baseline: the request with the latest event
+    Greedy,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let is_same_file =
+        args.out.canonicalize().is_ok_and(|out| args.spans.canonicalize().is_ok_and(|spans| spans == out));
+    anyhow::ensure!(!is_same_file, "{}: the traces would overwrite the records", args.out.display());
+    let matcher = match args.matcher {
+        MatcherName::Belief => Matcher::Belief,
+        MatcherName::Greedy => Matcher::Greedy,
+    };
+    let options = Options { link: reqpath_link::Options { matcher }, live: args.live };
+    let summary = reconstruct(&Recording::read(&args.spans)?, options, &args.out)?;
+    let Summary { spans, traces, incomplete, failed, .. } = summary;
+    eprintln!(
+        "{spans} spans in {traces} traces ({incomplete} incomplete, {failed} failed) written to {}",
+        args.out.display()
+    );
+    warn(&summary);
+    Ok(())
+}
+
+fn warn(summary: &Summary) {
+    for report in summary.instances.iter().filter(|report| report.below_floor) {
+        let (instance, percent) = (report.instance, 100.0 * report.expected_accuracy.unwrap_or(0.0));
+        let (name, host) = (instance.name().as_str(), instance.host().as_str());
+        eprintln!(
+            "warning: only about {percent:.0}% of the links on instance {name:?} of host {host:?} are expected to be right"
+        );
+    }
+    for clock in &summary.clocks {
+        let host = clock.host.as_str();
+        if clock.far_off {
+            eprintln!(
+                "warning: the clock of host {host:?} is off by {:+.3} s, which was corrected",
+                clock.offset_ns as f64 / 1e9
+            );
+        }
+        if clock.stepped_ns.is_some() {
+            eprintln!("warning: the clock of host {host:?} jumped");
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Plays the part of one host's agent: cuts its records into batches as the timeline advances.
+
+use std::collections::VecDeque;
+
+use anyhow::Result;
+use reqpath_records::{Batch, MILLISECOND_NS, Record, SECOND_NS, Span, TIME_NS_MAX};
+
+use crate::host::{Host, Page, Period, by_start};
+use crate::spill::Spill;
+
+pub(crate) const BATCH_NS: i64 = 250 * MILLISECOND_NS;
+/// A record that later ones have overtaken holds the watermark back this long at most, and then comes behind it.
+const STRAGGLER_NS: i64 = 5_500 * MILLISECOND_NS;
+/// A span whose end was never seen stays open for this long, unless the file says when it was shipped.
+const ENDLESS_OPEN_NS: i64 = 2 * SECOND_NS;
+
+pub(crate) struct Feed<'a> {
+    pub host: &'a Host,
+    spill: &'a Spill,
+    unloaded: &'a [Page],
+    /// Loaded, and not begun by the watermark. In order of start.
+    upcoming: VecDeque<Record>,
+    /// Begun by the watermark, and in no batch yet.
+    begun: Vec<Record>,
+    /// On the host's clock.
+    pub watermark_ns: i64,
+    pub spans_cut: u64,
+}
+
+/// On the host's clock, when the agent is done with a span.
+fn closes_ns(record: &Record) -> i64 {
+    match (record.span.end_ns, record.shipped_ns) {
+        (None, None) => record.span.start_ns + ENDLESS_OPEN_NS,
+        _ => record.span.last_ns(),
+    }
+}
+
+fn is_shipped(record: &Record, now_ns: i64) -> bool {
+    record.shipped_ns.is_none_or(|shipped_ns| shipped_ns <= now_ns)
+}
+
+impl<'a> Feed<'a> {
+    pub fn new(host: &'a Host, spill: &'a Spill) -> Self {
+        let (upcoming, begun) = Default::default();
+        Feed { host, spill, unloaded: &host.pages, upcoming, begun, watermark_ns: host.active.from_ns, spans_cut: 0 }
+    }
+
+    /// What the agent ships at a time on the timeline, if it has been heard by then. The last batch holds all the rest.
+    pub fn cut(&mut self, now_ns: i64, last: bool) -> Result<Option<Batch>> {
+        if now_ns < self.host.first_heard_ns() && !last {
+            return Ok(None);
+        }
+        let host_now_ns = now_ns.saturating_add(self.host.offset_ns).clamp(-TIME_NS_MAX, TIME_NS_MAX);
+        let from_ns = self.watermark_ns;
+        self.load(if last { i64::MAX } else { host_now_ns })?;
+        self.watermark_ns = from_ns.max(if last { host_now_ns } else { self.watermark_at(now_ns, host_now_ns) });
+        let watermark_ns = self.watermark_ns;
+        let begun = self.upcoming.partition_point(|record| last || record.span.start_ns < watermark_ns);
+        self.begun.extend(self.upcoming.drain(..begun));
+
+        let is_due = |record: &mut Record| last || closes_ns(record) < watermark_ns && is_shipped(record, now_ns);
+        let mut spans: Vec<Span> = self.begun.extract_if(.., is_due).map(|record| record.span).collect();
+        spans.sort_by_key(Span::last_ns);
+        self.spans_cut += spans.len() as u64;
+        let open = self.begun.iter().map(|record| record.span);
+        let open =
+            open.filter(|span| span.end_ns.is_none() || span.last_ns() >= watermark_ns).map(while_open).collect();
+        let addresses = self.host.addresses_during(Period { from_ns, until_ns: watermark_ns });
+        let anchor = Some(self.host.anchor());
+        Ok(Some(Batch { host: self.host.name, watermark_ns, spans, open, addresses, anchor, lossy: false, last }))
+    }
+
+    fn load(&mut self, until_ns: i64) -> Result<()> {
+        let (due, rest) = self.unloaded.split_at(self.unloaded.partition_point(|page| page.first_start_ns < until_ns));
+        self.unloaded = rest;
+        let Some(first) = due.first() else { return Ok(()) };
+        let in_place = self.upcoming.partition_point(|record| record.span.start_ns < first.first_start_ns);
+        for page in due {
+            self.upcoming.extend(page.load(self.spill)?);
+        }
+        self.upcoming.make_contiguous()[in_place..].sort_by(by_start);
+        Ok(())
+    }
+
+    /// The host's time, or the earliest end among the records that are not shipped yet.
+    fn watermark_at(&self, now_ns: i64, host_now_ns: i64) -> i64 {
+        let holds_back = |record: &Record| record.span.end_ns.is_some() && !is_shipped(record, now_ns);
+        let earliest_end_after = |floor_ns: i64| {
+            let end_of = |record: &Record| {
+                Some(record.span.last_ns()).filter(|&end_ns| end_ns >= floor_ns && holds_back(record))
+            };
+            let mut earliest_ns = self.begun.iter().filter_map(end_of).fold(host_now_ns, i64::min);
+            for record in &self.upcoming {
+                if record.span.start_ns >= earliest_ns {
+                    break;
+                }
+                earliest_ns = earliest_ns.min(end_of(record).unwrap_or(i64::MAX));
+            }
+            earliest_ns
+        };
+        let (honest_ns, overdue_ns) = (earliest_end_after(self.watermark_ns), host_now_ns - STRAGGLER_NS);
+        if honest_ns >= overdue_ns {
+            return honest_ns;
+        }
+        let shipped = self.begun.iter().chain(&self.upcoming).filter(|record| is_shipped(record, now_ns));
+        let newest_shipped_ns = shipped.map(closes_ns).max().unwrap_or(i64::MIN);
+        earliest_end_after(self.watermark_ns.max(newest_shipped_ns.min(overdue_ns)))
+    }
+
+    /// A time on the timeline before which no span begins, closes or is shipped. `None` once all have been cut.
+    pub fn next_event_ns(&self) -> Option<i64> {
+        let starts = self.upcoming.front().map(|record| record.span.start_ns);
+        let starts = starts.into_iter().chain(self.unloaded.first().map(|page| page.first_start_ns));
+        let leaves_ns =
+            |record: &Record| self.host.to_timeline(closes_ns(record)).max(record.shipped_ns.unwrap_or(i64::MIN));
+        starts.map(|start_ns| self.host.to_timeline(start_ns)).chain(self.begun.iter().map(leaves_ns)).min()
+    }
+}
+
+/// An agent knows nothing of a span's outcome until it ends.
+fn while_open(span: Span) -> Span {
+    Span { end_ns: None, status: 0, error: None, resp_bytes: 0, end_thread: 0, ..span }
+}

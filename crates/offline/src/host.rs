@@ -1,0 +1,129 @@
+//! What a recording holds of one host.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use bytes::Bytes;
+use reqpath_records::{Batch, ClockAnchor, Endpoint, MILLISECOND_NS, Name, Record, SECOND_NS, TIME_NS_MAX};
+
+use crate::spill::{Extent, Spill};
+
+const PAGE_RECORDS: usize = 1024;
+const ADDRESSES_MAX: usize = 1024;
+const ANCHOR_UNCERTAINTY_NS: i64 = 50 * MILLISECOND_NS;
+/// An agent that seems to ship everything later than this has a clock that is behind.
+const LATENESS_NS_MAX: i64 = 120 * SECOND_NS;
+
+/// Times are on the host's clock, except for those of shipping.
+pub(crate) struct Host {
+    pub name: Name,
+    /// Host time minus the file's timeline.
+    pub offset_ns: i64,
+    pub pages: Vec<Page>,
+    /// When each address was in use.
+    pub addresses: BTreeMap<[u8; 16], Period>,
+    pub active: Period,
+    pub last_shipped_ns: Option<i64>,
+    /// The least time from a record's end to its shipping.
+    least_delay_ns: Option<i64>,
+}
+
+/// Records in order of start.
+pub(crate) struct Page {
+    pub first_start_ns: i64,
+    extent: Extent,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Period {
+    pub from_ns: i64,
+    pub until_ns: i64,
+}
+
+impl Period {
+    const NEVER: Period = Period { from_ns: i64::MAX, until_ns: i64::MIN };
+    pub const ALWAYS: Period = Period { from_ns: i64::MIN, until_ns: i64::MAX };
+
+    fn cover(&mut self, record: &Record) {
+        self.from_ns = self.from_ns.min(record.span.start_ns);
+        self.until_ns = self.until_ns.max(record.span.last_ns());
+    }
+}
+
+/// Depends neither on the order of the lines nor, short of a tie in all else, on ids.
+pub(crate) fn by_start(one: &Record, other: &Record) -> Ordering {
+    let tie = |Record { span, .. }: &Record| (span.kind, span.seq, span.id);
+    one.span.start_ns.cmp(&other.span.start_ns).then_with(|| tie(one).cmp(&tie(other)))
+}
+
+impl Host {
+    pub fn new(name: Name) -> Self {
+        let (pages, addresses, last_shipped_ns, least_delay_ns) = Default::default();
+        Host { name, offset_ns: 0, pages, addresses, active: Period::NEVER, last_shipped_ns, least_delay_ns }
+    }
+
+    pub fn add(&mut self, mut records: Vec<&Record>, spill: &Spill) -> Result<()> {
+        records.iter().for_each(|record| self.note(record));
+        records.sort_unstable_by(|one, other| by_start(one, other));
+        for page in records.chunks(PAGE_RECORDS) {
+            let first_start_ns = page[0].span.start_ns;
+            let batch = Batch { spans: page.iter().map(|record| record.span).collect(), ..Batch::empty(self.name, 0) };
+            let since_start = |record: &&Record| Some(record.shipped_ns? - record.span.start_ns);
+            let shipped: Vec<Option<i64>> = page.iter().map(since_start).collect();
+            self.pages.push(Page { first_start_ns, extent: spill.put(&(batch.encode(), shipped))? });
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, record: &Record) {
+        self.active.cover(record);
+        let address = record.span.local.octets;
+        if self.addresses.len() < ADDRESSES_MAX || self.addresses.contains_key(&address) {
+            self.addresses.entry(address).or_insert(Period::NEVER).cover(record);
+        }
+        if let Some(shipped_ns) = record.shipped_ns {
+            let delay_ns = shipped_ns - record.span.last_ns();
+            self.least_delay_ns = Some(self.least_delay_ns.map_or(delay_ns, |least_ns| least_ns.min(delay_ns)));
+            self.last_shipped_ns = self.last_shipped_ns.max(Some(shipped_ns));
+        }
+    }
+
+    /// From the shipping times alone, which show only a clock that is far off.
+    pub fn guess_clock(&self) -> ClockAnchor {
+        let impossible_ns = self.least_delay_ns.filter(|delay_ns| !(-SECOND_NS..LATENESS_NS_MAX).contains(delay_ns));
+        ClockAnchor { offset_ns: -impossible_ns.unwrap_or(0), uncertainty_ns: ANCHOR_UNCERTAINTY_NS }
+    }
+
+    pub fn anchor(&self) -> ClockAnchor {
+        ClockAnchor { offset_ns: self.offset_ns, uncertainty_ns: ANCHOR_UNCERTAINTY_NS }
+    }
+
+    pub fn to_timeline(&self, host_ns: i64) -> i64 {
+        host_ns.saturating_sub(self.offset_ns).clamp(-TIME_NS_MAX, TIME_NS_MAX)
+    }
+
+    /// When its agent is first heard, on the timeline: a late agent is not known until its first batch arrives.
+    pub fn first_heard_ns(&self) -> i64 {
+        let lateness_ns = self.least_delay_ns.map_or(0, |delay_ns| delay_ns.saturating_add(self.offset_ns));
+        self.to_timeline(self.active.from_ns) + lateness_ns.clamp(0, LATENESS_NS_MAX)
+    }
+
+    pub fn addresses_during(&self, period: Period) -> Vec<std::net::IpAddr> {
+        let used = self
+            .addresses
+            .iter()
+            .filter(|(_, used)| used.from_ns <= period.until_ns && period.from_ns <= used.until_ns);
+        used.map(|(&octets, _)| Endpoint { octets, port: 0 }.ip()).collect()
+    }
+}
+
+impl Page {
+    pub fn load(&self, spill: &Spill) -> Result<impl Iterator<Item = Record>> {
+        let (batch, shipped): (Bytes, Vec<Option<i64>>) = spill.get(self.extent)?;
+        let spans = Batch::decode_stored(&batch)?.spans.into_iter();
+        Ok(spans
+            .zip(shipped)
+            .map(|(span, since_ns)| Record { span, shipped_ns: since_ns.map(|ns| span.start_ns + ns) }))
+    }
+}

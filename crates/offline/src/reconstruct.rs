@@ -1,0 +1,193 @@
+//! The cluster's link and assemble stages in one process, on a recording's timeline and at full speed.
+
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use reqpath_assemble::{Assembler, ClockReport, WAIT_NS};
+use reqpath_link::{HostLinker, InstanceReport, Library};
+use reqpath_records::files::{self, FileError};
+use reqpath_records::{Linked, SECOND_NS, Trace, TraceLine};
+
+use crate::feed::{BATCH_NS, Feed};
+use crate::host::Period;
+use crate::{Recording, progress};
+
+/// Hosts are linked side by side for this many batches before they wait for each other.
+const BATCHES_PER_ROUND: i64 = 4;
+/// How much of each host's traffic its linker sees in advance.
+const REHEARSAL_NS: i64 = 10 * SECOND_NS;
+/// After this long with no record, every deadline has passed, and the timeline can skip to the next one.
+const QUIET_NS: i64 = 2 * WAIT_NS;
+const SHARDS: usize = 8;
+const TRACES_PER_CHUNK: usize = 64;
+
+#[derive(Clone, Copy, Default)]
+pub struct Options {
+    pub link: reqpath_link::Options,
+    /// Learn nothing in advance.
+    pub live: bool,
+}
+
+#[derive(Default)]
+pub struct Summary {
+    pub spans: u64,
+    pub traces: u64,
+    pub incomplete: u64,
+    pub failed: u64,
+    pub instances: Vec<InstanceReport>,
+    pub clocks: Vec<ClockReport>,
+}
+
+struct LinkedHost<'a> {
+    feed: Feed<'a>,
+    linker: HostLinker,
+}
+
+/// What the linkers made of one moment's batches.
+struct Tick {
+    now_ns: i64,
+    linked: Vec<Linked>,
+}
+
+struct Linking<'a> {
+    hosts: Vec<LinkedHost<'a>>,
+    library: Library,
+    timeline: Period,
+    now_ns: i64,
+    /// When a batch last held a span.
+    busy_ns: i64,
+    finished: bool,
+}
+
+struct Output<'a> {
+    path: &'a Path,
+    file: Box<dyn Write + Send>,
+    summary: Summary,
+}
+
+/// Writes the traces to `out`. The result does not depend on the number of cores.
+pub fn reconstruct(recording: &Recording, options: Options, out: &Path) -> Result<Summary> {
+    let mut output = Output { path: out, file: files::create(out)?, summary: Summary::default() };
+    let mut linking = Linking::new(recording, options)?;
+    let mut assembler = Assembler::new(SHARDS, 0);
+    let bar = progress::bar("reconstructing", recording.spans());
+    let (mut ticks, mut sealed) = (linking.round()?, Vec::new());
+    while !ticks.is_empty() {
+        let finish = || rayon::join(|| assemble(&mut assembler, ticks), || output.write(sealed));
+        let (next_ticks, (next_sealed, written)) = rayon::join(|| linking.round(), finish);
+        written?;
+        (ticks, sealed) = (next_ticks?, next_sealed);
+        bar.set_position(output.summary.spans);
+    }
+    let mut now_ns = linking.now_ns;
+    while assembler.held_spans() > 0 {
+        now_ns += SECOND_NS;
+        sealed.extend(assembler.step(now_ns, now_ns).sealed);
+    }
+    output.write(sealed)?;
+    output.file.flush().map_err(|cause| FileError::new(out, None, cause))?;
+    let instances = linking.hosts.iter().flat_map(|host| host.linker.reports()).collect();
+    Ok(Summary { instances, clocks: assembler.clock_reports(), ..output.summary })
+}
+
+fn assemble(assembler: &mut Assembler, ticks: Vec<Tick>) -> Vec<Trace> {
+    let mut sealed = Vec::new();
+    for Tick { now_ns, linked } in ticks {
+        assembler.accept(&linked.iter().collect::<Vec<_>>());
+        sealed.extend(assembler.step(now_ns, now_ns).sealed);
+    }
+    sealed
+}
+
+impl<'a> Linking<'a> {
+    fn new(recording: &'a Recording, options: Options) -> Result<Self> {
+        let fresh = |feed: Feed<'a>| LinkedHost { linker: HostLinker::new(feed.host.name, options.link), feed };
+        let (mut hosts, mut library): (Vec<_>, _) = (recording.feeds().map(fresh).collect(), Library::default());
+        if !options.live {
+            let bar = progress::bar("learning", hosts.len() as u64);
+            hosts
+                .par_iter_mut()
+                .with_max_len(1)
+                .try_for_each(|host| host.rehearse(&library).inspect(|()| bar.inc(1)))?;
+            for (host, feed) in hosts.iter_mut().zip(recording.feeds()) {
+                library.learn_from(&host.linker);
+                *host = LinkedHost {
+                    linker: HostLinker::restore(feed.host.name, options.link, &host.linker.save())?,
+                    feed,
+                };
+            }
+        }
+        let timeline = recording.timeline().unwrap_or(Period { from_ns: 0, until_ns: 0 });
+        Ok(Linking { hosts, library, timeline, now_ns: timeline.from_ns, busy_ns: timeline.from_ns, finished: false })
+    }
+
+    /// Empty once the last batches have been linked.
+    fn round(&mut self) -> Result<Vec<Tick>> {
+        if self.finished {
+            return Ok(Vec::new());
+        }
+        if self.now_ns.saturating_sub(self.busy_ns) > QUIET_NS {
+            let next_ns = self.hosts.iter().filter_map(|host| host.feed.next_event_ns()).min();
+            self.now_ns = self.now_ns.max(next_ns.unwrap_or(self.timeline.until_ns) - BATCH_NS);
+        }
+        let times: Vec<i64> = (1..=BATCHES_PER_ROUND).map(|batch| self.now_ns + batch * BATCH_NS).collect();
+        let last_ns = times.last().copied().filter(|_| self.now_ns > self.timeline.until_ns);
+        (self.now_ns, self.finished) = (self.now_ns + BATCHES_PER_ROUND * BATCH_NS, last_ns.is_some());
+        let cut_before = self.spans_cut();
+        let link = |host: &mut LinkedHost| -> Result<Vec<Option<Linked>>> {
+            times.iter().map(|&now_ns| host.link(now_ns, Some(now_ns) == last_ns, &self.library)).collect()
+        };
+        let mut by_host: Vec<_> = self.hosts.par_iter_mut().with_max_len(1).map(link).collect::<Result<_>>()?;
+        if self.spans_cut() > cut_before {
+            self.busy_ns = self.now_ns;
+            self.hosts.iter().for_each(|host| self.library.learn_from(&host.linker));
+        }
+        let mut linked_at = |index: usize| by_host.iter_mut().filter_map(|linked| linked[index].take()).collect();
+        Ok(times.iter().enumerate().map(|(index, &now_ns)| Tick { now_ns, linked: linked_at(index) }).collect())
+    }
+
+    fn spans_cut(&self) -> u64 {
+        self.hosts.iter().map(|host| host.feed.spans_cut).sum()
+    }
+}
+
+impl LinkedHost<'_> {
+    fn link(&mut self, now_ns: i64, last: bool, library: &Library) -> Result<Option<Linked>> {
+        Ok(self.feed.cut(now_ns, last)?.map(|batch| self.linker.step(&[batch], library)))
+    }
+
+    fn rehearse(&mut self, library: &Library) -> Result<()> {
+        let from_ns = self.feed.host.first_heard_ns();
+        for batch in 1..=REHEARSAL_NS / BATCH_NS {
+            self.link(from_ns + batch * BATCH_NS, false, library)?;
+        }
+        Ok(())
+    }
+}
+
+impl Output<'_> {
+    fn write(&mut self, traces: Vec<Trace>) -> Result<()> {
+        for trace in &traces {
+            self.summary.traces += 1;
+            self.summary.spans += trace.spans.len() as u64;
+            self.summary.incomplete += u64::from(!trace.is_complete());
+            self.summary.failed += u64::from(trace.first_failure.is_some());
+        }
+        let texts: Vec<_> = traces.par_chunks(TRACES_PER_CHUNK).map(lines).collect::<Result<_>>()?;
+        Ok(texts
+            .iter()
+            .try_for_each(|text| self.file.write_all(text))
+            .map_err(|cause| FileError::new(self.path, None, cause))?)
+    }
+}
+
+fn lines(traces: &[Trace]) -> Result<Vec<u8>> {
+    let mut text = Vec::with_capacity(512 * traces.iter().map(|trace| trace.spans.len()).sum::<usize>());
+    for trace in traces {
+        serde_json::to_writer(&mut text, &TraceLine::from(trace))?;
+        text.push(b'\n');
+    }
+    Ok(text)
+}
