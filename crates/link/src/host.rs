@@ -4,6 +4,8 @@ use reqpath_records::{Batch, HostProgress, Instance, Linked, MILLISECOND_NS, Nam
 use rustc_hash::FxHashMap;
 
 use crate::instance::{Horizon, InstanceLinker};
+use crate::model::Model;
+use crate::saved::{self, RestoreError};
 use crate::window::clamp_time;
 use crate::{InstanceReport, Library, Options};
 
@@ -13,18 +15,10 @@ const ROUND_NS_MIN: i64 = 200 * MILLISECOND_NS;
 const ANNOUNCE_AFTER_NS: i64 = 700 * MILLISECOND_NS;
 /// A watermark that goes back by more than this has left the spans in custody in its future.
 const CLOCK_STEP_NS: i64 = 500 * MILLISECOND_NS;
-const SAVE_VERSION: u8 = 1;
-
-#[derive(Debug, thiserror::Error)]
-pub enum RestoreError {
-    #[error("saved models have version {0}, and this program reads version {SAVE_VERSION}")]
-    Version(u8),
-    #[error("saved models are damaged: {0}")]
-    Damaged(#[from] postcard::Error),
-}
 
 /// Links the calls of every process on one host.
 pub struct HostLinker {
+    options: Options,
     instances: Vec<InstanceLinker>,
     places: FxHashMap<Instance, usize>,
     progress: HostProgress,
@@ -38,24 +32,30 @@ struct Arrivals<'a> {
 }
 
 impl HostLinker {
-    pub fn new(host: Name, _options: Options) -> Self {
+    pub fn new(host: Name, options: Options) -> Self {
         let (addresses, anchor) = Default::default();
         let progress =
             HostProgress { host, linked_ns: 0, watermark_ns: 0, addresses, anchor, lossy: false, last: false };
-        HostLinker { instances: Vec::new(), places: FxHashMap::default(), progress }
+        HostLinker { options, instances: Vec::new(), places: FxHashMap::default(), progress }
     }
 
     /// Starts from the models that [`save`](Self::save) wrote, with no spans in custody.
     pub fn restore(host: Name, options: Options, bytes: &[u8]) -> Result<Self, RestoreError> {
-        match postcard::take_from_bytes::<u8>(bytes)? {
-            (SAVE_VERSION, _) => Ok(Self::new(host, options)),
-            (version, _) => Err(RestoreError::Version(version)),
+        let mut linker = Self::new(host, options);
+        for (instance, model) in saved::decode(bytes)? {
+            linker.places.insert(instance, linker.instances.len());
+            linker.instances.push(InstanceLinker::new(instance, options.matcher, model));
         }
+        Ok(linker)
     }
 
     /// The learned models, without any span.
     pub fn save(&self) -> Vec<u8> {
-        vec![SAVE_VERSION]
+        saved::encode(&self.models().collect::<Vec<_>>())
+    }
+
+    pub(crate) fn models(&self) -> impl Iterator<Item = (Instance, &Model)> {
+        self.instances.iter().filter_map(|linker| Some((linker.instance, linker.model()?)))
     }
 
     /// Takes the host's next batches, in order.
@@ -116,7 +116,7 @@ impl HostLinker {
 
     fn arrivals_of<'a, 'b>(&mut self, instance: Instance, arrivals: &'b mut Vec<Arrivals<'a>>) -> &'b mut Arrivals<'a> {
         let place = *self.places.entry(instance).or_insert_with(|| {
-            self.instances.push(InstanceLinker::new(instance));
+            self.instances.push(InstanceLinker::new(instance, self.options.matcher, Model::default()));
             arrivals.push(Arrivals::default());
             arrivals.len() - 1
         });

@@ -2,9 +2,12 @@
 
 use reqpath_records::{Instance, Kind, MILLISECOND_NS, SECOND_NS, Span};
 
-use crate::InstanceReport;
+use crate::belief::Belief;
 use crate::greedy::Greedy;
+use crate::model::Model;
+use crate::report::describe_plans;
 use crate::window::{Changes, Window};
+use crate::{InstanceReport, Matcher};
 
 /// How long after a request's end its rivals get to show how they end.
 const DECISION_DELAY_NS: i64 = 450 * MILLISECOND_NS;
@@ -29,18 +32,26 @@ impl Horizon {
     }
 }
 
+enum Engine {
+    Belief(Box<Belief>),
+    Greedy(Greedy),
+}
+
 pub struct InstanceLinker {
     pub instance: Instance,
     pub window: Window,
-    matcher: Greedy,
+    engine: Engine,
     concurrency: f32,
     overflowed: bool,
 }
 
 impl InstanceLinker {
-    pub fn new(instance: Instance) -> Self {
-        let (window, matcher) = Default::default();
-        InstanceLinker { instance, window, matcher, concurrency: 0.0, overflowed: false }
+    pub fn new(instance: Instance, matcher: Matcher, model: Model) -> Self {
+        let engine = match matcher {
+            Matcher::Belief => Engine::Belief(Box::new(Belief::with_model(model))),
+            Matcher::Greedy => Engine::Greedy(Greedy::default()),
+        };
+        InstanceLinker { instance, window: Window::default(), engine, concurrency: 0.0, overflowed: false }
     }
 
     pub fn advance(&mut self, finished: &[&Span], open: &[&Span], mut horizon: Horizon) {
@@ -50,14 +61,27 @@ impl InstanceLinker {
         self.concurrency += 0.2 * (open_requests as f32 - self.concurrency);
         self.overflowed = self.window.len() > HELD_SPANS_MAX;
         horizon.is_final |= self.overflowed;
-        self.matcher.advance(&mut self.window, &changes, horizon);
+        match &mut self.engine {
+            Engine::Belief(belief) => belief.advance(&mut self.window, &changes, horizon),
+            Engine::Greedy(greedy) => greedy.advance(&mut self.window, &changes, horizon),
+        }
         if horizon.is_final {
             self.window.clear();
-            self.matcher = Greedy::default();
+            match &mut self.engine {
+                Engine::Belief(belief) => **belief = Belief::with_model(std::mem::take(&mut belief.model)),
+                Engine::Greedy(greedy) => *greedy = Greedy::default(),
+            }
         }
     }
 
-    pub fn report(&self, _with_plans: bool) -> InstanceReport {
+    pub fn model(&self) -> Option<&Model> {
+        match &self.engine {
+            Engine::Belief(belief) => Some(&belief.model),
+            Engine::Greedy(_) => None,
+        }
+    }
+
+    pub fn report(&self, with_plans: bool) -> InstanceReport {
         let tally = &self.window.tally;
         let expected_accuracy = (tally.linked_calls > 0).then_some(tally.confidence);
         InstanceReport {
@@ -68,7 +92,7 @@ impl InstanceLinker {
             cut_short: self.overflowed,
             linked_calls: tally.linked_calls,
             lone_calls: tally.lone_calls,
-            plans: Vec::new(),
+            plans: self.model().filter(|_| with_plans).map_or_else(Vec::new, describe_plans),
         }
     }
 }

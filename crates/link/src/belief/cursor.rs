@@ -1,0 +1,121 @@
+//! How far a request has got along one possible path, and the moves that take it further.
+
+use super::board::Board;
+use crate::model::Class;
+use crate::model::plans::{StateId, Step, Trigger};
+use crate::model::trouble::Reaction;
+use crate::window::Slot;
+
+/// How many unanswered calls a path remembers, apart from the one that ends last.
+const PENDING_MAX: usize = 4;
+
+/// A call whose return the request has not yet acted on.
+#[derive(Clone, Copy, Default)]
+pub struct Pending {
+    pub call: Slot,
+    /// Zero for a first try.
+    pub attempt: u8,
+}
+
+/// Paths that agree on `state`, `last` and `join` are merged, and keep the likelier one's pending calls.
+#[derive(Clone, Copy, Default)]
+pub struct Cursor {
+    pub state: StateId,
+    /// The last call that the plan made; retries do not count.
+    pub after: Class,
+    /// The call sent last, and the one that ends last; both are the request itself at its start.
+    pub last: Slot,
+    pub join: Slot,
+    pending_len: u8,
+    pending: [Pending; PENDING_MAX],
+}
+
+/// One message of a request, and why it was sent.
+#[derive(Clone, Copy)]
+pub struct Move {
+    /// The state that it leaves, with that state's last call, and the one that it reaches.
+    pub state: StateId,
+    pub after: Class,
+    pub next: StateId,
+    pub step: Step,
+    /// The span whose event set it off.
+    pub source: Slot,
+    /// The call, or the request for its own response.
+    pub message: Slot,
+    /// The failed call that it reacts to.
+    pub trouble: Option<(Pending, Reaction)>,
+    pub gap_ns: f32,
+}
+
+impl Move {
+    pub fn follows_plan(&self) -> bool {
+        matches!(self.trouble, None | Some((_, Reaction::CarryOn)))
+    }
+
+    pub fn answers_input(&self) -> bool {
+        matches!(self.step.trigger, Trigger::Join | Trigger::Return(_))
+    }
+}
+
+impl Cursor {
+    pub fn start(request: Slot, state: StateId) -> Self {
+        Cursor { state, after: Class::START, last: request, join: request, ..Cursor::default() }
+    }
+
+    pub fn is_at_start(&self) -> bool {
+        self.after == Class::START
+    }
+
+    pub fn pending(&self) -> &[Pending] {
+        &self.pending[..usize::from(self.pending_len)]
+    }
+
+    pub fn join_ns(&self, board: &Board) -> i64 {
+        if self.is_at_start() { board[self.join].start_ns } else { board[self.join].end_ns }
+    }
+
+    pub fn join_after(&self, call: Slot, board: &Board) -> Slot {
+        if board[call].end_ns >= self.join_ns(board) { call } else { self.join }
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.pending().iter().map(|pending| pending.call).chain([self.last, self.join])
+    }
+
+    /// Where a move that sends a call leads.
+    pub fn advanced(&self, taken: &Move, board: &Board) -> Cursor {
+        let mut next = Cursor {
+            state: taken.next,
+            after: if taken.follows_plan() { taken.step.class } else { self.after },
+            last: taken.message,
+            join: self.join_after(taken.message, board),
+            ..Cursor::default()
+        };
+        let is_answered = |pending: &Pending| match taken.step.trigger {
+            Trigger::Join => true,
+            Trigger::Return(_) if pending.call == taken.source => true,
+            _ => taken.trouble.is_some_and(|(failed, _)| failed.call == pending.call),
+        };
+        self.pending()
+            .iter()
+            .filter(|pending| !is_answered(pending))
+            .for_each(|&pending| next.remember(pending, board));
+        let attempt = match taken.trouble {
+            Some((failed, Reaction::Retry)) => failed.attempt.saturating_add(1),
+            _ => 0,
+        };
+        next.remember(Pending { call: taken.message, attempt }, board);
+        next
+    }
+
+    /// When full, forgets the oldest call that did not fail.
+    fn remember(&mut self, pending: Pending, board: &Board) {
+        if usize::from(self.pending_len) == PENDING_MAX {
+            let dropped = self.pending.iter().position(|pending| !board[pending.call].failed).unwrap_or(0);
+            self.pending.copy_within(dropped + 1.., dropped);
+            self.pending_len -= 1;
+        }
+        self.pending[usize::from(self.pending_len)] = pending;
+        self.pending_len += 1;
+    }
+}

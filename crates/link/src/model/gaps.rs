@@ -1,0 +1,118 @@
+//! Distributions of the time from a trigger to the message that it sets off.
+
+use serde::{Deserialize, Serialize};
+
+use super::counts::Counts;
+
+/// Four bins an octave, from about a microsecond to about a minute.
+pub const BINS: usize = 96;
+const BINS_PER_OCTAVE: usize = 4;
+/// Added to each gap, so that the bins become linear near zero.
+const OFFSET_NS: f32 = 4096.0;
+/// The bits of a float are a piecewise linear logarithm; this keeps the exponent and two more.
+const BIN_SHIFT: u32 = 21;
+
+pub fn bin(gap_ns: f32) -> usize {
+    ((((gap_ns.abs() + OFFSET_NS).to_bits() - OFFSET_NS.to_bits()) >> BIN_SHIFT) as usize).min(BINS - 1)
+}
+
+pub fn bin_start_ns(bin: usize) -> f32 {
+    f32::from_bits(OFFSET_NS.to_bits() + ((bin as u32) << BIN_SHIFT)) - OFFSET_NS
+}
+
+pub fn bin_width_ns(bin: usize) -> f32 {
+    bin_start_ns(bin + 1) - bin_start_ns(bin)
+}
+
+/// The probability of each bin.
+pub type Masses = [f32; BINS];
+
+/// A mixture of log-uniform parts, each given as (share, from, to).
+pub fn log_uniform(parts: &[(f32, f32, f32)]) -> Masses {
+    let mut masses = [0.0; BINS];
+    for &(share, from_ns, to_ns) in parts {
+        let bins = &mut masses[bin(from_ns)..=bin(to_ns)];
+        let each = share / bins.len() as f32;
+        bins.iter_mut().for_each(|mass| *mass += each);
+    }
+    masses
+}
+
+/// Observed gaps, and the density last fitted to them.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Gaps {
+    pub counts: Counts<BINS>,
+    #[serde(skip)]
+    fitted: Fitted,
+}
+
+#[derive(Clone)]
+struct Fitted {
+    per_ns: [f32; BINS],
+    /// The probability of a gap in this octave or a later one.
+    tail: [f32; BINS / BINS_PER_OCTAVE],
+}
+
+impl Default for Fitted {
+    fn default() -> Self {
+        Fitted { per_ns: [0.0; BINS], tail: [0.0; BINS / BINS_PER_OCTAVE] }
+    }
+}
+
+impl Gaps {
+    pub fn observe(&mut self, gap_ns: f32, weight: f32) {
+        self.counts.0[bin(gap_ns)] += weight;
+    }
+
+    /// Fits the density, with the prior counted as `prior_weight` observations.
+    pub fn fit(&mut self, prior: &Masses, prior_weight: f32) -> Masses {
+        let total = self.counts.total();
+        let mut masses = self.counts.0;
+        let blurs = 1 + [10.0, 40.0, 160.0].iter().filter(|&&few| total < few).count();
+        let spill = if total < 1000.0 { 0.25 } else { 0.1 };
+        (0..blurs).for_each(|_| blur(&mut masses, spill));
+        let scale = 1.0 / (total + prior_weight);
+        for bin in 0..BINS {
+            masses[bin] = (masses[bin] + prior_weight * prior[bin]) * scale;
+            self.fitted.per_ns[bin] = masses[bin] / bin_width_ns(bin);
+        }
+        let mut beyond = 0.0;
+        for (tail, octave) in self.fitted.tail.iter_mut().zip(masses.chunks(BINS_PER_OCTAVE)).rev() {
+            beyond += octave.iter().sum::<f32>();
+            *tail = beyond;
+        }
+        masses
+    }
+
+    pub fn density(&self, bin: usize) -> f32 {
+        self.fitted.per_ns[bin]
+    }
+
+    /// Roughly the probability of a gap longer than this.
+    pub fn survival(&self, gap_ns: f32) -> f32 {
+        self.fitted.tail[bin(gap_ns.max(0.0)) / BINS_PER_OCTAVE]
+    }
+
+    pub fn quantile_ns(&self, share: f32) -> f32 {
+        let mut left = share;
+        for bin in 0..BINS {
+            let mass = self.density(bin) * bin_width_ns(bin);
+            if mass >= left {
+                return bin_start_ns(bin) + bin_width_ns(bin) * left / mass;
+            }
+            left -= mass;
+        }
+        bin_start_ns(BINS)
+    }
+}
+
+/// Moves a share of each bin to each of its neighbours.
+fn blur(masses: &mut Masses, spill: f32) {
+    let before = *masses;
+    for bin in 1..BINS {
+        masses[bin] += spill * (before[bin - 1] - before[bin]);
+    }
+    for bin in 0..BINS - 1 {
+        masses[bin] += spill * (before[bin + 1] - before[bin]);
+    }
+}

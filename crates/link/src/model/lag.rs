@@ -1,0 +1,217 @@
+//! The delay that a process's inputs share.
+//!
+//! Inputs that arrive together are served together: in order by an event loop, in reversed runs by Go's scheduler, in a
+//! heap after a collector's pause. So the time at which an input is served is predicted from its neighbours in order of
+//! arrival, by a learned mixture of "close to when that neighbour was served" and "a gap like theirs".
+
+use serde::{Deserialize, Serialize};
+
+use super::counts::Counts;
+use super::gaps::{self, BINS, Gaps, Masses};
+
+/// How many neighbours are consulted on each side.
+pub const NEIGHBOURS: usize = 3;
+/// Gaps are classed two octaves at a time, from 128 µs up.
+const LEVELS: usize = 6;
+const FIRST_LEVEL_BINS: usize = 20;
+/// A neighbour's class is its level if the two inputs could have waited together, and this if not.
+const APART: usize = LEVELS;
+/// Offsets from a neighbour's time have two bins an octave, up to a quarter of a second, for each sign.
+const OFFSET_BINS: usize = 32;
+const REGIMES: usize = (LEVELS + 1) * (LEVELS + 1);
+
+fn level(gap_ns: f32) -> usize {
+    ((gaps::bin(gap_ns) + 8).saturating_sub(FIRST_LEVEL_BINS) / 8).min(LEVELS - 1)
+}
+
+fn offset_bin(offset_ns: f32) -> usize {
+    (gaps::bin(offset_ns) / 2).min(OFFSET_BINS - 1) + if offset_ns < 0.0 { OFFSET_BINS } else { 0 }
+}
+
+fn offset_width_ns(bin: usize) -> f32 {
+    // The last bin of each sign has no end, and so no density.
+    match bin % OFFSET_BINS {
+        last if last == OFFSET_BINS - 1 => f32::INFINITY,
+        bin => 2.0 * gaps::bin_width_ns(2 * bin),
+    }
+}
+
+/// How the inputs on one side of an input were served.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Side {
+    known: u8,
+    nearest_level: u8,
+    classes: [u8; NEIGHBOURS],
+    /// Counted from the input's own arrival.
+    served_ns: [f32; NEIGHBOURS],
+}
+
+impl Side {
+    /// Adds the next neighbour out, and says whether there is room for another.
+    pub fn push(&mut self, arrived_ns: f32, served_ns: f32) -> bool {
+        let (place, gap_ns) = (usize::from(self.known), served_ns - arrived_ns);
+        if place == 0 {
+            self.nearest_level = level(gap_ns) as u8;
+            self.classes = [APART as u8; NEIGHBOURS];
+        }
+        if gap_ns > arrived_ns.abs() * knob!("APART", 1.0) {
+            self.classes[place] = level(gap_ns) as u8;
+        }
+        self.served_ns[place] = served_ns;
+        self.known += 1;
+        place + 1 < NEIGHBOURS
+    }
+
+    fn regime(&self) -> usize {
+        usize::from(self.classes[0]) * (LEVELS + 1) + usize::from(self.classes[1])
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Neighbourhood {
+    pub sides: [Side; 2],
+    /// When the input itself is now believed to have been served.
+    pub own_ns: f32,
+}
+
+impl Neighbourhood {
+    pub fn latest_ns(&self) -> f32 {
+        self.sides.iter().flat_map(|side| side.served_ns).fold(0.0, f32::max)
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Kernel {
+    counts: Counts<{ 2 * OFFSET_BINS }>,
+    #[serde(skip)]
+    per_ns: Counts<{ 2 * OFFSET_BINS }>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Mixture {
+    /// One for each neighbour, then one for none of them.
+    counts: Counts<{ NEIGHBOURS + 1 }>,
+    #[serde(skip)]
+    shares: [f32; NEIGHBOURS + 1],
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct SideModel {
+    mixtures: Vec<Mixture>,
+    /// By neighbour and its level.
+    kernels: [[Kernel; LEVELS]; NEIGHBOURS],
+    /// By the nearest neighbour's level.
+    unaided: [Gaps; LEVELS],
+}
+
+impl Default for SideModel {
+    fn default() -> Self {
+        let (kernels, unaided) = Default::default();
+        SideModel { mixtures: vec![Mixture::default(); REGIMES], kernels, unaided }
+    }
+}
+
+impl SideModel {
+    /// The density that each part of the mixture gives to this gap, and the bins that it used.
+    #[inline]
+    fn parts(&self, side: &Side, own_ns: f32, gap_ns: f32, bin: usize) -> [(f32, usize); NEIGHBOURS + 1] {
+        let shares = &self.mixtures[side.regime()].shares;
+        let mut parts = [(0.0, 0); NEIGHBOURS + 1];
+        let mut unaided_share = shares[NEIGHBOURS];
+        for place in 0..NEIGHBOURS {
+            let Some(kernel) = self.kernels[place].get(usize::from(side.classes[place])) else {
+                unaided_share += shares[place];
+                continue;
+            };
+            // A neighbour that loses its message to this input would take this input's in exchange.
+            let served_ns = if side.served_ns[place] == gap_ns { own_ns } else { side.served_ns[place] };
+            let offset = offset_bin(gap_ns - served_ns);
+            parts[place] = (shares[place] * kernel.per_ns.0[offset], offset);
+        }
+        parts[NEIGHBOURS] = (unaided_share * self.unaided[usize::from(side.nearest_level)].density(bin), bin);
+        parts
+    }
+
+    fn observe(&mut self, side: &Side, own_ns: f32, gap_ns: f32, belief: f32) {
+        let parts = self.parts(side, own_ns, gap_ns, gaps::bin(gap_ns));
+        let scale = belief / parts.iter().map(|(density, _)| density).sum::<f32>();
+        for (place, (density, bin)) in parts.into_iter().enumerate().filter(|(_, (density, _))| *density > 0.0) {
+            self.mixtures[side.regime()].counts.0[place] += density * scale;
+            match self.kernels.get_mut(place) {
+                Some(kernels) => kernels[usize::from(side.classes[place])].counts.0[bin] += density * scale,
+                None => self.unaided[usize::from(side.nearest_level)].counts.0[bin] += density * scale,
+            }
+        }
+    }
+
+    fn fit(&mut self, pooled: &Masses, kept: f32) {
+        for mixture in &mut self.mixtures {
+            let prior = |place: usize| if place == NEIGHBOURS { 3.0 } else { 3.0 / NEIGHBOURS as f32 };
+            let total = mixture.counts.total() + 6.0;
+            mixture.shares = std::array::from_fn(|place| (mixture.counts.0[place] + prior(place)) / total);
+            mixture.counts.fade(kept);
+        }
+        for kernels in &mut self.kernels {
+            kernels.iter_mut().enumerate().for_each(|(level, kernel)| kernel.fit(level, kept));
+        }
+        for (level, unaided) in self.unaided.iter_mut().enumerate() {
+            let alike = level_bins(level);
+            let prior: Masses = std::array::from_fn(|bin| {
+                0.7 * pooled[bin] + if alike.contains(&bin) { 0.3 / alike.len() as f32 } else { 0.0 }
+            });
+            unaided.fit(&prior, 20.0_f32.max(0.02 * unaided.counts.total()));
+            unaided.counts.fade(kept);
+        }
+    }
+}
+
+/// The gap bins of a level and of the octave on either side.
+fn level_bins(level: usize) -> std::ops::Range<usize> {
+    let end = FIRST_LEVEL_BINS + 8 * level + 4;
+    end - 16..if level == LEVELS - 1 { BINS - 24 } else { end }
+}
+
+impl Kernel {
+    fn fit(&mut self, level: usize, kept: f32) {
+        // Before any evidence, an offset is anything from a few microseconds to the neighbour's own gap.
+        let plausible = 3..(level_bins(level).end / 2 - 2).min(OFFSET_BINS - 1);
+        let prior_weight = 20.0_f32.max(0.02 * self.counts.total());
+        let total = self.counts.total() + prior_weight;
+        for bin in 0..2 * OFFSET_BINS {
+            let prior = if plausible.contains(&(bin % OFFSET_BINS)) { 0.5 / plausible.len() as f32 } else { 0.0 };
+            self.per_ns.0[bin] = (self.counts.0[bin] + prior_weight * prior) / total / offset_width_ns(bin);
+        }
+        self.counts.fade(kept);
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Lag {
+    sides: [SideModel; 2],
+}
+
+impl Lag {
+    /// How much likelier the neighbours make this gap than it is in general.
+    #[inline]
+    pub fn ratio(&self, around: &Neighbourhood, gap_ns: f32, pooled: &Gaps) -> f32 {
+        let bin = gaps::bin(gap_ns);
+        let mut product = 1.0;
+        for (model, side) in self.sides.iter().zip(&around.sides).filter(|(_, side)| side.known > 0) {
+            let density: f32 = model.parts(side, around.own_ns, gap_ns, bin).iter().map(|(density, _)| density).sum();
+            product *= density / pooled.density(bin);
+        }
+        // Each pair of neighbours is scored from both its ends.
+        let power = knob!("LAGPOW", 0.5);
+        if power == 0.5 { product.sqrt() } else { product.powf(power) }
+    }
+
+    pub fn observe(&mut self, around: &Neighbourhood, gap_ns: f32, belief: f32) {
+        for (model, side) in self.sides.iter_mut().zip(&around.sides).filter(|(_, side)| side.known > 0) {
+            model.observe(side, around.own_ns, gap_ns, belief);
+        }
+    }
+
+    pub fn fit(&mut self, pooled: &Masses, kept: f32) {
+        self.sides.iter_mut().for_each(|side| side.fit(pooled, kept));
+    }
+}

@@ -1,0 +1,35 @@
+//! Learned models as bytes: a version, the models, and a checksum of both.
+
+use reqpath_records::Instance;
+
+use crate::model::Model;
+
+const VERSION: u8 = 2;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error("saved models have version {0}, and this program reads version {VERSION}")]
+    Version(u8),
+    #[error("saved models are damaged")]
+    Damaged,
+}
+
+pub fn encode(models: &[(Instance, &Model)]) -> Vec<u8> {
+    let mut bytes = postcard::to_extend(models, vec![VERSION]).expect("a model holds nothing that postcard refuses");
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes
+}
+
+pub fn decode(bytes: &[u8]) -> Result<Vec<(Instance, Model)>, RestoreError> {
+    let (checked, checksum) = bytes.split_last_chunk().ok_or(RestoreError::Damaged)?;
+    match checked {
+        _ if crc32fast::hash(checked) != u32::from_le_bytes(*checksum) => Err(RestoreError::Damaged),
+        [VERSION, body @ ..] => {
+            let mut models: Vec<(Instance, Model)> = postcard::from_bytes(body).map_err(|_| RestoreError::Damaged)?;
+            models.iter_mut().for_each(|(_, model)| model.prepare());
+            Ok(models)
+        }
+        [version, ..] => Err(RestoreError::Version(*version)),
+        [] => Err(RestoreError::Damaged),
+    }
+}
