@@ -1,0 +1,70 @@
+//! A node's way to its copy of the catalog.
+
+use async_trait::async_trait;
+use reqpath_blobs::{BlobCommand, BlobTable, Peer, Registry};
+use reqpath_consensus::{Replica, Unavailable};
+use reqpath_platform::NodeId;
+use reqpath_records::status::Status;
+
+use crate::{Command, Rejection, Reply, State};
+
+/// Has all of [`Replica`]'s methods too: `read`, `barrier`, `now_ns` and the rest.
+#[derive(Clone)]
+pub struct Catalog(Replica<State>);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ProposeError {
+    /// The command may or may not take effect.
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+}
+
+impl Catalog {
+    pub fn new(replica: Replica<State>) -> Self {
+        Catalog(replica)
+    }
+
+    pub async fn propose(&self, command: Command) -> Result<Reply, ProposeError> {
+        Ok(self.0.propose(command).await??)
+    }
+
+    pub async fn status(&self) -> Result<Status, Unavailable> {
+        self.0.barrier().await?;
+        let (members, leader) = (self.members(), self.leader());
+        Ok(self.read(|state| state.status(&members, leader)))
+    }
+}
+
+impl std::ops::Deref for Catalog {
+    type Target = Replica<State>;
+
+    fn deref(&self) -> &Replica<State> {
+        &self.0
+    }
+}
+
+#[async_trait]
+impl Registry for Catalog {
+    fn node_id(&self) -> NodeId {
+        self.id()
+    }
+
+    fn with_table(&self, read: &mut dyn FnMut(&BlobTable)) {
+        self.read(|state| read(&state.blobs));
+    }
+
+    async fn barrier(&self) -> Result<(), String> {
+        self.0.barrier().await.map_err(|cause| cause.to_string())
+    }
+
+    async fn propose(&self, command: BlobCommand) -> Result<(), String> {
+        Catalog::propose(self, Command::Blobs(command)).await.map(drop).map_err(|cause| cause.to_string())
+    }
+
+    fn peers(&self) -> Vec<Peer> {
+        let members = self.members();
+        self.read(|state| state.peers(&members))
+    }
+}

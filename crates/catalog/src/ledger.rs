@@ -1,0 +1,146 @@
+//! One host's account of its spans: what its agent says that it captured, against what the cluster took.
+
+use std::collections::BTreeMap;
+
+use reqpath_records::status::Ledger;
+use reqpath_records::{CaptureGap, Name, SECOND_NS, StreamId, StreamReport};
+use serde::{Deserialize, Serialize};
+
+/// Older streams are folded into one total. An agent ships its oldest stream first, so those cannot come again.
+const STREAMS_MAX: usize = 64;
+
+/// A stream left silent this long while another of its host ships has lost its spool.
+const ABANDONED_AFTER_NS: i64 = 60 * SECOND_NS;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Account {
+    streams: Vec<Stream>,
+    folded: StreamReport,
+    refused: BTreeMap<Name, u64>,
+    /// Also the ordinal of the host's next span.
+    pub stored: u64,
+    /// As of the owner's last checkpoint.
+    pub sealed: u64,
+    pub expired: u64,
+    pub retired: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Stream {
+    id: StreamId,
+    pub next_number: u64,
+    /// Spans stored or refused.
+    pub taken: u64,
+    report: StreamReport,
+    heard_ns: i64,
+}
+
+impl Stream {
+    /// The agent's own count, less what was taken after it counted.
+    fn in_flight(&self) -> u64 {
+        self.report.in_flight.saturating_sub(self.taken.saturating_sub(self.report.acknowledged))
+    }
+
+    fn add_to(&self, total: &mut StreamReport, lost_as: Option<&str>) {
+        // After a restore from backup. The agent moves what it still holds to a new stream, and counts it there.
+        let missing = self.report.acknowledged.saturating_sub(self.taken);
+        let (moved, in_flight) = if missing > 0 { (self.in_flight(), 0) } else { (0, self.in_flight()) };
+        add_count(&mut total.dropped, "missing_after_acknowledgement".into(), missing);
+        total.captured = total.captured.saturating_add(self.report.captured.saturating_sub(moved));
+        add_counts(&mut total.dropped, &self.report.dropped);
+        add_counts(&mut total.unseen, &self.report.unseen);
+        match lost_as {
+            Some(reason) => add_count(&mut total.dropped, reason.into(), in_flight),
+            None => total.in_flight = total.in_flight.saturating_add(in_flight),
+        }
+    }
+}
+
+impl Account {
+    /// Records a stream's report, unless a newer one overtook it.
+    pub fn hear(&mut self, id: StreamId, report: StreamReport, now_ns: i64) -> &mut Stream {
+        self.retired = false;
+        let index = self.streams.iter().rposition(|stream| stream.id == id).unwrap_or_else(|| {
+            if self.streams.len() == STREAMS_MAX {
+                let oldest = (0..STREAMS_MAX).min_by_key(|&index| self.streams[index].heard_ns).unwrap_or(0);
+                self.streams.remove(oldest).add_to(&mut self.folded, Some("spool_lost"));
+            }
+            self.streams.push(Stream { id, next_number: 0, taken: 0, report: StreamReport::default(), heard_ns: 0 });
+            self.streams.len() - 1
+        });
+        let stream = &mut self.streams[index];
+        let age = |report: &StreamReport| (report.ended, report.captured, report.acknowledged);
+        if age(&report) >= age(&stream.report) {
+            stream.report = report;
+        }
+        stream.heard_ns = now_ns;
+        stream
+    }
+
+    pub fn next_number(&self, id: StreamId) -> u64 {
+        self.streams.iter().rfind(|stream| stream.id == id).map_or(0, |stream| stream.next_number)
+    }
+
+    pub fn refuse(&mut self, reason: Name, spans: u64) {
+        add_count(&mut self.refused, reason, spans);
+    }
+
+    /// The agent said that it was stopping, and has shipped everything.
+    pub fn is_closed(&self) -> bool {
+        self.retired || self.streams.last().is_some_and(|stream| stream.report.ended && stream.in_flight() == 0)
+    }
+
+    pub fn gaps(&self) -> Vec<CaptureGap> {
+        self.streams.iter().flat_map(|stream| stream.report.gaps.iter().copied()).collect()
+    }
+
+    pub fn ledger(&self) -> Ledger {
+        let heard_ns = self.streams.iter().map(|stream| stream.heard_ns).max().unwrap_or(0);
+        let mut total = self.folded.clone();
+        for stream in &self.streams {
+            let abandoned = heard_ns - stream.heard_ns > ABANDONED_AFTER_NS;
+            stream.add_to(&mut total, self.retired.then_some("host_retired").or(abandoned.then_some("spool_lost")));
+        }
+        let sealed = self.sealed.max(self.expired);
+        Ledger {
+            captured: total.captured,
+            stored: self.stored,
+            in_flight: total.in_flight,
+            dropped: sum(&total.dropped),
+            refused: sum(&self.refused),
+            in_traces: sealed - self.expired,
+            pending: self.stored.saturating_sub(sealed),
+            expired: self.expired,
+            dropped_by_reason: total.dropped,
+            refused_by_reason: self.refused.clone(),
+            unseen: total.unseen,
+        }
+    }
+}
+
+/// Adds what agents report and what was stored. The cluster's totals for traces are counted apart, as a check.
+pub(crate) fn add_intake(total: &mut Ledger, host: &Ledger) {
+    total.captured = total.captured.saturating_add(host.captured);
+    total.in_flight = total.in_flight.saturating_add(host.in_flight);
+    total.dropped = total.dropped.saturating_add(host.dropped);
+    total.stored += host.stored;
+    total.refused += host.refused;
+    add_counts(&mut total.dropped_by_reason, &host.dropped_by_reason);
+    add_counts(&mut total.refused_by_reason, &host.refused_by_reason);
+    add_counts(&mut total.unseen, &host.unseen);
+}
+
+fn add_count(counts: &mut BTreeMap<Name, u64>, reason: Name, count: u64) {
+    if count > 0 {
+        let total = counts.entry(reason).or_default();
+        *total = total.saturating_add(count);
+    }
+}
+
+fn add_counts(counts: &mut BTreeMap<Name, u64>, more: &BTreeMap<Name, u64>) {
+    more.iter().for_each(|(&reason, &count)| add_count(counts, reason, count));
+}
+
+fn sum(counts: &BTreeMap<Name, u64>) -> u64 {
+    counts.values().fold(0, |total, &count| total.saturating_add(count))
+}

@@ -1,0 +1,186 @@
+//! The catalog's state, and what each command does to it.
+
+use reqpath_blobs::{BlobId, BlobTable, NewBlob};
+use reqpath_consensus::Applied;
+use reqpath_records::{MILLISECOND_NS, SECOND_NS};
+use reqpath_store::{SegmentCommand, SegmentTable};
+use serde::{Deserialize, Serialize};
+
+use crate::balance::Balance;
+use crate::command::{Checkpoint, Command, Ingest, Rejection, Reply, Seal};
+use crate::feed::{Feed, FeedItem};
+use crate::hosts::Hosts;
+use crate::roster::{Moment, Roster, Worker};
+
+/// These bound the scans over all hosts, which would otherwise grow with hosts times nodes.
+const HORIZON_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
+const TRIM_INTERVAL_NS: i64 = SECOND_NS;
+const REBALANCE_INTERVAL_NS: i64 = 15 * SECOND_NS;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    pub roster: Roster,
+    pub hosts: Hosts,
+    pub feed: Feed,
+    pub blobs: BlobTable,
+    pub segments: SegmentTable,
+    pub(crate) now: Moment,
+    pub(crate) stored: u64,
+    pub(crate) sealed: u64,
+    checkpoint_blobs: Vec<BlobId>,
+    due: Due,
+}
+
+/// The uptime at which each periodic job runs next.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Due {
+    horizon_ns: i64,
+    trim_ns: i64,
+    rebalance_ns: i64,
+}
+
+fn is_due(due_ns: &mut i64, interval_ns: i64, now: Moment) -> bool {
+    let due = now.uptime_ns >= *due_ns;
+    if due {
+        *due_ns = now.uptime_ns + interval_ns;
+    }
+    due
+}
+
+impl reqpath_consensus::State for State {
+    type Command = Command;
+    type Reply = Result<Reply, Rejection>;
+
+    fn apply(&mut self, at: Applied, command: Command) -> Self::Reply {
+        self.now.advance_to(at.time_ns);
+        let reply = self.execute(at, command);
+        if is_due(&mut self.due.horizon_ns, HORIZON_INTERVAL_NS, self.now) {
+            self.feed.advance_horizon(self.hosts.horizon_ns(self.now));
+        }
+        if is_due(&mut self.due.trim_ns, TRIM_INTERVAL_NS, self.now) {
+            self.trim();
+        }
+        reply
+    }
+}
+
+impl State {
+    fn execute(&mut self, at: Applied, command: Command) -> Result<Reply, Rejection> {
+        match command {
+            Command::Join(join) => {
+                self.roster.join(join, self.now);
+                self.review_workers();
+            }
+            Command::Pulse(pulse) => {
+                self.segments.publish(pulse.applied_index, at.time_ns);
+                self.roster.pulse(pulse, self.now)?;
+                self.review_workers();
+            }
+            Command::Ingest(ingest) => return self.ingest(ingest).map(Reply::Ingested),
+            Command::Seal(seal) => self.seal(seal, at)?,
+            Command::Checkpoint(checkpoint) => self.checkpoint(checkpoint)?,
+            Command::Blobs(command) => self.blobs.apply(command),
+            Command::Segments(command) => self.change_segments(command)?,
+            Command::Drain(node, draining) => self.roster.drain(node, draining)?,
+            Command::ForgetNode(node) => {
+                self.roster.forget(node);
+                self.blobs.forget_node(node);
+                self.review_workers();
+            }
+            Command::RetireHost(host) => self.hosts.account_mut(host).ok_or(Rejection::UnknownHost)?.retired = true,
+        }
+        Ok(Reply::Done)
+    }
+
+    fn review_workers(&mut self) {
+        let trailing = self.roster.trailing(self.now);
+        let dispensable = trailing.filter(|&node| Balance::of(&self.roster, &self.hosts).can_spare(node));
+        let workers = self.roster.review(self.now, dispensable);
+        let uneven = is_due(&mut self.due.rebalance_ns, REBALANCE_INTERVAL_NS, self.now)
+            && Balance::of(&self.roster, &self.hosts).gains_enough();
+        if uneven || workers != self.roster.view().workers {
+            self.open_view(workers);
+        }
+    }
+
+    fn open_view(&mut self, workers: Vec<Worker>) {
+        self.roster.open_view(workers, self.now);
+        self.due.rebalance_ns = self.now.uptime_ns + REBALANCE_INTERVAL_NS;
+        for (host, owner) in Balance::of(&self.roster, &self.hosts).settle() {
+            self.hosts.set_owner(host, Some(owner));
+        }
+    }
+
+    fn ingest(&mut self, ingest: Ingest) -> Result<Vec<u64>, Rejection> {
+        self.admit(ingest.blob.iter())?;
+        let mut stored = Vec::new();
+        let receive = |arrival| self.hosts.receive(arrival, self.now, &mut stored);
+        let next_numbers = ingest.arrivals.into_iter().map(receive).collect();
+        for batch in &stored {
+            self.hosts.wake(batch, self.feed.end(), self.roster.view());
+            self.stored += u64::from(batch.spans);
+        }
+        match ingest.blob {
+            Some(blob) if stored.is_empty() => self.blobs.release(blob.id),
+            Some(blob) => self.feed.push(blob.id, FeedItem::Batches(stored)),
+            None => {}
+        }
+        Ok(next_numbers)
+    }
+
+    fn seal(&mut self, seal: Seal, at: Applied) -> Result<(), Rejection> {
+        if seal.number < self.roster.fence(seal.node, seal.view)?.next_seal {
+            return Ok(());
+        }
+        if self.sealed + seal.spans > self.stored {
+            return Err(Rejection::Unbalanced);
+        }
+        self.admit(seal.segments.iter().map(|(blob, _)| blob).chain([&seal.receipt]))?;
+        self.roster.fence(seal.node, seal.view)?.next_seal = seal.number + 1;
+        self.sealed += seal.spans;
+        self.feed.push(seal.receipt.id, FeedItem::Receipt { view: seal.view, sections: seal.sections });
+        for (blob, summary) in seal.segments {
+            self.segments.add(blob.id, summary, at.index);
+        }
+        Ok(())
+    }
+
+    fn checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), Rejection> {
+        self.roster.fence(checkpoint.node, checkpoint.view)?;
+        self.admit([&checkpoint.blob].into_iter())?;
+        self.checkpoint_blobs.push(checkpoint.blob.id);
+        for host in checkpoint.hosts {
+            self.hosts.record_checkpoint(host, checkpoint.blob.id, self.now);
+        }
+        Ok(())
+    }
+
+    fn change_segments(&mut self, command: SegmentCommand) -> Result<(), Rejection> {
+        command.new_blob().map_or(Ok(()), |blob| self.blobs.check(blob))?;
+        let effects = self.segments.apply(command);
+        if effects.release.is_empty() {
+            return Err(Rejection::Conflict);
+        }
+        self.admit(effects.admit.iter())?;
+        effects.release.into_iter().for_each(|blob| self.blobs.release(blob));
+        for (host, spans) in effects.expired {
+            self.hosts.account_mut(host).into_iter().for_each(|account| account.expired += spans);
+        }
+        Ok(())
+    }
+
+    /// Admits all of the blobs or none.
+    fn admit<'a>(&mut self, mut blobs: impl Iterator<Item = &'a NewBlob> + Clone) -> Result<(), Rejection> {
+        blobs.clone().try_for_each(|blob| self.blobs.check(blob))?;
+        Ok(blobs.try_for_each(|blob| self.blobs.admit(blob))?)
+    }
+
+    /// Releases the feed entries and checkpoints that no host would resume from.
+    fn trim(&mut self) {
+        self.hosts.forget_the_long_gone(self.now);
+        let needed = self.hosts.checkpoint_blobs();
+        let replaced = self.checkpoint_blobs.extract_if(.., |blob| !needed.contains(blob));
+        let passed = self.feed.trim(self.hosts.least_position().unwrap_or(u64::MAX));
+        replaced.chain(passed).for_each(|blob| self.blobs.release(blob));
+    }
+}
