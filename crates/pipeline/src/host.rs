@@ -1,0 +1,219 @@
+//! One host on the node that owns it: its linker, and all that is needed to redo its unsealed work.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use reqpath_catalog::{BatchRef, HostCheckpoint};
+use reqpath_link::{HostLinker, Library, Options};
+use reqpath_records::{Batch, HostProgress, Linked, MILLISECOND_NS, Name, SECOND_NS, Span};
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::sealed_set::SealedSet;
+
+const CHECKPOINT_VERSION: u8 = 1;
+
+/// Long enough for an agent to find another node, and too long for any trace that waits on it to be on time.
+const SILENT_AFTER_NS: i64 = 6500 * MILLISECOND_NS;
+/// A span that is unsealed after this long belongs to a long request. It is copied into the checkpoints, so that it
+/// does not pin the feed.
+const SURVIVOR_AFTER_NS: i64 = 20 * SECOND_NS;
+/// What ingest spends on a span, on the owner that agents prefer.
+const INGEST_COST: Duration = Duration::from_nanos(500);
+
+/// A batch of the feed, and where it stands there.
+pub(crate) struct FedBatch {
+    pub position: u64,
+    pub horizon_ns: i64,
+    pub ordinals: Range<u64>,
+    pub body: Bytes,
+}
+
+impl FedBatch {
+    fn decode(&self) -> Batch {
+        let mut batch = Batch::decode_stored(&self.body).expect("ingest read this batch, and blobs are checksummed");
+        batch.spans.iter_mut().zip(self.ordinals.clone()).for_each(|(span, ordinal)| span.ordinal = ordinal);
+        batch
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    version: u8,
+    /// All spans before this ordinal are sealed, but for the survivors.
+    next_ordinal: u64,
+    survivors: Vec<Span>,
+    models: Bytes,
+}
+
+pub(crate) struct OwnedHost {
+    pub name: Name,
+    pub tenure: u64,
+    pub sealed: SealedSet,
+    pub linker: HostLinker,
+    /// Waiting for the next step.
+    pub arrived: Vec<FedBatch>,
+    /// The feed before this position, and spans before this ordinal, have been dealt with.
+    position: u64,
+    next_ordinal: u64,
+    /// Linked, with spans that may be unsealed.
+    batches: VecDeque<FedBatch>,
+    survivors: Vec<Span>,
+    /// Survivors from a checkpoint that the linker has not had yet.
+    unlinked: Vec<Span>,
+    /// What the assembler was given, to give it again in a new view.
+    output: Vec<Arc<Linked>>,
+    progress: Option<HostProgress>,
+    /// The horizon at the host's last batch, until it has been flushed.
+    heard_ns: Option<i64>,
+    spent: Duration,
+    pub cost: u32,
+}
+
+impl OwnedHost {
+    pub fn fresh(name: Name, tenure: u64, position: u64, next_ordinal: u64) -> Self {
+        OwnedHost {
+            name,
+            tenure,
+            sealed: SealedSet::below(next_ordinal, std::iter::empty()),
+            linker: HostLinker::new(name, Options::default()),
+            arrived: Vec::new(),
+            position,
+            next_ordinal,
+            batches: VecDeque::new(),
+            survivors: Vec::new(),
+            unlinked: Vec::new(),
+            output: Vec::new(),
+            progress: None,
+            heard_ns: None,
+            spent: Duration::ZERO,
+            cost: 0,
+        }
+    }
+
+    pub fn restore(name: Name, tenure: u64, position: u64, checkpoint: &[u8], horizon_ns: i64) -> Result<Self> {
+        ensure!(checkpoint.first() == Some(&CHECKPOINT_VERSION), "the checkpoint of {name} is from a later release");
+        let saved: Saved = postcard::from_bytes(checkpoint)?;
+        let mut host = Self::fresh(name, tenure, position, saved.next_ordinal);
+        host.sealed = SealedSet::below(saved.next_ordinal, saved.survivors.iter().map(|span| span.ordinal));
+        match HostLinker::restore(name, Options::default(), &saved.models) {
+            Ok(linker) => host.linker = linker,
+            Err(cause) => tracing::warn!(host = %name, %cause, "learning its models again"),
+        }
+        (host.unlinked, host.survivors) = (saved.survivors.clone(), saved.survivors);
+        host.heard_ns = Some(horizon_ns);
+        Ok(host)
+    }
+
+    /// Whether the linker should get this batch. After a move, much of the feed is already sealed.
+    pub fn wants(&self, position: u64, batch: &BatchRef) -> bool {
+        let ordinals = batch.ordinals();
+        let is_new = position >= self.position && ordinals.start >= self.next_ordinal;
+        is_new && (ordinals.is_empty() || !self.sealed.contains_all(ordinals))
+    }
+
+    pub fn pass(&mut self, position: u64, batch: &BatchRef) {
+        self.position = self.position.max(position + 1);
+        self.next_ordinal = self.next_ordinal.max(batch.ordinals().end);
+    }
+
+    pub fn has_work(&self, horizon_ns: i64) -> bool {
+        !self.arrived.is_empty() || self.heard_ns.is_some_and(|heard_ns| horizon_ns - heard_ns > SILENT_AFTER_NS)
+    }
+
+    /// Links what has arrived, or flushes a host that has gone silent.
+    pub fn step(&mut self, library: &Library) -> Arc<Linked> {
+        let began = Instant::now();
+        self.heard_ns = self.arrived.last().map(|batch| batch.horizon_ns);
+        let batches = self.take_unsealed();
+        let mut linked = self.linker.step(&batches, library);
+        if self.heard_ns.is_none() {
+            let flushed = self.linker.flush();
+            linked.fragments.extend(flushed.fragments);
+            linked.unfinished.extend(flushed.unfinished);
+            linked.progress = flushed.progress;
+        }
+        let spans: usize = batches.iter().map(|batch| batch.spans.len()).sum();
+        self.spent += began.elapsed() + INGEST_COST * spans as u32;
+        self.keep(linked)
+    }
+
+    fn take_unsealed(&mut self) -> Vec<Batch> {
+        let mut batches: Vec<Batch> = self.arrived.iter().map(FedBatch::decode).collect();
+        self.batches.extend(self.arrived.drain(..).filter(|batch| !batch.ordinals.is_empty()));
+        if let Some(watermark_ns) = self.unlinked.iter().map(Span::last_ns).max() {
+            if batches.is_empty() {
+                batches.push(Batch::empty(self.name, watermark_ns));
+            }
+            batches[0].spans.splice(..0, self.unlinked.drain(..));
+        }
+        let sealed = |span: &mut Span| self.sealed.contains(span.ordinal);
+        let mut sealed_ids = FxHashSet::default();
+        for batch in &mut batches {
+            sealed_ids.extend(batch.spans.extract_if(.., sealed).map(|span| span.id));
+        }
+        if !sealed_ids.is_empty() {
+            batches.iter_mut().for_each(|batch| batch.open.retain(|span| !sealed_ids.contains(&span.id)));
+        }
+        batches
+    }
+
+    fn keep(&mut self, linked: Linked) -> Arc<Linked> {
+        self.progress = Some(linked.progress.clone());
+        let linked = Arc::new(linked);
+        self.output.push(linked.clone());
+        linked
+    }
+
+    /// All unsealed output as one step. Every receipt of earlier views must have been applied.
+    pub fn output_again(&mut self) -> Option<Arc<Linked>> {
+        let progress = self.progress.clone()?;
+        let fragments = self.output.drain(..).flat_map(|linked| Arc::unwrap_or_clone(linked).fragments);
+        let fragments = fragments.filter(|fragment| !self.sealed.contains(fragment.head().ordinal)).collect();
+        Some(self.keep(Linked { fragments, unfinished: self.linker.unfinished(), progress }))
+    }
+
+    /// Lets go of sealed work, and describes the rest. The feed has been read up to `read_position`.
+    pub fn checkpoint(&mut self, read_position: u64, horizon_ns: i64, since_last: Duration) -> (Bytes, HostCheckpoint) {
+        self.forget_sealed(horizon_ns);
+        let measured = (self.spent.as_secs_f64() / since_last.as_secs_f64() * 1e6) as u32;
+        self.cost = if self.cost == 0 { measured } else { self.cost - self.cost / 3 + measured / 3 };
+        self.spent = Duration::ZERO;
+        let unread = (self.position.max(read_position), self.next_ordinal);
+        let (position, next_ordinal) =
+            self.batches.front().map_or(unread, |batch| (batch.position, batch.ordinals.start));
+        let (survivors, models) = (self.survivors.clone(), self.linker.save().into());
+        let saved = Saved { version: CHECKPOINT_VERSION, next_ordinal, survivors, models };
+        let bytes = postcard::to_stdvec(&saved).expect("a checkpoint serializes").into();
+        let (host, tenure, sealed, cost) = (self.name, self.tenure, self.sealed.count(), self.cost);
+        (bytes, HostCheckpoint { host, tenure, position, bytes: 0..0, sealed, cost })
+    }
+
+    fn forget_sealed(&mut self, horizon_ns: i64) {
+        self.sealed.shrink();
+        let sealed = &self.sealed;
+        while let Some(batch) = self.batches.front() {
+            if !sealed.contains_all(batch.ordinals.clone()) {
+                if horizon_ns - batch.horizon_ns < SURVIVOR_AFTER_NS {
+                    break;
+                }
+                self.survivors.extend(batch.decode().spans);
+            }
+            self.batches.pop_front();
+        }
+        self.survivors.retain(|span| !sealed.contains(span.ordinal));
+        self.output.retain_mut(|linked| {
+            let Some(linked) = Arc::get_mut(linked) else { return true };
+            linked.fragments.retain(|fragment| !sealed.contains(fragment.head().ordinal));
+            if linked.fragments.len() < linked.fragments.capacity() / 8 {
+                linked.fragments.shrink_to_fit();
+            }
+            !linked.fragments.is_empty()
+        });
+    }
+}

@@ -1,0 +1,154 @@
+//! One node's share of the work from stored batches to committed traces.
+//!
+//! ```text
+//! feed ─▶ link stage ─▶ assemble stage ◀─exchange─▶ peers
+//!              │               └─▶ seal stage ─▶ segments and a receipt ─▶ feed
+//!              └─▶ checkpoint stage
+//! ```
+//!
+//! Fragments exist only in memory. Every span still ends in exactly one trace, for three reasons: within a view a
+//! fragment is in one place; a seal commits only in its own view; and a new view starts from the receipts of all
+//! earlier ones.
+
+mod assemble_stage;
+mod checkpoint_stage;
+mod exchange;
+mod fetch;
+mod host;
+mod link_stage;
+mod owned;
+mod pulse;
+mod receipt;
+mod seal_stage;
+mod sealed_set;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use reqpath_assemble::{Assembler, ClockReport};
+use reqpath_blobs::Blobs;
+use reqpath_catalog::{Catalog, Join, View};
+use reqpath_link::HostLinker;
+use reqpath_platform::{NodeId, Platform, Service, owned};
+use reqpath_records::Name;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::task::JoinSet;
+
+use crate::exchange::Exchange;
+use crate::link_stage::LinkStage;
+use crate::owned::OwnedHosts;
+use crate::seal_stage::SealQueue;
+
+const QUESTIONS_MAX: usize = 8;
+
+/// Run between a stage's steps, on the state that only it holds.
+type Question<State> = Box<dyn FnOnce(&mut State) + Send>;
+type Questions<State> = mpsc::Receiver<Question<State>>;
+
+pub struct Pipeline {
+    context: Arc<Context>,
+    link_questions: mpsc::Sender<Question<OwnedHosts>>,
+    assemble_questions: mpsc::Sender<Question<Assembler>>,
+}
+
+/// What the stages share.
+struct Context {
+    platform: Platform,
+    catalog: Catalog,
+    blobs: Blobs,
+    node: NodeId,
+    incarnation: u64,
+    exchange: Arc<Exchange>,
+    sealed: SealQueue,
+    progress: Mutex<Progress>,
+    /// Traces that were just committed become visible with the next pulse.
+    pulse_now: Notify,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    view: u64,
+    /// The horizon that this node's assembler has been given, and the least of all workers' horizons.
+    linked_ns: i64,
+    slowest_ns: i64,
+    held_spans: u64,
+}
+
+impl Pipeline {
+    /// Adds the stages to `tasks`. None of them ends, unless by a panic.
+    pub fn start(
+        platform: Platform,
+        catalog: Catalog,
+        blobs: Blobs,
+        (address, url): (String, String),
+        tasks: &mut JoinSet<()>,
+    ) -> Self {
+        let (node, incarnation) = (catalog.id(), platform.machine.random());
+        let join = Join { node, incarnation, address, url, cores: platform.machine.cores() as u32 };
+        let exchange = Arc::new(Exchange::default());
+        platform.network.serve(Service::Assemble, exchange.clone());
+        let urgent = platform.machine.urgent_runtime();
+        let (sealed, progress, pulse_now) = Default::default();
+        let context =
+            Arc::new(Context { platform, catalog, blobs, node, incarnation, exchange, sealed, progress, pulse_now });
+
+        let (assembler, inputs) = mpsc::channel(4);
+        let (checkpoints, drafts) = mpsc::channel(1);
+        let (link_questions, for_link) = mpsc::channel(QUESTIONS_MAX);
+        let (assemble_questions, for_assemble) = mpsc::channel(QUESTIONS_MAX);
+        tasks.spawn(owned(LinkStage::new(context.clone(), assembler, checkpoints, for_link).run()));
+        tasks.spawn(owned(checkpoint_stage::run(context.clone(), drafts)));
+        tasks.spawn(owned(assemble_stage::run(context.clone(), inputs, for_assemble)));
+        tasks.spawn(owned(seal_stage::run(context.clone())));
+        tasks.spawn_on(owned(pulse::run(context.clone(), join)), &urgent);
+        Pipeline { context, link_questions, assemble_questions }
+    }
+
+    /// Whether the catalog knows this process, so that it works or could.
+    pub fn has_joined(&self) -> bool {
+        self.context.catalog.read(|state| state.roster.knows(self.context.node, self.context.incarnation))
+    }
+
+    /// Spans waiting in the assembler, and in traces that wait for their commit.
+    pub fn held_spans(&self) -> (u64, u64) {
+        (self.context.progress.lock().held_spans, self.context.sealed.spans() as u64)
+    }
+
+    /// What `read` finds in each of this node's linkers, or in one host's. `None` if too many questions are waiting.
+    pub async fn read_linkers<T: Send + 'static>(
+        &self,
+        only: Option<Name>,
+        read: impl Fn(&HostLinker) -> Vec<T> + Send + 'static,
+    ) -> Option<Vec<T>> {
+        let read_all = move |hosts: &OwnedHosts| {
+            let chosen = hosts.by_name.values().filter(|host| only.is_none_or(|name| name == host.name));
+            chosen.flat_map(|host| read(&host.linker)).collect()
+        };
+        ask(&self.link_questions, read_all).await
+    }
+
+    /// Only a working node answers.
+    pub async fn clock_reports(&self) -> Option<Vec<ClockReport>> {
+        ask(&self.assemble_questions, |assembler| assembler.clock_reports()).await
+    }
+}
+
+async fn ask<State, T: Send + 'static>(
+    stage: &mpsc::Sender<Question<State>>,
+    question: impl FnOnce(&State) -> T + Send + 'static,
+) -> Option<T> {
+    let (answer, answered) = oneshot::channel();
+    stage.try_send(Box::new(move |state| drop(answer.send(question(state))))).ok()?;
+    answered.await.ok()
+}
+
+impl Context {
+    fn is_worker(&self, view: &View) -> bool {
+        view.workers.iter().any(|worker| (worker.node, worker.incarnation) == (self.node, self.incarnation))
+    }
+
+    fn slowest_horizon_ns(&self, view: u64) -> i64 {
+        let progress = self.progress.lock();
+        if progress.view == view { progress.slowest_ns } else { i64::MIN }
+    }
+}

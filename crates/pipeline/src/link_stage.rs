@@ -1,0 +1,269 @@
+//! Follows the catalog's feed for the hosts that this node owns.
+//!
+//! Recovery has no path of its own. Taking over a host only moves the two read positions back to its checkpoint;
+//! receipts are then read first, as always, and what they cover is not linked again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use rayon::prelude::*;
+use reqpath_catalog::{BatchRef, FeedEntry, FeedItem, Resume, Start, State, View};
+use reqpath_records::{Name, SECOND_NS};
+use rustc_hash::FxHashMap;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+use crate::assemble_stage::Input;
+use crate::checkpoint_stage::Draft;
+use crate::fetch::{Piece, fetch};
+use crate::host::{FedBatch, OwnedHost};
+use crate::owned::OwnedHosts;
+use crate::{Context, Questions};
+
+const TURN_INTERVAL: Duration = Duration::from_millis(25);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
+/// Fragments wait in memory for the slowest node's, so running further ahead of it gains nothing.
+const AHEAD_OF_SLOWEST_NS_MAX: i64 = 3 * SECOND_NS;
+/// Keeps a step under a second, so that a backlog does not delay the answer to a new view.
+const STEP_SPANS_PER_CORE_MAX: u64 = 60_000;
+
+pub(crate) struct LinkStage {
+    context: Arc<Context>,
+    assembler: mpsc::Sender<Input>,
+    checkpoints: mpsc::Sender<Draft>,
+    questions: Questions<OwnedHosts>,
+    hosts: OwnedHosts,
+    /// The catalog's count of changes of owner when `hosts` last matched it.
+    tenures: u64,
+    view: u64,
+    receipts_position: u64,
+    batches_position: u64,
+    checkpointed: Instant,
+}
+
+/// What one turn needs of the catalog, all from one moment.
+struct Reading {
+    view: View,
+    tenures: u64,
+    /// The hosts to own, if they may have changed.
+    owned: Option<FxHashMap<Name, (u64, Resume)>>,
+    entries: Vec<Arc<FeedEntry>>,
+    end: u64,
+    horizon_ns: i64,
+}
+
+impl LinkStage {
+    pub fn new(
+        context: Arc<Context>,
+        assembler: mpsc::Sender<Input>,
+        checkpoints: mpsc::Sender<Draft>,
+        questions: Questions<OwnedHosts>,
+    ) -> Self {
+        LinkStage {
+            context,
+            assembler,
+            checkpoints,
+            questions,
+            hosts: OwnedHosts::default(),
+            tenures: 0,
+            view: 0,
+            receipts_position: 0,
+            batches_position: 0,
+            checkpointed: Instant::now(),
+        }
+    }
+
+    pub async fn run(mut self) {
+        let mut was_stalled = false;
+        loop {
+            self.answer_questions().await;
+            let next_turn = Instant::now() + TURN_INTERVAL;
+            let outcome = self.turn().await;
+            if let Err(cause) = &outcome {
+                if !was_stalled {
+                    tracing::warn!("linking waits: {cause:#}");
+                }
+                sleep(RETRY_AFTER).await;
+            }
+            was_stalled = outcome.is_err();
+            tokio::time::sleep_until(next_turn).await;
+        }
+    }
+
+    async fn answer_questions(&mut self) {
+        if let Ok(question) = self.questions.try_recv() {
+            self.with_hosts(question).await;
+        }
+    }
+
+    /// Each part either finishes or changes nothing, so a failed turn is simply taken again.
+    async fn turn(&mut self) -> Result<()> {
+        let reading = self.context.catalog.read(|state| self.read(state));
+        self.match_owned_hosts(&reading).await?;
+        self.apply_receipts(&reading).await?;
+        if reading.view.number != self.view {
+            self.enter_view(&reading.view).await?;
+        }
+        if self.context.is_worker(&reading.view) {
+            let horizon_ns = self.link(&reading).await?;
+            if self.checkpointed.elapsed() >= CHECKPOINT_INTERVAL {
+                self.checkpoint(horizon_ns).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn read(&self, state: &State) -> Reading {
+        let view = state.roster.view().clone();
+        let mine = |owner| owner == Some(self.context.node) && self.context.is_worker(&view);
+        let owned = (state.hosts.tenures() != self.tenures || view.number != self.view).then(|| {
+            let hosts = state.hosts.iter().filter(|(_, host)| mine(host.owner));
+            hosts.filter_map(|(name, host)| Some((name, (host.tenure, host.resume.clone()?)))).collect()
+        });
+        let adopted = owned.iter().flat_map(|owned| self.not_yet_owned(owned)).map(|(_, _, resume)| resume.position);
+        let entries = state.feed.since(adopted.fold(self.batches_position, u64::min)).cloned().collect();
+        let (tenures, end, horizon_ns) = (state.hosts.tenures(), state.feed.end(), state.feed.horizon_ns());
+        Reading { view, tenures, owned, entries, end, horizon_ns }
+    }
+
+    fn not_yet_owned(&self, owned: &FxHashMap<Name, (u64, Resume)>) -> Vec<(Name, u64, Resume)> {
+        let is_new = |name, tenure| self.hosts.by_name.get(name).is_none_or(|host| host.tenure != tenure);
+        let new = owned.iter().filter(|&(name, &(tenure, _))| is_new(name, tenure));
+        new.map(|(&name, (tenure, resume))| (name, *tenure, resume.clone())).collect()
+    }
+
+    async fn match_owned_hosts(&mut self, reading: &Reading) -> Result<()> {
+        let Some(owned) = &reading.owned else { return Ok(()) };
+        let adopted = self.load(self.not_yet_owned(owned), reading.horizon_ns).await?;
+        self.hosts.by_name.retain(|name, _| owned.contains_key(name));
+        for host in adopted {
+            let position = owned[&host.name].1.position;
+            self.receipts_position = self.receipts_position.min(position);
+            self.batches_position = self.batches_position.min(position);
+            self.hosts.by_name.insert(host.name, host);
+        }
+        self.tenures = reading.tenures;
+        Ok(())
+    }
+
+    async fn load(&self, hosts: Vec<(Name, u64, Resume)>, horizon_ns: i64) -> Result<Vec<OwnedHost>> {
+        let (mut loaded, mut saved) = (Vec::new(), Vec::new());
+        for (name, tenure, Resume { position, start }) in hosts {
+            match start {
+                Start::Fresh { ordinal } => loaded.push(OwnedHost::fresh(name, tenure, position, ordinal)),
+                Start::Checkpoint { blob, bytes } => saved.push(((blob, bytes), (name, tenure, position))),
+            }
+        }
+        saved.sort_by_key(|((blob, bytes), _)| (*blob, bytes.start));
+        let (pieces, hosts): (Vec<Piece>, Vec<_>) = saved.into_iter().unzip();
+        let checkpoints = fetch(&self.context.blobs, &pieces).await?;
+        let restore = move |((name, tenure, position), bytes): (_, bytes::Bytes)| {
+            OwnedHost::restore(name, tenure, position, &bytes, horizon_ns)
+        };
+        let restore_all = move || hosts.into_par_iter().zip(checkpoints).map(restore).collect::<Result<Vec<_>>>();
+        loaded.extend(self.context.platform.compute_bulk(restore_all).await?);
+        Ok(loaded)
+    }
+
+    async fn apply_receipts(&mut self, reading: &Reading) -> Result<()> {
+        let mut pieces = Vec::new();
+        for entry in reading.entries.iter().filter(|entry| entry.position >= self.receipts_position) {
+            if let FeedItem::Receipt { view, sections } = &entry.item {
+                // Hosts move only between views, so this view's receipts have all of ours in our own section.
+                let wanted = |(owner, _): &&_| *view != reading.view.number || *owner == self.context.node;
+                pieces.extend(sections.iter().filter(wanted).map(|(_, bytes)| (entry.blob, bytes.clone())));
+            }
+        }
+        if !pieces.is_empty() && !self.hosts.by_name.is_empty() {
+            let sections = fetch(&self.context.blobs, &pieces).await?;
+            self.with_hosts(move |hosts| hosts.apply_receipts(&sections)).await?;
+        }
+        self.receipts_position = reading.end;
+        if self.hosts.by_name.is_empty() {
+            self.batches_position = reading.end;
+        }
+        Ok(())
+    }
+
+    async fn enter_view(&mut self, view: &View) -> Result<()> {
+        let linked = self.with_hosts(OwnedHosts::output_again).await;
+        tracing::info!(view = view.number, workers = view.workers.len(), hosts = self.hosts.by_name.len(), "new view");
+        self.assembler.send(Input::View(view.clone())).await?;
+        self.assembler.send(Input::Linked { linked, horizon_ns: 0 }).await?;
+        self.view = view.number;
+        Ok(())
+    }
+
+    /// Links the next stretch of the feed, and returns the horizon reached.
+    async fn link(&mut self, reading: &Reading) -> Result<i64> {
+        let unread =
+            &reading.entries[reading.entries.partition_point(|entry| entry.position < self.batches_position)..];
+        let (count, wanted) = self.choose(unread);
+        let (taken, left) = unread.split_at(count);
+        let pieces: Vec<Piece> = wanted.iter().map(|(entry, batch)| (entry.blob, batch.bytes.clone())).collect();
+        let bodies = fetch(&self.context.blobs, &pieces).await?;
+        for ((entry, batch), body) in wanted.into_iter().zip(bodies) {
+            let fed =
+                FedBatch { position: entry.position, horizon_ns: entry.horizon_ns, ordinals: batch.ordinals(), body };
+            self.hosts.by_name.entry(batch.host).and_modify(|host| host.arrived.push(fed));
+        }
+        for (entry, batch) in taken.iter().flat_map(|entry| batches(entry)) {
+            self.hosts.by_name.entry(batch.host).and_modify(|host| host.pass(entry.position, batch));
+        }
+        let reached = left.first().map(|entry| (entry.position, entry.horizon_ns));
+        let (position, horizon_ns) = reached.unwrap_or((reading.end, reading.horizon_ns));
+        self.batches_position = position;
+        let linked = self.with_hosts(move |hosts| hosts.step(horizon_ns)).await;
+        self.assembler.send(Input::Linked { linked, horizon_ns }).await?;
+        Ok(horizon_ns)
+    }
+
+    /// How many entries to take now, and the batches in them that need linking.
+    fn choose<'a>(&self, unread: &'a [Arc<FeedEntry>]) -> (usize, Vec<(&'a FeedEntry, &'a BatchRef)>) {
+        let horizon_ns_max = self.context.slowest_horizon_ns(self.view).saturating_add(AHEAD_OF_SLOWEST_NS_MAX);
+        let spans_max = STEP_SPANS_PER_CORE_MAX * self.context.platform.machine.cores() as u64;
+        let (mut count, mut spans, mut wanted) = (0, 0, Vec::new());
+        if self.context.sealed.is_backed_up() {
+            return (count, wanted);
+        }
+        while let Some(entry) =
+            unread.get(count).filter(|entry| entry.horizon_ns <= horizon_ns_max && spans < spans_max)
+        {
+            for (entry, batch) in batches(entry) {
+                if self.hosts.by_name.get(&batch.host).is_some_and(|host| host.wants(entry.position, batch)) {
+                    spans += u64::from(batch.spans);
+                    wanted.push((entry, batch));
+                }
+            }
+            count += 1;
+        }
+        (count, wanted)
+    }
+
+    async fn checkpoint(&mut self, horizon_ns: i64) {
+        let (position, since_last) = (self.batches_position, self.checkpointed.elapsed());
+        self.checkpointed = Instant::now();
+        let (parts, hosts) = self.with_hosts(move |hosts| hosts.checkpoint(position, horizon_ns, since_last)).await;
+        if !hosts.is_empty() {
+            // If the last one is still being written, the next will do.
+            let _ = self.checkpoints.try_send(Draft { view: self.view, parts, hosts });
+        }
+    }
+
+    async fn with_hosts<T: Send + 'static>(&mut self, work: impl FnOnce(&mut OwnedHosts) -> T + Send + 'static) -> T {
+        let mut hosts = std::mem::take(&mut self.hosts);
+        let result;
+        (result, self.hosts) = self.context.platform.compute_bulk(move || (work(&mut hosts), hosts)).await;
+        result
+    }
+}
+
+fn batches(entry: &FeedEntry) -> impl Iterator<Item = (&FeedEntry, &BatchRef)> {
+    let batches = match &entry.item {
+        FeedItem::Batches(batches) => batches.as_slice(),
+        FeedItem::Receipt { .. } => &[],
+    };
+    batches.iter().map(move |batch| (entry, batch))
+}

@@ -1,0 +1,71 @@
+//! All the hosts that this node links, worked on in parallel. Nothing here waits for a disk or a peer.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use rayon::prelude::*;
+use reqpath_catalog::HostCheckpoint;
+use reqpath_link::Library;
+use reqpath_records::{Linked, Name};
+use rustc_hash::FxHashMap;
+
+use crate::host::OwnedHost;
+use crate::receipt::Receipt;
+
+#[derive(Default)]
+pub(crate) struct OwnedHosts {
+    pub by_name: FxHashMap<Name, OwnedHost>,
+    library: Library,
+}
+
+impl OwnedHosts {
+    pub fn apply_receipts(&mut self, sections: &[Bytes]) -> Result<()> {
+        for section in sections {
+            for (host, ordinals) in Receipt::decode(section)?.into_ordinals() {
+                if let Some(host) = self.by_name.get_mut(&host) {
+                    ordinals.for_each(|ordinal| host.sealed.insert(ordinal));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn step(&mut self, horizon_ns: i64) -> Vec<Arc<Linked>> {
+        let mut due: Vec<_> = self.by_name.values_mut().filter(|host| host.has_work(horizon_ns)).collect();
+        // The dearest go first, so that no core is left with a long job at the end.
+        due.sort_by_key(|host| Reverse(host.cost));
+        let step = |(order, host): (usize, &mut OwnedHost)| (order, host.step(&self.library));
+        let mut linked: Vec<_> = due.into_iter().enumerate().par_bridge().map(step).collect();
+        linked.sort_unstable_by_key(|&(order, _)| order);
+        linked.into_iter().map(|(_, linked)| linked).collect()
+    }
+
+    pub fn output_again(&mut self) -> Vec<Arc<Linked>> {
+        self.each().filter_map(OwnedHost::output_again).collect()
+    }
+
+    /// The parts of a checkpoint's blob, and what the catalog should record of each.
+    pub fn checkpoint(
+        &mut self,
+        position: u64,
+        horizon_ns: i64,
+        since_last: Duration,
+    ) -> (Vec<Bytes>, Vec<HostCheckpoint>) {
+        self.by_name.values().for_each(|host| self.library.learn_from(&host.linker));
+        let (parts, mut hosts): (Vec<Bytes>, Vec<HostCheckpoint>) =
+            self.each().map(|host| host.checkpoint(position, horizon_ns, since_last)).unzip();
+        let mut offset = 0;
+        for (part, host) in parts.iter().zip(&mut hosts) {
+            host.bytes = offset..offset + part.len() as u32;
+            offset = host.bytes.end;
+        }
+        (parts, hosts)
+    }
+
+    fn each(&mut self) -> impl ParallelIterator<Item = &mut OwnedHost> {
+        self.by_name.values_mut().collect::<Vec<_>>().into_par_iter()
+    }
+}
