@@ -1,0 +1,204 @@
+//! A connection's open calls, and the ways in which a protocol begins and ends them.
+
+use std::collections::VecDeque;
+
+use reqpath_records::{MILLISECOND_NS, Name};
+
+use crate::{Names, Position, Role};
+
+/// Deep enough for a bulk pipeline. A connection that passes it is no longer read.
+const OPEN_CALLS_MAX: usize = 16_384;
+
+/// How long a response with no visible end must pause to count as over. Longer is safer, but delays every trace.
+pub(crate) const QUIET_NS: i64 = 250 * MILLISECOND_NS;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Call {
+    /// Counts the calls of all connections as they begin.
+    pub number: u64,
+    pub method: Name,
+    pub seq: u32,
+    pub start_ns: i64,
+    pub end_ns: Option<i64>,
+    pub status: u16,
+    pub error: Option<bool>,
+    pub opaque: bool,
+    pub req_bytes: u32,
+    pub resp_bytes: u32,
+    /// Whose span this is. The two part when a caller gives up and its callee works on.
+    pub for_client: bool,
+    pub for_server: bool,
+    /// The protocol's own mark, such as a stream id.
+    pub(crate) tag: u32,
+    pub(crate) stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Stage {
+    Asked,
+    Answering,
+    AnsweringUntilClose,
+    /// `end_ns` holds unless more of the response comes before this time.
+    Settling {
+        until_ns: i64,
+    },
+}
+
+impl Call {
+    pub(crate) fn add_bytes(&mut self, role: Role, bytes: u64) {
+        let total = if role == Role::Client { &mut self.req_bytes } else { &mut self.resp_bytes };
+        *total = total.saturating_add(u32::try_from(bytes).unwrap_or(u32::MAX));
+    }
+
+    pub(crate) fn set_http_status(&mut self, status: u16) {
+        self.status = status;
+        self.error = Some(status >= 500);
+    }
+
+    pub(crate) fn settle(&mut self, now_ns: i64, quiet_ns: i64) {
+        self.end_ns = Some(now_ns);
+        self.stage = Stage::Settling { until_ns: now_ns + quiet_ns };
+    }
+
+    pub(crate) fn is_settling(&self) -> bool {
+        matches!(self.stage, Stage::Settling { .. })
+    }
+}
+
+/// What could not be turned into calls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Losses {
+    pub unparsed_bytes: u64,
+    pub stray_responses: u64,
+    pub multiplexed_connections: u64,
+    pub overfull_connections: u64,
+}
+
+/// What all connections share and add to.
+#[derive(Default)]
+pub struct Findings {
+    pub names: Names,
+    pub finished: Vec<Call>,
+    pub losses: Losses,
+    begun: u64,
+}
+
+impl Findings {
+    pub fn new(names: Names) -> Self {
+        Findings { names, ..Findings::default() }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Handover {
+    /// Another protocol follows, as after a TLS request.
+    Sniff,
+    /// What follows holds no calls that can be read.
+    Ignore,
+}
+
+/// A protocol's view of one connection while it reads one chunk.
+pub(crate) struct Calls<'a> {
+    /// In order of start.
+    pub open: &'a mut VecDeque<Call>,
+    pub findings: &'a mut Findings,
+    pub server_port: u16,
+    pub now_ns: i64,
+    /// The chunk's acknowledgement number, if requests may have been missed.
+    pub doubted_ack: Option<u32>,
+    pub crossed: bool,
+    pub handover: Option<Handover>,
+}
+
+impl Calls<'_> {
+    pub fn begin(&mut self, method: Name, at: Position) -> &mut Call {
+        self.finish_settling();
+        if self.open.len() >= OPEN_CALLS_MAX && self.handover.replace(Handover::Ignore).is_none() {
+            self.findings.losses.overfull_connections += 1;
+        }
+        self.findings.begun += 1;
+        if self.open.capacity() == 0 {
+            // Most connections never have a second call open.
+            self.open.reserve_exact(1);
+        }
+        self.open.push_back_mut(Call {
+            number: self.findings.begun,
+            method,
+            seq: at.seq,
+            start_ns: at.time_ns,
+            end_ns: None,
+            status: 0,
+            error: None,
+            opaque: false,
+            req_bytes: 0,
+            resp_bytes: 0,
+            for_client: true,
+            for_server: true,
+            tag: 0,
+            stage: Stage::Asked,
+        })
+    }
+
+    /// Gives the response that now begins to the oldest call. A server cannot answer what it has not acknowledged,
+    /// which shows up a response to a request that the capture missed.
+    pub fn begin_answer(&mut self) -> Option<&mut Call> {
+        self.finish_settling();
+        let received = |call: &&mut Call| self.doubted_ack.is_none_or(|ack| ack.wrapping_sub(call.seq) as i32 > 0);
+        let Some(call) = self.open.front_mut().filter(received) else {
+            self.findings.losses.stray_responses += 1;
+            return None;
+        };
+        call.stage = Stage::Answering;
+        Some(call)
+    }
+
+    /// The call whose response is passing, unless that response is a stray.
+    pub fn answering(&mut self) -> Option<&mut Call> {
+        self.open.front_mut().filter(|call| call.stage != Stage::Asked)
+    }
+
+    /// Counts a part of the newest request or of the passing response.
+    pub fn add_bytes(&mut self, role: Role, bytes: u64) {
+        let call = if role == Role::Client { self.open.back_mut() } else { self.answering() };
+        if let Some(call) = call {
+            call.add_bytes(role, bytes);
+        }
+    }
+
+    pub fn finish_answer(&mut self) {
+        if self.answering().is_some() {
+            self.finish(0);
+        }
+    }
+
+    pub fn finish(&mut self, index: usize) {
+        let end_ns = Some(self.now_ns);
+        self.findings.finished.extend(self.open.remove(index).map(|call| Call { end_ns, ..call }));
+    }
+
+    pub fn finish_settling(&mut self) {
+        self.findings.finished.extend(self.open.pop_front_if(|call| call.is_settling()));
+    }
+
+    /// Ends the calls from this index on, with no end unless one was seen.
+    pub fn abandon_from(&mut self, index: usize) {
+        self.findings.finished.extend(self.open.drain(index.min(self.open.len())..));
+    }
+
+    /// Responses that come in order lost their framing. The passing one is taken to last until the server pauses,
+    /// and later ones can no longer be told apart.
+    pub fn lose_answers(&mut self, packet_seen: bool) {
+        let now_ns = self.now_ns;
+        match self.open.front_mut() {
+            Some(call) if packet_seen || call.stage != Stage::Asked => {
+                call.settle(now_ns, QUIET_NS);
+                self.abandon_from(1);
+            }
+            _ => self.abandon_from(0),
+        }
+    }
+
+    pub fn count_unparsed(&mut self, bytes: u64) {
+        self.findings.losses.unparsed_bytes += bytes;
+    }
+}

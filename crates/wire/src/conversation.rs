@@ -1,0 +1,248 @@
+//! One connection: learns its protocol from its content, then hands each direction to that protocol.
+
+use std::collections::VecDeque;
+
+use reqpath_records::{MILLISECOND_NS, REQUEST_NS_MAX};
+
+use crate::calls::{Calls, Handover, Stage};
+use crate::framer::{Framer, Protocol};
+use crate::sniff::{self, Sniffed};
+use crate::turns::UnknownProtocol;
+use crate::{Call, Chunk, Findings, Position, Role, Side};
+
+/// A client that closes this soon after asking has only shut its sending half, and still reads the answer.
+const HALF_CLOSE_NS: i64 = 5 * MILLISECOND_NS;
+
+/// A protocol's own state and its box, roughly.
+const PROTOCOL_BYTES: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// This side will send no more.
+    Closed(Side),
+    Reset,
+    /// The connection may go on, but it is no longer watched.
+    Unwatched,
+}
+
+enum State {
+    /// The bytes are too few to tell their protocol, and come from the side that spoke last.
+    Sniffing {
+        prefix: Vec<u8>,
+        prefix_at: Position,
+        unknown: UnknownProtocol,
+    },
+    Reading {
+        protocol: Box<dyn Protocol>,
+        framers: [Framer; 2],
+    },
+    Ignoring,
+}
+
+impl State {
+    fn sniffing() -> Self {
+        State::Sniffing { prefix: Vec::new(), prefix_at: Position::default(), unknown: UnknownProtocol::default() }
+    }
+}
+
+pub struct Conversation {
+    client: Side,
+    ports: [u16; 2],
+    /// Every byte since the connection opened was seen.
+    whole: bool,
+    /// No byte has been passed over, so both directions stand at the start of a message.
+    at_start: bool,
+    last_speaker: Option<Side>,
+    last_request_ns: i64,
+    state: State,
+    open: VecDeque<Call>,
+}
+
+impl Conversation {
+    /// Unless the connection is seen `from_start`, `client` is a guess that its content may correct.
+    pub fn new(client: Side, ports: [u16; 2], from_start: bool) -> Self {
+        let (state, open) = (State::sniffing(), VecDeque::new());
+        let (whole, at_start) = (from_start, from_start);
+        Conversation { client, ports, whole, at_start, last_speaker: None, last_request_ns: 0, state, open }
+    }
+
+    pub fn client(&self) -> Side {
+        self.client
+    }
+
+    pub fn open_calls(&self) -> impl Iterator<Item = &Call> {
+        self.open.iter()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let state = match &self.state {
+            State::Sniffing { prefix, .. } => prefix.capacity(),
+            State::Reading { protocol, framers: [client, server] } => {
+                PROTOCOL_BYTES + protocol.heap_bytes() + client.heap_bytes() + server.heap_bytes()
+            }
+            State::Ignoring => 0,
+        };
+        state + self.open.capacity() * size_of::<Call>()
+    }
+
+    /// The earliest time at which a call may yet turn out to have begun or ended.
+    pub fn undecided_since_ns(&self) -> Option<i64> {
+        let unread = match &self.state {
+            State::Sniffing { prefix, prefix_at, .. } if !prefix.is_empty() => Some(prefix_at.time_ns),
+            State::Sniffing { unknown, .. } => unknown.undecided_since_ns(),
+            State::Reading { framers, .. } => framers[Role::Client as usize].held_since_ns(),
+            State::Ignoring => None,
+        };
+        unread.into_iter().chain(self.open.front().and_then(|call| call.end_ns)).min()
+    }
+
+    pub fn feed(&mut self, from: Side, chunk: &Chunk, findings: &mut Findings) {
+        self.whole &= chunk.missing == 0;
+        match self.state {
+            State::Sniffing { .. } => self.sniff(from, chunk, findings),
+            _ => self.read(from, chunk, findings),
+        }
+    }
+
+    fn sniff(&mut self, from: Side, chunk: &Chunk, findings: &mut Findings) {
+        let State::Sniffing { prefix, prefix_at, .. } = &mut self.state else { return };
+        let (earlier, earlier_at) = (std::mem::take(prefix), *prefix_at);
+        let earlier_chunk = Chunk {
+            bytes: &earlier,
+            missing: 0,
+            seen: true,
+            seq: earlier_at.seq,
+            time_ns: earlier_at.time_ns,
+            ..*chunk
+        };
+        if let Some(speaker) = self.last_speaker.filter(|&speaker| speaker != from && !earlier.is_empty()) {
+            self.read(speaker, &earlier_chunk, findings);
+            return self.feed(from, chunk, findings);
+        }
+        let joined = if earlier.is_empty() { Vec::new() } else { [&earlier, chunk.bytes].concat() };
+        let bytes = if earlier.is_empty() { chunk.bytes } else { &joined };
+        match sniff::sniff(bytes, chunk.missing) {
+            Sniffed::TooShort => {
+                if let State::Sniffing { prefix, prefix_at, .. } = &mut self.state {
+                    *prefix_at = if earlier.is_empty() { chunk.start() } else { earlier_at };
+                    *prefix = bytes.to_vec();
+                }
+                self.last_speaker = Some(from);
+                return;
+            }
+            Sniffed::Preamble(length) if earlier.is_empty() && self.last_speaker.is_none() => {
+                self.last_speaker = Some(from);
+                let rest = Chunk { bytes: &bytes[length..], seq: chunk.seq.wrapping_add(length as u32), ..*chunk };
+                return self.sniff(from, &rest, findings);
+            }
+            Sniffed::Found { protocol, sender } => self.adopt(protocol, from, sender, findings),
+            Sniffed::Preamble(_) | Sniffed::Unknown => {}
+        }
+        if !earlier.is_empty() {
+            self.read(from, &earlier_chunk, findings);
+        }
+        self.read(from, chunk, findings);
+    }
+
+    fn adopt(&mut self, protocol: Box<dyn Protocol>, from: Side, sender: Option<Role>, findings: &mut Findings) {
+        let client = sender.map_or(self.client, |role| if role == Role::Client { from } else { from.other() });
+        findings.finished.extend(self.open.drain(..));
+        self.client = client;
+        self.whole &= self.at_start;
+        let framers = [client, client.other()].map(|side| Framer::new(self.at_start || side == from));
+        self.state = State::Reading { protocol, framers };
+    }
+
+    fn read(&mut self, from: Side, chunk: &Chunk, findings: &mut Findings) {
+        let role = if from == self.client { Role::Client } else { Role::Server };
+        let turned = self.last_speaker.replace(from) == Some(from.other());
+        if role == Role::Client {
+            self.last_request_ns = chunk.time_ns;
+        }
+        let mut calls = calls_at(&mut self.open, findings, chunk.time_ns);
+        calls.server_port = self.ports[self.client.other() as usize];
+        calls.doubted_ack = (!self.whole).then_some(chunk.ack);
+        calls.crossed = chunk.crossed;
+        match &mut self.state {
+            State::Sniffing { unknown, .. } => unknown.feed(role, chunk, self.at_start || turned, &mut calls),
+            State::Reading { protocol, framers } => {
+                framers[role as usize].feed(protocol.as_mut(), role, chunk, turned, &mut calls);
+            }
+            State::Ignoring => calls.count_unparsed(chunk.wire_bytes()),
+        }
+        self.at_start = false;
+        if let Some(handover) = calls.handover {
+            calls.abandon_from(0);
+            self.state = if handover == Handover::Sniff { State::sniffing() } else { State::Ignoring };
+        }
+    }
+
+    /// Ends what only the passing of time can end.
+    pub fn tick(&mut self, now_ns: i64, findings: &mut Findings) {
+        let settled = |call: &mut Call| matches!(call.stage, Stage::Settling { until_ns } if until_ns <= now_ns);
+        findings.finished.extend(self.open.pop_front_if(settled));
+        for call in self.open.iter_mut().take_while(|call| now_ns - call.start_ns > REQUEST_NS_MAX) {
+            if call.for_client || call.for_server {
+                findings.finished.push(Call { end_ns: None, error: None, ..*call });
+            }
+            // It keeps its place in the line, so that its answer goes to no other call.
+            (call.for_client, call.for_server) = (false, false);
+        }
+        if self.open.is_empty() && self.open.capacity() > 1 {
+            self.open = VecDeque::new();
+        }
+    }
+
+    /// Opens a call that stands for an attempt to connect, which the server's program never sees.
+    pub fn begin_connect(&mut self, seq: u32, time_ns: i64, findings: &mut Findings) {
+        calls_at(&mut self.open, findings, time_ns).begin("connect".into(), Position { seq, time_ns }).for_server =
+            false;
+    }
+
+    pub fn end_connect(&mut self, end_ns: Option<i64>, failed: bool, findings: &mut Findings) {
+        findings.finished.extend(self.open.pop_front().map(|call| Call { end_ns, error: Some(failed), ..call }));
+    }
+
+    pub fn end(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
+        let mut calls = calls_at(&mut self.open, findings, now_ns);
+        calls.finish_settling();
+        if ending == Ending::Closed(self.client) {
+            if now_ns - self.last_request_ns > HALF_CLOSE_NS {
+                self.give_up(now_ns, findings);
+            }
+            return;
+        }
+        if ending != Ending::Unwatched {
+            for call in calls.open.iter_mut() {
+                call.end_ns = Some(now_ns);
+                if call.stage != Stage::AnsweringUntilClose || ending == Ending::Reset {
+                    call.error = failure_of_unanswered(call);
+                }
+            }
+        }
+        calls.abandon_from(0);
+        match std::mem::replace(&mut self.state, State::Ignoring) {
+            State::Sniffing { prefix, .. } => calls.count_unparsed(prefix.len() as u64),
+            State::Reading { framers, .. } => calls.count_unparsed(framers.iter().map(Framer::held_bytes).sum()),
+            State::Ignoring => {}
+        }
+    }
+
+    /// The client's spans end now. The server's go on, as the server may still answer.
+    fn give_up(&mut self, now_ns: i64, findings: &mut Findings) {
+        for call in self.open.iter_mut().filter(|call| call.for_client) {
+            let error = failure_of_unanswered(call);
+            findings.finished.push(Call { end_ns: Some(now_ns), error, for_server: false, ..*call });
+            call.for_client = false;
+        }
+    }
+}
+
+/// An opaque message that got no answer may have been a goodbye that needs none.
+fn failure_of_unanswered(call: &Call) -> Option<bool> {
+    (!call.opaque).then_some(true)
+}
+
+fn calls_at<'a>(open: &'a mut VecDeque<Call>, findings: &'a mut Findings, now_ns: i64) -> Calls<'a> {
+    Calls { open, findings, server_port: 0, now_ns, doubted_ack: None, crossed: false, handover: None }
+}

@@ -1,0 +1,195 @@
+//! HTTP/2 without TLS, and gRPC on it. A call is a stream, and its tag is the stream's id.
+
+mod frame;
+mod hpack;
+
+use reqpath_records::Name;
+
+use self::frame::{CONTINUATION, DATA, END_HEADERS, END_STREAM, Frame, HEADERS, PUSH_PROMISE, RST_STREAM};
+use self::hpack::{Decoder, Fields};
+use crate::calls::{Calls, Stage};
+use crate::framer::{Head, Protocol, Step};
+use crate::names::UNKNOWN;
+use crate::{Position, Role};
+
+pub(crate) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+
+const BLOCK_BYTES_MAX: usize = 64 << 10;
+/// The default limit on a frame's payload. A longer frame is no evidence of HTTP/2.
+const USUAL_FRAME_BYTES_MAX: usize = frame::HEADER_BYTES + (1 << 14);
+
+/// A header block that goes on in CONTINUATION frames.
+struct Block {
+    first: Frame,
+    at: Position,
+    bytes: Vec<u8>,
+    whole: bool,
+}
+
+#[derive(Default)]
+struct Direction {
+    decoder: Decoder,
+    block: Option<Box<Block>>,
+    /// The stream whose call ends with the passing frame.
+    ending: Option<u32>,
+}
+
+#[derive(Default)]
+pub(crate) struct Http2 {
+    directions: [Direction; 2],
+    newest_stream: u32,
+}
+
+pub(crate) fn sniff(bytes: &[u8]) -> Option<Option<Role>> {
+    if bytes.starts_with(PREFACE) {
+        return Some(Some(Role::Client));
+    }
+    if !is_frame_chain(bytes) {
+        return None;
+    }
+    // Other binary protocols can pass for a DATA frame, so only a header block or a ping is proof.
+    let frames = || frame::chain(bytes).take(16);
+    let mut blocks = frames().filter(|(frame, _)| frame.kind == HEADERS);
+    let sender = blocks.find_map(|(frame, bytes)| {
+        let fields = Decoder::default().decode(frame.block(bytes), true);
+        fields.method.map(|_| Role::Client).or(fields.status.map(|_| Role::Server))
+    });
+    (sender.is_some() || frames().any(|(frame, _)| frame.is_ping())).then_some(sender)
+}
+
+fn is_frame_chain(bytes: &[u8]) -> bool {
+    let mut frames = frame::chain(bytes).take(16).peekable();
+    frames.peek().is_some() && frames.all(|(frame, _)| frame.is_plausible() && frame.length <= USUAL_FRAME_BYTES_MAX)
+}
+
+fn index_of(stream: u32, calls: &Calls) -> Option<usize> {
+    calls.open.binary_search_by_key(&stream, |call| call.tag).ok()
+}
+
+fn name_of(fields: &Fields, calls: &mut Calls) -> Name {
+    let names = &mut calls.findings.names;
+    let (Some(method), Some(path)) = (&fields.method, &fields.path) else {
+        let is_tunnel = fields.method.as_deref() == Some(b"CONNECT");
+        return if is_tunnel { "CONNECT" } else { UNKNOWN }.into();
+    };
+    // Where the content type is unknown, a package's dot and a capital tell a gRPC method from a route.
+    let looks_like_rpc = || {
+        let capitalised =
+            path.rsplit(|byte| *byte == b'/').next().and_then(<[u8]>::first).is_some_and(u8::is_ascii_uppercase);
+        fields.partial && **method == *b"POST" && path.contains(&b'.') && capitalised
+    };
+    let rpc = if fields.is_grpc.unwrap_or_else(looks_like_rpc) { names.rpc(path) } else { None };
+    rpc.unwrap_or_else(|| names.http(calls.server_port, method, path, fields.path_is_cut()))
+}
+
+impl Http2 {
+    fn block_part(&mut self, role: Role, frame: Frame, head: &Head, calls: &mut Calls) {
+        let direction = &mut self.directions[role as usize];
+        let (part, whole) = (frame.block(head.bytes), head.bytes.len() >= frame.length);
+        let (first, at, fields) = if frame.kind != CONTINUATION && frame.has(END_HEADERS) {
+            (frame, head.at, direction.decoder.decode(part, whole))
+        } else {
+            if frame.kind != CONTINUATION {
+                direction.block = Some(Box::new(Block { first: frame, at: head.at, bytes: Vec::new(), whole: true }));
+            }
+            let Some(block) = &mut direction.block else { return direction.decoder.forget() };
+            if block.whole {
+                block.bytes.extend_from_slice(part);
+            }
+            block.whole &= whole && block.bytes.len() < BLOCK_BYTES_MAX;
+            let Some(block) = direction.block.take_if(|_| frame.has(END_HEADERS)) else { return };
+            (block.first, block.at, direction.decoder.decode(&block.bytes, block.whole))
+        };
+        match role {
+            _ if first.kind == PUSH_PROMISE => {}
+            Role::Client => self.request_headers(first, at, &fields, calls),
+            Role::Server => self.response_headers(first, &fields, calls),
+        }
+    }
+
+    fn request_headers(&mut self, frame: Frame, at: Position, fields: &Fields, calls: &mut Calls) {
+        let may_be_trailers = fields.method.is_none() && fields.path.is_none() && frame.has(END_STREAM);
+        if frame.stream > self.newest_stream && !(may_be_trailers && self.newest_stream == 0) {
+            self.newest_stream = frame.stream;
+            let method = name_of(fields, calls);
+            calls.begin(method, at).tag = frame.stream;
+        }
+    }
+
+    fn response_headers(&mut self, frame: Frame, fields: &Fields, calls: &mut Calls) {
+        let is_last = frame.has(END_STREAM);
+        let Some(index) = index_of(frame.stream, calls) else {
+            calls.findings.losses.stray_responses += u64::from(fields.status.is_some());
+            return;
+        };
+        let call = &mut calls.open[index];
+        call.stage = Stage::Answering;
+        let may_be_rpc = call.method.as_str().starts_with('/') || call.method.as_str() == UNKNOWN;
+        let code = fields.grpc_status.or(fields.nameless_code.filter(|_| is_last && may_be_rpc));
+        match (code, fields.status) {
+            (Some(code), _) => (call.status, call.error) = (code, Some(code != 0)),
+            // A failed gRPC call is answered 200 too, so the outcome is in trailers that could not be read.
+            (None, None | Some(200)) if is_last && may_be_rpc && fields.partial => {
+                (call.status, call.error) = (0, None)
+            }
+            (None, Some(200)) if call.method.as_str().starts_with('/') => {}
+            (None, Some(status @ 200..)) => call.set_http_status(status),
+            (None, _) => {}
+        }
+        self.directions[Role::Server as usize].ending = is_last.then_some(frame.stream);
+    }
+}
+
+impl Protocol for Http2 {
+    fn resumes(&self, _role: Role, bytes: &[u8], _turned: bool) -> bool {
+        is_frame_chain(bytes)
+    }
+
+    fn head(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Step {
+        let Some(frame) = Frame::read(head.bytes) else { return Step::NeedMore };
+        if head.bytes.starts_with(&PREFACE[..frame::HEADER_BYTES]) {
+            return Step::Unit(PREFACE.len() as u64);
+        }
+        match frame.kind {
+            HEADERS | PUSH_PROMISE | CONTINUATION if head.bytes.len() < frame.length && !head.cut => {
+                return Step::NeedMore;
+            }
+            HEADERS | PUSH_PROMISE | CONTINUATION => self.block_part(role, frame, head, calls),
+            DATA if role == Role::Server && frame.has(END_STREAM) => {
+                self.directions[role as usize].ending = Some(frame.stream);
+            }
+            RST_STREAM => self.directions[role as usize].ending = Some(frame.stream),
+            _ => {}
+        }
+        if let Some(index) = index_of(frame.stream, calls) {
+            let call = &mut calls.open[index];
+            call.error = if frame.kind == RST_STREAM { Some(true) } else { call.error };
+            call.add_bytes(role, frame.length as u64);
+        }
+        Step::Unit(frame.length as u64)
+    }
+
+    fn tail(&mut self, role: Role, calls: &mut Calls) {
+        if let Some(index) = self.directions[role as usize].ending.take().and_then(|stream| index_of(stream, calls)) {
+            calls.finish(index);
+        }
+    }
+
+    fn lose(&mut self, role: Role, packet_seen: bool, calls: &mut Calls) {
+        let direction = &mut self.directions[role as usize];
+        direction.decoder.forget();
+        (direction.block, direction.ending) = (None, None);
+        if role == Role::Server {
+            // Any stream may have ended in the lost bytes. If there is only one, it is taken to have.
+            if packet_seen && calls.open.len() == 1 {
+                calls.finish(0);
+            }
+            calls.abandon_from(0);
+        }
+    }
+
+    fn heap_bytes(&self) -> usize {
+        let held = |direction: &Direction| direction.block.as_ref().map_or(0, |block| block.bytes.capacity());
+        self.directions.iter().map(|direction| direction.decoder.heap_bytes() + held(direction)).sum()
+    }
+}

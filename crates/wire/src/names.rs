@@ -1,0 +1,120 @@
+//! The only way from payload to a call's name. Names live as long as the process, so their number is bounded.
+
+use reqpath_records::Name;
+use rustc_hash::FxHashMap;
+
+use crate::routes::Routes;
+
+pub(crate) const HTTP_METHODS: [&str; 10] =
+    ["GET", "POST", "PUT", "DELETE", "HEAD", "PATCH", "OPTIONS", "CONNECT", "TRACE", "QUERY"];
+const EXTENSION_METHODS: [&str; 10] =
+    ["PROPFIND", "PROPPATCH", "MKCOL", "COPY", "MOVE", "LOCK", "UNLOCK", "REPORT", "SEARCH", "PURGE"];
+
+/// For a call whose name the capture does not hold.
+pub(crate) const UNKNOWN: &str = "unknown";
+
+const RPC_BYTES_MAX: usize = 200;
+const COMMAND_BYTES_MAX: usize = 32;
+
+/// Each kind has its own budget, so that a flood of one kind leaves the others named.
+struct Budget {
+    known: FxHashMap<&'static str, Name>,
+    limit: usize,
+    refused: u64,
+}
+
+impl Budget {
+    fn new(limit: usize) -> Self {
+        Budget { known: FxHashMap::default(), limit, refused: 0 }
+    }
+
+    fn name(&mut self, text: &str) -> Option<Name> {
+        if let Some(name) = self.known.get(text) {
+            return Some(*name);
+        }
+        if self.known.len() >= self.limit {
+            self.refused += 1;
+            return None;
+        }
+        let name = Name::new(text);
+        self.known.insert(name.as_str(), name);
+        Some(name)
+    }
+}
+
+pub struct Names {
+    routes: Routes,
+    http: Budget,
+    rpcs: Budget,
+    commands: Budget,
+    text: String,
+}
+
+impl Default for Names {
+    fn default() -> Self {
+        Names::new(&[])
+    }
+}
+
+impl Names {
+    /// `patterns`, such as `/users/{name}`, are tried before any template that is learned.
+    pub fn new(patterns: &[String]) -> Self {
+        let (http, rpcs, commands) = (Budget::new(4096), Budget::new(2048), Budget::new(512));
+        Names { routes: Routes::new(patterns), http, rpcs, commands, text: String::new() }
+    }
+
+    /// Keeps what was learned of routes and learns no more, for a second reading of the same traffic.
+    pub fn frozen(self) -> Self {
+        Names { routes: self.routes.frozen(), ..Names::default() }
+    }
+
+    /// How many calls got a general name since the last time, because a budget was spent.
+    pub fn take_refused(&mut self) -> u64 {
+        [&mut self.http, &mut self.rpcs, &mut self.commands]
+            .map(|budget| std::mem::take(&mut budget.refused))
+            .iter()
+            .sum()
+    }
+
+    /// `cut` says that the target may go on beyond what is in view.
+    pub(crate) fn http(&mut self, server_port: u16, method: &[u8], target: &[u8], cut: bool) -> Name {
+        let mut methods = HTTP_METHODS.iter().chain(&EXTENSION_METHODS);
+        let method = methods.find(|known| known.as_bytes() == method).unwrap_or(&"HTTP");
+        self.text.clear();
+        self.text.push_str(method);
+        let end = target.iter().position(|byte| matches!(byte, b'?' | b'#' | b';'));
+        if let Some(path) = path_of(&target[..end.unwrap_or(target.len())]) {
+            self.text.push(' ');
+            self.routes.write_template(server_port, path, cut && end.is_none(), &mut self.text);
+        }
+        self.http.name(&self.text).unwrap_or_else(|| Name::new(method))
+    }
+
+    /// The name of a gRPC method, if the path has the shape `/package.Service/Method`.
+    pub(crate) fn rpc(&mut self, path: &[u8]) -> Option<Name> {
+        let text = str::from_utf8(path).ok().filter(|text| text.len() <= RPC_BYTES_MAX)?;
+        let (service, method) = text.strip_prefix('/')?.split_once('/')?;
+        (is_identifier(service) && is_identifier(method)).then(|| self.rpcs.name(text).unwrap_or_else(|| "gRPC".into()))
+    }
+
+    pub(crate) fn command(&mut self, word: &[u8]) -> Name {
+        let word = str::from_utf8(word).ok().filter(|word| word.len() <= COMMAND_BYTES_MAX && is_identifier(word));
+        self.text.clear();
+        self.text.extend(word.unwrap_or_default().chars().map(|letter| letter.to_ascii_uppercase()));
+        word.and_then(|_| self.commands.name(&self.text)).unwrap_or_else(|| UNKNOWN.into())
+    }
+}
+
+fn is_identifier(text: &str) -> bool {
+    text.starts_with(|first: char| first.is_ascii_alphabetic())
+        && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'.')
+}
+
+/// Drops the scheme, credentials and host of a target that is sent to a proxy.
+fn path_of(target: &[u8]) -> Option<&[u8]> {
+    if target.starts_with(b"/") {
+        return Some(target);
+    }
+    let authority = &target[memchr::memmem::find(target, b"://")? + 3..];
+    Some(memchr::memchr(b'/', authority).map_or(b"/", |slash| &authority[slash..]))
+}

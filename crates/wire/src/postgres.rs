@@ -1,0 +1,179 @@
+//! PostgreSQL's protocol, version 3. A call is a simple query, or all extended-query messages up to a Sync.
+//! The server ends either with ReadyForQuery.
+
+use crate::calls::{Calls, Handover, Stage};
+use crate::framer::{Head, Protocol, Step};
+use crate::sql::{self, Prepared};
+use crate::{Role, big_endian};
+
+const HEADER_BYTES: usize = 5;
+const MESSAGE_BYTES_MAX: u32 = 1 << 30;
+const CLIENT_TYPES: &[u8] = b"QPBEDCSHXFpdcf";
+const SERVER_TYPES: &[u8] = b"123ACDEGHIKNRSTVWZcdnstv";
+
+/// The codes of the untyped messages that open a connection.
+const CANCEL_REQUEST: u32 = 80_877_102;
+const SSL_REQUEST: u32 = 80_877_103;
+const GSS_REQUEST: u32 = 80_877_104;
+const VERSION_3: std::ops::Range<u32> = 0x3_0000..0x3_0100;
+
+/// A call's tag once a Bind has given it its name.
+const NAMED: u32 = 1;
+
+#[derive(Default)]
+pub(crate) struct Postgres {
+    /// The server's next byte says whether it will encrypt.
+    asked_to_encrypt: bool,
+    /// The newest call still awaits its Sync.
+    gathering: bool,
+    /// Whether the newest call is a simple query.
+    simple: bool,
+    passing_type: u8,
+    prepared: Prepared,
+}
+
+pub(crate) fn sniff(bytes: &[u8], wire_bytes: usize) -> Option<Role> {
+    let is_client = match bytes {
+        [0, 0, ..] if bytes.len() >= 8 => {
+            let code = big_endian(&bytes[4..8]);
+            let known = VERSION_3.contains(&code) || (CANCEL_REQUEST..=GSS_REQUEST).contains(&code);
+            known && big_endian(&bytes[..4]) as usize == wire_bytes
+        }
+        [b'Q', 0, _, _, _, statement @ ..] if sql::verb(statement).is_some() => true,
+        [b'Q' | b'P' | b'B', ..] => is_message_chain(bytes, wire_bytes, CLIENT_TYPES),
+        _ => false,
+    };
+    is_client.then_some(Role::Client)
+}
+
+/// Whether whole messages fill the packet, as far as it is in view.
+fn is_message_chain(bytes: &[u8], wire_bytes: usize, types: &[u8]) -> bool {
+    let mut offset = 0;
+    while let Some(header) = bytes.get(offset..offset + HEADER_BYTES) {
+        let Some(length) = message_bytes(header, types) else { return false };
+        offset += length;
+    }
+    offset == wire_bytes || (offset > 0 && offset < wire_bytes && bytes.len() < wire_bytes)
+}
+
+fn message_bytes(header: &[u8], types: &[u8]) -> Option<usize> {
+    let length = big_endian(header.get(1..HEADER_BYTES)?);
+    (types.contains(&header[0]) && (4..MESSAGE_BYTES_MAX).contains(&length)).then_some(length as usize + 1)
+}
+
+impl Postgres {
+    fn opening(&mut self, head: &Head, calls: &mut Calls) -> Step {
+        let Some(header) = head.bytes.get(..8) else { return Step::NeedMore };
+        match big_endian(&header[4..]) {
+            SSL_REQUEST | GSS_REQUEST => self.asked_to_encrypt = true,
+            CANCEL_REQUEST => {}
+            code if VERSION_3.contains(&code) => _ = calls.begin(sql::LOGIN.into(), head.at),
+            _ => return Step::Invalid,
+        }
+        Step::Unit(u64::from(big_endian(&header[..4])))
+    }
+
+    fn client_message(&mut self, kind: u8, body: &[u8], head: &Head, calls: &mut Calls) {
+        let mut strings = body.split(|byte| *byte == 0);
+        let (first, second) = (strings.next().unwrap_or_default(), strings.next().unwrap_or_default());
+        match kind {
+            b'Q' | b'F' => {
+                calls.begin(sql::name(first), head.at);
+                (self.simple, self.gathering) = (true, false);
+                return;
+            }
+            b'P' | b'B' | b'E' | b'D' | b'C' | b'S' if !self.gathering || calls.open.is_empty() => {
+                calls.begin(if kind == b'E' { sql::EXECUTE } else { sql::OTHER }.into(), head.at);
+                (self.simple, self.gathering) = (false, true);
+            }
+            _ => {}
+        }
+        let unnamed = calls.open.back_mut().filter(|call| call.tag != NAMED);
+        match kind {
+            b'P' => {
+                self.prepared.insert(first, sql::name(second));
+                // A packet that is cut short hides the Bind that nearly always follows an unnamed statement.
+                let method = if first.is_empty() { self.prepared.verb(first) } else { sql::PREPARE.into() };
+                unnamed.into_iter().for_each(|call| call.method = method);
+            }
+            b'B' => unnamed.into_iter().for_each(|call| (call.method, call.tag) = (self.prepared.verb(second), NAMED)),
+            b'C' => first.strip_prefix(b"S").into_iter().for_each(|statement| self.prepared.remove(statement)),
+            b'S' => self.gathering = false,
+            _ => {}
+        }
+    }
+
+    fn server_message(&mut self, kind: u8, calls: &mut Calls) {
+        // Notices, notifications and changed settings may come at any time.
+        if b"NAS".contains(&kind) {
+            return;
+        }
+        let begun = calls.open.front().is_some_and(|call| call.stage == Stage::Answering);
+        if !begun && calls.open.is_empty() && kind != b'Z' {
+            return;
+        }
+        let Some(call) = (if begun { calls.answering() } else { calls.begin_answer() }) else { return };
+        match kind {
+            b'E' => call.error = Some(true),
+            b'Z' => call.error = call.error.or(Some(false)),
+            // The server ignores a Sync while it takes in a COPY, so the client sends another.
+            b'G' => self.gathering = !self.simple,
+            // Replication streams both ways for ever.
+            b'W' => calls.handover = Some(Handover::Ignore),
+            _ => {}
+        }
+    }
+}
+
+impl Protocol for Postgres {
+    fn resumes(&self, role: Role, bytes: &[u8], turned: bool) -> bool {
+        match role {
+            Role::Client if turned => message_bytes(bytes, b"QPB").is_some_and(|length| length < 1 << 24),
+            Role::Client => sniff(bytes, bytes.len()).is_some(),
+            Role::Server => turned && (self.asked_to_encrypt || message_bytes(bytes, SERVER_TYPES).is_some()),
+        }
+    }
+
+    fn head(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Step {
+        let kind = head.bytes[0];
+        if role == Role::Client && kind == 0 {
+            return self.opening(head, calls);
+        }
+        if role == Role::Server && std::mem::take(&mut self.asked_to_encrypt) && kind != b'E' {
+            calls.handover = (kind != b'N').then_some(Handover::Sniff);
+            return Step::Unit(1);
+        }
+        if head.bytes.len() < HEADER_BYTES {
+            return Step::NeedMore;
+        }
+        let types = if role == Role::Client { CLIENT_TYPES } else { SERVER_TYPES };
+        let Some(length) = message_bytes(head.bytes, types) else { return Step::Invalid };
+        if role == Role::Server {
+            self.passing_type = kind;
+            self.server_message(kind, calls);
+        } else if head.cut || head.bytes.len() >= length.min(sql::STATEMENT_HEAD_BYTES) {
+            self.client_message(kind, &head.bytes[HEADER_BYTES..length.min(head.bytes.len())], head, calls);
+        } else {
+            return Step::NeedMore;
+        }
+        calls.add_bytes(role, length as u64);
+        Step::Unit(length as u64)
+    }
+
+    fn tail(&mut self, role: Role, calls: &mut Calls) {
+        if role == Role::Server && self.passing_type == b'Z' {
+            calls.finish_answer();
+        }
+    }
+
+    fn lose(&mut self, role: Role, packet_seen: bool, calls: &mut Calls) {
+        match role {
+            Role::Client => self.gathering = false,
+            Role::Server => calls.lose_answers(packet_seen),
+        }
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.prepared.heap_bytes()
+    }
+}

@@ -1,0 +1,180 @@
+//! Redis's protocol, RESP 2 and 3. A call is one command and its reply; only the command's first word is read.
+
+use crate::calls::{Calls, Handover};
+use crate::framer::{Head, Protocol, Step};
+use crate::names::UNKNOWN;
+use crate::{Role, decimal};
+
+const REPLY_TYPES: &[u8] = b"+-:$*_#,(!=%~|>";
+const COMMAND_BYTES_MAX: u64 = 64;
+
+/// A line of free text is named only if it begins with one of these.
+const INLINE_COMMANDS: [&str; 12] =
+    ["PING", "AUTH", "HELLO", "SELECT", "INFO", "ECHO", "GET", "SET", "DEL", "INCR", "EXISTS", "QUIT"];
+
+/// After these, replies no longer answer commands one for one.
+const STREAMING_COMMANDS: [&str; 6] = ["SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE", "MONITOR", "PSYNC", "SYNC"];
+
+#[derive(Default)]
+pub(crate) struct Redis {
+    /// How many values remain of each direction's message. Nested values just add to the count.
+    remaining: [u64; 2],
+    /// The passing reply is a push, which answers no command.
+    pushing: bool,
+}
+
+pub(crate) fn sniff(bytes: &[u8]) -> Option<Role> {
+    // Memcached's commands look the same, but are in lower case.
+    let is_inline =
+        bytes.ends_with(b"\r\n") && inline_command(bytes).is_some_and(|word| bytes.starts_with(word.as_bytes()));
+    let is_command = command(bytes).is_ok_and(|(_, word, _)| word.first().is_some_and(u8::is_ascii_alphabetic));
+    if is_inline || is_command {
+        return Some(Role::Client);
+    }
+    is_plain_reply(bytes).then_some(Role::Server)
+}
+
+/// The replies that no other protocol is likely to send.
+fn is_plain_reply(bytes: &[u8]) -> bool {
+    let whole = |(count, line): (Option<u64>, usize)| {
+        let body = count.filter(|_| bytes[0] == b'$').map_or(0, |count| count + 2);
+        line as u64 + body == bytes.len() as u64
+    };
+    match bytes {
+        b"+OK\r\n" | b"+PONG\r\n" | b"+QUEUED\r\n" => true,
+        [b'$' | b':', .., b'\r', b'\n'] => counted_line(bytes).is_ok_and(whole),
+        _ => false,
+    }
+}
+
+pub(crate) fn may_begin(bytes: &[u8]) -> bool {
+    bytes.len() < 2 * COMMAND_BYTES_MAX as usize && command(bytes) == Err(Step::NeedMore)
+}
+
+fn inline_command(line: &[u8]) -> Option<&'static str> {
+    let word = line.split(u8::is_ascii_whitespace).next()?;
+    INLINE_COMMANDS.into_iter().find(|known| known.as_bytes().eq_ignore_ascii_case(word))
+}
+
+/// The number on a value's first line, which is `None` for a null, and the line's length.
+fn counted_line(bytes: &[u8]) -> Result<(Option<u64>, usize), Step> {
+    let digits = bytes[1..].iter().take(12).take_while(|byte| byte.is_ascii_digit() || **byte == b'-').count();
+    match (&bytes[1..=digits], &bytes[1 + digits..]) {
+        (_, [] | [b'\r']) => Err(Step::NeedMore),
+        (b"-1", [b'\r', b'\n', ..]) => Ok((None, digits + 3)),
+        (number, [b'\r', b'\n', ..]) => Ok((Some(decimal(number).ok_or(Step::Invalid)?), digits + 3)),
+        _ => Err(Step::Invalid),
+    }
+}
+
+/// A command's number of words, its first word, and its length up to the end of that word's line.
+fn command(bytes: &[u8]) -> Result<(u64, &[u8], usize), Step> {
+    let line = |offset: usize, kind: u8| match bytes.get(offset) {
+        None => Err(Step::NeedMore),
+        Some(first) if *first == kind => match counted_line(&bytes[offset..])? {
+            (Some(count @ 1..), length) => Ok((count, offset + length)),
+            _ => Err(Step::Invalid),
+        },
+        Some(_) => Err(Step::Invalid),
+    };
+    let (words, offset) = line(0, b'*')?;
+    let (length, offset) = line(offset, b'$')?;
+    if length > COMMAND_BYTES_MAX {
+        return Err(Step::Invalid);
+    }
+    let end = offset + length as usize;
+    Ok((words, bytes.get(offset..end).ok_or(Step::NeedMore)?, end + 2))
+}
+
+/// A value's own length, and how many values it holds.
+fn value(head: &Head) -> Result<(u64, u64), Step> {
+    let kind = head.bytes[0];
+    if b"+-:_#,(".contains(&kind) {
+        let end = memchr::memchr(b'\n', head.bytes).or(head.cut.then_some(head.bytes.len()));
+        return Ok((end.ok_or(Step::NeedMore)? as u64 + 1, 0));
+    }
+    let (count, line) = counted_line(head.bytes)?;
+    let line = line as u64;
+    match (kind, count.unwrap_or(0)) {
+        (b'$' | b'!' | b'=', _) => Ok((line + count.map_or(0, |count| count + 2), 0)),
+        (b'*' | b'~' | b'>', count) => Ok((line, count)),
+        (b'%', count) => Ok((line, 2 * count)),
+        // Attributes stand before the value that they describe.
+        (b'|', count) => Ok((line, 2 * count + 1)),
+        _ => Err(Step::Invalid),
+    }
+}
+
+impl Redis {
+    fn begin_command(&mut self, head: &Head, calls: &mut Calls) -> Result<(u64, u64), Step> {
+        if head.bytes[0] != b'*' {
+            let end = memchr::memchr(b'\n', head.bytes).ok_or(Step::NeedMore)?;
+            let line = head.bytes[..end].trim_ascii();
+            if !line.iter().all(|byte| byte.is_ascii_graphic() || *byte == b' ') {
+                return Err(Step::Invalid);
+            }
+            if !line.is_empty() {
+                calls.begin(inline_command(line).unwrap_or(UNKNOWN).into(), head.at);
+            }
+            return Ok((end as u64 + 1, 0));
+        }
+        let (words, word, length) = command(head.bytes)?;
+        let method = calls.findings.names.command(word);
+        if STREAMING_COMMANDS.contains(&method.as_str()) {
+            calls.handover = Some(Handover::Ignore);
+        } else {
+            calls.begin(method, head.at);
+        }
+        Ok((length as u64, words - 1))
+    }
+
+    fn begin_reply(&mut self, head: &Head, calls: &mut Calls) -> Result<(u64, u64), Step> {
+        let unit = value(head)?;
+        self.pushing = head.bytes[0] == b'>';
+        if !self.pushing
+            && let Some(call) = calls.begin_answer()
+        {
+            call.error = Some(matches!(head.bytes[0], b'-' | b'!'));
+        }
+        Ok(unit)
+    }
+}
+
+impl Protocol for Redis {
+    fn resumes(&self, role: Role, bytes: &[u8], turned: bool) -> bool {
+        match role {
+            Role::Client => sniff(bytes) == Some(role),
+            Role::Server => turned && bytes.first().is_some_and(|kind| REPLY_TYPES.contains(kind)),
+        }
+    }
+
+    fn head(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Step {
+        let remaining = self.remaining[role as usize];
+        let unit = match role {
+            _ if remaining > 0 => value(head),
+            Role::Client => self.begin_command(head, calls),
+            Role::Server => self.begin_reply(head, calls),
+        };
+        unit.map_or_else(
+            |step| step,
+            |(length, nested)| {
+                self.remaining[role as usize] = remaining.saturating_sub(1).saturating_add(nested);
+                calls.add_bytes(role, length);
+                Step::Unit(length)
+            },
+        )
+    }
+
+    fn tail(&mut self, role: Role, calls: &mut Calls) {
+        if role == Role::Server && self.remaining[role as usize] == 0 && !self.pushing {
+            calls.finish_answer();
+        }
+    }
+
+    fn lose(&mut self, role: Role, packet_seen: bool, calls: &mut Calls) {
+        self.remaining[role as usize] = 0;
+        if role == Role::Server {
+            calls.lose_answers(packet_seen);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Recognises a protocol from the start of a packet, whatever its port.
+
+use crate::framer::Protocol;
+use crate::{Role, big_endian, http1, http2, mysql, postgres, redis, tls};
+
+pub(crate) enum Sniffed {
+    /// `sender` is `None` if the bytes could have come from either end.
+    Found {
+        protocol: Box<dyn Protocol>,
+        sender: Option<Role>,
+    },
+    /// This many bytes stand before the protocol proper.
+    Preamble(usize),
+    TooShort,
+    Unknown,
+}
+
+const PROXY_V2_SIGNATURE: &[u8] = b"\r\n\r\n\0\r\nQUIT\n";
+
+pub(crate) fn sniff(bytes: &[u8], missing: u32) -> Sniffed {
+    fn found<P: Protocol + Default + 'static>(sender: Option<Role>) -> Sniffed {
+        Sniffed::Found { protocol: Box::new(P::default()), sender }
+    }
+    let wire_bytes = bytes.len() + missing as usize;
+    if let Some(length) = proxy_header_bytes(bytes) {
+        Sniffed::Preamble(length)
+    } else if let Some(sender) = http1::sniff(bytes) {
+        found::<http1::Http1>(Some(sender))
+    } else if let Some(sender) = tls::sniff(bytes, wire_bytes) {
+        found::<tls::Tls>(sender)
+    } else if let Some(sender) = postgres::sniff(bytes, wire_bytes) {
+        found::<postgres::Postgres>(Some(sender))
+    } else if let Some(sender) = mysql::sniff(bytes, wire_bytes) {
+        found::<mysql::Mysql>(Some(sender))
+    } else if let Some(sender) = http2::sniff(bytes) {
+        found::<http2::Http2>(sender)
+    } else if let Some(sender) = redis::sniff(bytes) {
+        found::<redis::Redis>(Some(sender))
+    } else if missing == 0 && is_too_short(bytes) {
+        Sniffed::TooShort
+    } else {
+        Sniffed::Unknown
+    }
+}
+
+fn is_too_short(bytes: &[u8]) -> bool {
+    // The binary protocols need up to a frame's header to be known.
+    let short_binary = bytes.len() < 9 && !bytes.ends_with(b"\n");
+    short_binary || http2::PREFACE.starts_with(bytes) || http1::may_begin_request(bytes) || redis::may_begin(bytes)
+}
+
+/// The header that a load balancer sends first to pass on its client's address (HAProxy's PROXY protocol).
+fn proxy_header_bytes(bytes: &[u8]) -> Option<usize> {
+    if bytes.starts_with(b"PROXY ") {
+        return memchr::memchr(b'\n', bytes).map(|end| end + 1);
+    }
+    let length = 16 + big_endian(bytes.strip_prefix(PROXY_V2_SIGNATURE)?.get(2..4)?) as usize;
+    (length <= bytes.len()).then_some(length)
+}

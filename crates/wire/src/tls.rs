@@ -1,0 +1,174 @@
+//! TLS, which is never decrypted. Its record headers tell the handshake and the goodbyes from the calls.
+
+use crate::calls::{Calls, QUIET_NS, Stage};
+use crate::framer::{Head, Protocol, Step};
+use crate::turns::{Turns, give_up_as_multiplexed};
+use crate::{Role, UNDECIDED_NS_MAX, big_endian};
+
+const HEADER_BYTES: usize = 5;
+const RECORD_BYTES_MAX: usize = (1 << 14) + 2048;
+
+const CHANGE_CIPHER_SPEC: u8 = 20;
+const HANDSHAKE: u8 = 22;
+const APPLICATION_DATA: u8 = 23;
+
+/// TLS 1.3 disguises every record as application data, and adds its true type and a tag of 16 bytes.
+const OVERHEAD_BYTES: usize = 17;
+const ALERT_BYTES: usize = 2 + OVERHEAD_BYTES;
+const FINISHED_BYTES: [usize; 2] = [4 + 32 + OVERHEAD_BYTES, 4 + 48 + OVERHEAD_BYTES];
+/// Plain HTTP/2 messages with no room for any HTTP/1 message: a settings acknowledgement, a window update, a ping.
+const HTTP2_CONTROL_BYTES: [usize; 3] = [9, 13, 17];
+/// Of TLS 1.3, and of TLS 1.2 with GCM and with ChaCha20.
+const CIPHER_OVERHEADS: [usize; 3] = [OVERHEAD_BYTES, 24, 16];
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Phase {
+    Hello,
+    /// The client's next handshake record is the Finished of TLS 1.2.
+    CipherChanged,
+    /// The client's last flight of TLS 1.3 began at this time.
+    Finishing {
+        since_ns: i64,
+    },
+    /// The server of TLS 1.3 may send session tickets, which look like the first response.
+    Tickets {
+        first_bytes: Option<usize>,
+    },
+    #[default]
+    Talking,
+}
+
+#[derive(Default)]
+pub(crate) struct Tls {
+    phase: Phase,
+    offered_http2: bool,
+    /// The server's passing record, if it is part of a response: its length, and the pause that ends that response.
+    passing: Option<(u64, i64)>,
+    turns: Turns,
+}
+
+pub(crate) fn sniff(bytes: &[u8], wire_bytes: usize) -> Option<Option<Role>> {
+    let length = record_bytes(bytes)?;
+    if is_client_hello(bytes) {
+        return Some(Some(Role::Client));
+    }
+    let next_fits = bytes.get(length..).is_none_or(|next| record_bytes(next).is_some());
+    (bytes.starts_with(&[APPLICATION_DATA, 3, 3]) && (length == wire_bytes || next_fits)).then_some(None)
+}
+
+fn record_bytes(bytes: &[u8]) -> Option<usize> {
+    let [CHANGE_CIPHER_SPEC..=APPLICATION_DATA, 3, 0..=4, length @ ..] = bytes.first_chunk::<HEADER_BYTES>()? else {
+        return None;
+    };
+    Some(big_endian(length) as usize).filter(|length| *length <= RECORD_BYTES_MAX).map(|length| HEADER_BYTES + length)
+}
+
+fn is_client_hello(bytes: &[u8]) -> bool {
+    matches!(bytes, [HANDSHAKE, 3, _, _, _, 1, 0, ..])
+}
+
+/// Searches a hello for a protocol's name as ALPN lists it, after its length.
+fn lists(hello: &[u8], protocol: &[u8]) -> bool {
+    memchr::memmem::find(hello, protocol).is_some()
+}
+
+/// The whole ALPN extension of a hello that names HTTP/2 alone, and of one from gRPC's C core.
+const ONLY_HTTP2: [&[u8]; 2] = [b"\x00\x10\x00\x05\x00\x03\x02h2", b"\x08grpc-exp\x02h2"];
+
+impl Tls {
+    /// Whether a client's record belongs to a request.
+    fn client_record(&mut self, record: &[u8], body_bytes: usize, now_ns: i64) -> bool {
+        let finished = FINISHED_BYTES.contains(&body_bytes);
+        let (phase, is_request) = match (self.phase, record[0]) {
+            (Phase::Hello, CHANGE_CIPHER_SPEC) => (Phase::CipherChanged, false),
+            (_, HANDSHAKE) if is_client_hello(record) => (Phase::Hello, false),
+            (Phase::CipherChanged, HANDSHAKE) => (Phase::Talking, false),
+            (Phase::Finishing { since_ns }, APPLICATION_DATA) if since_ns != now_ns => {
+                (Phase::Tickets { first_bytes: None }, !finished)
+            }
+            (Phase::Hello | Phase::CipherChanged | Phase::Finishing { .. }, APPLICATION_DATA) => (
+                if finished { Phase::Tickets { first_bytes: None } } else { Phase::Finishing { since_ns: now_ns } },
+                false,
+            ),
+            (phase, kind) => (phase, kind == APPLICATION_DATA),
+        };
+        self.phase = phase;
+        is_request
+    }
+
+    /// If a server's record may belong to a response, the pause that ends that response.
+    fn server_record(&mut self, body_bytes: usize, calls: &mut Calls) -> Option<i64> {
+        match self.phase {
+            Phase::Talking => Some(QUIET_NS),
+            Phase::Tickets { first_bytes: None } => {
+                self.phase = Phase::Tickets { first_bytes: Some(body_bytes) };
+                (!calls.open.is_empty()).then_some(UNDECIDED_NS_MAX)
+            }
+            Phase::Tickets { first_bytes: Some(first_bytes) } => {
+                self.phase = Phase::Talking;
+                // OpenSSL sends two tickets of one size. The first was taken for a response, so that is undone.
+                if first_bytes != body_bytes || body_bytes > 2048 {
+                    return Some(QUIET_NS);
+                }
+                let call = calls.open.front_mut()?;
+                (call.stage, call.end_ns, call.resp_bytes) = (Stage::Asked, None, 0);
+                None
+            }
+            _ => None,
+        }
+    }
+
+    fn shows_http2(&mut self, record: &[u8], body_bytes: usize) -> bool {
+        if record[0] == HANDSHAKE {
+            self.offered_http2 |= lists(record, b"\x02h2\x08http/1.1");
+            return ONLY_HTTP2.iter().any(|list| lists(record, list));
+        }
+        let is_control = |overhead: &usize| HTTP2_CONTROL_BYTES.contains(&body_bytes.wrapping_sub(*overhead));
+        self.offered_http2 && record[0] == APPLICATION_DATA && CIPHER_OVERHEADS.iter().any(is_control)
+    }
+}
+
+impl Protocol for Tls {
+    fn resumes(&self, _role: Role, bytes: &[u8], _turned: bool) -> bool {
+        record_bytes(bytes).is_some()
+    }
+
+    fn head(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Step {
+        if head.bytes.len() < HEADER_BYTES {
+            return Step::NeedMore;
+        }
+        let Some(length) = record_bytes(head.bytes) else { return Step::Invalid };
+        if head.bytes[0] == HANDSHAKE && head.bytes.len() < length && !head.cut {
+            return Step::NeedMore;
+        }
+        let (record, body_bytes) = (&head.bytes[..length.min(head.bytes.len())], length - HEADER_BYTES);
+        let is_alert = body_bytes == ALERT_BYTES;
+        if self.shows_http2(record, body_bytes) {
+            give_up_as_multiplexed(calls);
+        } else if role == Role::Server {
+            let is_data = record[0] == APPLICATION_DATA && !is_alert;
+            let quiet_ns = if is_data { self.server_record(body_bytes, calls) } else { None };
+            self.passing = quiet_ns.map(|quiet_ns| (length as u64, quiet_ns));
+        } else if self.client_record(record, body_bytes, calls.now_ns) && !is_alert {
+            if calls.open.front().is_some_and(|call| call.is_settling()) {
+                self.phase = Phase::Talking;
+            }
+            self.turns.request("TLS".into(), head.at, length as u64, calls);
+        }
+        Step::Unit(length as u64)
+    }
+
+    fn tail(&mut self, role: Role, calls: &mut Calls) {
+        if let Some((bytes, quiet_ns)) = self.passing.take_if(|_| role == Role::Server) {
+            self.turns.response(bytes, quiet_ns, calls);
+        }
+    }
+
+    fn lose(&mut self, role: Role, packet_seen: bool, calls: &mut Calls) {
+        match role {
+            Role::Client if self.phase == Phase::CipherChanged => self.phase = Phase::Talking,
+            Role::Client => {}
+            Role::Server => calls.lose_answers(packet_seen),
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Calls from the turns alone: the client speaks, then the server, until the client speaks again or all is quiet.
+
+use reqpath_records::Name;
+
+use crate::calls::{Calls, Handover, QUIET_NS};
+use crate::{Chunk, Position, Role};
+
+/// Ends that take turns never talk over each other, but a TLS session ticket or a goodbye may cross a request.
+const CROSSINGS_MAX: u8 = 3;
+
+#[derive(Default)]
+pub(crate) struct Turns {
+    crossings: u8,
+}
+
+impl Turns {
+    pub fn request(&mut self, method: Name, at: Position, bytes: u64, calls: &mut Calls) {
+        if calls.open.front().is_none_or(|call| call.is_settling()) {
+            self.crossings += u8::from(calls.crossed);
+            if self.crossings >= CROSSINGS_MAX {
+                return give_up_as_multiplexed(calls);
+            }
+            calls.begin(method, at).opaque = true;
+        }
+        calls.add_bytes(Role::Client, bytes);
+    }
+
+    pub fn response(&mut self, bytes: u64, quiet_ns: i64, calls: &mut Calls) {
+        let Some(call) = calls.open.front_mut() else { return calls.count_unparsed(bytes) };
+        call.add_bytes(Role::Server, bytes);
+        call.settle(calls.now_ns, quiet_ns);
+    }
+}
+
+pub(crate) fn give_up_as_multiplexed(calls: &mut Calls) {
+    calls.findings.losses.multiplexed_connections += 1;
+    calls.handover = Some(Handover::Ignore);
+}
+
+/// Traffic that no parser knows. It gives calls only once it has been answered and is plainly not noise.
+#[derive(Default)]
+pub(crate) struct UnknownProtocol {
+    sampled_bytes: u32,
+    high_bytes: u32,
+    trusted: bool,
+    /// A request that awaits that proof, and its size.
+    unproven: Option<(Position, u64)>,
+    turns: Turns,
+}
+
+impl UnknownProtocol {
+    pub fn undecided_since_ns(&self) -> Option<i64> {
+        self.unproven.map(|(at, _)| at.time_ns)
+    }
+
+    pub fn feed(&mut self, role: Role, chunk: &Chunk, begins_turn: bool, calls: &mut Calls) {
+        let bytes = chunk.wire_bytes();
+        if !self.trusted {
+            self.sample(chunk.bytes);
+            match (role, self.unproven.take()) {
+                (Role::Client, _) if begins_turn => self.unproven = Some((chunk.start(), bytes)),
+                (Role::Client, unproven) => self.unproven = unproven.map(|(at, earlier)| (at, earlier + bytes)),
+                (Role::Server, Some((at, asked))) if self.is_structured() => {
+                    self.trusted = true;
+                    self.turns.request("TCP".into(), at, asked, calls);
+                }
+                (Role::Server, _) => {}
+            }
+        }
+        match role {
+            _ if !self.trusted => calls.count_unparsed(bytes),
+            Role::Client => self.turns.request("TCP".into(), chunk.start(), bytes, calls),
+            Role::Server => self.turns.response(bytes, QUIET_NS, calls),
+        }
+    }
+
+    fn sample(&mut self, bytes: &[u8]) {
+        if self.sampled_bytes < 4096 {
+            let sample = &bytes[..bytes.len().min(64)];
+            self.sampled_bytes += sample.len() as u32;
+            self.high_bytes += sample.iter().filter(|byte| !byte.is_ascii()).count() as u32;
+        }
+    }
+
+    /// Half of all random bytes have their top bit set, and few in text or in binary headers.
+    /// This asks for a shortfall of five standard deviations.
+    fn is_structured(&self) -> bool {
+        let shortfall = self.sampled_bytes.saturating_sub(2 * self.high_bytes);
+        shortfall > 0 && shortfall * shortfall >= 25 * self.sampled_bytes
+    }
+}
