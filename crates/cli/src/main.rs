@@ -1,5 +1,6 @@
 //! The `reqpath` command. Each subcommand has a file of its own, with its `Args` and a `run`.
 
+mod agent;
 mod export;
 mod remote;
 mod reconstruct;
@@ -24,6 +25,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Agent(agent::Args),
     /// Run a simulated service mesh, into files or into a cluster
     Sim(sim::Args),
     /// Ship a file of call records to a cluster in real time
@@ -37,6 +39,7 @@ enum Command {
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Agent(args) => agent::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Replay(args) => replay::run(args),
         Command::Reconstruct(args) => reconstruct::run(args),

@@ -1,0 +1,57 @@
+//! Turns packets, live or from a file, into batches of spans.
+//!
+//! A packet becomes a TCP segment (`packet`), joins its connection (`connection`, `reassembly`), and gives calls
+//! (the `reqpath-wire` crate). The `tracker` holds all connections and cuts the batches.
+
+mod connection;
+pub mod file;
+mod identity;
+#[cfg(target_os = "linux")]
+pub mod live;
+mod packet;
+mod reassembly;
+mod rules;
+mod tracker;
+
+use std::collections::BTreeMap;
+
+use reqpath_records::{Batch, CaptureGap, MILLISECOND_NS, Name};
+
+pub use rules::Rules;
+
+const BATCH_NS: i64 = 250 * MILLISECOND_NS;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub host: Name,
+    /// Only connections with one of these ports at either end are read. Empty means all.
+    pub ports: Vec<u16>,
+    pub rules: Rules,
+}
+
+impl Options {
+    pub fn new(host: Name) -> Self {
+        Options { host, ports: Vec::new(), rules: Rules::default() }
+    }
+}
+
+/// Amounts by reason, such as `unparsed_bytes`. A reason's name gives its unit.
+pub type Unseen = BTreeMap<&'static str, u64>;
+
+#[derive(Clone, Debug)]
+pub struct Report {
+    pub batch: Batch,
+    /// What never became spans since the previous report.
+    pub unseen: Unseen,
+    /// A time in which packets were dropped.
+    pub gap: Option<CaptureGap>,
+}
+
+impl Report {
+    pub fn add_unseen_to(&self, totals: &mut Unseen) {
+        for (reason, amount) in &self.unseen {
+            let total = totals.entry(reason).or_default();
+            *total = total.saturating_add(*amount);
+        }
+    }
+}

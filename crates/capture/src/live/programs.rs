@@ -1,0 +1,147 @@
+//! From a process to the instance that it is part of.
+//!
+//! A master and its workers share their listening socket, and nothing on the wire says which of them took a
+//! request. So the whole family is one instance.
+
+use std::collections::{HashMap, HashSet};
+use std::ffi::OsStr;
+use std::net::IpAddr;
+use std::path::Path;
+
+use procfs::net::TcpState;
+use procfs::process::{Process, StatFlags};
+use reqpath_records::{Instance, Name};
+
+use super::naming::Facts;
+use super::processes;
+use crate::Options;
+use crate::rules::Subject;
+
+/// Names are never freed, so later programs share one.
+const NAMES_MAX: usize = 16_384;
+const GENERATIONS_MAX: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Program {
+    Service(Instance),
+    /// An agent, a node or any other `reqpath` command.
+    Tracer,
+}
+
+pub(super) struct Programs {
+    options: Options,
+    by_pid: HashMap<i32, Program>,
+    /// The first process of each numbered instance. A restarted service takes its old number again.
+    slots: HashMap<Name, Vec<i32>>,
+    names: HashSet<Name>,
+}
+
+impl Programs {
+    pub fn new(options: &Options) -> Self {
+        Programs { options: options.clone(), by_pid: HashMap::new(), slots: HashMap::new(), names: HashSet::new() }
+    }
+
+    pub fn unknown(&self) -> Instance {
+        Instance::new(self.options.host, "unknown".into(), "unknown".into())
+    }
+
+    pub fn forget_unless(&mut self, lives: impl Fn(i32) -> bool) {
+        self.by_pid.retain(|pid, _| lives(*pid));
+    }
+
+    /// `addresses` are those of its network namespace. `None` if the process has gone.
+    pub fn of(&mut self, pid: i32, addresses: &[IpAddr], has_own_network: bool) -> Option<Program> {
+        if let Some(program) = self.by_pid.get(&pid) {
+            return Some(*program);
+        }
+        let founder = founder_of(Process::new(pid).ok()?);
+        let program = match self.by_pid.get(&founder.pid) {
+            Some(program) => *program,
+            None => self.identify(&founder, addresses, has_own_network)?,
+        };
+        self.by_pid.extend([(founder.pid, program), (pid, program)]);
+        Some(program)
+    }
+
+    fn identify(&mut self, process: &Process, addresses: &[IpAddr], has_own_network: bool) -> Option<Program> {
+        let mut facts = facts_of(process)?;
+        if facts.executable_name == "reqpath" || process.pid as u32 == std::process::id() {
+            return Some(Program::Tracer);
+        }
+        // A pod on the host's network has the host's name.
+        facts.hostname = facts.hostname.filter(|name| name.as_str() != gethostname::gethostname());
+        let listening_ports = if self.options.rules.use_ports() { listening_ports(process) } else { Vec::new() };
+        let command = facts.arguments.join(" ");
+        let subject =
+            Subject { addresses, listening_ports: &listening_ports, command: &command, cgroup: &facts.cgroup };
+        let service = self.options.rules.service(&subject).unwrap_or_else(|| self.name(&facts.service()));
+        let name = match facts.container().filter(|_| has_own_network) {
+            Some(container) => container.to_owned(),
+            None => format!("{service}-{}", self.slot(service, process.pid) + 1),
+        };
+        Some(Program::Service(Instance::new(self.options.host, service, self.name(&name))))
+    }
+
+    fn name(&mut self, text: &str) -> Name {
+        let name = if self.names.len() < NAMES_MAX { Some(Name::new(text)) } else { Name::existing(text) };
+        let name = name.unwrap_or_else(|| "other".into());
+        self.names.insert(name);
+        name
+    }
+
+    fn slot(&mut self, service: Name, pid: i32) -> usize {
+        let slots = self.slots.entry(service).or_default();
+        let is_free = |holder: &i32| !Path::new(&format!("/proc/{holder}/exe")).exists();
+        let index = slots.iter().position(|holder| *holder == pid).or_else(|| slots.iter().position(is_free));
+        let index = index.unwrap_or(slots.len());
+        slots.resize(slots.len().max(index + 1), pid);
+        slots[index] = pid;
+        index
+    }
+}
+
+/// The oldest ancestor that runs the same program: one that only forked, or started its own command line again.
+fn founder_of(mut process: Process) -> Process {
+    let same_parent = |child: &Process| {
+        let stat = child.stat().ok()?;
+        let parent = Process::new(stat.ppid).ok()?;
+        let only_forked = stat.flags & StatFlags::PF_FORKNOEXEC.bits() != 0;
+        let arguments =
+            |process: &Process| process.cmdline().ok().map(|line| line.into_iter().skip(1).collect::<Vec<_>>());
+        let is_same =
+            parent.exe().ok()? == child.exe().ok()? && (only_forked || arguments(&parent) == arguments(child));
+        is_same.then_some(parent)
+    };
+    for _ in 0..GENERATIONS_MAX {
+        let Some(parent) = same_parent(&process) else { break };
+        process = parent;
+    }
+    process
+}
+
+fn facts_of(process: &Process) -> Option<Facts> {
+    let stat = process.stat().ok()?;
+    let environment = process.environ().unwrap_or_default();
+    let variable = |name: &str| environment.get(OsStr::new(name)).and_then(|value| value.to_str()).map(str::to_owned);
+    let executable = process.exe().ok().and_then(|path| Some(path.file_name()?.to_str()?.replace(" (deleted)", "")));
+    // A script that is run by its own name, or a link to a program with many uses, is better known by that name.
+    let is_abridged = |executable: &String| executable.starts_with(&stat.comm) || stat.comm == "MainThread";
+    let cgroups = process.cgroups().map(|groups| groups.0).unwrap_or_default();
+    let parent = Process::new(stat.ppid).and_then(|parent| parent.stat());
+    Some(Facts {
+        executable_name: executable.filter(is_abridged).unwrap_or(stat.comm.clone()),
+        arguments: process.cmdline().unwrap_or_default(),
+        working_folder: process.cwd().unwrap_or_default(),
+        cgroup: cgroups.into_iter().map(|group| group.pathname).collect::<Vec<_>>().join("\n"),
+        started_by_systemd: parent.is_ok_and(|parent| parent.comm == "systemd"),
+        declared_name: variable("OTEL_SERVICE_NAME"),
+        hostname: variable("HOSTNAME"),
+    })
+}
+
+fn listening_ports(process: &Process) -> Vec<u16> {
+    let own: HashSet<_> = processes::socket_inodes(process.pid).collect();
+    let sockets = process.tcp().into_iter().chain(process.tcp6()).flatten();
+    let listeners = sockets.filter(|socket| socket.state == TcpState::Listen && own.contains(&socket.inode));
+    listeners.map(|socket| socket.local_address.port()).collect()
+}

@@ -1,0 +1,110 @@
+//! From a captured frame to its TCP segment.
+
+use etherparse::{IpNumber, LaxIpSlice, TcpSlice};
+use reqpath_records::Endpoint;
+
+const IPV6_HEADER_BYTES: usize = 40;
+
+/// What stands before the IP header (see tcpdump's list of link-layer header types).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Link {
+    Ethernet,
+    Cooked,
+    CookedV2,
+    Loopback,
+    Raw,
+}
+
+pub(crate) struct Packet<'a> {
+    pub link: Link,
+    pub bytes: &'a [u8],
+    /// How many bytes the snap length cut off.
+    pub cut_bytes: u32,
+    pub interface: u32,
+    pub time_ns: i64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Segment<'a> {
+    pub source: Endpoint,
+    pub destination: Endpoint,
+    pub seq: u32,
+    pub ack: Option<u32>,
+    pub syn: bool,
+    pub fin: bool,
+    pub reset: bool,
+    pub payload: &'a [u8],
+    /// How much more payload there was.
+    pub missing: u32,
+    pub interface: u32,
+    pub time_ns: i64,
+}
+
+impl Segment<'_> {
+    pub fn wire_bytes(&self) -> u32 {
+        (self.payload.len() as u32).saturating_add(self.missing)
+    }
+
+    pub fn opens(&self) -> bool {
+        self.syn && self.ack.is_none()
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Skipped {
+    NotTcp,
+    /// A fragment, or a packet whose headers are malformed or cut off.
+    Unreadable,
+}
+
+impl<'a> Packet<'a> {
+    pub fn segment(&self) -> Result<Segment<'a>, Skipped> {
+        let (ip_bytes, interface) = self.below_link().ok_or(Skipped::NotTcp)?;
+        let (ip, _) = LaxIpSlice::from_slice(ip_bytes).map_err(|_| Skipped::Unreadable)?;
+        let payload = ip.payload();
+        if payload.ip_number != IpNumber::TCP {
+            return Err(Skipped::NotTcp);
+        }
+        let tcp =
+            TcpSlice::from_slice(payload.payload).ok().filter(|_| !payload.fragmented).ok_or(Skipped::Unreadable)?;
+        let stated_bytes = match &ip {
+            LaxIpSlice::Ipv4(ip) => usize::from(ip.header().total_len()),
+            LaxIpSlice::Ipv6(ip) if ip.header().payload_length() == 0 => 0,
+            LaxIpSlice::Ipv6(ip) => IPV6_HEADER_BYTES + usize::from(ip.header().payload_length()),
+        };
+        // A segment that the network card will split may state no length.
+        let missing =
+            if stated_bytes == 0 { self.cut_bytes } else { stated_bytes.saturating_sub(ip_bytes.len()) as u32 };
+        Ok(Segment {
+            source: Endpoint::new(ip.source_addr(), tcp.source_port()),
+            destination: Endpoint::new(ip.destination_addr(), tcp.destination_port()),
+            seq: tcp.sequence_number(),
+            ack: tcp.ack().then(|| tcp.acknowledgment_number()),
+            syn: tcp.syn(),
+            fin: tcp.fin(),
+            reset: tcp.rst(),
+            payload: tcp.payload(),
+            missing: missing.min(1 << 24),
+            interface,
+            time_ns: self.time_ns,
+        })
+    }
+
+    /// The IP packet, and the best that the frame tells of its interface.
+    fn below_link(&self) -> Option<(&'a [u8], u32)> {
+        let bytes = self.bytes;
+        let word = |offset: usize| Some(u16::from_be_bytes(*bytes.get(offset..)?.first_chunk()?));
+        let (mut ether_type, mut offset, interface) = match self.link {
+            Link::Raw => return Some((bytes, self.interface)),
+            Link::Loopback => return Some((bytes.get(4..)?, self.interface)),
+            Link::Ethernet => (word(12)?, 14, self.interface),
+            // The first version names no interface, but its direction tells a forwarded packet's two copies apart.
+            Link::Cooked => (word(14)?, 16, word(0)?.into()),
+            Link::CookedV2 => (word(0)?, 20, u32::from(word(4)?) << 16 | u32::from(word(6)?)),
+        };
+        while matches!(ether_type, 0x8100 | 0x88a8 | 0x9100) {
+            (ether_type, offset) = (word(offset + 2)?, offset + 4);
+        }
+        matches!(ether_type, 0x0800 | 0x86dd).then_some((bytes.get(offset..)?, interface))
+    }
+}

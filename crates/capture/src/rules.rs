@@ -1,0 +1,97 @@
+//! The user's own names for services and routes, from a TOML file.
+
+use std::net::IpAddr;
+use std::path::Path;
+
+use reqpath_records::files::FileError;
+use reqpath_records::{NAME_BYTES_MAX, Name};
+use serde::Deserialize;
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rules {
+    #[serde(default)]
+    routes: Vec<Route>,
+    #[serde(default, rename = "service")]
+    services: Vec<toml::Spanned<ServiceRule>>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "String")]
+struct Route(String);
+
+impl TryFrom<String> for Route {
+    type Error = String;
+
+    fn try_from(route: String) -> Result<Self, String> {
+        let is_valid = route.starts_with('/') && route.len() <= NAME_BYTES_MAX / 2;
+        is_valid
+            .then_some(Route(route))
+            .ok_or(format!("a route must begin with / and fit in {} bytes", NAME_BYTES_MAX / 2))
+    }
+}
+
+/// It applies if all of its conditions hold.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ServiceRule {
+    name: Name,
+    address: Option<IpAddr>,
+    port: Option<u16>,
+    command: Option<String>,
+    cgroup: Option<String>,
+}
+
+/// What is known of a process, a container, or an address in a file.
+#[derive(Default)]
+pub(crate) struct Subject<'a> {
+    pub addresses: &'a [IpAddr],
+    pub listening_ports: &'a [u16],
+    pub command: &'a str,
+    pub cgroup: &'a str,
+}
+
+impl Rules {
+    pub fn read(path: &Path) -> Result<Rules, FileError> {
+        let text = std::fs::read_to_string(path).map_err(|cause| FileError::new(path, None, cause))?;
+        let line_at = |offset: usize| text.bytes().take(offset).filter(|byte| *byte == b'\n').count() as u64 + 1;
+        let rules: Rules = toml::from_str(&text)
+            .map_err(|cause| FileError::new(path, cause.span().map(|span| line_at(span.start)), cause.message()))?;
+        match rules.services.iter().find(|rule| !rule.get_ref().is_complete()) {
+            Some(rule) => {
+                let cause = "a service needs a name and at least one of address, port, command and cgroup";
+                Err(FileError::new(path, Some(line_at(rule.span().start)), cause))
+            }
+            None => Ok(rules),
+        }
+    }
+
+    pub(crate) fn routes(&self) -> Vec<String> {
+        self.routes.iter().map(|route| route.0.clone()).collect()
+    }
+
+    #[cfg(target_os = "linux")]
+    pub(crate) fn use_ports(&self) -> bool {
+        self.services.iter().any(|rule| rule.get_ref().port.is_some())
+    }
+
+    /// The name from the first rule that applies.
+    pub(crate) fn service(&self, subject: &Subject) -> Option<Name> {
+        self.services.iter().map(toml::Spanned::get_ref).find(|rule| rule.applies_to(subject)).map(|rule| rule.name)
+    }
+}
+
+impl ServiceRule {
+    fn is_complete(&self) -> bool {
+        let has_condition =
+            self.address.is_some() || self.port.is_some() || self.command.is_some() || self.cgroup.is_some();
+        has_condition && !self.name.as_str().is_empty()
+    }
+
+    fn applies_to(&self, subject: &Subject) -> bool {
+        self.address.is_none_or(|address| subject.addresses.contains(&address.to_canonical()))
+            && self.port.is_none_or(|port| subject.listening_ports.contains(&port))
+            && self.command.as_ref().is_none_or(|text| subject.command.contains(text))
+            && self.cgroup.as_ref().is_none_or(|text| subject.cgroup.contains(text))
+    }
+}

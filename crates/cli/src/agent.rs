@@ -1,0 +1,227 @@
+//! `reqpath agent`: packets in, from this host or from a file; spans out, to a cluster or to a file.
+
+use std::io::Write;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use reqpath_agent::{HostClock, HttpTransport, Shipper, ShipperConfig, Urls, http_client};
+use reqpath_capture::{Options, Report, Rules, Unseen, file};
+use reqpath_platform::LocalDisk;
+use reqpath_records::files::{self, FileError};
+use reqpath_records::{NAME_BYTES_MAX, Name, Record};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+
+/// While this many reports wait for a slow disk, packets wait in the kernel's ring, which counts what it drops.
+const WAITING_REPORTS_MAX: usize = 2;
+/// How long a stopping agent waits for the cluster before it leaves the rest in the spool.
+const FAREWELL: Duration = Duration::from_secs(5);
+
+/// Watch this host's traffic, or read a capture file, and report each call
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("destination").required(true))]
+pub struct Args {
+    /// Ship to these nodes: HTTP addresses, separated by commas
+    #[arg(long, value_name = "URLS", group = "destination")]
+    to: Option<Urls>,
+    /// Write call records to this file instead
+    #[arg(long, value_name = "SPANS", group = "destination")]
+    out: Option<PathBuf>,
+    /// Read this pcap or pcapng file instead of live traffic
+    #[arg(long, value_name = "FILE")]
+    pcap: Option<PathBuf>,
+    /// This host's name, unique in the cluster [default: the machine's name, or the file's]
+    #[arg(long, env = "REQPATH_HOST")]
+    host: Option<String>,
+    /// A TOML file that names services and routes
+    #[arg(long, value_name = "FILE")]
+    rules: Option<PathBuf>,
+    /// Read only connections with one of these ports at either end
+    #[arg(long = "port", value_name = "PORTS", value_delimiter = ',')]
+    ports: Vec<u16>,
+    /// Watch only these interfaces
+    #[arg(long = "interface", value_name = "NAMES", value_delimiter = ',', conflicts_with = "pcap")]
+    interfaces: Vec<String>,
+    /// Watch this network namespace, by name or path, and ship from the agent's own
+    #[arg(long, value_name = "NAMESPACE", conflicts_with = "pcap")]
+    netns: Option<PathBuf>,
+    /// Make spans only for these addresses of the file, such as those of the host that recorded it
+    #[arg(long, value_name = "ADDRESSES", value_delimiter = ',', requires = "pcap")]
+    local: Vec<IpAddr>,
+    /// Where batches wait until the cluster has them [default: reqpath-data/agent-HOST]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["pcap", "out"])]
+    spool: Option<PathBuf>,
+    /// The spool's size. When it is full, new spans are dropped and counted
+    #[arg(long, value_name = "MIB", default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..))]
+    spool_mib: u32,
+}
+
+type Sink<'a> = &'a mut dyn FnMut(Report) -> Result<()>;
+
+/// Runs on a thread of its own until the flag is set or its input ends.
+type Source = Box<dyn FnOnce(&AtomicBool, Sink) -> Result<()> + Send>;
+
+pub fn run(args: Args) -> Result<()> {
+    let rules = args.rules.as_deref().map(Rules::read).transpose()?.unwrap_or_default();
+    let options = Options { host: args.host_name()?, ports: args.ports.clone(), rules };
+    let host = options.host;
+    let (source, clock) = match args.pcap.clone() {
+        Some(path) => (file_source(path, options, args.local.clone()), None),
+        None => live_source(options, &args).map(|(source, clock)| (source, Some(clock)))?,
+    };
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let mut reports = Reports::start(source)?;
+        match (&args.out, args.to.clone()) {
+            (Some(path), _) => write(&mut reports, path, args.pcap.as_deref()).await,
+            (None, urls) => {
+                let shipper = start_shipper(&args, host, urls.expect("clap asks for one of the two"), clock).await?;
+                ship(&mut reports, &shipper, args.pcap.is_none()).await
+            }
+        }
+    })
+}
+
+impl Args {
+    fn host_name(&self) -> Result<Name> {
+        let last_part = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let machine = || gethostname::gethostname().to_string_lossy().into_owned();
+        let name = match (&self.host, &self.pcap, &self.netns) {
+            (Some(host), _, _) => host.clone(),
+            (None, Some(path), _) => last_part(path),
+            (None, None, Some(namespace)) => format!("{}-{}", machine(), last_part(namespace)),
+            (None, None, None) => machine(),
+        };
+        ensure!((1..=NAME_BYTES_MAX).contains(&name.len()), "--host must be 1 to {NAME_BYTES_MAX} bytes long");
+        Ok(Name::new(&name))
+    }
+}
+
+fn file_source(path: PathBuf, options: Options, local: Vec<IpAddr>) -> Source {
+    Box::new(move |stop, sink| file::read(&path, &options, &local, stop, sink))
+}
+
+#[cfg(target_os = "linux")]
+fn live_source(options: Options, args: &Args) -> Result<(Source, HostClock)> {
+    use reqpath_capture::live::{Capture, Scope, SteadyClock};
+    let clock = SteadyClock::start();
+    let scope = Scope { namespace: args.netns.clone(), interfaces: args.interfaces.clone() };
+    let source: Source = Box::new(move |stop, sink| {
+        let capture = Capture::open(&options, &scope, clock)?;
+        eprintln!("reqpath: capturing as host {}", options.host);
+        capture.run(stop, sink)
+    });
+    Ok((source, Arc::new(move || clock.now_ns())))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn live_source(_: Options, _: &Args) -> Result<(Source, HostClock)> {
+    bail!("live capture needs Linux; record with tcpdump and pass --pcap")
+}
+
+/// A running source. A signal tells it to stop.
+struct Reports {
+    received: mpsc::Receiver<Result<Report>>,
+    signalled: tokio::sync::watch::Receiver<()>,
+    ended: bool,
+    spans: u64,
+    unseen: Unseen,
+}
+
+impl Reports {
+    fn start(source: Source) -> Result<Self> {
+        let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let (sender, received) = mpsc::channel(WAITING_REPORTS_MAX);
+        let (tell, signalled) = tokio::sync::watch::channel(());
+        let stop = Arc::new(AtomicBool::new(false));
+        let stopping = stop.clone();
+        tokio::spawn(async move {
+            loop {
+                tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+                stop.store(true, Ordering::Relaxed);
+                tell.send_replace(());
+            }
+        });
+        std::thread::Builder::new().name("capture".into()).spawn(move || {
+            let mut send = |report| sender.blocking_send(Ok(report)).map_err(|_| anyhow!("the agent is stopping"));
+            if let Err(cause) = source(&stopping, &mut send) {
+                drop(sender.blocking_send(Err(cause)));
+            }
+        })?;
+        Ok(Reports { received, signalled, ended: false, spans: 0, unseen: Unseen::new() })
+    }
+
+    async fn next(&mut self) -> Result<Option<Report>> {
+        if self.ended {
+            let losses: String = self.unseen.iter().map(|(reason, amount)| format!(", {amount} {reason}")).collect();
+            eprintln!("reqpath: {} spans{losses}", self.spans);
+            return Ok(None);
+        }
+        let report = self.received.recv().await.context("the capture thread has died")??;
+        self.ended = report.batch.last;
+        self.spans += report.batch.spans.len() as u64;
+        report.add_unseen_to(&mut self.unseen);
+        Ok(Some(report))
+    }
+}
+
+async fn write(reports: &mut Reports, path: &Path, input: Option<&Path>) -> Result<()> {
+    let is_input = |input: &Path| path.canonicalize().is_ok_and(|path| input.canonicalize().is_ok_and(|it| it == path));
+    ensure!(!input.is_some_and(is_input), "{} is both the input and the output", path.display());
+    // A source that cannot start leaves an earlier output alone.
+    let mut next = reports.next().await?;
+    let mut output = files::create(path)?;
+    while let Some(report) = next {
+        let written = report.batch.spans.iter().try_for_each(|&span| {
+            serde_json::to_writer(&mut output, &Record { span, shipped_ns: None })?;
+            output.write_all(b"\n")
+        });
+        written.and_then(|()| output.flush()).map_err(|cause| FileError::new(path, None, cause))?;
+        next = reports.next().await?;
+    }
+    Ok(())
+}
+
+/// A live source brings its own clock, and needs a spool on disk as it cannot be read again.
+async fn start_shipper(args: &Args, host: Name, urls: Urls, live_clock: Option<HostClock>) -> Result<Shipper> {
+    let mut config =
+        ShipperConfig { spool_bytes_max: u64::from(args.spool_mib) << 20, ..ShipperConfig::new(host, urls) };
+    if let Some(clock) = live_clock {
+        let default = || Path::new("reqpath-data").join(format!("agent-{host}").replace('/', "-"));
+        let disk = LocalDisk::open(args.spool.clone().unwrap_or_else(default));
+        config.disk =
+            Some(Arc::new(disk.context("cannot open the spool (each agent needs its own --host and --spool)")?));
+        config.clock = clock;
+    }
+    Ok(Shipper::start(config, Arc::new(HttpTransport(http_client()?))).await?)
+}
+
+async fn ship(reports: &mut Reports, shipper: &Shipper, is_live: bool) -> Result<()> {
+    let mut signalled = reports.signalled.clone();
+    let all_shipped = async {
+        while let Some(Report { batch, unseen, gap }) = reports.next().await? {
+            unseen.into_iter().for_each(|(reason, amount)| shipper.count_unseen(reason, amount));
+            gap.into_iter().for_each(|gap| shipper.note_gap(gap));
+            if is_live { shipper.ship(batch).await } else { shipper.ship_waiting(batch).await }
+        }
+        shipper.finish().await;
+        Ok(())
+    };
+    let out_of_patience = async {
+        drop(signalled.changed().await);
+        tokio::time::sleep(FAREWELL).await;
+    };
+    tokio::select! {
+        result = all_shipped => return result,
+        () = out_of_patience => {}
+    }
+    let left = shipper.status().report.in_flight;
+    if !is_live {
+        bail!("stopped with {left} spans not acknowledged");
+    }
+    eprintln!("reqpath: {left} spans stay in the spool until the next start");
+    Ok(())
+}
