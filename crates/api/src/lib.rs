@@ -3,6 +3,7 @@
 mod assets;
 mod client;
 mod health;
+mod jaeger;
 mod metrics;
 mod problem;
 mod sources;
@@ -37,6 +38,7 @@ fn routes(sources: Sources) -> Router {
     let sources = Arc::new(sources);
     Router::new()
         .merge(v1::routes())
+        .merge(jaeger::routes())
         .merge(metrics::routes())
         .route_layer(axum::middleware::from_fn_with_state(sources.clone(), metrics::time_request))
         .merge(assets::routes())

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use super::{Coverage, Place, Selection};
 use crate::problem::{Answer, Problem, Query};
-use crate::sources::Shared;
+use crate::sources::{Shared, Sources};
 use crate::{Length, Period};
 
 const USUAL_PERIOD: Length = Length(15 * 60 * SECOND_NS);
@@ -79,16 +79,22 @@ impl From<reqpath_store::TraceSummary> for TraceSummary {
 #[utoipa::path(get, path = "/api/v1/traces", params(Selection),
     responses((status = OK, body = Found), (status = "default", body = Problem)))]
 pub(super) async fn search(State(sources): Shared, Query(selection): Query<Selection>) -> Answer<Found> {
-    let pulse = sources.pulse().await?;
-    let period = Period::asked(selection.since, selection.until, USUAL_PERIOD, pulse.now_ns)?;
-    let asked = selection.filter(pulse.now_ns)?;
-    let filter = Filter { from_ns: asked.from_ns.or(Some(period.since_ns())), ..asked };
-    let search = Search { filter, limit: selection.limit.unwrap_or(USUAL_LIMIT), after: selection.cursor()? };
-    let answer = sources.traces.search(&search).await?;
-    Ok(Json(Found {
-        period,
-        traces: answer.traces.into_iter().map(Into::into).collect(),
-        next: answer.next.map(String::from),
-        coverage: pulse.coverage(period, answer.partial.as_ref()),
-    }))
+    sources.search(&selection).await.map(Json)
+}
+
+impl Sources {
+    pub(crate) async fn search(&self, selection: &Selection) -> Result<Found, Problem> {
+        let pulse = self.pulse().await?;
+        let period = Period::asked(selection.since, selection.until, USUAL_PERIOD, pulse.now_ns)?;
+        let asked = selection.filter(pulse.now_ns)?;
+        let filter = Filter { from_ns: asked.from_ns.or(Some(period.since_ns())), ..asked };
+        let search = Search { filter, limit: selection.limit.unwrap_or(USUAL_LIMIT), after: selection.cursor()? };
+        let answer = self.traces.search(&search).await?;
+        Ok(Found {
+            period,
+            traces: answer.traces.into_iter().map(Into::into).collect(),
+            next: answer.next.map(String::from),
+            coverage: pulse.coverage(period, answer.partial.as_ref()),
+        })
+    }
 }

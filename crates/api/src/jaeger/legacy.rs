@@ -1,0 +1,208 @@
+//! The routes and the trace format that Jaeger served until August 2026.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use reqpath_otlp::proto::common::v1::KeyValue;
+use reqpath_otlp::proto::common::v1::any_value::Value as Attribute;
+use reqpath_otlp::{resource_attributes, span_id};
+use reqpath_records::{Instance, Kind, MILLISECOND_NS, Name, SpanId, Trace, TraceId};
+use reqpath_store::RollupQuery;
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::{Parameters, trace_id};
+use crate::Moment;
+use crate::problem::{Path, Problem, Query};
+use crate::sources::{Shared, Sources};
+
+const USUAL_LOOKBACK_MS: i64 = 24 * 3_600_000;
+
+pub(super) fn routes() -> Router<Arc<Sources>> {
+    Router::new()
+        .route("/api/services", get(async |State(sources): Shared| reply(sources.service_names().await)))
+        .route("/api/services/{service}/operations", get(operations))
+        .route("/api/traces", get(async |State(sources): Shared, Query(asked)| reply(search(&sources, asked).await)))
+        .route("/api/traces/{id}", get(trace))
+        .route(
+            "/api/dependencies",
+            get(async |State(sources): Shared, Query(asked)| reply(dependencies(&sources, asked).await)),
+        )
+}
+
+fn reply(answer: Result<impl Serialize, Problem>) -> Response {
+    match answer {
+        Ok(data) => Json(BTreeMap::from([("data", data)])).into_response(),
+        Err(Problem { status, error }) => {
+            (status, Json(json!({ "data": null, "errors": [{ "code": status.as_u16(), "msg": error }] })))
+                .into_response()
+        }
+    }
+}
+
+async fn operations(State(sources): Shared, Path(service): Path<String>) -> Response {
+    reply(sources.method_names(Some(&service)).await)
+}
+
+async fn trace(State(sources): Shared, Path(id): Path<String>) -> Response {
+    reply(async { Ok([JaegerTrace::of(&sources.trace(trace_id(&id)?).await?, &[])]) }.await)
+}
+
+async fn search(sources: &Sources, parameters: Parameters) -> Result<Vec<JaegerTrace>, Problem> {
+    // Jaeger UI's comparison asks for several traces by id.
+    let ids = parameters.all(&["traceid"]).map(trace_id).collect::<Result<Vec<_>, _>>()?;
+    let (traces, partial_because) = if ids.is_empty() {
+        super::search(sources, &parameters).await?
+    } else {
+        (sources.traces.traces(&ids).await?, Vec::new())
+    };
+    Ok(traces.iter().map(|trace| JaegerTrace::of(trace, &partial_because)).collect())
+}
+
+async fn dependencies(sources: &Sources, parameters: Parameters) -> Result<Vec<Value>, Problem> {
+    let now_ns = sources.pulse().await?.now_ns;
+    let until_ns = parameters.get::<Moment>(&["endts"])?.map_or(now_ns, |end| end.unix_ns(now_ns));
+    let lookback_ns = parameters.get(&["lookback"])?.unwrap_or(USUAL_LOOKBACK_MS).saturating_mul(MILLISECOND_NS);
+    let query = RollupQuery {
+        from_ns: until_ns.saturating_sub(lookback_ns).max(0),
+        until_ns,
+        operations: true,
+        ..RollupQuery::default()
+    };
+    let edges = sources.traces.rollup(&query).await?.edges.into_iter();
+    Ok(edges
+        .filter_map(|edge| {
+            Some(json!({ "parent": edge.caller, "child": edge.callee?, "callCount": edge.steps[0].count }))
+        })
+        .collect())
+}
+
+#[derive(Serialize)]
+struct JaegerTrace {
+    #[serde(rename = "traceID")]
+    trace_id: TraceId,
+    spans: Vec<JaegerSpan>,
+    processes: BTreeMap<String, Process>,
+    warnings: Vec<String>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct JaegerSpan {
+    #[serde(flatten)]
+    ids: Ids,
+    operation_name: Name,
+    references: Vec<Reference>,
+    /// In microseconds, like `duration`.
+    start_time: u64,
+    duration: u64,
+    tags: Vec<Tag>,
+    logs: [(); 0],
+    #[serde(rename = "processID")]
+    process_id: String,
+    warnings: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Ids {
+    #[serde(rename = "traceID")]
+    trace: TraceId,
+    #[serde(rename = "spanID")]
+    span: SpanId,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Reference {
+    ref_type: &'static str,
+    #[serde(flatten)]
+    ids: Ids,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Process {
+    service_name: Name,
+    tags: Vec<Tag>,
+}
+
+#[derive(Serialize)]
+struct Tag {
+    key: String,
+    #[serde(flatten)]
+    value: TagValue,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", content = "value", rename_all = "lowercase")]
+enum TagValue {
+    String(String),
+    Int64(i64),
+    Bool(bool),
+}
+
+fn tags(attributes: Vec<KeyValue>) -> Vec<Tag> {
+    let tag = |KeyValue { key, value, .. }| match value?.value? {
+        Attribute::StringValue(text) => Some(Tag { key, value: TagValue::String(text) }),
+        Attribute::IntValue(number) => Some(Tag { key, value: TagValue::Int64(number) }),
+        _ => None,
+    };
+    attributes.into_iter().filter_map(tag).collect()
+}
+
+fn process_id(instance: Instance) -> String {
+    format!("p{:x}", instance.stable_hash())
+}
+
+impl JaegerTrace {
+    fn of(trace: &Trace, search_partial_because: &[String]) -> Self {
+        let mut processes = BTreeMap::new();
+        for instance in trace.spans.iter().map(|placed| placed.span.instance) {
+            let process = || Process { service_name: instance.service(), tags: tags(resource_attributes(instance)) };
+            processes.entry(process_id(instance)).or_insert_with(process);
+        }
+        JaegerTrace {
+            trace_id: trace.id,
+            spans: (0..trace.spans.len()).map(|index| JaegerSpan::of(trace, index)).collect(),
+            processes,
+            warnings: search_partial_because
+                .iter()
+                .map(|cause| format!("The search may be partial: {cause}"))
+                .collect(),
+        }
+    }
+}
+
+impl JaegerSpan {
+    fn of(trace: &Trace, index: usize) -> Self {
+        let placed = &trace.spans[index];
+        let ids = |index: usize| Ids { trace: trace.id, span: span_id(trace.spans[index].span.id) };
+        let otlp = reqpath_otlp::span(trace, index);
+        let mut tags = tags(otlp.attributes);
+        let kind = if placed.span.kind == Kind::Server { "server" } else { "client" };
+        tags.push(Tag { key: "span.kind".into(), value: TagValue::String(kind.into()) });
+        tags.extend(placed.span.failed().then(|| Tag { key: "error".into(), value: TagValue::Bool(true) }));
+        // Both ends are rounded, and not the duration, so that a child stays inside its parent.
+        let [start_us, end_us] = [otlp.start_time_unix_nano, otlp.end_time_unix_nano].map(|ns| ns / 1000);
+        let missing = trace.reasons.iter().filter(|_| index == 0);
+        JaegerSpan {
+            ids: ids(index),
+            operation_name: placed.span.method,
+            references: placed
+                .parent
+                .iter()
+                .map(|&parent| Reference { ref_type: "CHILD_OF", ids: ids(parent as usize) })
+                .collect(),
+            start_time: start_us,
+            duration: end_us.saturating_sub(start_us),
+            tags,
+            logs: [],
+            process_id: process_id(placed.span.instance),
+            warnings: missing.map(|reason| format!("This trace is incomplete: {reason}")).collect(),
+        }
+    }
+}

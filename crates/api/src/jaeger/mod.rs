@@ -1,0 +1,43 @@
+//! Jaeger's query API in both its generations, since Grafana needs the old one and Jaeger UI a mix of the two.
+
+mod legacy;
+mod parameters;
+mod v3;
+
+use std::sync::Arc;
+
+use axum::Router;
+use reqpath_records::{Trace, TraceId};
+
+use crate::problem::Problem;
+use crate::sources::Sources;
+use parameters::Parameters;
+
+/// A search answers with whole traces, so it stops at the one that reaches this many spans.
+const SEARCH_SPANS_MAX: u64 = 200_000;
+
+pub(crate) fn routes() -> Router<Arc<Sources>> {
+    legacy::routes().merge(v3::routes())
+}
+
+/// Jaeger's clients drop an id's leading zeros.
+fn trace_id(text: &str) -> Result<TraceId, Problem> {
+    format!("{text:0>32}").parse().map_err(|_| Problem::invalid(format!("{text:?} is not a trace id")))
+}
+
+/// The newest traces that match, and why some may be missing.
+async fn search(sources: &Sources, parameters: &Parameters) -> Result<(Vec<Trace>, Vec<String>), Problem> {
+    let found = sources.search(&parameters.selection()?).await?;
+    let mut spans = 0;
+    let fitting = found.traces.iter().take_while(|trace| {
+        let has_room = spans < SEARCH_SPANS_MAX;
+        spans += u64::from(trace.spans);
+        has_room
+    });
+    let ids: Vec<_> = fitting.map(|trace| trace.id).collect();
+    let mut partial_because = found.coverage.partial_because;
+    if ids.len() < found.traces.len() {
+        partial_because.push(format!("the answer was cut at {SEARCH_SPANS_MAX} spans"));
+    }
+    Ok((sources.traces.traces(&ids).await?, partial_because))
+}

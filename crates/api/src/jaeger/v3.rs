@@ -1,0 +1,100 @@
+//! The routes under `/api/v3`, whose traces are OTLP in JSON.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use reqpath_otlp::proto::trace::v1::TracesData;
+use reqpath_otlp::{resource_spans, spans_of};
+use reqpath_records::{Name, Trace};
+use serde_json::{Value, json};
+
+use super::{Parameters, search, trace_id};
+use crate::problem::{Path, Problem, Query};
+use crate::sources::{Shared, Sources};
+
+struct V3Problem(Problem);
+
+impl From<Problem> for V3Problem {
+    fn from(problem: Problem) -> Self {
+        V3Problem(problem)
+    }
+}
+
+impl IntoResponse for V3Problem {
+    fn into_response(self) -> Response {
+        let Problem { status, error } = self.0;
+        (status, Json(json!({ "error": { "httpCode": status.as_u16(), "message": error } }))).into_response()
+    }
+}
+
+type Answer<T = Value> = Result<Json<T>, V3Problem>;
+type Otlp = BTreeMap<&'static str, TracesData>;
+
+pub(super) fn routes() -> Router<Arc<Sources>> {
+    Router::new()
+        .route("/api/v3/services", get(services))
+        .route("/api/v3/operations", get(operations))
+        .route("/api/v3/trace-summaries", get(summaries))
+        .route("/api/v3/traces", get(traces))
+        .route("/api/v3/traces/{id}", get(trace))
+}
+
+async fn services(State(sources): Shared) -> Answer {
+    Ok(Json(json!({ "services": sources.service_names().await? })))
+}
+
+async fn operations(State(sources): Shared, Query(parameters): Query<Parameters>) -> Answer {
+    let kind = parameters.get::<String>(&["spankind"])?.map(|kind| kind.to_lowercase());
+    let operations = sources.operations(parameters.all(&["service"]).next()).await?.into_iter();
+    let operations = operations.map(|operation| json!({ "name": operation.method, "spanKind": operation.kind }));
+    let of_kind = operations.filter(|operation| kind.as_ref().is_none_or(|kind| operation["spanKind"] == *kind));
+    Ok(Json(json!({ "operations": of_kind.collect::<Vec<_>>() })))
+}
+
+async fn summaries(State(sources): Shared, Query(parameters): Query<Parameters>) -> Answer {
+    let (traces, _) = search(&sources, &parameters).await?;
+    Ok(Json(json!({ "summaries": traces.iter().map(summary).collect::<Vec<_>>() })))
+}
+
+async fn traces(State(sources): Shared, Query(parameters): Query<Parameters>) -> Answer<Otlp> {
+    let (traces, _) = search(&sources, &parameters).await?;
+    if traces.is_empty() {
+        return Err(Problem::not_found("No traces found").into());
+    }
+    Ok(otlp(&traces))
+}
+
+async fn trace(State(sources): Shared, Path(id): Path<String>) -> Answer<Otlp> {
+    Ok(otlp(&[sources.trace(trace_id(&id)?).await?]))
+}
+
+fn otlp(traces: &[Trace]) -> Json<Otlp> {
+    Json(BTreeMap::from([("result", TracesData { resource_spans: resource_spans(spans_of(traces)) })]))
+}
+
+fn summary(trace: &Trace) -> Value {
+    let mut services = BTreeMap::<Name, (u64, u64)>::new();
+    for placed in &trace.spans {
+        let (spans, errors) = services.entry(placed.span.instance.service()).or_default();
+        *spans += 1;
+        *errors += u64::from(placed.span.failed());
+    }
+    let root = trace.root();
+    let end_ns = trace.spans.iter().fold(root.start_ns, |end_ns, placed| end_ns.max(placed.last_ns()));
+    let service = |(name, (spans, errors))| json!({ "name": name, "spanCount": spans, "errorSpanCount": errors });
+    json!({
+        "traceId": trace.id,
+        "rootServiceName": root.span.instance.service(),
+        "rootOperationName": root.span.method,
+        "minStartTimeUnixNano": root.start_ns.to_string(),
+        "maxEndTimeUnixNano": end_ns.to_string(),
+        "spanCount": trace.spans.len(),
+        "errorSpanCount": services.values().map(|(_, errors)| errors).sum::<u64>(),
+        "orphanSpanCount": 0,
+        "services": services.into_iter().map(service).collect::<Vec<_>>(),
+    })
+}

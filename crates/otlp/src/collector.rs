@@ -1,0 +1,134 @@
+//! Delivery, by OTLP's rules for what may be sent again.
+
+use std::time::Duration;
+
+use backon::{BackoffBuilder, ExponentialBuilder};
+use futures::{StreamExt, TryStreamExt, stream};
+use opentelemetry_proto::tonic::collector::trace::v1::{ExportTraceServiceRequest, ExportTraceServiceResponse};
+use reqpath_records::Trace;
+use reqwest::Url;
+use reqwest::header::HeaderMap;
+use tokio::time::{Instant, sleep};
+
+use crate::grpc::GrpcTransport;
+use crate::http::HttpTransport;
+use crate::{resource_spans, spans_of};
+
+pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(30);
+const BATCHES_AT_ONCE: usize = 4;
+const FIRST_PAUSE: Duration = Duration::from_millis(200);
+const PAUSE_MAX: Duration = Duration::from_secs(15);
+/// However long a collector asks us to stay away.
+const ASKED_PAUSE_MAX: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    Http,
+    Grpc,
+}
+
+pub struct Settings {
+    /// For HTTP, `/v1/traces` is added if it has no path.
+    pub url: Url,
+    pub protocol: Protocol,
+    pub headers: HeaderMap,
+    pub batch_spans: usize,
+    /// How long one batch is tried for; `None` is for ever.
+    pub patience: Option<Duration>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CollectorError {
+    #[error("the collector cannot be used: {0}")]
+    Unusable(String),
+    #[error("the collector stayed unavailable: {0}")]
+    Unavailable(String),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Delivery {
+    pub accepted_spans: u64,
+    /// Refused for good, and so lost to the collector.
+    pub rejected_spans: u64,
+}
+
+pub(crate) enum Failure {
+    /// The same batch may be taken later.
+    Passing { cause: String, asked_pause: Option<Duration> },
+    /// This batch will never be taken.
+    Rejected(String),
+    /// No batch will be taken until the address or the credentials are put right, so none may be given up.
+    Unusable(String),
+}
+
+enum Transport {
+    Http(HttpTransport),
+    Grpc(GrpcTransport),
+}
+
+pub struct Collector {
+    transport: Transport,
+    batch_spans: usize,
+    patience: Option<Duration>,
+}
+
+impl Collector {
+    pub fn new(Settings { url, protocol, headers, batch_spans, patience }: Settings) -> Result<Self, CollectorError> {
+        if !matches!(url.scheme(), "http" | "https") {
+            return Err(CollectorError::Unusable("its address must begin with http:// or https://".into()));
+        }
+        let transport = match protocol {
+            Protocol::Http => HttpTransport::new(url, headers).map(Transport::Http),
+            Protocol::Grpc => GrpcTransport::new(&url, headers).map(Transport::Grpc),
+        };
+        Ok(Collector { transport: transport.map_err(CollectorError::Unusable)?, batch_spans, patience })
+    }
+
+    /// After an error, some of the spans may have arrived.
+    pub async fn deliver(&self, traces: &[Trace]) -> Result<Delivery, CollectorError> {
+        let spans: Vec<_> = spans_of(traces).collect();
+        let batches = stream::iter(spans.chunks(self.batch_spans)).map(|batch| self.deliver_batch(batch));
+        let add = async |sum: u64, rejected_spans: u64| Ok(sum + rejected_spans);
+        let rejected_spans = batches.buffer_unordered(BATCHES_AT_ONCE).try_fold(0, add).await?;
+        Ok(Delivery { accepted_spans: spans.len() as u64 - rejected_spans, rejected_spans })
+    }
+
+    /// How many spans were rejected.
+    async fn deliver_batch(&self, batch: &[(&Trace, usize)]) -> Result<u64, CollectorError> {
+        let began = Instant::now();
+        let backoff = ExponentialBuilder::new().with_min_delay(FIRST_PAUSE).with_max_delay(PAUSE_MAX);
+        let mut pauses = backoff.with_jitter().without_max_times().build();
+        loop {
+            let (rejected_spans, message) = match self.send(batch).await {
+                Ok(answer) => {
+                    let partial = answer.partial_success.unwrap_or_default();
+                    (partial.rejected_spans.clamp(0, batch.len() as i64) as u64, partial.error_message)
+                }
+                Err(Failure::Rejected(cause)) => (batch.len() as u64, cause),
+                Err(Failure::Unusable(cause)) => return Err(CollectorError::Unusable(cause)),
+                Err(Failure::Passing { cause, asked_pause }) => {
+                    if self.patience.is_some_and(|patience| began.elapsed() >= patience) {
+                        return Err(CollectorError::Unavailable(cause));
+                    }
+                    let pause =
+                        pauses.next().unwrap_or(PAUSE_MAX).max(asked_pause.unwrap_or_default().min(ASKED_PAUSE_MAX));
+                    tracing::warn!(?cause, ?pause, "the collector is unavailable; trying again");
+                    sleep(pause).await;
+                    continue;
+                }
+            };
+            if rejected_spans > 0 || !message.is_empty() {
+                tracing::warn!(rejected_spans, said = ?message, "the collector objected");
+            }
+            return Ok(rejected_spans);
+        }
+    }
+
+    async fn send(&self, batch: &[(&Trace, usize)]) -> Result<ExportTraceServiceResponse, Failure> {
+        let request = ExportTraceServiceRequest { resource_spans: resource_spans(batch.iter().copied()) };
+        match &self.transport {
+            Transport::Http(transport) => transport.send(request).await,
+            Transport::Grpc(transport) => transport.send(request).await,
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! Final traces in OpenTelemetry's format (OTLP), and their delivery to a collector over HTTP or gRPC.
+
+mod collector;
+mod convert;
+mod grpc;
+mod http;
+
+pub use collector::{Collector, CollectorError, Delivery, Protocol, Settings};
+pub use convert::{resource_attributes, resource_spans, span, span_id, spans_of};
+pub use opentelemetry_proto::tonic as proto;
