@@ -48,7 +48,7 @@ impl HttpTransport {
             200..300 if body.trim_ascii() == b"{}" => Ok(ExportTraceServiceResponse::default()),
             200..300 => Message::decode(&*body).map_err(|_| Failure::Unusable("its answer is not OTLP".into())),
             429 | 502 | 503 | 504 => Err(Failure::Passing { cause: cause(), asked_pause: retry_after(&response) }),
-            300..400 | 401 | 403 | 404 | 405 | 407 | 415 | 501 => Err(Failure::Unusable(cause())),
+            300..=399 | 401 | 403 | 404 | 405 | 407 | 415 | 501 => Err(Failure::Unusable(cause())),
             _ => Err(Failure::Rejected(cause())),
         }
     }

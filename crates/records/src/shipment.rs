@@ -55,7 +55,7 @@ pub struct StreamReport {
     pub ended: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct CaptureGap {
     pub from_ns: i64,
     pub until_ns: i64,

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{CaptureGap, Name};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub now_ns: i64,
     pub nodes: Vec<NodeStatus>,
@@ -18,7 +19,7 @@ pub struct Status {
 }
 
 /// In spans: `captured = stored + in_flight + dropped + refused`, and `stored = in_traces + pending + expired`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Ledger {
     pub captured: u64,
     pub stored: u64,
@@ -28,9 +29,12 @@ pub struct Ledger {
     pub in_traces: u64,
     pub pending: u64,
     pub expired: u64,
+    #[schema(value_type = BTreeMap<String, u64>)]
     pub dropped_by_reason: BTreeMap<Name, u64>,
+    #[schema(value_type = BTreeMap<String, u64>)]
     pub refused_by_reason: BTreeMap<Name, u64>,
     /// Losses that never became spans, each in its own unit.
+    #[schema(value_type = BTreeMap<String, u64>)]
     pub unseen: BTreeMap<Name, u64>,
 }
 
@@ -41,7 +45,7 @@ impl Ledger {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
     pub id: u64,
     pub url: String,
@@ -54,7 +58,7 @@ pub struct NodeStatus {
     pub blob_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum NodeState {
     Working,
@@ -64,8 +68,9 @@ pub enum NodeState {
     Down,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct AgentStatus {
+    #[schema(value_type = String)]
     pub host: Name,
     pub state: AgentState,
     /// The node that links it.
@@ -77,7 +82,7 @@ pub struct AgentStatus {
     pub gaps: Vec<CaptureGap>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum AgentState {
     Prompt,
@@ -86,7 +91,7 @@ pub enum AgentState {
     Stopped,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct StorageStatus {
     pub blobs: u64,
     /// Of one copy of every blob.

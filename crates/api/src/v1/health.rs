@@ -13,7 +13,7 @@ use crate::sources::{Shared, in_time};
 
 /// Nodes, agents, lag, storage and the ledger
 #[utoipa::path(get, path = "/api/v1/status",
-    responses((status = OK, body = Object), (status = "default", body = Problem)))]
+    responses((status = OK, body = Status), (status = "default", body = Problem)))]
 pub(super) async fn status(State(sources): Shared) -> Answer<Status> {
     in_time(sources.health()?.status()).await.map(Json)
 }

@@ -7,6 +7,8 @@ import { failedShare, failureTone } from "../widgets/traffic.js";
 /** @typedef {{ x: number, y: number }} Point */
 
 const BOX = { width: 168, height: 44 };
+/** Of all failed requests, for a service to be marked as where they begin. */
+const ORIGIN_SHARE_MIN = 0.2;
 const PITCH = { x: 226, y: 54 };
 
 /** @param {import("schema").Traffic} traffic */
@@ -15,11 +17,11 @@ function figures(traffic) {
   return [rate(traffic.per_second), " · ", toned(failureTone(share), percent(share)), " · ", duration(traffic.p99_ns)];
 }
 
-/** @param {import("schema").MapService} service @param {Point} at @param {boolean} isFocus */
-function box(service, at, isFocus) {
-  const { name, traffic, unobserved, first_failures } = service;
+/** @param {import("schema").MapService} service @param {Point} at @param {boolean} isFocus @param {boolean} isOrigin */
+function box(service, at, isFocus, isOrigin) {
+  const { name, traffic, first_failures } = service;
   const attributes = {
-    class: `service ${failureTone(failedShare(service))} ${unobserved ? "unobserved" : ""}`,
+    class: `service ${failureTone(failedShare(service))} ${isOrigin ? "origin" : ""}`,
     href: linkWith({ service: name }),
     title: `${name}: ${counted(first_failures, "request")} first failed here`,
     "aria-current": isFocus,
@@ -53,17 +55,18 @@ export function drawing({ services, edges }, columns, focus) {
   );
   const mostCalls = edges.reduce((most, { traffic }) => Math.max(most, traffic.calls), 1);
   const curves = edges.flatMap((edge) => {
-    const [from, to] = [points.get(edge.caller), points.get(edge.callee)];
+    const [from, to] = [points.get(edge.caller), edge.callee != null && points.get(edge.callee)];
     return from && to && from !== to ? { edge, path: curve(edge, from, to, mostCalls) } : [];
   });
   /** @param {string | null} name */
   const highlight = (name) => () => {
     for (const { edge, path } of curves) path.classList.toggle("faded", name !== null && edge.caller !== name && edge.callee !== name);
   };
+  const failures = services.reduce((sum, { first_failures }) => sum + first_failures, 0);
   const boxes = services.flatMap((service) => {
     const at = points.get(service.name);
     if (!at) return [];
-    const drawn = box(service, at, service.name === focus);
+    const drawn = box(service, at, service.name === focus, service.first_failures > failures * ORIGIN_SHARE_MIN);
     for (const event of ["pointerenter", "focus"]) drawn.addEventListener(event, highlight(service.name));
     for (const event of ["pointerleave", "blur"]) drawn.addEventListener(event, highlight(null));
     return drawn;

@@ -16,7 +16,7 @@ function neighbours(edges) {
   /** @type {Map<string, string[]>[]} */
   const [callers, callees] = [new Map(), new Map()];
   for (const { caller, callee } of edges.toSorted(byInterest)) {
-    if (caller === callee) continue;
+    if (callee == null || callee === caller) continue;
     callers.set(callee, [...(callers.get(callee) ?? []), caller]);
     callees.set(caller, [...(callees.get(caller) ?? []), callee]);
   }

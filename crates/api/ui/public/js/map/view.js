@@ -2,7 +2,7 @@ import { linkTo, linkWith } from "../address.js";
 import { get } from "../api.js";
 import { h } from "../dom.js";
 import { count, counted, period } from "../format.js";
-import { card, chip, coverageNotice, empty, line, stack, toned } from "../widgets/blocks.js";
+import { card, coverageNotice, empty, line, stack, toned } from "../widgets/blocks.js";
 import { filterForm, serviceField } from "../widgets/fields.js";
 import { figure, table } from "../widgets/table.js";
 import { TRAFFIC_COLUMNS } from "../widgets/traffic.js";
@@ -11,7 +11,7 @@ import { columnsAround, columnsOfFleet } from "./layout.js";
 
 /** @typedef {import("schema").ServiceMap} ServiceMap */
 
-const KEY = "Calls run left to right. Each box shows rate, failed share and 99th percentile; a dashed one has no agent.";
+const KEY = "Calls run left to right. Each box shows rate, failed share and 99th percentile. A filled one is where failures begin.";
 
 /** @param {import("../address.js").Address} address */
 export async function mapView({ query }) {
@@ -36,13 +36,15 @@ export async function mapView({ query }) {
   );
 }
 
-/** @param {string} name */
-const serviceLink = (name) => h("a", { href: linkWith({ service: name }) }, name);
+/** @param {string | null | undefined} name */
+function serviceLink(name) {
+  return name == null ? toned("muted", "peers with no agent") : h("a", { href: linkWith({ service: name }) }, name);
+}
 
 /** @param {ServiceMap} map */
 function servicesTable({ services }) {
   return table("Services", services, [
-    { title: "Service", sortBy: ({ name }) => name, cell: ({ name, unobserved }) => [serviceLink(name), " ", unobserved && chip("muted", "no agent")] },
+    { title: "Service", sortBy: ({ name }) => name, cell: ({ name }) => serviceLink(name) },
     figure("First failures", ({ first_failures }) => first_failures, count, "Requests whose failure began here"),
     ...TRAFFIC_COLUMNS,
   ], 20);

@@ -1,7 +1,7 @@
 import { linkTo, linkWith } from "../address.js";
 import { h } from "../dom.js";
 import { count, counted, duration, percent, rate, signedDuration, words } from "../format.js";
-import { chip, line, meter, operationName, swatch, toned } from "../widgets/blocks.js";
+import { line, meter, placeName, swatch, toned } from "../widgets/blocks.js";
 import { sparkline } from "../widgets/series.js";
 import { figure, table } from "../widgets/table.js";
 import { TRAFFIC_COLUMNS } from "../widgets/traffic.js";
@@ -10,11 +10,6 @@ import { TRAFFIC_COLUMNS } from "../widgets/traffic.js";
 
 /** The last colour stands for all the rest. @param {number} rank */
 export const seriesColour = (rank) => `var(--series-${Math.min(rank, 4)})`;
-
-/** @param {import("schema").Place} place @param {string} link */
-function placeLink(place, link) {
-  return [h("a", { href: link }, operationName(place)), " ", place.unobserved && chip("muted", "no agent")];
-}
 
 /** @param {string[]} ids */
 function exampleLinks(ids) {
@@ -27,14 +22,14 @@ function cutNote(leftOut) {
 }
 
 /** @param {Overview} overview @param {import("../address.js").Address["query"]} query */
-export function failuresTable({ failures, failures_left_out }, { service, method }) {
+export function failuresTable({ failures, failures_left_out }, { entry_service, entry_method }) {
   if (failures.length === 0) return toned("muted", "No request failed in this period.");
   const colour = (/** @type {import("schema").FailureGroup} */ row) => seriesColour(failures.indexOf(row));
   const search = (/** @type {import("schema").Place} */ place) =>
-    linkTo("search", { failure_service: place.service, failure_method: place.method, service, method });
+    linkTo("search", { failure_service: place.service, failure_method: place.method, entry_service, entry_method });
   const rows = table("Failures", failures, [
-    { title: "First failure", cell: (row) => [swatch(colour(row)), placeLink(row, search(row))] },
-    { title: "How", cell: ({ reasons }) => reasons.slice(0, 2).map(words).join(", ") },
+    { title: "First failure", cell: (row) => [swatch(colour(row)), h("a", { href: search(row.place) }, placeName(row.place))] },
+    { title: "How", cell: ({ reason }) => words(reason) },
     figure("Share", ({ share }) => share, (share) => [percent(share), meter("bad", share)]),
     figure("Requests", ({ requests }) => requests, count),
     figure("Now", ({ per_second }) => per_second, rate),
@@ -45,19 +40,19 @@ export function failuresTable({ failures, failures_left_out }, { service, method
   return [rows, cutNote(failures_left_out)];
 }
 
-/** @param {Overview} overview */
-export function slowdownsTable({ slowdowns, baseline }) {
+/** @param {Overview} overview @param {import("../address.js").Address["query"]} query */
+export function slowdownsTable({ slowdowns, baseline }, { entry_service, entry_method }) {
   if (!baseline) return toned("muted", "This needs some seconds of earlier traffic to compare with.");
   if (slowdowns.length === 0) return toned("muted", "No part of a request takes longer than before.");
-  const search = (/** @type {import("schema").Place} */ { service, method, unobserved }) =>
-    linkTo("search", { service: unobserved ? null : service, method, order: "slowest" });
+  const min_duration = `${Math.round((baseline.totals.requests.p99_ns ?? 0) / 1e6)}ms`;
+  const search = (/** @type {import("schema").Place} */ { service, method }) =>
+    linkTo("search", { service, method, entry_service, entry_method, min_duration });
   return table("Slowdowns", slowdowns, [
-    { title: "Spent in", cell: (row) => placeLink(row, search(row)) },
+    { title: "Spent in", cell: ({ place }) => h("a", { href: search(place) }, placeName(place)) },
     figure("Share", ({ share }) => share, (share) => [percent(share), meter("warn", share)]),
     figure("Added", ({ added_ns }) => added_ns, signedDuration),
     figure("Now", ({ mean_ns }) => mean_ns, duration),
-    figure("Before", ({ baseline_mean_ns }) => baseline_mean_ns, duration),
-    { title: "Example", cell: ({ example }) => exampleLinks(example ? [example] : []) },
+    figure("Before", ({ mean_ns, added_ns }) => mean_ns - added_ns, duration),
   ], 5);
 }
 
@@ -66,8 +61,8 @@ export function entriesTable({ entries, entries_left_out }) {
   const rows = table("Entry points", entries, [
     {
       title: "Endpoint",
-      sortBy: ({ service, method }) => `${service} ${method}`,
-      cell: (row) => h("a", { href: linkWith({ service: row.service, method: row.method }) }, operationName(row)),
+      sortBy: ({ place }) => `${place.service} ${place.method}`,
+      cell: ({ place }) => h("a", { href: linkWith({ entry_service: place.service, entry_method: place.method }) }, placeName(place)),
     },
     ...TRAFFIC_COLUMNS,
   ]);

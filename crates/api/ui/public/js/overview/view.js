@@ -1,14 +1,13 @@
 // What is failing or slow now, against the time before.
 
-import { fixedPeriod, linkWith } from "../address.js";
+import { fixedPeriod, linkTo, linkWith } from "../address.js";
 import { get } from "../api.js";
 import { h } from "../dom.js";
 import { duration, percent, period, rate } from "../format.js";
-import { card, coverageNotice, empty, stack, tiles } from "../widgets/blocks.js";
+import { card, coverageNotice, empty, notice, placeName, stack, tiles, verdict } from "../widgets/blocks.js";
 import { filterForm, operationFields } from "../widgets/fields.js";
 import { seriesChart } from "../widgets/series.js";
 import { entriesTable, failuresTable, seriesColour, slowdownsTable } from "./tables.js";
-import { overviewVerdict } from "./verdict.js";
 
 /** @typedef {import("schema").Overview} Overview */
 
@@ -16,16 +15,17 @@ const CHARTED_FAILURES = 4;
 
 /** @param {import("../address.js").Address} address */
 export async function overviewView({ query }) {
-  const { since, until, service, method } = query;
-  const overview = await get("overview", { since, until, service, method });
-  const filter = filterForm("Filter", operationFields(["Requests that enter at service", "and endpoint"], "", query));
-  if (overview.totals.requests === 0) {
-    return stack(coverageNotice(overview.coverage), filter, card(null, null, nothingHere(overview, Boolean(service || method))));
+  const { since, until, entry_service, entry_method } = query;
+  const overview = await get("overview", { since, until, entry_service, entry_method });
+  const filter = filterForm("Filter", operationFields(["Requests that enter at service", "and endpoint"], "entry_", query));
+  if (overview.totals.requests.calls === 0) {
+    return stack(coverageNotice(overview.coverage), filter, card(null, null, nothingHere(overview, Boolean(entry_service || entry_method))));
   }
-  const against = overview.baseline ? `against ${period(overview.baseline)}` : "nothing earlier to compare with";
+  const against = overview.baseline ? `against ${period(overview.baseline.period)}` : "nothing earlier to compare with";
   return stack(
     coverageNotice(overview.coverage),
-    overviewVerdict(overview),
+    narrowedNotice(query),
+    findingBanner(overview.finding),
     totalTiles(overview),
     h(
       "div",
@@ -34,8 +34,28 @@ export async function overviewView({ query }) {
       card("Request latency", `${period(overview.period)}, ${against}`, latencyChart(overview)),
     ),
     card("Where failures began", "each request counts by how sure its links are", failuresTable(overview, query)),
-    card("Where the added time went", `own time on the critical path, per request, ${against}`, slowdownsTable(overview)),
+    card("Where the added time went", `own time on the critical path, per request, ${against}`, slowdownsTable(overview, query)),
     card("Entry points", "choose one to narrow this page to its requests", stack(filter, entriesTable(overview))),
+  );
+}
+
+/** @param {import("../address.js").Address["query"]} query */
+function narrowedNotice({ entry_service, entry_method }) {
+  const entry = [entry_service, entry_method].filter(Boolean).join(" ");
+  const all = h("a", { href: linkWith({ entry_service: null, entry_method: null }) }, "Show all requests");
+  return entry !== "" && notice("muted", "Narrowed", `to requests that entered at ${entry}. `, all);
+}
+
+/** @param {import("schema").Finding} finding */
+function findingBanner({ mood, place, headline, detail, example }) {
+  if (!place) return verdict("good", headline, detail);
+  const open = `Open a ${mood === "slow" ? "slow" : "failed"} request`;
+  return verdict(
+    mood === "slow" ? "warn" : "bad",
+    [h("strong", { id: "culprit" }, place.service), " ", headline],
+    detail,
+    example && h("a", { class: "button primary", href: linkTo(`trace/${example}`) }, open),
+    h("a", { class: "button", href: linkTo("map", { service: place.service }) }, "Show on the map"),
   );
 }
 
@@ -45,7 +65,7 @@ function nothingHere({ stored }, isFiltered) {
     const command = h("code", {}, `reqpath agent --to ${location.origin}`);
     return empty("No traces yet", ["This page fills in a few seconds after the first agent reports: ", command]);
   }
-  const everything = { ...fixedPeriod(stored.since_ms, stored.until_ms), service: null, method: null };
+  const everything = { ...fixedPeriod(stored.since_ms, stored.until_ms), entry_service: null, entry_method: null };
   return empty(
     isFiltered ? "No request entered there in this period" : "No requests in this period",
     `The stored traces are from ${period(stored)}.`,
@@ -54,16 +74,16 @@ function nothingHere({ stored }, isFiltered) {
 }
 
 /** @param {Overview} overview */
-function totalTiles({ totals, baseline_totals: before }) {
+function totalTiles({ totals, baseline }) {
   /** @type {[string, (totals: import("schema").Totals) => string][]} */
   const figures = [
-    ["Requests", ({ per_second }) => rate(per_second)],
-    ["Failed", ({ failed, requests }) => percent(failed / requests)],
-    ["Median latency", ({ p50_ns }) => duration(p50_ns)],
-    ["99th percentile", ({ p99_ns }) => duration(p99_ns)],
-    ["Incomplete traces", ({ incomplete, requests }) => percent(incomplete / requests)],
+    ["Requests", ({ requests }) => rate(requests.per_second)],
+    ["Failed", ({ requests }) => percent(requests.failed / requests.calls)],
+    ["Median latency", ({ requests }) => duration(requests.p50_ns)],
+    ["99th percentile", ({ requests }) => duration(requests.p99_ns)],
+    ["Incomplete traces", ({ incomplete_share }) => percent(incomplete_share)],
   ];
-  return tiles(figures.map(([label, show]) => ({ label, value: show(totals), note: before ? `${show(before)} before` : false })));
+  return tiles(figures.map(([label, show]) => ({ label, value: show(totals), note: baseline ? `${show(baseline.totals)} before` : false })));
 }
 
 /** @param {Overview} overview */
@@ -71,13 +91,13 @@ function failuresChart({ chart, baseline, step_ms, steps, failures }) {
   const perSecond = (/** @type {number} */ requests) => (requests * 1000) / step_ms;
   const charted = failures.slice(0, CHARTED_FAILURES);
   const series = charted.map((failure, index) => ({
-    name: `${failure.service} ${failure.method}`,
+    name: placeName(failure.place).textContent,
     colour: seriesColour(index),
     values: failure.steps.map(perSecond),
   }));
-  const others = steps.map(({ failed }, step) => charted.reduce((left, failure) => left - failure.steps[step], failed));
+  const others = steps.map(({ failed }, step) => charted.reduce((left, failure) => left - failure.steps[step], failed)).map(Math.round);
   series.push({ name: charted.length ? "elsewhere" : "all", colour: seriesColour(CHARTED_FAILURES), values: others.map(perSecond) });
-  return seriesChart({ label: "Failed requests over time", kind: "bars", period: chart, baseline, series, format: rate });
+  return seriesChart({ label: "Failed requests over time", kind: "bars", period: chart, baseline: baseline?.period, series, format: rate });
 }
 
 /** @param {Overview} overview */
@@ -86,5 +106,5 @@ function latencyChart({ chart, baseline, steps }) {
     { name: "99th percentile", colour: "var(--series-2)", values: steps.map(({ p99_ns }) => p99_ns ?? null) },
     { name: "median", colour: "var(--accent)", values: steps.map(({ p50_ns }) => p50_ns ?? null) },
   ];
-  return seriesChart({ label: "Latency over time", kind: "curves", period: chart, baseline, series, format: duration });
+  return seriesChart({ label: "Latency over time", kind: "curves", period: chart, baseline: baseline?.period, series, format: duration });
 }

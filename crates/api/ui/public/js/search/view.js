@@ -1,8 +1,8 @@
-import { linkTo } from "../address.js";
+import { linkTo, linkWith } from "../address.js";
 import { ApiError, get } from "../api.js";
 import { h, percentOf } from "../dom.js";
 import { clock, count, counted, dateTime, duration, period, words } from "../format.js";
-import { card, chip, coverageNotice, empty, notice, operationName, stack, toned } from "../widgets/blocks.js";
+import { card, chip, coverageNotice, empty, notice, placeName, stack, toned } from "../widgets/blocks.js";
 import { choiceField, filterForm, operationFields, textField } from "../widgets/fields.js";
 import { logScale, plot, shareOfPeriod } from "../widgets/plot.js";
 import { figure, table } from "../widgets/table.js";
@@ -13,7 +13,7 @@ import { figure, table } from "../widgets/table.js";
 /** @param {import("../address.js").Address} address */
 export async function searchView({ query }) {
   const results = await get("traces", query).then(
-    (found) => resultCards(found, query),
+    (found) => resultCards(found),
     (error) => {
       // A mistyped filter is shown beside the form, where it can be put right.
       if (error instanceof ApiError && error.status === 400) return notice("bad", "Check the filters:", error.message);
@@ -28,26 +28,30 @@ function searchForm(query) {
   return filterForm(
     "Search",
     operationFields(["Passes through service", "and method"], "", query),
+    operationFields(["Entered at service", "and endpoint"], "entry_", query),
     operationFields(["First failed in service", "and method"], "failure_", query),
+    textField("Passes through instance", "instance", query),
     textField("Takes at least", "min_duration", query, "such as 250ms"),
     textField("Takes at most", "max_duration", query, "such as 2s"),
     textField("Client address", "client", query, "such as 203.0.113.7"),
     choiceField("Outcome", "failed", query, [["", "any"], ["true", "failed"], ["false", "did not fail"]]),
     choiceField("Completeness", "complete", query, [["", "any"], ["true", "complete"], ["false", "incomplete"]]),
-    choiceField("Order", "order", query, [["", "newest first"], ["slowest", "slowest first"]]),
-    choiceField("Show", "limit", query, [["", "100 traces"], ["1000", "1,000 traces"]]),
+    choiceField("Show", "limit", query, [["", "100 traces"], ["2000", "2,000 traces"]]),
+    // A new search begins at the newest trace again.
+    h("input", { type: "hidden", name: "after" }),
   );
 }
 
-/** @param {import("schema").Found} found @param {Query} query */
-function resultCards({ traces, more, period: searched, coverage }, query) {
+/** @param {import("schema").Found} found */
+function resultCards({ traces, next, period: searched, coverage }) {
   if (traces.length === 0) {
     const advice = `Nothing from ${period(searched)} passes all the filters. Names must match exactly. Try a longer period.`;
     const clear = h("a", { class: "button", href: linkTo("search") }, "Clear the filters");
     return [coverageNotice(coverage), card(null, null, empty("No traces found", advice, clear))];
   }
-  const title = more ? `The ${count(traces.length)} ${query.order ?? "newest"} matches` : counted(traces.length, "trace");
-  const hint = `${period(searched)}${more ? "; more match, so narrow the search or drag across the plot" : ""}`;
+  const title = counted(traces.length, "trace");
+  const older = next && ["; more may match. ", h("a", { href: linkWith({ after: next }) }, "Show older ones")];
+  const hint = [`from ${period(searched)}, newest first`, older];
   return [coverageNotice(coverage), card(title, hint, latencyPlot(traces), resultTable(traces))];
 }
 
@@ -58,9 +62,9 @@ function latencyPlot(traces) {
   const scale = logScale(traces.map(({ duration_ns }) => duration_ns ?? 0));
   const marks = traces.map((trace) =>
     h("a", {
-      class: `dot ${trace.failed ? "bad" : ""}`,
+      class: `dot ${trace.first_failure ? "bad" : ""}`,
       href: linkTo(`trace/${trace.id}`),
-      title: `${trace.service} ${trace.method}, ${duration(trace.duration_ns)}`,
+      title: `${placeName(trace.entry).textContent}, ${duration(trace.duration_ns)}`,
       // The table below holds the same links.
       tabindex: -1,
       style: { left: percentOf(shareOfPeriod(covered, trace.start_ms)), bottom: percentOf(scale.share(trace.duration_ns ?? 0)) },
@@ -70,10 +74,11 @@ function latencyPlot(traces) {
 }
 
 /** @param {Summary} trace */
-function outcome({ failed, first_failure: first, complete }) {
+function outcome({ first_failure: first, complete, detached }) {
   return [
     !complete && [chip("warn", "incomplete"), " "],
-    first ? [chip("bad", words(first.reason)), " ", operationName(first)] : failed && chip("bad", "failed"),
+    detached && [chip("muted", "detached"), " "],
+    first && [chip("bad", words(first.reason)), " ", placeName(first.place)],
   ];
 }
 
@@ -81,10 +86,10 @@ function outcome({ failed, first_failure: first, complete }) {
 function resultTable(traces) {
   return table("Traces", traces, [
     { title: "Start", sortBy: ({ start_ms }) => start_ms, cell: ({ start_ms }) => h("span", { title: dateTime(start_ms) }, clock(start_ms)) },
-    { title: "Request", cell: (trace) => h("a", { href: linkTo(`trace/${trace.id}`) }, operationName(trace)) },
+    { title: "Request", cell: (trace) => h("a", { href: linkTo(`trace/${trace.id}`) }, placeName(trace.entry)) },
     figure("Duration", ({ duration_ns }) => duration_ns ?? 0, (_, { duration_ns }) => duration(duration_ns)),
     figure("Spans", ({ spans }) => spans, count),
     { title: "Client", cell: ({ client }) => toned("muted", client) },
-    { title: "First failure", cell: outcome },
+    { title: "Outcome and first failure", cell: outcome },
   ], 100);
 }

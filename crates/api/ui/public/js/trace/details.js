@@ -3,7 +3,7 @@
 import { linkTo } from "../address.js";
 import { h } from "../dom.js";
 import { bytes, count, duration, percent, signedDuration } from "../format.js";
-import { facts, meter, operationName, stack, toned } from "../widgets/blocks.js";
+import { facts, meter, placeName, stack, toned } from "../widgets/blocks.js";
 import { calleeOf, isUnsure } from "./calls.js";
 
 /** @typedef {import("./calls.js").Span} Span */
@@ -16,7 +16,7 @@ let showsRawTimes = false;
 export function callDetails(call, trace) {
   const criticalNs = [call.client, call.server].flatMap((span) => span?.critical ?? []).reduce((sum, [from, to]) => sum + to - from, 0);
   return stack(
-    h("h2", {}, operationName({ service: calleeOf(call), method: call.last.method })),
+    h("h2", {}, placeName({ service: calleeOf(call), method: call.last.method })),
     facts([
       ["Starts at", signedDuration(call.first.offset_ns)],
       ["Critical path", criticalNs > 0 ? `${duration(criticalNs)} of its own` : "no time of its own"],

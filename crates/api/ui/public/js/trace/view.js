@@ -2,7 +2,7 @@ import { linkTo, remember } from "../address.js";
 import { get } from "../api.js";
 import { h } from "../dom.js";
 import { count, counted, dateTime, duration, percent } from "../format.js";
-import { card, chip, line, notice, operationName, stack, toned } from "../widgets/blocks.js";
+import { card, chip, line, notice, placeName, stack, toned } from "../widgets/blocks.js";
 import { callsOf, hasFailed, isUnsure } from "./calls.js";
 import { callDetails } from "./details.js";
 import { Waterfall } from "./waterfall.js";
@@ -15,12 +15,12 @@ const REASONS_SHOWN = 5;
 
 /** @param {import("../address.js").Address} address */
 export async function traceView({ item, query }) {
-  return drawTrace(await get("traces/{id}", { id: item }), query.span);
+  return drawTrace(await get("traces/{id}/tree", { id: item }), query.span);
 }
 
 /** Opens the trace that holds a span, such as a runner-up parent. @param {import("../address.js").Address} address */
 export async function spanView({ item, query: { host, service, instance, near } }) {
-  const trace = await get("spans/{id}", { id: item, host, service, instance, near });
+  const trace = await get("spans/{id}/tree", { id: item, host, service, instance, near });
   history.replaceState(null, "", linkTo(`trace/${trace.id}`, { span: item }));
   return drawTrace(trace, item);
 }
@@ -58,7 +58,7 @@ function heading(trace, calls, waterfall) {
   const title = h(
     "div",
     {},
-    line(h("h1", {}, operationName(root)), trace.complete ? chip("good", "complete") : chip("warn", "incomplete")),
+    line(h("h1", {}, placeName(root)), trace.parts[0].reasons.length === 0 ? chip("good", "complete") : chip("warn", "incomplete")),
     h("p", { class: "muted" }, `${dateTime(trace.start_ms)} · ${duration(root.duration_ns)} · ${sizes} · `, h("code", {}, trace.id)),
   );
   const actions = line(
@@ -73,14 +73,13 @@ function heading(trace, calls, waterfall) {
 /** @param {Trace} trace @param {() => void} show */
 function failureNotice({ first_failure: first }, show) {
   if (!first) return null;
-  const place = h("button", { class: "link", id: "culprit", onclick: show }, operationName(first));
+  const place = h("button", { class: "link", id: "culprit", onclick: show }, placeName(first.place));
   return notice("bad", "First failure:", place, ` ${first.explanation} `, toned("muted", `The links down to it are ${percent(first.confidence)} sure.`));
 }
 
 /** @param {Trace} trace */
-function gapNotices({ parts, parts_left_out, root, spans }) {
-  const own = spans[root].part;
-  const reasons = [...new Set(parts[own].reasons.map(({ explanation }) => explanation))];
+function gapNotices({ parts, parts_left_out, root }) {
+  const reasons = [...new Set(parts[0].reasons.map(({ explanation }) => explanation))];
   const more = reasons.length > REASONS_SHOWN && ` And ${count(reasons.length - REASONS_SHOWN)} more, listed in the JSON.`;
   return [
     reasons.length > 0 && notice("warn", "Incomplete:", reasons.slice(0, REASONS_SHOWN).join(" "), more),

@@ -2,7 +2,6 @@
 
 import { linkTo } from "../address.js";
 import { h, percentOf } from "../dom.js";
-import { counted, duration } from "../format.js";
 
 /** @typedef {import("../dom.js").Child} Child */
 /** @typedef {"good" | "warn" | "bad" | "muted" | ""} Tone */
@@ -63,20 +62,14 @@ export function facts(pairs) {
   return h("dl", { class: "facts" }, known.map(([name, value]) => [h("dt", {}, name), h("dd", {}, value)]));
 }
 
-/** @param {{ service: string, method: string }} operation */
-export function operationName({ service, method }) {
-  return h("span", { title: `${service} ${method}` }, h("strong", {}, service), " ", method);
+/** An arrow marks a call that the service makes. @param {{ service: string, method: string, outgoing?: boolean }} place */
+export function placeName({ service, method, outgoing }) {
+  const title = outgoing ? `${service} calling ${method}` : `${service} ${method}`;
+  return h("span", { title }, h("strong", {}, service), outgoing ? " → " : " ", method);
 }
 
 /** Says why a result may lack traces. @param {import("schema").Coverage} coverage */
-export function coverageNotice({ partial, late_agents, silent_agents, lag_ms, unreachable }) {
-  if (!partial) return null;
-  const causes = [
-    late_agents > 0 && `${counted(late_agents, "agent")} late`,
-    silent_agents > 0 && `${counted(silent_agents, "agent")} silent`,
-    lag_ms > 0 && `linking ${duration(lag_ms * 1e6)} behind`,
-    unreachable && "part of the cluster out of reach",
-  ];
+export function coverageNotice({ partial_because }) {
   const health = h("a", { href: linkTo("health") }, "See health");
-  return notice("warn", "Partial result:", `${causes.filter(Boolean).join(", ")}. Some traces may be missing. `, health);
+  return partial_because.length > 0 && notice("warn", "May be partial:", `${partial_because.join("; ")}. `, health);
 }
