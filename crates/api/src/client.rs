@@ -15,9 +15,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
-use crate::Moment;
 use crate::problem::Problem;
 use crate::v1::{BINARY_PAGE, Found, InstanceHealth, Overview, OverviewQuery, ProcessUse, Selection, TraceView};
+use crate::wall_ns;
 
 const JSON: &str = "application/json";
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
@@ -104,9 +104,7 @@ impl Client {
 
     /// Relative times are fixed now, so that they do not move from page to page.
     pub fn export(&self, selection: Selection) -> Export {
-        let now_ns = jiff::Timestamp::now().as_nanosecond() as i64;
-        let [since, until] =
-            [selection.since, selection.until].map(|time| Some(Moment::UnixNs(time?.unix_ns(now_ns).max(0))));
+        let [since, until] = [selection.since, selection.until].map(|time| Some(time?.fixed(wall_ns())));
         Export { client: self.clone(), selection: Selection { since, until, ..selection }, has_begun: false }
     }
 

@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 
 use crate::metrics::RequestTimes;
 use crate::problem::Problem;
-use crate::{Health, Period};
+use crate::{Health, Period, wall_ns};
 
 /// The status of a large fleet is costly to gather, so questions share one for this long.
 const PULSE_LIFE: Duration = Duration::from_secs(1);
@@ -53,9 +53,7 @@ impl Sources {
         }
         let pulse = match in_time(health.status()).await {
             Ok(status) => Pulse::of(&status),
-            Err(_) => {
-                Pulse { now_ns: jiff::Timestamp::now().as_nanosecond() as i64, unknown: true, ..Pulse::default() }
-            }
+            Err(_) => Pulse { now_ns: wall_ns(), unknown: true, ..Pulse::default() },
         };
         *kept = Some((Instant::now(), pulse.clone()));
         Ok(pulse)

@@ -1,5 +1,25 @@
 //! Figures as people read them.
 
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+
+use crate::Period;
+
+fn local(unix_ms: i64, format: &str) -> String {
+    let time = Timestamp::from_millisecond(unix_ms).map(|time| time.to_zoned(TimeZone::system()));
+    time.map_or(unix_ms.to_string(), |time| time.strftime(format).to_string())
+}
+
+/// In local time, and in a form that `--since` and `--until` take.
+pub fn time(unix_ms: i64) -> String {
+    local(unix_ms, "%FT%T%.3f%:z")
+}
+
+pub fn period(Period { since_ms, until_ms }: Period) -> String {
+    let end_format = if local(since_ms, "%F") == local(until_ms, "%F") { "%T %Z" } else { "%F %T %Z" };
+    format!("{} to {}", local(since_ms, "%F %T"), local(until_ms, end_format))
+}
+
 /// To three digits, such as `1.25 ms`.
 pub fn duration(ns: i64) -> String {
     const UNITS: [(f64, &str); 5] = [(3600e9, "h"), (60e9, "min"), (1e9, "s"), (1e6, "ms"), (1e3, "µs")];

@@ -45,7 +45,17 @@ pub enum Moment {
     UnixNs(i64),
 }
 
+/// This machine's clock.
+pub fn wall_ns() -> i64 {
+    Timestamp::now().as_nanosecond() as i64
+}
+
 impl Moment {
+    /// The same time, in a form that does not move.
+    pub fn fixed(self, now_ns: i64) -> Moment {
+        Moment::UnixNs(self.unix_ns(now_ns).max(0))
+    }
+
     pub fn unix_ns(self, now_ns: i64) -> i64 {
         match self {
             Moment::Ago(Length(ago_ns)) => now_ns.saturating_sub(ago_ns),

@@ -1,12 +1,18 @@
 //! The `reqpath` command. Each subcommand has a file of its own, with its `Args` and a `run`.
 
 mod agent;
+mod completions;
 mod export;
-mod remote;
+mod failures;
 mod reconstruct;
+mod remote;
 mod replay;
 mod score;
+mod search;
 mod sim;
+mod terminal;
+mod trace;
+mod view;
 
 use std::process::ExitCode;
 
@@ -34,7 +40,18 @@ enum Command {
     Reconstruct(reconstruct::Args),
     /// Judge traces against the truth
     Score(score::Args),
+    /// Show where failures began and where time was added
+    Failures(failures::Args),
+    /// Find traces
+    Search(search::Args),
+    /// Show one trace as a tree
+    Trace(trace::Args),
+    /// Write final traces to a file, or send them to an OTLP collector
     Export(export::Args),
+    /// Print a completion script for a shell
+    Completions(completions::Args),
+    /// Serve the web UI over a trace file
+    View(view::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -44,7 +61,12 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Replay(args) => replay::run(args),
         Command::Reconstruct(args) => reconstruct::run(args),
         Command::Score(args) => score::run(args),
+        Command::Failures(args) => failures::run(args),
+        Command::Search(args) => search::run(args),
+        Command::Trace(args) => trace::run(args),
         Command::Export(args) => export::run(args),
+        Command::Completions(args) => completions::run(args),
+        Command::View(args) => view::run(args),
     }
 }
 

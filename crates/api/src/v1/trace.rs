@@ -4,12 +4,15 @@ use std::collections::VecDeque;
 
 use axum::Json;
 use axum::extract::State;
-use reqpath_records::{Trace, TraceId, TraceLine};
+use reqpath_records::{Instance, Name, SpanId, Trace, TraceId, TraceLine};
 use reqpath_store::Traces;
 use rustc_hash::FxHashSet;
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::TraceView;
-use crate::problem::{Answer, Path, Problem};
+use crate::Moment;
+use crate::problem::{Answer, Path, Problem, Query};
 use crate::sources::{Shared, Sources};
 
 /// Limits on what is shown around a trace. The trace itself is never cut.
@@ -41,6 +44,35 @@ pub(super) async fn trace(State(sources): Shared, Path(id): Path<TraceId>) -> An
     responses((status = OK, body = TraceView), (status = "default", body = Problem)))]
 pub(super) async fn tree(State(sources): Shared, Path(id): Path<TraceId>) -> Answer<TraceView> {
     Ok(Json(view_with_linked(&*sources.traces, sources.trace(id).await?).await))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Whereabouts {
+    host: String,
+    service: String,
+    instance: String,
+    /// A time at which the span was open
+    #[param(value_type = String)]
+    near: Moment,
+}
+
+/// The tree of the trace that holds a span, such as a runner-up parent
+#[utoipa::path(get, path = "/api/v1/spans/{id}/tree", params(("id" = String, Path, description = "16 hex digits"), Whereabouts),
+    responses((status = OK, body = TraceView), (status = "default", body = Problem)))]
+pub(super) async fn tree_of_span(
+    State(sources): Shared,
+    Path(id): Path<SpanId>,
+    Query(at): Query<Whereabouts>,
+) -> Answer<TraceView> {
+    let missing = || {
+        Problem::not_found(format!("no stored trace holds span {id}: its request may still be open, or have expired"))
+    };
+    let known = |text: &str| Name::existing(text).ok_or_else(missing);
+    let instance = Instance::new(known(&at.host)?, known(&at.service)?, known(&at.instance)?);
+    let near_ns = at.near.unix_ns(sources.pulse().await?.now_ns);
+    let holder = sources.traces.holder(id, instance, near_ns).await?.ok_or_else(missing)?;
+    Ok(Json(view_with_linked(&*sources.traces, holder).await))
 }
 
 /// Follows `caused_by` both ways, the nearest traces first. What cannot be had is left out, and the view says so.

@@ -1,7 +1,7 @@
 //! A trace and those linked to it, as one tree in reading order.
 
 use reqpath_records::{Kind, MILLISECOND_NS, PlacedSpan, SpanId, Trace, TraceId};
-use reqpath_store::Operation;
+use reqpath_store::{Operation, critical_path_ns};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -129,10 +129,13 @@ impl TraceView {
         let (top, _) = order[0].0;
         let origin_ns = family[top].root().start_ns;
         let index_of: FxHashMap<At, usize> = order.iter().enumerate().map(|(index, &(at, _))| (at, index)).collect();
-        let spans: Vec<_> = (order.iter())
+        let mut spans: Vec<_> = (order.iter())
             .map(|&((part, span), parent)| SpanView::of(&family[part].spans[span], part, parent, origin_ns))
             .collect();
         let asked = &family[0];
+        for (span, times_ns) in critical_stretches(asked) {
+            spans[index_of[&(0, span)]].critical.push(times_ns.map(|time_ns| time_ns.saturating_sub(origin_ns)));
+        }
         let first_failure = asked.first_failure.map(|failure| FailureView {
             span: index_of[&(0, failure.span as usize)],
             place: Operation::of(&asked.spans[failure.span as usize].span).into(),
@@ -181,6 +184,28 @@ fn reading_order(family: &[Trace]) -> Vec<(At, Option<usize>)> {
         order.push((at, parent));
     }
     order
+}
+
+/// When each span of the critical path had no child on that path running.
+fn critical_stretches(trace: &Trace) -> Vec<(usize, [i64; 2])> {
+    let mut is_on_path: Vec<bool> = critical_path_ns(trace).into_iter().map(|own_ns| own_ns > 0).collect();
+    let mut awaited = Vec::new();
+    for (index, placed) in trace.spans.iter().enumerate().rev() {
+        if let Some(parent) = placed.parent.filter(|_| is_on_path[index]) {
+            is_on_path[parent as usize] = true;
+            awaited.push((placed.start_ns, placed.last_ns(), parent as usize));
+        }
+    }
+    awaited.sort_unstable();
+    let mut resumed_ns: Vec<i64> = trace.spans.iter().map(|placed| placed.start_ns).collect();
+    let mut stretches = Vec::new();
+    for (start_ns, end_ns, parent) in awaited {
+        stretches.push((parent, [std::mem::replace(&mut resumed_ns[parent], end_ns), start_ns]));
+    }
+    let on_path = (0..trace.spans.len()).filter(|&index| is_on_path[index]);
+    stretches.extend(on_path.map(|index| (index, [resumed_ns[index], trace.spans[index].last_ns()])));
+    stretches.retain(|(_, [from_ns, until_ns])| from_ns < until_ns);
+    stretches
 }
 
 impl Part {

@@ -1,0 +1,70 @@
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use rayon::prelude::*;
+use reqpath_api::text::counted;
+use reqpath_records::{Trace, TraceLine, files};
+use reqpath_store::ExportPage;
+use tokio::sync::mpsc;
+
+use super::Source;
+
+const TRACES_PER_TASK: usize = 64;
+
+#[derive(Default)]
+struct Tally {
+    traces: u64,
+    spans: u64,
+    overtaken: bool,
+}
+
+pub(super) async fn export(source: Source, path: PathBuf) -> anyhow::Result<()> {
+    // The next page is fetched while this one is written.
+    let (pages, arriving) = mpsc::channel(1);
+    let writing = tokio::task::spawn_blocking(move || write(&path, arriving).context("cannot write the traces"));
+    let fetched = source.fetch(pages).await;
+    let tally = writing.await??;
+    let written = format!("{} of {}", counted(tally.traces, "trace"), counted(tally.spans, "span"));
+    fetched.with_context(|| format!("the export is incomplete, after {written}"))?;
+    ensure!(
+        !tally.overtaken,
+        "the export is incomplete: retention removed traces before it reached them. It wrote {written}"
+    );
+    eprintln!("Exported {written}.");
+    Ok(())
+}
+
+fn write(path: &Path, mut pages: mpsc::Receiver<ExportPage>) -> anyhow::Result<Tally> {
+    let mut tally = Tally::default();
+    // An existing file is left alone until the cluster has answered.
+    let Some(first) = pages.blocking_recv() else { return Ok(tally) };
+    let pages = std::iter::once(first).chain(std::iter::from_fn(|| pages.blocking_recv())).map(|page| {
+        tally.traces += page.traces.len() as u64;
+        tally.spans += page.traces.iter().map(|trace| trace.spans.len() as u64).sum::<u64>();
+        tally.overtaken |= page.overtaken;
+        page.traces
+    });
+    let file = if path == "-" { Box::new(std::io::stdout()) } else { files::create(path)? };
+    write_lines(file, pages)?;
+    Ok(tally)
+}
+
+fn write_lines(mut file: impl Write, pages: impl Iterator<Item = Vec<Trace>>) -> anyhow::Result<()> {
+    for traces in pages {
+        for lines in traces.par_chunks(TRACES_PER_TASK).map(lines).collect::<Vec<_>>() {
+            file.write_all(&lines)?;
+        }
+        file.flush()?;
+    }
+    Ok(())
+}
+
+fn lines(traces: &[Trace]) -> Vec<u8> {
+    let mut text = Vec::new();
+    for trace in traces {
+        serde_json::to_writer(&mut text, &TraceLine::from(trace)).expect("traces serialize");
+        text.push(b'\n');
+    }
+    text
+}

@@ -1,0 +1,145 @@
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use percent_encoding::percent_decode_str;
+use reqpath_api::text::counted;
+use reqpath_api::{Moment, wall_ns};
+use reqpath_otlp::{Collector, Protocol, Settings};
+use reqpath_store::ExportPage;
+use reqwest::Url;
+use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use super::{Source, interruption};
+
+/// How long a run that does not follow waits for its collector.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// How long an interrupted run goes on with what it has fetched, so that the next one need not repeat a part of it.
+const GRACE: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub(super) struct Options {
+    /// Send the traces to this collector, such as http://127.0.0.1:4318
+    #[arg(long, value_name = "URL")]
+    otlp: Option<Url>,
+    /// Speak gRPC (usually on port 4317) instead of HTTP
+    #[arg(long, requires = "otlp", conflicts_with = "out")]
+    grpc: bool,
+    /// Headers for the collector, as name=value,name=value
+    #[arg(long, value_name = "HEADERS", env = "OTEL_EXPORTER_OTLP_HEADERS", hide_env_values = true)]
+    otlp_headers: Option<String>,
+    /// The most spans in one request
+    #[arg(long, value_name = "SPANS", default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(1..))]
+    batch_spans: u32,
+    /// Keep the place and the counts in this file, and resume from it
+    #[arg(long, value_name = "FILE", requires = "otlp", conflicts_with = "out")]
+    state: Option<PathBuf>,
+}
+
+/// Counts run on from one run to the next.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Progress {
+    /// That of the first run. A relative time, taken anew, would skip what became final between runs.
+    since: Option<Moment>,
+    after: Option<String>,
+    accepted_spans: u64,
+    rejected_spans: u64,
+    /// How often retention removed traces before they were sent.
+    times_overtaken: u64,
+}
+
+pub(super) async fn export(mut source: Source, options: Options) -> anyhow::Result<()> {
+    let collector = Collector::new(Settings {
+        url: options.otlp.expect("the arguments name a file or a collector"),
+        protocol: if options.grpc { Protocol::Grpc } else { Protocol::Http },
+        headers: parse_headers(&options.otlp_headers.unwrap_or_default())?,
+        batch_spans: options.batch_spans as usize,
+        patience: (!source.follow).then_some(PATIENCE),
+    })?;
+    let state = options.state.as_deref();
+    let afresh = Progress { since: source.selection.since.map(|since| since.fixed(wall_ns())), ..Progress::default() };
+    let began = state.map(load).transpose()?.flatten().unwrap_or(afresh);
+    save(state, &began)?;
+    (source.selection.since, source.selection.after) = (began.since, began.after.clone());
+
+    let mut progress = began.clone();
+    let (pages, arriving) = mpsc::channel(1);
+    let delivering = async {
+        tokio::select! {
+            delivered = deliver(&collector, arriving, &mut progress, state) => delivered,
+            _ = async { (interruption().await, tokio::time::sleep(GRACE).await) } => Err(anyhow!("interrupted")),
+        }
+    };
+    let (fetched, delivered) = tokio::join!(source.fetch(pages), delivering);
+    let accepted = counted(progress.accepted_spans - began.accepted_spans, "span");
+    delivered.and(fetched).with_context(|| format!("the export stopped after {accepted}"))?;
+    let rejected_spans = progress.rejected_spans - began.rejected_spans;
+    ensure!(rejected_spans == 0, "the collector accepted {accepted} and rejected {rejected_spans}");
+    ensure!(
+        progress.times_overtaken == began.times_overtaken,
+        "retention removed traces before they were sent; {accepted} were"
+    );
+    eprintln!("The collector accepted {accepted}.");
+    Ok(())
+}
+
+async fn deliver(
+    collector: &Collector,
+    mut pages: mpsc::Receiver<ExportPage>,
+    progress: &mut Progress,
+    state: Option<&Path>,
+) -> anyhow::Result<()> {
+    while let Some(page) = pages.recv().await {
+        let before = progress.clone();
+        let delivery = collector.deliver(&page.traces).await?;
+        if page.overtaken {
+            tracing::warn!("retention removed traces before they were sent");
+        }
+        progress.after = Some(page.next.to_string());
+        progress.accepted_spans += delivery.accepted_spans;
+        progress.rejected_spans += delivery.rejected_spans;
+        progress.times_overtaken += u64::from(page.overtaken);
+        if *progress != before {
+            save(state, progress)?;
+        }
+    }
+    Ok(())
+}
+
+/// Values are secrets, so no message quotes them.
+fn parse_headers(text: &str) -> anyhow::Result<HeaderMap> {
+    let header = |pair: &str| {
+        let (name, value) = pair.split_once('=')?;
+        let mut value = HeaderValue::from_bytes(&percent_decode_str(value.trim()).collect::<Vec<_>>()).ok()?;
+        value.set_sensitive(true);
+        Some((HeaderName::try_from(name.trim()).ok()?, value))
+    };
+    let pairs = text.split(',').filter(|pair| !pair.trim().is_empty());
+    pairs.map(header).collect::<Option<_>>().context("the collector's headers are not a list of name=value")
+}
+
+fn load(path: &Path) -> anyhow::Result<Option<Progress>> {
+    match std::fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => {
+            let text = read.with_context(|| format!("cannot read {}", path.display()))?;
+            serde_json::from_slice(&text)
+                .map(Some)
+                .with_context(|| format!("{} is not an export's state", path.display()))
+        }
+    }
+}
+
+fn save(path: Option<&Path>, progress: &Progress) -> anyhow::Result<()> {
+    let Some(path) = path else { return Ok(()) };
+    let replace = || {
+        let mut file = tempfile::NamedTempFile::new_in(std::path::absolute(path)?.parent().unwrap_or(path))?;
+        writeln!(file, "{}", serde_json::to_string(progress)?)?;
+        file.as_file().sync_all()?;
+        anyhow::Ok(file.persist(path).map(drop)?)
+    };
+    replace().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,58 @@
+//! `reqpath search`: traces by service, method, time, duration and outcome.
+
+use reqpath_api::text::{count, duration, period, time};
+use reqpath_api::v1::{Selection, TraceSummary};
+
+use crate::remote::Remote;
+use crate::terminal::{Page, print_json};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    remote: Remote,
+    /// How many traces to show, at most 2,000
+    #[arg(long, default_value_t = 20)]
+    limit: usize,
+    /// Print the API's answer
+    #[arg(long)]
+    json: bool,
+    #[command(flatten, next_help_heading = "Which traces (of the last 15 minutes, unless --since is given)")]
+    selection: Selection,
+}
+
+#[tokio::main]
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let found = args.remote.client()?.search(&Selection { limit: Some(args.limit), ..args.selection }).await?;
+    if args.json {
+        return print_json(&found);
+    }
+    let mut page = Page::default();
+    if found.traces.is_empty() {
+        page.line(format!("No trace from {} matches.", period(found.period)));
+    } else {
+        page.row(["TRACE", "START", "DURATION", "SPANS", "REQUEST", "OUTCOME"]);
+    }
+    for trace in &found.traces {
+        let took = trace.duration_ns.map_or("-".into(), duration);
+        page.row([
+            trace.id.to_string(),
+            time(trace.start_ms),
+            took,
+            count(trace.spans.into()),
+            trace.entry.to_string(),
+            outcome(trace),
+        ]);
+    }
+    if found.next.is_some() {
+        page.line("Older traces may match too: raise --limit, or give --until.");
+    }
+    page.note_coverage(&found.coverage);
+    page.print()
+}
+
+fn outcome(trace: &TraceSummary) -> String {
+    let failure =
+        trace.first_failure.as_ref().map(|failure| format!("failed in {} ({})", failure.place, failure.reason));
+    let notes = [failure, (!trace.complete).then(|| "incomplete".into()), trace.detached.then(|| "detached".into())];
+    notes.into_iter().flatten().reduce(|all, note| format!("{all}, {note}")).unwrap_or("ok".into())
+}

@@ -1,0 +1,54 @@
+//! Tables and JSON on standard output.
+
+use std::io::{self, Write};
+
+use reqpath_api::v1::Coverage;
+use serde::Serialize;
+use tabwriter::TabWriter;
+
+/// A reader that has seen enough, such as `head`, is no error.
+pub fn print(text: &[u8]) -> anyhow::Result<()> {
+    match io::stdout().write_all(text) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
+    print(format!("{}\n", serde_json::to_string_pretty(value)?).as_bytes())
+}
+
+/// Lines whose cells are aligned. Names come from captured traffic, so their control characters are spelled out.
+#[derive(Default)]
+pub struct Page(String);
+
+impl Page {
+    pub fn line(&mut self, text: impl AsRef<str>) {
+        self.row([text]);
+    }
+
+    pub fn row(&mut self, cells: impl IntoIterator<Item = impl AsRef<str>>) {
+        let cells: Vec<String> = cells.into_iter().map(|cell| harmless(cell.as_ref())).collect();
+        self.0 += &cells.join("\t");
+        self.0.push('\n');
+    }
+
+    pub fn note_coverage(&mut self, coverage: &Coverage) {
+        if !coverage.partial_because.is_empty() {
+            self.line(format!("This may be partial: {}.", coverage.partial_because.join("; ")));
+        }
+    }
+
+    pub fn print(self) -> anyhow::Result<()> {
+        let mut aligned = TabWriter::new(Vec::new());
+        aligned.write_all(self.0.as_bytes())?;
+        let aligned = String::from_utf8(aligned.into_inner()?)?;
+        print(aligned.lines().flat_map(|line| [line.trim_end(), "\n"]).collect::<String>().as_bytes())
+    }
+}
+
+fn harmless(text: &str) -> String {
+    let spelled =
+        |letter: char| if letter.is_control() { letter.escape_default().collect() } else { letter.to_string() };
+    text.chars().map(spelled).collect()
+}

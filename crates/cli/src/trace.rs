@@ -1,0 +1,99 @@
+//! `reqpath trace`: one trace as a tree.
+
+use reqpath_api::text::{counted, duration, percent, time};
+use reqpath_api::v1::{Link, SpanView, TraceView};
+use reqpath_records::{Kind, TraceId};
+
+use crate::remote::Remote;
+use crate::terminal::{Page, print_json};
+
+/// Deeper spans are drawn with their nearest levels only, and their depth as a number.
+const DRAWN_LEVELS_MAX: usize = 24;
+const UNSURE_BELOW: f32 = 0.9;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The trace's id, as `search` and `failures` print it
+    id: TraceId,
+    #[command(flatten)]
+    remote: Remote,
+    /// Print the API's answer
+    #[arg(long)]
+    json: bool,
+}
+
+#[tokio::main]
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let trace = args.remote.client()?.tree(args.id).await?;
+    if args.json { print_json(&trace) } else { page(&trace).print() }
+}
+
+fn page(trace: &TraceView) -> Page {
+    let mut page = Page::default();
+    page.line(format!(
+        "Trace {} began at {}, with {}.",
+        trace.id,
+        time(trace.start_ms),
+        counted(trace.spans.len() as u64, "span")
+    ));
+    if let Some(first) = &trace.first_failure {
+        let sure = percent(first.confidence.into());
+        page.line(format!(
+            "First failure: {}. {} The links down to it are {sure} sure.",
+            first.place, first.explanation
+        ));
+    }
+    for reason in &trace.parts[0].reasons {
+        page.line(format!("Incomplete: {}", reason.explanation));
+    }
+    if trace.parts_left_out {
+        page.line("Some linked traces are not shown: they are too many, expired or out of reach.");
+    }
+    page.line("");
+    page.row(["SPAN", "START", "TOOK", "STATUS", "NOTES"]);
+    for (index, (span, branches)) in trace.spans.iter().zip(branches(&trace.spans)).enumerate() {
+        let is_first_failure = trace.first_failure.as_ref().is_some_and(|first| first.span == index);
+        let name = if span.kind == Kind::Server { &span.service } else { "→" };
+        page.row([
+            format!("{branches}{name} {}", span.method),
+            duration(span.offset_ns),
+            span.duration_ns.map_or("no end".into(), duration),
+            if span.status == 0 { "-".into() } else { span.status.to_string() },
+            notes(span, is_first_failure),
+        ]);
+    }
+    page
+}
+
+/// The lines that lead to each span.
+fn branches(spans: &[SpanView]) -> Vec<String> {
+    let mut last_child = vec![0; spans.len()];
+    for (index, span) in spans.iter().enumerate() {
+        span.parent.inspect(|&parent| last_child[parent] = index);
+    }
+    // From below the root down to the current span: each ancestor, and whether a sibling follows it.
+    let mut path: Vec<(usize, bool)> = Vec::new();
+    let branch = |(index, span): (usize, &SpanView)| {
+        let Some(parent) = span.parent else { return String::new() };
+        path.truncate(path.iter().rposition(|&(above, _)| above == parent).map_or(0, |at| at + 1));
+        let hidden = path.len().saturating_sub(DRAWN_LEVELS_MAX);
+        let depth = if hidden > 0 { format!("[{}] ", path.len() + 1) } else { String::new() };
+        let trunk: String = path[hidden..].iter().map(|&(_, goes_on)| if goes_on { "│ " } else { "  " }).collect();
+        let goes_on = last_child[parent] != index;
+        path.push((index, goes_on));
+        format!("{depth}{trunk}{}", if goes_on { "├ " } else { "└ " })
+    };
+    spans.iter().enumerate().map(branch).collect()
+}
+
+fn notes(span: &SpanView, is_first_failure: bool) -> String {
+    let unsure = span.confidence.filter(|&confidence| confidence < UNSURE_BELOW);
+    let notes = [
+        is_first_failure.then(|| "FIRST FAILURE".into()),
+        (span.error == Some(true) && !is_first_failure).then(|| "failed".into()),
+        unsure.map(|confidence| format!("link {} sure", percent(confidence.into()))),
+        (span.link == Link::Caused).then(|| "detached".into()),
+        span.unobserved_beyond.then(|| format!("not observed beyond {}", span.peer)),
+    ];
+    notes.into_iter().flatten().collect::<Vec<String>>().join(", ")
+}
