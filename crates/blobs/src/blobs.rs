@@ -21,7 +21,8 @@ pub const BLOB_BYTES_MAX: u64 = 1 << 30;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct BlobsConfig {
-    /// Blobs leave this much of the disk free for the catalog's log, or a tenth of the disk if that is less.
+    /// Blobs leave this much of the disk free for the catalog's log, or a tenth of the disk if that is less,
+    /// but never under 256 MiB.
     pub reserve_bytes: u64,
     pub repair_bytes_per_second: NonZeroU64,
     pub scrub_bytes_per_second: NonZeroU64,

@@ -74,7 +74,7 @@ impl Node {
     async fn seal(&self, id: BlobId, parts: Vec<Bytes>) -> BlobFile {
         let is_large = parts.iter().map(|part| part.len() as u64).sum::<u64>() > PUSH_BYTES_MAX;
         let seal = move || BlobFile::new(id, if parts.len() == 1 { parts[0].clone() } else { parts.concat().into() });
-        if is_large { self.platform.compute(seal).await } else { seal() }
+        if is_large { self.platform.compute_bulk(seal).await } else { seal() }
     }
 
     /// Reports once a quorum has the blob, and goes on until all copies are made. Their holders record those.

@@ -15,6 +15,8 @@ use crate::BlobId;
 use crate::format::{self, BlobFile};
 
 const FOLDER: &str = "blobs";
+/// Without room for its log, a node could not even apply the releases that would free its disk.
+const RESERVE_BYTES_MIN: u64 = 256 << 20;
 /// Past this a stalled disk refuses writes, and so pins no more memory or threads.
 const WRITES_AT_ONCE: usize = 64;
 const READS_AT_ONCE: usize = 64;
@@ -71,7 +73,7 @@ impl Shelf {
     /// The bytes that blobs may still take, and the disk's size.
     pub async fn space(&self) -> io::Result<(u64, u64)> {
         let (free, total) = self.disk.space().await?;
-        Ok((free.saturating_sub(self.reserve_bytes.min(total / 10)), total))
+        Ok((free.saturating_sub(self.reserve_bytes.min(total / 10).max(RESERVE_BYTES_MIN)), total))
     }
 
     /// Must run to its end, or the file would be unknown until the next start.
