@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
 use reqpath_records::{EncodedBatch, StreamReport};
@@ -36,8 +37,16 @@ pub(crate) async fn recover(log: &Log) -> io::Result<Recovered> {
         if version != VERSION {
             return Err(failed(&"this release does not know the file's format"));
         }
+        // A kill may have left a frame unsynced, and once a node hears of it a power loss must not take it back.
+        log.disk.sync(&path).await.map_err(|cause| failed(&cause))?;
         let file = log.disk.read(&path).await.map_err(|cause| failed(&cause))?;
-        found.entry(order.into()).or_default().add_file(part, &file);
+        let (stream, frames) = (found.entry(order.into()).or_default(), Frame::scan(&file));
+        // A torn last segment would be kept in place of the one before, which holds the latest counts.
+        if frames.is_empty() {
+            log.remove(order.into(), part).await;
+        } else {
+            stream.add_file(part, frames);
+        }
     }
 
     let mut recovered = Recovered::default();
@@ -54,10 +63,10 @@ pub(crate) async fn recover(log: &Log) -> io::Result<Recovered> {
 }
 
 impl Found {
-    fn add_file(&mut self, part: &str, file: &Bytes) {
+    fn add_file(&mut self, part: &str, frames: Vec<(Frame, Range<u64>)>) {
         let segment = part.parse().ok();
         self.segments.extend(segment);
-        for (mut frame, range) in Frame::scan(file) {
+        for (mut frame, range) in frames {
             if part == ALIAS {
                 let Frame { first_number, shipment, .. } = frame;
                 self.alias = Some(Alias { id: shipment.stream, first_number, counts: shipment.report });

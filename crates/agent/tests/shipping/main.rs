@@ -1,0 +1,9 @@
+//! The shipper against a model of the cluster's ingest.
+
+mod chaos;
+mod cluster;
+mod http;
+mod limits;
+mod rig;
+mod spool;
+mod timing;

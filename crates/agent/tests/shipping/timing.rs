@@ -1,0 +1,109 @@
+use std::time::Duration;
+
+use reqpath_agent::Shipper;
+use reqpath_platform::simulation::run;
+use reqpath_records::{MILLISECOND_NS, SECOND_NS};
+use tokio::time::Instant;
+
+use crate::rig::{ROOMY, Rig, URLS, batch, wait_ms};
+
+/// Ships 100 spans every 100 ms, and returns the longest time without a new acknowledgement.
+async fn ship_steadily(shipper: &Shipper, seconds: u64) -> Duration {
+    let (mut longest, mut progress) = (Duration::ZERO, (Instant::now(), 0));
+    for _ in 0..seconds * 10 {
+        let report = shipper.status().report;
+        longest = longest.max(progress.0.elapsed());
+        if report.acknowledged > progress.1 {
+            progress = (Instant::now(), report.acknowledged);
+        }
+        shipper.ship(batch(report.captured..report.captured + 100)).await;
+        wait_ms(100).await;
+    }
+    longest
+}
+
+#[test]
+fn acknowledgements_resume_soon_after_the_owner_falls_silent() {
+    for seed in 0..20 {
+        run(seed, |world| async move {
+            let rig = Rig::new(world);
+            rig.ingest().owner_url = Some(format!("{}/", URLS[1]));
+            let shipper = rig.boot(ROOMY).await;
+            ship_steadily(&shipper, 2).await;
+            assert!(rig.ingest().requests[1..].iter().all(|(_, url, _)| url == URLS[1]));
+
+            rig.ingest().silent.insert(URLS[1].into());
+            assert!(ship_steadily(&shipper, 60).await < Duration::from_secs(2));
+            rig.ingest().silent.clear();
+            ship_steadily(&shipper, 60).await;
+            assert_eq!(rig.ingest().requests.last().unwrap().1, URLS[1]);
+            rig.finish(&shipper).await;
+        });
+    }
+}
+
+#[test]
+fn an_owner_that_the_user_did_not_list_is_never_used() {
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        rig.ingest().owner_url = Some("http://127.0.0.1:4".into());
+        ship_steadily(&*rig.boot(ROOMY).await, 2).await;
+        assert!(rig.ingest().requests.iter().all(|(_, url, _)| URLS.contains(&url.as_str())));
+    });
+}
+
+#[test]
+fn two_minutes_of_push_back_and_a_lost_acknowledgement_lose_and_double_nothing() {
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        let shipper = rig.boot(ROOMY).await;
+        rig.ingest().pushing_back = true;
+        ship_steadily(&shipper, 120).await;
+        {
+            let mut ingest = rig.ingest();
+            assert!((200..350).contains(&ingest.requests.len()), "{} requests", ingest.requests.len());
+            assert!(ingest.requests.iter().all(|&(_, _, bytes)| bytes < 70_000));
+            assert!(ingest.ledger().adds_up() && ingest.ledger().in_flight > 119_000);
+            ingest.pushing_back = false;
+            ingest.chance_of_losing_an_ack = 1.0;
+        }
+        wait_ms(1000).await;
+        assert!(rig.ingest().ledger().stored > 0 && shipper.status().report.acknowledged == 0);
+        rig.ingest().chance_of_losing_an_ack = 0.0;
+        assert_eq!(rig.finish(&shipper).await.acknowledged, 120_000);
+    });
+}
+
+#[test]
+fn a_cluster_that_is_slow_everywhere_is_waited_for() {
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        rig.ingest().commit_time = Duration::from_secs(4);
+        let shipper = rig.boot(ROOMY).await;
+        ship_steadily(&shipper, 60).await;
+        assert!(ship_steadily(&shipper, 60).await < Duration::from_secs(5));
+    });
+}
+
+#[test]
+fn the_anchor_brackets_the_true_offset_even_just_after_a_step() {
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        rig.ingest().commit_time = Duration::from_millis(80);
+        let shipper = rig.boot(ROOMY).await;
+        wait_ms(200).await;
+        let mut offset_ns = 0;
+        for step_ns in [3600 * SECOND_NS, -200 * MILLISECOND_NS] {
+            rig.host.jump_clock(step_ns);
+            offset_ns += step_ns;
+            ship_steadily(&shipper, 5).await;
+            wait_ms(500).await;
+            let batches = std::mem::take(&mut rig.ingest().batches);
+            assert_eq!(batches.len(), 50);
+            for anchor in batches.iter().map(|batch| batch.anchor.unwrap()) {
+                assert!((anchor.offset_ns - offset_ns).abs() <= anchor.uncertainty_ns, "{anchor:?}");
+                assert!(anchor.uncertainty_ns < 5 * MILLISECOND_NS);
+            }
+        }
+    });
+}
