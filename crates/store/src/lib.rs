@@ -21,6 +21,6 @@ pub use format::draft::{EncodedSegment, encode};
 pub use memory::{MemoryBackend, MemoryTraces};
 pub use merge::Merger;
 pub use plan::{Action, Job, Limits, plan};
-pub use query::{Backend, Engine, Outcome, ReadError, Reader, Source, Task};
+pub use query::{Backend, Effort, Engine, Outcome, ReadError, Reader, Source, Task};
 pub use summary::{Bounds, Coverage, SegmentSummary};
 pub use table::{Effects, Segment, SegmentCommand, SegmentTable, SegmentTotals};

@@ -27,7 +27,7 @@ impl Directory {
     }
 
     pub fn learn(&mut self, segments: &[Segment], mut outcome: Outcome, stored_ns: Bounds) {
-        let unread = sorted(outcome.unread.drain(..));
+        let unread = sorted(outcome.unread.iter().map(|segment| segment.first_sequence));
         for segment in segments.iter().filter(|segment| unread.binary_search(&segment.first_sequence).is_err()) {
             let (mut first, mut last) = (segment.first_sequence, segment.last_sequence);
             while let Some((&start, &end)) =

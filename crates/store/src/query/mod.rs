@@ -1,6 +1,7 @@
 //! The logic of queries, for any [`Backend`]: picks segments, has tasks run on them, and joins the outcomes.
 
 mod directory;
+mod export;
 mod filter;
 mod reader;
 mod task;
@@ -19,7 +20,7 @@ use directory::Directory;
 use task::{EFFECTS_MAX, Work};
 
 pub use reader::{ReadError, Reader, Source};
-pub use task::{Outcome, Task};
+pub use task::{Effort, Outcome, Task};
 
 /// How far a root may begin outside the trace that caused it.
 const LINK_SLACK_NS: i64 = 3 * SECOND_NS;
@@ -27,15 +28,15 @@ const LINK_SLACK_NS: i64 = 3 * SECOND_NS;
 const CLOSE_SLACK_NS: i64 = 20 * MILLISECOND_NS;
 /// Most searches end in the newest few segments. Each further round takes this many times more.
 const SEARCH_GROWTH: usize = 8;
-const EXPORT_SEGMENTS_MAX: usize = 64;
+/// A search that has missed this many segments is out of time or out of reach, and tries no further round.
+const SEARCH_UNREAD_MAX: usize = 64;
 
 #[async_trait]
 pub trait Backend: Send + Sync + 'static {
     /// Reads a table that holds all that was published before the call.
     async fn table<T: Send>(&self, read: impl for<'a> FnOnce(&'a SegmentTable) -> T + Send) -> Result<T, QueryError>;
 
-    /// Calls [`Task::run`] for each segment, or notes it as unread. Segments that share an outcome keep their order,
-    /// unless the task [reads everything](Task::reads_everything).
+    /// Calls [`Task::run`] for each segment, or notes it as unread. Segments that share an outcome keep their order.
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome;
 }
 
@@ -59,9 +60,41 @@ impl<B: Backend> Engine<B> {
         self.backend.table(|table| table.visible().rev().filter(concerned).copied().collect()).await
     }
 
+    /// Asks again if compaction took a segment away from under the first attempt.
+    async fn insist<T, Attempt>(&self, attempt: impl Fn() -> Attempt) -> Result<(Outcome, T), QueryError>
+    where
+        Attempt: Future<Output = Result<(Outcome, T), QueryError>>,
+    {
+        let first = attempt().await?;
+        let unread = &first.0.unread;
+        let replaced = |table: &SegmentTable| {
+            unread.iter().any(|gone| table.visible_from(gone.first_sequence).next() != Some(gone))
+        };
+        if !unread.is_empty() && self.backend.table(replaced).await == Ok(true) { attempt().await } else { Ok(first) }
+    }
+
     async fn gather(&self, work: Work) -> Result<Outcome, QueryError> {
         let task = Task(work);
-        Ok(self.backend.run(&task, self.segments_for(&task).await?).await)
+        let attempt = || async { Ok((self.backend.run(&task, self.segments_for(&task).await?).await, ())) };
+        Ok(self.insist(attempt).await?.0)
+    }
+
+    /// Reads ever more segments, newest first, until the older ones cannot add to the answer.
+    async fn search_in_rounds(&self, search: &Search) -> Result<(Outcome, ()), QueryError> {
+        let (limit, after, mut filter) = (search.limit, search.after, search.filter.clone());
+        let task = |filter: &Filter| Task(Work::Search { filter: filter.clone(), limit, after });
+        let mut segments = self.segments_for(&task(&filter)).await?;
+        segments.sort_by_key(|segment| Reverse(segment.summary.coverage.start_ns.max));
+        let (mut outcome, mut round_segments) = (Outcome::default(), 2);
+        while !segments.is_empty() && outcome.unread.len() < SEARCH_UNREAD_MAX {
+            let round = segments.drain(..round_segments.min(segments.len())).collect();
+            outcome.merge(self.backend.run(&task(&filter), round).await);
+            filter.from_ns = filter.from_ns.max(outcome.keep_newest(limit));
+            segments.retain(|segment| segment.summary.coverage.start_ns.overlaps(filter.start_ns()));
+            round_segments *= SEARCH_GROWTH;
+        }
+        outcome.unread.extend(segments);
+        Ok((outcome, ()))
     }
 }
 
@@ -135,21 +168,9 @@ impl<B: Backend> Traces for Engine<B> {
     }
 
     async fn search(&self, search: &Search) -> Result<SearchAnswer, QueryError> {
-        let (limit, after, mut filter) = (search.limit, search.after, search.filter.clone());
-        check_limit("the limit", limit, SEARCH_LIMIT_MAX)?;
-        let task = |filter: &Filter| Task(Work::Search { filter: filter.clone(), limit, after });
-        let mut segments = self.segments_for(&task(&filter)).await?;
-        segments.sort_by_key(|segment| Reverse(segment.summary.coverage.start_ns.max));
-        let (mut outcome, mut round_segments) = (Outcome::default(), 2);
-        while !segments.is_empty() && outcome.unread.len() < SEARCH_GROWTH * SEARCH_GROWTH {
-            let round = segments.drain(..round_segments.min(segments.len())).collect();
-            outcome.merge(self.backend.run(&task(&filter), round).await);
-            filter.from_ns = filter.from_ns.max(outcome.keep_newest(limit));
-            segments.retain(|segment| segment.summary.coverage.start_ns.overlaps(filter.start_ns()));
-            round_segments *= SEARCH_GROWTH;
-        }
-        outcome.unread.extend(segments.iter().map(|segment| segment.first_sequence));
-        let next = outcome.summaries.get(limit - 1).map(TraceSummary::cursor);
+        check_limit("the limit", search.limit, SEARCH_LIMIT_MAX)?;
+        let (outcome, ()) = self.insist(|| self.search_in_rounds(search)).await?;
+        let next = outcome.summaries.get(search.limit - 1).map(TraceSummary::cursor);
         Ok(SearchAnswer { partial: outcome.partial(), traces: outcome.summaries, next })
     }
 
@@ -172,60 +193,16 @@ impl<B: Backend> Traces for Engine<B> {
     async fn export(&self, query: &ExportQuery) -> Result<ExportPage, QueryError> {
         check_limit("a page's spans", query.spans, EXPORT_SPANS_MAX)?;
         let task = Task(Work::Export(query.clone()));
-        let (segments, mut page) = self.backend.table(|table| plan_export(table, &task, query)).await??;
-        let mut outcome = self.backend.run(&task, segments).await;
-        outcome.traces.sort_by_key(|(sequence, trace)| (*sequence, trace.id));
-        let first_unread = outcome.unread.iter().copied().min();
-        let readable =
-            outcome.traces.partition_point(|&(sequence, _)| first_unread.is_none_or(|first| sequence < first));
-        if let Some(sequence) = first_unread {
-            if readable == 0 {
-                return Err(unavailable(outcome));
-            }
-            (page.next.sequence, page.caught_up) = (sequence, false);
-        }
-        let mut spans = 0;
-        for (sequence, trace) in outcome.traces.into_iter().take(readable) {
-            spans += trace.spans.len();
-            let (id, carry) = trace.id.0.overflowing_add(1);
-            page.traces.push(trace);
-            if spans >= query.spans {
-                (page.next.sequence, page.next.id, page.caught_up) = (sequence + u64::from(carry), TraceId(id), false);
-                break;
-            }
-        }
-        Ok(page)
+        let attempt = || async {
+            let (segments, page) = self.backend.table(|table| export::plan(table, &task, query)).await??;
+            Ok((self.backend.run(&task, segments).await, page))
+        };
+        let (outcome, page) = self.insist(attempt).await?;
+        export::fill(page, outcome, query)
     }
 
     async fn time_range(&self) -> Result<Option<(i64, i64)>, QueryError> {
         let stored_ns = self.backend.table(SegmentTable::start_ns).await?;
         Ok((stored_ns.min <= stored_ns.max).then_some((stored_ns.min, stored_ns.max)))
     }
-}
-
-/// The next segments, and the page as it will be if all that they hold fits in it.
-fn plan_export(
-    table: &SegmentTable,
-    task: &Task,
-    query: &ExportQuery,
-) -> Result<(Vec<Segment>, ExportPage), QueryError> {
-    if query.after.sequence > table.next_sequence() {
-        return Err(QueryError::Invalid(
-            "the cursor lies beyond this cluster's last commit, so it is another's".into(),
-        ));
-    }
-    let mut ahead = table.visible_from(query.after.sequence).filter(|segment| task.concerns(&segment.summary.coverage));
-    let (mut segments, mut spans) = (Vec::new(), 0);
-    while spans < query.spans as u64
-        && segments.len() < EXPORT_SEGMENTS_MAX
-        && let Some(segment) = ahead.next()
-    {
-        spans += segment.summary.spans;
-        segments.push(*segment);
-    }
-    let beyond = ahead.next().map(|segment| segment.first_sequence);
-    let sequence = beyond.unwrap_or(table.next_sequence());
-    let next = ExportCursor { sequence, id: TraceId(0), spans_expired: table.totals().spans_expired };
-    let overtaken = table.has_overtaken(query.after);
-    Ok((segments, ExportPage { traces: Vec::new(), next, caught_up: beyond.is_none(), overtaken }))
 }

@@ -44,6 +44,15 @@ pub(super) enum Work {
     Operations,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    LookUp,
+    /// Mostly waits for reads, and may stop early.
+    Scan,
+    /// Keeps a core busy through all of its segments.
+    Sum,
+}
+
 /// What a task found in some segments.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Outcome {
@@ -54,8 +63,8 @@ pub struct Outcome {
     pub(super) cells: Cells,
     /// Each with the times of the segments that have it.
     pub(super) operations: FxHashMap<Operation, Bounds>,
-    /// The first sequence numbers of the segments that could not be read, and why.
-    pub(super) unread: Vec<u64>,
+    /// The segments that could not be read, and why.
+    pub(super) unread: Vec<Segment>,
     pub(super) cause: String,
 }
 
@@ -67,14 +76,18 @@ impl TraceSummary {
 
 impl Outcome {
     pub fn add_unread(&mut self, segment: &Segment, cause: impl ToString) {
-        self.unread.push(segment.first_sequence);
+        self.unread.push(*segment);
         self.cause = cause.to_string();
+    }
+
+    pub fn segments_unread(&self) -> usize {
+        self.unread.len()
     }
 
     pub fn merge(&mut self, other: Outcome) {
         self.traces.extend(other.traces);
         self.summaries.extend(other.summaries);
-        self.cells.merge(&other.cells);
+        self.cells.merge(other.cells);
         other.operations.into_iter().for_each(|(operation, seen_ns)| self.add_operation(operation, seen_ns));
         if !other.unread.is_empty() {
             self.unread.extend(other.unread);
@@ -105,14 +118,12 @@ impl Outcome {
 }
 
 impl Task {
-    /// Whether it is a look-up, which must not wait behind scans.
-    pub fn is_quick(&self) -> bool {
-        matches!(&self.0, Work::LookUp(ids) if ids.len() == 1)
-    }
-
-    /// Whether its segments may be read in any order, and so at once. Other tasks stop early if read in order.
-    pub fn reads_everything(&self) -> bool {
-        matches!(self.0, Work::Rollup(_) | Work::Operations | Work::LookUp(_))
+    pub fn effort(&self) -> Effort {
+        match &self.0 {
+            Work::LookUp(ids) if ids.len() == 1 => Effort::LookUp,
+            Work::Rollup(_) | Work::Operations => Effort::Sum,
+            _ => Effort::Scan,
+        }
     }
 
     /// Whether a segment or a page that covers this much can matter.

@@ -132,8 +132,8 @@ impl Cells {
         facts.entry(Fact::Incomplete).or_default().count += 1;
     }
 
-    pub fn merge(&mut self, other: &Cells) {
-        self.merge_regrouped(other, Some);
+    pub fn merge(&mut self, other: Cells) {
+        if self.groups.is_empty() { *self = other } else { self.merge_regrouped(&other, Some) }
     }
 
     fn merge_regrouped(&mut self, other: &Cells, regroup: impl Fn(Group) -> Option<Group>) {

@@ -1,0 +1,92 @@
+//! Sends each segment's share of a query to a node that holds it.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::FutureExt;
+use futures::future::{join_all, select_ok};
+use reqpath_blobs::{Peer, Registry};
+use reqpath_platform::Service;
+use reqpath_store::{Backend, Effort, Outcome, QueryError, Segment, SegmentTable, Task};
+use tokio::time::timeout;
+
+use crate::worker::{Request, TASK_LIMIT};
+use crate::{Node, pick};
+
+/// How long a peer has before this node does the same work from other copies.
+const LOOK_UP_PATIENCE: Duration = Duration::from_millis(50);
+const SCAN_PATIENCE: Duration = Duration::from_millis(300);
+const PATIENCE_PER_SEGMENT: Duration = Duration::from_millis(10);
+
+pub struct Cluster(pub(crate) Arc<Node>);
+
+#[async_trait]
+impl Backend for Cluster {
+    async fn table<T: Send>(&self, read: impl for<'a> FnOnce(&'a SegmentTable) -> T + Send) -> Result<T, QueryError> {
+        Registry::barrier(&self.0.catalog).await.map_err(QueryError::Unavailable)?;
+        Ok(self.0.catalog.read(|state| read(&state.segments)))
+    }
+
+    async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {
+        let mut peers = self.0.catalog.peers();
+        peers.retain(|peer| peer.up);
+        let mut shares: BTreeMap<Option<usize>, Vec<Segment>> = BTreeMap::new();
+        for segment in segments {
+            let place = self.reader_of(&segment, &peers).filter(|&place| peers[place].id != self.0.catalog.node_id());
+            shares.entry(place).or_default().push(segment);
+        }
+        // This node's own share starts last, so that it does not hold up the requests to the others.
+        let runs =
+            shares.iter().rev().map(|(place, share)| self.run_share(place.map(|place| &peers[place]), task, share));
+        let mut outcome = Outcome::default();
+        join_all(runs).await.into_iter().for_each(|share| outcome.merge(share));
+        self.0.count("query_segments_unread", outcome.segments_unread() as u64);
+        outcome
+    }
+}
+
+impl Cluster {
+    /// Always the same node for a segment, whose cache then serves all. A writer may still have it in memory.
+    fn reader_of(&self, segment: &Segment, peers: &[Peer]) -> Option<usize> {
+        let holders = self.0.blobs.holders(segment.blob);
+        let able = |place: &usize| holders.is_empty() || holders.contains(&peers[*place].id);
+        let able: Vec<usize> = (0..peers.len()).filter(able).collect();
+        let writer = able.iter().find(|&&place| peers[place].id == segment.blob.writer);
+        writer.or_else(|| able.get(pick(segment.first_sequence, 0, able.len())?)).copied()
+    }
+
+    async fn run_share(&self, peer: Option<&Peer>, task: &Task, segments: &[Segment]) -> Outcome {
+        let outcome = match peer {
+            Some(peer) => self.run_there_or_here(peer, task, segments).await,
+            None => self.0.run(task, segments).await,
+        };
+        outcome.unwrap_or_else(|cause| {
+            let mut outcome = Outcome::default();
+            segments.iter().for_each(|segment| outcome.add_unread(segment, &cause));
+            outcome
+        })
+    }
+
+    async fn run_there_or_here(&self, peer: &Peer, task: &Task, segments: &[Segment]) -> Result<Outcome, String> {
+        let (node, request) = (&self.0, Request::Run(task.clone(), segments.to_vec()));
+        let ask = node.platform.network.ask(&peer.address, Service::Query, &request, TASK_LIMIT * 2);
+        let mut there = pin!(ask.map(|answer| answer.map_err(|cause| cause.to_string())));
+        let patience = match task.effort() {
+            Effort::LookUp => LOOK_UP_PATIENCE,
+            Effort::Scan | Effort::Sum => SCAN_PATIENCE + PATIENCE_PER_SEGMENT * segments.len() as u32,
+        };
+        let answer = timeout(patience, &mut there).await;
+        if let Ok(Ok(outcome)) = answer {
+            return Ok(outcome);
+        }
+        node.count("query_tasks_taken_back", 1);
+        let here = node.run(task, segments);
+        if answer.is_ok() {
+            return here.await;
+        }
+        select_ok([there.boxed(), here.boxed()]).await.map(|(outcome, _)| outcome)
+    }
+}

@@ -1,0 +1,142 @@
+//! Compaction and retention. A job writes its blob and then commits one command, so a crash at any point leaves at
+//! most a blob that was never admitted, and two nodes that do the same job only waste work.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reqpath_blobs::{BlobError, BlobId, Registry};
+use reqpath_catalog::{Command, ProposeError};
+use reqpath_records::Name;
+use reqpath_store::{Action, Corrupt, Job, Limits, Merger, ReadError, SegmentCommand, plan};
+use tokio::time::{Instant, sleep};
+
+use crate::budget::Capacities;
+use crate::{Node, Retention, pick};
+
+const IDLE_PAUSE: Duration = Duration::from_millis(500);
+const CAPACITY_INTERVAL: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_secs(5);
+/// A job that is left undone for this long passes to the next node.
+const TURN: Duration = Duration::from_secs(30);
+
+#[derive(Debug, thiserror::Error)]
+enum JobError {
+    #[error(transparent)]
+    Blob(#[from] BlobError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Corrupt(#[from] Corrupt),
+    #[error(transparent)]
+    Propose(#[from] ProposeError),
+}
+
+/// The jobs that are due, by their first input.
+#[derive(Default)]
+struct Agenda(BTreeMap<BlobId, Due>);
+
+#[derive(Clone, Copy)]
+struct Due {
+    since: Instant,
+    retry_at: Instant,
+}
+
+impl Agenda {
+    /// The oldest job that is this node's to do now.
+    fn next(&mut self, node: &Node, jobs: Vec<Job>) -> Option<Job> {
+        let now = Instant::now();
+        let due = |first: BlobId| (first, self.0.get(&first).copied().unwrap_or(Due { since: now, retry_at: now }));
+        self.0 = jobs.iter().map(|job| due(job.inputs[0].blob)).collect();
+        let mut peers = node.catalog.peers();
+        peers.retain(|peer| peer.up && !peer.draining);
+        jobs.into_iter().find(|job| {
+            let due = self.0[&job.inputs[0].blob];
+            let owner = pick(job.inputs[0].first_sequence, (now - due.since).as_secs() / TURN.as_secs(), peers.len());
+            due.retry_at <= now && owner.is_some_and(|owner| peers[owner].id == node.catalog.node_id())
+        })
+    }
+
+    fn put_off(&mut self, job: &Job) {
+        self.0.entry(job.inputs[0].blob).and_modify(|due| due.retry_at = Instant::now() + RETRY_PAUSE);
+    }
+}
+
+pub(crate) async fn run(node: Arc<Node>, retention: Retention) {
+    let (mut agenda, mut capacities) = (Agenda::default(), Capacities::default());
+    loop {
+        capacities.refresh(&node).await;
+        let refreshed = Instant::now();
+        while refreshed.elapsed() < CAPACITY_INTERVAL {
+            let limits = capacities.limits(&retention, node.catalog.peers().len() as u64);
+            let now_ns = node.catalog.applied().borrow().time_ns;
+            let jobs = node.catalog.read(|state| plan(&state.segments, now_ns, &limits));
+            let Some(job) = agenda.next(&node, jobs) else {
+                sleep(IDLE_PAUSE).await;
+                continue;
+            };
+            if let Err(cause) = node.carry_out(&job, &limits).await {
+                tracing::warn!(action = ?job.action, first = %job.inputs[0].blob, %cause, "a job on segments will be tried again");
+                node.count("segment_jobs_failed", 1);
+                agenda.put_off(&job);
+            }
+        }
+    }
+}
+
+impl Node {
+    async fn carry_out(&self, job: &Job, limits: &Limits) -> Result<(), JobError> {
+        let command = match job.action {
+            Action::Drop => job.command(None, self.hosts(job).await?),
+            Action::Merge | Action::Thin => match self.rewrite(job).await {
+                Err(_) if job.action == Action::Thin && self.is_stuck(job, limits).await => {
+                    job.command(None, self.hosts(job).await?)
+                }
+                command => command?,
+            },
+        };
+        let (written_bytes, counter) = match (command.new_blob(), job.action) {
+            (None, _) => (0, "segments_dropped"),
+            (Some(blob), Action::Thin) => (blob.bytes, "segments_thinned"),
+            (Some(blob), _) => (blob.bytes, "segments_merged"),
+        };
+        self.count("segment_bytes_rewritten", written_bytes);
+        match self.catalog.propose(Command::Segments(command)).await {
+            Ok(_) => self.count(counter, job.inputs.len() as u64),
+            Err(ProposeError::Rejected(reqpath_catalog::Rejection::Conflict)) => self.count("segment_jobs_outrun", 1),
+            Err(cause) => return Err(cause.into()),
+        }
+        Ok(())
+    }
+
+    async fn rewrite(&self, job: &Job) -> Result<SegmentCommand, JobError> {
+        let mut merger = Merger::new(&job.inputs, job.action == Action::Thin);
+        for &input in &job.inputs {
+            let bytes = self.blobs.read(input.blob, 0..input.summary.bytes).await?;
+            merger = self.platform.compute(move || merger.add(&input, &bytes).map(|()| merger)).await?;
+        }
+        let (merged, expired) = self.platform.compute(move || merger.finish()).await;
+        let blob = self.blobs.put(vec![merged.bytes]).await?;
+        Ok(job.command(Some((blob, merged.summary)), expired))
+    }
+
+    /// Over the budget and with no room to write the failed traces, only dropping them lets ingest go on.
+    async fn is_stuck(&self, job: &Job, limits: &Limits) -> bool {
+        let job_bytes: u64 = job.inputs.iter().map(|input| input.summary.bytes).sum();
+        self.catalog.read(|state| state.segments.totals().bytes > limits.bytes)
+            && self.blobs.space().await.is_ok_and(|space| space.available_bytes < job_bytes)
+    }
+
+    /// The job's spans by host. A segment whose copies are all lost for good can no longer say.
+    async fn hosts(&self, job: &Job) -> Result<Vec<(Name, u64)>, ReadError> {
+        let mut spans_by_host = BTreeMap::<Name, u64>::new();
+        for input in &job.inputs {
+            let hosts = match self.reader.hosts(input).await {
+                Err(_) if self.blobs.holders(input.blob).is_empty() => Vec::new(),
+                hosts => hosts?,
+            };
+            hosts.into_iter().for_each(|(host, spans)| *spans_by_host.entry(host).or_default() += spans);
+        }
+        Ok(spans_by_host.into_iter().collect())
+    }
+}

@@ -1,0 +1,97 @@
+//! Runs tasks on this node, for itself or for a peer.
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use reqpath_blobs::{BlobId, Blobs};
+use reqpath_platform::{Handler, owned};
+use reqpath_store::{Effort, Outcome, Segment, Source, Task};
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
+
+use crate::Node;
+
+/// Segments that are still unread after this long are reported so.
+pub(crate) const TASK_LIMIT: Duration = Duration::from_secs(4);
+/// A task's segments are dealt out to lanes that run at once.
+const LANES_MAX: usize = 4;
+const LANE_SEGMENTS_MIN: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Answered with an `Outcome`.
+    Run(Task, Vec<Segment>),
+    /// Answered with the bytes that the node's disk offers to blobs.
+    Capacity,
+}
+
+pub(crate) struct Server(pub Weak<Node>);
+
+#[async_trait]
+impl Handler for Server {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, String> {
+        let node = self.0.upgrade().ok_or("the node is stopping")?;
+        let answer = match postcard::from_bytes(&request).map_err(|cause| cause.to_string())? {
+            Request::Run(task, segments) => postcard::to_stdvec(&node.run(&task, &segments).await?),
+            Request::Capacity => postcard::to_stdvec(&node.capacity_bytes().await.ok_or("the disk does not answer")?),
+        };
+        Ok(answer.expect("answers serialize").into())
+    }
+}
+
+pub(crate) struct BlobSource(pub Blobs);
+
+#[async_trait]
+impl Source for BlobSource {
+    async fn read(&self, blob: BlobId, range: Range<u64>) -> Result<Bytes, String> {
+        self.0.read(blob, range).await.map_err(|cause| cause.to_string())
+    }
+}
+
+impl Node {
+    /// Reads from other nodes whatever it has no sound copy of.
+    pub(crate) async fn run(self: &Arc<Self>, task: &Task, segments: &[Segment]) -> Result<Outcome, String> {
+        let Ok(_slot) = self.task_slots.try_acquire() else {
+            self.count("query_tasks_refused", 1);
+            return Err("too many queries are running".into());
+        };
+        let deadline = Instant::now() + TASK_LIMIT;
+        let lanes = (segments.len() / LANE_SEGMENTS_MIN).clamp(1, LANES_MAX);
+        let share = |lane| segments.iter().skip(lane).step_by(lanes).copied().collect();
+        let mut others = JoinSet::new();
+        for lane in 1..lanes {
+            others.spawn(owned(self.clone().run_lane(task.clone(), share(lane), deadline)));
+        }
+        let mut outcome = self.clone().run_lane(task.clone(), share(0), deadline).await;
+        others.join_all().await.into_iter().for_each(|other| outcome.merge(other));
+        Ok(outcome)
+    }
+
+    /// Decoding takes a few milliseconds a segment at most, so it stays on the async threads, and yields in between.
+    async fn run_lane(self: Arc<Self>, task: Task, segments: Vec<Segment>, deadline: Instant) -> Outcome {
+        let mut outcome = Outcome::default();
+        for segment in &segments {
+            if task.is_settled(segment, &mut outcome) {
+                continue;
+            }
+            let run = async {
+                let _slot = match task.effort() {
+                    Effort::Sum => self.sum_slots.acquire().await.ok(),
+                    Effort::LookUp | Effort::Scan => None,
+                };
+                task.run(&self.reader, segment, &mut outcome).await;
+            };
+            let in_time = async { Instant::now() < deadline && timeout_at(deadline, run).await.is_ok() };
+            if !in_time.await {
+                outcome.add_unread(segment, "the query ran out of time; a shorter range may help");
+            } else if task.effort() != Effort::LookUp {
+                tokio::task::yield_now().await;
+            }
+        }
+        outcome
+    }
+}
