@@ -1,0 +1,5 @@
+//! The catalog as a state machine, with no Raft and no nodes.
+
+mod intake;
+mod rig;
+mod views;
