@@ -1,15 +1,19 @@
 //! The `reqpath` command. Each subcommand has a file of its own, with its `Args` and a `run`.
 
 mod agent;
+mod cluster;
 mod completions;
 mod export;
 mod failures;
+mod local_cluster;
+mod node;
 mod reconstruct;
 mod remote;
 mod replay;
 mod score;
 mod search;
 mod sim;
+mod status;
 mod terminal;
 mod trace;
 mod view;
@@ -31,6 +35,12 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a cluster on this machine, or change a running one
+    Cluster(cluster::Args),
+    /// Run one node
+    Node(node::Args),
+    /// Show nodes, agents, lag and the ledger
+    Status(status::Args),
     Agent(agent::Args),
     /// Run a simulated service mesh, into files or into a cluster
     Sim(sim::Args),
@@ -56,6 +66,9 @@ enum Command {
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Cluster(args) => cluster::run(args),
+        Command::Node(args) => node::run(args),
+        Command::Status(args) => status::run(args),
         Command::Agent(args) => agent::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Replay(args) => replay::run(args),

@@ -7,11 +7,15 @@ use reqpath_api::Client;
 pub struct Remote {
     /// Nodes' HTTP addresses, separated by commas. When one fails, the next is asked
     #[arg(long, value_name = "URLS", env = "REQPATH_FROM", default_value = "http://127.0.0.1:7700")]
-    from: Urls,
+    pub from: Urls,
 }
 
 impl Remote {
     pub fn client(&self) -> anyhow::Result<Client> {
-        Ok(Client::new(http_client()?, self.from.clone()))
+        Ok(Client::new(self.http()?, self.from.clone()))
+    }
+
+    pub fn http(&self) -> anyhow::Result<reqwest::Client> {
+        Ok(http_client()?)
     }
 }

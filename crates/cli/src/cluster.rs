@@ -1,0 +1,125 @@
+//! `reqpath cluster`: a cluster on this machine, and changes to a running one.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use reqpath_node::operator::{self, Order, Outcome};
+use reqpath_platform::NodeId;
+
+use crate::local_cluster::{DEFAULT_PORT, LocalCluster, interrupted};
+use crate::remote::Remote;
+
+const ORDER_LIMIT: Duration = Duration::from_secs(30);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Start node processes on loopback, and stay in the foreground
+    Up {
+        #[arg(long, default_value_t = 3)]
+        nodes: u16,
+        /// Holds each node's configuration, process id, log and data
+        #[arg(long, default_value = "reqpath-data")]
+        dir: PathBuf,
+        /// The first node's HTTP port; the next 99 ports are used too
+        #[arg(long, default_value_t = DEFAULT_PORT)]
+        port: u16,
+    },
+    /// Move a node's work and copies to the others, and wait until that is done
+    Drain(OnNode),
+    /// Give a drained node work again
+    Resume(OnNode),
+    /// Drain a node, living or dead, and take it out of the cluster for good
+    Remove {
+        #[command(flatten)]
+        on: OnNode,
+        /// Do not drain it first. Data that only it holds is lost
+        #[arg(long)]
+        force: bool,
+    },
+    /// Count what a dead host's agent had not shipped as lost
+    RetireHost {
+        host: String,
+        #[command(flatten)]
+        remote: Remote,
+    },
+    /// With no majority left, go on without the nodes that do not answer. They must never run again
+    AbandonMissing {
+        #[command(flatten)]
+        remote: Remote,
+        /// Confirm that whatever only those nodes had is lost
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+    },
+}
+
+#[derive(clap::Args)]
+struct OnNode {
+    /// The node's id, as `reqpath status` shows it
+    node: u64,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[tokio::main]
+pub async fn run(args: Args) -> Result<()> {
+    let (remote, order) = match args.action {
+        Action::Up { nodes, dir, port } => return up(nodes, dir, port).await,
+        Action::Drain(on) => (on.remote, Order::Drain { node: NodeId(on.node) }),
+        Action::Resume(on) => (on.remote, Order::Resume { node: NodeId(on.node) }),
+        Action::Remove { on, force } => (on.remote, Order::Remove { node: NodeId(on.node), force }),
+        Action::RetireHost { host, remote } => (remote, Order::RetireHost { host }),
+        Action::AbandonMissing { remote, .. } => (remote, Order::AbandonMissing),
+    };
+    let mut outcome = give(&remote, &order).await?;
+    if outcome == Outcome::Draining {
+        eprintln!("Draining. It goes on even if you stop waiting.");
+    }
+    while outcome == Outcome::Draining {
+        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        outcome = give(&remote, &order).await?;
+    }
+    if let Outcome::Abandoned { nodes } = outcome {
+        nodes.iter().for_each(|node| println!("Node {node} is no longer a member."));
+    }
+    println!("Done.");
+    Ok(())
+}
+
+async fn up(nodes: u16, dir: PathBuf, port: u16) -> Result<()> {
+    let mut cluster = LocalCluster::start(&dir, nodes, port).await?;
+    println!("The cluster is ready at {}", cluster.urls().as_slice().join(","));
+    let mut interrupted = std::pin::pin!(interrupted());
+    loop {
+        tokio::select! {
+            interrupted = &mut interrupted => {
+                cluster.stop().await;
+                return interrupted;
+            }
+            Some((number, status, log)) = cluster.next_exit() => {
+                eprintln!("Node {number} has ended ({status}). Its log is {}", log.display());
+            }
+        }
+    }
+}
+
+/// Asks each node in turn until one can answer.
+async fn give(remote: &Remote, order: &Order) -> Result<Outcome> {
+    let (http, mut causes) = (remote.http()?, Vec::new());
+    for url in remote.from.as_slice() {
+        match http.post(format!("{url}{}", operator::PATH)).json(order).timeout(ORDER_LIMIT).send().await {
+            Ok(answer) if answer.status().is_success() => return Ok(answer.json().await?),
+            Ok(answer) if answer.status().is_client_error() => bail!("{}", answer.text().await?.trim()),
+            Ok(answer) => causes.push(format!("{url}: {}", answer.text().await?.trim())),
+            Err(cause) => causes.push(format!("{url}: {}", anyhow::Error::from(cause).root_cause())),
+        }
+    }
+    bail!("no node could do it. {}", causes.join("; "))
+}

@@ -1,0 +1,138 @@
+//! What the API reports about the cluster. Linkers and assemblers are asked on the nodes that run them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use reqpath_api::{Health, Measure, MeasureKind};
+use reqpath_assemble::ClockReport;
+use reqpath_blobs::Blobs;
+use reqpath_catalog::{Catalog, Worker};
+use reqpath_ingest::Ingest;
+use reqpath_link::{HostLinker, InstanceReport};
+use reqpath_pipeline::Pipeline;
+use reqpath_platform::{Handler, Network, Service};
+use reqpath_query::ClusterTraces;
+use reqpath_records::Name;
+use reqpath_records::status::Status;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const ANSWER_LIMIT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Question {
+    Instances,
+    Plans(Name),
+    Clocks,
+}
+
+pub(crate) struct Reporter(pub Arc<Pipeline>);
+
+#[async_trait]
+impl Handler for Reporter {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, String> {
+        match postcard::from_bytes(&request).map_err(|cause| cause.to_string())? {
+            Question::Instances => encode(self.0.read_linkers(None, HostLinker::reports).await),
+            Question::Plans(host) => encode(self.0.read_linkers(Some(host), HostLinker::reports_with_plans).await),
+            Question::Clocks => encode(self.0.clock_reports().await),
+        }
+    }
+}
+
+fn encode(answer: Option<impl Serialize>) -> Result<Bytes, String> {
+    let answer = answer.ok_or("too many reports are being asked for")?;
+    postcard::to_stdvec(&answer).map(Bytes::from).map_err(|cause| cause.to_string())
+}
+
+pub(crate) struct NodeHealth {
+    pub catalog: Catalog,
+    pub network: Arc<dyn Network>,
+    pub blobs: Blobs,
+    pub traces: Arc<ClusterTraces>,
+    pub ingest: Arc<Ingest>,
+    pub pipeline: Arc<Pipeline>,
+}
+
+impl NodeHealth {
+    fn workers(&self) -> Vec<Worker> {
+        self.catalog.read(|state| state.roster.view().workers.clone())
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, workers: Vec<Worker>, question: Question) -> Result<Vec<T>, String> {
+        let ask = async |worker: Worker| {
+            let answer =
+                self.network.ask::<_, Vec<T>>(&worker.address, Service::Reports, &question, ANSWER_LIMIT).await;
+            answer.map_err(|cause| format!("node {}: {cause}", worker.node))
+        };
+        Ok(try_join_all(workers.into_iter().map(ask)).await?.into_iter().flatten().collect())
+    }
+}
+
+#[async_trait]
+impl Health for NodeHealth {
+    async fn status(&self) -> Result<Status, String> {
+        self.catalog.status().await.map_err(|cause| cause.to_string())
+    }
+
+    async fn instances(&self) -> Result<Vec<InstanceReport>, String> {
+        self.ask(self.workers(), Question::Instances).await
+    }
+
+    async fn plans(&self, host: Name) -> Result<Vec<InstanceReport>, String> {
+        let owner = self.catalog.read(|state| state.hosts.get(host)?.owner);
+        self.ask(
+            self.workers().into_iter().filter(|worker| Some(worker.node) == owner).collect(),
+            Question::Plans(host),
+        )
+        .await
+    }
+
+    /// Every assembler sees a sample of all calls, so any one will do.
+    async fn clocks(&self) -> Result<Vec<ClockReport>, String> {
+        self.ask(self.workers().into_iter().take(1).collect(), Question::Clocks).await
+    }
+
+    fn measures(&self) -> Vec<Measure> {
+        let counter = |name, help, count: &AtomicU64| Measure {
+            name,
+            help,
+            kind: MeasureKind::Counter,
+            value: count.load(Relaxed) as f64,
+        };
+        let gauge = |name, help, value: u64| Measure { name, help, kind: MeasureKind::Gauge, value: value as f64 };
+        let (ingest, (assembling, sealing)) = (&self.ingest.counters, self.pipeline.held_spans());
+        let view = self.catalog.read(|state| state.roster.view().number);
+        let mut measures = vec![
+            counter("shipments_answered", "Shipments that this node committed and answered", &ingest.shipments),
+            counter("shipments_unreadable", "Requests to ingest that were not shipments", &ingest.unreadable),
+            counter("shipments_turned_away", "Shipments turned away because too many were waiting", &ingest.busy),
+            counter("shipments_failed", "Shipments that this node could not commit", &ingest.failed),
+            counter(
+                "batches_pushed_back",
+                "Batches left with their agents while linking was behind",
+                &ingest.pushed_back,
+            ),
+            gauge("assembling_spans", "Spans in this node's assembler", assembling),
+            gauge("sealing_spans", "Spans in traces that wait for this node's next commit", sealing),
+            gauge("view", "The number of the view, which rises whenever work moves between nodes", view),
+            gauge(
+                "catalog_entries_applied",
+                "The index of the catalog's newest entry on this node",
+                self.catalog.applied().borrow().index,
+            ),
+        ];
+        let stores = [
+            ("A count of this node's blob storage since it started", self.blobs.counters()),
+            ("A count of this node's queries and compaction since it started", self.traces.backend().counters()),
+        ];
+        for (help, counts) in stores {
+            let counter = |(name, count)| Measure { name, help, kind: MeasureKind::Counter, value: count as f64 };
+            measures.extend(counts.into_iter().map(counter));
+        }
+        measures
+    }
+}

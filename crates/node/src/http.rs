@@ -1,0 +1,98 @@
+//! Runs a node on this machine. It listens from the start, so that a node that has to wait can say why.
+
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, Result, bail, ensure};
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::serve::ListenerExt;
+use bytes::Bytes;
+use reqpath_catalog::Catalog;
+use reqpath_ingest::{Ingest, IngestError};
+use reqpath_platform::{LocalDisk, LocalMachine, Platform, TcpNetwork};
+use reqpath_records::{SHIPMENT_BYTES_MAX, Shipment};
+use tokio::net::TcpListener;
+use tower::ServiceExt;
+
+use crate::{Config, Node, operator};
+
+struct Front {
+    catalog: Catalog,
+    started: OnceLock<(Node, Router)>,
+}
+
+/// Returns only with the reason why the node cannot go on.
+pub async fn serve(config: Config) -> Result<()> {
+    let disk = LocalDisk::open(&config.data).with_context(|| format!("cannot open {}", config.data.display()))?;
+    let network = TcpNetwork::bind(&config.peer_listen).await?;
+    let listener = listen(&config.listen).await.with_context(|| format!("cannot listen on {}", config.listen))?;
+    let platform = Platform { machine: Arc::new(LocalMachine), network: Arc::new(network), disk: Arc::new(disk) };
+    let catalog = Node::open_catalog(&platform, &config);
+    let front = Arc::new(Front { catalog: catalog.clone(), started: OnceLock::new() });
+    let routes = Router::new().route("/ready", get(ready)).fallback(once_started).with_state(front.clone());
+    let routes = routes.merge(operator::routes(catalog.clone()));
+    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    tokio::select! {
+        biased;
+        served = axum::serve(listener, routes).into_future() => Ok(served?),
+        worked = work(platform, catalog, &config, &front) => worked,
+    }
+}
+
+async fn listen(address: &str) -> Result<TcpListener> {
+    let addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+    let on_loopback = addresses.iter().all(|address| address.ip().is_loopback());
+    ensure!(on_loopback, "off loopback a node needs TLS and credentials, which `reqpath init` creates");
+    Ok(TcpListener::bind(&addresses[..]).await?)
+}
+
+async fn work(platform: Platform, catalog: Catalog, config: &Config, front: &Front) -> Result<()> {
+    let (node, mut tasks) = Node::start(platform, catalog, config).await?;
+    let ingest = post(ingest).layer(DefaultBodyLimit::max(SHIPMENT_BYTES_MAX)).with_state(node.ingest.clone());
+    let routes = reqpath_api::router(node.traces.clone(), node.health.clone()).route(Shipment::PATH, ingest);
+    tracing::info!(node = %node.catalog.id(), url = config.url, "started");
+    front.started.get_or_init(|| (node, routes));
+    tasks.join_next().await.transpose()?;
+    bail!("a stage stopped")
+}
+
+impl Front {
+    fn started(&self) -> Result<&(Node, Router), (StatusCode, String)> {
+        let waiting = || unavailable(self.catalog.readiness().err().unwrap_or_else(|| "the node is starting".into()));
+        self.started.get().ok_or_else(waiting)
+    }
+}
+
+async fn ready(State(front): State<Arc<Front>>) -> Result<&'static str, (StatusCode, String)> {
+    front.started()?.0.readiness().map(|()| "ready\n").map_err(unavailable)
+}
+
+async fn once_started(State(front): State<Arc<Front>>, request: Request) -> Response {
+    match front.started() {
+        Ok((_, routes)) => routes.clone().oneshot(request).await.into_response(),
+        Err(waiting) => waiting.into_response(),
+    }
+}
+
+async fn ingest(
+    State(ingest): State<Arc<Ingest>>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Result<Bytes, (StatusCode, String)> {
+    if headers.get(CONTENT_TYPE).is_none_or(|given| given != Shipment::CONTENT_TYPE) {
+        return Err((StatusCode::UNSUPPORTED_MEDIA_TYPE, format!("expected {}", Shipment::CONTENT_TYPE)));
+    }
+    match ingest.receive(body).await {
+        Ok(ack) => Ok(ack.encode()),
+        Err(error @ IngestError::Unreadable(_)) => Err((StatusCode::BAD_REQUEST, error.to_string())),
+        Err(error) => Err(unavailable(error)),
+    }
+}
+
+pub(crate) fn unavailable(cause: impl ToString) -> (StatusCode, String) {
+    (StatusCode::SERVICE_UNAVAILABLE, cause.to_string())
+}

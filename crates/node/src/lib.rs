@@ -1,0 +1,15 @@
+//! One node of a cluster. Every node does every job.
+//!
+//! [`Node`] is all of the cluster code on any [`Platform`](reqpath_platform::Platform), real or simulated.
+//! [`serve`] runs one on this machine, behind HTTP.
+
+mod config;
+mod health;
+mod http;
+mod membership;
+mod node;
+pub mod operator;
+
+pub use config::Config;
+pub use http::serve;
+pub use node::Node;

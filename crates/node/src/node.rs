@@ -1,0 +1,73 @@
+//! Starts a node's stages, in the order in which they depend on each other.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use reqpath_api::Health;
+use reqpath_blobs::Blobs;
+use reqpath_catalog::Catalog;
+use reqpath_consensus::Replica;
+use reqpath_ingest::Ingest;
+use reqpath_pipeline::Pipeline;
+use reqpath_platform::{Platform, Service, owned};
+use reqpath_store::Traces;
+use tokio::task::JoinSet;
+
+use crate::health::{NodeHealth, Reporter};
+use crate::{Config, membership};
+
+pub struct Node {
+    pub catalog: Catalog,
+    pub ingest: Arc<Ingest>,
+    pub traces: Arc<dyn Traces>,
+    pub health: Arc<dyn Health>,
+    pipeline: Arc<Pipeline>,
+}
+
+impl Node {
+    /// Returns at once. The catalog then joins or recovers, and says meanwhile what it waits for.
+    pub fn open_catalog(platform: &Platform, config: &Config) -> Catalog {
+        let config =
+            reqpath_consensus::Config { address: config.peer_address.clone(), founders: config.founders.clone() };
+        Catalog::new(Replica::open(platform.clone(), config))
+    }
+
+    /// Waits for the catalog. The node works while the returned tasks run, and none of them ends unless by a panic.
+    pub async fn start(platform: Platform, catalog: Catalog, config: &Config) -> Result<(Node, JoinSet<()>)> {
+        catalog.ready().await;
+        let blobs = Blobs::start(platform.clone(), Arc::new(catalog.clone()), config.blobs.clone());
+        let blobs = blobs.await.context("cannot open the blobs")?;
+
+        let mut tasks = JoinSet::new();
+        let addresses = (config.peer_address.clone(), config.url.clone());
+        let pipeline =
+            Arc::new(Pipeline::start(platform.clone(), catalog.clone(), blobs.clone(), addresses, &mut tasks));
+        let (ingest, ingesting) = Ingest::new(platform.clone(), catalog.clone(), blobs.clone());
+        tasks.spawn(owned(ingesting));
+        tasks.spawn(owned(membership::forget_departed_nodes(catalog.clone())));
+        let traces = Arc::new(reqpath_query::start(
+            platform.clone(),
+            blobs.clone(),
+            catalog.clone(),
+            config.retention.clone(),
+            &mut tasks,
+        ));
+
+        platform.network.serve(Service::Reports, Arc::new(Reporter(pipeline.clone())));
+        let health = Arc::new(NodeHealth {
+            catalog: catalog.clone(),
+            network: platform.network,
+            blobs,
+            traces: traces.clone(),
+            ingest: ingest.clone(),
+            pipeline: pipeline.clone(),
+        });
+        Ok((Node { catalog, ingest, traces, health, pipeline }, tasks))
+    }
+
+    /// Says why the node cannot serve.
+    pub fn readiness(&self) -> Result<(), String> {
+        self.catalog.readiness()?;
+        if self.pipeline.has_joined() { Ok(()) } else { Err("the node is asking for work".into()) }
+    }
+}

@@ -1,0 +1,90 @@
+//! What an operator can tell a running cluster to do.
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Json, Router};
+use reqpath_catalog::{Catalog, Command, ProposeError, Rejection};
+use reqpath_platform::NodeId;
+use reqpath_records::Name;
+use serde::{Deserialize, Serialize};
+
+use crate::http::unavailable;
+use crate::membership::is_drained;
+
+/// Takes an [`Order`] as JSON and answers with an [`Outcome`].
+pub const PATH: &str = "/api/operator";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "order", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Order {
+    Drain {
+        node: NodeId,
+    },
+    Resume {
+        node: NodeId,
+    },
+    /// Drains the node first, unless forced.
+    Remove {
+        node: NodeId,
+        force: bool,
+    },
+    RetireHost {
+        host: String,
+    },
+    /// Goes on without the nodes that do not answer.
+    AbandonMissing,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "outcome", rename_all = "snake_case")]
+pub enum Outcome {
+    Done,
+    /// Give the order again to see it finished.
+    Draining,
+    Abandoned {
+        nodes: Vec<NodeId>,
+    },
+}
+
+type Refusal = (StatusCode, String);
+
+/// Served before the node has started too, since that is when an override is needed.
+pub(crate) fn routes(catalog: Catalog) -> Router {
+    let handle = async |State(catalog), Json(order)| obey(&catalog, order).await.map(Json);
+    Router::new().route(PATH, post(handle)).with_state(catalog)
+}
+
+pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
+    match order {
+        Order::Drain { node } => drain(catalog, node).await,
+        Order::Resume { node } => commit(catalog, Command::Drain(node, false)).await,
+        Order::Remove { node, force } => {
+            if !force && drain(catalog, node).await? == Outcome::Draining {
+                return Ok(Outcome::Draining);
+            }
+            catalog.remove(node).await.map(|()| Outcome::Done).map_err(unavailable)
+        }
+        Order::RetireHost { host } => {
+            let host = Name::existing(&host).ok_or((StatusCode::CONFLICT, Rejection::UnknownHost.to_string()))?;
+            commit(catalog, Command::RetireHost(host)).await
+        }
+        Order::AbandonMissing => {
+            catalog.abandon_missing().await.map(|nodes| Outcome::Abandoned { nodes }).map_err(unavailable)
+        }
+    }
+}
+
+async fn drain(catalog: &Catalog, node: NodeId) -> Result<Outcome, Refusal> {
+    commit(catalog, Command::Drain(node, true)).await?;
+    Ok(if is_drained(catalog, node) { Outcome::Done } else { Outcome::Draining })
+}
+
+async fn commit(catalog: &Catalog, command: Command) -> Result<Outcome, Refusal> {
+    catalog.readiness().map_err(unavailable)?;
+    match catalog.propose(command).await {
+        Ok(_) => Ok(Outcome::Done),
+        Err(ProposeError::Rejected(rejection)) => Err((StatusCode::CONFLICT, rejection.to_string())),
+        Err(error) => Err(unavailable(error)),
+    }
+}
