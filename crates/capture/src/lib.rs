@@ -14,6 +14,7 @@ mod rules;
 mod tracker;
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use reqpath_records::{Batch, CaptureGap, MILLISECOND_NS, Name};
 
@@ -47,11 +48,26 @@ pub struct Report {
     pub gap: Option<CaptureGap>,
 }
 
-impl Report {
-    pub fn add_unseen_to(&self, totals: &mut Unseen) {
-        for (reason, amount) in &self.unseen {
-            let total = totals.entry(reason).or_default();
+/// The sum of some reports, which prints as one line.
+#[derive(Clone, Debug, Default)]
+pub struct Totals {
+    pub spans: u64,
+    pub unseen: Unseen,
+}
+
+impl Totals {
+    pub fn add(&mut self, report: &Report) {
+        self.spans += report.batch.spans.len() as u64;
+        for (reason, amount) in &report.unseen {
+            let total = self.unseen.entry(reason).or_default();
             *total = total.saturating_add(*amount);
         }
+    }
+}
+
+impl fmt::Display for Totals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} spans captured", self.spans)?;
+        self.unseen.iter().try_for_each(|(reason, amount)| write!(f, ", {amount} {reason}"))
     }
 }

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reqpath_agent::{HostClock, HttpTransport, Shipper, ShipperConfig, Urls, http_client};
-use reqpath_capture::{Options, Report, Rules, Unseen, file};
+use reqpath_capture::{Options, Report, Rules, Totals, file};
+use reqpath_offline::Recording;
 use reqpath_platform::LocalDisk;
 use reqpath_records::files::{self, FileError};
 use reqpath_records::{NAME_BYTES_MAX, Name, Record};
@@ -87,7 +88,6 @@ pub fn run(args: Args) -> Result<()> {
 
 impl Args {
     fn host_name(&self) -> Result<Name> {
-        let last_part = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let machine = || gethostname::gethostname().to_string_lossy().into_owned();
         let name = match (&self.host, &self.pcap, &self.netns) {
             (Some(host), _, _) => host.clone(),
@@ -98,6 +98,31 @@ impl Args {
         ensure!((1..=NAME_BYTES_MAX).contains(&name.len()), "--host must be 1 to {NAME_BYTES_MAX} bytes long");
         Ok(Name::new(&name))
     }
+}
+
+fn last_part(path: &Path) -> String {
+    path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+}
+
+/// A file of call records, or a capture file, whose spans are made as the agent would make them.
+pub fn read_recording(path: &Path, rules: Option<&Path>) -> Result<Recording> {
+    if !file::is_capture(path) {
+        ensure!(rules.is_none(), "--rules applies to a pcap or pcapng file, and {} is not one", path.display());
+        return Recording::read(path);
+    }
+    let rules = rules.map(Rules::read).transpose()?.unwrap_or_default();
+    let options = Options { rules, ..Options::new(Name::new(&last_part(path))) };
+    let (sender, received) = std::sync::mpsc::sync_channel::<Report>(WAITING_REPORTS_MAX);
+    std::thread::scope(|scope| {
+        let send = move |report| Ok(sender.send(report)?);
+        let reading = scope.spawn(|| file::read(path, &options, &[], &AtomicBool::new(false), send));
+        let mut totals = Totals::default();
+        let spans = received.into_iter().inspect(|report| totals.add(report)).flat_map(|report| report.batch.spans);
+        let recording = Recording::from_records(path, spans.map(|span| Record { span, shipped_ns: None }))?;
+        reading.join().expect("reading does not panic")?;
+        eprintln!("{totals}");
+        Ok(recording)
+    })
 }
 
 fn file_source(path: PathBuf, options: Options, local: Vec<IpAddr>) -> Source {
@@ -127,8 +152,7 @@ struct Reports {
     received: mpsc::Receiver<Result<Report>>,
     signalled: tokio::sync::watch::Receiver<()>,
     ended: bool,
-    spans: u64,
-    unseen: Unseen,
+    totals: Totals,
 }
 
 impl Reports {
@@ -151,19 +175,17 @@ impl Reports {
                 drop(sender.blocking_send(Err(cause)));
             }
         })?;
-        Ok(Reports { received, signalled, ended: false, spans: 0, unseen: Unseen::new() })
+        Ok(Reports { received, signalled, ended: false, totals: Totals::default() })
     }
 
     async fn next(&mut self) -> Result<Option<Report>> {
         if self.ended {
-            let losses: String = self.unseen.iter().map(|(reason, amount)| format!(", {amount} {reason}")).collect();
-            eprintln!("reqpath: {} spans{losses}", self.spans);
+            eprintln!("reqpath: {}", self.totals);
             return Ok(None);
         }
         let report = self.received.recv().await.context("the capture thread has died")??;
         self.ended = report.batch.last;
-        self.spans += report.batch.spans.len() as u64;
-        report.add_unseen_to(&mut self.unseen);
+        self.totals.add(&report);
         Ok(Some(report))
     }
 }

@@ -3,12 +3,15 @@
 use std::path::PathBuf;
 
 use reqpath_link::Matcher;
-use reqpath_offline::{Options, Recording, Summary, reconstruct};
+use reqpath_offline::{Options, Summary, reconstruct};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Call records as JSON Lines: plain, .gz or .zst
+    /// Call records as JSON Lines, or a pcap or pcapng file: plain, .gz or .zst
     spans: PathBuf,
+    /// For a capture file: a TOML file that names services and routes
+    #[arg(long, value_name = "FILE")]
+    rules: Option<PathBuf>,
     /// Write the traces here, compressed if the name ends in .gz or .zst
     #[arg(long, value_name = "TRACES")]
     out: PathBuf,
@@ -37,7 +40,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         MatcherName::Greedy => Matcher::Greedy,
     };
     let options = Options { link: reqpath_link::Options { matcher }, live: args.live };
-    let summary = reconstruct(&Recording::read(&args.spans)?, options, &args.out)?;
+    let recording = crate::agent::read_recording(&args.spans, args.rules.as_deref())?;
+    let summary = reconstruct(&recording, options, &args.out)?;
     let Summary { spans, traces, incomplete, failed, .. } = summary;
     eprintln!(
         "{spans} spans in {traces} traces ({incomplete} incomplete, {failed} failed) written to {}",

@@ -11,15 +11,15 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, ensure};
+use reqpath_records::Kind;
 use reqpath_records::files::FileError;
-use reqpath_records::{Kind, Span};
 use reqpath_wire::Names;
 
 use self::addresses::Addresses;
 use self::packets::Item;
 pub use self::packets::is_capture;
 use crate::tracker::Tracker;
-use crate::{BATCH_NS, Options, Report, Unseen};
+use crate::{BATCH_NS, Options, Report};
 
 /// How far out of order the packets of one file may be without coming late.
 const DISORDER_NS: i64 = BATCH_NS;
@@ -53,17 +53,6 @@ pub fn read(
         report.batch.addresses.clone_from(&listed);
         sink(report)
     })
-}
-
-/// All of a file's spans, and what else it held.
-pub fn spans(path: &Path, options: &Options) -> Result<(Vec<Span>, Unseen)> {
-    let (mut spans, mut unseen) = (Vec::new(), Unseen::new());
-    read(path, options, &[], &AtomicBool::new(false), |report| {
-        report.add_unseen_to(&mut unseen);
-        spans.extend(report.batch.spans);
-        Ok(())
-    })?;
-    Ok((spans, unseen))
 }
 
 fn run(
