@@ -48,7 +48,7 @@ fn failures(page: &mut Page, overview: &Overview, limit: usize) {
         return;
     }
     page.line("");
-    page.row(["FIRST FAILURE", "HOW", "SHARE", "REQUESTS", "NOW", "BEFORE", "EXAMPLE"]);
+    page.row(["FIRST FAILURE", "HOW", "SHARE", "REQUESTS", "RATE", "BEFORE", "EXAMPLE"]);
     for group in overview.failures.iter().take(limit) {
         page.row([
             group.place.to_string(),
@@ -71,7 +71,7 @@ fn slowdowns(page: &mut Page, overview: &Overview, limit: usize) {
         return;
     }
     page.line("");
-    page.row(["MOST ADDED TIME", "SHARE", "ADDED PER REQUEST", "NOW"]);
+    page.row(["MOST ADDED TIME", "SHARE", "ADDED PER REQUEST", "IN ALL"]);
     for slowdown in overview.slowdowns.iter().take(limit) {
         page.row([
             slowdown.place.to_string(),

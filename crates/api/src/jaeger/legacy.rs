@@ -7,6 +7,7 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
+use reqpath_assemble::explain_reason;
 use reqpath_otlp::proto::common::v1::KeyValue;
 use reqpath_otlp::proto::common::v1::any_value::Value as Attribute;
 use reqpath_otlp::{resource_attributes, span_id};
@@ -202,7 +203,7 @@ impl JaegerSpan {
             tags,
             logs: [],
             process_id: process_id(placed.span.instance),
-            warnings: missing.map(|reason| format!("This trace is incomplete: {reason}")).collect(),
+            warnings: missing.map(|reason| format!("This trace is incomplete. {}", explain_reason(*reason))).collect(),
         }
     }
 }

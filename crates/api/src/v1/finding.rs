@@ -17,7 +17,7 @@ use crate::text::{counted, duration, percent, rate};
 /// Failures have risen at this many times the earlier rate, if chance cannot explain it.
 const RISEN_FACTOR: f64 = 2.0;
 const CHANCE_DEVIATIONS: f64 = 3.0;
-/// A rise that makes up less of all failures than this is not the news.
+/// A rise is not the news in a service with less than this part of the failures of the worst.
 const RISEN_SHARE_MIN: f64 = 0.1;
 /// Requests are slow at this many times the earlier mean, if there are enough of them to tell.
 const SLOW_FACTOR: f64 = 1.5;
@@ -48,7 +48,9 @@ pub struct Finding {
 impl Finding {
     pub(super) fn of(now: &Totals, before: Option<&Totals>, failures: &[FailureGroup], slowdowns: &[Slowdown]) -> Self {
         let suspects = by_service(failures, |group| &group.place, |group| group.share);
-        let risen = suspects.iter().find(|suspect| suspect.share >= RISEN_SHARE_MIN && has_risen(&suspect.groups));
+        let risen = suspects
+            .iter()
+            .find(|suspect| suspect.share >= suspects[0].share * RISEN_SHARE_MIN && has_risen(&suspect.groups));
         let is_slow = before.is_some_and(|before| {
             now.requests.calls.min(before.requests.calls) >= SLOW_REQUESTS_MIN
                 && now.mean_ns as f64 > before.mean_ns as f64 * SLOW_FACTOR
@@ -57,7 +59,7 @@ impl Finding {
         let fails_often = now.requests.failed as f64 >= now.requests.calls as f64 * STEADY_FAILED_SHARE_MIN;
         let steady = suspects.first().filter(|_| fails_often || before.is_none());
         match (risen, slowest, steady) {
-            (Some(suspect), ..) | (None, None, Some(suspect)) => failing(now, suspect),
+            (Some(suspect), ..) | (None, None, Some(suspect)) => failing(now, suspect, suspects.len() - 1),
             (None, Some(suspect), _) => slow(&suspect),
             (None, None, None) => calm(now),
         }
@@ -96,16 +98,19 @@ fn within(place: &Place) -> String {
     if place.outgoing { format!("its outgoing call {}", place.method) } else { place.method.clone() }
 }
 
-fn failing(now: &Totals, suspect: &Suspect<FailureGroup>) -> Finding {
+fn failing(now: &Totals, suspect: &Suspect<FailureGroup>, other_services: usize) -> Finding {
     let worst = suspect.groups[0];
     let before = worst.baseline_per_second.map_or(String::new(), |before| format!(", against {} before", rate(before)));
     let unseen =
         if worst.place.outgoing { " The other side was not seen to fail, so the cause may lie beyond it." } else { "" };
+    let is_one_of_many = suspect.share < 0.5 && other_services > 1;
+    let rest =
+        if is_one_of_many { format!(" The rest began in {other_services} other services.") } else { String::new() };
     Finding {
         mood: Mood::Failing,
         place: Some(worst.place.clone()),
         headline: format!("is where {} of {} began", percent(suspect.share), counted(now.requests.failed, "failure")),
-        detail: format!("Most often in {}, at {}{before}.{unseen}", within(&worst.place), rate(worst.per_second)),
+        detail: format!("Most often in {}, at {}{before}.{unseen}{rest}", within(&worst.place), rate(worst.per_second)),
         example: worst.examples.first().copied(),
     }
 }

@@ -89,6 +89,8 @@ pub struct FailureGroup {
     /// The commonest reason, as a code.
     pub reason: String,
     pub requests: f64,
+    /// Those whose own trace names this place, and so those that a search by first failure finds.
+    pub named_requests: f64,
     /// Of all failed requests, each counted by its first failure's confidence.
     pub share: f64,
     pub per_second: f64,
@@ -242,14 +244,14 @@ impl Tally {
     }
 }
 
-fn culprits_by_operation(rollup: &Rollup) -> FxHashMap<Operation, &reqpath_store::FailureGroup> {
-    rollup.culprits.iter().map(|group| (group.operation, group)).collect()
+fn by_operation(groups: &[reqpath_store::FailureGroup]) -> FxHashMap<Operation, &reqpath_store::FailureGroup> {
+    groups.iter().map(|group| (group.operation, group)).collect()
 }
 
 fn failure_groups(now: &Tally, before: Option<&Tally>, chart: &Rollup) -> Vec<FailureGroup> {
     let weight: f64 = now.requests.culprits.iter().map(|group| group.weight).sum();
-    let earlier = before.map(|before| (culprits_by_operation(&before.requests), before.seconds));
-    let charted = culprits_by_operation(chart);
+    let earlier = before.map(|before| (by_operation(&before.requests.culprits), before.seconds));
+    let (named, charted) = (by_operation(&now.requests.failures), by_operation(&chart.culprits));
     // Weights are scaled so that a step's groups add up to its failed requests.
     let requests_per_weight: Vec<f64> = (chart.steps.iter().enumerate())
         .map(|(at, step)| {
@@ -260,6 +262,7 @@ fn failure_groups(now: &Tally, before: Option<&Tally>, chart: &Rollup) -> Vec<Fa
         place: group.operation.into(),
         reason: group.reason.to_string(),
         requests: group.requests,
+        named_requests: named.get(&group.operation).map_or(0.0, |group| group.requests),
         share: group.weight / weight.max(1e-9),
         per_second: group.requests / now.seconds,
         baseline_per_second: (earlier.as_ref())

@@ -1,5 +1,6 @@
 //! A trace and those linked to it, as one tree in reading order.
 
+use reqpath_assemble::{explain_first_failure, explain_reason};
 use reqpath_records::{Kind, MILLISECOND_NS, PlacedSpan, SpanId, Trace, TraceId};
 use reqpath_store::{Operation, critical_path_ns};
 use rustc_hash::FxHashMap;
@@ -140,7 +141,7 @@ impl TraceView {
             span: index_of[&(0, failure.span as usize)],
             place: Operation::of(&asked.spans[failure.span as usize].span).into(),
             reason: failure.reason.to_string(),
-            explanation: failure.reason.to_string(),
+            explanation: explain_first_failure(failure.reason).into(),
             confidence: failure.confidence,
         });
         let all_spans: usize = family.iter().map(|trace| trace.spans.len()).sum();
@@ -213,7 +214,7 @@ impl Part {
         let reasons = trace
             .reasons
             .iter()
-            .map(|&reason| ReasonView { code: reason.to_string(), explanation: reason.to_string() });
+            .map(|&reason| ReasonView { code: reason.to_string(), explanation: explain_reason(reason) });
         Part { id: trace.id, reasons: reasons.collect() }
     }
 }

@@ -1,3 +1,4 @@
+const twoDigits = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
 const threeDigits = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 const whole = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
@@ -15,14 +16,28 @@ function inUnits(value, units) {
 export function duration(ns) {
   if (ns == null) return "–";
   if (ns === 0) return "0";
-  return inUnits(ns, [[3600e9, "h"], [60e9, "min"], [1e9, "s"], [1e6, "ms"], [1e3, "µs"], [1, "ns"]]);
+  return inUnits(ns, [
+    [3600e9, "h"],
+    [60e9, "min"],
+    [1e9, "s"],
+    [1e6, "ms"],
+    [1e3, "µs"],
+    [1, "ns"],
+  ]);
 }
 
 /** @param {number} ns */
 export const signedDuration = (ns) => (ns > 0 ? "+" : "") + duration(ns);
 
 /** @param {number} size */
-export const bytes = (size) => inUnits(size, [[1e12, "TB"], [1e9, "GB"], [1e6, "MB"], [1e3, "kB"], [1, "B"]]);
+export const bytes = (size) =>
+  inUnits(size, [
+    [1e12, "TB"],
+    [1e9, "GB"],
+    [1e6, "MB"],
+    [1e3, "kB"],
+    [1, "B"],
+  ]);
 
 /** @param {number} value */
 export const count = (value) => whole.format(value);
@@ -31,7 +46,7 @@ export const count = (value) => whole.format(value);
 export const counted = (value, noun) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
 
 /** @param {number} perSecond */
-export const rate = (perSecond) => `${compact.format(perSecond)}/s`;
+export const rate = (perSecond) => `${(perSecond < 1 ? twoDigits : compact).format(perSecond)}/s`;
 
 /** Never rounds a small share to none, nor a large one to all. @param {number | null | undefined} share */
 export function percent(share) {

@@ -74,14 +74,14 @@ function isBeingUsed() {
 function show(content) {
   main.replaceChildren(content);
   scrollTo(0, 0);
-  const start = /** @type {HTMLElement} */ (main.querySelector("[autofocus]") ?? main);
+  const start = /** @type {HTMLElement} */ (main.querySelector("[data-first-focus]") ?? main);
   if (!document.activeElement?.matches("#period > select")) start.focus({ preventScroll: true });
 }
 
 /** @param {HTMLElement} content */
 function showInPlace(content) {
   const focusables = () => /** @type {HTMLElement[]} */ ([...main.querySelectorAll(FOCUSABLE)]);
-  const focused = focusables().findIndex((element) => element === document.activeElement);
+  const focused = focusables().indexOf(/** @type {HTMLElement} */ (document.activeElement));
   main.replaceChildren(content);
   focusables()[focused]?.focus({ preventScroll: true });
 }
@@ -101,7 +101,9 @@ function showFailure(error, isRefresh) {
   }
   const title = error instanceof ApiError && error.status === 404 ? "Not found" : "This view could not be loaded";
   const retry = h("button", { onclick: navigate }, "Try again");
-  main.replaceChildren(h("div", { id: "failure", role: "alert" }, card(null, null, empty(title, error.message, retry))));
+  main.replaceChildren(
+    h("div", { id: "failure", role: "alert" }, card(null, null, empty(title, error.message, retry))),
+  );
 }
 
 function switchTheme() {

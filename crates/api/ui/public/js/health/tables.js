@@ -36,17 +36,29 @@ export function nodesTable(nodes) {
 /** @param {import("schema").InstanceHealth} instance */
 export function accuracy({ expected_accuracy, below_floor }) {
   if (expected_accuracy == null) return toned("muted", "no links yet");
-  return [toned(below_floor ? "bad" : "", percent(expected_accuracy)), meter(below_floor ? "bad" : "good", expected_accuracy)];
+  return [
+    toned(below_floor ? "bad" : "", percent(expected_accuracy)),
+    meter(below_floor ? "bad" : "good", expected_accuracy),
+  ];
 }
 
 /** @param {import("schema").InstanceHealth[]} instances */
 export function instancesTable(instances) {
   if (instances.length === 0) return toned("muted", "No instances.");
   return table("Instances", instances, [
-    { title: "Instance", sortBy: ({ instance }) => instance, cell: ({ host, instance }) => h("a", { href: linkTo("health", { host, instance }) }, instance) },
+    {
+      title: "Instance",
+      sortBy: ({ instance }) => instance,
+      cell: ({ host, instance }) => h("a", { href: linkTo("health", { host, instance }) }, instance),
+    },
     { title: "Service", sortBy: ({ service }) => service, cell: ({ service }) => service },
     { title: "Host", sortBy: ({ host }) => host, cell: ({ host }) => host },
-    figure("Expected accuracy", ({ expected_accuracy }) => expected_accuracy ?? 1, (_, row) => accuracy(row), "The share of recent inferred links expected to be right"),
+    figure(
+      "Expected accuracy",
+      ({ expected_accuracy }) => expected_accuracy ?? 1,
+      (_, row) => accuracy(row),
+      "The share of recent inferred links expected to be right",
+    ),
     figure("Requests at once", ({ concurrency }) => concurrency, count),
     figure("Calls linked", ({ linked_calls }) => linked_calls, count),
     figure("With no parent", ({ lone_calls }) => lone_calls, count),
@@ -68,16 +80,37 @@ function agentNotes({ gaps }, itsClock) {
 export function agentsTable(agents, clocks, nowNs) {
   if (agents.length === 0) return toned("muted", "No agents.");
   const clockOf = new Map(clocks.map((found) => [found.host, found]));
-  const urgency = (/** @type {import("schema").AgentStatus} */ { state, lag_ms }) => (state === "stopped" ? -1 : lag_ms);
-  return table("Agents", agents.toSorted((a, b) => urgency(b) - urgency(a)), [
-    { title: "Host", sortBy: ({ host }) => host, cell: ({ host }) => h("a", { href: linkTo("health", { host }) }, host) },
-    STATE,
-    LAG,
-    figure("Last heard", ({ heard_ns }) => Math.max(0, nowNs - heard_ns), (ns) => `${duration(ns)} ago`),
-    figure("Captured", ({ ledger }) => ledger.captured, count),
-    figure("In flight", ({ ledger }) => ledger.in_flight, count),
-    figure("Lost", ({ ledger }) => ledger.dropped + ledger.refused, (lost) => toned(lost ? "bad" : "", count(lost))),
-    figure("Clock offset", ({ host }) => clockOf.get(host)?.offset_ns ?? Number.NaN, (ns) => (Number.isNaN(ns) ? "–" : signedDuration(ns))),
-    { title: "Notes", cell: (agent) => agentNotes(agent, clockOf.get(agent.host)) },
-  ]);
+  const urgency = (/** @type {import("schema").AgentStatus} */ { state, lag_ms }) =>
+    state === "stopped" ? -1 : lag_ms;
+  return table(
+    "Agents",
+    agents.toSorted((a, b) => urgency(b) - urgency(a)),
+    [
+      {
+        title: "Host",
+        sortBy: ({ host }) => host,
+        cell: ({ host }) => h("a", { href: linkTo("health", { host }) }, host),
+      },
+      STATE,
+      LAG,
+      figure(
+        "Last heard",
+        ({ heard_ns }) => Math.max(0, nowNs - heard_ns),
+        (ns) => `${duration(ns)} ago`,
+      ),
+      figure("Captured", ({ ledger }) => ledger.captured, count),
+      figure("In flight", ({ ledger }) => ledger.in_flight, count),
+      figure(
+        "Lost",
+        ({ ledger }) => ledger.dropped + ledger.refused,
+        (lost) => toned(lost ? "bad" : "", count(lost)),
+      ),
+      figure(
+        "Clock offset",
+        ({ host }) => clockOf.get(host)?.offset_ns ?? Number.NaN,
+        (ns) => (Number.isNaN(ns) ? "–" : signedDuration(ns)),
+      ),
+      { title: "Notes", cell: (agent) => agentNotes(agent, clockOf.get(agent.host)) },
+    ],
+  );
 }

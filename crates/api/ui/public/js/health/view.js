@@ -20,7 +20,11 @@ export async function healthView({ query }) {
   if (status.status === "rejected") {
     if (!(status.reason instanceof ApiError && status.reason.status === 404)) throw status.reason;
     const advice = "These traces come from a file. Health shows a running cluster's ledger, agents and matchers.";
-    return card(null, null, empty("There is no cluster here", advice, h("a", { href: linkTo("") }, "Go to the overview")));
+    return card(
+      null,
+      null,
+      empty("There is no cluster here", advice, h("a", { href: linkTo("") }, "Go to the overview")),
+    );
   }
   const unanswered = [instances, clocks].find((answer) => answer.status === "rejected");
   return report(status.value, valueOr(instances), valueOr(clocks), query, unanswered?.reason.message);
@@ -45,18 +49,39 @@ function report(status, instances, clocks, query, unanswered) {
   return stack(
     troubles.length
       ? verdict("warn", "Tracing needs attention", `${troubles.join("; ")}.`)
-      : verdict("good", "Tracing is healthy", "Every captured span is accounted for, and every node and agent is reporting."),
+      : verdict(
+          "good",
+          "Tracing is healthy",
+          "Every captured span is accounted for, and every node and agent is reporting.",
+        ),
     unanswered && notice("warn", "Instances or clocks are missing:", unanswered),
     tiles([
       { label: "Nodes working", value: `${working} of ${status.nodes.length}` },
       { label: "Agents prompt", value: `${count(prompt)} of ${count(status.agents.length)}` },
       { label: "Linking behind by", value: duration(status.lag_ms * 1e6) },
-      { label: "Stored, one copy", value: bytes(status.storage.bytes), note: `${bytes(status.storage.trace_bytes)} of it final traces` },
-      { label: "Files short of copies", value: count(status.storage.blobs_short_of_copies), note: `of ${count(status.storage.blobs)}` },
+      {
+        label: "Stored, one copy",
+        value: bytes(status.storage.bytes),
+        note: `${bytes(status.storage.trace_bytes)} of it final traces`,
+      },
+      {
+        label: "Files short of copies",
+        value: count(status.storage.blobs_short_of_copies),
+        note: `of ${count(status.storage.blobs)}`,
+      },
     ]),
-    h("div", { class: "columns" }, card("Ledger", "in spans", ledger(status.ledger)), card("Nodes", null, nodesTable(status.nodes))),
+    h(
+      "div",
+      { class: "columns" },
+      card("Ledger", "in spans", ledger(status.ledger)),
+      card("Nodes", null, nodesTable(status.nodes)),
+    ),
     filterForm("Find", textField("Host, service or instance", "find", query, "part of a name")),
-    card("Instances", "the least accurate first; open one to see what was learned", instancesTable(instances.filter((it) => named(it.host, it.service, it.instance)))),
+    card(
+      "Instances",
+      "the least accurate first; open one to see what was learned",
+      instancesTable(instances.filter((it) => named(it.host, it.service, it.instance))),
+    ),
     card("Agents", "the furthest behind first", agentsTable(agents, clocks, status.now_ns)),
   );
 }
@@ -72,10 +97,16 @@ function troublesOf({ nodes, agents, storage, ledger, lag_ms }, instances, clock
     [Math.abs(unaccounted(ledger)), "span", "unaccounted for"],
     [agents.filter(({ state }) => state === "silent").length, "agent", "silent"],
     [agents.filter(({ state }) => state === "late").length, "agent", "late"],
-    [instances.filter(({ below_floor }) => below_floor).length, "instance", "expected to have under 90% of links right"],
+    [
+      instances.filter(({ below_floor }) => below_floor).length,
+      "instance",
+      "expected to have under 90% of links right",
+    ],
     [clocks.filter(({ far_off }) => far_off).length, "clock", "far off"],
   ];
-  const troubles = tallies.filter(([found]) => found > 0).map(([found, noun, state]) => `${counted(found, noun)} ${state}`);
+  const troubles = tallies
+    .filter(([found]) => found > 0)
+    .map(([found, noun, state]) => `${counted(found, noun)} ${state}`);
   return lag_ms > LAG_MS_MAX ? [...troubles, `linking ${duration(lag_ms * 1e6)} behind`] : troubles;
 }
 
@@ -88,9 +119,15 @@ function unaccounted({ captured, in_flight, dropped, refused, in_traces, pending
 function ledger(totals) {
   /** @param {number} depth @param {string} name @param {number} value @param {boolean} isLoss */
   const row = (depth, name, value, isLoss = false) =>
-    h("tr", {}, h("td", { style: { paddingLeft: `${8 + 20 * depth}px` } }, name), h("td", { class: "number" }, toned(isLoss && value !== 0 ? "bad" : "", count(value))));
+    h(
+      "tr",
+      {},
+      h("td", { style: { paddingLeft: `${8 + 20 * depth}px` } }, name),
+      h("td", { class: "number" }, toned(isLoss && value !== 0 ? "bad" : "", count(value))),
+    );
   /** @param {number} depth @param {Record<string, number>} counts */
-  const reasons = (depth, counts) => Object.entries(counts).map(([reason, value]) => row(depth, words(reason), value, true));
+  const reasons = (depth, counts) =>
+    Object.entries(counts).map(([reason, value]) => row(depth, words(reason), value, true));
   const rows = [
     row(0, "Captured", totals.captured),
     row(1, "Stored", totals.stored),

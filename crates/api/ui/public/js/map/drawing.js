@@ -7,8 +7,8 @@ import { failedShare, failureTone } from "../widgets/traffic.js";
 /** @typedef {{ x: number, y: number }} Point */
 
 const BOX = { width: 168, height: 44 };
-/** Of all failed requests, for a service to be marked as where they begin. */
-const ORIGIN_SHARE_MIN = 0.2;
+/** A service is marked as where failures begin if it has this many, and half as many as the worst. */
+const ORIGIN_FAILURES_MIN = 5;
 const PITCH = { x: 226, y: 54 };
 
 /** @param {import("schema").Traffic} traffic */
@@ -60,18 +60,23 @@ export function drawing({ services, edges }, columns, focus) {
   });
   /** @param {string | null} name */
   const highlight = (name) => () => {
-    for (const { edge, path } of curves) path.classList.toggle("faded", name !== null && edge.caller !== name && edge.callee !== name);
+    for (const { edge, path } of curves)
+      path.classList.toggle("faded", name !== null && edge.caller !== name && edge.callee !== name);
   };
-  const failures = services.reduce((sum, { first_failures }) => sum + first_failures, 0);
+  const originFailures = Math.max(ORIGIN_FAILURES_MIN, services[0].first_failures / 2);
   const boxes = services.flatMap((service) => {
     const at = points.get(service.name);
     if (!at) return [];
-    const drawn = box(service, at, service.name === focus, service.first_failures > failures * ORIGIN_SHARE_MIN);
+    const drawn = box(service, at, service.name === focus, service.first_failures >= originFailures);
     for (const event of ["pointerenter", "focus"]) drawn.addEventListener(event, highlight(service.name));
     for (const event of ["pointerleave", "blur"]) drawn.addEventListener(event, highlight(null));
     return drawn;
   });
   const size = { width: `${(columns.length - 1) * PITCH.x + BOX.width}px`, height: `${rows * PITCH.y}px` };
-  const lines = svg("svg", { "aria-hidden": true }, curves.map(({ path }) => path));
+  const lines = svg(
+    "svg",
+    { "aria-hidden": true },
+    curves.map(({ path }) => path),
+  );
   return h("div", { class: "scroll" }, h("div", { class: "map", style: size }, lines, boxes));
 }

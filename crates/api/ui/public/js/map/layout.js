@@ -38,7 +38,10 @@ export function columnsAround({ edges }, focus) {
   }
   const [callers, callees] = [beside([focus], callersOf), beside([focus], calleesOf)];
   const columns = [beside(callers, callersOf), callers, [focus], callees, beside(callees, calleesOf)];
-  return untangled(columns.filter((column) => column.length > 0), edges);
+  return untangled(
+    columns.filter((column) => column.length > 0),
+    edges,
+  );
 }
 
 /** The most notable services, each with its main way in from an entry point. @param {ServiceMap} map */

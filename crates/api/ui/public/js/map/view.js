@@ -11,7 +11,8 @@ import { columnsAround, columnsOfFleet } from "./layout.js";
 
 /** @typedef {import("schema").ServiceMap} ServiceMap */
 
-const KEY = "Calls run left to right. Each box shows rate, failed share and 99th percentile. A filled one is where failures begin.";
+const KEY =
+  "Calls run left to right. Each box shows rate, failed share and 99th percentile. A filled one is where failures begin.";
 
 /** @param {import("../address.js").Address} address */
 export async function mapView({ query }) {
@@ -20,18 +21,29 @@ export async function mapView({ query }) {
   const whole = focus && h("a", { class: "button", href: linkWith({ service: null }) }, "Whole fleet");
   if (!map.services.some(({ name }) => !focus || name === focus)) {
     const title = focus ? `No calls to or from ${focus}` : "No calls in this period";
-    return stack(coverageNotice(map.coverage), card(null, null, empty(title, `Looked at ${period(map.period)}. Try a longer period.`, whole)));
+    return stack(
+      coverageNotice(map.coverage),
+      card(null, null, empty(title, `Looked at ${period(map.period)}. Try a longer period.`, whole)),
+    );
   }
   const columns = focus ? columnsAround(map, focus) : columnsOfFleet(map);
   const drawn = columns.flat().length;
   const choice = focus ? "the nearest" : "those failing, then the busiest";
-  const hint = drawn < map.services.length ? `${count(drawn)} of ${counted(map.services.length, "service")}: ${choice}` : `all ${counted(drawn, "service")}`;
+  const hint =
+    drawn < map.services.length
+      ? `${count(drawn)} of ${counted(map.services.length, "service")}: ${choice}`
+      : `all ${counted(drawn, "service")}`;
   const traces = focus && h("a", { class: "button", href: linkTo("search", { service: focus }) }, "Its traces");
-  const finder = filterForm("Show", serviceField("Centre on service", "service", query), );
+  const finder = filterForm("Show", serviceField("Centre on service", "service", query));
   return stack(
     coverageNotice(map.coverage),
-    h("div", { class: "toolbar" }, finder, line(traces, whole)),
-    card(focus ? `Around ${focus}` : "Service map", `${hint}; ${period(map.period)}`, drawing(map, columns, focus), h("p", { class: "legend" }, KEY)),
+    line(finder, traces, whole),
+    card(
+      focus ? `Around ${focus}` : "Service map",
+      `${hint}; ${period(map.period)}`,
+      drawing(map, columns, focus),
+      h("p", { class: "legend" }, KEY),
+    ),
     focus ? edgeCards(map, focus) : card("All services", null, servicesTable(map)),
   );
 }
@@ -43,11 +55,16 @@ function serviceLink(name) {
 
 /** @param {ServiceMap} map */
 function servicesTable({ services }) {
-  return table("Services", services, [
-    { title: "Service", sortBy: ({ name }) => name, cell: ({ name }) => serviceLink(name) },
-    figure("First failures", ({ first_failures }) => first_failures, count, "Requests whose failure began here"),
-    ...TRAFFIC_COLUMNS,
-  ], 20);
+  return table(
+    "Services",
+    services,
+    [
+      { title: "Service", sortBy: ({ name }) => name, cell: ({ name }) => serviceLink(name) },
+      figure("First failures", ({ first_failures }) => first_failures, count, "Requests whose failure began here"),
+      ...TRAFFIC_COLUMNS,
+    ],
+    20,
+  );
 }
 
 /** @param {ServiceMap} map @param {string} focus */
@@ -55,8 +72,15 @@ function edgeCards({ edges }, focus) {
   /** @param {string} title @param {"caller" | "callee"} near @param {"caller" | "callee"} far */
   function side(title, near, far) {
     const rows = edges.filter((edge) => edge[near] === focus);
-    const columns = [{ title: "Service", cell: (/** @type {import("schema").MapEdge} */ edge) => serviceLink(edge[far]) }, ...TRAFFIC_COLUMNS];
-    return card(title, "as the caller saw it", rows.length ? table(title, rows, columns) : toned("muted", "None observed."));
+    const columns = [
+      { title: "Service", cell: (/** @type {import("schema").MapEdge} */ edge) => serviceLink(edge[far]) },
+      ...TRAFFIC_COLUMNS,
+    ];
+    return card(
+      title,
+      "as the caller saw it",
+      rows.length ? table(title, rows, columns) : toned("muted", "None observed."),
+    );
   }
   return h("div", { class: "columns" }, side("Called by", "callee", "caller"), side("Calls", "caller", "callee"));
 }

@@ -13,7 +13,9 @@ export const seriesColour = (rank) => `var(--series-${Math.min(rank, 4)})`;
 
 /** @param {string[]} ids */
 function exampleLinks(ids) {
-  return line(ids.map((id) => h("a", { href: linkTo(`trace/${id}`), title: `Trace ${id}` }, h("code", {}, id.slice(-6)))));
+  return line(
+    ids.map((id) => h("a", { href: linkTo(`trace/${id}`), title: `Trace ${id}` }, h("code", {}, id.slice(-6)))),
+  );
 }
 
 /** @param {number} leftOut */
@@ -25,18 +27,37 @@ function cutNote(leftOut) {
 export function failuresTable({ failures, failures_left_out }, { entry_service, entry_method }) {
   if (failures.length === 0) return toned("muted", "No request failed in this period.");
   const colour = (/** @type {import("schema").FailureGroup} */ row) => seriesColour(failures.indexOf(row));
-  const search = (/** @type {import("schema").Place} */ place) =>
-    linkTo("search", { failure_service: place.service, failure_method: place.method, entry_service, entry_method });
-  const rows = table("Failures", failures, [
-    { title: "First failure", cell: (row) => [swatch(colour(row)), h("a", { href: search(row.place) }, placeName(row.place))] },
-    { title: "How", cell: ({ reason }) => words(reason) },
-    figure("Share", ({ share }) => share, (share) => [percent(share), meter("bad", share)]),
-    figure("Requests", ({ requests }) => requests, count),
-    figure("Now", ({ per_second }) => per_second, rate),
-    { title: "Before", numeric: true, cell: ({ baseline_per_second: before }) => (before == null ? "–" : rate(before)) },
-    { title: "Over time", cell: (row) => sparkline(row.steps, colour(row)) },
-    { title: "Examples", cell: ({ examples }) => exampleLinks(examples) },
-  ], 6);
+  /** A place that is reached only by following timeouts is no trace's first failure. @param {import("schema").FailureGroup} row */
+  const search = ({ place: { service, method }, named_requests }) =>
+    named_requests > 0
+      ? linkTo("search", { failure_service: service, failure_method: method, entry_service, entry_method })
+      : linkTo("search", { service, method });
+  const rows = table(
+    "Failures",
+    failures,
+    [
+      {
+        title: "First failure",
+        cell: (row) => [swatch(colour(row)), h("a", { href: search(row) }, placeName(row.place))],
+      },
+      { title: "How", cell: ({ reason }) => words(reason) },
+      figure(
+        "Share",
+        ({ share }) => share,
+        (share) => [percent(share), meter("bad", share)],
+      ),
+      figure("Requests", ({ requests }) => requests, count),
+      figure("Rate", ({ per_second }) => per_second, rate),
+      {
+        title: "Before",
+        numeric: true,
+        cell: ({ baseline_per_second: before }) => (before == null ? "–" : rate(before)),
+      },
+      { title: "Over time", cell: (row) => sparkline(row.steps, colour(row)) },
+      { title: "Examples", cell: ({ examples }) => exampleLinks(examples) },
+    ],
+    6,
+  );
   return [rows, cutNote(failures_left_out)];
 }
 
@@ -47,13 +68,22 @@ export function slowdownsTable({ slowdowns, baseline }, { entry_service, entry_m
   const min_duration = `${Math.round((baseline.totals.requests.p99_ns ?? 0) / 1e6)}ms`;
   const search = (/** @type {import("schema").Place} */ { service, method }) =>
     linkTo("search", { service, method, entry_service, entry_method, min_duration });
-  return table("Slowdowns", slowdowns, [
-    { title: "Spent in", cell: ({ place }) => h("a", { href: search(place) }, placeName(place)) },
-    figure("Share", ({ share }) => share, (share) => [percent(share), meter("warn", share)]),
-    figure("Added", ({ added_ns }) => added_ns, signedDuration),
-    figure("Now", ({ mean_ns }) => mean_ns, duration),
-    figure("Before", ({ mean_ns, added_ns }) => mean_ns - added_ns, duration),
-  ], 5);
+  return table(
+    "Slowdowns",
+    slowdowns,
+    [
+      { title: "Spent in", cell: ({ place }) => h("a", { href: search(place) }, placeName(place)) },
+      figure(
+        "Share",
+        ({ share }) => share,
+        (share) => [percent(share), meter("warn", share)],
+      ),
+      figure("Added", ({ added_ns }) => added_ns, signedDuration),
+      figure("In all", ({ mean_ns }) => mean_ns, duration),
+      figure("Before", ({ mean_ns, added_ns }) => mean_ns - added_ns, duration),
+    ],
+    5,
+  );
 }
 
 /** @param {Overview} overview */
@@ -62,7 +92,8 @@ export function entriesTable({ entries, entries_left_out }) {
     {
       title: "Endpoint",
       sortBy: ({ place }) => `${place.service} ${place.method}`,
-      cell: ({ place }) => h("a", { href: linkWith({ entry_service: place.service, entry_method: place.method }) }, placeName(place)),
+      cell: ({ place }) =>
+        h("a", { href: linkWith({ entry_service: place.service, entry_method: place.method }) }, placeName(place)),
     },
     ...TRAFFIC_COLUMNS,
   ]);

@@ -4,7 +4,7 @@ import { fixedPeriod, linkTo, linkWith } from "../address.js";
 import { get } from "../api.js";
 import { h } from "../dom.js";
 import { duration, percent, period, rate } from "../format.js";
-import { card, coverageNotice, empty, notice, placeName, stack, tiles, verdict } from "../widgets/blocks.js";
+import { card, coverageNotice, empty, line, placeName, stack, tiles, verdict } from "../widgets/blocks.js";
 import { filterForm, operationFields } from "../widgets/fields.js";
 import { seriesChart } from "../widgets/series.js";
 import { entriesTable, failuresTable, seriesColour, slowdownsTable } from "./tables.js";
@@ -17,14 +17,24 @@ const CHARTED_FAILURES = 4;
 export async function overviewView({ query }) {
   const { since, until, entry_service, entry_method } = query;
   const overview = await get("overview", { since, until, entry_service, entry_method });
-  const filter = filterForm("Filter", operationFields(["Requests that enter at service", "and endpoint"], "entry_", query));
+  const filter = filterForm(
+    "Filter",
+    operationFields(["Requests entering at", "with endpoint"], "entry_", query),
+  );
+  const all = linkWith({ entry_service: null, entry_method: null });
+  const isNarrowed = Boolean(entry_service || entry_method);
+  const toolbar = line(filter, isNarrowed && h("a", { class: "button", href: all }, "All requests"));
   if (overview.totals.requests.calls === 0) {
-    return stack(coverageNotice(overview.coverage), filter, card(null, null, nothingHere(overview, Boolean(entry_service || entry_method))));
+    return stack(
+      coverageNotice(overview.coverage),
+      toolbar,
+      card(null, null, nothingHere(overview, isNarrowed)),
+    );
   }
   const against = overview.baseline ? `against ${period(overview.baseline.period)}` : "nothing earlier to compare with";
   return stack(
     coverageNotice(overview.coverage),
-    narrowedNotice(query),
+    toolbar,
     findingBanner(overview.finding),
     totalTiles(overview),
     h(
@@ -34,16 +44,13 @@ export async function overviewView({ query }) {
       card("Request latency", `${period(overview.period)}, ${against}`, latencyChart(overview)),
     ),
     card("Where failures began", "each request counts by how sure its links are", failuresTable(overview, query)),
-    card("Where the added time went", `own time on the critical path, per request, ${against}`, slowdownsTable(overview, query)),
-    card("Entry points", "choose one to narrow this page to its requests", stack(filter, entriesTable(overview))),
+    card(
+      "Where the added time went",
+      `own time on the critical path, per request, ${against}`,
+      slowdownsTable(overview, query),
+    ),
+    card("Entry points", "choose one to narrow this page to its requests", entriesTable(overview)),
   );
-}
-
-/** @param {import("../address.js").Address["query"]} query */
-function narrowedNotice({ entry_service, entry_method }) {
-  const entry = [entry_service, entry_method].filter(Boolean).join(" ");
-  const all = h("a", { href: linkWith({ entry_service: null, entry_method: null }) }, "Show all requests");
-  return entry !== "" && notice("muted", "Narrowed", `to requests that entered at ${entry}. `, all);
 }
 
 /** @param {import("schema").Finding} finding */
@@ -83,7 +90,13 @@ function totalTiles({ totals, baseline }) {
     ["99th percentile", ({ requests }) => duration(requests.p99_ns)],
     ["Incomplete traces", ({ incomplete_share }) => percent(incomplete_share)],
   ];
-  return tiles(figures.map(([label, show]) => ({ label, value: show(totals), note: baseline ? `${show(baseline.totals)} before` : false })));
+  return tiles(
+    figures.map(([label, show]) => ({
+      label,
+      value: show(totals),
+      note: baseline ? `${show(baseline.totals)} before` : false,
+    })),
+  );
 }
 
 /** @param {Overview} overview */
@@ -95,9 +108,22 @@ function failuresChart({ chart, baseline, step_ms, steps, failures }) {
     colour: seriesColour(index),
     values: failure.steps.map(perSecond),
   }));
-  const others = steps.map(({ failed }, step) => charted.reduce((left, failure) => left - failure.steps[step], failed)).map(Math.round);
-  series.push({ name: charted.length ? "elsewhere" : "all", colour: seriesColour(CHARTED_FAILURES), values: others.map(perSecond) });
-  return seriesChart({ label: "Failed requests over time", kind: "bars", period: chart, baseline: baseline?.period, series, format: rate });
+  const others = steps
+    .map(({ failed }, step) => charted.reduce((left, failure) => left - failure.steps[step], failed))
+    .map(Math.round);
+  series.push({
+    name: charted.length ? "elsewhere" : "all",
+    colour: seriesColour(CHARTED_FAILURES),
+    values: others.map(perSecond),
+  });
+  return seriesChart({
+    label: "Failed requests over time",
+    kind: "bars",
+    period: chart,
+    baseline: baseline?.period,
+    series,
+    format: rate,
+  });
 }
 
 /** @param {Overview} overview */
@@ -106,5 +132,12 @@ function latencyChart({ chart, baseline, steps }) {
     { name: "99th percentile", colour: "var(--series-2)", values: steps.map(({ p99_ns }) => p99_ns ?? null) },
     { name: "median", colour: "var(--accent)", values: steps.map(({ p50_ns }) => p50_ns ?? null) },
   ];
-  return seriesChart({ label: "Latency over time", kind: "curves", period: chart, baseline: baseline?.period, series, format: duration });
+  return seriesChart({
+    label: "Latency over time",
+    kind: "curves",
+    period: chart,
+    baseline: baseline?.period,
+    series,
+    format: duration,
+  });
 }

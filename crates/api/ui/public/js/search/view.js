@@ -34,9 +34,20 @@ function searchForm(query) {
     textField("Takes at least", "min_duration", query, "such as 250ms"),
     textField("Takes at most", "max_duration", query, "such as 2s"),
     textField("Client address", "client", query, "such as 203.0.113.7"),
-    choiceField("Outcome", "failed", query, [["", "any"], ["true", "failed"], ["false", "did not fail"]]),
-    choiceField("Completeness", "complete", query, [["", "any"], ["true", "complete"], ["false", "incomplete"]]),
-    choiceField("Show", "limit", query, [["", "100 traces"], ["2000", "2,000 traces"]]),
+    choiceField("Outcome", "failed", query, [
+      ["", "any"],
+      ["true", "failed"],
+      ["false", "did not fail"],
+    ]),
+    choiceField("Completeness", "complete", query, [
+      ["", "any"],
+      ["true", "complete"],
+      ["false", "incomplete"],
+    ]),
+    choiceField("Show", "limit", query, [
+      ["", "100 traces"],
+      ["2000", "2,000 traces"],
+    ]),
     // A new search begins at the newest trace again.
     h("input", { type: "hidden", name: "after" }),
   );
@@ -67,7 +78,10 @@ function latencyPlot(traces) {
       title: `${placeName(trace.entry).textContent}, ${duration(trace.duration_ns)}`,
       // The table below holds the same links.
       tabindex: -1,
-      style: { left: percentOf(shareOfPeriod(covered, trace.start_ms)), bottom: percentOf(scale.share(trace.duration_ns ?? 0)) },
+      style: {
+        left: percentOf(shareOfPeriod(covered, trace.start_ms)),
+        bottom: percentOf(scale.share(trace.duration_ns ?? 0)),
+      },
     }),
   );
   return plot({ label: "Duration of each trace over time", period: covered, scale, format: duration, marks });
@@ -84,12 +98,25 @@ function outcome({ first_failure: first, complete, detached }) {
 
 /** @param {Summary[]} traces */
 function resultTable(traces) {
-  return table("Traces", traces, [
-    { title: "Start", sortBy: ({ start_ms }) => start_ms, cell: ({ start_ms }) => h("span", { title: dateTime(start_ms) }, clock(start_ms)) },
-    { title: "Request", cell: (trace) => h("a", { href: linkTo(`trace/${trace.id}`) }, placeName(trace.entry)) },
-    figure("Duration", ({ duration_ns }) => duration_ns ?? 0, (_, { duration_ns }) => duration(duration_ns)),
-    figure("Spans", ({ spans }) => spans, count),
-    { title: "Client", cell: ({ client }) => toned("muted", client) },
-    { title: "Outcome and first failure", cell: outcome },
-  ], 100);
+  return table(
+    "Traces",
+    traces,
+    [
+      {
+        title: "Start",
+        sortBy: ({ start_ms }) => start_ms,
+        cell: ({ start_ms }) => h("span", { title: dateTime(start_ms) }, clock(start_ms)),
+      },
+      { title: "Request", cell: (trace) => h("a", { href: linkTo(`trace/${trace.id}`) }, placeName(trace.entry)) },
+      figure(
+        "Duration",
+        ({ duration_ns }) => duration_ns ?? 0,
+        (_, { duration_ns }) => duration(duration_ns),
+      ),
+      figure("Spans", ({ spans }) => spans, count),
+      { title: "Client", cell: ({ client }) => toned("muted", client) },
+      { title: "Outcome and first failure", cell: outcome },
+    ],
+    100,
+  );
 }

@@ -14,7 +14,9 @@ let showsRawTimes = false;
 
 /** @param {import("./calls.js").Call} call @param {Trace} trace */
 export function callDetails(call, trace) {
-  const criticalNs = [call.client, call.server].flatMap((span) => span?.critical ?? []).reduce((sum, [from, to]) => sum + to - from, 0);
+  const criticalNs = [call.client, call.server]
+    .flatMap((span) => span?.critical ?? [])
+    .reduce((sum, [from, to]) => sum + to - from, 0);
   return stack(
     h("h2", {}, placeName({ service: calleeOf(call), method: call.last.method })),
     facts([
@@ -31,7 +33,9 @@ export function callDetails(call, trace) {
 
 /** @param {Span} client */
 function missingCallee({ unobserved_beyond, peer }) {
-  return unobserved_beyond ? `Not observed beyond here: ${peer} has no agent.` : `No record of this call came from ${peer}.`;
+  return unobserved_beyond
+    ? `Not observed beyond here: ${peer} has no agent.`
+    : `No record of this call came from ${peer}.`;
 }
 
 /** @param {import("./calls.js").Call} call @param {Trace} trace */
@@ -39,9 +43,14 @@ function parentage(call, trace) {
   const { confidence, runners_up = [], host, service, instance, offset_ns } = call.first;
   const near = { host, service, instance, near: new Date(trace.start_ms + offset_ns / 1e6).toISOString() };
   /** @param {number} share @param {import("../dom.js").Child} name @param {import("../widgets/blocks.js").Tone} tone */
-  const candidate = (share, name, tone) => h("div", { class: "line spread" }, name, h("span", {}, percent(share), meter(tone, share)));
+  const candidate = (share, name, tone) =>
+    h("div", { class: "line spread" }, name, h("span", {}, percent(share), meter(tone, share)));
   const others = runners_up.map(({ parent, confidence }) =>
-    candidate(confidence, h("a", { href: linkTo(`span/${parent}`, near) }, "Runner-up ", h("code", {}, parent)), "muted"),
+    candidate(
+      confidence,
+      h("a", { href: linkTo(`span/${parent}`, near) }, "Runner-up ", h("code", {}, parent)),
+      "muted",
+    ),
   );
   const chosen = candidate(confidence ?? 0, "The request above", isUnsure(call) ? "warn" : "good");
   return h("section", {}, h("h3", {}, "Which request made this call?"), chosen, others);
@@ -67,7 +76,10 @@ function side(title, span, trace) {
     ["Took", span.duration_ns == null ? toned("warn", "no end was seen") : duration(span.duration_ns)],
     ["Outcome", outcome(span)],
     ["Connection", span.kind === "client" ? `${span.local} → ${span.peer}` : `${span.peer} → ${span.local}`],
-    ["Sizes", span.req_bytes + span.resp_bytes > 0 && `${bytes(span.req_bytes)} request, ${bytes(span.resp_bytes)} response`],
+    [
+      "Sizes",
+      span.req_bytes + span.resp_bytes > 0 && `${bytes(span.req_bytes)} request, ${bytes(span.resp_bytes)} response`,
+    ],
     ["Protocol", span.opaque && "unreadable, so the call was made out from the connection's turns"],
     ["Detached", detached],
   ]);

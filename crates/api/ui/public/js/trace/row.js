@@ -41,7 +41,9 @@ function marks(call, isFirstFailure) {
   const status = call.first.status || call.last.status;
   return [
     isFirstFailure && chip("bad", "first failure"),
-    hasFailed(call) && !isFirstFailure && chip("bad", call.first.error && !call.first.status ? "no answer" : String(status || "error")),
+    hasFailed(call) &&
+      !isFirstFailure &&
+      chip("bad", call.first.error && !call.first.status ? "no answer" : String(status || "error")),
     isUnsure(call) && chip("warn", `${percent(call.first.confidence)} sure`),
     isDetached(call) && chip("muted", "detached"),
     call.folded && chip("muted", `+${count(call.descendants)}`),
@@ -59,7 +61,13 @@ export function callRow(call, { extent, indentPx, isSelected, isFirstFailure }) 
     { class: "label", style: { paddingLeft: `${indentPx}px` } },
     h("span", { class: "fold", "aria-hidden": true }, canFold && (call.folded ? "▸" : "▾")),
     swatch(call.server ? serviceColour(calleeOf(call)) : "var(--line)"),
-    h("span", { class: "name" }, call.server ? h("strong", {}, calleeOf(call)) : toned("muted", calleeOf(call)), " ", call.last.method),
+    h(
+      "span",
+      { class: "name" },
+      call.server ? h("strong", {}, calleeOf(call)) : toned("muted", calleeOf(call)),
+      " ",
+      call.last.method,
+    ),
     marks(call, isFirstFailure),
   );
   const attributes = {
@@ -70,11 +78,23 @@ export function callRow(call, { extent, indentPx, isSelected, isFirstFailure }) 
     "aria-selected": isSelected,
     "aria-expanded": canFold && String(!call.folded),
   };
-  return h("div", attributes, label, h("div", { class: "number muted" }, duration(call.first.duration_ns)), timeline(call, extent));
+  return h(
+    "div",
+    attributes,
+    label,
+    h("div", { class: "number muted" }, duration(call.first.duration_ns)),
+    timeline(call, extent),
+  );
 }
 
 /** @param {Extent} extent */
 export function axis({ fromNs, toNs }) {
-  const ticks = [0, 0.25, 0.5, 0.75, 1].map((share) => h("span", {}, duration(Math.round(fromNs + share * (toNs - fromNs)))));
-  return [h("div", { class: "label" }, "Call"), h("div", { class: "number" }, "Took"), h("div", { class: "ticks" }, ticks)];
+  const ticks = [0, 0.25, 0.5, 0.75, 1].map((share) =>
+    h("span", {}, duration(Math.round(fromNs + share * (toNs - fromNs)))),
+  );
+  return [
+    h("div", { class: "label" }, "Call"),
+    h("div", { class: "number" }, "Took"),
+    h("div", { class: "ticks" }, ticks),
+  ];
 }

@@ -10,7 +10,8 @@ import { Waterfall } from "./waterfall.js";
 /** @typedef {import("schema").TraceView} Trace */
 /** @typedef {import("./calls.js").Call} Call */
 
-const KEY = "Thick bar: the callee's side. Thin bar: the caller's. Dark line: the critical path. Striped: detached. Faint and dashed: an unsure link.";
+const KEY =
+  "Thick bar: the callee's side. Thin bar: the caller's. Inner line: the critical path. Striped: detached. Faint and dashed: an unsure link.";
 const REASONS_SHOWN = 5;
 
 /** @param {import("../address.js").Address} address */
@@ -40,7 +41,11 @@ function drawTrace(trace, spanId) {
   return h(
     "div",
     { class: "trace" },
-    stack(heading(trace, calls, waterfall), failureNotice(trace, () => waterfall.select(firstFailure)), gapNotices(trace)),
+    stack(
+      heading(trace, calls, waterfall),
+      failureNotice(trace, () => waterfall.select(firstFailure)),
+      gapNotices(trace),
+    ),
     h("div", { class: "panes" }, tree, details),
   );
 }
@@ -53,13 +58,26 @@ function heading(trace, calls, waterfall) {
   /** @param {string} noun @param {(call: Call) => boolean} matches */
   function stepper(noun, matches) {
     const found = calls.filter(matches).length;
-    return h("button", { disabled: found === 0, onclick: () => waterfall.selectNext(matches) }, `Next ${noun}`, toned("muted", count(found)));
+    return h(
+      "button",
+      { disabled: found === 0, onclick: () => waterfall.selectNext(matches) },
+      `Next ${noun}`,
+      toned("muted", count(found)),
+    );
   }
   const title = h(
     "div",
     {},
-    line(h("h1", {}, placeName(root)), trace.parts[0].reasons.length === 0 ? chip("good", "complete") : chip("warn", "incomplete")),
-    h("p", { class: "muted" }, `${dateTime(trace.start_ms)} · ${duration(root.duration_ns)} · ${sizes} · `, h("code", {}, trace.id)),
+    line(
+      h("h1", {}, placeName(root)),
+      trace.parts[0].reasons.length === 0 ? chip("good", "complete") : chip("warn", "incomplete"),
+    ),
+    h(
+      "p",
+      { class: "muted" },
+      `${dateTime(trace.start_ms)} · ${duration(root.duration_ns)} · ${sizes} · `,
+      h("code", {}, trace.id),
+    ),
   );
   const actions = line(
     stepper("error", hasFailed),
@@ -74,16 +92,28 @@ function heading(trace, calls, waterfall) {
 function failureNotice({ first_failure: first }, show) {
   if (!first) return null;
   const place = h("button", { class: "link", id: "culprit", onclick: show }, placeName(first.place));
-  return notice("bad", "First failure:", place, ` ${first.explanation} `, toned("muted", `The links down to it are ${percent(first.confidence)} sure.`));
+  return notice(
+    "bad",
+    "First failure:",
+    place,
+    `. ${first.explanation} `,
+    toned("muted", `The links down to it are ${percent(first.confidence)} sure.`),
+  );
 }
 
 /** @param {Trace} trace */
 function gapNotices({ parts, parts_left_out, root }) {
   const reasons = [...new Set(parts[0].reasons.map(({ explanation }) => explanation))];
-  const more = reasons.length > REASONS_SHOWN && ` And ${count(reasons.length - REASONS_SHOWN)} more, listed in the JSON.`;
+  const more =
+    reasons.length > REASONS_SHOWN && ` And ${count(reasons.length - REASONS_SHOWN)} more, listed in the JSON.`;
   return [
     reasons.length > 0 && notice("warn", "Incomplete:", reasons.slice(0, REASONS_SHOWN).join(" "), more),
     root > 0 && notice("muted", "Detached:", "this trace is shown in place, inside the request that caused it."),
-    parts_left_out && notice("warn", "Cut:", "some traces that are linked to this one are not shown, since they are too many, expired or out of reach."),
+    parts_left_out &&
+      notice(
+        "warn",
+        "Cut:",
+        "some traces that are linked to this one are not shown, since they are too many, expired or out of reach.",
+      ),
   ];
 }

@@ -14,7 +14,11 @@ const INDENT_PX_MAX = 170;
 export class Waterfall {
   #rows = h("div", { class: "rows" });
   #axis = h("div", { class: "axis", "aria-hidden": true });
-  #scroller = h("div", { class: "calls", role: "tree", tabindex: 0, autofocus: true, "aria-label": "Calls" }, this.#rows);
+  #scroller = h(
+    "div",
+    { class: "calls", role: "tree", tabindex: 0, "data-first-focus": true, "aria-label": "Calls" },
+    this.#rows,
+  );
   element = h("div", { class: "waterfall" }, this.#axis, this.#scroller);
 
   #calls;

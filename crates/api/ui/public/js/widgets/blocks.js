@@ -59,7 +59,11 @@ export function tiles(figures) {
 /** Those with no value are left out. @param {[string, Child][]} pairs */
 export function facts(pairs) {
   const known = pairs.filter(([, value]) => value !== false && value != null);
-  return h("dl", { class: "facts" }, known.map(([name, value]) => [h("dt", {}, name), h("dd", {}, value)]));
+  return h(
+    "dl",
+    { class: "facts" },
+    known.map(([name, value]) => [h("dt", {}, name), h("dd", {}, value)]),
+  );
 }
 
 /** An arrow marks a call that the service makes. @param {{ service: string, method: string, outgoing?: boolean }} place */

@@ -4,6 +4,8 @@ import { h } from "../dom.js";
 
 /** @typedef {import("../address.js").Address["query"]} Query */
 
+const INLINE_FIELDS_MAX = 2;
+
 /** @param {string} label @param {string} name @param {Query} query @param {string} placeholder */
 export function textField(label, name, query, placeholder = "any") {
   const input = h("input", { name, value: query[name], placeholder, autocomplete: "off", spellcheck: "false" });
@@ -50,7 +52,7 @@ export function operationFields([serviceLabel, methodLabel], prefix, query) {
 
 /** Puts its fields into the address. @param {string} action @param {import("../dom.js").Child[]} fields */
 export function filterForm(action, ...fields) {
-  const form = h("form", { class: "fields" }, ...fields, h("div", {}, h("button", { class: "primary" }, action)));
+  const form = h("form", { class: fields.flat().length > INLINE_FIELDS_MAX ? "fields" : "line inline" }, ...fields, h("div", {}, h("button", { class: "primary" }, action)));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const link = linkWith(Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value)])));

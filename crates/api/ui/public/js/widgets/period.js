@@ -20,10 +20,18 @@ export function periodPicker({ since, until }, defaultSince) {
   const chosen = since ?? defaultSince;
   const label = since_ms && until_ms ? period({ since_ms, until_ms }) : `${chosen} to ${until ?? "now"}`;
   const isRecent = !until && RECENT.has(chosen);
-  const options = [...RECENT].map(([value, text]) => h("option", { value, selected: isRecent && value === chosen }, text));
+  const options = [...RECENT].map(([value, text]) =>
+    h("option", { value, selected: isRecent && value === chosen }, text),
+  );
   const current = !isRecent && h("option", { selected: true, disabled: true }, label);
   const form = periodForm(since_ms || Date.now() - 900_000, until_ms || Date.now());
-  const select = h("select", { "aria-label": "Period" }, current, options, h("option", { value: CHOOSE }, "Choose times…"));
+  const select = h(
+    "select",
+    { "aria-label": "Period" },
+    current,
+    options,
+    h("option", { value: CHOOSE }, "Choose times…"),
+  );
   const shownIndex = select.selectedIndex;
   select.addEventListener("change", () => {
     if (select.value !== CHOOSE) return go(linkWith({ since: select.value, until: null }));
@@ -36,14 +44,24 @@ export function periodPicker({ since, until }, defaultSince) {
 /** @param {number} sinceMs @param {number} untilMs */
 function periodForm(sinceMs, untilMs) {
   const [from, to] = [sinceMs, untilMs].map((ms, index) =>
-    h("input", { type: "datetime-local", step: 1, required: true, autofocus: index === 0, value: dateTime(ms).replace(" ", "T") }),
+    h("input", {
+      type: "datetime-local",
+      step: 1,
+      required: true,
+      autofocus: index === 0,
+      value: dateTime(ms).replace(" ", "T"),
+    }),
   );
   /** @param {Event} event */
   const submit = (event) => {
     event.preventDefault();
     go(linkWith(fixedPeriod(Date.parse(from.value), Date.parse(to.value))));
   };
-  const fields = stack(h("label", {}, "From", from), h("label", {}, "To", to), h("button", { class: "primary" }, "Show"));
+  const fields = stack(
+    h("label", {}, "From", from),
+    h("label", {}, "To", to),
+    h("button", { class: "primary" }, "Show"),
+  );
   const title = h("h2", {}, `Period, in ${Intl.DateTimeFormat().resolvedOptions().timeZone}`);
   return h("form", { popover: "auto", onsubmit: submit }, title, h("div", { class: "fields" }, fields));
 }

@@ -17,7 +17,10 @@ export function linearScale(largest) {
   const power = 10 ** Math.floor(Math.log10(rough));
   const step = power * ([1, 2, 5].find((factor) => factor * power >= rough) ?? 10);
   const steps = Math.ceil((largest || 1) / step);
-  return { ticks: Array.from({ length: steps + 1 }, (_, index) => index * step), share: (value) => value / (steps * step) };
+  return {
+    ticks: Array.from({ length: steps + 1 }, (_, index) => index * step),
+    share: (value) => value / (steps * step),
+  };
 }
 
 /** Between powers of ten. @param {number[]} values @returns {Scale} */
@@ -94,8 +97,10 @@ function followPointer(area, period, readOut) {
   area.addEventListener("pointerup", (event) => {
     const { from, to } = covered(event);
     dragStart = null;
-    const seconds = (/** @type {number} */ share) => (period.since_ms + share * (period.until_ms - period.since_ms)) / 1000;
-    if (to - from > DRAG_SHARE_MIN) go(linkWith(fixedPeriod(Math.floor(seconds(from)) * 1000, Math.ceil(seconds(to)) * 1000)));
+    const seconds = (/** @type {number} */ share) =>
+      (period.since_ms + share * (period.until_ms - period.since_ms)) / 1000;
+    if (to - from > DRAG_SHARE_MIN)
+      go(linkWith(fixedPeriod(Math.floor(seconds(from)) * 1000, Math.ceil(seconds(to)) * 1000)));
   });
   area.addEventListener("pointerleave", () => {
     brush.hidden = true;

@@ -10,7 +10,11 @@ import { linearScale, plot, shareOfPeriod } from "./plot.js";
 
 /** One unit wide for each step, and one unit high. @param {number} steps @param {SVGElement[]} paths @param {string} [kind] */
 function canvas(steps, paths, kind) {
-  return svg("svg", { class: kind, viewBox: `0 0 ${steps} 1`, preserveAspectRatio: "none", "aria-hidden": true }, paths);
+  return svg(
+    "svg",
+    { class: kind, viewBox: `0 0 ${steps} 1`, preserveAspectRatio: "none", "aria-hidden": true },
+    paths,
+  );
 }
 
 /** @param {Series[]} series @param {Scale["share"]} share */
@@ -39,7 +43,11 @@ function curves(series, share) {
 /** @param {(number | null)[]} values @param {string} colour */
 export function sparkline(values, colour) {
   const largest = Math.max(...values.map(Number)) || 1;
-  return canvas(values.length, stackedBars([{ name: "", colour, values }], (value) => value / largest), "spark");
+  return canvas(
+    values.length,
+    stackedBars([{ name: "", colour, values }], (value) => value / largest),
+    "spark",
+  );
 }
 
 /**
@@ -59,7 +67,8 @@ export function seriesChart({ label, kind, period, baseline, series, format }) {
   });
   const scale = linearScale(Math.max(...heights));
   const shade =
-    baseline && h("div", { class: "before", style: { width: percentOf(shareOfPeriod(period, baseline.until_ms)) } }, "before");
+    baseline &&
+    h("div", { class: "before", style: { width: percentOf(shareOfPeriod(period, baseline.until_ms)) } }, "before");
   const marks = [shade, canvas(steps, (kind === "bars" ? stackedBars : curves)(series, scale.share))];
 
   /** @param {number} share */
@@ -68,9 +77,16 @@ export function seriesChart({ label, kind, period, baseline, series, format }) {
     const rows = series.map(({ name, colour, values }) =>
       h("div", {}, swatch(colour), h("strong", {}, values[step] == null ? "–" : format(values[step])), " ", name),
     );
-    return [h("div", { class: "muted" }, clock(period.since_ms + (step * (period.until_ms - period.since_ms)) / steps)), ...rows];
+    return [
+      h("div", { class: "muted" }, clock(period.since_ms + (step * (period.until_ms - period.since_ms)) / steps)),
+      ...rows,
+    ];
   }
 
-  const legend = h("div", { class: "legend" }, series.map(({ name, colour }) => h("span", {}, swatch(colour), name)));
+  const legend = h(
+    "div",
+    { class: "legend" },
+    series.map(({ name, colour }) => h("span", {}, swatch(colour), name)),
+  );
   return [plot({ label, period, scale, format, marks, readOut }), legend];
 }

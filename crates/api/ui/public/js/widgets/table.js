@@ -70,11 +70,18 @@ export function table(name, rows, columns, firstRows = 10) {
   function draw() {
     const body = sorted()
       .slice(0, arrangement.shown)
-      .map((row) => h("tr", {}, columns.map(({ numeric, cell }) => h("td", { class: numeric && "number" }, cell(row)))));
+      .map((row) =>
+        h(
+          "tr",
+          {},
+          columns.map(({ numeric, cell }) => h("td", { class: numeric && "number" }, cell(row))),
+        ),
+      );
     const head = h("thead", {}, h("tr", {}, columns.map(heading)));
     frame.replaceChildren(h("table", { "aria-label": name }, head, h("tbody", {}, body)));
     const hidden = rows.length - body.length;
-    if (hidden > 0) frame.append(h("button", { class: "more", onclick: showMore }, `Show more (${count(hidden)} left)`));
+    if (hidden > 0)
+      frame.append(h("button", { class: "more", onclick: showMore }, `Show more (${count(hidden)} left)`));
   }
 
   draw();

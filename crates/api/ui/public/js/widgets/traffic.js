@@ -17,6 +17,14 @@ export function failureTone(share) {
 export const TRAFFIC_COLUMNS = [
   figure("Rate", ({ traffic }) => traffic.per_second, rate),
   figure("Failed", failedShare, (share) => toned(failureTone(share), percent(share))),
-  figure("Median", ({ traffic }) => traffic.p50_ns ?? 0, (_, { traffic }) => duration(traffic.p50_ns)),
-  figure("99th", ({ traffic }) => traffic.p99_ns ?? 0, (_, { traffic }) => duration(traffic.p99_ns)),
+  figure(
+    "Median",
+    ({ traffic }) => traffic.p50_ns ?? 0,
+    (_, { traffic }) => duration(traffic.p50_ns),
+  ),
+  figure(
+    "99th",
+    ({ traffic }) => traffic.p99_ns ?? 0,
+    (_, { traffic }) => duration(traffic.p99_ns),
+  ),
 ];

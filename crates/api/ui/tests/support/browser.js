@@ -1,0 +1,44 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { after } from "node:test";
+import { chromium } from "playwright-core";
+
+const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+const browser = await chromium.launch({ executablePath });
+after(() => browser.close());
+
+/**
+ * A page that fails its test if a script throws or breaks the content security policy.
+ * @param {import("node:test").TestContext} test
+ * @param {string} url
+ * @param {import("playwright-core").BrowserContextOptions} options
+ */
+export async function open(test, url, options = {}) {
+  const page = await browser.newPage({ viewport: { width: 1440, height: 900 }, ...options });
+  /** @type {string[]} */
+  const errors = [];
+  page.on("pageerror", (error) => errors.push(error.message));
+  page.on("console", (message) => /Content Security Policy|Trusted/.test(message.text()) && errors.push(message.text()));
+  test.after(async () => {
+    await page.close();
+    assert.deepEqual(errors, []);
+  });
+  await page.goto(url);
+  return page;
+}
+
+/** Waits until the text is on the page. @param {import("playwright-core").Page} page @param {string | RegExp} text */
+export const see = (page, text) => page.getByText(text).first().waitFor();
+
+/** The selected row of a waterfall, which must be in sight. @param {import("playwright-core").Page} page */
+export async function selectedCall(page) {
+  const row = page.getByRole("treeitem", { selected: true });
+  await row.waitFor();
+  const { text, isInSight } = await page.getByRole("tree").evaluate((tree) => {
+    const selected = /** @type {HTMLElement} */ (tree.querySelector("[aria-selected]"));
+    const [inner, outer] = [selected, tree].map((element) => element.getBoundingClientRect());
+    return { text: selected.innerText.replace(/\s+/g, " "), isInSight: inner.top >= outer.top - 1 && inner.bottom <= outer.bottom + 1 };
+  });
+  assert.ok(isInSight, `${text} is out of sight`);
+  return text;
+}

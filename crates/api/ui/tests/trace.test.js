@@ -1,0 +1,93 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { open, see, selectedCall } from "./support/browser.js";
+import { asTrace, Recording, START_NS } from "./support/recording.js";
+import { view, writeLines } from "./support/reqpath.js";
+
+const MARKUP = '<img src=x onerror="alert(1)">&amp; #?/%';
+
+const recording = new Recording();
+const lookUp = { service: "cart", method: "GET /cart", calls: [{ service: "stock", method: "GET /stock" }] };
+const [root, call, ...below] = recording.record({ service: "web", method: "GET /unsure", calls: [lookUp] });
+const rival = asTrace([{ ...recording.record({ service: "web", method: "GET /rival" })[0], start_ns: START_NS }]);
+const unsure = asTrace(
+  [
+    { ...root, raw_start_ns: root.start_ns + 40_000_000n },
+    { ...call, confidence: 0.6, runners_up: [{ parent: rival.spans[0].id, confidence: 0.35 }] },
+    ...below,
+  ],
+  { state: "incomplete", reasons: ["agent_silent:db-7"] },
+);
+
+const [waiter, gaveUp, slow, ...slowCalls] = recording.record({ service: "web", method: "GET /impatient", status: 504, calls: [lookUp] });
+const timedOut = asTrace([waiter, { ...gaveUp, status: 0, error: true }], {
+  first_failure: gaveUp.id,
+  first_failure_reason: "timeout",
+  first_failure_confidence: 1,
+});
+const abandoned = asTrace([{ ...slow, parent: null, end_ns: waiter.end_ns + 1_000_000n }, ...slowCalls], {
+  caused_by: gaveUp.id,
+  caused_at: { host: gaveUp.host, service: gaveUp.service, instance: gaveUp.instance },
+});
+const odd = asTrace(recording.record({ service: MARKUP, method: MARKUP, calls: [{ service: "__proto__", method: "constructor" }] }));
+
+const server = await view(writeLines("traces.jsonl", [unsure, rival, timedOut, abandoned, odd]));
+after(server.stop);
+const addressOf = (/** @type {{ trace_id: string }} */ trace) => `${server.url}/#/trace/${trace.trace_id}`;
+
+test("an unsure link looks unsure, and its runner-up opens", async (t) => {
+  const page = await open(t, addressOf(unsure));
+  await selectedCall(page);
+  await page.keyboard.press("u");
+  assert.match(await selectedCall(page), /cart GET \/cart 60% sure/);
+  await see(page, "35%");
+  await page.getByRole("link", { name: "Runner-up" }).click();
+  await page.getByRole("heading", { level: 1, name: "web GET /rival" }).waitFor();
+  assert.ok(page.url().startsWith(addressOf(rival)));
+});
+
+test("an incomplete trace says what is missing, and raw times are exact", async (t) => {
+  const page = await open(t, addressOf(unsure));
+  await see(page, "The agent on db-7 was silent.");
+  await page.getByText("Raw times and clock offsets").click();
+  await see(page, String(START_NS + 40_000_000n));
+  await see(page, "+40 ms on web-host");
+});
+
+test("a callee that ran on after a timeout is shown in place, from either trace", async (t) => {
+  for (const trace of [timedOut, abandoned]) {
+    const page = await open(t, addressOf(trace));
+    assert.match(await selectedCall(page), /cart GET \/cart .*detached/);
+    const names = await page.locator(".call .name").allInnerTexts();
+    assert.deepEqual(names, ["web GET /impatient", "cart GET /cart", "stock GET /stock"]);
+  }
+});
+
+test("keys fold and move, and the address keeps the selection", async (t) => {
+  const page = await open(t, addressOf(unsure));
+  await selectedCall(page);
+  await page.keyboard.press("ArrowDown");
+  await page.keyboard.press("ArrowLeft");
+  assert.equal(await page.getByRole("treeitem").count(), 2);
+  await page.keyboard.press("ArrowRight");
+  await page.keyboard.press("j");
+  assert.match(await selectedCall(await open(t, page.url())), /stock GET \/stock/);
+});
+
+test("captured text stays text in every view", async (t) => {
+  const page = await open(t, addressOf(odd));
+  await page.getByRole("heading", { level: 1, name: MARKUP }).waitFor();
+  await page.getByRole("link", { name: MARKUP }).click();
+  await see(page, `Around ${MARKUP}`);
+  await see(page, "__proto__");
+  await page.getByRole("link", { name: "Its traces" }).click();
+  await see(page, "1 trace");
+  await page.getByRole("link", { name: "Overview" }).click();
+  await page.getByRole("table", { name: "Entry points" }).getByText(MARKUP).first().waitFor();
+  assert.equal(await page.locator("main img").count(), 0);
+});
+
+test("a wrong or unknown id says so", async (t) => {
+  await see(await open(t, `${server.url}/#/trace/nonsense`), "is not an id of 32 hex digits");
+  await see(await open(t, `${server.url}/#/trace/${"f".repeat(32)}`), "it may have expired");
+});
