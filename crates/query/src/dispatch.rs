@@ -71,7 +71,7 @@ impl Cluster {
     }
 
     async fn run_there_or_here(&self, peer: &Peer, task: &Task, segments: &[Segment]) -> Result<Outcome, String> {
-        let (node, request) = (&self.0, Request::Run(task.clone(), segments.to_vec()));
+        let (node, request) = (&self.0, Request::Run(Box::new(task.clone()), segments.to_vec()));
         let ask = node.platform.network.ask(&peer.address, Service::Query, &request, TASK_LIMIT * 2);
         let mut there = pin!(ask.map(|answer| answer.map_err(|cause| cause.to_string())));
         let patience = match task.effort() {

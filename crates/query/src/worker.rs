@@ -24,7 +24,7 @@ const LANE_SEGMENTS_MIN: usize = 8;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Answered with an `Outcome`.
-    Run(Task, Vec<Segment>),
+    Run(Box<Task>, Vec<Segment>),
     /// Answered with the bytes that the node's disk offers to blobs.
     Capacity,
 }
