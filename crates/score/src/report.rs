@@ -72,6 +72,11 @@ impl Report {
     pub fn share(&self, name: &str) -> Share {
         self.shares.get(name).copied().unwrap_or_default()
     }
+
+    /// For a fleet, whose busy instances would fill the screen.
+    pub fn without_instances(&self) -> Report {
+        Report { busy_instances: BTreeMap::new(), ..self.clone() }
+    }
 }
 
 impl fmt::Display for Report {

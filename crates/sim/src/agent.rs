@@ -6,6 +6,7 @@ use rand::Rng as _;
 use rand_distr::Exp1;
 use reqpath_records::{Batch, MILLISECOND_NS, Name, Record, Span, SpanId};
 use slab::Slab;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::schema::{Agents, Loss};
 use crate::{Rng, nanoseconds};
@@ -97,7 +98,8 @@ impl Agent {
             late_ns: 0,
             dies_ns: i64::MAX,
             next_cut_ns: rng.random_range(0..BATCH_NS),
-            next_id: rng.random::<u64>() >> 16 << 16,
+            // Another run of the same seed is another start of the agent, with ids of its own.
+            next_id: xxh3_64_with_seed(&start_ns.to_le_bytes(), rng.random()),
             open: Slab::new(),
             ended: Vec::new(),
             loss: agents.loss,

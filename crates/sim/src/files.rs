@@ -25,22 +25,17 @@ pub struct Written {
 }
 
 /// `pilot` must be a twin of `mesh`. It runs first, because the truth's tags need each instance's mean concurrency.
-pub fn write_files(mut mesh: Mesh, mut pilot: Mesh, start_ns: i64, dir: &Path) -> Result<Written, FileError> {
+pub fn write_files(mut mesh: Mesh, pilot: Mesh, dir: &Path) -> Result<Written, FileError> {
     std::fs::create_dir_all(dir).map_err(|cause| FileError::new(dir, None, cause))?;
     let paths = [dir.join("spans.jsonl"), dir.join("truth.jsonl")];
     let mut outputs = [files::create(&paths[0])?, files::create(&paths[1])?];
-    let ticks = || (1..).map(|tick| start_ns + tick * BATCH_NS);
-    pilot.cells.par_iter_mut().for_each(|cell| {
-        ticks().find(|&until_ns| {
-            cell.advance(until_ns);
-            cell.is_finished()
-        });
-    });
-    let concurrency = pilot.concurrency();
-    let mut written = Written { hosts: mesh.hosts().count(), turned_away: pilot.turned_away(), ..Written::default() };
+    let mut pilots = pilot.split();
+    pilots.par_iter_mut().for_each(|cell| cell.steps().for_each(drop));
+    let concurrency = Concurrency(pilots.iter().flat_map(|cell| cell.concurrency().0).collect());
+    let turned_away = pilots.into_iter().map(|cell| cell.turned_away()).sum();
+    let mut written = Written { hosts: mesh.hosts().count(), turned_away, ..Written::default() };
     let mut services = FxHashSet::default();
-    drop(pilot);
-    for until_ns in ticks() {
+    for until_ns in (mesh.start_ns()..).step_by(BATCH_NS as usize) {
         let steps = mesh.cells.par_iter_mut().map(|cell| cell.advance(until_ns));
         let steps: Vec<_> = steps.map(|step| (encode(&step, &concurrency), step)).collect();
         for (texts, step) in &steps {

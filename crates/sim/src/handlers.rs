@@ -79,9 +79,14 @@ impl Cell {
         }
         let awaited = if step.policy.detached { 0 } else { step.targets.len() as u32 };
         (handler.waited, handler.rounds_left, handler.awaited_calls) = (false, handler.rounds_left - 1, awaited);
-        for target in &step.targets {
+        let yield_chance = self.layout.processes[process as usize].scheduler.runtime.yield_chance;
+        for (place, target) in step.targets.iter().enumerate() {
             let child = self.new_call(at.journey, Some(at.call), process, target, step.policy);
-            self.emit(process, turn, Event::Connect(child));
+            if place > 0 && yield_chance.happens(&mut self.rng) {
+                self.events.add(turn.at_ns, Event::Ready(Task::Issue(child)));
+            } else {
+                self.emit(process, turn, Event::Connect(child));
+            }
         }
         awaited > 0
     }

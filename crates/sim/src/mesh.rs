@@ -12,6 +12,9 @@ use crate::{Concurrency, Handover, HostClock, Options, OptionsError, TrueTrace, 
 /// The addresses of 10.0.0.0/8 would allow more, but this many take gigabytes.
 const FLEET_ADDRESSES_MAX: usize = 1_000_000;
 
+/// Short enough that a step's output is still in the processor's cache when it is read.
+const QUICK_STEP_NS: usize = 20_000_000;
+
 #[derive(Debug, Default)]
 pub struct Step {
     /// In order of time.
@@ -33,6 +36,8 @@ pub struct Host {
 
 pub struct Mesh {
     pub(crate) cells: Vec<Cell>,
+    start_ns: i64,
+    seconds: f64,
     /// Batches that late agents hold, by the time at which they let go.
     held: BTreeMap<(i64, Name), Handover>,
 }
@@ -44,17 +49,24 @@ impl Mesh {
         if cells * Layout::addresses_per_cell(&workload.file) > FLEET_ADDRESSES_MAX {
             return Err(OptionsError(format!("a fleet may have at most {FLEET_ADDRESSES_MAX} addresses")));
         }
-        Ok(Self::of(options.part.cells(cells).map(|number| Cell::new(workload, options, number)).collect()))
+        let cells = options.part.cells(cells).map(|number| Cell::new(workload, options, number)).collect();
+        Ok(Mesh { cells, start_ns: options.start_ns, seconds: options.seconds(&workload.file), held: BTreeMap::new() })
     }
 
-    fn of(cells: Vec<Cell>) -> Self {
-        Mesh { cells, held: BTreeMap::new() }
+    pub fn start_ns(&self) -> i64 {
+        self.start_ns
+    }
+
+    /// How long new requests arrive.
+    pub fn seconds(&self) -> f64 {
+        self.seconds
     }
 
     /// One mesh for each cell, to run on threads of their own. Call it before the first step.
     pub fn split(self) -> Vec<Mesh> {
         assert!(self.held.is_empty(), "a mesh is split before it runs");
-        self.cells.into_iter().map(|cell| Self::of(vec![cell])).collect()
+        let Mesh { cells, start_ns, seconds, .. } = self;
+        cells.into_iter().map(|cell| Mesh { cells: vec![cell], start_ns, seconds, held: BTreeMap::new() }).collect()
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = Host> {
@@ -80,6 +92,12 @@ impl Mesh {
             step.handovers.push(due.remove());
         }
         step
+    }
+
+    /// Runs to the end, as fast as the steps are taken.
+    pub fn steps(&mut self) -> impl Iterator<Item = Step> {
+        let ticks = (self.start_ns..).step_by(QUICK_STEP_NS);
+        ticks.map_while(|until_ns| (!self.is_finished()).then(|| self.advance(until_ns)))
     }
 
     /// Every request has ended, and every living agent has handed over its last batch.

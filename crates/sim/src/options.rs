@@ -47,7 +47,7 @@ impl Options {
             start_ns: 1_799_150_000 * SECOND_NS,
             seconds: None,
             scale: 1.0,
-            part: Part { number: 1, of: 1 },
+            part: Part::WHOLE,
             prompt_agents: false,
             load: 1.0,
             load_during: None,
@@ -91,8 +91,10 @@ pub struct Part {
 }
 
 impl Part {
-    pub fn count(self) -> usize {
-        self.of
+    pub const WHOLE: Part = Part { number: 1, of: 1 };
+
+    pub fn is_first(self) -> bool {
+        self.number == 1
     }
 
     pub(crate) fn cells(self, cells: usize) -> Range<usize> {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use rand::Rng as _;
+use rand::seq::SliceRandom;
 
 use crate::Rng;
 use crate::events::Task;
@@ -13,6 +14,8 @@ pub struct Scheduler {
     /// When each core is next free.
     cores: Vec<i64>,
     queue: VecDeque<Task>,
+    /// How many tasks at the front of the queue are left of the latest poll.
+    polled: usize,
     tasks_until_collection: u32,
     collecting_until_ns: i64,
     last_message_ns: i64,
@@ -43,6 +46,7 @@ impl Scheduler {
             runtime,
             cores: vec![0; runtime.cores.0 as usize],
             queue: VecDeque::new(),
+            polled: 0,
             tasks_until_collection: runtime.collector.map_or(0, |it| rng.random_range(0..it.every_tasks.0)),
             collecting_until_ns: 0,
             last_message_ns: 0,
@@ -70,11 +74,22 @@ impl Scheduler {
 
     pub fn dequeue(&mut self, now_ns: i64, rng: &mut Rng) -> Option<Task> {
         if self.first_free().0 > now_ns {
-            None
-        } else if self.queue.len() > 1 && self.runtime.shuffle.happens(rng) {
-            self.queue.remove(rng.random_range(0..self.queue.len()))
-        } else {
-            self.queue.pop_front()
+            return None;
+        }
+        if self.polled == 0 {
+            self.poll(rng);
+        }
+        self.polled -= 1;
+        self.queue.pop_front()
+    }
+
+    /// Takes up all that is waiting. The order within one poll is the runtime's own.
+    fn poll(&mut self, rng: &mut Rng) {
+        self.polled = self.queue.len();
+        if self.runtime.reverse.happens(rng) {
+            self.queue.make_contiguous().reverse();
+        } else if self.runtime.shuffle.happens(rng) {
+            self.queue.make_contiguous().shuffle(rng);
         }
     }
 

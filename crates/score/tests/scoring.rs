@@ -1,0 +1,106 @@
+//! One failed request with a call to a second host, beside another request, answered rightly and in many wrong ways.
+
+use reqpath_score::{Report, Share, score_files};
+use serde_json::{Value, json};
+
+/// Number, host, kind, start, end, whether it failed, and its true parent.
+const SPANS: [(u64, &str, &str, i64, i64, bool, Option<u64>); 5] = [
+    (1, "web", "server", 0, 100, true, None),
+    (2, "web", "client", 10, 60, true, Some(1)),
+    (3, "db", "server", 20, 50, true, Some(2)),
+    (4, "web", "server", 5, 90, false, None),
+    (5, "web", "client", 70, 80, false, Some(4)),
+];
+
+fn id(number: u64) -> String {
+    format!("{number:016x}")
+}
+
+fn placed(number: u64, parent: Option<u64>) -> Value {
+    let (_, _, _, start, end, ..) = SPANS[number as usize - 1];
+    let (start_ns, end_ns) = (start * 1_000_000, end * 1_000_000);
+    json!({"id": id(number), "parent": parent.map(id), "start_ns": start_ns, "end_ns": end_ns, "confidence": 0.75})
+}
+
+fn trace(links: &[(u64, Option<u64>)]) -> Value {
+    let spans: Vec<_> = links.iter().map(|&(number, parent)| placed(number, parent)).collect();
+    json!({"trace_id": id(links[0].0), "state": "complete", "spans": spans})
+}
+
+fn right_answer() -> Vec<Value> {
+    let mut traces = vec![trace(&[(1, None), (2, Some(1)), (3, Some(2))]), trace(&[(4, None), (5, Some(4))])];
+    traces[0]["first_failure"] = id(2).into();
+    traces
+}
+
+fn score(traces: Vec<Value>) -> Report {
+    let dir = tempfile::tempdir().unwrap();
+    let write = |name, lines: &[Value]| {
+        std::fs::write(dir.path().join(name), lines.iter().map(|line| format!("{line}\n")).collect::<String>()).unwrap()
+    };
+    let records = SPANS.map(|(number, host, kind, start, end, error, _)| {
+        json!({"id": id(number), "host": host, "service": host, "instance": host, "kind": kind, "method": "GET /",
+            "start_ns": start * 1_000_000, "end_ns": end * 1_000_000, "local": "10.0.0.1:1", "peer": "10.0.0.2:2",
+            "seq": 0, "status": 0, "error": error})
+    });
+    let truth = SPANS.map(|(number, .., parent)| {
+        json!({"id": id(number), "parent": parent.map(id), "cause": number == 3, "tags": ["busy", "incident"]})
+    });
+    write("spans.jsonl", &records);
+    write("truth.jsonl", &truth);
+    write("traces.jsonl", &traces);
+    score_files(dir.path(), &dir.path().join("traces.jsonl"), 0.0).unwrap()
+}
+
+#[test]
+fn the_right_answer_gets_full_marks() {
+    let report = score(right_answer());
+    assert!(report.faults.is_empty() && report.shares.values().all(|share| share.hits == share.of), "{report}");
+    assert_eq!(report.share("inferred links: busy, incident"), Share { hits: 2, of: 2 });
+    assert_eq!(report.share("first failure: call"), Share { hits: 1, of: 1 });
+    assert_eq!(report.calibration_error_percent, Some(25.0));
+}
+
+#[test]
+fn a_link_that_is_wrong_or_left_out_counts_against_accuracy_and_is_no_fault() {
+    let report = score(vec![trace(&[(1, None), (5, Some(1))]), trace(&[(4, None)]), trace(&[(2, None), (3, Some(2))])]);
+    assert!(report.faults.is_empty(), "{report}");
+    let hits =
+        ["inferred links", "joined links", "whole traces", "first failure: call"].map(|it| report.share(it).hits);
+    assert_eq!(hits, [0, 1, 0, 0]);
+}
+
+#[test]
+fn each_broken_promise_is_named() {
+    type Damage = fn(&mut Vec<Value>);
+    let cases: [(&str, Damage); 14] = [
+        ("unknown state", |it| it[0]["state"] = "done".into()),
+        ("incomplete without a reason", |it| it[0]["state"] = "incomplete".into()),
+        ("span missing", |it| it[1] = trace(&[(4, None)])),
+        ("span stored twice", |it| it.push(trace(&[(5, None)]))),
+        ("trace id used twice", |it| it[1]["trace_id"] = id(1).into()),
+        ("span that is not in the input", |it| it[1]["spans"][1]["id"] = id(9).into()),
+        ("not a tree", |it| it[0]["spans"][1]["parent"] = id(3).into()),
+        ("duration altered", |it| it[0]["spans"][2]["end_ns"] = 50_040_000.into()),
+        ("child outside its parent", |it| it[0]["spans"][2]["end_ns"] = 61_000_000.into()),
+        ("call moved against its parent", |it| it[1]["spans"][1]["start_ns"] = 71_000_000.into()),
+        ("inferred link without a confidence", |it| it[1]["spans"][1]["confidence"] = Value::Null),
+        ("call whose parent is not a request of its own instance", |it| it[0]["spans"][1]["parent"] = id(3).into()),
+        ("first failure outside the trace", |it| it[1]["first_failure"] = id(2).into()),
+        ("caused_by names no span of another trace", |it| it[1]["caused_by"] = id(5).into()),
+    ];
+    for (fault, damage) in cases {
+        let mut traces = right_answer();
+        damage(&mut traces);
+        assert_eq!(score(traces).faults.get(fault), Some(&1), "{fault}");
+    }
+}
+
+#[test]
+fn detaching_a_call_that_fits_is_a_fault_and_a_wrong_link() {
+    let mut traces = vec![right_answer().remove(0), trace(&[(4, None)]), trace(&[(5, None)])];
+    traces[2]["caused_by"] = id(4).into();
+    let report = score(traces);
+    assert_eq!(report.faults, [("detached from a parent that could hold it", 1)].into());
+    assert_eq!(report.share("inferred links"), Share { hits: 1, of: 2 });
+}
