@@ -1,8 +1,10 @@
 //! The `reqpath` command. Each subcommand has a file of its own, with its `Args` and a `run`.
 
 mod agent;
+mod bench;
 mod cluster;
 mod completions;
+mod demo;
 mod export;
 mod failures;
 mod local_cluster;
@@ -11,6 +13,7 @@ mod reconstruct;
 mod remote;
 mod replay;
 mod score;
+mod scratch_cluster;
 mod search;
 mod sim;
 mod status;
@@ -35,6 +38,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a three-node cluster and a simulated shop with a recurring incident
+    Demo(demo::Args),
     /// Start a cluster on this machine, or change a running one
     Cluster(cluster::Args),
     /// Run one node
@@ -50,6 +55,8 @@ enum Command {
     Reconstruct(reconstruct::Args),
     /// Judge traces against the truth
     Score(score::Args),
+    /// Measure a real cluster under simulated load, and check its answers
+    Bench(bench::Args),
     /// Show where failures began and where time was added
     Failures(failures::Args),
     /// Find traces
@@ -66,6 +73,7 @@ enum Command {
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Demo(args) => demo::run(args),
         Command::Cluster(args) => cluster::run(args),
         Command::Node(args) => node::run(args),
         Command::Status(args) => status::run(args),
@@ -74,6 +82,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Replay(args) => replay::run(args),
         Command::Reconstruct(args) => reconstruct::run(args),
         Command::Score(args) => score::run(args),
+        Command::Bench(args) => bench::run(args),
         Command::Failures(args) => failures::run(args),
         Command::Search(args) => search::run(args),
         Command::Trace(args) => trace::run(args),

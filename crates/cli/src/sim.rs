@@ -3,21 +3,51 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
+use anyhow::ensure;
+use reqpath_agent::{Urls, http_client};
+use reqpath_api::Moment;
+use reqpath_load::Feed;
 use reqpath_sim::{Mesh, Options, Part, Window, Workload, write_files};
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("output").required(true))]
+#[command(group = clap::ArgGroup::new("output").required(true).args(["out", "print", "to"]))]
 pub struct Args {
     /// busy, incident, marrowgate, shop, tiny, or a TOML file
     workload: String,
     /// Write spans.jsonl and truth.jsonl into this folder
-    #[arg(long, value_name = "DIR", group = "output")]
+    #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
     /// Print the workload, to edit and run as a file
-    #[arg(long, group = "output")]
+    #[arg(long)]
     print: bool,
     #[command(flatten)]
+    live: LiveArgs,
+    #[command(flatten, next_help_heading = "The mesh")]
     mesh: MeshArgs,
+}
+
+#[derive(clap::Args)]
+pub struct LiveArgs {
+    /// Feed the cluster at these HTTP addresses, separated by commas, in real time
+    #[arg(long, value_name = "URLS")]
+    pub to: Option<Urls>,
+    /// Begin at this Unix or RFC 3339 time, the same for every part
+    #[arg(long, value_name = "TIME", requires = "to", value_parser = unix_ns)]
+    start_at: Option<i64>,
+}
+
+fn unix_ns(text: &str) -> Result<i64, String> {
+    match text.parse() {
+        Ok(Moment::UnixNs(time_ns)) => Ok(time_ns),
+        _ => Err("expected a time such as 1799154000 or 2027-01-05T13:00:00Z".into()),
+    }
+}
+
+impl LiveArgs {
+    pub fn start_ns(&self, options: &Options) -> anyhow::Result<Option<i64>> {
+        ensure!(options.part == Part::WHOLE || self.start_at.is_some(), "live parts need --to and the same --start-at");
+        Ok(self.start_at)
+    }
 }
 
 #[derive(clap::Args)]
@@ -86,14 +116,26 @@ impl MeshArgs {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let workload = Workload::named(&args.workload)?;
-    match &args.out {
-        Some(dir) => write(&workload, &args.mesh.options(1.0), dir),
-        None => Ok(std::io::stdout().write_all(workload.text().as_bytes())?),
+    let options = args.mesh.options(1.0);
+    match (&args.out, &args.live.to) {
+        (Some(dir), _) => write(&workload, &options, dir),
+        (_, Some(urls)) => {
+            let start_ns = args.live.start_ns(&options)?;
+            tokio::runtime::Runtime::new()?.block_on(feed(&workload, options, urls, start_ns))
+        }
+        _ => Ok(std::io::stdout().write_all(workload.text().as_bytes())?),
     }
 }
 
+pub async fn feed(workload: &Workload, options: Options, urls: &Urls, start_ns: Option<i64>) -> anyhow::Result<()> {
+    let fed = Feed::whole_run(workload, options, start_ns, urls, http_client()?).await?;
+    println!("{fed}");
+    ensure!(fed.dropped == 0, "the cluster fell so far behind that spans were dropped");
+    Ok(())
+}
+
 fn write(workload: &Workload, options: &Options, dir: &Path) -> anyhow::Result<()> {
-    let written = write_files(Mesh::new(workload, options)?, Mesh::new(workload, options)?, options.start_ns, dir)?;
+    let written = write_files(Mesh::new(workload, options)?, Mesh::new(workload, options)?, dir)?;
     println!(
         "{} spans of {} services on {} hosts written to {}: {} user requests ({} failed), \
          {} inferred links ({:.1}% on instances with 500 or more requests at once)",

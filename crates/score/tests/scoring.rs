@@ -4,7 +4,9 @@ use reqpath_score::{Report, Share, score_files};
 use serde_json::{Value, json};
 
 /// Number, host, kind, start, end, whether it failed, and its true parent.
-const SPANS: [(u64, &str, &str, i64, i64, bool, Option<u64>); 5] = [
+type Row = (u64, &'static str, &'static str, i64, i64, bool, Option<u64>);
+
+const SPANS: [Row; 5] = [
     (1, "web", "server", 0, 100, true, None),
     (2, "web", "client", 10, 60, true, Some(1)),
     (3, "db", "server", 20, 50, true, Some(2)),

@@ -1,0 +1,174 @@
+//! Runs a mesh in real time into a cluster. It is open-loop: a slow cluster fills the spools and never slows the mesh.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::bail;
+use futures::future::{join_all, try_join_all};
+use reqpath_agent::{HttpTransport, Shipper, ShipperConfig, Urls};
+use reqpath_records::{Name, StreamReport};
+use reqpath_sim::{Host, Mesh, Options, Workload};
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+
+use crate::TrueClock;
+use crate::meters::{FeedMeters, MeteredTransport, Quantiles};
+
+const STEP: Duration = Duration::from_millis(10);
+/// A generator that is behind catches up in steps no longer than this, which bounds its memory.
+const STEP_NS_MAX: i64 = 100_000_000;
+/// A generator whose batches are later than this at p99 has distorted the run.
+const KEPT_UP_MS: f64 = 250.0;
+/// The feed gives up on a cluster that has acknowledged nothing for this long, once the mesh has ended.
+const PATIENCE: Duration = Duration::from_secs(60);
+const MISSED: &str = "capture_overflow";
+
+type Shippers = FxHashMap<Name, (Host, Shipper)>;
+
+pub struct Feed {
+    shippers: Arc<Shippers>,
+    pub(crate) meters: Arc<FeedMeters>,
+    pub(crate) clock: TrueClock,
+}
+
+/// What a feed came to.
+#[derive(Clone, Debug, Serialize)]
+pub struct Fed {
+    pub hosts: usize,
+    pub spans: u64,
+    pub acknowledged: u64,
+    /// Lost by the simulated agents, as the workload says.
+    pub missed: u64,
+    /// Lost because a spool was full.
+    pub dropped: u64,
+    pub turned_away: u64,
+    pub generator_delay: Quantiles,
+    pub acknowledgement_delay: Quantiles,
+}
+
+impl Feed {
+    /// Begins at `start_ns` if the parts of a fleet agreed on a time, and else at once.
+    pub async fn whole_run(
+        workload: &Workload,
+        options: Options,
+        start_ns: Option<i64>,
+        urls: &Urls,
+        http: reqwest::Client,
+    ) -> anyhow::Result<Fed> {
+        let clock = TrueClock::start();
+        let mesh = Mesh::new(workload, &Options { start_ns: clock.agree_start(start_ns)?, ..options })?;
+        Feed::connect(&mesh, urls, http, clock).await?.run(mesh).await
+    }
+
+    pub(crate) async fn connect(
+        mesh: &Mesh,
+        urls: &Urls,
+        http: reqwest::Client,
+        clock: TrueClock,
+    ) -> anyhow::Result<Self> {
+        let meters = Arc::new(FeedMeters::default());
+        let transport = Arc::new(MeteredTransport { inner: HttpTransport(http), meters: meters.clone(), clock });
+        let mut shippers = Shippers::default();
+        for host in mesh.hosts() {
+            let clock = Arc::new(move || host.clock.at(clock.now_ns()));
+            let config = ShipperConfig { clock, ..ShipperConfig::new(host.name, urls.clone()) };
+            shippers.insert(host.name, (host, Shipper::start(config, transport.clone()).await?));
+        }
+        Ok(Feed { shippers: Arc::new(shippers), meters, clock })
+    }
+
+    /// Returns when the mesh has ended and the cluster has acknowledged everything. Dropping it stops the mesh.
+    pub(crate) async fn run(&self, mesh: Mesh) -> anyhow::Result<Fed> {
+        let cells = mesh.split().into_iter().map(|cell| self.spawn(cell)).collect::<std::io::Result<Vec<_>>>()?;
+        let turned_away = try_join_all(cells).await?.into_iter().sum();
+        let finishing = self.shippers.values().filter(|(host, _)| !host.dies).map(|(_, shipper)| shipper.finish());
+        tokio::select! {
+            _ = futures::future::join(join_all(finishing), self.until_spools_are_empty()) => {}
+            cause = self.until_stalled() => bail!("{} spans were not acknowledged: {cause}", self.waiting_spans()),
+        }
+        let missed = self.sum(|report| report.dropped.get(&Name::new(MISSED)).copied().unwrap_or(0));
+        Ok(Fed {
+            hosts: self.shippers.len(),
+            spans: self.meters.spans.load(Relaxed),
+            acknowledged: self.sum(|report| report.acknowledged),
+            missed,
+            dropped: self.sum(|report| report.dropped.values().sum()) - missed,
+            turned_away,
+            generator_delay: self.meters.generator.total(),
+            acknowledgement_delay: self.meters.acknowledgement.total(),
+        })
+    }
+
+    /// A thread for each cell simulates and encodes, which leaves the async threads free to send and to keep time.
+    fn spawn(&self, mut cell: Mesh) -> std::io::Result<oneshot::Receiver<u64>> {
+        let (shippers, meters, clock) = (self.shippers.clone(), self.meters.clone(), self.clock);
+        let (runtime, (done, turned_away)) = (Handle::current(), oneshot::channel());
+        std::thread::Builder::new().name("cell".into()).spawn(move || {
+            let mut reached_ns = cell.start_ns();
+            while !cell.is_finished() && !done.is_closed() {
+                std::thread::sleep(clock.until(reached_ns + STEP.as_nanos() as i64).min(STEP));
+                reached_ns = clock.now_ns().min(reached_ns + STEP_NS_MAX);
+                for handover in cell.advance(reached_ns).handovers {
+                    let (_, shipper) = &shippers[&handover.batch.host];
+                    meters.spans.fetch_add(handover.batch.spans.len() as u64, Relaxed);
+                    shipper.count_dropped(MISSED, handover.missed);
+                    runtime.block_on(shipper.ship(handover.batch));
+                    meters.generator.add(clock.now_ns() - handover.at_ns);
+                }
+            }
+            // Nobody listens if the feed was dropped.
+            let _ = done.send(cell.turned_away());
+        })?;
+        Ok(turned_away)
+    }
+
+    fn sum(&self, count: impl Fn(&StreamReport) -> u64) -> u64 {
+        self.shippers.values().map(|(_, shipper)| count(&shipper.status().report)).sum()
+    }
+
+    /// In the spools.
+    pub(crate) fn waiting_spans(&self) -> u64 {
+        self.sum(|report| report.in_flight)
+    }
+
+    async fn until_spools_are_empty(&self) {
+        while self.waiting_spans() > 0 {
+            sleep(10 * STEP).await;
+        }
+    }
+
+    async fn until_stalled(&self) -> String {
+        let (mut waiting, mut moved) = (self.waiting_spans(), Instant::now());
+        while moved.elapsed() < PATIENCE {
+            sleep(Duration::from_secs(1)).await;
+            if std::mem::replace(&mut waiting, self.waiting_spans()) != waiting {
+                moved = Instant::now();
+            }
+        }
+        let error = self.shippers.values().find_map(|(_, shipper)| shipper.status().error);
+        error.unwrap_or_else(|| "the cluster keeps pushing back".into())
+    }
+}
+
+impl Fed {
+    pub fn kept_up(&self) -> bool {
+        self.generator_delay.p99_ms <= KEPT_UP_MS && self.turned_away == 0
+    }
+}
+
+impl fmt::Display for Fed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Fed { hosts, spans, acknowledged, missed, dropped, turned_away, .. } = self;
+        write!(f, "shipped:       {spans} spans from {hosts} hosts: {acknowledged} acknowledged, ")?;
+        writeln!(f, "{dropped} dropped by full spools; {missed} more missed as the workload says")?;
+        writeln!(f, "acknowledged:  {}", self.acknowledgement_delay)?;
+        let verdict = if self.kept_up() { "kept up" } else { "DID NOT KEEP UP" };
+        write!(f, "generator:     {verdict}; its batches were late by {}", self.generator_delay)?;
+        if *turned_away > 0 { write!(f, "; {turned_away} arrivals turned away") } else { Ok(()) }
+    }
+}
