@@ -66,8 +66,8 @@ impl Node {
             return Ok(timeout(CATCH_UP_LIMIT, fresh).await.ok().map(|()| session));
         }
         match self.hear_all_voters(identity, survey) {
-            Ok(()) => {
-                self.stand_on(identity, survey.floor()).await?;
+            Ok(floor) => {
+                self.stand_on(identity, floor).await?;
                 self.wait_because("it waits for a leader, which takes a majority of the voters");
             }
             Err(reason) => self.wait_because(reason),
@@ -91,8 +91,9 @@ impl Node {
         Ok(None)
     }
 
-    fn hear_all_voters(&self, identity: Identity, survey: &Survey) -> Result<(), String> {
-        let (_, History { membership, voters_most, .. }) = survey.best_history().ok_or("it cannot reach itself")?;
+    fn hear_all_voters(&self, identity: Identity, survey: &Survey) -> Result<Floor, String> {
+        let History { floor, membership, voters_most } =
+            survey.best_history_of_voters().ok_or("it reaches no voter")?;
         if membership.get_node(&identity.id).is_none() {
             return Err("it waits for the voters to elect a leader".into());
         }
@@ -105,7 +106,7 @@ impl Node {
         let founders = self.config.founders.iter().filter(|_| is_founding);
         let silent = std::collections::BTreeSet::from_iter(unheard.chain(founders).filter_map(|at| survey.silence(at)));
         if silent.is_empty() {
-            return Ok(());
+            return Ok(Floor { vote: survey.highest_vote(), log: floor.log });
         }
         Err(format!(
             "there is no leader, and only all voters together can show that no acknowledged data is missing. It waits \

@@ -19,6 +19,7 @@ use crate::steward::Steward;
 use crate::storage::Record;
 use crate::transport::{IncomingSnapshot, Peers};
 use crate::types::{Identity, LogId, Membership, Raft, Seat, Types, Vote, encode};
+use crate::voters::{settled_voters, voters_for};
 
 const SURVEY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -81,11 +82,13 @@ impl Node {
         *self.reaches.lock() = survey.members().map(|(id, ..)| id).collect();
         if membership.get_node(&session.identity.id).is_none() && !session.raft.is_leader() {
             self.wait_because("it is being removed");
-        } else if self.has_founded(&membership) {
+        } else if !self.has_served.load(Relaxed)
+            && let Err(reason) = self.check_seated(session.identity.id, &membership)
+        {
+            self.wait_because(reason);
+        } else {
             self.clock.settle(&voters);
             self.open_for_service();
-        } else {
-            self.wait_because("it waits for the other founders to join");
         }
         if self.machine.is_snapshot_due() {
             drop(session.raft.trigger().snapshot().await);
@@ -94,13 +97,21 @@ impl Node {
         Ok(())
     }
 
-    /// Commands wait for the founders, so that none is ever acknowledged by fewer voters than were asked for.
-    fn has_founded(&self, surveyed: &Membership) -> bool {
-        let needed = self.config.voters_at_founding();
-        self.machine.read(|image| {
-            let books = &image.books;
-            books.voters_most >= needed && (self.has_served.load(Relaxed) || books.membership == *surveyed)
-        })
+    /// Commands wait for the founders, so that none is ever acknowledged by fewer voters than were asked for. And a
+    /// node waits to inherit its predecessor's vote, so that once it is ready the cluster can lose another.
+    fn check_seated(&self, id: NodeId, surveyed: &Membership) -> Result<(), &'static str> {
+        let (applied, voters_most) =
+            self.machine.read(|image| (image.books.membership.clone(), image.books.voters_most));
+        let has_predecessor = applied.nodes().any(|(other, seat)| *other != id && seat.address == self.config.address);
+        let is_vote_due = !applied.voter_ids().any(|voter| voter == id)
+            && settled_voters(&applied) < voters_for(applied.nodes().count());
+        if voters_most < self.config.voters_at_founding() {
+            Err("it waits for the other founders to join")
+        } else if applied != *surveyed || applied.get_joint_config().len() > 1 || has_predecessor || is_vote_due {
+            Err("it waits for the voters to be changed")
+        } else {
+            Ok(())
+        }
     }
 
     /// Whether the last survey found enough voters to commit anything.

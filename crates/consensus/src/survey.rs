@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::messages::{Floor, History, Request, Standing};
 use crate::node::Node;
-use crate::types::Seat;
+use crate::types::{Seat, Vote};
 use crate::voters::settled_voters;
 
 const ANSWER_LIMIT: Duration = Duration::from_millis(500);
@@ -41,19 +41,31 @@ impl Survey {
         self.members().any(|(.., standing)| standing.asker_is_removed)
     }
 
-    /// The history with the best log, and the address that has it.
-    pub fn best_history(&self) -> Option<(&str, &History)> {
-        let histories = self.members().filter_map(|(_, address, standing)| Some((address, standing.history.as_ref()?)));
-        histories.max_by_key(|(_, history)| history.floor.log)
+    fn histories(&self) -> impl Iterator<Item = (NodeId, &str, &History)> {
+        self.members().filter_map(|(id, address, standing)| Some((id, address, standing.history.as_ref()?)))
     }
 
-    /// The highest vote and the best log of all that answered.
-    pub fn floor(&self) -> Floor {
-        let floors = || self.members().filter_map(|(.., standing)| Some(standing.history.as_ref()?.floor));
-        Floor {
-            vote: floors().filter_map(|floor| floor.vote).max_by_key(|vote| vote.leader_id),
-            log: floors().filter_map(|floor| floor.log).max(),
+    /// The history with the best log, and the address that has it.
+    pub fn best_history(&self) -> Option<(&str, &History)> {
+        self.histories().map(|(_, address, history)| (address, history)).max_by_key(|(_, history)| history.floor.log)
+    }
+
+    /// Leaves out learners. One can hold an entry that reached no voter, and no candidate could ever match its log.
+    /// A node counts if it takes itself for a voter, or if the best log among those that count says that it is one.
+    pub fn best_history_of_voters(&self) -> Option<&History> {
+        let is_voter = |id, history: &History| history.membership.voter_ids().any(|voter| voter == id);
+        let mut best: Option<&History> = None;
+        while let Some((.., better)) = self.histories().find(|(id, _, history)| {
+            let counts = is_voter(*id, history) || best.is_some_and(|best| is_voter(*id, best));
+            counts && best.is_none_or(|best| history.floor.log > best.floor.log)
+        }) {
+            best = Some(better);
         }
+        best
+    }
+
+    pub fn highest_vote(&self) -> Option<Vote> {
+        self.histories().filter_map(|(.., history)| history.floor.vote).max_by_key(|vote| vote.leader_id)
     }
 
     /// Why an address tells us nothing of our cluster, unless it does. An empty disk tells us that its node is gone.

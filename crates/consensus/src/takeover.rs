@@ -52,7 +52,7 @@ impl Node {
             seats.extend(seat.map(|seat| (id, Seat { address: address.to_owned(), ticket: seat.ticket })));
         }
         let given_up = best.membership.nodes().map(|(id, _)| *id).filter(|id| !seats.contains_key(id)).collect();
-        let term = survey.floor().vote.map_or(0, |vote| vote.leader_id.term) + TERM_LEAP;
+        let term = survey.highest_vote().map_or(0, |vote| vote.leader_id.term) + TERM_LEAP;
         self.ask::<()>(heir, None, Request::TakeOver { seats: Vec::from_iter(seats), term }, ANSWER_LIMIT).await?;
         Ok(given_up)
     }
