@@ -5,13 +5,16 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use reqpath_access::ClientCredentials;
 use reqpath_records::{Ack, Shipment};
-use reqwest::header::CONTENT_TYPE;
-use reqwest::{Client, Url};
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue};
+use reqwest::{Certificate, Client, ClientBuilder, Url};
 
 use crate::Transport;
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(5);
+/// Shorter than a node keeps an idle connection, so that no request is sent on one that is being closed.
+const IDLE_LIMIT: Duration = Duration::from_secs(20);
 /// Enough for an acknowledgement or an error message.
 const ANSWER_BYTES_MAX: usize = 2048;
 
@@ -62,17 +65,25 @@ pub fn parse_url(text: &str) -> Result<String, String> {
     Ok(url.as_str().trim_end_matches('/').to_owned())
 }
 
-/// A client that talks only to the addresses it is given: it uses no proxy and follows no redirect.
+/// A client for nodes on loopback, which need no credentials.
 pub fn http_client() -> reqwest::Result<Client> {
-    // This fails only if a provider is already installed.
-    #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
-    Client::builder()
-        .no_proxy()
-        .redirect(reqwest::redirect::Policy::none())
-        .connect_timeout(CONNECT_LIMIT)
-        .tls_certs_only([])
-        .build()
+    client_builder().tls_certs_only([]).build()
+}
+
+/// A client that shows its token, and only over TLS to a node of the token's own cluster.
+pub fn http_client_with(credentials: &ClientCredentials) -> Result<Client, Box<dyn Error + Send + Sync>> {
+    let mut token = HeaderValue::try_from(format!("Bearer {}", credentials.token))?;
+    token.set_sensitive(true);
+    let authorities = Certificate::from_pem_bundle(credentials.authorities.as_bytes())?;
+    let headers = HeaderMap::from_iter([(AUTHORIZATION, token)]);
+    Ok(client_builder().https_only(true).tls_certs_only(authorities).default_headers(headers).build()?)
+}
+
+/// Talks only to the addresses it is given: it uses no proxy and follows no redirect.
+fn client_builder() -> ClientBuilder {
+    reqpath_access::install_crypto();
+    let builder = Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+    builder.connect_timeout(CONNECT_LIMIT).pool_idle_timeout(IDLE_LIMIT)
 }
 
 /// One can serve any number of shippers, which then share its connections.

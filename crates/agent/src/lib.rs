@@ -10,6 +10,6 @@ mod shipper;
 mod split;
 mod spool;
 
-pub use http::{HttpTransport, Urls, http_client, parse_url};
+pub use http::{HttpTransport, Urls, http_client, http_client_with, parse_url};
 pub use sender::Transport;
 pub use shipper::{HostClock, Shipper, ShipperConfig, ShipperStatus};

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use reqpath_agent::{HostClock, HttpTransport, Shipper, ShipperConfig, Urls, http_client};
+use reqpath_agent::{HostClock, HttpTransport, Shipper, ShipperConfig, Urls};
 use reqpath_capture::{Options, Report, Rules, Totals, file};
 use reqpath_offline::Recording;
 use reqpath_platform::LocalDisk;
@@ -29,6 +29,8 @@ pub struct Args {
     /// Ship to these nodes: HTTP addresses, separated by commas
     #[arg(long, value_name = "URLS", group = "destination")]
     to: Option<Urls>,
+    #[command(flatten)]
+    credentials: crate::credentials::Credentials,
     /// Write call records to this file instead
     #[arg(long, value_name = "SPANS", group = "destination")]
     out: Option<PathBuf>,
@@ -209,6 +211,7 @@ async fn write(reports: &mut Reports, path: &Path, input: Option<&Path>) -> Resu
 
 /// A live source brings its own clock, and needs a spool on disk as it cannot be read again.
 async fn start_shipper(args: &Args, host: Name, urls: Urls, live_clock: Option<HostClock>) -> Result<Shipper> {
+    let http = args.credentials.client_for(&urls)?;
     let mut config =
         ShipperConfig { spool_bytes_max: u64::from(args.spool_mib) << 20, ..ShipperConfig::new(host, urls) };
     if let Some(clock) = live_clock {
@@ -218,7 +221,7 @@ async fn start_shipper(args: &Args, host: Name, urls: Urls, live_clock: Option<H
             Some(Arc::new(disk.context("cannot open the spool (each agent needs its own --host and --spool)")?));
         config.clock = clock;
     }
-    Ok(Shipper::start(config, Arc::new(HttpTransport(http_client()?))).await?)
+    Ok(Shipper::start(config, Arc::new(HttpTransport(http))).await?)
 }
 
 async fn ship(reports: &mut Reports, shipper: &Shipper, is_live: bool) -> Result<()> {

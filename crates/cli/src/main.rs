@@ -5,6 +5,7 @@ mod bench;
 mod cluster;
 mod completions;
 mod demo;
+mod credentials;
 mod export;
 mod failures;
 mod local_cluster;
@@ -93,8 +94,7 @@ fn run(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    #[expect(deprecated, reason = "ring lacks post-quantum key exchange; aws-lc adds two CPU minutes to each build")]
-    rustls::crypto::ring::default_provider().install_default().expect("no provider is installed before main");
+    reqpath_access::install_crypto();
     let filter =
         EnvFilter::try_from_env("REQPATH_LOG").unwrap_or_else(|_| EnvFilter::new("warn,reqpath=info,openraft=off"));
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();

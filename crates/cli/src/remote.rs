@@ -1,6 +1,6 @@
 //! The option of every command that asks a cluster something.
 
-use reqpath_agent::{Urls, http_client};
+use reqpath_agent::Urls;
 use reqpath_api::Client;
 
 #[derive(clap::Args)]
@@ -8,6 +8,8 @@ pub struct Remote {
     /// Nodes' HTTP addresses, separated by commas. When one fails, the next is asked
     #[arg(long, value_name = "URLS", env = "REQPATH_FROM", default_value = "http://127.0.0.1:7700")]
     pub from: Urls,
+    #[command(flatten)]
+    credentials: crate::credentials::Credentials,
 }
 
 impl Remote {
@@ -16,6 +18,6 @@ impl Remote {
     }
 
     pub fn http(&self) -> anyhow::Result<reqwest::Client> {
-        Ok(http_client()?)
+        Ok(self.credentials.client_for(&self.from)?)
     }
 }

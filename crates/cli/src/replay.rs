@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use reqpath_agent::{HttpTransport, Urls, http_client};
+use reqpath_agent::{HttpTransport, Urls};
 use reqpath_offline::{Recording, replay};
 
 #[derive(clap::Args)]
@@ -13,12 +13,14 @@ pub struct Args {
     /// The nodes' HTTP addresses, separated by commas
     #[arg(long, value_name = "URLS")]
     to: Urls,
+    #[command(flatten)]
+    credentials: crate::credentials::Credentials,
 }
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let recording = Recording::read(&args.spans)?;
-    replay(&recording, &args.to, Arc::new(HttpTransport(http_client()?))).await?;
+    replay(&recording, &args.to, Arc::new(HttpTransport(args.credentials.client_for(&args.to)?))).await?;
     eprintln!("{} spans of {} hosts acknowledged", recording.spans(), recording.hosts());
     Ok(())
 }

@@ -12,7 +12,9 @@ use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
+use super::server::Server;
 use super::tcp::runtime_for;
+use super::tls::Security;
 use super::wire::{self, CALLS_MAX, Frame, Stream};
 use crate::{NetError, Service};
 
@@ -51,12 +53,12 @@ impl Drop for Waiting<'_> {
 }
 
 impl Connection {
-    pub fn open(address: String, service: Service, runtime: &tokio::runtime::Handle) -> Self {
+    pub fn open(address: String, service: Service, server: &Server) -> Self {
         let (queue, mut queued) = mpsc::channel(CALLS_MAX);
         let calls = Arc::new(Mutex::new(Calls::default()));
-        let shared = calls.clone();
-        runtime_for(service, runtime).spawn(async move {
-            if let Err(cause) = exchange(&address, service, &mut queued, &shared).await {
+        let (shared, security) = (calls.clone(), server.security.clone());
+        runtime_for(service, &server.runtime).spawn(async move {
+            if let Err(cause) = exchange(&address, service, security, &mut queued, &shared).await {
                 shared.lock().fail(&address, cause);
             }
         });
@@ -99,12 +101,12 @@ impl Calls {
     }
 }
 
-async fn connect(address: &str, service: Service) -> io::Result<Box<dyn Stream>> {
+async fn connect(address: &str, service: Service, security: &mut Security) -> io::Result<Box<dyn Stream>> {
     let mut socket = TcpStream::connect(address).await?;
     wire::tune(&socket)?;
     wire::send_greeting(&mut socket, service).await?;
     wire::read_greeting(&mut socket).await.map_err(as_refusal)?;
-    Ok(Box::new(socket))
+    security.connect(address, socket).await.map_err(as_refusal)
 }
 
 fn as_refusal(cause: io::Error) -> io::Error {
@@ -114,12 +116,14 @@ fn as_refusal(cause: io::Error) -> io::Error {
 async fn exchange(
     address: &str,
     service: Service,
+    mut security: Security,
     queued: &mut mpsc::Receiver<u64>,
     calls: &Mutex<Calls>,
 ) -> io::Result<()> {
-    let (reader, writer) = wire::split(timeout(CONNECT_LIMIT, connect(address, service)).await??);
+    let (reader, writer) = wire::split(timeout(CONNECT_LIMIT, connect(address, service, &mut security)).await??);
     tokio::select! {
         biased;
+        cause = security.outdated() => Err(cause),
         ended = read_answers(reader, calls) => ended,
         ended = wire::write_frames(writer, queued, |call| calls.lock().take_request(call)) => ended,
     }

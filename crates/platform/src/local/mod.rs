@@ -5,8 +5,10 @@ mod disk;
 mod machine;
 mod server;
 mod tcp;
+mod tls;
 mod wire;
 
 pub use disk::LocalDisk;
 pub use machine::LocalMachine;
-pub use tcp::TcpNetwork;
+pub use tcp::{TcpNetwork, listen};
+pub use tls::PeerTls;

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::tcp::runtime_for;
+use super::tls::Security;
 use super::wire::{self, CALLS_MAX, Frame, Stream};
 use crate::network::dispatch;
 use crate::{Handler, MESSAGE_BYTES_MAX, Service};
@@ -26,6 +27,7 @@ const STRANGERS_MAX: usize = 512;
 pub(super) struct Server {
     pub handlers: RwLock<BTreeMap<Service, Arc<dyn Handler>>>,
     pub runtime: Handle,
+    pub security: Security,
 }
 
 impl Server {
@@ -58,19 +60,21 @@ impl Server {
         // A socket is polled by the runtime that it is registered with, so it has to move along with its task.
         let (socket, runtime, mut task) = (socket.into_std()?, runtime_for(service, &self.runtime), JoinSet::new());
         let served = async move {
-            let stream = Box::new(TcpStream::from_std(socket)?);
+            let mut security = self.security.clone();
+            let stream = timeout(GREETING_LIMIT, security.accept(TcpStream::from_std(socket)?)).await??;
             drop(stranger);
-            self.serve(stream, service).await
+            self.serve(stream, service, security).await
         };
         task.spawn_on(served, &runtime);
         task.join_next().await.expect("one task was started")?
     }
 
-    async fn serve(&self, stream: Box<dyn Stream>, service: Service) -> io::Result<()> {
+    async fn serve(&self, stream: Box<dyn Stream>, service: Service, mut security: Security) -> io::Result<()> {
         let (reader, writer) = wire::split(stream);
         let (answers, mut ready) = mpsc::channel(CALLS_MAX);
         tokio::select! {
             biased;
+            cause = security.outdated() => Err(cause),
             ended = wire::write_frames(writer, &mut ready, Some) => ended,
             ended = self.read_requests(reader, service, answers) => ended,
         }

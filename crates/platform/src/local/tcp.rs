@@ -9,10 +9,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio::task::AbortHandle;
 
 use super::client::Connection;
 use super::server::Server;
+use super::tls::{PeerTls, Security};
 use crate::network::check_size;
 use crate::{Handler, LocalMachine, Machine, NetError, Network, Service};
 
@@ -27,10 +29,15 @@ pub struct TcpNetwork {
 impl TcpNetwork {
     /// Listens at a loopback address. Handlers run on the caller's runtime, except that of consensus.
     pub async fn bind(address: &str) -> io::Result<Self> {
-        let naming = |cause: io::Error| io::Error::new(cause.kind(), format!("cannot listen on {address}: {cause}"));
-        let listener = listen(address).await.map_err(naming)?;
+        Self::bind_with(address, None).await
+    }
+
+    /// With TLS, the address may be any.
+    pub async fn bind_with(address: &str, tls: Option<watch::Receiver<PeerTls>>) -> io::Result<Self> {
+        let listener = listen(address, tls.is_some()).await?.into_std()?;
         let address = listener.local_addr()?;
-        let server = Arc::new(Server { handlers: Default::default(), runtime: Handle::current() });
+        let server =
+            Arc::new(Server { handlers: Default::default(), runtime: Handle::current(), security: Security(tls) });
         let urgent = LocalMachine.urgent_runtime();
         let _entered = urgent.enter();
         let accepting = tokio::spawn(server.clone().accept(TcpListener::from_std(listener)?)).abort_handle();
@@ -42,7 +49,7 @@ impl TcpNetwork {
     }
 
     fn connection(&self, address: &str, service: Service) -> Arc<Connection> {
-        let open = || Arc::new(Connection::open(address.to_owned(), service, &self.server.runtime));
+        let open = || Arc::new(Connection::open(address.to_owned(), service, &self.server));
         let mut connections = self.connections.lock();
         let connection = connections.entry((address.to_owned(), service)).or_insert_with(open);
         if connection.has_failed() {
@@ -52,13 +59,17 @@ impl TcpNetwork {
     }
 }
 
-async fn listen(address: &str) -> io::Result<std::net::TcpListener> {
-    let addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
-    if !addresses.iter().all(|address| address.ip().is_loopback()) {
-        let reason = "off loopback a node needs TLS and credentials, which `reqpath init` creates";
-        return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason));
-    }
-    TcpListener::bind(&addresses[..]).await?.into_std()
+/// Refuses any address but loopback, unless the caller will demand TLS and credentials.
+pub async fn listen(address: &str, is_secured: bool) -> io::Result<TcpListener> {
+    let listener = async {
+        let addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+        if !is_secured && !addresses.iter().all(|address| address.ip().is_loopback()) {
+            let reason = "off loopback a node needs TLS and credentials, which `reqpath init` creates";
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason));
+        }
+        TcpListener::bind(&addresses[..]).await
+    };
+    listener.await.map_err(|cause| io::Error::new(cause.kind(), format!("cannot listen on {address}: {cause}")))
 }
 
 pub(super) fn runtime_for(service: Service, usual: &Handle) -> Handle {

@@ -1,0 +1,119 @@
+//! Issues a cluster's credentials. Its file stays with the operator; no node needs it.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{self, ClientCredentials, NodeCredentials, Role};
+
+#[derive(Serialize, Deserialize)]
+pub struct Authority {
+    /// The nodes' addresses in the order of their numbers, for whoever issues their files.
+    pub nodes: Vec<String>,
+    current: Generation,
+    /// Trusted already, but not yet shown by nodes.
+    next: Option<Generation>,
+    /// No longer shown, but still trusted.
+    previous: Option<Generation>,
+}
+
+/// The step of a change of credentials that was just taken. The files of neighbouring steps work together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rotation {
+    /// Nodes accept the new credentials beside the old, and clients show the new.
+    Introduced,
+    /// Nodes show their new certificates.
+    Switched,
+    /// The old credentials are refused.
+    Retired,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Generation {
+    name: String,
+    certificate: String,
+    key: String,
+    tokens: BTreeMap<Role, String>,
+}
+
+fn authority_params(name: &str) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+impl Generation {
+    fn new() -> Result<Self> {
+        let (name, key) = (format!("reqpath cluster {:08x}", rand::random::<u32>()), KeyPair::generate()?);
+        let token = |role: Role| (role, format!("reqpath_{}_{}", role.name(), hex::encode(rand::random::<[u8; 32]>())));
+        let certificate = authority_params(&name).self_signed(&key)?.pem();
+        Ok(Self { name, certificate, key: key.serialize_pem(), tokens: Role::ALL.map(token).into() })
+    }
+}
+
+impl Authority {
+    pub fn new() -> Result<Self> {
+        Ok(Self { nodes: Vec::new(), current: Generation::new()?, next: None, previous: None })
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        files::load(path, "an authority's")
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        files::save(path, self)
+    }
+
+    /// Takes the next of three steps. All files must be issued anew and handed out before the one after it.
+    pub fn rotate(&mut self) -> Result<Rotation> {
+        if self.previous.take().is_some() {
+            return Ok(Rotation::Retired);
+        }
+        if let Some(next) = self.next.take() {
+            self.previous = Some(std::mem::replace(&mut self.current, next));
+            return Ok(Rotation::Switched);
+        }
+        self.next = Some(Generation::new()?);
+        Ok(Rotation::Introduced)
+    }
+
+    fn trusted(&self) -> impl Iterator<Item = &Generation> {
+        self.previous.iter().chain([&self.current]).chain(&self.next)
+    }
+
+    /// In PEM, for browsers and other tools.
+    pub fn certificates(&self) -> String {
+        self.trusted().map(|generation| generation.certificate.as_str()).collect()
+    }
+
+    pub fn issue_client(&self, role: Role) -> Result<ClientCredentials> {
+        let token = self.next.as_ref().unwrap_or(&self.current).tokens.get(&role).context("a token is missing")?;
+        Ok(ClientCredentials { token: token.clone(), authorities: self.certificates() })
+    }
+
+    /// `host` is a DNS name or an IP address. The certificate never expires, so that no date or wrong clock can stop
+    /// a cluster; [`rotate`](Self::rotate) withdraws it.
+    pub fn issue_node(&self, host: &str) -> Result<NodeCredentials> {
+        let mut params = CertificateParams::new([host.to_owned()])?;
+        params.distinguished_name.push(DnType::CommonName, "reqpath node");
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        params.use_authority_key_identifier_extension = true;
+        let issuer = Issuer::new(authority_params(&self.current.name), KeyPair::from_pem(&self.current.key)?);
+        let key = KeyPair::generate()?;
+        let tokens = self.trusted().flat_map(|generation| &generation.tokens);
+        Ok(NodeCredentials {
+            certificate: params.signed_by(&key, &issuer)?.pem(),
+            key: key.serialize_pem(),
+            authorities: self.certificates(),
+            token_digests: tokens.map(|(role, token)| (files::digest(token), *role)).collect(),
+        })
+    }
+}

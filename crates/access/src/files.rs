@@ -1,0 +1,101 @@
+//! Credentials files. Each is TOML, and only its owner can read it.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Ships spans, and reads nothing.
+    Agent,
+    /// Reads traces, status and metrics.
+    Reader,
+    /// May do anything.
+    Operator,
+}
+
+impl Role {
+    pub const ALL: [Role; 3] = [Role::Agent, Role::Reader, Role::Operator];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Role::Agent => "agent",
+            Role::Reader => "reader",
+            Role::Operator => "operator",
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ClientCredentials {
+    pub token: String,
+    /// In PEM. The client trusts these and no others.
+    pub authorities: String,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct NodeCredentials {
+    pub(crate) certificate: String,
+    pub(crate) key: String,
+    pub(crate) authorities: String,
+    /// The role of each token, by its [`digest`].
+    pub(crate) token_digests: BTreeMap<String, Role>,
+}
+
+impl ClientCredentials {
+    pub fn load(path: &Path) -> Result<Self> {
+        let credentials: Self = load(path, "an agent's, reader's or operator's")?;
+        certificates(&credentials.authorities).with_context(|| format!("{}: `authorities`", path.display()))?;
+        Ok(credentials)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        save(path, self)
+    }
+}
+
+impl NodeCredentials {
+    pub fn save(&self, path: &Path) -> Result<()> {
+        save(path, self)
+    }
+}
+
+/// Tokens are random and long, so a plain hash is enough, and comparing digests leaks nothing through timing.
+pub(crate) fn digest(token: &str) -> String {
+    hex::encode(ring::digest::digest(&ring::digest::SHA256, token.as_bytes()))
+}
+
+pub(crate) fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>> {
+    let certificates = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>()?;
+    ensure!(!certificates.is_empty(), "there is no certificate in it");
+    Ok(certificates)
+}
+
+pub(crate) fn load<T: DeserializeOwned>(path: &Path, whose: &str) -> Result<T> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    // The parser's own message quotes the line, which may hold a secret.
+    toml::from_str(&text).map_err(|cause| {
+        let line =
+            1 + text.bytes().take(cause.span().map_or(0, |span| span.start)).filter(|byte| *byte == b'\n').count();
+        anyhow!("{}:{line}: not {whose} credentials: {}", path.display(), cause.message())
+    })
+}
+
+/// Replaces the file in one step, since a running node may be reading it.
+pub(crate) fn save(path: &Path, contents: &impl Serialize) -> Result<()> {
+    let write = || -> Result<()> {
+        let mut file = tempfile::NamedTempFile::new_in(path.parent().context("it is not a file")?)?;
+        file.write_all(toml::to_string(contents)?.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        Ok(())
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,131 @@
+//! Decides, before any route sees a request, whether it may go on.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::header::EXPECT;
+use axum::http::{HeaderMap, Method};
+use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
+use headers::authorization::{Basic, Bearer};
+use headers::{Authorization, HeaderMapExt};
+use tower::ServiceExt;
+
+use crate::limits::Limits;
+use crate::{Keys, Refusal, Role, browser};
+
+const ADDRESS_BYTES_MAX: usize = 8 << 10;
+const SMALL_BODY_BYTES_MAX: usize = 64 << 10;
+const DISCARD_FOR: Duration = Duration::from_millis(500);
+
+/// A `GET` of any other path needs the reader's role, and everything else the operator's.
+pub struct Routes {
+    pub router: Router,
+    /// Anyone may see its status, for load balancers. Only a reader gets the body.
+    pub ready_path: &'static str,
+    pub ingest_path: &'static str,
+    pub ingest_bytes_max: usize,
+}
+
+pub struct Gate {
+    routes: Routes,
+    keys: Option<Arc<Keys>>,
+    ingest: Limits,
+    reads: Limits,
+    /// Orders and readiness probes, which must get through when readers have filled their share.
+    control: Limits,
+    strangers: Limits,
+    refused: Arc<AtomicU64>,
+}
+
+impl Gate {
+    /// Without keys, whoever can connect has every role. Each refusal adds to `refused`.
+    pub fn new(routes: Routes, keys: Option<Arc<Keys>>, refused: Arc<AtomicU64>) -> Self {
+        Self {
+            // One address may speak for a whole fleet: a load balancer, a NAT or the simulator.
+            ingest: Limits::new(50_000, 16_384, routes.ingest_bytes_max),
+            reads: Limits::new(2_000, 512, SMALL_BODY_BYTES_MAX),
+            control: Limits::new(2_000, 512, SMALL_BODY_BYTES_MAX),
+            strangers: Limits::new(100, 512, 0),
+            routes,
+            keys,
+            refused,
+        }
+    }
+
+    pub(crate) fn keys(&self) -> Option<&Keys> {
+        self.keys.as_deref()
+    }
+
+    pub async fn handle(&self, caller: IpAddr, mut request: Request) -> Response {
+        let mut response = match self.pass(caller, &mut request).await {
+            Ok(response) => response,
+            Err(refusal) => {
+                self.refused.fetch_add(1, Relaxed);
+                discard_body(request).await;
+                refusal.into_response()
+            }
+        };
+        browser::forbid_embedding(response.headers_mut());
+        response
+    }
+
+    async fn pass(&self, caller: IpAddr, request: &mut Request) -> Result<Response, Refusal> {
+        self.check_source(request)?;
+        let role = self.role_of(request.headers());
+        let (needed, limits) = self.rules_for(request);
+        let is_allowed = role.is_some_and(|role| role == needed || role == Role::Operator);
+        let limits = if is_allowed { limits } else { &self.strangers };
+        limits.count(caller)?;
+        if !is_allowed && request.uri().path() != self.routes.ready_path {
+            return Err(role.map_or(Refusal::NoCredential, |_| Refusal::NeedsRole(needed)));
+        }
+        let _room = limits.make_room(request.body())?;
+        *request.body_mut() = limits.read(std::mem::take(request.body_mut())).await?;
+        let Ok(response) = self.routes.router.clone().oneshot(std::mem::take(request)).await;
+        Ok(if is_allowed { response } else { response.status().into_response() })
+    }
+
+    fn check_source(&self, request: &Request) -> Result<(), Refusal> {
+        if self.keys.is_none() && !browser::names_loopback(request.headers()) {
+            return Err(Refusal::ForeignHost);
+        }
+        if browser::is_from_foreign_page(request.method(), request.headers()) {
+            return Err(Refusal::ForeignPage);
+        }
+        if request.uri().path_and_query().is_some_and(|address| address.as_str().len() > ADDRESS_BYTES_MAX) {
+            return Err(Refusal::LongAddress { bytes_max: ADDRESS_BYTES_MAX });
+        }
+        Ok(())
+    }
+
+    fn role_of(&self, headers: &HeaderMap) -> Option<Role> {
+        let Some(keys) = &self.keys else { return Some(Role::Operator) };
+        match headers.typed_get::<Authorization<Bearer>>() {
+            Some(bearer) => keys.role_of(bearer.token()),
+            None => keys.role_of(headers.typed_get::<Authorization<Basic>>()?.password().trim()),
+        }
+    }
+
+    fn rules_for(&self, request: &Request) -> (Role, &Limits) {
+        match (request.method(), request.uri().path()) {
+            (&Method::POST, path) if path == self.routes.ingest_path => (Role::Agent, &self.ingest),
+            (&Method::GET | &Method::HEAD, path) if path == self.routes.ready_path => (Role::Reader, &self.control),
+            (&Method::GET | &Method::HEAD, _) => (Role::Reader, &self.reads),
+            _ => (Role::Operator, &self.control),
+        }
+    }
+}
+
+/// Closing a connection with unread data resets it, and the caller would see that in place of the reason.
+async fn discard_body(request: Request<Body>) {
+    if !request.headers().contains_key(EXPECT) {
+        let parts = request.into_body().into_data_stream().take_while(|part| std::future::ready(part.is_ok()));
+        drop(tokio::time::timeout(DISCARD_FOR, parts.count()).await);
+    }
+}

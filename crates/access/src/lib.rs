@@ -1,0 +1,20 @@
+//! Who may talk to a node.
+//!
+//! Nodes know each other by certificates from the cluster's own [`Authority`]. Agents, readers and operators show a
+//! token over HTTPS, of which a node holds only the digest. Every HTTP request passes the [`Gate`].
+
+mod authority;
+mod browser;
+mod files;
+mod gate;
+mod keys;
+mod limits;
+mod refusal;
+mod server;
+
+pub use authority::{Authority, Rotation};
+pub use files::{ClientCredentials, NodeCredentials, Role};
+pub use gate::{Gate, Routes};
+pub use keys::{Keys, install_crypto};
+pub use refusal::Refusal;
+pub use server::serve;

@@ -1,0 +1,83 @@
+//! How much one kind of request may ask of a node. Each kind has its own limits, so readers cannot starve agents.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, timeout};
+
+use crate::Refusal;
+
+const BODY_WITHIN: Duration = Duration::from_secs(30);
+/// All of one kind's bodies together.
+const BODIES_BYTES_MAX: usize = 512 << 20;
+
+pub(crate) struct Limits {
+    per_second_max: u32,
+    body_bytes_max: usize,
+    /// When the current second began, and each address's requests since.
+    counts: Mutex<(Instant, HashMap<IpAddr, u32>)>,
+    requests_free: Semaphore,
+    bytes_free: Semaphore,
+}
+
+impl Limits {
+    pub fn new(per_second_max: u32, at_once_max: usize, body_bytes_max: usize) -> Self {
+        Self {
+            per_second_max,
+            body_bytes_max,
+            counts: Mutex::new((Instant::now(), HashMap::new())),
+            requests_free: Semaphore::new(at_once_max),
+            bytes_free: Semaphore::new(BODIES_BYTES_MAX),
+        }
+    }
+
+    pub fn count(&self, caller: IpAddr) -> Result<(), Refusal> {
+        let (since, counts) = &mut *self.counts.lock();
+        if since.elapsed() >= Duration::from_secs(1) {
+            *since = Instant::now();
+            counts.clear();
+        }
+        let count = counts.entry(caller).or_default();
+        *count += 1;
+        if *count > self.per_second_max {
+            Err(Refusal::TooFrequent { per_second_max: self.per_second_max })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// A body that does not say its length counts as the largest allowed.
+    pub fn make_room(&self, body: &Body) -> Result<[SemaphorePermit<'_>; 2], Refusal> {
+        let bytes = body.size_hint().exact().unwrap_or(self.body_bytes_max as u64);
+        if bytes > self.body_bytes_max as u64 {
+            return Err(self.too_large());
+        }
+        let room = self.requests_free.try_acquire().ok().zip(self.bytes_free.try_acquire_many(bytes as u32).ok());
+        room.map(<[_; 2]>::from).ok_or(Refusal::Busy)
+    }
+
+    pub async fn read(&self, body: Body) -> Result<Body, Refusal> {
+        let mut whole = Vec::with_capacity(body.size_hint().lower() as usize);
+        let mut parts = body.into_data_stream();
+        let read = async {
+            while let Some(part) = parts.next().await {
+                whole.extend_from_slice(&part.map_err(|_| Refusal::BrokenBody)?);
+                if whole.len() > self.body_bytes_max {
+                    return Err(self.too_large());
+                }
+            }
+            Ok(())
+        };
+        timeout(BODY_WITHIN, read).await.map_err(|_| Refusal::BrokenBody)??;
+        Ok(whole.into())
+    }
+
+    fn too_large(&self) -> Refusal {
+        Refusal::LargeBody { bytes_max: self.body_bytes_max }
+    }
+}
