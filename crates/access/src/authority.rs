@@ -15,6 +15,8 @@ use crate::files::{self, ClientCredentials, NodeCredentials, Role};
 pub struct Authority {
     /// The nodes' addresses in the order of their numbers, for whoever issues their files.
     pub nodes: Vec<String>,
+    /// How many of them the cluster started with.
+    pub founders: usize,
     current: Generation,
     /// Trusted already, but not yet shown by nodes.
     next: Option<Generation>,
@@ -41,6 +43,11 @@ struct Generation {
     tokens: BTreeMap<Role, String>,
 }
 
+/// Whether a certificate can name it: a DNS name or an IP address.
+pub fn is_host(host: &str) -> bool {
+    rustls::pki_types::ServerName::try_from(host).is_ok()
+}
+
 fn authority_params(name: &str) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, name);
@@ -60,7 +67,7 @@ impl Generation {
 
 impl Authority {
     pub fn new() -> Result<Self> {
-        Ok(Self { nodes: Vec::new(), current: Generation::new()?, next: None, previous: None })
+        Ok(Self { nodes: Vec::new(), founders: 0, current: Generation::new()?, next: None, previous: None })
     }
 
     pub fn load(path: &Path) -> Result<Self> {

@@ -14,47 +14,45 @@ use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use headers::authorization::{Basic, Bearer};
 use headers::{Authorization, HeaderMapExt};
+use reqpath_records::{SHIPMENT_BYTES_MAX, Shipment};
 use tower::ServiceExt;
 
 use crate::limits::Limits;
-use crate::{Keys, Refusal, Role, browser};
+use crate::refusal::Refusal;
+use crate::{Keys, Role, browser};
 
 const ADDRESS_BYTES_MAX: usize = 8 << 10;
 const SMALL_BODY_BYTES_MAX: usize = 64 << 10;
 const DISCARD_FOR: Duration = Duration::from_millis(500);
 
-/// A `GET` of any other path needs the reader's role, and everything else the operator's.
-pub struct Routes {
-    pub router: Router,
-    /// Anyone may see its status, for load balancers. Only a reader gets the body.
-    pub ready_path: &'static str,
-    pub ingest_path: &'static str,
-    pub ingest_bytes_max: usize,
-}
+/// Anyone may see its status, for load balancers. Only a reader gets the body.
+pub const READY_PATH: &str = "/ready";
 
+/// By all gates of this process.
+pub static REFUSED_REQUESTS: AtomicU64 = AtomicU64::new(0);
+
+/// Shipping needs the agent's role, a `GET` the reader's, and everything else the operator's.
 pub struct Gate {
-    routes: Routes,
+    router: Router,
     keys: Option<Arc<Keys>>,
     ingest: Limits,
     reads: Limits,
     /// Orders and readiness probes, which must get through when readers have filled their share.
     control: Limits,
     strangers: Limits,
-    refused: Arc<AtomicU64>,
 }
 
 impl Gate {
-    /// Without keys, whoever can connect has every role. Each refusal adds to `refused`.
-    pub fn new(routes: Routes, keys: Option<Arc<Keys>>, refused: Arc<AtomicU64>) -> Self {
+    /// Without keys, whoever can connect has every role.
+    pub fn new(router: Router, keys: Option<Arc<Keys>>) -> Self {
         Self {
             // One address may speak for a whole fleet: a load balancer, a NAT or the simulator.
-            ingest: Limits::new(50_000, 16_384, routes.ingest_bytes_max),
+            ingest: Limits::new(50_000, 16_384, SHIPMENT_BYTES_MAX),
             reads: Limits::new(2_000, 512, SMALL_BODY_BYTES_MAX),
             control: Limits::new(2_000, 512, SMALL_BODY_BYTES_MAX),
             strangers: Limits::new(100, 512, 0),
-            routes,
+            router,
             keys,
-            refused,
         }
     }
 
@@ -66,7 +64,7 @@ impl Gate {
         let mut response = match self.pass(caller, &mut request).await {
             Ok(response) => response,
             Err(refusal) => {
-                self.refused.fetch_add(1, Relaxed);
+                REFUSED_REQUESTS.fetch_add(1, Relaxed);
                 discard_body(request).await;
                 refusal.into_response()
             }
@@ -82,12 +80,12 @@ impl Gate {
         let is_allowed = role.is_some_and(|role| role == needed || role == Role::Operator);
         let limits = if is_allowed { limits } else { &self.strangers };
         limits.count(caller)?;
-        if !is_allowed && request.uri().path() != self.routes.ready_path {
+        if !is_allowed && request.uri().path() != READY_PATH {
             return Err(role.map_or(Refusal::NoCredential, |_| Refusal::NeedsRole(needed)));
         }
         let _room = limits.make_room(request.body())?;
         *request.body_mut() = limits.read(std::mem::take(request.body_mut())).await?;
-        let Ok(response) = self.routes.router.clone().oneshot(std::mem::take(request)).await;
+        let Ok(response) = self.router.clone().oneshot(std::mem::take(request)).await;
         Ok(if is_allowed { response } else { response.status().into_response() })
     }
 
@@ -114,8 +112,8 @@ impl Gate {
 
     fn rules_for(&self, request: &Request) -> (Role, &Limits) {
         match (request.method(), request.uri().path()) {
-            (&Method::POST, path) if path == self.routes.ingest_path => (Role::Agent, &self.ingest),
-            (&Method::GET | &Method::HEAD, path) if path == self.routes.ready_path => (Role::Reader, &self.control),
+            (&Method::POST, Shipment::PATH) => (Role::Agent, &self.ingest),
+            (&Method::GET | &Method::HEAD, READY_PATH) => (Role::Reader, &self.control),
             (&Method::GET | &Method::HEAD, _) => (Role::Reader, &self.reads),
             _ => (Role::Operator, &self.control),
         }

@@ -12,9 +12,8 @@ mod limits;
 mod refusal;
 mod server;
 
-pub use authority::{Authority, Rotation};
+pub use authority::{Authority, Rotation, is_host};
 pub use files::{ClientCredentials, NodeCredentials, Role};
-pub use gate::{Gate, Routes};
+pub use gate::{Gate, READY_PATH, REFUSED_REQUESTS};
 pub use keys::{Keys, install_crypto};
-pub use refusal::Refusal;
-pub use server::serve;
+pub use server::Server;

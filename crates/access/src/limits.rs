@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
-use crate::Refusal;
+use crate::refusal::Refusal;
 
 const BODY_WITHIN: Duration = Duration::from_secs(30);
 /// All of one kind's bodies together.

@@ -7,7 +7,7 @@ use axum::response::{IntoResponse, Response};
 use crate::Role;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Refusal {
+pub(crate) enum Refusal {
     NoCredential,
     NeedsRole(Role),
     ForeignHost,

@@ -2,19 +2,20 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
 use axum::body::Body;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::Gate;
+use crate::{Gate, Keys};
 
 const CONNECTIONS_MAX: u64 = 16_384;
 /// Connections leave at least this many descriptors to files and peers.
@@ -26,25 +27,37 @@ const HEAD_BYTES_MAX: usize = 64 << 10;
 const TLS_HANDSHAKE_BYTE: u8 = 22;
 const USE_HTTPS: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\r\nthis node speaks only https\n";
 
-/// Refuses to listen off loopback unless the gate has keys. Gives the address, and a future that serves for ever.
-pub async fn serve(address: &str, gate: Gate) -> io::Result<(std::net::SocketAddr, impl Future<Output = ()> + use<>)> {
-    let mut listener = reqpath_platform::listen(address, gate.keys().is_some()).await?;
-    let files_max = rlimit::increase_nofile_limit(2 * CONNECTIONS_MAX)?;
-    let connections_max = files_max.saturating_sub(FILES_KEPT_FREE).clamp(1, CONNECTIONS_MAX) as usize;
-    let (address, gate) = (listener.local_addr()?, Arc::new(gate));
-    let serving = async move {
-        let mut connections = JoinSet::new();
+pub struct Server {
+    listener: TcpListener,
+    keys: Option<Arc<Keys>>,
+    connections_max: usize,
+}
+
+impl Server {
+    /// Without keys, refuses any address but loopback.
+    pub async fn bind(address: &str, keys: Option<Arc<Keys>>) -> io::Result<Self> {
+        let listener = reqpath_platform::listen(address, keys.is_some()).await?;
+        let files_max = rlimit::increase_nofile_limit(2 * CONNECTIONS_MAX)?;
+        let connections_max = files_max.saturating_sub(FILES_KEPT_FREE).max(files_max / 2).min(CONNECTIONS_MAX);
+        Ok(Self { listener, keys, connections_max: connections_max as usize })
+    }
+
+    pub fn address(&self) -> io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    /// Serves the routes behind a [`Gate`].
+    pub async fn serve(mut self, router: Router) -> Infallible {
+        let (gate, mut connections) = (Arc::new(Gate::new(router, self.keys)), JoinSet::new());
         loop {
             while connections.try_join_next().is_some() {}
-            if connections.len() >= connections_max {
-                tracing::debug!(connections_max, "new connections wait");
+            if connections.len() >= self.connections_max {
                 connections.join_next().await;
             }
-            let (socket, caller) = axum::serve::Listener::accept(&mut listener).await;
+            let (socket, caller) = axum::serve::Listener::accept(&mut self.listener).await;
             connections.spawn(connect(gate.clone(), caller.ip(), socket));
         }
-    };
-    Ok((address, serving))
+    }
 }
 
 async fn connect(gate: Arc<Gate>, caller: IpAddr, mut socket: TcpStream) -> io::Result<()> {

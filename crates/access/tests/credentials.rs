@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use reqpath_access::{Authority, ClientCredentials, Gate, Keys, Role, Rotation, Routes, serve};
+use reqpath_access::{Authority, ClientCredentials, Keys, Role, Rotation, Server};
 use reqpath_agent::{http_client, http_client_with};
 use reqpath_platform::{Handler, Network, Service, TcpNetwork};
 use tempfile::TempDir;
@@ -18,15 +18,6 @@ impl Handler for Echo {
     async fn handle(&self, request: Bytes) -> Result<Bytes, String> {
         Ok(request)
     }
-}
-
-fn gate(keys: Option<Arc<Keys>>) -> Gate {
-    let router = axum::Router::new().fallback(async || "secret");
-    Gate::new(
-        Routes { router, ready_path: "/ready", ingest_path: "/ingest", ingest_bytes_max: 8 << 20 },
-        keys,
-        Arc::default(),
-    )
 }
 
 struct Node {
@@ -45,8 +36,9 @@ impl Node {
         let keys = Keys::follow(&file).unwrap();
         let network = TcpNetwork::bind_with("127.0.0.1:0", Some(keys.peers())).await.unwrap();
         network.serve(Service::Blobs, Arc::new(Echo));
-        let (address, serving) = serve("127.0.0.1:0", gate(Some(keys.clone()))).await.unwrap();
-        tokio::spawn(serving);
+        let server = Server::bind("127.0.0.1:0", Some(keys.clone())).await.unwrap();
+        let address = server.address().unwrap();
+        tokio::spawn(server.serve(axum::Router::new().fallback(async || "secret")));
         Self { file, keys, network, url: format!("https://{address}"), _folder: folder }
     }
 
@@ -87,7 +79,7 @@ async fn each_role_can_do_only_its_own_job() {
         [(&agent, [200, 403, 403]), (&reader, [403, 200, 403]), (&operator, [200; 3]), (&stranger, [401; 3])]
     {
         for ((method, path), expected) in
-            [("POST", "/ingest"), ("GET", "/traces"), ("POST", "/order")].into_iter().zip(expected)
+            [("POST", "/api/ingest"), ("GET", "/traces"), ("POST", "/order")].into_iter().zip(expected)
         {
             assert_eq!(node.status(credentials, method, path).await, Some(expected), "{method} {path}");
         }
@@ -176,7 +168,7 @@ async fn a_large_refused_upload_gets_its_reason() {
     let authority = Authority::new().unwrap();
     let node = Node::start(&authority, "127.0.0.1").await;
     let agent = http_client_with(&authority.issue_client(Role::Agent).unwrap()).unwrap();
-    let upload = agent.post(format!("{}/ingest", node.url)).header("expect", "100-continue");
+    let upload = agent.post(format!("{}/api/ingest", node.url)).header("expect", "100-continue");
     let answer = upload
         .header("content-length", 9 << 20)
         .body(reqwest::Body::wrap_stream(futures::stream::pending::<std::io::Result<Bytes>>()));
@@ -185,6 +177,6 @@ async fn a_large_refused_upload_gets_its_reason() {
 
 #[tokio::test]
 async fn nothing_listens_off_loopback_without_credentials() {
-    let refusals = [serve("0.0.0.0:0", gate(None)).await.err(), TcpNetwork::bind("[::]:0").await.err()];
+    let refusals = [Server::bind("0.0.0.0:0", None).await.err(), TcpNetwork::bind("[::]:0").await.err()];
     assert!(refusals.iter().all(|refusal| refusal.as_ref().unwrap().to_string().contains("reqpath init")));
 }

@@ -1,18 +1,17 @@
 //! The gate's checks and limits, without sockets.
 
 use std::net::IpAddr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::Request;
 use axum::{Router, routing};
-use reqpath_access::{Gate, Routes};
+use reqpath_access::{Gate, REFUSED_REQUESTS};
 
-fn gate(refused: Arc<AtomicU64>) -> Gate {
+fn gate() -> Gate {
     let router = Router::new().route("/slow", routing::get(std::future::pending::<()>)).fallback(async || "answer");
-    Gate::new(Routes { router, ready_path: "/ready", ingest_path: "/ingest", ingest_bytes_max: 1 << 20 }, None, refused)
+    Gate::new(router, None)
 }
 
 async fn status(gate: &Gate, caller: u8, target: &str, headers: &[(&str, &str)], body: Body) -> u16 {
@@ -26,18 +25,18 @@ async fn status(gate: &Gate, caller: u8, target: &str, headers: &[(&str, &str)],
 
 #[tokio::test]
 async fn another_sites_page_can_neither_read_nor_write() {
-    let refused = Arc::new(AtomicU64::new(0));
-    let gate = gate(refused.clone());
+    let refused_before = REFUSED_REQUESTS.load(Relaxed);
+    let gate = gate();
     let cases: &[(_, &[_], _)] = &[
         ("GET /", &[], 200),
         ("GET /", &[("host", "LocalHost:80")], 200),
         ("GET /", &[("host", "[::1]:7700")], 200),
-        ("POST /ingest", &[("origin", "http://127.0.0.1:7700"), ("sec-fetch-site", "same-origin")], 200),
+        ("POST /api/ingest", &[("origin", "http://127.0.0.1:7700"), ("sec-fetch-site", "same-origin")], 200),
         ("GET /", &[("sec-fetch-site", "cross-site"), ("sec-fetch-dest", "document")], 200),
         ("GET /", &[("host", "rebound.example:7700")], 403),
         ("GET /", &[("host", "127.0.0.1.example")], 403),
-        ("POST /ingest", &[("origin", "https://other.example")], 403),
-        ("POST /ingest", &[("origin", "http://127.0.0.1:3000")], 403),
+        ("POST /api/ingest", &[("origin", "https://other.example")], 403),
+        ("POST /api/ingest", &[("origin", "http://127.0.0.1:3000")], 403),
         ("POST /order", &[("origin", "null")], 403),
         ("POST /order", &[("sec-fetch-site", "cross-site"), ("sec-fetch-dest", "document")], 403),
         ("GET /", &[("sec-fetch-site", "same-site"), ("sec-fetch-dest", "script")], 403),
@@ -46,38 +45,38 @@ async fn another_sites_page_can_neither_read_nor_write() {
     for (target, headers, expected) in cases {
         assert_eq!(status(&gate, 1, target, headers, Body::empty()).await, *expected, "{target} {headers:?}");
     }
-    assert_eq!(refused.load(Relaxed), 8);
+    assert!(REFUSED_REQUESTS.load(Relaxed) >= refused_before + 8);
 }
 
 #[tokio::test(start_paused = true)]
 async fn oversized_and_unfinished_requests_are_refused() {
-    let gate = gate(Arc::default());
+    let gate = gate();
     let send = async |target: &str, body| status(&gate, 1, target, &[], body).await;
     let chunks = |count| futures::stream::iter(vec![vec![0u8; 1024]; count].into_iter().map(Ok::<_, std::io::Error>));
-    assert_eq!(send("POST /ingest", vec![0; 1 << 20].into()).await, 200);
-    assert_eq!(send("POST /ingest", vec![0; (1 << 20) + 1].into()).await, 413);
-    assert_eq!(send("POST /ingest", Body::from_stream(chunks(1024))).await, 200);
-    assert_eq!(send("POST /ingest", Body::from_stream(chunks(1025))).await, 413);
+    assert_eq!(send("POST /api/ingest", vec![0; 8 << 20].into()).await, 200);
+    assert_eq!(send("POST /api/ingest", vec![0; (8 << 20) + 1].into()).await, 413);
+    assert_eq!(send("POST /api/ingest", Body::from_stream(chunks(8192))).await, 200);
+    assert_eq!(send("POST /api/ingest", Body::from_stream(chunks(8193))).await, 413);
     assert_eq!(send("POST /order", vec![0; 65 << 10].into()).await, 413);
     assert_eq!(send(&format!("GET /?{}", "x".repeat(8 << 10)), Body::empty()).await, 414);
     let unfinished = futures::StreamExt::chain(chunks(1), futures::stream::pending());
-    assert_eq!(send("POST /ingest", Body::from_stream(unfinished)).await, 408);
+    assert_eq!(send("POST /api/ingest", Body::from_stream(unfinished)).await, 408);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_flood_of_reads_is_refused_and_holds_up_nobody_else() {
-    let gate = gate(Arc::default());
+    let gate = gate();
     let send = async |caller, target: &str| status(&gate, caller, target, &[], Body::empty()).await;
     for _ in 0..2000 {
         assert_eq!(send(1, "GET /").await, 200);
     }
-    assert_eq!([send(1, "GET /").await, send(2, "GET /").await, send(1, "POST /ingest").await], [429, 200, 200]);
+    assert_eq!([send(1, "GET /").await, send(2, "GET /").await, send(1, "POST /api/ingest").await], [429, 200, 200]);
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert_eq!(send(1, "GET /").await, 200);
 
     let meanwhile = async {
         tokio::time::sleep(Duration::from_secs(1)).await;
-        [send(2, "GET /").await, send(2, "GET /ready").await, send(2, "POST /ingest").await]
+        [send(2, "GET /").await, send(2, "GET /ready").await, send(2, "POST /api/ingest").await]
     };
     tokio::select! {
         _ = futures::future::join_all((0..512).map(|_| send(1, "GET /slow"))) => unreachable!(),

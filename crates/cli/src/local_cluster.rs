@@ -79,7 +79,7 @@ impl LocalCluster {
     }
 }
 
-fn node_file(dir: &Path, number: u16, extension: &str) -> PathBuf {
+pub fn node_file(dir: &Path, number: u16, extension: &str) -> PathBuf {
     dir.join(format!("node-{number}.{extension}"))
 }
 

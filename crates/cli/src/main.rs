@@ -8,11 +8,13 @@ mod demo;
 mod credentials;
 mod export;
 mod failures;
+mod init;
 mod local_cluster;
 mod node;
 mod reconstruct;
 mod remote;
 mod replay;
+mod rotate_credentials;
 mod score;
 mod scratch_cluster;
 mod search;
@@ -47,6 +49,10 @@ enum Command {
     Node(node::Args),
     /// Show nodes, agents, lag and the ledger
     Status(status::Args),
+    /// Write the configuration files and credentials for a cluster on several machines
+    Init(init::Args),
+    /// Take the next of three steps that replace a running cluster's credentials
+    RotateCredentials(rotate_credentials::Args),
     Agent(agent::Args),
     /// Run a simulated service mesh, into files or into a cluster
     Sim(sim::Args),
@@ -78,6 +84,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Cluster(args) => cluster::run(args),
         Command::Node(args) => node::run(args),
         Command::Status(args) => status::run(args),
+        Command::Init(args) => init::run(args),
+        Command::RotateCredentials(args) => rotate_credentials::run(args),
         Command::Agent(args) => agent::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Replay(args) => replay::run(args),

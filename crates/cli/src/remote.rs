@@ -18,6 +18,6 @@ impl Remote {
     }
 
     pub fn http(&self) -> anyhow::Result<reqwest::Client> {
-        Ok(self.credentials.client_for(&self.from)?)
+        self.credentials.client_for(&self.from)
     }
 }

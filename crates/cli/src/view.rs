@@ -1,16 +1,15 @@
 //! `reqpath view`: the UI and the API over a trace file.
 
 use std::collections::HashSet;
-use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use reqpath_access::Server;
 use reqpath_api::text::counted;
 use reqpath_records::files::{FileError, read_lines};
 use reqpath_records::{Trace, TraceLine};
 use reqpath_store::MemoryTraces;
-use tokio::net::TcpListener;
 
 /// Traces are packed as they are read, so that a large file takes little memory.
 const TRACES_PER_CHUNK: usize = 20_000;
@@ -26,14 +25,12 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, args.port)).await;
-    let listener =
-        listener.with_context(|| format!("cannot listen on port {}; choose another with --port", args.port))?;
+    let server = Server::bind(&format!("127.0.0.1:{}", args.port), None).await.context("choose another --port")?;
     let (store, traces) = load(&args.traces)?;
     ensure!(traces > 0, "{} holds no traces", args.traces.display());
     let router = reqpath_api::router_without_cluster(Arc::new(store));
-    println!("Serving {} at http://{}/ until interrupted.", counted(traces, "trace"), listener.local_addr()?);
-    Ok(axum::serve(listener, router).await?)
+    println!("Serving {} at http://{}/ until interrupted.", counted(traces, "trace"), server.address()?);
+    match server.serve(router).await {}
 }
 
 /// The store, and how many traces it holds.

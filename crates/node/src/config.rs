@@ -20,6 +20,8 @@ pub struct Config {
     pub peer_listen: String,
     /// The peer addresses of the nodes that the cluster started with, in the same order in every node's file.
     pub founders: Vec<String>,
+    /// The node's credentials, relative to the file. Without them it listens only on loopback.
+    pub credentials: Option<PathBuf>,
     #[serde(default)]
     pub retention: Retention,
     #[serde(default)]
@@ -37,6 +39,7 @@ impl Config {
             peer_listen: peer_address.clone(),
             peer_address,
             founders,
+            credentials: None,
             retention: Retention::default(),
             blobs: BlobsConfig::default(),
         }
@@ -46,7 +49,9 @@ impl Config {
         let read = || -> Result<Self> {
             let mut config: Config = toml::from_str(&std::fs::read_to_string(path)?)?;
             ensure!(!config.founders.is_empty(), "`founders` must name at least one node");
-            config.data = path.parent().unwrap_or(Path::new("")).join(config.data);
+            let folder = path.parent().unwrap_or(Path::new(""));
+            config.data = folder.join(config.data);
+            config.credentials = config.credentials.map(|file| folder.join(file));
             Ok(config)
         };
         read().with_context(|| path.display().to_string())

@@ -7,6 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
+use reqpath_access::REFUSED_REQUESTS;
 use reqpath_api::{Health, Measure, MeasureKind};
 use reqpath_assemble::ClockReport;
 use reqpath_blobs::Blobs;
@@ -107,6 +108,11 @@ impl Health for NodeHealth {
         let (ingest, (assembling, sealing)) = (&self.ingest.counters, self.pipeline.held_spans());
         let view = self.catalog.read(|state| state.roster.view().number);
         let mut measures = vec![
+            counter(
+                "requests_refused",
+                "Requests refused for their credential, origin, size or rate",
+                &REFUSED_REQUESTS,
+            ),
             counter("shipments_answered", "Shipments that this node committed and answered", &ingest.shipments),
             counter("shipments_unreadable", "Requests to ingest that were not shipments", &ingest.unreadable),
             counter("shipments_turned_away", "Shipments turned away because too many were waiting", &ingest.busy),

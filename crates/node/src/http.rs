@@ -2,20 +2,19 @@
 
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::serve::ListenerExt;
 use bytes::Bytes;
+use reqpath_access::{Keys, READY_PATH, Server};
 use reqpath_catalog::Catalog;
 use reqpath_ingest::{Ingest, IngestError};
 use reqpath_platform::{LocalDisk, LocalMachine, Platform, TcpNetwork};
 use reqpath_records::{SHIPMENT_BYTES_MAX, Shipment};
-use tokio::net::TcpListener;
 use tower::ServiceExt;
 
 use crate::{Config, Node, operator};
@@ -28,26 +27,19 @@ struct Front {
 /// Returns only with the reason why the node cannot go on.
 pub async fn serve(config: Config) -> Result<()> {
     let disk = LocalDisk::open(&config.data).with_context(|| format!("cannot open {}", config.data.display()))?;
-    let network = TcpNetwork::bind(&config.peer_listen).await?;
-    let listener = listen(&config.listen).await.with_context(|| format!("cannot listen on {}", config.listen))?;
+    let keys = config.credentials.as_deref().map(Keys::follow).transpose()?;
+    let network = TcpNetwork::bind_with(&config.peer_listen, keys.as_ref().map(|keys| keys.peers())).await?;
+    let server = Server::bind(&config.listen, keys).await?;
     let platform = Platform { machine: Arc::new(LocalMachine), network: Arc::new(network), disk: Arc::new(disk) };
     let catalog = Node::open_catalog(&platform, &config);
     let front = Arc::new(Front { catalog: catalog.clone(), started: OnceLock::new() });
-    let routes = Router::new().route("/ready", get(ready)).fallback(once_started).with_state(front.clone());
+    let routes = Router::new().route(READY_PATH, get(ready)).fallback(once_started).with_state(front.clone());
     let routes = routes.merge(operator::routes(catalog.clone()));
-    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
     tokio::select! {
         biased;
-        served = axum::serve(listener, routes).into_future() => Ok(served?),
+        never = server.serve(routes) => match never {},
         worked = work(platform, catalog, &config, &front) => worked,
     }
-}
-
-async fn listen(address: &str) -> Result<TcpListener> {
-    let addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
-    let on_loopback = addresses.iter().all(|address| address.ip().is_loopback());
-    ensure!(on_loopback, "off loopback a node needs TLS and credentials, which `reqpath init` creates");
-    Ok(TcpListener::bind(&addresses[..]).await?)
 }
 
 async fn work(platform: Platform, catalog: Catalog, config: &Config, front: &Front) -> Result<()> {

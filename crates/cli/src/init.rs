@@ -1,0 +1,182 @@
+//! `reqpath init`: the configuration files and credentials of a cluster on several machines.
+
+use std::net::IpAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use reqpath_access::{Authority, Role};
+use reqpath_node::Config;
+use reqwest::Url;
+
+use crate::local_cluster::{DEFAULT_PORT, NODES_MAX, node_file};
+
+pub const DEFAULT_DIR: &str = "reqpath-cluster";
+pub const AUTHORITY_FILE: &str = "authority.credentials";
+/// As in a local cluster.
+const PEER_PORT_OFFSET: u16 = NODES_MAX;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Each node's DNS name or IP address, with an optional HTTPS port (7700). Nodes reach each other 50 ports higher
+    #[arg(value_name = "HOSTS", required = true, value_delimiter = ',', value_parser = Address::parse)]
+    hosts: Vec<Address>,
+    /// Where the files go. If it holds a cluster already, new hosts are added to that
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+    /// Each node's data folder, on its own machine [default: node-N, beside its configuration file]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+}
+
+#[derive(Clone)]
+struct Address {
+    /// As in a URL, so an IPv6 address is in brackets.
+    host: String,
+    port: u16,
+}
+
+impl Address {
+    fn parse(text: &str) -> Result<Self, String> {
+        let text = text.trim();
+        let refuse = || format!("{text:?} is not a host, such as trace-1.example.com, 10.0.0.1:7700 or [fd00::1]");
+        // Under a scheme with no default port, 80 and 443 are kept as given.
+        let url = Url::parse(&format!("node://{}", text.to_lowercase())).map_err(|_| refuse())?;
+        let address =
+            Self { host: url.host_str().ok_or_else(refuse)?.to_owned(), port: url.port().unwrap_or(DEFAULT_PORT) };
+        let is_plain = url.path().is_empty() && !text.contains(['@', '?', '#']);
+        if !is_plain
+            || !reqpath_access::is_host(address.bare_host())
+            || address.ip().is_some_and(|ip| ip.is_unspecified())
+        {
+            return Err(refuse());
+        }
+        if !(1..=u16::MAX - PEER_PORT_OFFSET).contains(&address.port) {
+            return Err(format!("the port of {text} must be from 1 to {}", u16::MAX - PEER_PORT_OFFSET));
+        }
+        Ok(address)
+    }
+
+    fn bare_host(&self) -> &str {
+        self.host.trim_matches(['[', ']'])
+    }
+
+    fn ip(&self) -> Option<IpAddr> {
+        self.bare_host().parse().ok()
+    }
+
+    fn with_port_offset(&self, offset: u16) -> String {
+        format!("{}:{}", self.host, self.port + offset)
+    }
+
+    /// Every interface, since a name may resolve differently on its own machine and an address may be translated.
+    fn listen(&self, offset: u16) -> String {
+        let host = match self.ip() {
+            Some(ip) if ip.is_loopback() => &self.host,
+            Some(IpAddr::V6(_)) => "[::]",
+            _ if self.host == "localhost" => "localhost",
+            _ => "0.0.0.0",
+        };
+        format!("{host}:{}", self.port + offset)
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let (dir, path) = (&args.dir, args.dir.join(AUTHORITY_FILE));
+    let is_new = !path.exists();
+    ensure!(
+        !is_new || !node_file(dir, 1, "toml").exists(),
+        "{} holds another cluster, without its {AUTHORITY_FILE}",
+        dir.display()
+    );
+    let mut authority = if is_new { Authority::new()? } else { Authority::load(&path)? };
+    let known = authority.nodes.len();
+    for address in args.hosts.iter().map(|host| host.with_port_offset(0)) {
+        ensure!(!authority.nodes[known..].contains(&address), "{address} is given twice");
+        if !authority.nodes.contains(&address) {
+            authority.nodes.push(address);
+        }
+    }
+    if is_new {
+        authority.founders = authority.nodes.len();
+    }
+    let nodes = addresses(&authority)?;
+    check_ports(&nodes)?;
+    let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
+    made.with_context(|| format!("cannot create {}", dir.display()))?;
+    authority.save(&path)?;
+    write_credentials(dir, &authority, |file| !file.exists())?;
+    for (number, node) in (1..).zip(&nodes).filter(|(number, _)| !node_file(dir, *number, "toml").exists()) {
+        configure(number, node, &nodes[..authority.founders], args.data.as_deref())
+            .save(&node_file(dir, number, "toml"))?;
+    }
+    explain(dir, &nodes, known);
+    Ok(())
+}
+
+fn addresses(authority: &Authority) -> Result<Vec<Address>> {
+    authority.nodes.iter().map(|node| Address::parse(node).map_err(anyhow::Error::msg)).collect()
+}
+
+fn check_ports(nodes: &[Address]) -> Result<()> {
+    for peer_address in nodes.iter().map(|node| node.with_port_offset(PEER_PORT_OFFSET)) {
+        let is_free = nodes.iter().all(|node| node.with_port_offset(0) != peer_address);
+        ensure!(is_free, "{peer_address} is needed by the node {PEER_PORT_OFFSET} ports below it");
+    }
+    Ok(())
+}
+
+fn configure(number: u16, node: &Address, founders: &[Address], data: Option<&Path>) -> Config {
+    let name = format!("node-{number}");
+    let founders = founders.iter().map(|founder| founder.with_port_offset(PEER_PORT_OFFSET)).collect();
+    let data = data.unwrap_or(Path::new(&name)).to_owned();
+    Config {
+        url: format!("https://{}", node.with_port_offset(0)),
+        listen: node.listen(0),
+        peer_listen: node.listen(PEER_PORT_OFFSET),
+        credentials: Some(format!("{name}.credentials").into()),
+        ..Config::local(data, node.port, node.with_port_offset(PEER_PORT_OFFSET), founders)
+    }
+}
+
+pub fn write_credentials(dir: &Path, authority: &Authority, is_wanted: impl Fn(&Path) -> bool) -> Result<()> {
+    for (number, node) in (1..).zip(addresses(authority)?) {
+        let file = node_file(dir, number, "credentials");
+        if is_wanted(&file) {
+            authority.issue_node(node.bare_host())?.save(&file)?;
+        }
+    }
+    for role in Role::ALL {
+        let file = dir.join(format!("{}.credentials", role.name()));
+        if is_wanted(&file) {
+            authority.issue_client(role)?.save(&file)?;
+        }
+    }
+    let certificates = dir.join("authority.pem");
+    std::fs::write(&certificates, authority.certificates())
+        .with_context(|| format!("cannot write {}", certificates.display()))
+}
+
+fn explain(dir: &Path, nodes: &[Address], known: usize) {
+    if nodes.len() == known {
+        return println!("Every host is in {} already. Any of their files that were missing are back.", dir.display());
+    }
+    println!("Wrote the files to {}. Copy each node's two files to its machine, and start it there:\n", dir.display());
+    for (number, node) in (1..).zip(nodes).skip(known) {
+        let name = format!("node-{number}");
+        println!(
+            "  {}: {name}.toml {name}.credentials\n    reqpath node --config {name}.toml",
+            node.with_port_offset(0)
+        );
+    }
+    let urls: Vec<_> = nodes.iter().map(|node| format!("https://{}", node.with_port_offset(0))).collect();
+    println!(
+        "\nA new cluster is ready once all of its nodes have started. Then:\n\n  \
+         reqpath agent --credentials agent.credentials --to {}\n  \
+         reqpath status --credentials reader.credentials --from {first}\n\n\
+         For the UI, have the browser trust authority.pem, open {first}, and log in with any name and the\n\
+         token in reader.credentials. Keep {AUTHORITY_FILE} safe and off the nodes: it can issue everything.",
+        urls.join(","),
+        first = urls[0],
+    );
+}
