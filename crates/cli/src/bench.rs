@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use reqpath_agent::{Urls, http_client};
+use reqpath_agent::Urls;
 use reqpath_api::Length;
 use reqpath_load::{Bench, Outcome};
 use reqpath_sim::{Options, Workload};
@@ -71,9 +71,9 @@ async fn measure_and_report(args: Args) -> anyhow::Result<()> {
     let workload = Workload::named(&args.workload)?;
     let is_usual = args.live.to.is_none() && args.workload == USUAL_WORKLOAD;
     let options = args.mesh.options(if is_usual { USUAL_LOCAL_SCALE } else { 1.0 });
-    let start_ns = args.live.start_ns(&options)?;
+    args.live.start_ns(&options)?;
     let outcome = match &args.live.to {
-        Some(urls) if !options.part.is_first() => return feed(&workload, options, urls, start_ns).await,
+        Some(urls) if !options.part.is_first() => return feed(&workload, options, urls, &args.live).await,
         Some(urls) => args.measure(workload, options, urls).await?,
         None => {
             let port = args.local.port.map_or_else(spare_port, Ok)?;
@@ -93,7 +93,8 @@ async fn measure_and_report(args: Args) -> anyhow::Result<()> {
 
 impl Args {
     async fn measure(&self, workload: Workload, options: Options, urls: &Urls) -> anyhow::Result<Outcome> {
-        let (start_ns, urls, http) = (self.live.start_ns(&options)?, urls.clone(), http_client()?);
+        let (start_ns, urls, http) =
+            (self.live.start_ns(&options)?, urls.clone(), self.live.credentials.client_for(urls)?);
         let Args { lookups: lookups_per_s, searches: searches_per_s, search_window, .. } = *self;
         Bench { workload, options, start_ns, urls, http, lookups_per_s, searches_per_s, search_window }.run().await
     }

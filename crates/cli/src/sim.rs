@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use reqpath_agent::{Urls, http_client};
+use reqpath_agent::Urls;
 use reqpath_api::Moment;
 use reqpath_load::Feed;
 use reqpath_sim::{Mesh, Options, Part, Window, Workload, write_files};
@@ -31,6 +31,8 @@ pub struct LiveArgs {
     /// Feed the cluster at these HTTP addresses, separated by commas, in real time
     #[arg(long, value_name = "URLS")]
     pub to: Option<Urls>,
+    #[command(flatten)]
+    pub credentials: crate::credentials::Credentials,
     /// Begin at this Unix or RFC 3339 time, the same for every part
     #[arg(long, value_name = "TIME", requires = "to", value_parser = unix_ns)]
     start_at: Option<i64>,
@@ -119,16 +121,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let options = args.mesh.options(1.0);
     match (&args.out, &args.live.to) {
         (Some(dir), _) => write(&workload, &options, dir),
-        (_, Some(urls)) => {
-            let start_ns = args.live.start_ns(&options)?;
-            tokio::runtime::Runtime::new()?.block_on(feed(&workload, options, urls, start_ns))
-        }
+        (_, Some(urls)) => tokio::runtime::Runtime::new()?.block_on(feed(&workload, options, urls, &args.live)),
         _ => Ok(std::io::stdout().write_all(workload.text().as_bytes())?),
     }
 }
 
-pub async fn feed(workload: &Workload, options: Options, urls: &Urls, start_ns: Option<i64>) -> anyhow::Result<()> {
-    let fed = Feed::whole_run(workload, options, start_ns, urls, http_client()?).await?;
+pub async fn feed(workload: &Workload, options: Options, urls: &Urls, live: &LiveArgs) -> anyhow::Result<()> {
+    let (start_ns, http) = (live.start_ns(&options)?, live.credentials.client_for(urls)?);
+    let fed = Feed::whole_run(workload, options, start_ns, urls, http).await?;
     println!("{fed}");
     ensure!(fed.dropped == 0, "the cluster fell so far behind that spans were dropped");
     Ok(())
