@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::BlobId;
 
-const BYTES_MAX: usize = 128 << 20;
+const BYTES_MAX: usize = 64 << 20;
 const BLOBS_MAX: usize = 1024;
 
 #[derive(Default)]
