@@ -57,7 +57,7 @@ impl Sender {
             let answer = timeout(self.nodes.time_limit(bytes), self.transport.send(self.nodes.url(), &shipment)).await;
             match answer.unwrap_or_else(|_| Err("no answer in time".into())) {
                 Ok(ack) if shipment.batches.first().is_some_and(|first| ack.next_number < first.number) => {
-                    self.handle_denial(sent).await
+                    self.handle_denial(report, sent).await
                 }
                 Ok(ack) => self.handle_ack(&shipment, report, sent, &ack).await,
                 Err(cause) => self.handle_failure(sent, cause).await,
@@ -147,7 +147,7 @@ impl Sender {
     }
 
     /// The cluster lacks batches that it once acknowledged: it is new, or was restored from a backup.
-    async fn handle_denial(&mut self, sent: Instant) {
+    async fn handle_denial(&mut self, report: StreamReport, sent: Instant) {
         self.denials_in_a_row += 1;
         if self.denials_in_a_row < DENIALS_BEFORE_NEW_STREAM {
             return self.handle_failure(sent, "it does not know batches that were acknowledged".into()).await;
@@ -155,7 +155,7 @@ impl Sender {
         let (order, host, alias) = {
             let mut state = self.shared.state.lock();
             let stream = state.spool.oldest();
-            (stream.order, stream.host, stream.next_alias(StreamId(self.random.random())))
+            (stream.order, stream.host, stream.next_alias(StreamId(self.random.random()), report))
         };
         if let Some(log) = &self.shared.log
             && let Err(cause) = log.write_alias(order, host, alias.clone()).await

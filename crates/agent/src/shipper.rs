@@ -11,7 +11,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use reqpath_platform::Disk;
 use reqpath_records::{
-    Batch, CaptureGap, EncodedBatch, NAME_BYTES_MAX, Name, REPORT_ITEMS_MAX, StreamId, StreamReport, TIME_NS_MAX,
+    Batch, CaptureGap, EncodedBatch, MILLISECOND_NS, NAME_BYTES_MAX, Name, REPORT_ITEMS_MAX, StreamId, StreamReport,
+    TIME_NS_MAX,
 };
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -110,7 +111,9 @@ impl Shipper {
             None => Default::default(),
         };
         let mut random = SmallRng::seed_from_u64(seed ^ host.stable_hash());
-        earlier.streams.push(Stream::new(earlier.next_order, host, StreamId(random.random())));
+        // The clock keeps this stream's files apart from any removed ones that a power loss may bring back.
+        let order = earlier.next_order.max((clock() / MILLISECOND_NS).max(0) as u64);
+        earlier.streams.push(Stream::new(order, host, StreamId(random.random())));
         let state = State { spool: Spool(earlier.streams.into()), cluster_time: None, error: None, finished: false };
         let shared = Arc::new(Shared { state: state.into(), log, spooled: Notify::new(), acknowledged: Notify::new() });
 

@@ -33,17 +33,17 @@ pub(crate) async fn recover(log: &Log) -> io::Result<Recovered> {
         let path = format!("{FOLDER}/{name}");
         let failed = |cause: &dyn std::fmt::Display| io::Error::other(format!("{path}: {cause}"));
         let [order, part, version] = name.split('.').collect::<Vec<_>>()[..] else { continue };
-        let Ok(order) = order.parse::<u32>() else { continue };
+        let Ok(order) = order.parse::<u64>() else { continue };
         if version != VERSION {
             return Err(failed(&"this release does not know the file's format"));
         }
         // A kill may have left a frame unsynced, and once a node hears of it a power loss must not take it back.
         log.disk.sync(&path).await.map_err(|cause| failed(&cause))?;
         let file = log.disk.read(&path).await.map_err(|cause| failed(&cause))?;
-        let (stream, frames) = (found.entry(order.into()).or_default(), Frame::scan(&file));
+        let (stream, frames) = (found.entry(order).or_default(), Frame::scan(&file));
         // A torn last segment would be kept in place of the one before, which holds the latest counts.
         if frames.is_empty() {
-            log.remove(order.into(), part).await;
+            log.remove(order, part).await;
         } else {
             stream.add_file(part, frames);
         }
@@ -51,7 +51,7 @@ pub(crate) async fn recover(log: &Log) -> io::Result<Recovered> {
 
     let mut recovered = Recovered::default();
     for (order, mut found) in found {
-        recovered.next_order = order + 1;
+        recovered.next_order = order.saturating_add(1);
         let last_cut_ns = found.batches.values().next_back().map(|queued| queued.batch.cut_ns);
         recovered.last_cut_ns = last_cut_ns.or(recovered.last_cut_ns);
         match found.latest.take() {

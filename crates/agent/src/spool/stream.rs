@@ -17,7 +17,7 @@ pub(crate) struct Stream {
     pub id: StreamId,
     /// As last written to disk, so that a crash never takes back a count that a node has heard.
     pub counts: StreamReport,
-    /// The counts that a node last confirmed, and this stream's `acknowledged` when it did.
+    /// The report that a node last answered.
     pub confirmed: Option<StreamReport>,
     pub alias: Option<Alias>,
     /// The number of the first batch that is not acknowledged.
@@ -125,12 +125,9 @@ impl Stream {
         self.segments.drain(..spent.min(self.segments.len().saturating_sub(1))).map(|(segment, _)| segment).collect()
     }
 
-    /// Starts again with what is in flight, and with the losses that no node has confirmed.
-    pub fn next_alias(&self, id: StreamId) -> Alias {
-        let earlier = self.alias.as_ref().map(|alias| &alias.counts);
-        let mut counts = self.confirmed.as_ref().or(earlier).cloned().unwrap_or_default();
-        counts.acknowledged = self.report().acknowledged;
-        counts.captured = counts.acknowledged + counts.dropped.values().sum::<u64>();
+    /// Starts again with what is in flight. All else in `heard` stays on the cluster's account of the old name.
+    pub fn next_alias(&self, id: StreamId, heard: StreamReport) -> Alias {
+        let counts = StreamReport { captured: heard.captured.saturating_sub(heard.in_flight), in_flight: 0, ..heard };
         Alias { id, first_number: self.first_number, counts }
     }
 

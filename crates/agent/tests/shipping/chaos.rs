@@ -72,6 +72,26 @@ fn every_span_is_stored_once_or_counted_across_crashes() {
 }
 
 #[test]
+fn files_of_a_finished_stream_that_a_power_loss_brings_back_do_no_harm() {
+    for seed in 0..50 {
+        run(seed, |world| async move {
+            let rig = Rig::new(world);
+            let shipper = rig.boot(2000).await;
+            for first in 0..20 {
+                shipper.ship_waiting(batch(first..first + 1)).await;
+            }
+            rig.finish(&shipper).await;
+            rig.ingest().pushing_back = true;
+            rig.boot(2000).await.ship(batch(20..30)).await;
+            rig.host.lose_power();
+            rig.ingest().pushing_back = false;
+            rig.finish(&*rig.boot(2000).await).await;
+            assert_eq!(rig.ingest().ledger().stored, 30);
+        });
+    }
+}
+
+#[test]
 fn a_torn_last_segment_does_not_displace_the_latest_counts() {
     simulate(4858);
 }

@@ -110,6 +110,7 @@ fn a_new_cluster_gets_a_new_stream_that_survives_a_crash() {
             wait_ms(world.dice.below(40) as u64).await;
             rig.host.lose_power();
             rig.finish(&*rig.boot(ROOMY).await).await;
+            assert_eq!(rig.ingest().ledger().dropped, 0);
             assert_eq!(rig.ingest().span_ids(), (100..500).collect::<Vec<_>>());
         });
     }
@@ -138,5 +139,21 @@ fn a_spool_from_a_later_release_is_refused_by_name() {
         let rig = Rig::new(world);
         rig.host.disk.write("spool/0.0.v2", vec![Bytes::from("new")]).await.unwrap();
         assert!(rig.try_boot(ROOMY).await.err().unwrap().to_string().starts_with("spool/0.0.v2: "));
+    });
+}
+
+/// The files are never regenerated: they hold spans 100..300 under an alias, and 7 spans dropped since it began.
+#[test]
+fn a_spool_in_the_first_format_still_ships() {
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        for file in std::fs::read_dir("tests/fixtures/spool-v1").unwrap().map(Result::unwrap) {
+            let path = format!("spool/{}", file.file_name().display());
+            rig.host.disk.write(&path, vec![std::fs::read(file.path()).unwrap().into()]).await.unwrap();
+        }
+        rig.finish(&*rig.boot(ROOMY).await).await;
+        let ingest = rig.ingest();
+        let spans: Vec<_> = ingest.batches.iter().flat_map(|batch| batch.spans.clone()).collect();
+        assert_eq!((spans, ingest.ledger().dropped), (batch(100..300).spans, 7));
     });
 }
