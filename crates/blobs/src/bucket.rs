@@ -46,13 +46,10 @@ pub struct S3Config {
     pub allow_http: bool,
 }
 
-/// Leaves out the keys.
+/// Leaves out the keys, and the endpoint, into which someone may have put them.
 impl fmt::Debug for S3Config {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("S3Config")
-            .field("endpoint", &self.endpoint)
-            .field("bucket", &self.bucket)
-            .finish_non_exhaustive()
+        f.debug_struct("S3Config").field("bucket", &self.bucket).finish_non_exhaustive()
     }
 }
 

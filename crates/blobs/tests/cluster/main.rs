@@ -2,6 +2,8 @@
 
 mod catalog;
 mod chaos;
+mod formats;
 mod reads_and_writes;
 mod rig;
+mod settings;
 mod upkeep;
