@@ -13,7 +13,9 @@ const times = (count, request) => Array.from({ length: count }, () => request);
 
 /** @param {number} depth @param {Request} leaf @returns {Request} */
 function chain(depth, leaf) {
-  return depth === 0 ? leaf : { service: `hop${depth}`, method: "GET /next", status: leaf.status, calls: [chain(depth - 1, leaf)] };
+  return depth === 0
+    ? leaf
+    : { service: `hop${depth}`, method: "GET /next", status: leaf.status, calls: [chain(depth - 1, leaf)] };
 }
 
 const item = { service: "items", method: "GET /item" };

@@ -19,7 +19,12 @@ const unsure = asTrace(
   { state: "incomplete", reasons: ["agent_silent:db-7"] },
 );
 
-const [waiter, gaveUp, slow, ...slowCalls] = recording.record({ service: "web", method: "GET /impatient", status: 504, calls: [lookUp] });
+const [waiter, gaveUp, slow, ...slowCalls] = recording.record({
+  service: "web",
+  method: "GET /impatient",
+  status: 504,
+  calls: [lookUp],
+});
 const timedOut = asTrace([waiter, { ...gaveUp, status: 0, error: true }], {
   first_failure: gaveUp.id,
   first_failure_reason: "timeout",
@@ -29,7 +34,9 @@ const abandoned = asTrace([{ ...slow, parent: null, end_ns: waiter.end_ns + 1_00
   caused_by: gaveUp.id,
   caused_at: { host: gaveUp.host, service: gaveUp.service, instance: gaveUp.instance },
 });
-const odd = asTrace(recording.record({ service: MARKUP, method: MARKUP, calls: [{ service: "__proto__", method: "constructor" }] }));
+const odd = asTrace(
+  recording.record({ service: MARKUP, method: MARKUP, calls: [{ service: "__proto__", method: "constructor" }] }),
+);
 
 const server = await view(writeLines("traces.jsonl", [unsure, rival, timedOut, abandoned, odd]));
 after(server.stop);

@@ -15,7 +15,7 @@ async function simulated(workload, ...options) {
 }
 
 const shop = await simulated("shop", "--seconds", "40");
-const fleet = await simulated("marrowgate", "--load", "0.005", "--seconds", "5");
+const fleet = await simulated("marrowgate", "--load", "0.005", "--seconds", "20");
 
 test("from a failing endpoint to the guilty call in two clicks", async (t) => {
   const page = await open(t, shop);
@@ -28,7 +28,10 @@ test("from a failing endpoint to the guilty call in two clicks", async (t) => {
 
 test("the added time is traced to the service that slowed down", async (t) => {
   const page = await open(t, shop);
-  assert.match(await page.getByRole("table", { name: "Slowdowns" }).getByRole("row").nth(1).innerText(), /^ledger POST/);
+  assert.match(
+    await page.getByRole("table", { name: "Slowdowns" }).getByRole("row").nth(1).innerText(),
+    /^ledger POST/,
+  );
 });
 
 test("dragging across a chart gives a shareable period, which is calm before the incident", async (t) => {
@@ -64,7 +67,9 @@ test("a search is made by keyboard alone, and a mistyped filter is explained", a
 test("a map of 380 services draws a few dozen, none overlapping, and says so", async (t) => {
   const page = await open(t, `${fleet}/#/map`);
   await see(page, /\d\d of 380 services/);
-  const corners = await page.locator(".service").evaluateAll((boxes) => boxes.map(({ style }) => `${style.left} ${style.top}`));
+  const corners = await page
+    .locator(".service")
+    .evaluateAll((boxes) => boxes.map(({ style }) => `${style.left} ${style.top}`));
   assert.ok(corners.length > 20 && corners.length < 50);
   assert.equal(new Set(corners).size, corners.length);
   await page.locator(".service", { hasText: "gateway" }).click();

@@ -18,7 +18,10 @@ export async function open(test, url, options = {}) {
   /** @type {string[]} */
   const errors = [];
   page.on("pageerror", (error) => errors.push(error.message));
-  page.on("console", (message) => /Content Security Policy|Trusted/.test(message.text()) && errors.push(message.text()));
+  page.on(
+    "console",
+    (message) => /Content Security Policy|Trusted/.test(message.text()) && errors.push(message.text()),
+  );
   test.after(async () => {
     await page.close();
     assert.deepEqual(errors, []);
@@ -28,7 +31,7 @@ export async function open(test, url, options = {}) {
 }
 
 /** Waits until the text is on the page. @param {import("playwright-core").Page} page @param {string | RegExp} text */
-export const see = (page, text) => page.getByText(text).first().waitFor();
+export const see = (page, text) => page.getByText(text).filter({ visible: true }).first().waitFor();
 
 /** The selected row of a waterfall, which must be in sight. @param {import("playwright-core").Page} page */
 export async function selectedCall(page) {
@@ -37,7 +40,10 @@ export async function selectedCall(page) {
   const { text, isInSight } = await page.getByRole("tree").evaluate((tree) => {
     const selected = /** @type {HTMLElement} */ (tree.querySelector("[aria-selected]"));
     const [inner, outer] = [selected, tree].map((element) => element.getBoundingClientRect());
-    return { text: selected.innerText.replace(/\s+/g, " "), isInSight: inner.top >= outer.top - 1 && inner.bottom <= outer.bottom + 1 };
+    return {
+      text: Array.from(selected.querySelectorAll(".name, .chip"), ({ textContent }) => textContent).join(" "),
+      isInSight: inner.top >= outer.top - 1 && inner.bottom <= outer.bottom + 1,
+    };
   });
   assert.ok(isInSight, `${text} is out of sight`);
   return text;

@@ -35,7 +35,16 @@ export class Recording {
   /** @param {string} service @param {Request} request @param {string | null} parent @param {number} seq */
   #begin(service, { method, status = 200 }, parent, seq) {
     const names = { host: `${service}-host`, service, instance: `${service}-1`, method };
-    return { id: spanId(++this.#spans), parent, ...names, start_ns: this.#tick(), end_ns: 0n, seq, status, error: status >= 400 };
+    return {
+      id: spanId(++this.#spans),
+      parent,
+      ...names,
+      start_ns: this.#tick(),
+      end_ns: 0n,
+      seq,
+      status,
+      error: status >= 400,
+    };
   }
 
   /**
@@ -43,7 +52,12 @@ export class Recording {
    * @returns {Record<string, any>[]}
    */
   #serve(request, peer, parent, seq) {
-    const span = { ...this.#begin(request.service, request, parent, seq), kind: "server", local: `${this.#address(request.service)}:80`, peer };
+    const span = {
+      ...this.#begin(request.service, request, parent, seq),
+      kind: "server",
+      local: `${this.#address(request.service)}:80`,
+      peer,
+    };
     const below = (request.calls ?? []).flatMap((call) => this.#call(request.service, call, span.id));
     return [{ ...span, end_ns: this.#tick() }, ...below];
   }
@@ -62,6 +76,7 @@ export const asRecords = (spans) => spans.map(({ parent: _, ...record }) => reco
 
 /** A line of a trace file. @param {Record<string, any>[]} spans @param {object} fields */
 export function asTrace(spans, fields = {}) {
+  /** @type {Record<string, any>[]} */
   const placed = spans.map((span) => ({
     raw_start_ns: span.start_ns,
     raw_end_ns: span.end_ns,

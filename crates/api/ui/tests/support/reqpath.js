@@ -40,7 +40,10 @@ export const view = (path) => serve("view", path, "--port", "0");
 /** JSON Lines, with big integers written as numbers. @param {string} name @param {object[]} values */
 export function writeLines(name, values) {
   const line = (/** @type {object} */ value) =>
-    JSON.stringify(value, (_, field) => (typeof field === "bigint" ? `bigint:${field}` : field)).replace(/"bigint:(\d+)"/g, "$1");
+    JSON.stringify(value, (_, field) => (typeof field === "bigint" ? `bigint:${field}` : field)).replace(
+      /"bigint:(\d+)"/g,
+      "$1",
+    );
   const path = join(scratch, name);
   writeFileSync(path, values.map(line).join("\n"));
   return path;

@@ -17,19 +17,12 @@ const CHARTED_FAILURES = 4;
 export async function overviewView({ query }) {
   const { since, until, entry_service, entry_method } = query;
   const overview = await get("overview", { since, until, entry_service, entry_method });
-  const filter = filterForm(
-    "Filter",
-    operationFields(["Requests entering at", "with endpoint"], "entry_", query),
-  );
+  const filter = filterForm("Filter", operationFields(["Requests entering at", "with endpoint"], "entry_", query));
   const all = linkWith({ entry_service: null, entry_method: null });
   const isNarrowed = Boolean(entry_service || entry_method);
   const toolbar = line(filter, isNarrowed && h("a", { class: "button", href: all }, "All requests"));
   if (overview.totals.requests.calls === 0) {
-    return stack(
-      coverageNotice(overview.coverage),
-      toolbar,
-      card(null, null, nothingHere(overview, isNarrowed)),
-    );
+    return stack(coverageNotice(overview.coverage), toolbar, card(null, null, nothingHere(overview, isNarrowed)));
   }
   const against = overview.baseline ? `against ${period(overview.baseline.period)}` : "nothing earlier to compare with";
   return stack(

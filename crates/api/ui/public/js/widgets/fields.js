@@ -52,7 +52,12 @@ export function operationFields([serviceLabel, methodLabel], prefix, query) {
 
 /** Puts its fields into the address. @param {string} action @param {import("../dom.js").Child[]} fields */
 export function filterForm(action, ...fields) {
-  const form = h("form", { class: fields.flat().length > INLINE_FIELDS_MAX ? "fields" : "line inline" }, ...fields, h("div", {}, h("button", { class: "primary" }, action)));
+  const form = h(
+    "form",
+    { class: fields.flat().length > INLINE_FIELDS_MAX ? "fields" : "line inline" },
+    ...fields,
+    h("div", {}, h("button", { class: "primary" }, action)),
+  );
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     const link = linkWith(Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value)])));

@@ -1,0 +1,87 @@
+//! The requests that Grafana's data source and Jaeger UI make.
+
+use reqpath_records::Trace;
+use serde_json::{Value, json};
+
+use crate::support::{Cluster, NOW_NS, Request, START_NS, Server, traffic};
+
+async fn served() -> (Server, Trace) {
+    let traces = traffic(990..1000, |number, usual| Request { fails: number == 9_950, ..usual });
+    (Server::with(&traces, Cluster::default()).await, traces[50].clone())
+}
+
+#[tokio::test]
+async fn names_and_dependencies_are_listed_in_both_generations() {
+    let (server, _) = served().await;
+    assert_eq!(server.json("/api/services", 200).await["data"], json!(["cart", "web"]));
+    assert_eq!(server.json("/api/services/web/operations", 200).await["data"], json!(["GET /", "GET /a"]));
+    assert_eq!(server.json("/api/v3/services", 200).await["services"], json!(["cart", "web"]));
+    let calls = server.json("/api/v3/operations?service=web&span_kind=client", 200).await;
+    assert_eq!(calls["operations"], json!([{ "name": "GET /a", "spanKind": "client" }]));
+    let edges = server.json(&format!("/api/dependencies?endTs={}&lookback=3600000", NOW_NS / 1_000_000), 200).await;
+    assert_eq!(edges["data"], json!([{ "parent": "web", "child": "cart", "callCount": 100 }]));
+    assert_eq!(Server::with(&[], Cluster::default()).await.json("/api/v3/services", 200).await["services"], json!([]));
+}
+
+#[tokio::test]
+async fn the_old_search_gives_whole_traces() {
+    let (server, failed) = served().await;
+    let period = format!("start={}&end={}", START_NS / 1000, NOW_NS / 1000);
+    let query = r#"service=cart&tags={"error":"true"}&minDuration=1.5ms&maxDuration=&limit=20&lookback=1h"#;
+    let found = server.json(&format!("/api/traces?{period}&{query}"), 200).await;
+    let [trace] = found["data"].as_array().unwrap().as_slice() else { panic!("{found}") };
+    let callee = &trace["spans"][2];
+    assert_eq!(
+        callee["references"],
+        json!([{ "refType": "CHILD_OF", "traceID": failed.id, "spanID": failed.spans[1].span.id }])
+    );
+    assert_eq!((&callee["startTime"], &callee["duration"]), (&json!(failed.spans[2].start_ns / 1000), &json!(10_000)));
+    assert_eq!(trace["processes"][callee["processID"].as_str().unwrap()]["serviceName"], "cart");
+    assert!(callee["tags"].as_array().unwrap().contains(&json!({ "key": "error", "type": "bool", "value": true })));
+
+    let short_id = format!("{:x}", failed.id.0);
+    assert_eq!(server.json(&format!("/api/traces/{short_id}?start=1&end=2"), 200).await, found);
+}
+
+#[tokio::test]
+async fn summaries_are_found_under_either_spelling() {
+    let (server, failed) = served().await;
+    for query in [
+        r#"query.serviceName=web&query.startTimeMin=2027-01-05T12:00:00.5Z&query.searchDepth=5&query.attributes={"error":true}"#,
+        r#"query.service_name=web&query.start_time_min=2027-01-05T12:00:00Z&query.num_traces=5&query.attributes={"error":"true"}"#,
+    ] {
+        let summaries = &server.json(&format!("/api/v3/trace-summaries?{query}"), 200).await["summaries"];
+        let expected = json!([{
+            "traceId": failed.id, "rootServiceName": "web", "rootOperationName": "GET /",
+            "minStartTimeUnixNano": "1799150995000000001", "maxEndTimeUnixNano": "1799150995014000001",
+            "spanCount": 3, "errorSpanCount": 3, "orphanSpanCount": 0,
+            "services": [{ "name": "cart", "spanCount": 1, "errorSpanCount": 1 }, { "name": "web", "spanCount": 2, "errorSpanCount": 2 }],
+        }]);
+        assert_eq!(summaries, &expected);
+    }
+}
+
+#[tokio::test]
+async fn a_v3_trace_is_otlp_json_that_grafana_can_read() {
+    let (server, failed) = served().await;
+    let answer = server.json(&format!("/api/v3/traces/{}", failed.id), 200).await;
+    let resources = answer["result"]["resourceSpans"].as_array().unwrap();
+    let spans: Vec<&Value> =
+        resources.iter().flat_map(|resource| resource["scopeSpans"][0]["spans"].as_array().unwrap()).collect();
+    let call = spans.iter().find(|span| span["kind"] == 3).unwrap();
+    assert_eq!((&call["traceId"], &call["parentSpanId"]), (&json!(failed.id), &json!(failed.root().span.id)));
+    assert_eq!((&call["startTimeUnixNano"], &call["status"]["code"]), (&json!("1799150995001000001"), &json!(2)));
+    for attribute in spans.iter().flat_map(|span| span["attributes"].as_array().unwrap()) {
+        let value = &attribute["value"];
+        assert!(value["stringValue"].is_string() || value["intValue"].is_string(), "{attribute}");
+    }
+}
+
+#[tokio::test]
+async fn each_generation_has_its_own_errors() {
+    let (server, _) = served().await;
+    assert_eq!(server.json("/api/traces/abc", 404).await["errors"][0]["code"], 404);
+    assert_eq!(server.json("/api/v3/traces?query.serviceName=nobody", 404).await["error"]["httpCode"], 404);
+    let refusal = server.json(r#"/api/traces?tags={"user":"7"}"#, 400).await;
+    assert!(refusal["errors"][0]["msg"].as_str().unwrap().contains("cannot be searched"));
+}

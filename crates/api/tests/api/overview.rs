@@ -1,0 +1,92 @@
+use reqpath_api::v1::{Mood, Overview, OverviewQuery};
+use reqpath_records::Trace;
+
+use crate::support::{Cluster, Request, Server, client, traffic};
+
+/// The last five minutes begin at this request.
+const FIRST_OF_PERIOD: i64 = 7_000;
+
+async fn overview(traces: &[Trace]) -> Overview {
+    client(&[&Server::with(traces, Cluster::default()).await.url]).overview(&OverviewQuery::default()).await.unwrap()
+}
+
+fn verdict(overview: &Overview) -> (Mood, Option<&str>) {
+    (overview.finding.mood, overview.finding.place.as_ref().map(|place| place.service.as_str()))
+}
+
+/// One request in ten always fails in `flaky`.
+fn with_noise(number: i64, request: Request) -> Request {
+    if number % 10 == 0 { Request { callee: "flaky", callee_ms: 10, fails: true, ..request } } else { request }
+}
+
+#[tokio::test]
+async fn a_new_failure_is_named_before_a_larger_old_one() {
+    let traces = traffic(0..1000, |number, usual| with_noise(number, Request { fails: number >= 9_900, ..usual }));
+    let overview = overview(&traces).await;
+    assert_eq!(verdict(&overview), (Mood::Failing, Some("cart")));
+    let groups: Vec<_> = overview
+        .failures
+        .iter()
+        .map(|group| (group.place.service.as_str(), group.requests, group.baseline_per_second))
+        .collect();
+    assert_eq!(groups, [("flaky", 300.0, Some(1.0)), ("cart", 90.0, Some(0.0))]);
+    assert_eq!(overview.failures[1].steps.iter().sum::<f64>().round(), 90.0);
+    assert_eq!(overview.steps.iter().map(|step| step.calls).sum::<u64>(), 9_000);
+    assert!(
+        traces.iter().any(|trace| Some(trace.id) == overview.finding.example
+            && trace.spans[2].span.instance.service().as_str() == "cart")
+    );
+}
+
+#[tokio::test]
+async fn added_time_is_named_before_old_failures() {
+    let slowed = |number, usual| Request { callee_ms: if number >= FIRST_OF_PERIOD { 110 } else { 10 }, ..usual };
+    let overview = overview(&traffic(0..1000, |number, usual| with_noise(number, slowed(number, usual)))).await;
+    assert_eq!(verdict(&overview), (Mood::Slow, Some("cart")));
+    assert_eq!(overview.finding.headline, "adds 90 ms to the average request");
+    assert!(overview.finding.example.is_some());
+}
+
+#[tokio::test]
+async fn old_failures_are_named_if_nothing_is_new_and_they_are_many() {
+    assert_eq!(verdict(&overview(&traffic(0..1000, with_noise)).await), (Mood::Failing, Some("flaky")));
+    let rare = traffic(0..1000, |number, usual| Request { fails: number % 500 == 0, ..usual });
+    assert_eq!(verdict(&overview(&rare).await), (Mood::Calm, None));
+}
+
+#[tokio::test]
+async fn a_young_cluster_is_compared_with_its_own_beginning() {
+    let overview = overview(&traffic(960..1000, |number, usual| Request { fails: number >= 9_800, ..usual })).await;
+    assert_eq!(verdict(&overview), (Mood::Failing, Some("cart")));
+    let baseline = overview.baseline.unwrap();
+    assert_eq!((baseline.period.since_ms, baseline.totals.requests.failed), (overview.period.since_ms, 0));
+    assert_eq!(overview.totals.requests.per_second.round(), 10.0);
+}
+
+#[tokio::test]
+async fn an_empty_cluster_has_an_empty_overview() {
+    let overview = overview(&[]).await;
+    assert_eq!((verdict(&overview), overview.stored), ((Mood::Calm, None), None));
+}
+
+#[tokio::test]
+async fn a_late_agent_makes_only_recent_results_partial() {
+    let server =
+        Server::with(&traffic(0..1000, |_, usual| usual), Cluster { late_agent: true, ..Cluster::default() }).await;
+    for route in ["overview", "map", "traces"] {
+        let because = async |query: &str| {
+            server.json(&format!("/api/v1/{route}?{query}"), 200).await["coverage"]["partial_because"].to_string()
+        };
+        assert_eq!(because("since=1m").await, r#"["1 agent is late"]"#);
+        assert_eq!(because("until=2m").await, "[]");
+    }
+}
+
+#[tokio::test]
+async fn the_map_gives_rates_and_where_failures_began() {
+    let map = Server::with(&traffic(0..1000, with_noise), Cluster::default()).await.json("/api/v1/map", 200).await;
+    let (worst, edge) = (&map["services"][0], &map["edges"][0]);
+    assert_eq!((&worst["name"], &worst["first_failures"]), (&"flaky".into(), &300.into()));
+    assert_eq!((&edge["caller"], &edge["callee"]), (&"web".into(), &"cart".into()));
+    assert_eq!(edge["traffic"]["per_second"].as_f64().unwrap().round(), 9.0);
+}

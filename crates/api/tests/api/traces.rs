@@ -1,0 +1,115 @@
+use reqpath_api::v1::{Link, Selection};
+use reqpath_records::{Cause, MILLISECOND_NS, Trace, TraceId};
+
+use crate::support::{Cluster, Request, Server, client, traffic};
+
+fn caused_by(mut effect: Trace, cause: &Trace) -> Trace {
+    let span = cause.spans[1].span;
+    effect.caused_by = Some(Cause { span: span.id, instance: span.instance });
+    effect
+}
+
+#[tokio::test]
+async fn a_trace_comes_back_as_it_was_stored() {
+    let trace = Request::USUAL.trace(1);
+    let client = client(&[&Server::with(std::slice::from_ref(&trace), Cluster::default()).await.url]);
+    assert_eq!(client.trace(trace.id).await.unwrap().as_ref(), Some(&trace));
+    assert_eq!(client.trace(TraceId(1)).await.unwrap(), None);
+
+    let tree = client.tree(trace.id).await.unwrap();
+    assert_eq!(tree.start_ns, "1799150000000000001");
+    let critical_ms =
+        |at: usize| tree.spans[at].critical.iter().map(|pair| pair.map(|ns| ns / MILLISECOND_NS)).collect::<Vec<_>>();
+    assert_eq!([0, 1, 2].map(critical_ms), [vec![[0, 1], [13, 14]], vec![[1, 2], [12, 13]], vec![[2, 12]]]);
+}
+
+#[tokio::test]
+async fn a_chain_of_causes_is_one_tree_from_any_of_its_traces() {
+    let first = Request::USUAL.trace(1);
+    let second = caused_by(Request { at_ms: 5, ..Request::USUAL }.trace(2), &first);
+    let third = caused_by(Request { at_ms: 10, ..Request::USUAL }.trace(3), &second);
+    let traces = [first, second, third];
+    let client = client(&[&Server::with(&traces, Cluster::default()).await.url]);
+    for (at, trace) in traces.iter().enumerate() {
+        let tree = client.tree(trace.id).await.unwrap();
+        assert_eq!((tree.root, tree.spans.len(), tree.parts_left_out), (3 * at, 9, false));
+        assert_eq!(
+            [3, 6].map(|at| (tree.spans[at].link, tree.spans[at].parent)),
+            [(Link::Caused, Some(1)), (Link::Caused, Some(4))]
+        );
+    }
+}
+
+#[tokio::test]
+async fn linked_traces_that_are_not_shown_are_stated() {
+    let [cause, expired] = [0, 1].map(|number| Request::USUAL.trace(number));
+    let effect = |number| Request { at_ms: 5, ..Request::USUAL }.trace(number);
+    let mut traces = vec![cause.clone(), caused_by(effect(2), &expired)];
+    traces.extend((3..300).map(|number| caused_by(effect(number), &cause)));
+    let client = client(&[&Server::with(&traces, Cluster::default()).await.url]);
+    for (trace, parts) in traces.iter().zip([201, 1]) {
+        let tree = client.tree(trace.id).await.unwrap();
+        assert_eq!((tree.parts.len(), tree.parts_left_out), (parts, true));
+    }
+}
+
+#[tokio::test]
+async fn a_cycle_of_causes_still_gives_a_tree() {
+    let [one, other] = [1, 2].map(|number| Request::USUAL.trace(number));
+    let traces = [caused_by(one.clone(), &other), caused_by(other, &one)];
+    let tree = client(&[&Server::with(&traces, Cluster::default()).await.url]).tree(one.id).await.unwrap();
+    assert_eq!(tree.spans.len(), 6);
+}
+
+#[tokio::test]
+async fn a_search_pages_through_exactly_what_matches() {
+    let traces =
+        traffic(900..1000, |number, usual| Request { fails: number % 3 == 0, callee_ms: number % 50, ..usual });
+    let client = client(&[&Server::with(&traces, Cluster::default()).await.url]);
+    let mut selection = Selection {
+        failure_service: Some("cart".into()),
+        min_duration: "30ms".parse().ok(),
+        client: "::ffff:203.0.113.7".parse().ok(),
+        limit: Some(40),
+        ..Selection::default()
+    };
+    let mut found = Vec::new();
+    loop {
+        let page = client.search(&selection).await.unwrap();
+        found.extend(page.traces.iter().map(|trace| trace.id));
+        let Some(next) = page.next else { break };
+        selection.after = Some(next);
+    }
+    let is_long = |trace: &Trace| trace.root().last_ns() - trace.root().start_ns >= 30 * MILLISECOND_NS;
+    let expected = traces.iter().rev().filter(|trace| trace.first_failure.is_some() && is_long(trace));
+    assert_eq!(found, expected.map(|trace| trace.id).collect::<Vec<_>>());
+}
+
+#[tokio::test]
+async fn a_wrong_question_is_refused_with_its_cause() {
+    let server = Server::with(&traffic(990..1000, |_, usual| usual), Cluster::default()).await;
+    for (route, cause) in [
+        ("traces?servise=web", "unknown field `servise`"),
+        ("traces?since=yesterday", "since: \"yesterday\" is not a time"),
+        ("traces?since=1m&until=2m", "`since` must be before `until`"),
+        ("traces?min_duration=2s&max_duration=1s", "must not exceed"),
+        ("traces?limit=2001", "2000"),
+        ("traces?after=x", "is not a cursor"),
+        ("traces/123", "is not an id of 32 hex digits"),
+        ("export?limit=0", "200000"),
+        ("overview?since=2200-01-01T00:00:00Z", "is not a time"),
+    ] {
+        let error = server.json(&format!("/api/v1/{route}"), 400).await["error"].as_str().unwrap().to_owned();
+        assert!(error.contains(cause), "{route}: {error}");
+    }
+}
+
+#[tokio::test]
+async fn the_longest_periods_are_answered() {
+    for traces in [vec![], traffic(990..1000, |_, usual| usual)] {
+        let server = Server::with(&traces, Cluster::default()).await;
+        for route in ["overview", "map", "traces"] {
+            server.json(&format!("/api/v1/{route}?since=0&until=2199-12-31T00:00:00Z"), 200).await;
+        }
+    }
+}
