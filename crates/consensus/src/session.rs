@@ -170,8 +170,9 @@ impl Node {
         drop(raft);
         loop {
             let leader = metrics.borrow_watched().current_leader;
-            if self.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader) {
-                tracing::debug!(?leader, "the catalog's leader changed");
+            let has_changed = self.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader);
+            if let Some(leader) = leader.filter(|_| has_changed) {
+                tracing::info!(%leader, "the catalog has a leader");
             }
             if metrics.changed().await.is_err() {
                 return;

@@ -100,6 +100,31 @@ fn an_empty_or_damaged_disk_joins_under_a_new_id_and_so_does_the_disk_that_it_re
 }
 
 #[test]
+fn disks_can_be_replaced_one_after_another_as_soon_as_each_node_is_ready() {
+    on_cluster(3, async |mut rig| {
+        for node in [0, 1, 2, 0] {
+            rig.restart_with(node, DiskImage::default());
+            rig.wait_until("readiness", 10 * SECOND, async |rig| rig.replicas[&node].readiness().is_ok()).await;
+        }
+        rig.settle().await;
+    });
+}
+
+#[test]
+fn an_entry_that_reached_only_a_learner_does_not_block_the_election() {
+    on_cluster(4, async |mut rig| {
+        let (leader, voters) = (rig.leader().unwrap(), rig.ids(0, true));
+        let followers = rig.others(leader).into_iter().filter(|node| voters.contains(&(*node as u64 + 1)));
+        let followers = Vec::from_iter(followers);
+        followers.iter().for_each(|node| rig.stop(*node));
+        assert!(!rig.commits(leader).await);
+        rig.restart_with(leader, DiskImage::default());
+        followers.iter().for_each(|node| rig.start(*node));
+        rig.settle().await;
+    });
+}
+
+#[test]
 fn an_empty_first_founder_founds_no_second_cluster() {
     on_cluster(3, async |mut rig| {
         rig.isolate(0);

@@ -131,16 +131,6 @@ fn no_acknowledged_command_is_lost_and_no_read_goes_back() {
 }
 
 #[test]
-fn a_replacement_is_not_ready_before_it_has_its_predecessors_vote() {
-    weather(222);
-}
-
-#[test]
-fn an_entry_that_only_a_learner_has_does_not_block_the_election() {
-    weather(2720);
-}
-
-#[test]
 #[ignore = "takes minutes"]
 fn the_same_holds_for_ten_thousand_seeds() {
     survive(200..10_200);

@@ -1,0 +1,106 @@
+//! From `reqpath init` to a cluster that takes spans over TLS while its credentials are replaced.
+
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use reqpath_records::status::Status;
+
+const PATIENCE: Duration = Duration::from_secs(180);
+
+fn reqpath(dir: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_reqpath"));
+    command.current_dir(dir).args(arguments.split(' ')).env_remove("REQPATH_CREDENTIALS");
+    command
+}
+
+fn run(dir: &Path, arguments: &str) -> Result<String, String> {
+    let Output { status, stdout, stderr } = reqpath(dir, arguments).output().unwrap();
+    if status.success() { Ok(String::from_utf8(stdout).unwrap()) } else { Err(String::from_utf8(stderr).unwrap()) }
+}
+
+fn eventually<T>(attempt: impl Fn() -> Result<T, String>) -> T {
+    let began = Instant::now();
+    loop {
+        match attempt() {
+            Ok(result) => return result,
+            Err(cause) => assert!(began.elapsed() < PATIENCE, "{cause}"),
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        drop(self.0.kill().and_then(|()| self.0.wait()));
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_secured_cluster_grows_and_changes_its_credentials_without_losing_a_span() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    // Loopback addresses of this process's own, so that the ports are free.
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let hosts = [2, 3, 4].map(|last| format!("127.{}.{low}.{last}", high | 1));
+    let urls = hosts.clone().map(|host| format!("https://{host}:7700"));
+    let start = |number| {
+        let mut node = reqpath(dir, &format!("node --until-input-closes --config node-{number}.toml"));
+        Running(node.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
+    };
+    let status = |role: &str, url: &str| {
+        let printed = run(dir, &format!("status --json --credentials {role}.credentials --from {url}"))?;
+        Ok::<Status, String>(serde_json::from_str(&printed).unwrap())
+    };
+    let all_serve = |role| urls.iter().for_each(|url| drop(eventually(|| status(role, url))));
+
+    run(dir, &format!("init {},{} --dir .", hosts[0], hosts[1])).unwrap();
+    let _founders = [start(1), start(2)];
+    run(dir, &format!("init {} --dir .", hosts[2])).unwrap();
+    let _added = start(3);
+    all_serve("reader");
+    assert!(status("agent", &urls[0]).unwrap_err().contains("needs the reader's credential"));
+    assert!(run(dir, &format!("status --from {}", urls[0])).unwrap_err().contains("--credentials"));
+
+    std::fs::copy(dir.join("reader.credentials"), dir.join("old.credentials")).unwrap();
+    run(dir, "rotate-credentials --dir .").unwrap();
+    all_serve("reader");
+    all_serve("old");
+    let feed = format!("sim tiny --seconds 6 --credentials agent.credentials --to {}", urls.join(","));
+    let mut feed = Running(reqpath(dir, &feed).stdout(Stdio::null()).spawn().unwrap());
+    eventually(|| (status("reader", &urls[0])?.ledger.stored > 0).then_some(()).ok_or("nothing is stored".into()));
+    let old_token = std::fs::read_to_string(dir.join("old.credentials")).unwrap().lines().next().unwrap().to_owned();
+    for _step in 2..=3 {
+        run(dir, "rotate-credentials --dir .").unwrap();
+        all_serve("reader");
+    }
+    let authorities = std::fs::read_to_string(dir.join("authority.pem")).unwrap();
+    std::fs::write(dir.join("old.credentials"), format!("{old_token}\nauthorities = '''{authorities}'''")).unwrap();
+    assert!(eventually(|| status("old", &urls[0]).err().ok_or("it still works".into())).contains("valid credential"));
+
+    assert!(feed.0.wait().unwrap().success());
+    eventually(|| {
+        let ledger = status("reader", &urls[2])?.ledger;
+        (ledger.in_traces == ledger.captured && ledger.adds_up()).then_some(()).ok_or(format!("{ledger:?}"))
+    });
+}
+
+#[test]
+fn init_refuses_what_could_not_work_and_writes_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let cases = [
+        ("a,b,A:7700", "given twice"),
+        ("a,a:7750", "50 ports below"),
+        ("https://a", "is not a host"),
+        ("a,,b", "is not a host"),
+        ("0.0.0.0", "is not a host"),
+        ("a:65535", "must be from 1 to"),
+    ];
+    for (hosts, reason) in cases {
+        assert!(run(folder.path(), &format!("init {hosts}")).unwrap_err().contains(reason), "{hosts}");
+    }
+    assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+}
