@@ -107,6 +107,7 @@ impl Hosts {
         let mut ordinal = host.account.stored;
         let mut refusals = Vec::new();
         let stream = host.account.hear(arrival.stream, arrival.report, now.time_ns);
+        stream.broken_off |= arrival.batches.first().is_some_and(|batch| batch.number > stream.next_number);
         for batch in arrival.batches {
             if batch.number != stream.next_number {
                 continue;

@@ -31,6 +31,9 @@ pub(crate) struct Stream {
     pub next_number: u64,
     /// Spans stored or refused.
     pub taken: u64,
+    /// The agent is past batches that this cluster, restored from a backup, does not have. It moves what it still
+    /// holds to a new stream, and counts it there.
+    pub broken_off: bool,
     report: StreamReport,
     heard_ns: i64,
 }
@@ -42,9 +45,8 @@ impl Stream {
     }
 
     fn add_to(&self, total: &mut StreamReport, lost_as: Option<&str>) {
-        // After a restore from backup. The agent moves what it still holds to a new stream, and counts it there.
         let missing = self.report.acknowledged.saturating_sub(self.taken);
-        let (moved, in_flight) = if missing > 0 { (self.in_flight(), 0) } else { (0, self.in_flight()) };
+        let (moved, in_flight) = if self.broken_off { (self.in_flight(), 0) } else { (0, self.in_flight()) };
         add_count(&mut total.dropped, "missing_after_acknowledgement".into(), missing);
         total.captured = total.captured.saturating_add(self.report.captured.saturating_sub(moved));
         add_counts(&mut total.dropped, &self.report.dropped);
@@ -65,14 +67,24 @@ impl Account {
                 let oldest = (0..STREAMS_MAX).min_by_key(|&index| self.streams[index].heard_ns).unwrap_or(0);
                 self.streams.remove(oldest).add_to(&mut self.folded, Some("spool_lost"));
             }
-            self.streams.push(Stream { id, next_number: 0, taken: 0, report: StreamReport::default(), heard_ns: 0 });
+            self.streams.push(Stream {
+                id,
+                next_number: 0,
+                taken: 0,
+                broken_off: false,
+                report: StreamReport::default(),
+                heard_ns: 0,
+            });
             self.streams.len() - 1
         });
         let stream = &mut self.streams[index];
-        let age = |report: &StreamReport| (report.ended, report.captured, report.acknowledged);
-        if age(&report) >= age(&stream.report) {
+        // An agent that is back with an old copy of its disk ends its stream with lower counts than it once sent.
+        let ended = stream.report.ended || report.ended;
+        if (report.captured, report.acknowledged) >= (stream.report.captured, stream.report.acknowledged) {
             stream.report = report;
         }
+        stream.report.ended = ended;
+        stream.broken_off |= stream.report.acknowledged > stream.taken;
         stream.heard_ns = now_ns;
         stream
     }

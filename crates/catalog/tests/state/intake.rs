@@ -41,6 +41,16 @@ fn spans_acknowledged_before_a_restore_are_counted_as_lost() {
 }
 
 #[test]
+fn an_agent_with_an_old_disk_does_not_lower_the_counts() {
+    let mut rig = Rig::with_nodes(1);
+    rig.ingest(arrival("h", 1, 0..5));
+    let mut from_old_disk = arrival("h", 1, 1..2);
+    from_old_disk.report.ended = true;
+    assert_eq!(rig.ingest(from_old_disk), 5);
+    assert!(rig.state.ledger().adds_up());
+}
+
+#[test]
 fn the_horizon_waits_for_a_fleet_with_a_backlog_but_not_for_one_straggler_or_the_dead() {
     let horizon_lag_s = |behind: usize, then_silent_ms| {
         let mut rig = Rig::with_nodes(1);
