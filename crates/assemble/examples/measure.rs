@@ -1,0 +1,76 @@
+//! Measures the assembler alone, on a simulated fleet with true links inside hosts, over several members.
+
+#[path = "../tests/assemble/cluster.rs"]
+#[expect(dead_code, reason = "the tests use the rest")]
+mod cluster;
+#[path = "../tests/assemble/oracle.rs"]
+#[expect(dead_code, reason = "the tests use the rest")]
+mod oracle;
+
+use std::collections::BTreeMap;
+
+use clap::Parser;
+use reqpath_records::SECOND_NS;
+use reqpath_sim::Options;
+
+use crate::cluster::Cluster;
+use crate::oracle::Fleet;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Times to a final trace leave out the start, when no route is known and every trace waits out its deadline.
+const WARM_UP_NS: i64 = 10 * SECOND_NS;
+
+#[derive(Parser)]
+struct Args {
+    workload: String,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[arg(long, default_value_t = 30.0)]
+    seconds: f64,
+    #[arg(long, default_value_t = 1.0)]
+    scale: f64,
+    #[arg(long)]
+    prompt_agents: bool,
+    #[arg(long, default_value_t = 0.0)]
+    unmonitored: f64,
+    #[arg(long, default_value_t = 0)]
+    dead_agents: usize,
+    #[arg(long, default_value_t = 5)]
+    members: usize,
+    #[arg(long, default_value_t = 1)]
+    shards: usize,
+}
+
+fn main() {
+    let Args { workload, seed, seconds, scale, prompt_agents, unmonitored, dead_agents, members, shards } = Args::parse();
+    let options = Options { seconds: Some(seconds), scale, prompt_agents, unmonitored, dead_agents, ..Options::seeded(seed) };
+    let mut fleet = Fleet::simulate(&workload, &options);
+    let mut cluster = Cluster::new(&vec![shards; members], seed);
+    cluster.enter_view(std::mem::take(&mut fleet.inputs));
+    cluster.finish();
+
+    let report = fleet.score(&cluster.sealed);
+    for name in ["joined links", "whole traces", "first failure: call", "first failure: service"] {
+        let share = report.share(name);
+        println!("{name}: {} of {} ({:.4}%)", share.hits, share.of, share.percent());
+    }
+    println!("faults: {:?}", report.faults);
+
+    let whole = fleet.whole(&cluster.sealed);
+    let mut reasons = BTreeMap::<_, usize>::new();
+    whole.iter().flat_map(|(_, trace)| &trace.reasons).for_each(|reason| *reasons.entry(reason.code).or_default() += 1);
+    let complete = whole.iter().filter(|(_, trace)| trace.is_complete()).count();
+    println!("lost no record: {}, complete in time: {complete}, reasons: {reasons:?}", whole.len());
+
+    let warm = whole.iter().filter(|(truth, _)| truth.root_end_ns > options.start_ns + WARM_UP_NS);
+    let mut waits_ns: Vec<i64> = warm.filter_map(|(truth, trace)| Some(trace.sealed_ns? - truth.root_end_ns)).collect();
+    waits_ns.sort_unstable();
+    if let Some(last) = waits_ns.len().checked_sub(1) {
+        let [p50, p99, max] = [last / 2, last * 99 / 100, last].map(|rank| waits_ns[rank] as f64 / 1e9);
+        println!("seconds to final: p50 {p50:.2}, p99 {p99:.2}, max {max:.2}");
+    }
+    let (cpu_ns, bytes) = (cluster.cpu.as_nanos() as usize / report.spans, cluster.message_bytes / report.spans);
+    println!("{} spans, each {cpu_ns} ns of CPU and {bytes} bytes of messages", report.spans);
+}
