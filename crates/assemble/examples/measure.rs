@@ -44,8 +44,10 @@ struct Args {
 }
 
 fn main() {
-    let Args { workload, seed, seconds, scale, prompt_agents, unmonitored, dead_agents, members, shards } = Args::parse();
-    let options = Options { seconds: Some(seconds), scale, prompt_agents, unmonitored, dead_agents, ..Options::seeded(seed) };
+    let Args { workload, seed, seconds, scale, prompt_agents, unmonitored, dead_agents, members, shards } =
+        Args::parse();
+    let options =
+        Options { seconds: Some(seconds), scale, prompt_agents, unmonitored, dead_agents, ..Options::seeded(seed) };
     let mut fleet = Fleet::simulate(&workload, &options);
     let mut cluster = Cluster::new(&vec![shards; members], seed);
     cluster.enter_view(std::mem::take(&mut fleet.inputs));
@@ -58,18 +60,26 @@ fn main() {
     }
     println!("faults: {:?}", report.faults);
 
-    let whole = fleet.whole(&cluster.sealed);
-    let mut reasons = BTreeMap::<_, usize>::new();
-    whole.iter().flat_map(|(_, trace)| &trace.reasons).for_each(|reason| *reasons.entry(reason.code).or_default() += 1);
-    let complete = whole.iter().filter(|(_, trace)| trace.is_complete()).count();
-    println!("lost no record: {}, complete in time: {complete}, reasons: {reasons:?}", whole.len());
-
-    let warm = whole.iter().filter(|(truth, _)| truth.root_end_ns > options.start_ns + WARM_UP_NS);
-    let mut waits_ns: Vec<i64> = warm.filter_map(|(truth, trace)| Some(trace.sealed_ns? - truth.root_end_ns)).collect();
-    waits_ns.sort_unstable();
-    if let Some(last) = waits_ns.len().checked_sub(1) {
-        let [p50, p99, max] = [last / 2, last * 99 / 100, last].map(|rank| waits_ns[rank] as f64 / 1e9);
-        println!("seconds to final: p50 {p50:.2}, p99 {p99:.2}, max {max:.2}");
+    let rooted = fleet.by_root(&cluster.sealed);
+    for (name, lost_records) in [("all records shipped", false), ("some records lost or unmonitored", true)] {
+        let group: Vec<_> = rooted.iter().filter(|(truth, _)| truth.lost_records == lost_records).collect();
+        let mut reasons = BTreeMap::<_, usize>::new();
+        let mut waits_ns = [Vec::new(), Vec::new()];
+        for (truth, trace) in &group {
+            trace.reasons.iter().for_each(|reason| *reasons.entry(reason.code).or_default() += 1);
+            if truth.root_end_ns > options.start_ns + WARM_UP_NS {
+                waits_ns[usize::from(trace.is_complete())].extend(trace.sealed_ns.map(|ns| ns - truth.root_end_ns));
+            }
+        }
+        let complete = group.iter().filter(|(_, trace)| trace.is_complete()).count();
+        println!("{name}: {complete} of {} complete in time, reasons {reasons:?}", group.len());
+        for (state, mut waits_ns) in ["incomplete", "complete"].into_iter().zip(waits_ns) {
+            waits_ns.sort_unstable();
+            if let Some(last) = waits_ns.len().checked_sub(1) {
+                let [p50, p99, max] = [last / 2, last * 99 / 100, last].map(|rank| waits_ns[rank] as f64 / 1e9);
+                println!("  {state}, seconds to final: p50 {p50:.2}, p99 {p99:.2}, max {max:.2}");
+            }
+        }
     }
     let (cpu_ns, bytes) = (cluster.cpu.as_nanos() as usize / report.spans, cluster.message_bytes / report.spans);
     println!("{} spans, each {cpu_ns} ns of CPU and {bytes} bytes of messages", report.spans);

@@ -125,7 +125,8 @@ impl Assembler {
         self.shards.iter_mut().for_each(|shard| self.fleet.learn(&mut shard.joiner.lessons));
         self.fleet.clocks.solve(now_ns);
         self.fleet.tidy();
-        let sealed = self.shards.iter_mut().flat_map(|shard| shard.sealed.drain(..)).collect();
+        let sealed: Vec<Trace> = self.shards.iter_mut().flat_map(|shard| shard.sealed.drain(..)).collect();
+        self.fleet.learn_habits(&sealed);
         Step { outgoing: self.messages(&progress, horizon_moved), sealed }
     }
 

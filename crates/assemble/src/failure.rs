@@ -80,7 +80,17 @@ fn fatal_call(spans: &[PlacedSpan], calls: Vec<usize>) -> Option<usize> {
             |call: usize| calls.iter().any(|&other| is_retry(span(call), span(other)) && !span(other).failed());
         failed().rfind(|&call| !is_mild(span(call))).filter(|&call| !is_made_good(call))
     })?;
-    Some(failed().rfold(last_attempt, |attempt, call| if is_retry(span(call), span(attempt)) { call } else { attempt }))
+    let mut attempt = last_attempt;
+    for &call in calls.iter().rev() {
+        if is_retry(span(call), span(attempt)) {
+            // A success in between belongs to an earlier round of a loop, as do the failures before it.
+            if !span(call).failed() {
+                break;
+            }
+            attempt = call;
+        }
+    }
+    Some(attempt)
 }
 
 fn is_retry(earlier: &Span, later: &Span) -> bool {

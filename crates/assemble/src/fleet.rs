@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::net::IpAddr;
 
-use reqpath_records::{HostProgress, MILLISECOND_NS, Name, SECOND_NS, Span};
+use reqpath_records::{HostProgress, MILLISECOND_NS, Name, SECOND_NS, Span, Trace};
 use rustc_hash::FxHashMap;
 
 use crate::addresses::Addresses;
+use crate::habits::Habits;
 use crate::reasons::Gap;
 use crate::routes::{RouteLesson, Routes};
 use crate::{ClockSample, Clocks, WAIT_NS};
@@ -16,6 +17,8 @@ use crate::{ClockSample, Clocks, WAIT_NS};
 pub(crate) const MARGIN_NS: i64 = 250 * MILLISECOND_NS;
 const FORGET_AFTER_NS: i64 = 3600 * SECOND_NS;
 const TIDY_EVERY_NS: i64 = 30 * SECOND_NS;
+/// In each step.
+const SAMPLED_TRACES: usize = 4;
 const LOSSY_PERIODS_MAX: usize = 64;
 
 pub(crate) struct Fleet {
@@ -24,6 +27,7 @@ pub(crate) struct Fleet {
     pub horizon_ns: i64,
     pub clocks: Clocks,
     pub routes: Routes,
+    habits: Habits,
     addresses: Addresses,
     hosts: FxHashMap<Name, Host>,
     /// On each host's clock, oldest first.
@@ -48,9 +52,19 @@ pub(crate) struct Lessons {
 
 impl Fleet {
     pub fn new() -> Self {
-        let (clocks, routes, addresses, hosts, lossy_periods) = Default::default();
+        let (clocks, routes, habits, addresses, hosts, lossy_periods) = Default::default();
         let never = i64::MIN;
-        Fleet { now_ns: never, horizon_ns: never, clocks, routes, addresses, hosts, lossy_periods, tidy_ns: never }
+        Fleet {
+            now_ns: never,
+            horizon_ns: never,
+            clocks,
+            routes,
+            habits,
+            addresses,
+            hosts,
+            lossy_periods,
+            tidy_ns: never,
+        }
     }
 
     /// Progress speaks of fragments, which a new view drops.
@@ -107,6 +121,11 @@ impl Fleet {
         lessons.routes.drain(..).for_each(|lesson| self.routes.learn(lesson, self.horizon_ns));
     }
 
+    pub fn learn_habits(&mut self, sealed: &[Trace]) {
+        let sample = sealed.iter().step_by(sealed.len() / SAMPLED_TRACES + 1);
+        sample.filter(|trace| trace.is_complete()).for_each(|trace| self.habits.learn(trace));
+    }
+
     pub fn tidy(&mut self) {
         if self.horizon_ns < self.tidy_ns {
             return;
@@ -161,9 +180,10 @@ impl Fleet {
         if self.hosts.get(&name).is_some_and(heard_lately) { Gap::AgentLate(name) } else { Gap::AgentSilent(name) }
     }
 
-    /// Whether the span's agent knows that it lost something while the span was open.
-    pub fn was_lossy_during(&self, span: &Span) -> bool {
-        let overlaps = |&(from_ns, until_ns): &(i64, i64)| from_ns <= span.last_ns() && span.start_ns <= until_ns;
-        self.lossy_periods.get(&span.instance.host()).is_some_and(|periods| periods.iter().any(overlaps))
+    /// Whether the request's agent lost something while it was open, which may have been one of its calls.
+    pub fn may_have_lost_call(&self, request: &Span, calls: usize) -> bool {
+        let overlaps = |&(from_ns, until_ns): &(i64, i64)| from_ns <= request.last_ns() && request.start_ns <= until_ns;
+        self.lossy_periods.get(&request.instance.host()).is_some_and(|periods| periods.iter().any(overlaps))
+            && self.habits.may_lack_calls(request, calls)
     }
 }

@@ -14,6 +14,7 @@ mod clocks;
 mod failure;
 mod fleet;
 mod gather;
+mod habits;
 mod join;
 mod mail;
 mod pairing;

@@ -78,7 +78,7 @@ impl Layout<'_> {
             self.moves.push((self.spans.len(), moved_ns));
         }
         self.reasons.append(&mut piece.gaps);
-        if self.fleet.was_lossy_during(head) {
+        if self.fleet.may_have_lost_call(head, piece.nodes.len() - 1) {
             self.reasons.push(Gap::AgentDropped(head.instance.host()).into());
         }
         let times = placement.times(head).expect("a placement is chosen to hold its head");

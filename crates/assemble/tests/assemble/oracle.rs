@@ -61,11 +61,10 @@ impl Fleet {
         scorer.finish(0.0)
     }
 
-    /// Each true trace that lost no record, with the sealed trace that holds its root.
-    pub fn whole<'a>(&'a self, traces: &'a [Trace]) -> Vec<(&'a TrueTrace, &'a Trace)> {
+    /// Each true trace whose root was shipped, with the sealed trace that holds that root.
+    pub fn by_root<'a>(&'a self, traces: &'a [Trace]) -> Vec<(&'a TrueTrace, &'a Trace)> {
         let by_root: FxHashMap<_, _> = traces.iter().map(|trace| (trace.root().span.id, trace)).collect();
-        let whole = self.truth.iter().filter(|truth| !truth.lost_records);
-        whole.filter_map(|truth| Some((truth, by_root[&truth.root()?.record.span.id]))).collect()
+        self.truth.iter().filter_map(|truth| Some((truth, by_root[&truth.root()?.record.span.id]))).collect()
     }
 }
 
