@@ -49,9 +49,20 @@ fn main() {
     let options =
         Options { seconds: Some(seconds), scale, prompt_agents, unmonitored, dead_agents, ..Options::seeded(seed) };
     let mut fleet = Fleet::simulate(&workload, &options);
-    let mut cluster = Cluster::new(&vec![shards; members], seed);
-    cluster.enter_view(std::mem::take(&mut fleet.inputs));
-    cluster.finish();
+    // The first run only leaves the allocator with touched pages, as a node that has run for a while has them.
+    // Each has a thread of its own, so that a profile can tell them from each other and from the simulation.
+    let [_, Some(cluster)] = ["rehearsal", "measured"].map(|name| {
+        let inputs = if name == "measured" { std::mem::take(&mut fleet.inputs) } else { fleet.inputs.clone() };
+        let run = move || {
+            let mut cluster = Cluster::new(&vec![shards; members], seed);
+            cluster.enter_view(inputs);
+            cluster.finish();
+            (name == "measured").then_some(cluster)
+        };
+        std::thread::Builder::new().name(name.into()).spawn(run).unwrap().join().unwrap()
+    }) else {
+        unreachable!()
+    };
 
     let report = fleet.score(&cluster.sealed);
     for name in ["joined links", "whole traces", "first failure: call", "first failure: service"] {

@@ -3,7 +3,7 @@
 //! The safe answer is to wait out the deadline. A span is let go sooner only when it is known who could hold the other
 //! side, and all of them have reported past it.
 
-use reqpath_records::{Kind, Name, SECOND_NS, Span};
+use reqpath_records::{Kind, MILLISECOND_NS, Name, SECOND_NS, Span};
 
 use crate::fleet::{Fleet, MARGIN_NS};
 use crate::reasons::Gap;
@@ -12,6 +12,8 @@ use crate::routes::{Outcome, Route, RouteKey, RouteLesson};
 /// A monitored host's agent should see all its traffic. Only after this long without one join is a peer there taken
 /// for a process that the agent does not cover.
 const PATIENCE_NS: i64 = 30 * SECOND_NS;
+/// What is known of routes and hosts changes, so no wait is much longer than this.
+pub(crate) const RECHECK_NS: i64 = 500 * MILLISECOND_NS;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Absence {
@@ -39,11 +41,12 @@ impl<'a> LoneSpan<'a> {
 
     pub fn judge(&self, past_deadline: bool) -> Absence {
         if !past_deadline && !self.knows_who_could_answer() {
-            return Absence::Wait(i64::MAX);
+            let is_learning = self.route.is_none_or(|route| !route.is_mature());
+            return Absence::Wait(if is_learning { RECHECK_NS } else { 4 * RECHECK_NS });
         }
         match self.furthest_behind() {
             Some((_, host)) if past_deadline => Absence::Gap(self.fleet.blame(host)),
-            Some((behind_ns, _)) => Absence::Wait(behind_ns),
+            Some((behind_ns, _)) => Absence::Wait(behind_ns.min(6 * RECHECK_NS)),
             None if !self.should_have_been_seen() => Absence::Unobserved,
             None if self.went_unanswered() => Absence::Elsewhere,
             None if self.span.kind == Kind::Client => Absence::Gap(Gap::CalleeMissing(self.owner)),

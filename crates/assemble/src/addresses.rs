@@ -40,6 +40,10 @@ impl Addresses {
         }
     }
 
+    pub fn is_known(&self, endpoint: Endpoint) -> bool {
+        self.tenures.contains_key(&endpoint.octets)
+    }
+
     /// The host that had the address all through a period. An address that several had belongs to none of them.
     pub fn owner(&self, endpoint: Endpoint, from_ns: i64, until_ns: i64) -> Option<Name> {
         let tenures = self.tenures.get(&endpoint.octets)?.iter();

@@ -87,7 +87,7 @@ impl Assembler {
         }
         let work = linked.iter().map(|linked| 2 * linked.fragments.len() + linked.unfinished.len()).sum();
         for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, linked)| {
-            linked.iter().for_each(|linked| shard.gatherer.accept(linked, &mut shard.post));
+            linked.iter().for_each(|linked| shard.gatherer.accept(linked, &self.fleet.clocks, &mut shard.post));
         });
     }
 
@@ -198,12 +198,10 @@ impl Shard {
 
     fn pass(&mut self, fleet: &Fleet, tag: u16) {
         let Shard { joiner, gatherer, post, received, inbox, sealed } = self;
-        let stubs = inbox.iter().chain(received.iter()).flat_map(|mail| &mail.stubs);
+        let stubs = inbox.iter().chain(received.iter()).map(|mail| &mail.stubs[..]);
         Joining { joiner, fleet, post }.take_all(stubs);
         for mail in inbox.iter_mut().chain(received.iter_mut()) {
-            mail.verdicts.iter().for_each(|verdict| gatherer.take_verdict(verdict, post));
-            mail.claims.iter().for_each(|&claim| gatherer.take_claim(claim, post));
-            mail.deliveries.drain(..).for_each(|delivery| gatherer.take_delivery(delivery));
+            gatherer.take_mail(mail, post);
             mail.clear();
         }
         received.clear();

@@ -19,7 +19,8 @@ impl ClockSample {
         let at_most_ns = server.start_ns.checked_sub(client.start_ns)?;
         let at_least_ns = server.end_ns?.checked_sub(client.end_ns?)?;
         let uncertainty_ns = at_most_ns.checked_sub(at_least_ns)? / 2;
-        let is_sound = hosts[0] != hosts[1] && client.error == Some(false) && server.end_ns >= Some(server.start_ns);
+        let was_answered = client.error == Some(false) || client.opaque && !client.failed();
+        let is_sound = hosts[0] != hosts[1] && was_answered && server.end_ns >= Some(server.start_ns);
         (is_sound && uncertainty_ns >= 0).then(|| ClockSample {
             hosts,
             offset_ns: at_least_ns + uncertainty_ns,

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::IpAddr;
 
-use reqpath_records::{HostProgress, MILLISECOND_NS, Name, SECOND_NS, Span, Trace};
+use reqpath_records::{Endpoint, HostProgress, MILLISECOND_NS, Name, SECOND_NS, Span, Trace};
 use rustc_hash::FxHashMap;
 
 use crate::addresses::Addresses;
@@ -139,6 +139,10 @@ impl Fleet {
         }
         self.addresses.forget_before(stale_ns);
         self.routes.tidy(self.horizon_ns);
+    }
+
+    pub fn is_monitored(&self, endpoint: Endpoint) -> bool {
+        self.addresses.is_known(endpoint)
     }
 
     /// The monitored host that had the address of a span's peer while the span was open.

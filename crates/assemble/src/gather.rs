@@ -1,11 +1,13 @@
 //! Holds fragments at their home, and moves each to the root of its tree.
 
-use reqpath_records::{Call, Cause, Fragment, Kind, Linked, REQUEST_NS_MAX, SECOND_NS, Span};
+use reqpath_records::{Call, Cause, Fragment, HostProgress, Kind, Linked, REQUEST_NS_MAX, SECOND_NS, Span};
 use slotmap::{DefaultKey, SlotMap};
 
-use crate::mail::{Beyond, Claim, Delivery, Home, Node, Piece, Spot, Stub, Verdict};
+use crate::Clocks;
+use crate::mail::{Beyond, Claim, Delivery, Home, Mail, Node, Piece, Spot, Stub, Verdict};
 use crate::post::Post;
 use crate::reasons::Gap;
+use crate::warm::{CHUNK, touch, warm};
 
 /// No ancestor stays open this long, so a fragment that is still unclaimed is part of a cycle.
 const UNCLAIMED_NS_MAX: i64 = REQUEST_NS_MAX + 60 * SECOND_NS;
@@ -38,29 +40,55 @@ enum Role {
 struct Gathering {
     cause: Option<Cause>,
     pieces: Vec<Piece>,
-    /// Claims less deliveries. A callee can overtake its caller, so zero is needed but not enough.
-    awaited: i64,
+    /// The fingerprints of the homes claimed, less those delivered. A count would not do, since a callee can overtake
+    /// its caller and make up for it.
+    awaited: u64,
 }
 
 /// All the fragments of one trace.
 pub(crate) struct Tree {
     pub root: Piece,
     pub cause: Option<Cause>,
-    /// In order of their homes.
     pub pieces: Vec<Piece>,
 }
 
-pub(crate) fn position(pieces: &[Piece], home: Home) -> Option<usize> {
-    pieces.binary_search_by_key(&home, |piece| piece.home).ok()
-}
-
 impl Gatherer {
-    pub fn accept(&mut self, linked: &Linked, post: &mut Post) {
-        linked.fragments.iter().for_each(|fragment| self.hold(fragment, post));
-        linked.unfinished.iter().for_each(|span| post.stub(stub(span, None, span.start_ns)));
+    pub fn accept(&mut self, linked: &Linked, clocks: &Clocks, post: &mut Post) {
+        let HostProgress { host, watermark_ns, anchor, .. } = linked.progress;
+        let offset_ns = anchor.map_or_else(|| clocks.offset_ns(host, watermark_ns), |anchor| anchor.offset_ns);
+        for fragments in linked.fragments.chunks(CHUNK) {
+            warm(fragments, |fragment| match fragment {
+                Fragment::Request { calls, .. } => Some(touch(&calls.first()?.span)),
+                _ => None,
+            });
+            fragments.iter().for_each(|fragment| self.hold(fragment, offset_ns, post));
+        }
+        linked.unfinished.iter().for_each(|span| post.stub(stub(span, None, 0)));
     }
 
-    fn hold(&mut self, fragment: &Fragment, post: &mut Post) {
+    pub fn take_mail(&mut self, mail: &mut Mail, post: &mut Post) {
+        for verdicts in mail.verdicts.chunks(CHUNK) {
+            warm(verdicts, |Verdict { to, .. }| {
+                let node = self.held.get(to.home.key)?.piece.nodes.get(to.index as usize)?;
+                Some(node.span.kind as u64 ^ u64::from(node.beyond == Beyond::Nothing))
+            });
+            verdicts.iter().for_each(|verdict| self.take_verdict(verdict, post));
+        }
+        for claims in mail.claims.chunks(CHUNK) {
+            warm(claims, |claim| Some(self.held.get(claim.fragment.key)?.piece.touch()));
+            claims.iter().for_each(|&claim| self.take_claim(claim, post));
+        }
+        let mut deliveries = mail.deliveries.drain(..);
+        while deliveries.len() > 0 {
+            warm(deliveries.as_slice().iter().take(CHUNK), |delivery| match &self.held.get(delivery.root.key)?.role {
+                Role::Root(gathering) => Some(gathering.awaited ^ delivery.piece.touch()),
+                _ => None,
+            });
+            deliveries.by_ref().take(CHUNK).for_each(|delivery| self.take_delivery(delivery));
+        }
+    }
+
+    fn hold(&mut self, fragment: &Fragment, offset_ns: i64, post: &mut Post) {
         let head = fragment.head();
         let bare = |span: &Span| Node { span: *span, inference: None, beyond: Beyond::Nothing };
         let inferred = |call: &Call| Node { inference: Some(call.inference.clone()), ..bare(&call.span) };
@@ -83,13 +111,13 @@ impl Gatherer {
         self.held.insert_with_key(|key| {
             let home = post.home(key);
             for (index, node) in (0..).zip(&nodes) {
-                post.stub(stub(&node.span, Some(Spot { home, index }), head.last_ns()));
+                post.stub(stub(&node.span, Some(Spot { home, index }), head.last_ns().saturating_sub(offset_ns)));
             }
             Held { piece: Piece { home, nodes, gaps: gap.map(Into::into).into_iter().collect() }, unanswered, role }
         });
     }
 
-    pub fn take_verdict(&mut self, verdict: &Verdict, post: &mut Post) {
+    fn take_verdict(&mut self, verdict: &Verdict, post: &mut Post) {
         let Spot { home: Home { key, .. }, index } = verdict.to;
         let Some(held) = self.held.get_mut(key) else { return };
         let Some(node) = held.piece.nodes.get_mut(index as usize) else { return };
@@ -105,7 +133,7 @@ impl Gatherer {
         self.advance(key, post);
     }
 
-    pub fn take_claim(&mut self, Claim { fragment, root }: Claim, post: &mut Post) {
+    fn take_claim(&mut self, Claim { fragment, root }: Claim, post: &mut Post) {
         match self.held.get_mut(fragment.key) {
             Some(Held { role: role @ Role::Unclaimed(_), .. }) => {
                 *role = Role::Claimed(root);
@@ -118,13 +146,14 @@ impl Gatherer {
         }
     }
 
-    pub fn take_delivery(&mut self, Delivery { root, piece }: Delivery) {
+    fn take_delivery(&mut self, Delivery { root, piece }: Delivery) {
         let Some(Held { role: Role::Root(gathering), .. }) = self.held.get_mut(root.key) else { return };
         self.spans += piece.nodes.len();
-        gathering.awaited += piece.callees().count() as i64 - 1;
+        let awaited = gathering.awaited.wrapping_sub(piece.home.fingerprint());
+        gathering.awaited = piece.callees().map(Home::fingerprint).fold(awaited, u64::wrapping_add);
         gathering.pieces.push(piece);
         if gathering.awaited == 0 {
-            self.finish_if_whole(root.key);
+            self.finish(root.key);
         }
     }
 
@@ -144,25 +173,19 @@ impl Gatherer {
             }
             Role::Root(gathering) => {
                 for fragment in held.piece.callees() {
-                    gathering.awaited += 1;
+                    gathering.awaited = gathering.awaited.wrapping_add(fragment.fingerprint());
                     post.claim(Claim { fragment, root: held.piece.home });
                 }
                 if gathering.awaited == 0 {
-                    self.finish_if_whole(key);
+                    self.finish(key);
                 }
             }
         }
     }
 
-    fn finish_if_whole(&mut self, key: DefaultKey) {
-        let Held { piece: root, role: Role::Root(gathering), .. } = &mut self.held[key] else { return };
-        let pieces = &mut gathering.pieces;
-        pieces.sort_unstable_by_key(|piece| piece.home);
-        if !root.callees().chain(pieces.iter().flat_map(Piece::callees)).all(|home| position(pieces, home).is_some()) {
-            return;
-        }
-        let (cause, pieces) = (gathering.cause, std::mem::take(pieces));
-        let root = self.held.remove(key).expect("it was just seen").piece;
+    fn finish(&mut self, key: DefaultKey) {
+        let Some(Held { piece: root, role: Role::Root(gathering), .. }) = self.held.remove(key) else { return };
+        let Gathering { cause, pieces, .. } = *gathering;
         self.spans -= root.nodes.len() + pieces.iter().map(|piece| piece.nodes.len()).sum::<usize>();
         self.gathered.push(Tree { root, cause, pieces });
     }

@@ -8,12 +8,13 @@ use slotmap::DefaultKey;
 
 use self::search::{Search, search};
 use self::table::Table;
-use crate::absence::{Absence, LoneSpan};
+use crate::absence::{Absence, LoneSpan, RECHECK_NS};
 use crate::fleet::{Fleet, Lessons};
 use crate::mail::{Beyond, SeqHash, Stub, Verdict};
 use crate::pairing::{Pair, route_lesson};
 use crate::post::Post;
 use crate::reasons::Gap;
+use crate::warm::{CHUNK, warm};
 use crate::{ClockSample, WAIT_NS};
 
 /// Chance puts two or three stubs on one number. Many more mean that the numbers are not real, and would make the
@@ -23,7 +24,7 @@ const STUBS_PER_SEQ_MAX: usize = 64;
 const STUBS_KEPT_MAX: usize = 1 << 20;
 /// How long an answered stub stays for a partner that is known to be missing.
 const GAP_KEPT_NS: i64 = 120 * SECOND_NS;
-const RECHECK_NS: i64 = 500 * MILLISECOND_NS;
+const FIRST_CHECK_NS: i64 = 400 * MILLISECOND_NS;
 /// About this many of a shard's stubs in each step teach the clocks and routes.
 const SAMPLED_STUBS: usize = 64;
 
@@ -65,12 +66,19 @@ impl Joiner {
 
 impl Joining<'_> {
     /// The hosts' progress already counts these stubs, so none is judged to be alone until all are in.
-    pub fn take_all<'a>(&mut self, stubs: impl Iterator<Item = &'a Stub>) {
-        let mut to_examine: Vec<DefaultKey> = stubs.filter_map(|stub| self.take(stub)).collect();
+    pub fn take_all<'a>(&mut self, stubs: impl Iterator<Item = &'a [Stub]>) {
+        let mut to_examine = Vec::new();
+        for stubs in stubs.flat_map(|stubs| stubs.chunks(CHUNK)) {
+            warm(stubs, |stub| Some(self.joiner.table.with_seq(stub.span.seq).next()?.1.touch()));
+            to_examine.extend(stubs.iter().filter_map(|stub| self.take(stub)));
+        }
         to_examine.extend(self.joiner.table.take_due(self.fleet.horizon_ns));
-        for key in to_examine {
-            if self.joiner.table.contains(key) {
-                self.examine(key);
+        for keys in to_examine.chunks(CHUNK) {
+            warm(keys, |&key| Some(self.joiner.table.get(key)?.touch()));
+            for &key in keys {
+                if self.joiner.table.get(key).is_some() {
+                    self.examine(key);
+                }
             }
         }
     }
@@ -97,6 +105,11 @@ impl Joining<'_> {
                 self.settle(Side { stub, answered: false }, only)
             }
             _ if sharing >= STUBS_PER_SEQ_MAX => self.send(stub, Beyond::Nothing, Some(Gap::AmbiguousJoin), None),
+            // Most such stubs are met within moments, so judging them now would be wasted.
+            None if stub.spot.is_some() && self.fleet.is_monitored(stub.span.peer) => {
+                let key = self.joiner.table.insert(stub, self.deadline_ns(stub));
+                self.wait(key, FIRST_CHECK_NS);
+            }
             _ => return Some(self.joiner.table.insert(stub, self.deadline_ns(stub))),
         }
         None
@@ -112,13 +125,13 @@ impl Joining<'_> {
     }
 
     fn deadline_ns(&self, stub: &Stub) -> i64 {
-        let Fleet { now_ns, horizon_ns, clocks, .. } = self.fleet;
+        let Fleet { now_ns, horizon_ns, .. } = self.fleet;
         if stub.spot.is_none() {
             return now_ns.saturating_add(REQUEST_NS_MAX + WAIT_NS);
         }
         // A span ends before it arrives, whatever its clock says. One that arrives past its deadline gets a new one,
         // so that what was held up together is still assembled together.
-        let ended_ns = clocks.correct(stub.span.instance.host(), stub.fragment_end_ns).min(*now_ns);
+        let ended_ns = stub.fragment_end_ns.min(*now_ns);
         let deadline_ns = ended_ns.saturating_add(WAIT_NS);
         if deadline_ns > *horizon_ns { deadline_ns } else { now_ns.saturating_add(WAIT_NS) }
     }
@@ -249,8 +262,7 @@ impl Joining<'_> {
 
     fn wait(&mut self, key: DefaultKey, wait_ns: i64) {
         let (horizon_ns, deadline_ns) = (self.fleet.horizon_ns, self.joiner.table[key].deadline_ns);
-        // Never long, since what is known of routes and hosts changes meanwhile.
-        let again_ns = horizon_ns.saturating_add(wait_ns.min(2 * RECHECK_NS));
+        let again_ns = horizon_ns.saturating_add(wait_ns);
         self.joiner.table.wake_at(key, if deadline_ns > horizon_ns { again_ns.min(deadline_ns) } else { again_ns });
     }
 

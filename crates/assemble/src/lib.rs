@@ -23,6 +23,7 @@ mod post;
 mod reasons;
 mod routes;
 mod seal;
+mod warm;
 mod wire;
 
 use reqpath_records::MILLISECOND_NS;

@@ -1,7 +1,10 @@
 //! What shards send to each other.
 
 use reqpath_records::{Cause, Inference, Reason, Span};
-use slotmap::DefaultKey;
+use slotmap::{DefaultKey, Key};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::warm::{CHUNK, touch};
 
 /// Where a fragment is held.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -9,6 +12,14 @@ pub(crate) struct Home {
     pub key: DefaultKey,
     pub member: u16,
     pub shard: u16,
+}
+
+impl Home {
+    /// Sums of these tell sets of homes apart, but for one chance in 2^64.
+    pub fn fingerprint(self) -> u64 {
+        let place = u64::from(self.member) << 16 | u64::from(self.shard);
+        xxh3_64([self.key.data().as_ffi(), place].map(u64::to_le_bytes).as_flattened())
+    }
 }
 
 /// One span of a held fragment.
@@ -24,7 +35,7 @@ pub(crate) struct Stub {
     pub span: Span,
     /// `None` for a span that is in no fragment yet. It will send a second stub, and needs no verdict until then.
     pub spot: Option<Spot>,
-    /// When its fragment ended, on the host's clock.
+    /// When its fragment ended, roughly, in cluster time.
     pub fragment_end_ns: i64,
 }
 
@@ -71,6 +82,14 @@ pub(crate) struct Node {
 }
 
 impl Piece {
+    /// Reads each of its cache lines, for [`warm`](crate::warm::warm).
+    pub fn touch(&self) -> u64 {
+        let touch_node = |node: &Node| {
+            touch(&node.span) ^ u64::from(node.inference.is_some()) ^ u64::from(node.beyond == Beyond::Nothing)
+        };
+        self.nodes.iter().take(CHUNK).map(touch_node).fold(0, u64::wrapping_add)
+    }
+
     pub fn callees(&self) -> impl Iterator<Item = Home> {
         self.nodes.iter().filter_map(|node| match node.beyond {
             Beyond::Callee(home) => Some(home),

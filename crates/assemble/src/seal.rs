@@ -4,10 +4,11 @@ use reqpath_records::{Cause, Kind, MILLISECOND_NS, PlacedSpan, Reason, Trace, Tr
 
 use crate::failure::first_failure;
 use crate::fleet::Fleet;
-use crate::gather::{Tree, position};
+use crate::gather::Tree;
 use crate::mail::{Beyond, Node, Piece};
 use crate::placement::Placement;
 use crate::reasons::Gap;
+use crate::warm::warm;
 
 /// Having to move a fragment this far means that some clock is not where it was thought to be.
 const SUSPICIOUS_MOVE_NS: i64 = 20 * MILLISECOND_NS;
@@ -15,6 +16,8 @@ const SUSPICIOUS_MOVE_NS: i64 = 20 * MILLISECOND_NS;
 /// Gives more than one trace only if a part turns out not to fit in its parent.
 pub(crate) fn seal(tree: Tree, fleet: &Fleet, tag: u16, sealed: &mut Vec<Trace>) {
     let Tree { root, cause, mut pieces } = tree;
+    warm(pieces.iter().chain([&root]), |piece| Some(piece.touch()));
+    pieces.sort_unstable_by_key(|piece| piece.home);
     let mut capacity = root.nodes.len() + pieces.iter().map(|piece| piece.nodes.len()).sum::<usize>();
     let mut next = Some((root, cause));
     let mut split_off = Vec::new();
@@ -31,6 +34,7 @@ pub(crate) fn seal(tree: Tree, fleet: &Fleet, tag: u16, sealed: &mut Vec<Trace>)
 
 struct Layout<'a> {
     fleet: &'a Fleet,
+    /// In order of their homes.
     pieces: &'a mut [Piece],
     split_off: &'a mut Vec<(Piece, Option<Cause>)>,
     spans: Vec<PlacedSpan>,
@@ -104,7 +108,7 @@ impl Layout<'_> {
 
     fn descend(&mut self, beyond: Beyond, call: usize) {
         let Beyond::Callee(home) = beyond else { return };
-        let Some(at) = position(self.pieces, home) else { return };
+        let Ok(at) = self.pieces.binary_search_by_key(&home, |piece| piece.home) else { return };
         let taken = Piece { home, nodes: Vec::new(), gaps: Vec::new() };
         let piece = std::mem::replace(&mut self.pieces[at], taken);
         self.enter(piece, Some(call));

@@ -18,6 +18,9 @@ pub(super) enum Search {
 
 pub(super) fn search(table: &Table, key: DefaultKey, fleet: &Fleet) -> Search {
     let waiting = &table[key];
+    if !waiting.has_company {
+        return Search::Nobody;
+    }
     let span = &waiting.stub.span;
     let Some((best, evidence, is_unique)) = best_for(table, span, fleet) else { return Search::Nobody };
     if evidence.client_end_agrees {

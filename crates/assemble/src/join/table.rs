@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use slotmap::{DefaultKey, Key, SlotMap};
 
 use crate::mail::Stub;
+use crate::warm::touch;
 
 const TICK_NS: i64 = 50 * MILLISECOND_NS;
 
@@ -20,12 +21,19 @@ pub(super) struct Waiting {
     pub partner: Option<DefaultKey>,
     /// It has had its verdict, and stays so that a late partner can name it.
     pub answered: bool,
+    /// Some other stub has had its sequence number, so a search may find something.
+    pub has_company: bool,
     /// The next stub with the same sequence number, or the null key.
     next: DefaultKey,
     wake_tick: i64,
 }
 
 impl Waiting {
+    /// Reads each of its cache lines, for [`warm`](crate::warm::warm).
+    pub fn touch(&self) -> u64 {
+        touch(&self.stub.span) ^ self.deadline_ns as u64 ^ u64::from(self.is_open()) ^ u64::from(self.answered)
+    }
+
     pub fn is_open(&self) -> bool {
         self.stub.spot.is_none()
     }
@@ -46,8 +54,9 @@ impl Table {
     pub fn insert(&mut self, stub: &Stub, deadline_ns: i64) -> DefaultKey {
         let newest = self.newest_by_seq.entry(stub.span.seq).or_default();
         let (next, wake_tick) = (*newest, i64::MIN);
-        *newest =
-            self.stubs.insert(Waiting { stub: *stub, deadline_ns, partner: None, answered: false, next, wake_tick });
+        let has_company = self.stubs.get_mut(next).map(|older| older.has_company = true).is_some();
+        let (stub, partner, answered) = (*stub, None, false);
+        *newest = self.stubs.insert(Waiting { stub, deadline_ns, partner, answered, has_company, next, wake_tick });
         *newest
     }
 
@@ -98,8 +107,8 @@ impl Table {
         self.alarms.range(..=horizon_ns.div_euclid(TICK_NS)).map(|(_, keys)| keys.len()).sum()
     }
 
-    pub fn contains(&self, key: DefaultKey) -> bool {
-        self.stubs.contains_key(key)
+    pub fn get(&self, key: DefaultKey) -> Option<&Waiting> {
+        self.stubs.get(key)
     }
 }
 

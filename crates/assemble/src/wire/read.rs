@@ -49,7 +49,7 @@ impl Reader<'_> {
         match self.rest.try_get_u8()? {
             tag @ (letter::STUB | letter::OPEN_STUB) => {
                 let span = self.span()?;
-                let fragment_end_ns = self.time_since(span.start_ns)?;
+                let fragment_end_ns = self.rest.try_get_i64_le()?;
                 let spot = if tag == letter::STUB { Some(self.spot()?) } else { None };
                 mail[SeqHash::of(span.seq).shard(mail.len())].stubs.push(Stub { span, spot, fragment_end_ns });
             }

@@ -72,7 +72,7 @@ impl Writer<'_> {
     pub fn stub(&mut self, stub: &Stub) {
         self.out.put_u8(if stub.spot.is_some() { letter::STUB } else { letter::OPEN_STUB });
         self.span(&stub.span);
-        self.time_since(stub.fragment_end_ns, stub.span.start_ns);
+        self.out.put_i64_le(stub.fragment_end_ns);
         if let Some(spot) = stub.spot {
             self.spot(spot);
         }

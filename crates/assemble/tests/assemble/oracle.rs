@@ -13,6 +13,7 @@ use crate::cluster::Input;
 /// As in the real link stage.
 const DECISION_DELAY_NS: i64 = 500 * MILLISECOND_NS;
 const ANNOUNCE_AFTER_NS: i64 = 250 * MILLISECOND_NS;
+const ANCHOR_ERROR_NS: i64 = 5 * MILLISECOND_NS;
 
 pub struct Fleet {
     pub hosts: Vec<Host>,
@@ -45,8 +46,8 @@ impl Fleet {
         let mut oracle = Oracle { shipped, ..Oracle::default() };
         let clocks: FxHashMap<_, _> = hosts.iter().map(|host| (host.name, host.clock)).collect();
         let link = |reqpath_sim::Handover { at_ns, batch, .. }| {
-            let offset_ns = clocks[&batch.host].at(at_ns) - at_ns;
-            let anchor = Some(ClockAnchor { offset_ns, uncertainty_ns: MILLISECOND_NS });
+            let offset_ns = clocks[&batch.host].at(at_ns) - at_ns + batch.host.stable_hash() as i64 % ANCHOR_ERROR_NS;
+            let anchor = Some(ClockAnchor { offset_ns, uncertainty_ns: ANCHOR_ERROR_NS });
             (at_ns + DECISION_DELAY_NS, oracle.link(Batch { anchor, ..batch }))
         };
         Fleet { hosts, truth, inputs: handovers.into_iter().map(link).collect() }

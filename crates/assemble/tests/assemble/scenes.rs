@@ -1,0 +1,177 @@
+//! Small hand-made inputs, for what the simulated fleets never do.
+
+use std::net::IpAddr;
+
+use reqpath_records::{
+    Call, Endpoint, Fragment, HostProgress, Inference, Instance, Kind, Linked, MILLISECOND_NS, Name, SECOND_NS, Span,
+    SpanId, Trace,
+};
+
+use crate::cluster::{Cluster, Input};
+
+pub const START_NS: i64 = 1_800_000_000 * SECOND_NS;
+const BATCH_NS: i64 = 250 * MILLISECOND_NS;
+
+fn host_name(host: u8) -> Name {
+    Name::new(&format!("h{host}"))
+}
+
+fn address(host: u8) -> IpAddr {
+    IpAddr::from([10, 0, 0, host])
+}
+
+/// The client and server spans of one call, which both last from `from_ms` to `until_ms`.
+pub fn call(number: u32, caller: u8, callee: u8, from_ms: i64, until_ms: i64) -> [Span; 2] {
+    let ends = [Endpoint::new(address(caller), 10_000 + (number % 50_000) as u16), Endpoint::new(address(callee), 80)];
+    [(0, caller, Kind::Client), (1, callee, Kind::Server)].map(|(side, host, kind)| Span {
+        id: SpanId(2 * u64::from(number) + side as u64),
+        ordinal: 0,
+        instance: Instance::new(host_name(host), host_name(host), "main".into()),
+        kind,
+        method: "GET /".into(),
+        start_ns: START_NS + from_ms * MILLISECOND_NS,
+        end_ns: Some(START_NS + until_ms * MILLISECOND_NS),
+        local: ends[side],
+        peer: ends[1 - side],
+        seq: number,
+        status: 200,
+        error: Some(false),
+        opaque: false,
+        req_bytes: 0,
+        resp_bytes: 0,
+        thread: 0,
+        end_thread: 0,
+    })
+}
+
+pub fn inferred(span: Span) -> Call {
+    Call { span, inference: Inference { confidence: 0.5, runners_up: Box::default() } }
+}
+
+pub fn request(request: Span, calls: &[Span]) -> Fragment {
+    Fragment::Request { request, calls: calls.iter().copied().map(inferred).collect() }
+}
+
+fn lone(call: Span) -> Fragment {
+    Fragment::Lone { call, parent_lost: false }
+}
+
+/// A batch of a host whose agent is prompt, and that holds each span for a second before it announces it.
+pub fn batch(host: u8, now_ns: i64, fragments: Vec<Fragment>) -> Input {
+    let (linked_ns, addresses) = (now_ns - SECOND_NS, vec![address(host)]);
+    let progress = HostProgress {
+        host: host_name(host),
+        linked_ns,
+        watermark_ns: now_ns,
+        addresses,
+        anchor: None,
+        lossy: false,
+        last: false,
+    };
+    (now_ns, Linked { fragments, unfinished: Vec::new(), progress })
+}
+
+/// Hosts 1 to 4 have agents, which ship each fragment when it ends.
+fn assemble(mut fragments: Vec<Fragment>) -> Vec<Trace> {
+    let until_ns = fragments.iter().map(|fragment| fragment.head().last_ns()).max().unwrap() + 10 * SECOND_NS;
+    let mut inputs = Vec::new();
+    for now_ns in (START_NS..until_ns).step_by(BATCH_NS as usize) {
+        for host in 1..=4 {
+            let is_due =
+                |it: &mut Fragment| it.head().instance.host() == host_name(host) && it.head().last_ns() < now_ns;
+            inputs.push(batch(host, now_ns, fragments.extract_if(.., is_due).collect()));
+        }
+    }
+    let mut cluster = Cluster::new(&[1, 2, 2], 0);
+    cluster.enter_view(inputs);
+    cluster.finish();
+    cluster.sealed.sort_by_key(|trace| trace.root().span.id);
+    cluster.sealed
+}
+
+/// Each trace's ids, then its reasons.
+fn outline(traces: &[Trace]) -> Vec<String> {
+    let words = |trace: &Trace| {
+        let ids = trace.spans.iter().map(|placed| placed.span.id.0.to_string());
+        ids.chain(trace.reasons.iter().map(ToString::to_string)).collect::<Vec<_>>().join(" ")
+    };
+    traces.iter().map(words).collect()
+}
+
+fn behind_nat([client, server]: [Span; 2]) -> [Span; 2] {
+    let front = Endpoint::new(address(200), 80);
+    [Span { peer: front, ..client }, Span { peer: Endpoint { port: server.id.0 as u16, ..front }, ..server }]
+}
+
+fn with_one_seq(calls: [[Span; 2]; 2]) -> Vec<Fragment> {
+    let sides = calls.map(|sides| sides.map(|span| Span { seq: 7, ..span }));
+    sides.into_iter().flat_map(|[client, server]| [lone(client), request(server, &[])]).collect()
+}
+
+#[test]
+fn calls_that_share_a_seq_are_told_apart_by_address_then_time_then_method() {
+    let by_address = [call(1, 1, 2, 0, 10), call(2, 3, 4, 0, 10)];
+    let by_time = [call(1, 1, 2, 0, 10), call(2, 3, 4, 3000, 3010)].map(behind_nat);
+    let by_method = [by_address[0], by_address[1].map(|span| Span { method: "PUT /".into(), ..span })].map(behind_nat);
+    for calls in [by_address, by_time, by_method] {
+        assert_eq!(outline(&assemble(with_one_seq(calls))), ["2 3", "4 5"]);
+    }
+}
+
+#[test]
+fn an_ambiguous_join_is_left_open() {
+    let traces = assemble(with_one_seq([call(1, 1, 2, 0, 10), call(2, 3, 4, 0, 10)].map(behind_nat)));
+    assert_eq!(outline(&traces), ["2 ambiguous_join", "3 ambiguous_join", "4 ambiguous_join", "5 ambiguous_join"]);
+}
+
+#[test]
+fn drift_on_a_long_call_does_not_split_it() {
+    let [client, mut server] = call(1, 1, 2, 0, 900);
+    server.end_ns = server.end_ns.map(|end_ns| end_ns + 90_000);
+    let traces = assemble(vec![lone(client), request(server, &[])]);
+    assert_eq!(outline(&traces), ["2 3"]);
+    assert_eq!(traces[0].spans[1].end_ns, traces[0].root().end_ns);
+}
+
+#[test]
+fn a_cycle_is_cut_and_marked() {
+    let [[a_to_b, b], [b_to_a, a]] = [call(1, 1, 2, 0, 10), call(2, 2, 1, 0, 10)];
+    let traces = assemble(vec![request(a, &[a_to_b]), request(b, &[b_to_a])]);
+    assert_eq!(traces.iter().map(|trace| trace.spans.len()).sum::<usize>(), 4);
+    assert!(traces.iter().all(|trace| trace.reasons.contains(&"never_claimed".into())));
+}
+
+/// The request of a user whose address is new, at a time when the service is known to face the outside.
+fn after_warm_up(mut fragments: Vec<Fragment>) -> Trace {
+    fragments.extend((0..100).map(|user| request(call(100_000 + user, 100 + user as u8, 1, 0, 1)[1], &[])));
+    assemble(fragments).remove(0)
+}
+
+#[test]
+fn a_trace_200_deep_is_complete_in_time() {
+    let host = |level: u32| 1 + (level % 4) as u8;
+    let calls: Vec<_> = (0..200)
+        .map(|level| call(level, if level == 0 { 250 } else { host(level - 1) }, host(level), 20_000, 20_100))
+        .collect();
+    let below = calls.iter().skip(1).map(|sides| &sides[..1]).chain([&[][..]]);
+    let trace = after_warm_up(calls.iter().zip(below).map(|(sides, below)| request(sides[1], below)).collect());
+    assert_eq!((trace.spans.len(), trace.reasons), (399, vec![]));
+}
+
+#[test]
+fn a_trace_of_40_000_spans_names_its_deep_failure() {
+    let fail = |span: Span, status| Span { status, error: Some(true), ..span };
+    let mut calls: Vec<_> = (1..=20_000)
+        .map(|number| call(number, 1, 2, 20_000 + i64::from(number) / 100, 20_001 + i64::from(number) / 100))
+        .collect();
+    calls[3] = calls[3].map(|span| fail(span, 404));
+    calls[19_999] = calls[19_999].map(|span| fail(span, 500));
+    let mut fragments: Vec<_> = calls.iter().map(|sides| request(sides[1], &[])).collect();
+    let clients: Vec<_> = calls.iter().map(|sides| sides[0]).collect();
+    fragments.push(request(fail(call(0, 250, 1, 20_000, 20_300)[1], 500), &clients));
+    let trace = after_warm_up(fragments);
+    let failure = trace.first_failure.unwrap();
+    assert_eq!((trace.spans.len(), trace.is_complete()), (40_001, true));
+    assert_eq!((trace.spans[failure.span as usize].span.id, failure.confidence), (calls[19_999][1].id, 0.5));
+    assert!(trace.sealed_ns.unwrap() - trace.root().last_ns() < 3 * SECOND_NS);
+}

@@ -1,0 +1,6 @@
+//! Record files from end to end, through the real linker and assembler.
+
+mod cases;
+mod files;
+mod replay;
+mod scene;
