@@ -35,7 +35,7 @@ fn traces_from(name: &str, content: &[u8]) -> Result<Vec<u8>, String> {
 fn a_simulated_mesh_is_joined_without_fault_whatever_the_order_of_its_lines() {
     let (dir, options) = (tempfile::tempdir().unwrap(), reqpath_sim::Options::seeded(11));
     let mesh = || Mesh::new(&Workload::named("tiny").unwrap(), &options).unwrap();
-    write_files(mesh(), mesh(), options.start_ns, dir.path()).unwrap();
+    write_files(mesh(), mesh(), dir.path()).unwrap();
     let spans = dir.path().join("spans.jsonl");
     let in_order = traces_of(&spans).unwrap();
     let report = reqpath_score::score_files(dir.path(), &dir.path().join("traces.jsonl"), 0.0).unwrap();
