@@ -31,16 +31,18 @@ pub struct Event {
     pub decided: bool,
     /// Some request explains it by an unusual step, which only looks among the strays.
     pub unusual: bool,
+ pub leaders: [(Slot, f32); 3],
 }
 
 impl Event {
     /// What the call is worth to a request that now bids `own_bid` for it.
     pub fn worth(&self, own_bid: f64) -> f64 {
-        if self.decided {
-            0.0
-        } else {
-            1.0 / (f64::from(self.reserve) + (self.price - own_bid * f64::from(knob!("SELF", 1.0))).max(0.0))
-        }
+        let rivals = self.rivals(own_bid);
+        if self.decided && knob!("FREEZE", 1.0) < 2.0 { 0.0 } else if own_bid == 0.0 { 1.0 / rivals } else { f64::from(((rivals / (rivals + own_bid)) as f32).powf(1.0 - knob!("GAMMA", 0.25))) / rivals }
+    }
+
+    pub fn rivals(&self, own_bid: f64) -> f64 {
+        f64::from(self.reserve) + (self.price - own_bid).max(0.0)
     }
 
     /// The belief that it belongs to none of its bidders.
@@ -171,8 +173,7 @@ impl Board {
     }
 
     /// Lowers the reserves by a step. Calls from `unbid_ns` on may be those of requests that have yet to bid.
-    pub fn cool(&mut self, kept: f32, unbid_ns: i64) {
-        let (mature, young) = self.offers.split_at(self.offers.partition_point(|&(start_ns, _)| start_ns < unbid_ns));
+    pub fn cool(&mut self, kept: f32, unbid_ns: i64, is_cold: bool) { let (mature, young) = self.offers.split_at(self.offers.partition_point(|&(start_ns, _)| start_ns < unbid_ns));
         for (offers, zone) in [(mature, 0), (young, 1)] {
             self.lanes.iter_mut().for_each(|lane| lane.tally = (0.0, knob!("TALLY", 10.0)));
             for &(_, slot) in offers {
@@ -185,7 +186,7 @@ impl Board {
                 let lane = &self.lanes[usize::from(event.class.0)];
                 event.heat = (event.heat * kept).max(if zone == 1 { knob!("HEATMIN", 0.1) } else { 1e-5 });
                 event.reserve = lane.rate_per_ns
-                    * (lane.lone_share.max(knob!("UNCL", 1.0) * lane.tally.0 / lane.tally.1) + event.heat);
+                    * (lane.lone_share.max(if zone == 1 || is_cold { crate::model::sharpen(lane.tally.0 / lane.tally.1, knob!("SHARPU", 1.0)) } else { 0.0 }) + event.heat);
             }
         }
     }

@@ -27,6 +27,18 @@ impl Belief {
                 window.abandon_calls(track.request);
             }
         }
+        for &(_, slot) in &self.board.offers {
+            self.board.events[slot as usize].leaders = Default::default();
+        }
+        for track in &self.tracks {
+            for claim in track.lattice.call_claims() {
+                let leaders = &mut self.board[claim.call].leaders;
+                if let Some(place) = leaders.iter().position(|leader| leader.1 < claim.belief) {
+                    leaders.copy_within(place..2, place + 1);
+                    leaders[place] = (track.request, claim.belief);
+                }
+            }
+        }
         due.sort_by(|a, b| a.0.total_cmp(&b.0));
         for &(_, place) in &due {
             self.tracks[place].teach(&mut self.model, &mut self.board, NEVER_NS, true);
@@ -36,9 +48,16 @@ impl Belief {
                 self.tracks[place].lattice.update(&mut self.board, &mut self.sums);
             }
             self.tracks[place].lattice.best_path(&self.board, &mut self.sums, &mut path);
-            self.link_path(place, &path, window);
-            let track = &mut self.tracks[place];
-            window.release(track.request);
+            let mode = knob!("MARG", 2.0);
+if mode < 2.0 { self.link_path(place, &path, window); }
+if mode > 0.0 {
+ let track = &self.tracks[place];
+ let extra: Vec<Arc> = track.lattice.arcs.iter().filter(|arc| arc.claim > 0 && { let call = &self.board[arc.taken.message]; call.leaders[0].0 == track.request && call.leaders[0].1 > knob!("LONEK", 0.1) * call.unclaimed() }).copied().collect();
+ self.link_path(place, &extra, window);
+}
+let track = &mut self.tracks[place];
+if knob!("FREEZE", 1.0) > 0.0 { track.lattice.claims.iter_mut().for_each(|claim| claim.bid = 0.0); }
+window.release(track.request);
             track.lattice.withdraw(&mut self.board, false);
             track.root.slots().chain([track.request]).for_each(|slot| self.board.unpin(slot));
             track.has_left = true;
@@ -54,7 +73,7 @@ impl Belief {
             let call = &mut self.board[claim.call];
             if !call.decided {
                 call.decided = true;
-                self.model.callee_mut(call.class).observe(call.unclaimed());
+                self.model.callee_mut(call.class).observe(0.0);
                 let confidence = claim.belief.clamp(0.0, 1.0);
                 window.link(claim.call, track.request, Inference { confidence, runners_up: Box::default() });
             }
@@ -87,7 +106,7 @@ impl Belief {
             root.slots().for_each(|slot| self.board.pin(slot));
             std::mem::replace(&mut track.root, root).slots().for_each(|slot| self.board.unpin(slot));
             self.link_path(place, &path[..count], window);
-            let breadth = Breadth { beam: 8, cutoff: 1e-3, offers_max: 64, strays_max: 8, novel_max: 2, near_max: 16 };
+            let breadth = Breadth { beam: 8, cutoff: 1e-3, offers_max: 64, strays_max: 8, novel_max: 2, near_max: 16, stretch: 2.0 };
             Search::run(
                 &mut self.tracks[place],
                 &self.model,

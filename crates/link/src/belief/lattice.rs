@@ -108,8 +108,11 @@ impl Lattice {
         for claim in self.claims[1..].iter_mut().filter(|claim| claim.worth > 0.0) {
             let belief = f64::from(claim.belief);
             let fresh = belief / (1.0 - belief).max(DOUBT_MIN) / claim.worth;
-            let fresh =
-                fresh.min(f64::from(board.lanes[usize::from(board[claim.call].class.0)].rate_per_ns * self.bid_max));
+            let rivals = board[claim.call].rivals(claim.bid);
+let g = knob!("GAMMA", 0.25);
+let guess = fresh * f64::from(((1.0 + fresh / rivals) as f32).powf(-(1.0 - g) / (2.0 - g)));
+let fresh = (guess * fresh * f64::from(((1.0 + guess / rivals) as f32).powf(g - 1.0))).sqrt();
+let fresh = fresh.min(f64::from(board.lanes[usize::from(board[claim.call].class.0)].rate_per_ns * self.bid_max));
             let damp = knob!("DAMP", 0.25);
             let bid = if claim.bid > 0.0 && damp > 0.0 {
                 if damp == 0.25 { (fresh * (fresh * claim.bid).sqrt()).sqrt() } else { (fresh * claim.bid).sqrt() }

@@ -88,7 +88,7 @@ impl Belief {
             .min()
             .unwrap_or(NEVER_NS);
 
-        board.cool(1.0, unbid_ns);
+        board.cool(1.0, unbid_ns, is_cold);
         board.gather_strays(unbid_ns);
         let wide = Breadth {
             beam: knob!("BEAM", 32.0) as usize,
@@ -96,13 +96,11 @@ impl Belief {
             offers_max: knob!("OFFERS", 128.0) as usize,
             near_max: knob!("NEAR", 128.0) as usize,
             strays_max: knob!("STRAYS", 12.0) as usize,
-            novel_max: 0,
-        };
+            novel_max: 0, stretch: knob!("STR", 8.0) };
         let narrow = Breadth {
             beam: knob!("BEAM1", 16.0) as usize,
             near_max: knob!("NEAR1", 8.0) as usize,
-            strays_max: 0,
-            ..wide
+            strays_max: 0, stretch: knob!("STR1", 3.0), ..wide
         };
         let exploring = Breadth { novel_max: knob!("NOVELN", 8.0) as usize, ..wide };
         let typical_ns = model.shapes.typical_ns;
@@ -178,7 +176,7 @@ impl Belief {
         }
         stat!("work", std::mem::take(&mut space.work));
         for sweep in 0..knob!("SWEEPS", 4.0) as usize {
-            board.cool(knob!("COOL", 0.7), unbid_ns);
+            board.cool(knob!("COOL", 0.5), unbid_ns, is_cold);
             if sweep % 2 == 1 {
                 board.inputs.refresh();
             }

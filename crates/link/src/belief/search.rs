@@ -30,6 +30,7 @@ pub struct Breadth {
     /// How many calls to try at each opening as novel steps, whoever claims them.
     pub novel_max: usize,
     pub near_max: usize,
+ pub stretch: f32,
 }
 
 #[derive(Clone, Copy)]
@@ -170,7 +171,7 @@ impl<'a> Search<'a> {
             }
         }
         let is_truncated = !beam.is_empty();
-        let unfinished_stop = if self.is_closed { self.typical_density() } else { 1.0 };
+        let unfinished_stop = knob!("TRUNC", 1e-8) * if self.is_closed { self.typical_density() } else { 1.0 };
         beam.iter().for_each(|&node| self.space.nodes[node as usize].stop = unfinished_stop);
         self.space.beam = beam;
         self.space.found.append(&mut self.space.responses);
@@ -238,8 +239,7 @@ impl<'a> Search<'a> {
         let rows = &model.plans.state(state.general).rows;
         let choices = || state.choices.iter().filter(|choice| choice.step.trigger == opening.trigger);
         let known = |choice: &Choice| Odds {
-            probability: choice.probability,
-            outlives: choice.outlives,
+            probability: choice.weight.max(1e-5), outlives: choice.outlives,
             lag_share: choice.lag_share,
             gaps: &rows[usize::from(choice.row)].gaps,
             next: Some(choice.next),
@@ -374,7 +374,8 @@ impl<'a> Search<'a> {
 
     /// Tries the calls of one class that start within reach, and returns the time up to which it looked.
     fn scan_lane(&mut self, cursor: &Cursor, opening: &Opening, class: Class, odds: Odds, reach_ns: f32) -> i64 {
-        let lag_ns = opening
+        let reach_ns = reach_ns * self.breadth.stretch;
+ let lag_ns = opening
             .from_ns
             .saturating_add(self.around.map_or(0.0, |around| knob!("LAGREACH", 1.5) * around.latest_ns()) as i64);
         let near_max = if opening.trouble.is_some() { self.breadth.offers_max } else { self.breadth.near_max };

@@ -39,6 +39,8 @@ impl Class {
     }
 }
 
+pub fn sharpen(share: f32, knee: f32) -> f32 { share * share * (1.0 + knee) / (share + knee) }
+
 /// For times that could be anything, such as the duration of a request that makes no call.
 static WIDE: LazyLock<Masses> = LazyLock::new(|| log_uniform(&[(0.98, 2e4, 1e9), (0.02, 0.0, 1e11)]));
 /// The tails matter: a process first met with a short-tailed prior settles on a wrong plan.
@@ -107,7 +109,7 @@ pub struct Callee {
 impl Callee {
     /// The share of these calls that no request makes.
     pub fn lone_share(&self) -> f32 {
-        ((self.lone + 0.1) / (self.decided + 2.0)).max(knob!("LONE", 0.002))
+        sharpen((self.lone + 0.1) / (self.decided + 2.0), knob!("SHARPL", 0.3)).max(knob!("LONE", 0.002))
     }
 
     pub fn observe(&mut self, lone_belief: f32) {

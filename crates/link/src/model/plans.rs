@@ -88,7 +88,8 @@ pub struct Choice {
     pub row: u8,
     pub next: StateId,
     pub probability: f32,
-    /// The probability that the call ends after its request.
+ pub weight: f32,
+ /// The probability that the call ends after its request.
     pub outlives: f32,
     pub lag_share: f32,
     pub reach_ns: f32,
@@ -239,7 +240,8 @@ impl Plans {
             state.counts.iter().map(|(_, count)| *count).chain(state.rows.iter().map(|row| row.count)).sum();
         for place in 0..state.choices.len() {
             let Choice { step, probability, .. } = self.states[id].choices[place];
-            if step.class.is_response() {
+            self.states[id].choices[place].weight = super::sharpen(probability, knob!("SHARP", 0.03));
+ if step.class.is_response() {
                 continue;
             }
             let general = self.find(StateKey::general(key.method, step.class));
@@ -273,8 +275,7 @@ impl State {
             self.choices.push(Choice {
                 step: row.step,
                 row: place as u8,
-                next: BLANK,
-                probability: row.count / (visits + prior_weight),
+                next: BLANK, weight: 0.0, probability: row.count / (visits + prior_weight),
                 outlives: ((row.outlived_count + 0.02) / (row.count + 2.0)).clamp(knob!("OUTL", 1e-4), 0.9),
                 lag_share: if is_leaf {
                     0.0
