@@ -32,13 +32,17 @@ pub fn open(path: &Path) -> Result<Box<dyn BufRead + Send>, FileError> {
 
 /// Like [`open`], for a caller that reads the file's bytes itself.
 pub fn unpack(path: &Path, file: impl Read + Send + 'static) -> Result<Box<dyn BufRead + Send>, FileError> {
-    let plain: Box<dyn Read + Send> = match extension(path) {
+    let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(decompress(path, file)?);
+    Ok(Box::new(BufReader::with_capacity(1 << 20, text)))
+}
+
+/// The file's bytes as they were before any compression.
+pub fn decompress(path: &Path, file: impl Read + Send + 'static) -> Result<Box<dyn Read + Send>, FileError> {
+    Ok(match extension(path) {
         Some("gz") => Box::new(flate2::read::MultiGzDecoder::new(file)),
         Some("zst") => Box::new(zstd::Decoder::new(file).map_err(|cause| FileError::new(path, None, cause))?),
         _ => Box::new(file),
-    };
-    let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(plain);
-    Ok(Box::new(BufReader::with_capacity(1 << 20, text)))
+    })
 }
 
 /// Flush the writer before dropping it, to see any error.

@@ -2,7 +2,8 @@
 
 use std::collections::HashMap;
 use std::error::Error;
-use std::io::{self, BufRead};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
 use std::path::Path;
 use std::time::Duration;
 
@@ -39,13 +40,18 @@ fn format_of(input: &mut dyn BufRead) -> io::Result<Option<Format>> {
     })
 }
 
+fn open(path: &Path) -> Result<impl BufRead + use<>, FileError> {
+    let file = File::open(path).map_err(|cause| FileError::new(path, None, cause))?;
+    files::decompress(path, file).map(BufReader::new)
+}
+
 /// Whether a plain file begins like a capture, whatever its name.
 pub fn is_capture(path: &Path) -> bool {
-    path.is_file() && files::open(path).is_ok_and(|mut input| matches!(format_of(&mut input), Ok(Some(_))))
+    path.is_file() && open(path).is_ok_and(|mut input| matches!(format_of(&mut input), Ok(Some(_))))
 }
 
 pub(super) fn read(path: &Path, sink: impl FnMut(Item) -> Result<()>) -> Result<()> {
-    let mut input = files::open(path)?;
+    let mut input = open(path)?;
     let mut reader = Reader { path, sink, packets: 0, unsupported: None, read_any: false, clocks: HashMap::new() };
     match format_of(&mut input).map_err(|cause| FileError::new(path, None, cause))? {
         Some(Format::Pcap) => reader.read_pcap(input)?,
