@@ -74,10 +74,6 @@ impl Backend for MemoryBackend {
     }
 
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {
-        let mut outcome = Outcome::default();
-        for segment in &segments {
-            task.run(&self.reader, segment, &mut outcome).await;
-        }
-        outcome
+        task.run_all(&self.reader, &segments).await
     }
 }

@@ -156,6 +156,14 @@ impl Task {
         }
     }
 
+    pub async fn run_all(&self, reader: &Reader, segments: &[Segment]) -> Outcome {
+        let mut outcome = Outcome::default();
+        for segment in segments {
+            self.run(reader, segment, &mut outcome).await;
+        }
+        outcome
+    }
+
     /// Whether the outcome has all that it needs without this segment.
     pub fn is_settled(&self, segment: &Segment, outcome: &mut Outcome) -> bool {
         match &self.0 {

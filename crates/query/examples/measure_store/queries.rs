@@ -1,0 +1,113 @@
+//! The CPU time of queries, with segments in memory and nothing decoded beforehand.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::executor::block_on;
+use reqpath_blobs::BlobId;
+use reqpath_records::{SECOND_NS, Trace};
+use reqpath_store::*;
+
+use crate::{Stored, timed};
+
+const SAMPLES: usize = 200;
+const CACHE_BYTES: usize = 512 << 20;
+
+#[async_trait]
+impl Source for Stored {
+    async fn read(&self, blob: BlobId, range: Range<u64>) -> Result<Bytes, String> {
+        Ok(self.blobs[blob.number as usize].slice(range.start as usize..range.end as usize))
+    }
+}
+
+struct Cold(Arc<Stored>);
+
+#[async_trait]
+impl Backend for Cold {
+    async fn table<T: Send>(&self, read: impl for<'a> FnOnce(&'a SegmentTable) -> T + Send) -> Result<T, QueryError> {
+        Ok(read(&self.0.table))
+    }
+
+    async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {
+        task.run_all(&Reader::new(self.0.clone(), CACHE_BYTES), &segments).await
+    }
+}
+
+fn report<T>(name: &str, samples: impl Iterator<Item = T>, mut ask: impl FnMut(T) -> Result<()>) -> Result<()> {
+    let mut times = Vec::new();
+    for sample in samples {
+        let (answer, cpu) = timed(|| ask(sample));
+        times.push(answer.map(|()| cpu)?);
+    }
+    times.sort();
+    let ms = |percent: usize| times.get(times.len() * percent / 100).unwrap_or(&Duration::ZERO).as_secs_f64() * 1e3;
+    println!("{name:<28} median {:>7.2} ms, p99 {:>7.2} ms of {}", ms(50), ms(99), times.len());
+    Ok(())
+}
+
+/// Filters that each match the trace, or else nothing, which makes a search visit every segment.
+fn filters(trace: &Trace) -> [(&'static str, Filter); 6] {
+    let (span, any) = (trace.spans[trace.spans.len() / 2].span, Filter::default());
+    let (service, summary) = (Some(span.instance.service().to_string()), TraceSummary::of(trace));
+    [
+        ("search: service", Filter { service: service.clone(), ..any.clone() }),
+        ("search: service, method", Filter { service: service.clone(), method: Some(span.method.to_string()), ..any.clone() }),
+        ("search: service, failed", Filter { service: service.clone(), failed: Some(true), ..any.clone() }),
+        ("search: service, over 1 s", Filter { service: service.clone(), duration_ns_min: Some(SECOND_NS), ..any.clone() }),
+        ("search: client", Filter { client: summary.client, ..any.clone() }),
+        ("search: no match", Filter { service, duration_ns_max: Some(0), ..any }),
+    ]
+}
+
+/// Confidences may differ by their rounding.
+fn is_same(read: &Trace, written: &Trace) -> bool {
+    let exact = |trace: &Trace| {
+        let spans = trace.spans.iter().map(|placed| {
+            let runners_up = placed.inference.iter().flat_map(|inference| &inference.runners_up).map(|other| other.parent);
+            (placed.span, placed.parent, placed.start_ns, placed.end_ns, runners_up.collect::<Vec<_>>())
+        });
+        (TraceSummary::of(trace), trace.sealed_ns, trace.reasons.clone(), trace.caused_by, spans.collect::<Vec<_>>())
+    };
+    exact(read) == exact(written)
+}
+
+fn check_export(store: &impl Traces, traces: &[Trace]) -> Result<()> {
+    let mut unseen: std::collections::HashMap<_, _> = traces.iter().map(|trace| (trace.id, trace)).collect();
+    let mut query = ExportQuery { filter: Filter::default(), after: ExportCursor::default(), spans: EXPORT_SPANS_MAX };
+    let mut cpu = Duration::ZERO;
+    while !unseen.is_empty() {
+        let (page, page_cpu) = timed(|| block_on(store.export(&query)));
+        let page = page?;
+        ensure!(page.traces.iter().all(|read| unseen.remove(&read.id).is_some_and(|written| is_same(read, written))), "a trace differs");
+        ensure!(unseen.is_empty() || !page.caught_up, "traces are missing");
+        (query.after, cpu) = (page.next, cpu + page_cpu);
+    }
+    let spans: usize = traces.iter().map(|trace| trace.spans.len()).sum();
+    println!("export   {:>5} ns of CPU per span, and every trace read back the same", cpu.as_nanos() as usize / spans);
+    Ok(())
+}
+
+pub fn measure(stored: &Stored, traces: &[Trace]) -> Result<()> {
+    let store = Engine::over(Cold(Arc::new(stored.clone())));
+    check_export(&store, traces)?;
+    let samples = traces.iter().step_by(traces.len().div_ceil(SAMPLES));
+    report("look-up", samples.clone(), |trace| {
+        ensure!(block_on(store.trace(trace.id))?.is_some(), "a trace is missing");
+        Ok(())
+    })?;
+    let caused = traces.iter().filter(|trace| trace.caused_by.is_some()).take(SAMPLES);
+    report("linked traces", caused, |trace| Ok(block_on(store.linked(trace)).map(drop)?))?;
+    for (number, (name, _)) in filters(&traces[0]).into_iter().enumerate() {
+        let searches = samples.clone().map(|trace| Search { filter: filters(trace)[number].1.clone(), limit: 100, after: None });
+        report(name, searches, |search| Ok(block_on(store.search(&search)).map(drop)?))?;
+    }
+    for (name, operations) in [("roll-up: requests", false), ("roll-up: operations", true)] {
+        let query = RollupQuery { until_ns: i64::MAX, operations, ..RollupQuery::default() };
+        report(name, 0..9, |_| Ok(block_on(store.rollup(&query)).map(drop)?))?;
+    }
+    Ok(())
+}
