@@ -47,8 +47,9 @@ impl Merger {
     pub fn add(&mut self, segment: &Segment, bytes: &[u8]) -> Result<(), Corrupt> {
         let head = Head::decode(slice(bytes, &segment.summary.head())?)?;
         let mut rows = Vec::with_capacity(segment.summary.traces as usize);
+        let (sorts, _) = read_page::<Vec<_>>(slice(bytes, &head.sorts)?)?;
         for page in &head.rows {
-            rows.extend(decode_rows(slice(bytes, &page.extent)?)?);
+            rows.extend(decode_rows(slice(bytes, &page.extent)?, &sorts)?);
         }
         for (number, row) in (self.row_count..).zip(&mut rows) {
             if row.stamp(segment) {

@@ -1,4 +1,4 @@
-//! Measures the store on one thread with a file of traces: `measure_store TRACES PARQUET`.
+//! Measures the store on one thread with a file of traces: `measure_store TRACES COMMIT_SPANS PARQUET`.
 //!
 //! The traces are committed as five nodes would commit them, merged, and checked to read back the same. They are also
 //! written to PARQUET, for comparisons.
@@ -15,14 +15,13 @@ use bytes::Bytes;
 use cpu_time::ThreadTime;
 use reqpath_blobs::{BlobId, NewBlob};
 use reqpath_parquet::ParquetWriter;
-use reqpath_records::{MILLISECOND_NS, Trace, TraceId, TraceLine, files};
+use reqpath_records::{Trace, TraceId, TraceLine, files};
 use reqpath_store::{Action, Job, Merger, SegmentTable, encode};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const NODES: u64 = 5;
-const COMMIT_NS: i64 = 400 * MILLISECOND_NS;
+const NODES: usize = 5;
 const MERGE_INPUTS: usize = 16;
 
 #[derive(Clone, Default)]
@@ -64,23 +63,29 @@ fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
     (work(), start.elapsed())
 }
 
-fn read_commits(path: &Path) -> Result<BTreeMap<(i64, u16), Vec<Trace>>> {
-    let mut commits = BTreeMap::<_, Vec<Trace>>::new();
-    for line in files::read_lines::<TraceLine>(path)? {
-        let (number, line) = line?;
+/// By time and node. However the file's traffic is spread in time, each node commits about `spans` spans at once.
+fn read_commits(path: &Path, spans: usize) -> Result<BTreeMap<(i64, usize, u16), Vec<Trace>>> {
+    let (mut commits, mut round, mut round_spans) = (BTreeMap::<_, Vec<Trace>>::new(), Vec::new(), 0);
+    let mut lines = files::read_lines::<TraceLine>(path)?.peekable();
+    while let Some((number, line)) = lines.next().transpose()? {
         let mut trace = Trace::try_from(line).map_err(|cause| files::FileError::new(path, Some(number), cause))?;
         let (root, assembled_ns) = (trace.root().span, trace.id.assembled_ns());
-        trace.id = TraceId::new(assembled_ns, (u64::from(root.seq) % NODES) as u16, root.id);
-        commits.entry(((assembled_ns / COMMIT_NS + 1) * COMMIT_NS, trace.id.assembler())).or_default().push(trace);
+        trace.id = TraceId::new(assembled_ns, (root.seq as usize % NODES) as u16, root.id);
+        round_spans += trace.spans.len();
+        round.push(trace);
+        if round_spans >= spans * NODES || lines.peek().is_none() {
+            round.drain(..).for_each(|trace| commits.entry((assembled_ns, number as usize, trace.id.assembler())).or_default().push(trace));
+            round_spans = 0;
+        }
     }
     Ok(commits)
 }
 
 fn main() -> Result<()> {
-    let [_, input, parquet] = &std::env::args().collect::<Vec<_>>()[..] else { bail!("usage: measure_store TRACES PARQUET") };
-    let commits = read_commits(Path::new(input))?;
+    let [_, input, spans, parquet] = &std::env::args().collect::<Vec<_>>()[..] else { bail!("usage: measure_store TRACES COMMIT_SPANS PARQUET") };
+    let commits = read_commits(Path::new(input), spans.parse()?)?;
     let mut stored = Stored::default();
-    let ((), encoding) = timed(|| commits.iter().for_each(|(&(time_ns, _), traces)| stored.commit(time_ns, traces)));
+    let ((), encoding) = timed(|| commits.iter().for_each(|(&(time_ns, ..), traces)| stored.commit(time_ns, traces)));
     let totals = stored.table.totals();
     let report = |step: &str, cpu: Duration, bytes: u64| {
         let (cpu_ns, bytes) = (cpu.as_nanos() as u64 / totals.spans, bytes as f64 / totals.spans as f64);
@@ -98,7 +103,7 @@ fn main() -> Result<()> {
     let (written, writing) = timed(|| commits.values().try_for_each(|traces| writer.write(traces)).and(writer.finish()));
     report("parquet", writing, written.map(|()| std::fs::metadata(parquet))??.len());
 
-    let stamped = |((time_ns, _), traces): ((i64, u16), Vec<Trace>)| traces.into_iter().map(move |mut trace| {
+    let stamped = |((time_ns, ..), traces): ((i64, usize, u16), Vec<Trace>)| traces.into_iter().map(move |mut trace| {
         trace.publish(time_ns);
         trace
     });

@@ -56,6 +56,8 @@ impl BitWriter {
     }
 }
 
+const PEEK_BITS: u32 = 56;
+
 /// Reads zeros past the end.
 pub(crate) struct BitReader<'a> {
     bytes: &'a [u8],
@@ -67,27 +69,42 @@ impl<'a> BitReader<'a> {
         BitReader { bytes, position: 0 }
     }
 
-    #[inline]
+    /// Only the lowest [`PEEK_BITS`] are sure to be filled.
+    #[inline(always)]
     fn peek(&self) -> u64 {
-        let rest = self.bytes.get(self.position / 8..).unwrap_or_default();
-        let window = rest.first_chunk().copied().unwrap_or_else(|| {
-            let mut padded = [0; 16];
-            padded[..rest.len()].copy_from_slice(rest);
-            padded
-        });
-        (u128::from_le_bytes(window) >> (self.position % 8)) as u64
+        let start = self.position / 8;
+        let word = match self.bytes.get(start..).and_then(<[u8]>::first_chunk) {
+            Some(word) => u64::from_le_bytes(*word),
+            None => self.last_word(start),
+        };
+        word >> (self.position % 8)
     }
 
-    #[inline]
-    pub fn fixed(&mut self, bits: u32) -> u64 {
-        let value = low_bits(self.peek(), bits);
+    #[cold]
+    fn last_word(&self, start: usize) -> u64 {
+        self.bytes.iter().skip(start).rev().fold(0, |word, &byte| word << 8 | u64::from(byte))
+    }
+
+    #[inline(always)]
+    fn short(&mut self, bits: u32) -> u64 {
+        let value = self.peek() & ((1 << bits) - 1);
         self.position += bits as usize;
         value
     }
 
-    #[inline]
+    #[inline(always)]
+    pub fn fixed(&mut self, bits: u32) -> u64 {
+        if bits <= PEEK_BITS { self.short(bits) } else { self.short(32) | self.short(bits - 32) << 32 }
+    }
+
+    #[inline(always)]
     pub fn open(&mut self, bits: u32) -> u64 {
-        let excess = self.peek().trailing_zeros();
+        let mut excess = self.peek().trailing_zeros();
+        if excess > PEEK_BITS {
+            let start = self.position;
+            excess = self.fixed(u64::BITS).trailing_zeros();
+            self.position = start;
+        }
         self.position += excess as usize + 1;
         let kept_bits = (bits + excess.saturating_sub(1)).min(u64::BITS - 1);
         self.fixed(kept_bits) | u64::from(excess > 0) << kept_bits

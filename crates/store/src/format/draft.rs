@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::body::encode_part;
 use super::head::{Extent, Head, Part, RollupPage, RowPage};
 use super::index::{Field, Postings, Term};
+use super::packing::Numbering;
 use super::rows::{ROWS_PER_PAGE, Row, encode_rows};
 use super::write_page;
 use crate::rollup::Cells;
@@ -117,13 +118,15 @@ impl Draft {
     pub fn finish(mut self) -> EncodedSegment {
         self.index_spans();
         let Draft { mut bytes, mut head, rows, postings, cells, operations, hosts, mut coverage, .. } = self;
+        let mut sorts = Numbering::default();
         for page in rows.chunks(ROWS_PER_PAGE) {
             let covered = page.iter().fold(Coverage::default(), |all, row| all.union(row.summary.coverage()));
             let last = &page[page.len() - 1];
-            let extent = append(&mut bytes, &encode_rows(page));
+            let extent = append(&mut bytes, &encode_rows(page, &mut sorts));
             head.rows.push(RowPage { extent, coverage: covered, last: (last.sequence, last.summary.id) });
             coverage = coverage.union(covered);
         }
+        head.sorts = append(&mut bytes, &write_page(&sorts.list, &[]));
         for (terms, page) in postings.encode() {
             head.index.push((terms, append(&mut bytes, &page)));
         }

@@ -20,6 +20,7 @@ pub(crate) type Extent = Range<u64>;
 pub(crate) struct Head {
     pub parts: Vec<Part>,
     pub rows: Vec<RowPage>,
+    pub sorts: Extent,
     pub index: Vec<(Terms, Extent)>,
     pub rollups: Vec<RollupPage>,
     /// A page with the operations of all spans.

@@ -5,15 +5,24 @@ pub(crate) mod body;
 pub(crate) mod draft;
 pub(crate) mod head;
 pub(crate) mod index;
+pub(crate) mod names;
 pub(crate) mod packing;
 pub(crate) mod rows;
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use zstd::bulk::{Compressor, Decompressor};
 
 const ZSTD_LEVEL: i32 = 1;
+
+// A new context asks the processor for its features, which takes tens of microseconds in a virtual machine.
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(ZSTD_LEVEL).expect("a valid level"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("unreadable segment: {0}")]
@@ -30,7 +39,7 @@ impl Corrupt {
 /// A compressed value, then bytes that are kept as they are.
 pub(crate) fn write_page(value: &impl Serialize, rest: &[u8]) -> Vec<u8> {
     let plain = postcard::to_stdvec(value).expect("pages serialize");
-    let packed = zstd::bulk::compress(&plain, ZSTD_LEVEL).expect("compressing in memory cannot fail");
+    let packed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(&plain)).expect("compressing in memory cannot fail");
     let mut page = postcard::to_stdvec(&(plain.len() as u32, packed.len() as u32)).expect("lengths serialize");
     page.extend_from_slice(&packed);
     page.extend_from_slice(rest);
@@ -40,7 +49,7 @@ pub(crate) fn write_page(value: &impl Serialize, rest: &[u8]) -> Vec<u8> {
 pub(crate) fn read_page<T: DeserializeOwned>(page: &[u8]) -> Result<(T, &[u8]), Corrupt> {
     let ((plain_bytes, packed_bytes), page) = postcard::take_from_bytes::<(u32, u32)>(page).map_err(Corrupt::new)?;
     let (packed, rest) = page.split_at_checked(packed_bytes as usize).ok_or(Corrupt::BAD_REFERENCE)?;
-    let plain = zstd::bulk::decompress(packed, plain_bytes as usize).map_err(Corrupt::new)?;
+    let plain = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(packed, plain_bytes as usize)).map_err(Corrupt::new)?;
     Ok((postcard::from_bytes(&plain).map_err(Corrupt::new)?, rest))
 }
 

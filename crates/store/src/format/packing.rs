@@ -179,7 +179,7 @@ pub(crate) struct Unpacker<'a> {
 }
 
 impl Unpacker<'_> {
-    #[inline]
+    #[inline(always)]
     pub fn get(&mut self, context: u32) -> i64 {
         let code = self.codes.get(context as usize).copied().unwrap_or_default();
         let bits = code.bits.into();

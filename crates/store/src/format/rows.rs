@@ -7,7 +7,7 @@ use reqpath_records::{Kind, Name, REQUEST_NS_MAX, Trace, TraceId};
 use serde::{Deserialize, Serialize};
 
 use super::packing::{Codes, Numbering, Packer, Unpacker};
-use super::{Corrupt, confidence_of, doubt_per_mille, read_page, write_page};
+use super::{Corrupt, confidence_of, doubt_per_mille};
 use crate::{Bounds, Coverage, FailureSummary, Operation, Segment, TraceSummary};
 
 pub(crate) const ROWS_PER_PAGE: usize = 512;
@@ -66,9 +66,9 @@ impl Row {
     }
 }
 
-/// What a row has besides numbers.
+/// What a row has besides numbers. One page lists those of a whole segment.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Sort {
+pub(crate) struct Sort {
     entry: Operation,
     status: u16,
     ended: bool,
@@ -101,8 +101,8 @@ enum Field {
     Doubt,
 }
 
-pub(crate) fn encode_rows(rows: &[Row]) -> Vec<u8> {
-    let (mut packer, mut sorts) = (Packer::default(), Numbering::default());
+pub(crate) fn encode_rows(rows: &[Row], sorts: &mut Numbering<Sort>) -> Vec<u8> {
+    let mut packer = Packer::with_capacity(rows.len() * Field::Doubt as usize);
     let mut previous_part = None;
     for row in rows {
         let mut put = |field: Field, value: i64| packer.put(field as u32, value);
@@ -129,7 +129,7 @@ pub(crate) fn encode_rows(rows: &[Row]) -> Vec<u8> {
     }
     packer.mark();
     let packed = packer.finish();
-    write_page(&(rows.len(), packed.codes, sorts.list), &packed.bytes)
+    [postcard::to_stdvec(&(rows.len(), packed.codes)).expect("codes serialize"), packed.bytes].concat()
 }
 
 fn put_summary(summary: &TraceSummary, mut put: impl FnMut(Field, i64)) {
@@ -151,12 +151,12 @@ fn put_summary(summary: &TraceSummary, mut put: impl FnMut(Field, i64)) {
     summary.failure.into_iter().for_each(|failure| put(Field::Doubt, doubt_per_mille(failure.confidence).into()));
 }
 
-pub(crate) fn decode_rows(page: &[u8]) -> Result<Vec<Row>, Corrupt> {
-    let ((count, codes, sorts), bytes) = read_page::<(usize, Codes, Vec<Sort>)>(page)?;
+pub(crate) fn decode_rows(page: &[u8], sorts: &[Sort]) -> Result<Vec<Row>, Corrupt> {
+    let ((count, codes), bytes) = postcard::take_from_bytes::<(usize, Codes)>(page).map_err(Corrupt::new)?;
     let mut values = codes.unpack(bytes);
     let mut rows: Vec<Row> = Vec::with_capacity(ROWS_PER_PAGE.min(count));
     for _ in 0..ROWS_PER_PAGE.min(count) {
-        let sort = values.pick(Field::Sort as u32, &sorts)?;
+        let sort = values.pick(Field::Sort as u32, sorts)?;
         let mut get = |field: Field| values.get(field as u32);
         let sequence = get(Field::Sequence) as u64;
         let sealed_ns = sort.sealed.then(|| get(Field::SealedNs));

@@ -16,7 +16,7 @@ use crate::Segment;
 use crate::format::body::Dictionary;
 use crate::format::head::{Extent, Head, slice};
 use crate::format::index::{Terms, for_each_list};
-use crate::format::rows::{ROWS_PER_PAGE, Row, decode_rows};
+use crate::format::rows::{ROWS_PER_PAGE, Row, Sort, decode_rows};
 use crate::format::{Corrupt, read_page};
 
 /// Bodies that lie closer together than this are fetched in one read.
@@ -132,14 +132,21 @@ impl OpenSegment<'_> {
         self.reader.read(self.segment.blob, extent).await
     }
 
-    /// With their stamps.
-    pub async fn rows(&self, page: usize) -> Result<Arc<Vec<Row>>, ReadError> {
-        let decode = |bytes: &[u8]| {
-            let mut rows = decode_rows(bytes)?;
-            rows.iter_mut().for_each(|row| _ = row.stamp(self.segment));
-            Ok(rows)
-        };
-        self.reader.cached(self.segment.blob, &self.head.rows[page].extent, DECODED_BYTES_PER_BYTE, decode).await
+    pub async fn unstamped_rows(&self, page: usize) -> Result<Vec<Row>, ReadError> {
+        let decode = |page: &[u8]| Ok(read_page::<Vec<Sort>>(page)?.0);
+        let sorts = self.reader.cached(self.segment.blob, &self.head.sorts, DECODED_BYTES_PER_BYTE, decode).await?;
+        Ok(decode_rows(&self.page(&self.head.rows[page].extent).await?, &sorts)?)
+    }
+
+    pub async fn rows(&self, page: usize) -> Result<Vec<Row>, ReadError> {
+        let mut rows = self.unstamped_rows(page).await?;
+        rows.iter_mut().for_each(|row| _ = row.stamp(self.segment));
+        Ok(rows)
+    }
+
+    /// A page that is kept as it is stored, since it is quick to decode.
+    async fn page(&self, extent: &Extent) -> Result<Arc<Vec<u8>>, ReadError> {
+        self.reader.cached(self.segment.blob, extent, 1, |page| Ok(page.to_vec())).await
     }
 
     /// The rows that meet all conditions. A row meets a condition by having a term in any of its sorted ranges.
@@ -154,7 +161,7 @@ impl OpenSegment<'_> {
             let mut met = vec![0_u64; words];
             for (terms, extent) in &self.head.index {
                 if wanted(terms) {
-                    let page = self.reader.cached(self.segment.blob, extent, 1, |page| Ok(page.to_vec())).await?;
+                    let page = self.page(extent).await?;
                     let mut add =
                         |row: u32| met.get_mut(row as usize / 64).into_iter().for_each(|word| *word |= 1 << (row % 64));
                     for_each_list(&page, |term, rows| {

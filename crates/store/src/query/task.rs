@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::reader::{OpenSegment, ReadError, Reader};
 use crate::format::index::{Field, Term, Terms};
 use crate::format::read_page;
-use crate::format::rows::{ROWS_PER_PAGE, Row, decode_rows};
+use crate::format::rows::{ROWS_PER_PAGE, Row};
 use crate::rollup::{Cells, Window};
 use crate::{Bounds, Coverage, ExportQuery, Filter, Operation, Partial, SearchCursor, Segment, TraceSummary};
 
@@ -276,8 +276,8 @@ async fn roll_up(open: &OpenSegment<'_>, window: &Window, cells: &mut Cells) -> 
     }
     if open.segment.hides_lateness() {
         let mut late = Cells::default();
-        for page in &open.head.rows {
-            for mut row in decode_rows(&open.read(&page.extent).await?)? {
+        for page in 0..open.head.rows.len() {
+            for mut row in open.unstamped_rows(page).await? {
                 if row.stamp(open.segment) {
                     late.add_incomplete(&row.summary);
                 }

@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Beyond, Cells, Detail, Fact, Group, Site, Tally};
+use crate::format::names::Names;
 use crate::format::packing::{Codes, Numbering, Packer, Unpacker};
 use crate::format::{Corrupt, read_page, write_page};
 use crate::{Bounds, Operation};
@@ -17,7 +18,7 @@ const PAGE_CELLS: usize = 30_000;
 #[derive(Serialize, Deserialize)]
 struct Directory {
     codes: Codes,
-    names: Vec<Name>,
+    names: Names,
     facts: Vec<StoredFact>,
     /// Each with the end of its cells.
     groups: Vec<(Group, u32)>,
@@ -101,8 +102,8 @@ impl StoredFact {
         StoredFact::Spans { service, method, kind: operation.kind, beyond }
     }
 
-    fn resolve(&self, names: &[Name]) -> Option<Fact> {
-        let name = |number: u32| names.get(number as usize).copied();
+    fn resolve(&self, names: &Names) -> Option<Fact> {
+        let name = |number: u32| names.get(number).ok();
         match *self {
             StoredFact::Other(fact) => Some(fact),
             StoredFact::Spans { service, method, kind, beyond } => Some(Fact::Spans(Site {
@@ -126,7 +127,7 @@ fn encode_page(groups: &[(&Group, &FxHashMap<Fact, Tally>)]) -> Vec<u8> {
     let packed = packer.finish();
     let facts = known.list.into_iter().map(|fact| StoredFact::new(fact, &mut names)).collect();
     let groups = groups.iter().map(|&(&group, _)| group).zip(packed.ends).collect();
-    write_page(&Directory { codes: packed.codes, names: names.list, facts, groups }, &packed.bytes)
+    write_page(&Directory { codes: packed.codes, names: Names::of(&names.list), facts, groups }, &packed.bytes)
 }
 
 fn put_tally(packer: &mut Packer, tally: &Tally) {

@@ -1,4 +1,6 @@
-use reqpath_records::{Cause, Endpoint, FirstFailure, Inference, PlacedSpan, RunnerUp, Span, SpanId, Trace, TraceId};
+use std::sync::OnceLock;
+
+use reqpath_records::{Instance, Cause, Endpoint, FirstFailure, Inference, PlacedSpan, RunnerUp, Span, SpanId, Trace, TraceId};
 
 use super::{CHILDREN_IN_SHAPE, Dictionary, Frame, OfInstance, OfOperation, OfPart, Shape, flag};
 use crate::format::packing::{Unpacker, menu};
@@ -6,7 +8,17 @@ use crate::format::{Corrupt, confidence_of, read_page};
 
 impl Dictionary {
     pub fn decode(page: &[u8]) -> Result<Self, Corrupt> {
-        Ok(read_page(page)?.0)
+        let (dictionary, _) = read_page::<Dictionary>(page)?;
+        Ok(Dictionary { instances: vec![OnceLock::new(); dictionary.hosts.count()], ..dictionary })
+    }
+
+    fn instance(&self, number: u32, service: u32) -> Result<Instance, Corrupt> {
+        let known = self.instances.get(number as usize).ok_or(Corrupt::BAD_REFERENCE)?;
+        if let Some(&instance) = known.get() {
+            return Ok(instance);
+        }
+        let instance = Instance::new(self.hosts.get(number)?, self.services.get(service)?, self.instance_names.get(number)?);
+        Ok(*known.get_or_init(|| instance))
     }
 
     /// The trace as it was given to the encoder, without its stamp.
@@ -59,7 +71,7 @@ impl Decoder<'_> {
         let dictionary = self.dictionary;
         let (owner, context) = Shape::menu_under(parent);
         let shape = *self.values.pick(context, menu(&dictionary.shapes, owner))?;
-        let &(_, service) = dictionary.operations.get(shape.operation as usize).ok_or(Corrupt::BAD_REFERENCE)?;
+        let &(service, ..) = dictionary.operations.get(shape.operation as usize).ok_or(Corrupt::BAD_REFERENCE)?;
         let children = match shape.children {
             CHILDREN_IN_SHAPE => self.values.get(OfOperation::Children.at(shape.operation)),
             few => few.into(),
@@ -126,13 +138,13 @@ impl Decoder<'_> {
         let threads = OfInstance::Thread.at(frame.instance);
         let thread = known_or(same(flag::SAME_THREAD).map(|parent| parent.thread), threads);
         let end_thread = known_or(frame.has(flag::ENDS_ON_OWN_THREAD).then_some(thread), threads);
-        let (operation, _) = dictionary.operations[operation as usize];
+        let (service, method, kind) = dictionary.operations[operation as usize];
         Ok(Span {
             id,
             ordinal: 0,
-            instance: *dictionary.instances.get(frame.instance as usize).ok_or(Corrupt::BAD_REFERENCE)?,
-            kind: operation.kind,
-            method: operation.method,
+            instance: dictionary.instance(frame.instance, service)?,
+            kind,
+            method: dictionary.methods.get(method)?,
             start_ns: frame.start_ns.wrapping_sub(frame.shift_ns),
             end_ns: None,
             local,

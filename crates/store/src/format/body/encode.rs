@@ -3,6 +3,7 @@ use rustc_hash::FxHashMap;
 
 use super::{CHILDREN_IN_SHAPE, Dictionary, Frame, Header, OfInstance, OfOperation, OfPart, Shape, flag};
 use crate::Operation;
+use crate::format::names::Names;
 use crate::format::packing::{Menus, Numbering, Packer};
 use crate::format::{doubt_per_mille, write_page};
 
@@ -222,11 +223,18 @@ impl Encoder {
 
     fn finish(self) -> EncodedPart {
         let packed = self.packer.finish();
+        let mut methods = Numbering::default();
+        let operation = |(operation, service): (&Operation, u32)| (service, methods.number(operation.method), operation.kind);
+        let of_instances = |name: fn(Instance) -> Name| Names::of(&self.instances.iter().copied().map(name).collect::<Vec<_>>());
         let dictionary = Dictionary {
             codes: packed.codes,
             headers: self.headers.list,
-            operations: self.operations.list.into_iter().zip(self.service_of_operation).collect(),
-            instances: self.instances,
+            operations: self.operations.list.iter().zip(self.service_of_operation).map(operation).collect(),
+            services: Names::of(&self.services.list),
+            methods: Names::of(&methods.list),
+            hosts: of_instances(Instance::host),
+            instance_names: of_instances(Instance::name),
+            instances: Vec::new(),
             shapes: self.shapes.lists,
             instances_by_service: self.instances_by_service.lists,
             addresses_by_instance: self.addresses.lists,

@@ -7,11 +7,13 @@
 mod decode;
 mod encode;
 
-use reqpath_records::{Instance, Name, Reason};
+use std::sync::OnceLock;
+
+use reqpath_records::{Instance, Kind, Name, Reason};
 use serde::{Deserialize, Serialize};
 
+use super::names::Names;
 use super::packing::Codes;
-use crate::Operation;
 
 pub(crate) use encode::encode_part;
 
@@ -19,9 +21,15 @@ pub(crate) use encode::encode_part;
 pub(crate) struct Dictionary {
     codes: Codes,
     headers: Vec<Header>,
-    /// Each with its service's number.
-    operations: Vec<(Operation, u32)>,
-    instances: Vec<Instance>,
+    services: Names,
+    methods: Names,
+    /// These two have a name for each instance.
+    hosts: Names,
+    instance_names: Names,
+    /// The numbers of a service and a method.
+    operations: Vec<(u32, u32, Kind)>,
+    #[serde(skip)]
+    instances: Vec<OnceLock<Instance>>,
     /// By the parent's operation, counted from one. Roots have the first list.
     shapes: Vec<Vec<Shape>>,
     instances_by_service: Vec<Vec<u32>>,
