@@ -6,7 +6,7 @@
 use reqpath_records::{Kind, Name, Trace};
 use rustc_hash::FxHashMap;
 
-use crate::format::body::Dictionary;
+use crate::format::body::{Dictionary, encode_part};
 use crate::format::draft::{Draft, PART_SPANS, sorted};
 use crate::format::head::{Head, slice};
 use crate::format::index::{Field, Term};
@@ -94,9 +94,6 @@ impl Merger {
         for row in rows {
             let body = slice(bodies, &(row.body.start.into()..row.body.end.into()))?;
             let trace = dictionary.trace(row.summary.id, row.summary.spans, body)?;
-            if self.thin {
-                self.draft.describe(&trace, &row.summary, self.row_count);
-            }
             self.row_count += 1;
             self.spans += trace.spans.len();
             self.traces.push(trace);
@@ -110,7 +107,12 @@ impl Merger {
 
     fn end_part(&mut self) {
         if !self.traces.is_empty() {
-            self.draft.encode_part(&self.traces.iter().collect::<Vec<_>>(), std::mem::take(&mut self.rows));
+            let traces: Vec<&Trace> = self.traces.iter().collect();
+            let part = encode_part(&traces, |_| ());
+            if self.thin {
+                self.draft.describe(&part, &traces, &self.rows);
+            }
+            self.draft.add_part(&part, std::mem::take(&mut self.rows));
             self.traces.clear();
             self.spans = 0;
         }
@@ -119,9 +121,7 @@ impl Merger {
     /// The segment, and the spans that were left out of it, by host.
     pub fn finish(mut self) -> (EncodedSegment, Vec<(Name, u64)>) {
         self.end_part();
-        if self.thin {
-            self.draft.index_spans();
-        } else {
+        if !self.thin {
             self.draft.hosts = self.hosts.clone();
         }
         let left_out = |(host, spans): (Name, u64)| {

@@ -74,7 +74,9 @@ fn read_commits(path: &Path, spans: usize) -> Result<BTreeMap<(i64, usize, u16),
         round_spans += trace.spans.len();
         round.push(trace);
         if round_spans >= spans * NODES || lines.peek().is_none() {
-            round.drain(..).for_each(|trace| commits.entry((assembled_ns, number as usize, trace.id.assembler())).or_default().push(trace));
+            round.drain(..).for_each(|trace| {
+                commits.entry((assembled_ns, number as usize, trace.id.assembler())).or_default().push(trace)
+            });
             round_spans = 0;
         }
     }
@@ -82,7 +84,9 @@ fn read_commits(path: &Path, spans: usize) -> Result<BTreeMap<(i64, usize, u16),
 }
 
 fn main() -> Result<()> {
-    let [_, input, spans, parquet] = &std::env::args().collect::<Vec<_>>()[..] else { bail!("usage: measure_store TRACES COMMIT_SPANS PARQUET") };
+    let [_, input, spans, parquet] = &std::env::args().collect::<Vec<_>>()[..] else {
+        bail!("usage: measure_store TRACES COMMIT_SPANS PARQUET")
+    };
     let commits = read_commits(Path::new(input), spans.parse()?)?;
     let mut stored = Stored::default();
     let ((), encoding) = timed(|| commits.iter().for_each(|(&(time_ns, ..), traces)| stored.commit(time_ns, traces)));
@@ -100,12 +104,15 @@ fn main() -> Result<()> {
     report("thin", thinning, thinned.map(|()| thin.table.totals().bytes)?);
 
     let mut writer = ParquetWriter::new(File::create(parquet).with_context(|| parquet.clone())?)?;
-    let (written, writing) = timed(|| commits.values().try_for_each(|traces| writer.write(traces)).and(writer.finish()));
+    let (written, writing) =
+        timed(|| commits.values().try_for_each(|traces| writer.write(traces)).and(writer.finish()));
     report("parquet", writing, written.map(|()| std::fs::metadata(parquet))??.len());
 
-    let stamped = |((time_ns, ..), traces): ((i64, usize, u16), Vec<Trace>)| traces.into_iter().map(move |mut trace| {
-        trace.publish(time_ns);
-        trace
-    });
+    let stamped = |((time_ns, ..), traces): ((i64, usize, u16), Vec<Trace>)| {
+        traces.into_iter().map(move |mut trace| {
+            trace.publish(time_ns);
+            trace
+        })
+    };
     queries::measure(&stored, &commits.into_iter().flat_map(stamped).collect::<Vec<_>>())
 }

@@ -55,9 +55,15 @@ fn filters(trace: &Trace) -> [(&'static str, Filter); 6] {
     let (service, summary) = (Some(span.instance.service().to_string()), TraceSummary::of(trace));
     [
         ("search: service", Filter { service: service.clone(), ..any.clone() }),
-        ("search: service, method", Filter { service: service.clone(), method: Some(span.method.to_string()), ..any.clone() }),
+        (
+            "search: service, method",
+            Filter { service: service.clone(), method: Some(span.method.to_string()), ..any.clone() },
+        ),
         ("search: service, failed", Filter { service: service.clone(), failed: Some(true), ..any.clone() }),
-        ("search: service, over 1 s", Filter { service: service.clone(), duration_ns_min: Some(SECOND_NS), ..any.clone() }),
+        (
+            "search: service, over 1 s",
+            Filter { service: service.clone(), duration_ns_min: Some(SECOND_NS), ..any.clone() },
+        ),
         ("search: client", Filter { client: summary.client, ..any.clone() }),
         ("search: no match", Filter { service, duration_ns_max: Some(0), ..any }),
     ]
@@ -67,7 +73,8 @@ fn filters(trace: &Trace) -> [(&'static str, Filter); 6] {
 fn is_same(read: &Trace, written: &Trace) -> bool {
     let exact = |trace: &Trace| {
         let spans = trace.spans.iter().map(|placed| {
-            let runners_up = placed.inference.iter().flat_map(|inference| &inference.runners_up).map(|other| other.parent);
+            let runners_up =
+                placed.inference.iter().flat_map(|inference| &inference.runners_up).map(|other| other.parent);
             (placed.span, placed.parent, placed.start_ns, placed.end_ns, runners_up.collect::<Vec<_>>())
         });
         (TraceSummary::of(trace), trace.sealed_ns, trace.reasons.clone(), trace.caused_by, spans.collect::<Vec<_>>())
@@ -82,7 +89,10 @@ fn check_export(store: &impl Traces, traces: &[Trace]) -> Result<()> {
     while !unseen.is_empty() {
         let (page, page_cpu) = timed(|| block_on(store.export(&query)));
         let page = page?;
-        ensure!(page.traces.iter().all(|read| unseen.remove(&read.id).is_some_and(|written| is_same(read, written))), "a trace differs");
+        ensure!(
+            page.traces.iter().all(|read| unseen.remove(&read.id).is_some_and(|written| is_same(read, written))),
+            "a trace differs"
+        );
         ensure!(unseen.is_empty() || !page.caught_up, "traces are missing");
         (query.after, cpu) = (page.next, cpu + page_cpu);
     }
@@ -102,7 +112,8 @@ pub fn measure(stored: &Stored, traces: &[Trace]) -> Result<()> {
     let caused = traces.iter().filter(|trace| trace.caused_by.is_some()).take(SAMPLES);
     report("linked traces", caused, |trace| Ok(block_on(store.linked(trace)).map(drop)?))?;
     for (number, (name, _)) in filters(&traces[0]).into_iter().enumerate() {
-        let searches = samples.clone().map(|trace| Search { filter: filters(trace)[number].1.clone(), limit: 100, after: None });
+        let searches =
+            samples.clone().map(|trace| Search { filter: filters(trace)[number].1.clone(), limit: 100, after: None });
         report(name, searches, |search| Ok(block_on(store.search(&search)).map(drop)?))?;
     }
     for (name, operations) in [("roll-up: requests", false), ("roll-up: operations", true)] {

@@ -1,10 +1,13 @@
 //! Streams of bits, the lowest first.
 
+/// The most that one step reads or writes: a word, less the bits of a byte that is already begun.
+const STEP_BITS: u32 = 56;
+
 #[derive(Default)]
 pub(crate) struct BitWriter {
     bytes: Vec<u8>,
     pending: u64,
-    /// Always below 64.
+    /// Always below 8.
     pending_bits: u32,
 }
 
@@ -12,41 +15,43 @@ pub(crate) fn bit_length(value: u64) -> u32 {
     u64::BITS - value.leading_zeros()
 }
 
-fn low_bits(value: u64, bits: u32) -> u64 {
-    value & u64::MAX.checked_shr(u64::BITS - bits).unwrap_or(0)
-}
-
 impl BitWriter {
-    /// `value` fits in `bits`.
-    #[inline]
-    pub fn fixed(&mut self, value: u64, bits: u32) {
-        self.pending |= value << self.pending_bits;
-        let total = self.pending_bits + bits;
-        if total >= u64::BITS {
-            self.bytes.extend_from_slice(&self.pending.to_le_bytes());
-            self.pending = value.checked_shr(u64::BITS - self.pending_bits).unwrap_or(0);
-        }
-        self.pending_bits = total % u64::BITS;
+    /// Always stores a whole word and then takes some back, since a branch here would be mispredicted.
+    #[inline(always)]
+    fn short(&mut self, value: u64, bits: u32) {
+        let (word, total) = (self.pending | value << self.pending_bits, self.pending_bits + bits);
+        let length = self.bytes.len() + total as usize / 8;
+        self.bytes.extend_from_slice(&word.to_le_bytes());
+        self.bytes.truncate(length);
+        (self.pending, self.pending_bits) = (word >> (total & !7), total % 8);
     }
 
-    /// An exponential Golomb code: `bits + 1` bits if the value fits in `bits`, and two more for each doubling.
-    /// `bits` is from 0 to 63.
-    #[inline]
-    pub fn open(&mut self, value: u64, bits: u32) {
+    #[cold]
+    fn long(&mut self, value: u64, bits: u32) {
+        let (low_bits, high_bits) = (bits.min(32), bits.saturating_sub(32));
+        self.short(value & ((1 << low_bits) - 1), low_bits);
+        self.short(value >> 32 & ((1 << high_bits) - 1), high_bits);
+    }
+
+    /// Unless `open`, the value fits in `bits` and takes that many. An open code is an exponential Golomb code:
+    /// `bits + 1` bits if the value fits in `bits`, which is then at most 63, and two more for each doubling.
+    #[inline(always)]
+    pub fn write(&mut self, value: u64, bits: u32, open: bool) {
         let excess = bit_length(value).saturating_sub(bits);
-        let kept_bits = bits + excess.saturating_sub(1);
-        if excess + 1 + kept_bits <= u64::BITS {
-            self.fixed((low_bits(value, kept_bits) << 1 | 1) << excess, excess + 1 + kept_bits);
+        let (marker, kept_bits) = (u32::from(open), bits + excess.saturating_sub(1));
+        let total = excess + marker + kept_bits;
+        if total <= STEP_BITS {
+            self.short(((value & ((1 << kept_bits) - 1)) << marker | u64::from(marker)) << excess, total);
         } else {
-            self.fixed(0, excess);
-            self.fixed(low_bits(value, kept_bits) << 1 | 1, kept_bits + 1);
+            self.long(0, excess);
+            self.long(marker.into(), marker);
+            self.long(value, kept_bits);
         }
     }
 
     /// Pads to a whole byte, and returns the bytes written so far.
     pub fn align(&mut self) -> usize {
-        self.bytes.extend_from_slice(&self.pending.to_le_bytes()[..self.pending_bits.div_ceil(8) as usize]);
-        (self.pending, self.pending_bits) = (0, 0);
+        self.short(0, (8 - self.pending_bits) % 8);
         self.bytes.len()
     }
 
@@ -55,8 +60,6 @@ impl BitWriter {
         self.bytes
     }
 }
-
-const PEEK_BITS: u32 = 56;
 
 /// Reads zeros past the end.
 pub(crate) struct BitReader<'a> {
@@ -69,7 +72,7 @@ impl<'a> BitReader<'a> {
         BitReader { bytes, position: 0 }
     }
 
-    /// Only the lowest [`PEEK_BITS`] are sure to be filled.
+    /// Only the lowest [`STEP_BITS`] are sure to be filled.
     #[inline(always)]
     fn peek(&self) -> u64 {
         let start = self.position / 8;
@@ -94,13 +97,13 @@ impl<'a> BitReader<'a> {
 
     #[inline(always)]
     pub fn fixed(&mut self, bits: u32) -> u64 {
-        if bits <= PEEK_BITS { self.short(bits) } else { self.short(32) | self.short(bits - 32) << 32 }
+        if bits <= STEP_BITS { self.short(bits) } else { self.short(32) | self.short(bits - 32) << 32 }
     }
 
     #[inline(always)]
     pub fn open(&mut self, bits: u32) -> u64 {
         let mut excess = self.peek().trailing_zeros();
-        if excess > PEEK_BITS {
+        if excess > STEP_BITS {
             let start = self.position;
             excess = self.fixed(u64::BITS).trailing_zeros();
             self.position = start;

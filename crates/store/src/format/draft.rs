@@ -1,10 +1,10 @@
 //! A segment that is being written, from new traces or from other segments.
 
 use bytes::Bytes;
-use reqpath_records::{Instance, Name, Trace};
+use reqpath_records::{Name, Trace};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::body::encode_part;
+use super::body::{EncodedPart, encode_part};
 use super::head::{Extent, Head, Part, RollupPage, RowPage};
 use super::index::{Field, Postings, Term};
 use super::packing::Numbering;
@@ -39,14 +39,15 @@ pub fn encode(traces: &[Trace]) -> Vec<EncodedSegment> {
 
 fn encode_segment(traces: &[&Trace]) -> EncodedSegment {
     let mut draft = Draft::default();
-    let mut rows = Vec::with_capacity(traces.len());
-    for trace in traces {
-        let summary = TraceSummary::of(trace);
-        draft.describe(trace, &summary, rows.len() as u32);
-        draft.cells.add(trace, &summary);
-        rows.push(Row { summary, sequence: 0, sealed_ns: None, part: 0, body: 0..0 });
-    }
-    draft.encode_part(traces, rows);
+    let mut rows = vec![None; traces.len()];
+    let part = encode_part(traces, |at| {
+        let summary = TraceSummary::of(traces[at]);
+        draft.cells.add(traces[at], &summary);
+        rows[at] = Some(Row { summary, sequence: 0, sealed_ns: None, part: 0, body: 0..0 });
+    });
+    let rows: Vec<Row> = rows.into_iter().flatten().collect();
+    draft.describe(&part, traces, &rows);
+    draft.add_part(&part, rows);
     draft.finish()
 }
 
@@ -61,9 +62,6 @@ pub(crate) struct Draft {
     pub hosts: FxHashMap<Name, u64>,
     /// Of the traces that only the roll-ups still tell of.
     pub coverage: Coverage,
-    /// From `describe`: the rows in which each occurs, and for an instance its spans.
-    operation_rows: FxHashMap<Operation, Vec<u32>>,
-    instance_rows: FxHashMap<Instance, (Vec<u32>, u64)>,
 }
 
 impl Draft {
@@ -71,22 +69,29 @@ impl Draft {
         Draft { bytes: Vec::with_capacity(bytes), ..Draft::default() }
     }
 
-    /// Enters the trace that is to have this row in the index and the lists of operations and hosts.
-    pub fn describe(&mut self, trace: &Trace, summary: &TraceSummary, row: u32) {
-        self.postings.add_summary(summary, row);
-        trace.caused_by.into_iter().for_each(|cause| self.postings.add(Term::cause(cause.span), row));
-        let add_row = |rows: &mut Vec<u32>| rows.extend((rows.last() != Some(&row)).then_some(row));
-        for placed in &trace.spans {
-            add_row(self.operation_rows.entry(Operation::of(&placed.span)).or_default());
-            let (rows, spans) = self.instance_rows.entry(placed.span.instance).or_default();
-            add_row(rows);
-            *spans += 1;
+    /// Enters the part that is added next in the index and the lists of operations and hosts.
+    pub fn describe(&mut self, part: &EncodedPart, traces: &[&Trace], rows: &[Row]) {
+        let (first_row, postings) = (self.rows.len() as u32, &mut self.postings);
+        for (number, (trace, row)) in (first_row..).zip(traces.iter().zip(rows)) {
+            postings.add_summary(&row.summary, number);
+            trace.caused_by.into_iter().for_each(|cause| postings.add(Term::cause(cause.span), number));
+        }
+        let mut add = |term, rows: &[u32]| postings.add_all(term, rows.iter().map(|row| first_row + row));
+        for (service, rows) in &part.services {
+            add(Term::new(Field::Service, service.stable_hash()), rows);
+        }
+        for (operation, rows) in &part.operations {
+            add(Term::qualified(Field::Method, operation.method.stable_hash(), operation.service.stable_hash()), rows);
+            self.operations.insert(*operation);
+        }
+        for ((instance, spans), rows) in &part.instances {
+            add(Term::new(Field::Instance, instance.name().stable_hash()), rows);
+            *self.hosts.entry(instance.host()).or_default() += spans;
         }
     }
 
-    /// Appends traces with their rows, whose places are filled in here.
-    pub fn encode_part(&mut self, traces: &[&Trace], mut rows: Vec<Row>) {
-        let part = encode_part(traces);
+    /// Appends a new part with its rows, whose places are filled in here.
+    pub fn add_part(&mut self, part: &EncodedPart, mut rows: Vec<Row>) {
         let mut start = 0;
         for (row, &end) in rows.iter_mut().zip(&part.ends) {
             row.body = std::mem::replace(&mut start, end)..end;
@@ -101,23 +106,8 @@ impl Draft {
         self.head.parts.push(Part { dictionary, bodies });
     }
 
-    /// Moves what `describe` gathered to where it is written from.
-    pub fn index_spans(&mut self) {
-        for (operation, rows) in self.operation_rows.drain() {
-            let (service, method) = (operation.service.stable_hash(), operation.method.stable_hash());
-            self.postings.add_all(Term::new(Field::Service, service), &rows);
-            self.postings.add_all(Term::qualified(Field::Method, method, service), &rows);
-            self.operations.insert(operation);
-        }
-        for (instance, (rows, spans)) in self.instance_rows.drain() {
-            self.postings.add_all(Term::new(Field::Instance, instance.name().stable_hash()), &rows);
-            *self.hosts.entry(instance.host()).or_default() += spans;
-        }
-    }
-
-    pub fn finish(mut self) -> EncodedSegment {
-        self.index_spans();
-        let Draft { mut bytes, mut head, rows, postings, cells, operations, hosts, mut coverage, .. } = self;
+    pub fn finish(self) -> EncodedSegment {
+        let Draft { mut bytes, mut head, rows, postings, cells, operations, hosts, mut coverage } = self;
         let mut sorts = Numbering::default();
         for page in rows.chunks(ROWS_PER_PAGE) {
             let covered = page.iter().fold(Coverage::default(), |all, row| all.union(row.summary.coverage()));

@@ -87,12 +87,12 @@ pub(crate) struct Postings(FxHashMap<Term, Vec<u32>>);
 impl Postings {
     #[inline]
     pub fn add(&mut self, term: Term, row: u32) {
-        self.add_all(term, &[row]);
+        self.0.entry(term).or_default().push(row);
     }
 
     /// Rows may come in any order, and more than once.
-    pub fn add_all(&mut self, term: Term, rows: &[u32]) {
-        self.0.entry(term).or_default().extend_from_slice(rows);
+    pub fn add_all(&mut self, term: Term, rows: impl Iterator<Item = u32>) {
+        self.0.entry(term).or_default().extend(rows);
     }
 
     pub fn add_summary(&mut self, summary: &TraceSummary, row: u32) {
@@ -111,7 +111,7 @@ impl Postings {
 
     /// Adds another index's page, whose rows are numbered from `first_row` here.
     pub fn add_page(&mut self, page: &[u8], first_row: u32) -> Result<(), Corrupt> {
-        for_each_list(page, |term, rows| self.0.entry(term).or_default().extend(rows.map(|row| row + first_row)))
+        for_each_list(page, |term, rows| self.add_all(term, rows.map(|row| row + first_row)))
     }
 
     /// The pages, each with its first and last term.
@@ -146,7 +146,7 @@ fn write_list(page: &mut Vec<u8>, term_step: u128, rows: &[u32]) {
     let mut gaps = BitWriter::default();
     let mut next = 0;
     for &row in rows {
-        gaps.open((row - next).into(), gap_bits);
+        gaps.write((row - next).into(), gap_bits, true);
         next = row + 1;
     }
     let gaps = gaps.finish();
@@ -187,5 +187,9 @@ impl Iterator for Rows<'_> {
         let row = self.next.wrapping_add(self.gaps.open(self.gap_bits) as u32);
         self.next = row.wrapping_add(1);
         Some(row)
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.left as usize, Some(self.left as usize))
     }
 }

@@ -49,7 +49,8 @@ pub(crate) fn write_page(value: &impl Serialize, rest: &[u8]) -> Vec<u8> {
 pub(crate) fn read_page<T: DeserializeOwned>(page: &[u8]) -> Result<(T, &[u8]), Corrupt> {
     let ((plain_bytes, packed_bytes), page) = postcard::take_from_bytes::<(u32, u32)>(page).map_err(Corrupt::new)?;
     let (packed, rest) = page.split_at_checked(packed_bytes as usize).ok_or(Corrupt::BAD_REFERENCE)?;
-    let plain = DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(packed, plain_bytes as usize)).map_err(Corrupt::new)?;
+    let plain =
+        DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(packed, plain_bytes as usize)).map_err(Corrupt::new)?;
     Ok((postcard::from_bytes(&plain).map_err(Corrupt::new)?, rest))
 }
 

@@ -123,12 +123,11 @@ impl Packer {
         let ends = self.marks.iter().map(|&end| {
             for (&context, &value) in self.contexts[start..end].iter().zip(&self.values[start..end]) {
                 let code = codes[context as usize];
-                let distance = if code.coarse { value / COARSE_UNIT } else { value }.wrapping_sub(code.base) as u64;
-                if code.open {
-                    writer.open(distance, code.bits.into())
-                } else {
-                    writer.fixed(distance, code.bits.into())
+                if code.bits == 0 && !code.open {
+                    continue;
                 }
+                let distance = if code.coarse { value / COARSE_UNIT } else { value }.wrapping_sub(code.base) as u64;
+                writer.write(distance, code.bits.into(), code.open);
             }
             start = end;
             writer.align() as u32

@@ -1,6 +1,8 @@
 use std::sync::OnceLock;
 
-use reqpath_records::{Instance, Cause, Endpoint, FirstFailure, Inference, PlacedSpan, RunnerUp, Span, SpanId, Trace, TraceId};
+use reqpath_records::{
+    Cause, Endpoint, FirstFailure, Inference, Instance, PlacedSpan, RunnerUp, Span, SpanId, Trace, TraceId,
+};
 
 use super::{CHILDREN_IN_SHAPE, Dictionary, Frame, OfInstance, OfOperation, OfPart, Shape, flag};
 use crate::format::packing::{Unpacker, menu};
@@ -17,7 +19,8 @@ impl Dictionary {
         if let Some(&instance) = known.get() {
             return Ok(instance);
         }
-        let instance = Instance::new(self.hosts.get(number)?, self.services.get(service)?, self.instance_names.get(number)?);
+        let instance =
+            Instance::new(self.hosts.get(number)?, self.services.get(service)?, self.instance_names.get(number)?);
         Ok(*known.get_or_init(|| instance))
     }
 

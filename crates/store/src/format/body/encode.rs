@@ -1,8 +1,10 @@
 use reqpath_records::{Inference, Instance, Kind, Name, PlacedSpan, Span, Trace};
 use rustc_hash::FxHashMap;
 
+use super::occurrences::{Occurrences, run};
 use super::{CHILDREN_IN_SHAPE, Dictionary, Frame, Header, OfInstance, OfOperation, OfPart, Shape, flag};
 use crate::Operation;
+use crate::format::draft::sorted;
 use crate::format::names::Names;
 use crate::format::packing::{Menus, Numbering, Packer};
 use crate::format::{doubt_per_mille, write_page};
@@ -14,14 +16,29 @@ pub(crate) struct EncodedPart {
     pub bodies: Vec<u8>,
     /// Where each trace's body ends.
     pub ends: Vec<u32>,
+    /// Each with the indexes of the traces that have it, and an instance with its number of spans too.
+    pub services: Vec<(Name, Vec<u32>)>,
+    pub operations: Vec<(Operation, Vec<u32>)>,
+    pub instances: Vec<((Instance, u64), Vec<u32>)>,
 }
 
-pub(crate) fn encode_part(traces: &[&Trace]) -> EncodedPart {
+/// Calls `visit` with each trace's index just before it is encoded, so that all work on it is done while it is in the
+/// processor's cache. Traces with the same root are taken together, since they use the same entries of every table.
+pub(crate) fn encode_part(traces: &[&Trace], mut visit: impl FnMut(usize)) -> EncodedPart {
     let spans: usize = traces.iter().map(|trace| trace.spans.len()).sum();
     let mut encoder = Encoder { packer: Packer::with_capacity(spans * VALUES_PER_SPAN), ..Encoder::default() };
+    let likeness = |(at, trace): (usize, &&Trace)| {
+        (trace.root().span.method.stable_hash(), trace.root().span.instance.stable_hash(), at)
+    };
+    let order = sorted(traces.iter().enumerate().map(likeness));
     let (mut tree, mut path) = Default::default();
-    traces.iter().for_each(|trace| encoder.trace(trace, &mut tree, &mut path));
-    encoder.finish()
+    for &(.., at) in &order {
+        visit(at);
+        encoder.trace(traces[at], &mut tree, &mut path);
+    }
+    let mut turns = vec![0; traces.len()];
+    order.iter().enumerate().for_each(|(turn, &(.., at))| turns[at] = turn);
+    encoder.finish(&turns)
 }
 
 /// A trace's links, downward.
@@ -66,13 +83,17 @@ struct Encoder {
     operations: Numbering<Operation>,
     services: Numbering<Name>,
     service_of_operation: Vec<u32>,
-    instances: Vec<Instance>,
+    /// Each with its number of spans.
+    instances: Vec<(Instance, u64)>,
     /// An instance's number, and its place among its service's.
     instance_numbers: FxHashMap<Instance, (u32, u32)>,
     instances_by_service: Menus<u32>,
     shapes: Menus<Shape>,
     addresses: Menus<[u8; 16]>,
     peers: Menus<[u8; 16]>,
+    service_traces: Occurrences,
+    operation_traces: Occurrences,
+    instance_traces: Occurrences,
 }
 
 impl Encoder {
@@ -88,13 +109,20 @@ impl Encoder {
             path.push(frame);
             at = tree.nodes[at as usize].first_child;
             while at == 0 {
-                let Some(frame) = path.pop() else { return self.packer.mark() };
+                let Some(frame) = path.pop() else { return self.end_trace() };
                 let placed = &trace.spans[frame.at as usize];
                 self.leave(placed, &frame);
                 path.last_mut().into_iter().for_each(|parent| parent.child_left(placed.start_ns, placed.last_ns()));
                 at = tree.nodes[frame.at as usize].next_sibling;
             }
         }
+    }
+
+    fn end_trace(&mut self) {
+        self.packer.mark();
+        self.service_traces.end_trace();
+        self.operation_traces.end_trace();
+        self.instance_traces.end_trace();
     }
 
     fn header(&mut self, trace: &Trace, reordered: bool) {
@@ -139,6 +167,7 @@ impl Encoder {
             Some(parent) if shape.has(flag::SAME_INSTANCE) => parent.instance,
             _ => self.instance(span.instance, shape.operation),
         };
+        self.instances[instance as usize].1 += 1;
         let (context, from_ns) = shape.start_from(parent);
         self.packer.put(context, placed.start_ns.wrapping_sub(from_ns));
         match parent {
@@ -169,16 +198,19 @@ impl Encoder {
         if number as usize == self.service_of_operation.len() {
             self.service_of_operation.push(self.services.number(operation.service));
         }
+        self.operation_traces.note(number);
         number
     }
 
     fn instance(&mut self, instance: Instance, operation: u32) -> u32 {
         let (number, place) = *self.instance_numbers.entry(instance).or_insert_with(|| {
             let number = self.instances.len() as u32;
-            self.instances.push(instance);
+            self.instances.push((instance, 0));
             (number, self.instances_by_service.place(self.service_of_operation[operation as usize], number))
         });
         self.packer.put(OfOperation::Instance.at(operation), place);
+        self.instance_traces.note(number);
+        self.service_traces.note(self.service_of_operation[operation as usize]);
         number
     }
 
@@ -221,11 +253,15 @@ impl Encoder {
         }
     }
 
-    fn finish(self) -> EncodedPart {
+    /// `turns` says for each trace when it was encoded.
+    fn finish(self, turns: &[usize]) -> EncodedPart {
         let packed = self.packer.finish();
         let mut methods = Numbering::default();
-        let operation = |(operation, service): (&Operation, u32)| (service, methods.number(operation.method), operation.kind);
-        let of_instances = |name: fn(Instance) -> Name| Names::of(&self.instances.iter().copied().map(name).collect::<Vec<_>>());
+        let operation =
+            |(operation, service): (&Operation, u32)| (service, methods.number(operation.method), operation.kind);
+        let of_instances = |name: fn(Instance) -> Name| {
+            Names::of(&self.instances.iter().map(|&(instance, _)| name(instance)).collect::<Vec<_>>())
+        };
         let dictionary = Dictionary {
             codes: packed.codes,
             headers: self.headers.list,
@@ -240,7 +276,19 @@ impl Encoder {
             addresses_by_instance: self.addresses.lists,
             peers_by_operation: self.peers.lists,
         };
-        EncodedPart { dictionary: write_page(&dictionary, &[]), bodies: packed.bytes, ends: packed.ends }
+        let mut bodies = Vec::with_capacity(packed.bytes.len());
+        let append = |&turn: &usize| {
+            bodies.extend_from_slice(&packed.bytes[run(&packed.ends, turn)]);
+            bodies.len() as u32
+        };
+        EncodedPart {
+            dictionary: write_page(&dictionary, &[]),
+            ends: turns.iter().map(append).collect(),
+            bodies,
+            services: self.services.list.into_iter().zip(self.service_traces.rows(turns)).collect(),
+            operations: self.operations.list.into_iter().zip(self.operation_traces.rows(turns)).collect(),
+            instances: self.instances.into_iter().zip(self.instance_traces.rows(turns)).collect(),
+        }
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod decode;
 mod encode;
+mod occurrences;
 
 use std::sync::OnceLock;
 
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::names::Names;
 use super::packing::Codes;
 
-pub(crate) use encode::encode_part;
+pub(crate) use encode::{EncodedPart, encode_part};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Dictionary {
