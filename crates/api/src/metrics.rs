@@ -1,8 +1,8 @@
 //! `/metrics`, for Prometheus. Every node reports the whole cluster's figures, and its own.
 
 use std::collections::BTreeMap;
+use std::fmt::Debug;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use axum::Router;
 use axum::extract::{MatchedPath, Request, State};
@@ -10,11 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
-use prometheus_client::registry::Registry;
+use prometheus::{CounterVec, GaugeVec, HistogramOpts, HistogramVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
 use reqpath_assemble::ClockReport;
 use reqpath_link::InstanceReport;
 use reqpath_records::Name;
@@ -29,14 +25,13 @@ use crate::v1::ProcessUse;
 /// How many of the least accurate instances get a series of their own.
 const NAMED_INSTANCES_MAX: usize = 100;
 
-type Labels = Vec<(&'static str, String)>;
-
-#[derive(Clone)]
-pub(crate) struct RequestTimes(Family<Labels, Histogram, fn() -> Histogram>);
+pub(crate) struct RequestTimes(HistogramVec);
 
 impl Default for RequestTimes {
     fn default() -> Self {
-        RequestTimes(Family::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 4.0, 8))))
+        let buckets = vec![0.005, 0.02, 0.05, 0.2, 0.5, 1.0, 5.0];
+        let options = HistogramOpts::new("api_request_seconds", "How long this node took to answer").buckets(buckets);
+        RequestTimes(HistogramVec::new(options, &["route", "code"]).expect("the names are valid"))
     }
 }
 
@@ -47,8 +42,8 @@ pub(crate) fn routes() -> Router<Arc<Sources>> {
 pub(crate) async fn time_request(State(sources): Shared, route: MatchedPath, request: Request, next: Next) -> Response {
     let began = Instant::now();
     let response = next.run(request).await;
-    let labels = vec![("route", route.as_str().to_owned()), ("code", response.status().as_str().to_owned())];
-    sources.request_times.0.get_or_create(&labels).observe(began.elapsed().as_secs_f64());
+    let times = sources.request_times.0.with_label_values(&[route.as_str(), response.status().as_str()]);
+    times.observe(began.elapsed().as_secs_f64());
     response
 }
 
@@ -56,7 +51,7 @@ async fn scrape(State(sources): Shared) -> Result<Response, Problem> {
     let health = sources.health()?;
     let (status, instances, clocks) =
         tokio::join!(in_time(health.status()), in_time(health.instances()), in_time(health.clocks()));
-    let mut page = Page(Registry::with_prefix("reqpath"));
+    let mut page = Page(Registry::new_custom(Some("reqpath".into()), None).expect("the prefix is valid"));
     let reached = status.is_ok() && instances.is_ok() && clocks.is_ok();
     page.one(Level, "cluster_reachable", "Whether this node could gather the cluster's figures", f64::from(reached));
     status.iter().for_each(|status| page.status(status));
@@ -66,48 +61,53 @@ async fn scrape(State(sources): Shared) -> Result<Response, Problem> {
     for measure in health.measures() {
         page.one(measure.kind, measure.name, measure.help, measure.value);
     }
-    page.0.register("api_request_seconds", "How long this node took to answer", sources.request_times.0.clone());
-
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &page.0).expect("a string takes any text");
-    Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text).into_response())
+    page.0.register(Box::new(sources.request_times.0.clone())).expect("the name is used once");
+    let text = TextEncoder::new().encode_to_string(&page.0.gather()).expect("a string takes any text");
+    Ok(([(CONTENT_TYPE, TEXT_FORMAT)], text).into_response())
 }
 
 struct Page(Registry);
 
 impl Page {
-    fn many(&mut self, kind: MeasureKind, name: &str, help: &str, series: impl IntoIterator<Item = (Labels, f64)>) {
+    fn many<const N: usize>(
+        &mut self,
+        kind: MeasureKind,
+        (name, help): (&str, &str),
+        labels: [&str; N],
+        series: impl IntoIterator<Item = ([impl AsRef<str> + Debug; N], f64)>,
+    ) {
         let series = series.into_iter();
-        match kind {
-            Total => {
-                let family = Family::<Labels, Counter<f64, AtomicU64>>::default();
-                series.for_each(|(labels, value)| _ = family.get_or_create(&labels).inc_by(value));
-                self.0.register(name, help, family);
-            }
-            Level => {
-                let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
-                series.for_each(|(labels, value)| _ = family.get_or_create(&labels).inc_by(value));
-                self.0.register(name, help, family);
-            }
+        let registered = match kind {
+            Total => CounterVec::new(Opts::new(format!("{name}_total"), help), &labels).and_then(|family| {
+                series.for_each(|(labels, value)| family.with_label_values(&labels).inc_by(value));
+                self.0.register(Box::new(family))
+            }),
+            Level => GaugeVec::new(Opts::new(name, help), &labels).and_then(|family| {
+                series.for_each(|(labels, value)| family.with_label_values(&labels).set(value));
+                self.0.register(Box::new(family))
+            }),
+        };
+        if let Err(error) = registered {
+            tracing::warn!(name, %error, "a metric is left out");
         }
     }
 
     fn one(&mut self, kind: MeasureKind, name: &str, help: &str, value: f64) {
-        self.many(kind, name, help, [(Labels::new(), value)]);
+        self.many(kind, (name, help), [], [([""; 0], value)]);
     }
 
     /// Every state has a series, so that a rule sees a zero and not a gap.
-    fn by_state<S: PartialEq + std::fmt::Debug>(&mut self, name: &str, help: &str, states: &[S], found: Vec<S>) {
+    fn by_state<S: PartialEq + Debug>(&mut self, name: &str, help: &str, states: &[S], found: Vec<S>) {
         let series = states.iter().map(|state| {
-            let label = ("state", format!("{state:?}").to_lowercase());
-            (vec![label], found.iter().filter(|found| *found == state).count() as f64)
+            let label = format!("{state:?}").to_lowercase();
+            ([label], found.iter().filter(|found| *found == state).count() as f64)
         });
-        self.many(Level, name, help, series);
+        self.many(Level, (name, help), ["state"], series);
     }
 
     fn by_reason(&mut self, name: &str, help: &str, counts: &BTreeMap<Name, u64>) {
-        let series = counts.iter().map(|(reason, &count)| (vec![("reason", reason.to_string())], count as f64));
-        self.many(Total, name, help, series);
+        let series = counts.iter().map(|(reason, &count)| ([reason.as_str()], count as f64));
+        self.many(Total, (name, help), ["reason"], series);
     }
 
     fn status(&mut self, status: &Status) {
@@ -165,20 +165,12 @@ impl Page {
         let accuracy = |report: &InstanceReport| f64::from(report.expected_accuracy.unwrap_or(0.0));
         reports.sort_by(|a, b| accuracy(a).total_cmp(&accuracy(b)));
         let series = reports.iter().take(NAMED_INSTANCES_MAX).map(|report| {
-            // Prometheus keeps the label `instance` for the scraped node.
-            let names = [
-                ("host", report.instance.host()),
-                ("service", report.instance.service()),
-                ("process", report.instance.name()),
-            ];
-            (names.map(|(label, name)| (label, name.to_string())).to_vec(), accuracy(report))
+            let instance = report.instance;
+            ([instance.host(), instance.service(), instance.name()].map(Name::as_str), accuracy(report))
         });
-        self.many(
-            Level,
-            "instance_expected_accuracy_ratio",
-            "The share of links expected right, where under 90%",
-            series,
-        );
+        let metric = ("instance_expected_accuracy_ratio", "The share of links expected to be right, where under 90%");
+        // Prometheus keeps the label `instance` for the scraped node.
+        self.many(Level, metric, ["host", "service", "process"], series);
     }
 
     fn clocks(&mut self, clocks: &[ClockReport]) {

@@ -11,10 +11,10 @@ use reqpath_api::Export;
 use reqpath_api::v1::Selection;
 use reqpath_records::Trace;
 use reqpath_store::ExportPage;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::local_cluster::interrupted;
 use crate::remote::Remote;
 
 const FOLLOW_PAUSE: Duration = Duration::from_millis(200);
@@ -23,9 +23,12 @@ const FOLLOW_PAUSE: Duration = Duration::from_millis(200);
 pub struct Args {
     #[command(flatten)]
     remote: Remote,
-    /// The trace file to write: plain, .gz or .zst, or - for standard output
+    /// The trace file to write: plain, .gz, .zst or .parquet, or - for standard output
     #[arg(long, value_name = "TRACES", required_unless_present = "otlp", conflicts_with = "otlp")]
     out: Option<PathBuf>,
+    /// Write Parquet, one row for each span, whatever the file is called
+    #[arg(long, conflicts_with = "otlp")]
+    parquet: bool,
     /// Go on with traces as they become final, until interrupted
     #[arg(long)]
     follow: bool,
@@ -47,7 +50,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let source =
         Source { client: args.remote.client()?, selection: args.selection, follow: args.follow, sample: args.sample };
     match args.out {
-        Some(path) => file::export(source, path).await,
+        Some(path) => file::export(source, path, args.parquet).await,
         None => otlp::export(source, args.otlp).await,
     }
 }
@@ -65,7 +68,7 @@ impl Source {
         tokio::select! {
             fetched = self.fetch_pages(self.client.export(self.selection.clone()), &pages) => fetched,
             () = pages.closed() => Ok(()),
-            interrupted = interruption() => if self.follow { interrupted } else { bail!("interrupted") },
+            signalled = interrupted() => if self.follow { signalled } else { bail!("interrupted") },
         }
     }
 
@@ -86,13 +89,5 @@ impl Source {
     fn keeps(&self, trace: &Trace) -> bool {
         let draw = (xxh3_64(&trace.id.0.to_be_bytes()) >> 32) as f64 / 2f64.powi(32);
         draw < self.sample || trace.first_failure.is_some()
-    }
-}
-
-async fn interruption() -> anyhow::Result<()> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    tokio::select! {
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
     }
 }

@@ -57,7 +57,7 @@ impl Finding {
         });
         let slowest = by_service(slowdowns, |it| &it.place, |it| it.share).into_iter().next().filter(|_| is_slow);
         let fails_often = now.requests.failed as f64 >= now.requests.calls as f64 * STEADY_FAILED_SHARE_MIN;
-        let steady = suspects.first().filter(|_| fails_often || before.is_none());
+        let steady = suspects.first().filter(|_| fails_often);
         match (risen, slowest, steady) {
             (Some(suspect), ..) | (None, None, Some(suspect)) => failing(now, suspect, suspects.len() - 1),
             (None, Some(suspect), _) => slow(&suspect),
@@ -110,7 +110,11 @@ fn failing(now: &Totals, suspect: &Suspect<FailureGroup>, other_services: usize)
         mood: Mood::Failing,
         place: Some(worst.place.clone()),
         headline: format!("is where {} of {} began", percent(suspect.share), counted(now.requests.failed, "failure")),
-        detail: format!("Most often in {}, at {}{before}.{unseen}{rest}", within(&worst.place), rate(worst.per_second)),
+        detail: format!(
+            "Most often in {}: {} over this period{before}.{unseen}{rest}",
+            within(&worst.place),
+            rate(worst.per_second)
+        ),
         example: worst.examples.first().copied(),
     }
 }

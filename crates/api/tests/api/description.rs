@@ -58,7 +58,7 @@ async fn metrics_name_the_inaccurate_instance_and_escape_its_name() {
     let server = Server::with(&[], Cluster { late_agent: true, ..Cluster::default() }).await;
     let page = server.get("/metrics").await.text().await.unwrap();
     for series in [
-        r#"reqpath_instance_expected_accuracy_ratio{host="web-host",service="web",process="a \"quoted\"\nname"} 0.75"#,
+        r#"reqpath_instance_expected_accuracy_ratio{host="web-host",process="a \"quoted\"\nname",service="web"} 0.75"#,
         r#"reqpath_agents{state="late"} 1"#,
         r#"reqpath_agents{state="silent"} 0"#,
         "reqpath_retries_total 3",

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use reqpath_api::text::counted;
+use reqpath_parquet::ParquetWriter;
 use reqpath_records::{Trace, TraceLine, files};
 use reqpath_store::ExportPage;
 use tokio::sync::mpsc;
@@ -19,10 +20,12 @@ struct Tally {
     overtaken: bool,
 }
 
-pub(super) async fn export(source: Source, path: PathBuf) -> anyhow::Result<()> {
+pub(super) async fn export(source: Source, path: PathBuf, parquet: bool) -> anyhow::Result<()> {
+    let parquet = parquet || path.extension().is_some_and(|extension| extension == "parquet");
     // The next page is fetched while this one is written.
     let (pages, arriving) = mpsc::channel(1);
-    let writing = tokio::task::spawn_blocking(move || write(&path, arriving).context("cannot write the traces"));
+    let writing =
+        tokio::task::spawn_blocking(move || write(&path, parquet, arriving).context("cannot write the traces"));
     let fetched = source.fetch(pages).await;
     let tally = writing.await??;
     let written = format!("{} of {}", counted(tally.traces, "trace"), counted(tally.spans, "span"));
@@ -35,7 +38,7 @@ pub(super) async fn export(source: Source, path: PathBuf) -> anyhow::Result<()> 
     Ok(())
 }
 
-fn write(path: &Path, mut pages: mpsc::Receiver<ExportPage>) -> anyhow::Result<Tally> {
+fn write(path: &Path, parquet: bool, mut pages: mpsc::Receiver<ExportPage>) -> anyhow::Result<Tally> {
     let mut tally = Tally::default();
     // An existing file is left alone until the cluster has answered.
     let Some(first) = pages.blocking_recv() else { return Ok(tally) };
@@ -46,8 +49,15 @@ fn write(path: &Path, mut pages: mpsc::Receiver<ExportPage>) -> anyhow::Result<T
         page.traces
     });
     let file = if path == "-" { Box::new(std::io::stdout()) } else { files::create(path)? };
-    write_lines(file, pages)?;
+    if parquet { write_parquet(file, pages) } else { write_lines(file, pages) }?;
     Ok(tally)
+}
+
+fn write_parquet(mut file: impl Write + Send, mut pages: impl Iterator<Item = Vec<Trace>>) -> anyhow::Result<()> {
+    let mut writer = ParquetWriter::new(&mut file)?;
+    pages.try_for_each(|traces| writer.write(&traces))?;
+    writer.finish()?;
+    Ok(file.flush()?)
 }
 
 fn write_lines(mut file: impl Write, pages: impl Iterator<Item = Vec<Trace>>) -> anyhow::Result<()> {

@@ -13,7 +13,8 @@ use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use super::{Source, interruption};
+use super::Source;
+use crate::local_cluster::interrupted;
 
 /// How long a run that does not follow waits for its collector.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -70,7 +71,7 @@ pub(super) async fn export(mut source: Source, options: Options) -> anyhow::Resu
     let delivering = async {
         tokio::select! {
             delivered = deliver(&collector, arriving, &mut progress, state) => delivered,
-            _ = async { (interruption().await, tokio::time::sleep(GRACE).await) } => Err(anyhow!("interrupted")),
+            _ = async { (interrupted().await, tokio::time::sleep(GRACE).await) } => Err(anyhow!("interrupted")),
         }
     };
     let (fetched, delivered) = tokio::join!(source.fetch(pages), delivering);

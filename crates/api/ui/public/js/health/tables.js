@@ -95,7 +95,7 @@ export function agentsTable(agents, clocks, nowNs) {
       LAG,
       figure(
         "Last heard",
-        ({ heard_ns }) => Math.max(0, nowNs - heard_ns),
+        ({ heard_ns }) => Math.max(1e6, nowNs - heard_ns),
         (ns) => `${duration(ns)} ago`,
       ),
       figure("Captured", ({ ledger }) => ledger.captured, count),

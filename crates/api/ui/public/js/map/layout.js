@@ -1,89 +1,69 @@
-// Chooses which services to draw, and where. Hundreds of boxes cannot be read, so a drawing holds a few dozen.
+// Places columns of services. An edge that skips a column gets a lane there, so it never runs behind a box.
 
-/** @typedef {import("schema").MapService} Service */
 /** @typedef {import("schema").MapEdge} Edge */
-/** @typedef {import("schema").ServiceMap} ServiceMap */
+/** @typedef {{ name: string, column: number, isLane: boolean, neighbours: Slot[], x: number, middle: number }} Slot */
 
-const FLEET_SERVICES_MAX = 28;
-const NEIGHBOURS_MAX = 14;
-const ORDERING_SWEEPS = 4;
+export const BOX = { width: 168, height: 44 };
+export const COLUMN_GAP = 64;
+const ROW_GAP = 10;
+const ORDERING_SWEEPS = 6;
 
-/** Failures first, then traffic. @param {Edge} a @param {Edge} b */
-const byInterest = (a, b) => b.traffic.failed - a.traffic.failed || b.traffic.calls - a.traffic.calls;
+const heightOf = (/** @type {Slot} */ { isLane }) => (isLane ? 0 : BOX.height) + ROW_GAP;
 
-/** Each service's callers and callees, the most notable first. @param {Edge[]} edges */
-function neighbours(edges) {
-  /** @type {Map<string, string[]>[]} */
-  const [callers, callees] = [new Map(), new Map()];
-  for (const { caller, callee } of edges.toSorted(byInterest)) {
-    if (callee == null || callee === caller) continue;
-    callers.set(callee, [...(callers.get(callee) ?? []), caller]);
-    callees.set(caller, [...(callees.get(caller) ?? []), callee]);
-  }
-  return {
-    callersOf: (/** @type {string} */ name) => callers.get(name) ?? [],
-    calleesOf: (/** @type {string} */ name) => callees.get(name) ?? [],
-  };
+/** @param {string} name @param {number} column @param {boolean} isLane @returns {Slot} */
+function newSlot(name, column, isLane) {
+  return { name, column, isLane, neighbours: [], x: column * (BOX.width + COLUMN_GAP), middle: 0 };
 }
 
-/** One service between two columns of callers and two of callees. @param {ServiceMap} map @param {string} focus */
-export function columnsAround({ edges }, focus) {
-  const { callersOf, calleesOf } = neighbours(edges);
-  const placed = new Set([focus]);
-  /** @param {string[]} column @param {(name: string) => string[]} next */
-  function beside(column, next) {
-    const names = [...new Set(column.flatMap(next))].filter((name) => !placed.has(name)).slice(0, NEIGHBOURS_MAX);
-    for (const name of names) placed.add(name);
-    return names;
-  }
-  const [callers, callees] = [beside([focus], callersOf), beside([focus], calleesOf)];
-  const columns = [beside(callers, callersOf), callers, [focus], callees, beside(callees, calleesOf)];
-  return untangled(
-    columns.filter((column) => column.length > 0),
-    edges,
-  );
+/** Heights count from the middle of the drawing. @param {string[][]} names @param {Edge[]} edges */
+export function layOut(names, edges) {
+  const columns = names.map((column, index) => column.map((name) => newSlot(name, index, false)));
+  const boxes = new Map(columns.flat().map((slot) => [slot.name, slot]));
+  const routes = edges.flatMap((edge) => {
+    const [from, to] = [boxes.get(edge.caller), edge.callee != null && boxes.get(edge.callee)];
+    return from && to && from !== to ? { edge, slots: route(columns, from, to) } : [];
+  });
+  untangle(columns);
+  const height = Math.max(...columns.map(stackUp));
+  return { boxes, routes, height, width: columns.length * (BOX.width + COLUMN_GAP) - COLUMN_GAP };
 }
 
-/** The most notable services, each with its main way in from an entry point. @param {ServiceMap} map */
-export function columnsOfFleet({ services, edges }) {
-  const { callersOf, calleesOf } = neighbours(edges);
-  /** @type {Set<string>} */
-  const chosen = new Set();
-  for (const service of services) {
-    if (chosen.size >= FLEET_SERVICES_MAX) break;
-    for (let name = service.name; name !== undefined && !chosen.has(name); name = callersOf(name)[0]) chosen.add(name);
+/** All of a caller's edges share its lanes. @param {Slot[][]} columns @param {Slot} from @param {Slot} to */
+function route(columns, from, to) {
+  const lanes = columns.slice(from.column + 1, to.column).map((column) => {
+    const lane = column.find(({ name }) => name === from.name) ?? newSlot(from.name, column[0].column, true);
+    if (!column.includes(lane)) column.push(lane);
+    return lane;
+  });
+  const slots = [from, ...lanes, to];
+  for (const [index, slot] of slots.slice(1).entries()) {
+    slot.neighbours.push(slots[index]);
+    slots[index].neighbours.push(slot);
   }
-  const drawn = (/** @type {string[]} */ names) => names.filter((name) => chosen.has(name));
-  /** @type {string[][]} */
-  const columns = [];
-  const waiting = new Set(chosen);
-  while (waiting.size > 0) {
-    const ready = [...waiting].filter((name) => callersOf(name).every((caller) => !waiting.has(caller)));
-    // In a cycle none is ready, so it is entered where an earlier column calls it.
-    const entered = drawn(columns.flat().flatMap(calleesOf)).find((name) => waiting.has(name));
-    const column = ready.length > 0 ? ready : [entered ?? [...waiting][0]];
-    for (const name of column) waiting.delete(name);
-    columns.push(column);
-  }
-  return untangled(columns, edges);
+  return slots;
 }
 
-/** Moves each service towards its neighbours, so that fewer edges cross. @param {string[][]} columns @param {Edge[]} edges */
-function untangled(columns, edges) {
-  const { callersOf, calleesOf } = neighbours(edges);
-  /** @type {Map<string, number>} */
-  const heights = new Map();
-  const note = (/** @type {string[]} */ column) => {
-    for (const [row, name] of column.entries()) heights.set(name, row - column.length / 2);
-  };
-  /** @param {string} name */
-  function pull(name) {
-    const around = [...callersOf(name), ...calleesOf(name)].flatMap((other) => heights.get(other) ?? []);
-    return around.reduce((sum, height) => sum + height, 0) / (around.length || 1);
+/** Centres a column, and gives its height. @param {Slot[]} column */
+function stackUp(column) {
+  const height = column.reduce((sum, slot) => sum + heightOf(slot), 0);
+  let top = -height / 2;
+  for (const slot of column) {
+    slot.middle = top + heightOf(slot) / 2;
+    top += heightOf(slot);
   }
-  columns.forEach(note);
-  for (let sweep = 0; sweep < ORDERING_SWEEPS; sweep++) {
-    for (const column of columns) note(column.sort((a, b) => pull(a) - pull(b)));
+  return height;
+}
+
+/** Moves each slot towards its neighbours, by turns those on its left and on its right. @param {Slot[][]} columns */
+function untangle(columns) {
+  columns.forEach(stackUp);
+  for (let sweep = 0; sweep <= ORDERING_SWEEPS; sweep++) {
+    const side = sweep % 2 === 0 ? -1 : 1;
+    /** @param {Slot} slot */
+    const pull = (slot) => {
+      const pulling = slot.neighbours.filter(({ column }) => Math.sign(column - slot.column) === side);
+      return pulling.length ? pulling.reduce((sum, { middle }) => sum + middle, 0) / pulling.length : slot.middle;
+    };
+    for (const column of side < 0 ? columns : columns.toReversed()) stackUp(column.sort((a, b) => pull(a) - pull(b)));
   }
-  return columns;
 }

@@ -6,8 +6,8 @@ import { card, coverageNotice, empty, line, stack, toned } from "../widgets/bloc
 import { filterForm, serviceField } from "../widgets/fields.js";
 import { figure, table } from "../widgets/table.js";
 import { TRAFFIC_COLUMNS } from "../widgets/traffic.js";
+import { columnsAround, columnsOfFleet } from "./choice.js";
 import { drawing } from "./drawing.js";
-import { columnsAround, columnsOfFleet } from "./layout.js";
 
 /** @typedef {import("schema").ServiceMap} ServiceMap */
 

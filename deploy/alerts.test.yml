@@ -1,0 +1,40 @@
+# For `promtool test rules`. The job `ill` has every fault, and the job `well` only passing or old ones.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'reqpath_spans_dropped_total{job="ill",instance="a"}', values: 0+5x15 }
+      - { series: 'reqpath_spans_refused_total{job="ill",instance="a"}', values: 0x15 }
+      - { series: 'reqpath_unseen_total{job="ill",reason="kernel_dropped_packets"}', values: 0+5x15 }
+      - { series: 'reqpath_lag_seconds{job="ill",instance="a"}', values: 30x15 }
+      - { series: 'reqpath_lag_seconds{job="ill",instance="b"}', values: 31x15 }
+      - { series: 'reqpath_blobs_short_of_copies{job="ill"}', values: 4x15 }
+      - { series: 'reqpath_blobs_unreachable{job="ill"}', values: 1x15 }
+      - { series: 'reqpath_instance_expected_accuracy_ratio{job="ill",service="cart"}', values: 0.8x15 }
+      - { series: 'reqpath_agents{job="ill",state="silent"}', values: 2x15 }
+      - { series: 'reqpath_nodes{job="ill",state="down"}', values: 1x15 }
+      - { series: 'reqpath_cluster_reachable{job="ill"}', values: 0x15 }
+      - { series: 'reqpath_ledger_adds_up{job="ill"}', values: 0x15 }
+
+      - { series: 'reqpath_spans_dropped_total{job="well"}', values: 900x15 }
+      - { series: 'reqpath_spans_refused_total{job="well"}', values: 7x15 }
+      - { series: 'reqpath_unseen_total{job="well",reason="unparsed_bytes"}', values: 0+5x15 }
+      - { series: 'reqpath_lag_seconds{job="well"}', values: 0x14 30 }
+      - { series: 'reqpath_blobs_short_of_copies{job="well"}', values: 0x10 9x4 }
+      - { series: 'reqpath_nodes{job="well",state="draining"}', values: 1x15 }
+      - { series: 'reqpath_cluster_reachable{job="well",instance="a"}', values: 1x15 }
+      - { series: 'reqpath_cluster_reachable{job="well",instance="b"}', values: 0x15 }
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{job="ill",alertname="ReqpathSpansLost"}', value: 1 }
+          - { labels: '{job="ill",alertname="ReqpathCaptureLoss"}', value: 1 }
+          - { labels: '{job="ill",alertname="ReqpathLagging"}', value: 1 }
+          - { labels: '{job="ill",alertname="ReqpathCopiesMissing"}', value: 1 }
+          - { labels: '{job="ill",alertname="ReqpathDataUnreachable"}', value: 1 }
+          - { labels: '{job="ill",alertname="ReqpathLowAccuracy"}', value: 1 }
+          - { labels: '{job="ill",alertname="ReqpathAgentsSilent"}', value: 1 }
+          - { labels: '{job="ill",alertname="ReqpathNodeNotWorking"}', value: 1 }
+          - { labels: '{job="ill",alertname="ReqpathClusterUnreachable"}', value: 1 }
+          - { labels: '{job="ill",alertname="ReqpathLedgerOff"}', value: 1 }

@@ -1,0 +1,73 @@
+# Prometheus alert rules for reqpath. Every node reports the whole cluster's figures, so each rule takes the worst
+# over the nodes of one scrape job. Give each cluster its own job.
+groups:
+  - name: reqpath
+    rules:
+      - alert: ReqpathSpansLost
+        expr: >-
+          max by (job) (increase(reqpath_spans_dropped_total[5m]) + increase(reqpath_spans_refused_total[5m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Spans were dropped or refused in the last 5 minutes. `reqpath status` says where and why.
+
+      - alert: ReqpathCaptureLoss
+        expr: max by (job, reason) (increase(reqpath_unseen_total{reason=~".*dropped.*"}[5m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Agents lost traffic before it became spans ({{ $labels.reason }}).
+
+      - alert: ReqpathLagging
+        expr: max by (job) (reqpath_lag_seconds) > 10
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: Linking is more than 10 s behind, so traces are late. Add nodes if it does not catch up.
+
+      - alert: ReqpathCopiesMissing
+        expr: max by (job) (reqpath_blobs_short_of_copies) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: Stored files have been short of copies for 10 minutes. Bring back or replace the missing node.
+
+      - alert: ReqpathDataUnreachable
+        expr: max by (job) (reqpath_blobs_unreachable) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Stored files have no copy on a live node. Bring a missing node back with its disk.
+
+      - alert: ReqpathLowAccuracy
+        expr: min by (job, service) (reqpath_instance_expected_accuracy_ratio) < 0.9
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: An instance of {{ $labels.service }} is expected to have under 90% of its links right.
+
+      - alert: ReqpathAgentsSilent
+        expr: max by (job) (reqpath_agents{state="silent"}) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Agents are silent, so traces through their hosts are incomplete.
+
+      - alert: ReqpathNodeNotWorking
+        expr: max by (job) (reqpath_nodes{state=~"down|benched"}) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: A node is down or kept from work. The others have taken over its hosts.
+
+      - alert: ReqpathClusterUnreachable
+        expr: max by (job) (reqpath_cluster_reachable) == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No node can gather the cluster's status. A majority of the voters may be gone.
+
+      - alert: ReqpathLedgerOff
+        expr: max by (job) (reqpath_ledger_adds_up) == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The ledger does not add up, so spans may be lost without being counted.
