@@ -18,7 +18,8 @@ const USUAL_LOCAL_SCALE: f64 = 0.02;
 
 #[derive(clap::Args)]
 #[command(after_help = "Without --to it starts a cluster on this machine, and marrowgate's scale is 0.02 unless given.
-With --part, the first part asks the queries and checks the whole fleet, and the others only ship.")]
+With --part, the first part asks the queries and checks the whole fleet, and the others only ship.
+A secured cluster takes an operator's credentials.")]
 pub struct Args {
     /// busy, incident, marrowgate, shop, tiny, or a TOML file
     #[arg(default_value = USUAL_WORKLOAD)]
@@ -26,10 +27,13 @@ pub struct Args {
     /// Also write every figure to this file
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
+    /// Leave the first S seconds out of accuracy and time to final
+    #[arg(long, value_name = "S", default_value_t = 0.0)]
+    after: f64,
     /// Look-ups a second [default: 200 for 3.1M spans a second, and fewer in proportion]
     #[arg(long, value_name = "N")]
     lookups: Option<f64>,
-    /// Searches a second [default: a tenth of that]
+    /// Searches a second [default: 20, likewise]
     #[arg(long, value_name = "N")]
     searches: Option<f64>,
     /// How far back queries reach. Keep it inside the cluster's retention
@@ -95,8 +99,10 @@ impl Args {
     async fn measure(&self, workload: Workload, options: Options, urls: &Urls) -> anyhow::Result<Outcome> {
         let (start_ns, urls, http) =
             (self.live.start_ns(&options)?, urls.clone(), self.live.credentials.client_for(urls)?);
-        let Args { lookups: lookups_per_s, searches: searches_per_s, search_window, .. } = *self;
-        Bench { workload, options, start_ns, urls, http, lookups_per_s, searches_per_s, search_window }.run().await
+        let Args { lookups: lookups_per_s, searches: searches_per_s, search_window, after: after_s, .. } = *self;
+        Bench { workload, options, start_ns, urls, http, lookups_per_s, searches_per_s, search_window, after_s }
+            .run()
+            .await
     }
 
     async fn measure_locally(

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::FutureExt;
 use reqpath_agent::Urls;
 use reqpath_api::{Client, Length};
 use reqpath_records::status::Status;
@@ -14,7 +15,7 @@ use crate::outcome::LedgerChange;
 use crate::queries::Queries;
 use crate::sample::Sample;
 use crate::survey::Survey;
-use crate::verdict::judge;
+use crate::verdict::{Answers, judge};
 use crate::watch::Watch;
 use crate::{Feed, Outcome, TrueClock};
 
@@ -22,6 +23,7 @@ use crate::{Feed, Outcome, TrueClock};
 const PEAK_SPANS_PER_S: f64 = 3.1e6;
 const PEAK_LOOKUPS_PER_S: f64 = 200.0;
 const PEAK_SEARCHES_PER_S: f64 = 20.0;
+const QUERIES_PER_S_MAX: f64 = 100_000.0;
 /// The wait for the last traces ends when the ledger has stood still for this long.
 const STANDSTILL: Duration = Duration::from_secs(45);
 const LEDGER_POLL: Duration = Duration::from_millis(500);
@@ -37,55 +39,47 @@ pub struct Bench {
     pub lookups_per_s: Option<f64>,
     pub searches_per_s: Option<f64>,
     pub search_window: Length,
+    /// The first seconds, which are left out of accuracy and timeliness.
+    pub after_s: f64,
 }
 
 impl Bench {
     /// Needs a runtime with several threads. The cluster must have no other traffic.
     pub async fn run(self) -> anyhow::Result<Outcome> {
-        let survey =
-            block_in_place(|| Survey::of(&self.workload, &Options { part: Part::WHOLE, ..self.options.clone() }))?;
+        let whole = Options { part: Part::WHOLE, ..self.options.clone() };
+        let survey = block_in_place(|| Survey::of(&self.workload, &whole))?;
+        let rates = self.query_rates(survey.spans_per_s)?;
         let cluster = Client::new(self.http.clone(), self.urls.clone());
         let before = cluster.status().await.context("the cluster does not answer")?;
         let clock = TrueClock::start();
         let start_ns = clock.agree_start(self.start_ns)?;
-        let options = Options { start_ns, ..self.options.clone() };
-        let mesh = Mesh::new(&self.workload, &options)?;
-        let seconds = mesh.seconds();
-        let end_ns = start_ns + (seconds * 1e9) as i64;
+        let mesh = Mesh::new(&self.workload, &Options { start_ns, ..self.options.clone() })?;
+        let fleet = Mesh::new(&self.workload, &Options { start_ns, ..whole })?;
+        ensure!((0.0..mesh.seconds()).contains(&self.after_s), "the time left out must be shorter than the run");
 
         let feed = Feed::connect(&mesh, &self.urls, self.http.clone(), clock).await?;
         let queries = Queries::new(self.clients(usize::MAX), survey.operations, self.search_window, clock);
         let mut watch = Watch::new(&feed, &queries, &cluster, self.clients(1), start_ns);
-        let mut sample = Sample::plan(start_ns, seconds, survey.spans_per_s);
-        let [lookups_per_s, searches_per_s] =
-            [(self.lookups_per_s, PEAK_LOOKUPS_PER_S), (self.searches_per_s, PEAK_SEARCHES_PER_S)]
-                .map(|(given, peak)| given.unwrap_or(peak * (survey.spans_per_s / PEAK_SPANS_PER_S).min(1.0)));
-        ensure!(
-            [lookups_per_s, searches_per_s].iter().all(|rate| (0.0..=1e5).contains(rate)),
-            "a query rate is out of range"
-        );
-        let asking = async {
-            sleep(clock.until(start_ns)).await;
-            queries.run(lookups_per_s, searches_per_s, end_ns).await
-        };
+        let mut sample = Sample::plan(start_ns, mesh.seconds(), survey.spans_per_s);
+        let asking = queries.run(rates, start_ns..start_ns + (mesh.seconds() * 1e9) as i64);
         let loading = async {
-            let (fed, ()) = tokio::join!(feed.run(mesh), asking);
-            anyhow::Ok((fed?, settled(&cluster, &before).await?))
+            let (fed, ()) = tokio::try_join!(feed.run(mesh), asking.map(Ok))?;
+            anyhow::Ok((fed, settled(&cluster, &before).await?))
         };
         let (fed, after) = tokio::select! {
             result = loading => result?,
-            () = watch.run() => unreachable!(),
-            () = sample.follow(&cluster, clock) => unreachable!(),
+            never = watch.run() => match never {},
+            never = sample.follow(&cluster, clock) => match never {},
         };
         watch.add_row().await;
 
-        eprintln!("Checking the answers.");
         sample.complete(&cluster).await?;
-        let fleet = Mesh::new(&self.workload, &Options { part: Part::WHOLE, ..options })?;
+        eprintln!("The cluster is no longer needed. Running the seed again to check {} traces.", sample.traces.len());
         let (_, cluster_offset_ns) = feed.meters.cluster_offset.lock().unwrap_or_default();
+        let answers = Answers { traces: sample.traces, are_everything: sample.is_everything, cluster_offset_ns };
         Ok(Outcome {
             fed,
-            verdict: tokio::task::spawn_blocking(move || judge(fleet, &sample, cluster_offset_ns)).await??,
+            verdict: tokio::task::spawn_blocking(move || judge(fleet, &answers, self.after_s)).await??,
             ledger: LedgerChange::between(&before, &after),
             cpu_seconds: watch.cpu_seconds,
             peak_resident_bytes: watch.peak_resident_bytes,
@@ -94,6 +88,16 @@ impl Bench {
             searches: queries.searches.tally(),
             timeline: watch.rows,
         })
+    }
+
+    /// Look-ups and searches a second.
+    fn query_rates(&self, spans_per_s: f64) -> anyhow::Result<[f64; 2]> {
+        let share_of_peak = (spans_per_s / PEAK_SPANS_PER_S).min(1.0);
+        let lookups_per_s = self.lookups_per_s.unwrap_or(PEAK_LOOKUPS_PER_S * share_of_peak);
+        let rates = [lookups_per_s, self.searches_per_s.unwrap_or(PEAK_SEARCHES_PER_S * share_of_peak)];
+        let are_allowed = rates.iter().all(|rate| (0.0..=QUERIES_PER_S_MAX).contains(rate));
+        ensure!(are_allowed, "a rate of queries must be from 0 to {QUERIES_PER_S_MAX}");
+        Ok(rates)
     }
 
     /// For each node, a client that asks it first, and at most `reach` nodes in all.

@@ -26,6 +26,7 @@ const STEP_NS_MAX: i64 = 100_000_000;
 const KEPT_UP_MS: f64 = 250.0;
 /// The feed gives up on a cluster that has acknowledged nothing for this long, once the mesh has ended.
 const PATIENCE: Duration = Duration::from_secs(60);
+const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(10);
 const MISSED: &str = "capture_overflow";
 
 type Shippers = FxHashMap<Name, (Host, Shipper)>;
@@ -71,6 +72,8 @@ impl Feed {
         http: reqwest::Client,
         clock: TrueClock,
     ) -> anyhow::Result<Self> {
+        // Each host may have a connection to each node, and the usual limit is 1,024.
+        rlimit::increase_nofile_limit(u64::MAX)?;
         let meters = Arc::new(FeedMeters::default());
         let transport = Arc::new(MeteredTransport { inner: HttpTransport(http), meters: meters.clone(), clock });
         let mut shippers = Shippers::default();
@@ -85,11 +88,14 @@ impl Feed {
     /// Returns when the mesh has ended and the cluster has acknowledged everything. Dropping it stops the mesh.
     pub(crate) async fn run(&self, mesh: Mesh) -> anyhow::Result<Fed> {
         let cells = mesh.split().into_iter().map(|cell| self.spawn(cell)).collect::<std::io::Result<Vec<_>>>()?;
-        let turned_away = try_join_all(cells).await?.into_iter().sum();
+        let turned_away = tokio::select! {
+            turned_away = try_join_all(cells) => turned_away?.into_iter().sum(),
+            () = self.unless_first_answer_comes() => bail!("no node takes shipments: {}", self.trouble()),
+        };
         let finishing = self.shippers.values().filter(|(host, _)| !host.dies).map(|(_, shipper)| shipper.finish());
         tokio::select! {
             _ = futures::future::join(join_all(finishing), self.until_spools_are_empty()) => {}
-            cause = self.until_stalled() => bail!("{} spans were not acknowledged: {cause}", self.waiting_spans()),
+            () = self.until_stalled() => bail!("{} spans were not acknowledged: {}", self.waiting_spans(), self.trouble()),
         }
         let missed = self.sum(|report| report.dropped.get(&Name::new(MISSED)).copied().unwrap_or(0));
         Ok(Fed {
@@ -142,7 +148,15 @@ impl Feed {
         }
     }
 
-    async fn until_stalled(&self) -> String {
+    /// Addresses that have never answered are more likely mistyped than recovering.
+    async fn unless_first_answer_comes(&self) {
+        sleep(FIRST_ANSWER_WITHIN).await;
+        if self.meters.cluster_offset.lock().is_some() || self.shippers.is_empty() {
+            std::future::pending().await
+        }
+    }
+
+    async fn until_stalled(&self) {
         let (mut waiting, mut moved) = (self.waiting_spans(), Instant::now());
         while moved.elapsed() < PATIENCE {
             sleep(Duration::from_secs(1)).await;
@@ -150,6 +164,9 @@ impl Feed {
                 moved = Instant::now();
             }
         }
+    }
+
+    fn trouble(&self) -> String {
         let error = self.shippers.values().find_map(|(_, shipper)| shipper.status().error);
         error.unwrap_or_else(|| "the cluster keeps pushing back".into())
     }

@@ -11,6 +11,7 @@ mod outcome;
 mod queries;
 mod sample;
 mod survey;
+mod timeliness;
 mod verdict;
 mod watch;
 

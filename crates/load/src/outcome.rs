@@ -72,7 +72,7 @@ impl Outcome {
     }
 
     fn write_details(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Verdict { fleet_spans, fleet_missed, checked_share, score, time_to_final, timely_complete } = &self.verdict;
+        let Verdict { fleet_spans, fleet_missed, score, timeliness } = &self.verdict;
         let LedgerChange { captured, stored, dropped, refused, sealed, .. } = self.ledger;
         writeln!(f, "{}\n{}", score.without_instances(), self.fed)?;
         writeln!(
@@ -82,10 +82,8 @@ impl Outcome {
         let exact = if self.ledger.is_exact(*fleet_spans, *fleet_missed) { "exact" } else { "WRONG" };
         write!(f, "ledger:        {exact}: {captured} captured, {stored} stored, {sealed} sealed, ")?;
         writeln!(f, "{dropped} dropped, {refused} refused")?;
-        writeln!(f, "checked:       {} spans, {:.2}% of the run", score.spans, 100.0 * checked_share)?;
-        writeln!(f, "time to final: {time_to_final}")?;
-        write!(f, "timely:        {:.3}% complete and final within 10 s, ", timely_complete.percent())?;
-        writeln!(f, "of {} user requests whose records all arrived within 5 s", timely_complete.of)?;
+        let checked_percent = 100.0 * score.spans as f64 / *fleet_spans as f64;
+        writeln!(f, "checked:       {} spans, {checked_percent:.2}% of the run\n{timeliness}", score.spans)?;
         writeln!(f, "look-ups:      {}\nsearches:      {}", self.lookups, self.searches)?;
         let lag_ms = self.timeline.iter().filter_map(|row| row.lag_ms).max().unwrap_or(0);
         write!(
@@ -102,7 +100,7 @@ impl Outcome {
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.write_details(f)?;
-        let Verdict { score, time_to_final, .. } = &self.verdict;
+        let (score, time_to_final) = (&self.verdict.score, self.verdict.timeliness.time_to_final);
         write!(f, "{:.0} spans per CPU second, ", self.ledger.sealed as f64 / self.cpu_seconds)?;
         write!(f, "{:.2}% of links right", score.share("inferred links").percent())?;
         let busy = score.share("inferred links: busy");

@@ -1,6 +1,7 @@
 //! Look-ups and searches at fixed rates, whatever their answers take. Each answer is checked and timed.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use reqpath_api::{Client, ClientError, Length, Moment};
 use reqpath_records::{MILLISECOND_NS, Name};
 use serde::Serialize;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::TrueClock;
 use crate::meters::{Delays, Quantiles};
@@ -93,9 +94,10 @@ impl Queries {
         Arc::new(Queries { clients, operations, window, clock, known, lookups, searches })
     }
 
-    /// Returns at the true time `until_ns`, once the last queries are answered.
-    pub async fn run(self: &Arc<Self>, lookups_per_s: f64, searches_per_s: f64, until_ns: i64) {
-        let until = Instant::now() + self.clock.until(until_ns);
+    /// Asks between two true times, and returns once the last queries are answered.
+    pub async fn run(self: &Arc<Self>, [lookups_per_s, searches_per_s]: [f64; 2], during_ns: Range<i64>) {
+        sleep(self.clock.until(during_ns.start)).await;
+        let until = Instant::now() + self.clock.until(during_ns.end);
         tokio::join!(
             at_rate(lookups_per_s, until, &self.lookups, || Some(self.clone().look_up(self.draw_known()?))),
             at_rate(searches_per_s, until, &self.searches, || Some(self.clone().search(self.draw_search()))),

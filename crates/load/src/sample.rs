@@ -1,10 +1,11 @@
 //! Which traces a benchmark checks, and how it gets them.
 
+use std::convert::Infallible;
 use std::ops::Range;
 
 use reqpath_api::v1::Selection;
 use reqpath_api::{Client, Moment};
-use reqpath_records::SECOND_NS;
+use reqpath_records::{REQUEST_NS_MAX, SECOND_NS};
 use reqpath_score::AnswerTrace;
 use tokio::time::sleep;
 
@@ -23,8 +24,8 @@ const CLOCK_MARGIN_NS: i64 = SECOND_NS;
 /// their spans are a fair sample of all spans.
 pub struct Sample {
     windows: Vec<Window>,
-    /// Of all traces; one if it is not a sample at all.
-    pub share: f64,
+    /// The run is small enough to check whole.
+    pub is_everything: bool,
     pub traces: Vec<AnswerTrace>,
 }
 
@@ -36,10 +37,11 @@ struct Window {
 
 impl Sample {
     pub fn plan(start_ns: i64, seconds: f64, spans_per_s: f64) -> Self {
-        let share = (CHECKED_SPANS_MAX / (seconds * spans_per_s)).min(1.0);
+        let share = CHECKED_SPANS_MAX / (seconds * spans_per_s);
+        let is_everything = share >= 1.0;
         let window = |times_ns| Window { times_ns, cursor: None };
-        let windows = if share == 1.0 {
-            vec![window(start_ns - CLOCK_MARGIN_NS..start_ns + (seconds as i64 + 3600) * SECOND_NS)]
+        let windows = if is_everything {
+            vec![window(start_ns - CLOCK_MARGIN_NS..start_ns + (seconds as i64 * SECOND_NS) + REQUEST_NS_MAX)]
         } else {
             let count = (seconds * 1e9 / WINDOW_EVERY_NS as f64).ceil() as i64;
             let every_ns = WINDOW_EVERY_NS.min((seconds * 1e9) as i64);
@@ -47,15 +49,11 @@ impl Sample {
             let from = |index| start_ns + index * every_ns + (every_ns - length_ns) / 2;
             (0..count).map(|index| window(from(index)..from(index) + length_ns)).collect()
         };
-        Sample { windows, share, traces: Vec::new() }
+        Sample { windows, is_everything, traces: Vec::new() }
     }
 
-    pub fn is_everything(&self) -> bool {
-        self.share == 1.0
-    }
-
-    /// Exports each window once it has settled. Never returns, and may be dropped at any time.
-    pub async fn follow(&mut self, client: &Client, clock: TrueClock) {
+    /// Exports each window once it has settled. It may be dropped at any time.
+    pub async fn follow(&mut self, client: &Client, clock: TrueClock) -> Infallible {
         for window in &mut self.windows {
             sleep(clock.until(window.times_ns.end + EXPORT_AFTER_NS)).await;
             if let Err(error) = window.export(client, &mut self.traces).await {

@@ -1,5 +1,6 @@
 //! Looks at the feed, the queries and the nodes every few seconds, and prints a row each time.
 
+use std::convert::Infallible;
 use std::fmt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -69,8 +70,7 @@ impl<'a> Watch<'a> {
         }
     }
 
-    /// Never returns.
-    pub async fn run(&mut self) {
+    pub async fn run(&mut self) -> Infallible {
         tokio::time::sleep(self.clock.until(self.start_ns)).await;
         let mut ticks = interval(EVERY);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);

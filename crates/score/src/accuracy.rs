@@ -78,22 +78,21 @@ impl<'a> Scorer<'a> {
     pub fn finish(mut self, after_s: f64) -> Report {
         let missing = self.said.iter().filter(|said| !said.stored).count() as u64;
         self.faults.extend((missing > 0).then_some(("span missing", missing)));
-        let (from_ns, key) = (self.scored_from_ns(after_s), self.key);
-        self.report(|place| key.spans[place].start_ns >= from_ns, |_| true)
+        self.report(after_s, |_| true)
     }
 
     /// For a sample of the traces, whose key must hold every true trace that shares a span with them.
     /// Only their own spans are marked, so whole traces cannot be judged.
-    pub fn finish_sample(self) -> Report {
+    pub fn finish_sample(self, after_s: f64) -> Report {
         let spans = self.said.iter().filter(|said| said.stored).count();
-        let mut report = self.report(|_| true, |said| said.stored);
+        let mut report = self.report(after_s, |said| said.stored);
         report.shares.remove("whole traces");
         Report { spans, ..report }
     }
 
-    fn report(self, is_in_time: impl Fn(usize) -> bool, is_sampled: fn(Said) -> bool) -> Report {
-        let (mut marks, busy) = (Marks::default(), Name::new("busy"));
-        for place in (0..self.said.len()).filter(|&place| is_in_time(place)) {
+    fn report(self, after_s: f64, is_sampled: fn(Said) -> bool) -> Report {
+        let (mut marks, from_ns, busy) = (Marks::default(), self.scored_from_ns(after_s), Name::new("busy"));
+        for place in (0..self.said.len()).filter(|&place| self.key.spans[place].start_ns >= from_ns) {
             let root = self.key.roots[place];
             if self.key.truth[place].cause && is_sampled(self.said[root]) {
                 marks.causes.entry(root).or_default().push(self.call_of(place));

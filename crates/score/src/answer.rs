@@ -2,13 +2,13 @@
 
 use reqpath_records::{SpanId, Trace};
 use serde::Deserialize;
-use serde::de::IgnoredAny;
+use serde_json::Value;
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct AnswerTrace {
     pub trace_id: String,
     pub state: String,
-    pub reasons: Option<Vec<IgnoredAny>>,
+    pub reasons: Option<Vec<Value>>,
     pub sealed_ns: Option<i64>,
     pub first_failure: Option<SpanId>,
     pub caused_by: Option<SpanId>,
@@ -43,7 +43,7 @@ impl From<&Trace> for AnswerTrace {
         AnswerTrace {
             trace_id: trace.id.to_string(),
             state: if trace.is_complete() { "complete" } else { "incomplete" }.into(),
-            reasons: Some(vec![IgnoredAny; trace.reasons.len()]),
+            reasons: Some(trace.reasons.iter().map(|reason| reason.to_string().into()).collect()),
             sealed_ns: trace.sealed_ns,
             first_failure: trace.first_failure.map(|failure| id_at(failure.span)),
             caused_by: trace.caused_by.map(|cause| cause.span),
