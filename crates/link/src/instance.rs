@@ -89,7 +89,7 @@ impl InstanceLinker {
             expected_accuracy,
             below_floor: expected_accuracy.is_some_and(|accuracy| accuracy < ACCURACY_FLOOR),
             concurrency: self.concurrency,
-            cut_short: self.overflowed,
+            cut_short: self.overflowed || matches!(&self.engine, Engine::Belief(belief) if belief.is_cut_short()),
             linked_calls: tally.linked_calls,
             lone_calls: tally.lone_calls,
             plans: self.model().filter(|_| with_plans).map_or_else(Vec::new, describe_plans),

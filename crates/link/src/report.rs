@@ -76,8 +76,8 @@ fn describe_step(model: &Model, state: &State, row: &Row, requests: f32) -> Step
         Trigger::Join => "all calls returned".into(),
         Trigger::Sibling => "previous call sent".into(),
         Trigger::Return(class) => format!("{} returned", name(class).map_or("a call", Name::as_str)),
-        Trigger::Response => "response sent".into(),
     };
+    let trigger = if row.step.is_aside { trigger + "; not awaited" } else { trigger };
     let [p10_ns, p50_ns, p90_ns, p99_ns] = [0.1, 0.5, 0.9, 0.99].map(|share| row.gaps.quantile_ns(share) as i64);
     let gap = GapQuantiles { p10_ns, p50_ns, p90_ns, p99_ns };
     StepReport {

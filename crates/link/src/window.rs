@@ -86,6 +86,11 @@ impl Window {
         self.held[slot as usize].phase
     }
 
+    /// One more than the highest slot.
+    pub fn slots(&self) -> usize {
+        self.held.len()
+    }
+
     pub fn len(&self) -> usize {
         self.held.len() - self.free.len()
     }

@@ -2,11 +2,11 @@
 
 use super::board::Board;
 use crate::model::Class;
-use crate::model::plans::{StateId, Step, Trigger};
+use crate::model::plans::{BLANK, StateId, Step, Trigger};
 use crate::model::trouble::Reaction;
 use crate::window::Slot;
 
-/// How many unanswered calls a path remembers, apart from the one that ends last.
+/// How many unanswered calls a path remembers.
 const PENDING_MAX: usize = 4;
 
 /// A call whose return the request has not yet acted on.
@@ -21,9 +21,9 @@ pub struct Pending {
 #[derive(Clone, Copy, Default)]
 pub struct Cursor {
     pub state: StateId,
-    /// The last call that the plan made; retries do not count.
+    /// The last call that moved the plan on; retries and asides do not.
     pub after: Class,
-    /// The call sent last, and the one that ends last; both are the request itself at its start.
+    /// The call sent last, and the awaited one that ends last; both are the request itself at its start.
     pub last: Slot,
     pub join: Slot,
     pending_len: u8,
@@ -51,15 +51,11 @@ impl Move {
     pub fn follows_plan(&self) -> bool {
         matches!(self.trouble, None | Some((_, Reaction::CarryOn)))
     }
-
-    pub fn answers_input(&self) -> bool {
-        matches!(self.step.trigger, Trigger::Join | Trigger::Return(_))
-    }
 }
 
 impl Cursor {
-    pub fn start(request: Slot, state: StateId) -> Self {
-        Cursor { state, after: Class::START, last: request, join: request, ..Cursor::default() }
+    pub fn start(request: Slot) -> Self {
+        Cursor { state: BLANK, after: Class::START, last: request, join: request, ..Cursor::default() }
     }
 
     pub fn is_at_start(&self) -> bool {
@@ -74,21 +70,25 @@ impl Cursor {
         if self.is_at_start() { board[self.join].start_ns } else { board[self.join].end_ns }
     }
 
-    pub fn join_after(&self, call: Slot, board: &Board) -> Slot {
-        if board[call].end_ns >= self.join_ns(board) { call } else { self.join }
+    pub fn join_after(&self, taken: &Move, board: &Board) -> Slot {
+        let is_later = !taken.step.is_aside && board[taken.message].end_ns >= self.join_ns(board);
+        if is_later { taken.message } else { self.join }
     }
 
-    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+    pub fn slots(&self) -> impl Iterator<Item = Slot> + Clone {
         self.pending().iter().map(|pending| pending.call).chain([self.last, self.join])
     }
 
     /// Where a move that sends a call leads.
     pub fn advanced(&self, taken: &Move, board: &Board) -> Cursor {
+        if taken.step.is_aside {
+            return Cursor { last: taken.message, ..*self };
+        }
         let mut next = Cursor {
             state: taken.next,
             after: if taken.follows_plan() { taken.step.class } else { self.after },
             last: taken.message,
-            join: self.join_after(taken.message, board),
+            join: self.join_after(taken, board),
             ..Cursor::default()
         };
         let is_answered = |pending: &Pending| match taken.step.trigger {
@@ -96,10 +96,9 @@ impl Cursor {
             Trigger::Return(_) if pending.call == taken.source => true,
             _ => taken.trouble.is_some_and(|(failed, _)| failed.call == pending.call),
         };
-        self.pending()
-            .iter()
-            .filter(|pending| !is_answered(pending))
-            .for_each(|&pending| next.remember(pending, board));
+        for &pending in self.pending().iter().filter(|pending| !is_answered(pending)) {
+            next.remember(pending, board);
+        }
         let attempt = match taken.trouble {
             Some((failed, Reaction::Retry)) => failed.attempt.saturating_add(1),
             _ => 0,

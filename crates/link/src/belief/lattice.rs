@@ -7,6 +7,11 @@ use crate::window::Slot;
 
 pub type NodeId = u16;
 
+/// The highest bid, as a multiple of the class's rate of calls. A pruned lattice lacks alternatives, and would
+/// otherwise bid so high that the true parent could never win its call back. An open request knows less.
+const CLOSED_BID_MAX: f32 = 100.0;
+const OPEN_BID_MAX: f32 = 30.0;
+
 /// A move between two nodes. Arcs are in an order in which every arc into a node precedes every arc out of it.
 #[derive(Clone, Copy)]
 pub struct Arc {
@@ -14,12 +19,12 @@ pub struct Arc {
     pub to: NodeId,
     /// The claim on its call; the first claim stands for no call.
     pub claim: u16,
-    /// Its likelihood is `plain`, plus `lagged` times what the neighbouring inputs say of its gap.
+    /// Its weight is `plain`, plus `lagged` times what the neighbouring inputs say of its gap.
     pub plain: f32,
     pub lagged: f32,
     pub weight: f32,
     pub belief: f32,
-    /// The belief that the board's inputs were last told of.
+    /// The belief that the board was last told of.
     pub posted: f32,
     pub is_unusual: bool,
     pub taken: Move,
@@ -29,9 +34,16 @@ pub struct Arc {
 pub struct Claim {
     pub call: Slot,
     pub belief: f32,
-    pub bid: f64,
-    /// What the call was worth at the last update.
-    pub worth: f64,
+    pub bid: f32,
+    /// What the call was worth when the paths were last weighed.
+    pub worth: f32,
+}
+
+impl Claim {
+    /// The request's belief and the call's agree once bids have settled, unless a bid is at its limit.
+    pub fn confidence(&self, board: &Board) -> f32 {
+        self.belief.min(board[self.call].share_of(self.bid)).clamp(0.0, 1.0)
+    }
 }
 
 #[derive(Default)]
@@ -40,49 +52,62 @@ pub struct Lattice {
     /// By node: the weight of a path that ends there. Paths begin at the first.
     pub stops: Vec<f32>,
     pub claims: Vec<Claim>,
-    /// Its weights have changed since the last update.
-    pub is_stale: bool,
-    pub bid_max: f32,
+    /// The expected number of its claims that are wrong, either way.
+    pub doubt: f32,
+    /// Its paths must be weighed again even if no price has moved.
+    is_stale: bool,
+    bid_max: f32,
+    null_log: f32,
 }
 
 /// Sums over the paths into and out of each node.
 #[derive(Default)]
 pub struct Sums {
-    pub forward: Vec<f64>,
-    pub backward: Vec<f64>,
-    choices: Vec<u32>,
+    forward: Vec<f64>,
+    backward: Vec<f64>,
 }
-
-/// Keeps odds finite, and a bid within what the price can hold without losing the others.
-const DOUBT_MIN: f64 = 1e-6;
 
 impl Lattice {
     pub fn call_claims(&self) -> &[Claim] {
         self.claims.get(1..).unwrap_or_default()
     }
 
+    /// Whether it has more than one way to reach a response, and so could change its mind.
+    pub fn has_alternatives(&self) -> bool {
+        self.arcs.len() >= self.stops.len() || self.stops.iter().filter(|&&stop| stop > 0.0).count() > 1
+    }
+
+    pub fn begin_bidding(&mut self, board: &mut Board, sums: &mut Sums, duration_ns: Option<i64>) {
+        self.bid_max = if duration_ns.is_some() { knob!("CAP", 1e4) } else { knob!("CAPO", 1e4) };
+        self.null_log = duration_ns
+            .map_or(knob!("NULLO", 1e-3), |duration_ns| knob!("NULL", 1e-3) / (duration_ns as f32 + 1e5))
+            .log2();
+        self.is_stale = true;
+        self.update(board, sums);
+    }
+
     /// One step of belief propagation: weighs all paths at the current prices, and bids again.
     /// Returns whether prices had moved enough to need it.
     pub fn update(&mut self, board: &mut Board, sums: &mut Sums) -> bool {
-        let tolerance = knob!("TOL", 0.02);
-        let mut shift = 0.0;
-        for claim in self.call_claims() {
-            let ratio = ((board[claim.call].worth(claim.bid) + 1e-30) / (claim.worth + 1e-30)) as f32;
-            shift += (ratio.max(1.0 / ratio) - 1.0) * (claim.belief * (1.0 - claim.belief)).max(knob!("TOLMIN", 0.001));
-        }
-        if shift < tolerance && !self.is_stale || self.stops.is_empty() {
+        board.work += self.claims.len() as u64 / 2;
+        let shift = |claim: &Claim| {
+            let worth = board[claim.call].worth(claim.bid);
+            let change = (worth - claim.worth).abs() / worth.min(claim.worth).max(f32::MIN_POSITIVE);
+            change * (claim.belief * (1.0 - claim.belief)).max(knob!("TOLMIN", 1e-4))
+        };
+
+        if !self.is_stale && self.call_claims().iter().map(shift).sum::<f32>() < knob!("TOL", 0.02) {
             return false;
         }
         self.is_stale = false;
-        for claim in &mut self.claims[1..] {
-            claim.worth = board[claim.call].worth(claim.bid);
-        }
+        self.claims[1..].iter_mut().for_each(|claim| claim.worth = board[claim.call].worth(claim.bid));
         self.weigh_paths(sums);
-        self.bid(board);
+        board.work += (self.arcs.len() + self.claims.len()) as u64;
+        self.bid(board, sums.backward[0]);
         true
     }
 
-    fn weigh_paths(&mut self, Sums { forward, backward, .. }: &mut Sums) {
+    fn weigh_paths(&mut self, Sums { forward, backward }: &mut Sums) {
         forward.clear();
         forward.resize(self.stops.len(), 0.0);
         forward[0] = 1.0;
@@ -90,44 +115,48 @@ impl Lattice {
         backward.extend(self.stops.iter().map(|&stop| f64::from(stop)));
         let claims = &mut self.claims;
         for arc in self.arcs.iter().rev() {
-            let weight = f64::from(arc.weight) * claims[usize::from(arc.claim)].worth;
+            let weight = f64::from(arc.weight) * f64::from(claims[usize::from(arc.claim)].worth);
             backward[usize::from(arc.from)] += weight * backward[usize::from(arc.to)];
         }
-        let scale = if backward[0] > 1e-300 { 1.0 / backward[0] } else { 0.0 };
+        let scale = 1.0 / backward[0].max(f64::MIN_POSITIVE);
         claims.iter_mut().for_each(|claim| claim.belief = 0.0);
         for arc in &mut self.arcs {
             let claim = &mut claims[usize::from(arc.claim)];
-            let reaching = forward[usize::from(arc.from)] * f64::from(arc.weight) * claim.worth;
+            let reaching = forward[usize::from(arc.from)] * f64::from(arc.weight) * f64::from(claim.worth);
             forward[usize::from(arc.to)] += reaching;
-            arc.belief = (reaching * backward[usize::from(arc.to)] * scale).max(1e-20) as f32;
+            arc.belief = (reaching * backward[usize::from(arc.to)] * scale).max(1e-12) as f32;
             claim.belief += arc.belief;
         }
     }
 
-    pub fn bid(&mut self, board: &mut Board) {
-        for claim in self.claims[1..].iter_mut().filter(|claim| claim.worth > 0.0) {
-            let belief = f64::from(claim.belief);
-            let fresh = belief / (1.0 - belief).max(DOUBT_MIN) / claim.worth;
-            let rivals = board[claim.call].rivals(claim.bid);
-let g = knob!("GAMMA", 0.25);
-let guess = fresh * f64::from(((1.0 + fresh / rivals) as f32).powf(-(1.0 - g) / (2.0 - g)));
-let fresh = (guess * fresh * f64::from(((1.0 + guess / rivals) as f32).powf(g - 1.0))).sqrt();
-let fresh = fresh.min(f64::from(board.lanes[usize::from(board[claim.call].class.0)].rate_per_ns * self.bid_max));
-            let damp = knob!("DAMP", 0.25);
-            let bid = if claim.bid > 0.0 && damp > 0.0 {
-                if damp == 0.25 { (fresh * (fresh * claim.bid).sqrt()).sqrt() } else { (fresh * claim.bid).sqrt() }
-            } else {
-                fresh
-            };
-            board[claim.call].price += bid - claim.bid;
-            claim.bid = bid;
+    fn bid(&mut self, board: &mut Board, total: f64) {
+        let (mut value_log, mut calls) = (total.log2() as f32 - self.null_log, 0.0);
+        for claim in self.call_claims().iter().filter(|claim| claim.worth > 0.0) {
+            value_log -= claim.belief * claim.worth.log2();
+            calls += claim.belief;
         }
+        let fair_bid = if calls > 0.9 { (value_log / calls).exp2() } else { f32::MAX };
+        self.doubt = 0.0;
+        for claim in self.claims[1..].iter_mut().filter(|claim| claim.worth > 0.0) {
+            self.doubt += claim.belief.min(1.0 - claim.belief).max(0.0);
+            let bid_max = board.lane(claim.call).rate_per_ns * self.bid_max;
+            let bid_max = bid_max.min(fair_bid);
+            let call = &mut board[claim.call];
+            let fresh =
+                call.bid_for(claim.belief / (1.0 - claim.belief).max(1e-6) / claim.worth, claim.bid).min(bid_max);
+            // Damped, in ratio, by a quarter.
+            let bid = if claim.bid > 0.0 { fresh * (claim.bid / fresh.max(1e-30)).sqrt().sqrt() } else { fresh };
+            call.price += f64::from(bid) - f64::from(claim.bid);
+            claim.bid = bid.max(0.0);
+        }
+        self.post(board);
     }
 
     /// Tells the board which inputs it believes were answered when, and which calls it holds by unusual steps.
-    pub fn post(&mut self, board: &mut Board) {
-        for arc in self.arcs.iter_mut().filter(|arc| (arc.belief - arc.posted).abs() > 0.02) {
-            if let Some(input) = board[arc.taken.source].input.filter(|_| arc.lagged > 0.0) {
+    fn post(&mut self, board: &mut Board) {
+        for arc in self.arcs.iter_mut().filter(|arc| (arc.belief - arc.posted).abs() > knob!("POST", 0.03)) {
+            if let Some(input) = board[arc.taken.source].input.filter(|_| arc.lagged > 0.0 && !arc.taken.step.is_aside)
+            {
                 board.inputs.believe(input, arc.taken.gap_ns, arc.belief - arc.posted);
             }
             board[arc.taken.message].unusual |= arc.is_unusual;
@@ -138,56 +167,51 @@ let fresh = fresh.min(f64::from(board.lanes[usize::from(board[claim.call].class.
     /// Brings the weights up to date with what is believed of the neighbouring inputs.
     pub fn follow_lag(&mut self, board: &mut Board, model: &Model) {
         let Some(lag) = &model.lag else { return };
-        for arc in self.arcs.iter_mut().filter(|arc| arc.lagged > 0.0) {
-            if let Some(around) = board[arc.taken.source].input.and_then(|input| board.inputs.around(input)) {
-                let weight = arc.plain + arc.lagged * lag.ratio(around, arc.taken.gap_ns, &model.shapes.reaction);
-                self.is_stale |= weight != arc.weight;
+        for arcs in self
+            .arcs
+            .chunk_by_mut(|a, b| a.taken.source == b.taken.source)
+            .filter(|arcs| arcs.iter().any(|arc| arc.lagged > 0.0))
+        {
+            let Some(around) = board[arcs[0].taken.source].input.and_then(|input| board.inputs.around(input)) else {
+                continue;
+            };
+            let forecast = lag.forecast(around, &model.shapes.reaction);
+            for arc in arcs.iter_mut() {
+                let weight = arc.plain + arc.lagged * forecast.ratio(arc.taken.gap_ns);
+                self.is_stale |= (weight - arc.weight).abs() > 0.1 * weight;
                 arc.weight = weight;
             }
+            board.work += 3 + arcs.len() as u64;
         }
     }
 
-    /// Takes back its bids. What it said of inputs stays on the board, unless `unpost` is set.
-    pub fn withdraw(&mut self, board: &mut Board, unpost: bool) {
-        if unpost {
-            self.arcs.iter_mut().for_each(|arc| arc.belief = 0.0);
-            self.post(board);
-        }
-        for claim in self.call_claims() {
-            board[claim.call].price -= claim.bid;
-            board.unpin(claim.call);
-        }
+    /// Takes back its bids and all that it told the board.
+    pub fn withdraw(&mut self, board: &mut Board) {
+        self.arcs.iter_mut().for_each(|arc| arc.belief = 0.0);
+        self.post(board);
+        self.call_claims().iter().for_each(|claim| board[claim.call].price -= f64::from(claim.bid));
+        self.leave(board);
+    }
+
+    /// Empties it but lets its bids stand, so that its rivals stay as unsure as they were.
+    pub fn leave(&mut self, board: &mut Board) {
+        self.call_claims().iter().for_each(|claim| board.unpin(claim.call));
         self.arcs.clear();
         self.stops.clear();
         self.claims.clear();
     }
 
-    /// The arcs of the path whose calls are most surely this request's, leaving out calls already decided.
-    pub fn best_path(&self, board: &Board, sums: &mut Sums, path: &mut Vec<Arc>) {
-        const STOP: u32 = u32::MAX;
-        let Sums { backward: gains, choices, .. } = sums;
-        gains.clear();
-        gains.extend(self.stops.iter().map(|&stop| if stop > 0.0 { 0.0 } else { f64::NEG_INFINITY }));
-        choices.clear();
-        choices.resize(self.stops.len(), STOP);
-        for (place, arc) in self.arcs.iter().enumerate().rev() {
-            let claim = &self.claims[usize::from(arc.claim)];
-            let gain = match arc.claim {
-                0 => 0.0,
-                _ if board[claim.call].decided => -knob!("TAKEN", 0.3),
-                _ => claim.belief - knob!("GAIN", 0.3),
-            };
-            let gain = f64::from(gain + 0.01 * arc.belief) + gains[usize::from(arc.to)];
-            if gain > gains[usize::from(arc.from)] {
-                (gains[usize::from(arc.from)], choices[usize::from(arc.from)]) = (gain, place as u32);
-            }
-        }
-        path.clear();
-        let mut node = 0;
-        while let Some(&arc) = choices.get(node).and_then(|&place| self.arcs.get(place as usize)) {
-            path.push(arc);
-            node = usize::from(arc.to);
-        }
+    /// The moves of a likely path, taking the most believed arc at each node.
+    pub fn likely_path(&self) -> impl Iterator<Item = &Arc> {
+        let best_from =
+            |node| self.arcs.iter().filter(|arc| arc.from == node).max_by(|a, b| a.belief.total_cmp(&b.belief));
+        std::iter::successors(best_from(0), move |arc| best_from(arc.to))
+    }
+
+    /// Like `doubt`, but also counts the calls that it insists on, for want of an alternative, against a rival.
+    pub fn unease(&self, board: &Board) -> f32 {
+        let contested = |claim: &Claim| (claim.belief - board[claim.call].share_of(claim.bid)).max(0.0);
+        self.doubt + self.call_claims().iter().map(contested).sum::<f32>()
     }
 
     /// The expected number of its moves that are lighter than this.
@@ -199,11 +223,7 @@ let fresh = fresh.min(f64::from(board.lanes[usize::from(board[claim.call].class.
     pub fn stranded(&mut self, sums: &mut Sums) -> f32 {
         self.weigh_paths(sums);
         let stranded = self.stops.iter().zip(&sums.forward).filter(|(stop, _)| **stop < 0.05);
-        (stranded.map(|(&stop, forward)| f64::from(stop) * forward).sum::<f64>() / sums.backward[0]) as f32
-    }
-
-    /// The expected number of its claims that are wrong either way.
-    pub fn doubt(&self) -> f32 {
-        self.call_claims().iter().map(|claim| claim.belief.min(1.0 - claim.belief).abs()).sum()
+        let weight: f64 = stranded.map(|(&stop, forward)| f64::from(stop) * forward).sum();
+        (weight / sums.backward[0].max(f64::MIN_POSITIVE)) as f32
     }
 }

@@ -2,13 +2,15 @@
 
 use super::board::Board;
 use super::cursor::Cursor;
-use super::lattice::Lattice;
-use crate::model::plans::{BLANK, Observation, StateKey};
+use super::lattice::{Arc, Lattice};
+use crate::model::hints::Hints;
+use crate::model::plans::{Observation, StateKey, Trigger};
+use crate::model::trouble::Reaction;
 use crate::model::{Class, Method, Model};
 use crate::window::Slot;
 
 /// Fainter arcs teach nothing worth the time.
-const LEARNED_BELIEF_MIN: f32 = 0.01;
+const LEARNED_BELIEF_MIN: f32 = 0.005;
 
 pub struct Track {
     pub request: Slot,
@@ -21,63 +23,83 @@ pub struct Track {
     /// How often it has been searched since it closed.
     pub closed_searches: u8,
     /// The watermark at its last search.
-    pub searched_ns: i64,
+    pub searched_ns: Option<i64>,
+    /// It has been checked for a need to search again, and has none.
+    pub is_content: bool,
     pub has_left: bool,
 }
 
 impl Track {
     pub fn new(request: Slot, method: Method, board: &mut Board) -> Self {
-        let root = Cursor::start(request, BLANK);
+        let root = Cursor::start(request);
         root.slots().for_each(|slot| board.pin(slot));
-        Track {
-            request,
-            method,
-            root,
-            lattice: Lattice::default(),
-            is_truncated: false,
-            closed_searches: 0,
-            searched_ns: 0,
-            has_left: false,
-        }
+        let (lattice, is_truncated, closed_searches, searched_ns, is_content, has_left) = Default::default();
+        Track { request, method, root, lattice, is_truncated, closed_searches, searched_ns, is_content, has_left }
     }
 
-    pub fn is_searched(&self) -> bool {
-        !self.lattice.stops.is_empty()
+    pub fn note_search(&mut self, is_closed: bool, watermark_ns: i64) {
+        self.closed_searches = self.closed_searches.saturating_add(u8::from(is_closed));
+        self.searched_ns = Some(watermark_ns);
     }
 
-    /// Adds the moves that it believes in, among those that send a message up to `until_ns`, to the model's evidence.
-    pub fn teach(&self, model: &mut Model, board: &mut Board, until_ns: i64, is_final: bool) {
-        let request_end_ns = board[self.request].end_ns;
+    /// Adds the moves that it believes in, up to those sent at `until_ns`, to the model's evidence, `weight` times.
+    pub fn teach(&self, model: &mut Model, board: &mut Board, until_ns: i64, weight: f32) {
         for arc in self.lattice.arcs.iter().filter(|arc| arc.belief > LEARNED_BELIEF_MIN) {
-            let (taken, belief, message) = (&arc.taken, arc.belief, board[arc.taken.message]);
-            if (if taken.step.class.is_response() { message.end_ns } else { message.start_ns }) > until_ns {
-                continue;
-            }
-            if let Some((failed, reaction)) = taken.trouble {
-                model.trouble_mut(board[failed.call].class, failed.attempt).observe(reaction, taken.gap_ns, belief);
-            }
-            let lagged_share = 1.0 - arc.plain / arc.weight;
-            if taken.follows_plan() {
-                model.plans.observe(&Observation {
-                    state: taken.state,
-                    general_key: StateKey::general(self.method, taken.after),
-                    step: taken.step,
-                    gap_ns: taken.gap_ns,
-                    outlived: message.end_ns > request_end_ns,
-                    lagged_share,
-                    belief,
-                });
-            }
-            if !taken.answers_input() {
-                model.shapes.sibling.observe(taken.gap_ns, belief);
-            } else if arc.lagged > 0.0 && !(taken.after == Class::START && taken.step.class.is_response()) {
-                model.shapes.reaction.observe(taken.gap_ns, belief);
-                let around = board[taken.source].input.and_then(|input| board.inputs.around(input));
-                if let (Some(lag), Some(around)) = (&mut model.lag, around) {
-                    lag.observe(around, taken.gap_ns, belief * lagged_share);
-                }
+            let message = &board[arc.taken.message];
+            if (if message.class.is_response() { message.end_ns } else { message.start_ns }) <= until_ns {
+                self.teach_step(arc, model, board, arc.belief * weight);
+                teach_gap(arc, model, board, arc.belief * weight);
             }
         }
-        model.count_request(self.method, is_final);
+    }
+
+    fn teach_step(&self, arc: &Arc, model: &mut Model, board: &Board, weight: f32) {
+        let taken = &arc.taken;
+        let teach_hints = |hints: &mut Hints| {
+            if let Some(decoy) = board.decoy_for(taken.message) {
+                hints.observe(board.trio(self.request, taken.source, taken.message), decoy, weight);
+            }
+        };
+        if let Some((failed, reaction)) = taken.trouble.filter(|_| !taken.step.is_aside) {
+            let trouble = model.trouble_mut(board[failed.call].class, failed.attempt);
+            trouble.observe(reaction, taken.gap_ns, weight);
+            if reaction == Reaction::Retry {
+                teach_hints(&mut trouble.hints);
+            }
+        }
+        if !taken.follows_plan() {
+            return;
+        }
+        // A step that only ever mops up leftover calls is never sure of any, and must not grow into part of the plan.
+        let is_optional = taken.step.trigger != Trigger::Join && !taken.step.class.is_response();
+        let sureness =
+            if is_optional { self.lattice.claims[usize::from(arc.claim)].belief.powf(knob!("SURE", 1.0)) } else { 1.0 };
+        let row = model.plans.observe(&Observation {
+            state: taken.state,
+            general_key: StateKey::general(self.method, taken.after),
+            step: taken.step,
+            gap_ns: taken.gap_ns,
+            outlived: board[taken.message].end_ns > board[self.request].end_ns,
+            lagged_share: if arc.lagged > 0.0 { 1.0 - arc.plain / arc.weight } else { 0.0 },
+            weight: weight * sureness,
+        });
+        if let Some(row) = row.filter(|_| board.wants_hints && !taken.step.class.is_response()) {
+            teach_hints(row.hints.get_or_insert_default());
+        }
+    }
+}
+
+/// Teaches the gaps of the process as a whole.
+fn teach_gap(arc: &Arc, model: &mut Model, board: &mut Board, weight: f32) {
+    let taken = &arc.taken;
+    let is_leaf = taken.after == Class::START && taken.step.class.is_response();
+    if !taken.step.trigger.is_input() {
+        model.shapes.sibling.observe(taken.gap_ns, weight * arc.belief);
+    } else if arc.lagged > 0.0 && !is_leaf && !taken.step.is_aside {
+        model.shapes.reaction.observe(taken.gap_ns, weight);
+        let around = board[taken.source].input.and_then(|input| board.inputs.around(input));
+        if let (Some(lag), Some(around)) = (&mut model.lag, around) {
+            lag.observe(around, taken.gap_ns, weight * (1.0 - arc.plain / arc.weight));
+        }
     }
 }

@@ -74,12 +74,6 @@ pub struct Neighbourhood {
     pub own_ns: f32,
 }
 
-impl Neighbourhood {
-    pub fn latest_ns(&self) -> f32 {
-        self.sides.iter().flat_map(|side| side.served_ns).fold(0.0, f32::max)
-    }
-}
-
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Kernel {
     counts: Counts<{ 2 * OFFSET_BINS }>,
@@ -112,28 +106,21 @@ impl Default for SideModel {
 }
 
 impl SideModel {
-    /// The density that each part of the mixture gives to this gap, and the bins that it used.
-    #[inline]
-    fn parts(&self, side: &Side, own_ns: f32, gap_ns: f32, bin: usize) -> [(f32, usize); NEIGHBOURS + 1] {
+    fn forecast(&self, side: &Side) -> SideForecast<'_> {
         let shares = &self.mixtures[side.regime()].shares;
-        let mut parts = [(0.0, 0); NEIGHBOURS + 1];
-        let mut unaided_share = shares[NEIGHBOURS];
-        for place in 0..NEIGHBOURS {
-            let Some(kernel) = self.kernels[place].get(usize::from(side.classes[place])) else {
-                unaided_share += shares[place];
-                continue;
-            };
-            // A neighbour that loses its message to this input would take this input's in exchange.
-            let served_ns = if side.served_ns[place] == gap_ns { own_ns } else { side.served_ns[place] };
-            let offset = offset_bin(gap_ns - served_ns);
-            parts[place] = (shares[place] * kernel.per_ns.0[offset], offset);
+        let unaided = &self.unaided[usize::from(side.nearest_level)];
+        let mut forecast = SideForecast { unaided, unaided_share: shares[NEIGHBOURS], near: [None; NEIGHBOURS] };
+        for (place, near) in forecast.near.iter_mut().enumerate() {
+            match self.kernels[place].get(usize::from(side.classes[place])) {
+                Some(kernel) => *near = Some((kernel, shares[place], side.served_ns[place])),
+                None => forecast.unaided_share += shares[place],
+            }
         }
-        parts[NEIGHBOURS] = (unaided_share * self.unaided[usize::from(side.nearest_level)].density(bin), bin);
-        parts
+        forecast
     }
 
     fn observe(&mut self, side: &Side, own_ns: f32, gap_ns: f32, belief: f32) {
-        let parts = self.parts(side, own_ns, gap_ns, gaps::bin(gap_ns));
+        let parts = self.forecast(side).parts(own_ns, gap_ns, gaps::bin(gap_ns));
         let scale = belief / parts.iter().map(|(density, _)| density).sum::<f32>();
         for (place, (density, bin)) in parts.into_iter().enumerate().filter(|(_, (density, _))| *density > 0.0) {
             self.mixtures[side.regime()].counts.0[place] += density * scale;
@@ -191,18 +178,11 @@ pub struct Lag {
 }
 
 impl Lag {
-    /// How much likelier the neighbours make this gap than it is in general.
-    #[inline]
-    pub fn ratio(&self, around: &Neighbourhood, gap_ns: f32, pooled: &Gaps) -> f32 {
-        let bin = gaps::bin(gap_ns);
-        let mut product = 1.0;
-        for (model, side) in self.sides.iter().zip(&around.sides).filter(|(_, side)| side.known > 0) {
-            let density: f32 = model.parts(side, around.own_ns, gap_ns, bin).iter().map(|(density, _)| density).sum();
-            product *= density / pooled.density(bin);
-        }
-        // Each pair of neighbours is scored from both its ends.
-        let power = knob!("LAGPOW", 0.5);
-        if power == 0.5 { product.sqrt() } else { product.powf(power) }
+    pub fn forecast<'a>(&'a self, around: &Neighbourhood, pooled: &'a Gaps) -> Forecast<'a> {
+        let side =
+            |place: usize| (around.sides[place].known > 0).then(|| self.sides[place].forecast(&around.sides[place]));
+        let latest_ns = around.sides.iter().flat_map(|side| side.served_ns).fold(0.0, f32::max);
+        Forecast { sides: [side(0), side(1)], own_ns: around.own_ns, pooled, latest_ns }
     }
 
     pub fn observe(&mut self, around: &Neighbourhood, gap_ns: f32, belief: f32) {
@@ -213,5 +193,58 @@ impl Lag {
 
     pub fn fit(&mut self, pooled: &Masses, kept: f32) {
         self.sides.iter_mut().for_each(|side| side.fit(pooled, kept));
+    }
+}
+
+struct SideForecast<'a> {
+    unaided: &'a Gaps,
+    unaided_share: f32,
+    /// For each neighbour that could have waited with the input: its kernel, its share and when it was served.
+    near: [Option<(&'a Kernel, f32, f32)>; NEIGHBOURS],
+}
+
+impl SideForecast<'_> {
+    /// The density that each part of the mixture gives to this gap, and the bins that it used.
+    #[inline]
+    fn parts(&self, own_ns: f32, gap_ns: f32, bin: usize) -> [(f32, usize); NEIGHBOURS + 1] {
+        let mut parts = [(0.0, 0); NEIGHBOURS + 1];
+        for (part, near) in parts.iter_mut().zip(&self.near) {
+            let Some((kernel, share, served_ns)) = *near else { continue };
+            // A neighbour that loses its message to this input would take this input's in exchange.
+            let is_same_message = (gap_ns - served_ns).abs() <= 1e-6 * gap_ns;
+            let offset = offset_bin(gap_ns - if is_same_message { own_ns } else { served_ns });
+            *part = (share * kernel.per_ns.0[offset], offset);
+        }
+        parts[NEIGHBOURS] = (self.unaided_share * self.unaided.density(bin), bin);
+        parts
+    }
+}
+
+/// When one input is likely to have been served.
+pub struct Forecast<'a> {
+    sides: [Option<SideForecast<'a>>; 2],
+    own_ns: f32,
+    pooled: &'a Gaps,
+    /// The latest that a neighbour was served.
+    pub latest_ns: f32,
+}
+
+impl Forecast<'_> {
+    /// How much likelier the neighbours make this gap than it is in general.
+    #[inline]
+    pub fn ratio(&self, gap_ns: f32) -> f32 {
+        let bin = gaps::bin(gap_ns);
+        let pooled = self.pooled.density(bin);
+        let density = |side: &Option<SideForecast>| {
+            side.as_ref()
+                .map_or(pooled, |side| side.parts(self.own_ns, gap_ns, bin).iter().map(|(density, _)| density).sum())
+        };
+        // Each pair of neighbours is scored from both its ends, hence the root.
+        (density(&self.sides[0]) * density(&self.sides[1])).sqrt() / pooled
+    }
+
+    /// A cheap bound that `ratio` seldom exceeds.
+    pub fn ratio_max(&self, gap_ns: f32) -> f32 {
+        if gap_ns > 2.0 * self.latest_ns { 2.0 } else { knob!("LAGBOUND", 300.0) }
     }
 }

@@ -2,13 +2,14 @@
 
 mod counts;
 pub mod gaps;
+pub mod hints;
 pub mod lag;
 pub mod plans;
 pub mod trouble;
 
 use std::sync::LazyLock;
 
-use reqpath_records::Name;
+use reqpath_records::{Name, Span};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +40,9 @@ impl Class {
     }
 }
 
-pub fn sharpen(share: f32, knee: f32) -> f32 { share * share * (1.0 + knee) / (share + knee) }
+pub fn sharpen(share: f32, knee: f32) -> f32 {
+    share * share * (1.0 + knee) / (share + knee)
+}
 
 /// For times that could be anything, such as the duration of a request that makes no call.
 static WIDE: LazyLock<Masses> = LazyLock::new(|| log_uniform(&[(0.98, 2e4, 1e9), (0.02, 0.0, 1e11)]));
@@ -112,10 +115,19 @@ impl Callee {
         sharpen((self.lone + 0.1) / (self.decided + 2.0), knob!("SHARPL", 0.3)).max(knob!("LONE", 0.002))
     }
 
-    pub fn observe(&mut self, lone_belief: f32) {
+    /// Whether most of these calls are background work.
+    pub fn is_background(&self) -> bool {
+        self.decided > 8.0 && self.lone > 0.5 * self.decided
+    }
+
+    pub fn has_background(&self) -> bool {
+        self.lone + 1.0 > 0.3 * self.decided
+    }
+
+    pub fn observe(&mut self, was_lone: bool) {
         let kept = 1.0 - 1.0 / (20.0 + 0.5 * self.decided).min(2000.0);
         self.decided = self.decided * kept + 1.0;
-        self.lone = self.lone * kept + lone_belief;
+        self.lone = self.lone * kept + f32::from(was_lone);
     }
 }
 
@@ -205,10 +217,36 @@ impl Model {
         self.evidence.add(is_final);
     }
 
-    pub fn start_lag(&mut self) {
-        let mut lag = Box::<Lag>::default();
-        lag.fit(&self.shapes.reaction_masses, 1.0);
-        self.lag = Some(lag);
+    pub fn is_cold(&self) -> bool {
+        self.evidence.seen < knob!("COLD", 1000.0)
+    }
+
+    pub fn is_new(&self, method: Method) -> bool {
+        self.methods.entries[usize::from(method.0)].1.seen < knob!("NEWM", 30.0)
+    }
+
+    pub fn is_well_known(&self, method: Method) -> bool {
+        self.methods.entries[usize::from(method.0)].1.seen > 500.0
+    }
+
+    /// Calls whose protocol could not be read all share a method, and are told apart by their peer.
+    pub fn class_of(&mut self, call: &Span) -> Class {
+        if !call.opaque {
+            return Class(self.callees.place(call.method));
+        }
+        let text = format!("{} {}", call.method, call.peer);
+        let is_full = self.callees.entries.len() >= NAMES_MAX;
+        Class(self.callees.place(if is_full { Name::existing(&text).unwrap_or(call.method) } else { Name::new(&text) }))
+    }
+
+    /// Says whether calls at this rate overlap their gaps enough for the shared lag to be worth following.
+    pub fn follow_lag_if_crowded(&mut self, calls_per_ns: f32) -> bool {
+        let long_gap_ns = if self.evidence.seen < 100.0 { 2e6 } else { self.shapes.reaction.quantile_ns(0.97) };
+        let is_crowded = calls_per_ns * long_gap_ns > knob!("CROWD", 2.0) * if self.lag.is_some() { 0.5 } else { 1.0 };
+        if is_crowded && self.lag.is_none() {
+            self.lag.insert(Box::default()).fit(&self.shapes.reaction_masses, 1.0);
+        }
+        is_crowded
     }
 
     /// Refits whatever has enough new evidence.

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::gaps::{Gaps, Masses};
+use super::hints::Hints;
 use super::{Class, Method, Shapes};
 
 pub type StateId = u16;
@@ -20,7 +21,7 @@ const SPECIFIC_STATES_MAX: usize = 3000;
 const DEPTH_MAX: u8 = 14;
 const ROWS_MAX: usize = 32;
 /// A step gets a row once one request believes in it this much, and loses it when its count fades below this.
-const ROW_COUNT_MIN: f32 = 0.05;
+const ROW_COUNT_MIN: f32 = 0.015;
 /// A step leads to a specific state once it has been taken this often.
 const SPECIFIC_COUNT_MIN: f32 = 4.0;
 
@@ -33,14 +34,21 @@ pub enum Trigger {
     Sibling,
     /// A call of this class returned while another stayed open.
     Return(Class),
-    /// It sent its own response.
-    Response,
+}
+
+impl Trigger {
+    /// Whether it is a message that the process received.
+    pub fn is_input(self) -> bool {
+        self != Trigger::Sibling
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Step {
     pub trigger: Trigger,
     pub class: Class,
+    /// The request does not wait for this call, and goes on as if it had not made it.
+    pub is_aside: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -79,6 +87,7 @@ pub struct Row {
     /// How much of the count followed the delays of the process as a whole.
     lagged_count: f32,
     pub gaps: Gaps,
+    pub hints: Option<Box<Hints>>,
 }
 
 /// A step as the search sees it.
@@ -88,11 +97,17 @@ pub struct Choice {
     pub row: u8,
     pub next: StateId,
     pub probability: f32,
- pub weight: f32,
- /// The probability that the call ends after its request.
+    pub weight: f32,
+    /// The probability that the call ends after its request.
     pub outlives: f32,
     pub lag_share: f32,
     pub reach_ns: f32,
+}
+
+impl Choice {
+    pub fn is_unusual(&self) -> bool {
+        self.probability < knob!("USUAL", 0.01)
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -119,7 +134,7 @@ pub struct Observation {
     pub gap_ns: f32,
     pub outlived: bool,
     pub lagged_share: f32,
-    pub belief: f32,
+    pub weight: f32,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -155,19 +170,19 @@ impl Plans {
         id
     }
 
-    pub fn observe(&mut self, seen: &Observation) {
+    pub fn observe(&mut self, seen: &Observation) -> Option<&mut Row> {
         let general = match self.state(seen.state).general {
-            BLANK if seen.belief >= ROW_COUNT_MIN => self.find_or_add(seen.general_key, None),
+            BLANK if seen.weight >= ROW_COUNT_MIN => self.find_or_add(seen.general_key, None),
             general => general,
         };
         if general == BLANK {
-            return;
+            return None;
         }
         let rows = &mut self.states[usize::from(general)].rows;
         let place = rows.iter().position(|row| row.step == seen.step).unwrap_or(rows.len());
         if place == rows.len() {
-            if seen.belief < ROW_COUNT_MIN || place == ROWS_MAX {
-                return;
+            if seen.weight < ROW_COUNT_MIN || place == ROWS_MAX {
+                return None;
             }
             rows.push(Row {
                 step: seen.step,
@@ -175,20 +190,22 @@ impl Plans {
                 outlived_count: 0.0,
                 lagged_count: 0.0,
                 gaps: Gaps::default(),
+                hints: None,
             });
         }
         let row = &mut rows[place];
-        row.count += seen.belief;
-        row.outlived_count += if seen.outlived { seen.belief } else { 0.0 };
-        row.lagged_count += seen.lagged_share * seen.belief;
-        row.gaps.observe(seen.gap_ns, seen.belief);
+        row.count += seen.weight;
+        row.outlived_count += if seen.outlived { seen.weight } else { 0.0 };
+        row.lagged_count += seen.lagged_share * seen.weight;
+        row.gaps.observe(seen.gap_ns, seen.weight);
         if seen.state != BLANK && seen.state != general {
             let counts = &mut self.states[usize::from(seen.state)].counts;
             match counts.iter_mut().find(|(step, _)| *step == seen.step) {
-                Some((_, count)) => *count += seen.belief,
-                None => counts.push((seen.step, seen.belief)),
+                Some((_, count)) => *count += seen.weight,
+                None => counts.push((seen.step, seen.weight)),
             }
         }
+        Some(&mut self.states[usize::from(general)].rows[place])
     }
 
     /// Rebuilds what is not saved.
@@ -241,7 +258,7 @@ impl Plans {
         for place in 0..state.choices.len() {
             let Choice { step, probability, .. } = self.states[id].choices[place];
             self.states[id].choices[place].weight = super::sharpen(probability, knob!("SHARP", 0.03));
- if step.class.is_response() {
+            if step.class.is_response() || step.is_aside {
                 continue;
             }
             let general = self.find(StateKey::general(key.method, step.class));
@@ -269,15 +286,22 @@ impl State {
             let (prior, weight): (&Masses, f32) = match row.step.trigger {
                 _ if is_leaf => (&super::WIDE, 2.0),
                 Trigger::Join | Trigger::Return(_) => (&shapes.reaction_masses, shapes.tie_weight),
-                Trigger::Sibling | Trigger::Response => (&shapes.sibling_masses, shapes.tie_weight),
+                Trigger::Sibling => (&shapes.sibling_masses, shapes.tie_weight),
             };
             row.gaps.fit(prior, weight);
+            row.hints.iter_mut().for_each(|hints| hints.fit());
             self.choices.push(Choice {
                 step: row.step,
                 row: place as u8,
-                next: BLANK, weight: 0.0, probability: row.count / (visits + prior_weight),
-                outlives: ((row.outlived_count + 0.02) / (row.count + 2.0)).clamp(knob!("OUTL", 1e-4), 0.9),
-                lag_share: if is_leaf {
+                next: BLANK,
+                weight: 0.0,
+                probability: row.count / (visits + prior_weight),
+                outlives: if row.step.is_aside {
+                    1.0
+                } else {
+                    ((row.outlived_count + 0.02) / (row.count + 2.0)).clamp(knob!("OUTL", 1e-4), 0.9)
+                },
+                lag_share: if is_leaf || !row.step.trigger.is_input() {
                     0.0
                 } else {
                     ((row.lagged_count + 9.0) / (row.count + 10.0)).min(knob!("LAGSH", 0.98))
@@ -295,6 +319,7 @@ impl State {
             row.outlived_count *= kept;
             row.lagged_count *= kept;
             row.gaps.counts.fade(kept);
+            row.hints.iter_mut().for_each(|hints| hints.fade(kept));
         }
     }
 }

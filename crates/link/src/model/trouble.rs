@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::counts::Counts;
 use super::gaps::{Gaps, Masses, log_uniform};
+use super::hints::Hints;
 
 /// Later attempts share the last one's reactions.
 pub const ATTEMPTS: usize = 4;
@@ -28,6 +29,7 @@ const COUNT_MAX: f32 = 2000.0;
 pub struct Trouble {
     counts: Counts<4>,
     pub backoff: Gaps,
+    pub hints: Hints,
     #[serde(skip)]
     probabilities: [f32; 4],
     #[serde(skip)]
@@ -54,6 +56,8 @@ impl Trouble {
         self.backoff.fit(&prior, 3.0);
         self.reach_ns = self.backoff.quantile_ns(0.9);
         let kept = (COUNT_MAX / total).min(1.0);
+        self.hints.fit();
+        self.hints.fade(kept);
         self.counts.fade(kept);
         self.backoff.counts.fade(kept);
     }

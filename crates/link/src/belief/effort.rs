@@ -1,0 +1,114 @@
+//! Keeps the work per span bounded, by searching less widely when an instance has spent its allowance.
+
+/// How widely to search.
+#[derive(Clone, Copy)]
+pub struct Breadth {
+    pub beam: usize,
+    /// Paths lighter than this share of the best at their depth are dropped.
+    pub cutoff: f64,
+    /// Fainter arcs are left out of the lattice.
+    pub belief_min: f64,
+    /// How far to look for a step's call, as a multiple of its longest usual gap.
+    pub stretch: f32,
+    /// How many calls to try for a step: in general, and where the process is known to have stalled.
+    pub near_max: usize,
+    pub offers_max: usize,
+    /// How many strays to try for an unusual step, and how many other calls.
+    pub strays_max: usize,
+    pub novel_max: usize,
+    /// The least probability of a step never seen before.
+    pub novelty: f32,
+    pub seeks_asides: bool,
+}
+
+/// The searches that a request gets, each for a request that the one before left unexplained.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// Usual steps at usual times.
+    Narrow,
+    /// Also long stalls, and rare steps to calls that nobody else explains.
+    Wide,
+    /// Also steps never seen, to any call.
+    Exploring,
+}
+
+/// Work is counted in calls tried and arcs weighed, which take about 10 ns each.
+const ALLOWANCE_PER_SPAN: f32 = 3000.0;
+/// The allowance that may be saved up, in rounds.
+const SAVED_ROUNDS_MAX: f32 = 4.0;
+const SCALE_MIN: f32 = 0.1;
+
+pub struct Effort {
+    /// Work left to spend; negative after an overrun.
+    balance: f32,
+    /// The mean allowance of a round.
+    allowance: f32,
+    /// The share of the full breadth in use.
+    scale: f32,
+}
+
+impl Default for Effort {
+    fn default() -> Self {
+        Effort { balance: 0.0, allowance: 0.0, scale: 1.0 }
+    }
+}
+
+impl Effort {
+    pub fn begin_round(&mut self, spans: usize) {
+        // An idle instance still has its open requests to follow.
+        let allowance = knob!("ALLOW", 3000.0) * (spans as f32 + 10.0);
+        self.allowance = allowance.max(0.9 * self.allowance + 0.1 * allowance);
+        self.balance = (self.balance + self.allowance).clamp(0.0, SAVED_ROUNDS_MAX * self.allowance);
+    }
+
+    pub fn end_round(&mut self, work: u64) {
+        self.balance -= work as f32;
+        let room = (self.allowance + 0.25 * self.balance) / (work as f32 + 1.0);
+        self.scale = (self.scale * room.sqrt().clamp(0.5, 1.2)).clamp(SCALE_MIN, 1.0);
+    }
+
+    /// Whether a round that has done this much may do anything optional.
+    pub fn can_afford(&self, work: u64) -> bool {
+        (work as f32) < self.balance + self.allowance
+    }
+
+    pub fn is_cut_short(&self) -> bool {
+        self.scale < 0.7
+    }
+
+    /// The breadth for a search in a round that has done this much.
+    pub fn breadth(&self, scope: Scope, work: u64) -> Breadth {
+        let scale = if self.can_afford(work) { self.scale } else { SCALE_MIN };
+        let scaled = |count: f32| (count * scale).max(2.0) as usize;
+        let wide = Breadth {
+            beam: scaled(knob!("BEAM", 48.0)),
+            cutoff: f64::from(knob!("CUT", 1e-5) / (scale * scale)),
+            belief_min: f64::from(knob!("KEEP", 1e-4) / scale),
+            stretch: knob!("STR", 8.0),
+            near_max: scaled(knob!("NEAR", 128.0)),
+            offers_max: scaled(knob!("OFFERS", 160.0)).max(32),
+            strays_max: scaled(knob!("STRAYS", 8.0)),
+            novel_max: 0,
+            novelty: 0.0,
+            seeks_asides: false,
+        };
+        match scope {
+            Scope::Narrow => Breadth {
+                beam: scaled(knob!("BEAM1", 16.0)).max(4),
+                cutoff: f64::from(knob!("CUT1", 1e-4) / scale),
+                stretch: knob!("STR1", 3.0),
+                near_max: knob!("NEAR1", 8.0) as usize,
+                strays_max: 0,
+                ..wide
+            },
+            Scope::Wide => wide,
+            Scope::Exploring => Breadth {
+                novel_max: scaled(knob!("NOVELN", 6.0)).max(3),
+                novelty: knob!("EXPL", 0.03),
+                seeks_asides: true,
+                beam: scaled(knob!("BEAMX", 24.0)).max(4),
+                ..wide
+            },
+        }
+    }
+}

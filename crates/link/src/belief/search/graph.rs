@@ -1,0 +1,183 @@
+//! The paths found so far by one search, in buffers that outlive it.
+
+use std::cmp::Reverse;
+
+use crate::belief::board::Board;
+use crate::belief::cursor::{Cursor, Move};
+use crate::belief::lattice::{Arc, Claim, Lattice, NodeId};
+use crate::window::Slot;
+
+const NONE: u32 = u32::MAX;
+/// Where every path that has sent the request's response leads.
+const RESPONDED: u32 = 1;
+
+#[derive(Clone, Copy)]
+pub struct Node {
+    pub cursor: Cursor,
+    /// The weight of all paths to here, and the heaviest arc's part of it.
+    pub forward: f64,
+    heaviest: f64,
+    backward: f64,
+    stop: f32,
+    /// Another node of this depth with the same last call.
+    twin: u32,
+    kept_as: u32,
+}
+
+impl Node {
+    fn new(cursor: Cursor, forward: f64) -> Self {
+        Node { cursor, forward, heaviest: forward, backward: 0.0, stop: 0.0, twin: NONE, kept_as: NONE }
+    }
+}
+
+struct Found {
+    from: u32,
+    to: u32,
+    worth: f32,
+    arc: Arc,
+}
+
+#[derive(Default)]
+pub struct Graph {
+    pub nodes: Vec<Node>,
+    pub sums: crate::belief::lattice::Sums,
+    /// The nodes to expand next, heaviest first.
+    pub beam: Vec<u32>,
+    calls: Vec<Found>,
+    responses: Vec<Found>,
+    /// By slot: the newest node, or the claim, for that call. Only believed if that node or claim agrees.
+    marks: Vec<u32>,
+    /// The calls that the previous lattice gave a fair chance.
+    known_calls: Vec<Slot>,
+    depth_start: u32,
+    cutoff: f64,
+    /// Lighter paths are dropped: a share of the best at this depth, or of the best finished one.
+    pub weight_min: f64,
+    finished_weight_min: f64,
+}
+
+impl Graph {
+    pub fn begin(&mut self, root: Cursor, slots: usize, cutoff: f64, previous: &Lattice) {
+        self.nodes.clear();
+        self.nodes.extend([Node::new(root, 1.0), Node { stop: 1.0, ..Node::new(root, 0.0) }]);
+        self.beam.clear();
+        self.beam.push(0);
+        self.calls.clear();
+        self.responses.clear();
+        self.marks.resize(slots, NONE);
+        self.known_calls.clear();
+        self.known_calls
+            .extend(previous.call_claims().iter().filter(|claim| claim.belief > 0.02).map(|claim| claim.call));
+        (self.depth_start, self.cutoff, self.weight_min, self.finished_weight_min) = (2, cutoff, 0.0, 0.0);
+    }
+
+    /// Makes the heaviest of the newest nodes the beam.
+    pub fn deepen(&mut self, width: usize) {
+        let nodes = &self.nodes;
+        self.beam.clear();
+        self.beam
+            .extend((self.depth_start..nodes.len() as u32).filter(|&id| nodes[id as usize].forward > self.weight_min));
+        self.beam.sort_unstable_by_key(|&id| Reverse(nodes[id as usize].forward.to_bits()));
+        self.beam.truncate(width);
+        (self.depth_start, self.weight_min) = (nodes.len() as u32, self.finished_weight_min);
+    }
+
+    fn note_finished(&mut self, weight: f64) {
+        self.finished_weight_min = self.finished_weight_min.max(weight * self.cutoff);
+        self.weight_min = self.weight_min.max(self.finished_weight_min);
+    }
+
+    /// Lets a path end at this node with no response.
+    pub fn add_stop(&mut self, id: u32, stop: f32) {
+        let node = &mut self.nodes[id as usize];
+        node.stop += stop;
+        let weight = node.forward * f64::from(node.stop);
+        self.note_finished(weight);
+    }
+
+    /// The least weight that a response needs to matter.
+    pub fn response_weight_min(&self) -> f64 {
+        self.nodes[RESPONDED as usize].forward * self.cutoff
+    }
+
+    /// `typical_ns` puts a path that has paid for its response on the scale of those that have yet to.
+    pub fn add_response(&mut self, from: u32, arc: Arc, typical_ns: f32) {
+        let forward = self.nodes[from as usize].forward;
+        self.note_finished(forward * f64::from((arc.weight * typical_ns).min(1.0)));
+        self.nodes[RESPONDED as usize].forward += forward * f64::from(arc.weight);
+        self.responses.push(Found { from, to: RESPONDED, worth: 1.0, arc });
+    }
+
+    pub fn add_call(&mut self, from: u32, arc: Arc, worth: f32, board: &Board) {
+        let weight = self.nodes[from as usize].forward * f64::from(arc.weight) * f64::from(worth);
+        if weight > self.weight_min {
+            let to = self.reach(from, &arc.taken, weight, board);
+            self.weight_min = self.weight_min.max(self.nodes[to as usize].forward * self.cutoff);
+            self.calls.push(Found { from, to, worth, arc });
+        }
+    }
+
+    /// Finds or adds the node that a move leads to.
+    fn reach(&mut self, from: u32, taken: &Move, weight: f64, board: &Board) -> u32 {
+        let (nodes, mark) = (&mut self.nodes, &mut self.marks[taken.message as usize]);
+        let cursor = nodes[from as usize].cursor;
+        let is_current = |node: &Node| *mark >= self.depth_start && node.cursor.last == taken.message;
+        let newest = if nodes.get(*mark as usize).is_some_and(is_current) { *mark } else { NONE };
+        let mut id = newest;
+        while let Some(node) = nodes.get_mut(id as usize) {
+            if node.cursor.state == taken.next && node.cursor.join == cursor.join_after(taken, board) {
+                node.forward += weight;
+                if weight > node.heaviest {
+                    (node.cursor, node.heaviest) = (cursor.advanced(taken, board), weight);
+                }
+                return id;
+            }
+            id = node.twin;
+        }
+        *mark = nodes.len() as u32;
+        nodes.push(Node { twin: newest, ..Node::new(cursor.advanced(taken, board), weight) });
+        *mark
+    }
+
+    /// Copies the arcs that carry some belief into an empty lattice, and says whether a likely call is new to it.
+    pub fn keep_likely(&mut self, lattice: &mut Lattice, board: &mut Board, belief_min: f64) -> bool {
+        let Graph { nodes, calls, responses, marks, known_calls, .. } = self;
+        nodes.iter_mut().for_each(|node| node.backward = f64::from(node.stop));
+        let flow = |found: &Found, nodes: &[Node]| {
+            f64::from(found.arc.weight) * f64::from(found.worth) * nodes[found.to as usize].backward
+        };
+        for found in calls.iter().chain(&*responses).rev() {
+            nodes[found.from as usize].backward += flow(found, nodes);
+        }
+        let scale = 1.0 / nodes[0].backward.max(f64::MIN_POSITIVE);
+        nodes[0].kept_as = 0;
+        lattice.stops.push(nodes[0].stop);
+        lattice.claims.push(Claim { worth: 1.0, ..Claim::default() });
+        for found in calls.iter().chain(&*responses) {
+            let from = &nodes[found.from as usize];
+            let belief = from.forward * flow(found, nodes) * scale;
+            if belief <= belief_min || from.kept_as == NONE || lattice.arcs.len() + 1 == usize::from(NodeId::MAX) {
+                continue;
+            }
+            let mut arc = Arc { from: from.kept_as as NodeId, belief: belief as f32, ..found.arc };
+            let target = &mut nodes[found.to as usize];
+            if target.kept_as == NONE {
+                target.kept_as = lattice.stops.len() as u32;
+                lattice.stops.push(target.stop);
+            }
+            arc.to = target.kept_as as NodeId;
+            if found.to != RESPONDED {
+                let (call, mark) = (arc.taken.message, &mut marks[arc.taken.message as usize]);
+                if *mark == 0 || lattice.claims.get(*mark as usize).is_none_or(|claim| claim.call != call) {
+                    *mark = lattice.claims.len() as u32;
+                    lattice.claims.push(Claim { call, worth: found.worth, ..Claim::default() });
+                    board.pin(call);
+                }
+                arc.claim = *mark as u16;
+                lattice.claims[*mark as usize].belief += arc.belief;
+            }
+            lattice.arcs.push(arc);
+        }
+        lattice.call_claims().iter().any(|claim| claim.belief > 0.3 && !known_calls.contains(&claim.call))
+    }
+}

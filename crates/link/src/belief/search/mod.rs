@@ -1,0 +1,75 @@
+//! Builds a request's lattice by a beam search, one call deeper at a time.
+
+mod graph;
+mod openings;
+mod scan;
+
+use super::board::{Board, NEVER_NS};
+use super::effort::Breadth;
+use super::track::Track;
+use crate::model::plans::StateKey;
+use crate::model::{Class, Method, Model};
+use crate::window::Slot;
+pub use graph::Graph;
+
+/// A longer path is decided in pieces.
+pub const DEPTH_MAX: usize = 24;
+/// The weight of a path cut off at that depth. It has not landed on the response, so it must lose to any that has.
+const TRUNCATED_STOP: f32 = 1e-8;
+
+pub struct Search<'a> {
+    model: &'a Model,
+    board: &'a mut Board,
+    graph: &'a mut Graph,
+    breadth: Breadth,
+    request: Slot,
+    method: Method,
+    /// The request's end if it has one, and otherwise the watermark.
+    end_ns: i64,
+    is_closed: bool,
+}
+
+impl<'a> Search<'a> {
+    /// Replaces the track's lattice, and bids. Returns whether it now believes in a call that it had overlooked.
+    pub fn run(
+        track: &mut Track,
+        model: &'a Model,
+        board: &'a mut Board,
+        graph: &'a mut Graph,
+        breadth: Breadth,
+    ) -> bool {
+        let (request, method, mut root) = (track.request, track.method, track.root);
+        let is_closed = board[request].end_ns != NEVER_NS;
+        let end_ns = if is_closed { board[request].end_ns } else { board.watermark_ns };
+        if root.is_at_start() {
+            root.state = model.plans.find(StateKey::general(method, Class::START));
+        }
+        graph.begin(root, board.events.len(), breadth.cutoff, &track.lattice);
+        track.lattice.withdraw(board);
+        track.note_search(is_closed, board.watermark_ns);
+        let mut search = Search { model, board, graph, breadth, request, method, end_ns, is_closed };
+        track.is_truncated = search.explore();
+        let has_news = graph.keep_likely(&mut track.lattice, board, breadth.belief_min);
+        let duration_ns = is_closed.then(|| end_ns - board[request].start_ns);
+        track.lattice.begin_bidding(board, &mut graph.sums, duration_ns);
+        has_news
+    }
+
+    /// Returns whether paths were cut off at the greatest depth.
+    fn explore(&mut self) -> bool {
+        for _ in 0..DEPTH_MAX {
+            for place in 0..self.graph.beam.len() {
+                self.expand(self.graph.beam[place]);
+            }
+            self.graph.deepen(self.breadth.beam);
+            if self.graph.beam.is_empty() {
+                return false;
+            }
+        }
+        let stop = if self.is_closed { TRUNCATED_STOP / self.model.shapes.typical_ns } else { TRUNCATED_STOP };
+        for place in 0..self.graph.beam.len() {
+            self.graph.add_stop(self.graph.beam[place], stop);
+        }
+        true
+    }
+}

@@ -1,0 +1,159 @@
+//! Tries the calls that follow an opening, and the request's own response, as its next message.
+
+use super::Search;
+use super::openings::{Odds, Opening};
+use crate::belief::board::Offers;
+use crate::belief::cursor::Move;
+use crate::belief::lattice::Arc;
+use crate::model::gaps;
+use crate::model::lag::Forecast;
+use crate::model::plans::{BLANK, StateKey, Step, Trigger};
+use crate::model::{Class, Model};
+use crate::window::Slot;
+
+/// How long after its response a request may still send a call that it does not wait for.
+const TRAILING_NS: i64 = 2_000_000;
+/// A request that fails often leaves calls behind, whatever its plan.
+const OUTLIVES_FAILED_MIN: f32 = 0.2;
+
+impl<'a> Search<'a> {
+    /// The place in `offers` of the first call that could follow, from `from_ns` on.
+    fn first_offer(&self, offers: &Offers, opening: &Opening, from_ns: i64) -> usize {
+        let last = opening.cursor.last;
+        let from_ns = from_ns.max(opening.from_ns).max(self.board[last].start_ns + i64::from(last != self.request));
+        offers.partition_point(|&(start_ns, _)| start_ns < from_ns)
+    }
+
+    fn until_ns(&self, opening: &Opening, is_aside: bool) -> i64 {
+        opening.until_ns.min(self.end_ns + if is_aside && self.is_closed { TRAILING_NS } else { 0 })
+    }
+
+    /// Tries the calls of one class that start within reach, and returns the time up to which it looked.
+    pub(super) fn scan_lane(
+        &mut self,
+        opening: &Opening,
+        forecast: &Option<Forecast>,
+        class: Class,
+        odds: &Odds,
+        reach_ns: f32,
+    ) -> i64 {
+        let after = |gap_ns: f32| opening.from_ns.saturating_add(gap_ns as i64);
+        let lag_ns = after(forecast.as_ref().map_or(0.0, |forecast| knob!("LAGREACH", 1.5) * forecast.latest_ns));
+        let until_ns = self.until_ns(opening, odds.is_aside).min(after(reach_ns * self.breadth.stretch).max(lag_ns));
+        // A gap of the step's own, such as a timer's, is no sign of a stall, and is always looked through.
+        let far_ns = lag_ns.max(after(if odds.lag_share < 0.5 { reach_ns } else { 0.0 }));
+        let lane = usize::from(class.0);
+        let first = self.first_offer(&self.board.lanes[lane].offers, opening, 0);
+        let mut count = 0;
+        while let Some(&(start_ns, call)) =
+            self.board.lanes[lane].offers.get(first + count).filter(|offer| offer.0 < until_ns)
+        {
+            if count >= if start_ns < far_ns { self.breadth.offers_max } else { self.breadth.near_max } {
+                return start_ns;
+            }
+            self.try_call(opening, forecast, call, odds);
+            count += 1;
+        }
+        until_ns
+    }
+
+    /// Tries the next few calls whoever claims them, then the next few strays. `odds` is given a call's class, whether
+    /// to take it as an aside, its start and its class's share of all calls.
+    pub(super) fn scan_unusual(
+        &mut self,
+        opening: &Opening,
+        forecast: &Option<Forecast>,
+        odds: impl Fn(Class, bool, i64, f32) -> Option<Odds<'a>>,
+    ) {
+        let mut from_ns = 0;
+        for (count, only_strays) in [(self.breadth.novel_max, false), (self.breadth.strays_max, true)] {
+            if count == 0 {
+                continue;
+            }
+            let first = self.first_offer(self.board.list(only_strays), opening, from_ns);
+            for place in first..first + count {
+                let offer =
+                    self.board.list(only_strays).get(place).filter(|offer| offer.0 < self.until_ns(opening, true));
+                let Some(&(start_ns, call)) = offer else { break };
+                let class = self.board[call].class;
+                let may_be_aside =
+                    self.breadth.seeks_asides && opening.trigger == Trigger::Join && self.board[call].is_stray();
+                for (is_aside, is_possible) in [(false, start_ns < self.end_ns), (true, may_be_aside)] {
+                    let share = self.board.lanes[usize::from(class.0)].share;
+                    if is_possible && let Some(odds) = odds(class, is_aside, start_ns, share) {
+                        self.try_call(opening, forecast, call, &odds);
+                    }
+                }
+                self.board.work += 1;
+                from_ns = start_ns + 1;
+            }
+        }
+    }
+
+    pub(super) fn respond(&mut self, opening: &Opening, forecast: &Option<Forecast>, mut odds: Odds) {
+        let gap_ns = (self.end_ns - opening.from_ns) as f32;
+        let mut density = odds.gaps.density(gaps::bin(gap_ns));
+        if opening.cursor.is_at_start() && odds.next.is_none() {
+            (density, odds.lag_share) = (Model::wide_density(gaps::bin(gap_ns)), 0.0);
+        }
+        let arc = self.arc(opening, forecast, self.request, gap_ns, opening.factor * odds.probability * density, &odds);
+        if self.graph.nodes[opening.node as usize].forward * f64::from(arc.weight) >= self.graph.response_weight_min() {
+            self.graph.add_response(opening.node, arc, self.model.shapes.typical_ns);
+        }
+    }
+
+    #[inline]
+    fn try_call(&mut self, opening: &Opening, forecast: &Option<Forecast>, call: Slot, odds: &Odds) {
+        self.board.work += 1;
+        let (event, request) = (&self.board[call], &self.board[self.request]);
+        let gap_ns = (event.start_ns - opening.from_ns) as f32;
+        let mut likelihood = opening.factor * odds.probability * odds.gaps.density(gaps::bin(gap_ns));
+        if self.is_closed && event.end_ns > self.end_ns {
+            likelihood *= if request.failed { odds.outlives.max(OUTLIVES_FAILED_MIN) } else { odds.outlives };
+        }
+        if let Some(hints) = odds.hints {
+            likelihood *= hints.ratio(self.board.trio(self.request, opening.source, call));
+        }
+        let (forward, rivals) = (self.graph.nodes[opening.node as usize].forward, event.rivals(0.0));
+        let rate = self.board.lane(call).rate_per_ns;
+        let rivals = rivals.clamp(rate * knob!("FLOOR", 0.5), rate * knob!("CEIL", 1e9));
+        let lag_ratio_max = forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
+        let is_too_light = forward * f64::from(likelihood * lag_ratio_max) <= self.graph.weight_min * f64::from(rivals);
+        // A process that calls itself sees both sides of the call.
+        if is_too_light
+            || event.decided
+            || event.seq == request.seq && event.end_ns > self.end_ns - 2000 && gap_ns < 1000.0
+        {
+            return;
+        }
+        self.board.work += 2;
+        let mut arc = self.arc(opening, forecast, call, gap_ns, likelihood, odds);
+        arc.taken.next = match odds.next {
+            _ if odds.is_aside => opening.cursor.state,
+            Some(next) => next,
+            None => self.model.plans.find(StateKey::general(self.method, arc.taken.step.class)),
+        };
+        self.graph.add_call(opening.node, arc, 1.0 / rivals, self.board);
+    }
+
+    #[inline]
+    fn arc(
+        &self,
+        opening: &Opening,
+        forecast: &Option<Forecast>,
+        message: Slot,
+        gap_ns: f32,
+        likelihood: f32,
+        odds: &Odds,
+    ) -> Arc {
+        let step = Step { trigger: opening.trigger, class: self.board[message].class, is_aside: odds.is_aside };
+        let Opening { cursor, source, trouble, .. } = *opening;
+        let taken =
+            Move { state: cursor.state, after: cursor.after, next: BLANK, step, source, message, trouble, gap_ns };
+        let lagged = if opening.trigger.is_input() { likelihood * odds.lag_share } else { 0.0 };
+        let ratio = forecast.as_ref().map_or(1.0, |forecast| forecast.ratio(gap_ns));
+        let (plain, is_unusual) = (likelihood - lagged, odds.is_unusual);
+        let weight = plain + lagged * ratio;
+        Arc { from: 0, to: 0, claim: 0, plain, lagged, weight, belief: 0.0, posted: 0.0, is_unusual, taken }
+    }
+}
