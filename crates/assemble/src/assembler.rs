@@ -11,7 +11,7 @@ use crate::join::{Joiner, Joining};
 use crate::mail::Mail;
 use crate::post::Post;
 use crate::seal::seal;
-use crate::wire::{Decoder, Envelope, MalformedMessage, ReceivedEnvelope, Recipient};
+use crate::wire::{Envelope, Glossaries, MalformedMessage, Recipient, read_letters};
 
 /// Less work than this, in letters, is done sooner than other threads wake.
 const PARALLEL_WORK_MIN: usize = 8192;
@@ -29,25 +29,21 @@ pub struct Assembler {
     me: usize,
     fleet: Fleet,
     shards: Vec<Shard>,
-    members: Vec<Member>,
+    /// By member.
+    horizons_ns: Vec<i64>,
+    glossaries: Glossaries,
+    /// From other members: by the number of the sending shard, then by the shard that it is for.
+    received: Vec<Vec<Mail>>,
     /// Not yet known to the fleet: from this member's linkers, and from other members'.
     own_progress: Vec<HostProgress>,
     other_progress: Vec<HostProgress>,
-}
-
-struct Member {
-    horizon_ns: i64,
-    /// One for each of its shards.
-    decoders: Vec<Decoder>,
 }
 
 struct Shard {
     joiner: Joiner,
     gatherer: Gatherer,
     post: Post,
-    /// From other members, in order of arrival.
-    received: Vec<Mail>,
-    /// From this member's shards.
+    /// One for each of this member's shards, then one for each entry of `received`.
     inbox: Vec<Mail>,
     sealed: Vec<Trace>,
 }
@@ -55,26 +51,29 @@ struct Shard {
 impl Assembler {
     /// Starts as the only member of a view. `tag` goes into its traces' ids.
     pub fn new(shards: usize, tag: u16) -> Self {
-        let count = shards.clamp(1, u16::MAX.into());
-        let shards = (0..count).map(|shard| Shard::new(Post::new(0, 1, shard, count))).collect();
-        let (own_progress, other_progress) = Default::default();
-        Assembler {
+        let (horizons_ns, glossaries, received, own_progress, other_progress) = Default::default();
+        let shards = (0..shards.clamp(1, u16::MAX.into())).map(|_| Shard::new(Post::new(0, 1, 0, 0))).collect();
+        let mut assembler = Assembler {
             tag,
             me: 0,
             fleet: Fleet::new(),
             shards,
-            members: vec![Member::new()],
+            horizons_ns,
+            glossaries,
+            received,
             own_progress,
             other_progress,
-        }
+        };
+        assembler.enter_view(0, 1);
+        assembler
     }
 
     /// Drops all fragments and progress, and keeps what was learned of clocks, addresses and routes.
     pub fn enter_view(&mut self, me: usize, members: usize) {
         let count = self.shards.len();
         self.shards = (0..count).map(|shard| Shard::new(Post::new(me, members, shard, count))).collect();
-        (self.me, self.members) = (me, (0..members).map(|_| Member::new()).collect());
-        (self.own_progress, self.other_progress) = Default::default();
+        (self.me, self.horizons_ns, self.glossaries) = (me, vec![i64::MIN; members], Glossaries::new(members));
+        (self.received, self.own_progress, self.other_progress) = Default::default();
         self.fleet.forget_progress();
     }
 
@@ -89,25 +88,30 @@ impl Assembler {
         for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, linked)| {
             linked.iter().for_each(|linked| shard.gatherer.accept(linked, &self.fleet.clocks, &mut shard.post));
         });
+        for (glossary, shard) in self.glossaries.of_member(self.me, self.shards.len()).iter_mut().zip(&mut self.shards)
+        {
+            glossary.extend(shard.post.encoder.news_for(self.me));
+        }
     }
 
     /// Each member's messages must arrive once and in order. After an error only a new view can go on.
     pub fn receive(&mut self, from: usize, message: Bytes) -> Result<(), MalformedMessage> {
-        let recipient = Recipient { member: self.me, members: self.members.len(), shards: self.shards.len() };
-        let sender = self.members.get_mut(from).filter(|_| from != self.me);
-        let sender = sender.ok_or(MalformedMessage("its sender is not another member"))?;
-        let envelope: ReceivedEnvelope = postcard::from_bytes(&message)?;
-        sender.decoders.resize_with(envelope.sections.len(), Decoder::default);
-        let sections = sender.decoders.iter_mut().zip(envelope.sections).collect();
-        let read = for_each(sections, message.len() / LETTER_BYTES_TYPICAL, |(decoder, section)| {
-            let mut mail: Vec<Mail> = (0..recipient.shards).map(|_| Mail::default()).collect();
-            decoder.read(section, recipient, &mut mail).map(|()| mail)
-        });
-        for mail in read {
-            let for_shards = self.shards.iter_mut().zip(mail?).filter(|(_, mail)| mail.len() > 0);
-            for_shards.for_each(|(shard, mail)| shard.received.push(mail));
+        if from == self.me || from >= self.horizons_ns.len() {
+            return Err(MalformedMessage("its sender is not another member"));
         }
-        sender.horizon_ns = sender.horizon_ns.max(envelope.horizon_ns);
+        let recipient = Recipient { member: self.me, shards: self.shards.len() };
+        let envelope = Envelope::open(&message)?;
+        let glossaries = self.glossaries.of_member(from, envelope.sections.len());
+        // Sections of different members share their mail, whose buffers are then few and stay warm.
+        let lanes = self.received.len().max(envelope.sections.len());
+        self.received.resize_with(lanes, || (0..recipient.shards).map(|_| Mail::default()).collect());
+        let sections = glossaries.iter_mut().zip(envelope.sections).zip(&mut self.received).collect();
+        let read = for_each(sections, message.len() / LETTER_BYTES_TYPICAL, |((glossary, section), mail)| {
+            glossary.extend(section.news);
+            read_letters(section.letters, glossary, recipient, mail)
+        });
+        read.into_iter().collect::<Result<(), _>>()?;
+        self.horizons_ns[from] = self.horizons_ns[from].max(envelope.horizon_ns);
         self.other_progress.extend(envelope.progress);
         Ok(())
     }
@@ -115,7 +119,7 @@ impl Assembler {
     /// `horizon_ns` says that every batch that this member's hosts shipped up to then has been given to `accept`.
     /// Deadlines follow the least horizon of all members, so a backlog delays traces but does not cut them short.
     pub fn step(&mut self, now_ns: i64, horizon_ns: i64) -> Step {
-        let own = &mut self.members[self.me].horizon_ns;
+        let own = &mut self.horizons_ns[self.me];
         let horizon_moved = horizon_ns > std::mem::replace(own, horizon_ns.max(*own));
         let progress = std::mem::take(&mut self.own_progress);
         (self.fleet.now_ns, self.fleet.horizon_ns) = (now_ns, self.least_horizon_ns());
@@ -132,33 +136,29 @@ impl Assembler {
 
     /// Hands out the mail between shards and has it read. Returns whether that made more.
     fn pass(&mut self) -> bool {
-        for from in 0..self.shards.len() {
-            for to in 0..self.shards.len() {
-                let read = std::mem::take(&mut self.shards[to].inbox[from]);
-                self.shards[to].inbox[from] = std::mem::replace(&mut self.shards[from].post.local[to], read);
-            }
+        let senders = self.shards.len() + self.received.len();
+        for to in 0..self.shards.len() {
+            let mut inbox = std::mem::take(&mut self.shards[to].inbox);
+            inbox.resize_with(senders, Mail::default);
+            let outboxes = self.shards.iter_mut().map(|shard| &mut shard.post.local).chain(&mut self.received);
+            let full = inbox.iter_mut().zip(outboxes).filter(|(_, outbox)| outbox[to].len() > 0);
+            full.for_each(|(read, outbox)| std::mem::swap(read, &mut outbox[to]));
+            self.shards[to].inbox = inbox;
         }
-        let (fleet, tag) = (&self.fleet, self.tag);
+        let (fleet, glossaries, tag) = (&self.fleet, &self.glossaries, self.tag);
         let work = self.shards.iter().map(|shard| shard.work(fleet)).sum();
-        for_each(self.shards.iter_mut().collect(), work, |shard| shard.pass(fleet, tag));
+        for_each(self.shards.iter_mut().collect(), work, |shard| shard.pass(fleet, glossaries, tag));
         self.shards.iter().flat_map(|shard| &shard.post.local).any(|mail| mail.len() > 0)
     }
 
     fn messages(&mut self, progress: &[HostProgress], horizon_moved: bool) -> Vec<(usize, Bytes)> {
-        let horizon_ns = self.members[self.me].horizon_ns;
+        let horizon_ns = self.horizons_ns[self.me];
         let mut messages = Vec::new();
-        for member in (0..self.members.len()).filter(|&member| member != self.me) {
-            if horizon_moved
-                || !progress.is_empty()
-                || self.shards.iter().any(|shard| shard.post.remote.has_letters(member))
-            {
-                let sections: Vec<_> =
-                    self.shards.iter_mut().map(|shard| shard.post.remote.take_section(member)).collect();
-                let bytes =
-                    sections.iter().map(|section| section.letters.len() + 16).sum::<usize>() + 64 * progress.len();
-                let message =
-                    postcard::to_io(&Envelope { horizon_ns, progress, sections }, Vec::with_capacity(bytes + 16));
-                messages.push((member, message.expect("writing to a vector cannot fail").into()));
+        for member in (0..self.horizons_ns.len()).filter(|&member| member != self.me) {
+            if horizon_moved || !progress.is_empty() || self.shards.iter().any(|shard| shard.post.has_letters(member)) {
+                let sections = self.shards.iter_mut().map(|shard| shard.post.section(member)).collect();
+                messages.push((member, Envelope { horizon_ns, progress, sections }.close()));
+                self.shards.iter_mut().for_each(|shard| shard.post.clear_letters(member));
             }
         }
         messages
@@ -166,7 +166,7 @@ impl Assembler {
 
     /// `i64::MIN` until every member of the view has been heard.
     pub fn least_horizon_ns(&self) -> i64 {
-        self.members.iter().map(|member| member.horizon_ns).min().unwrap_or(i64::MIN)
+        self.horizons_ns.iter().copied().min().unwrap_or(i64::MIN)
     }
 
     /// Accepted here or delivered to here, and not yet sealed or passed on.
@@ -179,34 +179,25 @@ impl Assembler {
     }
 }
 
-impl Member {
-    fn new() -> Self {
-        Member { horizon_ns: i64::MIN, decoders: Vec::new() }
-    }
-}
-
 impl Shard {
     fn new(post: Post) -> Self {
-        let inbox = post.local.iter().map(|_| Mail::default()).collect();
-        let (joiner, gatherer, received, sealed) = Default::default();
-        Shard { joiner, gatherer, post, received, inbox, sealed }
+        let (joiner, gatherer, inbox, sealed) = Default::default();
+        Shard { joiner, gatherer, post, inbox, sealed }
     }
 
     fn work(&self, fleet: &Fleet) -> usize {
-        self.inbox.iter().chain(&self.received).map(Mail::len).sum::<usize>() + self.joiner.due_count(fleet.horizon_ns)
+        self.inbox.iter().map(Mail::len).sum::<usize>() + self.joiner.due_count(fleet.horizon_ns)
     }
 
-    fn pass(&mut self, fleet: &Fleet, tag: u16) {
-        let Shard { joiner, gatherer, post, received, inbox, sealed } = self;
-        let stubs = inbox.iter().chain(received.iter()).map(|mail| &mail.stubs[..]);
-        Joining { joiner, fleet, post }.take_all(stubs);
-        for mail in inbox.iter_mut().chain(received.iter_mut()) {
+    fn pass(&mut self, fleet: &Fleet, glossaries: &Glossaries, tag: u16) {
+        let Shard { joiner, gatherer, post, inbox, sealed } = self;
+        Joining { joiner, fleet, post }.take_all(inbox.iter().map(|mail| &mail.stubs[..]));
+        for mail in inbox {
             gatherer.take_mail(mail, post);
             mail.clear();
         }
-        received.clear();
         gatherer.sweep(fleet.horizon_ns, post);
-        gatherer.gathered.drain(..).for_each(|tree| seal(tree, fleet, tag, sealed));
+        gatherer.gathered.drain(..).for_each(|tree| seal(tree.unpack(glossaries), fleet, tag, sealed));
     }
 }
 

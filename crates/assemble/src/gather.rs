@@ -1,37 +1,34 @@
 //! Holds fragments at their home, and moves each to the root of its tree.
 
-use reqpath_records::{Call, Cause, Fragment, HostProgress, Kind, Linked, REQUEST_NS_MAX, SECOND_NS, Span};
-use slotmap::{DefaultKey, SlotMap};
+use reqpath_records::{Cause, Fragment, HostProgress, Inference, Linked, REQUEST_NS_MAX, SECOND_NS, Span};
 
 use crate::Clocks;
-use crate::mail::{Beyond, Claim, Delivery, Home, Mail, Node, Piece, Spot, Stub, Verdict};
+use crate::mail::{Beyond, Claim, Delivery, Home, Mail, Spot, Verdict};
 use crate::post::Post;
 use crate::reasons::Gap;
+use crate::shelf::{Held, Shelf};
+use crate::tree::PackedTree;
 use crate::warm::{CHUNK, touch, warm};
+use crate::wire::{PieceParts, spans_in_piece, write_details};
 
 /// No ancestor stays open this long, so a fragment that is still unclaimed is part of a cycle.
 const UNCLAIMED_NS_MAX: i64 = REQUEST_NS_MAX + 60 * SECOND_NS;
 const SWEEP_EVERY_NS: i64 = 30 * SECOND_NS;
+const TREE_BYTES_TYPICAL: usize = 4 << 10;
 
 #[derive(Default)]
 pub(crate) struct Gatherer {
-    held: SlotMap<DefaultKey, Held>,
-    /// Spans in `held`, delivered ones included.
+    shelf: Shelf<Role>,
+    /// Those on the shelf, and those delivered to its roots.
     pub spans: usize,
-    pub gathered: Vec<Tree>,
+    pub gathered: Vec<PackedTree>,
     sweep_ns: Option<i64>,
 }
 
-struct Held {
-    piece: Piece,
-    /// Calls that have no verdict yet. The fragment stays until there is none.
-    unanswered: u32,
-    role: Role,
-}
-
 enum Role {
-    /// With the time of the first sweep that saw it.
-    Unclaimed(Option<i64>),
+    Unclaimed,
+    /// Still unclaimed at a sweep at this time.
+    Lingering(i64),
     Claimed(Home),
     Root(Box<Gathering>),
 }
@@ -39,17 +36,37 @@ enum Role {
 #[derive(Default)]
 struct Gathering {
     cause: Option<Cause>,
-    pieces: Vec<Piece>,
+    pieces: Vec<u8>,
+    spans: usize,
     /// The fingerprints of the homes claimed, less those delivered. A count would not do, since a callee can overtake
     /// its caller and make up for it.
     awaited: u64,
 }
 
-/// All the fragments of one trace.
-pub(crate) struct Tree {
-    pub root: Piece,
-    pub cause: Option<Cause>,
-    pub pieces: Vec<Piece>,
+impl Role {
+    fn root(cause: Option<Cause>) -> Self {
+        Role::Root(Box::new(Gathering { cause, ..Gathering::default() }))
+    }
+
+    fn is_unclaimed(&self) -> bool {
+        matches!(self, Role::Unclaimed | Role::Lingering(_))
+    }
+
+    /// What the link stage already knows of a fragment's place.
+    fn of(fragment: &Fragment) -> (Self, Option<Gap>) {
+        let instance = fragment.head().instance;
+        match *fragment {
+            Fragment::Request { ref request, .. } => {
+                (Role::Unclaimed, request.end_ns.is_none().then(|| Gap::EndNotSeen(instance.host())))
+            }
+            Fragment::Lone { parent_lost, .. } => {
+                (Role::root(None), parent_lost.then(|| Gap::ParentMissing(instance.host())))
+            }
+            Fragment::Detached { cause, late, .. } => {
+                (Role::root(Some(Cause { span: cause, instance })), late.then_some(Gap::SealedApart))
+            }
+        }
+    }
 }
 
 impl Gatherer {
@@ -63,131 +80,130 @@ impl Gatherer {
             });
             fragments.iter().for_each(|fragment| self.hold(fragment, offset_ns, post));
         }
-        linked.unfinished.iter().for_each(|span| post.stub(stub(span, None, 0)));
-    }
-
-    pub fn take_mail(&mut self, mail: &mut Mail, post: &mut Post) {
-        for verdicts in mail.verdicts.chunks(CHUNK) {
-            warm(verdicts, |Verdict { to, .. }| {
-                let node = self.held.get(to.home.key)?.piece.nodes.get(to.index as usize)?;
-                Some(node.span.kind as u64 ^ u64::from(node.beyond == Beyond::Nothing))
-            });
-            verdicts.iter().for_each(|verdict| self.take_verdict(verdict, post));
-        }
-        for claims in mail.claims.chunks(CHUNK) {
-            warm(claims, |claim| Some(self.held.get(claim.fragment.key)?.piece.touch()));
-            claims.iter().for_each(|&claim| self.take_claim(claim, post));
-        }
-        let mut deliveries = mail.deliveries.drain(..);
-        while deliveries.len() > 0 {
-            warm(deliveries.as_slice().iter().take(CHUNK), |delivery| match &self.held.get(delivery.root.key)?.role {
-                Role::Root(gathering) => Some(gathering.awaited ^ delivery.piece.touch()),
-                _ => None,
-            });
-            deliveries.by_ref().take(CHUNK).for_each(|delivery| self.take_delivery(delivery));
-        }
+        linked.unfinished.iter().for_each(|span| post.open_stub(span));
     }
 
     fn hold(&mut self, fragment: &Fragment, offset_ns: i64, post: &mut Post) {
-        let head = fragment.head();
-        let bare = |span: &Span| Node { span: *span, inference: None, beyond: Beyond::Nothing };
-        let inferred = |call: &Call| Node { inference: Some(call.inference.clone()), ..bare(&call.span) };
-        let root = |cause| Role::Root(Box::new(Gathering { cause, ..Gathering::default() }));
-        let (nodes, role, gap): (Vec<Node>, _, _) = match fragment {
-            Fragment::Request { request, calls } => {
-                let nodes = std::iter::once(bare(request)).chain(calls.iter().map(inferred)).collect();
-                (nodes, Role::Unclaimed(None), request.end_ns.is_none().then(|| Gap::EndNotSeen(head.instance.host())))
+        let end_ns = fragment.head().last_ns().saturating_sub(offset_ns);
+        self.shelf.add(|block, key, index| {
+            let (home, first_byte, first_call) =
+                (post.home(key, index), block.spans.len() as u32, block.beyonds.len() as u32);
+            let mut add = |span: &Span, inference: Option<&Inference>, call: u32| {
+                let start = block.spans.len();
+                post.encoder.write_core(span, &mut block.spans);
+                post.stub(span, &block.spans[start..], Spot { home, call }, end_ns);
+                write_details(span, inference, &mut block.spans);
+                block.beyonds.extend((call != Spot::REQUEST).then_some(Beyond::Nothing));
+                self.spans += 1;
+            };
+            match fragment {
+                Fragment::Request { request, calls } => {
+                    add(request, None, Spot::REQUEST);
+                    (0..).zip(calls).for_each(|(number, call)| add(&call.span, Some(&call.inference), number));
+                }
+                Fragment::Lone { call, .. } => add(call, None, 0),
+                Fragment::Detached { call, .. } => add(&call.span, Some(&call.inference), 0),
             }
-            Fragment::Lone { call, parent_lost } => {
-                (vec![bare(call)], root(None), parent_lost.then(|| Gap::ParentMissing(head.instance.host())))
-            }
-            Fragment::Detached { call, cause, late } => {
-                let cause = Cause { span: *cause, instance: head.instance };
-                (vec![inferred(call)], root(Some(cause)), late.then_some(Gap::SealedApart))
-            }
-        };
-        self.spans += nodes.len();
-        let unanswered = nodes.len() as u32 - u32::from(matches!(fragment, Fragment::Request { .. }));
-        self.held.insert_with_key(|key| {
-            let home = post.home(key);
-            for (index, node) in (0..).zip(&nodes) {
-                post.stub(stub(&node.span, Some(Spot { home, index }), head.last_ns().saturating_sub(offset_ns)));
-            }
-            Held { piece: Piece { home, nodes, gaps: gap.map(Into::into).into_iter().collect() }, unanswered, role }
+            let (bytes, calls) = (first_byte..block.spans.len() as u32, first_call..block.beyonds.len() as u32);
+            let ((role, gap), has_request) = (Role::of(fragment), matches!(fragment, Fragment::Request { .. }));
+            let gaps = gap.map_or(Box::default(), |gap| [gap.into()].into());
+            Held { bytes, unanswered: calls.len() as u32, calls, has_request, gaps, role }
         });
     }
 
+    pub fn take_mail(&mut self, mail: &Mail, post: &mut Post) {
+        for verdicts in mail.verdicts.chunks(CHUNK) {
+            warm(verdicts, |verdict| Some(self.shelf.get(verdict.to.home)?.0.unanswered.into()));
+            verdicts.iter().for_each(|verdict| self.take_verdict(verdict, post));
+        }
+        for claims in mail.claims.chunks(CHUNK) {
+            warm(claims, |claim| self.shelf.touch(claim.fragment));
+            claims.iter().for_each(|&claim| self.take_claim(claim, post));
+        }
+        for deliveries in mail.deliveries.chunks(CHUNK) {
+            warm(deliveries, |delivery| match &self.shelf.get(delivery.root)?.0.role {
+                Role::Root(gathering) => Some(gathering.awaited),
+                _ => None,
+            });
+            deliveries.iter().for_each(|delivery| self.take_delivery(delivery, &mail.pieces));
+        }
+    }
+
     fn take_verdict(&mut self, verdict: &Verdict, post: &mut Post) {
-        let Spot { home: Home { key, .. }, index } = verdict.to;
-        let Some(held) = self.held.get_mut(key) else { return };
-        let Some(node) = held.piece.nodes.get_mut(index as usize) else { return };
-        if node.span.kind == Kind::Client {
-            node.beyond = verdict.beyond;
-            held.unanswered = held.unanswered.saturating_sub(1);
-        } else if let Role::Unclaimed(_) = held.role {
-            held.role = Role::Root(Box::new(Gathering { cause: verdict.cause, ..Gathering::default() }));
+        let Some((held, beyonds)) = self.shelf.get_mut(verdict.to.home) else { return };
+        if let Some(beyond) = beyonds.get_mut(verdict.to.call as usize) {
+            *beyond = verdict.beyond;
+            held.unanswered -= 1;
+        } else if held.role.is_unclaimed() {
+            held.role = Role::root(verdict.cause);
         } else {
             return;
         }
-        held.piece.gaps.extend(verdict.gap);
-        self.advance(key, post);
+        if let Some(gap) = verdict.gap {
+            held.add_gap(gap);
+        }
+        if held.unanswered == 0 && !held.role.is_unclaimed() {
+            self.advance(verdict.to.home, post);
+        }
     }
 
-    fn take_claim(&mut self, Claim { fragment, root }: Claim, post: &mut Post) {
-        match self.held.get_mut(fragment.key) {
-            Some(Held { role: role @ Role::Unclaimed(_), .. }) => {
-                *role = Role::Claimed(root);
-                self.advance(fragment.key, post);
+    fn take_claim(&mut self, Claim { fragment: home, root }: Claim, post: &mut Post) {
+        match self.shelf.get_mut(home) {
+            Some((held, _)) if held.role.is_unclaimed() => {
+                held.role = Role::Claimed(root);
+                self.advance(home, post);
             }
             _ => {
-                let piece = Piece { home: fragment, nodes: Vec::new(), gaps: vec![Gap::SealedApart.into()] };
-                post.deliver(Delivery { root, piece });
+                let nothing =
+                    PieceParts { home, has_request: false, gaps: &[Gap::SealedApart.into()], beyonds: &[], spans: &[] };
+                post.deliver(root, home.fingerprint().wrapping_neg(), &nothing);
             }
         }
     }
 
-    fn take_delivery(&mut self, Delivery { root, piece }: Delivery) {
-        let Some(Held { role: Role::Root(gathering), .. }) = self.held.get_mut(root.key) else { return };
-        self.spans += piece.nodes.len();
-        let awaited = gathering.awaited.wrapping_sub(piece.home.fingerprint());
-        gathering.awaited = piece.callees().map(Home::fingerprint).fold(awaited, u64::wrapping_add);
-        gathering.pieces.push(piece);
-        if gathering.awaited == 0 {
-            self.finish(root.key);
+    fn take_delivery(&mut self, delivery: &Delivery, pieces: &[u8]) {
+        let piece = &pieces[delivery.piece.clone()];
+        let Some((Held { role: Role::Root(gathering), .. }, _)) = self.shelf.get_mut(delivery.root) else { return };
+        if gathering.pieces.is_empty() {
+            gathering.pieces.reserve(TREE_BYTES_TYPICAL);
         }
+        gathering.pieces.extend_from_slice(piece);
+        let spans = spans_in_piece(piece);
+        (gathering.spans, self.spans) = (gathering.spans + spans, self.spans + spans);
+        self.settle_up(delivery.root, delivery.balance);
     }
 
-    /// Called after each change to a fragment. It acts once: when the fragment has all its verdicts and a role.
-    fn advance(&mut self, key: DefaultKey, post: &mut Post) {
-        let held = &mut self.held[key];
-        if held.unanswered > 0 {
+    /// Claims a fragment's callees and sends it on its way, once it has a role and all its verdicts.
+    fn advance(&mut self, home: Home, post: &mut Post) {
+        let Some((held @ Held { unanswered: 0, .. }, piece)) = self.shelf.get(home) else { return };
+        let root = if let Role::Claimed(root) = held.role { root } else { home };
+        let mut claimed = 0u64;
+        for fragment in piece.beyonds.iter().filter_map(|beyond| beyond.callee()) {
+            claimed = claimed.wrapping_add(fragment.fingerprint());
+            post.claim(Claim { fragment, root });
+        }
+        if root == home {
+            return self.settle_up(home, claimed);
+        }
+        post.deliver(root, claimed.wrapping_sub(home.fingerprint()), &piece);
+        self.spans -= piece.span_count();
+        self.shelf.remove(home);
+    }
+
+    /// Adds to what a root waits for, and hands its tree on if that leaves nothing.
+    fn settle_up(&mut self, root: Home, balance: u64) {
+        let Some((Held { role: Role::Root(gathering), .. }, _)) = self.shelf.get_mut(root) else { return };
+        gathering.awaited = gathering.awaited.wrapping_add(balance);
+        if gathering.awaited != 0 {
             return;
         }
-        match &mut held.role {
-            Role::Unclaimed(_) => {}
-            &mut Role::Claimed(root) => {
-                let piece = self.held.remove(key).expect("it was just seen").piece;
-                self.spans -= piece.nodes.len();
-                piece.callees().for_each(|fragment| post.claim(Claim { fragment, root }));
-                post.deliver(Delivery { root, piece });
-            }
-            Role::Root(gathering) => {
-                for fragment in held.piece.callees() {
-                    gathering.awaited = gathering.awaited.wrapping_add(fragment.fingerprint());
-                    post.claim(Claim { fragment, root: held.piece.home });
-                }
-                if gathering.awaited == 0 {
-                    self.finish(key);
-                }
-            }
-        }
-    }
-
-    fn finish(&mut self, key: DefaultKey) {
-        let Some(Held { piece: root, role: Role::Root(gathering), .. }) = self.held.remove(key) else { return };
-        let Gathering { cause, pieces, .. } = *gathering;
-        self.spans -= root.nodes.len() + pieces.iter().map(|piece| piece.nodes.len()).sum::<usize>();
-        self.gathered.push(Tree { root, cause, pieces });
+        let Gathering { cause, mut pieces, spans, .. } = std::mem::take(&mut **gathering);
+        let (_, own) = self.shelf.get(root).expect("it was just seen");
+        own.write(&mut pieces);
+        let spans = spans + own.span_count();
+        self.spans -= spans;
+        self.gathered.push(PackedTree { root, cause, spans, pieces });
+        self.shelf.remove(root);
     }
 
     /// Makes roots of fragments that nothing will claim.
@@ -197,21 +213,17 @@ impl Gatherer {
         }
         self.sweep_ns = Some(horizon_ns.saturating_add(SWEEP_EVERY_NS));
         let mut abandoned = Vec::new();
-        for (key, held) in &mut self.held {
-            if let Role::Unclaimed(seen_ns) = &mut held.role
-                && horizon_ns.saturating_sub(*seen_ns.get_or_insert(horizon_ns)) > UNCLAIMED_NS_MAX
-            {
-                held.role = Role::Root(Box::default());
-                held.piece.gaps.push(Gap::NeverClaimed.into());
-                abandoned.push(key);
+        for (key, index, held) in self.shelf.iter_mut() {
+            match held.role {
+                Role::Unclaimed => held.role = Role::Lingering(horizon_ns),
+                Role::Lingering(since_ns) if horizon_ns.saturating_sub(since_ns) > UNCLAIMED_NS_MAX => {
+                    held.role = Role::root(None);
+                    held.add_gap(Gap::NeverClaimed.into());
+                    abandoned.push(post.home(key, index));
+                }
+                _ => {}
             }
         }
-        abandoned.into_iter().for_each(|key| self.advance(key, post));
+        abandoned.into_iter().for_each(|home| self.advance(home, post));
     }
-}
-
-/// Without the fields that the join does not read, which then take no room in a message.
-fn stub(span: &Span, spot: Option<Spot>, fragment_end_ns: i64) -> Stub {
-    let span = Span { ordinal: 0, req_bytes: 0, resp_bytes: 0, thread: 0, end_thread: 0, ..*span };
-    Stub { span, spot, fragment_end_ns }
 }

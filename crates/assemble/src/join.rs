@@ -4,10 +4,9 @@ mod search;
 mod table;
 
 use reqpath_records::{Cause, Kind, MILLISECOND_NS, REQUEST_NS_MAX, SECOND_NS, Span};
-use slotmap::DefaultKey;
 
 use self::search::{Search, search};
-use self::table::Table;
+use self::table::{Slot, Table};
 use crate::absence::{Absence, LoneSpan, RECHECK_NS};
 use crate::fleet::{Fleet, Lessons};
 use crate::mail::{Beyond, SeqHash, Stub, Verdict};
@@ -72,33 +71,33 @@ impl Joining<'_> {
             warm(stubs, |stub| Some(self.joiner.table.with_seq(stub.span.seq).next()?.1.touch()));
             to_examine.extend(stubs.iter().filter_map(|stub| self.take(stub)));
         }
-        to_examine.extend(self.joiner.table.take_due(self.fleet.horizon_ns));
-        for keys in to_examine.chunks(CHUNK) {
-            warm(keys, |&key| Some(self.joiner.table.get(key)?.touch()));
-            for &key in keys {
-                if self.joiner.table.get(key).is_some() {
-                    self.examine(key);
+        self.joiner.table.take_due(self.fleet.horizon_ns, &mut to_examine);
+        for slots in to_examine.chunks(CHUNK) {
+            warm(slots, |&slot| Some(self.joiner.table.get(slot)?.touch()));
+            for &slot in slots {
+                if self.joiner.table.get(slot).is_some() {
+                    self.examine(slot);
                 }
             }
         }
     }
 
-    /// Returns the stub's key, unless it could be dealt with at once.
-    fn take(&mut self, stub: &Stub) -> Option<DefaultKey> {
+    /// Returns the stub's slot, unless it could be dealt with at once.
+    fn take(&mut self, stub: &Stub) -> Option<Slot> {
         self.joiner.stubs_in_step += 1;
         let identity = |span: &Span| (span.id, span.instance, span.kind);
         let (mut sharing, mut last, mut announced) = (0, None, None);
-        for (key, other) in self.joiner.table.with_seq(stub.span.seq) {
+        for (slot, other) in self.joiner.table.with_seq(stub.span.seq) {
             if other.is_open() && identity(&other.stub.span) == identity(&stub.span) {
-                announced = Some(key);
+                announced = Some(slot);
             }
-            (sharing, last) = (sharing + 1, Some(key));
+            (sharing, last) = (sharing + 1, Some(slot));
         }
-        if let Some(key) = announced {
+        if let Some(slot) = announced {
             let deadline_ns = self.deadline_ns(stub);
-            let waiting = &mut self.joiner.table[key];
+            let waiting = &mut self.joiner.table[slot];
             (waiting.stub, waiting.deadline_ns) = (*stub, deadline_ns);
-            return Some(key);
+            return Some(slot);
         }
         match last {
             Some(only) if sharing == 1 && self.is_plain_partner(only, stub) => {
@@ -107,8 +106,8 @@ impl Joining<'_> {
             _ if sharing >= STUBS_PER_SEQ_MAX => self.send(stub, Beyond::Nothing, Some(Gap::AmbiguousJoin), None),
             // Most such stubs are met within moments, so judging them now would be wasted.
             None if stub.spot.is_some() && self.fleet.is_monitored(stub.span.peer) => {
-                let key = self.joiner.table.insert(stub, self.deadline_ns(stub));
-                self.wait(key, FIRST_CHECK_NS);
+                let slot = self.joiner.table.insert(stub, self.deadline_ns(stub));
+                self.wait(slot, FIRST_CHECK_NS);
             }
             _ => return Some(self.joiner.table.insert(stub, self.deadline_ns(stub))),
         }
@@ -116,8 +115,8 @@ impl Joining<'_> {
     }
 
     /// The usual case, which needs neither clocks nor routes.
-    fn is_plain_partner(&self, key: DefaultKey, stub: &Stub) -> bool {
-        let other = &self.joiner.table[key];
+    fn is_plain_partner(&self, slot: Slot, stub: &Stub) -> bool {
+        let other = &self.joiner.table[slot];
         stub.spot.is_some()
             && !other.is_open()
             && other.stub.span.kind != stub.span.kind
@@ -136,38 +135,38 @@ impl Joining<'_> {
         if deadline_ns > *horizon_ns { deadline_ns } else { now_ns.saturating_add(WAIT_NS) }
     }
 
-    fn examine(&mut self, key: DefaultKey) {
+    fn examine(&mut self, slot: Slot) {
         let table = &mut self.joiner.table;
-        let waiting = &table[key];
+        let waiting = &table[slot];
         let is_past_deadline = self.fleet.horizon_ns >= waiting.deadline_ns;
         let is_kept_for_partner = waiting.answered && waiting.partner.is_some();
         if is_past_deadline && (waiting.is_open() || waiting.answered) && !is_kept_for_partner {
             let partner = waiting.partner;
-            table.remove(key);
+            table.remove(slot);
             return partner.into_iter().for_each(|partner| self.examine(partner));
         }
-        match waiting.partner.map_or_else(|| search(table, key, self.fleet), Search::Found) {
-            Search::Found(partner) => self.examine_pair(key, partner),
-            _ if waiting.is_open() || waiting.answered => self.sleep(key),
-            Search::Unsure if is_past_deadline => self.let_go(key, Absence::Gap(Gap::AmbiguousJoin), None),
-            Search::Unsure => self.wait(key, RECHECK_NS),
-            Search::Nobody => self.examine_alone(key, is_past_deadline),
+        match waiting.partner.map_or_else(|| search(table, slot, self.fleet), Search::Found) {
+            Search::Found(partner) => self.examine_pair(slot, partner),
+            _ if waiting.is_open() || waiting.answered => self.sleep(slot),
+            Search::Unsure if is_past_deadline => self.let_go(slot, Absence::Gap(Gap::AmbiguousJoin), None),
+            Search::Unsure => self.wait(slot, RECHECK_NS),
+            Search::Nobody => self.examine_alone(slot, is_past_deadline),
         }
     }
 
-    fn examine_alone(&mut self, key: DefaultKey, is_past_deadline: bool) {
-        let span = &self.joiner.table[key].stub.span;
+    fn examine_alone(&mut self, slot: Slot, is_past_deadline: bool) {
+        let span = &self.joiner.table[slot].stub.span;
         let lone = LoneSpan::new(span, self.fleet);
         let absence = lone.judge(is_past_deadline);
         if let Absence::Wait(wait_ns) = absence {
-            return self.wait(key, wait_ns);
+            return self.wait(slot, wait_ns);
         }
         let lesson = lone.lesson(absence, self.joiner.is_sampled(span));
         self.joiner.lessons.routes.extend(lesson);
-        self.let_go(key, absence, None);
+        self.let_go(slot, absence, None);
     }
 
-    fn examine_pair(&mut self, one: DefaultKey, other: DefaultKey) {
+    fn examine_pair(&mut self, one: Slot, other: Slot) {
         let table = &mut self.joiner.table;
         (table[one].partner, table[other].partner) = (Some(other), Some(one));
         let (held, open) = if table[one].is_open() { (other, one) } else { (one, other) };
@@ -184,7 +183,7 @@ impl Joining<'_> {
         }
     }
 
-    fn wait_for_open_partner(&mut self, held: DefaultKey, open: DefaultKey) {
+    fn wait_for_open_partner(&mut self, held: Slot, open: Slot) {
         let (waiting, partner) = (&self.joiner.table[held], &self.joiner.table[open].stub.span);
         let pair = Pair::of(&waiting.stub.span, partner);
         let cannot_fit = match partner.kind {
@@ -208,7 +207,7 @@ impl Joining<'_> {
     }
 
     /// Both sides are in fragments, so the call is decided for good.
-    fn settle(&mut self, one: Side, other: DefaultKey) {
+    fn settle(&mut self, one: Side, other: Slot) {
         let waiting = &self.joiner.table[other];
         let sides = [one, Side { stub: &waiting.stub, answered: waiting.answered }];
         let [client, server] = if one.stub.span.kind == Kind::Client { sides } else { [sides[1], sides[0]] };
@@ -237,20 +236,20 @@ impl Joining<'_> {
         self.joiner.table.remove(other);
     }
 
-    fn let_go(&mut self, key: DefaultKey, absence: Absence, cause: Option<Cause>) {
+    fn let_go(&mut self, slot: Slot, absence: Absence, cause: Option<Cause>) {
         let (beyond, gap, kept_ns) = match absence {
             Absence::Gap(gap) => (Beyond::Nothing, Some(gap), GAP_KEPT_NS),
             Absence::Unobserved => (Beyond::Unobserved, None, WAIT_NS),
             Absence::Elsewhere | Absence::Wait(_) => (Beyond::Nothing, None, GAP_KEPT_NS),
         };
-        let waiting = &mut self.joiner.table[key];
+        let waiting = &mut self.joiner.table[slot];
         (waiting.answered, waiting.deadline_ns) = (true, self.fleet.horizon_ns.saturating_add(kept_ns));
         let (stub, is_alone) = (waiting.stub, waiting.partner.is_none());
         self.send(&stub, beyond, gap, cause);
         if is_alone && self.joiner.table.len() > STUBS_KEPT_MAX {
-            self.joiner.table.remove(key);
+            self.joiner.table.remove(slot);
         } else {
-            self.sleep(key);
+            self.sleep(slot);
         }
     }
 
@@ -260,14 +259,14 @@ impl Joining<'_> {
         }
     }
 
-    fn wait(&mut self, key: DefaultKey, wait_ns: i64) {
-        let (horizon_ns, deadline_ns) = (self.fleet.horizon_ns, self.joiner.table[key].deadline_ns);
+    fn wait(&mut self, slot: Slot, wait_ns: i64) {
+        let (horizon_ns, deadline_ns) = (self.fleet.horizon_ns, self.joiner.table[slot].deadline_ns);
         let again_ns = horizon_ns.saturating_add(wait_ns);
-        self.joiner.table.wake_at(key, if deadline_ns > horizon_ns { again_ns.min(deadline_ns) } else { again_ns });
+        self.joiner.table.wake_at(slot, if deadline_ns > horizon_ns { again_ns.min(deadline_ns) } else { again_ns });
     }
 
-    fn sleep(&mut self, key: DefaultKey) {
-        self.joiner.table.wake_at(key, self.joiner.table[key].deadline_ns.max(self.fleet.horizon_ns));
+    fn sleep(&mut self, slot: Slot) {
+        self.joiner.table.wake_at(slot, self.joiner.table[slot].deadline_ns.max(self.fleet.horizon_ns));
     }
 }
 

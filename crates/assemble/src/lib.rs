@@ -23,6 +23,8 @@ mod post;
 mod reasons;
 mod routes;
 mod seal;
+mod shelf;
+mod tree;
 mod warm;
 mod wire;
 

@@ -1,24 +1,29 @@
 //! What shards send to each other.
 
-use reqpath_records::{Cause, Inference, Reason, Span};
+use std::ops::Range;
+
+use reqpath_records::{Cause, Reason, Span};
 use slotmap::{DefaultKey, Key};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::warm::{CHUNK, touch};
-
 /// Where a fragment is held.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Home {
-    pub key: DefaultKey,
+    pub block: DefaultKey,
+    pub index: u16,
     pub member: u16,
     pub shard: u16,
 }
 
 impl Home {
+    pub fn number(self) -> u128 {
+        let place = u64::from(self.index) << 32 | u64::from(self.member) << 16 | u64::from(self.shard);
+        u128::from(self.block.data().as_ffi()) << 64 | u128::from(place)
+    }
+
     /// Sums of these tell sets of homes apart, but for one chance in 2^64.
     pub fn fingerprint(self) -> u64 {
-        let place = u64::from(self.member) << 16 | u64::from(self.shard);
-        xxh3_64([self.key.data().as_ffi(), place].map(u64::to_le_bytes).as_flattened())
+        xxh3_64(&self.number().to_le_bytes())
     }
 }
 
@@ -26,7 +31,12 @@ impl Home {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Spot {
     pub home: Home,
-    pub index: u32,
+    /// Which of the fragment's calls it is, or `REQUEST`.
+    pub call: u32,
+}
+
+impl Spot {
+    pub const REQUEST: u32 = u32::MAX;
 }
 
 /// One side of a call, looking for the other.
@@ -58,6 +68,12 @@ pub(crate) enum Beyond {
     Nothing,
 }
 
+impl Beyond {
+    pub fn callee(self) -> Option<Home> {
+        if let Beyond::Callee(home) = self { Some(home) } else { None }
+    }
+}
+
 /// Asks a fragment to move to the root of its tree.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Claim {
@@ -65,44 +81,14 @@ pub(crate) struct Claim {
     pub root: Home,
 }
 
-/// A fragment with what has been found out about it.
-#[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Piece {
-    pub home: Home,
-    /// The head, then its calls. Empty in the answer to a claim that came too late.
-    pub nodes: Vec<Node>,
-    pub gaps: Vec<Reason>,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Node {
-    pub span: Span,
-    pub inference: Option<Inference>,
-    pub beyond: Beyond,
-}
-
-impl Piece {
-    /// Reads each of its cache lines, for [`warm`](crate::warm::warm).
-    pub fn touch(&self) -> u64 {
-        let touch_node = |node: &Node| {
-            touch(&node.span) ^ u64::from(node.inference.is_some()) ^ u64::from(node.beyond == Beyond::Nothing)
-        };
-        self.nodes.iter().take(CHUNK).map(touch_node).fold(0, u64::wrapping_add)
-    }
-
-    pub fn callees(&self) -> impl Iterator<Item = Home> {
-        self.nodes.iter().filter_map(|node| match node.beyond {
-            Beyond::Callee(home) => Some(home),
-            _ => None,
-        })
-    }
-}
-
 /// The answer to a claim.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Delivery {
     pub root: Home,
-    pub piece: Piece,
+    /// The fingerprints of the callees that the fragment has claimed in turn, less its own.
+    pub balance: u64,
+    /// Where the encoded piece is in the mail's `pieces`.
+    pub piece: Range<usize>,
 }
 
 /// For one shard, from one sender.
@@ -112,6 +98,7 @@ pub(crate) struct Mail {
     pub verdicts: Vec<Verdict>,
     pub claims: Vec<Claim>,
     pub deliveries: Vec<Delivery>,
+    pub pieces: Vec<u8>,
 }
 
 impl Mail {
@@ -119,11 +106,18 @@ impl Mail {
         self.stubs.len() + self.verdicts.len() + self.claims.len() + self.deliveries.len()
     }
 
+    pub fn add_delivery(&mut self, root: Home, balance: u64, write_piece: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.pieces.len();
+        write_piece(&mut self.pieces);
+        self.deliveries.push(Delivery { root, balance, piece: start..self.pieces.len() });
+    }
+
     pub fn clear(&mut self) {
         self.stubs.clear();
         self.verdicts.clear();
         self.claims.clear();
         self.deliveries.clear();
+        self.pieces.clear();
     }
 }
 

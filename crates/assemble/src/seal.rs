@@ -1,31 +1,29 @@
 //! Lays a gathered tree out as a trace, depth first, with every child inside its parent.
 
+use std::ops::Range;
+
 use reqpath_records::{Cause, Kind, MILLISECOND_NS, PlacedSpan, Reason, Trace, TraceId};
 
 use crate::failure::first_failure;
 use crate::fleet::Fleet;
-use crate::gather::Tree;
-use crate::mail::{Beyond, Node, Piece};
+use crate::mail::Beyond;
 use crate::placement::Placement;
 use crate::reasons::Gap;
-use crate::warm::warm;
+use crate::tree::{Piece, Tree};
 
 /// Having to move a fragment this far means that some clock is not where it was thought to be.
 const SUSPICIOUS_MOVE_NS: i64 = 20 * MILLISECOND_NS;
+const DEPTH_TYPICAL: usize = 8;
 
 /// Gives more than one trace only if a part turns out not to fit in its parent.
-pub(crate) fn seal(tree: Tree, fleet: &Fleet, tag: u16, sealed: &mut Vec<Trace>) {
-    let Tree { root, cause, mut pieces } = tree;
-    warm(pieces.iter().chain([&root]), |piece| Some(piece.touch()));
-    pieces.sort_unstable_by_key(|piece| piece.home);
-    let mut capacity = root.nodes.len() + pieces.iter().map(|piece| piece.nodes.len()).sum::<usize>();
-    let mut next = Some((root, cause));
+pub(crate) fn seal(mut tree: Tree, fleet: &Fleet, tag: u16, sealed: &mut Vec<Trace>) {
+    let mut capacity = tree.nodes.len();
+    let mut next = tree.take(tree.root).map(|root| (root, tree.cause));
     let mut split_off = Vec::new();
     while let Some((root, cause)) = next {
-        let spans = Vec::with_capacity(std::mem::take(&mut capacity));
-        let (pieces, split_off) = (&mut pieces[..], &mut split_off);
-        let mut layout =
-            Layout { fleet, pieces, split_off, spans, reasons: Vec::new(), moves: Vec::new(), open: Vec::new() };
+        let (spans, open) = (Vec::with_capacity(std::mem::take(&mut capacity)), Vec::with_capacity(DEPTH_TYPICAL));
+        let (reasons, moves) = Default::default();
+        let mut layout = Layout { fleet, tree: &mut tree, split_off: &mut split_off, spans, reasons, moves, open };
         layout.lay_out(root);
         sealed.push(layout.finish(cause, tag));
         next = split_off.pop();
@@ -34,8 +32,7 @@ pub(crate) fn seal(tree: Tree, fleet: &Fleet, tag: u16, sealed: &mut Vec<Trace>)
 
 struct Layout<'a> {
     fleet: &'a Fleet,
-    /// In order of their homes.
-    pieces: &'a mut [Piece],
+    tree: &'a mut Tree,
     split_off: &'a mut Vec<(Piece, Option<Cause>)>,
     spans: Vec<PlacedSpan>,
     reasons: Vec<Reason>,
@@ -46,7 +43,8 @@ struct Layout<'a> {
 }
 
 struct OpenFragment {
-    calls: std::vec::IntoIter<Node>,
+    /// The nodes of its remaining calls.
+    calls: Range<usize>,
     head: usize,
     placement: Placement,
     /// The callee of a head that is itself a call.
@@ -70,7 +68,9 @@ impl Layout<'_> {
     }
 
     fn enter(&mut self, mut piece: Piece, parent: Option<usize>) {
-        let Some(Node { span: head, .. }) = piece.nodes.first() else { return self.reasons.append(&mut piece.gaps) };
+        let mut calls = piece.nodes.clone();
+        let Some(node) = calls.next() else { return self.reasons.append(&mut piece.gaps) };
+        let head = &self.tree.nodes[node].span;
         let by_clock = Placement::free(head, self.fleet.clocks.offset_ns(head.instance.host(), head.start_ns));
         let placement = match parent.map(|parent| (by_clock.inside(head, &self.spans[parent]), parent)) {
             None => by_clock,
@@ -82,41 +82,38 @@ impl Layout<'_> {
             self.moves.push((self.spans.len(), moved_ns));
         }
         self.reasons.append(&mut piece.gaps);
-        if self.fleet.may_have_lost_call(head, piece.nodes.len() - 1) {
+        if self.fleet.may_have_lost_call(head, calls.len()) {
             self.reasons.push(Gap::AgentDropped(head.instance.host()).into());
         }
         let times = placement.times(head).expect("a placement is chosen to hold its head");
-        let mut calls = piece.nodes.into_iter();
-        let node = calls.next().expect("the head was just seen");
-        self.open.push(OpenFragment { calls, head: self.spans.len(), placement, beyond_head: node.beyond });
+        let beyond_head = self.tree.nodes[node].beyond;
+        self.open.push(OpenFragment { calls, head: self.spans.len(), placement, beyond_head });
         self.push(node, parent, times);
     }
 
-    fn add_call(&mut self, call: Node, parent: usize, placement: Placement) {
+    fn add_call(&mut self, call: usize, parent: usize, placement: Placement) {
         let request = &self.spans[parent];
         let is_inside = |&(start_ns, end_ns): &(i64, Option<i64>)| {
             request.start_ns <= start_ns && end_ns.unwrap_or(start_ns) <= request.end_ns.unwrap_or(i64::MAX)
         };
-        let Some(times) = placement.times(&call.span).filter(is_inside) else {
-            let home = Default::default();
-            return self.split(Piece { home, nodes: vec![call], gaps: Vec::new() }, parent);
+        let Some(times) = placement.times(&self.tree.nodes[call].span).filter(is_inside) else {
+            return self.split(Piece { nodes: call..call + 1, gaps: Vec::new() }, parent);
         };
-        let (index, beyond) = (self.spans.len(), call.beyond);
+        let (index, beyond) = (self.spans.len(), self.tree.nodes[call].beyond);
         self.push(call, Some(parent), times);
         self.descend(beyond, index);
     }
 
     fn descend(&mut self, beyond: Beyond, call: usize) {
-        let Beyond::Callee(home) = beyond else { return };
-        let Ok(at) = self.pieces.binary_search_by_key(&home, |piece| piece.home) else { return };
-        let taken = Piece { home, nodes: Vec::new(), gaps: Vec::new() };
-        let piece = std::mem::replace(&mut self.pieces[at], taken);
-        self.enter(piece, Some(call));
+        if let Some(piece) = beyond.callee().and_then(|home| self.tree.take(home)) {
+            self.enter(piece, Some(call));
+        }
     }
 
-    fn push(&mut self, node: Node, parent: Option<usize>, (start_ns, end_ns): (i64, Option<i64>)) {
-        let Node { span, inference, beyond } = node;
-        let (parent, unobserved_beyond) = (parent.map(|parent| parent as u32), beyond == Beyond::Unobserved);
+    fn push(&mut self, node: usize, parent: Option<usize>, (start_ns, end_ns): (i64, Option<i64>)) {
+        let node = &mut self.tree.nodes[node];
+        let (parent, unobserved_beyond) = (parent.map(|parent| parent as u32), node.beyond == Beyond::Unobserved);
+        let (span, inference) = (node.span, node.inference.take());
         self.spans.push(PlacedSpan { span, parent, start_ns, end_ns, inference, unobserved_beyond });
     }
 

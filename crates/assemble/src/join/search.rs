@@ -3,21 +3,20 @@
 use std::cmp::Reverse;
 
 use reqpath_records::Span;
-use slotmap::DefaultKey;
 
-use super::table::Table;
+use super::table::{Slot, Table};
 use crate::fleet::Fleet;
 use crate::pairing::{Evidence, Pair};
 
 pub(super) enum Search {
-    Found(DefaultKey),
+    Found(Slot),
     /// Some stub could be the partner, but a better one may come, or another is just as good.
     Unsure,
     Nobody,
 }
 
-pub(super) fn search(table: &Table, key: DefaultKey, fleet: &Fleet) -> Search {
-    let waiting = &table[key];
+pub(super) fn search(table: &Table, slot: Slot, fleet: &Fleet) -> Search {
+    let waiting = &table[slot];
     if !waiting.has_company {
         return Search::Nobody;
     }
@@ -27,7 +26,7 @@ pub(super) fn search(table: &Table, key: DefaultKey, fleet: &Fleet) -> Search {
         return Search::Found(best);
     }
     let other = &table[best].stub.span;
-    let is_mutual = best_for(table, other, fleet).is_some_and(|(theirs, _, is_unique)| theirs == key && is_unique);
+    let is_mutual = best_for(table, other, fleet).is_some_and(|(theirs, _, is_unique)| theirs == slot && is_unique);
     let must_decide = !waiting.is_open() && fleet.horizon_ns >= waiting.deadline_ns;
     if is_unique && is_mutual && (must_decide || Pair::of(span, other).is_convincing(evidence, fleet)) {
         Search::Found(best)
@@ -37,14 +36,14 @@ pub(super) fn search(table: &Table, key: DefaultKey, fleet: &Fleet) -> Search {
 }
 
 /// The likeliest partner, the evidence for it, and whether all others have less.
-fn best_for(table: &Table, span: &Span, fleet: &Fleet) -> Option<(DefaultKey, Evidence, bool)> {
+fn best_for(table: &Table, span: &Span, fleet: &Fleet) -> Option<(Slot, Evidence, bool)> {
     let candidates = || {
         let free = table.with_seq(span.seq).filter(|(_, other)| other.partner.is_none());
-        free.filter(|(_, other)| other.stub.span.kind != span.kind).filter_map(|(key, other)| {
+        free.filter(|(_, other)| other.stub.span.kind != span.kind).filter_map(|(slot, other)| {
             let pair = Pair::of(span, &other.stub.span);
-            Some((pair.evidence(fleet)?, Reverse(pair.apart_ns(fleet)), key))
+            Some((pair.evidence(fleet)?, Reverse(pair.apart_ns(fleet)), slot))
         })
     };
-    let (best, _, key) = candidates().max()?;
-    Some((key, best, candidates().filter(|&(evidence, ..)| evidence == best).count() == 1))
+    let (best, _, slot) = candidates().max()?;
+    Some((slot, best, candidates().filter(|&(evidence, ..)| evidence == best).count() == 1))
 }

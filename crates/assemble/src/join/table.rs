@@ -1,31 +1,32 @@
 //! The stubs that wait at a shard, by sequence number and by when to look at them again.
 
 use std::collections::BTreeMap;
-use std::collections::hash_map::Entry;
 use std::ops::{Index, IndexMut};
 
-use reqpath_records::MILLISECOND_NS;
+use reqpath_records::{MILLISECOND_NS, Span};
 use rustc_hash::FxHashMap;
-use slotmap::{DefaultKey, Key, SlotMap};
 
 use crate::mail::Stub;
 use crate::warm::touch;
 
 const TICK_NS: i64 = 50 * MILLISECOND_NS;
 
+const FREE: i64 = i64::MAX;
+
+pub(super) type Slot = u32;
+
 pub(super) struct Waiting {
     pub stub: Stub,
     /// In horizon time. For an answered stub it is when the stub is forgotten.
     pub deadline_ns: i64,
     /// Set while one of the two is in no fragment yet.
-    pub partner: Option<DefaultKey>,
+    pub partner: Option<Slot>,
     /// It has had its verdict, and stays so that a late partner can name it.
     pub answered: bool,
     /// Some other stub has had its sequence number, so a search may find something.
     pub has_company: bool,
-    /// The next stub with the same sequence number, or the null key.
-    next: DefaultKey,
-    wake_tick: i64,
+    /// The next stub with the same sequence number.
+    next: Option<Slot>,
 }
 
 impl Waiting {
@@ -39,89 +40,95 @@ impl Waiting {
     }
 }
 
+/// A slab that never reads a free slot, which would be a wait for memory at each insertion.
 #[derive(Default)]
 pub(super) struct Table {
-    stubs: SlotMap<DefaultKey, Waiting>,
-    newest_by_seq: FxHashMap<u32, DefaultKey>,
-    alarms: BTreeMap<i64, Vec<DefaultKey>>,
+    stubs: Vec<Waiting>,
+    /// By slot, or `FREE`. Most alarms are for stubs that have left, and need look no further than here.
+    wake_ticks: Vec<i64>,
+    free: Vec<Slot>,
+    newest_by_seq: FxHashMap<u32, Slot>,
+    alarms: BTreeMap<i64, Vec<Slot>>,
 }
 
 impl Table {
     pub fn len(&self) -> usize {
-        self.stubs.len()
+        self.stubs.len() - self.free.len()
     }
 
-    pub fn insert(&mut self, stub: &Stub, deadline_ns: i64) -> DefaultKey {
-        let newest = self.newest_by_seq.entry(stub.span.seq).or_default();
-        let (next, wake_tick) = (*newest, i64::MIN);
-        let has_company = self.stubs.get_mut(next).map(|older| older.has_company = true).is_some();
-        let (stub, partner, answered) = (*stub, None, false);
-        *newest = self.stubs.insert(Waiting { stub, deadline_ns, partner, answered, has_company, next, wake_tick });
-        *newest
+    pub fn insert(&mut self, stub: &Stub, deadline_ns: i64) -> Slot {
+        let slot = self.free.pop().unwrap_or(self.stubs.len() as Slot);
+        let next = self.newest_by_seq.insert(stub.span.seq, slot);
+        let has_company = next.inspect(|&older| self[older].has_company = true).is_some();
+        let waiting = Waiting { stub: *stub, deadline_ns, partner: None, answered: false, has_company, next };
+        if slot as usize == self.stubs.len() {
+            self.stubs.push(waiting);
+            self.wake_ticks.push(i64::MIN);
+        } else {
+            (self[slot], self.wake_ticks[slot as usize]) = (waiting, i64::MIN);
+        }
+        slot
     }
 
-    pub fn remove(&mut self, key: DefaultKey) {
-        let &Waiting { stub: Stub { ref span, .. }, partner, next, .. } = &self.stubs[key];
-        match self.newest_by_seq.entry(span.seq) {
-            Entry::Occupied(newest) if *newest.get() == key && next.is_null() => drop(newest.remove()),
-            Entry::Occupied(mut newest) if *newest.get() == key => drop(newest.insert(next)),
-            _ => {
-                let (newer, _) = self.with_seq(span.seq).find(|(_, stub)| stub.next == key).expect("stubs are chained");
-                self.stubs[newer].next = next;
-            }
+    pub fn remove(&mut self, slot: Slot) {
+        let Waiting { stub: Stub { span: Span { seq, .. }, .. }, partner, next, has_company, .. } = self[slot];
+        let newer = has_company.then(|| self.with_seq(seq).find(|(_, stub)| stub.next == Some(slot))).flatten();
+        match (newer.map(|(newer, _)| newer), next) {
+            (Some(newer), _) => self[newer].next = next,
+            (None, Some(next)) => _ = self.newest_by_seq.insert(seq, next),
+            (None, None) => _ = self.newest_by_seq.remove(&seq),
         }
         if let Some(partner) = partner {
-            self.stubs[partner].partner = None;
+            self[partner].partner = None;
         }
-        self.stubs.remove(key);
+        self.wake_ticks[slot as usize] = FREE;
+        self.free.push(slot);
     }
 
     /// Newest first.
-    pub fn with_seq(&self, seq: u32) -> impl Iterator<Item = (DefaultKey, &Waiting)> {
-        let with_key = |key: DefaultKey| Some((key, self.stubs.get(key)?));
-        std::iter::successors(self.newest_by_seq.get(&seq).copied().and_then(with_key), move |(_, stub)| {
-            with_key(stub.next)
-        })
+    pub fn with_seq(&self, seq: u32) -> impl Iterator<Item = (Slot, &Waiting)> {
+        let slots = std::iter::successors(self.newest_by_seq.get(&seq).copied(), |&slot| self[slot].next);
+        slots.map(|slot| (slot, &self[slot]))
     }
 
     /// Replaces the stub's earlier alarm.
-    pub fn wake_at(&mut self, key: DefaultKey, horizon_ns: i64) {
+    pub fn wake_at(&mut self, slot: Slot, horizon_ns: i64) {
         let tick = horizon_ns.div_euclid(TICK_NS) + 1;
-        if std::mem::replace(&mut self.stubs[key].wake_tick, tick) != tick {
-            self.alarms.entry(tick).or_default().push(key);
-        }
+        self.wake_ticks[slot as usize] = tick;
+        self.alarms.entry(tick).or_default().push(slot);
     }
 
-    pub fn take_due(&mut self, horizon_ns: i64) -> Vec<DefaultKey> {
-        let mut due = Vec::new();
-        while let Some(alarms) =
-            self.alarms.first_entry().filter(|first| *first.key() <= horizon_ns.div_euclid(TICK_NS))
-        {
-            let (tick, keys) = alarms.remove_entry();
-            due.extend(keys.into_iter().filter(|&key| self.stubs.get(key).is_some_and(|stub| stub.wake_tick == tick)));
+    pub fn take_due(&mut self, horizon_ns: i64, due: &mut Vec<Slot>) {
+        for (tick, slots) in self.alarms.extract_if(..=horizon_ns.div_euclid(TICK_NS), |_, _| true) {
+            for slot in slots {
+                let wake_tick = &mut self.wake_ticks[slot as usize];
+                if *wake_tick == tick {
+                    *wake_tick = i64::MIN;
+                    due.push(slot);
+                }
+            }
         }
-        due
     }
 
     pub fn due_count(&self, horizon_ns: i64) -> usize {
-        self.alarms.range(..=horizon_ns.div_euclid(TICK_NS)).map(|(_, keys)| keys.len()).sum()
+        self.alarms.range(..=horizon_ns.div_euclid(TICK_NS)).map(|(_, slots)| slots.len()).sum()
     }
 
-    pub fn get(&self, key: DefaultKey) -> Option<&Waiting> {
-        self.stubs.get(key)
+    pub fn get(&self, slot: Slot) -> Option<&Waiting> {
+        (self.wake_ticks[slot as usize] != FREE).then(|| &self[slot])
     }
 }
 
-impl Index<DefaultKey> for Table {
+impl Index<Slot> for Table {
     type Output = Waiting;
 
-    fn index(&self, key: DefaultKey) -> &Waiting {
-        &self.stubs[key]
+    fn index(&self, slot: Slot) -> &Waiting {
+        &self.stubs[slot as usize]
     }
 }
 
-impl IndexMut<DefaultKey> for Table {
-    fn index_mut(&mut self, key: DefaultKey) -> &mut Waiting {
-        &mut self.stubs[key]
+impl IndexMut<Slot> for Table {
+    fn index_mut(&mut self, slot: Slot) -> &mut Waiting {
+        &mut self.stubs[slot as usize]
     }
 }

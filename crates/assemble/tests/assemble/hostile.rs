@@ -138,7 +138,7 @@ fn every_span_leaves_once_and_unchanged_with_its_fragment() {
 }
 
 #[test]
-fn a_damaged_message_is_refused_or_survived() {
+fn a_damaged_message_is_refused() {
     let member = |me| {
         let mut assembler = Assembler::new(2, 0);
         assembler.enter_view(me, 2);
@@ -151,11 +151,9 @@ fn a_damaged_message_is_refused_or_survived() {
     assert!(member(1).receive(1, message.clone()).is_err());
     assert!((0..message.len()).all(|length| member(1).receive(0, message.slice(..length)).is_err()));
     for at in 0..message.len() {
-        let (mut damaged, mut recipient) = (message.to_vec(), member(1));
+        let mut damaged = message.to_vec();
         damaged[at] ^= 1 << generator.random.random_range(0..8);
-        if recipient.receive(0, Bytes::from(damaged)).is_ok() {
-            recipient.step(START_NS + 60 * SECOND_NS, START_NS + 60 * SECOND_NS);
-        }
+        assert!(member(1).receive(0, Bytes::from(damaged)).is_err());
     }
 }
 
