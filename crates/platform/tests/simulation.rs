@@ -50,7 +50,7 @@ fn a_process_pauses_and_dies_with_the_tasks_that_its_tasks_started() {
 }
 
 #[test]
-#[should_panic]
+#[should_panic(expected = "a task panicked")]
 fn a_task_cannot_escape_its_process() {
     run(1, |world| async move {
         world.host("a").boot().0.spawn(async { drop(tokio::spawn(async {})) });

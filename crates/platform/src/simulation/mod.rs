@@ -3,9 +3,13 @@
 //! [`run`] gives a test its [`World`]. A [`Host`] is a machine with a disk and a clock, and runs one [`Process`] at a
 //! time. A process owns each task that it starts, however indirectly, and pauses or dies with all of them.
 
+#[cfg(not(tokio_unstable))]
+compile_error!("the simulation needs `--cfg tokio_unstable`; RUSTFLAGS replaces the one in .cargo/config.toml");
+
 mod disk;
 mod host;
 mod network;
+mod panics;
 mod process;
 
 use std::ops::RangeInclusive;
@@ -15,7 +19,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tokio::runtime::{Builder, RngSeed, UnhandledPanic};
+use tokio::runtime::{Builder, RngSeed};
 use tokio::time::Instant;
 
 pub use disk::{DiskImage, SimDisk};
@@ -29,12 +33,11 @@ const START_NS: i64 = 1_798_761_600_000_000_000;
 
 /// Runs a test in a new world. A panic in any task fails it, and prints the seed.
 pub fn run<F: Future>(seed: u64, test: impl FnOnce(World) -> F) -> F::Output {
-    let _report = ReportSeed(seed);
+    let watch = panics::Watch::start(seed);
     let runtime = Builder::new_current_thread()
         .enable_time()
         .start_paused(true)
         .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
-        .unhandled_panic(UnhandledPanic::ShutdownRuntime)
         .on_task_spawn(|task| process::check_owned(task.spawned_at()))
         .build()
         .expect("a runtime starts");
@@ -42,18 +45,8 @@ pub fn run<F: Future>(seed: u64, test: impl FnOnce(World) -> F) -> F::Output {
         let dice = Dice(Arc::new(Mutex::new(SmallRng::seed_from_u64(seed))));
         let world = World { network: Arc::new(SimNetwork::new(dice.clone())), dice, start: Instant::now() };
         let _closing = CloseNetwork(world.network.clone());
-        test(world).await
+        watch.over(test(world)).await
     })
-}
-
-struct ReportSeed(u64);
-
-impl Drop for ReportSeed {
-    fn drop(&mut self) {
-        if std::thread::panicking() {
-            eprintln!("the simulation failed with seed {}", self.0);
-        }
-    }
 }
 
 /// Handlers hold the network that holds them, which would keep every finished run in memory.
