@@ -10,6 +10,8 @@ use rustls::pki_types::pem::PemObject;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+const VERSION: i64 = 1;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
@@ -81,18 +83,21 @@ pub(crate) fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>> {
 pub(crate) fn load<T: DeserializeOwned>(path: &Path, whose: &str) -> Result<T> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     // The parser's own message quotes the line, which may hold a secret.
-    toml::from_str(&text).map_err(|cause| {
+    let explain = |cause: toml::de::Error| {
         let line =
             1 + text.bytes().take(cause.span().map_or(0, |span| span.start)).filter(|byte| *byte == b'\n').count();
         anyhow!("{}:{line}: not {whose} credentials: {}", path.display(), cause.message())
-    })
+    };
+    let version = toml::from_str::<toml::Table>(&text).map_err(explain)?.remove("version");
+    ensure!(version == Some(VERSION.into()), "{}: not {whose} credentials with `version = {VERSION}`", path.display());
+    toml::from_str(&text).map_err(explain)
 }
 
 /// Replaces the file in one step, since a running node may be reading it.
 pub(crate) fn save(path: &Path, contents: &impl Serialize) -> Result<()> {
     let write = || -> Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(path.parent().context("it is not a file")?)?;
-        file.write_all(toml::to_string(contents)?.as_bytes())?;
+        write!(file, "version = {VERSION}\n{}", toml::to_string(contents)?)?;
         file.as_file().sync_all()?;
         file.persist(path)?;
         Ok(())

@@ -22,6 +22,8 @@ use crate::refusal::Refusal;
 use crate::{Keys, Role, browser};
 
 const ADDRESS_BYTES_MAX: usize = 8 << 10;
+/// The server stops reading a head soon after this, but not exactly at it.
+pub(crate) const HEAD_BYTES_MAX: usize = 64 << 10;
 const SMALL_BODY_BYTES_MAX: usize = 64 << 10;
 const DISCARD_FOR: Duration = Duration::from_millis(500);
 
@@ -98,6 +100,11 @@ impl Gate {
         }
         if request.uri().path_and_query().is_some_and(|address| address.as_str().len() > ADDRESS_BYTES_MAX) {
             return Err(Refusal::LongAddress { bytes_max: ADDRESS_BYTES_MAX });
+        }
+        if request.headers().iter().map(|(name, value)| name.as_str().len() + value.len()).sum::<usize>()
+            > HEAD_BYTES_MAX
+        {
+            return Err(Refusal::LargeHead { bytes_max: HEAD_BYTES_MAX });
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ pub(crate) enum Refusal {
     ForeignHost,
     ForeignPage,
     LongAddress { bytes_max: usize },
+    LargeHead { bytes_max: usize },
     LargeBody { bytes_max: usize },
     BrokenBody,
     TooFrequent { per_second_max: u32 },
@@ -34,6 +35,10 @@ impl Refusal {
             Self::LongAddress { bytes_max } => {
                 (StatusCode::URI_TOO_LONG, format!("the path and query are over the limit of {bytes_max} bytes"))
             }
+            Self::LargeHead { bytes_max } => (
+                StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE,
+                format!("the headers are over the limit of {bytes_max} bytes"),
+            ),
             Self::LargeBody { bytes_max } => {
                 (StatusCode::PAYLOAD_TOO_LARGE, format!("the body is over the limit of {bytes_max} bytes"))
             }

@@ -15,6 +15,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use crate::gate::HEAD_BYTES_MAX;
 use crate::{Gate, Keys};
 
 const CONNECTIONS_MAX: u64 = 16_384;
@@ -23,7 +24,6 @@ const FILES_KEPT_FREE: u64 = 512;
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(5);
 /// Also how long an idle connection is kept.
 const HEAD_WITHIN: Duration = Duration::from_secs(30);
-const HEAD_BYTES_MAX: usize = 64 << 10;
 const TLS_HANDSHAKE_BYTE: u8 = 22;
 const USE_HTTPS: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\r\nthis node speaks only https\n";
 

@@ -59,6 +59,7 @@ async fn oversized_and_unfinished_requests_are_refused() {
     assert_eq!(send("POST /api/ingest", Body::from_stream(chunks(8193))).await, 413);
     assert_eq!(send("POST /order", vec![0; 65 << 10].into()).await, 413);
     assert_eq!(send(&format!("GET /?{}", "x".repeat(8 << 10)), Body::empty()).await, 414);
+    assert_eq!(status(&gate, 1, "GET /", &[("cookie", &"x".repeat(64 << 10))], Body::empty()).await, 431);
     let unfinished = futures::StreamExt::chain(chunks(1), futures::stream::pending());
     assert_eq!(send("POST /api/ingest", Body::from_stream(unfinished)).await, 408);
 }

@@ -72,13 +72,14 @@ fn a_secured_cluster_grows_and_changes_its_credentials_without_losing_a_span() {
     let feed = format!("sim tiny --seconds 6 --credentials agent.credentials --to {}", urls.join(","));
     let mut feed = Running(reqpath(dir, &feed).stdout(Stdio::null()).spawn().unwrap());
     eventually(|| (status("reader", &urls[0])?.ledger.stored > 0).then_some(()).ok_or("nothing is stored".into()));
-    let old_token = std::fs::read_to_string(dir.join("old.credentials")).unwrap().lines().next().unwrap().to_owned();
+    let old_token = std::fs::read_to_string(dir.join("old.credentials")).unwrap();
+    let old_token = old_token.split_once("authorities").unwrap().0;
     for _step in 2..=3 {
         run(dir, "rotate-credentials --dir .").unwrap();
         all_serve("reader");
     }
     let authorities = std::fs::read_to_string(dir.join("authority.pem")).unwrap();
-    std::fs::write(dir.join("old.credentials"), format!("{old_token}\nauthorities = '''{authorities}'''")).unwrap();
+    std::fs::write(dir.join("old.credentials"), format!("{old_token}authorities = '''{authorities}'''")).unwrap();
     assert!(eventually(|| status("old", &urls[0]).err().ok_or("it still works".into())).contains("valid credential"));
 
     assert!(feed.0.wait().unwrap().success());
