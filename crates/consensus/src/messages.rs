@@ -1,7 +1,5 @@
 //! What replicas say to each other.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, AppendError, ConflictHint, TransferLeaderRequest, VoteRequest};
 use reqpath_platform::NodeId;
@@ -107,12 +105,18 @@ pub(crate) struct Standing {
     /// It has recovered, and its disk works.
     pub is_fit: bool,
     pub last_index: u64,
-    /// The members that answered its last survey.
-    pub reaches: BTreeSet<NodeId>,
+    pub reach: Reach,
     pub wall_ns: i64,
     pub cluster_ns: Option<i64>,
     pub asker_is_removed: bool,
     pub history: Option<History>,
+}
+
+/// How well a node could serve as the leader, going by its last survey.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Reach {
+    pub answered: usize,
+    pub answered_promptly: usize,
 }
 
 #[derive(Serialize, Deserialize)]

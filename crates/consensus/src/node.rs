@@ -1,9 +1,9 @@
 //! What all of a replica's tasks share, and the loop that runs its life.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -47,9 +47,11 @@ pub(crate) struct Node {
     pub has_served: AtomicBool,
     /// Where nodes were last heard from, which overrules the membership when a node has moved.
     pub addresses: Mutex<BTreeMap<NodeId, String>>,
-    pub reaches: Mutex<BTreeSet<NodeId>>,
+    /// The members that answered the last survey, and how long each took.
+    pub round_trips: Mutex<BTreeMap<NodeId, Duration>>,
     /// An override that waits to be carried out.
     pub takeover: watch::Sender<Option<crate::takeover::Takeover>>,
+    pub requests_failed: AtomicU64,
     last_warning: Mutex<String>,
 }
 
@@ -69,8 +71,9 @@ impl Node {
             has_past: AtomicBool::new(false),
             has_served: AtomicBool::new(false),
             addresses: Mutex::default(),
-            reaches: Mutex::default(),
+            round_trips: Mutex::default(),
             takeover: Default::default(),
+            requests_failed: AtomicU64::new(0),
             last_warning: Mutex::default(),
         });
         node.spawn(node.log.clone().keep_writing(node.platform.disk.clone()));

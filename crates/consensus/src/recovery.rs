@@ -110,7 +110,7 @@ impl Node {
         }
         Err(format!(
             "there is no leader, and only all voters together can show that no acknowledged data is missing. It waits \
-             for {}. If they are gone for good, use the override",
+             for {}. If they are gone for good, run `reqpath cluster abandon-missing`",
             Vec::from_iter(silent).join(", ")
         ))
     }

@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use reqpath_platform::{NodeId, Platform};
@@ -120,7 +121,9 @@ impl<S: State> Replica<S> {
             Ok(answer)
         });
         let why_not = |_| Unavailable(self.readiness().err().unwrap_or("the catalog did not answer in time".into()));
-        applied.await.map_err(why_not)?
+        let answer = applied.await.map_err(why_not).flatten();
+        self.node.requests_failed.fetch_add(answer.is_err().into(), Relaxed);
+        answer
     }
 
     /// Looks at the local state, which may lag. Commands wait meanwhile, so be brief, and call no other method of the
@@ -149,6 +152,16 @@ impl<S: State> Replica<S> {
     /// The last leader that this replica heard of.
     pub fn leader(&self) -> Option<NodeId> {
         *self.node.leader.borrow()
+    }
+
+    /// Proposals and barriers that ran out of time or found their queue full.
+    pub fn requests_failed(&self) -> u64 {
+        self.node.requests_failed.load(Relaxed)
+    }
+
+    /// Raft's term, which rises with each election.
+    pub fn term(&self) -> u64 {
+        self.node.log.read(|log| log.vote).map_or(0, |vote| vote.leader_id.term)
     }
 
     /// Removes a member for good. Refuses if the rest would have no working majority.

@@ -79,7 +79,7 @@ impl Node {
         if survey.says_removed() {
             return Err(End::Removed);
         }
-        *self.reaches.lock() = survey.members().map(|(id, ..)| id).collect();
+        self.round_trips.lock().clone_from(&survey.round_trips);
         if membership.get_node(&session.identity.id).is_none() && !session.raft.is_leader() {
             self.wait_because("it is being removed");
         } else if !self.has_served.load(Relaxed)
@@ -117,13 +117,13 @@ impl Node {
     /// Whether the last survey found enough voters to commit anything.
     pub fn check_quorum(&self) -> Result<(), String> {
         let membership = self.session().map_err(|cause| cause.0)?.membership();
-        let reaches = self.reaches.lock();
-        let missing = membership.voter_ids().filter(|id| !reaches.contains(id));
+        let reached = self.round_trips.lock();
+        let missing = membership.voter_ids().filter(|id| !reached.contains_key(id));
         let missing: Vec<_> = missing.filter_map(|id| Some(membership.get_node(&id)?.address.as_str())).collect();
         if 2 * missing.len() >= membership.voter_ids().count() {
             return Err(format!("it reaches no majority of the voters; it misses {}", missing.join(", ")));
         }
-        let leader = self.leader.borrow().filter(|leader| reaches.contains(leader));
+        let leader = self.leader.borrow().filter(|leader| reached.contains_key(leader));
         leader.map(drop).ok_or_else(|| "it reaches no leader".into())
     }
 

@@ -77,7 +77,7 @@ impl Steward {
         membership.nodes().map(|(id, _)| (claim(*id), *id)).collect()
     }
 
-    /// A leader that holds its majority is never voted out, even if its disk is stuck or some nodes cannot reach it.
+    /// A leader that holds its majority is never voted out, even if it is slow, stuck or out of some nodes' reach.
     fn successor(
         &mut self,
         node: &Node,
@@ -86,9 +86,9 @@ impl Steward {
         survey: &Survey,
     ) -> Option<NodeId> {
         let fit_voters = claims.iter().filter(|(claim, _)| *claim == Claim::FitVoter);
-        let best = fit_voters.filter_map(|(_, id)| Some((survey.of(*id)?.reaches.len(), *id))).max();
+        let best = fit_voters.filter_map(|(_, id)| Some((survey.of(*id)?.reach, *id))).max();
         let is_unfit = self.unfit_since.contains_key(&session.identity.id);
-        let better = best.filter(|(reach, _)| is_unfit || *reach > node.reaches.lock().len());
+        let better = best.filter(|(reach, _)| is_unfit || *reach > node.reach());
         self.outdone_since = better.map(|_| self.outdone_since.unwrap_or_else(Instant::now));
         self.outdone_since.take_if(|since| is_unfit || since.elapsed() >= STEP_ASIDE_AFTER)?;
         better.map(|(_, id)| id)

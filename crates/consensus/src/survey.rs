@@ -9,12 +9,14 @@ use openraft::LogIdOptionExt;
 use reqpath_platform::NodeId;
 use tokio::time::Instant;
 
-use crate::messages::{Floor, History, Request, Standing};
+use crate::messages::{Floor, History, Reach, Request, Standing};
 use crate::node::Node;
 use crate::types::{Seat, Vote};
 use crate::voters::settled_voters;
 
 const ANSWER_LIMIT: Duration = Duration::from_millis(500);
+/// A command takes about three round trips, so a leader slower than this is felt by every node.
+const PROMPT: Duration = Duration::from_millis(50);
 
 pub(crate) struct Survey {
     cluster: Option<u64>,
@@ -22,6 +24,7 @@ pub(crate) struct Survey {
     pub answers: BTreeMap<String, Standing>,
     /// Why the other addresses gave none.
     pub failures: BTreeMap<String, String>,
+    pub round_trips: BTreeMap<NodeId, Duration>,
 }
 
 impl Survey {
@@ -86,12 +89,14 @@ impl Node {
             (address, answer, asked..Instant::now())
         });
         let cluster = self.identity().map(|identity| identity.cluster);
-        let mut survey = Survey { cluster, answers: BTreeMap::new(), failures: BTreeMap::new() };
+        let mut survey =
+            Survey { cluster, answers: BTreeMap::new(), failures: BTreeMap::new(), round_trips: BTreeMap::new() };
         for (address, answer, round_trip) in futures::future::join_all(asks).await {
             match answer {
                 Ok(standing) => {
                     if let Some(member) = standing.identity.filter(|identity| Some(identity.cluster) == cluster) {
                         self.note_address(member, &address);
+                        survey.round_trips.insert(member.id, round_trip.end - round_trip.start);
                         self.clock.sample(member.id, standing.wall_ns, standing.cluster_ns, round_trip);
                     }
                     survey.answers.insert(address, standing);
@@ -123,11 +128,19 @@ impl Node {
             is_leader: session.as_ref().is_some_and(|session| session.raft.is_leader()),
             is_fit: session.is_some_and(|session| session.has_recovered.load(Relaxed)) && self.log.trouble().is_none(),
             last_index: self.log.read(|log| log.last().next_index()),
-            reaches: self.reaches.lock().clone(),
+            reach: self.reach(),
             wall_ns: self.platform.machine.wall_ns(),
             cluster_ns: self.clock.now_ns(),
             asker_is_removed,
             history: with_history.then(|| self.history()),
+        }
+    }
+
+    pub fn reach(&self) -> Reach {
+        let round_trips = self.round_trips.lock();
+        Reach {
+            answered: round_trips.len(),
+            answered_promptly: round_trips.values().filter(|taken| **taken < PROMPT).count(),
         }
     }
 

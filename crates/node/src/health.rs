@@ -113,6 +113,17 @@ impl Health for NodeHealth {
                 "Requests refused for their credential, origin, size or rate",
                 &REFUSED_REQUESTS,
             ),
+            counter(
+                "peer_calls_unanswered",
+                "Calls to other nodes that got no answer",
+                &reqpath_platform::UNANSWERED_CALLS,
+            ),
+            counter(
+                "catalog_requests_failed",
+                "Commits and fresh reads of the catalog that failed",
+                &self.catalog.requests_failed().into(),
+            ),
+            gauge("catalog_term", "The catalog's Raft term, which rises with each election", self.catalog.term()),
             counter("shipments_answered", "Shipments that this node committed and answered", &ingest.shipments),
             counter("shipments_unreadable", "Requests to ingest that were not shipments", &ingest.unreadable),
             counter("shipments_turned_away", "Shipments turned away because too many were waiting", &ingest.busy),

@@ -1,7 +1,7 @@
 //! Nodes that return with their disk, an old copy of it, a damaged one or none.
 
-use reqpath_platform::NodeId;
-use reqpath_platform::simulation::DiskImage;
+use reqpath_platform::simulation::{DiskImage, run};
+use reqpath_platform::{Disk, NodeId};
 use tokio::time::sleep;
 
 use crate::on_cluster;
@@ -204,4 +204,22 @@ fn the_override_goes_on_without_the_missing_nodes_and_they_can_join_again() {
             assert!(lost.iter().all(|node| rig.replicas[node].id() > NodeId(3)));
         });
     }
+}
+
+/// The files of a one-node cluster that had made a snapshot, in the first format.
+#[test]
+fn files_of_the_first_format_are_still_read() {
+    run(1, async |world| {
+        let mut rig = Rig::stopped(world, 1);
+        let files: [(_, &[u8]); 2] = [
+            ("consensus/log", include_bytes!("format-1/log")),
+            ("consensus/snapshot", include_bytes!("format-1/snapshot")),
+        ];
+        for (path, bytes) in files {
+            rig.hosts[0].disk.write(path, vec![bytes.into()]).await.unwrap();
+        }
+        rig.start(0);
+        rig.settle().await;
+        assert_eq!(rig.replicas[&0].read(|list| list.values[..500].to_vec()), Vec::from_iter(1..=500));
+    });
 }

@@ -19,6 +19,24 @@ fn founders_wait_for_each_other() {
 }
 
 #[test]
+fn founding_survives_a_power_loss_at_any_moment() {
+    for seed in 0..100 {
+        run(seed, async |world| {
+            let mut rig = Rig::stopped(world, 3);
+            (0..3).for_each(|node| rig.start(node));
+            for _ in 0..4 {
+                sleep(rig.world.dice.duration(SECOND / 1000..=SECOND / 4)).await;
+                let node = rig.world.dice.below(3);
+                rig.stop(node);
+                rig.start(node);
+            }
+            rig.settle().await;
+            assert_eq!(rig.ids(0, true).len(), 3);
+        });
+    }
+}
+
+#[test]
 fn the_voters_follow_the_clusters_size_as_it_grows_and_shrinks() {
     const VOTERS: [usize; 7] = [0, 1, 2, 3, 3, 5, 5];
     on_cluster(1, async |mut rig| {

@@ -50,12 +50,13 @@ impl Storm {
     fn harm_network(&self, node: usize) {
         let Rig { world, hosts, .. } = &self.rig;
         let (here, there) = (&hosts[node].address, &hosts[world.dice.below(hosts.len())].address);
-        match world.dice.below(7) {
+        match world.dice.below(8) {
             0 | 1 => self.rig.isolate(node),
             2 => world.network.cut(here, there),
             3 => world.network.cut_one_way(there, here),
             4 => world.network.flap(here, there, world.dice.duration(SECOND / 10..=2 * SECOND)),
             5 => world.network.set_loss(0.1),
+            6 => world.network.slow_down(here, world.dice.duration(SECOND / 20..=SECOND / 2)),
             _ => world.network.set_delay(Duration::ZERO..=world.dice.duration(SECOND / 100..=SECOND / 2)),
         }
     }

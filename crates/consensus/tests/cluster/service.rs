@@ -50,6 +50,22 @@ fn a_half_connected_leader_steps_aside() {
 }
 
 #[test]
+fn a_slow_leader_does_not_slow_the_others_for_long() {
+    for (network_ms, disk_ms) in [(100, 0), (200, 0), (400, 0), (0, 400)] {
+        on_cluster(3, async |rig| {
+            let leader = rig.leader().unwrap();
+            rig.world.network.slow_down(&rig.hosts[leader].address, Duration::from_millis(network_ms));
+            rig.hosts[leader].disk.set_latency(Duration::ZERO..=Duration::from_millis(disk_ms));
+            sleep(5 * SECOND).await;
+            for _ in 0..50 {
+                let took = rig.wait_until("commit", SECOND, async |rig| rig.commits(rig.others(leader)[0]).await).await;
+                assert!(took < SECOND / 10, "{took:?} with {network_ms} ms on the network and {disk_ms} on the disk");
+            }
+        });
+    }
+}
+
+#[test]
 fn a_leader_that_hears_nothing_is_replaced() {
     on_cluster(3, async |rig| {
         let leader = rig.leader().unwrap();

@@ -10,5 +10,5 @@ mod wire;
 
 pub use disk::LocalDisk;
 pub use machine::LocalMachine;
-pub use tcp::{TcpNetwork, listen};
+pub use tcp::{TcpNetwork, UNANSWERED_CALLS, listen};
 pub use tls::PeerTls;

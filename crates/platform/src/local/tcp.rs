@@ -2,6 +2,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -17,6 +18,9 @@ use super::server::Server;
 use super::tls::{PeerTls, Security};
 use crate::network::check_size;
 use crate::{Handler, LocalMachine, Machine, NetError, Network, Service};
+
+/// Calls of this process that ran out of time, in a queue or at the peer, or lost their connection.
+pub static UNANSWERED_CALLS: AtomicU64 = AtomicU64::new(0);
 
 /// One TCP connection for each peer and service, shared by all calls to it and reopened on demand.
 pub struct TcpNetwork {
@@ -93,7 +97,9 @@ impl Network for TcpNetwork {
     ) -> Result<Bytes, NetError> {
         check_size(&request).map_err(NetError::Refused)?;
         let answer = tokio::time::timeout(limit, self.connection(address, service).call(request)).await;
-        answer.map_err(|_| NetError::timed_out(address, limit))?
+        let answer = answer.map_err(|_| NetError::timed_out(address, limit)).flatten();
+        UNANSWERED_CALLS.fetch_add(matches!(answer, Err(NetError::NoAnswer(_))).into(), Relaxed);
+        answer
     }
 
     fn serve(&self, service: Service, handler: Arc<dyn Handler>) {
