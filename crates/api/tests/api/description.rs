@@ -68,6 +68,18 @@ async fn metrics_name_the_inaccurate_instance_and_escape_its_name() {
 }
 
 #[tokio::test]
+async fn the_alert_rules_use_only_metrics_that_exist() {
+    let page = Server::with(&[], Cluster::default()).await.get("/metrics").await.text().await.unwrap();
+    let rules = include_str!("../../../../deploy/alerts.yml");
+    let words = rules.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
+    let metrics: Vec<_> = words.filter(|word| word.starts_with("reqpath_")).collect();
+    assert!(metrics.len() >= 10);
+    for metric in metrics {
+        assert!(page.contains(&format!("# TYPE {metric} ")), "{metric}");
+    }
+}
+
+#[tokio::test]
 async fn a_node_that_cannot_reach_its_cluster_still_has_metrics() {
     let server = Server::with(&[], Cluster { out_of_reach: true, ..Cluster::default() }).await;
     let page = server.get("/metrics").await.text().await.unwrap();

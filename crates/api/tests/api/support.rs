@@ -73,7 +73,8 @@ impl Health for Cluster {
             ledger: Default::default(),
             gaps: vec![],
         };
-        let status = Status { now_ns: NOW_NS, agents: vec![agent], ..Status::default() };
+        let mut status = Status { now_ns: NOW_NS, agents: vec![agent], ..Status::default() };
+        status.ledger.unseen.insert("kernel_dropped_packets".into(), 1);
         if self.out_of_reach { Err("no leader".into()) } else { Ok(status) }
     }
 

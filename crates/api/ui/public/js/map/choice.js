@@ -36,7 +36,10 @@ export function columnsAround({ edges }, focus) {
     return names;
   }
   const [callers, callees] = [beside([focus], callersOf), beside([focus], calleesOf)];
-  return inColumns([...beside(callers, callersOf), ...callers, focus, ...callees, ...beside(callees, calleesOf)], edges);
+  return inColumns(
+    [...beside(callers, callersOf), ...callers, focus, ...callees, ...beside(callees, calleesOf)],
+    edges,
+  );
 }
 
 /** The most notable services, each with its main way in from an entry point. @param {ServiceMap} map */
@@ -60,7 +63,10 @@ function inColumns(chosen, edges) {
   while (waiting.size > 0) {
     const ready = [...waiting].filter((name) => callersOf(name).every((caller) => !waiting.has(caller)));
     // In a cycle none is ready, so it is entered where an earlier column calls it.
-    const entered = columns.flat().flatMap(calleesOf).find((name) => waiting.has(name));
+    const entered = columns
+      .flat()
+      .flatMap(calleesOf)
+      .find((name) => waiting.has(name));
     const column = ready.length > 0 ? ready : [entered ?? [...waiting][0]];
     for (const name of column) waiting.delete(name);
     columns.push(column);

@@ -24,7 +24,12 @@ function box(service, at, isFocus, isOrigin) {
     href: linkWith({ service: name }),
     title: `${name}: ${counted(first_failures, "request")} first failed here`,
     "aria-current": isFocus,
-    style: { left: `${at.x}px`, top: `${at.middle - BOX.height / 2}px`, width: `${BOX.width}px`, height: `${BOX.height}px` },
+    style: {
+      left: `${at.x}px`,
+      top: `${at.middle - BOX.height / 2}px`,
+      width: `${BOX.width}px`,
+      height: `${BOX.height}px`,
+    },
   };
   return h("a", attributes, h("strong", {}, name), h("small", {}, figures(traffic)));
 }

@@ -1,0 +1,50 @@
+// The demo as a new user meets it: one command, then the address that it prints.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { test } from "node:test";
+import { open, see, selectedCall } from "./support/browser.js";
+import { run, scratch, serve } from "./support/reqpath.js";
+
+const NAMED_WITHIN_MS = 60_000;
+
+/** Where the simulator says that most failures of the demo's workload and seed began. */
+function brokenService() {
+  run("sim", "shop", "--seed", "1", "--out", scratch);
+  const lines = (/** @type {string} */ name) =>
+    readFileSync(join(scratch, name), "utf8")
+      .trim()
+      .split("\n")
+      .map((line) => JSON.parse(line));
+  const causes = new Set(lines("truth.jsonl").flatMap(({ id, cause }) => (cause ? id : [])));
+  // The truth marks both sides of a call, and the callee is the one that broke.
+  const callees = lines("spans.jsonl").filter(({ id, kind }) => kind === "server" && causes.has(id));
+  const services = callees.map(({ service }) => service);
+  const share = (/** @type {string} */ name) => services.filter((service) => service === name).length / services.length;
+  return services.find((service) => share(service) > 0.5);
+}
+
+test("within a minute the demo's first page names the service that the incident broke", async (t) => {
+  const truth = brokenService();
+  const began = performance.now();
+  const demo = await serve("demo");
+  t.after(demo.stop);
+  const page = await open(t, demo.url);
+
+  const culprit = page.locator(".verdict.bad #culprit");
+  const named = await culprit.innerText({ timeout: Math.max(1, NAMED_WITHIN_MS - (performance.now() - began)) });
+  t.diagnostic(`named ${named} after ${Math.round((performance.now() - began) / 1000)} s`);
+  assert.equal(named, truth);
+  await page.getByRole("link", { name: "Open a failed request" }).click();
+  assert.match(await selectedCall(page), new RegExp(`^${truth} .* first failure`));
+
+  await page.getByRole("link", { name: "Health" }).click();
+  await see(page, "3 of 3");
+  assert.match(await page.getByRole("row", { name: "Unaccounted for" }).innerText(), /\s0$/);
+  await page.getByLabel("Host, service or instance").fill("checkout");
+  await page.keyboard.press("Enter");
+  await page.getByRole("link", { name: "checkout-1" }).click();
+  await see(page, "its learned call plan");
+  await see(page, "POST /charges");
+});
