@@ -59,14 +59,14 @@ impl HostLinker {
     }
 
     /// Takes the host's next batches, in order.
-    pub fn step(&mut self, batches: &[Batch], _library: &Library) -> Linked {
+    pub fn step(&mut self, batches: &[Batch], library: &Library) -> Linked {
         self.progress.lossy = batches.iter().any(|batch| batch.lossy);
         let mut first = 0;
         for (index, batch) in batches.iter().enumerate() {
             let moved_ns = batch.watermark_ns.saturating_sub(self.progress.watermark_ns);
             let is_final = batch.last || moved_ns < -CLOCK_STEP_NS;
             if is_final || moved_ns >= ROUND_NS_MIN || index + 1 == batches.len() {
-                self.run_round(&batches[first..=index], is_final);
+                self.run_round(&batches[first..=index], is_final, library);
                 first = index + 1;
             }
         }
@@ -95,7 +95,7 @@ impl HostLinker {
         self.instances.iter().map(|linker| linker.report(true)).collect()
     }
 
-    fn run_round(&mut self, batches: &[Batch], is_final: bool) {
+    fn run_round(&mut self, batches: &[Batch], is_final: bool, library: &Library) {
         let Some(newest) = batches.last() else { return };
         let mut arrivals = vec![Arrivals::default(); self.instances.len()];
         for span in batches.iter().flat_map(|batch| &batch.spans) {
@@ -106,6 +106,7 @@ impl HostLinker {
         }
         let horizon = Horizon { watermark_ns: clamp_time(newest.watermark_ns), is_final };
         for (linker, arrivals) in self.instances.iter_mut().zip(&arrivals) {
+            linker.consult(library);
             linker.advance(&arrivals.finished, &arrivals.open, horizon);
         }
         self.progress.watermark_ns = newest.watermark_ns;

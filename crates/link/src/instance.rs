@@ -7,7 +7,7 @@ use crate::greedy::Greedy;
 use crate::model::Model;
 use crate::report::describe_plans;
 use crate::window::{Changes, Window};
-use crate::{InstanceReport, Matcher};
+use crate::{InstanceReport, Library, Matcher};
 
 /// How long after a request's end its rivals get to show how they end.
 const DECISION_DELAY_NS: i64 = 450 * MILLISECOND_NS;
@@ -52,6 +52,16 @@ impl InstanceLinker {
             Matcher::Greedy => Engine::Greedy(Greedy::default()),
         };
         InstanceLinker { instance, window: Window::default(), engine, concurrency: 0.0, overflowed: false }
+    }
+
+    /// Takes the service's model if it is much better informed, and no span in custody depends on the present one.
+    pub fn consult(&mut self, library: &Library) {
+        if let Engine::Belief(belief) = &mut self.engine
+            && self.window.len() == 0
+            && let Some(model) = library.better_model(self.instance.service(), belief.model.evidence.seen)
+        {
+            **belief = Belief::with_model(model.clone());
+        }
     }
 
     pub fn advance(&mut self, finished: &[&Span], open: &[&Span], mut horizon: Horizon) {

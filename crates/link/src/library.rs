@@ -1,10 +1,46 @@
 //! What is known of each service, for its other instances to start from.
 
-use crate::HostLinker;
+use reqpath_records::Name;
+use rustc_hash::FxHashMap;
 
+use crate::HostLinker;
+use crate::model::Model;
+
+/// A model is replaced by any mature one after this many offers, so that the library follows deploys.
+const OFFERS_MAX: u32 = 100;
+const MATURE_REQUESTS: f32 = 2000.0;
+/// A model that has seen fewer requests is not worth lending.
+const LENT_REQUESTS_MIN: f32 = 100.0;
+
+/// The best-informed model of each service.
 #[derive(Default)]
-pub struct Library {}
+pub struct Library {
+    services: FxHashMap<Name, Entry>,
+}
+
+struct Entry {
+    model: Model,
+    offers: u32,
+}
 
 impl Library {
-    pub fn learn_from(&mut self, _linker: &HostLinker) {}
+    /// Cheap unless it finds a much better model, so it can be called for every host every few seconds.
+    pub fn learn_from(&mut self, linker: &HostLinker) {
+        for (instance, model) in linker.models().filter(|(_, model)| model.evidence.seen >= LENT_REQUESTS_MIN) {
+            let is_better = self.services.get_mut(&instance.service()).is_none_or(|known| {
+                known.offers += 1;
+                let (seen, known_seen) = (model.evidence.seen, known.model.evidence.seen);
+                seen > 2.0 * known_seen || known.offers > OFFERS_MAX && seen >= known_seen.min(MATURE_REQUESTS)
+            });
+            if is_better {
+                self.services.insert(instance.service(), Entry { model: model.clone(), offers: 0 });
+            }
+        }
+    }
+
+    /// The service's model, if an instance that has seen this many requests would be better off with it.
+    pub(crate) fn better_model(&self, service: Name, requests_seen: f32) -> Option<&Model> {
+        let model = &self.services.get(&service).filter(|_| requests_seen < MATURE_REQUESTS)?.model;
+        (model.evidence.seen > 4.0 * requests_seen).then_some(model)
+    }
 }

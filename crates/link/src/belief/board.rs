@@ -277,10 +277,10 @@ impl Board {
         self.strays.extend(older.filter(|(_, slot)| self.events[*slot as usize].is_stray()));
     }
 
-    pub fn has_stray_within(&self, from_ns: i64, reach_ns: i64) -> bool {
+    pub fn has_stray_within(&self, from_ns: i64, reach_ns: i64, only_background: bool) -> bool {
         let strays = &self.strays[self.strays.partition_point(|&(start_ns, _)| start_ns < from_ns)..];
         let mut near = strays.iter().take(4).take_while(|&&(start_ns, _)| start_ns - from_ns < reach_ns);
-        near.any(|&(_, slot)| self[slot].unclaimed() > 0.3)
+        near.any(|&(_, slot)| self[slot].unclaimed() > 0.3 && (!only_background || self.lane(slot).lone_share > 0.1))
     }
 
     pub fn trio(&self, request: Slot, source: Slot, call: Slot) -> Trio<'_> {

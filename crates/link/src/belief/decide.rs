@@ -7,6 +7,7 @@ use super::board::NEVER_NS;
 use super::effort::Scope;
 use super::lattice::Claim;
 use super::search::DEPTH_MAX;
+use super::track::Track;
 use crate::instance::Horizon;
 use crate::window::{Phase, Slot, Window};
 
@@ -16,6 +17,9 @@ const UNDECIDED_NS_MAX: i64 = 10 * SECOND_NS;
 const UNWANTED_NS_MAX: i64 = 4 * SECOND_NS;
 /// Of a well-known method's obvious requests, one in this many is learned from, with this weight.
 const OBVIOUS_SAMPLE: usize = 4;
+const ALONE_REQUESTS_MAX: f32 = 30.0;
+/// A guess: nothing but the want of a rival speaks for such a link.
+const ALONE_CONFIDENCE: f32 = 0.7;
 const RUNNER_UP_MIN: f32 = 0.02;
 
 /// The requests that believe most in a call, best first.
@@ -38,9 +42,30 @@ impl Belief {
                 window.abandon_calls(track.request);
             }
         }
+        self.adopt_if_alone(window, !leaving.is_empty());
         leaving.into_iter().for_each(|place| self.release(place, window));
         self.tracks.retain(|track| !track.has_left);
         self.release_lone_calls(window, horizon);
+    }
+
+    /// With next to nothing learned, a long request that has the process to itself is the best guess for any call.
+    fn adopt_if_alone(&mut self, window: &mut Window, is_leaving: bool) {
+        let [Track { request, .. }] = self.tracks[..] else { return };
+        let (start_ns, end_ns) =
+            (self.board[request].start_ns, self.board[request].end_ns.min(self.board.watermark_ns));
+        if self.model.evidence.seen > ALONE_REQUESTS_MAX || end_ns - start_ns < SECOND_NS {
+            return;
+        }
+        let until_ns = if is_leaving { end_ns } else { end_ns - UNWANTED_NS_MAX / 2 };
+        for place in 0..self.board.list(false).len() {
+            let (call_ns, slot) = self.board.list(false)[place];
+            let call = &mut self.board[slot];
+            let is_free = !call.decided && call.unclaimed() > 0.3 && !self.model.callee(call.class).was_ever_lone();
+            if is_free && (start_ns..until_ns).contains(&call_ns) {
+                call.decided = true;
+                window.link(slot, request, Inference { confidence: ALONE_CONFIDENCE, runners_up: Box::default() });
+            }
+        }
     }
 
     fn rank_claims(&mut self) {
@@ -72,6 +97,10 @@ impl Belief {
                 if is_routine { OBVIOUS_SAMPLE as f32 } else { 1.0 },
             );
         }
+        if self.learned_requests.is_multiple_of(4) && knob!("REORD", 0.2) > 0.0 {
+            track.teach_other_orders(&mut self.model, self.learned_requests / 4);
+        }
+        self.learned_requests += 1;
         self.model.count_request(track.method, true);
     }
 

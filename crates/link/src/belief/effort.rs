@@ -26,6 +26,8 @@ pub struct Breadth {
 pub enum Scope {
     /// Usual steps at usual times.
     Narrow,
+    /// Also calls that are not awaited, of classes that nothing explains yet.
+    Asides,
     /// Also long stalls, and rare steps to calls that nobody else explains.
     Wide,
     /// Also steps never seen, to any call.
@@ -54,9 +56,10 @@ impl Default for Effort {
 }
 
 impl Effort {
-    pub fn begin_round(&mut self, spans: usize) {
+    pub fn begin_round(&mut self, spans: usize, elapsed_ns: f32) {
         // An idle instance still has its open requests to follow.
-        let allowance = knob!("ALLOW", 3000.0) * (spans as f32 + 10.0);
+        let spans = spans as f32 + 10.0;
+        let allowance = (knob!("PERNS", 0.035) * elapsed_ns).clamp(600.0 * spans, knob!("ALLOW", 8000.0) * spans);
         self.allowance = allowance.max(0.9 * self.allowance + 0.1 * allowance);
         self.balance = (self.balance + self.allowance).clamp(0.0, SAVED_ROUNDS_MAX * self.allowance);
     }
@@ -92,15 +95,17 @@ impl Effort {
             novelty: 0.0,
             seeks_asides: false,
         };
+        let narrow = Breadth {
+            beam: scaled(knob!("BEAM1", 16.0)).max(4),
+            cutoff: f64::from(knob!("CUT1", 1e-4) / scale),
+            stretch: knob!("STR1", 3.0),
+            near_max: knob!("NEAR1", 8.0) as usize,
+            strays_max: 0,
+            ..wide
+        };
         match scope {
-            Scope::Narrow => Breadth {
-                beam: scaled(knob!("BEAM1", 16.0)).max(4),
-                cutoff: f64::from(knob!("CUT1", 1e-4) / scale),
-                stretch: knob!("STR1", 3.0),
-                near_max: knob!("NEAR1", 8.0) as usize,
-                strays_max: 0,
-                ..wide
-            },
+            Scope::Narrow => narrow,
+            Scope::Asides => Breadth { strays_max: 3, novelty: knob!("EXPL", 0.03), seeks_asides: true, ..narrow },
             Scope::Wide => wide,
             Scope::Exploring => Breadth {
                 novel_max: scaled(knob!("NOVELN", 6.0)).max(3),

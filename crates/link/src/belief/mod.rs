@@ -33,6 +33,7 @@ pub struct Belief {
     payoffs: Vec<[Payoff; 3]>,
     searches: usize,
     routine_requests: usize,
+    learned_requests: usize,
     // The rest are buffers.
     graph: Graph,
     sums: Sums,
@@ -52,8 +53,8 @@ impl Belief {
     }
 
     pub fn advance(&mut self, window: &mut Window, changes: &Changes, horizon: Horizon) {
+        self.effort.begin_round(changes.admitted.len(), (horizon.watermark_ns - self.board.watermark_ns) as f32);
         self.admit(window, changes, horizon);
-        self.effort.begin_round(changes.admitted.len());
         self.infer(horizon);
         self.decide(window, horizon);
         self.effort.end_round(std::mem::take(&mut self.board.work));

@@ -68,11 +68,13 @@ impl Belief {
             }
             let Some(scope) = self.next_scope(place, pass) else { continue };
             let track = &self.tracks[place];
-            let kind = if track.closed_searches == 0 { 0 } else { scope as usize };
+            let kind = if track.closed_searches == 0 { 0 } else { 1 + usize::from(scope == Scope::Exploring) };
             let (method, is_new) = (usize::from(track.method.0), self.model.is_new(track.method));
             if is_new || self.payoffs[method][kind].is_worth_trying() {
                 let has_paid = self.search(place, scope);
                 self.payoffs[method][kind].note(has_paid);
+            } else if track.closed_searches == 1 && is_near_stray(track, &self.board, &self.model, true) {
+                self.search(place, Scope::Asides);
             } else {
                 self.tracks[place].closed_searches += u8::from(kind > 0);
             }
@@ -97,7 +99,7 @@ impl Belief {
             _ if is_new => (surprise(track) + unease > 0.1).then_some(Scope::Exploring),
             count if count >= knob!("MAXS", 4.0) as u8 => None,
             1 if surprise(track) > 0.3 || unease > knob!("DOUBT", 0.1) => Some(Scope::Wide),
-            1 | 2 if is_near_stray(track, board, model) => Some(Scope::Exploring),
+            1 | 2 if is_near_stray(track, board, model, false) => Some(Scope::Exploring),
             2 if surprise(track) > 0.3 => Some(Scope::Exploring),
             _ => (surprise(track) > 0.3 || unease > knob!("DOUBT2", 0.5)).then_some(Scope::Wide),
         };
@@ -113,7 +115,7 @@ impl Belief {
         }
         stat!(
             match scope {
-                Scope::Narrow => "narrow",
+                Scope::Narrow | Scope::Asides => "narrow",
                 Scope::Wide => "wide",
                 Scope::Exploring => "expl",
             },
@@ -125,7 +127,7 @@ impl Belief {
         let has_paid = Search::run(&mut self.tracks[place], &self.model, &mut self.board, &mut self.graph, breadth);
         stat!(
             match scope {
-                Scope::Narrow => "Wn",
+                Scope::Narrow | Scope::Asides => "Wn",
                 Scope::Wide => "Ww",
                 Scope::Exploring => "Wx",
             },
@@ -177,9 +179,10 @@ fn has_moved(track: &Track, board: &Board) -> bool {
 }
 
 /// Whether a call that nobody explains was sent just after one of the request's events.
-fn is_near_stray(track: &Track, board: &Board, model: &Model) -> bool {
+fn is_near_stray(track: &Track, board: &Board, model: &Model, only_background: bool) -> bool {
     let held = track.lattice.call_claims().iter().filter(|claim| claim.belief > 0.5).map(|claim| &board[claim.call]);
     let mut events_ns = held.flat_map(|call| [call.start_ns, call.end_ns]).chain([board[track.request].start_ns]);
     let reach_ns = (knob!("NEARS", 3.0) * model.shapes.typical_ns) as i64;
-    !board.list(true).is_empty() && events_ns.any(|event_ns| board.has_stray_within(event_ns, reach_ns))
+    !board.list(true).is_empty()
+        && events_ns.any(|event_ns| board.has_stray_within(event_ns, reach_ns, only_background))
 }

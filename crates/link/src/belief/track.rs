@@ -1,10 +1,10 @@
 //! One request that is being matched.
 
 use super::board::Board;
-use super::cursor::Cursor;
+use super::cursor::{Cursor, Move};
 use super::lattice::{Arc, Lattice};
 use crate::model::hints::Hints;
-use crate::model::plans::{Observation, StateKey, Trigger};
+use crate::model::plans::{Observation, StateKey, Step, Trigger};
 use crate::model::trouble::Reaction;
 use crate::model::{Class, Method, Model};
 use crate::window::Slot;
@@ -53,6 +53,36 @@ impl Track {
         }
     }
 
+    /// Teaches each of its fan-outs in another order, picked by `dice`.
+    ///
+    /// Which of several parallel calls leaves first is an accident. Finding a new order takes several novel steps at once,
+    /// so without this a plan learns to leave the early call out.
+    pub fn teach_other_orders(&self, model: &mut Model, dice: usize) {
+        if self.lattice.doubt > 1.0 || self.lattice.arcs.iter().all(|arc| arc.taken.step.trigger != Trigger::Sibling) {
+            return;
+        }
+        let path: Vec<Move> =
+            self.lattice.likely_path().map(|arc| arc.taken).filter(|taken| !taken.step.is_aside).collect();
+        let stages: Vec<&[Move]> = path.chunk_by(|_, next| next.step.trigger == Trigger::Sibling).collect();
+        for pair in stages.windows(2) {
+            let (stage, following) = (pair[0], pair[1][0]);
+            if stage.len() == 1 || stage.iter().chain([&following]).any(|taken| taken.trouble.is_some()) {
+                continue;
+            }
+            let mut classes: Vec<Class> = stage.iter().map(|taken| taken.step.class).collect();
+            let from = dice % stage.len();
+            let moved = classes.remove(from);
+            classes.insert((from + 1 + dice / stage.len() % (stage.len() - 1)) % stage.len(), moved);
+            let reordered =
+                stage.iter().zip(classes).map(|(taken, class)| (Step { class, ..taken.step }, taken.gap_ns));
+            model.plans.imagine(
+                stage[0].state,
+                reordered.chain([(following.step, following.gap_ns)]),
+                knob!("REORD", 0.2),
+            );
+        }
+    }
+
     fn teach_step(&self, arc: &Arc, model: &mut Model, board: &Board, weight: f32) {
         let taken = &arc.taken;
         let teach_hints = |hints: &mut Hints| {
@@ -70,10 +100,6 @@ impl Track {
         if !taken.follows_plan() {
             return;
         }
-        // A step that only ever mops up leftover calls is never sure of any, and must not grow into part of the plan.
-        let is_optional = taken.step.trigger != Trigger::Join && !taken.step.class.is_response();
-        let sureness =
-            if is_optional { self.lattice.claims[usize::from(arc.claim)].belief.powf(knob!("SURE", 1.0)) } else { 1.0 };
         let row = model.plans.observe(&Observation {
             state: taken.state,
             general_key: StateKey::general(self.method, taken.after),
@@ -81,7 +107,7 @@ impl Track {
             gap_ns: taken.gap_ns,
             outlived: board[taken.message].end_ns > board[self.request].end_ns,
             lagged_share: if arc.lagged > 0.0 { 1.0 - arc.plain / arc.weight } else { 0.0 },
-            weight: weight * sureness,
+            weight,
         });
         if let Some(row) = row.filter(|_| board.wants_hints && !taken.step.class.is_response()) {
             teach_hints(row.hints.get_or_insert_default());

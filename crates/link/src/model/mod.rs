@@ -120,6 +120,10 @@ impl Callee {
         self.decided > 8.0 && self.lone > 0.5 * self.decided
     }
 
+    pub fn was_ever_lone(&self) -> bool {
+        self.lone > 0.0
+    }
+
     pub fn has_background(&self) -> bool {
         self.lone + 1.0 > 0.3 * self.decided
     }

@@ -208,6 +208,23 @@ impl Plans {
         Some(&mut self.states[usize::from(general)].rows[place])
     }
 
+    /// Counts a run of steps, each with its gap, that was not seen but might as well have been.
+    pub fn imagine(&mut self, mut state: StateId, steps: impl Iterator<Item = (Step, f32)>, weight: f32) {
+        for (step, gap_ns) in steps {
+            let key = self.state(state).key;
+            if state == BLANK {
+                return;
+            }
+            let general_key = StateKey::general(key.method, key.after);
+            self.observe(&Observation { state, general_key, step, gap_ns, outlived: false, lagged_share: 0.9, weight });
+            if !step.class.is_response() {
+                let general = self.find_or_add(StateKey::general(key.method, step.class), None);
+                let specific = key.specific_after(step.class).filter(|_| general != BLANK);
+                state = specific.map_or(general, |specific| self.find_or_add(specific, Some(general)));
+            }
+        }
+    }
+
     /// Rebuilds what is not saved.
     pub fn index(&mut self) {
         self.states[usize::from(BLANK)].novel = 1.0;
@@ -277,7 +294,7 @@ impl State {
     fn fit_general(&mut self, shapes: &Shapes) {
         let visits: f32 = self.rows.iter().map(|row| row.count).sum();
         let count_min = ROW_COUNT_MIN.max((visits * 0.01).min(knob!("ROWMIN", 0.7)));
-        self.rows.retain(|row| row.count >= count_min);
+        self.rows.retain(|row| row.count >= if row.step.is_aside { ROW_COUNT_MIN } else { count_min });
         let prior_weight = knob!("NOVELW", 2.0);
         self.novel = (prior_weight / (visits + prior_weight)).max(knob!("NOVEL", 0.003));
         self.choices.clear();
