@@ -24,6 +24,9 @@ pub use names::Names;
 /// The longest that a call's start or end may stay undecided after it happened.
 pub const UNDECIDED_NS_MAX: i64 = reqpath_records::SECOND_NS;
 
+/// A call may be taken back while it is younger than this, so a watermark must trail the packets by as much.
+pub const WATERMARK_LAG_NS: i64 = 10 * reqpath_records::MILLISECOND_NS;
+
 /// One of a connection's two ends, before it is known which is the client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {

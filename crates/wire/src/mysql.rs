@@ -78,7 +78,7 @@ fn little_endian(bytes: &[u8], range: std::ops::Range<usize>) -> u32 {
 pub(crate) fn sniff(bytes: &[u8], wire_bytes: usize) -> Option<Role> {
     let fits = little_endian(bytes, 0..3) as usize + HEADER_BYTES == wire_bytes;
     match bytes.get(3..)? {
-        greeting if fits && is_greeting(greeting) => Some(Role::Server),
+        greeting if bytes[1..3] == [0, 0] && is_greeting(greeting) => Some(Role::Server),
         [0, COM_QUERY | COM_STMT_PREPARE, text @ ..] if fits && sql::verb(statement(text)).is_some() => {
             Some(Role::Client)
         }

@@ -14,7 +14,6 @@ const EXTENSION_METHODS: [&str; 10] =
 pub(crate) const UNKNOWN: &str = "unknown";
 
 const RPC_BYTES_MAX: usize = 200;
-const COMMAND_BYTES_MAX: usize = 32;
 
 /// Each kind has its own budget, so that a flood of one kind leaves the others named.
 struct Budget {
@@ -46,7 +45,6 @@ pub struct Names {
     routes: Routes,
     http: Budget,
     rpcs: Budget,
-    commands: Budget,
     text: String,
 }
 
@@ -59,8 +57,8 @@ impl Default for Names {
 impl Names {
     /// `patterns`, such as `/users/{name}`, are tried before any template that is learned.
     pub fn new(patterns: &[String]) -> Self {
-        let (http, rpcs, commands) = (Budget::new(4096), Budget::new(2048), Budget::new(512));
-        Names { routes: Routes::new(patterns), http, rpcs, commands, text: String::new() }
+        let (http, rpcs) = (Budget::new(4096), Budget::new(2048));
+        Names { routes: Routes::new(patterns), http, rpcs, text: String::new() }
     }
 
     /// Keeps what was learned of routes and learns no more, for a second reading of the same traffic.
@@ -70,10 +68,7 @@ impl Names {
 
     /// How many calls got a general name since the last time, because a budget was spent.
     pub fn take_refused(&mut self) -> u64 {
-        [&mut self.http, &mut self.rpcs, &mut self.commands]
-            .map(|budget| std::mem::take(&mut budget.refused))
-            .iter()
-            .sum()
+        std::mem::take(&mut self.http.refused) + std::mem::take(&mut self.rpcs.refused)
     }
 
     /// `cut` says that the target may go on beyond what is in view.
@@ -95,13 +90,6 @@ impl Names {
         let text = str::from_utf8(path).ok().filter(|text| text.len() <= RPC_BYTES_MAX)?;
         let (service, method) = text.strip_prefix('/')?.split_once('/')?;
         (is_identifier(service) && is_identifier(method)).then(|| self.rpcs.name(text).unwrap_or_else(|| "gRPC".into()))
-    }
-
-    pub(crate) fn command(&mut self, word: &[u8]) -> Name {
-        let word = str::from_utf8(word).ok().filter(|word| word.len() <= COMMAND_BYTES_MAX && is_identifier(word));
-        self.text.clear();
-        self.text.extend(word.unwrap_or_default().chars().map(|letter| letter.to_ascii_uppercase()));
-        word.and_then(|_| self.commands.name(&self.text)).unwrap_or_else(|| UNKNOWN.into())
     }
 }
 

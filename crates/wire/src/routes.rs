@@ -37,8 +37,9 @@ struct Word {
 #[derive(Default)]
 pub(crate) struct Routes {
     patterns: Vec<String>,
-    /// By port, which a caller and its callee agree on more often than on an address.
-    roots: FxHashMap<u16, Place>,
+    /// By port, which a caller and its callee agree on more often than on an address, and by the number of segments,
+    /// which keeps `/track/summary` apart from the crowd of `/track/{id}/{id}`.
+    roots: FxHashMap<(u16, usize), Place>,
     places: usize,
     frozen: bool,
 }
@@ -57,8 +58,9 @@ impl Routes {
         if let Some(pattern) = self.patterns.iter().find(|pattern| !cut && matches(pattern, path)) {
             return template.push_str(pattern);
         }
-        let port = if self.places < PLACES_MAX || self.roots.contains_key(&port) { port } else { 0 };
-        let mut place = self.roots.entry(port).or_insert_with(|| {
+        let root = (port, memchr::memchr_iter(b'/', path).take(DEPTH_MAX).count());
+        let root = if self.places < PLACES_MAX || self.roots.contains_key(&root) { root } else { (0, 0) };
+        let mut place = self.roots.entry(root).or_insert_with(|| {
             self.places += 1;
             Place::default()
         });

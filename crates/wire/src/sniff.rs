@@ -35,7 +35,7 @@ pub(crate) fn sniff(bytes: &[u8], missing: u32) -> Sniffed {
     } else if let Some(sender) = http2::sniff(bytes) {
         found::<http2::Http2>(sender)
     } else if let Some(sender) = redis::sniff(bytes) {
-        found::<redis::Redis>(Some(sender))
+        found::<redis::Redis>(sender)
     } else if missing == 0 && is_too_short(bytes) {
         Sniffed::TooShort
     } else {
@@ -45,7 +45,7 @@ pub(crate) fn sniff(bytes: &[u8], missing: u32) -> Sniffed {
 
 fn is_too_short(bytes: &[u8]) -> bool {
     // The binary protocols need up to a frame's header to be known.
-    let short_binary = bytes.len() < 9 && !bytes.ends_with(b"\n");
+    let short_binary = bytes.len() < 9 && (bytes.contains(&0) || !bytes.ends_with(b"\n"));
     short_binary || http2::PREFACE.starts_with(bytes) || http1::may_begin_request(bytes) || redis::may_begin(bytes)
 }
 

@@ -40,8 +40,8 @@ impl Frame {
         self.flags & flag != 0
     }
 
-    pub fn is_ping(self) -> bool {
-        self.kind == PING
+    pub fn is_ping_or_settings(self) -> bool {
+        self.kind == PING || self.kind == SETTINGS
     }
 
     /// Whether it is of a known type and keeps that type's rules.

@@ -47,14 +47,14 @@ pub(crate) fn sniff(bytes: &[u8]) -> Option<Option<Role>> {
     if !is_frame_chain(bytes) {
         return None;
     }
-    // Other binary protocols can pass for a DATA frame, so only a header block or a ping is proof.
+    // Other binary protocols can pass for a DATA frame, so only a header block, a ping or settings are proof.
     let frames = || frame::chain(bytes).take(16);
     let mut blocks = frames().filter(|(frame, _)| frame.kind == HEADERS);
     let sender = blocks.find_map(|(frame, bytes)| {
         let fields = Decoder::default().decode(frame.block(bytes), true);
         fields.method.map(|_| Role::Client).or(fields.status.map(|_| Role::Server))
     });
-    (sender.is_some() || frames().any(|(frame, _)| frame.is_ping())).then_some(sender)
+    (sender.is_some() || frames().any(|(frame, _)| frame.is_ping_or_settings())).then_some(sender)
 }
 
 fn is_frame_chain(bytes: &[u8]) -> bool {

@@ -1,5 +1,9 @@
 //! Redis's protocol, RESP 2 and 3. A call is one command and its reply; only the command's first word is read.
 
+mod commands;
+
+use reqpath_records::Name;
+
 use crate::calls::{Calls, Handover};
 use crate::framer::{Head, Protocol, Step};
 use crate::names::UNKNOWN;
@@ -7,10 +11,6 @@ use crate::{Role, decimal};
 
 const REPLY_TYPES: &[u8] = b"+-:$*_#,(!=%~|>";
 const COMMAND_BYTES_MAX: u64 = 64;
-
-/// A line of free text is named only if it begins with one of these.
-const INLINE_COMMANDS: [&str; 12] =
-    ["PING", "AUTH", "HELLO", "SELECT", "INFO", "ECHO", "GET", "SET", "DEL", "INCR", "EXISTS", "QUIT"];
 
 /// After these, replies no longer answer commands one for one.
 const STREAMING_COMMANDS: [&str; 6] = ["SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE", "MONITOR", "PSYNC", "SYNC"];
@@ -23,15 +23,14 @@ pub(crate) struct Redis {
     pushing: bool,
 }
 
-pub(crate) fn sniff(bytes: &[u8]) -> Option<Role> {
-    // Memcached's commands look the same, but are in lower case.
-    let is_inline =
-        bytes.ends_with(b"\r\n") && inline_command(bytes).is_some_and(|word| bytes.starts_with(word.as_bytes()));
-    let is_command = command(bytes).is_ok_and(|(_, word, _)| word.first().is_some_and(u8::is_ascii_alphabetic));
-    if is_inline || is_command {
-        return Some(Role::Client);
+pub(crate) fn sniff(bytes: &[u8]) -> Option<Option<Role>> {
+    // Memcached's commands look like inline ones, and a reply may begin with a command's word, but both in lower case.
+    let is_command = |word: &[u8]| !word.iter().any(u8::is_ascii_lowercase) && commands::name(word).is_some();
+    match command(bytes) {
+        Ok((_, word, _)) => Some(is_command(word).then_some(Role::Client)),
+        _ if bytes.ends_with(b"\r\n") && is_command(first_word(bytes)) => Some(Some(Role::Client)),
+        _ => is_plain_reply(bytes).then_some(Some(Role::Server)),
     }
-    is_plain_reply(bytes).then_some(Role::Server)
 }
 
 /// The replies that no other protocol is likely to send.
@@ -43,7 +42,7 @@ fn is_plain_reply(bytes: &[u8]) -> bool {
     match bytes {
         b"+OK\r\n" | b"+PONG\r\n" | b"+QUEUED\r\n" => true,
         [b'$' | b':', .., b'\r', b'\n'] => counted_line(bytes).is_ok_and(whole),
-        _ => false,
+        _ => bytes.starts_with(b"-ERR ") || bytes.starts_with(b"-WRONGTYPE "),
     }
 }
 
@@ -51,9 +50,12 @@ pub(crate) fn may_begin(bytes: &[u8]) -> bool {
     bytes.len() < 2 * COMMAND_BYTES_MAX as usize && command(bytes) == Err(Step::NeedMore)
 }
 
-fn inline_command(line: &[u8]) -> Option<&'static str> {
-    let word = line.split(u8::is_ascii_whitespace).next()?;
-    INLINE_COMMANDS.into_iter().find(|known| known.as_bytes().eq_ignore_ascii_case(word))
+fn first_word(line: &[u8]) -> &[u8] {
+    line.split(u8::is_ascii_whitespace).next().unwrap_or_default()
+}
+
+fn name(word: &[u8]) -> Name {
+    commands::name(word).unwrap_or_else(|| UNKNOWN.into())
 }
 
 /// The number on a value's first line, which is `None` for a null, and the line's length.
@@ -114,12 +116,12 @@ impl Redis {
                 return Err(Step::Invalid);
             }
             if !line.is_empty() {
-                calls.begin(inline_command(line).unwrap_or(UNKNOWN).into(), head.at);
+                calls.begin(name(first_word(line)), head.at);
             }
             return Ok((end as u64 + 1, 0));
         }
         let (words, word, length) = command(head.bytes)?;
-        let method = calls.findings.names.command(word);
+        let method = name(word);
         if STREAMING_COMMANDS.contains(&method.as_str()) {
             calls.handover = Some(Handover::Ignore);
         } else {
@@ -143,7 +145,7 @@ impl Redis {
 impl Protocol for Redis {
     fn resumes(&self, role: Role, bytes: &[u8], turned: bool) -> bool {
         match role {
-            Role::Client => sniff(bytes) == Some(role),
+            Role::Client => sniff(bytes).is_some_and(|sender| sender != Some(Role::Server)),
             Role::Server => turned && bytes.first().is_some_and(|kind| REPLY_TYPES.contains(kind)),
         }
     }
