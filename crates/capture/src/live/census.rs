@@ -87,10 +87,8 @@ impl Census {
     fn recount(&mut self) {
         let interfaces = nix::ifaddrs::getifaddrs().into_iter().flatten().filter_map(|interface| {
             let address = interface.address?;
-            address
-                .as_sockaddr_in()
-                .map(|ipv4| IpAddr::from(ipv4.ip()))
-                .or(Some(address.as_sockaddr_in6()?.ip().into()))
+            let ipv4 = address.as_sockaddr_in().map(|ipv4| IpAddr::from(ipv4.ip()));
+            ipv4.or(address.as_sockaddr_in6().map(|ipv6| ipv6.ip().into()))
         });
         self.addresses = interfaces.collect();
         self.addresses.sort_unstable();

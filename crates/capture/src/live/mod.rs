@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context, Result, anyhow, ensure};
 use nix::sched::{CloneFlags, setns};
 use reqpath_records::{CaptureGap, MILLISECOND_NS};
-use reqpath_wire::Names;
+use reqpath_wire::{Names, WATERMARK_LAG_NS};
 
 use self::clock::Restamper;
 pub use self::clock::SteadyClock;
@@ -113,7 +113,7 @@ impl Capture {
             });
         }
         // Cores stamp their packets a little before they queue them, so the newest time is not quite a bound.
-        self.handled_ns = self.handled_ns.max(self.restamper.latest_ns() - 10 * MILLISECOND_NS);
+        self.handled_ns = self.handled_ns.max(self.restamper.latest_ns() - WATERMARK_LAG_NS);
     }
 
     fn report(&mut self, cut: fn(&mut Tracker<HostOwners>, i64) -> Report) -> Result<Report> {

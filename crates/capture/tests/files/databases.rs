@@ -1,0 +1,120 @@
+use crate::recording::{CLIENT, Flag, Recording, SERVER, assert_calls_however_split};
+
+pub fn redis(words: &[&str]) -> String {
+    words.iter().fold(format!("*{}\r\n", words.len()), |text, word| format!("{text}${}\r\n{word}\r\n", word.len()))
+}
+
+pub fn postgres(kind: u8, body: &[u8]) -> Vec<u8> {
+    [&[kind], &(body.len() as u32 + 4).to_be_bytes()[..], body].concat()
+}
+
+pub fn mysql(number: u8, payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_le_bytes()[..3], &[number], payload].concat()
+}
+
+#[test]
+fn redis_replies_are_counted_through_nesting_and_pushes() {
+    let commands =
+        [redis(&["set", "k", "-ERR\r\n"]), redis(&["HGETALL", "k"]), redis(&["INCR", "k"]), "PING\r\n".into()];
+    let replies =
+        b"+OK\r\n>2\r\n+invalidate\r\n*-1\r\n%1\r\n$4\r\n-a\r\n\r\n*2\r\n_\r\n-ERR inner\r\n-ERR no\r\n+PONG\r\n";
+    let expected = ["SET 0 ok", "HGETALL 0 ok", "INCR 0 failed", "PING 0 ok"];
+    assert_calls_however_split(&[(CLIENT, commands.concat().as_bytes()), (SERVER, replies)], &expected);
+}
+
+#[test]
+fn a_redis_capture_that_opens_with_a_reply_shifts_nothing() {
+    for stray in ["+OK\r\n", "$5\r\nhello\r\n", "-ERR something went wrong\r\n", "*2\r\n$1\r\na\r\n$1\r\nb\r\n"] {
+        let mut recording = Recording::midway();
+        recording
+            .answer(stray)
+            .ask(redis(&["GET", "a"]))
+            .answer("$-1\r\n")
+            .ask(redis(&["INCR", "a"]))
+            .answer("-ERR\r\n");
+        let found = recording.read();
+        assert_eq!(found.calls(), ["GET 0 ok", "INCR 0 failed"], "{stray:?}");
+        assert_eq!(found.unseen("stray_responses"), 1, "{stray:?}");
+    }
+}
+
+#[test]
+fn a_reply_that_crosses_the_first_command_seen_is_not_its_answer() {
+    let mut recording = Recording::midway();
+    let before = recording.on.next[CLIENT];
+    let after = std::mem::replace(&mut recording.ask(redis(&["GET", "a"])).on.next[CLIENT], before);
+    recording.answer("-ERR for an earlier command\r\n").on.next[CLIENT] = after;
+    let found = recording.answer("$-1\r\n").read();
+    assert_eq!((found.calls(), found.unseen("stray_responses")), (vec!["GET 0 ok".to_owned()], 1));
+}
+
+#[test]
+fn a_subscriber_invents_no_calls() {
+    let mut recording = Recording::connected();
+    recording.ask(redis(&["SUBSCRIBE", "news"])).answer(redis(&["message", "news", "hello"]));
+    assert_eq!(recording.read().calls(), [""; 0]);
+}
+
+#[test]
+fn postgres_calls_run_to_ready_for_query() {
+    let ready = postgres(b'Z', b"I");
+    let done = [postgres(b'D', &[0; 9]), postgres(b'C', b"SELECT 1\0"), ready.clone()].concat();
+    let execute = [postgres(b'B', b"\0add\0\0\0\0\0\0\0"), postgres(b'E', &[0; 5]), postgres(b'S', b"")].concat();
+    let messages: [(usize, &[u8]); _] = [
+        (CLIENT, &[0, 0, 0, 8, 4, 210, 22, 47]),
+        (SERVER, b"N"),
+        (CLIENT, b"\0\0\0\x10\0\x03\0\0user\0a\0\0"),
+        (SERVER, &[postgres(b'R', &[0; 4]), postgres(b'S', b"a\0b\0"), ready.clone()].concat()),
+        (CLIENT, &postgres(b'Q', b" /* a */ -- b\n(select 1)\0")),
+        (SERVER, &done),
+        (CLIENT, &[postgres(b'P', b"add\0insert into t values ($1)\0\0\0"), postgres(b'S', b"")].concat()),
+        (SERVER, &[postgres(b'1', b""), ready.clone(), postgres(b'A', b"\0\0\0\0c\0\0")].concat()),
+        (CLIENT, &execute.repeat(2)),
+        (SERVER, &[postgres(b'E', b"C23505\0\0"), ready.clone(), done.clone()].concat()),
+        (CLIENT, &postgres(b'X', b"")),
+    ];
+    assert_calls_however_split(
+        &messages,
+        &["login 0 ok", "SELECT 0 ok", "PREPARE 0 ok", "INSERT 0 failed", "INSERT 0 ok"],
+    );
+    assert_eq!(Recording::midway().answer(&done).ask(execute).answer(&done).read().calls(), ["EXECUTE 0 ok"]);
+}
+
+#[test]
+fn a_refused_postgres_login_fails() {
+    let mut recording = Recording::connected();
+    recording.ask(b"\0\0\0\x10\0\x03\0\0user\0a\0\0").answer(postgres(b'E', b"SFATAL\0\0")).send(
+        SERVER,
+        Flag::Fin,
+        b"",
+    );
+    assert_eq!(recording.read().calls(), ["login 0 failed"]);
+}
+
+#[test]
+fn mysql_results_end_rightly_in_both_styles() {
+    let packets = |payloads: &[&[u8]]| {
+        (1..).zip(payloads).flat_map(|(number, payload)| mysql(number, payload)).collect::<Vec<_>>()
+    };
+    let (column, old_end, new_end): (&[u8], &[u8], &[u8]) =
+        (b"\x03def\0\0\0", b"\xfe\0\0\x02\0", b"\xfe\0\0\x02\0\0\0");
+    let (ok, ok_and_more): (&[u8], &[u8]) = (b"\0\0\0\x02\0\0\0", b"\0\xfc\x01\x01\0\x0a\0\0\0");
+    let messages: [(usize, &[u8]); _] = [
+        (SERVER, &mysql(0, b"\x0a8.4.0\0salt and the rest")),
+        (CLIENT, &mysql(1, &[0; 40])),
+        (SERVER, &[mysql(2, b"\x01\x03"), mysql(3, ok)].concat()),
+        (CLIENT, &mysql(0, b"\x03select ''")),
+        (SERVER, &packets(&[b"\x01", column, old_end, b"\0", old_end])),
+        (CLIENT, &mysql(0, b"\x03\0\x01SHOW TABLES")),
+        (SERVER, &packets(&[b"\x01", column, b"\0", new_end])),
+        (CLIENT, &mysql(0, b"\x03delete from a; oops")),
+        (SERVER, &packets(&[ok_and_more, b"\xff\x28\x04#42000no"])),
+        (CLIENT, &mysql(0, b"\x16update a set b = ?")),
+        (SERVER, &packets(&[b"\0\x07\0\0\0\0\0\x01\0\0\0\0", column, old_end])),
+        (CLIENT, &[mysql(0, b"\x19\x06\0\0\0"), mysql(0, b"\x17\x07\0\0\0\0\x01\0\0\0")].concat()),
+        (SERVER, &packets(&[ok])),
+    ];
+    let expected = ["login 0 ok", "SELECT 0 ok", "SHOW 0 ok", "DELETE 1064 failed", "PREPARE 0 ok", "UPDATE 0 ok"];
+    assert_calls_however_split(&messages, &expected);
+    assert_eq!(Recording::midway().ask(messages[3].1).answer(messages[4].1).read().calls(), ["SELECT 0 ok"]);
+}

@@ -1,0 +1,136 @@
+use crate::recording::{CLIENT, Recording, SERVER, assert_calls_however_split};
+
+pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+const END_STREAM: u8 = 1;
+const END_HEADERS: u8 = 4;
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// Indexes every field, as gRPC's encoders do.
+#[derive(Default)]
+pub struct Encoder {
+    table: Vec<(String, String)>,
+}
+
+impl Encoder {
+    fn block(&mut self, fields: &[(&str, &str)]) -> Vec<u8> {
+        let text = |text: &str| {
+            let mut packed = Vec::new();
+            httlib_huffman::encode(text.as_bytes(), &mut packed).unwrap();
+            [vec![0x80 | packed.len() as u8], packed].concat()
+        };
+        let mut block = Vec::new();
+        for &(name, value) in fields {
+            let fixed = [(":method", "POST", 3), (":status", "200", 8), (":path", "/", 4), ("content-type", "", 31)];
+            let learned = self.table.iter().rev().zip(62..).map(|((name, value), index)| (&**name, &**value, index));
+            let named: Vec<_> = fixed.into_iter().chain(learned).filter(|entry| entry.0 == name).collect();
+            if let Some((_, _, index)) = named.iter().find(|entry| entry.1 == value) {
+                block.push(0x80 | index);
+                continue;
+            }
+            match named.first() {
+                Some((_, _, index @ ..63)) => block.push(0x40 | index),
+                Some((_, _, index)) => block.extend([0x7f, index - 63]),
+                None => block.extend([vec![0x40], text(name)].concat()),
+            }
+            block.extend(text(value));
+            self.table.push((name.into(), value.into()));
+        }
+        block
+    }
+
+    pub fn headers(&mut self, stream: u32, flags: u8, fields: &[(&str, &str)]) -> Vec<u8> {
+        frame(1, END_HEADERS | flags, stream, &self.block(fields))
+    }
+
+    fn call(&mut self, stream: u32, path: &str) -> Vec<u8> {
+        let fields = [(":method", "POST"), (":path", path), ("content-type", "application/grpc")];
+        [self.headers(stream, 0, &fields), frame(0, END_STREAM, stream, &[0; 5])].concat()
+    }
+
+    fn reply(&mut self, stream: u32, code: &str) -> Vec<u8> {
+        let head = self.headers(stream, 0, &[(":status", "200"), ("content-type", "application/grpc")]);
+        [head, frame(0, 0, stream, &[0; 5]), self.headers(stream, END_STREAM, &[("grpc-status", code)])].concat()
+    }
+}
+
+#[test]
+fn eight_streams_in_one_write_are_answered_in_reverse() {
+    let (mut client, mut server) = (Encoder::default(), Encoder::default());
+    let statuses = ["200", "201", "202", "404", "500", "503", "200", "429"];
+    let request = |index: u32| client.headers(2 * index + 1, END_STREAM, &[(":method", "GET"), (":path", "/a/7?k=v")]);
+    let requests = [PREFACE.to_vec(), frame(4, 0, 0, &[])].into_iter().chain((0..8).map(request)).collect::<Vec<_>>();
+    let response = |index: u32| {
+        let head = server.headers(2 * index + 1, 0, &[(":status", statuses[index as usize])]);
+        [head, frame(0, END_STREAM, 2 * index + 1, b"body")].concat()
+    };
+    let responses: Vec<_> = (0..8).rev().flat_map(response).collect();
+    let expected =
+        statuses.map(|status| format!("GET /a/{{id}} {status} {}", if status >= "500" { "failed" } else { "ok" }));
+    assert_calls_however_split(
+        &[(CLIENT, &requests.concat()), (SERVER, &responses)],
+        &expected.each_ref().map(|call| &**call),
+    );
+}
+
+#[test]
+fn grpc_takes_its_status_from_the_trailers() {
+    let (mut client, mut server) = (Encoder::default(), Encoder::default());
+    let calls = [1, 3, 5, 7].map(|stream| client.call(stream, "/shop.v1.Cart/Add2")).concat();
+    let (fine, failed) = (server.reply(1, "0"), server.reply(3, "14"));
+    let trailers_only = server.headers(5, END_STREAM, &[(":status", "200"), ("grpc-status", "12")]);
+    let messages: [(usize, &[u8]); _] = [
+        (SERVER, &frame(4, 0, 0, &[0, 3, 0, 0, 1, 0])),
+        (CLIENT, &[PREFACE, &calls].concat()),
+        (SERVER, &[fine, failed, trailers_only].concat()),
+        (CLIENT, &frame(3, 0, 7, &[0, 0, 0, 8])),
+    ];
+    let expected =
+        ["0 ok", "14 failed", "12 failed", "0 failed"].map(|outcome| format!("/shop.v1.Cart/Add2 {outcome}"));
+    assert_calls_however_split(&messages, &expected.each_ref().map(|call| &**call));
+}
+
+#[test]
+fn a_channel_joined_midway_never_misnames_a_method() {
+    let (mut client, mut server) = (Encoder::default(), Encoder::default());
+    let mut recording = Recording::midway();
+    let (old, other_old, new) = ("/shop.Cart/Get", "/shop.Cart/Add", "/shop.Cart/Empty");
+    let later = [(old, "0"), (new, "0"), (other_old, "0"), (new, "13"), (old, "13")];
+    let calls = [(old, "0"), (other_old, "0")].repeat(25).into_iter().chain(later);
+    for (number, (path, code)) in (0..).zip(calls) {
+        if number == 50 {
+            recording.packets.clear();
+        }
+        recording.ask(client.call(2 * number + 1, path)).answer(server.reply(2 * number + 1, code));
+    }
+    let expected = [
+        "unknown 0 ended",
+        "/shop.Cart/Empty 0 ended",
+        "unknown 0 ended",
+        "/shop.Cart/Empty 13 failed",
+        "unknown 13 failed",
+    ];
+    assert_eq!(recording.read().calls(), expected);
+}
+
+#[test]
+fn a_lost_header_block_makes_older_names_unknown() {
+    let (mut client, mut server) = (Encoder::default(), Encoder::default());
+    let mut recording = Recording::connected();
+    recording.ask([PREFACE, &client.call(1, "/a.B/First")].concat()).answer(server.reply(1, "0"));
+    recording.ask(client.call(3, "/a.B/Second")).lose_last().answer(server.reply(3, "0"));
+    recording.ask(client.call(5, "/a.B/Second")).answer(server.reply(5, "0"));
+    assert_eq!(recording.read().calls(), ["/a.B/First 0 ok", "unknown 0 ok"]);
+}
+
+#[test]
+fn padding_priority_and_continuation_are_read() {
+    let block = Encoder::default().block(&[(":method", "PUT"), (":path", "/files/report")]);
+    let (first, rest) = block.split_at(5);
+    let padded = [&[3], &[0; 5][..], first, &[0; 3]].concat();
+    let request = [PREFACE, &frame(1, END_STREAM | 0x28, 1, &padded), &frame(9, END_HEADERS, 1, rest)].concat();
+    let response = Encoder::default().headers(1, END_STREAM, &[(":status", "204")]);
+    assert_calls_however_split(&[(CLIENT, &request), (SERVER, &response)], &["PUT /files/report 204 ok"]);
+}

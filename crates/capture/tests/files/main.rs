@@ -1,0 +1,11 @@
+//! Made-up traffic, written to a capture file and read back as the agent would.
+
+mod databases;
+mod formats;
+mod http1;
+mod http2;
+mod limits;
+mod opaque;
+mod privacy;
+mod recording;
+mod tcp;

@@ -1,0 +1,127 @@
+use pcap_file::DataLink;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use reqpath_capture::Options;
+use reqpath_records::{Kind, MILLISECOND_NS};
+
+use crate::recording::{CLIENT, Connection, Flag, Found, OK, Recording, SERVER, get, header};
+
+#[test]
+fn reordered_repeated_and_overlapping_segments_change_nothing_even_across_a_wrap() {
+    let request = format!("POST /a HTTP/1.1\r\nContent-Length: 100\r\n\r\n{}", "x".repeat(100));
+    for seed in 0..200 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut recording = Recording::midway();
+        recording.connect(Connection { next: [0; 2].map(|_| u32::MAX - random.random_range(0..300)), ..recording.on });
+        for (from, message) in [(CLIENT, request.as_bytes()), (SERVER, OK.as_bytes())].repeat(3) {
+            let first = recording.on.next[from];
+            let mut starts: Vec<_> = (0..message.len()).step_by(10).flat_map(|start| [start; 2]).collect();
+            starts.shuffle(&mut random);
+            for start in starts {
+                recording.on.next[from] = first.wrapping_add(start as u32);
+                recording.send(
+                    from,
+                    Flag::Ack,
+                    &message[start..message.len().min(start + random.random_range(10..30))],
+                );
+            }
+            recording.on.next[from] = first.wrapping_add(message.len() as u32);
+        }
+        let found = recording.read();
+        assert_eq!(found.calls(), ["POST /a 200 ok"; 3], "seed {seed}");
+        assert_eq!(found.unseen("unparsed_bytes") + found.unseen("missed_bytes"), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn packets_seen_twice_count_once() {
+    let mut recording = Recording::connected();
+    recording.ask(get("/a")).answer(OK).send(CLIENT, Flag::Fin, b"").send(SERVER, Flag::Fin, b"");
+    recording.packets = recording.packets.iter().flat_map(|packet| [packet.clone(), packet.clone()]).collect();
+    let late_copy = recording.packets[6].clone();
+    recording.packets.push(late_copy);
+    assert_eq!(recording.read().calls(), ["GET /a 200 ok"]);
+}
+
+#[test]
+fn a_lost_response_costs_one_outcome_and_shifts_nothing() {
+    let failure = "HTTP/1.1 503 Busy\r\nContent-Length: 0\r\n\r\n";
+    let found = Recording::connected().ask(get("/a")).answer(OK).lose_last().ask(get("/b")).answer(failure).read();
+    assert_eq!(found.calls(), ["GET /a 0 endless", "GET /b 503 failed"]);
+    assert_eq!(found.unseen("missed_bytes"), OK.len() as u64);
+    assert!(found.batches.iter().any(|batch| batch.lossy));
+}
+
+#[test]
+fn the_response_to_a_lost_request_is_a_stray() {
+    let mut recording = Recording::connected();
+    recording.ask(get("/a")).answer(OK).ask(get("/b")).lose_last().answer(OK).ask(get("/c")).answer(OK);
+    let found = recording.read();
+    assert_eq!(found.calls(), ["GET /a 200 ok", "GET /c 200 ok"]);
+    assert_eq!(found.unseen("stray_responses"), 1);
+}
+
+#[test]
+fn a_hole_in_a_large_body_costs_nothing() {
+    let mut recording = Recording::connected();
+    recording.ask(get("/a")).answer("HTTP/1.1 200 OK\r\nContent-Length: 180000\r\n\r\n").answer([7; 60_000]);
+    let found = recording.answer([7; 60_000]).lose_last().answer([7; 60_000]).ask(get("/b")).answer(OK).read();
+    assert_eq!(
+        (found.calls(), found.durations_ms(Kind::Client)),
+        (vec!["GET /a 200 ok".into(), "GET /b 200 ok".into()], vec![4, 1])
+    );
+}
+
+#[test]
+fn a_connection_is_joined_in_the_middle_of_a_body_whichever_port_is_higher() {
+    for (client, server) in [("198.18.0.1:40000", "198.18.0.2:80"), ("198.18.0.1:1000", "198.18.0.2:50000")] {
+        let mut recording = Recording { on: Connection::new(client, server), ..Recording::midway() };
+        let found = recording.answer("the rest of some page, which goes on and on").ask(get("/a")).answer(OK).read();
+        assert_eq!(found.calls(), ["GET /a 200 ok"]);
+        assert_eq!(found.spans(Kind::Server)[0].local.to_string(), server);
+    }
+}
+
+#[test]
+fn ports_may_be_used_again() {
+    let mut recording = Recording::connected();
+    let again = Connection { next: [77, 88], ..recording.on };
+    recording.ask(get("/a")).answer(OK).connect(again);
+    assert_eq!(recording.ask(get("/b")).answer(OK).read().calls(), ["GET /a 200 ok", "GET /b 200 ok"]);
+}
+
+#[test]
+fn a_refused_or_unanswered_connection_is_a_failed_call_of_the_client() {
+    let refused = Recording::midway().send(CLIENT, Flag::Syn, b"").send(SERVER, Flag::Reset, b"").read();
+    assert_eq!((refused.calls(), refused.spans(Kind::Server)), (vec!["connect 0 failed".to_owned()], vec![]));
+
+    let mut recording = Recording::midway();
+    recording.send(CLIENT, Flag::Syn, b"").connect(Connection::new("198.18.0.1:40001", "198.18.0.3:80"));
+    (0..40).for_each(|_| _ = recording.wait_ms(100).ask(""));
+    assert_eq!(recording.read().calls(), ["connect 0 failed"]);
+}
+
+#[test]
+fn a_translated_connection_gives_one_span_for_each_end() {
+    let copy = |server: &str| {
+        let mut recording = Recording::midway();
+        recording.connect(Connection::new("198.18.0.1:40000", server)).ask(get("/a")).answer(OK);
+        recording.packets
+    };
+    let copies = copy("198.18.9.9:80").into_iter().zip(copy("198.18.0.2:8080"));
+    let recording = Recording { packets: copies.flat_map(<[_; 2]>::from).collect(), ..Recording::midway() };
+    let on_two_interfaces = |index: usize| [[8, 0, 0, 0, 0, 0, 0, index as u8 % 2].as_slice(), &[0; 12]].concat();
+    let pcap = recording.pcap(header(DataLink::LINUX_SLL2), on_two_interfaces);
+    let found = Found::in_file(&pcap, &Options::new("host".into())).unwrap();
+    let ([client], [server]) = (&found.spans(Kind::Client)[..], &found.spans(Kind::Server)[..]) else { panic!() };
+    assert_eq!([client.peer, server.local].map(|end| end.to_string()), ["198.18.9.9:80", "198.18.0.2:8080"]);
+}
+
+#[test]
+fn a_clock_that_is_set_back_gives_no_negative_time() {
+    let mut recording = Recording::connected();
+    recording.ask(get("/a")).wait_ms(30).answer("").now_ns -= 3_600_000 * MILLISECOND_NS;
+    let found = recording.answer("").wait_ms(20).answer(OK).ask(get("/b")).answer(OK).read();
+    assert_eq!((found.durations_ms(Kind::Client), found.unseen("clock_steps")), (vec![52, 1], 1));
+}
