@@ -16,8 +16,8 @@ const APPLICATION_DATA: u8 = 23;
 const OVERHEAD_BYTES: usize = 17;
 const ALERT_BYTES: usize = 2 + OVERHEAD_BYTES;
 const FINISHED_BYTES: [usize; 2] = [4 + 32 + OVERHEAD_BYTES, 4 + 48 + OVERHEAD_BYTES];
-/// Plain HTTP/2 messages with no room for any HTTP/1 message: a settings acknowledgement, a window update, a ping.
-const HTTP2_CONTROL_BYTES: [usize; 3] = [9, 13, 17];
+/// HTTP/2 messages too small for HTTP/1: a settings acknowledgement, a window update, a ping, and the preface.
+const HTTP2_CONTROL_BYTES: [usize; 4] = [9, 13, 17, 24];
 /// Of TLS 1.3, and of TLS 1.2 with GCM and with ChaCha20.
 const CIPHER_OVERHEADS: [usize; 3] = [OVERHEAD_BYTES, 24, 16];
 

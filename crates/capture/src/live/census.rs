@@ -74,10 +74,9 @@ impl Census {
         address.is_loopback() || self.addresses.binary_search(&address).is_ok()
     }
 
-    /// `sooner` says that an address was seen that may be a new container's.
-    pub fn recount_if_due(&mut self, sooner: bool) {
-        let period = if sooner { RECOUNT_PERIOD / 5 } else { RECOUNT_PERIOD };
-        if self.counted_at.elapsed() > period && self.budget.share_left() > 0.0 {
+    /// `at_once` is for a sign of a new container or address.
+    pub fn recount_if_due(&mut self, at_once: bool) {
+        if (at_once || self.counted_at.elapsed() > RECOUNT_PERIOD) && self.budget.share_left() > 0.0 {
             let started = thread_time();
             self.recount();
             self.budget.spend(thread_time() - started);

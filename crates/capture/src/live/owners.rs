@@ -40,7 +40,10 @@ struct State {
     guessed_connections: u64,
 }
 
-pub(super) struct HostOwners(Arc<Mutex<State>>);
+pub(super) struct HostOwners {
+    state: Arc<Mutex<State>>,
+    interfaces: HashMap<u32, ()>,
+}
 
 fn remember<Key: Eq + std::hash::Hash, Value>(map: &mut HashMap<Key, Value>, key: Key, value: Value) {
     if map.len() >= REMEMBERED_MAX {
@@ -59,18 +62,26 @@ impl HostOwners {
         // A short queue, since a SYN that has waited is of no use.
         syns.set_recv_buffer_size(32 << 10)?;
         std::thread::Builder::new().name("connects".into()).spawn(move || watch_connects(&syns, &watched))?;
-        Ok(HostOwners(state))
+        Ok(HostOwners { state, interfaces: HashMap::new() })
     }
 
     /// The addresses that this agent speaks for.
     pub fn addresses(&self) -> Vec<IpAddr> {
-        let census = &mut self.0.lock().census;
+        let census = &mut self.state.lock().census;
         census.recount_if_due(false);
         census.addresses.iter().chain(census.containers.keys()).copied().collect()
     }
 
+    /// A container comes with a new interface, so it can be found before its first packet is handled.
+    pub fn see_interface(&mut self, interface: u32) {
+        if !self.interfaces.contains_key(&interface) {
+            remember(&mut self.interfaces, interface, ());
+            self.state.lock().census.recount_if_due(true);
+        }
+    }
+
     pub fn take_guessed(&self) -> u64 {
-        std::mem::take(&mut self.0.lock().guessed_connections)
+        std::mem::take(&mut self.state.lock().guessed_connections)
     }
 }
 
@@ -139,12 +150,7 @@ impl State {
 
 impl Identity for HostOwners {
     fn owners(&mut self, client: Endpoint, server: Endpoint) -> Owners {
-        let state = &mut *self.0.lock();
-        let is_known =
-            |end: Endpoint| state.census.is_own_address(end.ip()) || state.census.containers.contains_key(&end.ip());
-        if !is_known(client) && !is_known(server) {
-            state.census.recount_if_due(true);
-        }
+        let state = &mut *self.state.lock();
         let (caller, caller_is_certain) = state.end(client, |state| state.client(client, server));
         let (callee, callee_is_certain) = state.end(server, |state| state.server(client, server));
         let is_tracing = [caller, callee].contains(&Some(Program::Tracer));
@@ -158,7 +164,7 @@ impl Identity for HostOwners {
     }
 
     fn listens(&mut self, endpoint: Endpoint) -> bool {
-        let state = self.0.lock();
+        let state = self.state.lock();
         state.census.is_own_address(endpoint.ip()) && state.sockets.listener(endpoint).is_some()
     }
 }
