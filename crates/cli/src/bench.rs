@@ -75,7 +75,6 @@ async fn measure_and_report(args: Args) -> anyhow::Result<()> {
     let workload = Workload::named(&args.workload)?;
     let is_usual = args.live.to.is_none() && args.workload == USUAL_WORKLOAD;
     let options = args.mesh.options(if is_usual { USUAL_LOCAL_SCALE } else { 1.0 });
-    args.live.start_ns(&options)?;
     let outcome = match &args.live.to {
         Some(urls) if !options.part.is_first() => return feed(&workload, options, urls, &args.live).await,
         Some(urls) => args.measure(workload, options, urls).await?,

@@ -88,30 +88,17 @@ pub struct MeshArgs {
 
 impl MeshArgs {
     pub fn options(&self, default_scale: f64) -> Options {
-        let MeshArgs {
-            seed,
-            seconds,
-            scale,
-            part,
-            prompt_agents,
-            load,
-            load_during,
-            unmonitored,
-            dead_agents,
-            incident,
-        } = *self;
-        let scale = scale.unwrap_or(default_scale);
         Options {
-            seconds,
-            scale,
-            part,
-            prompt_agents,
-            load,
-            load_during,
-            unmonitored,
-            dead_agents,
-            incident,
-            ..Options::seeded(seed)
+            seconds: self.seconds,
+            scale: self.scale.unwrap_or(default_scale),
+            part: self.part,
+            prompt_agents: self.prompt_agents,
+            load: self.load,
+            load_during: self.load_during,
+            unmonitored: self.unmonitored,
+            dead_agents: self.dead_agents,
+            incident: self.incident,
+            ..Options::seeded(self.seed)
         }
     }
 }

@@ -50,8 +50,8 @@ impl Bench {
         let survey = block_in_place(|| Survey::of(&self.workload, &whole))?;
         let rates = self.query_rates(survey.spans_per_s)?;
         let cluster = Client::new(self.http.clone(), self.urls.clone());
-        let before = cluster.status().await.context("the cluster does not answer")?;
         let clock = TrueClock::start();
+        let before = first_status(&cluster, clock, self.start_ns).await?;
         let start_ns = clock.agree_start(self.start_ns)?;
         let mesh = Mesh::new(&self.workload, &Options { start_ns, ..self.options.clone() })?;
         let fleet = Mesh::new(&self.workload, &Options { start_ns, ..whole })?;
@@ -108,6 +108,18 @@ impl Bench {
             Client::new(self.http.clone(), in_turn.join(",").parse().expect("these addresses parsed before"))
         };
         (0..urls.len()).map(client).collect()
+    }
+}
+
+/// Waits for a cluster that is still starting, for as long as an agreed start allows.
+async fn first_status(cluster: &Client, clock: TrueClock, start_ns: Option<i64>) -> anyhow::Result<Status> {
+    loop {
+        match cluster.status().await {
+            Err(_) if start_ns.is_some_and(|start_ns| clock.until(start_ns) > 2 * LEDGER_POLL) => {
+                sleep(LEDGER_POLL).await
+            }
+            answer => return answer.context("the cluster does not answer"),
+        }
     }
 }
 

@@ -87,10 +87,11 @@ impl Feed {
 
     /// Returns when the mesh has ended and the cluster has acknowledged everything. Dropping it stops the mesh.
     pub(crate) async fn run(&self, mesh: Mesh) -> anyhow::Result<Fed> {
+        let start_ns = mesh.start_ns();
         let cells = mesh.split().into_iter().map(|cell| self.spawn(cell)).collect::<std::io::Result<Vec<_>>>()?;
         let turned_away = tokio::select! {
             turned_away = try_join_all(cells) => turned_away?.into_iter().sum(),
-            () = self.unless_first_answer_comes() => bail!("no node takes shipments: {}", self.trouble()),
+            () = self.unless_first_answer_comes(start_ns) => bail!("no node takes shipments: {}", self.trouble()),
         };
         let finishing = self.shippers.values().filter(|(host, _)| !host.dies).map(|(_, shipper)| shipper.finish());
         tokio::select! {
@@ -149,8 +150,8 @@ impl Feed {
     }
 
     /// Addresses that have never answered are more likely mistyped than recovering.
-    async fn unless_first_answer_comes(&self) {
-        sleep(FIRST_ANSWER_WITHIN).await;
+    async fn unless_first_answer_comes(&self, start_ns: i64) {
+        sleep(self.clock.until(start_ns) + FIRST_ANSWER_WITHIN).await;
         if self.meters.cluster_offset.lock().is_some() || self.shippers.is_empty() {
             std::future::pending().await
         }

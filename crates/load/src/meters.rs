@@ -34,6 +34,9 @@ impl Quantiles {
 impl fmt::Display for Quantiles {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Quantiles { count, p50_ms, p99_ms, p999_ms, max_ms } = self;
+        if *count == 0 {
+            return f.write_str("none");
+        }
         write!(f, "p50 {p50_ms:.0} ms, p99 {p99_ms:.0} ms, p99.9 {p999_ms:.0} ms, most {max_ms:.0} ms, of {count}")
     }
 }
