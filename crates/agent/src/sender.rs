@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use reqpath_records::{Ack, Shipment, StreamId, StreamReport};
@@ -39,13 +40,12 @@ pub(crate) struct Sender {
     random: SmallRng,
     request_bytes: usize,
     denials_in_a_row: u32,
-    next_warning: Instant,
 }
 
 impl Sender {
     pub fn new(shared: Arc<Shared>, transport: Arc<dyn Transport>, urls: &Urls, mut random: SmallRng) -> Self {
-        let (nodes, next_warning) = (Nodes::new(urls, &mut random), Instant::now());
-        Sender { shared, transport, nodes, random, request_bytes: REQUEST_BYTES_MIN, denials_in_a_row: 0, next_warning }
+        let nodes = Nodes::new(urls, &mut random);
+        Sender { shared, transport, nodes, random, request_bytes: REQUEST_BYTES_MIN, denials_in_a_row: 0 }
     }
 
     pub async fn run(mut self) {
@@ -171,8 +171,7 @@ impl Sender {
         let error = format!("{}: {cause}", self.nodes.url());
         self.nodes.failed(sent.elapsed(), &mut self.random);
         self.request_bytes = REQUEST_BYTES_MIN;
-        if self.nodes.all_are_failing() && self.next_warning <= Instant::now() {
-            self.next_warning = Instant::now() + WARNING_GAP;
+        if self.nodes.all_are_failing() && warning_is_due() {
             tracing::warn!(error, "no node takes shipments; still trying");
         }
         self.shared.state.lock().error = Some(error);
@@ -185,4 +184,15 @@ impl Sender {
     async fn pause(&mut self) {
         sleep(PAUSE.mul_f64(self.random.random_range(0.75..1.25))).await;
     }
+}
+
+/// Limited for the whole process, which may run thousands of shippers.
+fn warning_is_due() -> bool {
+    static LAST_WARNING: Mutex<Option<std::time::Instant>> = Mutex::new(None);
+    let mut last = LAST_WARNING.lock();
+    let is_due = last.is_none_or(|last| last.elapsed() >= WARNING_GAP);
+    if is_due {
+        *last = Some(std::time::Instant::now());
+    }
+    is_due
 }
