@@ -13,10 +13,9 @@ use crate::format::BlobFile;
 use crate::hedge::Hedge;
 use crate::node::Node;
 use crate::protocol::Request;
-use crate::table::{COPIES, NUMBERS_PER_GENERATION};
+use crate::table::{COPIES, NUMBERS_PER_GENERATION, QUORUM};
 use crate::{BLOB_BYTES_MAX, BUCKET, BlobError, BlobId, NewBlob, Peer};
 
-const QUORUM: usize = 2;
 const PATIENCE: Duration = Duration::from_millis(200);
 const GENERATION_WAIT: Duration = Duration::from_secs(5);
 /// A larger blob is pulled in pieces, so that it does not hold up the small ones on the same connection.

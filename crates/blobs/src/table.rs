@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::{BUCKET, BlobId, NewBlob, Peer};
 
 pub(crate) const COPIES: usize = 3;
+/// The copies that are synced before a blob is admitted.
+pub(crate) const QUORUM: usize = 2;
 /// Bounds the bitmap of admitted numbers. A writer moves to a new generation long before this.
 pub(crate) const NUMBERS_PER_GENERATION: u32 = 1 << 20;
 const OPEN_GENERATIONS_MAX: usize = 3;
@@ -121,14 +123,18 @@ impl BlobTable {
         self.blobs.get(&id).map(|entry| entry.bytes)
     }
 
-    /// `trace_bytes` is left at zero, since the table does not know what a blob holds.
+    /// `trace_bytes` is left at zero, since the table does not know what a blob holds. A new blob whose last copy may
+    /// merely be unrecorded is not short of copies, or a healthy cluster would always have some.
     pub fn totals(&self, peers: &[Peer]) -> StorageStatus {
         let wanted = copies_wanted(peers);
         let mut totals = StorageStatus { blobs: self.blobs.len() as u64, ..StorageStatus::default() };
-        for entry in self.blobs.values() {
+        let has_room = peers.iter().filter(|peer| peer.takes_copies()).count() >= wanted;
+        for (id, entry) in self.entries() {
             let reachable = entry.count_holders(peers, |peer| peer.up);
+            let is_unharmed = reachable == entry.holders.len() && entry.damaged.is_empty();
+            let is_settling = || has_room && is_unharmed && reachable == QUORUM && self.is_recent(id, peers);
             totals.bytes += entry.bytes;
-            totals.blobs_short_of_copies += u64::from(reachable < wanted);
+            totals.blobs_short_of_copies += u64::from(reachable < wanted && !is_settling());
             totals.blobs_unreachable += u64::from(reachable == 0);
         }
         totals
@@ -186,6 +192,14 @@ impl BlobTable {
 
     fn admitted_numbers(&self, id: BlobId) -> Option<&[u8]> {
         self.writers.get(&id.writer)?.open.get(&id.generation).map(Vec::as_slice)
+    }
+
+    /// Written in the last minute or two. The table has no clock, but a writer that is up moves through generations.
+    fn is_recent(&self, id: BlobId, peers: &[Peer]) -> bool {
+        let mut latest_two =
+            self.writers.get(&id.writer).into_iter().flat_map(|writer| writer.open.keys().rev().take(2));
+        latest_two.any(|&generation| generation == id.generation)
+            && peers.iter().any(|peer| peer.id == id.writer && peer.up)
     }
 
     fn is_forgotten(&self, node: NodeId) -> bool {

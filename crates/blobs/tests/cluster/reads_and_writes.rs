@@ -88,7 +88,7 @@ fn a_read_passes_over_a_damaged_and_a_silent_holder() {
             cluster.hosts[0].disk.corrupt(&path(id));
             cluster.restart(0).await;
             wait(1).await;
-            cluster.hosts[1].process().pause();
+            cluster.hosts[1 + seed as usize % 2].process().pause();
             let began = Instant::now();
             assert_eq!(cluster.read(0, id, 0..100_000).await, Ok(data.clone()));
             assert!(began.elapsed() < Duration::from_millis(150));

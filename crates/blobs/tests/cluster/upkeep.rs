@@ -20,9 +20,24 @@ fn third_copies_are_recorded_in_a_few_entries() {
     run(1, |world| async move {
         let cluster = Cluster::start(world, 5).await;
         let entries_before = cluster.catalog.lock().entries;
-        fill(&cluster, 300, 100).await;
-        assert_eq!(cluster.short_of_copies(), 0);
+        let blobs = fill(&cluster, 300, 100).await;
+        assert!(blobs.iter().all(|&(id, _)| cluster.nodes[0].holders(id).len() == 3));
         assert!(cluster.catalog.lock().entries - entries_before < 30);
+    });
+}
+
+#[test]
+fn a_new_blob_is_short_of_copies_only_if_its_third_does_not_come() {
+    run(1, |world| async move {
+        let cluster = Cluster::start(world, 3).await;
+        cluster.hosts[2].disk.set_full(true);
+        cluster.commit(0, &content(0, 100)).await;
+        assert_eq!(cluster.short_of_copies(), 0);
+        cluster.change_peer(2, |peer| peer.up = false);
+        assert_eq!(cluster.short_of_copies(), 1);
+        cluster.change_peer(2, |peer| peer.up = true);
+        wait(125).await;
+        assert_eq!(cluster.short_of_copies(), 1);
     });
 }
 
@@ -113,7 +128,7 @@ fn a_rolled_back_disk_reuses_no_name_and_is_filled_again() {
         cluster.hosts[0].jump_clock(-3_600_000_000_000);
         cluster.restart(0).await;
         wait(3).await;
-        assert_eq!(cluster.short_of_copies(), 9);
+        assert!(blobs.iter().all(|&(id, _)| cluster.nodes[0].holders(id).len() == 2));
         assert!(cluster.put(0, &blobs[0].1).await.unwrap().id.generation > blobs[0].0.generation);
         wait(65).await;
         for (id, data) in &blobs {
