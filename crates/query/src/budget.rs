@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use futures::future::join_all;
-use reqpath_blobs::{Peer, Registry};
+use reqpath_blobs::{BUCKET, Peer, Registry};
 use reqpath_platform::{NodeId, Service};
 use reqpath_store::Limits;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ pub struct Retention {
     pub all: Duration,
     #[serde(with = "humantime_serde")]
     pub failed: Duration,
-    /// For all copies together. The default is half of what the nodes' disks offer.
+    /// For all copies together. The default is half of what the nodes' disks offer, and no limit in a bucket.
     pub disk_budget: Option<ByteSize>,
 }
 
@@ -51,15 +51,20 @@ impl Capacities {
     }
 
     /// A node that is down still counts, so that an outage deletes nothing. One never heard is taken to be average.
-    pub fn limits(&self, retention: &Retention, nodes: u64) -> Limits {
+    pub fn limits(&self, retention: &Retention, node: &Node) -> Limits {
+        let nodes = node.catalog.peers().len() as u64;
+        let newest = node.catalog.read(|state| state.segments.visible().next_back().map(|segment| segment.blob));
+        let in_bucket = newest.is_some_and(|blob| node.blobs.holders(blob).contains(&BUCKET));
         let mean_bytes =
             self.0.values().fold(0, |sum: u64, &bytes| sum.saturating_add(bytes)).checked_div(self.0.len() as u64);
-        let default_bytes = mean_bytes.map_or(u64::MAX, |bytes| (bytes / 2).saturating_mul(nodes));
+        let default_bytes =
+            mean_bytes.filter(|_| !in_bucket).map_or(u64::MAX, |bytes| (bytes / 2).saturating_mul(nodes));
         let nanoseconds = |time: Duration| i64::try_from(time.as_nanos()).unwrap_or(i64::MAX);
         Limits {
             all_ns: nanoseconds(retention.all),
             failed_ns: nanoseconds(retention.failed),
-            bytes: retention.disk_budget.map_or(default_bytes, |budget| budget.0) / nodes.clamp(1, COPIES),
+            bytes: retention.disk_budget.map_or(default_bytes, |budget| budget.0)
+                / if in_bucket { 1 } else { nodes.clamp(1, COPIES) },
         }
     }
 }

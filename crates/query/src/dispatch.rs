@@ -52,8 +52,10 @@ impl Cluster {
     /// Always the same node for a segment, whose cache then serves all. A writer may still have it in memory.
     fn reader_of(&self, segment: &Segment, peers: &[Peer]) -> Option<usize> {
         let holders = self.0.blobs.holders(segment.blob);
-        let able = |place: &usize| holders.is_empty() || holders.contains(&peers[*place].id);
-        let able: Vec<usize> = (0..peers.len()).filter(able).collect();
+        let mut able: Vec<usize> = (0..peers.len()).collect();
+        if peers.iter().any(|peer| holders.contains(&peer.id)) {
+            able.retain(|&place| holders.contains(&peers[place].id));
+        }
         let writer = able.iter().find(|&&place| peers[place].id == segment.blob.writer);
         writer.or_else(|| able.get(pick(segment.first_sequence, 0, able.len())?)).copied()
     }

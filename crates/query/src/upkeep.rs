@@ -68,7 +68,7 @@ pub(crate) async fn run(node: Arc<Node>, retention: Retention) {
         capacities.refresh(&node).await;
         let refreshed = Instant::now();
         while refreshed.elapsed() < CAPACITY_INTERVAL {
-            let limits = capacities.limits(&retention, node.catalog.peers().len() as u64);
+            let limits = capacities.limits(&retention, &node);
             let now_ns = node.catalog.applied().borrow().time_ns;
             let jobs = node.catalog.read(|state| plan(&state.segments, now_ns, &limits));
             let Some(job) = agenda.next(&node, jobs) else {

@@ -46,6 +46,17 @@ impl Stored {
         self.table.publish(0, time_ns);
     }
 
+    /// The first segment, repeated under new names until there are this many spans.
+    fn repeated(&self, spans: u64) -> Stored {
+        let mut repeated = Stored::default();
+        while let Some(first) = self.table.visible().next().filter(|_| repeated.table.totals().spans < spans) {
+            let blob = repeated.put(self.blobs[first.blob.number as usize].clone());
+            repeated.table.add(blob.id, first.summary, 0);
+        }
+        repeated.table.publish(0, 0);
+        repeated
+    }
+
     fn rewrite(&mut self, action: Action) -> Result<()> {
         for inputs in self.table.visible().copied().collect::<Vec<_>>().chunks(MERGE_INPUTS) {
             let mut merger = Merger::new(inputs, action == Action::Thin);

@@ -15,6 +15,7 @@ use reqpath_store::*;
 use crate::{Stored, timed};
 
 const SAMPLES: usize = 200;
+const PEAK_SPANS_IN_15_MINUTES: u64 = 3_100_000 * 900;
 const CACHE_BYTES: usize = 512 << 20;
 
 #[async_trait]
@@ -49,7 +50,13 @@ fn report<T>(name: &str, samples: impl Iterator<Item = T>, mut ask: impl FnMut(T
     Ok(())
 }
 
-/// Filters that each match the trace, or else nothing, which makes a search visit every segment.
+/// The dearest kind of search: it visits every segment, and reads three lists in each before the last one rules it out.
+fn unmatched(trace: &Trace) -> Filter {
+    let service = Some(trace.spans[trace.spans.len() / 2].span.instance.service().to_string());
+    Filter { service, duration_ns_min: Some(SECOND_NS), entry_service: Some("none".into()), ..Filter::default() }
+}
+
+/// Filters made from a trace, so that most of them match something.
 fn filters(trace: &Trace) -> [(&'static str, Filter); 6] {
     let (span, any) = (trace.spans[trace.spans.len() / 2].span, Filter::default());
     let (service, summary) = (Some(span.instance.service().to_string()), TraceSummary::of(trace));
@@ -60,12 +67,9 @@ fn filters(trace: &Trace) -> [(&'static str, Filter); 6] {
             Filter { service: service.clone(), method: Some(span.method.to_string()), ..any.clone() },
         ),
         ("search: service, failed", Filter { service: service.clone(), failed: Some(true), ..any.clone() }),
-        (
-            "search: service, over 1 s",
-            Filter { service: service.clone(), duration_ns_min: Some(SECOND_NS), ..any.clone() },
-        ),
-        ("search: client", Filter { client: summary.client, ..any.clone() }),
-        ("search: no match", Filter { service, duration_ns_max: Some(0), ..any }),
+        ("search: service, over 1 s", Filter { service, duration_ns_min: Some(SECOND_NS), ..any.clone() }),
+        ("search: client", Filter { client: summary.client, ..any }),
+        ("search: no match", unmatched(trace)),
     ]
 }
 
@@ -116,9 +120,26 @@ pub fn measure(stored: &Stored, traces: &[Trace]) -> Result<()> {
             samples.clone().map(|trace| Search { filter: filters(trace)[number].1.clone(), limit: 100, after: None });
         report(name, searches, |search| Ok(block_on(store.search(&search)).map(drop)?))?;
     }
+    measure_rollups(&store)?;
+
+    let long = stored.repeated(PEAK_SPANS_IN_15_MINUTES);
+    println!(
+        "the first segment repeated to {} traces in {} segments:",
+        long.table.totals().traces,
+        long.table.totals().segments
+    );
+    let store = Engine::over(Cold(Arc::new(long)));
+    let unmatched = |trace| Search { filter: unmatched(trace), limit: 100, after: None };
+    report("search: no match", samples.step_by(10).map(unmatched), |search| {
+        Ok(block_on(store.search(&search)).map(drop)?)
+    })?;
+    measure_rollups(&store)
+}
+
+fn measure_rollups(store: &impl Traces) -> Result<()> {
     for (name, operations) in [("roll-up: requests", false), ("roll-up: operations", true)] {
         let query = RollupQuery { until_ns: i64::MAX, operations, ..RollupQuery::default() };
-        report(name, 0..9, |_| Ok(block_on(store.rollup(&query)).map(drop)?))?;
+        report(name, 0..3, |_| Ok(block_on(store.rollup(&query)).map(drop)?))?;
     }
     Ok(())
 }

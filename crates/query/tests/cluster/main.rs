@@ -1,0 +1,196 @@
+//! Queries, compaction and retention on five simulated nodes.
+
+mod rig;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use reqpath_platform::simulation::run;
+use reqpath_query::Retention;
+use reqpath_records::{Trace, TraceId};
+use reqpath_store::*;
+use rig::{Cluster, NODES};
+use tokio::time::{Instant, sleep};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Follows the export from whichever node answers.
+#[derive(Default)]
+struct Follower {
+    cursor: ExportCursor,
+    seen: BTreeMap<TraceId, Trace>,
+}
+
+impl Follower {
+    /// Says whether it has caught up.
+    async fn advance(&mut self, cluster: &Cluster, node: usize) -> bool {
+        let query =
+            ExportQuery { filter: Filter::default(), after: self.cursor, spans: 1 + cluster.world.dice.below(60) };
+        let page = cluster.on(node, |node| async move { node.traces.export(&query).await }).await;
+        let Some(Ok(page)) = page else { return false };
+        assert!(!page.overtaken);
+        page.traces.into_iter().for_each(|trace| assert_eq!(self.seen.insert(trace.id, trace), None));
+        self.cursor = page.next;
+        page.caught_up
+    }
+
+    async fn catch_up(&mut self, cluster: &Cluster, node: usize) {
+        let start = Instant::now();
+        while !self.advance(cluster, node).await {
+            assert!(start.elapsed() < 60 * SECOND, "the export is stuck");
+        }
+    }
+
+    /// A trace that was once visible reads the same or not at all. It is never absent.
+    async fn look_again(&self, cluster: &Cluster, node: usize) -> bool {
+        let Some((&id, seen)) = self.seen.iter().nth(cluster.world.dice.below(self.seen.len() + 1)) else {
+            return true;
+        };
+        let Some(Ok(found)) = cluster.on(node, |node| async move { node.traces.trace(id).await }).await else {
+            return false;
+        };
+        assert_eq!(found.as_ref(), Some(seen));
+        true
+    }
+}
+
+async fn seal_many(cluster: &mut Cluster, commits: usize) -> Vec<Trace> {
+    let mut sealed = Vec::new();
+    for commit in 0..commits {
+        let (traces, certain) = cluster.seal(commit % NODES).await;
+        assert!(certain);
+        sealed.extend(traces);
+    }
+    sleep(SECOND).await;
+    sealed
+}
+
+async fn assert_sums_agree(cluster: &Cluster, node: usize, seen: &BTreeMap<TraceId, Trace>) {
+    let search = Search { filter: Filter { failed: Some(true), ..Filter::default() }, limit: 2_000, after: None };
+    let query = RollupQuery { until_ns: i64::MAX, operations: true, ..RollupQuery::default() };
+    let ask = |node: std::sync::Arc<rig::Node>| async move {
+        (node.traces.search(&search).await, node.traces.rollup(&query).await)
+    };
+    let (found, rollup) = cluster.on(node, ask).await.unwrap();
+    let (mut found, rollup) = (found.unwrap(), rollup.unwrap());
+    assert_eq!((found.partial, rollup.partial), (None, None));
+    found.traces.sort_by_key(|summary| summary.id);
+    assert_eq!(
+        found.traces,
+        seen.values().map(TraceSummary::of).filter(|summary| summary.failure.is_some()).collect::<Vec<_>>()
+    );
+    assert_eq!(rollup.steps[0].traces, seen.len() as u64);
+    assert_eq!(rollup.steps[0].incomplete, seen.values().filter(|trace| !trace.is_complete()).count() as u64);
+}
+
+#[test]
+fn faults_during_compaction_change_no_answer() {
+    for seed in 0..10 {
+        run(seed, |world| async move {
+            let mut cluster = Cluster::start(world, Retention::default()).await;
+            let (mut follower, mut certain) = (Follower::default(), Vec::new());
+            for _ in 0..8 {
+                let (victim, fault) = (cluster.world.dice.below(NODES), cluster.world.dice.below(5));
+                let host = cluster.hosts[victim].clone();
+                match fault {
+                    0 => host.lose_power(),
+                    1 => host.process().pause(),
+                    2 => cluster.world.network.cut(&host.address, &cluster.hosts[(victim + 1) % NODES].address),
+                    3 => host.disk.set_full(true),
+                    _ => host
+                        .disk
+                        .paths()
+                        .iter()
+                        .filter(|path| path.starts_with("blobs"))
+                        .take(3)
+                        .for_each(|path| host.disk.corrupt(path)),
+                }
+                for _ in 0..40 {
+                    let other = || (victim + 1 + cluster.world.dice.below(NODES - 1)) % NODES;
+                    let [sealer, exporter, reader] = std::array::from_fn(|_| other());
+                    let (traces, is_certain) = cluster.seal(sealer).await;
+                    certain.extend(traces.into_iter().filter(|_| is_certain));
+                    follower.advance(&cluster, exporter).await;
+                    follower.look_again(&cluster, reader).await;
+                    sleep(SECOND / 10).await;
+                }
+                cluster.world.network.heal();
+                host.disk.set_full(false);
+                match host.process().is_alive() {
+                    true => host.process().resume(),
+                    false => cluster.nodes[victim] = cluster.boot(victim).await,
+                }
+                sleep(5 * SECOND).await;
+            }
+            // One node stays dead, and the others take over its share of the jobs.
+            cluster.hosts[4].lose_power();
+            sleep(40 * SECOND).await;
+            follower.catch_up(&cluster, 0).await;
+            assert!(certain.len() > 500 && certain.iter().all(|trace| follower.seen[&trace.id].spans == trace.spans));
+            assert_sums_agree(&cluster, 1, &follower.seen).await;
+            assert!(cluster.nodes[0].catalog.read(|state| state.segments.totals().segments) < 40);
+        });
+    }
+}
+
+#[test]
+fn a_paused_node_delays_look_ups_only_briefly() {
+    run(20, |world| async move {
+        let mut cluster = Cluster::start(world, Retention::default()).await;
+        seal_many(&mut cluster, 10).await;
+        let mut follower = Follower::default();
+        follower.catch_up(&cluster, 0).await;
+        let leader = cluster.nodes[0].catalog.leader();
+        let paused = (1..NODES).find(|&index| Some(cluster.nodes[index].catalog.id()) != leader).unwrap();
+        cluster.hosts[paused].process().pause();
+        for _ in 0..30 {
+            let start = Instant::now();
+            assert!(follower.look_again(&cluster, 0).await && start.elapsed() < SECOND / 2);
+        }
+        assert!(cluster.nodes[0].traces.backend().counters()["query_tasks_taken_back"] > 0);
+    });
+}
+
+#[test]
+fn a_node_that_is_cut_off_answers_nothing() {
+    run(21, |world| async move {
+        let mut cluster = Cluster::start(world, Retention::default()).await;
+        let id = seal_many(&mut cluster, 1).await[0].id;
+        cluster.hosts[1..].iter().for_each(|host| cluster.world.network.cut(&cluster.hosts[0].address, &host.address));
+        let answer = cluster.on(0, |node| async move { node.traces.trace(id).await }).await;
+        assert!(matches!(answer, Some(Err(QueryError::Unavailable(_)))));
+    });
+}
+
+#[test]
+fn expiry_frees_the_disks_and_is_counted_for_each_host() {
+    run(22, |world| async move {
+        let retention = Retention { all: 60 * SECOND, failed: 180 * SECOND, disk_budget: None };
+        let mut cluster = Cluster::start(world, retention).await;
+        let sealed = seal_many(&mut cluster, 70).await;
+        let failed = sealed.iter().filter(|trace| trace.first_failure.is_some()).count();
+        for (wait, kept) in [(20, sealed.len()), (80, failed), (120, 0)] {
+            sleep(wait * SECOND).await;
+            let mut follower = Follower::default();
+            follower.catch_up(&cluster, 2).await;
+            assert_eq!(follower.seen.len(), kept);
+            let status = cluster.on(3, |node| async move { node.catalog.status().await }).await.unwrap().unwrap();
+            let expired = 2 * (sealed.len() - kept) as u64;
+            assert_eq!((status.ledger.expired, status.agents[0].ledger.expired), (expired, expired));
+            assert_eq!((status.ledger.in_traces, status.storage.trace_bytes > 0), (2 * kept as u64, kept > 0));
+        }
+    });
+}
+
+#[test]
+fn the_budget_counts_every_copy() {
+    run(23, |world| async move {
+        let retention = Retention { disk_budget: Some(bytesize::ByteSize::kb(150)), ..Retention::default() };
+        let mut cluster = Cluster::start(world, retention).await;
+        seal_many(&mut cluster, 300).await;
+        sleep(10 * SECOND).await;
+        let totals = cluster.nodes[0].catalog.read(|state| state.segments.totals());
+        // A third of the budget, not a fifth. Merging shrinks what is left a little further.
+        assert!((30_001..=50_000).contains(&totals.bytes) && totals.spans_expired > 0, "{totals:?}");
+    });
+}

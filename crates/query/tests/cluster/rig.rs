@@ -1,0 +1,154 @@
+//! Nodes with the real catalog, blobs and queries, and a stand-in for the stages that seal traces.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use reqpath_blobs::{Blobs, BlobsConfig};
+use reqpath_catalog::{Arrival, BatchArrival, Catalog, Command, Ingest, Join, PULSE_INTERVAL, Pulse, Seal, Taken};
+use reqpath_consensus::{Config, Replica};
+use reqpath_platform::simulation::{Host, World};
+use reqpath_platform::{Platform, spawn};
+use reqpath_query::{ClusterTraces, Retention};
+use reqpath_records::*;
+use reqpath_store::encode;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+pub const NODES: usize = 5;
+
+pub struct Node {
+    pub catalog: Catalog,
+    pub traces: ClusterTraces,
+    blobs: Blobs,
+    _tasks: JoinSet<()>,
+}
+
+pub struct Cluster {
+    pub world: World,
+    pub hosts: Vec<Arc<Host>>,
+    pub nodes: Vec<Arc<Node>>,
+    retention: Retention,
+    batches: u64,
+}
+
+fn address(index: usize) -> String {
+    format!("node-{index}")
+}
+
+async fn start_node(platform: Platform, address: String, retention: Retention) -> Arc<Node> {
+    let config = Config { address: address.clone(), founders: (0..NODES).map(self::address).collect() };
+    let catalog = Catalog::new(Replica::start(platform.clone(), config).await);
+    let blobs = Blobs::start(platform.clone(), Arc::new(catalog.clone()), BlobsConfig::default()).await.unwrap();
+    let join =
+        Join { node: catalog.id(), incarnation: platform.machine.random(), address, url: String::new(), cores: 1 };
+    while catalog.propose(Command::Join(join.clone())).await.is_err() {
+        sleep(PULSE_INTERVAL).await;
+    }
+    spawn(pulse(catalog.clone(), join));
+    let mut tasks = JoinSet::new();
+    let traces = reqpath_query::start(platform, blobs.clone(), catalog.clone(), retention, &mut tasks);
+    Arc::new(Node { catalog, traces, blobs, _tasks: tasks })
+}
+
+async fn pulse(catalog: Catalog, Join { node, incarnation, .. }: Join) {
+    loop {
+        let (applied, view) = (*catalog.applied().borrow(), catalog.read(|state| state.roster.view().number));
+        let (applied_index, applied_ns) = (applied.index, applied.time_ns);
+        let pulse =
+            Pulse { node, incarnation, applied_index, applied_ns, view, linked_ns: 0, cannot_reach: Vec::new() };
+        let _ = catalog.propose(Command::Pulse(pulse)).await;
+        sleep(PULSE_INTERVAL).await;
+    }
+}
+
+impl Cluster {
+    pub async fn start(world: World, retention: Retention) -> Self {
+        let hosts = (0..NODES).map(|index| world.host(&address(index))).collect();
+        let mut cluster = Cluster { world, hosts, nodes: Vec::new(), retention, batches: 0 };
+        cluster.nodes = futures::future::join_all((0..NODES).map(|index| cluster.boot(index))).await;
+        sleep(Duration::from_secs(1)).await;
+        cluster
+    }
+
+    pub async fn boot(&self, index: usize) -> Arc<Node> {
+        let (process, platform) = self.hosts[index].boot();
+        process.spawn(start_node(platform, address(index), self.retention.clone())).await.unwrap()
+    }
+
+    /// Runs in the node's process. Gives nothing if that is dead or paused.
+    pub async fn on<T: Send + 'static, Work>(&self, index: usize, work: impl FnOnce(Arc<Node>) -> Work) -> Option<T>
+    where
+        Work: Future<Output = T> + Send + 'static,
+    {
+        let running = self.hosts[index].process().spawn(work(self.nodes[index].clone()));
+        let abort = running.abort_handle();
+        timeout(Duration::from_secs(20), running).await.inspect_err(|_| abort.abort()).ok()?.ok()
+    }
+
+    /// Seals a few traces on one node. Returns them, and whether their commit is certain.
+    pub async fn seal(&mut self, index: usize) -> (Vec<Trace>, bool) {
+        let trace = |_| one_call(self.world.dice.random(), index as u16, self.world.now_ns());
+        let traces: Vec<Trace> = (0..=self.world.dice.below(8)).map(trace).collect();
+        self.batches += 1;
+        let (batch, sealing) = (self.batches, traces.clone());
+        let committed = self.on(index, move |node| async move { node.commit(batch, &sealing).await }).await;
+        (traces, committed.flatten().is_some())
+    }
+}
+
+impl Node {
+    async fn commit(&self, batch: u64, traces: &[Trace]) -> Option<()> {
+        let segment = encode(traces).remove(0);
+        let spans = segment.summary.spans;
+        let taken = Taken::Stored { bytes: 0..1, watermark_ns: 0 };
+        let arrival = Arrival {
+            host: "host".into(),
+            stream: StreamId(batch),
+            report: StreamReport::default(),
+            batches: vec![BatchArrival { number: 0, spans: spans as u32, taken }],
+            backlog_since_ns: None,
+        };
+        self.catalog.propose(Command::Ingest(Ingest { blob: None, arrivals: vec![arrival] })).await.ok()?;
+        let segments = vec![(self.blobs.put(vec![segment.bytes]).await.ok()?, segment.summary)];
+        let receipt = self.blobs.put(vec!["receipt".into()]).await.ok()?;
+        let (node, view) = (self.catalog.id(), self.catalog.read(|state| state.roster.view().number));
+        let seal = Seal { node, view, number: batch, segments, spans, receipt, sections: Vec::new() };
+        self.catalog.propose(Command::Seal(seal)).await.ok().map(drop)
+    }
+}
+
+/// A request and its call. One in eight fails.
+fn one_call(random: u64, assembler: u16, now_ns: i64) -> Trace {
+    let (failed, at) = (random.is_multiple_of(8), Endpoint::new([10, 0, 0, 1].into(), 80));
+    let placed = |kind, parent: Option<u32>| {
+        let (start_ns, end_ns) = (now_ns - (random >> 40) as i64, Some(now_ns));
+        let span = Span {
+            id: SpanId(random ^ u64::from(parent.is_some())),
+            ordinal: 0,
+            instance: Instance::named("host", "shop", "shop-1"),
+            kind,
+            method: "GET /".into(),
+            start_ns,
+            end_ns,
+            local: at,
+            peer: at,
+            seq: random as u32,
+            status: 200,
+            error: Some(failed),
+            opaque: false,
+            req_bytes: 0,
+            resp_bytes: 0,
+            thread: 0,
+            end_thread: 0,
+        };
+        PlacedSpan { span, parent, start_ns, end_ns, inference: None, unobserved_beyond: false }
+    };
+    Trace {
+        id: TraceId::new(now_ns, assembler, SpanId(random)),
+        sealed_ns: None,
+        reasons: Vec::new(),
+        caused_by: None,
+        first_failure: failed.then(|| FirstFailure { span: 1, reason: "error".into(), confidence: 1.0 }),
+        spans: vec![placed(Kind::Server, None), placed(Kind::Client, Some(0))],
+    }
+}
