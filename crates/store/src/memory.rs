@@ -25,7 +25,7 @@ pub struct MemoryBackend {
 pub(crate) struct MemoryStore {
     pub table: SegmentTable,
     pub blobs: BTreeMap<BlobId, Bytes>,
-    last_blob: BlobId,
+    pub last_number: u32,
 }
 
 impl MemoryTraces {
@@ -53,9 +53,10 @@ impl MemoryStore {
     }
 
     pub fn put(&mut self, bytes: Bytes) -> BlobId {
-        self.last_blob.number += 1;
-        self.blobs.insert(self.last_blob, bytes);
-        self.last_blob
+        self.last_number += 1;
+        let id = BlobId { number: self.last_number, ..BlobId::default() };
+        self.blobs.insert(id, bytes);
+        id
     }
 }
 

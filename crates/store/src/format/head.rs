@@ -11,7 +11,7 @@ use crate::rollup::Detail;
 use crate::{Bounds, Coverage};
 
 const MAGIC: [u8; 4] = *b"rqps";
-const VERSION: u8 = 1;
+pub(crate) const VERSION: u8 = 1;
 
 /// Where some bytes lie in the segment.
 pub(crate) type Extent = Range<u64>;

@@ -12,10 +12,13 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Corrupt;
-use super::bits::{BitReader, BitWriter, bit_length};
+use super::bits::{BitReader, BitWriter};
 use crate::TraceSummary;
 
 const PAGE_BYTES: usize = 16 << 10;
+/// A list whose mean gap is below this is a bitmap, which is hardly larger and needs no decoding.
+const BITMAP_GAP: usize = 8;
+const BITMAP_FORM: u64 = 0;
 const HASH_BITS: u32 = 48;
 const HASH_MAX: u64 = (1 << HASH_BITS) - 1;
 /// Enough to make few false hits among a segment's clients, of which there may be one for each trace.
@@ -111,7 +114,10 @@ impl Postings {
 
     /// Adds another index's page, whose rows are numbered from `first_row` here.
     pub fn add_page(&mut self, page: &[u8], first_row: u32) -> Result<(), Corrupt> {
-        for_each_list(page, |term, rows| self.add_all(term, rows.map(|row| row + first_row)))
+        for_each_list(page, |term, list| {
+            let rows = self.0.entry(term).or_default();
+            list.for_each_row(|row| rows.push(first_row + row));
+        })
     }
 
     /// The pages, each with its first and last term.
@@ -139,57 +145,67 @@ impl Postings {
     }
 }
 
-/// The step from the previous term, then the count and the code's size in one number, then the gaps between rows.
+/// The step from the previous term, the list's form and size, and then the list: a bitmap, or the gaps between rows.
 fn write_list(page: &mut Vec<u8>, term_step: u128, rows: &[u32]) {
-    let mean_gap = rows[rows.len() - 1] as usize / rows.len();
-    let gap_bits = bit_length(mean_gap as u64).saturating_sub(1);
-    let mut gaps = BitWriter::default();
-    let mut next = 0;
-    for &row in rows {
-        gaps.write((row - next).into(), gap_bits, true);
-        next = row + 1;
-    }
-    let gaps = gaps.finish();
-    let counts = (rows.len() as u64) << 5 | u64::from(gap_bits);
-    *page = postcard::to_extend(&(term_step, counts, gaps.len()), std::mem::take(page)).expect("numbers serialize");
-    page.extend_from_slice(&gaps);
+    let last = rows[rows.len() - 1] as usize;
+    let mean_gap = last / rows.len();
+    let (form, list) = if mean_gap < BITMAP_GAP {
+        let mut bitmap = vec![0_u8; last / 8 + 1];
+        rows.iter().for_each(|&row| bitmap[row as usize / 8] |= 1 << (row % 8));
+        (BITMAP_FORM, bitmap)
+    } else {
+        let (mut gaps, mut next, gap_bits) = (BitWriter::default(), 0, mean_gap.ilog2());
+        rows.iter().for_each(|&row| gaps.write((row - std::mem::replace(&mut next, row + 1)).into(), gap_bits, true));
+        ((rows.len() as u64) << 5 | u64::from(gap_bits), gaps.finish())
+    };
+    *page = postcard::to_extend(&(term_step, form, list.len()), std::mem::take(page)).expect("numbers serialize");
+    page.extend_from_slice(&list);
 }
 
-/// Each list is decoded only if it is iterated.
-pub(crate) fn for_each_list(mut page: &[u8], mut visit: impl FnMut(Term, Rows)) -> Result<(), Corrupt> {
+pub(crate) fn for_each_list(mut page: &[u8], mut visit: impl FnMut(Term, List)) -> Result<(), Corrupt> {
     let mut term = 0_u128;
     while !page.is_empty() {
-        let ((step, counts, bytes), rest) =
+        let ((step, form, length), rest) =
             postcard::take_from_bytes::<(u128, u64, usize)>(page).map_err(Corrupt::new)?;
-        let (gaps, rest) = rest.split_at_checked(bytes).ok_or(Corrupt::BAD_REFERENCE)?;
+        let (bytes, rest) = rest.split_at_checked(length).ok_or(Corrupt::BAD_REFERENCE)?;
         (term, page) = (term.wrapping_add(step), rest);
-        visit(
-            Term(term),
-            Rows { gaps: BitReader::new(gaps), gap_bits: counts as u32 % 32, left: (counts >> 5) as u32, next: 0 },
-        );
+        visit(Term(term), List { form, bytes });
     }
     Ok(())
 }
 
-pub(crate) struct Rows<'a> {
-    gaps: BitReader<'a>,
-    gap_bits: u32,
-    left: u32,
-    next: u32,
+/// A term's rows, still encoded.
+pub(crate) struct List<'a> {
+    /// [`BITMAP_FORM`], or the number of gaps above the five bits that give their code.
+    form: u64,
+    bytes: &'a [u8],
 }
 
-impl Iterator for Rows<'_> {
-    type Item = u32;
-
-    #[inline]
-    fn next(&mut self) -> Option<u32> {
-        self.left = self.left.checked_sub(1)?;
-        let row = self.next.wrapping_add(self.gaps.open(self.gap_bits) as u32);
-        self.next = row.wrapping_add(1);
-        Some(row)
+impl List<'_> {
+    fn for_each_row(&self, mut visit: impl FnMut(u32)) {
+        if self.form == BITMAP_FORM {
+            for (first, mut byte) in (0..).step_by(8).zip(self.bytes.iter().copied()) {
+                while byte != 0 {
+                    visit(first + byte.trailing_zeros());
+                    byte &= byte - 1;
+                }
+            }
+        } else {
+            let (mut gaps, mut row) = (BitReader::new(self.bytes), u32::MAX);
+            for _ in 0..(self.form >> 5) as u32 {
+                row = row.wrapping_add(1).wrapping_add(gaps.open(self.form as u32 % 32) as u32);
+                visit(row);
+            }
+        }
     }
 
-    fn size_hint(&self) -> (usize, Option<usize>) {
-        (self.left as usize, Some(self.left as usize))
+    pub fn add_to(&self, bitmap: &mut [u8]) {
+        if self.form == BITMAP_FORM {
+            bitmap.iter_mut().zip(self.bytes).for_each(|(byte, more)| *byte |= more);
+        } else {
+            self.for_each_row(|row| {
+                bitmap.get_mut(row as usize / 8).into_iter().for_each(|byte| *byte |= 1 << (row % 8))
+            });
+        }
     }
 }

@@ -115,15 +115,20 @@ pub(crate) struct OpenSegment<'a> {
 }
 
 /// A bit for each row of a segment.
-pub(crate) struct RowSet(Vec<u64>);
+pub(crate) struct RowSet(Vec<u8>);
+
+/// With no early exit, it compiles to vector instructions.
+fn has_any(bitmap: &[u8]) -> bool {
+    bitmap.iter().fold(0, |any, byte| any | byte) != 0
+}
 
 impl RowSet {
     pub fn has(&self, row: usize) -> bool {
-        self.0[row / 64] >> (row % 64) & 1 == 1
+        self.0[row / 8] >> (row % 8) & 1 == 1
     }
 
     pub fn touches_page(&self, page: usize) -> bool {
-        self.0.iter().skip(page * ROWS_PER_PAGE / 64).take(ROWS_PER_PAGE / 64).any(|&word| word != 0)
+        has_any(&self.0[page * ROWS_PER_PAGE / 8..][..ROWS_PER_PAGE / 8])
     }
 }
 
@@ -151,26 +156,26 @@ impl OpenSegment<'_> {
 
     /// The rows that meet all conditions. A row meets a condition by having a term in any of its sorted ranges.
     pub async fn matching(&self, conditions: &[Vec<Terms>]) -> Result<RowSet, ReadError> {
-        let words = self.head.rows.len() * ROWS_PER_PAGE / 64;
-        let mut matching = vec![u64::MAX; words];
+        let bytes = self.head.rows.len() * ROWS_PER_PAGE / 8;
+        let mut matching = vec![u8::MAX; bytes];
         for ranges in conditions {
             let wanted = |terms: &Terms| {
                 let first = ranges.get(ranges.partition_point(|range| range.end() < terms.start()));
                 first.is_some_and(|range| range.start() <= terms.end())
             };
-            let mut met = vec![0_u64; words];
+            let mut met = vec![0; bytes];
             for (terms, extent) in &self.head.index {
                 if wanted(terms) {
                     let page = self.page(extent).await?;
-                    let mut add =
-                        |row: u32| met.get_mut(row as usize / 64).into_iter().for_each(|word| *word |= 1 << (row % 64));
-                    for_each_list(&page, |term, rows| {
-                        wanted(&term.alone()).then_some(rows).into_iter().flatten().for_each(&mut add)
+                    for_each_list(&page, |term, list| {
+                        if wanted(&term.alone()) {
+                            list.add_to(&mut met);
+                        }
                     })?;
                 }
             }
-            matching.iter_mut().zip(met).for_each(|(word, met)| *word &= met);
-            if matching.iter().all(|&word| word == 0) {
+            matching.iter_mut().zip(met).for_each(|(byte, met)| *byte &= met);
+            if !has_any(&matching) {
                 break;
             }
         }

@@ -1,5 +1,6 @@
 //! Every answer is checked against plain scans of the traces that went in.
 
+mod fixtures;
 mod format;
 mod queries;
 mod retention;

@@ -48,27 +48,29 @@ fn some_filter(random: &mut SmallRng) -> Filter {
     }
 }
 
+/// Returns how many of its 300 searches matched something.
+pub fn check_searches(rig: &Rig) -> usize {
+    let (mut random, mut found_some) = (Traffic::new(11).random, 0);
+    for _ in 0..300 {
+        let mut search = Search { filter: some_filter(&mut random), limit: random.random_range(1..120), after: None };
+        let matching = rig.published.iter().filter(|trace| meets(trace, &search.filter));
+        let mut expected: Vec<_> = matching.map(TraceSummary::of).collect();
+        expected.sort_by_key(|summary| Reverse((summary.start_ns, summary.id)));
+        found_some += usize::from(!expected.is_empty());
+        for page in 0..3 {
+            let answer = block_on(rig.store.search(&search)).unwrap();
+            assert_same(&answer.traces, expected.chunks(search.limit).nth(page).unwrap_or_default());
+            assert_eq!((answer.partial, answer.next.is_some()), (None, answer.traces.len() == search.limit));
+            let Some(next) = answer.next else { break };
+            search.after = Some(next.to_string().parse().unwrap());
+        }
+    }
+    found_some
+}
+
 #[test]
 fn searches_and_their_pages_agree_with_a_scan() {
-    Rig::filled(10).at_every_stage(|rig| {
-        let (mut random, mut found_some) = (Traffic::new(11).random, 0);
-        for _ in 0..300 {
-            let mut search =
-                Search { filter: some_filter(&mut random), limit: random.random_range(1..120), after: None };
-            let matching = rig.published.iter().filter(|trace| meets(trace, &search.filter));
-            let mut expected: Vec<_> = matching.map(TraceSummary::of).collect();
-            expected.sort_by_key(|summary| Reverse((summary.start_ns, summary.id)));
-            found_some += usize::from(!expected.is_empty());
-            for page in 0..3 {
-                let answer = block_on(rig.store.search(&search)).unwrap();
-                assert_same(&answer.traces, expected.chunks(search.limit).nth(page).unwrap_or_default());
-                assert_eq!((answer.partial, answer.next.is_some()), (None, answer.traces.len() == search.limit));
-                let Some(next) = answer.next else { break };
-                search.after = Some(next.to_string().parse().unwrap());
-            }
-        }
-        assert!(found_some > 150);
-    });
+    Rig::filled(10).at_every_stage(|rig| assert!(check_searches(rig) > 150));
 }
 
 #[test]

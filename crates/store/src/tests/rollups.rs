@@ -2,7 +2,7 @@ use reqpath_records::{Cause, FirstFailure, Kind, MILLISECOND_NS, PlacedSpan};
 
 use super::*;
 
-fn query(entry_service: Option<&str>) -> RollupQuery {
+pub fn query(entry_service: Option<&str>) -> RollupQuery {
     RollupQuery {
         from_ns: START_NS - 20 * SECOND_NS,
         until_ns: START_NS + 40 * SECOND_NS,

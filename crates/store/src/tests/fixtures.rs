@@ -1,0 +1,56 @@
+//! Every released version of the format stays readable. A fixture is a table with its blobs, and the same traces as
+//! a trace file. After raising the version, write one with `cargo test -p reqpath-store -- --ignored`.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use reqpath_blobs::BlobId;
+use reqpath_records::{TraceLine, files};
+
+use super::*;
+use crate::format::head::VERSION;
+
+fn path(version: u8, extension: &str) -> PathBuf {
+    PathBuf::from(format!("{}/fixtures/v{version}.{extension}", env!("CARGO_MANIFEST_DIR")))
+}
+
+#[test]
+fn segments_of_every_version_are_read_searched_summed_and_merged() {
+    for version in 1..=VERSION {
+        let mut rig = Rig::new(0);
+        let stored = std::fs::read(path(version, "bin")).unwrap();
+        let (table, blobs): (SegmentTable, BTreeMap<BlobId, Bytes>) = postcard::from_bytes(&stored).unwrap();
+        let mut store = rig.store.backend().store.write();
+        (store.table, store.blobs, store.last_number) = (table, blobs, 1_000);
+        drop(store);
+        let lines = files::read_lines::<TraceLine>(&path(version, "jsonl.zst")).unwrap();
+        rig.published = lines.map(|line| line.unwrap().1.try_into().unwrap()).collect();
+        let rollup = block_on(MemoryTraces::new(&rig.published).rollup(&rollups::query(None))).unwrap();
+        for _ in 0..2 {
+            assert_same(&rig.export(&Filter::default()), &rig.published);
+            assert!(queries::check_searches(&rig) > 50);
+            assert_eq!(block_on(rig.store.rollup(&rollups::query(None))).unwrap(), rollup);
+            rig.merge_all();
+        }
+    }
+}
+
+#[test]
+#[ignore = "writes the present version's fixture, once"]
+fn write_fixture() {
+    let mut rig = Rig::new(40);
+    for _ in 0..18 {
+        rig.advance(SECOND_NS, 5);
+        rig.tidy(&NO_LIMITS);
+    }
+    let store = rig.store.backend().store.read();
+    let mut stored = std::fs::File::create_new(path(VERSION, "bin")).unwrap();
+    stored.write_all(&postcard::to_stdvec(&(&store.table, &store.blobs)).unwrap()).unwrap();
+    let mut lines = files::create(&path(VERSION, "jsonl.zst")).unwrap();
+    for trace in &rig.published {
+        writeln!(lines, "{}", serde_json::to_string(&TraceLine::from(trace)).unwrap()).unwrap();
+    }
+    lines.flush().unwrap();
+}
