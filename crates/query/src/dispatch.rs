@@ -13,6 +13,7 @@ use reqpath_platform::Service;
 use reqpath_store::{Backend, Effort, Outcome, QueryError, Segment, SegmentTable, Task};
 use tokio::time::timeout;
 
+use crate::warm::digester_of;
 use crate::worker::{Request, TASK_LIMIT};
 use crate::{Node, pick};
 
@@ -31,12 +32,15 @@ impl Backend for Cluster {
     }
 
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {
-        let mut peers = self.0.catalog.peers();
-        peers.retain(|peer| peer.up);
+        let peers = self.0.peers_up();
         let mut shares: BTreeMap<Option<usize>, Vec<Segment>> = BTreeMap::new();
-        for segment in segments {
-            let place = self.reader_of(&segment, &peers).filter(|&place| peers[place].id != self.0.catalog.node_id());
-            shares.entry(place).or_default().push(segment);
+        for batch in task.batches(&segments) {
+            let place = match batch {
+                [segment] => self.reader_of(segment, &peers),
+                run => digester_of(run, &peers),
+            };
+            let place = place.filter(|&place| peers[place].id != self.0.catalog.node_id());
+            shares.entry(place).or_default().extend(batch);
         }
         // This node's own share starts last, so that it does not hold up the requests to the others.
         let runs =

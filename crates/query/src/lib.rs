@@ -3,13 +3,14 @@
 mod budget;
 mod dispatch;
 mod upkeep;
+mod warm;
 mod worker;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use reqpath_blobs::Blobs;
+use reqpath_blobs::{Blobs, Peer, Registry};
 use reqpath_catalog::Catalog;
 use reqpath_platform::{Platform, Service, owned};
 use reqpath_store::{Engine, Reader};
@@ -44,6 +45,7 @@ pub fn start(
     });
     node.platform.network.serve(Service::Query, Arc::new(worker::Server(Arc::downgrade(&node))));
     tasks.spawn(owned(upkeep::run(node.clone(), retention)));
+    tasks.spawn(owned(warm::run(node.clone())));
     Engine::over(Cluster(node))
 }
 
@@ -59,6 +61,10 @@ struct Node {
 }
 
 impl Node {
+    fn peers_up(&self) -> Vec<Peer> {
+        self.catalog.peers().into_iter().filter(|peer| peer.up).collect()
+    }
+
     fn count(&self, counter: &'static str, more: u64) {
         *self.counters.lock().entry(counter).or_default() += more;
     }

@@ -48,8 +48,8 @@ impl Agenda {
         let now = Instant::now();
         let due = |first: BlobId| (first, self.0.get(&first).copied().unwrap_or(Due { since: now, retry_at: now }));
         self.0 = jobs.iter().map(|job| due(job.inputs[0].blob)).collect();
-        let mut peers = node.catalog.peers();
-        peers.retain(|peer| peer.up && !peer.draining);
+        let mut peers = node.peers_up();
+        peers.retain(|peer| !peer.draining);
         jobs.into_iter().find(|job| {
             let due = self.0[&job.inputs[0].blob];
             let owner = pick(job.inputs[0].first_sequence, (now - due.since).as_secs() / TURN.as_secs(), peers.len());

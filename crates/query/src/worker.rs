@@ -60,8 +60,9 @@ impl Node {
             return Err("too many queries are running".into());
         };
         let deadline = Instant::now() + TASK_LIMIT;
+        let batches = task.batches(segments);
         let lanes = (segments.len() / LANE_SEGMENTS_MIN).clamp(1, LANES_MAX);
-        let share = |lane| segments.iter().skip(lane).step_by(lanes).copied().collect();
+        let share = |lane| batches.iter().skip(lane).step_by(lanes).flat_map(|batch| batch.iter().copied()).collect();
         let mut others = JoinSet::new();
         for lane in 1..lanes {
             others.spawn(owned(self.clone().run_lane(task.clone(), share(lane), deadline)));
@@ -74,8 +75,8 @@ impl Node {
     /// Decoding takes a few milliseconds a segment at most, so it stays on the async threads, and yields in between.
     async fn run_lane(self: Arc<Self>, task: Task, segments: Vec<Segment>, deadline: Instant) -> Outcome {
         let mut outcome = Outcome::default();
-        for segment in &segments {
-            if task.is_settled(segment, &mut outcome) {
+        for batch in task.batches(&segments) {
+            if task.is_settled(&batch[0], &mut outcome) {
                 continue;
             }
             let run = async {
@@ -83,11 +84,13 @@ impl Node {
                     Effort::Sum => self.sum_slots.acquire().await.ok(),
                     Effort::LookUp | Effort::Scan => None,
                 };
-                task.run(&self.reader, segment, &mut outcome).await;
+                task.run(&self.reader, batch, &mut outcome).await;
             };
             let in_time = async { Instant::now() < deadline && timeout_at(deadline, run).await.is_ok() };
             if !in_time.await {
-                outcome.add_unread(segment, "the query ran out of time; a shorter range may help");
+                batch
+                    .iter()
+                    .for_each(|segment| outcome.add_unread(segment, "the query ran out of time; try a shorter range"));
             } else if task.effort() != Effort::LookUp {
                 tokio::task::yield_now().await;
             }

@@ -12,6 +12,7 @@ use crate::format::head::{Head, slice};
 use crate::format::index::{Field, Term};
 use crate::format::rows::{Row, decode_rows};
 use crate::format::{Corrupt, read_page};
+use crate::rollup::Scope;
 use crate::{EncodedSegment, Operation, Segment, TraceSummary};
 
 /// Parts with fewer spans are encoded again.
@@ -67,7 +68,7 @@ impl Merger {
 
     fn add_descriptions(&mut self, head: &Head, bytes: &[u8]) -> Result<(), Corrupt> {
         for page in &head.rollups {
-            self.draft.cells.add_page(slice(bytes, &page.extent)?)?;
+            self.draft.cells.add_page(slice(bytes, &page.extent)?, &Scope::Everything)?;
         }
         for (host, spans) in read_page::<Vec<(Name, u64)>>(slice(bytes, &head.hosts)?)?.0 {
             *self.hosts.entry(host).or_default() += spans;

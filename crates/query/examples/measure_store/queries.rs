@@ -25,16 +25,17 @@ impl Source for Stored {
     }
 }
 
-struct Cold(Arc<Stored>);
+/// With no reader of its own, it makes a new one for each task.
+struct Local(Arc<Stored>, Option<Reader>);
 
 #[async_trait]
-impl Backend for Cold {
+impl Backend for Local {
     async fn table<T: Send>(&self, read: impl for<'a> FnOnce(&'a SegmentTable) -> T + Send) -> Result<T, QueryError> {
         Ok(read(&self.0.table))
     }
 
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {
-        task.run_all(&Reader::new(self.0.clone(), CACHE_BYTES), &segments).await
+        task.run_all(self.1.as_ref().unwrap_or(&Reader::new(self.0.clone(), CACHE_BYTES)), &segments).await
     }
 }
 
@@ -46,7 +47,7 @@ fn report<T>(name: &str, samples: impl Iterator<Item = T>, mut ask: impl FnMut(T
     }
     times.sort();
     let ms = |percent: usize| times.get(times.len() * percent / 100).unwrap_or(&Duration::ZERO).as_secs_f64() * 1e3;
-    println!("{name:<28} median {:>7.2} ms, p99 {:>7.2} ms of {}", ms(50), ms(99), times.len());
+    println!("{name:<30} median {:>7.2} ms, p99 {:>7.2} ms of {}", ms(50), ms(99), times.len());
     Ok(())
 }
 
@@ -106,7 +107,7 @@ fn check_export(store: &impl Traces, traces: &[Trace]) -> Result<()> {
 }
 
 pub fn measure(stored: &Stored, traces: &[Trace]) -> Result<()> {
-    let store = Engine::over(Cold(Arc::new(stored.clone())));
+    let store = Engine::over(Local(Arc::new(stored.clone()), None));
     check_export(&store, traces)?;
     let samples = traces.iter().step_by(traces.len().div_ceil(SAMPLES));
     report("look-up", samples.clone(), |trace| {
@@ -120,26 +121,30 @@ pub fn measure(stored: &Stored, traces: &[Trace]) -> Result<()> {
             samples.clone().map(|trace| Search { filter: filters(trace)[number].1.clone(), limit: 100, after: None });
         report(name, searches, |search| Ok(block_on(store.search(&search)).map(drop)?))?;
     }
-    measure_rollups(&store)?;
+    measure_rollups(&store, "")?;
 
-    let long = stored.repeated(PEAK_SPANS_IN_15_MINUTES);
+    let long = Arc::new(stored.repeated(PEAK_SPANS_IN_15_MINUTES));
     println!(
         "the first segment repeated to {} traces in {} segments:",
         long.table.totals().traces,
         long.table.totals().segments
     );
-    let store = Engine::over(Cold(Arc::new(long)));
+    let store = Engine::over(Local(long.clone(), None));
     let unmatched = |trace| Search { filter: unmatched(trace), limit: 100, after: None };
     report("search: no match", samples.step_by(10).map(unmatched), |search| {
         Ok(block_on(store.search(&search)).map(drop)?)
     })?;
-    measure_rollups(&store)
+    measure_rollups(&store, "")?;
+    let reader = Reader::new(long.clone(), CACHE_BYTES);
+    let segments: Vec<Segment> = long.table.visible().rev().copied().collect();
+    segments.chunk_by(|segment, next| segment.run() == next.run()).try_for_each(|run| block_on(reader.warm(run)))?;
+    measure_rollups(&Engine::over(Local(long, Some(reader))), ", digested")
 }
 
-fn measure_rollups(store: &impl Traces) -> Result<()> {
+fn measure_rollups(store: &impl Traces, state: &str) -> Result<()> {
     for (name, operations) in [("roll-up: requests", false), ("roll-up: operations", true)] {
         let query = RollupQuery { until_ns: i64::MAX, operations, ..RollupQuery::default() };
-        report(name, 0..3, |_| Ok(block_on(store.rollup(&query)).map(drop)?))?;
+        report(&format!("{name}{state}"), 0..3, |_| Ok(block_on(store.rollup(&query)).map(drop)?))?;
     }
     Ok(())
 }

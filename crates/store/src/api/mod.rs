@@ -7,7 +7,7 @@ mod rollup;
 mod search;
 
 use async_trait::async_trait;
-use reqpath_records::{Instance, Kind, Name, Span, SpanId, Trace, TraceId};
+use reqpath_records::{Kind, Name, Span, SpanId, Trace, TraceId};
 use serde::{Deserialize, Serialize};
 
 pub use export::*;
@@ -23,8 +23,8 @@ pub trait Traces: Send + Sync + 'static {
         Ok(self.traces(&[id]).await?.pop())
     }
 
-    /// The trace with this span, which ran in this instance within a few seconds of this time.
-    async fn holder(&self, span: SpanId, instance: Instance, near_ns: i64) -> Result<Option<Trace>, QueryError>;
+    /// The trace with this span, which ran in the instance of this name within a few seconds of this time.
+    async fn holder(&self, span: SpanId, instance: Name, near_ns: i64) -> Result<Option<Trace>, QueryError>;
 
     /// The traces one `caused_by` link away, in both directions.
     async fn linked(&self, trace: &Trace) -> Result<LinkedTraces, QueryError>;

@@ -1,5 +1,7 @@
 //! The logic of queries, for any [`Backend`]: picks segments, has tasks run on them, and joins the outcomes.
 
+mod cache;
+mod digest;
 mod directory;
 mod export;
 mod filter;
@@ -10,7 +12,7 @@ use std::cmp::Reverse;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use reqpath_records::{Instance, MILLISECOND_NS, SECOND_NS, SpanId, Trace, TraceId};
+use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS, SpanId, Trace, TraceId};
 use rustc_hash::FxHashMap;
 
 use crate::format::draft::sorted;
@@ -36,7 +38,7 @@ pub trait Backend: Send + Sync + 'static {
     /// Reads a table that holds all that was published before the call.
     async fn table<T: Send>(&self, read: impl for<'a> FnOnce(&'a SegmentTable) -> T + Send) -> Result<T, QueryError>;
 
-    /// Calls [`Task::run`] for each segment, or notes it as unread. Segments that share an outcome keep their order.
+    /// Calls [`Task::run`] for each [batch](Task::batches), or notes it as unread. Segments that share an outcome keep their order.
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome;
 }
 
@@ -56,8 +58,7 @@ impl<B: Backend> Engine<B> {
 
     /// Newest first.
     async fn segments_for(&self, task: &Task) -> Result<Vec<Segment>, QueryError> {
-        let concerned = |segment: &&Segment| task.concerns(&segment.summary.coverage);
-        self.backend.table(|table| table.visible().rev().filter(concerned).copied().collect()).await
+        self.backend.table(|table| task.select(table)).await
     }
 
     /// Asks again if compaction took a segment away from under the first attempt.
@@ -128,10 +129,10 @@ impl<B: Backend> Traces for Engine<B> {
         Ok(ids.iter().filter_map(|id| found.remove(id)).collect())
     }
 
-    async fn holder(&self, span: SpanId, instance: Instance, near_ns: i64) -> Result<Option<Trace>, QueryError> {
+    async fn holder(&self, span: SpanId, instance: Name, near_ns: i64) -> Result<Option<Trace>, QueryError> {
         for slack_ns in [CLOSE_SLACK_NS, LINK_SLACK_NS] {
             let active_ns = widened(near_ns, near_ns, slack_ns);
-            let mut outcome = self.gather(Work::Holder { span, instance: instance.name(), active_ns }).await?;
+            let mut outcome = self.gather(Work::Holder { span, instance, active_ns }).await?;
             if let Some((_, trace)) = outcome.traces.pop() {
                 return Ok(Some(trace));
             } else if outcome.partial().is_some() {
@@ -159,10 +160,12 @@ impl<B: Backend> Traces for Engine<B> {
         }
         let cause = match trace.caused_by {
             None => None,
-            Some(cause) => self.holder(cause.span, cause.instance, root.start_ns).await.unwrap_or_else(|error| {
-                partial.get_or_insert(Partial { segments_unread: 1, cause: error.to_string() });
-                None
-            }),
+            Some(cause) => {
+                self.holder(cause.span, cause.instance.name(), root.start_ns).await.unwrap_or_else(|error| {
+                    partial.get_or_insert(Partial { segments_unread: 1, cause: error.to_string() });
+                    None
+                })
+            }
         };
         Ok(LinkedTraces { cause, effects, partial })
     }

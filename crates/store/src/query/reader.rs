@@ -1,17 +1,14 @@
 //! Reads the pages of segments, and keeps the decoded ones that were used last.
 
-use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lru::LruCache;
-use parking_lot::Mutex;
 use reqpath_blobs::BlobId;
 use reqpath_records::{Name, Trace};
-use rustc_hash::FxBuildHasher;
 
+use super::cache::Cache;
 use crate::Segment;
 use crate::format::body::Dictionary;
 use crate::format::head::{Extent, Head, slice};
@@ -40,26 +37,18 @@ pub enum ReadError {
 
 pub struct Reader {
     source: Arc<dyn Source>,
-    cache_bytes_max: usize,
-    cache: Mutex<Cache>,
-}
-
-type SizedPage = (Arc<dyn Any + Send + Sync>, usize);
-
-struct Cache {
-    /// By blob and offset.
-    pages: LruCache<(BlobId, u64), SizedPage, FxBuildHasher>,
-    bytes: usize,
+    pages: Cache,
+    /// Apart from the pages, which look-ups churn through in seconds.
+    pub(super) digests: Cache,
 }
 
 impl Reader {
     pub fn new(source: Arc<dyn Source>, cache_bytes_max: usize) -> Self {
-        let cache = Cache { pages: LruCache::unbounded_with_hasher(FxBuildHasher), bytes: 0 };
-        Reader { source, cache_bytes_max, cache: Mutex::new(cache) }
+        Reader { source, pages: Cache::new(cache_bytes_max / 4 * 3), digests: Cache::new(cache_bytes_max / 4) }
     }
 
     pub fn cached_bytes(&self) -> usize {
-        self.cache.lock().bytes
+        self.pages.bytes() + self.digests.bytes()
     }
 
     /// A segment's spans by host.
@@ -88,23 +77,11 @@ impl Reader {
         decode: impl FnOnce(&[u8]) -> Result<T, Corrupt>,
     ) -> Result<Arc<T>, ReadError> {
         let key = (blob, extent.start);
-        if let Some(page) = self.cache.lock().pages.get(&key).and_then(|(page, _)| page.clone().downcast().ok()) {
+        if let Some(page) = self.pages.get(key) {
             return Ok(page);
         }
         let bytes = self.read(blob, extent).await?;
-        let (page, size) = (Arc::new(decode(&bytes)?), bytes.len() * bytes_per_byte);
-        let mut evicted = Vec::new();
-        let mut cache = self.cache.lock();
-        cache.bytes += size;
-        cache.bytes -= cache.pages.put(key, (page.clone(), size)).map_or(0, |(_, size)| size);
-        while cache.bytes > self.cache_bytes_max
-            && let Some((_, (old, size))) = cache.pages.pop_lru()
-        {
-            cache.bytes -= size;
-            // Freed after the lock is let go.
-            evicted.push(old);
-        }
-        Ok(page)
+        Ok(self.pages.put(key, decode(&bytes)?, bytes.len() * bytes_per_byte))
     }
 }
 

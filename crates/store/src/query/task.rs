@@ -3,15 +3,18 @@
 use std::cmp::Reverse;
 
 use reqpath_records::{Name, SpanId, Trace, TraceId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use super::digest::is_digestible;
 use super::reader::{OpenSegment, ReadError, Reader};
 use crate::format::index::{Field, Term, Terms};
 use crate::format::read_page;
 use crate::format::rows::{ROWS_PER_PAGE, Row};
 use crate::rollup::{Cells, Window};
-use crate::{Bounds, Coverage, ExportQuery, Filter, Operation, Partial, SearchCursor, Segment, TraceSummary};
+use crate::{
+    Bounds, Coverage, ExportQuery, Filter, Operation, Partial, SearchCursor, Segment, SegmentTable, TraceSummary,
+};
 
 /// A trace's effects are listed up to this many.
 pub(super) const EFFECTS_MAX: usize = 1_000;
@@ -146,11 +149,37 @@ impl Task {
         }
     }
 
-    /// Adds what one segment holds to the outcome, or notes there that it could not be read.
-    pub async fn run(&self, reader: &Reader, segment: &Segment, outcome: &mut Outcome) {
-        if !self.is_settled(segment, outcome) {
-            let read = async { self.visit(&reader.open(segment).await?, outcome).await };
-            if let Err(cause) = read.await {
+    /// The table's segments that it must read, newest first. A roll-up takes whole runs, which have digests.
+    pub(super) fn select(&self, table: &SegmentTable) -> Vec<Segment> {
+        let concerned = |segment: &&Segment| self.concerns(&segment.summary.coverage);
+        let segments = table.visible().rev();
+        if !matches!(self.0, Work::Rollup(_)) {
+            return segments.filter(concerned).copied().collect();
+        }
+        let runs: FxHashSet<u64> = segments.filter(concerned).map(Segment::run).collect();
+        table.visible().rev().filter(|segment| runs.contains(&segment.run())).copied().collect()
+    }
+
+    /// Cuts segments into the batches that `run` takes. Each is one segment, or a run that is read through a digest.
+    pub fn batches<'a>(&self, segments: &'a [Segment]) -> Vec<&'a [Segment]> {
+        let is_rollup = matches!(self.0, Work::Rollup(_));
+        let runs = segments.chunk_by(|segment, next| segment.run() == next.run());
+        runs.flat_map(|run| run.chunks(if is_rollup && is_digestible(run) { run.len() } else { 1 })).collect()
+    }
+
+    /// Adds what a batch holds to the outcome, or notes there what could not be read.
+    pub async fn run(&self, reader: &Reader, batch: &[Segment], outcome: &mut Outcome) {
+        if let (Work::Rollup(window), [_, _, ..]) = (&self.0, batch) {
+            let mut cells = Cells::default();
+            if reader.roll_up(batch, window, &mut cells).await.is_ok() {
+                return outcome.cells.merge(cells);
+            }
+        }
+        for segment in batch {
+            if self.concerns(&segment.summary.coverage)
+                && !self.is_settled(segment, outcome)
+                && let Err(cause) = self.visit(reader, segment, outcome).await
+            {
                 outcome.add_unread(segment, format_args!("blob {}: {cause}", segment.blob));
             }
         }
@@ -158,8 +187,8 @@ impl Task {
 
     pub async fn run_all(&self, reader: &Reader, segments: &[Segment]) -> Outcome {
         let mut outcome = Outcome::default();
-        for segment in segments {
-            self.run(reader, segment, &mut outcome).await;
+        for batch in self.batches(segments) {
+            self.run(reader, batch, &mut outcome).await;
         }
         outcome
     }
@@ -176,7 +205,8 @@ impl Task {
         }
     }
 
-    async fn visit(&self, open: &OpenSegment<'_>, outcome: &mut Outcome) -> Result<(), ReadError> {
+    async fn visit(&self, reader: &Reader, segment: &Segment, outcome: &mut Outcome) -> Result<(), ReadError> {
+        let open = &reader.open(segment).await?;
         match &self.0 {
             Work::LookUp(ids) => {
                 let wanted = |row: &Row| ids.binary_search(&row.summary.id).is_ok();
@@ -201,7 +231,7 @@ impl Task {
                 self.fetch(open, &filter.conditions(open.segment), outcome, wanted, |_| true).await
             }
             Work::Search { filter, limit, after } => self.search(open, filter, *limit, *after, outcome).await,
-            Work::Rollup(window) => roll_up(open, window, &mut outcome.cells).await,
+            Work::Rollup(window) => reader.roll_up(&[*segment], window, &mut outcome.cells).await,
             Work::Operations => {
                 let (operations, _) = read_page::<Vec<Operation>>(&open.read(&open.head.operations).await?)?;
                 let seen_ns = open.segment.summary.coverage.start_ns;
@@ -266,24 +296,4 @@ impl Task {
         outcome.keep_newest(limit);
         Ok(())
     }
-}
-
-async fn roll_up(open: &OpenSegment<'_>, window: &Window, cells: &mut Cells) -> Result<(), ReadError> {
-    for page in &open.head.rollups {
-        if window.wants(page.detail) && page.start_ns.overlaps(window.start_ns()) {
-            window.add_page(cells, &open.read(&page.extent).await?)?;
-        }
-    }
-    if open.segment.hides_lateness() {
-        let mut late = Cells::default();
-        for page in 0..open.head.rows.len() {
-            for mut row in open.unstamped_rows(page).await? {
-                if row.stamp(open.segment) {
-                    late.add_incomplete(&row.summary);
-                }
-            }
-        }
-        window.add_cells(cells, &late);
-    }
-    Ok(())
 }

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use super::follow::{Abandoned, Call};
 use super::{Beyond, Cells, Detail, Fact, Group, Origin, Site, Tally};
-use crate::format::Corrupt;
 use crate::*;
 
 /// A query with its steps laid on the grain.
@@ -48,25 +47,20 @@ impl Window {
         Bounds::between(Some(self.query.from_ns), Some(self.query.until_ns))
     }
 
-    pub fn wants(&self, detail: Detail) -> bool {
-        detail == Detail::Requests || self.query.operations
+    pub fn details(&self) -> &'static [Detail] {
+        if self.query.operations { &[Detail::Requests, Detail::Operations] } else { &[Detail::Requests] }
     }
 
-    pub fn add_page(&self, cells: &mut Cells, page: &[u8]) -> Result<(), Corrupt> {
-        cells.add_page_regrouped(page, |group| self.regroup(group))
-    }
-
-    pub fn add_cells(&self, cells: &mut Cells, more: &Cells) {
-        cells.merge_regrouped(more, |group| self.regroup(group));
+    pub fn needs_entries(&self, detail: Detail) -> bool {
+        detail == Detail::Requests || self.query.entry_service.is_some() || self.query.entry_method.is_some()
     }
 
     /// Moves a stored group to the start of its step. Abandoned callees are kept whatever the entry, to be followed.
-    fn regroup(&self, group: Group) -> Option<Group> {
+    pub(super) fn regroup(&self, group: Group) -> Option<Group> {
         let abandoned = matches!(group.origin, Origin::AbandonedBy(_));
         (self.start_ns().holds(group.start_ns()) && (abandoned || self.admits(&group))).then(|| Group {
             second: (self.query.from_ns + self.step_of(&group) as i64 * self.query.step_ns) / SECOND_NS,
-            entry: group.entry.filter(|_| abandoned || group.detail == Detail::Requests),
-            ..group
+            ..group.for_any_entry()
         })
     }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::critical_path::Walker;
 use crate::format::doubt_per_mille;
-use crate::{OPERATION_GRAIN_NS, Operation, TraceSummary};
+use crate::{Bounds, OPERATION_GRAIN_NS, Operation, TraceSummary};
 use tally::{Tally, microseconds};
 
 pub(crate) use answer::Window;
@@ -88,8 +88,35 @@ impl Group {
         Group { detail, second, entry: Some(summary.entry), origin }
     }
 
+    /// An abandoned callee's entry names the call that it belongs to, and requests are always shown by entry.
+    fn for_any_entry(self) -> Self {
+        let is_needed = matches!(self.origin, Origin::AbandonedBy(_)) || self.detail == Detail::Requests;
+        Group { entry: self.entry.filter(|_| is_needed), ..self }
+    }
+
     fn start_ns(&self) -> i64 {
         self.second.saturating_mul(SECOND_NS)
+    }
+}
+
+/// Which groups are added to a sum, and which of them become one there.
+pub(crate) enum Scope<'a> {
+    Everything,
+    AnyEntry,
+    Window(&'a Window),
+}
+
+impl Scope<'_> {
+    pub fn concerns(&self, start_ns: Bounds) -> bool {
+        !matches!(self, Scope::Window(window) if !window.start_ns().overlaps(start_ns))
+    }
+
+    fn regroup(&self, group: Group) -> Option<Group> {
+        match self {
+            Scope::Everything => Some(group),
+            Scope::AnyEntry => Some(group.for_any_entry()),
+            Scope::Window(window) => window.regroup(group),
+        }
     }
 }
 
@@ -133,11 +160,11 @@ impl Cells {
     }
 
     pub fn merge(&mut self, other: Cells) {
-        if self.groups.is_empty() { *self = other } else { self.merge_regrouped(&other, Some) }
+        if self.groups.is_empty() { *self = other } else { self.add_cells(&other, &Scope::Everything) }
     }
 
-    fn merge_regrouped(&mut self, other: &Cells, regroup: impl Fn(Group) -> Option<Group>) {
-        for (group, more) in other.groups.iter().filter_map(|(&group, more)| Some((regroup(group)?, more))) {
+    pub fn add_cells(&mut self, other: &Cells, scope: &Scope) {
+        for (group, more) in other.groups.iter().filter_map(|(&group, more)| Some((scope.regroup(group)?, more))) {
             let facts = self.groups.entry(group).or_default();
             more.iter().for_each(|(&fact, tally)| facts.entry(fact).or_default().merge(tally));
         }

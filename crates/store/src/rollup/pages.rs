@@ -6,7 +6,7 @@ use reqpath_records::{Kind, Name, TraceId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Beyond, Cells, Detail, Fact, Group, Site, Tally};
+use super::{Beyond, Cells, Detail, Fact, Group, Scope, Site, Tally};
 use crate::format::names::Names;
 use crate::format::packing::{Codes, Numbering, Packer, Unpacker};
 use crate::format::{Corrupt, read_page, write_page};
@@ -66,23 +66,15 @@ impl Cells {
         pages.map(page).collect()
     }
 
-    pub fn add_page(&mut self, page: &[u8]) -> Result<(), Corrupt> {
-        self.add_page_regrouped(page, Some)
-    }
-
-    /// Groups that are given no new group are passed over unread.
-    pub(super) fn add_page_regrouped(
-        &mut self,
-        page: &[u8],
-        regroup: impl Fn(Group) -> Option<Group>,
-    ) -> Result<(), Corrupt> {
+    /// Groups outside the scope are passed over unread.
+    pub fn add_page(&mut self, page: &[u8], scope: &Scope) -> Result<(), Corrupt> {
         let (directory, bytes) = read_page::<Directory>(page)?;
         let known = directory.facts.iter().map(|fact| fact.resolve(&directory.names));
         let known: Vec<Fact> = known.collect::<Option<_>>().ok_or(Corrupt::BAD_REFERENCE)?;
         let (mut start, mut tally) = (0, Tally::default());
         for &(group, end) in &directory.groups {
             let cells = bytes.get(std::mem::replace(&mut start, end as usize)..).ok_or(Corrupt::BAD_REFERENCE)?;
-            let Some(group) = regroup(group) else { continue };
+            let Some(group) = scope.regroup(group) else { continue };
             let (facts, mut values) = (self.groups.entry(group).or_default(), directory.codes.unpack(cells));
             for _ in 0..values.get(Field::Cells as u32).min(known.len() as i64) {
                 let fact = *values.pick(Field::Fact as u32, &known)?;

@@ -78,6 +78,20 @@ fn rollups_agree_with_a_scan_also_about_late_traces() {
     });
 }
 
+#[test]
+fn digests_change_no_answer() {
+    let mut rig = Rig::new(23);
+    (0..600).for_each(|_| rig.advance(SECOND_NS / 20, 2));
+    let whole = MemoryTraces::new(&rig.published);
+    let narrow =
+        RollupQuery { from_ns: START_NS + 3 * SECOND_NS, step_ns: 7 * SECOND_NS, operations: false, ..query(None) };
+    rig.at_every_stage(|rig| {
+        for query in [query(None), query(Some("s1")), narrow.clone(), query(None)] {
+            assert_eq!(block_on(rig.store.rollup(&query)), block_on(whole.rollup(&query)));
+        }
+    });
+}
+
 /// A request to `service` that spends nearly all its time in one call.
 fn waiting(rig: &mut Rig, service: &str, callee: &str, duration_ms: i64, cause: Option<&Trace>) -> Trace {
     let end_ns = START_NS + duration_ms * MILLISECOND_NS;
