@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use axum::Json;
 use axum::extract::State;
-use reqpath_records::{Instance, Name, SpanId, Trace, TraceId, TraceLine};
+use reqpath_records::{Name, SpanId, Trace, TraceId, TraceLine};
 use reqpath_store::Traces;
 use rustc_hash::FxHashSet;
 use serde::Deserialize;
@@ -69,7 +69,7 @@ pub(super) async fn tree_of_span(
         Problem::not_found(format!("no stored trace holds span {id}: its request may still be open, or have expired"))
     };
     let known = |text: &str| Name::existing(text).ok_or_else(missing);
-    let instance = Instance::new(known(&at.host)?, known(&at.service)?, known(&at.instance)?);
+    let instance = known(&at.instance)?;
     let near_ns = at.near.unix_ns(sources.pulse().await?.now_ns);
     let holder = sources.traces.holder(id, instance, near_ns).await?.ok_or_else(missing)?;
     Ok(Json(view_with_linked(&*sources.traces, holder).await))
