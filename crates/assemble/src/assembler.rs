@@ -174,6 +174,11 @@ impl Assembler {
         self.shards.iter().map(|shard| shard.gatherer.spans).sum()
     }
 
+    /// Sides of calls that wait here for their other side, or are kept in case it comes late.
+    pub fn waiting_stubs(&self) -> usize {
+        self.shards.iter().map(|shard| shard.joiner.stubs()).sum()
+    }
+
     pub fn clock_reports(&self) -> Vec<ClockReport> {
         self.fleet.clocks.reports()
     }

@@ -19,7 +19,8 @@ const SOLVE_FOR_NEW_HOST_NS: i64 = 100 * MILLISECOND_NS;
 /// An old sample grows less certain as the clocks drift apart, by 1 ns in this many.
 const DRIFT_PARTS: i64 = 5000;
 const DRIFT_PPM_MAX: f64 = 500.0;
-const DRIFT_BASELINE_NS: i64 = 10 * SECOND_NS;
+const DRIFT_BASELINE_NS_MIN: i64 = 10 * SECOND_NS;
+const DRIFT_BASELINE_NS_MAX: i64 = 600 * SECOND_NS;
 const UNCERTAINTY_NS_MIN: i64 = MILLISECOND_NS;
 const UNKNOWN_UNCERTAINTY_NS: i64 = 500 * MILLISECOND_NS;
 /// The least disagreement, beyond all uncertainty, that counts as a jump.
@@ -70,6 +71,9 @@ struct Clock {
 
 impl Clock {
     fn set(&mut self, offset_ns: i64, uncertainty_ns: i64, now_ns: i64) {
+        let drift_ns_max = now_ns.saturating_sub(self.at_ns) / DRIFT_PARTS + 2 * UNCERTAINTY_NS_MIN;
+        // A better estimate is not drift.
+        self.baseline.take_if(|_| offset_ns.saturating_sub(self.offset_ns).saturating_abs() > drift_ns_max);
         (self.offset_ns, self.at_ns) = (offset_ns, now_ns);
         self.uncertainty_ns = uncertainty_ns.max(0).saturating_add(UNCERTAINTY_NS_MIN);
     }
@@ -78,8 +82,11 @@ impl Clock {
         let (from_ns, from_offset_ns) = *self.baseline.get_or_insert((self.at_ns, self.offset_ns));
         let (elapsed_ns, gained_ns) =
             (self.at_ns.saturating_sub(from_ns), self.offset_ns.saturating_sub(from_offset_ns));
-        if elapsed_ns >= DRIFT_BASELINE_NS {
+        if elapsed_ns >= DRIFT_BASELINE_NS_MIN {
             self.drift_ppm = (1e6 * gained_ns as f64 / elapsed_ns as f64).clamp(-DRIFT_PPM_MAX, DRIFT_PPM_MAX);
+        }
+        if elapsed_ns >= DRIFT_BASELINE_NS_MAX {
+            self.baseline = Some((from_ns + elapsed_ns / 2, from_offset_ns + gained_ns / 2));
         }
     }
 

@@ -54,6 +54,10 @@ impl Joiner {
         self.sample_one_in = std::mem::take(&mut self.stubs_in_step) / SAMPLED_STUBS;
     }
 
+    pub fn stubs(&self) -> usize {
+        self.table.len()
+    }
+
     pub fn due_count(&self, horizon_ns: i64) -> usize {
         self.table.due_count(horizon_ns)
     }

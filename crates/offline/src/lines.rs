@@ -8,7 +8,10 @@ use reqpath_records::Record;
 use reqpath_records::files::{self, FileError};
 
 const PIECE_BYTES: u64 = 1 << 18;
-const PIECES_PER_BLOCK: usize = 128;
+const PIECES_PER_BLOCK_MIN: usize = 32;
+const PIECES_PER_BLOCK_MAX: usize = 512;
+/// A block should hold a hundred records or so of each host, or the index of its pages would rival the records.
+const HOSTS_PER_PIECE: usize = 6;
 /// A record with the longest names, all escaped, is far shorter.
 const LINE_BYTES_MAX: u64 = 1 << 20;
 
@@ -32,8 +35,9 @@ impl<'a> LineReader<'a> {
     }
 
     /// Empty at the end of the file.
-    pub fn block(&mut self) -> Result<Vec<Piece>, FileError> {
-        std::iter::from_fn(|| self.piece().transpose()).take(PIECES_PER_BLOCK).collect()
+    pub fn block(&mut self, hosts: usize) -> Result<Vec<Piece>, FileError> {
+        let pieces = (hosts / HOSTS_PER_PIECE).clamp(PIECES_PER_BLOCK_MIN, PIECES_PER_BLOCK_MAX);
+        std::iter::from_fn(|| self.piece().transpose()).take(pieces).collect()
     }
 
     fn piece(&mut self) -> Result<Option<Piece>, FileError> {

@@ -40,9 +40,10 @@ impl Recording {
         let bar = progress::bar("reading", file.metadata().map_or(0, |metadata| metadata.len()));
         let mut reader = LineReader::new(path, files::unpack(path, bar.wrap_read(file))?);
         let mut builder = Builder::new(path)?;
-        let mut block = reader.block()?;
+        let mut block = reader.block(0)?;
         while !block.is_empty() {
-            let (next, added) = rayon::join(|| reader.block(), || builder.add(&lines::parse(path, block)?));
+            let hosts = builder.recording.hosts();
+            let (next, added) = rayon::join(|| reader.block(hosts), || builder.add(&lines::parse(path, block)?));
             added?;
             block = next?;
         }

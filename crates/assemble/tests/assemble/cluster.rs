@@ -88,7 +88,7 @@ impl Cluster {
         }
     }
 
-    fn step(&mut self, step_ns: i64) {
+    pub fn step(&mut self, step_ns: i64) {
         self.now_ns += step_ns;
         let now_ns = self.now_ns;
         for (me, member) in self.members.iter_mut().enumerate() {

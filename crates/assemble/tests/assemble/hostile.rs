@@ -122,6 +122,12 @@ fn every_span_leaves_once_and_unchanged_with_its_fragment() {
         cluster.enter_view(inputs);
         cluster.finish();
 
+        let later_ns = cluster.now_ns + 3600 * SECOND_NS;
+        while cluster.now_ns < later_ns {
+            cluster.step(100 * SECOND_NS);
+        }
+        assert!(cluster.members.iter().all(|member| member.assembler.waiting_stubs() == 0), "seed {seed}");
+
         let mut sealed_by = vec![None; generator.spans.len()];
         for trace in &cluster.sealed {
             assert_well_formed(trace);
