@@ -6,6 +6,7 @@ use reqpath_records::TraceLine;
 use reqpath_store::{ExportPage, ExportQuery};
 
 use super::Selection;
+use crate::Moment;
 use crate::problem::{Problem, Query};
 use crate::sources::Shared;
 
@@ -31,8 +32,11 @@ pub(super) async fn export(
     headers: HeaderMap,
     Query(selection): Query<Selection>,
 ) -> Result<Response, Problem> {
+    // An export asks often, and with fixed times it need not wait for the cluster's status.
+    let is_relative = [selection.since, selection.until].iter().any(|time| matches!(time, Some(Moment::Ago(_))));
+    let now_ns = if is_relative { sources.pulse().await?.now_ns } else { 0 };
     let query = ExportQuery {
-        filter: selection.filter(sources.pulse().await?.now_ns)?,
+        filter: selection.filter(now_ns)?,
         after: selection.cursor()?.unwrap_or_default(),
         spans: selection.limit.unwrap_or(USUAL_SPANS),
     };

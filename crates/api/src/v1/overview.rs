@@ -272,7 +272,8 @@ fn failure_groups(now: &Tally, before: Option<&Tally>, chart: &Rollup) -> Vec<Fa
                 charted.get(&group.operation).map_or(0.0, |group| (group.steps[at] * scale * 1e3).round() / 1e3)
             })
             .collect(),
-        examples: group.examples.clone(),
+        // A trace that names the place itself is a clearer example than one that timed out waiting for it.
+        examples: named.get(&group.operation).unwrap_or(&group).examples.clone(),
     });
     groups.collect()
 }
