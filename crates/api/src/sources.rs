@@ -85,7 +85,7 @@ pub(crate) struct Pulse {
 /// Whether an answer may lack traces, and why.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Coverage {
-    /// Such as `2 agents are late`. Empty unless the answer may be partial.
+    /// Such as `2 agents are late by up to 5 s`. Empty unless the answer may be partial.
     pub partial_because: Vec<String>,
 }
 
@@ -106,16 +106,18 @@ impl Pulse {
         // A request that began in the period may still have been running a little after it.
         let age_ms = (self.now_ns - FINAL_WITHIN_NS) / MILLISECOND_NS - period.until_ms;
         let reaches_period = |lag_ms: u64| lag_ms as i64 > age_ms;
-        let agents =
-            |lags_ms: &[u64], state: &str| match lags_ms.iter().filter(|&&lag_ms| reaches_period(lag_ms)).count() {
-                0 => None,
-                1 => Some(format!("1 agent is {state}")),
-                many => Some(format!("{many} agents are {state}")),
-            };
+        let agents = |lags_ms: &[u64], state: &str| {
+            let lags_ms = lags_ms.iter().filter(|&&lag_ms| reaches_period(lag_ms));
+            let worst_s = lags_ms.clone().max()?.div_ceil(1000);
+            Some(match lags_ms.count() {
+                1 => format!("1 agent is {state} {worst_s} s"),
+                many => format!("{many} agents are {state} up to {worst_s} s"),
+            })
+        };
         let is_behind = self.lag_ms > USUAL_LAG_MS && reaches_period(self.lag_ms);
         let causes = [
-            agents(&self.late_by_ms, "late"),
-            agents(&self.silent_for_ms, "silent"),
+            agents(&self.late_by_ms, "late by"),
+            agents(&self.silent_for_ms, "silent for"),
             is_behind.then(|| format!("linking is {} s behind", self.lag_ms / 1000)),
             self.unknown.then(|| "the cluster's status is out of reach".to_owned()),
             partial.map(|partial| format!("some stored traces are out of reach ({})", partial.cause)),

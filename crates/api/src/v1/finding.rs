@@ -1,7 +1,8 @@
 //! The one sentence that an overview comes to.
 //!
 //! News comes first: failures that have risen, then added time, and only then failures that were there before. So a
-//! service that always fails a little does not hide the one that broke a minute ago.
+//! service that always fails a little does not hide the one that broke a minute ago. journal/finding.md has
+//! the trials behind the thresholds.
 
 use std::collections::BTreeMap;
 
@@ -13,15 +14,16 @@ use super::overview::Totals;
 use super::{FailureGroup, Place, Slowdown};
 use crate::text::{counted, duration, percent, rate};
 
-// The thresholds are judgement, not measurement. The tables below the finding show everything either way.
 /// Failures have risen at this many times the earlier rate, if chance cannot explain it.
 const RISEN_FACTOR: f64 = 2.0;
 const CHANCE_DEVIATIONS: f64 = 3.0;
 /// A rise is not the news in a service with less than this part of the failures of the worst.
 const RISEN_SHARE_MIN: f64 = 0.1;
-/// Requests are slow at this many times the earlier mean, if there are enough of them to tell.
+/// A service is slow if its own time has grown by this factor and by this share of the earlier average request,
+/// given enough requests to tell.
 const SLOW_FACTOR: f64 = 1.5;
-const SLOW_REQUESTS_MIN: u64 = 30;
+const SLOW_ADDED_SHARE_MIN: f64 = 0.1;
+const SLOW_REQUESTS_MIN: u64 = 100;
 /// Steady failures are still a finding at this share of requests.
 const STEADY_FAILED_SHARE_MIN: f64 = 0.01;
 
@@ -51,16 +53,14 @@ impl Finding {
         let risen = suspects
             .iter()
             .find(|suspect| suspect.share >= suspects[0].share * RISEN_SHARE_MIN && has_risen(&suspect.groups));
-        let is_slow = before.is_some_and(|before| {
-            now.requests.calls.min(before.requests.calls) >= SLOW_REQUESTS_MIN
-                && now.mean_ns as f64 > before.mean_ns as f64 * SLOW_FACTOR
-        });
-        let slowest = by_service(slowdowns, |it| &it.place, |it| it.share).into_iter().next().filter(|_| is_slow);
+        let slowed = by_service(slowdowns, |slowdown| &slowdown.place, |slowdown| slowdown.share);
+        let slowest =
+            slowed.first().filter(|suspect| before.is_some_and(|before| has_slowed(&suspect.groups, now, before)));
         let fails_often = now.requests.failed as f64 >= now.requests.calls as f64 * STEADY_FAILED_SHARE_MIN;
         let steady = suspects.first().filter(|_| fails_often);
         match (risen, slowest, steady) {
             (Some(suspect), ..) | (None, None, Some(suspect)) => failing(now, suspect, suspects.len() - 1),
-            (None, Some(suspect), _) => slow(&suspect),
+            (None, Some(suspect), _) => slow(suspect),
             (None, None, None) => calm(now),
         }
     }
@@ -92,6 +92,14 @@ fn has_risen(groups: &[&FailureGroup]) -> bool {
     expected
         .sum::<Option<f64>>()
         .is_some_and(|expected| seen > expected * RISEN_FACTOR + CHANCE_DEVIATIONS * (expected + 1.0).sqrt())
+}
+
+fn has_slowed(places: &[&Slowdown], now: &Totals, before: &Totals) -> bool {
+    let added_ns: f64 = places.iter().map(|place| place.added_ns as f64).sum();
+    let own_ns: f64 = places.iter().map(|place| place.mean_ns as f64).sum();
+    now.requests.calls.min(before.requests.calls) >= SLOW_REQUESTS_MIN
+        && own_ns >= (own_ns - added_ns) * SLOW_FACTOR
+        && added_ns >= before.mean_ns as f64 * SLOW_ADDED_SHARE_MIN
 }
 
 fn within(place: &Place) -> String {

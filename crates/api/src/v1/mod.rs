@@ -52,7 +52,7 @@ pub(crate) fn routes() -> Router<Arc<Sources>> {
         .routes(routes!(search::search))
         .routes(routes!(trace::trace))
         .routes(routes!(trace::tree))
-        .routes(routes!(trace::tree_of_span))
+        .routes(routes!(trace::runner_up))
         .routes(routes!(export::export))
         .routes(routes!(health::status))
         .routes(routes!(health::instances))

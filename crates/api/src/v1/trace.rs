@@ -4,15 +4,12 @@ use std::collections::VecDeque;
 
 use axum::Json;
 use axum::extract::State;
-use reqpath_records::{Name, SpanId, Trace, TraceId, TraceLine};
+use reqpath_records::{Inference, SpanId, Trace, TraceId, TraceLine};
 use reqpath_store::Traces;
 use rustc_hash::FxHashSet;
-use serde::Deserialize;
-use utoipa::IntoParams;
 
 use super::TraceView;
-use crate::Moment;
-use crate::problem::{Answer, Path, Problem, Query};
+use crate::problem::{Answer, Path, Problem};
 use crate::sources::{Shared, Sources};
 
 /// Limits on what is shown around a trace. The trace itself is never cut.
@@ -46,33 +43,19 @@ pub(super) async fn tree(State(sources): Shared, Path(id): Path<TraceId>) -> Ans
     Ok(Json(view_with_linked(&*sources.traces, sources.trace(id).await?).await))
 }
 
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-pub(super) struct Whereabouts {
-    host: String,
-    service: String,
-    instance: String,
-    /// A time at which the span was open
-    #[param(value_type = String)]
-    near: Moment,
-}
-
-/// The tree of the trace that holds a span, such as a runner-up parent
-#[utoipa::path(get, path = "/api/v1/spans/{id}/tree", params(("id" = String, Path, description = "16 hex digits"), Whereabouts),
+/// The tree of the trace that holds one of a trace's runner-up parents
+#[utoipa::path(get, path = "/api/v1/traces/{id}/runners-up/{span}",
+    params(("id" = String, Path, description = "32 hex digits"), ("span" = String, Path, description = "16 hex digits")),
     responses((status = OK, body = TraceView), (status = "default", body = Problem)))]
-pub(super) async fn tree_of_span(
-    State(sources): Shared,
-    Path(id): Path<SpanId>,
-    Query(at): Query<Whereabouts>,
-) -> Answer<TraceView> {
-    let missing = || {
-        Problem::not_found(format!("no stored trace holds span {id}: its request may still be open, or have expired"))
-    };
-    let known = |text: &str| Name::existing(text).ok_or_else(missing);
-    let instance = known(&at.instance)?;
-    let near_ns = at.near.unix_ns(sources.pulse().await?.now_ns);
-    let holder = sources.traces.holder(id, instance, near_ns).await?.ok_or_else(missing)?;
-    Ok(Json(view_with_linked(&*sources.traces, holder).await))
+pub(super) async fn runner_up(State(sources): Shared, Path((id, span)): Path<(TraceId, SpanId)>) -> Answer<TraceView> {
+    let asked = sources.trace(id).await?;
+    let names_it = |inference: &Inference| inference.runners_up.iter().any(|other| other.parent == span);
+    let call = asked.spans.iter().find(|placed| placed.inference.as_ref().is_some_and(names_it));
+    let call = call.ok_or_else(|| Problem::not_found(format!("span {span} is no runner-up in trace {id}")))?;
+    let holder = sources.traces.holder(span, call.span.instance.name(), call.start_ns).await?;
+    let missing =
+        || Problem::not_found(format!("no stored trace holds span {span}: it may still be open, or have expired"));
+    Ok(Json(view_with_linked(&*sources.traces, holder.ok_or_else(missing)?).await))
 }
 
 /// Follows `caused_by` both ways, the nearest traces first. What cannot be had is left out, and the view says so.

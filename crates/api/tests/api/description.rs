@@ -24,15 +24,11 @@ async fn every_described_route_answers_as_described() {
     compiler.add_resource(DESCRIPTION, description.clone()).unwrap();
 
     let last = traces.last().unwrap();
-    let span = format!(
-        "spans/{}/tree?host=web-host&service=web&instance=web-1&near={}",
-        last.root().span.id,
-        last.root().start_ns
-    );
+    let runner_up = last.spans[1].inference.as_ref().unwrap().runners_up[0].parent;
     let paths = description["paths"].as_object().unwrap();
     assert!(paths.len() >= 13);
     for (path, item) in paths {
-        let address = path.replace("spans/{id}/tree", &span).replace("{id}", &last.id.to_string());
+        let address = path.replace("{span}", &runner_up.to_string()).replace("{id}", &last.id.to_string());
         let response = server.get(&address).await;
         assert_eq!(response.status(), 200, "{path}");
         let media_type = response.headers()["content-type"].to_str().unwrap();

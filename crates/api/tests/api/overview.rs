@@ -77,7 +77,7 @@ async fn a_late_agent_makes_only_recent_results_partial() {
         let because = async |query: &str| {
             server.json(&format!("/api/v1/{route}?{query}"), 200).await["coverage"]["partial_because"].to_string()
         };
-        assert_eq!(because("since=1m").await, r#"["1 agent is late"]"#);
+        assert_eq!(because("since=1m").await, r#"["1 agent is late by 20 s"]"#);
         assert_eq!(because("until=2m").await, "[]");
     }
 }

@@ -28,11 +28,12 @@ impl Request {
 
     pub fn trace(self, number: u64) -> Trace {
         let start_ns = START_NS + self.at_ms * MILLISECOND_NS + 1;
-        let id = |depth: i64| format!("{:016x}", number * 3 + depth as u64 + 1);
+        let id = |depth: i64| format!("{:016x}", number as i64 * 3 + depth + 4);
         let span = |depth: i64, service: &str, kind: &str, method: &str| {
             let times_ns = [depth, self.callee_ms + 4 - depth].map(|ms| start_ns + ms * MILLISECOND_NS);
             json!({
                 "id": id(depth), "parent": (depth > 0).then(|| id(depth - 1)), "confidence": (depth == 1).then_some(0.75),
+                "runners_up": if depth == 1 { json!([{ "parent": id(-3), "confidence": 0.25 }]) } else { json!([]) },
                 "host": format!("{service}-host"), "service": service, "instance": format!("{service}-1"),
                 "kind": kind, "method": method, "local": "10.0.0.1:80", "peer": "203.0.113.7:5000", "seq": 1,
                 "start_ns": times_ns[0], "end_ns": times_ns[1], "raw_start_ns": times_ns[0], "raw_end_ns": times_ns[1],

@@ -20,11 +20,13 @@ export class ApiError extends Error {
 /**
  * @template {Route} R
  * @param {R} route
- * @param {import("./address.js").Parameters} parameters `id` fills the route's `{id}`.
+ * @param {import("./address.js").Parameters} parameters Those that the route names, such as `{id}`, go into its path.
  * @returns {Promise<Answer<R>>}
  */
-export async function get(route, { id, ...parameters } = {}) {
-  const path = `api/v1/${route.replace("{id}", encodeURIComponent(String(id)))}${queryString(parameters)}`;
+export async function get(route, parameters = {}) {
+  const filled = route.replace(/{(\w+)}/g, (_, name) => encodeURIComponent(String(parameters[name])));
+  const rest = Object.entries(parameters).filter(([name]) => !route.includes(`{${name}}`));
+  const path = `api/v1/${filled}${queryString(Object.fromEntries(rest))}`;
   // A relative address would inherit a user name and password from the page's, and `fetch` refuses those.
   const url = new URL(path, location.origin + location.pathname);
   const response = await fetch(url, { signal: AbortSignal.timeout(ANSWER_WITHIN_MS) }).catch(() => {

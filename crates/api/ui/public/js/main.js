@@ -7,7 +7,7 @@ import { healthView } from "./health/view.js";
 import { mapView } from "./map/view.js";
 import { overviewView } from "./overview/view.js";
 import { searchView } from "./search/view.js";
-import { spanView, traceView } from "./trace/view.js";
+import { runnerUpView, traceView } from "./trace/view.js";
 import { card, empty, notice } from "./widgets/blocks.js";
 import { periodPicker } from "./widgets/period.js";
 
@@ -19,7 +19,7 @@ const SECTIONS = new Map([
   ["search", { title: "Search", view: searchView, defaultSince: "15m" }],
   ["health", { title: "Health", view: healthView, refreshes: true }],
   ["trace", { title: "Trace", view: traceView }],
-  ["span", { title: "Trace", view: spanView }],
+  ["runner-up", { title: "Trace", view: runnerUpView }],
 ]);
 const IN_MENU = ["", "map", "search", "health"];
 const REFRESH_MS = 3000;

@@ -7,8 +7,13 @@ import { BOX, COLUMN_GAP, layOut } from "./layout.js";
 
 /** @typedef {import("./layout.js").Slot} Slot */
 
-/** A service is marked as where failures begin if it has this many, and half as many as the worst. */
-const ORIGIN_FAILURES_MIN = 5;
+/**
+ * Failures begin here if it has half as many first failures as the worst service, and not just a trickle.
+ * @param {import("schema").MapService} service @param {number} worst
+ */
+function isOrigin({ first_failures, traffic }, worst) {
+  return first_failures >= Math.max(2, worst / 2) && failureTone(first_failures / traffic.calls) !== "";
+}
 
 /** @param {import("schema").Traffic} traffic */
 function figures(traffic) {
@@ -16,11 +21,11 @@ function figures(traffic) {
   return [rate(traffic.per_second), " · ", toned(failureTone(share), percent(share)), " · ", duration(traffic.p99_ns)];
 }
 
-/** @param {import("schema").MapService} service @param {Slot} at @param {boolean} isFocus @param {boolean} isOrigin */
-function box(service, at, isFocus, isOrigin) {
+/** @param {import("schema").MapService} service @param {Slot} at @param {boolean} isFocus @param {boolean} isFilled */
+function box(service, at, isFocus, isFilled) {
   const { name, traffic, first_failures } = service;
   const attributes = {
-    class: `service ${failureTone(failedShare(service))} ${isOrigin ? "origin" : ""}`,
+    class: `service ${failureTone(failedShare(service))} ${isFilled ? "origin" : ""}`,
     href: linkWith({ service: name }),
     title: `${name}: ${counted(first_failures, "request")} first failed here`,
     "aria-current": isFocus,
@@ -64,11 +69,10 @@ export function drawing({ services, edges }, columns, focus) {
     for (const { edge, path } of curves)
       path.classList.toggle("faded", name !== null && edge.caller !== name && edge.callee !== name);
   };
-  const originFailures = Math.max(ORIGIN_FAILURES_MIN, services[0].first_failures / 2);
   const boxes = services.flatMap((service) => {
     const at = layout.boxes.get(service.name);
     if (!at) return [];
-    const drawn = box(service, at, service.name === focus, service.first_failures >= originFailures);
+    const drawn = box(service, at, service.name === focus, isOrigin(service, services[0].first_failures));
     for (const event of ["pointerenter", "focus"]) drawn.addEventListener(event, highlight(service.name));
     for (const event of ["pointerleave", "blur"]) drawn.addEventListener(event, highlight(null));
     return drawn;

@@ -40,15 +40,19 @@ function missingCallee({ unobserved_beyond, peer }) {
 
 /** @param {import("./calls.js").Call} call @param {Trace} trace */
 function parentage(call, trace) {
-  const { confidence, runners_up = [], host, service, instance, offset_ns } = call.first;
-  const near = { host, service, instance, near: new Date(trace.start_ms + offset_ns / 1e6).toISOString() };
+  const { confidence, runners_up = [], part } = call.first;
   /** @param {number} share @param {import("../dom.js").Child} name @param {import("../widgets/blocks.js").Tone} tone */
   const candidate = (share, name, tone) =>
     h("div", { class: "line spread" }, name, h("span", {}, percent(share), meter(tone, share)));
   const others = runners_up.map(({ parent, confidence }) =>
     candidate(
       confidence,
-      h("a", { href: linkTo(`span/${parent}`, near) }, "Runner-up ", h("code", {}, parent)),
+      h(
+        "a",
+        { href: linkTo(`runner-up/${trace.parts[part].id}`, { span: parent }) },
+        "Runner-up ",
+        h("code", {}, parent),
+      ),
       "muted",
     ),
   );

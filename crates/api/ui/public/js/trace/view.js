@@ -19,11 +19,11 @@ export async function traceView({ item, query }) {
   return drawTrace(await get("traces/{id}/tree", { id: item }), query.span);
 }
 
-/** Opens the trace that holds a span, such as a runner-up parent. @param {import("../address.js").Address} address */
-export async function spanView({ item, query: { host, service, instance, near } }) {
-  const trace = await get("spans/{id}/tree", { id: item, host, service, instance, near });
-  history.replaceState(null, "", linkTo(`trace/${trace.id}`, { span: item }));
-  return drawTrace(trace, item);
+/** @param {import("../address.js").Address} address */
+export async function runnerUpView({ item, query: { span } }) {
+  const trace = await get("traces/{id}/runners-up/{span}", { id: item, span });
+  history.replaceState(null, "", linkTo(`trace/${trace.id}`, { span }));
+  return drawTrace(trace, span);
 }
 
 /** @param {Trace} trace @param {string | undefined} spanId */
