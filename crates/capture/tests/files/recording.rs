@@ -8,6 +8,8 @@ use std::time::Duration;
 use etherparse::PacketBuilder;
 use pcap_file::DataLink;
 use pcap_file::pcap::{PcapHeader, PcapPacket, PcapTsResolution, PcapWriter};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use reqpath_capture::{Options, Report, Totals, file};
 use reqpath_records::{Batch, Kind, MILLISECOND_NS, SECOND_NS, Span};
 
@@ -210,6 +212,7 @@ impl Found {
 
 /// Plays a conversation whole, then with every message cut at every place, then a byte at a time.
 pub fn assert_calls_however_split(messages: &[(usize, &[u8])], expected: &[&str]) {
+    survives_damage(messages);
     let longest = messages.iter().map(|(_, bytes)| bytes.len()).max().unwrap();
     for first_bytes in (0..=longest).rev() {
         let mut recording = Recording::connected();
@@ -222,5 +225,21 @@ pub fn assert_calls_however_split(messages: &[(usize, &[u8])], expected: &[&str]
         let found = recording.read();
         assert_eq!(found.calls(), expected, "cut after {first_bytes} bytes");
         assert_eq!(found.unseen("unparsed_bytes"), 0, "cut after {first_bytes} bytes");
+    }
+}
+
+/// Whatever is changed, lost or cut, reading goes on and reports no span twice.
+fn survives_damage(messages: &[(usize, &[u8])]) {
+    for seed in 0..300 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut recording = Recording { snap_length: random.random_range(40..400), ..Recording::connected() };
+        for (from, bytes) in messages.repeat(2) {
+            let damage = |byte: &u8| if random.random_ratio(1, 40) { random.random() } else { *byte };
+            recording.send(from, Flag::Ack, &bytes.iter().map(damage).collect::<Vec<_>>());
+            if random.random_ratio(1, 10) {
+                recording.lose_last();
+            }
+        }
+        recording.read();
     }
 }

@@ -1,0 +1,57 @@
+"""Measures a live agent's CPU and memory at 10,000 HTTP/1 requests a second, while it ships to a cluster."""
+
+import os
+import re
+import sys
+from pathlib import Path
+
+from common import REQPATH, start_nginx
+from harness import sandbox
+from harness.sandbox import Host, Process
+
+RATE, SECONDS, URL = 10_000, 20, "http://server:8000"
+BROWSER_HEADERS = (
+    "Accept: text/html,application/xhtml+xml,application/xml;q=0.9,image/avif,image/webp,*/*;q=0.8",
+    "Accept-Language: en-GB,en;q=0.5",
+    "Accept-Encoding: identity",
+    f"Cookie: session={'c' * 200}",
+    "Referer: https://shop.example/products/1234",
+)
+LOADS = {
+    "100 kept connections": ("--clients", 100, "--rps", RATE // 100, "--duration", SECONDS),
+    "2,000 kept connections": ("--clients", 2000, "--rps", RATE // 2000, "--duration", SECONDS),
+    "a new connection each": ("--clients", 100, "--rps", RATE // 100, "--duration", SECONDS, "-H", "Connection: close"),
+}
+
+
+def cpu_seconds(process: Process) -> float:
+    fields = Path(f"/proc/{process.child.pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def measure(client: Host, watched: Host, load: tuple[str | int, ...], port: int) -> str:
+    agent = watched.start_agent(REQPATH, "--to", f"127.0.0.1:{port}")
+    headers = [word for header in BROWSER_HEADERS for word in ("--header", header)]
+    paths = [f"{URL}/api/{kind}/{number}" for kind in ("orders", "products", "users") for number in range(100)]
+    requests = int(re.findall(r"(\d+) succeeded", client.run("h2load", "--h1", *load, *headers, *paths))[0])
+    seconds = cpu_seconds(agent)
+    peak_kib = int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{agent.child.pid}/status").read_text())[0])
+    totals = agent.stop().splitlines()[-1]
+    cost = f"{1e6 * seconds / requests:.1f} µs a span, {peak_kib / 1024:.0f} MiB"
+    return f"{cost} at {requests / SECONDS:.0f} requests/s ({requests} requests; {totals})"
+
+
+def main() -> None:
+    sandbox.enter()
+    folder, port = sandbox.make_folder(), int(sys.argv[1]) if sys.argv[1:] else 7700
+    hosts = sandbox.make_network(["client", "server"], folder)
+    start_nginx(hosts["server"], 8000, f'server {{ listen 8000 backlog=4096; return 200 "{"x" * 1000}"; }}')
+    cluster = (REQPATH, "cluster", "up", "--nodes", 1, "--dir", folder / "cluster", "--port", port)
+    Process(folder / "cluster.log", *cluster).wait_to_say("ready")
+    for name, load in LOADS.items():
+        for side in ("server", "client"):
+            print(f"{name}, on the {side}: {measure(hosts['client'], hosts[side], load, port)}")
+
+
+if __name__ == "__main__":
+    main()

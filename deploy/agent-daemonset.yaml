@@ -1,0 +1,48 @@
+# One agent on each Linux node. Set the image and the nodes' addresses; docs/agent.md has the other steps.
+apiVersion: apps/v1
+kind: DaemonSet
+metadata:
+  name: reqpath-agent
+spec:
+  selector:
+    matchLabels: { app: reqpath-agent }
+  template:
+    metadata:
+      labels: { app: reqpath-agent }
+    spec:
+      # Pods' packets cross the node's network namespace, and their processes give the names.
+      hostNetwork: true
+      hostPID: true
+      dnsPolicy: ClusterFirstWithHostNet
+      automountServiceAccountToken: false
+      nodeSelector: { kubernetes.io/os: linux }
+      tolerations: [{ operator: Exists }]
+      containers:
+        - name: agent
+          image: registry.example.com/reqpath:0.1.0
+          command: [reqpath, agent, --to, "https://node-1:7700,https://node-2:7700,https://node-3:7700", --spool, /spool]
+          env:
+            - name: REQPATH_HOST
+              valueFrom: { fieldRef: { fieldPath: spec.nodeName } }
+            - name: REQPATH_CREDENTIALS
+              value: /credentials/agent.credentials
+          securityContext:
+            runAsUser: 0
+            readOnlyRootFilesystem: true
+            allowPrivilegeEscalation: false
+            # The default profile hides processes that run under another one.
+            appArmorProfile: { type: Unconfined }
+            capabilities:
+              drop: [ALL]
+              add: [NET_RAW, SYS_PTRACE, DAC_READ_SEARCH]
+          resources:
+            requests: { cpu: 100m, memory: 128Mi }
+            limits: { memory: 256Mi }
+          volumeMounts:
+            - { name: spool, mountPath: /spool }
+            - { name: credentials, mountPath: /credentials, readOnly: true }
+      volumes:
+        - name: spool
+          hostPath: { path: /var/lib/reqpath-agent, type: DirectoryOrCreate }
+        - name: credentials
+          secret: { secretName: reqpath-agent, defaultMode: 0400 }
