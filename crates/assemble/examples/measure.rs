@@ -93,5 +93,9 @@ fn main() {
         }
     }
     let (cpu_ns, bytes) = (cluster.cpu.as_nanos() as usize / report.spans, cluster.message_bytes / report.spans);
-    println!("{} spans, each {cpu_ns} ns of CPU and {bytes} bytes of messages", report.spans);
+    let wall_ns = cluster.wall.as_nanos() as usize / report.spans;
+    println!(
+        "{} spans, each {cpu_ns} ns of CPU, {wall_ns} ns of wall time and {bytes} bytes of messages",
+        report.spans
+    );
 }

@@ -19,6 +19,8 @@ const FORGET_AFTER_NS: i64 = 3600 * SECOND_NS;
 const TIDY_EVERY_NS: i64 = 30 * SECOND_NS;
 /// In each step.
 const SAMPLED_TRACES: usize = 4;
+/// From each shard in each step. Only the first step after a start or a backlog has more.
+const ROUTE_LESSONS_MAX: usize = 4096;
 const LOSSY_PERIODS_MAX: usize = 64;
 
 pub(crate) struct Fleet {
@@ -118,7 +120,8 @@ impl Fleet {
 
     pub fn learn(&mut self, lessons: &mut Lessons) {
         lessons.clocks.drain(..).for_each(|sample| self.clocks.observe(sample));
-        lessons.routes.drain(..).for_each(|lesson| self.routes.learn(lesson, self.horizon_ns));
+        let stride = lessons.routes.len() / ROUTE_LESSONS_MAX + 1;
+        lessons.routes.drain(..).step_by(stride).for_each(|lesson| self.routes.learn(lesson, self.horizon_ns));
     }
 
     pub fn learn_habits(&mut self, sealed: &[Trace]) {

@@ -80,7 +80,7 @@ impl Gatherer {
             });
             fragments.iter().for_each(|fragment| self.hold(fragment, offset_ns, post));
         }
-        linked.unfinished.iter().for_each(|span| post.open_stub(span));
+        post.open_stubs(&linked.unfinished);
     }
 
     fn hold(&mut self, fragment: &Fragment, offset_ns: i64, post: &mut Post) {
@@ -91,7 +91,7 @@ impl Gatherer {
             let mut add = |span: &Span, inference: Option<&Inference>, call: u32| {
                 let start = block.spans.len();
                 post.encoder.write_core(span, &mut block.spans);
-                post.stub(span, &block.spans[start..], Spot { home, call }, end_ns);
+                post.stub(span.seq, &block.spans[start..], Spot { home, call }, end_ns);
                 write_details(span, inference, &mut block.spans);
                 block.beyonds.extend((call != Spot::REQUEST).then_some(Beyond::Nothing));
                 self.spans += 1;
@@ -112,21 +112,15 @@ impl Gatherer {
     }
 
     pub fn take_mail(&mut self, mail: &Mail, post: &mut Post) {
-        for verdicts in mail.verdicts.chunks(CHUNK) {
-            warm(verdicts, |verdict| Some(self.shelf.get(verdict.to.home)?.0.unanswered.into()));
-            verdicts.iter().for_each(|verdict| self.take_verdict(verdict, post));
-        }
-        for claims in mail.claims.chunks(CHUNK) {
-            warm(claims, |claim| self.shelf.touch(claim.fragment));
-            claims.iter().for_each(|&claim| self.take_claim(claim, post));
-        }
-        for deliveries in mail.deliveries.chunks(CHUNK) {
-            warm(deliveries, |delivery| match &self.shelf.get(delivery.root)?.0.role {
-                Role::Root(gathering) => Some(gathering.awaited),
-                _ => None,
-            });
-            deliveries.iter().for_each(|delivery| self.take_delivery(delivery, &mail.pieces));
-        }
+        warm(&mail.verdicts, |verdict| Some(self.shelf.get(verdict.to.home)?.0.unanswered.into()));
+        warm(&mail.claims, |claim| self.shelf.touch(claim.fragment));
+        warm(&mail.deliveries, |delivery| match &self.shelf.get(delivery.root)?.0.role {
+            Role::Root(gathering) => Some(gathering.awaited),
+            _ => None,
+        });
+        mail.verdicts.iter().for_each(|verdict| self.take_verdict(verdict, post));
+        mail.claims.iter().for_each(|&claim| self.take_claim(claim, post));
+        mail.deliveries.iter().for_each(|delivery| self.take_delivery(delivery));
     }
 
     fn take_verdict(&mut self, verdict: &Verdict, post: &mut Post) {
@@ -161,16 +155,15 @@ impl Gatherer {
         }
     }
 
-    fn take_delivery(&mut self, delivery: &Delivery, pieces: &[u8]) {
-        let piece = &pieces[delivery.piece.clone()];
-        let Some((Held { role: Role::Root(gathering), .. }, _)) = self.shelf.get_mut(delivery.root) else { return };
+    fn take_delivery(&mut self, &Delivery { root, balance, piece }: &Delivery) {
+        let Some((Held { role: Role::Root(gathering), .. }, _)) = self.shelf.get_mut(root) else { return };
         if gathering.pieces.is_empty() {
             gathering.pieces.reserve(TREE_BYTES_TYPICAL);
         }
         gathering.pieces.extend_from_slice(piece);
         let spans = spans_in_piece(piece);
         (gathering.spans, self.spans) = (gathering.spans + spans, self.spans + spans);
-        self.settle_up(delivery.root, delivery.balance);
+        self.settle_up(root, balance);
     }
 
     /// Claims a fragment's callees and sends it on its way, once it has a role and all its verdicts.

@@ -24,14 +24,14 @@ const STUBS_KEPT_MAX: usize = 1 << 20;
 /// How long an answered stub stays for a partner that is known to be missing.
 const GAP_KEPT_NS: i64 = 120 * SECOND_NS;
 const FIRST_CHECK_NS: i64 = 400 * MILLISECOND_NS;
-/// About this many of a shard's stubs in each step teach the clocks and routes.
-const SAMPLED_STUBS: usize = 64;
+/// About this many of a shard's letters in each pass teach the clocks and routes, which are updated on one thread.
+const SAMPLED_LETTERS: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct Joiner {
     table: Table,
     pub lessons: Lessons,
-    stubs_in_step: usize,
+    to_examine: Vec<Slot>,
     sample_one_in: usize,
 }
 
@@ -50,8 +50,9 @@ struct Side<'a> {
 }
 
 impl Joiner {
-    pub fn begin_step(&mut self) {
-        self.sample_one_in = std::mem::take(&mut self.stubs_in_step) / SAMPLED_STUBS;
+    /// Thins the sample to suit a pass of this many letters, and lets it thicken again slowly.
+    pub fn expect(&mut self, letters: usize) {
+        self.sample_one_in = (letters / SAMPLED_LETTERS).max(self.sample_one_in * 7 / 8);
     }
 
     pub fn stubs(&self) -> usize {
@@ -68,15 +69,19 @@ impl Joiner {
 }
 
 impl Joining<'_> {
-    /// The hosts' progress already counts these stubs, so none is judged to be alone until all are in.
-    pub fn take_all<'a>(&mut self, stubs: impl Iterator<Item = &'a [Stub]>) {
-        let mut to_examine = Vec::new();
-        for stubs in stubs.flat_map(|stubs| stubs.chunks(CHUNK)) {
-            warm(stubs, |stub| Some(self.joiner.table.with_seq(stub.span.seq).next()?.1.touch()));
-            to_examine.extend(stubs.iter().filter_map(|stub| self.take(stub)));
+    pub fn take_stubs(&mut self, stubs: &[Stub]) {
+        warm(stubs, |stub| Some(self.joiner.table.with_seq(stub.span.seq).next()?.1.touch()));
+        for stub in stubs {
+            let undecided = self.take(stub);
+            self.joiner.to_examine.extend(undecided);
         }
-        self.joiner.table.take_due(self.fleet.horizon_ns, &mut to_examine);
-        for slots in to_examine.chunks(CHUNK) {
+    }
+
+    /// Looks at the stubs that are new, and at those whose alarms have rung.
+    pub fn examine_due(&mut self) {
+        let mut due = std::mem::take(&mut self.joiner.to_examine);
+        self.joiner.table.take_due(self.fleet.horizon_ns, &mut due);
+        for slots in due.chunks(CHUNK) {
             warm(slots, |&slot| Some(self.joiner.table.get(slot)?.touch()));
             for &slot in slots {
                 if self.joiner.table.get(slot).is_some() {
@@ -88,7 +93,6 @@ impl Joining<'_> {
 
     /// Returns the stub's slot, unless it could be dealt with at once.
     fn take(&mut self, stub: &Stub) -> Option<Slot> {
-        self.joiner.stubs_in_step += 1;
         let identity = |span: &Span| (span.id, span.instance, span.kind);
         let (mut sharing, mut last, mut announced) = (0, None, None);
         for (slot, other) in self.joiner.table.with_seq(stub.span.seq) {

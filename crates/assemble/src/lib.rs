@@ -23,6 +23,7 @@ mod post;
 mod reasons;
 mod routes;
 mod seal;
+mod shard;
 mod shelf;
 mod tree;
 mod warm;

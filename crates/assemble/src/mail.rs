@@ -1,10 +1,14 @@
 //! What shards send to each other.
 
-use std::ops::Range;
-
 use reqpath_records::{Cause, Reason, Span};
 use slotmap::{DefaultKey, Key};
 use xxhash_rust::xxh3::xxh3_64;
+
+/// A member's letters are sorted into lanes by their sender, who does not know how many shards the recipient has.
+/// Lane `n` is read by shard `n % shards`, so a member has no use for more shards than this.
+pub(crate) const LANES: usize = 16;
+/// Letters are decoded, warmed and handled this many at a time, so that they stay in the nearest cache.
+const MAIL_LETTERS: usize = 96;
 
 /// Where a fragment is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,34 +86,25 @@ pub(crate) struct Claim {
 }
 
 /// The answer to a claim.
-#[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Delivery {
+pub(crate) struct Delivery<'a> {
     pub root: Home,
     /// The fingerprints of the callees that the fragment has claimed in turn, less its own.
     pub balance: u64,
-    /// Where the encoded piece is in the mail's `pieces`.
-    pub piece: Range<usize>,
+    pub piece: &'a [u8],
 }
 
-/// For one shard, from one sender.
-#[derive(Debug, Default, PartialEq)]
-pub(crate) struct Mail {
+/// A few letters, decoded.
+#[derive(Default)]
+pub(crate) struct Mail<'a> {
     pub stubs: Vec<Stub>,
     pub verdicts: Vec<Verdict>,
     pub claims: Vec<Claim>,
-    pub deliveries: Vec<Delivery>,
-    pub pieces: Vec<u8>,
+    pub deliveries: Vec<Delivery<'a>>,
 }
 
-impl Mail {
-    pub fn len(&self) -> usize {
-        self.stubs.len() + self.verdicts.len() + self.claims.len() + self.deliveries.len()
-    }
-
-    pub fn add_delivery(&mut self, root: Home, balance: u64, write_piece: impl FnOnce(&mut Vec<u8>)) {
-        let start = self.pieces.len();
-        write_piece(&mut self.pieces);
-        self.deliveries.push(Delivery { root, balance, piece: start..self.pieces.len() });
+impl Mail<'_> {
+    pub fn is_full(&self) -> bool {
+        self.stubs.len() + self.verdicts.len() + self.claims.len() + self.deliveries.len() >= MAIL_LETTERS
     }
 
     pub fn clear(&mut self) {
@@ -117,11 +112,10 @@ impl Mail {
         self.verdicts.clear();
         self.claims.clear();
         self.deliveries.clear();
-        self.pieces.clear();
     }
 }
 
-/// Spreads sequence numbers evenly, however regular they are. Separate bits choose the member, the shard and the sample.
+/// Spreads sequence numbers evenly, however regular they are. Separate bits choose the member, the lane and the sample.
 #[derive(Clone, Copy)]
 pub(crate) struct SeqHash(u64);
 
@@ -135,8 +129,8 @@ impl SeqHash {
         self.pick(48, members)
     }
 
-    pub fn shard(self, shards: usize) -> usize {
-        self.pick(32, shards)
+    pub fn lane(self) -> usize {
+        self.pick(32, LANES)
     }
 
     pub fn is_one_in(self, calls: usize) -> bool {

@@ -1,30 +1,43 @@
-//! A shard's outgoing mail: plain values for its own member, bytes for the others.
+//! A shard's outgoing mail, encoded and sorted by member and lane.
 
 use reqpath_records::Span;
 use slotmap::DefaultKey;
 
-use crate::mail::{Claim, Home, Mail, SeqHash, Spot, Stub, Verdict};
-use crate::wire::{Encoder, PieceParts, Section, letters};
+use crate::mail::{Claim, Home, LANES, SeqHash, Spot, Verdict};
+use crate::wire::{Encoder, PieceParts, letters};
+
+/// What a backlog made a lane grow beyond this is given back.
+const LANE_BYTES_KEPT: usize = 64 << 10;
+
+/// One shard's letters to one member.
+#[derive(Clone, Default)]
+pub(crate) struct Outbox(pub [Vec<u8>; LANES]);
+
+impl Outbox {
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(Vec::len).sum()
+    }
+
+    pub fn clear(&mut self) {
+        for lane in &mut self.0 {
+            lane.clear();
+            lane.shrink_to(LANE_BYTES_KEPT);
+        }
+    }
+}
 
 pub(crate) struct Post {
     member: u16,
     shard: u16,
-    /// By shard.
-    pub local: Vec<Mail>,
-    /// By member.
-    remote: Vec<Vec<u8>>,
+    /// By member, its own included.
+    pub outboxes: Vec<Outbox>,
     pub encoder: Encoder,
 }
 
-enum Way<'a> {
-    Local(&'a mut Mail),
-    Remote(&'a mut Vec<u8>),
-}
-
 impl Post {
-    pub fn new(member: usize, members: usize, shard: usize, shards: usize) -> Self {
-        let (local, remote) = ((0..shards).map(|_| Mail::default()).collect(), vec![Vec::new(); members]);
-        Post { member: member as u16, shard: shard as u16, local, remote, encoder: Encoder::new(members) }
+    pub fn new(member: usize, members: usize, shard: usize) -> Self {
+        let outboxes = vec![Outbox::default(); members];
+        Post { member: member as u16, shard: shard as u16, outboxes, encoder: Encoder::new(members) }
     }
 
     pub fn home(&self, block: DefaultKey, index: u16) -> Home {
@@ -32,69 +45,37 @@ impl Post {
     }
 
     /// `core` is the span as this shard's encoder wrote it.
-    pub fn stub(&mut self, span: &Span, core: &[u8], spot: Spot, fragment_end_ns: i64) {
-        match self.way_to_join(span) {
-            Way::Local(mail) => mail.stubs.push(Stub { span: *span, spot: Some(spot), fragment_end_ns }),
-            Way::Remote(out) => letters::write_stub(core, Some((spot, fragment_end_ns)), out),
-        }
+    pub fn stub(&mut self, seq: u32, core: &[u8], spot: Spot, fragment_end_ns: i64) {
+        letters::write_stub(core, Some((spot, fragment_end_ns)), self.lane_to_join(seq));
     }
 
-    pub fn open_stub(&mut self, span: &Span) {
+    pub fn open_stubs(&mut self, spans: &[Span]) {
         let mut core = Vec::new();
-        self.encoder.write_core(span, &mut core);
-        match self.way_to_join(span) {
-            Way::Local(mail) => mail.stubs.push(Stub { span: *span, spot: None, fragment_end_ns: 0 }),
-            Way::Remote(out) => letters::write_stub(&core, None, out),
+        for span in spans {
+            core.clear();
+            self.encoder.write_core(span, &mut core);
+            letters::write_stub(&core, None, self.lane_to_join(span.seq));
         }
     }
 
     pub fn verdict(&mut self, verdict: Verdict) {
-        match self.way_home(verdict.to.home) {
-            Way::Local(mail) => mail.verdicts.push(verdict),
-            Way::Remote(out) => letters::write_verdict(&verdict, out),
-        }
+        letters::write_verdict(&verdict, self.lane_home(verdict.to.home));
     }
 
     pub fn claim(&mut self, claim: Claim) {
-        match self.way_home(claim.fragment) {
-            Way::Local(mail) => mail.claims.push(claim),
-            Way::Remote(out) => letters::write_claim(claim, out),
-        }
+        letters::write_claim(claim, self.lane_home(claim.fragment));
     }
 
     pub fn deliver(&mut self, root: Home, balance: u64, piece: &PieceParts) {
-        match self.way_home(root) {
-            Way::Local(mail) => mail.add_delivery(root, balance, |out| piece.write(out)),
-            Way::Remote(out) => letters::write_delivery(root, balance, piece, out),
-        }
+        letters::write_delivery(root, balance, piece, self.lane_home(root));
     }
 
-    fn way_to_join(&mut self, span: &Span) -> Way<'_> {
-        let hash = SeqHash::of(span.seq);
-        self.way(hash.member(self.remote.len()), hash.shard(self.local.len()))
+    fn lane_to_join(&mut self, seq: u32) -> &mut Vec<u8> {
+        let (hash, members) = (SeqHash::of(seq), self.outboxes.len());
+        &mut self.outboxes[hash.member(members)].0[hash.lane()]
     }
 
-    fn way_home(&mut self, home: Home) -> Way<'_> {
-        self.way(home.member.into(), home.shard.into())
-    }
-
-    fn way(&mut self, member: usize, shard: usize) -> Way<'_> {
-        if member == usize::from(self.member) {
-            Way::Local(&mut self.local[shard])
-        } else {
-            Way::Remote(&mut self.remote[member])
-        }
-    }
-
-    pub fn has_letters(&self, member: usize) -> bool {
-        !self.remote[member].is_empty()
-    }
-
-    pub fn section(&mut self, member: usize) -> Section<'_> {
-        Section { news: self.encoder.news_for(member), letters: &self.remote[member] }
-    }
-
-    pub fn clear_letters(&mut self, member: usize) {
-        self.remote[member].clear();
+    fn lane_home(&mut self, home: Home) -> &mut Vec<u8> {
+        &mut self.outboxes[usize::from(home.member)].0[usize::from(home.shard)]
     }
 }

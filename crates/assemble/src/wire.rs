@@ -16,13 +16,13 @@ use slotmap::{Key, KeyData};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use self::glossary::{Encoder, Glossaries, Glossary};
-pub(crate) use self::letters::{Recipient, read_letters};
+pub(crate) use self::letters::read_letters;
 pub(crate) use self::piece::{PieceParts, read_piece, spans_in_piece};
 pub(crate) use self::span::write_details;
-use crate::mail::{Beyond, Home};
+use crate::mail::{Beyond, Home, LANES};
 
 /// Seeds the checksum, so that members whose formats differ refuse each other's messages.
-const VERSION: u64 = 1;
+const VERSION: u64 = 2;
 const HOME_BYTES: usize = 14;
 const ENVELOPE_ITEM_BYTES_TYPICAL: usize = 96;
 
@@ -51,13 +51,13 @@ pub(crate) struct Envelope<'a, Progress> {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Section<'a> {
     pub news: Glossary,
-    #[serde(with = "serde_bytes")]
-    pub letters: &'a [u8],
+    #[serde(borrow)]
+    pub lanes: [&'a serde_bytes::Bytes; LANES],
 }
 
 impl Envelope<'_, &[HostProgress]> {
     pub fn close(&self) -> Bytes {
-        let letter_bytes: usize = self.sections.iter().map(|section| section.letters.len()).sum();
+        let letter_bytes: usize = self.sections.iter().flat_map(|section| section.lanes).map(|lane| lane.len()).sum();
         let mut out = Vec::with_capacity(
             letter_bytes + ENVELOPE_ITEM_BYTES_TYPICAL * (self.sections.len() + self.progress.len()),
         );
@@ -68,7 +68,7 @@ impl Envelope<'_, &[HostProgress]> {
 }
 
 impl<'a> Envelope<'a, Vec<HostProgress>> {
-    /// The pieces inside are not read until their trace is sealed, so it is the checksum that vouches for them.
+    /// The letters inside are not read until they are needed, so it is the checksum that vouches for them.
     pub fn open(message: &'a [u8]) -> Result<Self> {
         let checked = message
             .split_last_chunk()

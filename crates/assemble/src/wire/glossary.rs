@@ -7,7 +7,6 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::{MalformedMessage, Result};
-use crate::mail::Home;
 
 /// One shard's names, by number.
 #[derive(Default, Serialize, Deserialize)]
@@ -43,9 +42,8 @@ impl Glossaries {
         &mut self.0[member]
     }
 
-    pub(super) fn of_home(&self, home: Home) -> Result<&Glossary> {
-        let glossary = self.0.get(usize::from(home.member)).and_then(|shards| shards.get(usize::from(home.shard)));
-        glossary.ok_or(MalformedMessage("a piece comes from a shard that does not exist"))
+    pub fn of_shard(&self, member: usize, shard: usize) -> &Glossary {
+        &self.0[member][shard]
     }
 }
 

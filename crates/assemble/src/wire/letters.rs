@@ -1,4 +1,4 @@
-//! Mail for another member, as a run of tagged letters.
+//! Mail as a run of tagged letters.
 
 use bytes::{Buf, BufMut};
 
@@ -7,7 +7,7 @@ use super::{
     Glossary, HOME_BYTES, MalformedMessage, PieceParts, Result, get_home, put, put_home, read_beyond, read_rare, take,
     take_slice, write_beyond, write_rare,
 };
-use crate::mail::{Claim, Home, Mail, SeqHash, Spot, Stub, Verdict};
+use crate::mail::{Claim, Delivery, Home, Mail, Spot, Stub, Verdict};
 
 const STUB: u8 = 0;
 const OPEN_STUB: u8 = 1;
@@ -72,28 +72,11 @@ pub(crate) fn write_delivery(root: Home, balance: u64, piece: &PieceParts, out: 
     out[start - 4..start].copy_from_slice(&length.to_le_bytes());
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct Recipient {
-    pub member: usize,
-    pub shards: usize,
-}
-
-impl Recipient {
-    fn shard_of(self, home: Home) -> Result<usize> {
-        let is_ours = usize::from(home.member) == self.member && usize::from(home.shard) < self.shards;
-        is_ours.then_some(home.shard.into()).ok_or(MalformedMessage("a letter is for another member"))
-    }
-}
-
-/// Sorts one shard's letters into mail for each of the recipient's shards.
-pub(crate) fn read_letters(
-    mut letters: &[u8],
-    glossary: &Glossary,
-    recipient: Recipient,
-    mail: &mut [Mail],
-) -> Result<()> {
-    while let Some(&tag) = letters.split_off_first() {
-        let rest = &mut letters;
+/// Reads from the front of `rest` until that is empty or the mail is full.
+pub(crate) fn read_letters<'a>(rest: &mut &'a [u8], glossary: &Glossary, mail: &mut Mail<'a>) -> Result<()> {
+    while !mail.is_full()
+        && let Some(&tag) = rest.split_off_first()
+    {
         match tag {
             STUB | OPEN_STUB => {
                 let mut stub = Stub { span: read_core(rest, glossary)?, spot: None, fragment_end_ns: 0 };
@@ -101,23 +84,23 @@ pub(crate) fn read_letters(
                     let mut fields = take::<STUB_BYTES>(rest)?;
                     (stub.spot, stub.fragment_end_ns) = (Some(get_spot(&mut fields)), fields.get_i64_le());
                 }
-                mail[SeqHash::of(stub.span.seq).shard(recipient.shards)].stubs.push(stub);
+                mail.stubs.push(stub);
             }
             VERDICT | VERDICT_WITH_NOTES => {
                 let (to, beyond) = (get_spot(&mut take::<SPOT_BYTES>(rest)?), read_beyond(rest)?);
                 let (gap, cause) = if tag == VERDICT { (None, None) } else { read_rare(rest)? };
-                mail[recipient.shard_of(to.home)?].verdicts.push(Verdict { to, beyond, gap, cause });
+                mail.verdicts.push(Verdict { to, beyond, gap, cause });
             }
             CLAIM => {
                 let mut fields = take::<CLAIM_BYTES>(rest)?;
                 let claim = Claim { fragment: get_home(&mut fields), root: get_home(&mut fields) };
-                mail[recipient.shard_of(claim.fragment)?].claims.push(claim);
+                mail.claims.push(claim);
             }
             DELIVERY => {
                 let mut fields = take::<DELIVERY_BYTES>(rest)?;
                 let (root, balance) = (get_home(&mut fields), fields.get_u64_le());
                 let piece = take_slice(rest, fields.get_u32_le() as usize)?;
-                mail[recipient.shard_of(root)?].add_delivery(root, balance, |out| out.extend_from_slice(piece));
+                mail.deliveries.push(Delivery { root, balance, piece });
             }
             _ => return Err(MalformedMessage("a letter is of an unknown kind")),
         }

@@ -55,7 +55,7 @@ pub(crate) fn read_piece(rest: &mut &[u8], glossaries: &Glossaries, nodes: &mut 
     let gaps = if has_gaps { read_rare(rest)? } else { Vec::new() };
     let first = nodes.len();
     for _ in 0..count {
-        let mut span = read_core(rest, glossaries.of_home(home)?)?;
+        let mut span = read_core(rest, glossaries.of_shard(home.member.into(), home.shard.into()))?;
         let inference = read_details(rest, &mut span)?;
         nodes.push(Node { span, inference, beyond: Beyond::Nothing });
     }

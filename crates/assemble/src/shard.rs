@@ -1,0 +1,69 @@
+//! One thread's share of a member's work.
+
+use reqpath_records::Trace;
+
+use crate::fleet::Fleet;
+use crate::gather::Gatherer;
+use crate::join::{Joiner, Joining};
+use crate::mail::Mail;
+use crate::post::Post;
+use crate::seal::seal;
+use crate::wire::{Glossaries, Glossary, read_letters};
+
+const LETTER_BYTES_TYPICAL: usize = 64;
+
+pub(crate) struct Shard {
+    pub joiner: Joiner,
+    pub gatherer: Gatherer,
+    pub post: Post,
+    pub sealed: Vec<Trace>,
+}
+
+/// One lane of one sending shard's letters.
+#[derive(Clone, Copy)]
+pub(crate) struct Parcel<'a> {
+    pub letters: &'a [u8],
+    pub glossary: &'a Glossary,
+}
+
+pub(crate) fn letters_in(bytes: usize) -> usize {
+    bytes / LETTER_BYTES_TYPICAL
+}
+
+impl Shard {
+    pub fn new(post: Post) -> Self {
+        Shard { joiner: Joiner::default(), gatherer: Gatherer::default(), post, sealed: Vec::new() }
+    }
+
+    /// In letters and alarms.
+    pub fn work(&self, parcels: &[Parcel], fleet: &Fleet) -> usize {
+        letters_in(parcels.iter().map(|parcel| parcel.letters.len()).sum()) + self.joiner.due_count(fleet.horizon_ns)
+    }
+
+    pub fn pass(&mut self, parcels: &[Parcel], fleet: &Fleet, glossaries: &Glossaries, tag: u16) {
+        self.joiner.expect(self.work(parcels, fleet));
+        let Shard { joiner, gatherer, post, sealed } = self;
+        let mut read = |mail: &mut Mail, is_last: bool| {
+            let mut joining = Joining { joiner, fleet, post };
+            joining.take_stubs(&mail.stubs);
+            // The hosts' progress already counts all these stubs, so none is judged to be alone until all are in.
+            if is_last {
+                joining.examine_due();
+                gatherer.sweep(fleet.horizon_ns, post);
+            }
+            gatherer.take_mail(mail, post);
+            gatherer.gathered.drain(..).for_each(|tree| seal(tree.unpack(glossaries), fleet, tag, sealed));
+            mail.clear();
+        };
+        let mut mail = Mail::default();
+        for &Parcel { mut letters, glossary } in parcels {
+            while !letters.is_empty() {
+                read_letters(&mut letters, glossary, &mut mail).expect("their message's checksum was right");
+                if mail.is_full() {
+                    read(&mut mail, false);
+                }
+            }
+        }
+        read(&mut mail, true);
+    }
+}
