@@ -2,11 +2,13 @@
 //!
 //! Hashes and order depend on the text alone, never on addresses, so every process agrees on them.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::thread::LocalKey;
 
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
@@ -17,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const NAME_BYTES_MAX: usize = 1024;
 
 const SHARDS: usize = 64;
+const RECENT_SLOTS: usize = 4096;
 /// What a table slot and the allocator add to each name, roughly.
 const ENTRY_OVERHEAD_BYTES: usize = 80;
 
@@ -25,6 +28,26 @@ type Table<K, V> = LazyLock<[RwLock<FxHashMap<K, V>>; SHARDS]>;
 static NAMES: Table<&'static str, Name> = LazyLock::new(|| std::array::from_fn(|_| RwLock::default()));
 static INSTANCES: Table<[Name; 3], Instance> = LazyLock::new(|| std::array::from_fn(|_| RwLock::default()));
 static TABLE_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// Each thread's latest finds, by hash. Taking even a read lock makes cores fight over its cache line.
+type Recent<T> = [Cell<Option<T>>; RECENT_SLOTS];
+
+thread_local! {
+    static RECENT_NAMES: Recent<Name> = const { [const { Cell::new(None) }; RECENT_SLOTS] };
+    static RECENT_INSTANCES: Recent<Instance> = const { [const { Cell::new(None) }; RECENT_SLOTS] };
+}
+
+fn recall<T: Copy>(
+    recent: &'static LocalKey<Recent<T>>,
+    hash: u64,
+    is_it: impl Fn(T) -> bool,
+    look_up: impl FnOnce() -> Option<T>,
+) -> Option<T> {
+    recent.with(|recent| {
+        let slot = &recent[(hash >> 32) as usize % RECENT_SLOTS];
+        slot.get().filter(|&found| is_it(found)).or_else(|| look_up().inspect(|&found| slot.set(Some(found))))
+    })
+}
 
 /// A host, service, instance, method or reason. Names live as long as the process.
 #[derive(Clone, Copy)]
@@ -51,7 +74,9 @@ impl Name {
 
     /// Looks a name up without adding it, for text that must not grow the table.
     pub fn existing(text: &str) -> Option<Self> {
-        NAMES[xxh3_64(text.as_bytes()) as usize % SHARDS].read().get(text).copied()
+        let hash = xxh3_64(text.as_bytes());
+        let is_it = |name: Name| name.stable_hash() == hash && name.as_str() == text;
+        recall(&RECENT_NAMES, hash, is_it, || NAMES[hash as usize % SHARDS].read().get(text).copied())
     }
 
     /// Memory held by all names and instances of this process.
@@ -92,7 +117,9 @@ impl Instance {
     /// Looks an instance up without adding it.
     pub fn existing(host: Name, service: Name, name: Name) -> Option<Self> {
         let names = [host, service, name];
-        INSTANCES[Self::hash_of(names) as usize % SHARDS].read().get(&names).copied()
+        let hash = Self::hash_of(names);
+        let is_it = |instance: Instance| instance.0.names == names;
+        recall(&RECENT_INSTANCES, hash, is_it, || INSTANCES[hash as usize % SHARDS].read().get(&names).copied())
     }
 
     fn hash_of(names: [Name; 3]) -> u64 {
