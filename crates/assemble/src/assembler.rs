@@ -93,7 +93,8 @@ impl Assembler {
     pub fn enter_view(&mut self, me: usize, members: usize) {
         let work = self.held_spans();
         for_each(self.shards.iter_mut().enumerate().collect(), work, |(number, shard)| {
-            *shard = Shard::new(Post::new(me, members, number));
+            let old = std::mem::replace(shard, Shard::new(Post::new(me, members, number)));
+            shard.gatherer.losses = old.gatherer.losses;
         });
         self.view = View::new(me, members, self.shards.len());
         self.fleet.forget_progress();
@@ -150,8 +151,7 @@ impl Assembler {
         self.shards.iter_mut().for_each(|shard| self.fleet.learn(&mut shard.joiner.lessons));
         self.fleet.clocks.solve(now_ns);
         self.fleet.tidy();
-        let sealed: Vec<Trace> = self.shards.iter_mut().flat_map(|shard| std::mem::take(&mut shard.sealed)).collect();
-        self.fleet.learn_habits(&sealed);
+        let sealed = self.shards.iter_mut().flat_map(|shard| std::mem::take(&mut shard.sealed)).collect();
         Step { outgoing: self.messages(&progress, horizon_moved), sealed }
     }
 

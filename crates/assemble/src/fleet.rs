@@ -1,13 +1,11 @@
 //! What a member knows of all hosts. Shards only read it, and hand in lessons between passes.
 
-use std::collections::VecDeque;
 use std::net::IpAddr;
 
-use reqpath_records::{Endpoint, HostProgress, MILLISECOND_NS, Name, SECOND_NS, Span, Trace};
+use reqpath_records::{Endpoint, HostProgress, MILLISECOND_NS, Name, SECOND_NS, Span};
 use rustc_hash::FxHashMap;
 
 use crate::addresses::Addresses;
-use crate::habits::Habits;
 use crate::reasons::Gap;
 use crate::routes::{RouteLesson, Routes};
 use crate::{ClockSample, Clocks, WAIT_NS};
@@ -17,11 +15,8 @@ use crate::{ClockSample, Clocks, WAIT_NS};
 pub(crate) const MARGIN_NS: i64 = 250 * MILLISECOND_NS;
 const FORGET_AFTER_NS: i64 = 3600 * SECOND_NS;
 const TIDY_EVERY_NS: i64 = 30 * SECOND_NS;
-/// In each step.
-const SAMPLED_TRACES: usize = 4;
 /// From each shard in each step. Only the first step after a start or a backlog has more.
 const ROUTE_LESSONS_MAX: usize = 4096;
-const LOSSY_PERIODS_MAX: usize = 64;
 
 pub(crate) struct Fleet {
     pub now_ns: i64,
@@ -29,11 +24,8 @@ pub(crate) struct Fleet {
     pub horizon_ns: i64,
     pub clocks: Clocks,
     pub routes: Routes,
-    habits: Habits,
     addresses: Addresses,
     hosts: FxHashMap<Name, Host>,
-    /// On each host's clock, oldest first.
-    lossy_periods: FxHashMap<Name, VecDeque<(i64, i64)>>,
     tidy_ns: i64,
 }
 
@@ -54,19 +46,9 @@ pub(crate) struct Lessons {
 
 impl Fleet {
     pub fn new() -> Self {
-        let (clocks, routes, habits, addresses, hosts, lossy_periods) = Default::default();
+        let (clocks, routes, addresses, hosts) = Default::default();
         let never = i64::MIN;
-        Fleet {
-            now_ns: never,
-            horizon_ns: never,
-            clocks,
-            routes,
-            habits,
-            addresses,
-            hosts,
-            lossy_periods,
-            tidy_ns: never,
-        }
+        Fleet { now_ns: never, horizon_ns: never, clocks, routes, addresses, hosts, tidy_ns: never }
     }
 
     /// Progress speaks of fragments, which a new view drops.
@@ -78,16 +60,13 @@ impl Fleet {
     }
 
     pub fn hear(&mut self, progress: HostProgress) {
-        let HostProgress { host: name, linked_ns, watermark_ns, addresses, anchor, lossy, last } = progress;
+        let HostProgress { host: name, linked_ns, watermark_ns, addresses, anchor, last, .. } = progress;
         if let Some(anchor) = anchor {
             self.clocks.anchor(name, anchor, self.now_ns);
         }
         let heard = Host { linked_ns, watermark_ns, heard_ns: self.now_ns, addresses: Vec::new(), stopped: last };
         let before = self.hosts.insert(name, heard);
         let (since_ns, had) = before.map_or((i64::MIN, Vec::new()), |host| (host.watermark_ns, host.addresses));
-        if lossy {
-            self.note_loss(name, since_ns.min(watermark_ns), watermark_ns);
-        }
         self.change_addresses(name, &had, &addresses, since_ns);
         if last {
             self.change_addresses(name, &addresses, &[], watermark_ns);
@@ -105,28 +84,10 @@ impl Fleet {
         has.iter().filter(|ip| !had.contains(ip)).for_each(|&ip| self.addresses.gain(host, ip, time_ns));
     }
 
-    fn note_loss(&mut self, host: Name, from_ns: i64, until_ns: i64) {
-        let periods = self.lossy_periods.entry(host).or_default();
-        match periods.back_mut() {
-            Some(newest) if newest.1 == from_ns => newest.1 = until_ns,
-            _ => periods.push_back((from_ns, until_ns)),
-        }
-        if periods.len() > LOSSY_PERIODS_MAX
-            && let Some((oldest_ns, _)) = periods.pop_front()
-        {
-            periods[0].0 = periods[0].0.min(oldest_ns);
-        }
-    }
-
     pub fn learn(&mut self, lessons: &mut Lessons) {
         lessons.clocks.drain(..).for_each(|sample| self.clocks.observe(sample));
         let stride = lessons.routes.len() / ROUTE_LESSONS_MAX + 1;
         lessons.routes.drain(..).step_by(stride).for_each(|lesson| self.routes.learn(lesson, self.horizon_ns));
-    }
-
-    pub fn learn_habits(&mut self, sealed: &[Trace]) {
-        let sample = sealed.iter().step_by(sealed.len() / SAMPLED_TRACES + 1);
-        sample.filter(|trace| trace.is_complete()).for_each(|trace| self.habits.learn(trace));
     }
 
     pub fn tidy(&mut self) {
@@ -137,7 +98,6 @@ impl Fleet {
         let stale_ns = self.horizon_ns.saturating_sub(FORGET_AFTER_NS);
         for (name, host) in self.hosts.extract_if(|_, host| host.heard_ns < stale_ns) {
             host.addresses.iter().for_each(|&ip| self.addresses.lose(name, ip, host.heard_ns));
-            self.lossy_periods.remove(&name);
             self.clocks.forget(name);
         }
         self.addresses.forget_before(stale_ns);
@@ -185,12 +145,5 @@ impl Fleet {
     pub fn blame(&self, name: Name) -> Gap {
         let heard_lately = |host: &Host| !host.stopped && host.heard_ns > self.horizon_ns.saturating_sub(WAIT_NS / 2);
         if self.hosts.get(&name).is_some_and(heard_lately) { Gap::AgentLate(name) } else { Gap::AgentSilent(name) }
-    }
-
-    /// Whether the request's agent lost something while it was open, which may have been one of its calls.
-    pub fn may_have_lost_call(&self, request: &Span, calls: usize) -> bool {
-        let overlaps = |&(from_ns, until_ns): &(i64, i64)| from_ns <= request.last_ns() && request.start_ns <= until_ns;
-        self.lossy_periods.get(&request.instance.host()).is_some_and(|periods| periods.iter().any(overlaps))
-            && self.habits.may_lack_calls(request, calls)
     }
 }

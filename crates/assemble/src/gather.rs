@@ -3,6 +3,7 @@
 use reqpath_records::{Cause, Fragment, HostProgress, Inference, Linked, REQUEST_NS_MAX, SECOND_NS, Span};
 
 use crate::Clocks;
+use crate::losses::Losses;
 use crate::mail::{Beyond, Claim, Delivery, Home, Mail, Spot, Verdict};
 use crate::post::Post;
 use crate::reasons::Gap;
@@ -22,6 +23,7 @@ pub(crate) struct Gatherer {
     /// Those on the shelf, and those delivered to its roots.
     pub spans: usize,
     pub gathered: Vec<PackedTree>,
+    pub losses: Losses,
     sweep_ns: Option<i64>,
 }
 
@@ -73,17 +75,27 @@ impl Gatherer {
     pub fn accept(&mut self, linked: &Linked, clocks: &Clocks, post: &mut Post) {
         let HostProgress { host, watermark_ns, anchor, .. } = linked.progress;
         let offset_ns = anchor.map_or_else(|| clocks.offset_ns(host, watermark_ns), |anchor| anchor.offset_ns);
+        let has_losses = self.losses.hear(linked);
         for fragments in linked.fragments.chunks(CHUNK) {
             warm(fragments, |fragment| match fragment {
                 Fragment::Request { calls, .. } => Some(touch(&calls.first()?.span)),
                 _ => None,
             });
-            fragments.iter().for_each(|fragment| self.hold(fragment, offset_ns, post));
+            fragments.iter().for_each(|fragment| self.hold(fragment, offset_ns, has_losses, post));
         }
         post.open_stubs(&linked.unfinished);
     }
 
-    fn hold(&mut self, fragment: &Fragment, offset_ns: i64, post: &mut Post) {
+    fn hold(&mut self, fragment: &Fragment, offset_ns: i64, has_losses: bool, post: &mut Post) {
+        let (role, gap) = Role::of(fragment);
+        let gap = gap.or_else(|| match fragment {
+            Fragment::Request { request, calls }
+                if has_losses && self.losses.may_have_lost_call(request, calls.len()) =>
+            {
+                Some(Gap::AgentDropped(request.instance.host()))
+            }
+            _ => None,
+        });
         let end_ns = fragment.head().last_ns().saturating_sub(offset_ns);
         self.shelf.add(|block, key, index| {
             let (home, first_byte, first_call) =
@@ -105,7 +117,7 @@ impl Gatherer {
                 Fragment::Detached { call, .. } => add(&call.span, Some(&call.inference), 0),
             }
             let (bytes, calls) = (first_byte..block.spans.len() as u32, first_call..block.beyonds.len() as u32);
-            let ((role, gap), has_request) = (Role::of(fragment), matches!(fragment, Fragment::Request { .. }));
+            let has_request = matches!(fragment, Fragment::Request { .. });
             let gaps = gap.map_or(Box::default(), |gap| [gap.into()].into());
             Held { bytes, unanswered: calls.len() as u32, calls, has_request, gaps, role }
         });

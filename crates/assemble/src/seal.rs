@@ -82,9 +82,6 @@ impl Layout<'_> {
             self.moves.push((self.spans.len(), moved_ns));
         }
         self.reasons.append(&mut piece.gaps);
-        if self.fleet.may_have_lost_call(head, calls.len()) {
-            self.reasons.push(Gap::AgentDropped(head.instance.host()).into());
-        }
         let times = placement.times(head).expect("a placement is chosen to hold its head");
         let beyond_head = self.tree.nodes[node].beyond;
         self.open.push(OpenFragment { calls, head: self.spans.len(), placement, beyond_head });
