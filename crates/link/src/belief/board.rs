@@ -5,15 +5,17 @@ use std::hash::BuildHasher;
 use reqpath_records::{Kind, Span};
 use rustc_hash::FxBuildHasher;
 
+use super::affinity::{Affinity, InputKind};
 use super::inputs::{InputId, Inputs};
 use crate::model::hints::{Marks, Trio};
-use crate::model::{Class, Model, sharpen};
+use crate::model::{Class, Method, Model, sharpen};
 use crate::window::{Changes, Phase, Slot, Window, clamp_time};
 
 /// The end of a span that has none yet, or never will.
 pub const NEVER_NS: i64 = i64::MAX;
-/// Calls that start together are moved apart by a nanosecond each, so a request's end is moved a little too.
-const END_SLACK_NS: i64 = 1000;
+/// Calls that start together, as in one packet, are moved this far apart, so that their order shows in their gaps.
+const TIE_STEP_NS: i64 = 2500;
+pub const TIE_SPREAD_NS_MAX: i64 = 100_000;
 /// Less heat than this is as good as none.
 const HEAT_MIN: f32 = 1e-3;
 
@@ -33,6 +35,9 @@ pub struct Event {
     /// The lists and lattices that mention it.
     pins: u32,
     pub seq: u32,
+    pub kind: InputKind,
+    /// It was sent in the same instant as the call before it.
+    pub is_tied: bool,
     pub class: Class,
     pub failed: bool,
     pub decided: bool,
@@ -96,8 +101,15 @@ pub struct Lane {
     /// Of all calls.
     pub share: f32,
     pub lone_share: f32,
+    pub affinity: Affinity,
     /// The share of its calls taken to have a parent that is not bidding: among the older ones, and the young.
     unbid_shares: [f32; 2],
+}
+
+impl Lane {
+    fn lone_share_max(&self) -> f32 {
+        (1.0 - self.affinity.reactive_share).powf(knob!("REACT", 4.0)).max(0.002)
+    }
 }
 
 #[derive(Default)]
@@ -157,9 +169,17 @@ impl Board {
             };
             if span.kind == Kind::Client {
                 self[slot].class = model.class_of(span);
-                calls.push((start_ns, span.end_ns != Some(span.start_ns), self[slot].class, slot));
+                self[slot].kind = InputKind::return_of(self[slot].class);
+                calls.push((
+                    start_ns,
+                    span.end_ns != Some(span.start_ns),
+                    place_in_stream(span),
+                    self[slot].class,
+                    slot,
+                ));
             } else {
-                inputs.push((start_ns, slot));
+                self[slot].kind = InputKind::arrival(Method(model.methods.place(span.method)));
+                inputs.push((start_ns, start_ns, place_in_stream(span), slot));
             }
         }
         self.lanes.resize_with(model.callees.entries.len(), Lane::default);
@@ -171,20 +191,40 @@ impl Board {
             self.marks[slot as usize] = marks_of(span);
             if window.phase(slot) == Phase::Finished {
                 self.close(slot, span);
-                inputs.extend(span.end_ns.filter(|_| span.kind == Kind::Client).map(|_| (self[slot].end_ns, slot)));
+                inputs.extend(
+                    span.end_ns
+                        .filter(|_| span.kind == Kind::Client)
+                        .map(|_| (self[slot].end_ns, span.start_ns, place_in_stream(span), slot)),
+                );
             }
         }
         if self.tracks_inputs {
             inputs.sort_unstable();
-            inputs.into_iter().for_each(|(arrived_ns, slot)| self[slot].input = Some(self.inputs.push(arrived_ns)));
+            let kinds: Vec<_> = inputs.iter().map(|&(arrived_ns, .., slot)| (arrived_ns, self[slot].kind)).collect();
+            self.measure_affinities(&kinds, model);
+            inputs.into_iter().for_each(|(arrived_ns, .., slot)| {
+                self[slot].input = Some(self.inputs.push(arrived_ns, self.events[slot as usize].kind))
+            });
+        }
+    }
+
+    fn measure_affinities(&mut self, inputs: &[(i64, InputKind)], model: &Model) {
+        let Some(&(from_ns, _)) = inputs.first() else { return };
+        for (lane, (_, callee)) in self.lanes.iter_mut().zip(&model.callees.entries) {
+            let fresh = &lane.offers[lane.offers.partition_point(|&(start_ns, _)| start_ns < from_ns)..];
+            if !fresh.is_empty() && (model.is_cold() || callee.lone_share() > 0.005) && knob!("AFF", 1.0) > 0.0 {
+                lane.affinity.observe(fresh.iter().map(|&(start_ns, _)| start_ns), inputs, lane.rate_per_ns);
+            }
         }
     }
 
     fn offer(&mut self, calls: impl Iterator<Item = (i64, Slot)>) {
-        let (mut previous_ns, mut is_sorted) = (-1, true);
+        let (mut previous_ns, mut raw_ns, mut is_sorted) = (-1, -1, true);
         for (start_ns, slot) in calls {
-            previous_ns = start_ns.max(previous_ns + 1);
-            self[slot].start_ns = previous_ns;
+            let step_ns = if previous_ns - start_ns < TIE_SPREAD_NS_MAX / 2 { TIE_STEP_NS } else { 1 };
+            previous_ns = if start_ns > previous_ns { start_ns } else { previous_ns + step_ns };
+            (self[slot].start_ns, self[slot].is_tied) =
+                (previous_ns, std::mem::replace(&mut raw_ns, start_ns) == start_ns);
             is_sorted &= self.offers.last().is_none_or(|&(last_ns, _)| last_ns <= previous_ns);
             self.offers.push((previous_ns, slot));
             let lane = &mut self.lanes[usize::from(self.events[slot as usize].class.0)];
@@ -199,8 +239,8 @@ impl Board {
 
     fn close(&mut self, slot: Slot, span: &Span) {
         let event = &mut self[slot];
-        let slack_ns = if span.kind == Kind::Server { END_SLACK_NS } else { 0 };
-        event.end_ns = span.end_ns.map_or(NEVER_NS, |end_ns| clamp_time(end_ns).max(event.start_ns) + slack_ns);
+
+        event.end_ns = span.end_ns.map_or(NEVER_NS, |end_ns| clamp_time(end_ns.max(span.start_ns)));
         event.failed = span.failed();
         if span.kind == Kind::Server {
             event.class = if event.failed { Class::FAILURE } else { Class::SUCCESS };
@@ -218,7 +258,7 @@ impl Board {
         for (lane, (_, callee)) in self.lanes.iter_mut().zip(&model.callees.entries) {
             lane.rate_per_ns = (lane.count + 0.1) / self.counted_ns;
             lane.share = (lane.count + 0.1) / (total + 1.0);
-            lane.lone_share = callee.lone_share();
+            lane.lone_share = callee.lone_share().min(lane.lone_share_max());
             lane.count = (lane.count * kept).max(1e-3);
         }
         self.counted_ns *= kept;
@@ -259,7 +299,11 @@ impl Board {
             *count += 1.0;
         }
         for (lane, (unclaimed, count)) in self.lanes.iter_mut().zip(tallies) {
-            lane.unbid_shares[zone] = sharpen(unclaimed / count, 1.0) + [0.0, knob!("HEATMIN", 0.1)][zone];
+            lane.unbid_shares[zone] = sharpen(unclaimed / count, 1.0).min(if zone == 0 {
+                lane.lone_share_max().max(knob!("COLDMAX", 0.02))
+            } else {
+                1.0
+            }) + [0.0, knob!("HEATMIN", 0.05)][zone];
         }
     }
 
@@ -335,4 +379,9 @@ fn marks_of(span: &Span) -> Marks {
         resp_bytes,
         connection: FxBuildHasher.hash_one((span.local.port, span.peer)) as u32,
     }
+}
+
+/// Orders the requests that share one packet.
+fn place_in_stream(span: &Span) -> (u16, u16, u32) {
+    (span.local.port, span.peer.port, span.seq)
 }

@@ -56,10 +56,11 @@ impl Default for Effort {
 }
 
 impl Effort {
-    pub fn begin_round(&mut self, spans: usize, elapsed_ns: f32) {
+    pub fn begin_round(&mut self, spans: usize, elapsed_ns: f32, open_requests: usize) {
         // An idle instance still has its open requests to follow.
         let spans = spans as f32 + 10.0;
         let allowance = (knob!("PERNS", 0.035) * elapsed_ns).clamp(600.0 * spans, knob!("ALLOW", 8000.0) * spans);
+        let allowance = allowance.min((knob!("BASE", 500.0) + knob!("PERC", 12.0) * open_requests as f32) * spans);
         self.allowance = allowance.max(0.9 * self.allowance + 0.1 * allowance);
         self.balance = (self.balance + self.allowance).clamp(0.0, SAVED_ROUNDS_MAX * self.allowance);
     }

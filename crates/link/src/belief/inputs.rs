@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 
+use super::affinity::InputKind;
 use crate::model::lag::Neighbourhood;
 
 /// Counts all the inputs ever added, wrapping.
 pub type InputId = u32;
 
 /// How far to look for neighbours whose answer is known.
-const SEARCH_PLACES: usize = 12;
+const SEARCH_PLACES: usize = 16;
 const KEPT_NS: i64 = 8_000_000_000;
 const KEPT_MAX: usize = 1 << 17;
 
@@ -21,8 +22,12 @@ struct Answer {
 #[derive(Default)]
 struct Input {
     arrived_ns: i64,
+    kind: InputKind,
     /// Likeliest first.
     answers: [Answer; 3],
+    /// Over all its answers: the belief, and the gap times the belief.
+    belief: f32,
+    moment_ns: f32,
     /// `around` is good while this is the current epoch.
     epoch: u32,
     around: Neighbourhood,
@@ -36,8 +41,8 @@ pub struct Inputs {
 }
 
 impl Inputs {
-    pub fn push(&mut self, arrived_ns: i64) -> InputId {
-        self.inputs.push_back(Input { arrived_ns, epoch: self.epoch.wrapping_sub(1), ..Input::default() });
+    pub fn push(&mut self, arrived_ns: i64, kind: InputKind) -> InputId {
+        self.inputs.push_back(Input { arrived_ns, kind, epoch: self.epoch.wrapping_sub(1), ..Input::default() });
         self.first.wrapping_add(self.inputs.len() as InputId - 1)
     }
 
@@ -54,7 +59,11 @@ impl Inputs {
 
     /// Adds to, or takes from, the belief that this input was answered after this gap.
     pub fn believe(&mut self, id: InputId, gap_ns: f32, change: f32) {
-        let Some(Input { answers, .. }) = self.inputs.get_mut(id.wrapping_sub(self.first) as usize) else { return };
+        let Some(Input { answers, belief, moment_ns, .. }) = self.inputs.get_mut(id.wrapping_sub(self.first) as usize)
+        else {
+            return;
+        };
+        (*belief, *moment_ns) = (*belief + change, *moment_ns + change * gap_ns);
         match answers.iter().position(|answer| answer.gap_ns == gap_ns) {
             Some(place) => answers[place].belief = (answers[place].belief + change).max(0.0),
             None if change > answers[2].belief => answers[2] = Answer { gap_ns, belief: change },
@@ -88,8 +97,12 @@ impl Inputs {
             let places = (1..=SEARCH_PLACES as isize).map(|distance| place.wrapping_add_signed(distance * direction));
             for neighbour in places.map_while(|place| self.inputs.get(place)) {
                 let (answer, arrived_ns) = (neighbour.answers[0], neighbour.arrived_ns - input.arrived_ns);
-                if answer.belief > knob!("KNOWN", 0.4)
-                    && !side.push(arrived_ns as f32, arrived_ns as f32 + answer.gap_ns)
+                let is_wanted = !side.wants_kin() || neighbour.kind == input.kind || knob!("KIN", 1.0) == 0.0;
+                let is_vague = answer.belief <= knob!("KNOWN", 0.4);
+                let gap_ns = if is_vague { (neighbour.moment_ns / neighbour.belief).max(0.0) } else { answer.gap_ns };
+                if is_wanted
+                    && (!is_vague || neighbour.belief > knob!("VAGUE", 0.3))
+                    && !side.push(arrived_ns as f32, arrived_ns as f32 + gap_ns, neighbour.kind == input.kind, is_vague)
                 {
                     break;
                 }

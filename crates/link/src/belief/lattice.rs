@@ -27,6 +27,8 @@ pub struct Arc {
     /// The belief that the board was last told of.
     pub posted: f32,
     pub is_unusual: bool,
+    /// Its step usually has long gaps, and this one is no surprise.
+    pub is_slow: bool,
     pub taken: Move,
 }
 
@@ -154,7 +156,7 @@ impl Lattice {
 
     /// Tells the board which inputs it believes were answered when, and which calls it holds by unusual steps.
     fn post(&mut self, board: &mut Board) {
-        for arc in self.arcs.iter_mut().filter(|arc| (arc.belief - arc.posted).abs() > knob!("POST", 0.03)) {
+        for arc in self.arcs.iter_mut().filter(|arc| (arc.belief - arc.posted).abs() > knob!("POST", 0.01)) {
             if let Some(input) = board[arc.taken.source].input.filter(|_| arc.lagged > 0.0 && !arc.taken.step.is_aside)
             {
                 board.inputs.believe(input, arc.taken.gap_ns, arc.belief - arc.posted);
@@ -216,7 +218,7 @@ impl Lattice {
 
     /// The expected number of its moves that are lighter than this.
     pub fn surprise(&self, weight_min: f32) -> f32 {
-        self.arcs.iter().filter(|arc| arc.weight < weight_min).map(|arc| arc.belief).sum()
+        self.arcs.iter().filter(|arc| arc.weight < weight_min && !arc.is_slow).map(|arc| arc.belief).sum()
     }
 
     /// The belief that it has been waiting implausibly long to send its next message.

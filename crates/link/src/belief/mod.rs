@@ -1,5 +1,6 @@
 //! The belief-propagation matcher: each request weighs the paths that it may have taken, and bids for their calls.
 
+mod affinity;
 mod board;
 mod cursor;
 mod decide;
@@ -53,7 +54,11 @@ impl Belief {
     }
 
     pub fn advance(&mut self, window: &mut Window, changes: &Changes, horizon: Horizon) {
-        self.effort.begin_round(changes.admitted.len(), (horizon.watermark_ns - self.board.watermark_ns) as f32);
+        self.effort.begin_round(
+            changes.admitted.len(),
+            (horizon.watermark_ns - self.board.watermark_ns) as f32,
+            self.tracks.iter().filter(|track| self.board[track.request].end_ns == NEVER_NS).count(),
+        );
         self.admit(window, changes, horizon);
         self.infer(horizon);
         self.decide(window, horizon);

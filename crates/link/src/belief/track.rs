@@ -47,8 +47,8 @@ impl Track {
         for arc in self.lattice.arcs.iter().filter(|arc| arc.belief > LEARNED_BELIEF_MIN) {
             let message = &board[arc.taken.message];
             if (if message.class.is_response() { message.end_ns } else { message.start_ns }) <= until_ns {
-                self.teach_step(arc, model, board, arc.belief * weight);
-                teach_gap(arc, model, board, arc.belief * weight);
+                let is_slow = self.teach_step(arc, model, board, arc.belief * weight);
+                teach_gap(arc, model, board, arc.belief * weight * if is_slow { 0.02 } else { 1.0 });
             }
         }
     }
@@ -83,7 +83,7 @@ impl Track {
         }
     }
 
-    fn teach_step(&self, arc: &Arc, model: &mut Model, board: &Board, weight: f32) {
+    fn teach_step(&self, arc: &Arc, model: &mut Model, board: &Board, weight: f32) -> bool {
         let taken = &arc.taken;
         let teach_hints = |hints: &mut Hints| {
             if let Some(decoy) = board.decoy_for(taken.message) {
@@ -98,7 +98,7 @@ impl Track {
             }
         }
         if !taken.follows_plan() {
-            return;
+            return false;
         }
         let row = model.plans.observe(&Observation {
             state: taken.state,
@@ -109,9 +109,11 @@ impl Track {
             lagged_share: if arc.lagged > 0.0 { 1.0 - arc.plain / arc.weight } else { 0.0 },
             weight,
         });
-        if let Some(row) = row.filter(|_| board.wants_hints && !taken.step.class.is_response()) {
+        let Some(row) = row else { return false };
+        if board.wants_hints && !taken.step.class.is_response() {
             teach_hints(row.hints.get_or_insert_default());
         }
+        row.is_slow
     }
 }
 

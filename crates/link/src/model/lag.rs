@@ -18,7 +18,7 @@ const FIRST_LEVEL_BINS: usize = 20;
 const APART: usize = LEVELS;
 /// Offsets from a neighbour's time have two bins an octave, up to a quarter of a second, for each sign.
 const OFFSET_BINS: usize = 32;
-const REGIMES: usize = (LEVELS + 1) * (LEVELS + 1);
+const REGIMES: usize = (LEVELS + 1) * 2 * (NEIGHBOURS + 1);
 
 fn level(gap_ns: f32) -> usize {
     ((gaps::bin(gap_ns) + 8).saturating_sub(FIRST_LEVEL_BINS) / 8).min(LEVELS - 1)
@@ -40,15 +40,19 @@ fn offset_width_ns(bin: usize) -> f32 {
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Side {
     known: u8,
+    /// Which is the nearest of the input's own kind, from one; zero for none.
+    kin: u8,
     nearest_level: u8,
     classes: [u8; NEIGHBOURS],
+    /// Only the mean of several possible times is known.
+    vague: [bool; NEIGHBOURS],
     /// Counted from the input's own arrival.
     served_ns: [f32; NEIGHBOURS],
 }
 
 impl Side {
     /// Adds the next neighbour out, and says whether there is room for another.
-    pub fn push(&mut self, arrived_ns: f32, served_ns: f32) -> bool {
+    pub fn push(&mut self, arrived_ns: f32, served_ns: f32, is_kin: bool, is_vague: bool) -> bool {
         let (place, gap_ns) = (usize::from(self.known), served_ns - arrived_ns);
         if place == 0 {
             self.nearest_level = level(gap_ns) as u8;
@@ -59,11 +63,26 @@ impl Side {
         }
         self.served_ns[place] = served_ns;
         self.known += 1;
+        self.vague[place] = is_vague;
+        if is_kin && self.kin == 0 {
+            self.kin = self.known;
+        }
         place + 1 < NEIGHBOURS
     }
 
+    /// The last place is kept for an input of the same kind, which may share a queue of its own.
+    pub fn wants_kin(&self) -> bool {
+        self.kin == 0 && usize::from(self.known) == NEIGHBOURS - 1
+    }
+
+    /// Vague neighbours share one set of kernels, wherever they stand.
+    fn kernels(&self, place: usize) -> usize {
+        if self.vague[place] { NEIGHBOURS } else { place }
+    }
+
     fn regime(&self) -> usize {
-        usize::from(self.classes[0]) * (LEVELS + 1) + usize::from(self.classes[1])
+        (usize::from(self.classes[0]) * 2 + usize::from(usize::from(self.classes[1]) == APART)) * (NEIGHBOURS + 1)
+            + usize::from(self.kin)
     }
 }
 
@@ -93,7 +112,7 @@ struct Mixture {
 struct SideModel {
     mixtures: Vec<Mixture>,
     /// By neighbour and its level.
-    kernels: [[Kernel; LEVELS]; NEIGHBOURS],
+    kernels: [[Kernel; LEVELS]; NEIGHBOURS + 1],
     /// By the nearest neighbour's level.
     unaided: [Gaps; LEVELS],
 }
@@ -111,7 +130,7 @@ impl SideModel {
         let unaided = &self.unaided[usize::from(side.nearest_level)];
         let mut forecast = SideForecast { unaided, unaided_share: shares[NEIGHBOURS], near: [None; NEIGHBOURS] };
         for (place, near) in forecast.near.iter_mut().enumerate() {
-            match self.kernels[place].get(usize::from(side.classes[place])) {
+            match self.kernels[side.kernels(place)].get(usize::from(side.classes[place])) {
                 Some(kernel) => *near = Some((kernel, shares[place], side.served_ns[place])),
                 None => forecast.unaided_share += shares[place],
             }
@@ -124,7 +143,7 @@ impl SideModel {
         let scale = belief / parts.iter().map(|(density, _)| density).sum::<f32>();
         for (place, (density, bin)) in parts.into_iter().enumerate().filter(|(_, (density, _))| *density > 0.0) {
             self.mixtures[side.regime()].counts.0[place] += density * scale;
-            match self.kernels.get_mut(place) {
+            match (place < NEIGHBOURS).then(|| &mut self.kernels[side.kernels(place)]) {
                 Some(kernels) => kernels[usize::from(side.classes[place])].counts.0[bin] += density * scale,
                 None => self.unaided[usize::from(side.nearest_level)].counts.0[bin] += density * scale,
             }

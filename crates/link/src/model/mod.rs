@@ -151,6 +151,8 @@ pub struct Shapes {
     tie_weight: f32,
     #[serde(skip)]
     pub typical_ns: f32,
+    #[serde(skip)]
+    quick_ns: f32,
 }
 
 fn no_masses() -> Masses {
@@ -181,6 +183,7 @@ impl Default for Model {
             sibling_masses: no_masses(),
             tie_weight: 0.0,
             typical_ns: 0.0,
+            quick_ns: 0.0,
         };
         let mut model = Model { methods, callees, plans, shapes, lag: None, evidence, unseen_trouble };
         model.prepare();
@@ -271,6 +274,7 @@ impl Model {
         shapes.reaction_masses = shapes.reaction.fit(&REACTION_PRIOR, prior_weight(&shapes.reaction));
         shapes.sibling_masses = shapes.sibling.fit(&SIBLING_PRIOR, prior_weight(&shapes.sibling));
         shapes.tie_weight = knob!("TIE", 30.0);
+        shapes.quick_ns = shapes.reaction.quantile_ns(0.2);
         shapes.typical_ns = shapes.reaction.quantile_ns(0.5);
         shapes.reaction.counts.fade(kept);
         shapes.sibling.counts.fade(kept);

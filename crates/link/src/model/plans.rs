@@ -88,6 +88,9 @@ pub struct Row {
     lagged_count: f32,
     pub gaps: Gaps,
     pub hints: Option<Box<Hints>>,
+    /// Its gaps are far longer than the process needs to react: it waits or computes.
+    #[serde(skip)]
+    pub is_slow: bool,
 }
 
 /// A step as the search sees it.
@@ -102,6 +105,7 @@ pub struct Choice {
     pub outlives: f32,
     pub lag_share: f32,
     pub reach_ns: f32,
+    pub is_slow: bool,
 }
 
 impl Choice {
@@ -124,6 +128,9 @@ pub struct State {
     /// The probability of a step that has no row.
     #[serde(skip)]
     pub novel: f32,
+    /// Set if the request nearly always responds once its calls are back: the longest that it then takes.
+    #[serde(skip)]
+    pub responds_within_ns: Option<i64>,
 }
 
 /// One step of one request, as far as it is believed.
@@ -191,6 +198,7 @@ impl Plans {
                 lagged_count: 0.0,
                 gaps: Gaps::default(),
                 hints: None,
+                is_slow: false,
             });
         }
         let row = &mut rows[place];
@@ -272,7 +280,11 @@ impl Plans {
         let key = state.key;
         let visits: f32 =
             state.counts.iter().map(|(_, count)| *count).chain(state.rows.iter().map(|row| row.count)).sum();
-        for place in 0..state.choices.len() {
+        let is_last = |choice: &&Choice| choice.step.class.is_response() && choice.probability > 0.97;
+        let responds_within_ns = state.choices.first().filter(is_last).map(|choice| (3.0 * choice.reach_ns) as i64);
+        let choices = state.choices.len();
+        self.states[id].responds_within_ns = responds_within_ns;
+        for place in 0..choices {
             let Choice { step, probability, .. } = self.states[id].choices[place];
             self.states[id].choices[place].weight = super::sharpen(probability, knob!("SHARP", 0.03));
             if step.class.is_response() || step.is_aside {
@@ -301,15 +313,17 @@ impl State {
         for (place, row) in self.rows.iter_mut().enumerate() {
             let is_leaf = self.key.after == Class::START && row.step.class.is_response();
             let (prior, weight): (&Masses, f32) = match row.step.trigger {
-                _ if is_leaf => (&super::WIDE, 2.0),
+                _ if is_leaf || row.is_slow => (&super::WIDE, 2.0),
                 Trigger::Join | Trigger::Return(_) => (&shapes.reaction_masses, shapes.tie_weight),
                 Trigger::Sibling => (&shapes.sibling_masses, shapes.tie_weight),
             };
             row.gaps.fit(prior, weight);
+            row.is_slow = row.count > 10.0 && row.gaps.quantile_ns(0.3) > knob!("TIMED", 20.0) * shapes.quick_ns;
             row.hints.iter_mut().for_each(|hints| hints.fit());
             self.choices.push(Choice {
                 step: row.step,
                 row: place as u8,
+                is_slow: row.is_slow,
                 next: BLANK,
                 weight: 0.0,
                 probability: row.count / (visits + prior_weight),

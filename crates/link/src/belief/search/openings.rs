@@ -41,6 +41,8 @@ pub(super) struct Odds<'a> {
     pub next: Option<StateId>,
     pub is_aside: bool,
     pub is_unusual: bool,
+    /// Its gap is the request's own, not a sign of a stall.
+    pub is_slow: bool,
 }
 
 impl<'a> Odds<'a> {
@@ -55,6 +57,7 @@ impl<'a> Odds<'a> {
             next: Some(choice.next),
             is_aside: choice.step.is_aside,
             is_unusual: choice.is_unusual(),
+            is_slow: choice.is_slow,
         }
     }
 
@@ -68,6 +71,7 @@ impl<'a> Odds<'a> {
             next,
             is_aside: false,
             is_unusual: next.is_none(),
+            is_slow: false,
         }
     }
 
@@ -164,10 +168,12 @@ impl<'a> Search<'a> {
             *scanned = (class, is_aside, self.scan_lane(&opening, &forecast, class, &odds, choice.reach_ns));
         }
         if seeks_novelty {
+            let affinity_weight = if self.breadth.novel_max > 0 { 0.3 } else { 0.0 };
             let aside = Odds { is_aside: true, outlives: 1.0, ..novel.times(knob!("ASIDE", 0.5)) };
             self.scan_unusual(&opening, &forecast, |class, is_aside, start_ns, share| {
                 let was_scanned = scanned.iter().any(|lane| (lane.0, lane.1) == (class, is_aside) && start_ns < lane.2);
-                let novel = if is_aside { aside } else { novel }.times(share);
+                let mut novel = if is_aside { aside } else { novel }.times(share.0);
+                novel.probability = novel.probability.max(knob!("AFF", 1.0) * share.1 * affinity_weight);
                 (!was_scanned).then(|| Odds { is_unusual: true, ..odds_of(class, is_aside, novel) })
             });
         }
@@ -190,6 +196,7 @@ impl<'a> Search<'a> {
         let class = self.board[failed.call].class;
         let trouble = self.model.trouble(class, failed.attempt);
         let mut odds = Odds::new(trouble.probability(reaction), 0.0, &trouble.backoff, Some(opening.cursor.state));
+        odds.is_slow = true;
         odds.hints = Some(&trouble.hints).filter(|hints| hints.are_useful());
         if !self.is_closed {
             self.keep_waiting(&opening, [odds]);

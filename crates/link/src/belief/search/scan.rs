@@ -2,7 +2,7 @@
 
 use super::Search;
 use super::openings::{Odds, Opening};
-use crate::belief::board::Offers;
+use crate::belief::board::{Offers, TIE_SPREAD_NS_MAX};
 use crate::belief::cursor::Move;
 use crate::belief::lattice::Arc;
 use crate::model::gaps;
@@ -13,6 +13,8 @@ use crate::window::Slot;
 
 /// How long after its response a request may still send a call that it does not wait for.
 const TRAILING_NS: i64 = 2_000_000;
+/// A step that waits on a timer must see all its candidates, or it would learn that its gaps are short.
+const SLOW_OFFERS_MAX: usize = 400;
 /// A request that fails often leaves calls behind, whatever its plan.
 const OUTLIVES_FAILED_MIN: f32 = 0.2;
 
@@ -25,7 +27,7 @@ impl<'a> Search<'a> {
     }
 
     fn until_ns(&self, opening: &Opening, is_aside: bool) -> i64 {
-        opening.until_ns.min(self.end_ns + if is_aside && self.is_closed { TRAILING_NS } else { 0 })
+        opening.until_ns.min(self.end_ns + if is_aside && self.is_closed { TRAILING_NS } else { TIE_SPREAD_NS_MAX })
     }
 
     /// Tries the calls of one class that start within reach, and returns the time up to which it looked.
@@ -41,20 +43,35 @@ impl<'a> Search<'a> {
         let lag_ns = after(forecast.as_ref().map_or(0.0, |forecast| knob!("LAGREACH", 1.5) * forecast.latest_ns));
         let until_ns = self.until_ns(opening, odds.is_aside).min(after(reach_ns * self.breadth.stretch).max(lag_ns));
         // A gap of the step's own, such as a timer's, is no sign of a stall, and is always looked through.
-        let far_ns = lag_ns.max(after(if odds.lag_share < 0.5 { reach_ns } else { 0.0 }));
+        let far_ns = lag_ns.max(after(if odds.is_slow { reach_ns * self.breadth.stretch } else { 0.0 }));
+        let offers_max = if odds.is_slow { SLOW_OFFERS_MAX } else { self.breadth.offers_max };
+        let ends_from_ns = self.earliest_useful_end_ns(opening, odds);
         let lane = usize::from(class.0);
         let first = self.first_offer(&self.board.lanes[lane].offers, opening, 0);
         let mut count = 0;
         while let Some(&(start_ns, call)) =
             self.board.lanes[lane].offers.get(first + count).filter(|offer| offer.0 < until_ns)
         {
-            if count >= if start_ns < far_ns { self.breadth.offers_max } else { self.breadth.near_max } {
+            if count >= if start_ns < far_ns { offers_max } else { self.breadth.near_max } {
                 return start_ns;
             }
-            self.try_call(opening, forecast, call, odds);
+            if self.board[call].end_ns >= ends_from_ns {
+                self.try_call(opening, forecast, call, odds);
+            }
             count += 1;
         }
         until_ns
+    }
+
+    /// A narrow search passes over a plan's last call if it returned too long before the response.
+    fn earliest_useful_end_ns(&self, opening: &Opening, odds: &Odds) -> i64 {
+        let is_plain = self.breadth.strays_max == 0
+            && self.is_closed
+            && !self.board[self.request].failed
+            && knob!("LOOK", 1.0) > 0.0;
+        let next = odds.next.filter(|_| is_plain && opening.trigger == Trigger::Join && !odds.is_aside);
+        next.and_then(|next| self.model.plans.state(next).responds_within_ns)
+            .map_or(0, |within_ns| self.end_ns - within_ns)
     }
 
     /// Tries the next few calls whoever claims them, then the next few strays. `odds` is given a call's class, whether
@@ -63,7 +80,7 @@ impl<'a> Search<'a> {
         &mut self,
         opening: &Opening,
         forecast: &Option<Forecast>,
-        odds: impl Fn(Class, bool, i64, f32) -> Option<Odds<'a>>,
+        odds: impl Fn(Class, bool, i64, (f32, f32)) -> Option<Odds<'a>>,
     ) {
         let mut from_ns = 0;
         for (count, only_strays) in [(self.breadth.novel_max, false), (self.breadth.strays_max, true)] {
@@ -78,8 +95,17 @@ impl<'a> Search<'a> {
                 let class = self.board[call].class;
                 let may_be_aside =
                     self.breadth.seeks_asides && opening.trigger == Trigger::Join && self.board[call].is_stray();
-                for (is_aside, is_possible) in [(false, start_ns < self.end_ns), (true, may_be_aside)] {
-                    let share = self.board.lanes[usize::from(class.0)].share;
+                for (is_aside, is_possible) in [(false, start_ns < self.until_ns(opening, false)), (true, may_be_aside)]
+                {
+                    let lane = self.board.lane(call);
+                    let affinity = if opening.trigger == Trigger::Join && !is_aside {
+                        lane.affinity.probability_after(self.board[opening.source].kind)
+                    } else {
+                        0.0
+                    };
+                    let is_foreign =
+                        opening.trigger == Trigger::Join && affinity == 0.0 && lane.affinity.reactive_share > 0.5;
+                    let share = (lane.share * if is_foreign { knob!("UNAFF", 0.2) } else { 1.0 }, affinity);
                     if is_possible && let Some(odds) = odds(class, is_aside, start_ns, share) {
                         self.try_call(opening, forecast, call, &odds);
                     }
@@ -93,8 +119,15 @@ impl<'a> Search<'a> {
     pub(super) fn respond(&mut self, opening: &Opening, forecast: &Option<Forecast>, mut odds: Odds) {
         let gap_ns = (self.end_ns - opening.from_ns) as f32;
         let mut density = odds.gaps.density(gaps::bin(gap_ns));
-        if opening.cursor.is_at_start() && odds.next.is_none() {
-            (density, odds.lag_share) = (Model::wide_density(gaps::bin(gap_ns)), 0.0);
+        if odds.next.is_none() {
+            let wide_share = if opening.cursor.is_at_start() { 1.0 } else { knob!("RW", 0.2) };
+            let wide = wide_share * Model::wide_density(gaps::bin(gap_ns));
+            density = wide + (1.0 - wide_share) * density;
+            odds.lag_share *= 1.0 - wide / density;
+        }
+        // Making no call explains any request, so it must not be learned before the plans that compete with it.
+        if opening.cursor.is_at_start() && self.model.is_cold() {
+            density *= knob!("LEAF", 0.03);
         }
         let arc = self.arc(opening, forecast, self.request, gap_ns, opening.factor * odds.probability * density, &odds);
         if self.graph.nodes[opening.node as usize].forward * f64::from(arc.weight) >= self.graph.response_weight_min() {
@@ -106,8 +139,19 @@ impl<'a> Search<'a> {
     fn try_call(&mut self, opening: &Opening, forecast: &Option<Forecast>, call: Slot, odds: &Odds) {
         self.board.work += 1;
         let (event, request) = (&self.board[call], &self.board[self.request]);
+        if knob!("ORACLE", 0.0) > 0.0 {
+            let t = self.board.trio(self.request, call, call);
+            if t.request.thread != t.call.thread {
+                return;
+            }
+        }
         let gap_ns = (event.start_ns - opening.from_ns) as f32;
-        let mut likelihood = opening.factor * odds.probability * odds.gaps.density(gaps::bin(gap_ns));
+        let mut density = odds.gaps.density(gaps::bin(gap_ns));
+        // Calls of many requests share a packet too, so sharing one is not the evidence that so short a gap would be.
+        if event.is_tied && opening.trigger == Trigger::Sibling && knob!("TIED", 1.0) > 0.0 {
+            density = density.min(knob!("TIED", 1.0) / self.model.shapes.typical_ns);
+        }
+        let mut likelihood = opening.factor * odds.probability * density;
         if self.is_closed && event.end_ns > self.end_ns {
             likelihood *= if request.failed { odds.outlives.max(OUTLIVES_FAILED_MIN) } else { odds.outlives };
         }
@@ -122,7 +166,7 @@ impl<'a> Search<'a> {
         // A process that calls itself sees both sides of the call.
         if is_too_light
             || event.decided
-            || event.seq == request.seq && event.end_ns > self.end_ns - 2000 && gap_ns < 1000.0
+            || event.seq == request.seq && event.end_ns >= request.end_ns && gap_ns < 1000.0
         {
             return;
         }
@@ -154,6 +198,18 @@ impl<'a> Search<'a> {
         let ratio = forecast.as_ref().map_or(1.0, |forecast| forecast.ratio(gap_ns));
         let (plain, is_unusual) = (likelihood - lagged, odds.is_unusual);
         let weight = plain + lagged * ratio;
-        Arc { from: 0, to: 0, claim: 0, plain, lagged, weight, belief: 0.0, posted: 0.0, is_unusual, taken }
+        Arc {
+            from: 0,
+            to: 0,
+            claim: 0,
+            plain,
+            lagged,
+            weight,
+            belief: 0.0,
+            posted: 0.0,
+            is_unusual,
+            is_slow: odds.is_slow && odds.probability > knob!("SLOWP", 0.3) && odds.gaps.survival(gap_ns) > 0.02,
+            taken,
+        }
     }
 }
