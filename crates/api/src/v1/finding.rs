@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 
 use super::overview::Totals;
 use super::{FailureGroup, Place, Slowdown};
-use crate::text::{counted, duration, percent, rate};
+use crate::text::{count, counted, duration, percent, rate};
 
 /// Failures have risen at this many times the earlier rate, if chance cannot explain it.
 const RISEN_FACTOR: f64 = 2.0;
@@ -106,11 +106,13 @@ fn within(place: &Place) -> String {
     if place.outgoing { format!("its outgoing call {}", place.method) } else { place.method.clone() }
 }
 
+fn caveat(place: &Place) -> &'static str {
+    if place.outgoing { " So the cause may lie in the network, or in a callee that was not observed." } else { "" }
+}
+
 fn failing(now: &Totals, suspect: &Suspect<FailureGroup>, other_services: usize) -> Finding {
     let worst = suspect.groups[0];
     let before = worst.baseline_per_second.map_or(String::new(), |before| format!(", against {} before", rate(before)));
-    let unseen =
-        if worst.place.outgoing { " The other side was not seen to fail, so the cause may lie beyond it." } else { "" };
     let is_one_of_many = suspect.share < 0.5 && other_services > 1;
     let rest =
         if is_one_of_many { format!(" The rest began in {other_services} other services.") } else { String::new() };
@@ -119,9 +121,10 @@ fn failing(now: &Totals, suspect: &Suspect<FailureGroup>, other_services: usize)
         place: Some(worst.place.clone()),
         headline: format!("is where {} of {} began", percent(suspect.share), counted(now.requests.failed, "failure")),
         detail: format!(
-            "Most often in {}: {} over this period{before}.{unseen}{rest}",
+            "Most often in {}: {} over this period{before}.{}{rest}",
             within(&worst.place),
-            rate(worst.per_second)
+            rate(worst.per_second),
+            caveat(&worst.place)
         ),
         example: worst.examples.first().copied(),
     }
@@ -133,8 +136,17 @@ fn slow(suspect: &Suspect<Slowdown>) -> Finding {
     Finding {
         mood: Mood::Slow,
         place: Some(place.clone()),
-        headline: format!("adds {} to the average request", duration(added_ns)),
-        detail: format!("That is {} of all added time, most of it in {}.", percent(suspect.share), within(place)),
+        headline: if place.outgoing {
+            format!("waits {} longer in the average request", duration(added_ns))
+        } else {
+            format!("adds {} to the average request", duration(added_ns))
+        },
+        detail: format!(
+            "That is {} of all added time, most of it in {}.{}",
+            percent(suspect.share),
+            within(place),
+            caveat(place)
+        ),
         example: None,
     }
 }
@@ -144,9 +156,10 @@ fn calm(now: &Totals) -> Finding {
     let (headline, detail) = match (now.requests.calls, now.requests.failed) {
         (0, _) => ("No requests in this period", String::new()),
         (_, 0) => ("Nothing is failing or slower than before", format!("None of {requests} failed.")),
-        (_, failed) => {
-            ("Nothing new is failing or slow", format!("{failed} of {requests} failed, which is no clear rise."))
-        }
+        (_, failed) => (
+            "Nothing new is failing or slow",
+            format!("{} of {requests} failed, which is no clear rise.", count(failed)),
+        ),
     };
     Finding { mood: Mood::Calm, place: None, headline: headline.into(), detail, example: None }
 }

@@ -38,9 +38,10 @@ function drawTrace(trace, spanId) {
     remember({ span: call.first.id });
   });
   const tree = card(null, null, waterfall.element, h("p", { class: "legend" }, KEY));
+  // Letters work from anywhere in the view. Arrows are left to scroll whatever has the focus.
   return h(
     "div",
-    { class: "trace" },
+    { class: "trace", onkeydown: (event) => event.key.length === 1 && waterfall.handleKey(event) },
     stack(
       heading(trace, calls, waterfall),
       failureNotice(trace, () => waterfall.select(firstFailure)),

@@ -44,7 +44,7 @@ export class Waterfall {
     this.#whole = extentOf(calls);
     this.#extent = this.#whole;
     this.#scroller.addEventListener("scroll", () => this.#draw());
-    this.#scroller.addEventListener("keydown", (event) => this.#handleKey(event));
+    this.#scroller.addEventListener("keydown", (event) => this.handleKey(event));
     this.#scroller.addEventListener("click", (event) => this.#handleClick(event));
     // Fires first when the element enters the page, and so opens on the selection.
     new ResizeObserver(() => this.#reveal()).observe(this.#scroller);
@@ -86,7 +86,7 @@ export class Waterfall {
   }
 
   /** @param {KeyboardEvent} event */
-  #handleKey(event) {
+  handleKey(event) {
     const call = this.#selected;
     const page = Math.floor(this.#scroller.clientHeight / ROW_PX);
     const move = (/** @type {number} */ rows) => () =>
@@ -109,7 +109,7 @@ export class Waterfall {
       z: () => this.toggleZoom(),
     };
     const action = actions[event.key];
-    if (!action || isTyping(event)) return;
+    if (!action || event.defaultPrevented || isTyping(event)) return;
     event.preventDefault();
     action();
   }

@@ -63,8 +63,10 @@ export function table(name, rows, columns, firstRows = 10) {
   }
 
   function showMore() {
+    const firstNew = arrangement.shown;
     arrangement.shown += MORE_ROWS;
     draw();
+    frame.querySelector("tbody")?.rows[firstNew].querySelector("a")?.focus();
   }
 
   function draw() {
