@@ -16,7 +16,7 @@ use crate::rollup::Scope;
 use crate::{EncodedSegment, Operation, Segment, TraceSummary};
 
 /// Parts with fewer spans are encoded again.
-const SMALL_PART_SPANS: u64 = PART_SPANS as u64;
+const SMALL_PART_SPANS: u64 = 32_000;
 
 /// Failed traces, and the abandoned callees that explain their timeouts, have the longer retention.
 fn outlasts(trace: &TraceSummary) -> bool {
