@@ -12,9 +12,7 @@ use crate::roster::Roster;
 const CORE: u64 = 1_000_000;
 /// A new view is worth its cost when it takes this share off the busiest worker, and that worker is busy.
 const GAIN_PERCENT_MIN: u64 = 10;
-const BUSY: u64 = CORE / 5;
-/// With less than this of each core spent on linking, workers can take over a slow one's share.
-const ROOMY: u64 = CORE / 3;
+const BUSY: u64 = CORE * 2 / 5;
 
 pub(crate) struct Balance {
     loads: Vec<Load>,
@@ -57,14 +55,6 @@ impl Balance {
             }
         }
         balance
-    }
-
-    /// Whether the other workers could do `node`'s share, were its hosts to cost them what their own do.
-    pub fn can_spare(&self, node: NodeId) -> bool {
-        let others = || self.loads.iter().filter(|load| load.node != node);
-        let (cost, cores) = others().fold((0, 0), |(cost, cores), load| (cost + load.cost, cores + load.cores));
-        let count = others().count() as u64;
-        count >= 2 && cost * (count + 1) / count / cores < ROOMY
     }
 
     pub fn gains_enough(mut self) -> bool {

@@ -74,6 +74,8 @@ pub struct Pulse {
     pub view: u64,
     /// The feed's horizon as far as the node has linked.
     pub linked_ns: i64,
+    /// How much of the time its busiest stage computes.
+    pub busy_percent: u8,
     pub cannot_reach: Vec<NodeId>,
 }
 

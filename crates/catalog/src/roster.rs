@@ -20,6 +20,7 @@ const TRAILING_NS: i64 = 2 * SECOND_NS;
 const TRAILING_FOR_NS_MAX: i64 = 3 * SECOND_NS;
 /// Taking over hosts makes a node trail for a while, through no fault of its own.
 const SETTLING_IN_NS: i64 = 6 * SECOND_NS;
+const ROOMY_PERCENT_MAX: u8 = 50;
 const BAR_NS_MIN: i64 = 2 * SECOND_NS;
 const BAR_NS_MAX: i64 = 120 * SECOND_NS;
 
@@ -67,6 +68,15 @@ pub struct Roster {
     view_since_ns: i64,
     /// The most that all workers had linked.
     linked_ns: i64,
+    trailing: Option<Trailing>,
+}
+
+/// The worker that the others wait for, since this uptime, and how far it had linked then.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Trailing {
+    node: NodeId,
+    since_ns: i64,
+    linked_ns: i64,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -78,11 +88,11 @@ pub struct Node {
     pub(crate) linked_ns: i64,
     pub(crate) next_seal: u64,
     incarnation: u64,
+    busy_percent: u8,
     cannot_reach: Vec<NodeId>,
     // The times below are uptime.
     pulsed_ns: i64,
     complaining_since_ns: Option<i64>,
-    trailing_since_ns: Option<i64>,
     barred_until_ns: i64,
     bar_ns: i64,
 }
@@ -121,10 +131,6 @@ impl Roster {
         self.nodes.get(&node).is_some_and(|node| node.is_alive(now))
     }
 
-    fn view_age_ns(&self, now: Moment) -> i64 {
-        now.uptime_ns - self.view_since_ns
-    }
-
     /// The node, if `view` is the present one and has it working.
     pub(crate) fn fence(&mut self, node: NodeId, view: u64) -> Result<&mut Node, Rejection> {
         let works = view == self.view.number && self.view.index_of(node).is_some();
@@ -155,7 +161,7 @@ impl Roster {
         }
         node.complaining_since_ns =
             node.complaining_since_ns.or(Some(now.uptime_ns)).filter(|_| !pulse.cannot_reach.is_empty());
-        node.cannot_reach = pulse.cannot_reach;
+        (node.busy_percent, node.cannot_reach) = (pulse.busy_percent, pulse.cannot_reach);
         let least_linked_ns = self.workers().map(|(_, node)| node.linked_ns).min();
         self.linked_ns = self.linked_ns.max(least_linked_ns.unwrap_or(0));
         Ok(())
@@ -174,8 +180,8 @@ impl Roster {
     }
 
     /// The workers that should be in the view now.
-    pub(crate) fn review(&mut self, now: Moment, too_slow: Option<NodeId>) -> Vec<Worker> {
-        let troublemaker = self.most_cut_off(now).or(too_slow);
+    pub(crate) fn review(&mut self, now: Moment) -> Vec<Worker> {
+        let troublemaker = self.most_cut_off(now).or_else(|| self.too_slow(now));
         if let Some(node) = troublemaker.and_then(|id| self.nodes.get_mut(&id)) {
             node.bar(now);
         }
@@ -201,9 +207,9 @@ impl Roster {
 
     pub(crate) fn open_view(&mut self, workers: Vec<Worker>, now: Moment) {
         self.view = View { number: self.view.number + 1, workers };
-        self.view_since_ns = now.uptime_ns;
+        (self.view_since_ns, self.trailing) = (now.uptime_ns, None);
         for node in self.nodes.values_mut() {
-            (node.next_seal, node.complaining_since_ns, node.trailing_since_ns) = (0, None, None);
+            (node.next_seal, node.complaining_since_ns) = (0, None);
             node.linked_ns = self.linked_ns;
         }
     }
@@ -226,21 +232,22 @@ impl Roster {
         broken_paths.into_iter().max_by_key(|&(_, paths)| paths).map(|(node, _)| node).filter(|_| settled)
     }
 
-    /// A worker that has kept the others waiting.
-    pub(crate) fn trailing(&mut self, now: Moment) -> Option<NodeId> {
+    /// A worker that is behind and not catching up, while the others have time on their hands. Under plain overload
+    /// one node trails too, but the rest are nearly as busy, and would be worse off without it.
+    fn too_slow(&mut self, now: Moment) -> Option<NodeId> {
         let mut linked: Vec<_> = self.workers().map(|(id, node)| (node.linked_ns, id)).collect();
         linked.sort_unstable();
-        let median_ns = linked.get(linked.len() / 2)?.0;
-        let settling_in = self.view_age_ns(now) < SETTLING_IN_NS;
-        let mut culprit = None;
-        for (linked_ns, id) in linked {
-            let node = self.nodes.get_mut(&id)?;
-            let trails = median_ns.saturating_sub(linked_ns) > TRAILING_NS;
-            node.trailing_since_ns = node.trailing_since_ns.or(Some(now.uptime_ns)).filter(|_| trails);
-            if !settling_in && node.trailing_since_ns.is_some_and(|since| now.uptime_ns - since > TRAILING_FOR_NS_MAX) {
-                culprit = culprit.or(Some(id));
-            }
+        let &(least_ns, slowest) = linked.first()?;
+        if linked.len() < 3 || linked[linked.len() / 2].0.saturating_sub(least_ns) < TRAILING_NS {
+            self.trailing = None;
+            return None;
         }
-        culprit
+        let others_busy = self.workers().any(|(id, node)| id != slowest && node.busy_percent > ROOMY_PERCENT_MAX);
+        let fresh = Trailing { node: slowest, since_ns: now.uptime_ns, linked_ns: least_ns };
+        let trailing = self.trailing.filter(|trailing| trailing.node == slowest && !others_busy).unwrap_or(fresh);
+        let waited_ns = now.uptime_ns - trailing.since_ns;
+        let judged = waited_ns > TRAILING_FOR_NS_MAX && now.uptime_ns - self.view_since_ns > SETTLING_IN_NS;
+        self.trailing = Some(if judged { fresh } else { trailing });
+        Some(slowest).filter(|_| judged && least_ns.saturating_sub(trailing.linked_ns) < waited_ns)
     }
 }

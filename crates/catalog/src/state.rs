@@ -16,6 +16,8 @@ use crate::roster::{Moment, Roster, Worker};
 const HORIZON_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
 const TRIM_INTERVAL_NS: i64 = SECOND_NS;
 const REBALANCE_INTERVAL_NS: i64 = 15 * SECOND_NS;
+/// A new view stalls assembly for a moment, and distorts the measured costs for a while.
+const REBALANCED_PAUSE_NS: i64 = 180 * SECOND_NS;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -93,19 +95,18 @@ impl State {
     }
 
     fn review_workers(&mut self) {
-        let trailing = self.roster.trailing(self.now);
-        let dispensable = trailing.filter(|&node| Balance::of(&self.roster, &self.hosts).can_spare(node));
-        let workers = self.roster.review(self.now, dispensable);
+        let workers = self.roster.review(self.now);
         let uneven = is_due(&mut self.due.rebalance_ns, REBALANCE_INTERVAL_NS, self.now)
             && Balance::of(&self.roster, &self.hosts).gains_enough();
         if uneven || workers != self.roster.view().workers {
             self.open_view(workers);
+            self.due.rebalance_ns =
+                self.now.uptime_ns + if uneven { REBALANCED_PAUSE_NS } else { REBALANCE_INTERVAL_NS };
         }
     }
 
     fn open_view(&mut self, workers: Vec<Worker>) {
         self.roster.open_view(workers, self.now);
-        self.due.rebalance_ns = self.now.uptime_ns + REBALANCE_INTERVAL_NS;
         for (host, owner) in Balance::of(&self.roster, &self.hosts).settle() {
             self.hosts.set_owner(host, Some(owner));
         }

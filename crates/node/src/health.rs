@@ -107,7 +107,13 @@ impl Health for NodeHealth {
         let gauge = |name, help, value: u64| Measure { name, help, kind: MeasureKind::Gauge, value: value as f64 };
         let (ingest, (assembling, sealing)) = (&self.ingest.counters, self.pipeline.held_spans());
         let view = self.catalog.read(|state| state.roster.view().number);
+        let seconds =
+            |name, help, time: Duration| Measure { name, help, kind: MeasureKind::Counter, value: time.as_secs_f64() };
+        let [linking_time, assembling_time, encoding_time] = self.pipeline.busy_times();
         let mut measures = vec![
+            seconds("linking_seconds", "Wall time in which this node's link stage was computing", linking_time),
+            seconds("assembling_seconds", "Wall time in which this node's assembler was computing", assembling_time),
+            seconds("encoding_seconds", "Wall time in which this node was encoding new segments", encoding_time),
             counter(
                 "requests_refused",
                 "Requests refused for their credential, origin, size or rate",

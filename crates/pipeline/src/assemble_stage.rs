@@ -1,5 +1,6 @@
 //! Steps this node's assembler, between the link stage, its peers and the seal stage.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use reqpath_assemble::Assembler;
 use reqpath_catalog::View;
-use reqpath_records::Linked;
+use reqpath_records::{Linked, MILLISECOND_NS};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
@@ -16,6 +17,9 @@ use crate::{Context, Progress, Questions};
 
 /// A trace takes about one step for each level of its tree.
 const STEP_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Short steps let sending, receiving and sealing overlap with the flood of fragments that follows a change of view.
+const STEP_FRAGMENTS_PER_CORE_MAX: usize = 10_000;
 
 pub(crate) enum Input {
     View(View),
@@ -28,6 +32,37 @@ pub(crate) async fn run(context: Arc<Context>, inputs: mpsc::Receiver<Input>, qu
     let mut view = Some(View::default());
     while let Some(current) = view {
         view = stage.serve(current).await;
+    }
+}
+
+/// Linked and not yet given to the assembler. The link stage stops 3 s ahead of the horizon, which bounds it.
+#[derive(Default)]
+struct Waiting {
+    /// Each step of the link stage, with the horizon that holds once all of it is taken.
+    steps: VecDeque<(Vec<Arc<Linked>>, i64)>,
+    horizon_ns: i64,
+}
+
+impl Waiting {
+    fn push(&mut self, linked: Vec<Arc<Linked>>, horizon_ns: i64) {
+        match self.steps.back_mut() {
+            Some((_, last_ns)) if linked.is_empty() => *last_ns = horizon_ns,
+            _ => self.steps.push_back((linked, horizon_ns)),
+        }
+    }
+
+    fn take(&mut self, fragments_max: usize) -> (Vec<Arc<Linked>>, i64) {
+        let (mut taken, mut fragments) = (Vec::new(), 0);
+        while let Some((step, horizon_ns)) = self.steps.front_mut().filter(|_| fragments < fragments_max) {
+            if let Some(linked) = step.pop() {
+                fragments += linked.fragments.len();
+                taken.push(linked);
+            } else {
+                self.horizon_ns = self.horizon_ns.max(*horizon_ns);
+                self.steps.pop_front();
+            }
+        }
+        (taken, self.horizon_ns)
     }
 }
 
@@ -75,19 +110,18 @@ impl Stage {
     }
 
     async fn assemble(&mut self, view: u64, queues: &[mpsc::UnboundedSender<Bytes>]) -> Option<View> {
-        let mut linked_ns = 0;
+        let mut waiting = Waiting::default();
         loop {
-            let next_step = Instant::now() + STEP_INTERVAL;
-            let mut accepted = Vec::new();
+            let began = Instant::now();
             while let Some(input) = self.inputs.recv().now_or_never() {
                 match input? {
                     Input::View(next) => return Some(next),
-                    Input::Linked { linked, horizon_ns } => {
-                        accepted.extend(linked);
-                        linked_ns = horizon_ns.max(linked_ns);
-                    }
+                    Input::Linked { linked, horizon_ns } => waiting.push(linked, horizon_ns),
                 }
             }
+            let cores = self.context.platform.machine.cores();
+            let room = if self.context.exchange.is_backed_up() { 0 } else { STEP_FRAGMENTS_PER_CORE_MAX * cores };
+            let (accepted, linked_ns) = waiting.take(room);
             let (received, now_ns) = (self.context.exchange.take_received(), self.context.catalog.now_ns());
             let step = move |assembler: &mut Assembler| {
                 for (from, message) in received {
@@ -97,15 +131,18 @@ impl Stage {
                 (assembler.step(now_ns, linked_ns), assembler.least_horizon_ns(), assembler.held_spans())
             };
             let (step, slowest_ns, held_spans) = self.with_assembler(step).await;
+            let (took, lag_ms) = (began.elapsed(), now_ns.saturating_sub(slowest_ns) / MILLISECOND_NS);
+            let sent_bytes: usize = step.outgoing.iter().map(|(_, message)| message.len()).sum();
+            tracing::trace!(?took, lag_ms, sent_bytes, sealed = step.sealed.len(), "assembled");
             for (peer, message) in step.outgoing {
-                queues[peer].send(message).expect("senders run as long as this loop");
+                self.context.exchange.post(&queues[peer], message);
             }
             self.context.sealed.push(step.sealed);
             *self.context.progress.lock() = Progress { view, linked_ns, slowest_ns, held_spans: held_spans as u64 };
             if let Ok(question) = self.questions.try_recv() {
                 self.with_assembler(question).await;
             }
-            sleep_until(next_step).await;
+            sleep_until(began + STEP_INTERVAL).await;
         }
     }
 
@@ -114,7 +151,8 @@ impl Stage {
         work: impl FnOnce(&mut Assembler) -> T + Send + 'static,
     ) -> T {
         let mut assembler = self.assembler.take().expect("steps do not overlap");
-        let (result, assembler) = self.context.platform.compute(move || (work(&mut assembler), assembler)).await;
+        let working = self.context.platform.compute(move || (work(&mut assembler), assembler));
+        let (result, assembler) = self.context.busy.assembling.time(working).await;
         self.assembler = Some(assembler);
         result
     }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -13,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-const CALL_BYTES_TARGET: usize = 4 << 20;
+const CALL_BYTES_MAX: usize = 4 << 20;
+/// Past this the assembler is given no new fragments.
+const UNSENT_BYTES_MAX: usize = 32 << 20;
 const CALL_LIMIT: Duration = Duration::from_secs(1);
 /// A call gets a millisecond more for each of these, as on a link of 80 Mbit/s.
 const BYTES_PER_MILLISECOND_MIN: usize = 10_000;
@@ -22,18 +25,20 @@ const RETRY_AFTER: Duration = Duration::from_millis(20);
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 const REFUSAL_MAX: Duration = Duration::from_secs(4);
 
-/// Followed by the messages themselves.
+/// Followed by the pieces themselves.
 #[derive(Serialize, Deserialize)]
 struct Header {
     view: u64,
     from: usize,
     first_number: u64,
-    lengths: Vec<usize>,
+    /// Each piece's length, and whether it ends a message.
+    pieces: Vec<(usize, bool)>,
 }
 
 #[derive(Default)]
 pub(crate) struct Exchange {
     inbox: Mutex<Inbox>,
+    unsent_bytes: AtomicUsize,
     /// Peers that a call is waiting for or has failed on, and when that becomes a complaint.
     overdue_at: Mutex<BTreeMap<NodeId, Instant>>,
 }
@@ -41,15 +46,22 @@ pub(crate) struct Exchange {
 #[derive(Default)]
 struct Inbox {
     view: u64,
-    next_numbers: Vec<u64>,
+    peers: Vec<Incoming>,
     messages: Vec<(usize, Bytes)>,
+}
+
+#[derive(Clone, Default)]
+struct Incoming {
+    next_number: u64,
+    partial: Vec<u8>,
 }
 
 impl Exchange {
     /// Senders of the last view must have been stopped. With no members, nothing is received.
     pub fn enter_view(&self, view: u64, members: usize) {
-        *self.inbox.lock() = Inbox { view, next_numbers: vec![0; members], messages: Vec::new() };
+        *self.inbox.lock() = Inbox { view, peers: vec![Incoming::default(); members], messages: Vec::new() };
         self.overdue_at.lock().clear();
+        self.unsent_bytes.store(0, Relaxed);
     }
 
     pub fn take_received(&self) -> Vec<(usize, Bytes)> {
@@ -72,20 +84,31 @@ impl Exchange {
         peer: Worker,
         mut queue: mpsc::UnboundedReceiver<Bytes>,
     ) {
-        let mut first_number = 0;
-        while let Some(first) = queue.recv().await {
-            let mut bytes = first.len();
-            let mut parts = VecDeque::from([first]);
-            while let Some(next) = (bytes < CALL_BYTES_TARGET).then(|| queue.try_recv().ok()).flatten() {
-                bytes += next.len();
-                parts.push_back(next);
+        let (mut first_number, mut unsent) = (0, VecDeque::new());
+        loop {
+            if unsent.is_empty() {
+                let Some(message) = queue.recv().await else { return };
+                unsent.push_back(message);
             }
-            let header = Header { view, from, first_number, lengths: parts.iter().map(Bytes::len).collect() };
+            unsent.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+            let (mut parts, pieces): (Vec<Bytes>, Vec<_>) = take_pieces(&mut unsent).into_iter().unzip();
+            let bytes: usize = parts.iter().map(Bytes::len).sum();
+            let header = Header { view, from, first_number, pieces };
             first_number += parts.len() as u64;
-            parts.push_front(postcard::to_stdvec(&header).expect("a header serializes").into());
+            parts.insert(0, postcard::to_stdvec(&header).expect("a header serializes").into());
             let limit = CALL_LIMIT + Duration::from_millis((bytes / BYTES_PER_MILLISECOND_MIN) as u64);
-            self.deliver(&*network, &peer, parts.into(), limit).await;
+            self.deliver(&*network, &peer, parts, limit).await;
+            self.unsent_bytes.fetch_sub(bytes, Relaxed);
         }
+    }
+
+    pub fn post(&self, queue: &mpsc::UnboundedSender<Bytes>, message: Bytes) {
+        self.unsent_bytes.fetch_add(message.len(), Relaxed);
+        queue.send(message).expect("senders run as long as their view");
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.unsent_bytes.load(Relaxed) > UNSENT_BYTES_MAX
     }
 
     async fn deliver(&self, network: &dyn Network, peer: &Worker, request: Vec<Bytes>, limit: Duration) {
@@ -108,15 +131,35 @@ impl Handler for Exchange {
         }
         let (header, mut rest) = postcard::take_from_bytes::<Header>(&request).map_err(|cause| cause.to_string())?;
         let inbox = &mut *self.inbox.lock();
-        let next_number = inbox.next_numbers.get_mut(header.from).filter(|_| inbox.view == header.view);
-        let next_number = next_number.ok_or("not in that view")?;
-        for (number, length) in (header.first_number..).zip(header.lengths) {
-            let message = rest.split_off(..length).ok_or("a message is cut short")?;
-            if number == *next_number {
-                inbox.messages.push((header.from, request.slice_ref(message)));
-                *next_number += 1;
+        let peer = inbox.peers.get_mut(header.from).filter(|_| inbox.view == header.view).ok_or("not in that view")?;
+        for (number, (length, ends_message)) in (header.first_number..).zip(header.pieces) {
+            let piece = rest.split_off(..length).ok_or("a piece is cut short")?;
+            if number != peer.next_number {
+                continue;
+            }
+            peer.next_number += 1;
+            if ends_message && peer.partial.is_empty() {
+                inbox.messages.push((header.from, request.slice_ref(piece)));
+                continue;
+            }
+            peer.partial.extend_from_slice(piece);
+            if ends_message {
+                inbox.messages.push((header.from, std::mem::take(&mut peer.partial).into()));
             }
         }
         Ok(Bytes::new())
     }
+}
+
+/// One call's worth from the front, cutting a message that does not fit: after a change of view one can be far larger
+/// than the network takes.
+fn take_pieces(unsent: &mut VecDeque<Bytes>) -> Vec<(Bytes, (usize, bool))> {
+    let (mut pieces, mut room) = (Vec::new(), CALL_BYTES_MAX);
+    while let Some(message) = unsent.front_mut().filter(|_| room > 0) {
+        let piece = message.split_to(message.len().min(room));
+        let (length, ends_message) = (piece.len(), unsent.pop_front_if(|rest| rest.is_empty()).is_some());
+        room -= length;
+        pieces.push((piece, (length, ends_message)));
+    }
+    pieces
 }

@@ -22,7 +22,7 @@ const CHECKPOINT_VERSION: u8 = 1;
 const SILENT_AFTER_NS: i64 = 6500 * MILLISECOND_NS;
 /// A span that is unsealed after this long belongs to a long request. It is copied into the checkpoints, so that it
 /// does not pin the feed.
-const SURVIVOR_AFTER_NS: i64 = 20 * SECOND_NS;
+const SURVIVOR_AFTER_NS: i64 = 12 * SECOND_NS;
 /// What ingest spends on a span, on the owner that agents prefer.
 const INGEST_COST: Duration = Duration::from_nanos(500);
 

@@ -21,8 +21,10 @@ mod pulse;
 mod receipt;
 mod seal_stage;
 mod sealed_set;
+mod stopwatch;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use reqpath_assemble::{Assembler, ClockReport};
@@ -38,6 +40,7 @@ use crate::exchange::Exchange;
 use crate::link_stage::LinkStage;
 use crate::owned::OwnedHosts;
 use crate::seal_stage::SealQueue;
+use crate::stopwatch::Stopwatch;
 
 const QUESTIONS_MAX: usize = 8;
 
@@ -61,8 +64,16 @@ struct Context {
     exchange: Arc<Exchange>,
     sealed: SealQueue,
     progress: Mutex<Progress>,
+    busy: Busy,
     /// Traces that were just committed become visible with the next pulse.
     pulse_now: Notify,
+}
+
+#[derive(Default)]
+struct Busy {
+    linking: Stopwatch,
+    assembling: Stopwatch,
+    encoding: Stopwatch,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -88,9 +99,19 @@ impl Pipeline {
         let exchange = Arc::new(Exchange::default());
         platform.network.serve(Service::Assemble, exchange.clone());
         let urgent = platform.machine.urgent_runtime();
-        let (sealed, progress, pulse_now) = Default::default();
-        let context =
-            Arc::new(Context { platform, catalog, blobs, node, incarnation, exchange, sealed, progress, pulse_now });
+        let (sealed, progress, busy, pulse_now) = Default::default();
+        let context = Arc::new(Context {
+            platform,
+            catalog,
+            blobs,
+            node,
+            incarnation,
+            exchange,
+            sealed,
+            progress,
+            busy,
+            pulse_now,
+        });
 
         let (assembler, inputs) = mpsc::channel(4);
         let (checkpoints, drafts) = mpsc::channel(1);
@@ -112,6 +133,11 @@ impl Pipeline {
     /// Spans waiting in the assembler, and in traces that wait for their commit.
     pub fn held_spans(&self) -> (u64, u64) {
         (self.context.progress.lock().held_spans, self.context.sealed.spans() as u64)
+    }
+
+    /// The wall time spent so far in linking, in assembling and in encoding segments.
+    pub fn busy_times(&self) -> [Duration; 3] {
+        self.context.busy_times()
     }
 
     /// What `read` finds in each of this node's linkers, or in one host's. `None` if too many questions are waiting.
@@ -143,6 +169,10 @@ async fn ask<State, T: Send + 'static>(
 }
 
 impl Context {
+    fn busy_times(&self) -> [Duration; 3] {
+        [&self.busy.linking, &self.busy.assembling, &self.busy.encoding].map(Stopwatch::total)
+    }
+
     fn is_worker(&self, view: &View) -> bool {
         view.workers.iter().any(|worker| (worker.node, worker.incarnation) == (self.node, self.incarnation))
     }

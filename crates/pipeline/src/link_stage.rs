@@ -21,7 +21,7 @@ use crate::host::{FedBatch, OwnedHost};
 use crate::owned::OwnedHosts;
 use crate::{Context, Questions};
 
-const TURN_INTERVAL: Duration = Duration::from_millis(25);
+const TURN_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
 /// Fragments wait in memory for the slowest node's, so running further ahead of it gains nothing.
@@ -52,6 +52,8 @@ struct Reading {
     entries: Vec<Arc<FeedEntry>>,
     end: u64,
     horizon_ns: i64,
+    /// The most that all workers have linked, in any view.
+    linked_ns: i64,
 }
 
 impl LinkStage {
@@ -125,7 +127,7 @@ impl LinkStage {
         let adopted = owned.iter().flat_map(|owned| self.not_yet_owned(owned)).map(|(_, _, resume)| resume.position);
         let entries = state.feed.since(adopted.fold(self.batches_position, u64::min)).cloned().collect();
         let (tenures, end, horizon_ns) = (state.hosts.tenures(), state.feed.end(), state.feed.horizon_ns());
-        Reading { view, tenures, owned, entries, end, horizon_ns }
+        Reading { view, tenures, owned, entries, end, horizon_ns, linked_ns: state.roster.linked_ns() }
     }
 
     fn not_yet_owned(&self, owned: &FxHashMap<Name, (u64, Resume)>) -> Vec<(Name, u64, Resume)> {
@@ -200,7 +202,8 @@ impl LinkStage {
     async fn link(&mut self, reading: &Reading) -> Result<i64> {
         let unread =
             &reading.entries[reading.entries.partition_point(|entry| entry.position < self.batches_position)..];
-        let (count, wanted) = self.choose(unread);
+        let began = Instant::now();
+        let (count, wanted) = self.choose(unread, reading.linked_ns);
         let (taken, left) = unread.split_at(count);
         let pieces: Vec<Piece> = wanted.iter().map(|(entry, batch)| (entry.blob, batch.bytes.clone())).collect();
         let bodies = fetch(&self.context.blobs, &pieces).await?;
@@ -215,14 +218,18 @@ impl LinkStage {
         let reached = left.first().map(|entry| (entry.position, entry.horizon_ns));
         let (position, horizon_ns) = reached.unwrap_or((reading.end, reading.horizon_ns));
         self.batches_position = position;
-        let linked = self.with_hosts(move |hosts| hosts.step(horizon_ns)).await;
+        let fetched = began.elapsed();
+        let is_idle = !self.hosts.by_name.values().any(|host| host.has_work(horizon_ns));
+        let linked = if is_idle { Vec::new() } else { self.with_hosts(move |hosts| hosts.step(horizon_ns)).await };
+        tracing::trace!(entries = count, left = left.len(), hosts = linked.len(), ?fetched, took = ?began.elapsed(), "linked");
         self.assembler.send(Input::Linked { linked, horizon_ns }).await?;
         Ok(horizon_ns)
     }
 
     /// How many entries to take now, and the batches in them that need linking.
-    fn choose<'a>(&self, unread: &'a [Arc<FeedEntry>]) -> (usize, Vec<(&'a FeedEntry, &'a BatchRef)>) {
-        let horizon_ns_max = self.context.slowest_horizon_ns(self.view).saturating_add(AHEAD_OF_SLOWEST_NS_MAX);
+    fn choose<'a>(&self, unread: &'a [Arc<FeedEntry>], linked_ns: i64) -> (usize, Vec<(&'a FeedEntry, &'a BatchRef)>) {
+        // A node that took over hosts reads old entries again, and need not wait for anyone in that.
+        let horizon_ns_max = self.context.slowest_horizon_ns(self.view).max(linked_ns) + AHEAD_OF_SLOWEST_NS_MAX;
         let spans_max = STEP_SPANS_PER_CORE_MAX * self.context.platform.machine.cores() as u64;
         let (mut count, mut spans, mut wanted) = (0, 0, Vec::new());
         if self.context.sealed.is_backed_up() {
@@ -255,7 +262,8 @@ impl LinkStage {
     async fn with_hosts<T: Send + 'static>(&mut self, work: impl FnOnce(&mut OwnedHosts) -> T + Send + 'static) -> T {
         let mut hosts = std::mem::take(&mut self.hosts);
         let result;
-        (result, self.hosts) = self.context.platform.compute_bulk(move || (work(&mut hosts), hosts)).await;
+        let working = self.context.platform.compute_bulk(move || (work(&mut hosts), hosts));
+        (result, self.hosts) = self.context.busy.linking.time(working).await;
         result
     }
 }

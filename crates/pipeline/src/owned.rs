@@ -13,7 +13,10 @@ use reqpath_records::{Linked, Name};
 use rustc_hash::FxHashMap;
 
 use crate::host::OwnedHost;
-use crate::receipt::Receipt;
+use crate::receipt;
+
+/// Less than this is linked sooner than the other threads wake and go back to sleep.
+const PARALLEL_SPANS_MIN: u64 = 1000;
 
 #[derive(Default)]
 pub(crate) struct OwnedHosts {
@@ -24,9 +27,9 @@ pub(crate) struct OwnedHosts {
 impl OwnedHosts {
     pub fn apply_receipts(&mut self, sections: &[Bytes]) -> Result<()> {
         for section in sections {
-            for (host, ordinals) in Receipt::decode(section)?.into_ordinals() {
+            for (host, steps) in receipt::hosts_of(section)? {
                 if let Some(host) = self.by_name.get_mut(&host) {
-                    ordinals.for_each(|ordinal| host.sealed.insert(ordinal));
+                    receipt::ordinals(steps)?.into_iter().for_each(|ordinal| host.sealed.insert(ordinal));
                 }
             }
         }
@@ -35,6 +38,11 @@ impl OwnedHosts {
 
     pub fn step(&mut self, horizon_ns: i64) -> Vec<Arc<Linked>> {
         let mut due: Vec<_> = self.by_name.values_mut().filter(|host| host.has_work(horizon_ns)).collect();
+        let spans: u64 =
+            due.iter().flat_map(|host| &host.arrived).map(|batch| batch.ordinals.end - batch.ordinals.start).sum();
+        if spans < PARALLEL_SPANS_MIN {
+            return due.into_iter().map(|host| host.step(&self.library)).collect();
+        }
         // The dearest go first, so that no core is left with a long job at the end.
         due.sort_by_key(|host| Reverse(host.cost));
         let step = |(order, host): (usize, &mut OwnedHost)| (order, host.step(&self.library));

@@ -6,13 +6,35 @@ use std::time::Duration;
 use futures::future::join_all;
 use reqpath_catalog::{Command, Join, PULSE_INTERVAL, ProposeError, Pulse, Rejection};
 use reqpath_platform::NodeId;
+use tokio::time::Instant;
 
 use crate::Context;
 use crate::exchange::Exchange;
 
 const PROBE_LIMIT: Duration = Duration::from_millis(400);
+const LOAD_WINDOW: Duration = Duration::from_secs(2);
+
+/// The share of the last window in which the busiest stage was computing.
+struct Load {
+    since: Instant,
+    busy_times: [Duration; 3],
+    percent: u8,
+}
+
+impl Load {
+    fn measure(&mut self, context: &Context) -> u8 {
+        let (window, busy_times) = (self.since.elapsed(), context.busy_times());
+        if window >= LOAD_WINDOW {
+            let busiest = busy_times.iter().zip(self.busy_times).map(|(&now, before)| now - before).max();
+            let percent = (100.0 * busiest.unwrap_or_default().div_duration_f64(window)) as u8;
+            *self = Load { since: Instant::now(), busy_times, percent };
+        }
+        self.percent
+    }
+}
 
 pub(crate) async fn run(context: Arc<Context>, join: Join) {
+    let mut load = Load { since: Instant::now(), busy_times: context.busy_times(), percent: 0 };
     loop {
         let cannot_reach = unreachable_workers(&context).await;
         let (applied, progress) = (*context.catalog.applied().borrow(), *context.progress.lock());
@@ -23,6 +45,7 @@ pub(crate) async fn run(context: Arc<Context>, join: Join) {
             applied_ns: applied.time_ns,
             view: progress.view,
             linked_ns: progress.linked_ns,
+            busy_percent: load.measure(&context),
             cannot_reach,
         };
         let outcome = context.catalog.propose(Command::Pulse(pulse)).await;

@@ -13,11 +13,12 @@ use rustc_hash::FxHashMap;
 
 const VERSION: u8 = 1;
 
-type Section = (u8, Vec<(Name, Vec<u64>)>);
+type Section<'a> = (u8, Vec<(Name, &'a [u8])>);
 
 pub(crate) struct Receipt {
+    pub spans: u64,
     /// Each host's first ordinal, then the steps to the following ones.
-    steps: Vec<(Name, Vec<u64>)>,
+    hosts: Vec<(Name, Vec<u8>)>,
 }
 
 impl Receipt {
@@ -26,28 +27,25 @@ impl Receipt {
         for placed in traces.iter().flat_map(|trace| &trace.spans) {
             ordinals.entry(placed.span.instance.host()).or_default().push(placed.span.ordinal);
         }
-        let mut steps: Vec<_> = ordinals.into_iter().collect();
-        for (_, ordinals) in &mut steps {
+        let spans = ordinals.values().map(|ordinals| ordinals.len() as u64).sum();
+        let encode = |(host, mut ordinals): (Name, Vec<u64>)| {
             ordinals.sort_unstable();
             (1..ordinals.len()).rev().for_each(|index| ordinals[index] -= ordinals[index - 1]);
-            assert!(!ordinals[1..].contains(&0), "a span is in two traces");
-        }
-        Receipt { steps }
-    }
-
-    pub fn spans(&self) -> u64 {
-        self.steps.iter().map(|(_, steps)| steps.len() as u64).sum()
+            assert!(!ordinals[1..].contains(&0), "a span of {host} is in two traces");
+            (host, postcard::to_stdvec(&ordinals).expect("numbers serialize"))
+        };
+        Receipt { spans, hosts: ordinals.into_iter().map(encode).collect() }
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = Name> {
-        self.steps.iter().map(|&(host, _)| host)
+        self.hosts.iter().map(|&(host, _)| host)
     }
 
     /// One section for each owner, where `owners` goes with [`Self::hosts`].
-    pub fn encode(self, owners: Vec<NodeId>) -> (Bytes, Vec<(NodeId, Range<u32>)>) {
+    pub fn encode(&self, owners: Vec<NodeId>) -> (Bytes, Vec<(NodeId, Range<u32>)>) {
         let mut by_owner = BTreeMap::<NodeId, Section>::new();
-        for (owner, host) in owners.into_iter().zip(self.steps) {
-            by_owner.entry(owner).or_insert((VERSION, Vec::new())).1.push(host);
+        for (owner, (host, steps)) in owners.into_iter().zip(&self.hosts) {
+            by_owner.entry(owner).or_insert((VERSION, Vec::new())).1.push((*host, steps));
         }
         let (mut bytes, mut sections) = (Vec::new(), Vec::new());
         for (owner, section) in by_owner {
@@ -57,17 +55,16 @@ impl Receipt {
         }
         (bytes.into(), sections)
     }
+}
 
-    pub fn decode(section: &[u8]) -> Result<Self> {
-        ensure!(section.first() == Some(&VERSION), "a receipt is from a later release");
-        Ok(Receipt { steps: postcard::from_bytes::<Section>(section)?.1 })
-    }
+/// The hosts of a section, each with what [`ordinals`] reads.
+pub(crate) fn hosts_of(section: &[u8]) -> Result<Vec<(Name, &[u8])>> {
+    ensure!(section.first() == Some(&VERSION), "a receipt is from a later release");
+    Ok(postcard::from_bytes::<Section>(section)?.1)
+}
 
-    pub fn into_ordinals(self) -> impl Iterator<Item = (Name, impl Iterator<Item = u64>)> {
-        let add = |ordinal: &mut u64, step| {
-            *ordinal += step;
-            Some(*ordinal)
-        };
-        self.steps.into_iter().map(move |(host, steps)| (host, steps.into_iter().scan(0, add)))
-    }
+pub(crate) fn ordinals(steps: &[u8]) -> Result<Vec<u64>> {
+    let mut ordinals: Vec<u64> = postcard::from_bytes(steps)?;
+    (1..ordinals.len()).for_each(|index| ordinals[index] += ordinals[index - 1]);
+    Ok(ordinals)
 }

@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::future::{join, try_join, try_join_all};
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use reqpath_blobs::NewBlob;
 use reqpath_catalog::{Command, ProposeError, Rejection, Seal};
 use reqpath_records::Trace;
 use reqpath_store::EncodedSegment;
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Context;
@@ -23,6 +25,8 @@ use crate::receipt::Receipt;
 const SEAL_INTERVAL: Duration = Duration::from_millis(350);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 const SEAL_SPANS_MAX: usize = 1_000_000;
+/// A larger lot becomes several segments, so that it is encoded on several cores.
+const TASK_SPANS_MAX: usize = 250_000;
 /// Past either of these the link stage stops feeding the assembler.
 const QUEUED_SPANS_MAX: usize = 2 * SEAL_SPANS_MAX;
 const QUEUED_FOR_MAX: Duration = Duration::from_secs(2);
@@ -45,6 +49,13 @@ struct Lot {
     view: u64,
     number: u64,
     traces: Vec<Trace>,
+}
+
+struct EncodedLot {
+    view: u64,
+    number: u64,
+    segments: Vec<EncodedSegment>,
+    receipt: Receipt,
 }
 
 impl SealQueue {
@@ -88,26 +99,45 @@ impl SealQueue {
     }
 }
 
+/// Encodes one lot while the one before is being written and committed.
 pub(crate) async fn run(context: Arc<Context>) {
-    loop {
-        let next_seal = Instant::now() + SEAL_INTERVAL;
-        if let Some(lot) = context.sealed.take() {
-            seal(&context, lot).await;
+    let (encoded, mut waiting) = mpsc::channel(1);
+    let encoding = async {
+        while let Ok(slot) = encoded.reserve().await {
+            let next_seal = Instant::now() + SEAL_INTERVAL;
+            if let Some(lot) = context.sealed.take() {
+                slot.send(context.busy.encoding.time(context.platform.compute(|| lot.encode())).await);
+            }
+            sleep_until(next_seal).await;
         }
-        sleep_until(next_seal).await;
+    };
+    let committing = async {
+        while let Some(lot) = waiting.recv().await {
+            commit(&context, lot).await;
+        }
+    };
+    join(encoding, committing).await;
+}
+
+impl Lot {
+    fn encode(self) -> EncodedLot {
+        let Lot { view, number, traces } = self;
+        let spans: usize = traces.iter().map(|trace| trace.spans.len()).sum();
+        let traces_per_task = traces.len().div_ceil(spans.div_ceil(TASK_SPANS_MAX));
+        let segments = || traces.par_chunks(traces_per_task).flat_map_iter(reqpath_store::encode).collect();
+        let (segments, receipt) = rayon::join(segments, || Receipt::of(&traces));
+        EncodedLot { view, number, segments, receipt }
     }
 }
 
-async fn seal(context: &Context, Lot { view, number, traces }: Lot) {
-    let encode = move || rayon::join(|| reqpath_store::encode(&traces), || Receipt::of(&traces));
-    let (segments, receipt) = context.platform.compute(encode).await;
-    let spans = receipt.spans();
+async fn commit(context: &Context, EncodedLot { view, number, segments, receipt }: EncodedLot) {
+    let (began, spans) = (Instant::now(), receipt.spans);
     // This node may have heard of a new host from a peer before hearing of its owner from the catalog.
     let Some(()) = persist(context, view, || async { Ok(context.catalog.barrier().await?) }).await else { return };
     let owners = context.catalog.read(|state| {
         receipt.hosts().map(|host| state.hosts.get(host).and_then(|host| host.owner).unwrap_or_default()).collect()
     });
-    let (receipt, sections) = context.platform.compute(move || receipt.encode(owners)).await;
+    let (receipt, sections) = receipt.encode(owners);
     loop {
         let Some((blobs, receipt)) = persist(context, view, || write(context, &segments, &receipt)).await else {
             return;
@@ -118,7 +148,10 @@ async fn seal(context: &Context, Lot { view, number, traces }: Lot) {
             None | Some(Err(Rejection::OldView)) => return,
             Some(Err(Rejection::Blob(_))) => {}
             Some(Err(rejection)) => panic!("the catalog rejected a seal: {rejection}"),
-            Some(Ok(())) => return context.pulse_now.notify_one(),
+            Some(Ok(())) => {
+                tracing::trace!(spans, took = ?began.elapsed(), "sealed");
+                return context.pulse_now.notify_one();
+            }
         }
     }
 }

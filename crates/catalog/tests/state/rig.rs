@@ -40,6 +40,7 @@ impl Rig {
                     applied_ns: self.at.time_ns,
                     view: self.view(),
                     linked_ns: self.at.time_ns,
+                    busy_percent: 0,
                     cannot_reach: Vec::new(),
                 };
                 adjust(&mut pulse);

@@ -52,18 +52,21 @@ fn a_node_cut_off_from_its_peers_stays_out_until_it_reaches_them() {
 }
 
 #[test]
-fn a_trailing_node_is_benched_only_if_the_others_have_room() {
-    let workers_with_cost = |cost| {
+fn a_trailing_node_is_benched_only_if_it_is_not_catching_up_and_the_others_have_room() {
+    let workers_after = |speed_percent: i64, busy_percent| {
         let mut rig = Rig::with_nodes(3);
-        for (node, host) in (1..).zip(["a", "b", "c"]) {
-            rig.ingest(arrival(host, 1, 0..1));
-            rig.checkpoint(node, &[(host, cost)]).unwrap();
-        }
-        rig.run(7000, &[1, 2, 3], |pulse| pulse.linked_ns -= i64::from(pulse.node == NodeId(2)) * 3 * SECOND_NS);
+        let began_ns = rig.at.time_ns;
+        rig.run(7000, &[1, 2, 3], |pulse| {
+            pulse.busy_percent = busy_percent;
+            if pulse.node == NodeId(2) {
+                pulse.linked_ns = began_ns - 20 * SECOND_NS + (pulse.linked_ns - began_ns) * speed_percent / 100;
+            }
+        });
         rig.workers()
     };
-    assert_eq!(workers_with_cost(100_000), [1, 3]);
-    assert_eq!(workers_with_cost(700_000), [1, 2, 3]);
+    assert_eq!(workers_after(50, 20), [1, 3]);
+    assert_eq!(workers_after(50, 80), [1, 2, 3]);
+    assert_eq!(workers_after(150, 20), [1, 2, 3]);
 }
 
 #[test]

@@ -54,8 +54,16 @@ async fn pulse(catalog: Catalog, Join { node, incarnation, .. }: Join) {
     loop {
         let (applied, view) = (*catalog.applied().borrow(), catalog.read(|state| state.roster.view().number));
         let (applied_index, applied_ns) = (applied.index, applied.time_ns);
-        let pulse =
-            Pulse { node, incarnation, applied_index, applied_ns, view, linked_ns: 0, cannot_reach: Vec::new() };
+        let pulse = Pulse {
+            node,
+            incarnation,
+            applied_index,
+            applied_ns,
+            view,
+            linked_ns: 0,
+            busy_percent: 0,
+            cannot_reach: Vec::new(),
+        };
         let _ = catalog.propose(Command::Pulse(pulse)).await;
         sleep(PULSE_INTERVAL).await;
     }
