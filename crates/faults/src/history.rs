@@ -1,0 +1,183 @@
+//! All that clients sent to a cluster and got back, timed by the checker's own clock.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use parking_lot::{Mutex, MutexGuard};
+use reqpath_agent::{HostClock, Transport};
+use reqpath_records::status::Status;
+use reqpath_records::{Ack, Batch, EncodedBatch, Name, Shipment, Span, StreamId, Trace, TraceId};
+use reqpath_sim::{Concurrency, Host, Mesh, Step, TrueTrace};
+use reqpath_store::{ExportPage, Filter};
+use rustc_hash::FxHashMap;
+
+use crate::Hits;
+
+/// Clones share one record.
+#[derive(Clone)]
+pub struct History {
+    clock: HostClock,
+    record: Arc<Mutex<Record>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Record {
+    pub agents: BTreeMap<Name, Agent>,
+    pub truth: Vec<TrueTrace>,
+    pub concurrency: Concurrency,
+    pub batches: BTreeMap<(Name, StreamId, u64), SentBatch>,
+    pub traces: FxHashMap<TraceId, Seen>,
+    /// In order of first sight.
+    pub trace_ids: Vec<TraceId>,
+    pub exports: Vec<Export>,
+    pub lookups: Vec<Read<(TraceId, bool)>>,
+    pub searches: Vec<Read<(Filter, Hits)>>,
+    pub statuses: Vec<Read<Status>>,
+    /// For each node, its status and the number of its export once all was over.
+    pub audits: Vec<(Status, usize)>,
+}
+
+pub(crate) struct Agent {
+    pub host: Host,
+    pub captured: u64,
+    /// Captured spans that the agent may have lost before it could count them.
+    pub uncountable: u64,
+}
+
+pub(crate) struct SentBatch {
+    pub count: u64,
+    /// Both are empty if the batch could not be read.
+    pub spans: Vec<Span>,
+    pub open: Vec<Span>,
+    pub sent_ns: i64,
+    pub acknowledged_ns: Option<i64>,
+}
+
+pub(crate) struct Seen {
+    pub trace: Trace,
+    pub first_ns: i64,
+    /// The first later read that differed.
+    pub changed_to: Option<Trace>,
+}
+
+pub(crate) struct Read<T> {
+    pub asked_ns: i64,
+    pub answered_ns: i64,
+    pub answer: T,
+}
+
+/// The pages of one cursor, from the oldest commit on.
+pub(crate) type Export = Vec<Read<Page>>;
+
+pub(crate) struct Page {
+    pub ids: Vec<TraceId>,
+    pub caught_up: bool,
+}
+
+impl History {
+    /// `clock` gives the true Unix time, by which the mesh runs too.
+    pub fn new(clock: HostClock, mesh: &Mesh) -> Self {
+        let agents = mesh.hosts().map(|host| (host.name, Agent { host, captured: 0, uncountable: 0 })).collect();
+        History { clock, record: Arc::new(Mutex::new(Record { agents, ..Record::default() })) }
+    }
+
+    pub fn now_ns(&self) -> i64 {
+        (self.clock)()
+    }
+
+    /// Keeps a step's truth, which the judge needs only for accuracy and for which traces should be complete.
+    pub fn learn(&self, step: &mut Step, mesh: &Mesh) {
+        self.record().truth.append(&mut step.truth);
+        if mesh.is_finished() {
+            self.record().concurrency = mesh.concurrency();
+        }
+    }
+
+    /// Call it before giving the shipper these spans, in a batch or as a count of dropped ones.
+    pub fn captured(&self, host: Name, spans: u64) {
+        self.record().agent(host).captured += spans;
+    }
+
+    /// An agent crashed with these spans not yet in its spool, or lost its spool with them in it.
+    pub fn excuse(&self, host: Name, spans: u64) {
+        self.record().agent(host).uncountable += spans;
+    }
+
+    /// A transport that records every shipment and acknowledgement that passes through it.
+    pub fn witness(&self, transport: impl Transport) -> Arc<dyn Transport> {
+        Arc::new(Witness { history: self.clone(), transport })
+    }
+
+    pub(crate) fn record(&self) -> MutexGuard<'_, Record> {
+        self.record.lock()
+    }
+
+    pub(crate) fn read<T>(&self, asked_ns: i64, answer: T) -> Read<T> {
+        Read { asked_ns, answered_ns: self.now_ns(), answer }
+    }
+
+    pub(crate) fn open_export(&self) -> usize {
+        let exports = &mut self.record().exports;
+        exports.push(Vec::new());
+        exports.len() - 1
+    }
+
+    pub(crate) fn exported(&self, export: usize, asked_ns: i64, page: ExportPage) {
+        let ids = page.traces.iter().map(|trace| trace.id).collect();
+        let read = self.read(asked_ns, Page { ids, caught_up: page.caught_up });
+        let mut record = self.record();
+        page.traces.into_iter().for_each(|trace| record.see(trace, read.answered_ns));
+        record.exports[export].push(read);
+    }
+}
+
+impl Record {
+    fn agent(&mut self, host: Name) -> &mut Agent {
+        self.agents.get_mut(&host).expect("the host is in the mesh")
+    }
+
+    pub fn see(&mut self, trace: Trace, now_ns: i64) {
+        match self.traces.get_mut(&trace.id) {
+            Some(seen) if seen.trace != trace => _ = seen.changed_to.get_or_insert(trace),
+            Some(_) => {}
+            None => {
+                self.trace_ids.push(trace.id);
+                self.traces.insert(trace.id, Seen { trace, first_ns: now_ns, changed_to: None });
+            }
+        }
+    }
+
+    pub fn seen(&self) -> impl Iterator<Item = &Seen> {
+        self.trace_ids.iter().map(|id| &self.traces[id])
+    }
+}
+
+impl SentBatch {
+    fn new(batch: &EncodedBatch, sent_ns: i64) -> Self {
+        let (spans, open) = Batch::decode(&batch.body).map(|batch| (batch.spans, batch.open)).unwrap_or_default();
+        SentBatch { count: batch.spans.into(), spans, open, sent_ns, acknowledged_ns: None }
+    }
+}
+
+struct Witness<T> {
+    history: History,
+    transport: T,
+}
+
+#[async_trait]
+impl<T: Transport> Transport for Witness<T> {
+    async fn send(&self, url: &str, shipment: &Shipment) -> Result<Ack, String> {
+        let key = |batch: &EncodedBatch| (shipment.host, shipment.stream, batch.number);
+        let sent_ns = self.history.now_ns();
+        for batch in &shipment.batches {
+            self.history.record().batches.entry(key(batch)).or_insert_with(|| SentBatch::new(batch, sent_ns));
+        }
+        let ack = self.transport.send(url, shipment).await?;
+        let (now_ns, mut record) = (self.history.now_ns(), self.history.record());
+        for batch in shipment.batches.iter().filter(|batch| batch.number < ack.next_number) {
+            record.batches.entry(key(batch)).and_modify(|sent| _ = sent.acknowledged_ns.get_or_insert(now_ns));
+        }
+        Ok(ack)
+    }
+}

@@ -1,0 +1,49 @@
+//! Every acknowledged span is in exactly one trace, as it was sent, until retention takes it.
+
+use reqpath_records::{Span, SpanId, TraceId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::Promise::{Counted, Durable};
+use super::{Breaches, Kept};
+use crate::history::Record;
+
+pub(super) fn check(record: &Record, kept: Kept, breaches: &mut Breaches) {
+    let placed = place_spans(record, breaches);
+    let acknowledged = record.batches.values().filter(|batch| batch.acknowledged_ns.is_some());
+    let unseen: Vec<&Span> =
+        acknowledged.flat_map(|batch| &batch.spans).filter(|span| !placed.contains(&span.id)).collect();
+    breaches.require(!record.audits.is_empty(), Durable, "no node could be audited", String::new);
+    for (status, export) in &record.audits {
+        let pages = &record.exports[*export];
+        let left: FxHashSet<TraceId> = pages.iter().flat_map(|page| page.answer.ids.iter().copied()).collect();
+        let (mut left_spans, mut gone_spans) = (0, 0);
+        for trace in record.seen().map(|seen| &seen.trace) {
+            let is_left = left.contains(&trace.id);
+            *(if is_left { &mut left_spans } else { &mut gone_spans }) += trace.spans.len() as u64;
+            let is_excused = is_left || kept.may_be_gone(trace, pages[pages.len() - 1].answered_ns);
+            breaches.require(is_excused, Durable, "a trace is gone before its time", || trace.id.to_string());
+        }
+        // A trace may expire before any reader gets to it, and then only the ledger can speak for its spans.
+        let ledger = &status.ledger;
+        let lost = || format!("{} spans, such as {:?}", unseen.len(), unseen.first());
+        let are_expired = unseen.len() as u64 <= ledger.expired.saturating_sub(gone_spans);
+        breaches.require(are_expired, Durable, "acknowledged spans are in no trace", lost);
+        let agrees = ledger.in_traces == left_spans && ledger.expired >= gone_spans;
+        let counts = || format!("{left_spans} spans exported and {gone_spans} gone, against {ledger:?}");
+        breaches.require(agrees, Counted, "the ledger disagrees with the export", counts);
+    }
+}
+
+fn place_spans(record: &Record, breaches: &mut Breaches) -> FxHashSet<SpanId> {
+    let sent: FxHashMap<SpanId, &Span> =
+        record.batches.values().flat_map(|batch| &batch.spans).map(|span| (span.id, span)).collect();
+    let mut placed = FxHashSet::default();
+    for trace in record.seen().map(|seen| &seen.trace) {
+        for span in trace.spans.iter().map(|placed| Span { ordinal: 0, ..placed.span }) {
+            let example = || format!("{span:?} in {}", trace.id);
+            breaches.require(placed.insert(span.id), Durable, "a span is stored twice", example);
+            breaches.require(sent.get(&span.id) == Some(&&span), Durable, "a stored span was never sent", example);
+        }
+    }
+    placed
+}

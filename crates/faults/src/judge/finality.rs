@@ -1,0 +1,90 @@
+//! A complete trace is visible within its 10 s. Once any node has shown a trace, every later read has it, unchanged.
+
+use reqpath_records::{FINAL_WITHIN_NS, Trace, TraceId};
+use reqpath_store::Filter;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::Promise::Final;
+use super::{Breaches, Kept};
+use crate::Hit;
+use crate::history::{Export, Read, Record, Seen};
+
+pub(super) fn check(record: &Record, kept: Kept, breaches: &mut Breaches) {
+    for Seen { trace, changed_to, .. } in record.seen() {
+        breaches.require(changed_to.is_none(), Final, "a trace changed", || format!("{trace:?} to {changed_to:?}"));
+        let in_time = trace.sealed_ns.is_some_and(|ns| ns - trace.root().last_ns() <= FINAL_WITHIN_NS);
+        let fault = "a complete trace is stamped after its deadline";
+        breaches.require(in_time || !trace.is_complete(), Final, fault, || trace.id.to_string());
+    }
+    record.exports.iter().for_each(|export| check_export(record, export, kept, breaches));
+    for read in &record.lookups {
+        let (id, found) = read.answer;
+        let is_due = record.traces.get(&id).is_some_and(|seen| is_owed(seen, read, kept));
+        breaches.require(found || !is_due, Final, "a look-up misses a trace", || id.to_string());
+    }
+    check_searches(record, kept, breaches);
+}
+
+/// Whether a read that should have this trace may not leave it out.
+fn is_owed<T>(seen: &Seen, read: &Read<T>, kept: Kept) -> bool {
+    seen.first_ns < read.asked_ns && !kept.may_be_gone(&seen.trace, read.answered_ns)
+}
+
+/// A page that is caught up proves that no trace given after it was visible when it was asked for.
+fn check_export(record: &Record, export: &Export, kept: Kept, breaches: &mut Breaches) {
+    let mut last_without: FxHashMap<TraceId, Option<&Read<_>>> = FxHashMap::default();
+    let mut last_caught_up = None;
+    for page in export {
+        for &id in &page.answer.ids {
+            let is_new = last_without.insert(id, last_caught_up).is_none();
+            breaches.require(is_new, Final, "an export repeats a trace", || id.to_string());
+        }
+        last_caught_up = Some(page).filter(|page| page.answer.caught_up).or(last_caught_up);
+    }
+    for seen @ Seen { trace, .. } in record.seen() {
+        let Some(page) = last_without.get(&trace.id).copied().unwrap_or(last_caught_up) else { continue };
+        breaches.require(!is_owed(seen, page, kept), Final, "an export misses a trace", || trace.id.to_string());
+        let absent_ns = page.asked_ns - true_end_ns(record, trace);
+        let is_excused = !trace.is_complete() || kept.may_be_gone(trace, page.answered_ns);
+        let example = || format!("{} was absent {absent_ns} ns after its root ended", trace.id);
+        breaches.require(absent_ns <= FINAL_WITHIN_NS || is_excused, Final, "a complete trace came late", example);
+    }
+}
+
+/// By the checker's clock, whatever the cluster made of the host's.
+fn true_end_ns(record: &Record, trace: &Trace) -> i64 {
+    let root = trace.root().span;
+    let to_true = |host_ns, guess_ns| match record.agents.get(&root.instance.host()) {
+        Some(agent) => host_ns - (agent.host.clock.at(guess_ns) - guess_ns),
+        None => host_ns,
+    };
+    to_true(root.last_ns(), to_true(root.last_ns(), root.last_ns()))
+}
+
+fn check_searches(record: &Record, kept: Kept, breaches: &mut Breaches) {
+    let mut by_start: Vec<&Seen> = record.seen().collect();
+    by_start.sort_by_key(|seen| seen.trace.root().start_ns);
+    let first_from = |time_ns| by_start.partition_point(|seen| seen.trace.root().start_ns < time_ns);
+    for read in &record.searches {
+        let (filter, found) = &read.answer;
+        let range = filter.from_ns.map_or(0, first_from)..filter.until_ns.map_or(by_start.len(), first_from);
+        let matching = || by_start[range.clone()].iter().filter(|seen| has_state(&seen.trace, filter));
+        let true_hits: FxHashMap<TraceId, Hit> = matching().map(|seen| (seen.trace.id, (&seen.trace).into())).collect();
+        let mut ids = FxHashSet::default();
+        for hit in &found.hits {
+            let expired_unread =
+                !record.traces.contains_key(&hit.id) && record.audits.iter().any(|audit| audit.0.ledger.expired > 0);
+            let agrees = ids.insert(hit.id) && (true_hits.get(&hit.id) == Some(hit) || expired_unread);
+            breaches.require(agrees, Final, "a search disagrees with look-up", || format!("{hit:?} for {filter:?}"));
+        }
+        for seen in matching().filter(|seen| found.are_all && is_owed(seen, read, kept)) {
+            let id = seen.trace.id;
+            breaches.require(ids.contains(&id), Final, "a search misses a trace", || format!("{id} for {filter:?}"));
+        }
+    }
+}
+
+fn has_state(trace: &Trace, filter: &Filter) -> bool {
+    filter.failed.is_none_or(|failed| failed == trace.first_failure.is_some())
+        && filter.complete.is_none_or(|complete| complete == trace.is_complete())
+}
