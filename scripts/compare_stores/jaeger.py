@@ -89,9 +89,7 @@ class Server:
     def wait_until_saved(self, spans: int) -> None:
         def saved() -> float:
             lines = urlopen(f"{self.admin}/metrics").read().decode().splitlines()
-            return sum(
-                float(line.split()[-1]) for line in lines if line.startswith("jaeger_collector_save_latency_count")
-            )
+            return sum(float(line.split()[-1]) for line in lines if line.startswith("jaeger_save_latency_count"))
 
         while saved() < spans:
             time.sleep(0.5)

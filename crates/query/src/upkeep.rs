@@ -113,9 +113,9 @@ impl Node {
         let mut merger = Merger::new(&job.inputs, job.action == Action::Thin);
         for &input in &job.inputs {
             let bytes = self.blobs.read(input.blob, 0..input.summary.bytes).await?;
-            merger = self.platform.compute(move || merger.add(&input, &bytes).map(|()| merger)).await?;
+            merger = self.platform.compute_bulk(move || merger.add(&input, &bytes).map(|()| merger)).await?;
         }
-        let (merged, expired) = self.platform.compute(move || merger.finish()).await;
+        let (merged, expired) = self.platform.compute_bulk(move || merger.finish()).await;
         let blob = self.blobs.put(vec![merged.bytes]).await?;
         Ok(job.command(Some((blob, merged.summary)), expired))
     }

@@ -81,7 +81,8 @@ pub struct FailureGroup {
     pub weight: f64,
     /// The weight in each step.
     pub steps: Vec<f64>,
-    /// A few failed requests, the surest and then the newest first.
+    /// A few traces that show it, the surest and then the newest first. For a culprit behind a timeout they are
+    /// abandoned callees, whose `caused_by` leads up to a request.
     pub examples: Vec<TraceId>,
 }
 

@@ -29,11 +29,13 @@ pub(super) struct Abandoned<Detail> {
     calls: BTreeMap<Call, (u64, Shares<Detail>)>,
 }
 
-impl<Detail: Copy + Ord> Abandoned<Detail> {
-    pub fn new() -> Self {
+impl<Detail> Default for Abandoned<Detail> {
+    fn default() -> Self {
         Abandoned { calls: BTreeMap::new() }
     }
+}
 
+impl<Detail: Copy + Ord> Abandoned<Detail> {
     pub fn add_callees(&mut self, call: Call, callees: u64) {
         self.calls.entry(call).or_default().0 += callees;
     }

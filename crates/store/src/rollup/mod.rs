@@ -1,9 +1,10 @@
 //! Roll-ups: tallies of facts about traces, grouped by time and root, which add up across segments.
 
-mod answer;
 mod follow;
 mod pages;
+mod sums;
 mod tally;
+mod window;
 
 use std::cmp::Reverse;
 
@@ -16,7 +17,7 @@ use crate::format::doubt_per_mille;
 use crate::{Bounds, OPERATION_GRAIN_NS, Operation, TraceSummary};
 use tally::{Tally, microseconds};
 
-pub(crate) use answer::Window;
+pub(crate) use window::Window;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Detail {
@@ -149,7 +150,9 @@ impl Cells {
             tally.add_examples(&[(doubt, Reverse(trace.id))]);
         } else if let Origin::AbandonedBy(_) = origin {
             let slowest = (0..own_ns.len()).max_by_key(|&at| own_ns[at]).unwrap_or(0);
-            facts.entry(Fact::Slowest(self.sites[slowest])).or_default().count += 1;
+            let tally = facts.entry(Fact::Slowest(self.sites[slowest])).or_default();
+            tally.count += 1;
+            tally.add_examples(&[(0, Reverse(trace.id))]);
         }
     }
 

@@ -122,7 +122,8 @@ fn nested_timeouts_lead_to_the_slow_dependency() {
             [("front cart".into(), "timeout", 10.0, 5.0)]
         );
         assert_eq!(rollup.culprits.iter().map(blame).collect::<Vec<_>>(), [("stock SELECT".into(), "slow", 10.0, 5.0)]);
-        assert_eq!(rollup.culprits[0].examples.len(), 3);
+        let examples = block_on(rig.store.traces(&rollup.culprits[0].examples)).unwrap();
+        assert_eq!(examples.iter().map(|trace| trace.spans[1].span.method.as_str()).collect::<Vec<_>>(), ["SELECT"; 3]);
         assert_eq!(name(rollup.time[0].operation), "stock SELECT");
         assert_eq!(rollup.edges.iter().map(|edge| edge.callee).collect::<Vec<_>>(), [Some("cart".into())]);
     });

@@ -1,111 +1,16 @@
-//! From a query's cells to its answer.
+//! A query's cells, added up along each axis that its answer has.
 
 use std::collections::BTreeMap;
 
-use reqpath_records::{Kind, Name, SECOND_NS};
-use serde::{Deserialize, Serialize};
+use reqpath_records::{Kind, Name};
 
 use super::follow::{Abandoned, Call};
-use super::{Beyond, Cells, Detail, Fact, Group, Origin, Site, Tally};
+use super::{Beyond, Fact, Group, Origin, Site, Tally};
 use crate::*;
 
-/// A query with its steps laid on the grain.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Window {
-    query: RollupQuery,
-    steps: usize,
-}
-
-impl Window {
-    pub fn new(query: &RollupQuery) -> Result<Self, QueryError> {
-        let (grain_ns, steps_max) = match query.operations {
-            true => (OPERATION_GRAIN_NS, ROLLUP_OPERATION_STEPS_MAX),
-            false => (REQUEST_GRAIN_NS, ROLLUP_STEPS_MAX),
-        };
-        if query.from_ns < 0 || query.until_ns <= query.from_ns || query.step_ns < 0 {
-            return Err(QueryError::Invalid(
-                "a range must begin after 1970 and before its end, in steps above zero".into(),
-            ));
-        }
-        let from_ns = query.from_ns / grain_ns * grain_ns;
-        let range_ns = (query.until_ns - from_ns) as u64;
-        let step_ns =
-            if query.step_ns == 0 { range_ns } else { query.step_ns as u64 }.next_multiple_of(grain_ns as u64);
-        let steps = range_ns.div_ceil(step_ns);
-        if steps > steps_max as u64 {
-            return Err(QueryError::Invalid(format!("the range has {steps} steps, and the limit is {steps_max}")));
-        }
-        let clamp = |time_ns: u64| i64::try_from(time_ns).unwrap_or(i64::MAX);
-        let until_ns = from_ns.saturating_add(clamp(step_ns.saturating_mul(steps)));
-        Ok(Window {
-            query: RollupQuery { from_ns, until_ns, step_ns: clamp(step_ns), ..query.clone() },
-            steps: steps as usize,
-        })
-    }
-
-    pub fn start_ns(&self) -> Bounds {
-        Bounds::between(Some(self.query.from_ns), Some(self.query.until_ns))
-    }
-
-    pub fn details(&self) -> &'static [Detail] {
-        if self.query.operations { &[Detail::Requests, Detail::Operations] } else { &[Detail::Requests] }
-    }
-
-    pub fn needs_entries(&self, detail: Detail) -> bool {
-        detail == Detail::Requests || self.query.entry_service.is_some() || self.query.entry_method.is_some()
-    }
-
-    /// Moves a stored group to the start of its step. Abandoned callees are kept whatever the entry, to be followed.
-    pub(super) fn regroup(&self, group: Group) -> Option<Group> {
-        let abandoned = matches!(group.origin, Origin::AbandonedBy(_));
-        (self.start_ns().holds(group.start_ns()) && (abandoned || self.admits(&group))).then(|| Group {
-            second: (self.query.from_ns + self.step_of(&group) as i64 * self.query.step_ns) / SECOND_NS,
-            ..group.for_any_entry()
-        })
-    }
-
-    fn admits(&self, group: &Group) -> bool {
-        let is = |wanted: &Option<String>, name: Name| wanted.as_ref().is_none_or(|wanted| wanted == name.as_str());
-        let RollupQuery { entry_service, entry_method, .. } = &self.query;
-        group.entry.is_none_or(|entry| is(entry_service, entry.service) && is(entry_method, entry.method))
-    }
-
-    fn step_of(&self, group: &Group) -> usize {
-        ((group.start_ns() - self.query.from_ns) / self.query.step_ns) as usize
-    }
-
-    pub fn answer(&self, cells: &Cells, partial: Option<Partial>) -> Rollup {
-        let mut sums = Sums::new(self.steps);
-        for (group, facts) in &cells.groups {
-            for (&fact, tally) in facts {
-                sums.add_abandoned(group, fact, tally);
-                if self.admits(group) {
-                    sums.add(group, self.step_of(group), fact, tally);
-                }
-            }
-        }
-        let step = |step: usize| Step { requests: sums.requests[step].load(), ..sums.counts[step].clone() };
-        let mut entries: Vec<_> =
-            sums.entries.iter().map(|(&operation, tally)| Entry { operation, requests: tally.load() }).collect();
-        entries.sort_by_key(|entry| std::cmp::Reverse(entry.requests.count));
-        let service = |(&service, steps): (_, &Vec<Tally>)| ServiceLoad { service, steps: loads(steps) };
-        Rollup {
-            from_ns: self.query.from_ns,
-            step_ns: self.query.step_ns,
-            steps: (0..self.steps).map(step).collect(),
-            entries,
-            failures: sums.failures(&Abandoned::new()),
-            culprits: sums.failures(&sums.abandoned_failures),
-            time: sums.time(),
-            services: sums.services.iter().map(service).collect(),
-            edges: sums.edges(),
-            partial,
-        }
-    }
-}
-
-/// The cells added up along each axis that the answer has. Each `Vec` has an item for each step.
-struct Sums {
+/// Each `Vec` has an item for each step.
+#[derive(Default)]
+pub(super) struct Sums {
     counts: Vec<Step>,
     requests: Vec<Tally>,
     entries: BTreeMap<Operation, Tally>,
@@ -119,17 +24,15 @@ struct Sums {
     callees: BTreeMap<Call, BTreeMap<Name, u64>>,
     abandoned_failures: Abandoned<Name>,
     abandoned_time: Abandoned<()>,
+    abandoned_examples: BTreeMap<(Site, Name), Tally>,
 }
 
 impl Sums {
-    fn new(steps: usize) -> Self {
-        let (entries, failures, time, services, calls, callees) = Default::default();
-        let (counts, requests) = (vec![Step::default(); steps], vec![Tally::default(); steps]);
-        let (abandoned_failures, abandoned_time) = (Abandoned::new(), Abandoned::new());
-        Sums { counts, requests, entries, failures, time, services, calls, callees, abandoned_failures, abandoned_time }
+    pub fn new(steps: usize) -> Self {
+        Sums { counts: vec![Step::default(); steps], requests: vec![Tally::default(); steps], ..Sums::default() }
     }
 
-    fn add(&mut self, group: &Group, step: usize, fact: Fact, tally: &Tally) {
+    pub fn add(&mut self, group: &Group, step: usize, fact: Fact, tally: &Tally) {
         let (request, steps) = (group.origin == Origin::Request, self.counts.len());
         let no_tallies = || vec![Tally::default(); steps];
         match fact {
@@ -162,7 +65,7 @@ impl Sums {
         }
     }
 
-    fn add_abandoned(&mut self, group: &Group, fact: Fact, tally: &Tally) {
+    pub fn add_abandoned(&mut self, group: &Group, fact: Fact, tally: &Tally) {
         let (Origin::AbandonedBy(caller), Some(entry)) = (group.origin, group.entry) else { return };
         let call = (caller, entry.method);
         match fact {
@@ -171,10 +74,35 @@ impl Sums {
                 self.abandoned_time.add_callees(call, tally.count);
                 *self.callees.entry(call).or_default().entry(entry.service).or_default() += tally.count;
             }
-            Fact::Failure(site, reason) => self.abandoned_failures.add(call, (site, reason), tally.count),
-            Fact::Slowest(site) => self.abandoned_failures.add(call, (site, "slow".into()), tally.count),
+            Fact::Failure(site, reason) => self.add_abandoned_end(call, (site, reason), tally),
+            Fact::Slowest(site) => self.add_abandoned_end(call, (site, "slow".into()), tally),
             Fact::Spans(site) => self.abandoned_time.add(call, (site, ()), tally.amount),
             Fact::Incomplete => {}
+        }
+    }
+
+    fn add_abandoned_end(&mut self, call: Call, end: (Site, Name), tally: &Tally) {
+        self.abandoned_failures.add(call, end, tally.count);
+        self.abandoned_examples.entry(end).or_default().add_examples(&tally.examples);
+    }
+
+    pub fn answer(&self, from_ns: i64, step_ns: i64, partial: Option<Partial>) -> Rollup {
+        let step = |step: usize| Step { requests: self.requests[step].load(), ..self.counts[step].clone() };
+        let mut entries: Vec<_> =
+            self.entries.iter().map(|(&operation, tally)| Entry { operation, requests: tally.load() }).collect();
+        entries.sort_by_key(|entry| std::cmp::Reverse(entry.requests.count));
+        let service = |(&service, steps): (_, &Vec<Tally>)| ServiceLoad { service, steps: loads(steps) };
+        Rollup {
+            from_ns,
+            step_ns,
+            steps: (0..self.counts.len()).map(step).collect(),
+            entries,
+            failures: self.failures(&Abandoned::default()),
+            culprits: self.failures(&self.abandoned_failures),
+            time: self.time(),
+            services: self.services.iter().map(service).collect(),
+            edges: self.edges(),
+            partial,
         }
     }
 
@@ -194,7 +122,10 @@ impl Sums {
                 blame.steps.resize(self.counts.len(), 0.0);
                 for (&step, tally) in steps {
                     blame.steps[step] += share * tally.amount as f64 / 1000.0;
-                    blame.examples.add_examples(&tally.examples);
+                    // Not every request that timed out leads here, so only an abandoned callee can show the way.
+                    let shown =
+                        if (site, reason) == failure { tally } else { &self.abandoned_examples[&(site, reason)] };
+                    blame.examples.add_examples(&shown.examples);
                 }
             }
         }

@@ -1,0 +1,87 @@
+//! A query's range and steps, and the way from its cells to its answer.
+
+use reqpath_records::{Name, SECOND_NS};
+use serde::{Deserialize, Serialize};
+
+use super::sums::Sums;
+use super::{Cells, Detail, Group, Origin};
+use crate::*;
+
+/// A query with its steps laid on the grain.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Window {
+    query: RollupQuery,
+    steps: usize,
+}
+
+impl Window {
+    pub fn new(query: &RollupQuery) -> Result<Self, QueryError> {
+        let (grain_ns, steps_max) = match query.operations {
+            true => (OPERATION_GRAIN_NS, ROLLUP_OPERATION_STEPS_MAX),
+            false => (REQUEST_GRAIN_NS, ROLLUP_STEPS_MAX),
+        };
+        if query.from_ns < 0 || query.until_ns <= query.from_ns || query.step_ns < 0 {
+            return Err(QueryError::Invalid(
+                "a range must begin after 1970 and before its end, in steps above zero".into(),
+            ));
+        }
+        let from_ns = query.from_ns / grain_ns * grain_ns;
+        let range_ns = (query.until_ns - from_ns) as u64;
+        let step_ns =
+            if query.step_ns == 0 { range_ns } else { query.step_ns as u64 }.next_multiple_of(grain_ns as u64);
+        let steps = range_ns.div_ceil(step_ns);
+        if steps > steps_max as u64 {
+            return Err(QueryError::Invalid(format!("the range has {steps} steps, and the limit is {steps_max}")));
+        }
+        let clamp = |time_ns: u64| i64::try_from(time_ns).unwrap_or(i64::MAX);
+        let until_ns = from_ns.saturating_add(clamp(step_ns.saturating_mul(steps)));
+        Ok(Window {
+            query: RollupQuery { from_ns, until_ns, step_ns: clamp(step_ns), ..query.clone() },
+            steps: steps as usize,
+        })
+    }
+
+    pub fn start_ns(&self) -> Bounds {
+        Bounds::between(Some(self.query.from_ns), Some(self.query.until_ns))
+    }
+
+    pub fn details(&self) -> &'static [Detail] {
+        if self.query.operations { &[Detail::Requests, Detail::Operations] } else { &[Detail::Requests] }
+    }
+
+    pub fn needs_entries(&self, detail: Detail) -> bool {
+        detail == Detail::Requests || self.query.entry_service.is_some() || self.query.entry_method.is_some()
+    }
+
+    /// Moves a stored group to the start of its step. Abandoned callees are kept whatever the entry, to be followed.
+    pub(super) fn regroup(&self, group: Group) -> Option<Group> {
+        let abandoned = matches!(group.origin, Origin::AbandonedBy(_));
+        (self.start_ns().holds(group.start_ns()) && (abandoned || self.admits(&group))).then(|| Group {
+            second: (self.query.from_ns + self.step_of(&group) as i64 * self.query.step_ns) / SECOND_NS,
+            ..group.for_any_entry()
+        })
+    }
+
+    fn admits(&self, group: &Group) -> bool {
+        let is = |wanted: &Option<String>, name: Name| wanted.as_ref().is_none_or(|wanted| wanted == name.as_str());
+        let RollupQuery { entry_service, entry_method, .. } = &self.query;
+        group.entry.is_none_or(|entry| is(entry_service, entry.service) && is(entry_method, entry.method))
+    }
+
+    fn step_of(&self, group: &Group) -> usize {
+        ((group.start_ns() - self.query.from_ns) / self.query.step_ns) as usize
+    }
+
+    pub fn answer(&self, cells: &Cells, partial: Option<Partial>) -> Rollup {
+        let mut sums = Sums::new(self.steps);
+        for (group, facts) in &cells.groups {
+            for (&fact, tally) in facts {
+                sums.add_abandoned(group, fact, tally);
+                if self.admits(group) {
+                    sums.add(group, self.step_of(group), fact, tally);
+                }
+            }
+        }
+        sums.answer(self.query.from_ns, self.query.step_ns, partial)
+    }
+}
