@@ -38,7 +38,9 @@ impl Node {
         let colleague = from.filter(|from| own.is_some_and(|own| own.cluster == from.cluster));
         let is_removed = colleague.is_some_and(|from| self.machine.read(|image| image.books.is_removed(from.id)));
         // A node without an identity notes its callers too: they show that a cluster already counts on its address.
-        if let Some(from) = if own.is_some() { colleague } else { from } {
+        let caller = if own.is_some() { colleague } else { from };
+        // A member that still answers where it was has not moved: the caller runs on a copy of its disk.
+        if let Some(from) = caller.filter(|from| !self.round_trips.lock().contains_key(&from.id)) {
             self.note_address(from, &from_address);
         }
         let member = match colleague {

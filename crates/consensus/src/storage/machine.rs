@@ -18,7 +18,7 @@ use super::{RETRY_PAUSE, SNAPSHOT_PATH, frames};
 use crate::state::{Applied, Books, Image, Kind};
 use crate::types::{Entry, LogId, Membership, Snapshot, SnapshotMeta, Types, encode, entry_bytes};
 
-/// A snapshot is due when the entries since the last outweigh both it and this, so the cost per entry is constant.
+/// A snapshot is due when the entries since the last weigh about as much as it or this, so the cost per entry is constant.
 const SNAPSHOT_AFTER_BYTES_MIN: usize = 256 << 10;
 
 #[derive(Clone)]
@@ -27,6 +27,8 @@ pub(crate) struct Machine(Arc<Shared>);
 struct Shared {
     platform: Platform,
     kind: Kind,
+    /// Scales the threshold for snapshots, or every node would write its own at once and slow all voters' disks.
+    stagger_percent: usize,
     live: RwLock<Image>,
     applied: watch::Sender<Applied>,
     /// The index of the next entry to apply.
@@ -63,6 +65,7 @@ pub(super) fn snapshot_in(file: Bytes, ticket: u64) -> Option<Bytes> {
 impl Machine {
     pub fn new(platform: Platform, kind: Kind) -> Self {
         Self(Arc::new(Shared {
+            stagger_percent: 60 + (platform.machine.random() % 50) as usize,
             platform,
             kind,
             live: RwLock::new(kind.empty()),
@@ -88,7 +91,8 @@ impl Machine {
     pub fn is_snapshot_due(&self) -> bool {
         let recipe = self.0.recipe.lock();
         let snapshot_bytes = recipe.snapshot.as_ref().map_or(0, |snapshot| snapshot.snapshot.len());
-        recipe.since.iter().map(entry_bytes).sum::<usize>() > snapshot_bytes.max(SNAPSHOT_AFTER_BYTES_MIN)
+        let due_bytes = snapshot_bytes.max(SNAPSHOT_AFTER_BYTES_MIN) / 100 * self.0.stagger_percent;
+        recipe.since.iter().map(entry_bytes).sum::<usize>() > due_bytes
     }
 
     pub async fn reset(&self, ticket: u64) {

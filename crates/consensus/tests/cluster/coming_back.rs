@@ -181,6 +181,17 @@ fn a_disk_from_another_cluster_takes_no_part() {
 }
 
 #[test]
+fn a_copy_of_a_running_nodes_disk_takes_no_part() {
+    on_cluster(3, async |mut rig| {
+        let twin = rig.add_host();
+        rig.restart_with(twin, rig.hosts[1].disk.image());
+        sleep(10 * SECOND).await;
+        assert!(rig.replicas[&twin].readiness().unwrap_err().contains("host-1 runs on a copy"));
+        assert!(rig.commits(1).await && !rig.commits(twin).await);
+    });
+}
+
+#[test]
 fn the_override_goes_on_without_the_missing_nodes_and_they_can_join_again() {
     for (lost, restarts) in [(vec![2], true), (vec![0, 1], false), (vec![0, 1], true)] {
         on_cluster(3, async |mut rig| {
