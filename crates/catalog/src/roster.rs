@@ -15,7 +15,7 @@ pub const PULSE_INTERVAL: Duration = Duration::from_millis(200);
 const SILENT_AFTER_NS: i64 = 1500 * MILLISECOND_NS;
 /// How long complaints must last, so that both ends of each broken path have been heard.
 const COMPLAINTS_SETTLE_NS: i64 = 600 * MILLISECOND_NS;
-/// A node trails when it is this far behind the median node. Nodes stop reading 3 s ahead of the slowest.
+/// A node trails when it is this far behind the median node. Nodes stop reading 4 s ahead of the slowest.
 const TRAILING_NS: i64 = 2 * SECOND_NS;
 const TRAILING_FOR_NS_MAX: i64 = 3 * SECOND_NS;
 /// Taking over hosts makes a node trail for a while, through no fault of its own.

@@ -35,7 +35,7 @@ pub(crate) async fn run(context: Arc<Context>, inputs: mpsc::Receiver<Input>, qu
     }
 }
 
-/// Linked and not yet given to the assembler. The link stage stops 3 s ahead of the horizon, which bounds it.
+/// Linked and not yet given to the assembler. The link stage stops 4 s ahead of the horizon, which bounds it.
 #[derive(Default)]
 struct Waiting {
     /// Each step of the link stage, with the horizon that holds once all of it is taken.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rayon::prelude::*;
 use reqpath_catalog::{BatchRef, FeedEntry, FeedItem, Resume, Start, State, View};
-use reqpath_records::{Name, SECOND_NS};
+use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -25,8 +25,9 @@ const TURN_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
 /// Fragments wait in memory for the slowest node's, so running further ahead of it gains nothing.
-const AHEAD_OF_SLOWEST_NS_MAX: i64 = 3 * SECOND_NS;
-/// Keeps a step under a second, so that a backlog does not delay the answer to a new view.
+const AHEAD_OF_SLOWEST_NS_MAX: i64 = 4 * SECOND_NS;
+/// Steps well inside that window keep a backlog flowing: the others hear of each step only when it ends.
+const STEP_NS_MAX: i64 = 750 * MILLISECOND_NS;
 const STEP_SPANS_PER_CORE_MAX: u64 = 60_000;
 
 pub(crate) struct LinkStage {
@@ -230,6 +231,8 @@ impl LinkStage {
     fn choose<'a>(&self, unread: &'a [Arc<FeedEntry>], linked_ns: i64) -> (usize, Vec<(&'a FeedEntry, &'a BatchRef)>) {
         // A node that took over hosts reads old entries again, and need not wait for anyone in that.
         let horizon_ns_max = self.context.slowest_horizon_ns(self.view).max(linked_ns) + AHEAD_OF_SLOWEST_NS_MAX;
+        let step_end_ns = unread.first().map_or(0, |entry| entry.horizon_ns).max(linked_ns) + STEP_NS_MAX;
+        let horizon_ns_max = horizon_ns_max.min(step_end_ns);
         let spans_max = STEP_SPANS_PER_CORE_MAX * self.context.platform.machine.cores() as u64;
         let (mut count, mut spans, mut wanted) = (0, 0, Vec::new());
         if self.context.sealed.is_backed_up() {
