@@ -122,6 +122,7 @@ pub struct Board {
     pub lanes: Vec<Lane>,
     pub inputs: Inputs,
     pub watermark_ns: i64,
+    pub open_requests: usize,
     /// Calls from here on may be those of young requests, which do not bid yet.
     pub unbid_ns: i64,
     /// Calls before this place in `offers` have no heat left.

@@ -56,7 +56,7 @@ impl Belief {
         if self.model.evidence.seen > ALONE_REQUESTS_MAX || end_ns - start_ns < SECOND_NS {
             return;
         }
-        let until_ns = if is_leaving { end_ns } else { end_ns - UNWANTED_NS_MAX / 2 };
+        let until_ns = if is_leaving { end_ns } else { end_ns - SECOND_NS };
         for place in 0..self.board.list(false).len() {
             let (call_ns, slot) = self.board.list(false)[place];
             let call = &mut self.board[slot];
@@ -186,8 +186,8 @@ impl Belief {
             let callee = self.model.callee_mut(call.class);
             let is_background = callee.has_background();
             let age_ns = horizon.watermark_ns - start_ns;
-            let has_waited = age_ns > UNWANTED_NS_MAX
-                || callee.is_background() && call.end_ns != NEVER_NS && horizon.is_due(call.end_ns);
+            let patience_ns = if callee.is_background() { 0 } else { knob!("UNW", 6.0) as i64 * SECOND_NS };
+            let has_waited = horizon.watermark_ns.saturating_sub(call.end_ns) > patience_ns + SECOND_NS / 2;
             let is_unwanted = has_waited && self.leaders[slot as usize][0].1 < 0.1;
             if earliest_ns.is_none_or(|earliest_ns| start_ns < earliest_ns)
                 || is_unwanted

@@ -30,6 +30,8 @@ pub enum Scope {
     Asides,
     /// Also long stalls, and rare steps to calls that nobody else explains.
     Wide,
+    /// The same, keeping many more paths.
+    Deep,
     /// Also steps never seen, to any call.
     Exploring,
 }
@@ -85,22 +87,22 @@ impl Effort {
         let scale = if self.can_afford(work) { self.scale } else { SCALE_MIN };
         let scaled = |count: f32| (count * scale).max(2.0) as usize;
         let wide = Breadth {
-            beam: scaled(knob!("BEAM", 48.0)),
-            cutoff: f64::from(knob!("CUT", 1e-5) / (scale * scale)),
-            belief_min: f64::from(knob!("KEEP", 1e-4) / scale),
-            stretch: knob!("STR", 8.0),
-            near_max: scaled(knob!("NEAR", 128.0)),
+            beam: scaled(knob!("BEAM", 40.0)),
+            cutoff: f64::from(knob!("CUT", 1e-4) / (scale * scale)),
+            belief_min: f64::from(knob!("KEEP", 3e-4) / scale),
+            stretch: knob!("STR", 4.0),
+            near_max: scaled(knob!("NEAR", 96.0)),
             offers_max: scaled(knob!("OFFERS", 160.0)).max(32),
-            strays_max: scaled(knob!("STRAYS", 8.0)),
+            strays_max: scaled(knob!("STRAYS", 4.0)),
             novel_max: 0,
             novelty: 0.0,
             seeks_asides: false,
         };
         let narrow = Breadth {
             beam: scaled(knob!("BEAM1", 16.0)).max(4),
-            cutoff: f64::from(knob!("CUT1", 1e-4) / scale),
+            cutoff: f64::from(knob!("CUT1", 3e-4) / scale),
             stretch: knob!("STR1", 3.0),
-            near_max: knob!("NEAR1", 8.0) as usize,
+            near_max: knob!("NEAR1", 5.0) as usize,
             strays_max: 0,
             ..wide
         };
@@ -108,11 +110,12 @@ impl Effort {
             Scope::Narrow => narrow,
             Scope::Asides => Breadth { strays_max: 3, novelty: knob!("EXPL", 0.03), seeks_asides: true, ..narrow },
             Scope::Wide => wide,
+            Scope::Deep => Breadth { beam: scaled(knob!("DEEP", 200.0)), near_max: wide.offers_max, ..wide },
             Scope::Exploring => Breadth {
-                novel_max: scaled(knob!("NOVELN", 6.0)).max(3),
+                novel_max: scaled(knob!("NOVELN", 3.0)).max(3),
                 novelty: knob!("EXPL", 0.03),
                 seeks_asides: true,
-                beam: scaled(knob!("BEAMX", 24.0)).max(4),
+                beam: wide.beam.max(4),
                 ..wide
             },
         }

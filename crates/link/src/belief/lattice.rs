@@ -98,7 +98,7 @@ impl Lattice {
             change * (claim.belief * (1.0 - claim.belief)).max(knob!("TOLMIN", 1e-4))
         };
 
-        if !self.is_stale && self.call_claims().iter().map(shift).sum::<f32>() < knob!("TOL", 0.02) {
+        if !self.is_stale && self.call_claims().iter().map(shift).sum::<f32>() < knob!("TOL", 0.05) {
             return false;
         }
         self.is_stale = false;

@@ -31,8 +31,12 @@ pub struct Belief {
     tracks: Vec<Track>,
     effort: Effort,
     /// By method, for open requests and for each of the wider scopes.
-    payoffs: Vec<[Payoff; 3]>,
+    payoffs: Vec<[Payoff; 4]>,
     searches: usize,
+    /// The usual share of requests that one narrow search explains badly.
+    surprised_share: f32,
+    /// Rounds left in which gaps are learned before requests are decided.
+    shifted_rounds: u8,
     routine_requests: usize,
     learned_requests: usize,
     // The rest are buffers.
@@ -54,12 +58,11 @@ impl Belief {
     }
 
     pub fn advance(&mut self, window: &mut Window, changes: &Changes, horizon: Horizon) {
-        self.effort.begin_round(
-            changes.admitted.len(),
-            (horizon.watermark_ns - self.board.watermark_ns) as f32,
-            self.tracks.iter().filter(|track| self.board[track.request].end_ns == NEVER_NS).count(),
-        );
+        let elapsed_ns = (horizon.watermark_ns - self.board.watermark_ns) as f32;
         self.admit(window, changes, horizon);
+        self.board.open_requests =
+            self.tracks.iter().filter(|track| self.board[track.request].end_ns == NEVER_NS).count();
+        self.effort.begin_round(changes.admitted.len(), elapsed_ns, self.board.open_requests);
         self.infer(horizon);
         self.decide(window, horizon);
         self.effort.end_round(std::mem::take(&mut self.board.work));
@@ -85,16 +88,22 @@ impl Belief {
         let young_ns = if horizon.is_final {
             NEVER_NS
         } else {
-            horizon.watermark_ns - knob!("YOUNG", 400.0) as i64 * MILLISECOND_NS
+            horizon.watermark_ns - knob!("YOUNG", 120.0) as i64 * MILLISECOND_NS
         };
         let requests = self.tracks.iter().map(|track| &self.board[track.request]);
         let young = requests.filter(|request| request.end_ns == NEVER_NS && request.start_ns > young_ns);
         let unbid_ns = young.map(|request| request.start_ns).min().unwrap_or(NEVER_NS);
         self.board.set_reserves(unbid_ns, self.model.is_cold());
         self.search_first(young_ns);
-        self.sweep(knob!("SWEEPS1", 4.0) as usize);
+        self.sweep(knob!("SWEEPS1", 3.0) as usize);
+        self.shifted_rounds = self.shifted_rounds.saturating_sub(1);
+        if self.have_gaps_shifted() {
+            stat!("shift", 100000);
+            self.model.expect_new_gaps();
+            self.shifted_rounds = 3;
+        }
         for pass in 0..knob!("PASSES", 3.0) as usize {
-            self.learn_new_methods();
+            self.learn_new_methods(pass);
             if !self.search_again(pass) {
                 break;
             }
@@ -103,10 +112,10 @@ impl Belief {
     }
 
     /// A method with no plan yet cannot wait for its requests to be decided, so it learns from the beliefs so far.
-    fn learn_new_methods(&mut self) {
+    fn learn_new_methods(&mut self, pass: usize) {
         let mut has_learned = false;
         for track in &self.tracks {
-            if track.closed_searches > 0 && self.model.is_new(track.method) {
+            if track.closed_searches > 0 && (self.model.is_new(track.method) || self.shifted_rounds > 0 && pass > 0) {
                 track.teach(&mut self.model, &mut self.board, NEVER_NS, 1.0);
                 self.model.count_request(track.method, false);
                 has_learned = true;
@@ -114,6 +123,9 @@ impl Belief {
         }
         if has_learned {
             self.model.fit();
+            if self.shifted_rounds > 0 {
+                self.model.prepare();
+            }
         }
     }
 }

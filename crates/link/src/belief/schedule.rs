@@ -57,6 +57,22 @@ impl Belief {
         }
     }
 
+    /// Whether far more of the requests that just closed are badly explained than usual.
+    pub(super) fn have_gaps_shifted(&mut self) -> bool {
+        let weight_min = knob!("SURP", 1e-3) / self.model.shapes.typical_ns;
+        let fresh = self
+            .tracks
+            .iter()
+            .filter(|track| track.closed_searches == 1 && track.searched_ns == Some(self.board.watermark_ns));
+        let (count, surprised) = fresh.fold((0.0, 0.0), |(count, surprised), track| {
+            (count + 1.0, surprised + track.lattice.surprise(weight_min).min(1.0))
+        });
+        let share = surprised / (count + 10.0);
+        let has_shifted = share > knob!("SHIFT", 0.3) + 2.0 * self.surprised_share && !self.model.is_cold();
+        self.surprised_share += 0.1 * (share - self.surprised_share);
+        has_shifted
+    }
+
     /// Searches again, more widely, the requests that are badly explained. Returns whether there were any.
     pub(super) fn search_again(&mut self, pass: usize) -> bool {
         self.board.gather_strays();
@@ -68,7 +84,15 @@ impl Belief {
             }
             let Some(scope) = self.next_scope(place, pass) else { continue };
             let track = &self.tracks[place];
-            let kind = if track.closed_searches == 0 { 0 } else { 1 + usize::from(scope == Scope::Exploring) };
+            let kind = if track.closed_searches == 0 {
+                0
+            } else {
+                match scope {
+                    Scope::Exploring => 1,
+                    Scope::Deep => 2,
+                    _ => 3,
+                }
+            };
             let (method, is_new) = (usize::from(track.method.0), self.model.is_new(track.method));
             if is_new || self.payoffs[method][kind].is_worth_trying() {
                 let has_paid = self.search(place, scope);
@@ -84,7 +108,7 @@ impl Belief {
 
     fn next_scope(&mut self, place: usize, pass: usize) -> Option<Scope> {
         let (track, board, model) = (&mut self.tracks[place], &self.board, &self.model);
-        let surprise = |track: &Track| track.lattice.surprise(knob!("SURP", 3e-3) / model.shapes.typical_ns);
+        let surprise = |track: &Track| track.lattice.surprise(knob!("SURP", 1e-3) / model.shapes.typical_ns);
         if track.closed_searches == 0 {
             let was_just_searched = pass == 0 && track.searched_ns == Some(board.watermark_ns);
             return (was_just_searched && surprise(track) + track.lattice.stranded(&mut self.sums) > 0.3)
@@ -97,11 +121,11 @@ impl Belief {
         let unease = track.lattice.unease(board);
         let scope = match track.closed_searches {
             _ if is_new => (surprise(track) + unease > 0.1).then_some(Scope::Exploring),
-            count if count >= knob!("MAXS", 4.0) as u8 => None,
-            1 if surprise(track) > 0.3 || unease > knob!("DOUBT", 0.1) => Some(Scope::Wide),
+            count if count >= knob!("MAXS", 5.0) as u8 => None,
+            1 if surprise(track) > 0.3 || unease > knob!("DOUBT", 0.2) => Some(Scope::Wide),
+            2 | 4 if surprise(track) > 0.3 || unease > knob!("DOUBT2", 0.5) => Some(Scope::Deep),
             1 | 2 if is_near_stray(track, board, model, false) => Some(Scope::Exploring),
-            2 if surprise(track) > 0.3 => Some(Scope::Exploring),
-            _ => (surprise(track) > 0.3 || unease > knob!("DOUBT2", 0.5)).then_some(Scope::Wide),
+            _ => (surprise(track) > 0.3).then_some(Scope::Exploring),
         };
         track.is_content =
             scope.is_none() && unease < knob!("SETTLED", 0.002) && board[track.request].end_ns <= board.unbid_ns;
@@ -116,7 +140,7 @@ impl Belief {
         stat!(
             match scope {
                 Scope::Narrow | Scope::Asides => "narrow",
-                Scope::Wide => "wide",
+                Scope::Wide | Scope::Deep => "wide",
                 Scope::Exploring => "expl",
             },
             10
@@ -128,7 +152,7 @@ impl Belief {
         stat!(
             match scope {
                 Scope::Narrow | Scope::Asides => "Wn",
-                Scope::Wide => "Ww",
+                Scope::Wide | Scope::Deep => "Ww",
                 Scope::Exploring => "Wx",
             },
             self.board.work - before
@@ -144,14 +168,14 @@ impl Belief {
         contenders.extend((0..self.tracks.len()).filter(|&place| self.tracks[place].lattice.has_alternatives()));
         for sweep in 0..sweeps_max {
             let is_cooling = self.board.cool(self.model.is_cold());
-            let follows_lag = sweep % knob!("LAGEV", 3.0) as usize == 0 && self.board.tracks_inputs;
+            let follows_lag = sweep % knob!("LAGEV", 4.0) as usize == 0 && self.board.tracks_inputs;
             if follows_lag {
                 self.board.inputs.refresh();
             }
             let mut has_changed = false;
             for &place in &contenders {
                 let lattice = &mut self.tracks[place].lattice;
-                if follows_lag && lattice.doubt > knob!("LAGDOUBT", 0.001) {
+                if follows_lag && lattice.doubt > knob!("LAGDOUBT", 0.01) {
                     lattice.follow_lag(&mut self.board, &self.model);
                 }
                 has_changed |= lattice.update(&mut self.board, &mut self.sums);

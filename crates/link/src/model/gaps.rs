@@ -9,6 +9,8 @@ pub const BINS: usize = 96;
 const BINS_PER_OCTAVE: usize = 4;
 /// Added to each gap, so that the bins become linear near zero.
 const OFFSET_NS: f32 = 4096.0;
+const PEAK_BINS: usize = 3;
+const PEAK_MASS_MIN: f32 = 0.5;
 /// The bits of a float are a piecewise linear logarithm; this keeps the exponent and two more.
 const BIN_SHIFT: u32 = 21;
 
@@ -42,6 +44,7 @@ pub fn log_uniform(parts: &[(f32, f32, f32)]) -> Masses {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Gaps {
     pub counts: Counts<BINS>,
+    zoom: Option<Box<Zoom>>,
     #[serde(skip)]
     fitted: Fitted,
 }
@@ -62,6 +65,11 @@ impl Default for Fitted {
 impl Gaps {
     pub fn observe(&mut self, gap_ns: f32, weight: f32) {
         self.counts.0[bin(gap_ns)] += weight;
+        if let Some(zoom) = &mut self.zoom
+            && let Some(place) = zoom.place(gap_ns)
+        {
+            zoom.counts.0[place] += weight;
+        }
     }
 
     /// Fits the density, with the prior counted as `prior_weight` observations.
@@ -84,6 +92,35 @@ impl Gaps {
         masses
     }
 
+    /// Looks closely at the peak, if most gaps lie in one, as a timer's do. Call it after `fit`.
+    pub fn fit_peak(&mut self) {
+        let per_ns = &self.fitted.per_ns;
+        let mass = |first: usize| (first..first + PEAK_BINS).map(|bin| per_ns[bin] * bin_width_ns(bin)).sum::<f32>();
+        if self.zoom.as_ref().is_none_or(|zoom| mass(zoom.first_bin) < PEAK_MASS_MIN) {
+            let fullest = (1..BINS - 1).max_by(|&a, &b| self.counts.0[a].total_cmp(&self.counts.0[b])).unwrap_or(1);
+            self.zoom = (mass(fullest - 1) >= PEAK_MASS_MIN)
+                .then(|| Box::new(Zoom { first_bin: fullest - 1, ..Zoom::default() }));
+        }
+        let peak_mass = self.zoom.as_ref().map_or(0.0, |zoom| mass(zoom.first_bin));
+        if let Some(zoom) = &mut self.zoom {
+            zoom.fit(peak_mass);
+        }
+    }
+
+    pub fn forget_peak(&mut self) {
+        self.zoom = None;
+    }
+
+    pub fn density_at(&self, gap_ns: f32) -> f32 {
+        let zoomed = self.zoom.as_ref().and_then(|zoom| Some(zoom.per_ns.0[zoom.place(gap_ns)?]));
+        zoomed.unwrap_or_else(|| self.density(bin(gap_ns)))
+    }
+
+    pub fn fade(&mut self, kept: f32) {
+        self.counts.fade(kept);
+        self.zoom.iter_mut().for_each(|zoom| zoom.counts.fade(kept));
+    }
+
     pub fn density(&self, bin: usize) -> f32 {
         self.fitted.per_ns[bin]
     }
@@ -103,6 +140,35 @@ impl Gaps {
             left -= mass;
         }
         bin_start_ns(BINS)
+    }
+}
+
+/// A fine, linear histogram over a few bins.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Zoom {
+    first_bin: usize,
+    counts: Counts<BINS>,
+    #[serde(skip)]
+    per_ns: Counts<BINS>,
+}
+
+impl Zoom {
+    fn width_ns(&self) -> f32 {
+        (bin_start_ns(self.first_bin + PEAK_BINS) - bin_start_ns(self.first_bin)) / BINS as f32
+    }
+
+    fn place(&self, gap_ns: f32) -> Option<usize> {
+        let place = (gap_ns - bin_start_ns(self.first_bin)) / self.width_ns();
+        (0.0..BINS as f32).contains(&place).then_some(place as usize)
+    }
+
+    fn fit(&mut self, peak_mass: f32) {
+        let mut counts = self.counts.0;
+        blur(&mut counts, 0.2);
+        // A flat part as heavy as a few counts a bin keeps a jittered timer from being fitted to noise.
+        let (total, flat) = (self.counts.total(), 0.3 + 0.001 * self.counts.total());
+        let scale = peak_mass / (total + flat * BINS as f32) / self.width_ns();
+        self.per_ns.0 = counts.map(|count| (count + flat) * scale);
     }
 }
 

@@ -264,6 +264,6 @@ impl Forecast<'_> {
 
     /// A cheap bound that `ratio` seldom exceeds.
     pub fn ratio_max(&self, gap_ns: f32) -> f32 {
-        if gap_ns > 2.0 * self.latest_ns { 2.0 } else { knob!("LAGBOUND", 300.0) }
+        if gap_ns > 2.0 * self.latest_ns { 2.0 } else { knob!("LAGBOUND", 30.0) }
     }
 }

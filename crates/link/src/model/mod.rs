@@ -249,11 +249,20 @@ impl Model {
     /// Says whether calls at this rate overlap their gaps enough for the shared lag to be worth following.
     pub fn follow_lag_if_crowded(&mut self, calls_per_ns: f32) -> bool {
         let long_gap_ns = if self.evidence.seen < 100.0 { 2e6 } else { self.shapes.reaction.quantile_ns(0.97) };
-        let is_crowded = calls_per_ns * long_gap_ns > knob!("CROWD", 2.0) * if self.lag.is_some() { 0.5 } else { 1.0 };
+        let is_crowded = calls_per_ns * long_gap_ns > knob!("CROWD", 1.5) * if self.lag.is_some() { 0.5 } else { 1.0 };
         if is_crowded && self.lag.is_none() {
             self.lag.insert(Box::default()).fit(&self.shapes.reaction_masses, 1.0);
         }
         is_crowded
+    }
+
+    /// The process has changed speed: its old gaps now count for little, and its plans as much as before.
+    pub fn expect_new_gaps(&mut self) {
+        for gaps in [&mut self.shapes.reaction, &mut self.shapes.sibling] {
+            gaps.fade((knob!("LOOSE", 30.0) / gaps.counts.total()).min(1.0));
+        }
+        self.plans.loosen_gaps(knob!("LOOSE", 30.0) / 3.0);
+        self.prepare();
     }
 
     /// Refits whatever has enough new evidence.
@@ -262,7 +271,7 @@ impl Model {
             self.fit_shared(kept);
         }
         let methods = self.methods.entries.iter_mut();
-        let kept: Vec<Option<f32>> = methods.map(|(_, evidence)| evidence.take(knob!("MEMMAX", 2000.0))).collect();
+        let kept: Vec<Option<f32>> = methods.map(|(_, evidence)| evidence.take(knob!("MEMMAX", 1000.0))).collect();
         if kept.iter().any(Option::is_some) {
             self.plans.fit(&self.shapes, |method| kept[usize::from(method.0)]);
         }

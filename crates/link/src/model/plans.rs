@@ -233,6 +233,13 @@ impl Plans {
         }
     }
 
+    /// Leaves each step's gaps with at most this much evidence.
+    pub fn loosen_gaps(&mut self, count_max: f32) {
+        for row in self.states.iter_mut().flat_map(|state| &mut state.rows).filter(|row| !row.is_slow) {
+            row.gaps.fade((count_max / row.gaps.counts.total()).min(1.0));
+        }
+    }
+
     /// Rebuilds what is not saved.
     pub fn index(&mut self) {
         self.states[usize::from(BLANK)].novel = 1.0;
@@ -286,7 +293,7 @@ impl Plans {
         self.states[id].responds_within_ns = responds_within_ns;
         for place in 0..choices {
             let Choice { step, probability, .. } = self.states[id].choices[place];
-            self.states[id].choices[place].weight = super::sharpen(probability, knob!("SHARP", 0.03));
+            self.states[id].choices[place].weight = super::sharpen(probability, knob!("SHARP", 0.1));
             if step.class.is_response() || step.is_aside {
                 continue;
             }
@@ -319,6 +326,11 @@ impl State {
             };
             row.gaps.fit(prior, weight);
             row.is_slow = row.count > 10.0 && row.gaps.quantile_ns(0.3) > knob!("TIMED", 20.0) * shapes.quick_ns;
+            if row.is_slow {
+                row.gaps.fit_peak();
+            } else {
+                row.gaps.forget_peak();
+            }
             row.hints.iter_mut().for_each(|hints| hints.fit());
             self.choices.push(Choice {
                 step: row.step,
@@ -337,7 +349,7 @@ impl State {
                 } else {
                     ((row.lagged_count + 9.0) / (row.count + 10.0)).min(knob!("LAGSH", 0.98))
                 },
-                reach_ns: row.gaps.quantile_ns(knob!("REACH", 0.98)),
+                reach_ns: row.gaps.quantile_ns(knob!("REACH", 0.97)),
             });
         }
         self.choices.sort_by(|a, b| b.probability.total_cmp(&a.probability));
@@ -349,7 +361,7 @@ impl State {
             row.count *= kept;
             row.outlived_count *= kept;
             row.lagged_count *= kept;
-            row.gaps.counts.fade(kept);
+            row.gaps.fade(kept);
             row.hints.iter_mut().for_each(|hints| hints.fade(kept));
         }
     }

@@ -54,11 +54,12 @@ impl Trouble {
         let mut prior = log_uniform(&[(0.6, 1e6, 1e9), (0.05, 1e9, 3e10)]);
         prior.iter_mut().zip(reaction_masses).for_each(|(mass, at_once)| *mass += 0.35 * at_once);
         self.backoff.fit(&prior, 3.0);
+        self.backoff.fit_peak();
         self.reach_ns = self.backoff.quantile_ns(0.9);
         let kept = (COUNT_MAX / total).min(1.0);
         self.hints.fit();
         self.hints.fade(kept);
         self.counts.fade(kept);
-        self.backoff.counts.fade(kept);
+        self.backoff.fade(kept);
     }
 }

@@ -16,6 +16,8 @@ pub use graph::Graph;
 pub const DEPTH_MAX: usize = 24;
 /// The weight of a path cut off at that depth. It has not landed on the response, so it must lose to any that has.
 const TRUNCATED_STOP: f32 = 1e-8;
+/// With no more than this many requests open, a long run of calls cannot have been pieced together from others'.
+const FEW_REQUESTS: usize = 4;
 
 pub struct Search<'a> {
     model: &'a Model,
@@ -66,9 +68,20 @@ impl<'a> Search<'a> {
                 return false;
             }
         }
-        let stop = if self.is_closed { TRUNCATED_STOP / self.model.shapes.typical_ns } else { TRUNCATED_STOP };
+        let duration_ns =
+            if self.is_closed { (self.end_ns - self.board[self.request].start_ns) as f32 + 1e3 } else { 1.0 };
         for place in 0..self.graph.beam.len() {
-            self.graph.add_stop(self.graph.beam[place], stop);
+            let node = self.graph.beam[place];
+            let cursor = &self.graph.nodes[node as usize].cursor;
+            let is_credible = self.board.open_requests <= FEW_REQUESTS
+                || self
+                    .model
+                    .plans
+                    .state(cursor.state)
+                    .choices
+                    .first()
+                    .is_some_and(|choice| choice.step.class == cursor.after && choice.probability > 0.9);
+            self.graph.add_stop(node, if is_credible { 0.1 } else { TRUNCATED_STOP } / duration_ns);
         }
         true
     }

@@ -118,7 +118,7 @@ impl<'a> Search<'a> {
 
     pub(super) fn respond(&mut self, opening: &Opening, forecast: &Option<Forecast>, mut odds: Odds) {
         let gap_ns = (self.end_ns - opening.from_ns) as f32;
-        let mut density = odds.gaps.density(gaps::bin(gap_ns));
+        let mut density = odds.gaps.density_at(gap_ns);
         if odds.next.is_none() {
             let wide_share = if opening.cursor.is_at_start() { 1.0 } else { knob!("RW", 0.2) };
             let wide = wide_share * Model::wide_density(gaps::bin(gap_ns));
@@ -146,7 +146,7 @@ impl<'a> Search<'a> {
             }
         }
         let gap_ns = (event.start_ns - opening.from_ns) as f32;
-        let mut density = odds.gaps.density(gaps::bin(gap_ns));
+        let mut density = odds.gaps.density_at(gap_ns);
         // Calls of many requests share a packet too, so sharing one is not the evidence that so short a gap would be.
         if event.is_tied && opening.trigger == Trigger::Sibling && knob!("TIED", 1.0) > 0.0 {
             density = density.min(knob!("TIED", 1.0) / self.model.shapes.typical_ns);
@@ -160,7 +160,7 @@ impl<'a> Search<'a> {
         }
         let (forward, rivals) = (self.graph.nodes[opening.node as usize].forward, event.rivals(0.0));
         let rate = self.board.lane(call).rate_per_ns;
-        let rivals = rivals.clamp(rate * knob!("FLOOR", 0.5), rate * knob!("CEIL", 1e9));
+        let rivals = rivals.clamp(rate * knob!("FLOOR", 1.0), rate * knob!("CEIL", 1e9));
         let lag_ratio_max = forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
         let is_too_light = forward * f64::from(likelihood * lag_ratio_max) <= self.graph.weight_min * f64::from(rivals);
         // A process that calls itself sees both sides of the call.

@@ -1,0 +1,6 @@
+//! The link stage through its public interface, on small seeded processes.
+
+mod accuracy;
+mod custody;
+mod models;
+mod process;

@@ -1,0 +1,62 @@
+//! What is learned outlives a linker, and serves other instances.
+
+use reqpath_link::{HostLinker, Library, Options, RestoreError};
+
+use crate::process::{Process, assert_at_least, serve_shop};
+
+/// Hard enough that a cold start shows.
+fn shop(seed: u64, seconds: f64) -> Process {
+    let mut process = Process::new(seed);
+    process.gap_ms = 0.5;
+    serve_shop(&mut process, 1000.0, 0.0..seconds);
+    process
+}
+
+fn restore(bytes: &[u8]) -> Result<HostLinker, RestoreError> {
+    HostLinker::restore("host".into(), Options::default(), bytes)
+}
+
+#[test]
+fn a_restored_or_borrowed_model_is_accurate_at_once() {
+    let veteran = shop(1, 5.0);
+    let learned = veteran.link();
+    let steady = learned.percent_right_during(3.0..5.0);
+    let saved = learned.linker.save();
+    assert!(saved.len() < 20_000, "{} bytes", saved.len());
+
+    let mut successor = shop(2, 2.0);
+    let mut library = Library::default();
+    library.learn_from(&learned.linker);
+    let borrowed = successor.link_with(HostLinker::new("host".into(), Options::default()), &library);
+    assert_at_least(borrowed.percent_right_during(0.0..1.0), steady - 1.0);
+    let mut newcomer = HostLinker::new("host".into(), Options::default());
+    newcomer.step(&successor.batches()[..1], &library);
+    assert_eq!(newcomer.reports_with_plans()[0].plans.len(), 2, "plans are known before any request has ended");
+
+    successor.spans.iter_mut().for_each(|span| span.instance = veteran.instance);
+    let restored = successor.link_with(restore(&saved).unwrap(), &Library::default());
+    assert_at_least(restored.percent_right_during(0.0..1.0), steady - 1.0);
+}
+
+#[test]
+fn damaged_models_are_refused() {
+    let saved = shop(3, 1.0).link().linker.save();
+    for place in (0..saved.len()).step_by(97) {
+        let mut flipped = saved.clone();
+        flipped[place] ^= 4;
+        assert!(restore(&flipped).is_err() && restore(&saved[..place]).is_err());
+    }
+}
+
+#[test]
+fn reports_describe_the_plan_and_survive_postcard() {
+    let process = shop(4, 3.0);
+    let reports = process.link().linker.reports_with_plans();
+    assert_eq!(postcard::from_bytes::<Vec<_>>(&postcard::to_stdvec(&reports).unwrap()), Ok(reports.clone()));
+    let order = reports[0].plans.iter().find(|plan| plan.method.as_str() == "GET /order").unwrap();
+    let usual: Vec<_> = order.steps.iter().filter(|step| step.per_request > 0.9).collect();
+    let mut calls: Vec<_> = usual.iter().map(|step| step.call.map(|call| call.as_str())).collect();
+    calls.sort();
+    assert_eq!(calls, [None, Some("query"), Some("stock"), Some("token")]);
+    assert!(usual.iter().all(|step| (400_000..650_000).contains(&step.gap.p50_ns)));
+}
