@@ -6,9 +6,10 @@ use reqpath_records::{HostProgress, Linked, Trace};
 
 use crate::ClockReport;
 use crate::fleet::Fleet;
-use crate::mail::LANES;
+use crate::mail::{LANES, place};
 use crate::post::{Outbox, Post};
-use crate::shard::{Parcel, Shard, letters_in};
+use crate::shard::{Shard, letters_in};
+use crate::wire::letters::Parcel;
 use crate::wire::{Envelope, Glossaries, MalformedMessage, Section};
 
 /// Less work than this, in letters, is done sooner than other threads wake.
@@ -46,15 +47,14 @@ struct View {
 }
 
 struct Received {
-    member: usize,
-    shard: usize,
+    from: u32,
     lane: usize,
     letters: Bytes,
 }
 
 impl View {
     fn new(me: usize, members: usize, shards: usize) -> Self {
-        let (horizons_ns, own_letters) = (vec![i64::MIN; members], vec![Outbox::default(); shards]);
+        let (horizons_ns, own_letters) = (vec![i64::MIN; members], (0..shards).map(|_| Outbox::default()).collect());
         let (received, own_progress, other_progress) = Default::default();
         View {
             me,
@@ -71,12 +71,12 @@ impl View {
     fn parcels(&self) -> Vec<Vec<Parcel<'_>>> {
         let shards = self.own_letters.len();
         let own = self.own_letters.iter().enumerate().flat_map(|(shard, outbox)| {
-            outbox.0.iter().enumerate().map(move |(lane, letters)| (self.me, shard, lane, &letters[..]))
+            outbox.0.iter().enumerate().map(move |(lane, letters)| (place(self.me, shard), lane, letters.bytes()))
         });
-        let received = self.received.iter().map(|it| (it.member, it.shard, it.lane, &it.letters[..]));
-        let mut parcels = vec![Vec::new(); shards];
-        for (member, shard, lane, letters) in own.chain(received).filter(|(.., letters)| !letters.is_empty()) {
-            parcels[lane % shards].push(Parcel { letters, glossary: self.glossaries.of_shard(member, shard) });
+        let received = self.received.iter().map(|it| (it.from, it.lane, &it.letters[..]));
+        let mut parcels = Vec::from_iter((0..shards).map(|_| Vec::new()));
+        for (from, lane, letters) in own.chain(received).filter(|(.., letters)| !letters.is_empty()) {
+            parcels[lane % shards].push(Parcel::new(letters, from, self.glossaries.at(from)));
         }
         parcels
     }
@@ -85,7 +85,8 @@ impl View {
 impl Assembler {
     /// Starts as the only member of a view, with at most 16 shards. `tag` goes into its traces' ids.
     pub fn new(shards: usize, tag: u16) -> Self {
-        let shards: Vec<_> = (0..shards.clamp(1, LANES)).map(|shard| Shard::new(Post::new(0, 1, shard))).collect();
+        let shards: Vec<_> =
+            (0..shards.clamp(1, LANES)).map(|shard| Shard::new(Post::new(place(0, shard), 1))).collect();
         Assembler { tag, fleet: Fleet::new(), view: View::new(0, 1, shards.len()), shards }
     }
 
@@ -93,7 +94,7 @@ impl Assembler {
     pub fn enter_view(&mut self, me: usize, members: usize) {
         let work = self.held_spans();
         for_each(self.shards.iter_mut().enumerate().collect(), work, |(number, shard)| {
-            let old = std::mem::replace(shard, Shard::new(Post::new(me, members, number)));
+            let old = std::mem::replace(shard, Shard::new(Post::new(place(me, number), members)));
             shard.gatherer.losses = old.gatherer.losses;
         });
         self.view = View::new(me, members, self.shards.len());
@@ -128,7 +129,7 @@ impl Assembler {
         for (shard, (glossary, section)) in glossaries.iter_mut().zip(sections).enumerate() {
             glossary.extend(section.news);
             for (lane, letters) in section.lanes.into_iter().enumerate().filter(|(_, letters)| !letters.is_empty()) {
-                view.received.push(Received { member: from, shard, lane, letters: message.slice_ref(letters) });
+                view.received.push(Received { from: place(from, shard), lane, letters: message.slice_ref(letters) });
             }
         }
         view.horizons_ns[from] = view.horizons_ns[from].max(horizon_ns);
@@ -172,7 +173,7 @@ impl Assembler {
         }
         let tasks: Vec<_> = shards.iter_mut().zip(view.parcels()).collect();
         let work = tasks.iter().map(|(shard, parcels)| shard.work(parcels, fleet)).sum();
-        for_each(tasks, work, |(shard, parcels)| shard.pass(&parcels, fleet, &view.glossaries, *tag));
+        for_each(tasks, work, |(shard, parcels)| shard.pass(parcels, fleet, &view.glossaries, *tag));
         view.received.clear();
         view.own_letters.iter_mut().for_each(Outbox::clear);
     }
@@ -188,7 +189,7 @@ impl Assembler {
         let tasks: Vec<(usize, Vec<_>)> = peers.iter().map(|&peer| (peer, news_for(peer))).collect();
         let messages = for_each(tasks, work, |(peer, news)| {
             let lanes =
-                self.shards.iter().map(|shard| shard.post.outboxes[peer].0.each_ref().map(|lane| lane[..].into()));
+                self.shards.iter().map(|shard| shard.post.outboxes[peer].0.each_ref().map(|lane| lane.bytes().into()));
             let sections = news.into_iter().zip(lanes).map(|(news, lanes)| Section { news, lanes }).collect();
             (peer, Envelope { horizon_ns, progress, sections }.close())
         });

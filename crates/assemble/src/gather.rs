@@ -1,5 +1,6 @@
 //! Holds fragments at their home, and moves each to the root of its tree.
 
+use reqpath_records::wire::Writer;
 use reqpath_records::{Cause, Fragment, HostProgress, Inference, Linked, REQUEST_NS_MAX, SECOND_NS, Span};
 
 use crate::Clocks;
@@ -10,12 +11,12 @@ use crate::reasons::Gap;
 use crate::shelf::{Held, Shelf};
 use crate::tree::PackedTree;
 use crate::warm::{CHUNK, touch, warm};
-use crate::wire::{PieceParts, spans_in_piece, write_details};
+use crate::wire::{Core, PieceParts, add_piece, write_details};
 
 /// No ancestor stays open this long, so a fragment that is still unclaimed is part of a cycle.
 const UNCLAIMED_NS_MAX: i64 = REQUEST_NS_MAX + 60 * SECOND_NS;
 const SWEEP_EVERY_NS: i64 = 30 * SECOND_NS;
-const TREE_BYTES_TYPICAL: usize = 4 << 10;
+const TREE_BYTES_TYPICAL: usize = 2 << 10;
 
 #[derive(Default)]
 pub(crate) struct Gatherer {
@@ -38,7 +39,7 @@ enum Role {
 #[derive(Default)]
 struct Gathering {
     cause: Option<Cause>,
-    pieces: Vec<u8>,
+    pieces: Writer,
     spans: usize,
     /// The fingerprints of the homes claimed, less those delivered. A count would not do, since a callee can overtake
     /// its caller and make up for it.
@@ -97,26 +98,26 @@ impl Gatherer {
             _ => None,
         });
         let end_ns = fragment.head().last_ns().saturating_sub(offset_ns);
-        self.shelf.add(|block, key, index| {
-            let (home, first_byte, first_call) =
-                (post.home(key, index), block.spans.len() as u32, block.beyonds.len() as u32);
-            let mut add = |span: &Span, inference: Option<&Inference>, call: u32| {
-                let start = block.spans.len();
-                post.encoder.write_core(span, &mut block.spans);
-                post.stub(span.seq, &block.spans[start..], Spot { home, call }, end_ns);
-                write_details(span, inference, &mut block.spans);
-                block.beyonds.extend((call != Spot::REQUEST).then_some(Beyond::Nothing));
+        self.shelf.add(|block, serial| {
+            let (first_byte, first_call) = (block.spans.0.len() as u32, block.beyonds.len() as u32);
+            let (home, mut previous) = (Home { place: post.place, serial }, None);
+            let mut add = |span: &Span, inference: Option<&Inference>, number: u32| {
+                let start = block.spans.0.len();
+                let base = post.encoder.write_core(span, &mut block.spans);
+                post.stub(Core { span, bytes: &block.spans.0[start..], base }, Spot { home, span: number }, end_ns);
+                write_details(span, inference, previous.get_or_insert(base), &mut block.spans);
+                block.beyonds.extend((number > 0).then_some(Beyond::Nothing));
                 self.spans += 1;
             };
             match fragment {
                 Fragment::Request { request, calls } => {
-                    add(request, None, Spot::REQUEST);
-                    (0..).zip(calls).for_each(|(number, call)| add(&call.span, Some(&call.inference), number));
+                    add(request, None, 0);
+                    (1..).zip(calls).for_each(|(number, call)| add(&call.span, Some(&call.inference), number));
                 }
-                Fragment::Lone { call, .. } => add(call, None, 0),
-                Fragment::Detached { call, .. } => add(&call.span, Some(&call.inference), 0),
+                Fragment::Lone { call, .. } => add(call, None, 1),
+                Fragment::Detached { call, .. } => add(&call.span, Some(&call.inference), 1),
             }
-            let (bytes, calls) = (first_byte..block.spans.len() as u32, first_call..block.beyonds.len() as u32);
+            let (bytes, calls) = (first_byte..block.spans.0.len() as u32, first_call..block.beyonds.len() as u32);
             let has_request = matches!(fragment, Fragment::Request { .. });
             let gaps = gap.map_or(Box::default(), |gap| [gap.into()].into());
             Held { bytes, unanswered: calls.len() as u32, calls, has_request, gaps, role }
@@ -137,8 +138,8 @@ impl Gatherer {
 
     fn take_verdict(&mut self, verdict: &Verdict, post: &mut Post) {
         let Some((held, beyonds)) = self.shelf.get_mut(verdict.to.home) else { return };
-        if let Some(beyond) = beyonds.get_mut(verdict.to.call as usize) {
-            *beyond = verdict.beyond;
+        if let Some(call) = verdict.to.span.checked_sub(1) {
+            beyonds[call as usize] = verdict.beyond;
             held.unanswered -= 1;
         } else if held.role.is_unclaimed() {
             held.role = Role::root(verdict.cause);
@@ -162,35 +163,32 @@ impl Gatherer {
             _ => {
                 let nothing =
                     PieceParts { home, has_request: false, gaps: &[Gap::SealedApart.into()], beyonds: &[], spans: &[] };
-                post.deliver(root, home.fingerprint().wrapping_neg(), &nothing);
+                post.deliver(root, &nothing);
             }
         }
     }
 
-    fn take_delivery(&mut self, &Delivery { root, balance, piece }: &Delivery) {
-        let Some((Held { role: Role::Root(gathering), .. }, _)) = self.shelf.get_mut(root) else { return };
-        if gathering.pieces.is_empty() {
-            gathering.pieces.reserve(TREE_BYTES_TYPICAL);
+    fn take_delivery(&mut self, delivery: &Delivery) {
+        let Some((Held { role: Role::Root(gathering), .. }, _)) = self.shelf.get_mut(delivery.root) else { return };
+        if gathering.pieces.0.is_empty() {
+            gathering.pieces.0.reserve(TREE_BYTES_TYPICAL);
         }
-        gathering.pieces.extend_from_slice(piece);
-        let spans = spans_in_piece(piece);
-        (gathering.spans, self.spans) = (gathering.spans + spans, self.spans + spans);
-        self.settle_up(root, balance);
+        add_piece(delivery, &mut gathering.pieces);
+        gathering.spans += delivery.span_count;
+        self.spans += delivery.span_count;
+        self.settle_up(delivery.root, delivery.balance);
     }
 
     /// Claims a fragment's callees and sends it on its way, once it has a role and all its verdicts.
     fn advance(&mut self, home: Home, post: &mut Post) {
         let Some((held @ Held { unanswered: 0, .. }, piece)) = self.shelf.get(home) else { return };
         let root = if let Role::Claimed(root) = held.role { root } else { home };
-        let mut claimed = 0u64;
-        for fragment in piece.beyonds.iter().filter_map(|beyond| beyond.callee()) {
-            claimed = claimed.wrapping_add(fragment.fingerprint());
-            post.claim(Claim { fragment, root });
-        }
+        let callees = piece.beyonds.iter().filter_map(|beyond| beyond.callee());
+        callees.clone().for_each(|fragment| post.claim(Claim { fragment, root }));
         if root == home {
-            return self.settle_up(home, claimed);
+            return self.settle_up(home, callees.map(Home::fingerprint).fold(0, u64::wrapping_add));
         }
-        post.deliver(root, claimed.wrapping_sub(home.fingerprint()), &piece);
+        post.deliver(root, &piece);
         self.spans -= piece.span_count();
         self.shelf.remove(home);
     }
@@ -204,10 +202,10 @@ impl Gatherer {
         }
         let Gathering { cause, mut pieces, spans, .. } = std::mem::take(&mut **gathering);
         let (_, own) = self.shelf.get(root).expect("it was just seen");
-        own.write(&mut pieces);
+        own.add_to(&mut pieces);
         let spans = spans + own.span_count();
         self.spans -= spans;
-        self.gathered.push(PackedTree { root, cause, spans, pieces });
+        self.gathered.push(PackedTree { root, cause, spans, pieces: pieces.0 });
         self.shelf.remove(root);
     }
 
@@ -218,13 +216,13 @@ impl Gatherer {
         }
         self.sweep_ns = Some(horizon_ns.saturating_add(SWEEP_EVERY_NS));
         let mut abandoned = Vec::new();
-        for (key, index, held) in self.shelf.iter_mut() {
+        for (serial, held) in self.shelf.iter_mut() {
             match held.role {
                 Role::Unclaimed => held.role = Role::Lingering(horizon_ns),
                 Role::Lingering(since_ns) if horizon_ns.saturating_sub(since_ns) > UNCLAIMED_NS_MAX => {
                     held.role = Role::root(None);
                     held.add_gap(Gap::NeverClaimed.into());
-                    abandoned.push(post.home(key, index));
+                    abandoned.push(Home { place: post.place, serial });
                 }
                 _ => {}
             }

@@ -93,7 +93,7 @@ impl Joining<'_> {
 
     /// Returns the stub's slot, unless it could be dealt with at once.
     fn take(&mut self, stub: &Stub) -> Option<Slot> {
-        let identity = |span: &Span| (span.id, span.instance, span.kind);
+        let identity = |span: &Span| (span.instance, span.kind, span.start_ns, span.local.port, span.peer.port);
         let (mut sharing, mut last, mut announced) = (0, None, None);
         for (slot, other) in self.joiner.table.with_seq(stub.span.seq) {
             if other.is_open() && identity(&other.stub.span) == identity(&stub.span) {

@@ -1,7 +1,6 @@
 //! What shards send to each other.
 
 use reqpath_records::{Cause, Reason, Span};
-use slotmap::{DefaultKey, Key};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A member's letters are sorted into lanes by their sender, who does not know how many shards the recipient has.
@@ -10,19 +9,26 @@ pub(crate) const LANES: usize = 16;
 /// Letters are decoded, warmed and handled this many at a time, so that they stay in the nearest cache.
 const MAIL_LETTERS: usize = 96;
 
+/// A member and one of its shards, as one number.
+pub(crate) fn place(member: usize, shard: usize) -> u32 {
+    (member * LANES + shard) as u32
+}
+
+pub(crate) fn member_and_shard(place: u32) -> (usize, usize) {
+    (place as usize / LANES, place as usize % LANES)
+}
+
 /// Where a fragment is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Home {
-    pub block: DefaultKey,
-    pub index: u16,
-    pub member: u16,
-    pub shard: u16,
+    pub place: u32,
+    /// Counts the shard's fragments, and takes far longer to wrap than any is held.
+    pub serial: u32,
 }
 
 impl Home {
-    pub fn number(self) -> u128 {
-        let place = u64::from(self.index) << 32 | u64::from(self.member) << 16 | u64::from(self.shard);
-        u128::from(self.block.data().as_ffi()) << 64 | u128::from(place)
+    pub fn number(self) -> u64 {
+        u64::from(self.place) << 32 | u64::from(self.serial)
     }
 
     /// Sums of these tell sets of homes apart, but for one chance in 2^64.
@@ -35,17 +41,14 @@ impl Home {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Spot {
     pub home: Home,
-    /// Which of the fragment's calls it is, or `REQUEST`.
-    pub call: u32,
-}
-
-impl Spot {
-    pub const REQUEST: u32 = u32::MAX;
+    /// Zero for the request. Calls count from one.
+    pub span: u32,
 }
 
 /// One side of a call, looking for the other.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Stub {
+    /// Only its core and its start, and a call's id.
     pub span: Span,
     /// `None` for a span that is in no fragment yet. It will send a second stub, and needs no verdict until then.
     pub spot: Option<Spot>,
@@ -88,6 +91,9 @@ pub(crate) struct Claim {
 /// The answer to a claim.
 pub(crate) struct Delivery<'a> {
     pub root: Home,
+    /// The place of the fragment's home.
+    pub from: u32,
+    pub span_count: usize,
     /// The fingerprints of the callees that the fragment has claimed in turn, less its own.
     pub balance: u64,
     pub piece: &'a [u8],

@@ -83,7 +83,7 @@ impl Layout<'_> {
         }
         self.reasons.append(&mut piece.gaps);
         let times = placement.times(head).expect("a placement is chosen to hold its head");
-        let beyond_head = self.tree.nodes[node].beyond;
+        let beyond_head = self.tree.beyonds[node];
         self.open.push(OpenFragment { calls, head: self.spans.len(), placement, beyond_head });
         self.push(node, parent, times);
     }
@@ -96,7 +96,7 @@ impl Layout<'_> {
         let Some(times) = placement.times(&self.tree.nodes[call].span).filter(is_inside) else {
             return self.split(Piece { nodes: call..call + 1, gaps: Vec::new() }, parent);
         };
-        let (index, beyond) = (self.spans.len(), self.tree.nodes[call].beyond);
+        let (index, beyond) = (self.spans.len(), self.tree.beyonds[call]);
         self.push(call, Some(parent), times);
         self.descend(beyond, index);
     }
@@ -108,8 +108,8 @@ impl Layout<'_> {
     }
 
     fn push(&mut self, node: usize, parent: Option<usize>, (start_ns, end_ns): (i64, Option<i64>)) {
-        let node = &mut self.tree.nodes[node];
-        let (parent, unobserved_beyond) = (parent.map(|parent| parent as u32), node.beyond == Beyond::Unobserved);
+        let (beyond, node) = (self.tree.beyonds[node], &mut self.tree.nodes[node]);
+        let (parent, unobserved_beyond) = (parent.map(|parent| parent as u32), beyond == Beyond::Unobserved);
         let (span, inference) = (node.span, node.inference.take());
         self.spans.push(PlacedSpan { span, parent, start_ns, end_ns, inference, unobserved_beyond });
     }

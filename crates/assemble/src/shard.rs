@@ -8,22 +8,16 @@ use crate::join::{Joiner, Joining};
 use crate::mail::Mail;
 use crate::post::Post;
 use crate::seal::seal;
-use crate::wire::{Glossaries, Glossary, read_letters};
+use crate::wire::Glossaries;
+use crate::wire::letters::Parcel;
 
-const LETTER_BYTES_TYPICAL: usize = 64;
+const LETTER_BYTES_TYPICAL: usize = 24;
 
 pub(crate) struct Shard {
     pub joiner: Joiner,
     pub gatherer: Gatherer,
     pub post: Post,
     pub sealed: Vec<Trace>,
-}
-
-/// One lane of one sending shard's letters.
-#[derive(Clone, Copy)]
-pub(crate) struct Parcel<'a> {
-    pub letters: &'a [u8],
-    pub glossary: &'a Glossary,
 }
 
 pub(crate) fn letters_in(bytes: usize) -> usize {
@@ -37,11 +31,12 @@ impl Shard {
 
     /// In letters and alarms.
     pub fn work(&self, parcels: &[Parcel], fleet: &Fleet) -> usize {
-        letters_in(parcels.iter().map(|parcel| parcel.letters.len()).sum()) + self.joiner.due_count(fleet.horizon_ns)
+        letters_in(parcels.iter().map(Parcel::unread_bytes).sum()) + self.joiner.due_count(fleet.horizon_ns)
     }
 
-    pub fn pass(&mut self, parcels: &[Parcel], fleet: &Fleet, glossaries: &Glossaries, tag: u16) {
-        self.joiner.expect(self.work(parcels, fleet));
+    pub fn pass(&mut self, parcels: Vec<Parcel>, fleet: &Fleet, glossaries: &Glossaries, tag: u16) {
+        self.joiner.expect(self.work(&parcels, fleet));
+        let place = self.post.place;
         let Shard { joiner, gatherer, post, sealed } = self;
         let mut read = |mail: &mut Mail, is_last: bool| {
             let mut joining = Joining { joiner, fleet, post };
@@ -56,9 +51,9 @@ impl Shard {
             mail.clear();
         };
         let mut mail = Mail::default();
-        for &Parcel { mut letters, glossary } in parcels {
-            while !letters.is_empty() {
-                read_letters(&mut letters, glossary, &mut mail).expect("their message's checksum was right");
+        for mut parcel in parcels {
+            while parcel.unread_bytes() > 0 {
+                parcel.read(place, &mut mail).expect("their message's checksum was right");
                 if mail.is_full() {
                     read(&mut mail, false);
                 }

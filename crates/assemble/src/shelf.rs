@@ -6,26 +6,27 @@
 use std::ops::Range;
 
 use reqpath_records::Reason;
-use slotmap::{DefaultKey, SlotMap};
+use reqpath_records::wire::Writer;
+use rustc_hash::FxHashMap;
 
 use crate::mail::{Beyond, Home};
 use crate::wire::PieceParts;
 
-const BLOCK_FRAGMENTS: usize = 32;
-const BLOCK_BYTES: usize = 5 << 10;
+const BLOCK_FRAGMENTS: u32 = 32;
+const BLOCK_BYTES: usize = 3 << 10;
 /// A block with less room left than this is closed, so that it seldom has to grow.
-const FRAGMENT_BYTES_TYPICAL_MAX: usize = 512;
-const CACHE_LINE_BYTES: usize = 64;
+const FRAGMENT_BYTES_TYPICAL_MAX: usize = 256;
 
 pub(crate) struct Shelf<Role> {
-    blocks: SlotMap<DefaultKey, Block<Role>>,
-    filling: DefaultKey,
+    /// By the serial number of their first fragment.
+    blocks: FxHashMap<u32, Block<Role>>,
+    next_serial: u32,
 }
 
 pub(crate) struct Block<Role> {
     held: Vec<Option<Held<Role>>>,
     remaining: usize,
-    pub spans: Vec<u8>,
+    pub spans: Writer,
     /// One for each call.
     pub beyonds: Vec<Beyond>,
 }
@@ -48,68 +49,72 @@ fn wide(range: &Range<u32>) -> Range<usize> {
 
 impl<Role> Default for Shelf<Role> {
     fn default() -> Self {
-        Shelf { blocks: SlotMap::new(), filling: DefaultKey::default() }
+        Shelf { blocks: FxHashMap::default(), next_serial: 0 }
     }
 }
 
 impl<Role> Shelf<Role> {
-    /// `fill` gets the block, with its key and the fragment's index in it, and adds the fragment's spans and calls.
-    pub fn add(&mut self, fill: impl FnOnce(&mut Block<Role>, DefaultKey, u16) -> Held<Role>) {
-        let has_room = |block: &Block<Role>| {
-            block.held.len() < BLOCK_FRAGMENTS && block.spans.len() + FRAGMENT_BYTES_TYPICAL_MAX < BLOCK_BYTES
-        };
-        if !self.blocks.get(self.filling).is_some_and(has_room) {
-            let (held, spans) = (Vec::with_capacity(BLOCK_FRAGMENTS), Vec::with_capacity(BLOCK_BYTES));
-            self.filling = self.blocks.insert(Block {
-                held,
-                remaining: 0,
-                spans,
-                beyonds: Vec::with_capacity(2 * BLOCK_FRAGMENTS),
-            });
-        }
-        let block = &mut self.blocks[self.filling];
-        let held = fill(block, self.filling, block.held.len() as u16);
+    /// `fill` gets the fragment's block and serial number, and adds its spans and calls to the block.
+    pub fn add(&mut self, fill: impl FnOnce(&mut Block<Role>, u32) -> Held<Role>) {
+        let (first, index) = locate(self.next_serial);
+        let block = self.blocks.entry(first).or_insert_with(|| Block {
+            held: Vec::with_capacity(BLOCK_FRAGMENTS as usize),
+            remaining: 0,
+            spans: Writer(Vec::with_capacity(BLOCK_BYTES)),
+            beyonds: Vec::with_capacity(2 * BLOCK_FRAGMENTS as usize),
+        });
+        let held = fill(block, self.next_serial);
+        block.held.resize_with(index, || None);
         block.held.push(Some(held));
         block.remaining += 1;
+        let is_full = block.spans.0.len() + FRAGMENT_BYTES_TYPICAL_MAX > BLOCK_BYTES;
+        self.next_serial = if is_full { first.wrapping_add(BLOCK_FRAGMENTS) } else { self.next_serial.wrapping_add(1) };
     }
 
     pub fn get(&self, home: Home) -> Option<(&Held<Role>, PieceParts<'_>)> {
-        let block = self.blocks.get(home.block)?;
-        let held = block.held.get(usize::from(home.index))?.as_ref()?;
-        let (spans, beyonds) = (&block.spans[wide(&held.bytes)], &block.beyonds[wide(&held.calls)]);
+        let (first, index) = locate(home.serial);
+        let block = self.blocks.get(&first)?;
+        let held = block.held.get(index)?.as_ref()?;
+        let (spans, beyonds) = (&block.spans.0[wide(&held.bytes)], &block.beyonds[wide(&held.calls)]);
         Some((held, PieceParts { home, has_request: held.has_request, gaps: &held.gaps, beyonds, spans }))
     }
 
     /// With what lies beyond each of its calls.
     pub fn get_mut(&mut self, home: Home) -> Option<(&mut Held<Role>, &mut [Beyond])> {
-        let block = self.blocks.get_mut(home.block)?;
-        let held = block.held.get_mut(usize::from(home.index))?.as_mut()?;
+        let (first, index) = locate(home.serial);
+        let block = self.blocks.get_mut(&first)?;
+        let held = block.held.get_mut(index)?.as_mut()?;
         let calls = wide(&held.calls);
         Some((held, &mut block.beyonds[calls]))
     }
 
-    /// Reads the start of a fragment, for [`warm`](crate::warm::warm).
+    /// Reads both ends of a fragment, for [`warm`](crate::warm::warm).
     pub fn touch(&self, home: Home) -> Option<u64> {
         let (_, PieceParts { beyonds, spans, .. }) = self.get(home)?;
-        let lines = [0, CACHE_LINE_BYTES, 2 * CACHE_LINE_BYTES].map(|at| spans[at.min(spans.len() - 1)]);
-        Some(u64::from(lines[0] ^ lines[1] ^ lines[2]) + u64::from(beyonds.first() == Some(&Beyond::Nothing)))
+        Some(u64::from(spans.first()? ^ spans.last()?) + u64::from(beyonds.first() == Some(&Beyond::Nothing)))
     }
 
     pub fn remove(&mut self, home: Home) {
-        let block = &mut self.blocks[home.block];
-        block.held[usize::from(home.index)] = None;
+        let (first, index) = locate(home.serial);
+        let Some(block) = self.blocks.get_mut(&first) else { return };
+        block.held[index] = None;
         block.remaining -= 1;
         if block.remaining == 0 {
-            self.blocks.remove(home.block);
+            self.blocks.remove(&first);
         }
     }
 
-    /// Each fragment with its block's key and its index there.
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (DefaultKey, u16, &mut Held<Role>)> {
-        self.blocks.iter_mut().flat_map(|(key, block)| {
-            (0..).zip(&mut block.held).filter_map(move |(index, held)| Some((key, index, held.as_mut()?)))
+    /// Each fragment with its serial number.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (u32, &mut Held<Role>)> {
+        self.blocks.iter_mut().flat_map(|(&first, block)| {
+            (0..).zip(&mut block.held).filter_map(move |(index, held)| Some((first + index, held.as_mut()?)))
         })
     }
+}
+
+/// A serial number's block, and its index there.
+fn locate(serial: u32) -> (u32, usize) {
+    (serial - serial % BLOCK_FRAGMENTS, (serial % BLOCK_FRAGMENTS) as usize)
 }
 
 impl<Role> Held<Role> {

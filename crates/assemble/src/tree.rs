@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use reqpath_records::wire::Reader;
 use reqpath_records::{Cause, Inference, Reason, Span};
 
 use crate::mail::{Beyond, Home};
@@ -19,8 +20,10 @@ pub(crate) struct Tree {
     pub root: Home,
     pub cause: Option<Cause>,
     pub nodes: Vec<Node>,
+    /// One for each node.
+    pub beyonds: Vec<Beyond>,
     /// In order of their homes' numbers.
-    pieces: Vec<(u128, Option<Piece>)>,
+    pieces: Vec<(u64, Option<Piece>)>,
 }
 
 /// A fragment with what has been found out about it.
@@ -33,16 +36,15 @@ pub(crate) struct Piece {
 pub(crate) struct Node {
     pub span: Span,
     pub inference: Option<Inference>,
-    pub beyond: Beyond,
 }
 
 impl PackedTree {
     pub fn unpack(self, glossaries: &Glossaries) -> Tree {
         let (mut nodes, mut pieces) = (Vec::with_capacity(self.spans), Vec::with_capacity(self.spans / 2 + 2));
-        let mut rest = &self.pieces[..];
-        while !rest.is_empty() {
+        let (mut input, mut beyonds) = (Reader(&self.pieces), Vec::with_capacity(self.spans));
+        while !input.0.is_empty() {
             let (home, piece) =
-                read_piece(&mut rest, glossaries, &mut nodes).expect("its message's checksum was right");
+                read_piece(&mut input, glossaries, &mut nodes, &mut beyonds).expect("its message's checksum was right");
             pieces.push((home.number(), Some(piece)));
         }
         // A root in a cycle also answers a claim on itself, with an empty piece, which goes second.
@@ -50,7 +52,7 @@ impl PackedTree {
             (*number, piece.as_ref().is_some_and(|piece| piece.nodes.is_empty()))
         });
         pieces.dedup_by_key(|(number, _)| *number);
-        Tree { root: self.root, cause: self.cause, nodes, pieces }
+        Tree { root: self.root, cause: self.cause, nodes, beyonds, pieces }
     }
 }
 

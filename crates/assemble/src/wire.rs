@@ -1,42 +1,35 @@
 //! Messages between members, and the encoding in which fragments are held.
 //!
-//! The envelope is postcard. What it carries for each span is fixed-width and written by hand, since that is most of
-//! the assembler's work.
+//! Between machines a byte costs more CPU than the arithmetic that saves it, so what is sent for each span is written
+//! by hand, mostly as small differences. The envelope around it, and whatever is rare, is postcard.
 
 mod glossary;
 pub(crate) mod letters;
 mod piece;
 mod span;
 
-use bytes::{Buf, BufMut, Bytes};
-use reqpath_records::HostProgress;
+use bytes::{BufMut, Bytes};
+use reqpath_records::wire::{Reader, Writer};
+use reqpath_records::{DecodeError, HostProgress};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use slotmap::{Key, KeyData};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use self::glossary::{Encoder, Glossaries, Glossary};
-pub(crate) use self::letters::read_letters;
-pub(crate) use self::piece::{PieceParts, read_piece, spans_in_piece};
-pub(crate) use self::span::write_details;
+pub(crate) use self::piece::{PieceParts, add_piece, read_piece};
+pub(crate) use self::span::{Base, Core, write_details};
 use crate::mail::{Beyond, Home, LANES};
 
 /// Seeds the checksum, so that members whose formats differ refuse each other's messages.
-const VERSION: u64 = 2;
-const HOME_BYTES: usize = 14;
+const VERSION: u64 = 3;
 const ENVELOPE_ITEM_BYTES_TYPICAL: usize = 96;
+const SERIAL_BYTES: usize = 4;
 
 #[derive(Debug, thiserror::Error)]
 #[error("an assembler's message is malformed: {0}")]
 pub struct MalformedMessage(pub(crate) &'static str);
 
-type Result<T> = std::result::Result<T, MalformedMessage>;
-
-impl From<postcard::Error> for MalformedMessage {
-    fn from(_: postcard::Error) -> Self {
-        MalformedMessage("it cannot be decoded")
-    }
-}
+type Result<T, Error = DecodeError> = std::result::Result<T, Error>;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope<'a, Progress> {
@@ -58,91 +51,79 @@ pub(crate) struct Section<'a> {
 impl Envelope<'_, &[HostProgress]> {
     pub fn close(&self) -> Bytes {
         let letter_bytes: usize = self.sections.iter().flat_map(|section| section.lanes).map(|lane| lane.len()).sum();
-        let mut out = Vec::with_capacity(
-            letter_bytes + ENVELOPE_ITEM_BYTES_TYPICAL * (self.sections.len() + self.progress.len()),
-        );
+        let items = self.sections.len() + self.progress.len();
+        let mut out = Writer(Vec::with_capacity(letter_bytes + ENVELOPE_ITEM_BYTES_TYPICAL * items));
         write_rare(self, &mut out);
-        out.put_u64_le(xxh3_64_with_seed(&out, VERSION));
-        out.into()
+        out.0.put_u64_le(xxh3_64_with_seed(&out.0, VERSION));
+        out.0.into()
     }
 }
 
 impl<'a> Envelope<'a, Vec<HostProgress>> {
     /// The letters inside are not read until they are needed, so it is the checksum that vouches for them.
-    pub fn open(message: &'a [u8]) -> Result<Self> {
-        let checked = message
-            .split_last_chunk()
-            .filter(|&(body, &sum)| xxh3_64_with_seed(body, VERSION) == u64::from_le_bytes(sum));
-        Ok(postcard::from_bytes(checked.ok_or(MalformedMessage("it is damaged, or from another version"))?.0)?)
+    pub fn open(message: &'a [u8]) -> Result<Self, MalformedMessage> {
+        let is_sound = |&(body, &sum): &(&[u8], &[u8; 8])| xxh3_64_with_seed(body, VERSION) == u64::from_le_bytes(sum);
+        let sound = message.split_last_chunk().filter(is_sound);
+        let (body, _) = sound.ok_or(MalformedMessage("it is damaged, or from another version"))?;
+        postcard::from_bytes(body).map_err(|_| MalformedMessage("it cannot be decoded"))
     }
 }
 
-/// Fields read from the result need no further check.
-#[inline]
-fn take<'a, const BYTES: usize>(rest: &mut &'a [u8]) -> Result<&'a [u8]> {
-    take_slice(rest, BYTES)
-}
+const NOTHING: u64 = 0;
+const UNOBSERVED: u64 = 1;
+/// Added to a home's place.
+const CALLEE: u64 = 2;
 
 #[inline]
-fn take_slice<'a>(rest: &mut &'a [u8], bytes: usize) -> Result<&'a [u8]> {
-    rest.split_off(..bytes).ok_or(MalformedMessage("a letter is cut short"))
-}
-
-/// Appends fields of a known size with one check for room.
-#[inline]
-fn put<const BYTES: usize>(out: &mut Vec<u8>, fill: impl FnOnce(&mut &mut [u8])) {
-    let mut fields = [0; BYTES];
-    fill(&mut &mut fields[..]);
-    out.extend_from_slice(&fields);
-}
-
-#[inline]
-fn put_home(fields: &mut &mut [u8], home: Home) {
-    fields.put_u64_le(home.block.data().as_ffi());
-    fields.put_u16_le(home.index);
-    fields.put_u16_le(home.member);
-    fields.put_u16_le(home.shard);
-}
-
-#[inline]
-fn get_home(fields: &mut &[u8]) -> Home {
-    let block = KeyData::from_ffi(fields.get_u64_le()).into();
-    Home { block, index: fields.get_u16_le(), member: fields.get_u16_le(), shard: fields.get_u16_le() }
-}
-
-const CALLEE: u8 = 0;
-const UNOBSERVED: u8 = 1;
-const NOTHING: u8 = 2;
-
-#[inline]
-fn write_beyond(beyond: Beyond, out: &mut Vec<u8>) {
+fn write_beyond(beyond: Beyond, out: &mut Writer) {
     match beyond {
-        Beyond::Callee(home) => put::<{ 1 + HOME_BYTES }>(out, |fields| {
-            fields.put_u8(CALLEE);
-            put_home(fields, home);
-        }),
-        Beyond::Unobserved => out.push(UNOBSERVED),
-        Beyond::Nothing => out.push(NOTHING),
+        Beyond::Nothing => out.number(NOTHING),
+        Beyond::Unobserved => out.number(UNOBSERVED),
+        Beyond::Callee(home) => {
+            out.number(CALLEE + u64::from(home.place));
+            write_serial(home, out);
+        }
     }
 }
 
 #[inline]
-fn read_beyond(rest: &mut &[u8]) -> Result<Beyond> {
-    match take::<1>(rest)?[0] {
-        CALLEE => Ok(Beyond::Callee(get_home(&mut take::<HOME_BYTES>(rest)?))),
-        UNOBSERVED => Ok(Beyond::Unobserved),
-        NOTHING => Ok(Beyond::Nothing),
-        _ => Err(MalformedMessage("a verdict is of an unknown kind")),
-    }
+fn read_beyond(input: &mut Reader) -> Result<Beyond> {
+    Ok(match input.number()? {
+        NOTHING => Beyond::Nothing,
+        UNOBSERVED => Beyond::Unobserved,
+        place => Beyond::Callee(read_serial((place - CALLEE) as u32, input)?),
+    })
 }
 
-/// For what few spans have.
-fn write_rare<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
-    postcard::to_io(value, out).expect("writing to a vector cannot fail");
+#[inline]
+fn write_serial(home: Home, out: &mut Writer) {
+    out.fixed(home.serial.into(), SERIAL_BYTES);
 }
 
-fn read_rare<T: DeserializeOwned>(rest: &mut &[u8]) -> Result<T> {
+#[inline]
+fn read_serial(place: u32, input: &mut Reader) -> Result<Home> {
+    Ok(Home { place, serial: input.fixed(SERIAL_BYTES)? as u32 })
+}
+
+/// Writes how far `value` is from `previous`, and remembers it.
+#[inline]
+fn write_change(value: i64, previous: &mut i64, out: &mut Writer) {
+    out.signed(value.wrapping_sub(std::mem::replace(previous, value)));
+}
+
+#[inline]
+fn read_change(previous: &mut i64, input: &mut Reader) -> Result<i64> {
+    *previous = previous.wrapping_add(input.signed()?);
+    Ok(*previous)
+}
+
+fn write_rare<T: Serialize + ?Sized>(value: &T, out: &mut Writer) {
+    postcard::to_io(value, &mut out.0).expect("writing to a vector cannot fail");
+}
+
+fn read_rare<T: DeserializeOwned>(input: &mut Reader) -> Result<T> {
     let value;
-    (value, *rest) = postcard::take_from_bytes(rest)?;
+    (value, input.0) =
+        postcard::take_from_bytes(input.0).map_err(|_| DecodeError::Malformed("a note cannot be read"))?;
     Ok(value)
 }

@@ -13,6 +13,7 @@ mod trace;
 mod trace_line;
 
 pub use batch::{Batch, ClockAnchor};
+pub use codec::wire;
 pub use codec::{
     BATCH_ADDRESSES_MAX, BATCH_BYTES_MAX, BATCH_SPANS_MAX, DecodeError, NAME_TABLE_BYTES_MAX, REPORT_ITEMS_MAX,
     SHIPMENT_BATCHES_MAX, TIME_NS_MAX,

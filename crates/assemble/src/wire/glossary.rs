@@ -1,35 +1,45 @@
-//! Names as numbers. Each shard numbers the names of its own fragments, and tells every member once in each view.
+//! What spans have in common, as numbers. Each shard numbers its own, and tells every member once in each view.
 
-use std::hash::Hash;
-
-use reqpath_records::{Instance, Name};
+use reqpath_records::{DecodeError, Instance, Kind, Name, Span};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{MalformedMessage, Result};
+use super::Result;
+use super::span::{Base, ports};
+use crate::mail::member_and_shard;
 
-/// One shard's names, by number.
+/// The requests or the calls of one instance, with the values of its first, which the others mostly share.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Site {
+    pub instance: Instance,
+    pub kind: Kind,
+    pub address: [u8; 16],
+    pub server_port: u16,
+    pub status: u16,
+    pub base: Base,
+}
+
+/// One shard's entries, by number.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Glossary {
-    instances: Vec<Instance>,
+    sites: Vec<Site>,
     methods: Vec<Name>,
 }
 
 impl Glossary {
     pub fn extend(&mut self, news: Glossary) {
-        self.instances.extend(news.instances);
+        self.sites.extend(news.sites);
         self.methods.extend(news.methods);
     }
 
     #[inline]
-    pub(super) fn look_up(&self, instance: u32, method: u32) -> Result<(Instance, Name)> {
-        let names = self.instances.get(instance as usize).copied().zip(self.methods.get(method as usize).copied());
-        names.ok_or(MalformedMessage("a span uses a name that was not defined"))
+    pub(super) fn look_up(&self, site: u64, method: u64) -> Result<(&Site, Name)> {
+        let entries = self.sites.get(site as usize).zip(self.methods.get(method as usize).copied());
+        entries.ok_or(DecodeError::Malformed("a span uses a number that was not defined"))
     }
 }
 
 /// By member, then by shard.
-#[derive(Default)]
 pub(crate) struct Glossaries(Vec<Vec<Glossary>>);
 
 impl Glossaries {
@@ -42,54 +52,51 @@ impl Glossaries {
         &mut self.0[member]
     }
 
-    pub fn of_shard(&self, member: usize, shard: usize) -> &Glossary {
+    pub fn at(&self, place: u32) -> &Glossary {
+        let (member, shard) = member_and_shard(place);
         &self.0[member][shard]
     }
 }
 
 pub(crate) struct Encoder {
-    pub(super) instances: Numbering<Instance>,
-    pub(super) methods: Numbering<Name>,
+    glossary: Glossary,
+    site_numbers: FxHashMap<(Instance, Kind), u32>,
+    method_numbers: FxHashMap<Name, u32>,
+    /// How many sites and methods each member has been told.
+    told: Vec<(usize, usize)>,
 }
 
 impl Encoder {
     pub fn new(members: usize) -> Self {
-        Encoder { instances: Numbering::new(members), methods: Numbering::new(members) }
-    }
-
-    /// The names that the member has not been told yet.
-    pub fn news_for(&mut self, member: usize) -> Glossary {
-        Glossary { instances: self.instances.news_for(member), methods: self.methods.news_for(member) }
-    }
-}
-
-pub(super) struct Numbering<T> {
-    numbers: FxHashMap<T, u32>,
-    entries: Vec<T>,
-    /// How many entries each member has been told.
-    told: Vec<usize>,
-}
-
-impl<T: Copy + Eq + Hash> Numbering<T> {
-    fn new(members: usize) -> Self {
-        Numbering { numbers: FxHashMap::default(), entries: Vec::new(), told: vec![0; members] }
+        let (glossary, site_numbers, method_numbers) = Default::default();
+        Encoder { glossary, site_numbers, method_numbers, told: vec![(0, 0); members] }
     }
 
     #[inline]
-    pub fn number(&mut self, entry: T) -> u32 {
-        self.numbers.get(&entry).copied().unwrap_or_else(|| self.add(entry))
+    pub(super) fn method_number(&mut self, method: Name) -> u32 {
+        *self.method_numbers.entry(method).or_insert_with(|| append(&mut self.glossary.methods, method))
     }
 
-    #[cold]
-    fn add(&mut self, entry: T) -> u32 {
-        let number = self.entries.len() as u32;
-        self.entries.push(entry);
-        self.numbers.insert(entry, number);
-        number
+    #[inline]
+    pub(super) fn site_of(&mut self, span: &Span) -> (u32, &Site) {
+        let &Span { instance, kind, local, status, .. } = span;
+        let number = *self.site_numbers.entry((instance, kind)).or_insert_with(|| {
+            let (address, server_port, base) = (local.octets, ports(span)[1], Base::of(span));
+            append(&mut self.glossary.sites, Site { instance, kind, address, server_port, status, base })
+        });
+        (number, &self.glossary.sites[number as usize])
     }
 
-    fn news_for(&mut self, member: usize) -> Vec<T> {
-        let told = std::mem::replace(&mut self.told[member], self.entries.len());
-        self.entries[told..].to_vec()
+    /// The entries that the member has not been told yet.
+    pub fn news_for(&mut self, member: usize) -> Glossary {
+        let Glossary { sites, methods } = &self.glossary;
+        let told = std::mem::replace(&mut self.told[member], (sites.len(), methods.len()));
+        Glossary { sites: sites[told.0..].to_vec(), methods: methods[told.1..].to_vec() }
     }
+}
+
+#[cold]
+fn append<T>(entries: &mut Vec<T>, entry: T) -> u32 {
+    entries.push(entry);
+    entries.len() as u32 - 1
 }

@@ -1,109 +1,145 @@
-//! Mail as a run of tagged letters.
+//! One lane of mail, as a run of letters. Each opens with a number that holds its kind and one small field.
 
-use bytes::{Buf, BufMut};
+use reqpath_records::wire::{Reader, Writer};
+use reqpath_records::{DecodeError, Kind, SpanId};
 
-use super::span::read_core;
+use super::piece::read_delivery;
+use super::span::{begin_at, read_core};
 use super::{
-    Glossary, HOME_BYTES, MalformedMessage, PieceParts, Result, get_home, put, put_home, read_beyond, read_rare, take,
-    take_slice, write_beyond, write_rare,
+    Core, Glossary, PieceParts, Result, read_beyond, read_change, read_rare, read_serial, write_beyond, write_change,
+    write_rare, write_serial,
 };
-use crate::mail::{Claim, Delivery, Home, Mail, Spot, Stub, Verdict};
+use crate::mail::{Claim, Home, Mail, Spot, Stub, Verdict};
 
-const STUB: u8 = 0;
-const OPEN_STUB: u8 = 1;
-const VERDICT: u8 = 2;
-const VERDICT_WITH_NOTES: u8 = 3;
-const CLAIM: u8 = 4;
-const DELIVERY: u8 = 5;
+const STUB: u64 = 0;
+const OPEN_STUB: u64 = 1;
+const VERDICT: u64 = 2;
+const VERDICT_WITH_NOTES: u64 = 3;
+const CLAIM: u64 = 4;
+const DELIVERY: u64 = 5;
+const KIND_BITS: u32 = 3;
+/// A fragment's end only sets a deadline, so it is sent in units of 17 ms.
+const FRAGMENT_END_SHIFT: u32 = 24;
 
-const SPOT_BYTES: usize = HOME_BYTES + 4;
-const STUB_BYTES: usize = SPOT_BYTES + 8;
-const CLAIM_BYTES: usize = 2 * HOME_BYTES;
-const DELIVERY_BYTES: usize = HOME_BYTES + 8 + 4;
-
-fn put_spot(fields: &mut &mut [u8], spot: Spot) {
-    put_home(fields, spot.home);
-    fields.put_u32_le(spot.call);
+/// The lane's latest stub, from which the next differs little.
+#[derive(Default)]
+struct Latest {
+    start_ns: i64,
+    serial: i64,
+    fragment_end: i64,
 }
 
-fn get_spot(fields: &mut &[u8]) -> Spot {
-    Spot { home: get_home(fields), call: fields.get_u32_le() }
+#[derive(Default)]
+pub(crate) struct Lane {
+    out: Writer,
+    latest: Latest,
 }
 
-/// `held` gives its spot and its fragment's end, unless it is open.
-pub(crate) fn write_stub(core: &[u8], held: Option<(Spot, i64)>, out: &mut Vec<u8>) {
-    out.push(if held.is_some() { STUB } else { OPEN_STUB });
-    out.extend_from_slice(core);
-    if let Some((spot, fragment_end_ns)) = held {
-        put::<STUB_BYTES>(out, |fields| {
-            put_spot(fields, spot);
-            fields.put_i64_le(fragment_end_ns);
-        });
+impl Lane {
+    pub fn bytes(&self) -> &[u8] {
+        &self.out.0
     }
-}
 
-pub(crate) fn write_verdict(verdict: &Verdict, out: &mut Vec<u8>) {
-    let has_notes = verdict.gap.is_some() || verdict.cause.is_some();
-    out.push(if has_notes { VERDICT_WITH_NOTES } else { VERDICT });
-    put::<SPOT_BYTES>(out, |fields| put_spot(fields, verdict.to));
-    write_beyond(verdict.beyond, out);
-    if has_notes {
-        write_rare(&(verdict.gap, verdict.cause), out);
+    pub fn clear(&mut self, bytes_kept: usize) {
+        self.out.0.clear();
+        self.out.0.shrink_to(bytes_kept);
+        self.latest = Latest::default();
     }
-}
 
-pub(crate) fn write_claim(claim: Claim, out: &mut Vec<u8>) {
-    out.push(CLAIM);
-    put::<CLAIM_BYTES>(out, |fields| {
-        put_home(fields, claim.fragment);
-        put_home(fields, claim.root);
-    });
-}
+    fn open_letter(&mut self, kind: u64, field: u32) {
+        self.out.number(u64::from(field) << KIND_BITS | kind);
+    }
 
-pub(crate) fn write_delivery(root: Home, balance: u64, piece: &PieceParts, out: &mut Vec<u8>) {
-    out.push(DELIVERY);
-    put::<DELIVERY_BYTES>(out, |fields| {
-        put_home(fields, root);
-        fields.put_u64_le(balance);
-    });
-    let start = out.len();
-    piece.write(out);
-    let length = (out.len() - start) as u32;
-    out[start - 4..start].copy_from_slice(&length.to_le_bytes());
-}
-
-/// Reads from the front of `rest` until that is empty or the mail is full.
-pub(crate) fn read_letters<'a>(rest: &mut &'a [u8], glossary: &Glossary, mail: &mut Mail<'a>) -> Result<()> {
-    while !mail.is_full()
-        && let Some(&tag) = rest.split_off_first()
-    {
-        match tag {
-            STUB | OPEN_STUB => {
-                let mut stub = Stub { span: read_core(rest, glossary)?, spot: None, fragment_end_ns: 0 };
-                if tag == STUB {
-                    let mut fields = take::<STUB_BYTES>(rest)?;
-                    (stub.spot, stub.fragment_end_ns) = (Some(get_spot(&mut fields)), fields.get_i64_le());
-                }
-                mail.stubs.push(stub);
-            }
-            VERDICT | VERDICT_WITH_NOTES => {
-                let (to, beyond) = (get_spot(&mut take::<SPOT_BYTES>(rest)?), read_beyond(rest)?);
-                let (gap, cause) = if tag == VERDICT { (None, None) } else { read_rare(rest)? };
-                mail.verdicts.push(Verdict { to, beyond, gap, cause });
-            }
-            CLAIM => {
-                let mut fields = take::<CLAIM_BYTES>(rest)?;
-                let claim = Claim { fragment: get_home(&mut fields), root: get_home(&mut fields) };
-                mail.claims.push(claim);
-            }
-            DELIVERY => {
-                let mut fields = take::<DELIVERY_BYTES>(rest)?;
-                let (root, balance) = (get_home(&mut fields), fields.get_u64_le());
-                let piece = take_slice(rest, fields.get_u32_le() as usize)?;
-                mail.deliveries.push(Delivery { root, balance, piece });
-            }
-            _ => return Err(MalformedMessage("a letter is of an unknown kind")),
+    /// `held` gives its spot and its fragment's end, unless it is open. Only a call's id is ever needed, as a cause.
+    pub fn stub(&mut self, Core { span, bytes, mut base }: Core, held: Option<(Spot, i64)>) {
+        self.open_letter(if held.is_some() { STUB } else { OPEN_STUB }, held.map_or(0, |(spot, _)| spot.span));
+        let Lane { out, latest } = self;
+        out.0.extend_from_slice(bytes);
+        write_change(span.start_ns, &mut latest.start_ns, out);
+        if span.kind == Kind::Client {
+            write_change(span.id.0 as i64, &mut base.id, out);
+        }
+        if let Some((spot, fragment_end_ns)) = held {
+            write_change(spot.home.serial.into(), &mut latest.serial, out);
+            write_change(fragment_end_ns >> FRAGMENT_END_SHIFT, &mut latest.fragment_end, out);
         }
     }
-    Ok(())
+
+    pub fn verdict(&mut self, verdict: &Verdict) {
+        let has_notes = verdict.gap.is_some() || verdict.cause.is_some();
+        self.open_letter(if has_notes { VERDICT_WITH_NOTES } else { VERDICT }, verdict.to.span);
+        write_serial(verdict.to.home, &mut self.out);
+        write_beyond(verdict.beyond, &mut self.out);
+        if has_notes {
+            write_rare(&(verdict.gap, verdict.cause), &mut self.out);
+        }
+    }
+
+    pub fn claim(&mut self, Claim { fragment, root }: Claim) {
+        self.open_letter(CLAIM, root.place);
+        write_serial(fragment, &mut self.out);
+        write_serial(root, &mut self.out);
+    }
+
+    pub fn delivery(&mut self, root: Home, piece: &PieceParts) {
+        self.open_letter(DELIVERY, 0);
+        write_serial(root, &mut self.out);
+        piece.write(&mut self.out);
+    }
+}
+
+/// One lane of one shard's letters, as it is read.
+pub(crate) struct Parcel<'a> {
+    input: Reader<'a>,
+    latest: Latest,
+    /// The sender's place and glossary.
+    from: u32,
+    glossary: &'a Glossary,
+}
+
+impl<'a> Parcel<'a> {
+    pub fn new(letters: &'a [u8], from: u32, glossary: &'a Glossary) -> Self {
+        Parcel { input: Reader(letters), latest: Latest::default(), from, glossary }
+    }
+
+    pub fn unread_bytes(&self) -> usize {
+        self.input.0.len()
+    }
+
+    /// Reads until the parcel is empty or the mail is full. `to` is the reader's place.
+    pub fn read(&mut self, to: u32, mail: &mut Mail<'a>) -> Result<()> {
+        while self.unread_bytes() > 0 && !mail.is_full() {
+            let input = &mut self.input;
+            let opening = input.number()?;
+            let (kind, field) = (opening & ((1 << KIND_BITS) - 1), (opening >> KIND_BITS) as u32);
+            match kind {
+                STUB | OPEN_STUB => mail.stubs.push(self.read_stub((kind == STUB).then_some(field))?),
+                VERDICT | VERDICT_WITH_NOTES => {
+                    let (to, beyond) = (Spot { home: read_serial(to, input)?, span: field }, read_beyond(input)?);
+                    let (gap, cause) = if kind == VERDICT { (None, None) } else { read_rare(input)? };
+                    mail.verdicts.push(Verdict { to, beyond, gap, cause });
+                }
+                CLAIM => {
+                    mail.claims.push(Claim { fragment: read_serial(to, input)?, root: read_serial(field, input)? })
+                }
+                DELIVERY => mail.deliveries.push(read_delivery(read_serial(to, input)?, self.from, input)?),
+                _ => return Err(DecodeError::Malformed("a letter is of an unknown kind")),
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn read_stub(&mut self, held_as: Option<u32>) -> Result<Stub> {
+        let Parcel { input, latest, from, glossary } = self;
+        let (mut span, mut base) = read_core(input, glossary)?;
+        begin_at(&mut span, read_change(&mut latest.start_ns, input)?);
+        if span.kind == Kind::Client {
+            span.id = SpanId(read_change(&mut base.id, input)? as u64);
+        }
+        let Some(number) = held_as else { return Ok(Stub { span, spot: None, fragment_end_ns: 0 }) };
+        let home = Home { place: *from, serial: read_change(&mut latest.serial, input)? as u32 };
+        let fragment_end_ns = read_change(&mut latest.fragment_end, input)? << FRAGMENT_END_SHIFT;
+        Ok(Stub { span, spot: Some(Spot { home, span: number }), fragment_end_ns })
+    }
 }

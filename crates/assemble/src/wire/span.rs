@@ -1,145 +1,144 @@
-//! A span in two parts: its core, which is all that the join needs, and its details.
+//! A span in two parts. Its core is the same bytes in its stub and in its fragment. Its details hold the rest.
 
-use bytes::{Buf, BufMut};
+use reqpath_records::wire::{Reader, Writer};
 use reqpath_records::{Endpoint, Inference, Kind, Span, SpanId};
 
-use super::{Encoder, Glossary, Result, put, read_rare, take, write_rare};
+use super::glossary::Site;
+use super::{Encoder, Glossary, Result, read_change, read_rare, write_change, write_rare};
 
-const CORE_BYTES: usize = 47;
-/// An IPv4 address is the last four bytes of its IPv6-mapped form.
-const IPV4_PREFIX: [u8; PREFIX_BYTES] = [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff];
+/// Two IPv4 addresses, or two neighbours in IPv6, differ only after this many bytes.
 const PREFIX_BYTES: usize = 12;
 
-mod core_flag {
-    pub const CLIENT: u8 = 1;
-    pub const ENDED: u8 = 1 << 1;
-    pub const OUTCOME_SEEN: u8 = 1 << 2;
-    pub const FAILED: u8 = 1 << 3;
-    pub const OPAQUE: u8 = 1 << 4;
-    /// The rest of both addresses follows.
-    pub const IPV6: u8 = 1 << 5;
-    /// The duration does not fit its field, and the end follows.
-    pub const LONG: u8 = 1 << 6;
+/// The values from which a span's own are written as differences.
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Base {
+    pub(super) id: i64,
+    pub(super) start_ns: i64,
+    ordinal: i64,
 }
 
-mod detail_flag {
-    pub const ORDINAL: u8 = 1;
-    pub const SIZES: u8 = 1 << 1;
-    pub const THREADS: u8 = 1 << 2;
-    pub const INFERRED: u8 = 1 << 3;
-    pub const RUNNERS_UP: u8 = 1 << 4;
-}
-
-fn flag_if(is_set: bool, flag: u8) -> u8 {
-    u8::from(is_set) * flag
-}
-
-impl Encoder {
-    pub fn write_core(&mut self, span: &Span, out: &mut Vec<u8>) {
-        let end_ns = span.end_ns.unwrap_or(span.start_ns);
-        let duration_ns = u32::try_from(end_ns.wrapping_sub(span.start_ns));
-        let ends = [span.local, span.peer];
-        let is_ipv6 = ends.iter().any(|end| !end.octets.starts_with(&IPV4_PREFIX));
-        let flags = flag_if(span.kind == Kind::Client, core_flag::CLIENT)
-            | flag_if(span.end_ns.is_some(), core_flag::ENDED)
-            | flag_if(span.error.is_some(), core_flag::OUTCOME_SEEN)
-            | flag_if(span.failed(), core_flag::FAILED)
-            | flag_if(span.opaque, core_flag::OPAQUE)
-            | flag_if(is_ipv6, core_flag::IPV6)
-            | flag_if(duration_ns.is_err(), core_flag::LONG);
-        let (instance, method) = (self.instances.number(span.instance), self.methods.number(span.method));
-        put::<CORE_BYTES>(out, |fields| {
-            fields.put_u8(flags);
-            fields.put_u64_le(span.id.0);
-            fields.put_u32_le(instance);
-            fields.put_u32_le(method);
-            fields.put_i64_le(span.start_ns);
-            fields.put_u32_le(duration_ns.unwrap_or(0));
-            fields.put_u32_le(span.seq);
-            fields.put_u16_le(span.status);
-            for end in &ends {
-                fields.put_slice(&end.octets[PREFIX_BYTES..]);
-                fields.put_u16_le(end.port);
-            }
-        });
-        if is_ipv6 {
-            ends.iter().for_each(|end| out.put_slice(&end.octets[..PREFIX_BYTES]));
-        }
-        if duration_ns.is_err() {
-            out.put_i64_le(end_ns);
-        }
+impl Base {
+    pub(super) fn of(span: &Span) -> Self {
+        Base { id: span.id.0 as i64, start_ns: span.start_ns, ordinal: span.ordinal as i64 }
     }
 }
 
-/// The details are left at zero.
-#[inline]
-pub(super) fn read_core(rest: &mut &[u8], glossary: &Glossary) -> Result<Span> {
-    let mut fields = take::<CORE_BYTES>(rest)?;
-    let (flags, id) = (fields.get_u8(), SpanId(fields.get_u64_le()));
-    let has = |flag: u8| flags & flag != 0;
-    let (instance, method) = glossary.look_up(fields.get_u32_le(), fields.get_u32_le())?;
-    let (start_ns, duration_ns) = (fields.get_i64_le(), fields.get_u32_le());
-    let (seq, status) = (fields.get_u32_le(), fields.get_u16_le());
-    let mut read_end = || -> Result<Endpoint> {
-        let mut octets = [0; 16];
-        octets[..PREFIX_BYTES].copy_from_slice(if has(core_flag::IPV6) {
-            take::<PREFIX_BYTES>(rest)?
+/// A span with its encoded core, and its site's base.
+pub(crate) struct Core<'a> {
+    pub span: &'a Span,
+    pub bytes: &'a [u8],
+    pub base: Base,
+}
+
+/// The client's, then the server's.
+pub(super) fn ports(span: &Span) -> [u16; 2] {
+    if span.kind == Kind::Client { [span.local.port, span.peer.port] } else { [span.peer.port, span.local.port] }
+}
+
+fn suffix(octets: [u8; 16]) -> u32 {
+    u128::from_be_bytes(octets) as u32
+}
+
+impl Encoder {
+    /// Returns the base of the span's site.
+    pub fn write_core(&mut self, span: &Span, out: &mut Writer) -> Base {
+        let method = self.method_number(span.method);
+        let (number, site) = self.site_of(span);
+        let [client_port, server_port] = ports(span);
+        let is_nearby =
+            span.local.octets == site.address && span.peer.octets[..PREFIX_BYTES] == site.address[..PREFIX_BYTES];
+        let (has_own_status, has_own_port) = (span.status != site.status, server_port != site.server_port);
+        let outcome = [span.error.is_some(), span.failed()];
+        out.flags([
+            span.end_ns.is_some(),
+            outcome[0],
+            outcome[1],
+            span.opaque,
+            is_nearby,
+            has_own_status,
+            has_own_port,
+        ]);
+        out.number(number.into());
+        out.number(method.into());
+        out.fixed(u64::from(client_port) << 32 | u64::from(span.seq), 6);
+        if let Some(end_ns) = span.end_ns {
+            out.number(end_ns.wrapping_sub(span.start_ns) as u64);
+        }
+        if is_nearby {
+            out.number((suffix(span.peer.octets) ^ suffix(site.address)).into());
         } else {
-            &IPV4_PREFIX
-        });
-        octets[PREFIX_BYTES..].copy_from_slice(&fields.get_u32_le().to_le_bytes());
-        Ok(Endpoint { octets, port: fields.get_u16_le() })
+            out.address(span.local.octets);
+            out.address(span.peer.octets);
+        }
+        out.fixed(span.status.into(), 2 * usize::from(has_own_status));
+        out.fixed(server_port.into(), 2 * usize::from(has_own_port));
+        site.base
+    }
+}
+
+/// The span begins at zero and has no details.
+#[inline]
+pub(super) fn read_core(input: &mut Reader, glossary: &Glossary) -> Result<(Span, Base)> {
+    let [has_ended, has_outcome, failed, opaque, is_nearby, has_own_status, has_own_port] = input.flags()?;
+    let (&Site { instance, kind, address, server_port, status, base }, method) =
+        glossary.look_up(input.number()?, input.number()?)?;
+    let port_and_seq = input.fixed(6)?;
+    let end_ns = if has_ended { Some(input.number()? as i64) } else { None };
+    let (local, peer) = match is_nearby {
+        true => (address, (u128::from_be_bytes(address) ^ u128::from(input.number()?)).to_be_bytes()),
+        false => (input.address()?, input.address()?),
     };
-    let (local, peer) = (read_end()?, read_end()?);
-    let end_ns =
-        if has(core_flag::LONG) { take::<8>(rest)?.get_i64_le() } else { start_ns.wrapping_add(duration_ns.into()) };
-    Ok(Span {
-        id,
+    let status = if has_own_status { input.fixed(2)? as u16 } else { status };
+    let server_port = if has_own_port { input.fixed(2)? as u16 } else { server_port };
+    let client_port = (port_and_seq >> 32) as u16;
+    let (local_port, peer_port) =
+        if kind == Kind::Client { (client_port, server_port) } else { (server_port, client_port) };
+    let span = Span {
+        id: SpanId(0),
         ordinal: 0,
         instance,
-        kind: if has(core_flag::CLIENT) { Kind::Client } else { Kind::Server },
+        kind,
         method,
-        start_ns,
-        end_ns: has(core_flag::ENDED).then_some(end_ns),
-        local,
-        peer,
-        seq,
+        start_ns: 0,
+        end_ns,
+        local: Endpoint { octets: local, port: local_port },
+        peer: Endpoint { octets: peer, port: peer_port },
+        seq: port_and_seq as u32,
         status,
-        error: has(core_flag::OUTCOME_SEEN).then_some(has(core_flag::FAILED)),
-        opaque: has(core_flag::OPAQUE),
+        error: has_outcome.then_some(failed),
+        opaque,
         req_bytes: 0,
         resp_bytes: 0,
         thread: 0,
         end_thread: 0,
-    })
+    };
+    Ok((span, base))
 }
 
-fn pair(low: u32, high: u32) -> u64 {
-    u64::from(high) << 32 | u64::from(low)
+/// Moves a span that was read from its core to its start.
+#[inline]
+pub(super) fn begin_at(span: &mut Span, start_ns: i64) {
+    (span.start_ns, span.end_ns) = (start_ns, span.end_ns.map(|duration_ns| start_ns.wrapping_add(duration_ns)));
 }
 
-fn unpair(pair: u64) -> (u32, u32) {
-    (pair as u32, (pair >> 32) as u32)
-}
-
-pub(crate) fn write_details(span: &Span, inference: Option<&Inference>, out: &mut Vec<u8>) {
-    let [ordinal, sizes, threads] =
-        [span.ordinal, pair(span.req_bytes, span.resp_bytes), pair(span.thread, span.end_thread)];
+/// `previous` is the span before it in its fragment, or its site's base.
+pub(crate) fn write_details(span: &Span, inference: Option<&Inference>, previous: &mut Base, out: &mut Writer) {
+    let (has_sizes, has_threads) = (span.req_bytes | span.resp_bytes != 0, span.thread | span.end_thread != 0);
     let runners_up = inference.map(|inference| &inference.runners_up).filter(|runners_up| !runners_up.is_empty());
-    out.push(
-        flag_if(ordinal != 0, detail_flag::ORDINAL)
-            | flag_if(sizes != 0, detail_flag::SIZES)
-            | flag_if(threads != 0, detail_flag::THREADS)
-            | flag_if(inference.is_some(), detail_flag::INFERRED)
-            | flag_if(runners_up.is_some(), detail_flag::RUNNERS_UP),
-    );
-    for word in [ordinal, sizes, threads] {
-        if word != 0 {
-            out.extend_from_slice(&word.to_le_bytes());
-        }
+    out.flags([has_sizes, has_threads, inference.is_some(), runners_up.is_some()]);
+    write_change(span.id.0 as i64, &mut previous.id, out);
+    write_change(span.start_ns, &mut previous.start_ns, out);
+    write_change(span.ordinal as i64, &mut previous.ordinal, out);
+    if has_sizes {
+        out.number(span.req_bytes.into());
+        out.number(span.resp_bytes.into());
+    }
+    if has_threads {
+        out.number(span.thread.into());
+        out.number((span.thread ^ span.end_thread).into());
     }
     if let Some(inference) = inference {
-        out.extend_from_slice(&inference.confidence.to_le_bytes());
+        out.fixed(inference.confidence.to_bits().into(), 4);
     }
     if let Some(runners_up) = runners_up {
         write_rare(runners_up, out);
@@ -147,17 +146,22 @@ pub(crate) fn write_details(span: &Span, inference: Option<&Inference>, out: &mu
 }
 
 #[inline]
-pub(super) fn read_details(rest: &mut &[u8], span: &mut Span) -> Result<Option<Inference>> {
-    let flags = take::<1>(rest)?[0];
-    let has = |flag: u8| flags & flag != 0;
-    let mut word = |flag: u8| -> Result<u64> { Ok(if has(flag) { take::<8>(rest)?.get_u64_le() } else { 0 }) };
-    span.ordinal = word(detail_flag::ORDINAL)?;
-    (span.req_bytes, span.resp_bytes) = unpair(word(detail_flag::SIZES)?);
-    (span.thread, span.end_thread) = unpair(word(detail_flag::THREADS)?);
-    if !has(detail_flag::INFERRED) {
+pub(super) fn read_details(input: &mut Reader, previous: &mut Base, span: &mut Span) -> Result<Option<Inference>> {
+    let [has_sizes, has_threads, is_inferred, has_runners_up] = input.flags()?;
+    span.id = SpanId(read_change(&mut previous.id, input)? as u64);
+    begin_at(span, read_change(&mut previous.start_ns, input)?);
+    span.ordinal = read_change(&mut previous.ordinal, input)? as u64;
+    if has_sizes {
+        (span.req_bytes, span.resp_bytes) = (input.narrow()?, input.narrow()?);
+    }
+    if has_threads {
+        span.thread = input.narrow()?;
+        span.end_thread = span.thread ^ input.narrow::<u32>()?;
+    }
+    if !is_inferred {
         return Ok(None);
     }
-    let confidence = take::<4>(rest)?.get_f32_le();
-    let runners_up = if has(detail_flag::RUNNERS_UP) { read_rare(rest)? } else { Box::default() };
+    let confidence = f32::from_bits(input.fixed(4)? as u32);
+    let runners_up = if has_runners_up { read_rare(input)? } else { Box::default() };
     Ok(Some(Inference { confidence, runners_up }))
 }

@@ -2,7 +2,7 @@
 
 mod batch;
 mod shipment;
-mod wire;
+pub mod wire;
 
 pub use batch::{BATCH_ADDRESSES_MAX, BATCH_BYTES_MAX, BATCH_SPANS_MAX, TIME_NS_MAX};
 pub use shipment::{REPORT_ITEMS_MAX, SHIPMENT_BATCHES_MAX};

@@ -9,7 +9,7 @@ use super::{DecodeError, check_limit};
 use crate::{NAME_BYTES_MAX, Name};
 
 #[derive(Default)]
-pub(super) struct Writer(pub Vec<u8>);
+pub struct Writer(pub Vec<u8>);
 
 impl Writer {
     /// The low `width` bytes of the value.
@@ -53,7 +53,7 @@ impl Writer {
     }
 }
 
-pub(super) struct Reader<'a>(pub &'a [u8]);
+pub struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
     #[inline]
