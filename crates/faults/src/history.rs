@@ -99,9 +99,18 @@ impl History {
         self.record().agent(host).captured += spans;
     }
 
-    /// An agent crashed with these spans not yet in its spool, or lost its spool with them in it.
+    /// An agent crashed with these spans not yet in its spool.
     pub fn excuse(&self, host: Name, spans: u64) {
         self.record().agent(host).uncountable += spans;
+    }
+
+    /// An agent lost its spool, and with it whatever was not acknowledged.
+    pub fn excuse_spool(&self, host: Name) {
+        let mut record = self.record();
+        let safe = record.batches.iter().filter(|(key, batch)| key.0 == host && batch.acknowledged_ns.is_some());
+        let acknowledged: u64 = safe.map(|(_, batch)| batch.count).sum();
+        let agent = record.agent(host);
+        agent.uncountable = agent.captured - acknowledged;
     }
 
     /// A transport that records every shipment and acknowledgement that passes through it.

@@ -6,6 +6,8 @@
 mod history;
 mod judge;
 mod reader;
+#[cfg(feature = "simulation")]
+pub mod simulated;
 
 pub use history::History;
 pub use judge::{Breach, Breaches, Kept, Promise, Verdict, judge};

@@ -1,0 +1,147 @@
+//! What one run is made of, and how a seed chooses it.
+
+use std::fmt;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use reqpath_query::Retention;
+use reqpath_sim::{Options, Window, Workload};
+
+use super::Fault::*;
+use super::{Aim, Fault, SECOND, Strike};
+use crate::Kept;
+
+/// Any number of these may overlap.
+const PASSING: [Fault; 18] = [
+    Pause,
+    Partition,
+    Unplugged,
+    Deaf,
+    Mute,
+    HalfConnected,
+    Flapping,
+    LossyNetwork,
+    Slow,
+    FullDisk,
+    StalledDisk,
+    FailingDisk,
+    AgentCrash,
+    AgentEmptyDisk,
+    AgentOldDisk,
+    Resends,
+    Overload,
+    Pause,
+];
+/// So may these, unless a node is gone for good: a voter that restarts needs a leader or all the others.
+const RESTARTS: [Fault; 4] = [Kill, PowerLoss, RestartAll, RollingRestart];
+/// A run has at most one of these, and three nodes or more. Two disks that forget can hold a blob's only copies, and
+/// two wrong clocks are a majority.
+const SINGULAR: [Fault; 10] =
+    [CorruptBlobs, TruncatedBlobs, EmptyDisk, OldDisk, Lost, LostAndReplaced, ClockJump, AddNode, Drain, Replace];
+
+#[derive(Clone)]
+pub struct Scenario {
+    pub seed: u64,
+    pub nodes: usize,
+    pub workload: Workload,
+    pub options: Options,
+    pub retention: Retention,
+    pub spool_bytes_max: u64,
+    pub strikes: Vec<Strike>,
+}
+
+impl Scenario {
+    /// Three nodes, default settings and no fault.
+    pub fn calm(seed: u64) -> Self {
+        let workload = Workload::parse(include_str!("mesh.toml"), "mesh.toml".as_ref()).expect("the mesh is valid");
+        let (options, retention) = (Options::seeded(seed), Retention::default());
+        Scenario { seed, nodes: 3, workload, options, retention, spool_bytes_max: 256 << 20, strikes: Vec::new() }
+    }
+
+    /// The first fault goes by the seed's remainder, so that each 128 seeds in a row have every fault at the leader and
+    /// at a follower, both mid-commit and not. Up to four more overlap with it.
+    pub fn drawn(seed: u64) -> Self {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        let all = [&PASSING[..], &RESTARTS, &SINGULAR].concat();
+        let (fault, turn) = (all[seed as usize % all.len()], seed as usize / all.len());
+        let mut strikes = vec![Strike {
+            aim: [Aim::Leader, Aim::Follower][turn % 2],
+            mid_commit: turn % 4 < 2,
+            ..draw_strike(fault, 16 * SECOND, random)
+        }];
+        let nodes =
+            *[3, 3, 3, 3, 4, 5, 6, 1, 2][..if SINGULAR.contains(&fault) { 7 } else { 9 }].choose(random).unwrap();
+        let near = strikes[0].at;
+        for _ in 0..random.random_range(0..=4) {
+            let fault = *[&all[..], &RESTARTS].concat().choose(random).unwrap();
+            if (nodes >= 3 || !SINGULAR.contains(&fault)) && strikes.iter().all(|other| go_together(fault, other.fault))
+            {
+                strikes.push(draw_strike(fault, near, random));
+            }
+        }
+        let mut scenario = Scenario { nodes, strikes, ..Scenario::calm(seed) };
+        scenario.draw_settings(random);
+        scenario
+    }
+
+    fn draw_settings(&mut self, random: &mut SmallRng) {
+        let from_s = random.random_range(2.0..25.0);
+        self.options.load = random.random_range(0.3..3.0);
+        self.options.load_during = Some(Window { from_s, until_s: from_s + 6.0 });
+        self.options.prompt_agents = random.random_bool(0.3);
+        self.options.unmonitored = if random.random_bool(0.25) { 0.3 } else { 0.0 };
+        self.options.dead_agents = usize::from(random.random_bool(0.25));
+        match random.random_range(0..6) {
+            0 => (self.retention.all, self.retention.failed) = (12 * SECOND, 30 * SECOND),
+            1 => self.retention.disk_budget = "600 kB".parse().ok(),
+            2 => self.spool_bytes_max = 16 << 10,
+            _ => {}
+        }
+    }
+
+    pub(super) fn spares(&self) -> usize {
+        usize::from(self.strikes.iter().any(|strike| matches!(strike.fault, AddNode | Replace | LostAndReplaced)))
+    }
+
+    pub(super) fn kept(&self) -> Kept {
+        match self.retention.disk_budget {
+            Some(_) => Kept { all: Duration::ZERO, failed: Duration::ZERO },
+            None => Kept { all: self.retention.all, failed: self.retention.failed },
+        }
+    }
+}
+
+fn go_together(one: Fault, other: Fault) -> bool {
+    let strands = |gone, restart| matches!(gone, Lost | LostAndReplaced) && RESTARTS.contains(&restart);
+    !(SINGULAR.contains(&one) && SINGULAR.contains(&other) || strands(one, other) || strands(other, one))
+}
+
+fn draw_strike(fault: Fault, near: Duration, random: &mut SmallRng) -> Strike {
+    let spread = *[SECOND / 5, 3 * SECOND, 14 * SECOND, 14 * SECOND].choose(random).unwrap();
+    let lasting = match random.random_range(0..4) {
+        0 if fault == Pause => 30 * SECOND,
+        0 => random.random_range(Duration::ZERO..=SECOND),
+        1 => random.random_range(SECOND..=4 * SECOND),
+        _ => random.random_range(4 * SECOND..=30 * SECOND),
+    };
+    Strike {
+        fault,
+        aim: if random.random() { Aim::Leader } else { Aim::Follower },
+        at: random.random_range(near.saturating_sub(spread)..=near + spread),
+        mid_commit: random.random(),
+        lasting,
+    }
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "seed {}, {} nodes", self.seed, self.nodes)?;
+        for Strike { fault, aim, at, mid_commit, lasting } in &self.strikes {
+            let moment = if *mid_commit { " mid-commit" } else { "" };
+            write!(f, ", {fault:?} {aim:?}{moment} at {at:.1?} for {lasting:.1?}")?;
+        }
+        Ok(())
+    }
+}
