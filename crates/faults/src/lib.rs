@@ -6,6 +6,7 @@
 mod history;
 mod judge;
 mod reader;
+pub mod real;
 #[cfg(feature = "simulation")]
 pub mod simulated;
 

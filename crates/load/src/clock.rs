@@ -30,7 +30,7 @@ impl TrueClock {
     }
 
     /// Zero if the time has passed.
-    pub(crate) fn until(self, time_ns: i64) -> Duration {
+    pub fn until(self, time_ns: i64) -> Duration {
         Duration::from_nanos((time_ns - self.now_ns()).max(0) as u64)
     }
 }

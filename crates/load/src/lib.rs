@@ -15,8 +15,7 @@ mod timeliness;
 mod verdict;
 mod watch;
 
-use clock::TrueClock;
-
 pub use bench::Bench;
+pub use clock::TrueClock;
 pub use feed::{Fed, Feed};
 pub use outcome::Outcome;

@@ -15,6 +15,7 @@ use reqpath_score::{Report, Share};
 
 use crate::History;
 use crate::history::Record;
+pub(crate) use recovery::prompt_requests;
 
 /// Retention runs on cluster time, which may be this far from the checker's.
 const CLOCK_SLACK_NS: i64 = SECOND_NS / 2;
