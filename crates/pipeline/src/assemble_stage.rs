@@ -36,10 +36,10 @@ pub(crate) async fn run(context: Arc<Context>, inputs: mpsc::Receiver<Input>, qu
 }
 
 /// Linked and not yet given to the assembler. The link stage stops 4 s ahead of the horizon, which bounds it.
-#[derive(Default)]
 struct Waiting {
     /// Each step of the link stage, with the horizon that holds once all of it is taken.
     steps: VecDeque<(Vec<Arc<Linked>>, i64)>,
+    /// `i64::MIN` until the link stage has read the feed in this view.
     horizon_ns: i64,
 }
 
@@ -110,7 +110,7 @@ impl Stage {
     }
 
     async fn assemble(&mut self, view: u64, queues: &[mpsc::UnboundedSender<Bytes>]) -> Option<View> {
-        let mut waiting = Waiting::default();
+        let mut waiting = Waiting { steps: VecDeque::new(), horizon_ns: i64::MIN };
         loop {
             let began = Instant::now();
             while let Some(input) = self.inputs.recv().now_or_never() {

@@ -194,7 +194,7 @@ impl LinkStage {
         let linked = self.with_hosts(OwnedHosts::output_again).await;
         tracing::info!(view = view.number, workers = view.workers.len(), hosts = self.hosts.by_name.len(), "new view");
         self.assembler.send(Input::View(view.clone())).await?;
-        self.assembler.send(Input::Linked { linked, horizon_ns: 0 }).await?;
+        self.assembler.send(Input::Linked { linked, horizon_ns: i64::MIN }).await?;
         self.view = view.number;
         Ok(())
     }
