@@ -42,9 +42,10 @@ impl LocalCluster {
             "port {port} leaves no room for the nodes' other ports"
         );
         std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let threads = std::thread::available_parallelism()?.get().div_ceil(nodes.into()).max(2);
         let configs = configure(dir, nodes, port)?;
         let running: Vec<_> =
-            (1..).zip(configs).map(|(number, config)| launch(dir, number, config)).collect::<Result<_>>()?;
+            (1..).zip(configs).map(|(number, config)| launch(dir, number, config, threads)).collect::<Result<_>>()?;
         let urls = running.iter().map(|node| node.url.as_str()).collect::<Vec<_>>().join(",");
         let mut cluster = LocalCluster { urls: urls.parse().map_err(anyhow::Error::msg)?, running };
         let ready = wait_until_ready(cluster.urls.clone());
@@ -102,11 +103,15 @@ fn configure(dir: &Path, nodes: u16, port: u16) -> Result<Vec<Config>> {
     Ok(configs)
 }
 
-fn launch(dir: &Path, number: u16, config: Config) -> Result<NodeProcess> {
+fn launch(dir: &Path, number: u16, config: Config, threads: usize) -> Result<NodeProcess> {
     let log = node_file(dir, number, "log");
     let mut command = Command::new(std::env::current_exe()?);
     command.args(["node", "--until-input-closes", "--config"]).arg(node_file(dir, number, "toml"));
     command.stdin(Stdio::piped()).stderr(File::options().create(true).append(true).open(&log)?).kill_on_drop(true);
+    // Nodes that each took all the cores would spend them waking threads.
+    for pool_size in ["RAYON_NUM_THREADS", "TOKIO_WORKER_THREADS"] {
+        command.env(pool_size, std::env::var(pool_size).unwrap_or(threads.to_string()));
+    }
     let mut child = command.spawn().context("cannot start a node")?;
     std::fs::write(node_file(dir, number, "pid"), format!("{}\n", child.id().unwrap_or_default()))?;
     Ok(NodeProcess { number, url: config.url, log, _lifeline: child.stdin.take(), child })
