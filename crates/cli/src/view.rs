@@ -26,7 +26,8 @@ pub struct Args {
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let server = Server::bind(&format!("127.0.0.1:{}", args.port), None).await.context("choose another --port")?;
-    let (store, traces) = load(&args.traces).context("cannot read a trace file, as `export` or `reconstruct` writes it")?;
+    let (store, traces) =
+        load(&args.traces).context("cannot read a trace file, as `export` or `reconstruct` writes it")?;
     ensure!(traces > 0, "{} holds no traces", args.traces.display());
     let router = reqpath_api::router_without_cluster(Arc::new(store));
     println!("Serving {} at http://{}/ until interrupted.", counted(traces, "trace"), server.address()?);

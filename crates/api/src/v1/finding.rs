@@ -24,7 +24,7 @@ const RISEN_SHARE_MIN: f64 = 0.1;
 const SLOW_FACTOR: f64 = 1.5;
 const SLOW_ADDED_SHARE_MIN: f64 = 0.1;
 const SLOW_REQUESTS_MIN: u64 = 100;
-/// Steady failures are still a finding at this share of requests.
+/// Steady failures are still a finding if they are clearly above this share of requests.
 const STEADY_FAILED_SHARE_MIN: f64 = 0.01;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -56,7 +56,8 @@ impl Finding {
         let slowed = by_service(slowdowns, |slowdown| &slowdown.place, |slowdown| slowdown.share);
         let slowest =
             slowed.first().filter(|suspect| before.is_some_and(|before| has_slowed(&suspect.groups, now, before)));
-        let fails_often = now.requests.failed as f64 >= now.requests.calls as f64 * STEADY_FAILED_SHARE_MIN;
+        let tolerated = now.requests.calls as f64 * STEADY_FAILED_SHARE_MIN;
+        let fails_often = now.requests.failed as f64 > tolerated + CHANCE_DEVIATIONS * tolerated.sqrt();
         let steady = suspects.first().filter(|_| fails_often);
         match (risen, slowest, steady) {
             (Some(suspect), ..) | (None, None, Some(suspect)) => failing(now, suspect, suspects.len() - 1),

@@ -55,6 +55,12 @@ async fn old_failures_are_named_if_nothing_is_new_and_they_are_many() {
 }
 
 #[tokio::test]
+async fn a_few_stray_failures_in_little_traffic_are_no_finding() {
+    let traces = traffic(980..1000, |number, usual| Request { fails: number % 70 == 0, ..usual });
+    assert_eq!(verdict(&overview(&traces).await), (Mood::Calm, None));
+}
+
+#[tokio::test]
 async fn a_young_cluster_is_compared_with_its_own_beginning() {
     let overview = overview(&traffic(960..1000, |number, usual| Request { fails: number >= 9_800, ..usual })).await;
     assert_eq!(verdict(&overview), (Mood::Failing, Some("cart")));

@@ -32,10 +32,9 @@ test("within a minute the demo's first page names the service that the incident 
   t.after(demo.stop);
   const page = await open(t, demo.url);
 
-  const culprit = page.locator(".verdict.bad #culprit");
-  const named = await culprit.innerText({ timeout: Math.max(1, NAMED_WITHIN_MS - (performance.now() - began)) });
-  t.diagnostic(`named ${named} after ${Math.round((performance.now() - began) / 1000)} s`);
-  assert.equal(named, truth);
+  const culprit = page.locator(".verdict.bad #culprit", { hasText: new RegExp(`^${truth}$`) });
+  await culprit.waitFor({ timeout: Math.max(1, NAMED_WITHIN_MS - (performance.now() - began)) });
+  t.diagnostic(`named ${truth} after ${Math.round((performance.now() - began) / 1000)} s`);
   await page.getByRole("link", { name: "Open a failed request" }).click();
   assert.match(await selectedCall(page), new RegExp(`^${truth} .* first failure`));
 

@@ -1,0 +1,28 @@
+# Export: pages with a cursor, pulled by the client
+
+**Problem.** Export must give each trace once while nodes die, and its cost on the nodes counts against 13 µs a span.
+
+**Pages, not a stream.** A long response that breaks off looks like one that ended, and its place lives in one node. A
+page is either whole or asked for again, and its cursor names a place in the catalog's order of commits, which every
+node shares. Only an explicit "caught up" ends an export. With one of three nodes killed 10 s in, a run wrote 25,309,962
+spans, the ledger's count exactly, and no trace id twice.
+
+**Two encodings.** Both are served. For the same page of 50,000 spans, 20 times over, from `reqpath view`:
+
+| page format | server CPU per span, 3 runs | bytes per span |
+| --- | --- | --- |
+| JSON Lines | 2.14 to 2.26 µs | 434 |
+| postcard | 0.59 to 0.61 µs | 152 |
+
+JSON would take a sixth of the cluster's budget, so `reqpath export` asks for postcard and formats on its own machine
+(2.9 µs a span). The price is that client and node must be of one version, which the media type checks. JSON stays for
+everyone else. Shipping the store's own segments would be cheaper still, but filters would move to the client; untried.
+
+**OTLP is a client too,** not a stage in the node. A stage would need an owner, a place in the catalog, and a queue for
+when the collector is down. As a client it has the store as its queue, and a slow collector costs the cluster nothing.
+The price is one more process to run, and one process's throughput; filters can split the work.
+
+OTLP says not to retry most errors. Followed to the letter, an expired token would discard the whole backlog at full
+speed. So errors that concern the credential, path or format stop the export with its cursor in place, and only those
+that concern a batch are counted as lost. A relative `--since` is fixed in the state file, since taking it anew after a
+restart would skip what became final meanwhile.

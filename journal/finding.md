@@ -1,0 +1,33 @@
+# The sentence at the top of the overview
+
+**Problem.** Someone on call reads one line first. It must name the service that broke, stay quiet otherwise, and not
+be drowned by a service that always fails a little. A table sorted by count does none of these.
+
+**Order.** Failures that rose, then added time, then steady failures if they are clearly over 1% of requests. Count alone
+puts 300 old failures above 90 new ones; excess over the baseline alone would fail on a recurring incident, whose
+baseline holds earlier rounds, so that a stray error wins. Hence the tiers, and the rule that a rise must be at least a
+tenth of the worst service's failures. That bar was first a tenth of all failures, until `marrowgate`, where every
+domain's ledger breaks at once and none has a tenth. "Clearly" was added after a demo began with 4 stray failures in
+about 400 requests. The failure thresholds are judgement: they were not swept.
+
+**Slowness.** The first rule (commit 1da5b06) wanted the mean of all requests to rise by half. That was a wrong guess:
+one service's trouble barely moves the mean of everything. Rules were compared on the same overviews of `shop`, 240 s
+with an incident from 180 s, seeds 31 to 33. Incidents were looked at in four periods of 10 to 120 s, and calm runs in
+every period of 10, 30 and 60 s after the first minute.
+
+| rule for "slow" | false alarms of 81 | ledger 2× slower, of 12 | ledger 4× | fraud 5× |
+| --- | --- | --- | --- | --- |
+| all requests' mean 1.5× | 0 | 0 | 9 | 0 |
+| own time 2×, and 5% of the mean | 1 | 1 | 12 | 12 |
+| own time 1.5×, and 5% | 1 | 10 | 12 | 12 |
+| **own time 1.5×, and 10%** | 0 | 10 | 12 | 12 |
+| own time 1.25×, and 5% | 3 | 12 | 12 | 12 |
+
+On new seeds, 41 to 45, the chosen rule gave no false alarm in 135 periods and never named a wrong service. It named the
+ledger at 2× in 14 of 20, at 4× in 20, `fraud` in 20, and `stock` failing 5% of its requests in 20. The first rule got
+0, 14 and 0 of the three slow cases.
+
+**Known weaknesses.** Time is averaged over all requests, so a rare endpoint can slow down unnamed until the page is
+narrowed to it, and a shift of traffic towards a slow endpoint looks like added time. Calls that the matcher left
+without a parent count as requests of their own: on `incident` (seed 9, 16 s) the headline rightly named `warehouse`,
+but of 8,484 failures, where 5,498 user requests had failed.

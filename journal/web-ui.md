@@ -1,0 +1,26 @@
+# The web UI and the API under it
+
+**No build step.** `cargo install` must work with no JavaScript tool, so the choice was a committed bundle or plain
+modules. A bundle cannot be reviewed and drifts from its source. Plain modules cost a framework's diffing: a view is
+drawn afresh on each refresh, which waits while a field, a selection or a chart is in use. No framework was tried.
+
+**One source of types.** Routes and their OpenAPI description come from the same Rust definitions. A test holds real
+answers against the description, and the UI is type-checked against types made from it. Sentences such as the finding
+are made on the server, so the terminal and the UI cannot disagree.
+
+**Captured text.** Names come from traffic. One function makes all elements, from text nodes, and the page's policy
+requires Trusted Types, so a later slip into `innerHTML` throws instead of running.
+
+**Big traces are sent whole.** Cutting on the server needs rules for what to keep, and a cut trace cannot be searched
+for its next error. 40,000 spans are 21 MB before compression and open in about 0.8 s, because only the rows in sight
+exist. The two sides of a call share a row, which halves height and depth and puts a timed-out callee on the very row
+of the call that gave up. Indentation starts from the shallowest row in sight, so depth 200 is readable.
+
+**The map draws about 30 services.** 380 labelled boxes do not fit a screen, so it shows where failures begin, the way
+there, and on request one service's neighbourhood. The first drawing (commit 1da5b06) joined boxes directly; in a
+screenshot, an edge passing behind `payments` read as a call to it. Edges that skip a column now get a lane there.
+Marking the service with most first failures painted a calm fleet's busiest service red, so it also takes 0.5% of that
+service's requests.
+
+**Metrics use the classic text format.** OpenMetrics through `prometheus-client` came first (commit 1da5b06), but
+`promtool check metrics` 2.42 reads only the classic format and reported every counter as having no help text.
