@@ -3,6 +3,7 @@
 import os
 import re
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 from common import REQPATH, start_nginx
@@ -17,11 +18,19 @@ BROWSER_HEADERS = (
     f"Cookie: session={'c' * 200}",
     "Referer: https://shop.example/products/1234",
 )
-LOADS = {
-    "100 kept connections": ("--clients", 100, "--rps", RATE // 100, "--duration", SECONDS),
-    "2,000 kept connections": ("--clients", 2000, "--rps", RATE // 2000, "--duration", SECONDS),
-    "a new connection each": ("--clients", 100, "--rps", RATE // 100, "--duration", SECONDS, "-H", "Connection: close"),
-}
+HEADERS = [word for header in BROWSER_HEADERS for word in ("-H", header)]
+
+
+def kept_connections(client: Host, connections: int) -> int:
+    paths = [f"{URL}/api/{kind}/{number}" for kind in ("orders", "products", "users") for number in range(100)]
+    load = ("--clients", connections, "--rps", RATE // connections, "--duration", SECONDS)
+    return int(re.findall(r"(\d+) succeeded", client.run("h2load", "--h1", *load, *HEADERS, *paths))[0])
+
+
+def new_connections(client: Host) -> int:
+    """As fast as one thread of wrk goes, since h2load cannot keep a rate across connections."""
+    load = ("--threads", 1, "--connections", 4, "--duration", SECONDS, "-H", "Connection: close")
+    return int(re.findall(r"(\d+) requests in", client.run("wrk", *load, *HEADERS, f"{URL}/api/orders/1"))[0])
 
 
 def cpu_seconds(process: Process) -> float:
@@ -29,11 +38,9 @@ def cpu_seconds(process: Process) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def measure(client: Host, watched: Host, load: tuple[str | int, ...], port: int) -> str:
+def measure(watched: Host, load: Callable[[], int], port: int) -> str:
     agent = watched.start_agent(REQPATH, "--to", f"127.0.0.1:{port}")
-    headers = [word for header in BROWSER_HEADERS for word in ("--header", header)]
-    paths = [f"{URL}/api/{kind}/{number}" for kind in ("orders", "products", "users") for number in range(100)]
-    requests = int(re.findall(r"(\d+) succeeded", client.run("h2load", "--h1", *load, *headers, *paths))[0])
+    requests = load()
     seconds = cpu_seconds(agent)
     peak_kib = int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{agent.child.pid}/status").read_text())[0])
     totals = agent.stop().splitlines()[-1]
@@ -48,9 +55,14 @@ def main() -> None:
     start_nginx(hosts["server"], 8000, f'server {{ listen 8000 backlog=4096; return 200 "{"x" * 1000}"; }}')
     cluster = (REQPATH, "cluster", "up", "--nodes", 1, "--dir", folder / "cluster", "--port", port)
     Process(folder / "cluster.log", *cluster).wait_to_say("ready")
-    for name, load in LOADS.items():
+    loads = {
+        "100 kept connections": lambda: kept_connections(hosts["client"], 100),
+        "2,000 kept connections": lambda: kept_connections(hosts["client"], 2000),
+        "a new connection each": lambda: new_connections(hosts["client"]),
+    }
+    for name, load in loads.items():
         for side in ("server", "client"):
-            print(f"{name}, on the {side}: {measure(hosts['client'], hosts[side], load, port)}")
+            print(f"{name}, on the {side}: {measure(hosts[side], load, port)}")
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 //! One TCP connection, from its opening or from wherever the capture joined it, to its close.
 
-use reqpath_records::{Endpoint, MILLISECOND_NS, SECOND_NS};
+use reqpath_records::{Endpoint, MILLISECOND_NS, SECOND_NS, Span};
 use reqpath_wire::{Chunk, Conversation, Ending, Findings, Side};
 
 use crate::identity::{Identity, Owners};
@@ -89,7 +89,9 @@ impl Connection {
     pub fn memory_bytes(&self) -> usize {
         let table_slot = 2 * size_of::<(Ends, Box<Self>)>();
         let held: usize = self.directions.iter().map(Reassembly::heap_bytes).sum();
-        size_of::<Self>() + table_slot + held + self.conversation.heap_bytes()
+        // Each batch lists every open call, and a few batches may be waiting.
+        let listed = self.conversation.open_calls().len() * 4 * size_of::<Span>();
+        size_of::<Self>() + table_slot + held + listed + self.conversation.heap_bytes()
     }
 
     pub fn owners(&mut self, identity: &mut dyn Identity) -> Owners {

@@ -149,7 +149,7 @@ impl<I: Identity> Tracker<I> {
     /// Frees an eighth of the memory. Closed connections go first, then hoarders, then those with no call open.
     fn evict(&mut self) {
         let rank = |connection: &Connection| {
-            let is_modest = connection.memory_bytes() < MEMORY_BYTES_MAX / 256;
+            let is_modest = connection.memory_bytes() < MEMORY_BYTES_MAX / 32;
             let is_busy = connection.conversation.open_calls().next().is_some();
             (!connection.is_closed(), is_modest, is_busy, connection.active_ns, connection.ends)
         };

@@ -70,7 +70,7 @@ impl Conversation {
         self.client
     }
 
-    pub fn open_calls(&self) -> impl Iterator<Item = &Call> {
+    pub fn open_calls(&self) -> impl ExactSizeIterator<Item = &Call> {
         self.open.iter()
     }
 
