@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use reqpath_records::{MILLISECOND_NS, Name};
 
-use crate::{Names, Position, Role};
+use crate::{Names, Position, Role, WATERMARK_LAG_NS};
 
 /// Deep enough for a bulk pipeline. A connection that passes it is no longer read.
 const OPEN_CALLS_MAX: usize = 16_384;
@@ -196,6 +196,11 @@ impl Calls<'_> {
             }
             _ => self.abandon_from(0),
         }
+    }
+
+    /// Forgets what turned out to be no call, if it is too new to have been in a batch.
+    pub fn take_back(&mut self, is_false: impl Fn(&Call) -> bool) {
+        self.open.retain(|call| !is_false(call) || self.now_ns - call.start_ns >= WATERMARK_LAG_NS);
     }
 
     pub fn count_unparsed(&mut self, bytes: u64) {

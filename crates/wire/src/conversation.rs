@@ -13,6 +13,9 @@ use crate::{Call, Chunk, Findings, Position, Role, Side};
 /// A client that closes this soon after asking has only shut its sending half, and still reads the answer.
 const HALF_CLOSE_NS: i64 = 5 * MILLISECOND_NS;
 
+/// A small opaque message just before a close is a goodbye, such as PostgreSQL's, or Java's two padded TLS alerts.
+const GOODBYE_BYTES_MAX: u32 = 80;
+
 /// A protocol's own state and its box, roughly.
 const PROTOCOL_BYTES: usize = 256;
 
@@ -206,6 +209,9 @@ impl Conversation {
     pub fn end(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
         let mut calls = calls_at(&mut self.open, findings, now_ns);
         calls.finish_settling();
+        if ending != Ending::Unwatched {
+            calls.take_back(|call| call.opaque && call.req_bytes <= GOODBYE_BYTES_MAX);
+        }
         if ending == Ending::Closed(self.client) {
             if now_ns - self.last_request_ns > HALF_CLOSE_NS {
                 self.give_up(now_ns, findings);

@@ -3,7 +3,7 @@
 use reqpath_records::Name;
 
 use crate::calls::{Calls, Handover, QUIET_NS};
-use crate::{Chunk, Position, Role, WATERMARK_LAG_NS};
+use crate::{Chunk, Position, Role};
 
 /// Ends that take turns never talk over each other, but a TLS session ticket or a goodbye may cross a request.
 const CROSSINGS_MAX: u8 = 3;
@@ -33,9 +33,7 @@ impl Turns {
 }
 
 pub(crate) fn give_up_as_multiplexed(calls: &mut Calls) {
-    // A turn this new is in no batch yet, so it can be taken back.
-    let now_ns = calls.now_ns;
-    calls.open.retain(|call| now_ns - call.start_ns >= WATERMARK_LAG_NS);
+    calls.take_back(|_| true);
     calls.findings.losses.multiplexed_connections += 1;
     calls.handover = Some(Handover::Ignore);
 }

@@ -11,6 +11,8 @@ use reqpath_records::{Kind, Span};
 use crate::databases::{postgres, redis};
 use crate::recording::{Connection, Found, OK, Recording, get, header};
 
+type Bytes = Vec<u8>;
+
 fn read(bytes: &[u8]) -> anyhow::Result<Found> {
     Found::in_file(bytes, &Options::new("host".into()))
 }
@@ -70,7 +72,7 @@ fn pcapng(recording: &Recording, linktype: DataLink, prefix: &[u8]) -> Vec<u8> {
 fn a_snap_length_costs_no_call_and_no_time() {
     let page = format!("HTTP/1.1 502 Bad Gateway\r\nServer: {}\r\nContent-Length: 1000\r\n\r\n", "x".repeat(60));
     let rows = [postgres(b'T', &[0; 100]), postgres(b'D', &[0; 100]), postgres(b'Z', b"I")].concat();
-    let exchanges: [(Vec<u8>, Vec<u8>, Vec<u8>, &str); _] = [
+    let exchanges: [(Bytes, Bytes, Bytes, &str); _] = [
         (get(&format!("/a/b?{}", "q".repeat(99))).into(), page.into(), vec![b'x'; 1000], "GET /a/b 502 failed"),
         (get(&format!("/a/{}", "b".repeat(99))).into(), OK[..39].into(), OK[39..].into(), "GET /a/{rest} 200 ok"),
         (

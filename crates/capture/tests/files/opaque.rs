@@ -32,6 +32,13 @@ fn tls_turns_are_calls_but_tickets_and_goodbyes_are_not() {
 }
 
 #[test]
+fn a_goodbye_inside_tls_is_no_call() {
+    let mut recording = tls13(b"");
+    recording.ask(data(100)).answer(data(300)).ask(data(35)).ask(data(35)).send(CLIENT, Flag::Fin, b"");
+    assert_eq!(recording.answer(data(35)).send(SERVER, Flag::Fin, b"").read().calls(), ["TLS 0 ended"]);
+}
+
+#[test]
 fn http2_inside_tls_is_reported_and_gives_no_calls() {
     for offer in [&b"\0\x10\0\x05\0\x03\x02h2"[..], b"\0\x10\0\x0e\0\x0c\x02h2\x08http/1.1"] {
         let mut recording = tls13(offer);
