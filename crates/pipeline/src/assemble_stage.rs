@@ -79,7 +79,7 @@ impl Stage {
     async fn serve(&mut self, view: View) -> Option<View> {
         let context = self.context.clone();
         let me = view.index_of(context.node).filter(|_| context.is_worker(&view));
-        context.exchange.enter_view(view.number, me.map_or(0, |_| view.workers.len()));
+        context.exchange.enter_view(context.node, view.number, me.map_or(0, |_| view.workers.len()));
         context.sealed.enter_view(view.number);
         let (index, members) = me.map_or((0, 1), |me| (me, view.workers.len()));
         self.with_assembler(move |assembler| assembler.enter_view(index, members)).await;

@@ -30,6 +30,8 @@ const REFUSAL_MAX: Duration = Duration::from_secs(4);
 struct Header {
     view: u64,
     from: usize,
+    /// A node with an empty disk takes over an address, while the view may still name the one that had it.
+    to: NodeId,
     first_number: u64,
     /// Each piece's length, and whether it ends a message.
     pieces: Vec<(usize, bool)>,
@@ -45,6 +47,7 @@ pub(crate) struct Exchange {
 
 #[derive(Default)]
 struct Inbox {
+    node: NodeId,
     view: u64,
     peers: Vec<Incoming>,
     messages: Vec<(usize, Bytes)>,
@@ -58,8 +61,8 @@ struct Incoming {
 
 impl Exchange {
     /// Senders of the last view must have been stopped. With no members, nothing is received.
-    pub fn enter_view(&self, view: u64, members: usize) {
-        *self.inbox.lock() = Inbox { view, peers: vec![Incoming::default(); members], messages: Vec::new() };
+    pub fn enter_view(&self, node: NodeId, view: u64, members: usize) {
+        *self.inbox.lock() = Inbox { node, view, peers: vec![Incoming::default(); members], messages: Vec::new() };
         self.overdue_at.lock().clear();
         self.unsent_bytes.store(0, Relaxed);
     }
@@ -93,7 +96,7 @@ impl Exchange {
             unsent.extend(std::iter::from_fn(|| queue.try_recv().ok()));
             let (mut parts, pieces): (Vec<Bytes>, Vec<_>) = take_pieces(&mut unsent).into_iter().unzip();
             let bytes: usize = parts.iter().map(Bytes::len).sum();
-            let header = Header { view, from, first_number, pieces };
+            let header = Header { view, from, to: peer.node, first_number, pieces };
             first_number += parts.len() as u64;
             parts.insert(0, postcard::to_stdvec(&header).expect("a header serializes").into());
             let limit = CALL_LIMIT + Duration::from_millis((bytes / BYTES_PER_MILLISECOND_MIN) as u64);
@@ -131,7 +134,8 @@ impl Handler for Exchange {
         }
         let (header, mut rest) = postcard::take_from_bytes::<Header>(&request).map_err(|cause| cause.to_string())?;
         let inbox = &mut *self.inbox.lock();
-        let peer = inbox.peers.get_mut(header.from).filter(|_| inbox.view == header.view).ok_or("not in that view")?;
+        let is_ours = (header.to, header.view) == (inbox.node, inbox.view);
+        let peer = inbox.peers.get_mut(header.from).filter(|_| is_ours).ok_or("not in that view")?;
         for (number, (length, ends_message)) in (header.first_number..).zip(header.pieces) {
             let piece = rest.split_off(..length).ok_or("a piece is cut short")?;
             if number != peer.next_number {
