@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use self::glossary::{Encoder, Glossaries, Glossary};
 pub(crate) use self::piece::{PieceParts, add_piece, read_piece};
-pub(crate) use self::span::{Base, Core, write_details};
+pub(crate) use self::span::{Core, write_details};
 use crate::mail::{Beyond, Home, LANES};
 
 /// Seeds the checksum, so that members whose formats differ refuse each other's messages.

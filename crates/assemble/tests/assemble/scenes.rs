@@ -72,14 +72,21 @@ pub fn batch(host: u8, now_ns: i64, fragments: Vec<Fragment>) -> Input {
 }
 
 /// Hosts 1 to 4 have agents, which ship each fragment when it ends.
-fn assemble(mut fragments: Vec<Fragment>) -> Vec<Trace> {
+fn assemble(fragments: Vec<Fragment>) -> Vec<Trace> {
+    assemble_with_loss(fragments, i64::MIN)
+}
+
+/// The batches that are cut at `lossy_ns` say that their agents lost something.
+fn assemble_with_loss(mut fragments: Vec<Fragment>, lossy_ns: i64) -> Vec<Trace> {
     let until_ns = fragments.iter().map(|fragment| fragment.head().last_ns()).max().unwrap() + 10 * SECOND_NS;
     let mut inputs = Vec::new();
     for now_ns in (START_NS..until_ns).step_by(BATCH_NS as usize) {
         for host in 1..=4 {
             let is_due =
                 |it: &mut Fragment| it.head().instance.host() == host_name(host) && it.head().last_ns() < now_ns;
-            inputs.push(batch(host, now_ns, fragments.extract_if(.., is_due).collect()));
+            let (_, mut linked) = batch(host, now_ns, fragments.extract_if(.., is_due).collect());
+            linked.progress.lossy = now_ns == lossy_ns;
+            inputs.push((now_ns, linked));
         }
     }
     let mut cluster = Cluster::new(&[1, 2, 2], 0);
@@ -139,6 +146,41 @@ fn a_cycle_is_cut_and_marked() {
     let traces = assemble(vec![request(a, &[a_to_b]), request(b, &[b_to_a])]);
     assert_eq!(traces.iter().map(|trace| trace.spans.len()).sum::<usize>(), 4);
     assert!(traces.iter().all(|trace| trace.reasons.contains(&"never_claimed".into())));
+}
+
+#[test]
+fn a_lossy_batch_marks_only_the_requests_that_lack_a_usual_call() {
+    let visit = |number: u32, from_ms, calls: u32| {
+        let to_database = |turn| call(10 * number + turn, 1, 200, from_ms, from_ms + 1)[0];
+        request(call(10 * number, 250, 1, from_ms, from_ms + 1)[1], &(1..=calls).map(to_database).collect::<Vec<_>>())
+    };
+    let mut fragments = vec![visit(0, 4900, 1), visit(1, 4910, 2), visit(2, 5100, 1)];
+    fragments.extend((10..40).map(|number| visit(number, 100 * i64::from(number), 2)));
+    let traces = assemble_with_loss(fragments, START_NS + 5 * SECOND_NS);
+    assert_eq!(outline(&traces[..3]), ["1 2 agent_dropped:h1", "21 22 24", "41 42"]);
+}
+
+#[test]
+fn the_first_failure_is_the_first_attempt_of_a_call_that_was_not_handled() {
+    // Each call is a method, a start and a status. The request fails at 100 ms, and each call takes 5 ms.
+    let blamed = |calls: &[(&str, i64, u16)]| {
+        let to_database = |(number, &(method, from_ms, status)): (u32, &(&str, i64, u16))| {
+            let client = call(number, 1, 200, from_ms, from_ms + 5)[0];
+            Span { method: method.into(), status, error: Some(status != 200), ..client }
+        };
+        let root = Span { status: 500, error: Some(true), ..call(0, 250, 1, 0, 100)[1] };
+        let traces = assemble(vec![request(root, &(1..).zip(calls).map(to_database).collect::<Vec<_>>())]);
+        let failure = traces[0].first_failure.unwrap();
+        (failure.span, failure.reason.as_str())
+    };
+    assert_eq!(blamed(&[("a", 10, 200)]), (0, "own_error"));
+    assert_eq!(blamed(&[("a", 10, 404), ("b", 20, 200)]), (0, "own_error"));
+    assert_eq!(blamed(&[("a", 10, 500), ("a", 20, 200)]), (0, "own_error"));
+    assert_eq!(blamed(&[("a", 10, 500), ("b", 20, 503)]), (2, "peer_error"));
+    assert_eq!(blamed(&[("a", 10, 404), ("b", 11, 500), ("c", 12, 200)]), (2, "peer_error"));
+    assert_eq!(blamed(&[("a", 10, 0), ("a", 20, 500), ("a", 40, 500)]), (1, "timeout"));
+    assert_eq!(blamed(&[("a", 10, 500), ("a", 20, 200), ("a", 30, 500), ("a", 40, 500)]), (3, "peer_error"));
+    assert_eq!(blamed(&[("a", 10, 500), ("undo", 20, 200)]), (1, "peer_error"));
 }
 
 /// The request of a user whose address is new, at a time when the service is known to face the outside.

@@ -103,7 +103,6 @@ fn clocks_that_are_far_off_or_jump_are_flagged_and_harm_no_other_host() {
 }
 
 #[test]
-#[ignore = "the matcher does not yet link calls that follow a long silence"]
 fn a_long_request_holds_its_timely_parts_and_is_named_by_the_late_one() {
     let mut scene = Scene::default();
     let root = scene.call(USER, 1, 0, 90_000).server;
