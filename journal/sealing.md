@@ -1,0 +1,55 @@
+# When to stop waiting
+
+Agents may be 5 s late, yet traces should be final in 3 s when they are not. Every trace has a root whose caller never
+comes, and most have a database that never answers. So waiting out the deadline gives 8.7 s for everything, and not
+waiting splits each trace that touches a late agent.
+
+## Who could hold the other side
+
+The owner of a call's `seq` lets a span go early only if it knows who could hold the other side, and all of them have
+reported past it. Each node learns that from the share of calls that it sees, with no exchange.
+
+- *Asking only whether a monitored host has the address* fails for virtual IPs and for a host whose late agent has not
+  been heard yet. Both look like a database. So an address counts as agentless only after two calls to it have waited out
+  the deadline. The price is that a cold node's first 7 s are slow.
+- *Learning each caller's address* never ends for a public service. After eight different strangers, new ones are let
+  go at once and are not stored. The stub stays for 7 s, so a caller that does turn up gets `caused_by` and teaches the route.
+- *Giving up on a virtual IP once its known backends have reported* would cut the traces of each new backend for its first
+  5 s. It is done only where more than one call in twenty has no callee anyway. Elsewhere a lost record waits 7.2 s.
+- *A deadline from the root's end* needs a message to hurry the whole tree. Each span uses its own fragment's end, which
+  is never later and covers the same 5 s.
+
+On `marrowgate` with prompt agents, p99 to final is 2.4 s, of which about 2 s is shipping, linking and publishing. With
+30% of hosts unmonitored and one dead it is 2.6 s for the complete traces.
+
+## What a lossy batch means
+
+An agent knows that it lost something in 250 ms, but not what. A lost request shows as a missing callee. A lost call leaves
+its parent looking whole. Measured with true links on `marrowgate`, where each host loses 10 ms every 5 minutes:
+
+| mark a request that overlaps the batch | commit | whole traces marked, seed 1 | damaged traces missed |
+| --- | --- | --- | --- |
+| always | `99585a3` | 1.3% | not measured |
+| if it has fewer calls than the 95th percentile of sealed traces | `333ee09` | 0.45% | 0 of 67 |
+| if more calls are twice as common as this many, learned as fragments arrive | not kept | 0.06% | 6 of 69 |
+| **if more calls are a third as common** | `f8c932c` | 0.19% | 0 of 69 |
+
+The percentile looked good and was not. It learned from sealed traces, so it knew nothing for the first 8 s (1.2% marked
+in an 11 s run), and a live cluster with the real matcher marked 1.8%. On nine new seeds the last rule marked 0 to 0.85%
+and missed 7 of 395. An agent that reported when it lost data, and not only that it did, would narrow this further.
+
+## Clocks
+
+Averaging each host against its neighbours converges slowly between groups that seldom call each other, and one host an
+hour off drags the rest. A spanning tree of the tightest samples has neither problem, but one stepped host in the middle
+moves its whole subtree. So samples that contradict the current picture are set aside until one host has most of them.
+Both were argued, and only the tree was built. Offsets then agree within 1 ms where the agents' own anchors are 5 ms wrong.
+
+A stale offset on the *root's* host drags every other fragment along to fit. Sealing therefore moves a trace back to
+where most of its fragments' clocks put it.
+
+## The first failure
+
+With true links the first version named the right call in 93.3% of `incident`'s failed requests. The misses were loops:
+looking for the first attempt, it walked back past a success into an earlier round. Stopping at a success gave 100%.
+What remains of the error with real links comes from the links.
