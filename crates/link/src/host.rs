@@ -19,6 +19,7 @@ const CLOCK_STEP_NS: i64 = 500 * MILLISECOND_NS;
 /// Links the calls of every process on one host.
 pub struct HostLinker {
     options: Options,
+    is_hurried: bool,
     instances: Vec<InstanceLinker>,
     places: FxHashMap<Instance, usize>,
     progress: HostProgress,
@@ -36,7 +37,7 @@ impl HostLinker {
         let (addresses, anchor) = Default::default();
         let progress =
             HostProgress { host, linked_ns: 0, watermark_ns: 0, addresses, anchor, lossy: false, last: false };
-        HostLinker { options, instances: Vec::new(), places: FxHashMap::default(), progress }
+        HostLinker { options, is_hurried: false, instances: Vec::new(), places: FxHashMap::default(), progress }
     }
 
     /// Starts from the models that [`save`](Self::save) wrote, with no spans in custody.
@@ -58,6 +59,11 @@ impl HostLinker {
         self.instances.iter().filter_map(|linker| Some((linker.instance, linker.model()?)))
     }
 
+    /// While set, each instance gets under half its allowance of work. Only those that need more lose accuracy.
+    pub fn set_hurry(&mut self, is_hurried: bool) {
+        self.is_hurried = is_hurried;
+    }
+
     /// Takes the host's next batches, in order.
     pub fn step(&mut self, batches: &[Batch], library: &Library) -> Linked {
         self.progress.lossy = batches.iter().any(|batch| batch.lossy);
@@ -75,7 +81,11 @@ impl HostLinker {
 
     /// Emits all that is held, for an agent that has gone silent. It may come back.
     pub fn flush(&mut self) -> Linked {
-        let horizon = Horizon { watermark_ns: clamp_time(self.progress.watermark_ns), is_final: true };
+        let horizon = Horizon {
+            watermark_ns: clamp_time(self.progress.watermark_ns),
+            is_final: true,
+            is_hurried: self.is_hurried,
+        };
         self.instances.iter_mut().for_each(|linker| linker.advance(&[], &[], horizon));
         self.progress.lossy = false;
         self.collect()
@@ -104,7 +114,7 @@ impl HostLinker {
         for span in &newest.open {
             self.arrivals_of(span.instance, &mut arrivals).open.push(span);
         }
-        let horizon = Horizon { watermark_ns: clamp_time(newest.watermark_ns), is_final };
+        let horizon = Horizon { watermark_ns: clamp_time(newest.watermark_ns), is_final, is_hurried: self.is_hurried };
         for (linker, arrivals) in self.instances.iter_mut().zip(&arrivals) {
             linker.consult(library);
             linker.advance(&arrivals.finished, &arrivals.open, horizon);

@@ -23,6 +23,8 @@ pub struct Horizon {
     pub watermark_ns: i64,
     /// No more input is to be waited for.
     pub is_final: bool,
+    /// The caller is falling behind.
+    pub is_hurried: bool,
 }
 
 impl Horizon {

@@ -2,22 +2,6 @@
 //!
 //! It reads no clock, socket or disk, and the same batches always give the same fragments.
 
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f32> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |v| v.parse().unwrap()));
-        if cfg!(feature = "knobs") { *VALUE } else { $default as f32 }
-    }};
-}
-macro_rules! stat {
-    ($name:expr, $n:expr) => {
-        if cfg!(feature = "knobs") {
-            crate::STATS.with_borrow_mut(|s| *s.entry($name).or_default() += $n as u64)
-        }
-    };
-}
-thread_local! { pub static STATS: std::cell::RefCell<std::collections::BTreeMap<&'static str, u64>> = Default::default(); }
-
 mod belief;
 mod greedy;
 mod host;

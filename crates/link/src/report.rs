@@ -3,7 +3,8 @@
 use reqpath_records::{Instance, Name};
 use serde::{Deserialize, Serialize};
 
-use crate::model::plans::{Row, State, Trigger};
+use crate::model::plans::Trigger;
+use crate::model::state::{Row, State};
 use crate::model::{Class, Model};
 
 /// Shares and averages describe the last few thousand calls; counts run from the linker's start.

@@ -4,7 +4,7 @@ use reqpath_records::Instance;
 
 use crate::model::Model;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {

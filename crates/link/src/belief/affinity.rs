@@ -6,14 +6,14 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::model::Class;
+use crate::model::{Class, Method};
 
 /// The method of an arriving request, or the class of a returning call.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct InputKind(u16);
 
 impl InputKind {
-    pub fn arrival(method: crate::model::Method) -> Self {
+    pub fn arrival(method: Method) -> Self {
         InputKind(method.0 | 1 << 15)
     }
 

@@ -1,4 +1,4 @@
-//! Keeps the work per span bounded, by searching less widely when an instance has spent its allowance.
+//! Keeps the work bounded, by searching less widely when an instance has spent its allowance.
 
 /// How widely to search.
 #[derive(Clone, Copy)]
@@ -36,16 +36,24 @@ pub enum Scope {
     Exploring,
 }
 
-/// Work is counted in calls tried and arcs weighed, which take about 10 ns each.
-const ALLOWANCE_PER_SPAN: f32 = 3000.0;
+// Work is counted in calls tried and arcs weighed, which take about 15 ns each.
+/// An instance may spend this much for each span, and more the more requests it holds.
+const BASE_PER_SPAN: f32 = 500.0;
+const PER_SPAN_AND_OPEN_REQUEST: f32 = 12.0;
+const PER_SPAN_MAX: f32 = 8000.0;
+/// Beyond the base, it may not spend more than this for each nanosecond of its input, since it has one thread.
+const PER_NS_MAX: f32 = 0.025;
+const HURRIED_SHARE: f32 = 0.4;
 /// The allowance that may be saved up, in rounds.
-const SAVED_ROUNDS_MAX: f32 = 4.0;
+const SAVED_ROUNDS_MAX: f32 = 3.0;
 const SCALE_MIN: f32 = 0.1;
+/// The probability given to a step never seen before, by the scopes that look for one.
+const EXPLORING_NOVELTY: f32 = 0.03;
 
 pub struct Effort {
     /// Work left to spend; negative after an overrun.
     balance: f32,
-    /// The mean allowance of a round.
+    /// For one round. It falls slowly, since a burst's requests are decided in the rounds after it.
     allowance: f32,
     /// The share of the full breadth in use.
     scale: f32,
@@ -58,12 +66,13 @@ impl Default for Effort {
 }
 
 impl Effort {
-    pub fn begin_round(&mut self, spans: usize, elapsed_ns: f32, open_requests: usize) {
+    pub fn begin_round(&mut self, spans: usize, elapsed_ns: f32, open_requests: usize, is_hurried: bool) {
         // An idle instance still has its open requests to follow.
         let spans = spans as f32 + 10.0;
-        let allowance = (knob!("PERNS", 0.035) * elapsed_ns).clamp(600.0 * spans, knob!("ALLOW", 8000.0) * spans);
-        let allowance = allowance.min((knob!("BASE", 500.0) + knob!("PERC", 12.0) * open_requests as f32) * spans);
-        self.allowance = allowance.max(0.9 * self.allowance + 0.1 * allowance);
+        let per_span = (BASE_PER_SPAN + PER_SPAN_AND_OPEN_REQUEST * open_requests as f32).min(PER_SPAN_MAX);
+        let earned = (PER_NS_MAX * elapsed_ns).clamp(BASE_PER_SPAN * spans, per_span * spans);
+        let (earned, inertia) = if is_hurried { (HURRIED_SHARE * earned, 0.0) } else { (earned, 0.9) };
+        self.allowance = earned.max(inertia * self.allowance + (1.0 - inertia) * earned);
         self.balance = (self.balance + self.allowance).clamp(0.0, SAVED_ROUNDS_MAX * self.allowance);
     }
 
@@ -87,37 +96,25 @@ impl Effort {
         let scale = if self.can_afford(work) { self.scale } else { SCALE_MIN };
         let scaled = |count: f32| (count * scale).max(2.0) as usize;
         let wide = Breadth {
-            beam: scaled(knob!("BEAM", 40.0)),
-            cutoff: f64::from(knob!("CUT", 1e-4) / (scale * scale)),
-            belief_min: f64::from(knob!("KEEP", 3e-4) / scale),
-            stretch: knob!("STR", 4.0),
-            near_max: scaled(knob!("NEAR", 96.0)),
-            offers_max: scaled(knob!("OFFERS", 160.0)).max(32),
-            strays_max: scaled(knob!("STRAYS", 4.0)),
+            beam: scaled(40.0).max(4),
+            cutoff: f64::from(1e-4 / (scale * scale)),
+            belief_min: f64::from(3e-4 / scale),
+            stretch: 4.0,
+            near_max: scaled(96.0),
+            offers_max: scaled(160.0).max(32),
+            strays_max: scaled(4.0),
             novel_max: 0,
             novelty: 0.0,
             seeks_asides: false,
         };
-        let narrow = Breadth {
-            beam: scaled(knob!("BEAM1", 16.0)).max(4),
-            cutoff: f64::from(knob!("CUT1", 3e-4) / scale),
-            stretch: knob!("STR1", 3.0),
-            near_max: knob!("NEAR1", 5.0) as usize,
-            strays_max: 0,
-            ..wide
-        };
+        let (beam, cutoff) = (scaled(16.0).max(4), f64::from(3e-4 / scale));
+        let narrow = Breadth { beam, cutoff, stretch: 3.0, near_max: 5, strays_max: 0, ..wide };
         match scope {
             Scope::Narrow => narrow,
-            Scope::Asides => Breadth { strays_max: 3, novelty: knob!("EXPL", 0.03), seeks_asides: true, ..narrow },
+            Scope::Asides => Breadth { strays_max: 3, novelty: EXPLORING_NOVELTY, seeks_asides: true, ..narrow },
             Scope::Wide => wide,
-            Scope::Deep => Breadth { beam: scaled(knob!("DEEP", 200.0)), near_max: wide.offers_max, ..wide },
-            Scope::Exploring => Breadth {
-                novel_max: scaled(knob!("NOVELN", 3.0)).max(3),
-                novelty: knob!("EXPL", 0.03),
-                seeks_asides: true,
-                beam: wide.beam.max(4),
-                ..wide
-            },
+            Scope::Deep => Breadth { beam: scaled(200.0), near_max: wide.offers_max, ..wide },
+            Scope::Exploring => Breadth { novel_max: 3, novelty: EXPLORING_NOVELTY, seeks_asides: true, ..wide },
         }
     }
 }

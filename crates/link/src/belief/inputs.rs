@@ -33,6 +33,16 @@ struct Input {
     around: Neighbourhood,
 }
 
+impl Input {
+    /// Its likeliest gap, or else the mean of many, which is vague. `None` if nothing is believed to answer it.
+    fn gap(&self) -> Option<(f32, bool)> {
+        match self.answers[0] {
+            Answer { gap_ns, belief } if belief > 0.4 => Some((gap_ns, false)),
+            _ => (self.belief > 0.3).then(|| ((self.moment_ns / self.belief).max(0.0), true)),
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Inputs {
     inputs: VecDeque<Input>,
@@ -96,14 +106,12 @@ impl Inputs {
         for (side, direction) in around.sides.iter_mut().zip([-1, 1]) {
             let places = (1..=SEARCH_PLACES as isize).map(|distance| place.wrapping_add_signed(distance * direction));
             for neighbour in places.map_while(|place| self.inputs.get(place)) {
-                let (answer, arrived_ns) = (neighbour.answers[0], neighbour.arrived_ns - input.arrived_ns);
-                let is_wanted = !side.wants_kin() || neighbour.kind == input.kind || knob!("KIN", 1.0) == 0.0;
-                let is_vague = answer.belief <= knob!("KNOWN", 0.4);
-                let gap_ns = if is_vague { (neighbour.moment_ns / neighbour.belief).max(0.0) } else { answer.gap_ns };
-                if is_wanted
-                    && (!is_vague || neighbour.belief > knob!("VAGUE", 0.3))
-                    && !side.push(arrived_ns as f32, arrived_ns as f32 + gap_ns, neighbour.kind == input.kind, is_vague)
-                {
+                let (arrived_ns, is_kin) =
+                    ((neighbour.arrived_ns - input.arrived_ns) as f32, neighbour.kind == input.kind);
+                let Some((gap_ns, is_vague)) = neighbour.gap().filter(|_| is_kin || !side.wants_kin()) else {
+                    continue;
+                };
+                if !side.push(arrived_ns, arrived_ns + gap_ns, is_kin, is_vague) {
                     break;
                 }
             }

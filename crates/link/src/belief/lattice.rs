@@ -7,10 +7,14 @@ use crate::window::Slot;
 
 pub type NodeId = u16;
 
-/// The highest bid, as a multiple of the class's rate of calls. A pruned lattice lacks alternatives, and would
-/// otherwise bid so high that the true parent could never win its call back. An open request knows less.
-const CLOSED_BID_MAX: f32 = 100.0;
-const OPEN_BID_MAX: f32 = 30.0;
+/// The weight of leaving a request unexplained, against the best paths. It sets how much the request may bid.
+const UNEXPLAINED_WEIGHT: f32 = 1e-3;
+/// As a multiple of the class's rate. It keeps the other bids from being lost in the rounding of the price.
+const BID_MAX: f32 = 1e4;
+/// Paths are weighed again when prices may have moved the beliefs by this much in all.
+const SHIFT_MIN: f32 = 0.05;
+/// Smaller changes of belief are not posted to the board.
+const POSTED_CHANGE_MIN: f32 = 0.01;
 
 /// A move between two nodes. Arcs are in an order in which every arc into a node precedes every arc out of it.
 #[derive(Clone, Copy)]
@@ -58,8 +62,7 @@ pub struct Lattice {
     pub doubt: f32,
     /// Its paths must be weighed again even if no price has moved.
     is_stale: bool,
-    bid_max: f32,
-    null_log: f32,
+    unexplained_log: f32,
 }
 
 /// Sums over the paths into and out of each node.
@@ -79,11 +82,11 @@ impl Lattice {
         self.arcs.len() >= self.stops.len() || self.stops.iter().filter(|&&stop| stop > 0.0).count() > 1
     }
 
-    pub fn begin_bidding(&mut self, board: &mut Board, sums: &mut Sums, duration_ns: Option<i64>) {
-        self.bid_max = if duration_ns.is_some() { knob!("CAP", 1e4) } else { knob!("CAPO", 1e4) };
-        self.null_log = duration_ns
-            .map_or(knob!("NULLO", 1e-3), |duration_ns| knob!("NULL", 1e-3) / (duration_ns as f32 + 1e5))
-            .log2();
+    pub fn begin_bidding(&mut self, board: &mut Board, sums: &mut Sums, request: Slot) {
+        // The paths of a closed request include the density of its response's time.
+        let request = &board[request];
+        let duration_ns = if request.is_open() { 1.0 } else { (request.end_ns - request.start_ns) as f32 + 1e5 };
+        self.unexplained_log = (UNEXPLAINED_WEIGHT / duration_ns).log2();
         self.is_stale = true;
         self.update(board, sums);
     }
@@ -95,10 +98,10 @@ impl Lattice {
         let shift = |claim: &Claim| {
             let worth = board[claim.call].worth(claim.bid);
             let change = (worth - claim.worth).abs() / worth.min(claim.worth).max(f32::MIN_POSITIVE);
-            change * (claim.belief * (1.0 - claim.belief)).max(knob!("TOLMIN", 1e-4))
+            change * (claim.belief * (1.0 - claim.belief)).max(1e-4)
         };
 
-        if !self.is_stale && self.call_claims().iter().map(shift).sum::<f32>() < knob!("TOL", 0.05) {
+        if !self.is_stale && self.call_claims().iter().map(shift).sum::<f32>() < SHIFT_MIN {
             return false;
         }
         self.is_stale = false;
@@ -131,18 +134,25 @@ impl Lattice {
         }
     }
 
-    fn bid(&mut self, board: &mut Board, total: f64) {
-        let (mut value_log, mut calls) = (total.log2() as f32 - self.null_log, 0.0);
+    /// The most that it may bid for each call, given the weight of all its paths.
+    ///
+    /// A path's worth is shared among its calls. If each bid the whole of it, a run of calls held by a poor explanation
+    /// could never be won by a better one.
+    fn fair_bid(&self, total: f64) -> f32 {
+        let (mut worth_log, mut calls) = (total.log2() as f32 - self.unexplained_log, 0.0);
         for claim in self.call_claims().iter().filter(|claim| claim.worth > 0.0) {
-            value_log -= claim.belief * claim.worth.log2();
+            worth_log -= claim.belief * claim.worth.log2();
             calls += claim.belief;
         }
-        let fair_bid = if calls > 0.9 { (value_log / calls).exp2() } else { f32::MAX };
+        if calls > 0.9 { (worth_log / calls).exp2() } else { f32::MAX }
+    }
+
+    fn bid(&mut self, board: &mut Board, total: f64) {
+        let fair_bid = self.fair_bid(total);
         self.doubt = 0.0;
         for claim in self.claims[1..].iter_mut().filter(|claim| claim.worth > 0.0) {
             self.doubt += claim.belief.min(1.0 - claim.belief).max(0.0);
-            let bid_max = board.lane(claim.call).rate_per_ns * self.bid_max;
-            let bid_max = bid_max.min(fair_bid);
+            let bid_max = fair_bid.min(BID_MAX * board.lane(claim.call).rate_per_ns);
             let call = &mut board[claim.call];
             let fresh =
                 call.bid_for(claim.belief / (1.0 - claim.belief).max(1e-6) / claim.worth, claim.bid).min(bid_max);
@@ -156,7 +166,7 @@ impl Lattice {
 
     /// Tells the board which inputs it believes were answered when, and which calls it holds by unusual steps.
     fn post(&mut self, board: &mut Board) {
-        for arc in self.arcs.iter_mut().filter(|arc| (arc.belief - arc.posted).abs() > knob!("POST", 0.01)) {
+        for arc in self.arcs.iter_mut().filter(|arc| (arc.belief - arc.posted).abs() > POSTED_CHANGE_MIN) {
             if let Some(input) = board[arc.taken.source].input.filter(|_| arc.lagged > 0.0 && !arc.taken.step.is_aside)
             {
                 board.inputs.believe(input, arc.taken.gap_ns, arc.belief - arc.posted);
@@ -169,11 +179,8 @@ impl Lattice {
     /// Brings the weights up to date with what is believed of the neighbouring inputs.
     pub fn follow_lag(&mut self, board: &mut Board, model: &Model) {
         let Some(lag) = &model.lag else { return };
-        for arcs in self
-            .arcs
-            .chunk_by_mut(|a, b| a.taken.source == b.taken.source)
-            .filter(|arcs| arcs.iter().any(|arc| arc.lagged > 0.0))
-        {
+        let by_source = self.arcs.chunk_by_mut(|a, b| a.taken.source == b.taken.source);
+        for arcs in by_source.filter(|arcs| arcs.iter().any(|arc| arc.lagged > 0.0)) {
             let Some(around) = board[arcs[0].taken.source].input.and_then(|input| board.inputs.around(input)) else {
                 continue;
             };
@@ -214,11 +221,6 @@ impl Lattice {
     pub fn unease(&self, board: &Board) -> f32 {
         let contested = |claim: &Claim| (claim.belief - board[claim.call].share_of(claim.bid)).max(0.0);
         self.doubt + self.call_claims().iter().map(contested).sum::<f32>()
-    }
-
-    /// The expected number of its moves that are lighter than this.
-    pub fn surprise(&self, weight_min: f32) -> f32 {
-        self.arcs.iter().filter(|arc| arc.weight < weight_min && !arc.is_slow).map(|arc| arc.belief).sum()
     }
 
     /// The belief that it has been waiting implausibly long to send its next message.

@@ -1,28 +1,46 @@
 //! The belief-propagation matcher: each request weighs the paths that it may have taken, and bids for their calls.
+//!
+//! A round admits spans to the `board`, gives requests a `lattice` of paths by `search`, lets them bid against each
+//! other as `schedule` directs, and then `decide`s those that are due, learning from them as it goes.
 
 mod affinity;
 mod board;
 mod cursor;
 mod decide;
 mod effort;
+mod event;
 mod inputs;
+mod lane;
 mod lattice;
+mod leftovers;
 mod schedule;
 mod search;
+mod teach;
 mod track;
 
 use reqpath_records::{Kind, MILLISECOND_NS};
 
 use crate::instance::Horizon;
-use crate::model::{Method, Model};
+use crate::model::Model;
 use crate::window::{Changes, Window};
-use board::{Board, NEVER_NS};
+use board::Board;
 use decide::Leaders;
 use effort::Effort;
+use event::NEVER_NS;
 use lattice::{Lattice, Sums};
-use schedule::Payoff;
+use schedule::Payoffs;
 use search::Graph;
+use teach::Teacher;
 use track::Track;
+
+/// An open request is searched once it is this old. Most close before then, and are searched only once.
+const YOUNG_NS: i64 = 120 * MILLISECOND_NS;
+/// After the first search of a round, how often badly explained requests are searched again.
+const PASSES: usize = 3;
+const FIRST_SWEEPS: usize = 3;
+const LATER_SWEEPS: usize = 4;
+/// Larger lattices are not kept for reuse.
+const SPARE_ARCS_MAX: usize = 32;
 
 #[derive(Default)]
 pub struct Belief {
@@ -30,19 +48,13 @@ pub struct Belief {
     board: Board,
     tracks: Vec<Track>,
     effort: Effort,
-    /// By method, for open requests and for each of the wider scopes.
-    payoffs: Vec<[Payoff; 4]>,
+    teacher: Teacher,
+    /// By method.
+    payoffs: Vec<Payoffs>,
     searches: usize,
-    /// The usual share of requests that one narrow search explains badly.
-    surprised_share: f32,
-    /// Rounds left in which gaps are learned before requests are decided.
-    shifted_rounds: u8,
-    routine_requests: usize,
-    learned_requests: usize,
     // The rest are buffers.
     graph: Graph,
     sums: Sums,
-    contenders: Vec<usize>,
     /// By slot.
     leaders: Vec<Leaders>,
     spare_lattices: Vec<Lattice>,
@@ -60,72 +72,48 @@ impl Belief {
     pub fn advance(&mut self, window: &mut Window, changes: &Changes, horizon: Horizon) {
         let elapsed_ns = (horizon.watermark_ns - self.board.watermark_ns) as f32;
         self.admit(window, changes, horizon);
-        self.board.open_requests =
-            self.tracks.iter().filter(|track| self.board[track.request].end_ns == NEVER_NS).count();
-        self.effort.begin_round(changes.admitted.len(), elapsed_ns, self.board.open_requests);
-        self.infer(horizon);
+        self.effort.begin_round(changes.admitted.len(), elapsed_ns, self.board.open_requests, horizon.is_hurried);
+        if !self.board.offers.is_empty() {
+            self.infer(horizon);
+        }
         self.decide(window, horizon);
         self.effort.end_round(std::mem::take(&mut self.board.work));
         self.model.fit();
         self.spare_lattices.truncate(changes.admitted.len());
-        self.spare_lattices.retain(|lattice| lattice.arcs.capacity() <= 32);
-        let needed_ns = self.tracks.iter().map(|track| self.board[track.root.last].start_ns).min();
-        self.board.tidy(needed_ns, window);
+        self.spare_lattices.retain(|lattice| lattice.arcs.capacity() <= SPARE_ARCS_MAX);
+        self.board.tidy(self.earliest_undecided_ns(), window);
     }
 
     fn admit(&mut self, window: &Window, changes: &Changes, horizon: Horizon) {
         self.board.admit(window, changes, &mut self.model, horizon.watermark_ns);
-        self.board.wants_hints = window.tally.confidence < knob!("HINTS", 0.9995) || self.board.tracks_inputs;
         for &slot in changes.admitted.iter().filter(|&&slot| window.span(slot).kind == Kind::Server) {
-            let method = Method(self.model.methods.place(window.span(slot).method));
-            let lattice = self.spare_lattices.pop().unwrap_or_default();
-            self.tracks.push(Track { lattice, ..Track::new(slot, method, &mut self.board) });
+            let (method, lattice) = (self.model.method_of(window.span(slot)), self.spare_lattices.pop());
+            self.tracks.push(Track::new(slot, method, lattice.unwrap_or_default(), &mut self.board));
         }
+        self.board.open_requests = self.tracks.iter().filter(|track| self.board[track.request].is_open()).count();
+        self.teacher.set_doubt(1.0 - window.tally.confidence, self.board.tracks_inputs);
     }
 
     fn infer(&mut self, horizon: Horizon) {
-        // Most open requests close before their calls must be decided, so only old ones are searched.
-        let young_ns = if horizon.is_final {
-            NEVER_NS
-        } else {
-            horizon.watermark_ns - knob!("YOUNG", 120.0) as i64 * MILLISECOND_NS
-        };
+        let young_ns = if horizon.is_final { NEVER_NS } else { horizon.watermark_ns - YOUNG_NS };
         let requests = self.tracks.iter().map(|track| &self.board[track.request]);
-        let young = requests.filter(|request| request.end_ns == NEVER_NS && request.start_ns > young_ns);
+        let young = requests.filter(|request| request.is_open() && request.start_ns > young_ns);
         let unbid_ns = young.map(|request| request.start_ns).min().unwrap_or(NEVER_NS);
         self.board.set_reserves(unbid_ns, self.model.is_cold());
         self.search_first(young_ns);
-        self.sweep(knob!("SWEEPS1", 3.0) as usize);
-        self.shifted_rounds = self.shifted_rounds.saturating_sub(1);
-        if self.have_gaps_shifted() {
-            stat!("shift", 100000);
-            self.model.expect_new_gaps();
-            self.shifted_rounds = 3;
-        }
-        for pass in 0..knob!("PASSES", 3.0) as usize {
-            self.learn_new_methods(pass);
-            if !self.search_again(pass) {
+        self.sweep(FIRST_SWEEPS);
+        self.teacher.watch_for_shift(&self.tracks, &mut self.model, &self.board);
+        for pass in 0..PASSES {
+            self.teacher.teach_early(&self.tracks, &mut self.model, &mut self.board, pass > 0);
+            if !self.search_again(pass == 0) {
                 break;
             }
-            self.sweep(knob!("SWEEPS", 4.0) as usize);
+            self.sweep(LATER_SWEEPS);
         }
     }
 
-    /// A method with no plan yet cannot wait for its requests to be decided, so it learns from the beliefs so far.
-    fn learn_new_methods(&mut self, pass: usize) {
-        let mut has_learned = false;
-        for track in &self.tracks {
-            if track.closed_searches > 0 && (self.model.is_new(track.method) || self.shifted_rounds > 0 && pass > 0) {
-                track.teach(&mut self.model, &mut self.board, NEVER_NS, 1.0);
-                self.model.count_request(track.method, false);
-                has_learned = true;
-            }
-        }
-        if has_learned {
-            self.model.fit();
-            if self.shifted_rounds > 0 {
-                self.model.prepare();
-            }
-        }
+    /// No request can take a call that started before this.
+    fn earliest_undecided_ns(&self) -> Option<i64> {
+        self.tracks.iter().map(|track| self.board[track.root.last].start_ns).min()
     }
 }

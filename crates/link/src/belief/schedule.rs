@@ -1,22 +1,30 @@
 //! Decides which requests to search, and how widely: most are explained by one narrow search.
 
-use reqpath_records::MILLISECOND_NS;
-
 use super::Belief;
-use super::board::{Board, NEVER_NS};
 use super::effort::Scope;
 use super::search::Search;
-use super::track::Track;
-use crate::model::Model;
 
 /// Neighbourhoods are surveyed afresh after this many searches.
 const SEARCHES_PER_SURVEY: usize = 64;
-/// A kind of search that seldom finds anything is still tried on one request in this many.
+const CLOSED_SEARCHES_MAX: u8 = 5;
+/// A request is badly explained if it expects this many surprising moves.
+const SURPRISE_MAX: f32 = 0.3;
+/// Lattices with less doubt than this are not reweighed when their neighbours change.
+const LAG_DOUBT_MIN: f32 = 0.01;
+/// A kind of search that pays less often than this is tried on only one request in `PROBE_EVERY`.
+const PAYOFF_MIN: f32 = 0.03;
 const PROBE_EVERY: u32 = 12;
 
-/// How often searching again has lately turned up an overlooked call, for one method and scope.
+/// For one method: of searching open requests again, and then closed ones in each scope.
+#[derive(Clone, Default)]
+pub struct Payoffs {
+    open: Payoff,
+    closed: [Payoff; Scope::Exploring as usize + 1],
+}
+
+/// How often a kind of search has lately turned up an overlooked call.
 #[derive(Clone, Copy)]
-pub struct Payoff {
+struct Payoff {
     share: f32,
     skipped: u32,
 }
@@ -29,7 +37,7 @@ impl Default for Payoff {
 
 impl Payoff {
     fn is_worth_trying(&mut self) -> bool {
-        self.skipped = if self.share > knob!("PAYOFF", 0.03) { 0 } else { (self.skipped + 1) % PROBE_EVERY };
+        self.skipped = if self.share > PAYOFF_MIN { 0 } else { (self.skipped + 1) % PROBE_EVERY };
         self.skipped == 0
     }
 
@@ -44,169 +52,118 @@ impl Belief {
         for place in 0..self.tracks.len() {
             let track = &self.tracks[place];
             let request = &self.board[track.request];
-            let is_new = self.model.is_new(track.method);
-            if request.end_ns != NEVER_NS && track.closed_searches == 0 {
-                self.search(place, if is_new { Scope::Exploring } else { Scope::Narrow });
-            } else if request.end_ns == NEVER_NS
-                && request.start_ns <= young_ns
-                && !is_new
-                && has_moved(track, &self.board)
-            {
-                self.search(place, Scope::Narrow);
-            }
+            // With no response to land on, an open request can only follow a plan that is known.
+            let scope = match (request.is_open(), self.model.is_new(track.method)) {
+                (false, is_new) if track.closed_searches == 0 => {
+                    if is_new {
+                        Scope::Exploring
+                    } else {
+                        Scope::Narrow
+                    }
+                }
+                (true, false) if request.start_ns <= young_ns && track.may_have_moved(&self.board) => Scope::Narrow,
+                _ => continue,
+            };
+            self.search(place, scope);
         }
     }
 
-    /// Whether far more of the requests that just closed are badly explained than usual.
-    pub(super) fn have_gaps_shifted(&mut self) -> bool {
-        let weight_min = knob!("SURP", 1e-3) / self.model.shapes.typical_ns;
-        let fresh = self
-            .tracks
-            .iter()
-            .filter(|track| track.closed_searches == 1 && track.searched_ns == Some(self.board.watermark_ns));
-        let (count, surprised) = fresh.fold((0.0, 0.0), |(count, surprised), track| {
-            (count + 1.0, surprised + track.lattice.surprise(weight_min).min(1.0))
-        });
-        let share = surprised / (count + 10.0);
-        let has_shifted = share > knob!("SHIFT", 0.3) + 2.0 * self.surprised_share && !self.model.is_cold();
-        self.surprised_share += 0.1 * (share - self.surprised_share);
-        has_shifted
-    }
-
     /// Searches again, more widely, the requests that are badly explained. Returns whether there were any.
-    pub(super) fn search_again(&mut self, pass: usize) -> bool {
+    pub(super) fn search_again(&mut self, includes_open: bool) -> bool {
         self.board.gather_strays();
-        self.payoffs.resize(self.model.methods.entries.len(), Default::default());
+        self.payoffs.resize(self.model.methods.entries.len(), Payoffs::default());
         let searches = self.searches;
         for place in 0..self.tracks.len() {
-            if !self.effort.can_afford(self.board.work) {
-                break;
-            }
-            let Some(scope) = self.next_scope(place, pass) else { continue };
-            let track = &self.tracks[place];
-            let kind = if track.closed_searches == 0 {
-                0
-            } else {
-                match scope {
-                    Scope::Exploring => 1,
-                    Scope::Deep => 2,
-                    _ => 3,
-                }
+            let scope = match self.tracks[place].closed_searches {
+                0 if includes_open => self.scope_for_open(place),
+                0 => None,
+                _ => self.scope_for_closed(place),
             };
-            let (method, is_new) = (usize::from(track.method.0), self.model.is_new(track.method));
-            if is_new || self.payoffs[method][kind].is_worth_trying() {
-                let has_paid = self.search(place, scope);
-                self.payoffs[method][kind].note(has_paid);
-            } else if track.closed_searches == 1 && is_near_stray(track, &self.board, &self.model, true) {
-                self.search(place, Scope::Asides);
-            } else {
-                self.tracks[place].closed_searches += u8::from(kind > 0);
+            if let Some(scope) = scope.filter(|_| self.effort.can_afford(self.board.work)) {
+                self.search_if_it_pays(place, scope);
             }
         }
         self.searches != searches
     }
 
-    fn next_scope(&mut self, place: usize, pass: usize) -> Option<Scope> {
+    fn scope_for_open(&mut self, place: usize) -> Option<Scope> {
+        let track = &mut self.tracks[place];
+        let is_lost = track.was_just_searched(&self.board)
+            && track.surprise(&self.model) + track.lattice.stranded(&mut self.sums) > SURPRISE_MAX;
+        is_lost.then_some(Scope::Wide)
+    }
+
+    fn scope_for_closed(&mut self, place: usize) -> Option<Scope> {
         let (track, board, model) = (&mut self.tracks[place], &self.board, &self.model);
-        let surprise = |track: &Track| track.lattice.surprise(knob!("SURP", 1e-3) / model.shapes.typical_ns);
-        if track.closed_searches == 0 {
-            let was_just_searched = pass == 0 && track.searched_ns == Some(board.watermark_ns);
-            return (was_just_searched && surprise(track) + track.lattice.stranded(&mut self.sums) > 0.3)
-                .then_some(Scope::Wide);
-        }
-        let is_new = model.is_new(track.method);
-        if track.is_content || !is_new && board[track.request].end_ns > board.unbid_ns {
+        let (is_new, have_rivals_bid) = (model.is_new(track.method), board[track.request].end_ns <= board.unbid_ns);
+        if track.is_content || !is_new && !have_rivals_bid {
             return None;
         }
-        let unease = track.lattice.unease(board);
+        let (surprise, unease) = (track.surprise(model), track.lattice.unease(board));
         let scope = match track.closed_searches {
-            _ if is_new => (surprise(track) + unease > 0.1).then_some(Scope::Exploring),
-            count if count >= knob!("MAXS", 5.0) as u8 => None,
-            1 if surprise(track) > 0.3 || unease > knob!("DOUBT", 0.2) => Some(Scope::Wide),
-            2 | 4 if surprise(track) > 0.3 || unease > knob!("DOUBT2", 0.5) => Some(Scope::Deep),
-            1 | 2 if is_near_stray(track, board, model, false) => Some(Scope::Exploring),
-            _ => (surprise(track) > 0.3).then_some(Scope::Exploring),
+            _ if is_new => (surprise + unease > 0.1).then_some(Scope::Exploring),
+            CLOSED_SEARCHES_MAX.. => None,
+            1 if surprise > SURPRISE_MAX || unease > 0.2 => Some(Scope::Wide),
+            2 | 4 if surprise > SURPRISE_MAX || unease > 0.5 => Some(Scope::Deep),
+            1 | 2 if track.near_strays(board, model).next().is_some() => Some(Scope::Exploring),
+            _ => (surprise > SURPRISE_MAX).then_some(Scope::Exploring),
         };
-        track.is_content =
-            scope.is_none() && unease < knob!("SETTLED", 0.002) && board[track.request].end_ns <= board.unbid_ns;
+        track.is_content = scope.is_none() && have_rivals_bid && track.is_obvious(board);
         scope
     }
 
+    fn search_if_it_pays(&mut self, place: usize, scope: Scope) {
+        let track = &self.tracks[place];
+        let (method, searches) = (track.method, track.closed_searches);
+        let is_near_background =
+            || track.near_strays(&self.board, &self.model).any(|call| self.board.lane(call).lone_share > 0.1);
+        if self.model.is_new(method) || self.payoffs[usize::from(method.0)].of(searches, scope).is_worth_trying() {
+            let has_paid = self.search(place, scope);
+            self.payoffs[usize::from(method.0)].of(searches, scope).note(has_paid);
+        } else if searches == 1 && is_near_background() {
+            // Evidence for a call that is not awaited builds up too slowly to show as a payoff.
+            self.search(place, Scope::Asides);
+        } else {
+            self.tracks[place].closed_searches += u8::from(searches > 0);
+        }
+    }
+
+    /// Returns whether the search found a call that had been overlooked.
     pub(super) fn search(&mut self, place: usize, scope: Scope) -> bool {
         self.searches += 1;
         if self.searches.is_multiple_of(SEARCHES_PER_SURVEY) {
             self.board.inputs.refresh();
         }
-        stat!(
-            match scope {
-                Scope::Narrow | Scope::Asides => "narrow",
-                Scope::Wide | Scope::Deep => "wide",
-                Scope::Exploring => "expl",
-            },
-            10
-        );
-        let before = self.board.work;
+        let track = &mut self.tracks[place];
         let mut breadth = self.effort.breadth(scope, self.board.work);
-        breadth.seeks_asides &= !self.model.is_new(self.tracks[place].method);
-        let has_paid = Search::run(&mut self.tracks[place], &self.model, &mut self.board, &mut self.graph, breadth);
-        stat!(
-            match scope {
-                Scope::Narrow | Scope::Asides => "Wn",
-                Scope::Wide | Scope::Deep => "Ww",
-                Scope::Exploring => "Wx",
-            },
-            self.board.work - before
-        );
+        breadth.seeks_asides &= !self.model.is_new(track.method);
+        let has_paid = Search::run(track, &self.model, &mut self.board, &mut self.graph, breadth);
+        track.lattice.begin_bidding(&mut self.board, &mut self.sums, track.request);
         has_paid
     }
 
     /// Lets the requests bid against each other until prices settle, lowering the reserves as they go.
     pub(super) fn sweep(&mut self, sweeps_max: usize) {
-        let before = self.board.work;
-        let mut contenders = std::mem::take(&mut self.contenders);
-        contenders.clear();
-        contenders.extend((0..self.tracks.len()).filter(|&place| self.tracks[place].lattice.has_alternatives()));
+        let lattices = self.tracks.iter_mut().map(|track| &mut track.lattice);
+        let mut contenders: Vec<_> = lattices.filter(|lattice| lattice.has_alternatives()).collect();
+        self.board.inputs.refresh();
         for sweep in 0..sweeps_max {
-            let is_cooling = self.board.cool(self.model.is_cold());
-            let follows_lag = sweep % knob!("LAGEV", 4.0) as usize == 0 && self.board.tracks_inputs;
-            if follows_lag {
-                self.board.inputs.refresh();
-            }
-            let mut has_changed = false;
-            for &place in &contenders {
-                let lattice = &mut self.tracks[place].lattice;
-                if follows_lag && lattice.doubt > knob!("LAGDOUBT", 0.01) {
+            let mut is_moving = self.board.cool(self.model.is_cold());
+            for lattice in &mut contenders {
+                if sweep == 0 && self.board.tracks_inputs && lattice.doubt > LAG_DOUBT_MIN {
                     lattice.follow_lag(&mut self.board, &self.model);
                 }
-                has_changed |= lattice.update(&mut self.board, &mut self.sums);
+                is_moving |= lattice.update(&mut self.board, &mut self.sums);
             }
-            if !has_changed && !is_cooling || sweep > 0 && !self.effort.can_afford(self.board.work) {
+            if !is_moving || sweep > 0 && !self.effort.can_afford(self.board.work) {
                 break;
             }
         }
-        stat!("Ws", self.board.work - before);
-        self.contenders = contenders;
     }
 }
 
-/// Whether an open request may have sent something since its last search.
-fn has_moved(track: &Track, board: &Board) -> bool {
-    let Some(searched_ns) = track.searched_ns else { return true };
-    let recent_ns = searched_ns - 50 * MILLISECOND_NS;
-    let claims = track.lattice.call_claims().iter().filter(|claim| claim.belief > 0.01);
-    let mut ends_ns = claims
-        .map(|claim| claim.call)
-        .chain(track.root.slots().filter(|&slot| slot != track.request))
-        .map(|call| board[call].end_ns);
-    let awaits_call = ends_ns.clone().any(|end_ns| end_ns == NEVER_NS);
-    !awaits_call || ends_ns.any(|end_ns| (recent_ns..NEVER_NS).contains(&end_ns))
-}
-
-/// Whether a call that nobody explains was sent just after one of the request's events.
-fn is_near_stray(track: &Track, board: &Board, model: &Model, only_background: bool) -> bool {
-    let held = track.lattice.call_claims().iter().filter(|claim| claim.belief > 0.5).map(|claim| &board[claim.call]);
-    let mut events_ns = held.flat_map(|call| [call.start_ns, call.end_ns]).chain([board[track.request].start_ns]);
-    let reach_ns = (knob!("NEARS", 3.0) * model.shapes.typical_ns) as i64;
-    !board.list(true).is_empty()
-        && events_ns.any(|event_ns| board.has_stray_within(event_ns, reach_ns, only_background))
+impl Payoffs {
+    fn of(&mut self, closed_searches: u8, scope: Scope) -> &mut Payoff {
+        if closed_searches == 0 { &mut self.open } else { &mut self.closed[scope as usize] }
+    }
 }

@@ -121,6 +121,11 @@ impl Gaps {
         self.zoom.iter_mut().for_each(|zoom| zoom.counts.fade(kept));
     }
 
+    /// Keeps the shape, with at most this much evidence behind it.
+    pub fn loosen(&mut self, count_max: f32) {
+        self.fade((count_max / self.counts.total()).min(1.0));
+    }
+
     pub fn density(&self, bin: usize) -> f32 {
         self.fitted.per_ns[bin]
     }

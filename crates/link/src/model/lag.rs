@@ -58,7 +58,7 @@ impl Side {
             self.nearest_level = level(gap_ns) as u8;
             self.classes = [APART as u8; NEIGHBOURS];
         }
-        if gap_ns > arrived_ns.abs() * knob!("APART", 1.0) {
+        if gap_ns > arrived_ns.abs() {
             self.classes[place] = level(gap_ns) as u8;
         }
         self.served_ns[place] = served_ns;
@@ -264,6 +264,6 @@ impl Forecast<'_> {
 
     /// A cheap bound that `ratio` seldom exceeds.
     pub fn ratio_max(&self, gap_ns: f32) -> f32 {
-        if gap_ns > 2.0 * self.latest_ns { 2.0 } else { knob!("LAGBOUND", 30.0) }
+        if gap_ns > 2.0 * self.latest_ns { 2.0 } else { 30.0 }
     }
 }

@@ -1,25 +1,38 @@
 //! All that is learned about one process, by expectation-maximisation on the matcher's own beliefs.
 
+mod callee;
 mod counts;
 pub mod gaps;
 pub mod hints;
 pub mod lag;
+mod named;
 pub mod plans;
+mod shapes;
+pub mod state;
 pub mod trouble;
 
-use std::sync::LazyLock;
-
 use reqpath_records::{Name, Span};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use gaps::{BINS, Gaps, Masses, log_uniform};
+pub use callee::{Callee, LONE_SHARE_MIN};
 use lag::Lag;
-use plans::Plans;
+use named::Named;
+use plans::{Plans, Trigger};
+use shapes::{Shapes, WIDE};
 use trouble::{ATTEMPTS, Trouble};
 
-/// Methods beyond this many, of requests and of calls each, share one model.
-const NAMES_MAX: usize = 400;
+// All in requests.
+/// A method is new, and then a process cold, until it has served this many.
+const NEW_MAX: f32 = 30.0;
+const COLD_MAX: f32 = 1000.0;
+const WELL_KNOWN_MIN: f32 = 500.0;
+/// How much a method's plan remembers, and how much all that the methods share.
+const PLAN_MEMORY_MAX: f32 = 1000.0;
+const SHARED_MEMORY_MAX: f32 = 8000.0;
+/// The evidence that old gaps keep when a process changes speed.
+const SHIFTED_COUNT: f32 = 30.0;
+/// The lag is followed when this many calls start within one long gap.
+const CROWDED_CALLS_MIN: f32 = 1.5;
 
 /// A request's method, as an index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,43 +53,10 @@ impl Class {
     }
 }
 
+/// Makes shares below the knee smaller still. Plans are mostly exact, and a rare step that only mops up the matcher's
+/// own mistakes must die out rather than feed on them.
 pub fn sharpen(share: f32, knee: f32) -> f32 {
     share * share * (1.0 + knee) / (share + knee)
-}
-
-/// For times that could be anything, such as the duration of a request that makes no call.
-static WIDE: LazyLock<Masses> = LazyLock::new(|| log_uniform(&[(0.98, 2e4, 1e9), (0.02, 0.0, 1e11)]));
-/// The tails matter: a process first met with a short-tailed prior settles on a wrong plan.
-static REACTION_PRIOR: LazyLock<Masses> =
-    LazyLock::new(|| log_uniform(&[(0.8, 1e4, 2e6), (0.15, 2e6, 6e7), (0.05, 0.0, 1e11)]));
-static SIBLING_PRIOR: LazyLock<Masses> =
-    LazyLock::new(|| log_uniform(&[(0.85, 2e3, 4e5), (0.12, 4e5, 2e7), (0.03, 0.0, 1e11)]));
-
-/// Names in order of first sight, each with what is known of it.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Named<T> {
-    pub entries: Vec<(Name, T)>,
-    #[serde(skip)]
-    places: FxHashMap<Name, u16>,
-}
-
-impl<T: Default> Named<T> {
-    pub fn place(&mut self, name: Name) -> u16 {
-        if let Some(&place) = self.places.get(&name) {
-            return place;
-        }
-        if self.entries.len() < NAMES_MAX {
-            self.places.insert(name, self.entries.len() as u16);
-            self.entries.push((name, T::default()));
-        } else if self.entries.len() == NAMES_MAX {
-            self.entries.push(("(other methods)".into(), T::default()));
-        }
-        self.entries.len() as u16 - 1
-    }
-
-    fn index(&mut self) {
-        self.places = self.entries.iter().map(|(name, _)| *name).zip(0..).collect();
-    }
 }
 
 /// Counts evidence, and says when there is enough of it to refit and how much of the old to keep.
@@ -87,76 +67,18 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    pub fn add(&mut self, is_final: bool) {
+    /// A request that is taught from before it is decided counts toward the next fit, but not as experience.
+    fn add(&mut self, is_final: bool) {
         self.seen += f32::from(is_final);
         self.fresh += 1.0;
     }
 
     /// Early evidence was read through a poor model, so memory starts short and grows.
     fn take(&mut self, memory_max: f32) -> Option<f32> {
-        let memory = (self.seen * knob!("MEM", 0.25)).clamp(30.0, memory_max);
+        let memory = (self.seen * 0.25).clamp(30.0, memory_max);
         let is_enough = self.fresh > 0.0 && self.fresh >= (0.1 * memory).min(0.2 * self.seen);
         is_enough.then(|| memory / (memory + std::mem::take(&mut self.fresh)))
     }
-}
-
-/// What is known of one class of calls.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Callee {
-    decided: f32,
-    lone: f32,
-    /// By attempt; empty until a call fails.
-    troubles: Vec<Trouble>,
-}
-
-impl Callee {
-    /// The share of these calls that no request makes.
-    pub fn lone_share(&self) -> f32 {
-        sharpen((self.lone + 0.1) / (self.decided + 2.0), knob!("SHARPL", 0.3)).max(knob!("LONE", 0.002))
-    }
-
-    /// Whether most of these calls are background work.
-    pub fn is_background(&self) -> bool {
-        self.decided > 8.0 && self.lone > 0.5 * self.decided
-    }
-
-    pub fn was_ever_lone(&self) -> bool {
-        self.lone > 0.0
-    }
-
-    pub fn has_background(&self) -> bool {
-        self.lone + 1.0 > 0.3 * self.decided
-    }
-
-    pub fn observe(&mut self, was_lone: bool) {
-        let kept = 1.0 - 1.0 / (20.0 + 0.5 * self.decided).min(2000.0);
-        self.decided = self.decided * kept + 1.0;
-        self.lone = self.lone * kept + f32::from(was_lone);
-    }
-}
-
-/// The gaps of the whole process, which sparse steps lean on.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Shapes {
-    /// From an input to the message that it sets off.
-    pub reaction: Gaps,
-    /// From one message to the next of the same burst.
-    pub sibling: Gaps,
-    #[serde(skip, default = "no_masses")]
-    reaction_masses: Masses,
-    #[serde(skip, default = "no_masses")]
-    sibling_masses: Masses,
-    /// How many observations of its own a step needs to count as much as these.
-    #[serde(skip)]
-    tie_weight: f32,
-    #[serde(skip)]
-    pub typical_ns: f32,
-    #[serde(skip)]
-    quick_ns: f32,
-}
-
-fn no_masses() -> Masses {
-    [0.0; BINS]
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -175,16 +97,7 @@ pub struct Model {
 
 impl Default for Model {
     fn default() -> Self {
-        let (methods, callees, plans, evidence, unseen_trouble, reaction, sibling) = Default::default();
-        let shapes = Shapes {
-            reaction,
-            sibling,
-            reaction_masses: no_masses(),
-            sibling_masses: no_masses(),
-            tie_weight: 0.0,
-            typical_ns: 0.0,
-            quick_ns: 0.0,
-        };
+        let (methods, callees, plans, shapes, evidence, unseen_trouble) = Default::default();
         let mut model = Model { methods, callees, plans, shapes, lag: None, evidence, unseen_trouble };
         model.prepare();
         model
@@ -225,15 +138,19 @@ impl Model {
     }
 
     pub fn is_cold(&self) -> bool {
-        self.evidence.seen < knob!("COLD", 1000.0)
+        self.evidence.seen < COLD_MAX
     }
 
     pub fn is_new(&self, method: Method) -> bool {
-        self.methods.entries[usize::from(method.0)].1.seen < knob!("NEWM", 30.0)
+        self.methods.entries[usize::from(method.0)].1.seen < NEW_MAX
     }
 
     pub fn is_well_known(&self, method: Method) -> bool {
-        self.methods.entries[usize::from(method.0)].1.seen > 500.0
+        self.methods.entries[usize::from(method.0)].1.seen > WELL_KNOWN_MIN
+    }
+
+    pub fn method_of(&mut self, request: &Span) -> Method {
+        Method(self.methods.place(request.method))
     }
 
     /// Calls whose protocol could not be read all share a method, and are told apart by their peer.
@@ -242,59 +159,52 @@ impl Model {
             return Class(self.callees.place(call.method));
         }
         let text = format!("{} {}", call.method, call.peer);
-        let is_full = self.callees.entries.len() >= NAMES_MAX;
+        // Names live as long as the process, so none is made that could not be used.
+        let is_full = self.callees.is_full();
         Class(self.callees.place(if is_full { Name::existing(&text).unwrap_or(call.method) } else { Name::new(&text) }))
     }
 
     /// Says whether calls at this rate overlap their gaps enough for the shared lag to be worth following.
     pub fn follow_lag_if_crowded(&mut self, calls_per_ns: f32) -> bool {
         let long_gap_ns = if self.evidence.seen < 100.0 { 2e6 } else { self.shapes.reaction.quantile_ns(0.97) };
-        let is_crowded = calls_per_ns * long_gap_ns > knob!("CROWD", 1.5) * if self.lag.is_some() { 0.5 } else { 1.0 };
+        let is_crowded = calls_per_ns * long_gap_ns > CROWDED_CALLS_MIN * if self.lag.is_some() { 0.5 } else { 1.0 };
         if is_crowded && self.lag.is_none() {
-            self.lag.insert(Box::default()).fit(&self.shapes.reaction_masses, 1.0);
+            self.lag.insert(Box::default()).fit(self.shapes.masses(Trigger::Join), 1.0);
         }
         is_crowded
     }
 
     /// The process has changed speed: its old gaps now count for little, and its plans as much as before.
     pub fn expect_new_gaps(&mut self) {
-        for gaps in [&mut self.shapes.reaction, &mut self.shapes.sibling] {
-            gaps.fade((knob!("LOOSE", 30.0) / gaps.counts.total()).min(1.0));
-        }
-        self.plans.loosen_gaps(knob!("LOOSE", 30.0) / 3.0);
+        self.shapes.reaction.loosen(SHIFTED_COUNT);
+        self.shapes.sibling.loosen(SHIFTED_COUNT);
+        self.plans.loosen_gaps(SHIFTED_COUNT / 3.0);
         self.prepare();
     }
 
     /// Refits whatever has enough new evidence.
     pub fn fit(&mut self) {
-        if let Some(kept) = self.evidence.take(knob!("MEMALL", 8000.0)) {
+        if let Some(kept) = self.evidence.take(SHARED_MEMORY_MAX) {
             self.fit_shared(kept);
         }
         let methods = self.methods.entries.iter_mut();
-        let kept: Vec<Option<f32>> = methods.map(|(_, evidence)| evidence.take(knob!("MEMMAX", 1000.0))).collect();
+        let kept: Vec<Option<f32>> = methods.map(|(_, evidence)| evidence.take(PLAN_MEMORY_MAX)).collect();
         if kept.iter().any(Option::is_some) {
             self.plans.fit(&self.shapes, |method| kept[usize::from(method.0)]);
         }
     }
 
     fn fit_shared(&mut self, kept: f32) {
-        let shapes = &mut self.shapes;
-        let prior_weight = |gaps: &Gaps| 10.0_f32.max(knob!("POOLP", 0.01) * gaps.counts.total());
-        shapes.reaction_masses = shapes.reaction.fit(&REACTION_PRIOR, prior_weight(&shapes.reaction));
-        shapes.sibling_masses = shapes.sibling.fit(&SIBLING_PRIOR, prior_weight(&shapes.sibling));
-        shapes.tie_weight = knob!("TIE", 30.0);
-        shapes.quick_ns = shapes.reaction.quantile_ns(0.2);
-        shapes.typical_ns = shapes.reaction.quantile_ns(0.5);
-        shapes.reaction.counts.fade(kept);
-        shapes.sibling.counts.fade(kept);
+        self.shapes.fit(kept);
+        let reaction_masses = self.shapes.masses(Trigger::Join);
         if let Some(lag) = &mut self.lag {
-            lag.fit(&shapes.reaction_masses, kept);
+            lag.fit(reaction_masses, kept);
         }
         let troubles = self.callees.entries.iter_mut().flat_map(|(_, callee)| &mut callee.troubles);
-        troubles.chain([&mut self.unseen_trouble]).for_each(|trouble| trouble.fit(&shapes.reaction_masses));
+        troubles.chain([&mut self.unseen_trouble]).for_each(|trouble| trouble.fit(reaction_masses));
     }
 
-    /// The density of a novel leaf request's duration.
+    /// The density of a time that could be anything.
     pub fn wide_density(bin: usize) -> f32 {
         WIDE[bin] / gaps::bin_width_ns(bin)
     }

@@ -138,28 +138,23 @@ fn a_request_with_hundreds_of_calls_keeps_them() {
     assert_at_least(process.link().percent(), 80.0);
 }
 
-/// Gaps so long that timing alone leaves many links in doubt.
-fn serve_sluggishly(process: &mut Process, mark: impl Fn(&mut Handler) -> u32) {
-    process.gap_ms = 6.0;
-    process.serve("GET /item", 1500.0, 0.0..5.0, |handler| {
-        let thread = handler.process.rng.random_range(100..5000);
-        handler.request().thread = thread;
-        let thread = mark(handler);
-        handler.call("query", 250.0).thread = thread;
-    });
-}
-
 #[test]
 fn threads_are_used_when_they_help_and_cost_nothing_when_a_pool_misleads() {
-    let percent = |mark: fn(&mut Handler) -> u32| {
+    // Gaps so long that timing alone leaves many links in doubt.
+    let percent = |call_thread: fn(u32, u32) -> u32| {
         let mut process = Process::new(10);
-        serve_sluggishly(&mut process, mark);
+        process.gap_ms = 6.0;
+        process.serve("GET /item", 1500.0, 0.0..5.0, |handler| {
+            let (own, pooled) = (handler.process.rng.random_range(100..5000), handler.process.rng.random_range(1..5));
+            handler.request().thread = own;
+            handler.call("query", 250.0).thread = call_thread(own, pooled);
+        });
         process.link().percent_right_during(2.0..5.0)
     };
-    let without = percent(|handler| 0 * handler.process.rng.random_range(1..5));
-    assert_at_least(percent(|handler| handler.process.rng.random_range(1..5)), without - 0.5);
+    let without = percent(|_, _| 0);
     assert!(without < 98.0, "timing alone gets {without}%, which leaves threads nothing to show");
-    assert_at_least(percent(|handler| handler.request().thread), 99.5);
+    assert_at_least(percent(|_, pooled| pooled), without - 0.5);
+    assert_at_least(percent(|own, _| own), 99.5);
 }
 
 #[test]

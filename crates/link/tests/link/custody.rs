@@ -36,7 +36,7 @@ fn mangle(process: &mut Process) -> Vec<Batch> {
     let (mut step_ns, mut delayed) = (0, Vec::new());
     for batch in &mut batches {
         step_ns +=
-            if rng.random_bool(0.1) { *[-3600_000, -200, 200, 3600_000].choose(rng).unwrap() * ms(1.0) } else { 0 };
+            if rng.random_bool(0.1) { *[-3_600_000, -200, 200, 3_600_000].choose(rng).unwrap() * ms(1.0) } else { 0 };
         batch.watermark_ns =
             if rng.random_bool(0.03) { *odd_times.choose(rng).unwrap() } else { batch.watermark_ns + step_ns };
         batch.open.retain(|_| rng.random_bool(0.97));

@@ -40,7 +40,7 @@ struct Found {
 #[derive(Default)]
 pub struct Graph {
     pub nodes: Vec<Node>,
-    pub sums: crate::belief::lattice::Sums,
+
     /// The nodes to expand next, heaviest first.
     pub beam: Vec<u32>,
     calls: Vec<Found>,

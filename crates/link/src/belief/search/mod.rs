@@ -1,10 +1,11 @@
 //! Builds a request's lattice by a beam search, one call deeper at a time.
 
 mod graph;
+mod odds;
 mod openings;
 mod scan;
 
-use super::board::{Board, NEVER_NS};
+use super::board::Board;
 use super::effort::Breadth;
 use super::track::Track;
 use crate::model::plans::StateKey;
@@ -14,8 +15,10 @@ pub use graph::Graph;
 
 /// A longer path is decided in pieces.
 pub const DEPTH_MAX: usize = 24;
-/// The weight of a path cut off at that depth. It has not landed on the response, so it must lose to any that has.
-const TRUNCATED_STOP: f32 = 1e-8;
+/// The weight of a path cut off at that depth, if it is credible and if not. Most are pieced together from the calls
+/// of others, and must lose to any path that lands on the response.
+const CREDIBLE_STOP: f32 = 0.1;
+const DUBIOUS_STOP: f32 = 1e-8;
 /// With no more than this many requests open, a long run of calls cannot have been pieced together from others'.
 const FEW_REQUESTS: usize = 4;
 
@@ -32,7 +35,7 @@ pub struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    /// Replaces the track's lattice, and bids. Returns whether it now believes in a call that it had overlooked.
+    /// Replaces the track's lattice. Returns whether it now believes in a call that it had overlooked.
     pub fn run(
         track: &mut Track,
         model: &'a Model,
@@ -41,7 +44,7 @@ impl<'a> Search<'a> {
         breadth: Breadth,
     ) -> bool {
         let (request, method, mut root) = (track.request, track.method, track.root);
-        let is_closed = board[request].end_ns != NEVER_NS;
+        let is_closed = !board[request].is_open();
         let end_ns = if is_closed { board[request].end_ns } else { board.watermark_ns };
         if root.is_at_start() {
             root.state = model.plans.find(StateKey::general(method, Class::START));
@@ -51,10 +54,7 @@ impl<'a> Search<'a> {
         track.note_search(is_closed, board.watermark_ns);
         let mut search = Search { model, board, graph, breadth, request, method, end_ns, is_closed };
         track.is_truncated = search.explore();
-        let has_news = graph.keep_likely(&mut track.lattice, board, breadth.belief_min);
-        let duration_ns = is_closed.then(|| end_ns - board[request].start_ns);
-        track.lattice.begin_bidding(board, &mut graph.sums, duration_ns);
-        has_news
+        graph.keep_likely(&mut track.lattice, board, breadth.belief_min)
     }
 
     /// Returns whether paths were cut off at the greatest depth.
@@ -73,15 +73,11 @@ impl<'a> Search<'a> {
         for place in 0..self.graph.beam.len() {
             let node = self.graph.beam[place];
             let cursor = &self.graph.nodes[node as usize].cursor;
-            let is_credible = self.board.open_requests <= FEW_REQUESTS
-                || self
-                    .model
-                    .plans
-                    .state(cursor.state)
-                    .choices
-                    .first()
-                    .is_some_and(|choice| choice.step.class == cursor.after && choice.probability > 0.9);
-            self.graph.add_stop(node, if is_credible { 0.1 } else { TRUNCATED_STOP } / duration_ns);
+            let likeliest = self.model.plans.state(cursor.state).choices.first();
+            let is_long_loop =
+                likeliest.is_some_and(|choice| choice.step.class == cursor.after && choice.probability > 0.9);
+            let is_credible = is_long_loop || self.board.open_requests <= FEW_REQUESTS;
+            self.graph.add_stop(node, if is_credible { CREDIBLE_STOP } else { DUBIOUS_STOP } / duration_ns);
         }
         true
     }

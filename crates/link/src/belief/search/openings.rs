@@ -1,20 +1,19 @@
 //! The moments at which a request may send its next message, and how likely each message is.
 
 use super::Search;
-use crate::belief::board::NEVER_NS;
+use super::odds::{Menu, Odds};
 use crate::belief::cursor::{Cursor, Pending};
-use crate::model::gaps::Gaps;
-use crate::model::hints::Hints;
+use crate::belief::event::NEVER_NS;
+
+use crate::model::Class;
 use crate::model::lag::Forecast;
-use crate::model::plans::{Choice, Row, StateId, Step, Trigger};
+use crate::model::plans::{Step, Trigger};
+use crate::model::state::{Choice, LAG_SHARE_PRIOR};
 use crate::model::trouble::Reaction;
-use crate::model::{Class, Model};
 use crate::window::Slot;
 
 /// How many usual steps of one opening are looked for among all calls; the rest are looked for among the strays.
 const LANES_MAX: usize = 12;
-/// The share of a step's gaps taken to follow the process's lag, until it has evidence of its own.
-const LAG_SHARE_PRIOR: f32 = 0.9;
 
 pub(super) struct Opening<'a> {
     pub node: u32,
@@ -28,66 +27,12 @@ pub(super) struct Opening<'a> {
     pub factor: f32,
 }
 
-/// One kind of message that an opening may lead to.
-#[derive(Clone, Copy)]
-pub(super) struct Odds<'a> {
-    pub probability: f32,
-    /// The probability that the call ends after its request.
-    pub outlives: f32,
-    pub lag_share: f32,
-    pub gaps: &'a Gaps,
-    pub hints: Option<&'a Hints>,
-    /// `None` for a novel step.
-    pub next: Option<StateId>,
+/// A call that only an unusual step could explain.
+pub(super) struct Stranger {
+    pub call: Slot,
+    pub class: Class,
+    pub start_ns: i64,
     pub is_aside: bool,
-    pub is_unusual: bool,
-    /// Its gap is the request's own, not a sign of a stall.
-    pub is_slow: bool,
-}
-
-impl<'a> Odds<'a> {
-    fn of_choice(choice: &Choice, rows: &'a [Row]) -> Self {
-        let row = &rows[usize::from(choice.row)];
-        Odds {
-            probability: choice.weight,
-            outlives: choice.outlives,
-            lag_share: choice.lag_share,
-            gaps: &row.gaps,
-            hints: row.hints.as_deref().filter(|hints| hints.are_useful()),
-            next: Some(choice.next),
-            is_aside: choice.step.is_aside,
-            is_unusual: choice.is_unusual(),
-            is_slow: choice.is_slow,
-        }
-    }
-
-    fn new(probability: f32, lag_share: f32, gaps: &'a Gaps, next: Option<StateId>) -> Self {
-        Odds {
-            probability,
-            outlives: 0.01,
-            lag_share,
-            gaps,
-            hints: None,
-            next,
-            is_aside: false,
-            is_unusual: next.is_none(),
-            is_slow: false,
-        }
-    }
-
-    fn novel(novelty: f32, trigger: Trigger, model: &'a Model) -> Self {
-        match trigger {
-            Trigger::Join => Odds::new(0.6 * novelty, LAG_SHARE_PRIOR, &model.shapes.reaction, None),
-            Trigger::Sibling => Odds::new(0.3 * novelty, 0.0, &model.shapes.sibling, None),
-            Trigger::Return(_) => {
-                Odds::new(knob!("RETP", 0.02) * novelty, LAG_SHARE_PRIOR, &model.shapes.reaction, None)
-            }
-        }
-    }
-
-    fn times(self, factor: f32) -> Self {
-        Odds { probability: self.probability * factor, ..self }
-    }
 }
 
 impl<'a> Search<'a> {
@@ -127,55 +72,74 @@ impl<'a> Search<'a> {
     }
 
     fn follow_plan(&mut self, mut opening: Opening) {
-        let (model, board, trigger) = (self.model, &*self.board, opening.trigger);
-        let state = model.plans.state(opening.cursor.state);
-        let rows = &model.plans.state(state.general).rows;
-        let choices = || state.choices.iter().filter(|choice| choice.step.trigger == trigger);
-        let seeks_novelty = self.breadth.strays_max > 0;
-        if trigger != Trigger::Join && !seeks_novelty && choices().all(Choice::is_unusual) {
+        let state = self.model.plans.state(opening.cursor.state);
+        let novel = Odds::novel(state.novel.max(self.breadth.novelty), opening.trigger, self.model);
+        let menu = Menu {
+            choices: &state.choices,
+            rows: &self.model.plans.state(state.general).rows,
+            trigger: opening.trigger,
+        };
+        let seeks_unusual = self.breadth.strays_max > 0;
+        if opening.trigger != Trigger::Join && !seeks_unusual && menu.choices().all(Choice::is_unusual) {
             return;
         }
-        let has_failed =
-            |pending: &&Pending| board[pending.call].failed && board[pending.call].end_ns <= opening.from_ns;
-        if let Some(&failed) = opening.cursor.pending().iter().find(has_failed) {
-            opening.factor = model.trouble(board[failed.call].class, failed.attempt).probability(Reaction::CarryOn);
-            opening.trouble = Some((failed, Reaction::CarryOn));
-        }
-        let novel = Odds::novel(state.novel.max(self.breadth.novelty), trigger, model);
+        self.pass_failure(&mut opening);
         if !self.is_closed {
-            let awaited = choices().filter(|choice| !choice.step.is_aside).map(|choice| Odds::of_choice(choice, rows));
+            let awaited = menu.choices().filter(|choice| !choice.step.is_aside).map(|choice| menu.odds(choice));
             self.keep_waiting(&opening, awaited.chain([novel]));
         }
         if opening.from_ns > self.end_ns {
             return;
         }
         let forecast = self.forecast(&opening);
-        let odds_of = |class: Class, is_aside: bool, novel: Odds<'a>| {
-            let choice = choices().find(|choice| choice.step == Step { trigger, class, is_aside });
-            let odds = choice.map_or(novel, |choice| Odds::of_choice(choice, rows));
-            Odds { probability: odds.probability.max(novel.probability), ..odds }
-        };
         if self.is_closed && self.end_ns < opening.until_ns {
             let class = self.board[self.request].class;
-            let share = if (trigger, class) == (Trigger::Join, Class::SUCCESS) { 0.5 } else { 0.05 };
-            self.respond(&opening, &forecast, odds_of(class, false, novel.times(share)));
+            let share = if (opening.trigger, class) == (Trigger::Join, Class::SUCCESS) { 0.5 } else { 0.05 };
+            self.respond(&opening, &forecast, menu.odds_or(class, novel.times(share)));
         }
         let mut scanned = [(Class::START, false, 0); LANES_MAX];
-        let usual = choices().filter(|choice| !choice.step.class.is_response() && !choice.is_unusual());
+        let usual = menu.choices().filter(|choice| !choice.step.class.is_response() && !choice.is_unusual());
         for (choice, scanned) in usual.zip(&mut scanned) {
             let Step { class, is_aside, .. } = choice.step;
-            let odds = Odds::of_choice(choice, rows);
-            *scanned = (class, is_aside, self.scan_lane(&opening, &forecast, class, &odds, choice.reach_ns));
+            *scanned =
+                (class, is_aside, self.scan_lane(&opening, &forecast, class, &menu.odds(choice), choice.reach_ns));
         }
-        if seeks_novelty {
-            let affinity_weight = if self.breadth.novel_max > 0 { 0.3 } else { 0.0 };
-            let aside = Odds { is_aside: true, outlives: 1.0, ..novel.times(knob!("ASIDE", 0.5)) };
-            self.scan_unusual(&opening, &forecast, |class, is_aside, start_ns, share| {
+        if seeks_unusual {
+            self.scan_unusual(&opening, &forecast, |search, stranger| {
+                let Stranger { class, is_aside, start_ns, .. } = *stranger;
                 let was_scanned = scanned.iter().any(|lane| (lane.0, lane.1) == (class, is_aside) && start_ns < lane.2);
-                let mut novel = if is_aside { aside } else { novel }.times(share.0);
-                novel.probability = novel.probability.max(knob!("AFF", 1.0) * share.1 * affinity_weight);
-                (!was_scanned).then(|| Odds { is_unusual: true, ..odds_of(class, is_aside, novel) })
+                (!was_scanned).then(|| Odds {
+                    is_unusual: true,
+                    ..menu.odds_or(class, search.novel_odds(&opening, stranger, novel))
+                })
             });
+        }
+    }
+
+    /// Following the plan after a call has failed means carrying on regardless.
+    fn pass_failure(&self, opening: &mut Opening) {
+        let has_failed =
+            |pending: &&Pending| self.board[pending.call].failed && self.board[pending.call].end_ns <= opening.from_ns;
+        if let Some(&failed) = opening.cursor.pending().iter().find(has_failed) {
+            let trouble = self.model.trouble(self.board[failed.call].class, failed.attempt);
+            (opening.factor, opening.trouble) =
+                (trouble.probability(Reaction::CarryOn), Some((failed, Reaction::CarryOn)));
+        }
+    }
+
+    /// A step never seen goes to each class by its share of all calls, or by what such calls are known to follow.
+    fn novel_odds(&self, opening: &Opening, stranger: &Stranger, novel: Odds<'a>) -> Odds<'a> {
+        let lane = self.board.lane(stranger.call);
+        let odds = novel.times(lane.share);
+        if stranger.is_aside {
+            return Odds { is_aside: true, outlives: 1.0, ..odds.times(0.5) };
+        }
+        match (opening.trigger, lane.affinity.probability_after(self.board[opening.source].kind)) {
+            (Trigger::Join, 0.0) if lane.affinity.reactive_share > 0.5 => odds.times(0.2),
+            (Trigger::Join, affinity) if self.breadth.novel_max > 0 => {
+                Odds { probability: odds.probability.max(0.3 * affinity), ..odds }
+            }
+            _ => odds,
         }
     }
 
@@ -202,8 +166,9 @@ impl<'a> Search<'a> {
             self.keep_waiting(&opening, [odds]);
         }
         let until_ns = self.scan_lane(&opening, &None, class, &odds, trouble.reach_ns);
-        self.scan_unusual(&opening, &None, |stray, is_aside, start_ns, _| {
-            (stray == class && !is_aside && start_ns >= until_ns).then_some(Odds { is_unusual: true, ..odds })
+        self.scan_unusual(&opening, &None, |_, stranger| {
+            let is_retry = stranger.class == class && !stranger.is_aside && stranger.start_ns >= until_ns;
+            is_retry.then_some(Odds { is_unusual: true, ..odds })
         });
     }
 

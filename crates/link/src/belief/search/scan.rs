@@ -1,9 +1,11 @@
 //! Tries the calls that follow an opening, and the request's own response, as its next message.
 
 use super::Search;
-use super::openings::{Odds, Opening};
-use crate::belief::board::{Offers, TIE_SPREAD_NS_MAX};
+use super::odds::Odds;
+use super::openings::{Opening, Stranger};
+use crate::belief::board::{Board, TIE_SPREAD_NS_MAX};
 use crate::belief::cursor::Move;
+use crate::belief::lane::{Offers, place_from};
 use crate::belief::lattice::Arc;
 use crate::model::gaps;
 use crate::model::lag::Forecast;
@@ -15,15 +17,21 @@ use crate::window::Slot;
 const TRAILING_NS: i64 = 2_000_000;
 /// A step that waits on a timer must see all its candidates, or it would learn that its gaps are short.
 const SLOW_OFFERS_MAX: usize = 400;
+/// The share of responses, by steps never seen, taken to follow a wait of any length.
+const NOVEL_WAIT_SHARE: f32 = 0.2;
+/// Making no call explains any request, so it must not be learned before the plans that compete with it.
+const COLD_LEAF_WEIGHT: f32 = 0.03;
 /// A request that fails often leaves calls behind, whatever its plan.
 const OUTLIVES_FAILED_MIN: f32 = 0.2;
+
+type List = fn(&Board) -> &Offers;
 
 impl<'a> Search<'a> {
     /// The place in `offers` of the first call that could follow, from `from_ns` on.
     fn first_offer(&self, offers: &Offers, opening: &Opening, from_ns: i64) -> usize {
         let last = opening.cursor.last;
         let from_ns = from_ns.max(opening.from_ns).max(self.board[last].start_ns + i64::from(last != self.request));
-        offers.partition_point(|&(start_ns, _)| start_ns < from_ns)
+        place_from(offers, from_ns)
     }
 
     fn until_ns(&self, opening: &Opening, is_aside: bool) -> i64 {
@@ -40,7 +48,7 @@ impl<'a> Search<'a> {
         reach_ns: f32,
     ) -> i64 {
         let after = |gap_ns: f32| opening.from_ns.saturating_add(gap_ns as i64);
-        let lag_ns = after(forecast.as_ref().map_or(0.0, |forecast| knob!("LAGREACH", 1.5) * forecast.latest_ns));
+        let lag_ns = after(forecast.as_ref().map_or(0.0, |forecast| 1.5 * forecast.latest_ns));
         let until_ns = self.until_ns(opening, odds.is_aside).min(after(reach_ns * self.breadth.stretch).max(lag_ns));
         // A gap of the step's own, such as a timer's, is no sign of a stall, and is always looked through.
         let far_ns = lag_ns.max(after(if odds.is_slow { reach_ns * self.breadth.stretch } else { 0.0 }));
@@ -65,48 +73,33 @@ impl<'a> Search<'a> {
 
     /// A narrow search passes over a plan's last call if it returned too long before the response.
     fn earliest_useful_end_ns(&self, opening: &Opening, odds: &Odds) -> i64 {
-        let is_plain = self.breadth.strays_max == 0
-            && self.is_closed
-            && !self.board[self.request].failed
-            && knob!("LOOK", 1.0) > 0.0;
+        let is_plain = self.breadth.strays_max == 0 && self.is_closed && !self.board[self.request].failed;
         let next = odds.next.filter(|_| is_plain && opening.trigger == Trigger::Join && !odds.is_aside);
         next.and_then(|next| self.model.plans.state(next).responds_within_ns)
             .map_or(0, |within_ns| self.end_ns - within_ns)
     }
 
-    /// Tries the next few calls whoever claims them, then the next few strays. `odds` is given a call's class, whether
-    /// to take it as an aside, its start and its class's share of all calls.
+    /// Tries the next few calls whoever claims them, then the next few strays, at the odds that `odds_of` gives.
     pub(super) fn scan_unusual(
         &mut self,
         opening: &Opening,
         forecast: &Option<Forecast>,
-        odds: impl Fn(Class, bool, i64, (f32, f32)) -> Option<Odds<'a>>,
+        odds_of: impl Fn(&Self, &Stranger) -> Option<Odds<'a>>,
     ) {
+        let lists: [(List, usize); 2] =
+            [(|board| &board.offers, self.breadth.novel_max), (|board| &board.strays, self.breadth.strays_max)];
         let mut from_ns = 0;
-        for (count, only_strays) in [(self.breadth.novel_max, false), (self.breadth.strays_max, true)] {
-            if count == 0 {
-                continue;
-            }
-            let first = self.first_offer(self.board.list(only_strays), opening, from_ns);
+        for (list, count) in lists.into_iter().filter(|&(_, count)| count > 0) {
+            let first = self.first_offer(list(self.board), opening, from_ns);
             for place in first..first + count {
-                let offer =
-                    self.board.list(only_strays).get(place).filter(|offer| offer.0 < self.until_ns(opening, true));
+                let offer = list(self.board).get(place).filter(|offer| offer.0 < self.until_ns(opening, true));
                 let Some(&(start_ns, call)) = offer else { break };
-                let class = self.board[call].class;
+                let may_be_awaited = start_ns < self.until_ns(opening, false);
                 let may_be_aside =
                     self.breadth.seeks_asides && opening.trigger == Trigger::Join && self.board[call].is_stray();
-                for (is_aside, is_possible) in [(false, start_ns < self.until_ns(opening, false)), (true, may_be_aside)]
-                {
-                    let lane = self.board.lane(call);
-                    let affinity = if opening.trigger == Trigger::Join && !is_aside {
-                        lane.affinity.probability_after(self.board[opening.source].kind)
-                    } else {
-                        0.0
-                    };
-                    let is_foreign =
-                        opening.trigger == Trigger::Join && affinity == 0.0 && lane.affinity.reactive_share > 0.5;
-                    let share = (lane.share * if is_foreign { knob!("UNAFF", 0.2) } else { 1.0 }, affinity);
-                    if is_possible && let Some(odds) = odds(class, is_aside, start_ns, share) {
+                for (is_aside, is_possible) in [(false, may_be_awaited), (true, may_be_aside)] {
+                    let stranger = Stranger { call, class: self.board[call].class, start_ns, is_aside };
+                    if is_possible && let Some(odds) = odds_of(self, &stranger) {
                         self.try_call(opening, forecast, call, &odds);
                     }
                 }
@@ -120,14 +113,13 @@ impl<'a> Search<'a> {
         let gap_ns = (self.end_ns - opening.from_ns) as f32;
         let mut density = odds.gaps.density_at(gap_ns);
         if odds.next.is_none() {
-            let wide_share = if opening.cursor.is_at_start() { 1.0 } else { knob!("RW", 0.2) };
+            let wide_share = if opening.cursor.is_at_start() { 1.0 } else { NOVEL_WAIT_SHARE };
             let wide = wide_share * Model::wide_density(gaps::bin(gap_ns));
             density = wide + (1.0 - wide_share) * density;
             odds.lag_share *= 1.0 - wide / density;
         }
-        // Making no call explains any request, so it must not be learned before the plans that compete with it.
         if opening.cursor.is_at_start() && self.model.is_cold() {
-            density *= knob!("LEAF", 0.03);
+            density *= COLD_LEAF_WEIGHT;
         }
         let arc = self.arc(opening, forecast, self.request, gap_ns, opening.factor * odds.probability * density, &odds);
         if self.graph.nodes[opening.node as usize].forward * f64::from(arc.weight) >= self.graph.response_weight_min() {
@@ -136,38 +128,36 @@ impl<'a> Search<'a> {
     }
 
     #[inline]
+    fn likelihood(&self, opening: &Opening, call: Slot, gap_ns: f32, odds: &Odds) -> f32 {
+        let event = &self.board[call];
+        let mut density = odds.gaps.density_at(gap_ns);
+        // Calls of many requests share a packet too, so sharing one is not the evidence that so short a gap would be.
+        if event.is_tied && opening.trigger == Trigger::Sibling {
+            density = density.min(1.0 / self.model.shapes.typical_ns);
+        }
+        if self.is_closed && event.end_ns > self.end_ns {
+            density *= odds.outlives.max(if self.board[self.request].failed { OUTLIVES_FAILED_MIN } else { 0.0 });
+        }
+        if let Some(hints) = odds.hints {
+            density *= hints.ratio(self.board.trio(self.request, opening.source, call));
+        }
+        opening.factor * odds.probability * density
+    }
+
+    #[inline]
     fn try_call(&mut self, opening: &Opening, forecast: &Option<Forecast>, call: Slot, odds: &Odds) {
         self.board.work += 1;
         let (event, request) = (&self.board[call], &self.board[self.request]);
-        if knob!("ORACLE", 0.0) > 0.0 {
-            let t = self.board.trio(self.request, call, call);
-            if t.request.thread != t.call.thread {
-                return;
-            }
-        }
         let gap_ns = (event.start_ns - opening.from_ns) as f32;
-        let mut density = odds.gaps.density_at(gap_ns);
-        // Calls of many requests share a packet too, so sharing one is not the evidence that so short a gap would be.
-        if event.is_tied && opening.trigger == Trigger::Sibling && knob!("TIED", 1.0) > 0.0 {
-            density = density.min(knob!("TIED", 1.0) / self.model.shapes.typical_ns);
-        }
-        let mut likelihood = opening.factor * odds.probability * density;
-        if self.is_closed && event.end_ns > self.end_ns {
-            likelihood *= if request.failed { odds.outlives.max(OUTLIVES_FAILED_MIN) } else { odds.outlives };
-        }
-        if let Some(hints) = odds.hints {
-            likelihood *= hints.ratio(self.board.trio(self.request, opening.source, call));
-        }
-        let (forward, rivals) = (self.graph.nodes[opening.node as usize].forward, event.rivals(0.0));
-        let rate = self.board.lane(call).rate_per_ns;
-        let rivals = rivals.clamp(rate * knob!("FLOOR", 1.0), rate * knob!("CEIL", 1e9));
-        let lag_ratio_max = forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
-        let is_too_light = forward * f64::from(likelihood * lag_ratio_max) <= self.graph.weight_min * f64::from(rivals);
+        let likelihood = self.likelihood(opening, call, gap_ns, odds);
+        // At its true price an unclaimed call is worth so much that any path through it would push the right one out.
+        let rivals = event.rivals(0.0).max(self.board.lane(call).rate_per_ns);
+        let bound = likelihood * forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
+        let is_too_light = self.graph.nodes[opening.node as usize].forward * f64::from(bound)
+            <= self.graph.weight_min * f64::from(rivals);
         // A process that calls itself sees both sides of the call.
-        if is_too_light
-            || event.decided
-            || event.seq == request.seq && event.end_ns >= request.end_ns && gap_ns < 1000.0
-        {
+        let is_itself = event.seq == request.seq && event.end_ns >= request.end_ns && gap_ns < 1000.0;
+        if is_too_light || is_itself || event.decided {
             return;
         }
         self.board.work += 2;
@@ -198,18 +188,7 @@ impl<'a> Search<'a> {
         let ratio = forecast.as_ref().map_or(1.0, |forecast| forecast.ratio(gap_ns));
         let (plain, is_unusual) = (likelihood - lagged, odds.is_unusual);
         let weight = plain + lagged * ratio;
-        Arc {
-            from: 0,
-            to: 0,
-            claim: 0,
-            plain,
-            lagged,
-            weight,
-            belief: 0.0,
-            posted: 0.0,
-            is_unusual,
-            is_slow: odds.is_slow && odds.probability > knob!("SLOWP", 0.3) && odds.gaps.survival(gap_ns) > 0.02,
-            taken,
-        }
+        let is_slow = odds.is_slow && odds.probability > 0.3 && odds.gaps.survival(gap_ns) > 0.02;
+        Arc { from: 0, to: 0, claim: 0, plain, lagged, weight, belief: 0.0, posted: 0.0, is_unusual, is_slow, taken }
     }
 }

@@ -1,0 +1,153 @@
+//! Puts a round's spans on the board, in the order in which the process saw them.
+
+use std::hash::BuildHasher;
+
+use reqpath_records::{Kind, Span};
+use rustc_hash::FxBuildHasher;
+
+use super::Board;
+use crate::belief::affinity::InputKind;
+use crate::belief::event::{Event, NEVER_NS};
+use crate::belief::lane::{Lane, place_from};
+use crate::model::hints::Marks;
+use crate::model::{Class, Model};
+use crate::window::{Changes, Phase, Slot, Window, clamp_time};
+
+/// Calls that start together, as in one packet, are moved this far apart, so that their order shows in their gaps.
+const TIE_STEP_NS: i64 = 2500;
+pub const TIE_SPREAD_NS_MAX: i64 = 100_000;
+/// Rates remember this long, or this many calls if that is longer.
+const RATE_MEMORY_NS: f32 = 3e9;
+const RATE_MEMORY_CALLS: f32 = 300.0;
+/// What the first round is taken to cover.
+const FIRST_ROUND_NS: f32 = 2.5e8;
+
+/// A message, ordered by its time and then by what else shows its place among those of the same packet.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Message {
+    at_ns: i64,
+    tie_break: i64,
+    place_in_stream: (u16, u16, u32),
+    slot: Slot,
+}
+
+impl Message {
+    fn new(at_ns: i64, tie_break: i64, span: &Span, slot: Slot) -> Self {
+        Message { at_ns, tie_break, place_in_stream: (span.local.port, span.peer.port, span.seq), slot }
+    }
+}
+
+impl Board {
+    pub fn admit(&mut self, window: &Window, changes: &Changes, model: &mut Model, watermark_ns: i64) {
+        let (mut calls, mut inputs) = (Vec::with_capacity(changes.admitted.len()), Vec::new());
+        self.events.resize(window.slots(), Event::default());
+        self.marks.resize(window.slots(), Marks::default());
+        for &slot in &changes.admitted {
+            let span = window.span(slot);
+            self[slot] = open_event(span, model);
+            match span.kind {
+                // On a coarse clock, a call that took no time comes before one that it may have set off.
+                Kind::Client => calls.push(Message::new(
+                    self[slot].start_ns,
+                    i64::from(span.end_ns != Some(span.start_ns)),
+                    span,
+                    slot,
+                )),
+                Kind::Server => inputs.push(Message::new(self[slot].start_ns, NEVER_NS, span, slot)),
+            }
+        }
+        self.lanes.resize_with(model.callees.entries.len(), Lane::default);
+        self.offer(calls);
+        self.measure_rates(watermark_ns, model);
+        for &slot in changes.admitted.iter().chain(&changes.closed) {
+            let span = window.span(slot);
+            self.marks[slot as usize] = marks_of(span);
+            if window.phase(slot) == Phase::Finished {
+                close_event(&mut self[slot], span);
+            }
+            if self.tracks_inputs && span.kind == Kind::Client && !self[slot].is_open() {
+                inputs.push(Message::new(self[slot].end_ns, span.start_ns, span, slot));
+            }
+        }
+        if self.tracks_inputs {
+            self.add_inputs(inputs, model);
+        }
+    }
+
+    fn offer(&mut self, mut calls: Vec<Message>) {
+        calls.sort_unstable();
+        let is_in_order = self.offers.last().zip(calls.first()).is_none_or(|(last, first)| last.0 <= first.at_ns);
+        let (mut start_ns, mut previous_ns) = (-1, -1);
+        for Message { at_ns, slot, .. } in calls {
+            let step_ns = if start_ns - at_ns < TIE_SPREAD_NS_MAX / 2 { TIE_STEP_NS } else { 1 };
+            start_ns = if at_ns > start_ns { at_ns } else { start_ns + step_ns };
+            let event = &mut self.events[slot as usize];
+            (event.start_ns, event.is_tied, previous_ns) = (start_ns, at_ns == previous_ns, at_ns);
+            let lane = &mut self.lanes[usize::from(event.class.0)];
+            lane.count += 1.0;
+            lane.offers.push((start_ns, slot));
+            self.offers.push((start_ns, slot));
+        }
+        if !is_in_order {
+            self.offers.sort();
+            self.lanes.iter_mut().for_each(|lane| lane.offers.sort());
+        }
+    }
+
+    fn measure_rates(&mut self, watermark_ns: i64, model: &mut Model) {
+        let elapsed_ns = ((watermark_ns - self.watermark_ns) as f32).clamp(1e6, 1e10);
+        self.counted_ns += if self.counted_ns > 0.0 { elapsed_ns } else { FIRST_ROUND_NS };
+        self.watermark_ns = watermark_ns;
+        let total: f32 = self.lanes.iter().map(|lane| lane.count).sum();
+        self.tracks_inputs = model.follow_lag_if_crowded(total / self.counted_ns);
+        let kept = (RATE_MEMORY_NS / self.counted_ns).max(RATE_MEMORY_CALLS / total).min(1.0);
+        for (lane, (_, callee)) in self.lanes.iter_mut().zip(&model.callees.entries) {
+            lane.measure(total, self.counted_ns, callee);
+            lane.count = (lane.count * kept).max(1e-3);
+        }
+        self.counted_ns *= kept;
+    }
+
+    fn add_inputs(&mut self, mut inputs: Vec<Message>, model: &Model) {
+        inputs.sort_unstable();
+        let kinds: Vec<_> = inputs.iter().map(|input| (input.at_ns, self[input.slot].kind)).collect();
+        for (input, &(at_ns, kind)) in inputs.iter().zip(&kinds) {
+            self[input.slot].input = Some(self.inputs.push(at_ns, kind));
+        }
+        let Some(&(from_ns, _)) = kinds.first() else { return };
+        for (lane, (_, callee)) in self.lanes.iter_mut().zip(&model.callees.entries) {
+            let fresh = &lane.offers[place_from(&lane.offers, from_ns)..];
+            if !fresh.is_empty() && (model.is_cold() || callee.is_often_lone()) {
+                lane.affinity.observe(fresh.iter().map(|&(start_ns, _)| start_ns), &kinds, lane.rate_per_ns);
+            }
+        }
+    }
+}
+
+fn open_event(span: &Span, model: &mut Model) -> Event {
+    let (class, kind) = match span.kind {
+        Kind::Client => (model.class_of(span), None),
+        Kind::Server => (Class::SUCCESS, Some(InputKind::arrival(model.method_of(span)))),
+    };
+    let (start_ns, kind) = (clamp_time(span.start_ns), kind.unwrap_or(InputKind::return_of(class)));
+    Event { start_ns, end_ns: NEVER_NS, pins: 1, heat: 1.0, seq: span.seq, class, kind, ..Event::default() }
+}
+
+fn close_event(event: &mut Event, span: &Span) {
+    event.end_ns = span.end_ns.map_or(NEVER_NS, |_| clamp_time(span.last_ns()));
+    event.failed = span.failed();
+    if span.kind == Kind::Server && event.failed {
+        event.class = Class::FAILURE;
+    }
+}
+
+fn marks_of(span: &Span) -> Marks {
+    let Span { thread, end_thread, req_bytes, resp_bytes, .. } = *span;
+    Marks {
+        thread,
+        end_thread,
+        req_bytes,
+        resp_bytes,
+        connection: FxBuildHasher.hash_one((span.local.port, span.peer)) as u32,
+    }
+}

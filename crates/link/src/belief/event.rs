@@ -1,0 +1,82 @@
+//! A span as the matcher sees it, and the bidding for a call.
+
+use super::affinity::InputKind;
+use super::inputs::InputId;
+use crate::model::Class;
+
+/// The end of a span that has none yet, or never will.
+pub const NEVER_NS: i64 = i64::MAX;
+const STRAY_UNCLAIMED_MIN: f32 = 0.1;
+
+/// A call or a request, by its slot in the window.
+#[derive(Clone, Copy, Default)]
+pub struct Event {
+    pub start_ns: i64,
+    pub end_ns: i64,
+    /// The sum of the requests' bids for this call, per nanosecond.
+    pub price: f64,
+    /// The bid that stands for having no parent, and for parents that have yet to bid.
+    pub reserve: f32,
+    /// The part of the reserve that stands for those parents, as a share of the class's rate.
+    pub heat: f32,
+    /// A call's return, or a request's arrival.
+    pub input: Option<InputId>,
+    /// The lists and lattices that mention it.
+    pub pins: u32,
+    pub seq: u32,
+    pub kind: InputKind,
+    /// It was sent in the same instant as the call before it.
+    pub is_tied: bool,
+    pub class: Class,
+    pub failed: bool,
+    pub decided: bool,
+    /// Some request explains it by an unusual step, which only looks among the strays.
+    pub unusual: bool,
+}
+
+impl Event {
+    pub fn is_open(&self) -> bool {
+        self.end_ns == NEVER_NS
+    }
+
+    /// What stands against a request that now bids `own_bid`.
+    pub fn rivals(&self, own_bid: f32) -> f32 {
+        self.reserve + ((self.price - f64::from(own_bid)) as f32).max(0.0)
+    }
+
+    /// What the call is worth to a request that now bids `own_bid` for it.
+    ///
+    /// Plain belief propagation takes `1 / rivals`, and locks onto one of two equally good matchings. Letting three
+    /// quarters of a request's own bid count against it, in ratio, keeps such doubts alive.
+    pub fn worth(&self, own_bid: f32) -> f32 {
+        let rivals = self.rivals(own_bid);
+        if self.decided { 0.0 } else { three_quarter_power(rivals / (rivals + own_bid)) / rivals }
+    }
+
+    /// The bid of a request whose odds for this call are `value` times its worth.
+    /// Solves `bid = value * (rivals / (rivals + bid))^(3/4)` by a guess and one correction.
+    pub fn bid_for(&self, value: f32, own_bid: f32) -> f32 {
+        let rivals = self.rivals(own_bid);
+        let guess = (rivals / (rivals + value)).sqrt();
+        value * (guess * three_quarter_power(rivals / (rivals + value * guess))).sqrt()
+    }
+
+    /// The belief that it belongs to the request that bids this.
+    pub fn share_of(&self, bid: f32) -> f32 {
+        bid / (self.rivals(bid) + bid)
+    }
+
+    /// The belief that it belongs to none of its bidders.
+    pub fn unclaimed(&self) -> f32 {
+        self.reserve / self.rivals(0.0)
+    }
+
+    pub fn is_stray(&self) -> bool {
+        !self.decided && (self.unusual || self.unclaimed() > STRAY_UNCLAIMED_MIN)
+    }
+}
+
+fn three_quarter_power(share: f32) -> f32 {
+    let root = share.sqrt();
+    root * root.sqrt()
+}

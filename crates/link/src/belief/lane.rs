@@ -1,0 +1,68 @@
+//! The undecided calls of one class, and how many of them to expect without a bidder.
+
+use super::affinity::Affinity;
+use super::event::Event;
+use crate::model::{Callee, LONE_SHARE_MIN, sharpen};
+use crate::window::Slot;
+
+/// Undecided calls in order of start.
+pub type Offers = Vec<(i64, Slot)>;
+
+/// The least share of young calls taken to belong to requests that do not bid yet.
+const YOUNG_SHARE_MIN: f32 = 0.05;
+/// While plans are unknown, this share of any class may go unexplained.
+const COLD_SHARE_MIN: f32 = 0.02;
+
+pub fn place_from(offers: &Offers, from_ns: i64) -> usize {
+    offers.partition_point(|&(start_ns, _)| start_ns < from_ns)
+}
+
+#[derive(Default)]
+pub struct Lane {
+    pub offers: Offers,
+    /// A fading count of its calls.
+    pub count: f32,
+    pub rate_per_ns: f32,
+    /// Of all calls.
+    pub share: f32,
+    pub lone_share: f32,
+    pub affinity: Affinity,
+}
+
+impl Lane {
+    /// `total` calls of all classes were counted in `counted_ns`.
+    pub fn measure(&mut self, total: f32, counted_ns: f32, callee: &Callee) {
+        self.rate_per_ns = (self.count + 0.1) / counted_ns;
+        self.share = (self.count + 0.1) / (total + 1.0);
+        self.lone_share = callee.lone_share().min(self.lone_share_max());
+    }
+
+    /// Calls that plainly follow inputs are not background work, however few of them are explained so far.
+    fn lone_share_max(&self) -> f32 {
+        (1.0 - self.affinity.reactive_share).powi(4).max(LONE_SHARE_MIN)
+    }
+
+    /// Lowers its calls' reserves by a step, and returns the highest heat left.
+    /// Calls from `unbid_ns` on may be those of young requests.
+    pub fn reprice(&self, events: &mut [Event], unbid_ns: i64, heat_kept: f32, is_cold: bool) -> f32 {
+        let (older, young) = self.offers.split_at(place_from(&self.offers, unbid_ns));
+        let cold_share_max = self.lone_share_max().max(COLD_SHARE_MIN);
+        let older_share = if is_cold { unclaimed_share(older, events).min(cold_share_max) } else { 0.0 };
+        let young_share = unclaimed_share(young, events) + YOUNG_SHARE_MIN;
+        let mut hottest = 0.0_f32;
+        for (offers, unbid_share) in [(older, older_share), (young, young_share)] {
+            for &(_, slot) in offers {
+                let event = &mut events[slot as usize];
+                event.heat = if event.heat > 1e-3 { event.heat * heat_kept } else { 0.0 };
+                event.reserve = self.rate_per_ns * (self.lone_share.max(unbid_share) + event.heat);
+                hottest = hottest.max(event.heat);
+            }
+        }
+        hottest
+    }
+}
+
+fn unclaimed_share(offers: &[(i64, Slot)], events: &[Event]) -> f32 {
+    let priced = offers.iter().map(|&(_, slot)| &events[slot as usize]).filter(|event| event.reserve > 0.0);
+    sharpen(priced.map(Event::unclaimed).sum::<f32>() / (offers.len() as f32 + 10.0), 1.0)
+}

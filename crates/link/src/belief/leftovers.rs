@@ -1,0 +1,59 @@
+//! What becomes of the calls that no request takes.
+
+use reqpath_records::{Inference, SECOND_NS};
+
+use super::Belief;
+use super::decide::UNDECIDED_NS_MAX;
+use super::track::Track;
+use crate::instance::Horizon;
+use crate::window::Window;
+
+/// How long after its end a call that nobody wants is kept, in case an open request turns out to need it: if its class
+/// is mostly background work, and if not.
+const BACKGROUND_PATIENCE_NS: i64 = SECOND_NS / 2;
+const PATIENCE_NS: i64 = 6 * SECOND_NS;
+/// A process that has served more requests than this has plans to go by.
+const ALONE_REQUESTS_MAX: f32 = 30.0;
+/// A guess: nothing but the want of a rival speaks for such a link.
+const ALONE_CONFIDENCE: f32 = 0.7;
+
+impl Belief {
+    /// With next to nothing learned, a long request that has the process to itself is the best guess for any call.
+    pub(super) fn adopt_if_alone(&mut self, window: &mut Window, is_leaving: bool) {
+        let [Track { request, .. }] = self.tracks[..] else { return };
+        let board = &mut self.board;
+        let (start_ns, end_ns) = (board[request].start_ns, board[request].end_ns.min(board.watermark_ns));
+        if self.model.evidence.seen > ALONE_REQUESTS_MAX || end_ns - start_ns < SECOND_NS {
+            return;
+        }
+        let during_ns = start_ns..if is_leaving { end_ns } else { end_ns - SECOND_NS };
+        for &(_, slot) in board.offers.iter().filter(|(call_ns, _)| during_ns.contains(call_ns)) {
+            let call = &mut board.events[slot as usize];
+            if !call.decided && call.unclaimed() > 0.3 && !self.model.callee(call.class).was_ever_lone() {
+                call.decided = true;
+                window.link(slot, request, Inference { confidence: ALONE_CONFIDENCE, runners_up: Box::default() });
+            }
+        }
+    }
+
+    pub(super) fn release_lone_calls(&mut self, window: &mut Window, horizon: Horizon) {
+        let earliest_ns = self.earliest_undecided_ns();
+        for &(start_ns, slot) in &self.board.offers {
+            let call = &mut self.board.events[slot as usize];
+            if call.decided || !horizon.is_due(start_ns) {
+                continue;
+            }
+            let callee = self.model.callee_mut(call.class);
+            let patience_ns = if callee.is_background() { BACKGROUND_PATIENCE_NS } else { PATIENCE_NS };
+            let is_unwanted =
+                self.leaders[slot as usize][0].1 < 0.1 && horizon.watermark_ns - call.end_ns > patience_ns;
+            let is_overdue = !(0..2 * UNDECIDED_NS_MAX).contains(&(horizon.watermark_ns - start_ns));
+            if is_unwanted || is_overdue || earliest_ns.is_none_or(|earliest_ns| start_ns < earliest_ns) {
+                call.decided = true;
+                let had_no_claim = call.unclaimed() > 0.5;
+                window.leave_unlinked(slot, !(had_no_claim && callee.may_be_background()));
+                callee.observe(had_no_claim);
+            }
+        }
+    }
+}

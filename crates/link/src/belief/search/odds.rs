@@ -1,0 +1,87 @@
+//! How likely each kind of next message is, whether learned or never seen.
+
+use crate::model::gaps::Gaps;
+use crate::model::hints::Hints;
+use crate::model::plans::{StateId, Step, Trigger};
+use crate::model::state::{Choice, LAG_SHARE_PRIOR, Row};
+use crate::model::{Class, Model};
+
+/// One kind of message that an opening may lead to.
+#[derive(Clone, Copy)]
+pub(super) struct Odds<'a> {
+    pub probability: f32,
+    /// The probability that the call ends after its request.
+    pub outlives: f32,
+    pub lag_share: f32,
+    pub gaps: &'a Gaps,
+    pub hints: Option<&'a Hints>,
+    /// `None` for a novel step.
+    pub next: Option<StateId>,
+    pub is_aside: bool,
+    pub is_unusual: bool,
+    /// Its gap is the request's own, not a sign of a stall.
+    pub is_slow: bool,
+}
+
+impl<'a> Odds<'a> {
+    pub fn new(probability: f32, lag_share: f32, gaps: &'a Gaps, next: Option<StateId>) -> Self {
+        Odds {
+            probability,
+            outlives: 0.01,
+            lag_share,
+            gaps,
+            hints: None,
+            next,
+            is_aside: false,
+            is_unusual: next.is_none(),
+            is_slow: false,
+        }
+    }
+
+    pub fn novel(novelty: f32, trigger: Trigger, model: &'a Model) -> Self {
+        match trigger {
+            Trigger::Join => Odds::new(0.6 * novelty, LAG_SHARE_PRIOR, &model.shapes.reaction, None),
+            Trigger::Sibling => Odds::new(0.3 * novelty, 0.0, &model.shapes.sibling, None),
+            Trigger::Return(_) => Odds::new(0.02 * novelty, LAG_SHARE_PRIOR, &model.shapes.reaction, None),
+        }
+    }
+
+    pub fn times(self, factor: f32) -> Self {
+        Odds { probability: self.probability * factor, ..self }
+    }
+}
+
+/// The learned steps of one state that one trigger sets off.
+pub(super) struct Menu<'a> {
+    pub choices: &'a [Choice],
+    pub rows: &'a [Row],
+    pub trigger: Trigger,
+}
+
+impl<'a> Menu<'a> {
+    pub fn choices(&self) -> impl Iterator<Item = &'a Choice> {
+        self.choices.iter().filter(|choice| choice.step.trigger == self.trigger)
+    }
+
+    pub fn odds(&self, choice: &Choice) -> Odds<'a> {
+        let row = &self.rows[usize::from(choice.row)];
+        Odds {
+            probability: choice.weight,
+            outlives: choice.outlives,
+            lag_share: choice.lag_share,
+            gaps: &row.gaps,
+            hints: row.hints.as_deref().filter(|hints| hints.are_useful()),
+            next: Some(choice.next),
+            is_aside: choice.step.is_aside,
+            is_unusual: choice.is_unusual(),
+            is_slow: choice.is_slow,
+        }
+    }
+
+    /// The odds of a step if it is learned, and never less than those of a novel one.
+    pub fn odds_or(&self, class: Class, novel: Odds<'a>) -> Odds<'a> {
+        let step = Step { trigger: self.trigger, class, is_aside: novel.is_aside };
+        let odds = self.choices.iter().find(|choice| choice.step == step).map_or(novel, |choice| self.odds(choice));
+        Odds { probability: odds.probability.max(novel.probability), ..odds }
+    }
+}

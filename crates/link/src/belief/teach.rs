@@ -1,0 +1,172 @@
+//! Turns the matcher's beliefs into evidence for its model.
+
+use super::board::Board;
+use super::cursor::Move;
+use super::event::NEVER_NS;
+use super::lattice::Arc;
+use super::track::Track;
+use crate::model::hints::Hints;
+use crate::model::plans::{Observation, StateKey, Step, Trigger};
+use crate::model::trouble::Reaction;
+use crate::model::{Class, Model};
+
+/// Fainter arcs teach nothing worth the time.
+const BELIEF_MIN: f32 = 0.005;
+/// Of a well-known method's obvious requests, one in this many is learned from, with this weight.
+const OBVIOUS_SAMPLE: usize = 4;
+/// One request in this many also teaches its fan-outs in another order, with this weight.
+const REORDER_SAMPLE: usize = 4;
+const REORDER_WEIGHT: f32 = 0.2;
+/// What a step with a wait of its own adds to the gaps of the process. Not zero, so that a general slowdown gets in.
+const SLOW_GAP_WEIGHT: f32 = 0.02;
+/// Hints are learned only where this share of links is in doubt without them.
+const HINTED_DOUBT_MIN: f32 = 5e-4;
+/// Gaps have shifted if this share more than twice the usual is badly explained. They are then relearned for a while.
+const SHIFT_SHARE_MIN: f32 = 0.3;
+const SHIFT_ROUNDS: u8 = 3;
+
+#[derive(Default)]
+pub struct Teacher {
+    wants_hints: bool,
+    /// The usual share of requests that one narrow search explains badly.
+    surprised_share: f32,
+    shifted_rounds: u8,
+    requests: usize,
+    routine_requests: usize,
+}
+
+impl Teacher {
+    pub fn set_doubt(&mut self, doubted_share: f32, is_crowded: bool) {
+        self.wants_hints = is_crowded || doubted_share > HINTED_DOUBT_MIN;
+    }
+
+    /// Notices when far more of the requests that just closed are badly explained than usual.
+    pub fn watch_for_shift(&mut self, tracks: &[Track], model: &mut Model, board: &Board) {
+        let fresh = || tracks.iter().filter(|track| track.closed_searches == 1 && track.was_just_searched(board));
+        let surprised: f32 = fresh().map(|track| track.surprise(model).min(1.0)).sum();
+        let share = surprised / (fresh().count() as f32 + 10.0);
+        self.shifted_rounds = self.shifted_rounds.saturating_sub(1);
+        if share > SHIFT_SHARE_MIN + 2.0 * self.surprised_share && !model.is_cold() {
+            model.expect_new_gaps();
+            self.shifted_rounds = SHIFT_ROUNDS;
+        }
+        self.surprised_share += 0.1 * (share - self.surprised_share);
+    }
+
+    /// A method with no plan yet, or a process whose gaps have shifted, cannot wait for its requests to be decided.
+    pub fn teach_early(&self, tracks: &[Track], model: &mut Model, board: &mut Board, has_searched_widely: bool) {
+        let has_shifted = self.shifted_rounds > 0 && has_searched_widely;
+        let mut has_taught = false;
+        for track in tracks {
+            if track.closed_searches > 0 && (has_shifted || model.is_new(track.method)) {
+                self.teach(track, model, board, NEVER_NS, 1.0);
+                model.count_request(track.method, false);
+                has_taught = true;
+            }
+        }
+        if has_taught {
+            model.fit();
+        }
+        if has_shifted {
+            model.prepare();
+        }
+    }
+
+    pub fn teach_decided(&mut self, track: &Track, model: &mut Model, board: &mut Board) {
+        let is_routine = track.is_content && model.is_well_known(track.method) && !board[track.request].failed;
+        self.routine_requests += usize::from(is_routine);
+        if !is_routine || self.routine_requests.is_multiple_of(OBVIOUS_SAMPLE) {
+            self.teach(track, model, board, NEVER_NS, if is_routine { OBVIOUS_SAMPLE as f32 } else { 1.0 });
+        }
+        if self.requests.is_multiple_of(REORDER_SAMPLE) {
+            teach_other_orders(track, model, self.requests / REORDER_SAMPLE);
+        }
+        self.requests += 1;
+        model.count_request(track.method, true);
+    }
+
+    /// Teaches the moves that a request believes in, up to those sent at `until_ns`, `weight` times.
+    pub fn teach(&self, track: &Track, model: &mut Model, board: &mut Board, until_ns: i64, weight: f32) {
+        for arc in track.lattice.arcs.iter().filter(|arc| arc.belief > BELIEF_MIN) {
+            let message = &board[arc.taken.message];
+            if (if message.class.is_response() { message.end_ns } else { message.start_ns }) <= until_ns {
+                let is_slow = self.teach_step(track, arc, model, board, arc.belief * weight);
+                teach_gap(arc, model, board, arc.belief * weight * if is_slow { SLOW_GAP_WEIGHT } else { 1.0 });
+            }
+        }
+    }
+
+    /// Returns whether the step has a wait of its own.
+    fn teach_step(&self, track: &Track, arc: &Arc, model: &mut Model, board: &Board, weight: f32) -> bool {
+        let taken = &arc.taken;
+        let teach_hints = |hints: &mut Hints| {
+            if let Some(decoy) = board.decoy_for(taken.message) {
+                hints.observe(board.trio(track.request, taken.source, taken.message), decoy, weight);
+            }
+        };
+        if let Some((failed, reaction)) = taken.trouble.filter(|_| !taken.step.is_aside) {
+            let trouble = model.trouble_mut(board[failed.call].class, failed.attempt);
+            trouble.observe(reaction, taken.gap_ns, weight);
+            if reaction == Reaction::Retry {
+                teach_hints(&mut trouble.hints);
+            }
+        }
+        if !taken.follows_plan() {
+            return false;
+        }
+        let row = model.plans.observe(&Observation {
+            state: taken.state,
+            general_key: StateKey::general(track.method, taken.after),
+            step: taken.step,
+            gap_ns: taken.gap_ns,
+            outlived: board[taken.message].end_ns > board[track.request].end_ns,
+            lagged_share: if arc.lagged > 0.0 { 1.0 - arc.plain / arc.weight } else { 0.0 },
+            weight,
+        });
+        let Some(row) = row else { return false };
+        if self.wants_hints && !taken.step.class.is_response() {
+            teach_hints(row.hints.get_or_insert_default());
+        }
+        row.is_slow
+    }
+}
+
+/// Teaches the gaps of the process as a whole.
+fn teach_gap(arc: &Arc, model: &mut Model, board: &mut Board, weight: f32) {
+    let taken = &arc.taken;
+    let is_leaf = taken.after == Class::START && taken.step.class.is_response();
+    if !taken.step.trigger.is_input() {
+        model.shapes.sibling.observe(taken.gap_ns, weight * arc.belief);
+    } else if arc.lagged > 0.0 && !is_leaf && !taken.step.is_aside {
+        model.shapes.reaction.observe(taken.gap_ns, weight);
+        let around = board[taken.source].input.and_then(|input| board.inputs.around(input));
+        if let (Some(lag), Some(around)) = (&mut model.lag, around) {
+            lag.observe(around, taken.gap_ns, weight * (1.0 - arc.plain / arc.weight));
+        }
+    }
+}
+
+/// Teaches each of a request's fan-outs in another order, picked by `dice`.
+///
+/// Which of several parallel calls leaves first is an accident. Finding a new order takes several novel steps at once,
+/// so without this a plan learns to leave the early call out.
+fn teach_other_orders(track: &Track, model: &mut Model, dice: usize) {
+    if track.lattice.doubt > 1.0 || track.lattice.arcs.iter().all(|arc| arc.taken.step.trigger != Trigger::Sibling) {
+        return;
+    }
+    let path: Vec<Move> =
+        track.lattice.likely_path().map(|arc| arc.taken).filter(|taken| !taken.step.is_aside).collect();
+    let stages: Vec<&[Move]> = path.chunk_by(|_, next| next.step.trigger == Trigger::Sibling).collect();
+    for pair in stages.windows(2) {
+        let (stage, following) = (pair[0], pair[1][0]);
+        if stage.len() == 1 || stage.iter().chain([&following]).any(|taken| taken.trouble.is_some()) {
+            continue;
+        }
+        let mut classes: Vec<Class> = stage.iter().map(|taken| taken.step.class).collect();
+        let from = dice % stage.len();
+        let moved = classes.remove(from);
+        classes.insert((from + 1 + dice / stage.len() % (stage.len() - 1)) % stage.len(), moved);
+        let reordered = stage.iter().zip(classes).map(|(taken, class)| (Step { class, ..taken.step }, taken.gap_ns));
+        model.plans.imagine(stage[0].state, reordered.chain([(following.step, following.gap_ns)]), REORDER_WEIGHT);
+    }
+}
