@@ -118,6 +118,16 @@ impl History {
         Arc::new(Witness { history: self.clone(), transport })
     }
 
+    /// Every trace that any node has shown, in order of first sight.
+    pub fn traces(&self) -> Vec<Trace> {
+        self.record().seen().map(|seen| seen.trace.clone()).collect()
+    }
+
+    /// Every status that any node has given, oldest first.
+    pub fn statuses(&self) -> Vec<Status> {
+        self.record().statuses.iter().map(|read| read.answer.clone()).collect()
+    }
+
     pub(crate) fn record(&self) -> MutexGuard<'_, Record> {
         self.record.lock()
     }

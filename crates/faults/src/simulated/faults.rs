@@ -75,6 +75,13 @@ pub struct Strike {
     pub lasting: Duration,
 }
 
+impl Strike {
+    /// Aimed at the leader, between a write and its commit.
+    pub fn at_worst(fault: Fault, at: Duration, lasting: Duration) -> Self {
+        Strike { fault, aim: Aim::Leader, at, mid_commit: true, lasting }
+    }
+}
+
 /// The cluster as it was a little before a strike.
 struct Before {
     disks: Vec<DiskImage>,

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use reqpath_platform::simulation::{World, run};
 use reqpath_sim::{Mesh, Options};
@@ -40,18 +41,18 @@ pub struct Rig {
 
 impl Scenario {
     /// Fails if the cluster does not come back.
-    pub fn run(&self) -> Result<Verdict> {
+    pub fn run(&self) -> Result<(Verdict, History)> {
         self.run_with(async |_| Ok(()))
     }
 
     /// Runs `script` beside the traffic and the strikes.
-    pub fn run_with(&self, script: impl AsyncFnOnce(&Rig) -> Result<()> + Send) -> Result<Verdict> {
+    pub fn run_with(&self, script: impl AsyncFnOnce(&Rig) -> Result<()> + Send) -> Result<(Verdict, History)> {
         // With a pool of its own, the nodes' parallel iterators stay on the simulation's thread.
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1).stack_size(16 << 20).build()?;
         pool.install(|| run(self.seed, async |world| self.play(world, script).await))
     }
 
-    async fn play(&self, world: World, script: impl AsyncFnOnce(&Rig) -> Result<()>) -> Result<Verdict> {
+    async fn play(&self, world: World, script: impl AsyncFnOnce(&Rig) -> Result<()>) -> Result<(Verdict, History)> {
         let cluster = Cluster::found(world.clone(), self).await?;
         let mesh = Mesh::new(&self.workload, &Options { start_ns: world.now_ns(), ..self.options.clone() })?;
         let clock = world.clone();
@@ -62,7 +63,7 @@ impl Scenario {
         let watchers = join_all(rig.cluster.servers.iter().map(|server| watch(&rig.history, server, self.seed)));
         let disturb = async {
             let strikes = try_join_all(self.strikes.iter().map(|strike| rig.strike(strike)));
-            futures::try_join!(strikes, script(&rig), async { Ok(rig.fleet.feed(mesh).await) })?;
+            futures::try_join!(strikes, script(&rig), rig.fleet.feed(mesh).map(Ok))?;
             rig.settle().await
         };
         tokio::select! {
@@ -70,7 +71,7 @@ impl Scenario {
             outcome = disturb => outcome?,
             _ = futures::future::join(watchers, agents) => unreachable!("watchers never stop"),
         }
-        Ok(judge(&rig.history, self.kept()))
+        Ok((judge(&rig.history, self.kept()), rig.history))
     }
 }
 

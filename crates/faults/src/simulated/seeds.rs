@@ -30,8 +30,8 @@ pub fn run_seeds(
     let work = || {
         while let Some(scenario) = next() {
             let outcome = match catch_unwind(AssertUnwindSafe(|| scenario.run())) {
-                Ok(Ok(verdict)) if verdict.is_clean() => Ok(verdict),
-                Ok(Ok(verdict)) => Err(verdict.to_string()),
+                Ok(Ok((verdict, _))) if verdict.is_clean() => Ok(verdict),
+                Ok(Ok((verdict, _))) => Err(verdict.to_string()),
                 Ok(Err(stuck)) => Err(format!("{stuck:#}")),
                 Err(_) => Err("a panic".into()),
             };
