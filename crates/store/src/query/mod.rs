@@ -19,7 +19,7 @@ use crate::format::draft::sorted;
 use crate::rollup::Window;
 use crate::*;
 use directory::Directory;
-use task::{EFFECTS_MAX, Work};
+use task::{ANSWER_SPANS_MAX, EFFECTS_MAX, Work};
 
 pub use reader::{ReadError, Reader, Source};
 pub use task::{Effort, Outcome, Task};
@@ -122,6 +122,9 @@ impl<B: Backend> Traces for Engine<B> {
         distinct.dedup();
         let wanted = distinct.len();
         let outcome = self.gather(Work::LookUp(distinct)).await?;
+        if outcome.traces.len() < wanted && outcome.spans() >= ANSWER_SPANS_MAX {
+            return Err(QueryError::Invalid(format!("these traces have over {ANSWER_SPANS_MAX} spans; ask for fewer")));
+        }
         if outcome.traces.len() < wanted && outcome.partial().is_some() {
             return Err(unavailable(outcome));
         }
@@ -148,14 +151,14 @@ impl<B: Backend> Traces for Engine<B> {
         let spans = sorted(trace.spans.iter().map(|placed| placed.span.id));
         let outcome =
             self.gather(Work::Effects { spans, start_ns: widened(root.start_ns, last_ns, LINK_SLACK_NS) }).await?;
-        let mut partial = outcome.partial();
+        let (mut partial, spans) = (outcome.partial(), outcome.spans());
         let mut effects: Vec<Trace> = outcome.traces.into_iter().map(|(_, effect)| effect).collect();
         effects.sort_by_key(|effect| (effect.root().start_ns, effect.id));
-        if effects.len() > EFFECTS_MAX {
+        if effects.len() > EFFECTS_MAX || spans >= ANSWER_SPANS_MAX {
             effects.truncate(EFFECTS_MAX);
             partial.get_or_insert(Partial {
                 segments_unread: 0,
-                cause: format!("it caused more than {EFFECTS_MAX} traces"),
+                cause: format!("its effects are listed up to {EFFECTS_MAX} traces or {ANSWER_SPANS_MAX} spans"),
             });
         }
         let cause = match trace.caused_by {

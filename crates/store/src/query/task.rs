@@ -18,6 +18,8 @@ use crate::{
 
 /// A trace's effects are listed up to this many.
 pub(super) const EFFECTS_MAX: usize = 1_000;
+/// No further trace joins an answer that has this many spans.
+pub(super) const ANSWER_SPANS_MAX: usize = 500_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Task(pub(super) Work);
@@ -115,7 +117,7 @@ impl Outcome {
             .then(|| Partial { segments_unread: self.unread.len() as u64, cause: self.cause.clone() })
     }
 
-    fn spans(&self) -> usize {
+    pub(super) fn spans(&self) -> usize {
         self.traces.iter().map(|(_, trace)| trace.spans.len()).sum()
     }
 }
@@ -196,13 +198,18 @@ impl Task {
     /// Whether the outcome has all that it needs without this segment.
     pub fn is_settled(&self, segment: &Segment, outcome: &mut Outcome) -> bool {
         match &self.0 {
-            Work::LookUp(ids) => outcome.traces.len() >= ids.len(),
-            Work::Effects { .. } => outcome.traces.len() > EFFECTS_MAX,
+            Work::LookUp(ids) => outcome.traces.len() >= ids.len() || self.spans_left(outcome) == 0,
+            Work::Effects { .. } => outcome.traces.len() > EFFECTS_MAX || self.spans_left(outcome) == 0,
             Work::Holder { .. } => !outcome.traces.is_empty(),
             Work::Search { limit, .. } => outcome.keep_newest(*limit) > Some(segment.summary.coverage.start_ns.max),
-            Work::Export(query) => outcome.spans() >= query.spans,
+            Work::Export(_) => self.spans_left(outcome) == 0,
             Work::Rollup(_) | Work::Operations => false,
         }
+    }
+
+    fn spans_left(&self, outcome: &Outcome) -> usize {
+        let spans_max = if let Work::Export(query) = &self.0 { query.spans } else { ANSWER_SPANS_MAX };
+        spans_max.saturating_sub(outcome.spans())
     }
 
     async fn visit(&self, reader: &Reader, segment: &Segment, outcome: &mut Outcome) -> Result<(), ReadError> {
@@ -264,8 +271,18 @@ impl Task {
             let rows =
                 (number * ROWS_PER_PAGE..).zip(rows.iter()).filter(|&(at, row)| matching.has(at) && wants_row(row));
             let rows: Vec<Row> = rows.map(|(_, row)| row.clone()).collect();
-            let traces = rows.iter().map(|row| row.sequence).zip(open.traces(&rows).await?);
-            outcome.traces.extend(traces.filter(|(_, trace)| wants_trace(trace)));
+            let mut rows = &rows[..];
+            while !rows.is_empty() && !self.is_settled(open.segment, outcome) {
+                let mut spans_left = self.spans_left(outcome) as i64;
+                let fills = |row: &Row| {
+                    spans_left -= i64::from(row.summary.spans);
+                    spans_left <= 0
+                };
+                let taken = rows.split_inclusive(fills).next().unwrap_or(rows);
+                let traces = taken.iter().map(|row| row.sequence).zip(open.traces(taken).await?);
+                outcome.traces.extend(traces.filter(|(_, trace)| wants_trace(trace)));
+                rows = &rows[taken.len()..];
+            }
         }
         Ok(())
     }

@@ -58,6 +58,10 @@ fn very_wide_and_very_deep_traces_fit() {
     rig.commit(traces);
     assert_eq!(rig.table().totals().segments, 2);
     assert!(rig.export(&Filter::default()) == rig.published);
+    rig.merge_all();
+    let ids: Vec<_> = rig.published.iter().map(|trace| trace.id).collect();
+    assert!(block_on(rig.store.traces(&ids[..2])).unwrap() == rig.published[..2]);
+    assert!(matches!(block_on(rig.store.traces(&ids)), Err(QueryError::Invalid(_))));
 }
 
 #[test]
