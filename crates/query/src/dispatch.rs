@@ -18,7 +18,7 @@ use crate::worker::{Request, TASK_LIMIT};
 use crate::{Node, pick};
 
 /// How long a peer has before this node does the same work from other copies.
-const LOOK_UP_PATIENCE: Duration = Duration::from_millis(50);
+const LOOK_UP_PATIENCE: Duration = Duration::from_millis(100);
 const SCAN_PATIENCE: Duration = Duration::from_millis(300);
 const PATIENCE_PER_SEGMENT: Duration = Duration::from_millis(10);
 

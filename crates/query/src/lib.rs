@@ -45,7 +45,7 @@ pub fn start(
     });
     node.platform.network.serve(Service::Query, Arc::new(worker::Server(Arc::downgrade(&node))));
     tasks.spawn(owned(upkeep::run(node.clone(), retention)));
-    tasks.spawn(owned(warm::run(node.clone())));
+    tasks.spawn_on(owned(warm::run(node.clone())), &node.runtime());
     Engine::over(Cluster(node))
 }
 

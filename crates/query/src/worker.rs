@@ -1,7 +1,7 @@
 //! Runs tasks on this node, for itself or for a peer.
 
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -10,6 +10,7 @@ use reqpath_blobs::{BlobId, Blobs};
 use reqpath_platform::{Handler, owned};
 use reqpath_store::{Effort, Outcome, Segment, Source, Task};
 use serde::{Deserialize, Serialize};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -63,16 +64,27 @@ impl Node {
         let batches = task.batches(segments);
         let lanes = (segments.len() / LANE_SEGMENTS_MIN).clamp(1, LANES_MAX);
         let share = |lane| batches.iter().skip(lane).step_by(lanes).flat_map(|batch| batch.iter().copied()).collect();
-        let mut others = JoinSet::new();
-        for lane in 1..lanes {
-            others.spawn(owned(self.clone().run_lane(task.clone(), share(lane), deadline)));
+        let mut running = JoinSet::new();
+        for lane in 0..lanes {
+            running.spawn_on(owned(self.clone().run_lane(task.clone(), share(lane), deadline)), &self.runtime());
         }
-        let mut outcome = self.clone().run_lane(task.clone(), share(0), deadline).await;
-        others.join_all().await.into_iter().for_each(|other| outcome.merge(other));
+        let mut outcome = Outcome::default();
+        running.join_all().await.into_iter().for_each(|lane| outcome.merge(lane));
         Ok(outcome)
     }
 
-    /// Decoding takes a few milliseconds a segment at most, so it stays on the async threads, and yields in between.
+    /// Decoding takes milliseconds between reads, which would hold up ingest on the node's own async threads.
+    pub(crate) fn runtime(&self) -> Handle {
+        static THREADS: OnceLock<Runtime> = OnceLock::new();
+        let cores = self.platform.machine.cores();
+        if cores == 1 {
+            return Handle::current();
+        }
+        let start = || Builder::new_multi_thread().worker_threads(cores).thread_name("query").enable_all().build();
+        THREADS.get_or_init(|| start().expect("threads start")).handle().clone()
+    }
+
+    /// Yields between segments, so that look-ups get their turn.
     async fn run_lane(self: Arc<Self>, task: Task, segments: Vec<Segment>, deadline: Instant) -> Outcome {
         let mut outcome = Outcome::default();
         for batch in task.batches(&segments) {

@@ -10,7 +10,7 @@ use crate::format::body::{Dictionary, encode_part};
 use crate::format::draft::{Draft, PART_SPANS, sorted};
 use crate::format::head::{Head, slice};
 use crate::format::index::{Field, Term};
-use crate::format::rows::{Row, decode_rows};
+use crate::format::rows::{Row, Selection, decode_rows};
 use crate::format::{Corrupt, read_page};
 use crate::rollup::Scope;
 use crate::{EncodedSegment, Operation, Segment, TraceSummary};
@@ -50,7 +50,7 @@ impl Merger {
         let mut rows = Vec::with_capacity(segment.summary.traces as usize);
         let (sorts, _) = read_page::<Vec<_>>(slice(bytes, &head.sorts)?)?;
         for page in &head.rows {
-            rows.extend(decode_rows(slice(bytes, &page.extent)?, &sorts)?);
+            rows.extend(decode_rows(slice(bytes, &page.extent)?, &sorts, Selection::default())?);
         }
         for (number, row) in (self.row_count..).zip(&mut rows) {
             if row.stamp(segment) {

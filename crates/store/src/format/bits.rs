@@ -68,8 +68,8 @@ pub(crate) struct BitReader<'a> {
 }
 
 impl<'a> BitReader<'a> {
-    pub fn new(bytes: &'a [u8]) -> Self {
-        BitReader { bytes, position: 0 }
+    pub fn at(bytes: &'a [u8], position: usize) -> Self {
+        BitReader { bytes, position }
     }
 
     /// Only the lowest [`STEP_BITS`] are sure to be filled.

@@ -191,7 +191,7 @@ impl List<'_> {
                 }
             }
         } else {
-            let (mut gaps, mut row) = (BitReader::new(self.bytes), u32::MAX);
+            let (mut gaps, mut row) = (BitReader::at(self.bytes, 0), u32::MAX);
             for _ in 0..(self.form >> 5) as u32 {
                 row = row.wrapping_add(1).wrapping_add(gaps.open(self.form as u32 % 32) as u32);
                 visit(row);

@@ -45,7 +45,7 @@ struct Seen {
 impl Seen {
     const NOTHING: Seen = Seen { min: i64::MAX, max: i64::MIN, bit_lengths: 0, count: 0, at_min: 0, coarse: true };
 
-    fn fit(&self) -> Code {
+    fn fit(&self, may_be_open: bool) -> Code {
         if self.min >= self.max {
             return Code { base: if self.count == 0 { 0 } else { self.min }, ..Code::default() };
         }
@@ -55,7 +55,8 @@ impl Seen {
         let mean_bits = self.bit_lengths as f64 / f64::from(self.count);
         let typical_bits = if mostly_min { 0.0 } else { (mean_bits - unit_bits).max(0.0) };
         let width = bit_length(max.abs_diff(min));
-        let open = f64::from(width) > if mostly_min { 1.0 + 2.0 * mean_bits } else { typical_bits + 2.0 };
+        let open =
+            may_be_open && f64::from(width) > if mostly_min { 1.0 + 2.0 * mean_bits } else { typical_bits + 2.0 };
         let mut code =
             Code { base: min, bits: if open { typical_bits as u8 } else { width as u8 }, open, coarse: self.coarse };
         loop {
@@ -111,13 +112,23 @@ impl Packer {
     }
 
     /// Values after the last mark are left out.
-    pub fn finish(mut self) -> Packed {
+    pub fn finish(self) -> Packed {
+        self.pack(true)
+    }
+
+    /// With codes of fixed width, so that records that use each context once can be read in any order.
+    pub fn finish_records(mut self) -> Packed {
+        self.mark();
+        self.pack(false)
+    }
+
+    fn pack(mut self, may_be_open: bool) -> Packed {
         for (&context, &value) in self.contexts.iter().zip(&self.values) {
             let seen = &mut self.seen[context as usize];
             seen.bit_lengths += u64::from(bit_length(value.wrapping_sub(seen.min) as u64));
             seen.at_min += u32::from(value == seen.min);
         }
-        let codes: Vec<Code> = self.seen.iter().map(Seen::fit).collect();
+        let codes: Vec<Code> = self.seen.iter().map(|seen| seen.fit(may_be_open)).collect();
         let mut writer = BitWriter::default();
         let mut start = 0;
         let ends = self.marks.iter().map(|&end| {
@@ -166,9 +177,17 @@ impl From<StoredCodes> for Codes {
 }
 
 impl Codes {
+    pub fn record_bits(&self) -> usize {
+        self.0.iter().map(|code| usize::from(code.bits)).sum()
+    }
+
+    pub fn unpack_at<'a>(&'a self, bytes: &'a [u8], bit: usize) -> Unpacker<'a> {
+        Unpacker { codes: &self.0, reader: BitReader::at(bytes, bit) }
+    }
+
     /// Reads from a mark.
     pub fn unpack<'a>(&'a self, bytes: &'a [u8]) -> Unpacker<'a> {
-        Unpacker { codes: &self.0, reader: BitReader::new(bytes) }
+        self.unpack_at(bytes, 0)
     }
 }
 

@@ -80,33 +80,29 @@ pub(crate) struct Sort {
     sealed: bool,
 }
 
+/// Every row has every field, at one width for the page, so a row is read without the others.
 #[derive(Clone, Copy)]
 enum Field {
+    IdHigh,
+    IdLow,
     Sort,
-    Sequence,
-    SealedNs,
-    Part,
-    BodyStart,
-    BodyBytes,
-    Millisecond,
-    Assembler,
-    Root,
     StartNs,
     DurationNs,
-    ClientV4,
     ClientHigh,
     ClientLow,
     Spans,
     ErrorSpans,
     Doubt,
+    Sequence,
+    SealedNs,
+    Part,
+    BodyStart,
+    BodyBytes,
 }
 
 pub(crate) fn encode_rows(rows: &[Row], sorts: &mut Numbering<Sort>) -> Vec<u8> {
-    let mut packer = Packer::with_capacity(rows.len() * Field::Doubt as usize);
-    let mut previous_part = None;
-    for row in rows {
-        let mut put = |field: Field, value: i64| packer.put(field as u32, value);
-        let summary = &row.summary;
+    let mut packer = Packer::with_capacity(rows.len() * (Field::BodyBytes as usize + 1));
+    for row @ Row { summary, .. } in rows {
         let sort = Sort {
             entry: summary.entry,
             status: summary.status,
@@ -117,79 +113,82 @@ pub(crate) fn encode_rows(rows: &[Row], sorts: &mut Numbering<Sort>) -> Vec<u8> 
             failure: summary.failure.map(|failure| (failure.operation, failure.reason)),
             sealed: row.sealed_ns.is_some(),
         };
+        let client = summary.client.map_or(0, |client| match client {
+            IpAddr::V4(client) => client.to_bits().into(),
+            IpAddr::V6(client) => client.to_bits(),
+        });
+        let mut put = |field: Field, value: i64| packer.put(field as u32, value);
+        put(Field::IdHigh, (summary.id.0 >> 64) as i64);
+        put(Field::IdLow, summary.id.0 as i64);
         put(Field::Sort, sorts.number(sort).into());
+        put(Field::StartNs, summary.start_ns);
+        put(Field::DurationNs, summary.duration_ns.unwrap_or(0));
+        put(Field::ClientHigh, (client >> 64) as i64);
+        put(Field::ClientLow, client as i64);
+        put(Field::Spans, summary.spans.into());
+        put(Field::ErrorSpans, summary.error_spans.into());
+        put(Field::Doubt, summary.failure.map_or(0, |failure| doubt_per_mille(failure.confidence).into()));
         put(Field::Sequence, row.sequence as i64);
-        row.sealed_ns.into_iter().for_each(|sealed_ns| put(Field::SealedNs, sealed_ns));
+        put(Field::SealedNs, row.sealed_ns.unwrap_or(0));
         put(Field::Part, row.part.into());
-        if previous_part.replace(row.part) != Some(row.part) {
-            put(Field::BodyStart, row.body.start.into());
-        }
+        put(Field::BodyStart, row.body.start.into());
         put(Field::BodyBytes, row.body.len() as i64);
-        put_summary(summary, put);
     }
-    packer.mark();
-    let packed = packer.finish();
+    let packed = packer.finish_records();
     [postcard::to_stdvec(&(rows.len(), packed.codes)).expect("codes serialize"), packed.bytes].concat()
 }
 
-fn put_summary(summary: &TraceSummary, mut put: impl FnMut(Field, i64)) {
-    put(Field::Millisecond, (summary.id.0 >> 80) as i64);
-    put(Field::Assembler, summary.id.assembler().into());
-    put(Field::Root, summary.id.0 as i64);
-    put(Field::StartNs, summary.start_ns);
-    summary.duration_ns.into_iter().for_each(|duration_ns| put(Field::DurationNs, duration_ns));
-    match summary.client {
-        Some(IpAddr::V4(client)) => put(Field::ClientV4, client.to_bits().into()),
-        Some(IpAddr::V6(client)) => {
-            put(Field::ClientHigh, (client.to_bits() >> 64) as i64);
-            put(Field::ClientLow, client.to_bits() as i64);
-        }
-        None => {}
-    }
-    put(Field::Spans, summary.spans.into());
-    put(Field::ErrorSpans, summary.error_spans.into());
-    summary.failure.into_iter().for_each(|failure| put(Field::Doubt, doubt_per_mille(failure.confidence).into()));
+/// Which rows of a page to decode.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Selection<'a> {
+    /// A bit for each row of the page.
+    pub places: Option<&'a [u8]>,
+    /// Sorted.
+    pub ids: Option<&'a [TraceId]>,
 }
 
-pub(crate) fn decode_rows(page: &[u8], sorts: &[Sort]) -> Result<Vec<Row>, Corrupt> {
+pub(crate) fn decode_rows(page: &[u8], sorts: &[Sort], selection: Selection) -> Result<Vec<Row>, Corrupt> {
     let ((count, codes), bytes) = postcard::take_from_bytes::<(usize, Codes)>(page).map_err(Corrupt::new)?;
-    let mut values = codes.unpack(bytes);
-    let mut rows: Vec<Row> = Vec::with_capacity(ROWS_PER_PAGE.min(count));
-    for _ in 0..ROWS_PER_PAGE.min(count) {
-        let sort = values.pick(Field::Sort as u32, sorts)?;
-        let mut get = |field: Field| values.get(field as u32);
-        let sequence = get(Field::Sequence) as u64;
-        let sealed_ns = sort.sealed.then(|| get(Field::SealedNs));
-        let part = get(Field::Part) as u32;
-        let previous = rows.last().filter(|previous| previous.part == part);
-        let start = previous.map_or_else(|| get(Field::BodyStart) as u32, |previous| previous.body.end);
-        let body = start..start.saturating_add(get(Field::BodyBytes) as u32);
-        rows.push(Row { summary: get_summary(sort, &mut values), sequence, sealed_ns, part, body });
+    let (mut rows, row_bits) = (Vec::new(), codes.record_bits());
+    for place in 0..ROWS_PER_PAGE.min(count) {
+        if selection.places.is_none_or(|places| places[place / 8] >> (place % 8) & 1 == 1) {
+            let mut values = codes.unpack_at(bytes, place * row_bits);
+            let id = TraceId(wide(values.get(Field::IdHigh as u32), values.get(Field::IdLow as u32)));
+            if selection.ids.is_none_or(|ids| ids.binary_search(&id).is_ok()) {
+                rows.push(rest_of_row(id, values.pick(Field::Sort as u32, sorts)?, values));
+            }
+        }
     }
     Ok(rows)
 }
 
-fn get_summary(sort: &Sort, values: &mut Unpacker) -> TraceSummary {
+fn wide(high: i64, low: i64) -> u128 {
+    u128::from(high as u64) << 64 | u128::from(low as u64)
+}
+
+fn rest_of_row(id: TraceId, sort: &Sort, mut values: Unpacker) -> Row {
     let mut get = |field: Field| values.get(field as u32);
-    let wide = |value: i64| u128::from(value as u64);
-    TraceSummary {
-        id: TraceId(wide(get(Field::Millisecond)) << 80 | wide(get(Field::Assembler)) << 64 | wide(get(Field::Root))),
+    let (start_ns, duration_ns) = (get(Field::StartNs), get(Field::DurationNs));
+    let client = wide(get(Field::ClientHigh), get(Field::ClientLow));
+    let (spans, error_spans) = (get(Field::Spans) as u32, get(Field::ErrorSpans) as u32);
+    let confidence = confidence_of(get(Field::Doubt));
+    let (sequence, sealed_ns, part) = (get(Field::Sequence) as u64, get(Field::SealedNs), get(Field::Part) as u32);
+    let (body_start, body_bytes) = (get(Field::BodyStart) as u32, get(Field::BodyBytes) as u32);
+    let summary = TraceSummary {
+        id,
         entry: sort.entry,
-        start_ns: get(Field::StartNs),
-        duration_ns: sort.ended.then(|| get(Field::DurationNs)),
+        start_ns,
+        duration_ns: sort.ended.then_some(duration_ns),
         status: sort.status,
-        client: sort.client.map(|v6| match v6 {
-            false => IpAddr::V4((get(Field::ClientV4) as u32).into()),
-            true => Ipv6Addr::from(wide(get(Field::ClientHigh)) << 64 | wide(get(Field::ClientLow))).into(),
-        }),
-        spans: get(Field::Spans) as u32,
-        error_spans: get(Field::ErrorSpans) as u32,
+        client: sort
+            .client
+            .map(|v6| if v6 { Ipv6Addr::from(client).into() } else { IpAddr::V4((client as u32).into()) }),
+        spans,
+        error_spans,
         complete: sort.complete,
         caused: sort.caused,
-        failure: sort.failure.map(|(operation, reason)| FailureSummary {
-            operation,
-            reason,
-            confidence: confidence_of(get(Field::Doubt)),
-        }),
-    }
+        failure: sort.failure.map(|(operation, reason)| FailureSummary { operation, reason, confidence }),
+    };
+    let body = body_start..body_start.saturating_add(body_bytes);
+    Row { summary, sequence, sealed_ns: sort.sealed.then_some(sealed_ns), part, body }
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 use super::reader::{ReadError, Reader};
+use crate::format::rows::Selection;
 use crate::rollup::{Cells, Detail, Scope, Window};
 use crate::{Bounds, Segment};
 
@@ -83,7 +84,7 @@ impl Reader {
         if detail == Detail::Requests && segment.hides_lateness() {
             let mut late = Cells::default();
             for page in 0..open.head.rows.len() {
-                for mut row in open.unstamped_rows(page).await? {
+                for mut row in open.unstamped_rows(page, Selection::default()).await? {
                     if row.stamp(segment) {
                         late.add_incomplete(&row.summary);
                     }

@@ -13,7 +13,7 @@ use crate::Segment;
 use crate::format::body::Dictionary;
 use crate::format::head::{Extent, Head, slice};
 use crate::format::index::{Terms, for_each_list};
-use crate::format::rows::{ROWS_PER_PAGE, Row, Sort, decode_rows};
+use crate::format::rows::{ROWS_PER_PAGE, Row, Selection, Sort, decode_rows};
 use crate::format::{Corrupt, read_page};
 
 /// Bodies that lie closer together than this are fetched in one read.
@@ -100,12 +100,10 @@ fn has_any(bitmap: &[u8]) -> bool {
 }
 
 impl RowSet {
-    pub fn has(&self, row: usize) -> bool {
-        self.0[row / 8] >> (row % 8) & 1 == 1
-    }
-
-    pub fn touches_page(&self, page: usize) -> bool {
-        has_any(&self.0[page * ROWS_PER_PAGE / 8..][..ROWS_PER_PAGE / 8])
+    /// `None` if it has no row of the page.
+    pub fn in_page(&self, page: usize) -> Option<Selection<'_>> {
+        let places = &self.0[page * ROWS_PER_PAGE / 8..][..ROWS_PER_PAGE / 8];
+        has_any(places).then_some(Selection { places: Some(places), ids: None })
     }
 }
 
@@ -114,14 +112,14 @@ impl OpenSegment<'_> {
         self.reader.read(self.segment.blob, extent).await
     }
 
-    pub async fn unstamped_rows(&self, page: usize) -> Result<Vec<Row>, ReadError> {
+    pub async fn unstamped_rows(&self, page: usize, selection: Selection<'_>) -> Result<Vec<Row>, ReadError> {
         let decode = |page: &[u8]| Ok(read_page::<Vec<Sort>>(page)?.0);
         let sorts = self.reader.cached(self.segment.blob, &self.head.sorts, DECODED_BYTES_PER_BYTE, decode).await?;
-        Ok(decode_rows(&self.page(&self.head.rows[page].extent).await?, &sorts)?)
+        Ok(decode_rows(&self.page(&self.head.rows[page].extent).await?, &sorts, selection)?)
     }
 
-    pub async fn rows(&self, page: usize) -> Result<Vec<Row>, ReadError> {
-        let mut rows = self.unstamped_rows(page).await?;
+    pub async fn rows(&self, page: usize, selection: Selection<'_>) -> Result<Vec<Row>, ReadError> {
+        let mut rows = self.unstamped_rows(page, selection).await?;
         rows.iter_mut().for_each(|row| _ = row.stamp(self.segment));
         Ok(rows)
     }

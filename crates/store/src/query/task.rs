@@ -10,7 +10,7 @@ use super::digest::is_digestible;
 use super::reader::{OpenSegment, ReadError, Reader};
 use crate::format::index::{Field, Term, Terms};
 use crate::format::read_page;
-use crate::format::rows::{ROWS_PER_PAGE, Row};
+use crate::format::rows::{Row, Selection};
 use crate::rollup::{Cells, Window};
 use crate::{
     Bounds, Coverage, ExportQuery, Filter, Operation, Partial, SearchCursor, Segment, SegmentTable, TraceSummary,
@@ -215,10 +215,7 @@ impl Task {
     async fn visit(&self, reader: &Reader, segment: &Segment, outcome: &mut Outcome) -> Result<(), ReadError> {
         let open = &reader.open(segment).await?;
         match &self.0 {
-            Work::LookUp(ids) => {
-                let wanted = |row: &Row| ids.binary_search(&row.summary.id).is_ok();
-                self.fetch(open, &[], outcome, wanted, |_| true).await
-            }
+            Work::LookUp(_) => self.fetch(open, &[], outcome, |_| true, |_| true).await,
             Work::Effects { spans, .. } => {
                 let mut terms: Vec<Terms> = spans.iter().map(|&span| Term::cause(span).alone()).collect();
                 terms.sort_unstable_by_key(|terms| *terms.start());
@@ -261,16 +258,14 @@ impl Task {
         for (number, page) in open.head.rows.iter().enumerate() {
             let last = (page.last.0.max(open.segment.first_sequence), page.last.1);
             let exported = matches!(&self.0, Work::Export(query) if last < (query.after.sequence, query.after.id));
-            if exported || !self.concerns(&page.coverage) || !matching.touches_page(number) {
-                continue;
-            }
+            let selection = (!exported && self.concerns(&page.coverage)).then(|| matching.in_page(number));
+            let Some(selection) = selection.flatten() else { continue };
             if self.is_settled(open.segment, outcome) {
                 break;
             }
-            let rows = open.rows(number).await?;
-            let rows =
-                (number * ROWS_PER_PAGE..).zip(rows.iter()).filter(|&(at, row)| matching.has(at) && wants_row(row));
-            let rows: Vec<Row> = rows.map(|(_, row)| row.clone()).collect();
+            let ids = if let Work::LookUp(ids) = &self.0 { Some(&ids[..]) } else { None };
+            let mut rows = open.rows(number, Selection { ids, ..selection }).await?;
+            rows.retain(&wants_row);
             let mut rows = &rows[..];
             while !rows.is_empty() && !self.is_settled(open.segment, outcome) {
                 let mut spans_left = self.spans_left(outcome) as i64;
@@ -296,19 +291,19 @@ impl Task {
         outcome: &mut Outcome,
     ) -> Result<(), ReadError> {
         let matching = open.matching(&filter.conditions(open.segment)).await?;
-        let pages = open.head.rows.iter().map(|page| page.coverage).enumerate();
-        let mut pages: Vec<_> =
-            pages.filter(|(number, page)| self.concerns(page) && matching.touches_page(*number)).collect();
-        pages.sort_by_key(|(_, page)| Reverse(page.start_ns.max));
-        for (number, page) in pages {
-            if outcome.keep_newest(limit) > Some(page.start_ns.max) {
+        let pages = open.head.rows.iter().enumerate().filter(|(_, page)| self.concerns(&page.coverage));
+        let pages =
+            pages.filter_map(|(number, page)| Some((page.coverage.start_ns.max, number, matching.in_page(number)?)));
+        let mut pages: Vec<_> = pages.collect();
+        pages.sort_by_key(|&(newest_ns, ..)| Reverse(newest_ns));
+        for (newest_ns, number, selection) in pages {
+            if outcome.keep_newest(limit) > Some(newest_ns) {
                 break;
             }
-            for (at, Row { summary, .. }) in (number * ROWS_PER_PAGE..).zip(open.rows(number).await?.iter()) {
-                if matching.has(at) && filter.admits(summary) && after.is_none_or(|after| summary.cursor() < after) {
-                    outcome.summaries.push(*summary);
-                }
-            }
+            let summaries = open.rows(number, selection).await?.into_iter().map(|row| row.summary);
+            let wanted =
+                |summary: &TraceSummary| filter.admits(summary) && after.is_none_or(|after| summary.cursor() < after);
+            outcome.summaries.extend(summaries.filter(wanted));
         }
         outcome.keep_newest(limit);
         Ok(())
