@@ -28,6 +28,10 @@ outweigh their spans: commits of 8,000 spans go from 16.7 to 14.2 bytes in one m
 17.7. So parts under 32,000 spans are encoded again. That costs about 0.5 µs a span, on clusters far below the peak.
 The threshold is a guess between those sizes.
 
+Copying is not free: a merged segment is replicated again, so about 35 bytes a span cross the network. At the 20 ns a
+byte seen on one cluster's machines that is 0.7 µs a span, more than encoding. Having each holder merge its own copies
+would avoid it, but needs neighbours to share their holders. It was not built.
+
 ## Stamps
 
 Whether a trace is late is known only after its commit, so a new segment's index and roll-ups cannot say. The table

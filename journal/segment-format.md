@@ -46,7 +46,12 @@ The first version (39139fb) took 0.9 to 1.1 µs a span, where we had guessed 0.3
 Dense index lists became bitmaps (22ce676), to speed up the search that visits every segment. That search did not get
 measurably quicker from a cold cache (123 ms before, 116 to 184 ms after). They cost 0.02 bytes a span, and stayed.
 
-## What is left
+## On a cluster at full load
 
-A search decodes all 512 rows of a page to use one or two, which is now most of its cost. Rows of fixed width would
-avoid that for about 0.1 bytes a span. At 20 searches a second it would save 0.05 µs a span, so it was not done.
+We had judged that decoding a page of 512 rows to use one or two was cheap enough to leave. On six machines at peak it
+took 1% of all cores, on the async threads that also carry ingest, and look-ups had a p99 of 180 to 400 ms.
+
+Rows now have one width in each page, so any one is read alone (f7ea59e). On a new seed, a search by service fell
+from 5-9 ms to 1.3-2.0 ms and a look-up from 2.2 ms to 1.1-1.7 ms, for 0.2 bytes a span. With four spans to a trace it
+costs up to 1.7. The same commit gives queries their own threads. What remains of a cold look-up is mostly unpacking
+the part's whole dictionary of codes.
