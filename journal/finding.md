@@ -8,7 +8,22 @@ puts 300 old failures above 90 new ones; excess over the baseline alone would fa
 baseline holds earlier rounds, so that a stray error wins. Hence the tiers, and the rule that a rise must be at least a
 tenth of the worst service's failures. That bar was first a tenth of all failures, until `marrowgate`, where every
 domain's ledger breaks at once and none has a tenth. "Clearly" was added after a demo began with 4 stray failures in
-about 400 requests. The failure thresholds are judgement: they were not swept.
+about 400 requests.
+
+**Beyond chance.** The first test (commit 1da5b06) took the baseline's rate as exact and allowed 3 deviations. It raised
+no alarm on the 13 services of `shop`, which hid its fault: hundreds of services each have their chance, and a short
+baseline is often clean by luck. The test is now binomial, on how the failures of both periods divide between them.
+False alarms in 4,000 drawn periods of steady Poisson failures, spread over 380 services by Zipf's law:
+
+| baseline's length | failures a period | exact baseline, 3 deviations | binomial, 3 | **binomial, 4** |
+| --- | --- | --- | --- | --- |
+| 2 periods | 75 | 7.6% | 1.6% | 0.1% |
+| 2 periods | 1,000 | 0.5% | 2.9% | 0.1% |
+| a fifth of one | 75 | 76% | 0.0% | 0.0% |
+| a fifth of one | 1,000 | 46% | 0.1% | 0.0% |
+
+It costs a few seconds: the demo's incident was named after 26 s, where it had taken 20 to 23. A rise from nothing now
+takes 9 failures. The factor of two and the 1% are judgement, and were not swept.
 
 **Slowness.** The first rule (commit 1da5b06) wanted the mean of all requests to rise by half. That was a wrong guess:
 one service's trouble barely moves the mean of everything. Rules were compared on the same overviews of `shop`, 240 s
@@ -23,9 +38,9 @@ every period of 10, 30 and 60 s after the first minute.
 | **own time 1.5×, and 10%** | 0 | 10 | 12 | 12 |
 | own time 1.25×, and 5% | 3 | 12 | 12 | 12 |
 
-On new seeds, 41 to 45, the chosen rule gave no false alarm in 135 periods and never named a wrong service. It named the
-ledger at 2× in 14 of 20, at 4× in 20, `fraud` in 20, and `stock` failing 5% of its requests in 20. The first rule got
-0, 14 and 0 of the three slow cases.
+On new seeds, 51 to 55, the shipped rules gave no false alarm in 135 periods and never named a wrong service. They named
+the ledger at 2× in 16 of 20 (14 on seeds 41 to 45), at 4× in 20, `fraud` in 20, and `stock` failing 5% of its requests
+in 20. The first rule got 0, 13 and 1 of the three slow cases.
 
 **Known weaknesses.** Time is averaged over all requests, so a rare endpoint can slow down unnamed until the page is
 narrowed to it, and a shift of traffic towards a slow endpoint looks like added time. Calls that the matcher left

@@ -10,13 +10,14 @@ use reqpath_records::TraceId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::overview::Totals;
+use super::comparison::Totals;
 use super::{FailureGroup, Place, Slowdown};
 use crate::text::{count, counted, duration, percent, rate};
 
 /// Failures have risen at this many times the earlier rate, if chance cannot explain it.
 const RISEN_FACTOR: f64 = 2.0;
-const CHANCE_DEVIATIONS: f64 = 3.0;
+/// High, because hundreds of services each have their chance of a bad patch.
+const CHANCE_DEVIATIONS: f64 = 4.0;
 /// A rise is not the news in a service with less than this part of the failures of the worst.
 const RISEN_SHARE_MIN: f64 = 0.1;
 /// A service is slow if its own time has grown by this factor and by this share of the earlier average request,
@@ -50,25 +51,27 @@ pub struct Finding {
 impl Finding {
     pub(super) fn of(now: &Totals, before: Option<&Totals>, failures: &[FailureGroup], slowdowns: &[Slowdown]) -> Self {
         let suspects = by_service(failures, |group| &group.place, |group| group.share);
-        let risen = suspects
-            .iter()
-            .find(|suspect| suspect.share >= suspects[0].share * RISEN_SHARE_MIN && has_risen(&suspect.groups));
+        let mut major = suspects.iter().filter(|suspect| suspect.share >= suspects[0].share * RISEN_SHARE_MIN);
+        let risen = before.and_then(|before| major.find(|suspect| has_risen(&suspect.groups, now, before)));
         let slowed = by_service(slowdowns, |slowdown| &slowdown.place, |slowdown| slowdown.share);
         let slowest =
             slowed.first().filter(|suspect| before.is_some_and(|before| has_slowed(&suspect.groups, now, before)));
         let tolerated = now.requests.calls as f64 * STEADY_FAILED_SHARE_MIN;
         let fails_often = now.requests.failed as f64 > tolerated + CHANCE_DEVIATIONS * tolerated.sqrt();
         let steady = suspects.first().filter(|_| fails_often);
-        match (risen, slowest, steady) {
-            (Some(suspect), ..) | (None, None, Some(suspect)) => failing(now, suspect, suspects.len() - 1),
-            (None, Some(suspect), _) => slow(suspect),
-            (None, None, None) => calm(now),
+        // A service that is both slow and failing is reported as failing.
+        let steady = steady.filter(|steady| slowest.is_none_or(|slowest| slowest.service == steady.service));
+        match (risen.or(steady), slowest) {
+            (Some(suspect), _) => failing(now, suspect, suspects.len() - 1),
+            (None, Some(suspect)) => slow(suspect),
+            (None, None) => calm(now),
         }
     }
 }
 
 /// One service's groups, the largest first.
 struct Suspect<'a, Group> {
+    service: &'a str,
     groups: Vec<&'a Group>,
     share: f64,
 }
@@ -77,7 +80,8 @@ struct Suspect<'a, Group> {
 fn by_service<G>(groups: &[G], place: fn(&G) -> &Place, share: fn(&G) -> f64) -> Vec<Suspect<'_, G>> {
     let mut services = BTreeMap::new();
     for group in groups {
-        let suspect = services.entry(&place(group).service).or_insert(Suspect { groups: Vec::new(), share: 0.0 });
+        let service = &place(group).service;
+        let suspect = services.entry(service).or_insert(Suspect { service, groups: Vec::new(), share: 0.0 });
         suspect.groups.push(group);
         suspect.share = (suspect.share + share(group)).min(1.0);
     }
@@ -86,13 +90,16 @@ fn by_service<G>(groups: &[G], place: fn(&G) -> &Place, share: fn(&G) -> f64) ->
     suspects
 }
 
-fn has_risen(groups: &[&FailureGroup]) -> bool {
+/// The baseline's count is a matter of chance too. If nothing changed, each failure of both periods fell into this one
+/// with a probability that only their lengths decide.
+fn has_risen(groups: &[&FailureGroup], now: &Totals, before: &Totals) -> bool {
+    let [seconds, earlier_seconds] =
+        [now, before].map(|totals| totals.requests.calls as f64 / totals.requests.per_second);
     let seen: f64 = groups.iter().map(|group| group.requests).sum();
-    let expected =
-        groups.iter().map(|group| Some(group.requests * group.baseline_per_second? / group.per_second.max(1e-9)));
-    expected
-        .sum::<Option<f64>>()
-        .is_some_and(|expected| seen > expected * RISEN_FACTOR + CHANCE_DEVIATIONS * (expected + 1.0).sqrt())
+    let earlier_per_second: f64 = groups.iter().filter_map(|group| group.baseline_per_second).sum();
+    let (both, chance) = (seen + earlier_per_second * earlier_seconds, seconds / (seconds + earlier_seconds));
+    seen > earlier_per_second * seconds * RISEN_FACTOR
+        && seen > both * chance + CHANCE_DEVIATIONS * (both * chance * (1.0 - chance)).sqrt()
 }
 
 fn has_slowed(places: &[&Slowdown], now: &Totals, before: &Totals) -> bool {

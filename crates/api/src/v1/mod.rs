@@ -3,6 +3,7 @@
 //! JavaScript cannot hold a Unix time in nanoseconds, so answers made for programs in any language give times in
 //! milliseconds, as offsets, or as text. Only the status and the trace file format keep their 64-bit integers.
 
+mod comparison;
 mod export;
 mod finding;
 mod health;
@@ -23,11 +24,12 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use comparison::{FailureGroup, Slowdown};
 pub(crate) use export::BINARY_PAGE;
 pub use finding::{Finding, Mood};
 pub use health::{Clock, InstanceHealth, ProcessUse};
 pub use map::ServiceMap;
-pub use overview::{FailureGroup, Overview, OverviewQuery, Slowdown};
+pub use overview::{Overview, OverviewQuery};
 pub use search::{Found, TraceSummary};
 pub use selection::Selection;
 pub use tally::Place;

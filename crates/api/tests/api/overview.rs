@@ -61,6 +61,14 @@ async fn a_few_stray_failures_in_little_traffic_are_no_finding() {
 }
 
 #[tokio::test]
+async fn a_short_clean_baseline_does_not_make_rare_failures_a_rise() {
+    let traces = traffic(690..1000, |number, usual| Request { fails: number % 300 == 299, ..usual });
+    let overview = overview(&traces).await;
+    assert_eq!((overview.failures[0].requests, overview.failures[0].baseline_per_second), (10.0, Some(0.0)));
+    assert_eq!(verdict(&overview), (Mood::Calm, None));
+}
+
+#[tokio::test]
 async fn a_young_cluster_is_compared_with_its_own_beginning() {
     let overview = overview(&traffic(960..1000, |number, usual| Request { fails: number >= 9_800, ..usual })).await;
     assert_eq!(verdict(&overview), (Mood::Failing, Some("cart")));

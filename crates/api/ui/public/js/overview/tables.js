@@ -62,13 +62,13 @@ export function failuresTable({ failures, failures_left_out }, { entry_service, 
 }
 
 /** @param {Overview} overview @param {import("../address.js").Address["query"]} query */
-export function slowdownsTable({ slowdowns, baseline }, { entry_service, entry_method }) {
+export function slowdownsTable({ slowdowns, slowdowns_left_out, baseline }, { entry_service, entry_method }) {
   if (!baseline) return toned("muted", "This needs some seconds of earlier traffic to compare with.");
   if (slowdowns.length === 0) return toned("muted", "No part of a request takes longer than before.");
   const min_duration = `${Math.round((baseline.totals.requests.p99_ns ?? 0) / 1e6)}ms`;
   const search = (/** @type {import("schema").Place} */ { service, method }) =>
     linkTo("search", { service, method, entry_service, entry_method, min_duration });
-  return table(
+  const rows = table(
     "Slowdowns",
     slowdowns,
     [
@@ -84,6 +84,7 @@ export function slowdownsTable({ slowdowns, baseline }, { entry_service, entry_m
     ],
     5,
   );
+  return [rows, cutNote(slowdowns_left_out)];
 }
 
 /** @param {Overview} overview */
