@@ -123,6 +123,11 @@ impl BlobTable {
         self.blobs.get(&id).map(|entry| entry.bytes)
     }
 
+    /// No member, up or down, has a sound copy.
+    pub fn is_lost(&self, id: BlobId) -> bool {
+        self.blobs.get(&id).is_some_and(|entry| entry.holders.is_empty())
+    }
+
     /// `trace_bytes` is left at zero, since the table does not know what a blob holds. A new blob whose last copy may
     /// merely be unrecorded is not short of copies, or a healthy cluster would always have some.
     pub fn totals(&self, peers: &[Peer]) -> StorageStatus {
@@ -136,6 +141,7 @@ impl BlobTable {
             totals.bytes += entry.bytes;
             totals.blobs_short_of_copies += u64::from(reachable < wanted && !is_settling());
             totals.blobs_unreachable += u64::from(reachable == 0);
+            totals.blobs_lost += u64::from(entry.holders.is_empty());
         }
         totals
     }

@@ -23,6 +23,8 @@ pub enum Command {
     ForgetNode(NodeId),
     /// The host is gone for good, so what its agent had not shipped is lost.
     RetireHost(Name),
+    /// Gives up whatever depends on a blob of which no member has a sound copy.
+    WriteOff,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +32,8 @@ pub enum Reply {
     Done,
     /// For each arrival in order, the number of its stream's next batch.
     Ingested(Vec<u64>),
+    /// In spans.
+    WrittenOff(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -48,6 +52,8 @@ pub enum Rejection {
     Conflict,
     #[error("no other node could do its work")]
     LastNode,
+    #[error("every blob has a copy on some member. If that one is gone for good, remove it with --force first")]
+    NothingLost,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -146,6 +146,16 @@ impl Hosts {
         }
     }
 
+    /// Every host resumes at `position` as if all that it stored were sealed, and its owner forgets what it holds.
+    pub(crate) fn start_afresh(&mut self, position: u64) {
+        self.tenures += 1;
+        for host in self.by_name.values_mut().filter(|host| host.resume.is_some()) {
+            host.account.sealed = host.account.stored;
+            host.resume = Some(Resume { position, start: Start::Fresh { ordinal: host.account.stored } });
+            host.tenure = self.tenures;
+        }
+    }
+
     pub(crate) fn record_checkpoint(&mut self, checkpoint: HostCheckpoint, blob: BlobId, now: Moment) {
         let Some(host) = self.by_name.get_mut(&checkpoint.host) else { return };
         let is_newer = host.resume.as_ref().is_some_and(|resume| resume.position <= checkpoint.position);

@@ -12,6 +12,7 @@ mod ledger;
 mod roster;
 mod state;
 mod status;
+mod write_off;
 
 pub use command::{
     Arrival, BatchArrival, Checkpoint, Command, HostCheckpoint, Ingest, Join, Pulse, Rejection, Reply, Seal, Taken,

@@ -11,6 +11,7 @@ use crate::command::{Checkpoint, Command, Ingest, Rejection, Reply, Seal};
 use crate::feed::{Feed, FeedItem};
 use crate::hosts::Hosts;
 use crate::roster::{Moment, Roster, Worker};
+use crate::write_off::WrittenOff;
 
 /// These bound the scans over all hosts, which would otherwise grow with hosts times nodes.
 const HORIZON_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
@@ -29,6 +30,7 @@ pub struct State {
     pub(crate) now: Moment,
     pub(crate) stored: u64,
     pub(crate) sealed: u64,
+    pub(crate) written_off: WrittenOff,
     checkpoint_blobs: Vec<BlobId>,
     due: Due,
 }
@@ -90,6 +92,7 @@ impl State {
                 self.review_workers();
             }
             Command::RetireHost(host) => self.hosts.account_mut(host).ok_or(Rejection::UnknownHost)?.retired = true,
+            Command::WriteOff => return self.write_off().map(Reply::WrittenOff),
         }
         Ok(Reply::Done)
     }
@@ -105,7 +108,7 @@ impl State {
         }
     }
 
-    fn open_view(&mut self, workers: Vec<Worker>) {
+    pub(crate) fn open_view(&mut self, workers: Vec<Worker>) {
         self.roster.open_view(workers, self.now);
         for (host, owner) in Balance::of(&self.roster, &self.hosts).settle() {
             self.hosts.set_owner(host, Some(owner));
@@ -156,7 +159,7 @@ impl State {
         Ok(())
     }
 
-    fn change_segments(&mut self, command: SegmentCommand) -> Result<(), Rejection> {
+    pub(crate) fn change_segments(&mut self, command: SegmentCommand) -> Result<(), Rejection> {
         command.new_blob().map_or(Ok(()), |blob| self.blobs.check(blob))?;
         let effects = self.segments.apply(command);
         if effects.release.is_empty() {
@@ -177,7 +180,7 @@ impl State {
     }
 
     /// Releases the feed entries and checkpoints that no host would resume from.
-    fn trim(&mut self) {
+    pub(crate) fn trim(&mut self) {
         self.hosts.forget_the_long_gone(self.now);
         let needed = self.hosts.checkpoint_blobs();
         let replaced = self.checkpoint_blobs.extract_if(.., |blob| !needed.contains(blob));

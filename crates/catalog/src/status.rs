@@ -17,12 +17,12 @@ const SILENT_AFTER_NS: i64 = 10 * SECOND_NS;
 impl State {
     /// The cluster's totals. Each comes from its own source, so that the sums are a real check.
     pub fn ledger(&self) -> Ledger {
-        Ledger {
+        self.written_off.move_to_dropped(Ledger {
             in_traces: self.segments.totals().spans,
             pending: self.stored - self.sealed,
             expired: self.segments.totals().spans_expired,
             ..self.hosts.intake()
-        }
+        })
     }
 
     pub(crate) fn status(&self, members: &[Member], leader: Option<NodeId>) -> Status {

@@ -58,6 +58,14 @@ enum Action {
         #[arg(long, required = true)]
         accept_data_loss: bool,
     },
+    /// Go on without the blobs that no node has, and count their spans as dropped
+    WriteOff {
+        #[command(flatten)]
+        remote: Remote,
+        /// Confirm that their traces are lost, and perhaps all spans that are not yet in a trace
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -77,6 +85,7 @@ pub async fn run(args: Args) -> Result<()> {
         Action::Remove { on, force } => (on.remote, Order::Remove { node: NodeId(on.node), force }),
         Action::RetireHost { host, remote } => (remote, Order::RetireHost { host }),
         Action::AbandonMissing { remote, .. } => (remote, Order::AbandonMissing),
+        Action::WriteOff { remote, .. } => (remote, Order::WriteOff),
     };
     let mut outcome = give(&remote, &order).await?;
     if outcome == Outcome::Draining {
@@ -86,8 +95,10 @@ pub async fn run(args: Args) -> Result<()> {
         tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
         outcome = give(&remote, &order).await?;
     }
-    if let Outcome::Abandoned { nodes } = outcome {
-        nodes.iter().for_each(|node| println!("Node {node} is no longer a member."));
+    match outcome {
+        Outcome::Abandoned { nodes } => nodes.iter().for_each(|node| println!("Node {node} is no longer a member.")),
+        Outcome::WrittenOff { spans } => println!("Spans now counted as dropped: {spans}"),
+        Outcome::Done | Outcome::Draining => {}
     }
     println!("Done.");
     Ok(())

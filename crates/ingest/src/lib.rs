@@ -137,7 +137,7 @@ impl Ingest {
         };
         match self.catalog.propose(Command::Ingest(ingest)).await.map_err(|cause| cause.to_string())? {
             Reply::Ingested(next_numbers) => written.map(|_| next_numbers),
-            Reply::Done => unreachable!("an ingest is answered with numbers"),
+            _ => unreachable!("an ingest is answered with numbers"),
         }
     }
 

@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
-use reqpath_catalog::{Catalog, Command, ProposeError, Rejection};
+use reqpath_catalog::{Catalog, Command, ProposeError, Rejection, Reply};
 use reqpath_platform::NodeId;
 use reqpath_records::Name;
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,8 @@ pub enum Order {
     },
     /// Goes on without the nodes that do not answer.
     AbandonMissing,
+    /// Goes on without the blobs that no member has.
+    WriteOff,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,6 +46,9 @@ pub enum Outcome {
     Draining,
     Abandoned {
         nodes: Vec<NodeId>,
+    },
+    WrittenOff {
+        spans: u64,
     },
 }
 
@@ -69,6 +74,7 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
             let host = Name::existing(&host).ok_or((StatusCode::CONFLICT, Rejection::UnknownHost.to_string()))?;
             commit(catalog, Command::RetireHost(host)).await
         }
+        Order::WriteOff => commit(catalog, Command::WriteOff).await,
         Order::AbandonMissing => {
             catalog.abandon_missing().await.map(|nodes| Outcome::Abandoned { nodes }).map_err(unavailable)
         }
@@ -83,6 +89,7 @@ async fn drain(catalog: &Catalog, node: NodeId) -> Result<Outcome, Refusal> {
 async fn commit(catalog: &Catalog, command: Command) -> Result<Outcome, Refusal> {
     catalog.readiness().map_err(unavailable)?;
     match catalog.propose(command).await {
+        Ok(Reply::WrittenOff(spans)) => Ok(Outcome::WrittenOff { spans }),
         Ok(_) => Ok(Outcome::Done),
         Err(ProposeError::Rejected(rejection)) => Err((StatusCode::CONFLICT, rejection.to_string())),
         Err(error) => Err(unavailable(error)),

@@ -100,4 +100,6 @@ pub struct StorageStatus {
     pub trace_bytes: u64,
     pub blobs_short_of_copies: u64,
     pub blobs_unreachable: u64,
+    /// Of those, the ones that no member holds, so that bringing a node back will not help.
+    pub blobs_lost: u64,
 }

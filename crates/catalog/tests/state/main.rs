@@ -3,3 +3,4 @@
 mod intake;
 mod rig;
 mod views;
+mod write_off;
