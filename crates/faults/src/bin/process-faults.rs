@@ -20,7 +20,7 @@ struct Args {
     program: PathBuf,
     /// Run only the scenarios whose names hold one of these
     only: Vec<String>,
-    /// A new folder for each scenario's report and logs, and its data if it fails
+    /// A new folder for each scenario's report and its nodes' logs
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     #[arg(long, default_value_t = 1)]
@@ -59,9 +59,6 @@ async fn run_apart(index: usize, name: &str, out: &Path) -> Result<bool> {
     let (report, seconds) = (std::fs::read_to_string(path)?, began.elapsed().as_secs());
     if passed {
         println!("ok     {name:26} {seconds:3} s  {}", report.lines().last().unwrap_or_default());
-        for entry in std::fs::read_dir(out.join(name))?.flatten().filter(|entry| entry.path().is_dir()) {
-            std::fs::remove_dir_all(entry.path())?;
-        }
     } else {
         println!("FAILED {name:26} {seconds:3} s\n{report}");
     }
@@ -70,8 +67,8 @@ async fn run_apart(index: usize, name: &str, out: &Path) -> Result<bool> {
 
 async fn run_here(scenario: &Scenario, args: &Args) -> Result<()> {
     ensure!(std::process::id() == 1, "a scenario changes the network and mounts, so it runs only in its own");
-    let dir = std::path::absolute(args.out.join(&scenario.name))?;
-    let testimony = scenario.run(&std::path::absolute(&args.program)?, &dir, args.seed).await?;
+    let logs = args.out.join(&scenario.name);
+    let testimony = scenario.run(&std::path::absolute(&args.program)?, &logs, args.seed).await?;
     println!("{testimony}");
     ensure!(testimony.verdict.is_clean(), "a promise was broken");
     Ok(())

@@ -19,12 +19,15 @@ use super::{Connection, eventually, network};
 
 /// Far more than anything should take, since a run judges answers and not speed.
 pub const PATIENCE: Duration = Duration::from_secs(180);
+/// In memory, and seen only by this scenario. On one shared disk, a hundred nodes' syncs take so long that a killed
+/// process can outlast the load.
+pub const DIR: &str = "/run/cluster";
 pub const PEER_PORT: u16 = 7750;
 const PROBE_LIMIT: Duration = Duration::from_secs(2);
 
 pub struct Cluster {
     program: PathBuf,
-    dir: PathBuf,
+    logs: PathBuf,
     pub urls: Urls,
     pub connection: Connection,
     running: Mutex<BTreeMap<usize, Child>>,
@@ -38,17 +41,18 @@ pub fn url(node: usize) -> String {
 
 impl Cluster {
     /// Writes the files of the founders, and of the machines that may join them.
-    pub async fn prepare(program: &Path, dir: &Path, founders: usize, machines: usize) -> Result<Self> {
+    pub async fn prepare(program: &Path, logs: &Path, founders: usize, machines: usize) -> Result<Self> {
         network::build(machines).await?;
+        std::fs::create_dir(logs)?;
         for count in [founders, machines] {
             let hosts: Vec<_> = (1..=count).map(network::address).collect();
-            output(Command::new(program).args(["init", &hosts.join(","), "--dir"]).arg(dir)).await?;
+            output(Command::new(program).args(["init", &hosts.join(","), "--dir", DIR])).await?;
         }
         Ok(Cluster {
             program: program.to_owned(),
-            dir: dir.to_owned(),
+            logs: logs.to_owned(),
             urls: (1..=machines).map(url).collect::<Vec<_>>().join(",").parse().map_err(anyhow::Error::msg)?,
-            connection: Connection::open(Some(dir.join("operator.credentials")))?,
+            connection: Connection::open(Some(Path::new(DIR).join("operator.credentials")))?,
             running: Mutex::default(),
             began: Instant::now().into(),
         })
@@ -63,7 +67,7 @@ impl Cluster {
     }
 
     pub fn data(&self, node: usize) -> PathBuf {
-        self.dir.join(format!("node-{node}"))
+        Path::new(DIR).join(format!("node-{node}"))
     }
 
     pub fn nodes(&self) -> Vec<usize> {
@@ -75,7 +79,7 @@ impl Cluster {
     }
 
     pub fn start(&self, node: usize) -> Result<()> {
-        let log = File::options().create(true).append(true).open(self.data(node).with_extension("log"))?;
+        let log = File::options().create(true).append(true).open(self.logs.join(format!("node-{node}.log")))?;
         let inside = network::inside(node);
         let (program, argument) = inside.split_once(' ').expect("it has two words");
         let mut command = Command::new(program);
@@ -109,7 +113,7 @@ impl Cluster {
     pub async fn operate(&self, words: &str) -> Result<String> {
         let mut command = Command::new(&self.program);
         let urls: Vec<_> = self.nodes().into_iter().map(url).collect();
-        command.current_dir(&self.dir).args(words.split(' ')).kill_on_drop(true);
+        command.current_dir(DIR).args(words.split(' ')).kill_on_drop(true);
         command.env("REQPATH_FROM", urls.join(",")).env("REQPATH_CREDENTIALS", "operator.credentials");
         let printed = timeout(PATIENCE, output(&mut command)).await.with_context(|| words.to_owned())??;
         self.note(format!("`reqpath {words}` is done"));

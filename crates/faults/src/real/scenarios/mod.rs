@@ -13,7 +13,7 @@ use reqpath_sim::{Options, Workload};
 use tokio::time::sleep;
 
 use super::agents::Agents;
-use super::cluster::{Cluster, PATIENCE};
+use super::cluster::{Cluster, DIR, PATIENCE};
 use super::{Spools, Testimony, Witness};
 
 const CALM_S: f64 = 10.0;
@@ -38,7 +38,7 @@ pub struct Scenario {
     spares: usize,
     workload: &'static str,
     seconds: f64,
-    /// Each node's data is on a small file system in memory, which a script can fill.
+    /// Each node's data is on a small file system of its own, which a script can fill.
     has_small_disks: bool,
     spool_bytes_max: Option<u64>,
 }
@@ -102,8 +102,8 @@ impl Scenario {
     }
 
     /// Call it only in network and mount namespaces of its own.
-    pub async fn run(&self, program: &Path, dir: &Path, seed: u64) -> Result<Testimony> {
-        let cluster = &Cluster::prepare(program, dir, self.founders, self.founders + self.spares).await?;
+    pub async fn run(&self, program: &Path, logs: &Path, seed: u64) -> Result<Testimony> {
+        let cluster = &Cluster::prepare(program, logs, self.founders, self.founders + self.spares).await?;
         for node in 1..=self.founders {
             if self.has_small_disks {
                 disks::mount_small(&cluster.data(node)).await?;
@@ -116,7 +116,7 @@ impl Scenario {
             connection: cluster.connection.clone(),
             workload: Workload::named(self.workload)?,
             options: Options { seconds: Some(self.seconds), ..Options::seeded(seed) },
-            spools: Spools { dir: Some(dir.join("spools")), bytes_max: self.spool_bytes_max },
+            spools: Spools { dir: Some(Path::new(DIR).join("spools")), bytes_max: self.spool_bytes_max },
             patience: PATIENCE,
         };
         let faults = async |agents: &Agents| {

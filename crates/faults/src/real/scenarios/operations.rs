@@ -69,7 +69,9 @@ pub async fn abandon_missing(Stage { cluster, target, .. }: Stage<'_>) -> Result
     ensure!(cluster.operate(OVERRIDE).await.is_err(), "a healthy cluster took the override");
     cluster.kill(target).await?;
     until_down(cluster, target).await?;
-    cluster.until("both that are left have every blob", |status| status.storage.blobs_short_of_copies == 0).await?;
+    let has_all = |status: &Status, node| member(status, node).is_some_and(|it| it.blob_bytes == status.storage.bytes);
+    let both_have_all = |status: &Status| cluster.nodes().into_iter().all(|node| has_all(status, node));
+    cluster.until("both that are left have every blob", both_have_all).await?;
     let second = cluster.voter(true).await?;
     cluster.kill(second).await?;
     let last = cluster.nodes()[0];
