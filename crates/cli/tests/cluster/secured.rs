@@ -1,42 +1,10 @@
 //! From `reqpath init` to a cluster that takes spans over TLS while its credentials are replaced.
 
-use std::path::Path;
-use std::process::{Child, Command, Output, Stdio};
-use std::time::{Duration, Instant};
+use std::process::Stdio;
 
 use reqpath_records::status::Status;
 
-const PATIENCE: Duration = Duration::from_secs(180);
-
-fn reqpath(dir: &Path, arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_reqpath"));
-    command.current_dir(dir).args(arguments.split(' ')).env_remove("REQPATH_CREDENTIALS");
-    command
-}
-
-fn run(dir: &Path, arguments: &str) -> Result<String, String> {
-    let Output { status, stdout, stderr } = reqpath(dir, arguments).output().unwrap();
-    if status.success() { Ok(String::from_utf8(stdout).unwrap()) } else { Err(String::from_utf8(stderr).unwrap()) }
-}
-
-fn eventually<T>(attempt: impl Fn() -> Result<T, String>) -> T {
-    let began = Instant::now();
-    loop {
-        match attempt() {
-            Ok(result) => return result,
-            Err(cause) => assert!(began.elapsed() < PATIENCE, "{cause}"),
-        }
-        std::thread::sleep(Duration::from_millis(100));
-    }
-}
-
-struct Running(Child);
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        drop(self.0.kill().and_then(|()| self.0.wait()));
-    }
-}
+use crate::support::{Running, eventually, reqpath, run, start_node};
 
 #[test]
 #[cfg(target_os = "linux")]
@@ -47,10 +15,7 @@ fn a_secured_cluster_grows_and_changes_its_credentials_without_losing_a_span() {
     let [.., high, low] = std::process::id().to_be_bytes();
     let hosts = [2, 3, 4].map(|last| format!("127.{}.{low}.{last}", high | 1));
     let urls = hosts.clone().map(|host| format!("https://{host}:7700"));
-    let start = |number| {
-        let mut node = reqpath(dir, &format!("node --until-input-closes --config node-{number}.toml"));
-        Running(node.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
-    };
+    let start = |number| start_node(dir, number);
     let status = |role: &str, url: &str| {
         let printed = run(dir, &format!("status --json --credentials {role}.credentials --from {url}"))?;
         Ok::<Status, String>(serde_json::from_str(&printed).unwrap())

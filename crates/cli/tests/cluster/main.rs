@@ -1,0 +1,6 @@
+//! The built program as an operator runs it. Nothing here is timed.
+
+mod losses;
+mod mistakes;
+mod secured;
+mod support;

@@ -1,0 +1,53 @@
+//! Each mistake gets a failure that says where it is and what is wrong.
+
+use crate::support::{Cluster, eventually, free_ports, run};
+
+fn assert_says(outcome: Result<String, String>, words: &[&str]) {
+    let error = outcome.expect_err(words[0]);
+    assert!(words.iter().all(|word| error.contains(word)) && !error.contains("panicked"), "{words:?}: {error}");
+}
+
+#[test]
+fn a_node_refuses_a_bad_configuration() {
+    let mut cluster = Cluster::new(1);
+    cluster.start();
+    let (dir, good) = (cluster.dir().to_owned(), cluster.text("node-1.toml"));
+    let start_with = |text: String| {
+        std::fs::write(dir.join("bad.toml"), text).unwrap();
+        run(&dir, "node --config bad.toml")
+    };
+    assert_says(start_with(good.clone()), &["node-1", "another"]);
+    assert_says(start_with(good.replace("node-1", "other")), &["in use", &(cluster.port + 50).to_string()]);
+    cluster.stop();
+
+    assert_says(run(&dir, "node --config absent.toml"), &["absent.toml", "No such file"]);
+    assert_says(start_with(format!("lisen = 1\n{good}")), &["bad.toml", "line 1", "lisen"]);
+    assert_says(start_with(good.replace("\"6h\"", "\"six\"")), &["bad.toml", "line", "six"]);
+    assert_says(start_with(good.replace("data = ", "# ")), &["bad.toml", "missing field `data`"]);
+    assert_says(start_with(good.replace("\nlisten = \"127.0.0.1", "\nlisten = \"0.0.0.0")), &["credentials"]);
+    assert_says(start_with(format!("credentials = \"absent\"\n{good}")), &["absent", "No such file"]);
+    assert_says(run(&dir, &format!("cluster up --dir . --port {}", free_ports())), &["node-1.toml", "use its port"]);
+}
+
+#[test]
+fn bad_input_and_orders_are_refused_and_change_nothing() {
+    let mut cluster = Cluster::new(1);
+    cluster.start();
+    run(cluster.dir(), "sim tiny --seconds 1 --out .").unwrap();
+    let spans = cluster.text("spans.jsonl");
+    let first = spans.lines().next().unwrap();
+    let replay = |text: String| {
+        std::fs::write(cluster.dir().join("bad.jsonl"), text).unwrap();
+        run(cluster.dir(), &format!("replay bad.jsonl --to {}", cluster.urls()))
+    };
+    assert_says(replay(format!("{first}\n{}", &first[..40])), &["bad.jsonl:2"]);
+    assert_says(replay(first.replace("\"host\"", "\"hots\"")), &["bad.jsonl:1", "host"]);
+    assert_says(run(cluster.dir(), "replay spans.jsonl --to ftp://localhost"), &["http or https"]);
+    assert_says(run(cluster.dir(), &format!("status --from 127.0.0.1:{}", cluster.port + 1)), &["refused"]);
+    let refusal =
+        |order| eventually(|| cluster.ask(order).err().filter(|why| !why.contains("no node could")).ok_or("".into()));
+    assert_says(Err(refusal("cluster drain 1")), &["no other node"]);
+    assert_says(Err(refusal("cluster resume 9")), &["does not know this node"]);
+    assert_says(Err(refusal("cluster retire-host nobody")), &["does not know this host"]);
+    assert_eq!(cluster.until(|_| true).ledger.captured, 0);
+}
