@@ -23,6 +23,7 @@ pub const PATIENCE: Duration = Duration::from_secs(180);
 /// process can outlast the load.
 pub const DIR: &str = "/run/cluster";
 pub const PEER_PORT: u16 = 7750;
+const THREADS: &str = "3";
 const PROBE_LIMIT: Duration = Duration::from_secs(2);
 
 pub struct Cluster {
@@ -84,6 +85,10 @@ impl Cluster {
         let (program, argument) = inside.split_once(' ').expect("it has two words");
         let mut command = Command::new(program);
         command.arg(argument).arg(&self.program).args(["node", "--config"]).arg(self.data(node).with_extension("toml"));
+        // Nodes that each took all the cores would spend them waking threads.
+        command.envs(["RAYON_NUM_THREADS", "TOKIO_WORKER_THREADS"].map(|pool| (pool, THREADS)));
+        // A group that is orphaned while one of its processes is paused gets a hang-up.
+        command.process_group(0);
         self.running.lock().insert(node, command.stderr(log).kill_on_drop(true).spawn()?);
         self.note(format!("node {node} is started"));
         Ok(())

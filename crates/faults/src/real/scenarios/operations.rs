@@ -7,6 +7,7 @@ use super::outages::until_down;
 use super::{Stage, wait};
 use crate::real::cluster::{Cluster, PATIENCE, member};
 use crate::real::eventually;
+use crate::real::network::address;
 
 pub async fn rolling_restart(Stage { cluster, .. }: Stage<'_>) -> Result<()> {
     for node in cluster.nodes() {
@@ -77,7 +78,7 @@ pub async fn abandon_missing(Stage { cluster, target, .. }: Stage<'_>) -> Result
     let last = cluster.nodes()[0];
     let says_why = async || {
         let why = cluster.get(last, "/ready").await.err().map(|why| why.to_string()).unwrap_or_default();
-        ensure!(why.contains("abandon-missing"), "/ready does not name the way on: {why}");
+        ensure!([target, second].iter().all(|&node| why.contains(&address(node))), "/ready does not name both: {why}");
         Ok(why)
     };
     cluster.note(eventually(PATIENCE, says_why).await?);
