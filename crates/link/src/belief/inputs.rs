@@ -107,7 +107,7 @@ impl Inputs {
             let places = (1..=SEARCH_PLACES as isize).map(|distance| place.wrapping_add_signed(distance * direction));
             for neighbour in places.map_while(|place| self.inputs.get(place)) {
                 let (arrived_ns, is_kin) =
-                    ((neighbour.arrived_ns - input.arrived_ns) as f32, neighbour.kind == input.kind);
+                    ((neighbour.arrived_ns - input.arrived_ns) as f32, neighbour.kind.is_kin_of(input.kind));
                 let Some((gap_ns, is_vague)) = neighbour.gap().filter(|_| is_kin || !side.wants_kin()) else {
                     continue;
                 };

@@ -167,7 +167,8 @@ impl Lattice {
     /// Tells the board which inputs it believes were answered when, and which calls it holds by unusual steps.
     fn post(&mut self, board: &mut Board) {
         for arc in self.arcs.iter_mut().filter(|arc| (arc.belief - arc.posted).abs() > POSTED_CHANGE_MIN) {
-            if let Some(input) = board[arc.taken.source].input.filter(|_| arc.lagged > 0.0 && !arc.taken.step.is_aside)
+            if let Some(input) =
+                board[arc.taken.source].input.filter(|_| arc.lagged > 0.0 && !arc.taken.step.is_aside && !arc.is_slow)
             {
                 board.inputs.believe(input, arc.taken.gap_ns, arc.belief - arc.posted);
             }

@@ -54,11 +54,13 @@ struct Fitted {
     per_ns: [f32; BINS],
     /// The probability of a gap in this octave or a later one.
     tail: [f32; BINS / BINS_PER_OCTAVE],
+    /// The highest density in this octave or a later one.
+    ceiling: [f32; BINS / BINS_PER_OCTAVE],
 }
 
 impl Default for Fitted {
     fn default() -> Self {
-        Fitted { per_ns: [0.0; BINS], tail: [0.0; BINS / BINS_PER_OCTAVE] }
+        Fitted { per_ns: [0.0; BINS], tail: Default::default(), ceiling: Default::default() }
     }
 }
 
@@ -84,10 +86,10 @@ impl Gaps {
             masses[bin] = (masses[bin] + prior_weight * prior[bin]) * scale;
             self.fitted.per_ns[bin] = masses[bin] / bin_width_ns(bin);
         }
-        let mut beyond = 0.0;
-        for (tail, octave) in self.fitted.tail.iter_mut().zip(masses.chunks(BINS_PER_OCTAVE)).rev() {
-            beyond += octave.iter().sum::<f32>();
-            *tail = beyond;
+        let (mut beyond, mut highest) = (0.0, 0.0_f32);
+        for bin in (0..BINS).rev() {
+            (beyond, highest) = (beyond + masses[bin], highest.max(self.fitted.per_ns[bin]));
+            (self.fitted.tail[bin / BINS_PER_OCTAVE], self.fitted.ceiling[bin / BINS_PER_OCTAVE]) = (beyond, highest);
         }
         masses
     }
@@ -128,6 +130,12 @@ impl Gaps {
 
     pub fn density(&self, bin: usize) -> f32 {
         self.fitted.per_ns[bin]
+    }
+
+    /// No gap this long or longer has a higher density.
+    pub fn density_max_from(&self, gap_ns: f32) -> f32 {
+        self.fitted.ceiling[bin(gap_ns) / BINS_PER_OCTAVE]
+            * if self.zoom.is_some() { (BINS / PEAK_BINS) as f32 } else { 1.0 }
     }
 
     /// Roughly the probability of a gap longer than this.

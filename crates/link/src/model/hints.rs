@@ -62,6 +62,8 @@ pub struct Hints {
     /// The hints worth using, each with a likelihood ratio for each value.
     #[serde(skip)]
     ratios: Vec<(usize, [f32; VALUES])>,
+    #[serde(skip)]
+    pub ratio_max: f32,
 }
 
 impl Hints {
@@ -86,6 +88,7 @@ impl Hints {
         let size = (CONNECTION + 1..KINDS).filter_map(useful).max_by(|a, b| a.0.total_cmp(&b.0));
         let chosen = [useful(THREAD), useful(CONNECTION), size];
         self.ratios = chosen.into_iter().flatten().map(|(_, kind, ratios)| (kind, ratios)).collect();
+        self.ratio_max = self.ratios.iter().map(|(_, ratios)| ratios.iter().copied().fold(1.0, f32::max)).product();
     }
 
     fn weigh(&self, kind: usize) -> (f32, usize, [f32; VALUES]) {

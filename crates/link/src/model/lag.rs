@@ -20,6 +20,9 @@ const APART: usize = LEVELS;
 const OFFSET_BINS: usize = 32;
 const REGIMES: usize = (LEVELS + 1) * 2 * (NEIGHBOURS + 1);
 
+/// Most runtimes serve their inputs in order of arrival.
+const IN_ORDER_PRIOR: f32 = 0.9;
+
 fn level(gap_ns: f32) -> usize {
     ((gaps::bin(gap_ns) + 8).saturating_sub(FIRST_LEVEL_BINS) / 8).min(LEVELS - 1)
 }
@@ -150,7 +153,8 @@ impl SideModel {
         }
     }
 
-    fn fit(&mut self, pooled: &Masses, kept: f32) {
+    /// `later_share` is the prior probability of being served after a neighbour on this side.
+    fn fit(&mut self, pooled: &Masses, later_share: f32, kept: f32) {
         for mixture in &mut self.mixtures {
             let prior = |place: usize| if place == NEIGHBOURS { 3.0 } else { 3.0 / NEIGHBOURS as f32 };
             let total = mixture.counts.total() + 6.0;
@@ -158,7 +162,7 @@ impl SideModel {
             mixture.counts.fade(kept);
         }
         for kernels in &mut self.kernels {
-            kernels.iter_mut().enumerate().for_each(|(level, kernel)| kernel.fit(level, kept));
+            kernels.iter_mut().enumerate().for_each(|(level, kernel)| kernel.fit(level, later_share, kept));
         }
         for (level, unaided) in self.unaided.iter_mut().enumerate() {
             let alike = level_bins(level);
@@ -178,13 +182,15 @@ fn level_bins(level: usize) -> std::ops::Range<usize> {
 }
 
 impl Kernel {
-    fn fit(&mut self, level: usize, kept: f32) {
+    fn fit(&mut self, level: usize, later_share: f32, kept: f32) {
         // Before any evidence, an offset is anything from a few microseconds to the neighbour's own gap.
         let plausible = 3..(level_bins(level).end / 2 - 2).min(OFFSET_BINS - 1);
         let prior_weight = 20.0_f32.max(0.02 * self.counts.total());
         let total = self.counts.total() + prior_weight;
         for bin in 0..2 * OFFSET_BINS {
-            let prior = if plausible.contains(&(bin % OFFSET_BINS)) { 0.5 / plausible.len() as f32 } else { 0.0 };
+            let sign_share = if bin < OFFSET_BINS { later_share } else { 1.0 - later_share };
+            let prior =
+                if plausible.contains(&(bin % OFFSET_BINS)) { sign_share / plausible.len() as f32 } else { 0.0 };
             self.per_ns.0[bin] = (self.counts.0[bin] + prior_weight * prior) / total / offset_width_ns(bin);
         }
         self.counts.fade(kept);
@@ -201,7 +207,9 @@ impl Lag {
         let side =
             |place: usize| (around.sides[place].known > 0).then(|| self.sides[place].forecast(&around.sides[place]));
         let latest_ns = around.sides.iter().flat_map(|side| side.served_ns).fold(0.0, f32::max);
-        Forecast { sides: [side(0), side(1)], own_ns: around.own_ns, pooled, latest_ns }
+        let known = around.sides.iter().flat_map(|side| &side.served_ns[..usize::from(side.known)]);
+        let earliest_ns = known.copied().fold(latest_ns, f32::min);
+        Forecast { earliest_ns, sides: [side(0), side(1)], own_ns: around.own_ns, pooled, latest_ns }
     }
 
     pub fn observe(&mut self, around: &Neighbourhood, gap_ns: f32, belief: f32) {
@@ -211,7 +219,9 @@ impl Lag {
     }
 
     pub fn fit(&mut self, pooled: &Masses, kept: f32) {
-        self.sides.iter_mut().for_each(|side| side.fit(pooled, kept));
+        let [earlier, later] = &mut self.sides;
+        earlier.fit(pooled, IN_ORDER_PRIOR, kept);
+        later.fit(pooled, 1.0 - IN_ORDER_PRIOR, kept);
     }
 }
 
@@ -244,7 +254,8 @@ pub struct Forecast<'a> {
     sides: [Option<SideForecast<'a>>; 2],
     own_ns: f32,
     pooled: &'a Gaps,
-    /// The latest that a neighbour was served.
+    /// The earliest and the latest that a neighbour was served.
+    pub earliest_ns: f32,
     pub latest_ns: f32,
 }
 

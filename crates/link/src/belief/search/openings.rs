@@ -134,6 +134,10 @@ impl<'a> Search<'a> {
         if stranger.is_aside {
             return Odds { is_aside: true, outlives: 1.0, ..odds.times(0.5) };
         }
+        // A failure often takes a form never seen, such as a refused connection, and then fails its request.
+        if self.board[stranger.call].failed && self.board[self.request].failed {
+            return Odds { probability: odds.probability.max(0.05), ..odds };
+        }
         match (opening.trigger, lane.affinity.probability_after(self.board[opening.source].kind)) {
             (Trigger::Join, 0.0) if lane.affinity.reactive_share > 0.5 => odds.times(0.2),
             (Trigger::Join, affinity) if self.breadth.novel_max > 0 => {

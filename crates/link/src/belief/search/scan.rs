@@ -5,6 +5,7 @@ use super::odds::Odds;
 use super::openings::{Opening, Stranger};
 use crate::belief::board::{Board, TIE_SPREAD_NS_MAX};
 use crate::belief::cursor::Move;
+use crate::belief::event::NEVER_NS;
 use crate::belief::lane::{Offers, place_from};
 use crate::belief::lattice::Arc;
 use crate::model::gaps;
@@ -17,6 +18,8 @@ use crate::window::Slot;
 const TRAILING_NS: i64 = 2_000_000;
 /// A step that waits on a timer must see all its candidates, or it would learn that its gaps are short.
 const SLOW_OFFERS_MAX: usize = 400;
+/// How many calls are tried in case an input was served ahead of its queue.
+const QUEUE_JUMPERS: usize = 4;
 /// The share of responses, by steps never seen, taken to follow a wait of any length.
 const NOVEL_WAIT_SHARE: f32 = 0.2;
 /// Making no call explains any request, so it must not be learned before the plans that compete with it.
@@ -55,7 +58,12 @@ impl<'a> Search<'a> {
         let offers_max = if odds.is_slow { SLOW_OFFERS_MAX } else { self.breadth.offers_max };
         let ends_from_ns = self.earliest_useful_end_ns(opening, odds);
         let lane = usize::from(class.0);
-        let first = self.first_offer(&self.board.lanes[lane].offers, opening, 0);
+        let mut first = self.first_offer(&self.board.lanes[lane].offers, opening, 0);
+        let queued_ns =
+            after(forecast.as_ref().filter(|_| !odds.is_slow).map_or(0.0, |forecast| 0.7 * forecast.earliest_ns));
+        let scale = opening.factor * odds.probability * odds.hints.map_or(1.0, |hints| hints.ratio_max);
+        let scale =
+            self.graph.nodes[opening.node as usize].forward * f64::from(scale / self.board.lanes[lane].rate_per_ns);
         let mut count = 0;
         while let Some(&(start_ns, call)) =
             self.board.lanes[lane].offers.get(first + count).filter(|offer| offer.0 < until_ns)
@@ -63,10 +71,20 @@ impl<'a> Search<'a> {
             if count >= if start_ns < far_ns { offers_max } else { self.breadth.near_max } {
                 return start_ns;
             }
+            let gap_ns = (start_ns - opening.from_ns) as f32;
+            let density_max = odds.gaps.density_max_from(gap_ns)
+                * forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
+            if scale * f64::from(density_max) <= self.graph.weight_min {
+                return NEVER_NS;
+            }
             if self.board[call].end_ns >= ends_from_ns {
                 self.try_call(opening, forecast, call, odds);
             }
             count += 1;
+            // Behind a long queue, most calls before its end are out of the question.
+            if count == QUEUE_JUMPERS && start_ns < queued_ns {
+                first = place_from(&self.board.lanes[lane].offers, queued_ns) - count;
+            }
         }
         until_ns
     }
