@@ -29,6 +29,8 @@ const AHEAD_OF_SLOWEST_NS_MAX: i64 = 4 * SECOND_NS;
 /// Steps well inside that window keep a backlog flowing: the others hear of each step only when it ends.
 const STEP_NS_MAX: i64 = 750 * MILLISECOND_NS;
 const STEP_SPANS_PER_CORE_MAX: u64 = 60_000;
+/// Further behind the feed than this, matchers search less widely rather than make traces late.
+const HURRY_BEHIND_NS: i64 = 1500 * MILLISECOND_NS;
 
 pub(crate) struct LinkStage {
     context: Arc<Context>,
@@ -220,8 +222,10 @@ impl LinkStage {
         let (position, horizon_ns) = reached.unwrap_or((reading.end, reading.horizon_ns));
         self.batches_position = position;
         let fetched = began.elapsed();
+        let hurry = reading.horizon_ns - horizon_ns > HURRY_BEHIND_NS;
         let is_idle = !self.hosts.by_name.values().any(|host| host.has_work(horizon_ns));
-        let linked = if is_idle { Vec::new() } else { self.with_hosts(move |hosts| hosts.step(horizon_ns)).await };
+        let linked =
+            if is_idle { Vec::new() } else { self.with_hosts(move |hosts| hosts.step(horizon_ns, hurry)).await };
         tracing::trace!(entries = count, left = left.len(), hosts = linked.len(), ?fetched, took = ?began.elapsed(), "linked");
         self.assembler.send(Input::Linked { linked, horizon_ns }).await?;
         Ok(horizon_ns)

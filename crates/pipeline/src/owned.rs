@@ -36,8 +36,9 @@ impl OwnedHosts {
         Ok(())
     }
 
-    pub fn step(&mut self, horizon_ns: i64) -> Vec<Arc<Linked>> {
+    pub fn step(&mut self, horizon_ns: i64, hurry: bool) -> Vec<Arc<Linked>> {
         let mut due: Vec<_> = self.by_name.values_mut().filter(|host| host.has_work(horizon_ns)).collect();
+        due.iter_mut().for_each(|host| host.linker.set_hurry(hurry));
         let spans: u64 =
             due.iter().flat_map(|host| &host.arrived).map(|batch| batch.ordinals.end - batch.ordinals.start).sum();
         if spans < PARALLEL_SPANS_MIN {
