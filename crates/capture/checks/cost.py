@@ -3,14 +3,17 @@
 import os
 import re
 import sys
+import time
 from collections.abc import Callable
 from pathlib import Path
 
 from common import REQPATH, start_nginx
 from harness import sandbox
 from harness.sandbox import Host, Process
+from harness.servers import start_redis
 
 RATE, SECONDS, URL = 10_000, 20, "http://server:8000"
+FLOOD_CALLS = 5_000_000
 BROWSER_HEADERS = (
     "Accept: text/html,application/xhtml+xml,application/xml;q=0.9,image/avif,image/webp,*/*;q=0.8",
     "Accept-Language: en-GB,en;q=0.5",
@@ -29,7 +32,7 @@ def kept_connections(client: Host, connections: int) -> int:
 
 def new_connections(client: Host) -> int:
     """As fast as one thread of wrk goes, since h2load cannot keep a rate across connections."""
-    load = ("--threads", 1, "--connections", 4, "--duration", SECONDS, "-H", "Connection: close")
+    load = ("--threads", 1, "--connections", 16, "--duration", SECONDS, "-H", "Connection: close")
     return int(re.findall(r"(\d+) requests in", client.run("wrk", *load, *HEADERS, f"{URL}/api/orders/1"))[0])
 
 
@@ -38,27 +41,40 @@ def cpu_seconds(process: Process) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
+def flood(client: Host) -> int:
+    """Far more than the agent is sized for, to show its memory limit."""
+    client.run("redis-benchmark", "-h", "server", "-t", "get", "-P", 200, "-n", FLOOD_CALLS)
+    return FLOOD_CALLS
+
+
 def measure(watched: Host, load: Callable[[], int], port: int) -> str:
     agent = watched.start_agent(REQPATH, "--to", f"127.0.0.1:{port}")
+    began = time.monotonic()
     requests = load()
+    rate = requests / (time.monotonic() - began)
     seconds = cpu_seconds(agent)
     peak_kib = int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{agent.child.pid}/status").read_text())[0])
     totals = agent.stop().splitlines()[-1]
     cost = f"{1e6 * seconds / requests:.1f} µs a span, {peak_kib / 1024:.0f} MiB"
-    return f"{cost} at {requests / SECONDS:.0f} requests/s ({requests} requests; {totals})"
+    return f"{cost} at {rate:.0f} requests/s ({requests} requests; {totals})"
 
 
 def main() -> None:
     sandbox.enter()
     folder, port = sandbox.make_folder(), int(sys.argv[1]) if sys.argv[1:] else 7700
     hosts = sandbox.make_network(["client", "server"], folder)
+    for name in ("client", "server"):
+        # Closed connections would use up the ports within seconds.
+        hosts[name].run("sysctl", "net.ipv4.tcp_max_tw_buckets=0")
     start_nginx(hosts["server"], 8000, f'server {{ listen 8000 backlog=4096; return 200 "{"x" * 1000}"; }}')
+    start_redis(hosts["server"])
     cluster = (REQPATH, "cluster", "up", "--nodes", 1, "--dir", folder / "cluster", "--port", port)
     Process(folder / "cluster.log", *cluster).wait_to_say("ready")
     loads = {
         "100 kept connections": lambda: kept_connections(hosts["client"], 100),
         "2,000 kept connections": lambda: kept_connections(hosts["client"], 2000),
         "a new connection each": lambda: new_connections(hosts["client"]),
+        "a flood of Redis calls": lambda: flood(hosts["client"]),
     }
     for name, load in loads.items():
         for side in ("server", "client"):

@@ -2,6 +2,7 @@
 
 import ctypes
 import json
+import shutil
 import signal
 import sys
 from collections import Counter
@@ -65,6 +66,21 @@ def missing_capability_is_named(host: Host) -> None:
     expect((agent.child.wait(), "CAP_NET_RAW" in agent.log.read_text()), (1, True), agent.log.read_text())
 
 
+def three_capabilities_suffice(hosts: dict[str, Host]) -> None:
+    """As the systemd unit runs it: an ordinary user, watching the processes of others."""
+    host = hosts["server"]
+    program, spans = host.folder / "reqpath", host.folder / "unprivileged.jsonl"
+    shutil.copy(REQPATH, program)
+    spans.touch()
+    shutil.chown(spans, 61234)
+    granted = "+net_raw,+sys_ptrace,+dac_read_search"
+    user = ("--reuid=61234", "--regid=61234", "--clear-groups", f"--inh-caps={granted}", f"--ambient-caps={granted}")
+    agent = host.start("unprivileged", "setpriv", *user, program, "agent", "--out", spans).wait_to_say("capturing")
+    hosts["client"].run("curl", "--silent", "server:8000/a")
+    agent.stop()
+    expect([span["instance"] for span in read_spans(spans)], ["nginx-1"], "instances")
+
+
 def ledger_is_honest(folder: Path) -> None:
     """The agent and a node run on the watched host, so their own traffic is in view."""
     host = Host("ledger", folder)
@@ -114,6 +130,7 @@ def main() -> None:
     run_all({
         "scope": lambda: scope_is_kept(hosts),
         "missing capability": lambda: missing_capability_is_named(hosts["client"]),
+        "three capabilities": lambda: three_capabilities_suffice(hosts),
         "containers and address translation": lambda: containers_behind_a_virtual_address(hosts),
         "programs that share a host": lambda: programs_share_a_host(folder),
         "ledger": lambda: ledger_is_honest(folder),

@@ -1,8 +1,8 @@
 //! All connections in view, within a fixed amount of memory, and the batches of their spans.
 
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
 
+use foldhash::{HashMap, HashSet};
 use reqpath_records::{Batch, Endpoint, Kind, Name, Span, SpanId};
 use reqpath_wire::{Call, Ending, Findings, Losses, Names, Side, UNDECIDED_NS_MAX};
 
@@ -44,15 +44,15 @@ impl<I: Identity> Tracker<I> {
             host: options.host,
             ports: options.ports.clone(),
             first_id,
-            connections: HashMap::new(),
+            connections: HashMap::default(),
             memory_bytes: 0,
-            first_packets: HashMap::new(),
+            first_packets: HashMap::default(),
             harvest: Harvest { findings: Findings::new(names), missed_bytes: 0 },
             waiting: Vec::new(),
             watermark_ns: 0,
             unseen: Unseen::new(),
             lossy: false,
-            warned_servers: HashSet::new(),
+            warned_servers: HashSet::default(),
         }
     }
 

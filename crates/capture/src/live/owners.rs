@@ -4,12 +4,12 @@
 //! may be gone within a millisecond, long before the ring shows its packets. So a second thread wakes on each outgoing
 //! SYN and looks at once; and where even that is too late, the last program known to call that server is taken.
 
-use std::collections::HashMap;
 use std::io::{self, Read};
 use std::net::IpAddr;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use reqpath_records::Endpoint;
 use socket2::Socket;
@@ -26,8 +26,10 @@ use crate::packet::{Link, Packet};
 const REMEMBERED_MAX: usize = 16_384;
 /// A restarted server's first connections may go to its old instance for this long.
 const LISTENER_PERIOD: Duration = Duration::from_millis(250);
-/// The share of the budget that is kept for connections that last.
+/// The share of the budget that is kept for connections whose owner cannot be guessed.
 const RESERVE: f64 = 0.5;
+/// Of asking the kernel for one socket, roughly. Timing each would cost a good part of that.
+const LOOK_UP_TIME: Duration = Duration::from_micros(4);
 const SPENT_PAUSE: Duration = Duration::from_millis(100);
 
 struct State {
@@ -62,7 +64,7 @@ impl HostOwners {
         // A short queue, since a SYN that has waited is of no use.
         syns.set_recv_buffer_size(32 << 10)?;
         std::thread::Builder::new().name("connects".into()).spawn(move || watch_connects(&syns, &watched))?;
-        Ok(HostOwners { state, interfaces: HashMap::new() })
+        Ok(HostOwners { state, interfaces: HashMap::default() })
     }
 
     /// The addresses that this agent speaks for.
@@ -127,9 +129,15 @@ impl State {
     }
 
     fn client(&mut self, client: Endpoint, server: Endpoint) -> (Option<Program>, bool) {
-        let found = self.dialled.remove(&(client, server)).or_else(|| self.holder(client, server));
+        let guess = self.last_callers.get(&server).copied();
+        let is_worth_a_look = guess.is_none() || self.census.budget.share_left() > RESERVE;
+        let mut found = self.dialled.remove(&(client, server));
+        if found.is_none() && is_worth_a_look {
+            self.census.budget.spend(LOOK_UP_TIME);
+            found = self.holder(client, server);
+        }
         found.into_iter().for_each(|program| remember(&mut self.last_callers, server, program));
-        (found.or(self.last_callers.get(&server).copied()), found.is_some())
+        (found.or(guess), found.is_some())
     }
 
     fn server(&mut self, client: Endpoint, server: Endpoint) -> (Option<Program>, bool) {

@@ -1,0 +1,50 @@
+# Reading protocols as an observer
+
+## The problem
+
+An endpoint's parser sees every byte from the start. An observer joins midway, loses packets, gets them cut by a snap
+length, and must keep no user data, all in a few microseconds a call.
+
+## Heads only
+
+Each protocol says, from the start of a unit, how long that unit is; one framer skips the rest by count. So bodies are
+never copied, a hole inside one costs nothing, and there is little that could leak. Client libraries' parsers were not
+tried, since they need whole messages and fail on the first gap. `httparse` reads HTTP heads, and HPACK is our own
+because entries from before the join must be passed over, not refused.
+
+A reply whose request was missed would shift every later pair. TCP gives a check: a server cannot answer bytes that it
+has not acknowledged. It applies only after a join or a loss. It cannot catch a reply in a pipeline that was already
+deep at the join, which heals when the pipeline runs empty.
+
+## Wrong guesses
+
+| Guess | What showed it wrong | Now |
+| --- | --- | --- |
+| Name a Redis call by its first word, up to 512 names (07f9f82) | A reply that is an array has the same bytes as a command. Writing the test showed that a capture opening with one would swap the roles, and make a stored value a name | A fixed list, and only an upper-case command decides the roles (f2e78f3) |
+| HTTP/2 inside TLS 1.3 shows by its small control frames | Against curl and nginx, one of two runs had a false turn before the first such frame | The 24-byte preface counts too, and turns under 10 ms old are taken back (ff5e155). Clients that pack it with other frames can still give a false turn |
+| A TLS goodbye is a record of 19 bytes | Found on paper: PostgreSQL and MySQL say goodbye in application data, and Java pads its alerts | A small unanswered turn just before a close is taken back (1f70fce) |
+| tshark is the truth | It drops an upload that the client broke off, and reads a `LOAD DATA` file as a command | The check avoids the first and filters the second. In both the agent was right |
+
+## Turns, or noise?
+
+Unknown protocols should give spans from their turns, and random bytes should give none. But random bytes can take
+turns. Waiting for several turns would not help, so the test is on content: half of all random bytes have their top bit
+set, and few do in text or binary headers. A shortfall of five standard deviations takes 25 bytes of text. 500 random
+connections of 20 packets gave no span. The price is that unknown encrypted protocols, such as SSH, give none either.
+
+An opaque response has no visible end, so it ends after 250 ms of quiet, and the watermark waits for that. A longer
+wait would follow slow responses better, but it would delay every trace on the host. It was not tuned.
+
+## Route templates
+
+Rules catch numbers and tokens but not `/track/<word>/<word>`, so each place in a tree of paths counts its words with
+Misra-Gries counters, in fixed room.
+
+| Tree | 100,000 such paths beside 5 fixed routes at 0.2% each |
+| --- | --- |
+| One for each port (07f9f82) | 6 names, but `/track/summary` became `/track/{id}`: with a vocabulary of 300, each word is more frequent than it is, so no counter could tell |
+| **One for each port and number of segments** (f2e78f3) | 6 names, all 5 routes intact |
+
+A live agent must name a call before it has seen the next, so the first 16 words at a place do reach names. Holding
+every word back until it repeats would turn each rare route into `{id}`, and a newcomer's first request with it. A file
+is read twice instead, so there only words that stay literal to the end get out.
