@@ -71,8 +71,10 @@ impl Cursor {
     }
 
     pub fn join_after(&self, taken: &Move, board: &Board) -> Slot {
-        let is_later = !taken.step.is_aside && board[taken.message].end_ns >= self.join_ns(board);
-        if is_later { taken.message } else { self.join }
+        // A request that goes on when the first of two like calls returns does not wait for the other.
+        let has_won_race = taken.step.trigger == Trigger::Return(board[self.join].class) && taken.follows_plan();
+        let is_later = board[taken.message].end_ns >= self.join_ns(board);
+        if !taken.step.is_aside && (is_later || has_won_race) { taken.message } else { self.join }
     }
 
     pub fn slots(&self) -> impl Iterator<Item = Slot> + Clone {

@@ -105,7 +105,9 @@ impl Row {
     }
 
     fn choice(&self, row: u8, probability: f32, is_leaf: bool) -> Choice {
-        let outlives = ((self.outlived_count + 0.02) / (self.count + 2.0)).clamp(1e-4, 0.9);
+        // A hedge that loses shows nothing but its start, so it must be expected before it can be learned.
+        let outlives_min = if self.is_slow && !self.step.trigger.is_input() { 0.2 } else { 1e-4 };
+        let outlives = ((self.outlived_count + 0.02) / (self.count + 2.0)).clamp(outlives_min, 0.9);
         let lag_share = ((self.lagged_count + 10.0 * LAG_SHARE_PRIOR) / (self.count + 10.0)).min(0.98);
         Choice {
             step: self.step,

@@ -73,7 +73,12 @@ impl<'a> Search<'a> {
 
     fn follow_plan(&mut self, mut opening: Opening) {
         let state = self.model.plans.state(opening.cursor.state);
-        let novel = Odds::novel(state.novel.max(self.breadth.novelty), opening.trigger, self.model);
+        let is_race = opening.trigger == Trigger::Return(self.board[opening.cursor.join].class);
+        let novel = Odds::novel(state.novel.max(self.breadth.novelty), opening.trigger, self.model).times(if is_race {
+            10.0
+        } else {
+            1.0
+        });
         let menu = Menu {
             choices: &state.choices,
             rows: &self.model.plans.state(state.general).rows,
@@ -133,6 +138,16 @@ impl<'a> Search<'a> {
         let odds = novel.times(lane.share);
         if stranger.is_aside {
             return Odds { is_aside: true, outlives: 1.0, ..odds.times(0.5) };
+        }
+        let is_repeat = opening.trigger == Trigger::Sibling && stranger.class == self.board[opening.source].class;
+        if is_repeat && self.breadth.seeks_asides {
+            // A hedge, sent on a timer much like a retry's.
+            return Odds {
+                probability: 0.02,
+                outlives: 0.3,
+                gaps: &self.model.trouble(stranger.class, 0).backoff,
+                ..odds
+            };
         }
         // A failure often takes a form never seen, such as a refused connection, and then fails its request.
         if self.board[stranger.call].failed && self.board[self.request].failed {
