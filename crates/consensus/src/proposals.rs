@@ -18,6 +18,8 @@ pub(crate) const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// An entry costs the leader two calls to each member, so a larger cluster gets fewer and larger entries.
 const ENTRY_SPACING_PER_MEMBER: Duration = Duration::from_micros(300);
+/// A barrier leaves out no entry whose time is older than this.
+const UNSEEN_NS_MAX: i64 = 250_000_000;
 
 #[derive(Default)]
 pub(crate) struct Queues {
@@ -63,6 +65,15 @@ impl Node {
                 sleep(RETRY_PAUSE).await;
             }
         }
+    }
+
+    /// An entry gets its time before its commit, and readers take that time for when it became visible. So while
+    /// commits are slow, a barrier also waits for the entries that are under way.
+    pub async fn read_index(&self) -> Result<u64, Unavailable> {
+        let is_slow = self.now_ns() - self.machine.applied().borrow().time_ns > UNSEEN_NS_MAX;
+        let committed = self.session()?.read_index().await?;
+        let under_way = self.log.read(|log| log.last()).filter(|_| is_slow);
+        Ok(under_way.map_or(committed, |last| last.index.max(committed)))
     }
 
     /// `None` if this node did nothing with the commands.

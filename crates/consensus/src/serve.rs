@@ -57,7 +57,7 @@ impl Node {
             (_, Err(refusal)) => return Err(Unavailable::because(refusal)),
             (Request::Refresh, Ok(member)) => encode(&self.session()?.refresh(member, from_address).await?),
             (Request::Propose(commands), _) => encode(&self.write_as_leader(commands).await?),
-            (Request::ReadIndex, _) => encode(&self.session()?.read_index().await.ok()),
+            (Request::ReadIndex, _) => encode(&self.read_index().await.ok()),
             (Request::Remove(id), _) => encode(&self.session()?.remove(&self, id).await?),
             (Request::TakeOver { seats, term }, _) => {
                 self.takeover.send_replace(Some(Takeover { seats, term }));

@@ -119,3 +119,20 @@ fn cluster_time_follows_the_majority_of_clocks() {
         assert!((rig.replicas[&2].now_ns() - rig.world.now_ns() - HOUR_NS).abs() < 5_000_000);
     });
 }
+
+#[test]
+fn a_barrier_leaves_out_no_entry_that_got_its_time_long_before() {
+    for nodes in [1, 3] {
+        on_cluster(nodes, async |rig| {
+            let leader = &rig.replicas[&rig.leader().unwrap()];
+            rig.hosts.iter().for_each(|host| host.disk.stall(SECOND * 9 / 10));
+            sleep(SECOND * 8 / 10).await;
+            let asked_ns = leader.now_ns();
+            leader.barrier().await.unwrap();
+            let mut applied = leader.applied();
+            applied.mark_unchanged();
+            applied.changed().await.unwrap();
+            assert!(asked_ns - applied.borrow().time_ns < 500_000_000);
+        });
+    }
+}
