@@ -218,7 +218,8 @@ impl Roster {
         self.view.workers.iter().filter_map(|worker| Some((worker.node, self.nodes.get(&worker.node)?)))
     }
 
-    /// The live worker at the end of the most broken paths between workers.
+    /// The live worker at the end of the most broken paths between workers. One that has stopped pulsing comes
+    /// first, since a node that just died may so far have been missed by only one other.
     fn most_cut_off(&self, now: Moment) -> Option<NodeId> {
         let mut broken_paths = BTreeMap::<NodeId, u32>::new();
         let mut settled = false;
@@ -229,7 +230,8 @@ impl Roster {
                 [id, peer].into_iter().for_each(|end| *broken_paths.entry(end).or_default() += 1);
             }
         }
-        broken_paths.into_iter().max_by_key(|&(_, paths)| paths).map(|(node, _)| node).filter(|_| settled)
+        let is_quiet = |id| now.uptime_ns - self.nodes[&id].pulsed_ns > COMPLAINTS_SETTLE_NS;
+        broken_paths.into_iter().max_by_key(|&(id, paths)| (is_quiet(id), paths)).map(|(id, _)| id).filter(|_| settled)
     }
 
     /// A worker that is behind and not catching up, while the others have time on their hands. Under plain overload

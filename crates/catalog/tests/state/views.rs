@@ -90,3 +90,11 @@ fn the_last_worker_cannot_be_drained() {
     assert_eq!(rig.workers(), [2]);
     assert_eq!(rig.apply(Command::Drain(NodeId(2), true)), Err(Rejection::LastNode));
 }
+
+#[test]
+fn a_node_that_alone_complains_of_a_dead_one_is_not_evicted_for_it() {
+    let mut rig = Rig::with_nodes(3);
+    let view = rig.view();
+    rig.run(1800, &[2, 3], |pulse| pulse.cannot_reach.extend((pulse.node == NodeId(3)).then_some(NodeId(1))));
+    assert_eq!((rig.workers(), rig.view()), (vec![2, 3], view + 1));
+}
