@@ -65,6 +65,9 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
         Order::Drain { node } => drain(catalog, node).await,
         Order::Resume { node } => commit(catalog, Command::Drain(node, false)).await,
         Order::Remove { node, force } => {
+            if force && catalog.readiness().is_ok() && catalog.members().iter().all(|member| member.id != node) {
+                return Err((StatusCode::CONFLICT, Rejection::UnknownNode.to_string()));
+            }
             if !force && drain(catalog, node).await? == Outcome::Draining {
                 return Ok(Outcome::Draining);
             }

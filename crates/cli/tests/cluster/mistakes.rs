@@ -48,6 +48,7 @@ fn bad_input_and_orders_are_refused_and_change_nothing() {
         |order| eventually(|| cluster.ask(order).err().filter(|why| !why.contains("no node could")).ok_or("".into()));
     assert_says(Err(refusal("cluster drain 1")), &["no other node"]);
     assert_says(Err(refusal("cluster resume 9")), &["does not know this node"]);
+    assert_says(Err(refusal("cluster remove 9 --force")), &["does not know this node"]);
     assert_says(Err(refusal("cluster retire-host nobody")), &["does not know this host"]);
     assert_eq!(cluster.until(|_| true).ledger.captured, 0);
 }
