@@ -10,9 +10,6 @@ use futures::{StreamExt, TryStreamExt};
 use reqpath_faults::real::Scenario;
 use tokio::process::Command;
 
-/// A scenario spends most of its time waiting.
-const SCENARIOS_PER_CORE: usize = 2;
-
 /// Puts real node processes through faults, and checks the five promises. Needs root, ip and nft.
 #[derive(Parser)]
 struct Args {
@@ -39,7 +36,8 @@ async fn main() -> Result<()> {
         return run_here(&scenarios[index], &args).await;
     }
     std::fs::create_dir(&args.out).with_context(|| format!("cannot create {}", args.out.display()))?;
-    let at_once = SCENARIOS_PER_CORE * std::thread::available_parallelism()?.get();
+    // Most scenarios take a fraction of a core, but more at once would starve the busy ones.
+    let at_once = std::thread::available_parallelism()?.get() / 2 + 2;
     let runs = scenarios.iter().enumerate().map(|(index, scenario)| run_apart(index, &scenario.name, &args.out));
     let passes: Vec<bool> = futures::stream::iter(runs).buffer_unordered(at_once).try_collect().await?;
     let failed = passes.iter().filter(|&&passed| !passed).count();

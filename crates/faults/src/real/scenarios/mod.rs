@@ -64,8 +64,10 @@ impl Scenario {
         }
     }
 
+    /// The longest come early, since they start in this order.
     pub fn all() -> Vec<Scenario> {
         let aimed = [
+            scenario!(disks::damaged_blobs),
             scenario!(outages::kill),
             scenario!(outages::pause, seconds: 55.0),
             scenario!(outages::isolate),
@@ -74,7 +76,6 @@ impl Scenario {
             scenario!(outages::flap),
             scenario!(outages::slow),
             scenario!(disks::full_disk, has_small_disks: true),
-            scenario!(disks::damaged_blobs),
             scenario!(disks::empty_disk),
             scenario!(disks::old_disk),
             scenario!(operations::grow_and_shrink, spares: 1),
