@@ -29,6 +29,9 @@ impl Belief {
         for track in leaving.iter().map(|&place| &self.tracks[place]).filter(|track| track.closed_searches > 0) {
             self.teacher.teach_decided(track, &mut self.model, &mut self.board);
         }
+        if leaving.iter().any(|&place| self.board[self.tracks[place].request].failed) {
+            self.board.gather_failures();
+        }
         self.adopt_if_alone(window, !leaving.is_empty());
         leaving.into_iter().for_each(|place| self.release(place, window));
         self.tracks.retain(|track| !track.has_left);
@@ -69,6 +72,7 @@ impl Belief {
     /// Gives a request each call that it believes in more than any other does, and sends it off.
     fn release(&mut self, place: usize, window: &mut Window) {
         let request = self.tracks[place].request;
+        let is_unexplained = self.board[request].failed && self.tracks[place].surprise(&self.model) > 0.5;
         let mut lattice = std::mem::take(&mut self.tracks[place].lattice);
         let mut has_failed_call = false;
         for &claim in lattice.call_claims() {
@@ -76,14 +80,23 @@ impl Belief {
                 has_failed_call |= self.link(request, claim, window) && self.board[claim.call].failed;
             }
         }
-        if self.board[request].failed && !has_failed_call {
-            self.link_likely_failure(request, lattice.call_claims(), window);
+        if self.board[request].failed
+            && !has_failed_call
+            && !self.link_likely_failure(request, lattice.call_claims(), window)
+            && is_unexplained
+        {
+            self.adopt_last_failure(request, window);
         }
         window.release(request);
         lattice.leave(&mut self.board);
         self.spare_lattices.push(lattice);
         self.tracks[place].root.slots().chain([request]).for_each(|slot| self.board.unpin(slot));
         self.tracks[place].has_left = true;
+    }
+
+    /// Whether some request is fairly sure of this call.
+    pub(super) fn is_spoken_for(&self, call: Slot) -> bool {
+        self.leaders[call as usize][0].1 >= 0.7
     }
 
     /// Soft bids overstate the belief in no parent, which is rare unless the step or the class is odd.
@@ -94,13 +107,12 @@ impl Belief {
     }
 
     /// A request that surely failed through some call, but leads for none, would be blamed for the failure itself.
-    fn link_likely_failure(&mut self, request: Slot, claims: &[Claim], window: &mut Window) {
+    fn link_likely_failure(&mut self, request: Slot, claims: &[Claim], window: &mut Window) -> bool {
         let failed = || claims.iter().filter(|claim| self.board[claim.call].failed);
-        let is_free = |claim: &&Claim| !self.board[claim.call].decided && self.leaders[claim.call as usize][0].1 < 0.7;
+        let is_free = |claim: &&Claim| !self.board[claim.call].decided && !self.is_spoken_for(claim.call);
         let likeliest = failed().filter(is_free).max_by(|a, b| a.belief.total_cmp(&b.belief));
-        if let Some(&claim) = likeliest.filter(|_| failed().map(|claim| claim.belief).sum::<f32>() > 0.5) {
-            self.link(request, claim, window);
-        }
+        let likeliest = likeliest.filter(|_| failed().map(|claim| claim.belief).sum::<f32>() > 0.5).copied();
+        likeliest.is_some_and(|claim| self.link(request, claim, window))
     }
 
     /// Returns whether the call was still free.

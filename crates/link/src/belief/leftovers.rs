@@ -4,9 +4,11 @@ use reqpath_records::{Inference, SECOND_NS};
 
 use super::Belief;
 use super::decide::UNDECIDED_NS_MAX;
+use super::event::Event;
+use super::lane::place_from;
 use super::track::Track;
 use crate::instance::Horizon;
-use crate::window::Window;
+use crate::window::{Slot, Window};
 
 /// How long after its end a call that nobody wants is kept, in case an open request turns out to need it: if its class
 /// is mostly background work, and if not.
@@ -14,8 +16,10 @@ const BACKGROUND_PATIENCE_NS: i64 = SECOND_NS / 2;
 const PATIENCE_NS: i64 = 6 * SECOND_NS;
 /// A process that has served more requests than this has plans to go by.
 const ALONE_REQUESTS_MAX: f32 = 30.0;
-/// A guess: nothing but the want of a rival speaks for such a link.
-const ALONE_CONFIDENCE: f32 = 0.7;
+/// Of a link that no path supports, and only the want of a rival speaks for.
+const GUESS_CONFIDENCE: f32 = 0.7;
+
+const FAILURES_TRIED_MAX: usize = 32;
 
 impl Belief {
     /// With next to nothing learned, a long request that has the process to itself is the best guess for any call.
@@ -31,8 +35,32 @@ impl Belief {
             let call = &mut board.events[slot as usize];
             if !call.decided && call.unclaimed() > 0.3 && !self.model.callee(call.class).was_ever_lone() {
                 call.decided = true;
-                window.link(slot, request, Inference { confidence: ALONE_CONFIDENCE, runners_up: Box::default() });
+                window.link(slot, request, Inference { confidence: GUESS_CONFIDENCE, runners_up: Box::default() });
             }
+        }
+    }
+
+    /// Works back from the response of a failed request whose path was never found, to a call that failed just before.
+    pub(super) fn adopt_last_failure(&mut self, request: Slot, window: &mut Window) {
+        let (board, reaction) = (&self.board, &self.model.shapes.reaction);
+        let Event { start_ns, end_ns, .. } = board[request];
+        let earlier = board.failures[..place_from(&board.failures, end_ns)].iter().rev().take(FAILURES_TRIED_MAX);
+        let reach_ns = reaction.quantile_ns(0.99);
+        let near = earlier
+            .map(|&(failed_ns, call)| ((end_ns - failed_ns) as f32, call))
+            .filter(|&(gap_ns, _)| gap_ns < reach_ns);
+        let total: f32 = near.clone().map(|(gap_ns, _)| reaction.density_at(gap_ns)).sum();
+        let free = near
+            .filter(|&(_, call)| !board[call].decided && !self.is_spoken_for(call) && board[call].start_ns >= start_ns);
+        let likeliest =
+            free.map(|(gap_ns, call)| (reaction.density_at(gap_ns), call)).max_by(|a, b| a.0.total_cmp(&b.0));
+        if let Some((density, call)) = likeliest {
+            self.board[call].decided = true;
+            window.link(
+                call,
+                request,
+                Inference { confidence: GUESS_CONFIDENCE * density / total, runners_up: Box::default() },
+            );
         }
     }
 

@@ -21,6 +21,8 @@ pub struct Board {
     pub offers: Offers,
     /// The calls that the usual steps do not explain.
     pub strays: Offers,
+    /// The undecided calls that failed, by their ends, when last gathered.
+    pub failures: Vec<(i64, Slot)>,
     /// By class.
     pub lanes: Vec<Lane>,
     pub inputs: Inputs,
@@ -76,6 +78,12 @@ impl Board {
         let older = &self.offers[..place_from(&self.offers, self.unbid_ns)];
         self.strays.clear();
         self.strays.extend(older.iter().filter(|(_, slot)| self.events[*slot as usize].is_stray()));
+    }
+
+    pub fn gather_failures(&mut self) {
+        let failed = self.offers.iter().filter(|(_, slot)| self.events[*slot as usize].failed);
+        self.failures = failed.map(|&(_, slot)| (self.events[slot as usize].end_ns, slot)).collect();
+        self.failures.sort_unstable();
     }
 
     /// The first few calls within reach that hardly anyone claims.
