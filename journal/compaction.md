@@ -46,3 +46,14 @@ segment costs 10 to 45 ns a span, and leaves 0.1 bytes a span when few requests 
 
 The default budget adds up the disks rather than taking the smallest, and counts each as at least a tenth of its size.
 With the smallest, one disk filled by another program would have made the cluster delete nearly everything.
+
+Ages were first counted on cluster time. That is the median of the voters' clocks, so one wrong time server, or a single
+node that boots with a wrong clock, would have expired every trace within a second. Three ways to guard against it were weighed:
+
+| Option | Why not, or why |
+| --- | --- |
+| Each node compares cluster time with its monotonic clock | Forgets at a restart, which is when clocks are most often wrong |
+| Count ages in the catalog's uptime | Needs a second stamp on each segment, and a cluster that is often stopped would keep traces far too long |
+| The table notes each leap of 5 minutes or more, and leaves it out of ages for a day of running | Chosen. After a real outage traces stay longer for that day, and the budget still holds |
+
+Five minutes and a day are guesses: longer than any election, and long enough for someone to notice the warning.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use reqpath_blobs::{BlobError, BlobId, Registry};
 use reqpath_catalog::{Command, ProposeError};
-use reqpath_records::Name;
+use reqpath_records::{Name, SECOND_NS};
 use reqpath_store::{Action, Corrupt, Job, Limits, Merger, ReadError, SegmentCommand, plan};
 use tokio::time::{Instant, sleep};
 
@@ -64,13 +64,14 @@ impl Agenda {
 
 pub(crate) async fn run(node: Arc<Node>, retention: Retention) {
     let (mut agenda, mut capacities) = (Agenda::default(), Capacities::default());
+    let mut doubted_ns = 0;
     loop {
+        doubted_ns = node.warn_of_leap(doubted_ns);
         capacities.refresh(&node).await;
         let refreshed = Instant::now();
         while refreshed.elapsed() < CAPACITY_INTERVAL {
             let limits = capacities.limits(&retention, &node);
-            let now_ns = node.catalog.applied().borrow().time_ns;
-            let jobs = node.catalog.read(|state| plan(&state.segments, now_ns, &limits));
+            let jobs = node.catalog.read(|state| plan(&state.segments, state.segments.clock().now_ns(), &limits));
             let Some(job) = agenda.next(&node, jobs) else {
                 sleep(IDLE_PAUSE).await;
                 continue;
@@ -85,6 +86,17 @@ pub(crate) async fn run(node: Arc<Node>, retention: Retention) {
 }
 
 impl Node {
+    fn warn_of_leap(&self, known_ns: i64) -> i64 {
+        let doubted_ns = self.catalog.read(|state| state.segments.clock().doubted_ns());
+        if doubted_ns > known_ns {
+            tracing::warn!(
+                seconds = doubted_ns / SECOND_NS,
+                "cluster time has leapt ahead. If that was no outage, check the clocks: retention follows it in a day"
+            );
+        }
+        doubted_ns
+    }
+
     async fn carry_out(&self, job: &Job, limits: &Limits) -> Result<(), JobError> {
         let command = match job.action {
             Action::Drop => job.command(None, self.hosts(job).await?),

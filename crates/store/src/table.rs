@@ -9,7 +9,7 @@ use reqpath_blobs::{BlobId, NewBlob};
 use reqpath_records::{Name, Trace};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bounds, ExportCursor, SegmentSummary};
+use crate::{Bounds, ExportCursor, RetentionClock, SegmentSummary};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SegmentTable {
@@ -22,6 +22,7 @@ pub struct SegmentTable {
     /// The greatest number of a dropped segment, and `spans_expired` just after the last drop.
     dropped_sequence: u64,
     dropped_at: u64,
+    clock: RetentionClock,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,7 +97,12 @@ impl SegmentTable {
 
     /// Makes the segments committed up to this index visible, stamped with this time.
     pub fn publish(&mut self, through_index: u64, time_ns: i64) {
+        self.clock.advance_to(time_ns);
         self.reveal(through_index, Bounds::at(time_ns));
+    }
+
+    pub fn clock(&self) -> &RetentionClock {
+        &self.clock
     }
 
     /// With empty bounds, traces keep whatever stamps they were encoded with.

@@ -183,6 +183,27 @@ fn expiry_frees_the_disks_and_is_counted_for_each_host() {
 }
 
 #[test]
+fn wrong_clocks_on_every_node_expire_nothing() {
+    const YEAR_NS: i64 = 365 * 24 * 3_600 * 1_000_000_000;
+    run(24, |world| async move {
+        let mut cluster = Cluster::start(world, Retention::default()).await;
+        let sealed = seal_many(&mut cluster, 20).await;
+        sleep(SECOND).await;
+        for by_ns in [YEAR_NS, -YEAR_NS] {
+            cluster.hosts.iter().for_each(|host| host.jump_clock(by_ns));
+            sleep(60 * SECOND).await;
+            let mut follower = Follower::default();
+            follower.catch_up(&cluster, 0).await;
+            assert_eq!(follower.seen.len(), sealed.len());
+            assert_eq!(
+                cluster.nodes[0].catalog.read(|state| state.segments.clock().doubted_ns() > YEAR_NS / 2),
+                by_ns > 0
+            );
+        }
+    });
+}
+
+#[test]
 fn the_budget_counts_every_copy() {
     run(23, |world| async move {
         let retention = Retention { disk_budget: Some(bytesize::ByteSize::kb(150)), ..Retention::default() };
