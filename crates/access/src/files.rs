@@ -80,13 +80,15 @@ pub(crate) fn certificates(pem: &str) -> Result<Vec<CertificateDer<'static>>> {
     Ok(certificates)
 }
 
+/// To print with the error's message. The error as a whole quotes the line, which may hold a secret.
+pub fn line_of(text: &str, error: &toml::de::Error) -> usize {
+    1 + text.bytes().take(error.span().map_or(0, |span| span.start)).filter(|byte| *byte == b'\n').count()
+}
+
 pub(crate) fn load<T: DeserializeOwned>(path: &Path, whose: &str) -> Result<T> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    // The parser's own message quotes the line, which may hold a secret.
     let explain = |cause: toml::de::Error| {
-        let line =
-            1 + text.bytes().take(cause.span().map_or(0, |span| span.start)).filter(|byte| *byte == b'\n').count();
-        anyhow!("{}:{line}: not {whose} credentials: {}", path.display(), cause.message())
+        anyhow!("{}:{}: not {whose} credentials: {}", path.display(), line_of(&text, &cause), cause.message())
     };
     let version = toml::from_str::<toml::Table>(&text).map_err(explain)?.remove("version");
     ensure!(version == Some(VERSION.into()), "{}: not {whose} credentials with `version = {VERSION}`", path.display());

@@ -13,7 +13,7 @@ mod refusal;
 mod server;
 
 pub use authority::{Authority, Rotation, is_host};
-pub use files::{ClientCredentials, NodeCredentials, Role};
+pub use files::{ClientCredentials, NodeCredentials, Role, line_of};
 pub use gate::{Gate, READY_PATH, REFUSED_REQUESTS};
 pub use keys::{Keys, install_crypto};
 pub use server::Server;

@@ -1,8 +1,11 @@
 //! A node's configuration file.
 
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use reqpath_blobs::BlobsConfig;
 use reqpath_query::Retention;
 use serde::{Deserialize, Serialize};
@@ -47,7 +50,9 @@ impl Config {
 
     pub fn load(path: &Path) -> Result<Self> {
         let read = || -> Result<Self> {
-            let mut config: Config = toml::from_str(&std::fs::read_to_string(path)?)?;
+            let mut config: Config = parse(&std::fs::read_to_string(path)?)?;
+            let is_public = path.metadata()?.mode() & 0o004 != 0;
+            ensure!(!is_public || config.blobs.s3.is_none(), "it holds S3 keys that any user can read; chmod o-r it");
             ensure!(!config.founders.is_empty(), "`founders` must name at least one node");
             let folder = path.parent().unwrap_or(Path::new(""));
             config.data = folder.join(config.data);
@@ -57,7 +62,15 @@ impl Config {
         read().with_context(|| path.display().to_string())
     }
 
+    /// Only its owner can read the file, since S3 keys may be added to it.
     pub fn save(&self, path: &Path) -> Result<()> {
-        std::fs::write(path, toml::to_string(self)?).with_context(|| format!("cannot write {}", path.display()))
+        let text = toml::to_string(self)?;
+        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
+        file.and_then(|mut file| file.write_all(text.as_bytes()))
+            .with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+fn parse(text: &str) -> Result<Config> {
+    toml::from_str(text).map_err(|cause| anyhow!("line {}: {}", reqpath_access::line_of(text, &cause), cause.message()))
 }
