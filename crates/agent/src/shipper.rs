@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -45,7 +44,7 @@ pub struct ShipperConfig {
 impl ShipperConfig {
     /// The system's clock, a spool of 256 MiB in memory, and a fresh seed.
     pub fn new(host: Name, urls: Urls) -> Self {
-        let clock = Arc::new(|| SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as i64);
+        let clock = Arc::new(reqpath_records::wall_ns);
         ShipperConfig { host, urls, clock, disk: None, spool_bytes_max: 256 << 20, seed: rand::random() }
     }
 }

@@ -193,20 +193,17 @@ impl Reports {
 }
 
 async fn write(reports: &mut Reports, path: &Path, input: Option<&Path>) -> Result<()> {
-    let is_input = |input: &Path| path.canonicalize().is_ok_and(|path| input.canonicalize().is_ok_and(|it| it == path));
-    ensure!(!input.is_some_and(is_input), "{} is both the input and the output", path.display());
+    input.map_or(Ok(()), |input| files::check_apart(input, path))?;
     // A source that cannot start leaves an earlier output alone.
     let mut next = reports.next().await?;
     let mut output = files::create(path)?;
     while let Some(report) = next {
-        let written = report.batch.spans.iter().try_for_each(|&span| {
-            serde_json::to_writer(&mut output, &Record { span, shipped_ns: None })?;
-            output.write_all(b"\n")
-        });
+        let lines = files::to_lines(report.batch.spans.iter().map(|&span| Record { span, shipped_ns: None }));
+        let written = output.write_all(&lines);
         written.and_then(|()| output.flush()).map_err(|cause| FileError::new(path, None, cause))?;
         next = reports.next().await?;
     }
-    Ok(())
+    Ok(output.finish().map_err(|cause| FileError::new(path, None, cause))?)
 }
 
 /// A live source brings its own clock, and needs a spool on disk as it cannot be read again.

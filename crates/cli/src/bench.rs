@@ -85,7 +85,7 @@ async fn measure_and_report(args: Args) -> anyhow::Result<()> {
             ScratchCluster::with(args.local.nodes, port, &parent, work).await?.context("interrupted")?
         }
     };
-    println!("{outcome}");
+    crate::terminal::print_line(&outcome)?;
     if let Some(path) = &args.json {
         std::fs::write(path, serde_json::to_vec(&outcome)?)
             .with_context(|| format!("cannot write {}", path.display()))?;

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use reqpath_link::Matcher;
 use reqpath_offline::{Options, Summary, reconstruct};
+use reqpath_records::files;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -12,7 +13,7 @@ pub struct Args {
     /// For a capture file: a TOML file that names services and routes
     #[arg(long, value_name = "FILE")]
     rules: Option<PathBuf>,
-    /// Write the traces here, compressed if the name ends in .gz or .zst
+    /// Write the traces here, compressed if the name ends in .gz or .zst; - is standard output
     #[arg(long, value_name = "TRACES")]
     out: PathBuf,
     /// See only what a cluster would have seen by each moment, instead of learning from the file first
@@ -32,9 +33,9 @@ enum MatcherName {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let is_same_file =
-        args.out.canonicalize().is_ok_and(|out| args.spans.canonicalize().is_ok_and(|spans| spans == out));
-    anyhow::ensure!(!is_same_file, "{}: the traces would overwrite the records", args.out.display());
+    files::check_apart(&args.spans, &args.out)?;
+    let is_parquet = args.out.extension().is_some_and(|extension| extension == "parquet");
+    anyhow::ensure!(!is_parquet, "this writes JSON Lines. For Parquet, `reqpath export` from a `reqpath view` of them");
     let matcher = match args.matcher {
         MatcherName::Belief => Matcher::Belief,
         MatcherName::Greedy => Matcher::Greedy,

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use reqpath_access::{Authority, Rotation};
 
 use crate::init::{AUTHORITY_FILE, DEFAULT_DIR, write_credentials};
+use crate::terminal::print_line;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,8 +34,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
              stop trusting the old certificates; hand those out too if a node's key may have leaked.",
         ),
     };
-    println!(
+    print_line(format!(
         "Step {number} of 3. Copy each node-N.credentials to its node, which takes it up within a second.\n{then}"
-    );
-    Ok(())
+    ))
 }

@@ -1,10 +1,11 @@
 //! `reqpath score`: accuracy and the promises, against the truth.
 
-use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::ensure;
 use reqpath_score::{Key, score_files, timing};
+
+use crate::terminal::print_line;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,13 +26,12 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let mut out = std::io::stdout().lock();
     let Some(traces) = args.traces else {
-        return Ok(timing::measure(&Key::read(&args.dir)?).iter().try_for_each(|timing| writeln!(out, "{timing}"))?);
+        return timing::measure(&Key::read(&args.dir)?).iter().try_for_each(print_line);
     };
     ensure!(args.after.is_finite(), "--after must be a number of seconds");
     let report = score_files(&args.dir, &traces, args.after)?;
-    writeln!(out, "{}", if args.json { serde_json::to_string(&report)? } else { report.to_string() })?;
+    print_line(if args.json { serde_json::to_string(&report)? } else { report.to_string() })?;
     ensure!(report.faults.is_empty(), "the traces break a structural promise");
     Ok(())
 }

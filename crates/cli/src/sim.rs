@@ -1,6 +1,5 @@
 //! `reqpath sim`: the simulated mesh.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
@@ -8,6 +7,8 @@ use reqpath_agent::Urls;
 use reqpath_api::Moment;
 use reqpath_load::Feed;
 use reqpath_sim::{Mesh, Options, Part, Window, Workload, write_files};
+
+use crate::terminal::{print, print_line};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("output").required(true).args(["out", "print", "to"]))]
@@ -109,21 +110,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     match (&args.out, &args.live.to) {
         (Some(dir), _) => write(&workload, &options, dir),
         (_, Some(urls)) => tokio::runtime::Runtime::new()?.block_on(feed(&workload, options, urls, &args.live)),
-        _ => Ok(std::io::stdout().write_all(workload.text().as_bytes())?),
+        _ => print(workload.text().as_bytes()),
     }
 }
 
 pub async fn feed(workload: &Workload, options: Options, urls: &Urls, live: &LiveArgs) -> anyhow::Result<()> {
     let (start_ns, http) = (live.start_ns(&options)?, live.credentials.client_for(urls)?);
     let fed = Feed::whole_run(workload, options, start_ns, urls, http).await?;
-    println!("{fed}");
+    print_line(&fed)?;
     ensure!(fed.dropped == 0, "the cluster fell so far behind that spans were dropped");
     Ok(())
 }
 
 fn write(workload: &Workload, options: &Options, dir: &Path) -> anyhow::Result<()> {
     let written = write_files(Mesh::new(workload, options)?, Mesh::new(workload, options)?, dir)?;
-    println!(
+    print_line(format!(
         "{} spans of {} services on {} hosts written to {}: {} user requests ({} failed), \
          {} inferred links ({:.1}% on instances with 500 or more requests at once)",
         written.spans,
@@ -134,7 +135,7 @@ fn write(workload: &Workload, options: &Options, dir: &Path) -> anyhow::Result<(
         written.failed_requests,
         written.inferred_links,
         100.0 * written.busy_links as f64 / written.inferred_links.max(1) as f64,
-    );
+    ))?;
     if written.turned_away > 0 {
         eprintln!("the workload overloads its own services: {} arrivals were turned away", written.turned_away);
     }

@@ -1,5 +1,6 @@
 //! Tables and JSON on standard output.
 
+use std::fmt::Display;
 use std::io::{self, Write};
 
 use reqpath_api::v1::Coverage;
@@ -14,8 +15,12 @@ pub fn print(text: &[u8]) -> anyhow::Result<()> {
     }
 }
 
+pub fn print_line(text: impl Display) -> anyhow::Result<()> {
+    print(format!("{text}\n").as_bytes())
+}
+
 pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
-    print(format!("{}\n", serde_json::to_string_pretty(value)?).as_bytes())
+    print_line(serde_json::to_string_pretty(value)?)
 }
 
 /// Lines whose cells are aligned. Names come from captured traffic, so their control characters are spelled out.

@@ -1,8 +1,8 @@
 //! The timeline that a live simulation runs on.
 
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
-use reqpath_records::SECOND_NS;
+use reqpath_records::{SECOND_NS, wall_ns};
 
 /// This machine's Unix time, read once and then carried forward, so that it never steps.
 #[derive(Clone, Copy)]
@@ -13,8 +13,7 @@ pub struct TrueClock {
 
 impl TrueClock {
     pub fn start() -> Self {
-        let read_ns = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as i64;
-        TrueClock { read_at: Instant::now(), read_ns }
+        TrueClock { read_at: Instant::now(), read_ns: wall_ns() }
     }
 
     pub fn now_ns(self) -> i64 {

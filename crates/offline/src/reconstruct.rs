@@ -63,7 +63,7 @@ struct Linking<'a> {
 
 struct Output<'a> {
     path: &'a Path,
-    file: Box<dyn Write + Send>,
+    file: files::Output,
     summary: Summary,
 }
 
@@ -87,7 +87,7 @@ pub fn reconstruct(recording: &Recording, options: Options, out: &Path) -> Resul
         sealed.extend(assembler.step(now_ns, now_ns).sealed);
     }
     output.write(sealed)?;
-    output.file.flush().map_err(|cause| FileError::new(out, None, cause))?;
+    output.file.finish().map_err(|cause| FileError::new(out, None, cause))?;
     let instances = linking.hosts.iter().flat_map(|host| host.linker.reports()).collect();
     Ok(Summary { instances, clocks: assembler.clock_reports(), ..output.summary })
 }
@@ -175,19 +175,11 @@ impl Output<'_> {
             self.summary.incomplete += u64::from(!trace.is_complete());
             self.summary.failed += u64::from(trace.first_failure.is_some());
         }
-        let texts: Vec<_> = traces.par_chunks(TRACES_PER_CHUNK).map(lines).collect::<Result<_>>()?;
+        let lines = |traces: &[Trace]| files::to_lines(traces.iter().map(TraceLine::from));
+        let texts: Vec<_> = traces.par_chunks(TRACES_PER_CHUNK).map(lines).collect();
         Ok(texts
             .iter()
             .try_for_each(|text| self.file.write_all(text))
             .map_err(|cause| FileError::new(self.path, None, cause))?)
     }
-}
-
-fn lines(traces: &[Trace]) -> Result<Vec<u8>> {
-    let mut text = Vec::with_capacity(512 * traces.iter().map(|trace| trace.spans.len()).sum::<usize>());
-    for trace in traces {
-        serde_json::to_writer(&mut text, &TraceLine::from(trace))?;
-        text.push(b'\n');
-    }
-    Ok(text)
 }

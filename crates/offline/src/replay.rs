@@ -1,7 +1,7 @@
 //! Ships a recording to a cluster in real time, as one agent for each host.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
@@ -40,7 +40,7 @@ pub async fn replay(recording: &Recording, urls: &Urls, transport: Arc<dyn Trans
     );
     tracing::info!("replaying {} spans of {} hosts for {length}", recording.spans(), recording.hosts());
 
-    let wall_ns = SystemTime::now().duration_since(UNIX_EPOCH)?.as_nanos() as i64;
+    let wall_ns = reqpath_records::wall_ns();
     let pace = Pace { timeline, began: Instant::now(), shift_ns: wall_ns - from_ns };
     let bar = progress::bar("replaying", recording.spans());
     let play_host = async |feed: Feed<'_>| {

@@ -1,10 +1,12 @@
 //! JSON Lines files, plain or compressed as their name says.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 #[derive(Debug, thiserror::Error)]
@@ -45,22 +47,92 @@ pub fn decompress(path: &Path, file: impl Read + Send + 'static) -> Result<Box<d
     })
 }
 
-/// Flush the writer before dropping it, to see any error.
-pub fn create(path: &Path) -> Result<Box<dyn Write + Send>, FileError> {
-    let failed = |cause: io::Error| FileError::new(path, None, cause);
-    let file = File::create(path).map_err(failed)?;
-    let packed: Box<dyn Write + Send> = match extension(path) {
-        Some("gz") => Box::new(flate2::write::GzEncoder::new(file, flate2::Compression::fast())),
-        Some("zst") => Box::new(zstd::Encoder::new(file, 1).map_err(failed)?.auto_finish()),
-        _ => Box::new(file),
+/// A file that is whole only once it is [finished](Self::finish).
+pub struct Output(BufWriter<Packer>);
+
+enum Packer {
+    Plain(Box<dyn Write + Send>),
+    Gzip(flate2::write::GzEncoder<File>),
+    Zstd(zstd::Encoder<'static, File>),
+}
+
+/// `-` is standard output.
+pub fn create(path: &Path) -> Result<Output, FileError> {
+    let open = || -> io::Result<Packer> {
+        Ok(match extension(path) {
+            _ if path == "-" => Packer::Plain(Box::new(io::stdout())),
+            Some("gz") => Packer::Gzip(flate2::write::GzEncoder::new(File::create(path)?, flate2::Compression::fast())),
+            Some("zst") => Packer::Zstd(zstd::Encoder::new(File::create(path)?, 1)?),
+            Some("xz" | "bz2" | "lz4" | "zip") => return Err(io::Error::other("only .gz and .zst can be written")),
+            _ => Packer::Plain(Box::new(File::create(path)?)),
+        })
     };
-    Ok(Box::new(BufWriter::with_capacity(1 << 20, packed)))
+    Ok(Output(BufWriter::with_capacity(1 << 20, open().map_err(|cause| FileError::new(path, None, cause))?)))
+}
+
+/// Refuses an output that is the input under any name.
+pub fn check_apart(input: &Path, output: &Path) -> Result<(), FileError> {
+    let inode = |path: &Path| path.metadata().ok().filter(Metadata::is_file).map(|file| (file.dev(), file.ino()));
+    match inode(input).is_some_and(|input| Some(input) == inode(output)) {
+        true => Err(FileError::new(output, None, "the output would overwrite the input")),
+        false => Ok(()),
+    }
+}
+
+impl Output {
+    pub fn finish(self) -> io::Result<()> {
+        match self.0.into_inner()? {
+            Packer::Plain(mut file) => file.flush(),
+            Packer::Gzip(encoder) => encoder.finish().map(drop),
+            Packer::Zstd(encoder) => encoder.finish().map(drop),
+        }
+    }
+}
+
+impl Write for Output {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+impl Packer {
+    fn writer(&mut self) -> &mut dyn Write {
+        match self {
+            Packer::Plain(file) => file,
+            Packer::Gzip(encoder) => encoder,
+            Packer::Zstd(encoder) => encoder,
+        }
+    }
+}
+
+impl Write for Packer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.writer().write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.writer().flush()
+    }
+}
+
+pub fn to_lines(values: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
+    let mut text = Vec::new();
+    for value in values {
+        serde_json::to_writer(&mut text, &value).expect("plain data is written to memory");
+        text.push(b'\n');
+    }
+    text
 }
 
 /// `None` for a blank line.
 pub fn parse_line<T: DeserializeOwned>(path: &Path, number: u64, line: &[u8]) -> Result<Option<T>, FileError> {
     let failed = |cause: String| FileError::new(path, Some(number), cause);
-    let text = str::from_utf8(line).map_err(|cause| failed(format!("not UTF-8 text: {cause}")))?.trim_end();
+    let hint = if number == 1 { "; a compressed file must be .gz or .zst, and named so" } else { "" };
+    let text = str::from_utf8(line).map_err(|cause| failed(format!("not UTF-8 text: {cause}{hint}")))?.trim_end();
     if text.is_empty() {
         return Ok(None);
     }

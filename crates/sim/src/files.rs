@@ -7,7 +7,6 @@ use rayon::prelude::*;
 use reqpath_records::files::{self, FileError};
 use reqpath_records::{Kind, Name, Record};
 use rustc_hash::FxHashSet;
-use serde::Serialize;
 
 use crate::{BATCH_NS, Concurrency, Mesh, Step};
 
@@ -41,15 +40,15 @@ pub fn write_files(mut mesh: Mesh, pilot: Mesh, dir: &Path) -> Result<Written, F
         for (texts, step) in &steps {
             written.count(step, &concurrency, &mut services);
             for ((output, text), path) in outputs.iter_mut().zip(texts).zip(&paths) {
-                output
-                    .write_all(text)
-                    .and_then(|()| output.flush())
-                    .map_err(|cause| FileError::new(path, None, cause))?;
+                output.write_all(text).map_err(|cause| FileError::new(path, None, cause))?;
             }
         }
         if mesh.is_finished() {
             break;
         }
+    }
+    for (output, path) in outputs.into_iter().zip(&paths) {
+        output.finish().map_err(|cause| FileError::new(path, None, cause))?;
     }
     Ok(Written { services: services.len(), ..written })
 }
@@ -61,16 +60,7 @@ fn encode(step: &Step, concurrency: &Concurrency) -> [Vec<u8>; 2] {
     });
     let mut records: Vec<Record> = records.collect();
     records.sort_by_cached_key(|record| record.span.end_ns);
-    [lines(records), lines(step.truth.iter().flat_map(|trace| trace.truth(concurrency)))]
-}
-
-fn lines(values: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
-    let mut text = Vec::new();
-    for value in values {
-        serde_json::to_writer(&mut text, &value).expect("plain data is written to memory");
-        text.push(b'\n');
-    }
-    text
+    [files::to_lines(records), files::to_lines(step.truth.iter().flat_map(|trace| trace.truth(concurrency)))]
 }
 
 impl Written {

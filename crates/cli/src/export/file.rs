@@ -48,8 +48,9 @@ fn write(path: &Path, parquet: bool, mut pages: mpsc::Receiver<ExportPage>) -> a
         tally.overtaken |= page.overtaken;
         page.traces
     });
-    let file = if path == "-" { Box::new(std::io::stdout()) } else { files::create(path)? };
-    if parquet { write_parquet(file, pages) } else { write_lines(file, pages) }?;
+    let mut file = files::create(path)?;
+    if parquet { write_parquet(&mut file, pages) } else { write_lines(&mut file, pages) }?;
+    file.finish()?;
     Ok(tally)
 }
 
@@ -61,6 +62,7 @@ fn write_parquet(mut file: impl Write + Send, mut pages: impl Iterator<Item = Ve
 }
 
 fn write_lines(mut file: impl Write, pages: impl Iterator<Item = Vec<Trace>>) -> anyhow::Result<()> {
+    let lines = |traces: &[Trace]| files::to_lines(traces.iter().map(TraceLine::from));
     for traces in pages {
         for lines in traces.par_chunks(TRACES_PER_TASK).map(lines).collect::<Vec<_>>() {
             file.write_all(&lines)?;
@@ -68,13 +70,4 @@ fn write_lines(mut file: impl Write, pages: impl Iterator<Item = Vec<Trace>>) ->
         file.flush()?;
     }
     Ok(())
-}
-
-fn lines(traces: &[Trace]) -> Vec<u8> {
-    let mut text = Vec::new();
-    for trace in traces {
-        serde_json::to_writer(&mut text, &TraceLine::from(trace)).expect("traces serialize");
-        text.push(b'\n');
-    }
-    text
 }

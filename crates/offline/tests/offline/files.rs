@@ -13,6 +13,12 @@ use reqpath_sim::{Mesh, Workload, write_files};
 
 use crate::scene::Scene;
 
+fn write(path: &std::path::Path, content: &[u8]) {
+    let mut file = files::create(path).unwrap();
+    file.write_all(content).unwrap();
+    file.finish().unwrap();
+}
+
 fn lines() -> Vec<String> {
     Scene::traffic(1, &[2]).records.iter().map(|record| serde_json::to_string(record).unwrap()).collect()
 }
@@ -27,7 +33,7 @@ fn traces_of(spans: &Path) -> Result<Vec<u8>, String> {
 fn traces_from(name: &str, content: &[u8]) -> Result<Vec<u8>, String> {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join(name);
-    files::create(&path).unwrap().write_all(content).unwrap();
+    write(&path, content);
     traces_of(&path).map_err(|error| error.replace(&format!("{}/", dir.path().display()), ""))
 }
 
@@ -84,7 +90,7 @@ fn a_bad_line_is_named_with_its_cause() {
 fn a_truncated_archive_is_an_error() {
     let dir = tempfile::tempdir().unwrap();
     for path in ["a.gz", "a.zst"].map(|name| dir.path().join(name)) {
-        files::create(&path).unwrap().write_all(lines().join("\n").as_bytes()).unwrap();
+        write(&path, lines().join("\n").as_bytes());
         let whole = fs::read(&path).unwrap();
         fs::write(&path, &whole[..whole.len() - 3]).unwrap();
         assert!(traces_of(&path).unwrap_err().starts_with(&format!("{}:", path.display())));

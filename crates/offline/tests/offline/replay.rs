@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -33,7 +32,7 @@ impl Transport for Collector {
 }
 
 async fn replayed(scene: &Scene) -> anyhow::Result<Vec<(i64, Batch)>> {
-    let (recording, wall_ns) = (scene.recording(), SystemTime::now().duration_since(UNIX_EPOCH)?.as_nanos() as i64);
+    let (recording, wall_ns) = (scene.recording(), reqpath_records::wall_ns());
     let collector = Arc::new(Collector { began: Instant::now(), wall_ns, batches: Mutex::default() });
     replay(&recording, &"127.0.0.1:1".parse().unwrap(), collector.clone()).await?;
     Ok(collector.batches.lock().values().map(|(at_ns, batch)| (at_ns - wall_ns, batch.clone())).collect())

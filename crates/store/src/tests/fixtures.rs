@@ -52,5 +52,5 @@ fn write_fixture() {
     for trace in &rig.published {
         writeln!(lines, "{}", serde_json::to_string(&TraceLine::from(trace)).unwrap()).unwrap();
     }
-    lines.flush().unwrap();
+    lines.finish().unwrap();
 }
