@@ -10,6 +10,7 @@ use reqpath_node::Config;
 use reqwest::Url;
 
 use crate::local_cluster::{DEFAULT_PORT, NODES_MAX, node_file};
+use crate::terminal::print_line;
 
 pub const DEFAULT_DIR: &str = "reqpath-cluster";
 pub const AUTHORITY_FILE: &str = "authority.credentials";
@@ -110,8 +111,31 @@ pub fn run(args: Args) -> Result<()> {
         configure(number, node, &nodes[..authority.founders], args.data.as_deref())
             .save(&node_file(dir, number, "toml"))?;
     }
-    explain(dir, &nodes, known);
+    let has_new_witness = authority.founders == 1 && nodes.len() > 1 && add_witness(dir, &nodes[1])?;
+    explain(dir, &nodes, known)?;
+    if has_new_witness {
+        print_line(
+            "\nnode-1.toml has changed too. Once node 2 has started, copy it to its machine again: with the old file,\n\
+             node 1 could found a second cluster if it ever lost its disk. It needs no restart.",
+        )?;
+    }
     Ok(())
+}
+
+/// A lone founder with an empty disk has nobody to ask whether the cluster exists already. Says if its file changed.
+fn add_witness(dir: &Path, witness: &Address) -> Result<bool> {
+    let path = node_file(dir, 1, "toml");
+    if Config::load(&path)?.founders.len() > 1 {
+        return Ok(false);
+    }
+    let edit = || -> Result<()> {
+        let mut config: toml_edit::DocumentMut = std::fs::read_to_string(&path)?.parse()?;
+        let founders = config["founders"].as_array_mut().context("`founders` is not a list")?;
+        founders.push(witness.with_port_offset(PEER_PORT_OFFSET));
+        Ok(std::fs::write(&path, config.to_string())?)
+    };
+    edit().with_context(|| format!("cannot change {}", path.display()))?;
+    Ok(true)
 }
 
 fn addresses(authority: &Authority) -> Result<Vec<Address>> {
@@ -157,20 +181,21 @@ pub fn write_credentials(dir: &Path, authority: &Authority, is_wanted: impl Fn(&
         .with_context(|| format!("cannot write {}", certificates.display()))
 }
 
-fn explain(dir: &Path, nodes: &[Address], known: usize) {
+fn explain(dir: &Path, nodes: &[Address], known: usize) -> Result<()> {
+    let dir = dir.display();
     if nodes.len() == known {
-        return println!("Every host is in {} already. Any of their files that were missing are back.", dir.display());
+        return print_line(format!("Every host is in {dir} already. Any of their files that were missing are back."));
     }
-    println!("Wrote the files to {}. Copy each node's two files to its machine, and start it there:\n", dir.display());
+    print_line(format!("Wrote the files to {dir}. Copy each node's two files to its machine, and start it there:\n"))?;
     for (number, node) in (1..).zip(nodes).skip(known) {
         let name = format!("node-{number}");
-        println!(
+        print_line(format!(
             "  {}: {name}.toml {name}.credentials\n    reqpath node --config {name}.toml",
             node.with_port_offset(0)
-        );
+        ))?;
     }
     let urls: Vec<_> = nodes.iter().map(|node| format!("https://{}", node.with_port_offset(0))).collect();
-    println!(
+    print_line(format!(
         "\nA new cluster is ready once all of its nodes have started. Then:\n\n  \
          reqpath agent --credentials agent.credentials --to {}\n  \
          reqpath status --credentials reader.credentials --from {first}\n\n\
@@ -178,5 +203,5 @@ fn explain(dir: &Path, nodes: &[Address], known: usize) {
          token in reader.credentials. Keep {AUTHORITY_FILE} safe and off the nodes: it can issue everything.",
         urls.join(","),
         first = urls[0],
-    );
+    ))
 }

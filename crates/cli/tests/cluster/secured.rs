@@ -1,5 +1,7 @@
 //! From `reqpath init` to a cluster that takes spans over TLS while its credentials are replaced.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
 use reqpath_records::status::Status;
@@ -69,4 +71,43 @@ fn init_refuses_what_could_not_work_and_writes_nothing() {
         assert!(run(folder.path(), &format!("init {hosts}")).unwrap_err().contains(reason), "{hosts}");
     }
     assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+}
+#[test]
+fn a_lone_founder_is_given_a_second_node_to_ask_and_keeps_its_other_settings() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, file) = (folder.path(), folder.path().join("node-1.toml"));
+    run(dir, "init a --dir .").unwrap();
+    let edited = format!("# Ours.\n{}", std::fs::read_to_string(&file).unwrap());
+    std::fs::write(&file, &edited).unwrap();
+    assert!(run(dir, "init b --dir .").unwrap().contains("node-1.toml has changed"));
+    assert!(!run(dir, "init c --dir .").unwrap().contains("node-1.toml"));
+    assert_eq!(std::fs::read_to_string(&file).unwrap(), edited.replace(r#"["a:7750"]"#, r#"["a:7750", "b:7750"]"#));
+}
+
+#[test]
+fn a_closed_pipe_is_no_error() {
+    let folder = tempfile::tempdir().unwrap();
+    let commands =
+        ["init a", "rotate-credentials", "sim tiny --print", "sim tiny --seconds 1 --out s", "score s --timing"];
+    for arguments in commands {
+        let (_, closed) = std::io::pipe().unwrap();
+        assert!(reqpath(folder.path(), arguments).stdout(closed).status().unwrap().success(), "{arguments}");
+    }
+}
+
+#[test]
+fn keys_in_a_configuration_file_stay_private() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, file) = (folder.path(), folder.path().join("node-1.toml"));
+    run(dir, "init 127.0.0.1 --dir .").unwrap();
+    assert_eq!(file.metadata().unwrap().permissions().mode() & 0o077, 0);
+    std::fs::set_permissions(&file, Permissions::from_mode(0o644)).unwrap();
+    let settings = std::fs::read_to_string(&file).unwrap()
+        + "[blobs.s3]\nendpoint = 'http://127.0.0.1:1'\nbucket = 'b'\naccess_key_id = 'id'\n";
+    let bad_line = format!("line {}", settings.lines().count() + 1);
+    for (secret, reason) in [("'CANARY'", "chmod"), ("CANARY", &bad_line)] {
+        std::fs::write(&file, format!("{settings}secret_access_key = {secret}")).unwrap();
+        let refusal = run(dir, "node --until-input-closes --config node-1.toml").unwrap_err();
+        assert!(refusal.contains(reason) && !refusal.contains("CANARY"), "{refusal}");
+    }
 }

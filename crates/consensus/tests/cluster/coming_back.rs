@@ -154,6 +154,25 @@ fn a_lone_founder_finds_the_cluster_that_grew_around_it() {
 }
 
 #[test]
+fn a_wiped_first_node_that_lists_a_later_one_founds_nothing_while_that_is_down() {
+    on_cluster(1, async |mut rig| {
+        for _ in 0..2 {
+            let node = rig.add_host();
+            rig.start(node);
+        }
+        rig.wait_until("three voters", 5 * SECOND, async |rig| rig.ids(0, true).len() == 3).await;
+        rig.settle().await;
+        (1..3).for_each(|node| rig.stop(node));
+        rig.founders.push(rig.hosts[1].address.clone());
+        rig.restart_with(0, DiskImage::default());
+        sleep(10 * SECOND).await;
+        assert!(rig.replicas[&0].readiness().unwrap_err().contains("waits to hear from host-1"));
+        (1..3).for_each(|node| rig.start(node));
+        rig.settle().await;
+    });
+}
+
+#[test]
 fn a_lone_node_with_a_damaged_disk_says_so_and_founds_nothing() {
     on_cluster(1, async |mut rig| {
         sleep(60 * SECOND).await;
