@@ -57,3 +57,7 @@ node that boots with a wrong clock, would have expired every trace within a seco
 | The table notes each leap of 5 minutes or more, and leaves it out of ages for a day of running | Chosen. After a real outage traces stay longer for that day, and the budget still holds |
 
 Five minutes and a day are guesses: longer than any election, and long enough for someone to notice the warning.
+
+The first version also took a leap back when the clocks were set right. Its test showed that this never happens: the
+catalog's time only rises, and stands still until the clocks catch up. Letting it fall would also have to reset the
+horizon, each host's progress and the assemblers' clocks. That was not built, and is a stated limit.
