@@ -265,12 +265,15 @@ impl Forecast<'_> {
     pub fn ratio(&self, gap_ns: f32) -> f32 {
         let bin = gaps::bin(gap_ns);
         let pooled = self.pooled.density(bin);
-        let density = |side: &Option<SideForecast>| {
-            side.as_ref()
-                .map_or(pooled, |side| side.parts(self.own_ns, gap_ns, bin).iter().map(|(density, _)| density).sum())
-        };
+        let mut product = 1.0;
+        for side in &self.sides {
+            product *= match side {
+                Some(side) => side.parts(self.own_ns, gap_ns, bin).iter().map(|(density, _)| density).sum(),
+                None => pooled,
+            };
+        }
         // Each pair of neighbours is scored from both its ends, hence the root.
-        (density(&self.sides[0]) * density(&self.sides[1])).sqrt() / pooled
+        product.sqrt() / pooled
     }
 
     /// A cheap bound that `ratio` seldom exceeds.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::gaps::Gaps;
 use super::hints::Hints;
-use super::plans::{BLANK, Observation, StateId, StateKey, Step};
+use super::plans::{BLANK, Observation, StateId, StateKey, Step, Trigger};
 use super::shapes::{Shapes, WIDE};
 use super::{Class, sharpen};
 
@@ -75,6 +75,9 @@ pub struct State {
     /// The probability of a step that has no row.
     #[serde(skip)]
     pub novel: f32,
+    /// Some usual step does not wait for all calls to return.
+    #[serde(skip)]
+    pub branches: bool,
     /// Set if the request nearly always responds once its calls are back: the longest that it then takes.
     #[serde(skip)]
     pub responds_within_ns: Option<i64>,
@@ -181,6 +184,7 @@ impl State {
     fn rank_choices(&mut self) {
         self.choices.sort_by(|a, b| b.probability.total_cmp(&a.probability));
         self.choices.iter_mut().for_each(|choice| choice.weight = sharpen(choice.probability, 0.1));
+        self.branches = self.choices.iter().any(|choice| choice.step.trigger != Trigger::Join && !choice.is_unusual());
         let last = self.choices.first().filter(|choice| choice.step.class.is_response() && choice.probability > 0.97);
         self.responds_within_ns = last.map(|choice| (3.0 * choice.reach_ns) as i64);
     }

@@ -55,12 +55,15 @@ impl<'a> Search<'a> {
         if cursor.is_at_start() {
             return;
         }
-        self.follow_plan(opening(Trigger::Sibling, cursor.last, self.board[cursor.last].start_ns, join_ns));
+        let may_branch = self.breadth.strays_max > 0 || self.model.plans.state(cursor.state).branches;
+        if may_branch {
+            self.follow_plan(opening(Trigger::Sibling, cursor.last, self.board[cursor.last].start_ns, join_ns));
+        }
         for &pending in cursor.pending() {
             let call = &self.board[pending.call];
             let (class, end_ns, failed) = (call.class, call.end_ns, call.failed);
             let returned = || opening(Trigger::Return(class), pending.call, end_ns, NEVER_NS);
-            if pending.call != cursor.join {
+            if may_branch && pending.call != cursor.join {
                 self.follow_plan(returned());
             }
             if failed {

@@ -139,8 +139,10 @@ impl<'a> Search<'a> {
         if opening.cursor.is_at_start() && self.model.is_cold() {
             density *= COLD_LEAF_WEIGHT;
         }
-        let arc = self.arc(opening, forecast, self.request, gap_ns, opening.factor * odds.probability * density, &odds);
-        if self.graph.nodes[opening.node as usize].forward * f64::from(arc.weight) >= self.graph.response_weight_min() {
+        let likelihood = opening.factor * odds.probability * density;
+        let bound = likelihood * forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
+        if self.graph.nodes[opening.node as usize].forward * f64::from(bound) >= self.graph.response_weight_min() {
+            let arc = self.arc(opening, forecast, self.request, gap_ns, likelihood, &odds);
             self.graph.add_response(opening.node, arc, self.model.shapes.typical_ns);
         }
     }
