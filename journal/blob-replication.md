@@ -37,7 +37,7 @@ as long as it takes to send. Above 16 MiB the receiver reads 2 MiB pieces, with 
 each see the other's names as closed generations and delete them, so each has a random folder. The library's default
 client asks a metadata address when keys are missing, so the keys are required.
 
-**Where the CPU goes.** In a profile of `examples/blob_cost.rs`, 58% was the kernel clearing pages that the virtual machine
+**Where the CPU goes.** In a profile of the `blob_cost` example, 58% was the kernel clearing pages that the virtual machine
 touched for the first time, and 13% was creating files on ext4. Checksums did not show. The cache of recent writes went
 from 128 to 64 MiB for that reason; no gain from this was measured, as runs differed threefold.
 
