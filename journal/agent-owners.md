@@ -25,8 +25,9 @@ nginx. Guesses are counted because they can be wrong where two programs call one
 
 All searching shares a budget of 1% of a core, with half a second saved up. Without it, a host with thousands of
 sockets and thousands of new connections a second would spend its time in `/proc`. The look-ups themselves were
-outside the budget at first, and at 12,000 new connections a second the agent took 12.9 µs a span, most of them on sockets
-that had already gone. Now a look-up is skipped when half the budget is spent and there is a guess.
+outside the budget at first, and at 12,000 new connections a second the agent took 12.9 µs a span, with most look-ups for sockets
+that had already gone. Now a look-up is skipped when half the budget is spent and there is a guess. That gave
+11.6 µs at 8,300 a second, on a machine too noisy to call it a gain; it is still over the aim of 10.
 
 ## What an instance is
 
@@ -43,4 +44,4 @@ that had already gone. Now a look-up is skipped when half the budget is spent an
 
 `netring` 0.29 binds a ring to one named interface and does not tell a packet's interface. A node with a hundred pods
 would need a hundred rings, merged by time. One socket on all interfaces keeps both directions in order and sees new
-interfaces for free, so the ring is our own 140 lines over `libc`, and holds the agent's only `unsafe`.
+interfaces for free, so the ring is our own 136 lines over `libc`, and holds the agent's only `unsafe`.
