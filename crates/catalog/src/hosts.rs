@@ -21,6 +21,10 @@ const HEARD_WITHIN_NS: i64 = 3 * SECOND_NS;
 const SHIPPING_SLACK_NS: i64 = SECOND_NS;
 /// The most that a minority of agents may hold the horizon back.
 const STRAGGLER_HOLD_NS_MAX: i64 = 5 * SECOND_NS;
+/// A horizon this far behind the clock is catching up after an outage.
+const CATCHING_UP_NS: i64 = 4 * SECOND_NS;
+/// An agent this far behind the horizon has missed its traces' deadlines, so waiting for it gains nothing.
+const OUT_OF_REACH_NS: i64 = 7 * SECOND_NS;
 /// A host that is silent this long, with all its spans sealed, needs no owner and no checkpoints.
 const DORMANT_AFTER_NS: i64 = 600 * SECOND_NS;
 const FORGOTTEN_AFTER_NS: i64 = 30 * 24 * 3600 * SECOND_NS;
@@ -200,8 +204,21 @@ impl Hosts {
         self.by_name.values().filter_map(|host| host.resume.as_ref())
     }
 
+    /// Where the horizon goes next, `step_ns` of uptime after it was set. When catching up it would leap over
+    /// deadlines in moments, so it then passes the slowest agent only a little faster than time does.
+    pub(crate) fn next_horizon_ns(&self, horizon_ns: i64, step_ns: i64, now: Moment) -> i64 {
+        let most_ns = self.shipped_by_most_ns(now);
+        if now.time_ns.saturating_sub(horizon_ns) < CATCHING_UP_NS {
+            return most_ns;
+        }
+        let running = self.by_name.values().filter(|host| !host.account.is_closed());
+        let in_reach = running.map(|host| host.shipped_through_ns).filter(|&ns| ns > horizon_ns - OUT_OF_REACH_NS);
+        let slowest_ns = in_reach.min().unwrap_or(i64::MAX);
+        most_ns.min(slowest_ns.saturating_add(SHIPPING_SLACK_NS).max(horizon_ns + step_ns * 5 / 4))
+    }
+
     /// The time up to which 95% of the live agents have shipped.
-    pub(crate) fn horizon_ns(&self, now: Moment) -> i64 {
+    fn shipped_by_most_ns(&self, now: Moment) -> i64 {
         let live = |host: &&Host| now.uptime_ns - host.heard.uptime_ns < HEARD_WITHIN_NS && !host.account.is_closed();
         let mut shipped: Vec<i64> = self.by_name.values().filter(live).map(|host| host.shipped_through_ns).collect();
         if shipped.is_empty() {

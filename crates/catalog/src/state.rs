@@ -58,8 +58,9 @@ impl reqpath_consensus::State for State {
     fn apply(&mut self, at: Applied, command: Command) -> Self::Reply {
         self.now.advance_to(at.time_ns);
         let reply = self.execute(at, command);
+        let step_ns = self.now.uptime_ns - self.due.horizon_ns + HORIZON_INTERVAL_NS;
         if is_due(&mut self.due.horizon_ns, HORIZON_INTERVAL_NS, self.now) {
-            self.feed.advance_horizon(self.hosts.horizon_ns(self.now));
+            self.feed.advance_horizon(self.hosts.next_horizon_ns(self.feed.horizon_ns(), step_ns, self.now));
         }
         if is_due(&mut self.due.trim_ns, TRIM_INTERVAL_NS, self.now) {
             self.trim();

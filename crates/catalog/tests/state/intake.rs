@@ -51,7 +51,7 @@ fn an_agent_with_an_old_disk_does_not_lower_the_counts() {
 }
 
 #[test]
-fn the_horizon_waits_for_a_fleet_with_a_backlog_but_not_for_one_straggler_or_the_dead() {
+fn the_horizon_waits_for_a_fleet_with_a_backlog_but_only_seconds_for_one_straggler_or_the_dead() {
     let horizon_lag_s = |behind: usize, then_silent_ms| {
         let mut rig = Rig::with_nodes(1);
         let outage_ns = rig.at.time_ns;
@@ -66,8 +66,9 @@ fn the_horizon_waits_for_a_fleet_with_a_backlog_but_not_for_one_straggler_or_the
         (rig.at.time_ns - rig.state.feed.horizon_ns()) / SECOND_NS
     };
     assert_eq!(horizon_lag_s(40, 200), 29);
-    assert_eq!(horizon_lag_s(1, 200), 0);
-    assert_eq!(horizon_lag_s(40, 4000), 0);
+    assert_eq!(horizon_lag_s(1, 200), 28);
+    assert_eq!(horizon_lag_s(1, 9000), 0);
+    assert_eq!(horizon_lag_s(40, 9000), 0);
 }
 
 #[test]
