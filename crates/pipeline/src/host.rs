@@ -20,6 +20,8 @@ const CHECKPOINT_VERSION: u8 = 1;
 
 /// Long enough for an agent to find another node, and too long for any trace that waits on it to be on time.
 const SILENT_AFTER_NS: i64 = 6500 * MILLISECOND_NS;
+/// A batch of a backlog reaches up to 12 s past the horizon. One that claims more has a wrong clock.
+const AHEAD_OF_HORIZON_NS_MAX: i64 = 15 * SECOND_NS;
 /// A span that is unsealed after this long belongs to a long request. It is copied into the checkpoints, so that it
 /// does not pin the feed.
 const SURVIVOR_AFTER_NS: i64 = 12 * SECOND_NS;
@@ -40,6 +42,12 @@ impl FedBatch {
         batch.spans.iter_mut().zip(self.ordinals.clone()).for_each(|(span, ordinal)| span.ordinal = ordinal);
         batch
     }
+}
+
+/// While a backlog is taken, the horizon leaps to where agents have already shipped. That does not make them silent.
+fn heard_until_ns(batch: &Batch, horizon_ns: i64) -> i64 {
+    let watermark_ns = batch.watermark_ns.saturating_sub(batch.anchor.map_or(0, |anchor| anchor.offset_ns));
+    watermark_ns.clamp(horizon_ns, horizon_ns + AHEAD_OF_HORIZON_NS_MAX)
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,7 +77,7 @@ pub(crate) struct OwnedHost {
     /// What the assembler was given, to give it again in a new view.
     output: Vec<Arc<Linked>>,
     progress: Option<HostProgress>,
-    /// The horizon at the host's last batch, until it has been flushed.
+    /// How far the host's last batch reached, until it has been flushed.
     heard_ns: Option<i64>,
     spent: Duration,
     pub cost: u32,
@@ -129,8 +137,9 @@ impl OwnedHost {
     /// Links what has arrived, or flushes a host that has gone silent.
     pub fn step(&mut self, library: &Library) -> Arc<Linked> {
         let began = Instant::now();
-        self.heard_ns = self.arrived.last().map(|batch| batch.horizon_ns);
+        let horizon_ns = self.arrived.last().map(|batch| batch.horizon_ns);
         let batches = self.take_unsealed();
+        self.heard_ns = horizon_ns.zip(batches.last()).map(|(horizon_ns, batch)| heard_until_ns(batch, horizon_ns));
         let mut linked = self.linker.step(&batches, library);
         if self.heard_ns.is_none() {
             let flushed = self.linker.flush();
