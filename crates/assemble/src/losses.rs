@@ -24,8 +24,8 @@ pub(crate) struct Losses {
 }
 
 /// Times are on its clock.
+#[derive(Default)]
 struct Host {
-    watermark_ns: i64,
     /// Oldest first.
     lossy_periods: VecDeque<(i64, i64)>,
 }
@@ -37,9 +37,8 @@ fn operation(request: &Span) -> [Name; 2] {
 impl Losses {
     /// Returns whether any of the host's requests can still overlap a loss.
     pub fn hear(&mut self, Linked { fragments, progress, .. }: &Linked) -> bool {
-        let host =
-            self.hosts.entry(progress.host).or_insert(Host { watermark_ns: i64::MIN, lossy_periods: VecDeque::new() });
-        host.advance(progress.watermark_ns, progress.lossy);
+        let host = self.hosts.entry(progress.host).or_default();
+        host.advance(progress.watermark_ns, progress.lossy_ns);
         let has_losses = !host.lossy_periods.is_empty();
         for fragment in fragments.iter().step_by(fragments.len() / SAMPLED_FRAGMENTS + 1) {
             if let Fragment::Request { request, calls } = fragment
@@ -80,14 +79,13 @@ impl Losses {
 }
 
 impl Host {
-    fn advance(&mut self, watermark_ns: i64, lossy: bool) {
-        let from_ns = std::mem::replace(&mut self.watermark_ns, watermark_ns).min(watermark_ns);
+    fn advance(&mut self, watermark_ns: i64, lossy_ns: Option<(i64, i64)>) {
         let periods = &mut self.lossy_periods;
         periods.pop_front_if(|oldest| oldest.1 < watermark_ns.saturating_sub(REQUEST_NS_MAX));
+        let Some((from_ns, until_ns)) = lossy_ns else { return };
         match periods.back_mut() {
-            _ if !lossy => {}
-            Some(newest) if newest.1 == from_ns => newest.1 = watermark_ns,
-            _ => periods.push_back((from_ns, watermark_ns)),
+            Some(newest) if newest.1 == from_ns => newest.1 = until_ns,
+            _ => periods.push_back((from_ns, until_ns)),
         }
         if periods.len() > PERIODS_MAX
             && let Some((oldest_ns, _)) = periods.pop_front()

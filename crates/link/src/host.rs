@@ -32,11 +32,18 @@ struct Arrivals<'a> {
     open: Vec<&'a Span>,
 }
 
+/// A step can hold many seconds of batches, and a loss in one says nothing against the others.
+fn lossy_period_ns(watermark_ns: i64, batches: &[Batch]) -> Option<(i64, i64)> {
+    let (first, last) = (batches.iter().position(|batch| batch.lossy)?, batches.iter().rfind(|batch| batch.lossy)?);
+    let from_ns = batches[..first].last().map_or(watermark_ns, |batch| batch.watermark_ns);
+    Some((from_ns.min(last.watermark_ns), last.watermark_ns))
+}
+
 impl HostLinker {
     pub fn new(host: Name, options: Options) -> Self {
         let (addresses, anchor) = Default::default();
         let progress =
-            HostProgress { host, linked_ns: 0, watermark_ns: 0, addresses, anchor, lossy: false, last: false };
+            HostProgress { host, linked_ns: 0, watermark_ns: 0, addresses, anchor, lossy_ns: None, last: false };
         HostLinker { options, is_hurried: false, instances: Vec::new(), places: FxHashMap::default(), progress }
     }
 
@@ -66,7 +73,7 @@ impl HostLinker {
 
     /// Takes the host's next batches, in order.
     pub fn step(&mut self, batches: &[Batch], library: &Library) -> Linked {
-        self.progress.lossy = batches.iter().any(|batch| batch.lossy);
+        self.progress.lossy_ns = lossy_period_ns(self.progress.watermark_ns, batches);
         let mut first = 0;
         for (index, batch) in batches.iter().enumerate() {
             let moved_ns = batch.watermark_ns.saturating_sub(self.progress.watermark_ns);
@@ -87,7 +94,7 @@ impl HostLinker {
             is_hurried: self.is_hurried,
         };
         self.instances.iter_mut().for_each(|linker| linker.advance(&[], &[], horizon));
-        self.progress.lossy = false;
+        self.progress.lossy_ns = None;
         self.collect()
     }
 

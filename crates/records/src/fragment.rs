@@ -67,8 +67,8 @@ pub struct HostProgress {
     pub watermark_ns: i64,
     pub addresses: Vec<IpAddr>,
     pub anchor: Option<ClockAnchor>,
-    /// Some batch of this step was lossy.
-    pub lossy: bool,
+    /// On the host's clock, from the start of this step's first lossy batch to the end of its last.
+    pub lossy_ns: Option<(i64, i64)>,
     /// The agent said that it was stopping.
     pub last: bool,
 }

@@ -93,7 +93,8 @@ impl Generator {
             let progress = &mut linked.progress;
             (progress.linked_ns, progress.watermark_ns) = (linked_ns, watermark_ns);
             progress.anchor = Some(ClockAnchor { offset_ns, uncertainty_ns }).filter(|_| self.random.random());
-            (progress.lossy, progress.last) = self.random.random();
+            progress.lossy_ns = Some((linked_ns, watermark_ns)).filter(|_| self.random.random());
+            progress.last = self.random.random();
             progress.addresses.push([10, 0, 0, self.random.random_range(1..=4)].into());
         }
         (now_ns, linked)

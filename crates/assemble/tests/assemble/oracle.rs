@@ -93,7 +93,8 @@ impl Oracle {
         let linked_ns = watermark_ns - ANNOUNCE_AFTER_NS;
         let held = waiting.values().flatten().map(|call| call.span).chain(open);
         let unfinished = held.filter(|span| span.start_ns < linked_ns && self.announced.insert(span.id)).collect();
-        let progress = HostProgress { host, linked_ns, watermark_ns, addresses, anchor, lossy, last };
+        let lossy_ns = lossy.then_some((watermark_ns - reqpath_sim::BATCH_NS, watermark_ns));
+        let progress = HostProgress { host, linked_ns, watermark_ns, addresses, anchor, lossy_ns, last };
         Linked { fragments, unfinished, progress }
     }
 }

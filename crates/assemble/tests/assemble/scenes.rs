@@ -65,7 +65,7 @@ pub fn batch(host: u8, now_ns: i64, fragments: Vec<Fragment>) -> Input {
         watermark_ns: now_ns,
         addresses,
         anchor: None,
-        lossy: false,
+        lossy_ns: None,
         last: false,
     };
     (now_ns, Linked { fragments, unfinished: Vec::new(), progress })
@@ -85,7 +85,7 @@ fn assemble_with_loss(mut fragments: Vec<Fragment>, lossy_ns: i64) -> Vec<Trace>
             let is_due =
                 |it: &mut Fragment| it.head().instance.host() == host_name(host) && it.head().last_ns() < now_ns;
             let (_, mut linked) = batch(host, now_ns, fragments.extract_if(.., is_due).collect());
-            linked.progress.lossy = now_ns == lossy_ns;
+            linked.progress.lossy_ns = (now_ns == lossy_ns).then_some((now_ns - BATCH_NS, now_ns));
             inputs.push((now_ns, linked));
         }
     }
