@@ -6,6 +6,9 @@ use clap::Parser;
 use reqpath_faults::simulated::{Scenario, run_seeds};
 use tracing_subscriber::fmt::format::Writer;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Args {
     first: u64,

@@ -10,6 +10,8 @@ use super::{Breach, Breaches};
 use crate::history::{Record, Seen};
 
 const BUSY_LINKS_PERCENT_MIN: f64 = 90.0;
+/// Fewer cannot come from 500 requests at once, whatever a very short run's average says.
+const BUSY_LINKS_MIN: u64 = 500;
 
 pub(super) fn check(record: &Record, breaches: &mut Breaches) -> Report {
     // `caused_by` may name a request that its agent reported as open and then never finished.
@@ -34,7 +36,7 @@ pub(super) fn check(record: &Record, breaches: &mut Breaches) -> Report {
         }
     }
     let busy = report.share("inferred links: busy");
-    let is_accurate = busy.of == 0 || busy.percent() >= BUSY_LINKS_PERCENT_MIN;
+    let is_accurate = busy.of < BUSY_LINKS_MIN || busy.percent() >= BUSY_LINKS_PERCENT_MIN;
     breaches.require(is_accurate, Accurate, "too few busy links are right", || format!("{:.1}%", busy.percent()));
     report
 }

@@ -106,9 +106,14 @@ impl Rig {
             }
         }
         tracing::info!(fault = ?strike.fault, target = target.host.address, "strikes");
-        self.inflict(strike, target, before).await?;
+        self.inflict(strike.fault, strike.lasting, target, before).await?;
         tracing::info!(fault = ?strike.fault, target = target.host.address, "is over");
         Ok(())
+    }
+
+    /// At once, for a script that does its own aiming.
+    pub async fn inflict_on(&self, target: &Server, fault: Fault, lasting: Duration) -> Result<()> {
+        self.inflict(fault, lasting, target, self.look_back()).await
     }
 
     fn look_back(&self) -> Before {
@@ -135,8 +140,8 @@ impl Rig {
         others.get(self.world.dice.below(others.len().max(1))).copied().unwrap_or(server)
     }
 
-    async fn inflict(&self, strike: &Strike, target: &Server, before: Before) -> Result<()> {
-        let (Strike { fault, lasting, .. }, dice, disk) = (*strike, &self.world.dice, &target.host.disk);
+    async fn inflict(&self, fault: Fault, lasting: Duration, target: &Server, before: Before) -> Result<()> {
+        let (dice, disk) = (&self.world.dice, &target.host.disk);
         let process = target.host.process();
         match fault {
             Fault::Kill => during(lasting, || target.kill(), || target.release()).await,

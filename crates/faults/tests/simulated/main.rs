@@ -1,0 +1,39 @@
+mod operations;
+mod recovery;
+mod regressions;
+mod seeds;
+mod traps;
+
+use std::time::Duration;
+
+use reqpath_faults::simulated::{Rig, Scenario, Strike};
+use reqpath_faults::{History, Verdict};
+use reqpath_records::status::Ledger;
+use reqpath_sim::Options;
+
+/// After the ten seconds in which a new cluster learns its fleet.
+const WARM: Duration = Duration::from_secs(15);
+
+/// No agent is late, so every request counts towards `prompt_complete`.
+fn prompt(seed: u64, strikes: &[Strike]) -> Scenario {
+    let options = Options { prompt_agents: true, ..Options::seeded(seed) };
+    Scenario { options, strikes: strikes.into(), ..Scenario::calm(seed) }
+}
+
+fn survive(scenario: &Scenario) -> (Verdict, History) {
+    survive_with(scenario, async |_| Ok(()))
+}
+
+fn survive_with(
+    scenario: &Scenario,
+    script: impl AsyncFnOnce(&Rig) -> anyhow::Result<()> + Send,
+) -> (Verdict, History) {
+    let (verdict, history) = scenario.run_with(script).unwrap_or_else(|stuck| panic!("{scenario}: {stuck:#}"));
+    println!("{scenario}: {verdict}");
+    assert!(verdict.is_clean() && verdict.acknowledged_spans > 0);
+    (verdict, history)
+}
+
+fn closing_ledger(history: &History) -> Ledger {
+    history.statuses().pop().unwrap().ledger
+}

@@ -1,0 +1,75 @@
+//! What an operator does to a running cluster, and what it does for itself.
+
+use anyhow::{Result, ensure};
+use reqpath_faults::simulated::{Fault, Rig, SECOND, Scenario, Strike, eventually};
+use reqpath_faults::{Promise, Reader};
+use reqpath_node::operator::Order;
+use reqpath_records::status::{NodeState, Status};
+use tokio::time::sleep;
+
+use crate::{WARM, closing_ledger, prompt, survive, survive_with};
+
+fn working(status: &Status) -> Vec<u64> {
+    status.nodes.iter().filter(|node| node.state == NodeState::Working && node.hosts > 0).map(|node| node.id).collect()
+}
+
+#[test]
+fn nodes_are_added_drained_replaced_and_restarted_in_turn_without_breaking_traces() {
+    for (fault, count) in [(Fault::AddNode, 4), (Fault::Drain, 3), (Fault::Replace, 3), (Fault::RollingRestart, 3)] {
+        let (verdict, history) = survive(&prompt(21, &[Strike::at_worst(fault, WARM, 5 * SECOND)]));
+        assert!(verdict.longest_acknowledgement <= 3 * SECOND && verdict.prompt_complete.percent() >= 99.0);
+        let status = history.statuses().pop().unwrap();
+        assert_eq!((status.nodes.len(), working(&status).len()), (count, count));
+    }
+}
+
+#[test]
+fn a_lost_voter_and_its_copies_are_replaced_so_that_another_node_can_be_lost() {
+    let scenario = Scenario { nodes: 4, ..prompt(22, &[Strike::at_worst(Fault::Lost, WARM, SECOND)]) };
+    survive_with(&scenario, async |rig| {
+        sleep(2 * WARM).await;
+        let is_whole = async || {
+            let Status { nodes, storage, .. } = rig.cluster.any().status().await?;
+            let voters = nodes.iter().filter(|node| node.voter && node.state != NodeState::Down).count();
+            ensure!(voters == 3 && storage.blobs_short_of_copies == 0, "{voters} voters, {storage:?}");
+            Ok(())
+        };
+        eventually("repair", 90 * SECOND, is_whole).await?;
+        rig.strike(&Strike::at_worst(Fault::Lost, SECOND, SECOND)).await
+    });
+}
+
+#[test]
+fn traces_expire_and_are_counted_across_restarts() {
+    let mut scenario = prompt(23, &[20, 24, 28, 32].map(|at| Strike::at_worst(Fault::RestartAll, at * SECOND, SECOND)));
+    (scenario.retention.all, scenario.retention.failed) = (10 * SECOND, 600 * SECOND);
+    let ledger = closing_ledger(&survive(&scenario).1);
+    assert!(ledger.expired > ledger.stored / 2 && ledger.in_traces > 0, "{ledger:?}");
+}
+
+async fn lose_a_majority_and_override(rig: &Rig) -> Result<()> {
+    sleep(WARM).await;
+    let servers = &rig.cluster.servers;
+    servers[..=servers.len() / 2].iter().for_each(|server| server.lose_power());
+    sleep(5 * SECOND).await;
+    ensure!(rig.cluster.any().status().await.is_err(), "a minority answered");
+    rig.cluster.order(Order::AbandonMissing).await?;
+    sleep(10 * SECOND).await;
+    if rig.cluster.any().status().await?.storage.blobs_lost > 0 {
+        rig.cluster.order(Order::WriteOff).await?;
+    }
+    Ok(())
+}
+
+/// Whatever only the missing nodes had is lost, so only the first promise may break.
+#[test]
+fn the_override_goes_on_without_a_majority_and_counts_what_was_lost() {
+    for nodes in [3, 5] {
+        let (verdict, history) = Scenario { nodes, ..prompt(24, &[]) }.run_with(lose_a_majority_and_override).unwrap();
+        println!("{verdict}");
+        assert!(verdict.breaches.0.keys().all(|(promise, _)| *promise == Promise::Durable));
+        let ledger = closing_ledger(&history);
+        let lost = ["written_off", "missing_after_acknowledgement"].map(|it| ledger.dropped_by_reason.get(&it.into()));
+        assert_eq!(ledger.in_traces + lost.into_iter().flatten().sum::<u64>(), verdict.acknowledged_spans);
+    }
+}

@@ -1,0 +1,64 @@
+//! What the loss of a node may cost. Run with `--nocapture` to see the figures.
+
+use reqpath_faults::Verdict;
+use reqpath_faults::simulated::{Aim, Fault, SECOND, Scenario, Strike};
+use reqpath_sim::{Options, Workload};
+
+use crate::{WARM, prompt, survive};
+
+fn links(verdict: &Verdict) -> f64 {
+    verdict.accuracy.share("inferred links").percent()
+}
+
+fn recovers_from(fault: Fault) {
+    for (seed, nodes) in [(1, 3), (2, 6)] {
+        let (calm, _) = survive(&Scenario { nodes, ..prompt(seed, &[]) });
+        for aim in [Aim::Leader, Aim::Follower] {
+            let strike = Strike { aim, ..Strike::at_worst(fault, WARM, 30 * SECOND) };
+            let (verdict, _) = survive(&Scenario { nodes, ..prompt(seed, &[strike]) });
+            assert!(verdict.longest_acknowledgement <= 3 * SECOND);
+            assert!(verdict.prompt_complete.percent() >= 99.0);
+            assert!(links(&calm) - links(&verdict) < 1.0);
+        }
+    }
+}
+
+#[test]
+fn a_killed_node_costs_little() {
+    recovers_from(Fault::Kill);
+}
+
+#[test]
+fn a_node_that_loses_power_for_good_costs_little() {
+    recovers_from(Fault::Lost);
+}
+
+#[test]
+fn a_paused_node_costs_little() {
+    recovers_from(Fault::Pause);
+}
+
+#[test]
+fn an_unplugged_node_costs_little() {
+    recovers_from(Fault::Unplugged);
+}
+
+#[test]
+fn unmonitored_hosts_and_dead_agents_do_not_hold_up_other_traces() {
+    let fleet = Options { scale: 14.0, unmonitored: 0.3, dead_agents: 1, prompt_agents: true, ..Options::seeded(3) };
+    let (verdict, history) = survive(&Scenario { options: fleet, ..Scenario::calm(3) });
+    assert!((90..=110).contains(&history.statuses().pop().unwrap().agents.len()));
+    assert!(verdict.prompt_complete.percent() >= 99.0);
+}
+
+#[test]
+fn links_at_five_hundred_requests_at_once_survive_a_restart_of_every_node() {
+    let one_busy_service = Options { scale: 0.25, seconds: Some(8.0), ..Options::seeded(4) };
+    let (verdict, _) = survive(&Scenario {
+        workload: Workload::named("busy").unwrap(),
+        options: one_busy_service,
+        strikes: vec![Strike::at_worst(Fault::RestartAll, 5 * SECOND, SECOND)],
+        ..Scenario::calm(4)
+    });
+    assert!(verdict.accuracy.share("inferred links: busy").of > 10_000);
+}
