@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -9,7 +10,6 @@ use parking_lot::Mutex;
 use reqpath_catalog::Catalog;
 use reqpath_node::operator::{Order, Outcome, obey};
 use reqpath_node::{Config, Node};
-use reqpath_platform::NodeId;
 use reqpath_platform::simulation::{Host, SimNetwork, World};
 
 use super::door::Door;
@@ -36,6 +36,7 @@ pub struct Server {
     pub(super) running: Arc<Mutex<Running>>,
     /// How many faults keep it from being started. A spare, or a node that has left, has one.
     held_down: Mutex<usize>,
+    was_removed: AtomicBool,
 }
 
 #[derive(Clone, Default)]
@@ -59,6 +60,7 @@ impl Cluster {
             door: Mutex::default(),
             running: Arc::default(),
             held_down: Mutex::new(1),
+            was_removed: AtomicBool::new(false),
         };
         let servers: Vec<_> = addresses.iter().map(server).collect();
         servers[..scenario.nodes].iter().for_each(Server::release);
@@ -124,13 +126,16 @@ impl Server {
         self.running.lock().catalog.clone()
     }
 
-    pub async fn wait_until_ready(&self) -> Result<NodeId> {
+    /// Or until the operator has removed it.
+    pub async fn wait_until_ready(&self) -> Result<()> {
         let readiness = async || {
+            if self.was_removed.load(Relaxed) {
+                return Ok(());
+            }
             let Running { catalog, node } = self.running.lock().clone();
             let catalog = catalog.context("the node is down")?;
             catalog.readiness().map_err(anyhow::Error::msg)?;
-            node.context("the node is starting")?.readiness().map_err(anyhow::Error::msg)?;
-            Ok(catalog.id())
+            node.context("the node is starting")?.readiness().map_err(anyhow::Error::msg)
         };
         eventually(&self.host.address, ORDER_LIMIT, readiness).await
     }
@@ -146,6 +151,11 @@ impl Server {
         self.kill();
         self.host.lose_power();
         self.door.lock().has_power = false;
+    }
+
+    pub fn dismantle(&self) {
+        self.was_removed.store(true, Relaxed);
+        self.lose_power();
     }
 
     pub fn release(&self) {

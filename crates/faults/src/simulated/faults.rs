@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use reqpath_node::operator::Order;
 use reqpath_platform::simulation::{DiskImage, SimDisk, SimNetwork};
 use reqpath_records::SECOND_NS;
 use tokio::sync::oneshot;
@@ -252,44 +251,9 @@ impl Rig {
         let _ = self.fleet.agents[agent].1.send(Mishap { down_for, disk });
         sleep(down_for).await;
     }
-
-    async fn operate(&self, fault: Fault, target: &Server, lasting: Duration) -> Result<()> {
-        let (cluster, node) = (&self.cluster, target.wait_until_ready().await?);
-        let add_spare = async || {
-            let spare = &cluster.servers[cluster.servers.len() - 1];
-            spare.release();
-            spare.wait_until_ready().await
-        };
-        match fault {
-            Fault::RollingRestart => {
-                for server in cluster.in_service() {
-                    during(SECOND, || server.kill(), || server.release()).await;
-                    server.wait_until_ready().await?;
-                }
-            }
-            Fault::Drain => {
-                cluster.order(Order::Drain { node }).await?;
-                sleep(lasting).await;
-                cluster.order(Order::Resume { node }).await?;
-            }
-            Fault::Replace => {
-                add_spare().await?;
-                cluster.order(Order::Remove { node, force: false }).await?;
-                target.lose_power();
-            }
-            Fault::LostAndReplaced => {
-                target.lose_power();
-                sleep(lasting).await;
-                cluster.order(Order::Remove { node, force: true }).await?;
-                add_spare().await?;
-            }
-            _ => drop(add_spare().await?),
-        }
-        Ok(())
-    }
 }
 
-async fn during(lasting: Duration, begin: impl FnOnce(), end: impl FnOnce()) {
+pub(super) async fn during(lasting: Duration, begin: impl FnOnce(), end: impl FnOnce()) {
     begin();
     sleep(lasting).await;
     end();

@@ -5,6 +5,7 @@ mod door;
 mod faults;
 mod fleet;
 mod hardware;
+mod operator;
 mod scenario;
 mod seeds;
 

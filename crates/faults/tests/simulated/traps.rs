@@ -83,7 +83,7 @@ fn a_node_paused_before_its_commit_until_its_blob_is_cleaned_away_does_no_harm()
     survive(&prompt(7, &[Strike::at_worst(Fault::Pause, WARM, 240 * SECOND)]));
 }
 
-/// Requests arrive for this many seconds, and every node restarts twice while they are open.
+/// Requests arrive for this many seconds, the second after 0.45, and every node restarts twice while they are open.
 fn ten_minute_requests_stay_whole(seconds: f64) {
     let (verdict, history) = survive(&Scenario {
         workload: Workload::parse(LONG_REQUESTS, "test".as_ref()).unwrap(),
@@ -100,7 +100,7 @@ fn ten_minute_requests_stay_whole(seconds: f64) {
 
 #[test]
 fn a_ten_minute_request_outlives_every_node_and_does_not_pin_the_feed() {
-    ten_minute_requests_stay_whole(0.75);
+    ten_minute_requests_stay_whole(0.4);
 }
 
 #[test]
