@@ -18,6 +18,7 @@ use crate::window::Slot;
 const TRAILING_NS: i64 = 2_000_000;
 /// A step that waits on a timer must see all its candidates, or it would learn that its gaps are short.
 const SLOW_OFFERS_MAX: usize = 400;
+const STRONG_HINT_RATIO: f32 = 30.0;
 /// How many calls are tried in case an input was served ahead of its queue.
 const QUEUE_JUMPERS: usize = 4;
 /// The share of responses, by steps never seen, taken to follow a wait of any length.
@@ -53,8 +54,9 @@ impl<'a> Search<'a> {
         let after = |gap_ns: f32| opening.from_ns.saturating_add(gap_ns as i64);
         let lag_ns = after(forecast.as_ref().map_or(0.0, |forecast| 1.5 * forecast.latest_ns));
         let until_ns = self.until_ns(opening, odds.is_aside).min(after(reach_ns * self.breadth.stretch).max(lag_ns));
-        // A gap of the step's own, such as a timer's, is no sign of a stall, and is always looked through.
-        let far_ns = lag_ns.max(after(if odds.is_slow { reach_ns * self.breadth.stretch } else { 0.0 }));
+        // Looking far pays where the gap is a timer's, or where a hint can pick one call out of many.
+        let looks_far = odds.is_slow || odds.hints.is_some_and(|hints| hints.ratio_max > STRONG_HINT_RATIO);
+        let far_ns = lag_ns.max(after(if looks_far { reach_ns * self.breadth.stretch } else { 0.0 }));
         let offers_max = if odds.is_slow { SLOW_OFFERS_MAX } else { self.breadth.offers_max };
         let ends_from_ns = self.earliest_useful_end_ns(opening, odds);
         let lane = usize::from(class.0);
