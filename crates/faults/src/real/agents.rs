@@ -54,7 +54,7 @@ impl Agents {
     ) -> Result<Self> {
         let mut hosts = BTreeMap::new();
         for host in mesh.hosts() {
-            let disk = spools.dir.as_ref().map(|dir| LocalDisk::open(&dir.join(host.name.as_str()))).transpose()?;
+            let disk = spools.dir.as_ref().map(|dir| LocalDisk::open(dir.join(host.name.as_str()))).transpose()?;
             let disk = disk.map(|disk| Arc::new(disk) as Arc<dyn Disk>);
             hosts.insert(host.name, Agent { host, disk, shipper: RwLock::default() });
         }

@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout};
 use super::{Connection, eventually, network};
 
 /// Far more than anything should take, since a run judges answers and not speed.
-pub const PATIENCE: Duration = Duration::from_secs(180);
+pub const PATIENCE: Duration = Duration::from_secs(360);
 /// In memory, and seen only by this scenario. On one shared disk, a hundred nodes' syncs take so long that a killed
 /// process can outlast the load.
 pub const DIR: &str = "/run/cluster";

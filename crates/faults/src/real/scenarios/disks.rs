@@ -62,7 +62,7 @@ pub async fn damaged_blobs(Stage { cluster, target, .. }: Stage<'_>) -> Result<(
         Ok(())
     };
     // A blob that was never committed is not repaired, and takes up to three minutes to be removed.
-    eventually(2 * PATIENCE, all_are_sound_or_gone).await?;
+    eventually(PATIENCE, all_are_sound_or_gone).await?;
     cluster.note("each has been repaired or removed");
     Ok(())
 }
