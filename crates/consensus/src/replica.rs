@@ -149,6 +149,10 @@ impl<S: State> Replica<S> {
         seats.map(|(&id, seat)| Member { id, address: seat.address.clone(), voter: is_voter(id) }).collect()
     }
 
+    pub fn was_removed(&self, id: NodeId) -> bool {
+        self.node.machine.read(|image| image.books.is_removed(id))
+    }
+
     /// The last leader that this replica heard of.
     pub fn leader(&self) -> Option<NodeId> {
         *self.node.leader.borrow()

@@ -64,6 +64,8 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
     match order {
         Order::Drain { node } => drain(catalog, node).await,
         Order::Resume { node } => commit(catalog, Command::Drain(node, false)).await,
+        // An order is given again when its answer is lost.
+        Order::Remove { node, .. } if catalog.was_removed(node) => Ok(Outcome::Done),
         Order::Remove { node, force } => {
             if force && catalog.readiness().is_ok() && catalog.members().iter().all(|member| member.id != node) {
                 return Err((StatusCode::CONFLICT, Rejection::UnknownNode.to_string()));
