@@ -26,7 +26,7 @@ BROKEN_SECONDS = 5
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--rate", type=float, default=500, help="requests a second; delays grow to keep 500 at once")
+    parser.add_argument("--rate", type=float, default=800, help="requests a second; delays grow to keep 500 at once")
     parser.add_argument("--seconds", type=float, default=30, help="of healthy load, after a warm-up")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the customers' requests")
     parser.add_argument("--port", type=int, default=7700, help="the cluster's, on this machine's loopback")

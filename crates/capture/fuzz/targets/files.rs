@@ -3,7 +3,8 @@
 
 use reqpath_capture_fuzz::{PCAP_HEADER, read_capture};
 
-const PCAPNG_HEADER: &[u8] = b"\x0a\x0d\x0d\x0a\x1c\0\0\0\x4d\x3c\x2b\x1a\x01\0\0\0\xff\xff\xff\xff\xff\xff\xff\xff\x1c\0\0\0";
+const PCAPNG_HEADER: &[u8] =
+    b"\x0a\x0d\x0d\x0a\x1c\0\0\0\x4d\x3c\x2b\x1a\x01\0\0\0\xff\xff\xff\xff\xff\xff\xff\xff\x1c\0\0\0";
 const ETHERNET_INTERFACE: &[u8] = b"\x01\0\0\0\x14\0\0\0\x01\0\0\0\0\0\0\0\x14\0\0\0";
 
 libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {

@@ -34,6 +34,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     findings.finished.sort_by_key(|call| call.number);
     assert!(findings.finished.is_sorted_by(|a, b| a.number < b.number), "a call ended twice");
     for name in findings.finished.iter().map(|call| call.method.as_str()) {
-        assert!(name.len() <= 300 && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b" /{}._-".contains(&byte)));
+        assert!(
+            name.len() <= 300 && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b" /{}._-".contains(&byte))
+        );
     }
 });
