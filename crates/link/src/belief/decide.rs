@@ -74,6 +74,7 @@ impl Belief {
         let request = self.tracks[place].request;
         let is_unexplained = self.board[request].failed && self.tracks[place].surprise(&self.model) > 0.5;
         let mut lattice = std::mem::take(&mut self.tracks[place].lattice);
+        self.yield_spare_failures(request, lattice.call_claims());
         let mut has_failed_call = false;
         for &claim in lattice.call_claims() {
             if self.leaders[claim.call as usize][0].0 == request && self.outweighs_no_parent(claim) {
@@ -87,11 +88,29 @@ impl Belief {
         {
             self.adopt_last_failure(request, window);
         }
+        self.board[request].decided = true;
         window.release(request);
         lattice.leave(&mut self.board);
         self.spare_lattices.push(lattice);
         self.tracks[place].root.slots().chain([request]).for_each(|slot| self.board.unpin(slot));
         self.tracks[place].has_left = true;
+    }
+
+    /// Requests that fail together tie for each other's failed calls. One that leads for more than it expects to have
+    /// passes the rest on, or the others would be left with none, and be blamed themselves.
+    fn yield_spare_failures(&mut self, request: Slot, claims: &[Claim]) {
+        let mut failed: Vec<&Claim> = claims.iter().filter(|claim| self.board[claim.call].failed).collect();
+        let expected = failed.iter().map(|claim| claim.belief).sum::<f32>().round().max(1.0) as usize;
+        failed.retain(|claim| self.leaders[claim.call as usize][0].0 == request && !self.board[claim.call].decided);
+        failed.sort_by(|a, b| b.belief.total_cmp(&a.belief));
+        for claim in failed.into_iter().skip(expected) {
+            let leaders = &mut self.leaders[claim.call as usize];
+            let is_heir =
+                |&(rival, belief): &(Slot, f32)| belief >= 0.1 && rival != request && !self.board[rival].decided;
+            if let Some(heir) = leaders.iter().position(is_heir) {
+                leaders.swap(0, heir);
+            }
+        }
     }
 
     /// Whether some request is fairly sure of this call.

@@ -73,6 +73,25 @@ fn the_first_retries_and_early_exits_ever_seen_are_linked() {
 }
 
 #[test]
+fn requests_that_fail_together_each_keep_a_failed_call() {
+    let mut process = Process::new(17);
+    process.serve("POST /pay", 300.0, 0.0..6.0, |handler| {
+        // Arrivals bunch on a 10 ms tick, so nothing tells the requests of one tick apart.
+        handler.now_ns -= handler.now_ns % ms(10.0);
+        handler.request().start_ns = handler.now_ns;
+        handler.call("connect", 0.05).error = Some(true);
+        handler.request().error = Some(true);
+        handler.now_ns += ms(2.0);
+    });
+    let outcome = process.link();
+    let with_call = outcome
+        .fragments
+        .iter()
+        .filter(|fragment| matches!(fragment, Fragment::Request { calls, .. } if !calls.is_empty()));
+    assert_at_least(100.0 * with_call.count() as f64 / process.truth.len() as f64, 90.0);
+}
+
+#[test]
 fn hedged_calls_are_linked_whichever_wins() {
     let mut process = Process::new(5);
     process.serve("GET /find", 300.0, 0.0..10.0, |handler| {
