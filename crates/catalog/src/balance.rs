@@ -74,14 +74,18 @@ impl Balance {
         moves
     }
 
-    /// The busiest worker's dearest host that would leave the lightest worker clearly less busy than it.
+    /// The dearest host that would leave the lightest worker clearly less busy than its owner is, from the busiest
+    /// worker that has one.
     fn take_from_busiest(&mut self) -> Option<(u64, Name)> {
         let lightest = self.loads.iter().min_by_key(|load| load.per_core(0))?;
         let (cost, cores) = (lightest.cost, lightest.cores);
-        let busiest = self.loads.iter_mut().max_by_key(|load| load.per_core(0))?;
-        let limit = busiest.per_core(0) * 97 / 100;
-        let fitting = busiest.hosts.partition_point(|host| (cost + host.0) / cores < limit);
-        let host = busiest.hosts.remove(fitting.checked_sub(1)?);
+        let spare = |load: &Load| {
+            let limit = load.per_core(0) * 97 / 100;
+            load.hosts.partition_point(|host| (cost + host.0) / cores < limit).checked_sub(1)
+        };
+        let givers = self.loads.iter_mut().filter_map(|load| Some((spare(load)?, load)));
+        let (index, busiest) = givers.max_by_key(|(_, load)| load.per_core(0))?;
+        let host = busiest.hosts.remove(index);
         busiest.cost -= host.0;
         Some(host)
     }

@@ -83,6 +83,16 @@ fn hosts_move_when_measured_costs_are_uneven() {
 }
 
 #[test]
+fn a_new_node_gets_hosts_even_when_one_host_outweighs_the_rest() {
+    let mut rig = Rig::with_nodes(2);
+    ["a", "b", "c", "d"].into_iter().for_each(|host| _ = rig.ingest(arrival(host, 1, 0..1)));
+    rig.checkpoint(1, &[("a", 900_000), ("c", 1000)]).unwrap();
+    rig.checkpoint(2, &[("b", 100_000), ("d", 100_000)]).unwrap();
+    rig.join(3, 0);
+    assert_ne!(rig.owner("b"), rig.owner("d"));
+}
+
+#[test]
 fn the_last_worker_cannot_be_drained() {
     let mut rig = Rig::with_nodes(2);
     rig.apply(Command::Drain(NodeId(1), true)).unwrap();
