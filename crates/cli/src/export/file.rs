@@ -1,4 +1,4 @@
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -21,13 +21,20 @@ struct Tally {
 }
 
 pub(super) async fn export(source: Source, path: PathBuf, parquet: bool) -> anyhow::Result<()> {
-    let parquet = parquet || path.extension().is_some_and(|extension| extension == "parquet");
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let parquet = parquet || [".parquet", ".parquet.gz", ".parquet.zst"].iter().any(|ending| name.ends_with(ending));
     // The next page is fetched while this one is written.
     let (pages, arriving) = mpsc::channel(1);
     let writing =
         tokio::task::spawn_blocking(move || write(&path, parquet, arriving).context("cannot write the traces"));
     let fetched = source.fetch(pages).await;
-    let tally = writing.await??;
+    let tally = match writing.await? {
+        // A reader that has seen enough, such as `head`, is no error.
+        Err(error) if error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::BrokenPipe) => {
+            return Ok(());
+        }
+        tally => tally?,
+    };
     let written = format!("{} of {}", counted(tally.traces, "trace"), counted(tally.spans, "span"));
     fetched.with_context(|| format!("the export is incomplete, after {written}"))?;
     ensure!(
