@@ -12,7 +12,8 @@ pub(super) fn check(record: &Record, kept: Kept, breaches: &mut Breaches) {
     let acknowledged = record.batches.values().filter(|batch| batch.acknowledged_ns.is_some());
     let unseen: Vec<&Span> =
         acknowledged.flat_map(|batch| &batch.spans).filter(|span| !placed.contains(&span.id)).collect();
-    breaches.require(!record.audits.is_empty(), Durable, "no node could be audited", String::new);
+    let lost = || format!("{} acknowledged spans were not seen, such as {:?}", unseen.len(), unseen.first());
+    breaches.require(!record.audits.is_empty(), Durable, "no node gives all its traces", lost);
     for (status, export) in &record.audits {
         let pages = &record.exports[*export];
         let left: FxHashSet<TraceId> = pages.iter().flat_map(|page| page.answer.ids.iter().copied()).collect();
@@ -25,7 +26,6 @@ pub(super) fn check(record: &Record, kept: Kept, breaches: &mut Breaches) {
         }
         // A trace may expire before any reader gets to it, and then only the ledger can speak for its spans.
         let ledger = &status.ledger;
-        let lost = || format!("{} spans, such as {:?}", unseen.len(), unseen.first());
         let are_expired = unseen.len() as u64 <= ledger.expired.saturating_sub(gone_spans);
         breaches.require(are_expired, Durable, "acknowledged spans are in no trace", lost);
         let agrees = ledger.in_traces == left_spans && ledger.expired >= gone_spans;

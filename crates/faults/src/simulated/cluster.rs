@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use reqpath_catalog::Catalog;
 use reqpath_node::operator::{Order, Outcome, obey};
@@ -102,9 +102,14 @@ impl Cluster {
         let attempt = async || {
             let (server, order) = (self.any(), order.clone());
             let catalog = server.catalog().context("the node is down")?;
-            let outcome = server.serve(async move { obey(&catalog, order).await }).await?;
-            ensure!(outcome.map_err(|(_, cause)| anyhow!(cause))? != Outcome::Draining, "it is still draining");
-            Ok(())
+            // A removal whose answer was lost is refused the second time.
+            let is_member = |node| catalog.readiness().is_err() || catalog.members().iter().any(|it| it.id == node);
+            let was_done = matches!(order, Order::Remove { node, .. } if !is_member(node));
+            match server.serve(async move { obey(&catalog, order).await }).await? {
+                Ok(Outcome::Draining) => bail!("it is still draining"),
+                Err((_, cause)) if !was_done => bail!(cause),
+                _ => Ok(()),
+            }
         };
         eventually(&format!("{order:?}"), ORDER_LIMIT, attempt).await
     }

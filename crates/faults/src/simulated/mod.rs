@@ -67,12 +67,14 @@ impl Scenario {
             futures::try_join!(strikes, script(&rig), rig.fleet.feed(mesh).map(Ok))?;
             rig.settle().await
         };
-        tokio::select! {
+        let recovery = tokio::select! {
             biased;
-            outcome = disturb => outcome?,
+            recovery = disturb => recovery,
             _ = futures::future::join(watchers, agents) => unreachable!("watchers never stop"),
-        }
-        Ok((judge(&rig.history, self.kept()), rig.history))
+        };
+        let verdict = judge(&rig.history, self.kept());
+        recovery.map_err(|stuck| anyhow!("{stuck:#}; {verdict}"))?;
+        Ok((verdict, rig.history))
     }
 }
 
