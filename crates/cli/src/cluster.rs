@@ -11,7 +11,8 @@ use crate::local_cluster::{DEFAULT_PORT, LocalCluster, interrupted};
 use crate::remote::Remote;
 
 const ORDER_LIMIT: Duration = Duration::from_secs(30);
-const DRAIN_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const ORDER_ROUNDS: usize = 4;
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -92,7 +93,7 @@ pub async fn run(args: Args) -> Result<()> {
         eprintln!("Draining. It goes on even if you stop waiting.");
     }
     while outcome == Outcome::Draining {
-        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
         outcome = give(&remote, &order).await?;
     }
     match outcome {
@@ -121,10 +122,16 @@ async fn up(nodes: u16, dir: PathBuf, port: u16) -> Result<()> {
     }
 }
 
-/// Asks each node in turn until one can answer.
+/// Asks each node in turn until one can answer, for long enough to outlast an election. The override is not repeated,
+/// since an election is just when it would no longer be refused.
 async fn give(remote: &Remote, order: &Order) -> Result<Outcome> {
-    let (http, mut causes) = (remote.http()?, Vec::new());
-    for url in remote.from.as_slice() {
+    let (http, mut causes, urls) = (remote.http()?, Vec::new(), remote.from.as_slice());
+    let rounds = if matches!(order, Order::AbandonMissing) { 1 } else { ORDER_ROUNDS };
+    for url in urls.iter().cycle().take(rounds * urls.len()) {
+        if causes.len() == urls.len() {
+            causes.clear();
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
         match http.post(format!("{url}{}", operator::PATH)).json(order).timeout(ORDER_LIMIT).send().await {
             Ok(answer) if answer.status().is_success() => return Ok(answer.json().await?),
             Ok(answer) if answer.status().is_client_error() => bail!("{}", answer.text().await?.trim()),
