@@ -2,5 +2,6 @@
 
 mod losses;
 mod mistakes;
+mod old_data;
 mod secured;
 mod support;

@@ -1,0 +1,37 @@
+//! Data folders that earlier builds wrote, by `data/write-cluster.sh`. They are never written again.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::process::Command;
+
+use reqpath_node::Config;
+use reqpath_records::files;
+use reqpath_records::status::Ledger;
+
+use crate::support::Cluster;
+
+const CENTURY: std::time::Duration = std::time::Duration::from_hours(100 * 365 * 24);
+
+#[test]
+fn the_first_format_keeps_its_traces_and_links_its_pending_spans() {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/cluster-1");
+    let read = |name| std::io::read_to_string(files::open(&fixture.join(name)).unwrap()).unwrap();
+    let mut cluster = Cluster::new(1);
+    let mut tar = Command::new("tar");
+    assert!(tar.arg("-xzf").arg(fixture.join("data.tar.gz")).current_dir(cluster.dir()).status().unwrap().success());
+    let peer = format!("127.0.0.1:{}", cluster.port + 50);
+    let mut config = Config::local("node-1".into(), cluster.port, peer.clone(), vec![peer]);
+    (config.retention.all, config.retention.failed) = (CENTURY, CENTURY);
+    config.save(&cluster.dir().join("node-1.toml")).unwrap();
+    cluster.start();
+
+    let then: Ledger = serde_json::from_str(&read("ledger.json")).unwrap();
+    let now = cluster.until(|status| status.ledger.pending == 0).ledger;
+    assert_eq!((now.captured, now.in_traces), (then.captured, then.stored));
+    cluster.export(now.in_traces);
+    let (old, new) = (read("traces.jsonl.zst"), cluster.text("traces.jsonl"));
+    let new: BTreeSet<&str> = new.lines().collect();
+    assert!(old.lines().count() > 100 && new.len() > old.lines().count());
+    old.lines().for_each(|trace| assert!(new.contains(trace), "{trace} has changed or is gone"));
+    assert!(cluster.ask("search --since 1000000000 --service billing").unwrap().contains("web"));
+}
