@@ -1,0 +1,49 @@
+# Learning plans blind, without feeding on mistakes
+
+**Problem.** The matcher learns from its own beliefs. A search that misses the true path teaches a wrong step, which makes the next
+miss look normal. Nearly every large loss that we met was such a loop, and each showed at once in the learned plan, printed beside
+the true and chosen paths of a few wrong requests. Figures are as in [matcher.md](matcher.md).
+
+| loop | how it showed | what broke it | before | after |
+| --- | --- | --- | --- | --- |
+| Open requests, with no response to land on, took calls by steps never seen | `node`: 59% of fan-out requests "make no call" | an open request only follows a known plan; bids are limited | 70.9% | 97.2% |
+| A fan-out in a new order needs several novel steps, so the plan learns to drop the early call | `node-incident`: new connections delay the first call | teach one fan-out in four in another order, at a fifth of the weight (`45b6a85`) | 94.7% | 97.8% |
+| Leaving out a quick call barely changes the timing, so it becomes background work | a real Node service: every Redis call had no parent, even when taught the truth | count inputs just before each call against those just after (`0a759a5`) | 44.5% | 67.2% |
+| Calls of many requests in one packet look like a perfect fan-out | the same service: gaps of 0 µs | such a tie counts as an ordinary gap, and is ordered by `seq` | 57.2% | 67.2% |
+| Making no call explains any request | a real Python service that waits after its only call | that step is discounted while the process is cold | 35% | 52% |
+| A narrowed search misses long waits, learns that they are short, and then needs more work | a simulated service that waits 90 ms | steps with waits always see all their candidates | 68% | 97.6% |
+| A losing hedge shows only its start, and outlives its request | half of the hedges had no parent | expect a timed sibling to outlive (`b9f4ab2`) | 80% | 99.6% |
+| A path cut off at 24 calls skips the anchor | one request took 200 calls of others | such a path is credible only in a known loop or a quiet process | 94.1% | 98.9% |
+| Old gaps outvote new ones | the first second after gaps grow tenfold | notice the jump in badly explained requests, and discount old gaps | 64% | over 93% |
+
+Rare steps are also made rarer, `p²(1+k)/(p+k)` with k = 0.1, so that one which only mops up mistakes dies out. With k = 0.5 `java` fell
+to 91%, because the real orders of a fan-out each have a small share.
+
+## Wrong guesses
+
+- **Estimating the share of unexplained calls all the time.** It is right while plans are unknown. Afterwards it fed on
+  itself: `java` left 1.2% of calls alone, and 0.1% without it.
+- **Learning optional steps in proportion to the square of the belief,** to starve junk. It starved real fan-outs too: `java` 97.2% against 98.3%.
+- **Searching again only where it pays 10% of the time,** not 3%: a third less work on wide searches and 0.4 points lost on `go`.
+- **Exploring for 150 requests of a new method,** not 30: no better on long plans, and it spent the allowance that kept another service right.
+
+## Failures
+
+Reactions to a failed call are learned for each callee and attempt, outside the plan, from a prior of 35% retry, 35% fail at once,
+15% fail when the other calls return and 15% carry on. A retry leaves the plan's state as it was, so calm traffic has already taught the rest.
+
+In the simulated incident the first failure's service was right only 70% of the time. A quarter of failed requests had got no failed call
+at all, nearly all on the Java process, where the search lost the path long before its end. Working back from the failed response
+to a call that failed just before (`c49bf85`) gave 93%. Keeping unwanted calls for 8 s after their end, not 2 s, raised links in failed requests from
+92.5% to 94.6% on Node and from 92.9% to 96.7% on Python; we keep 6 s, to stay inside the deadline for a trace.
+
+The aims of 95% in the slow phase and in failed requests are met only by the ordered runtimes, or nearly. The Java process then has gaps of over a
+millisecond at 8,000 calls a second and no order. With almost no limit on work (470 µs a span) it reached 53% of links in the slow phase
+and expected about that itself. The Go process retries after a jittered back-off among 3,000 calls a second to the same callee, so
+dozens of calls fit each retry equally well. Both are reported as below 90%.
+
+## Not done
+
+Instances borrow the best model of their service, but do not add their evidence together: class numbers differ between models, and a
+borrowed model was already within a point of steady accuracy in its first second. The callee's record is not used. It could tell
+which retry belongs to which attempt, but it arrives on another host, and later.
