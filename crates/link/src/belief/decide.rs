@@ -16,6 +16,21 @@ const RUNNER_UP_MIN: f32 = 0.02;
 /// The requests that believe most in a call, best first.
 pub type Leaders = [(Slot, f32); 3];
 
+/// Beliefs are about right until doubt is widespread. Then searches miss rivals and the model fits noise, and the share
+/// of links that are right falls as a power of their belief.
+#[derive(Default)]
+pub struct Calibration {
+    /// A moving average over the last thousand links or so.
+    doubt: f32,
+}
+
+impl Calibration {
+    fn power_after(&mut self, belief: f32) -> f32 {
+        self.doubt += 1e-3 * (1.0 - belief - self.doubt);
+        1.0 + 3.0 * (self.doubt - 0.1).max(0.0)
+    }
+}
+
 impl Belief {
     pub(super) fn decide(&mut self, window: &mut Window, horizon: Horizon) {
         self.rank_claims();
@@ -145,9 +160,11 @@ impl Belief {
         let rivals =
             self.leaders[claim.call as usize].iter().map(|&(rival, belief)| (rival, belief.min(1.0 - confidence)));
         let likely = rivals.filter(|&(rival, belief)| rival != request && belief >= RUNNER_UP_MIN);
-        let runners_up =
-            likely.map(|(rival, confidence)| RunnerUp { parent: window.span(rival).id, confidence }).collect();
-        window.link(claim.call, request, Inference { confidence, runners_up });
+        let power = self.calibration.power_after(confidence);
+        let runners_up = likely
+            .map(|(rival, confidence)| RunnerUp { parent: window.span(rival).id, confidence: confidence.powf(power) })
+            .collect();
+        window.link(claim.call, request, Inference { confidence: confidence.powf(power), runners_up });
         true
     }
 

@@ -24,7 +24,7 @@ use crate::instance::Horizon;
 use crate::model::Model;
 use crate::window::{Changes, Window};
 use board::Board;
-use decide::Leaders;
+use decide::{Calibration, Leaders};
 use effort::Effort;
 use event::NEVER_NS;
 use lattice::{Lattice, Sums};
@@ -49,6 +49,7 @@ pub struct Belief {
     tracks: Vec<Track>,
     effort: Effort,
     teacher: Teacher,
+    calibration: Calibration,
     /// By method.
     payoffs: Vec<Payoffs>,
     searches: usize,
