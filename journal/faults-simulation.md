@@ -43,5 +43,9 @@ debug build: the cost is the cluster's ticking, not its spans.
   Now one is.
 - Some of the 10,000 seeds failed through the rig's operator, who waited for a node that they had removed (10335), or
   repeated a removal whose answer had been lost and took the refusal for a failure (12091).
+- Seed 14591 never finished a drain. The rig's slow disk was holding one write for 24 minutes after a 30 s fault had
+  ended. Its queue now drains with the fault.
+- The seeds' disk budget was first so large that it seldom bit, which a test that asked for expiry showed. It is now a
+  third of that.
 - The checker first judged busy links on any number of them. Two 10-minute requests that arrive in 1.5 s average "800 at
   once", so it now needs 500 such links.

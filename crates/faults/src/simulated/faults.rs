@@ -234,6 +234,7 @@ impl Rig {
                 let dials = &mut *server.dials.lock();
                 let bytes_per_second = (dials.blob_bytes_written - before) as f64 / LEAD_TIME.as_secs_f64();
                 dials.blob_bytes_per_second = Some(bytes_per_second.max(1e3) / 2.0).filter(|_| on);
+                dials.disk_busy_until = None;
             }
         };
         switch(lasting, throttle).await;

@@ -93,7 +93,10 @@ impl Disk for Hardware {
         if path.starts_with(BLOB_FOLDER)
             && let Some(written_at) = self.queue_write(parts.iter().map(Bytes::len).sum())
         {
-            sleep_until(written_at).await;
+            // The queue drains at once when the throttle is lifted.
+            while Instant::now() < written_at && self.dials.lock().blob_bytes_per_second.is_some() {
+                sleep_until(written_at.min(Instant::now() + Duration::from_secs(1))).await;
+            }
         }
         self.inner.disk.write(path, parts).await
     }

@@ -95,7 +95,7 @@ impl Scenario {
         self.options.dead_agents = usize::from(random.random_bool(0.25));
         match random.random_range(0..6) {
             0 => (self.retention.all, self.retention.failed) = (12 * SECOND, 30 * SECOND),
-            1 => self.retention.disk_budget = "600 kB".parse().ok(),
+            1 => self.retention.disk_budget = "210 kB".parse().ok(),
             2 => self.spool_bytes_max = 16 << 10,
             _ => {}
         }

@@ -47,6 +47,14 @@ fn traces_expire_and_are_counted_across_restarts() {
     assert!(ledger.expired > ledger.stored / 2 && ledger.in_traces > 0, "{ledger:?}");
 }
 
+#[test]
+fn a_disk_budget_is_kept_and_counted_across_a_restart() {
+    let mut scenario = prompt(25, &[Strike::at_worst(Fault::RestartAll, 2 * WARM, SECOND)]);
+    scenario.retention.disk_budget = "210 kB".parse().ok();
+    let Status { ledger, storage, .. } = survive(&scenario).1.statuses().pop().unwrap();
+    assert!(ledger.expired > 0 && storage.trace_bytes <= 70_000, "{ledger:?} {storage:?}");
+}
+
 async fn lose_a_majority_and_override(rig: &Rig) -> Result<()> {
     sleep(WARM).await;
     let servers = &rig.cluster.servers;
