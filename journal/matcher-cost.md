@@ -11,7 +11,7 @@ search that seldom finds anything for a method is tried on one request in twelve
 off every list, and only one such request in four is learned from. A calm one-call service went from 6 to 1.4 µs a span.
 
 We then changed 30 constants one at a time on `go` and on one cell of `marrowgate`. Nearly all could be halved for under 0.1 points.
-Halving them together cut the work by two thirds, but cost `java` 0.7 points and the simulated Go process 0.9. Undoing them one at a time showed that
+Halving them together cut the work by over half, but cost `java` and the simulated Go process 0.7 points each. Undoing them one at a time showed that
 only two mattered, the number of searches and the beam, and only for the few requests that cross two pauses. So those few now get a beam of 200, and the rest stay cheap:
 
 | | `java` | simulated Go | `marrowgate`, µs a span |

@@ -24,8 +24,9 @@ to 91%, because the real orders of a fan-out each have a small share.
 - **Estimating the share of unexplained calls all the time.** It is right while plans are unknown. Afterwards it fed on
   itself: `java` left 1.2% of calls alone, and 0.1% without it.
 - **Learning optional steps in proportion to the square of the belief,** to starve junk. It starved real fan-outs too: `java` 97.2% against 98.3%.
-- **Searching again only where it pays 10% of the time,** not 3%: a third less work on wide searches and 0.4 points lost on `go`.
-- **Exploring for 150 requests of a new method,** not 30: no better on long plans, and it spent the allowance that kept another service right.
+- **Searching again only where it pays 10% of the time,** not 3%: nearly half less work on wide searches and 0.4 points lost on `go`.
+- **Exploring for 150 requests of a new method,** not 30: 6 points better on the hard Node service, but 0.7 worse on long plans, and it spent the
+  allowance that kept another service right.
 
 ## Failures
 

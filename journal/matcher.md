@@ -85,11 +85,25 @@ The second change stops paths through unclaimed calls, worth 500 times more each
 | the same, and a departed request's bids stand (kept) | 96.8% | 0.6% |
 
 We later tried conditioning on earlier decisions again, hoping for more whole requests: 95.3% against 95.0% on `go`, for 0.1
-points of links and more calls left alone. It was not kept.
+points of links and more calls left alone. Nearly equal settings differ by as much, so it was not kept.
+
+## Confidence without signal
+
+With independent gaps of 6 ms, 8% of links were right and beliefs were 31 points too high: searches miss most rivals, and the model fits
+noise. The share right fell roughly as the 2.7th power of the belief, so the reported confidence is now the belief to a power that grows with the
+instance's mean doubt (`c7bc871`). On new seeds the calibration error went from 29 to 11 points at 6 ms, from 23 to 3 at 9 ms, and from
+2.7 and 3.0 to 1.6 and 1.8 on `incident`. At 2.5 ms, where beliefs are too low, it went from 4.1 to 5.1. The aim is 5. Checking the fit against
+time-shifted decoys would measure this directly, and is untried.
 
 ## Where the limit lies
 
 `java` stays at 98.2% to 98.5% against an aim of 99%. A cutoff 100 times lower, beams up to 320, more sweeps and a longer reach
-each moved it by 0.3 points or less. Over half of the errors are parallel calls that are not the last to return: two requests
+each moved it by 0.3 points or less. About half of the errors are parallel calls that are not the last to return: two requests
 fan out within 100 µs, on different threads, and nothing later depends on which got which. The matcher's own expected error is
 within half a point of its real one, so under this model the rest is chance. The simulated Go process has the same limit.
+
+`marrowgate` stays at 98.1% against 99%, and so its whole traces at 79% against 90%. Its busy instances get 99.1%. The errors are on ordinary
+ones that are busy for short moments: a call followed by a long wait, which has no anchor; quick loops to one callee just after a pause; a fan-out of
+three like calls. Each instance's expected accuracy is mostly within a point of its real one, and wider searches gained under 0.1 points on one
+cell. Background calls that share a method with requests' calls are sometimes swapped with one of those; learning a timer's period might tell
+them apart, and is untried. Sizes add 0.1 points on the real Java and Go captures.
