@@ -33,3 +33,23 @@ instance's work, and a node more than 1.5 s behind tells its matchers to hurry.
 - We expected a change of view to be cheap because only moved hosts are linked again. Linking is cheap; sending all
   unsealed fragments again is not, and with agents 5 s late that is about 15M spans. Moving hosts without a new view
   would avoid it for rebalances, and is not built.
+
+## Where the peak stands
+
+The goal is 3.1M spans a second on five working machines of 8 cores: 13 µs a span. It is not met, and the whole peak
+has not been run with the real matcher. These runs were on six such machines, with the load made on others and the
+query load running. Each was a single run of 45 to 50 s, on code older than the baseline.
+
+| Matcher | Spans a second | Cores used by nodes | µs a span | Lag | Look-up p99 |
+| --- | --- | --- | --- | --- | --- |
+| Greedy, agents up to 5 s late, before 58-byte messages | 3.1M | 18 to 23 | 6.6 | grew to 6.6 s | 130 to 400 ms |
+| Real, prompt agents, before the cap on an instance's work | 1.24M | 21 to 23 | 18 | 0.4 to 0.8 s after 35 s | 66 to 88 ms |
+
+The tunnels took about 0.7 of a core more on each machine. In a profile of the second workload, linking was 13 µs a
+span. So the matcher is the bottleneck, and after it the bytes between nodes. The matcher has become cheaper since,
+but that has been measured only on one faster machine; see `docs/performance.md`.
+
+Still to measure: the peak for ten minutes with a node killed, twice the peak for five, 3 to 24 nodes, and the
+hottest instance. On paper the catalog is the limit at ten times the peak. Each batch costs it about 80 bytes, so
+24,000 agents make 8 MB/s, which the leader sends to 59 members: 470 MB/s. That would need members to relay entries,
+or agents' reports to be sent less often than their batches.
