@@ -9,7 +9,7 @@ use tokio::process::Command;
 pub const CLIENTS: usize = 254;
 
 pub fn address(machine: usize) -> String {
-    format!("10.77.0.{machine}")
+    format!("198.19.0.{machine}")
 }
 
 /// Runs a command whose words hold no spaces, with a path as its last.
