@@ -13,6 +13,10 @@ use super::tally::Traffic;
 pub struct Totals {
     pub requests: Traffic,
     pub mean_ns: i64,
+    /// Calls that are in no request's trace: background work, calls that outlived their request, and calls whose
+    /// request or caller was not found. They do not count as requests.
+    pub loose_calls: u64,
+    pub loose_calls_failed: u64,
     /// Of all traces.
     pub incomplete_share: f64,
 }
@@ -63,12 +67,18 @@ impl Tally {
     pub fn totals(&self) -> Totals {
         let Step { requests, traces, incomplete } = self.requests.steps[0];
         let incomplete_share = incomplete as f64 / traces.max(1) as f64;
-        Totals { requests: Traffic::of(requests, self.seconds), mean_ns: requests.mean_ns, incomplete_share }
+        let loose = self.requests.loose.iter().map(|entry| entry.requests);
+        Totals {
+            requests: Traffic::of(requests, self.seconds),
+            mean_ns: requests.mean_ns,
+            loose_calls: loose.clone().map(|load| load.count).sum(),
+            loose_calls_failed: loose.map(|load| load.failed).sum(),
+            incomplete_share,
+        }
     }
 
-    pub fn entries(&self) -> Vec<Entry> {
-        let entries = self.requests.entries.iter();
-        let mut entries: Vec<_> = entries
+    pub fn most_failed_first(&self, roots: &[reqpath_store::Entry]) -> Vec<Entry> {
+        let mut entries: Vec<_> = (roots.iter())
             .map(|entry| Entry { place: entry.operation.into(), traffic: Traffic::of(entry.requests, self.seconds) })
             .collect();
         entries.sort_by_key(|entry| std::cmp::Reverse(entry.traffic.failed));

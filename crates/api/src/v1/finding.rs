@@ -161,13 +161,18 @@ fn slow(suspect: &Suspect<Slowdown>) -> Finding {
 
 fn calm(now: &Totals) -> Finding {
     let requests = counted(now.requests.calls, "request");
-    let (headline, detail) = match (now.requests.calls, now.requests.failed) {
+    let (headline, mut detail) = match (now.requests.calls, now.requests.failed) {
         (0, _) => ("No requests in this period", String::new()),
-        (_, 0) => ("Nothing is failing or slower than before", format!("None of {requests} failed.")),
+        (_, 0) => ("No request is failing or slower than before", format!("None of {requests} failed.")),
         (_, failed) => (
             "Nothing new is failing or slow",
             format!("{} of {requests} failed, which is no clear rise.", count(failed)),
         ),
     };
+    if now.loose_calls_failed > 0 {
+        let loose = counted(now.loose_calls, "call");
+        detail =
+            format!("{detail} Outside requests, {} of {loose} failed.", count(now.loose_calls_failed)).trim().into();
+    }
     Finding { mood: Mood::Calm, place: None, headline: headline.into(), detail, example: None }
 }

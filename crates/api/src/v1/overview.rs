@@ -65,6 +65,9 @@ pub struct Overview {
     /// Those with most failures first, then the busiest.
     pub entries: Vec<Entry>,
     pub entries_left_out: usize,
+    /// The calls that are in no request's trace, by their roots, in the same order.
+    pub loose: Vec<Entry>,
+    pub loose_left_out: usize,
     /// From the oldest stored trace to the newest.
     pub stored: Option<Period>,
     pub coverage: Coverage,
@@ -104,7 +107,8 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
     if let (Mood::Slow, Some(place)) = (finding.mood, &finding.place) {
         finding.example = query.slow_example(&sources, period, place, now.requests.steps[0].requests.p90_ns).await?;
     }
-    let mut entries = now.entries();
+    let [mut entries, mut loose] =
+        [&now.requests.entries, &now.requests.loose].map(|roots| now.most_failed_first(roots));
     let step_ms = chart.step_ns / MILLISECOND_NS;
     let partial = [&chart, &now.requests, &now.times].into_iter().find_map(|rollup| rollup.partial.as_ref());
     Ok(Json(Overview {
@@ -121,6 +125,8 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
         slowdowns,
         entries_left_out: cut(&mut entries, ENTRIES_MAX),
         entries,
+        loose_left_out: cut(&mut loose, ENTRIES_MAX),
+        loose,
         stored,
         coverage: pulse.coverage(asked, partial),
     }))

@@ -1,5 +1,5 @@
 use reqpath_api::v1::{Mood, Overview, OverviewQuery};
-use reqpath_records::Trace;
+use reqpath_records::{FirstFailure, PlacedSpan, Trace, TraceId};
 
 use crate::support::{Cluster, Request, Server, client, traffic};
 
@@ -75,6 +75,38 @@ async fn a_young_cluster_is_compared_with_its_own_beginning() {
     let baseline = overview.baseline.unwrap();
     assert_eq!((baseline.period.since_ms, baseline.totals.requests.failed), (overview.period.since_ms, 0));
     assert_eq!(overview.totals.requests.per_second.round(), 10.0);
+}
+
+/// The request's spans from this depth down, as the trace that they make when the link above them is not found.
+fn cut_off(request: &Trace, depth: u32, reason: Option<&str>) -> Trace {
+    let lift = |placed: &PlacedSpan| PlacedSpan {
+        parent: placed.parent.and_then(|at| at.checked_sub(depth)),
+        ..placed.clone()
+    };
+    Trace {
+        id: TraceId(request.id.0 + u128::from(depth)),
+        reasons: reason.into_iter().map(Into::into).collect(),
+        first_failure: request.first_failure.map(|failure| FirstFailure { span: failure.span - depth, ..failure }),
+        spans: request.spans[depth as usize..].iter().map(lift).collect(),
+        ..request.clone()
+    }
+}
+
+#[tokio::test]
+async fn calls_with_no_parent_or_caller_are_counted_apart_from_requests() {
+    let failed = traffic(990..1000, |_, usual| Request { fails: true, ..usual });
+    let cuts = [(1, None), (1, Some("parent_missing:h")), (2, Some("caller_missing:h")), (2, Some("agent_silent:h"))];
+    let loose = failed.iter().zip(cuts.iter().cycle()).map(|(request, &(depth, why))| cut_off(request, depth, why));
+    let calm = overview(&loose.clone().chain(traffic(700..990, |_, usual| usual)).collect::<Vec<_>>()).await;
+    assert_eq!((calm.totals.requests.calls, calm.totals.requests.failed), (2_900, 0));
+    assert_eq!(calm.finding.detail, "None of 2,900 requests failed. Outside requests, 100 of 100 calls failed.");
+    assert_eq!(calm.loose.iter().map(|entry| entry.traffic.failed).collect::<Vec<_>>(), [50, 50]);
+
+    // A silent agent below a request leaves it a request.
+    let mut unanswered = Trace { first_failure: None, ..cut_off(&failed[0], 0, Some("agent_silent:h")) };
+    unanswered.spans.pop();
+    let incident = overview(&loose.chain(failed[1..].iter().cloned()).chain([unanswered]).collect::<Vec<_>>()).await;
+    assert_eq!((incident.totals.requests.calls, incident.failures[0].requests), (100, 99.0));
 }
 
 #[tokio::test]

@@ -24,7 +24,8 @@ pub struct RollupQuery {
     pub operations: bool,
 }
 
-/// Every list named `steps` has one item for each step. A request is a trace with no `caused_by`.
+/// Every list named `steps` has one item for each step. A request is a trace whose root was called from outside
+/// the monitored hosts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Rollup {
     pub from_ns: i64,
@@ -32,6 +33,9 @@ pub struct Rollup {
     pub steps: Vec<Step>,
     /// Requests by their root, over the whole range, the busiest first.
     pub entries: Vec<Entry>,
+    /// The same for calls that are in no request's trace: background work, calls that outlived their request, and
+    /// calls whose request or caller was not found.
+    pub loose: Vec<Entry>,
     /// Failed requests by the first failure that they name, the heaviest first.
     pub failures: Vec<FailureGroup>,
     /// The same failed requests, after following each timeout into what the abandoned callees were doing.
@@ -48,7 +52,7 @@ pub struct Rollup {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Step {
     pub requests: Load,
-    /// With or without a `caused_by`, like `incomplete`.
+    /// Requests or not, like `incomplete`.
     pub traces: u64,
     pub incomplete: u64,
 }

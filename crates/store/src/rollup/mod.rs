@@ -38,12 +38,12 @@ struct Group {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 enum Origin {
-    /// No `caused_by`.
+    /// It came from outside the monitored hosts.
     Request,
     /// The callee's side of a call that this service did not wait for, or whose record came late.
     AbandonedBy(Name),
-    /// A call that outlived its request.
-    Detached,
+    /// A call that is in no request's trace: it outlived its request, had none, or was not linked to it.
+    Loose,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -82,6 +82,25 @@ pub(crate) struct Cells {
     walker: Walker,
 }
 
+impl Origin {
+    fn of(trace: &Trace, sites: &[Site]) -> Self {
+        match (trace.root().span.kind, trace.caused_by) {
+            (Kind::Server, Some(cause)) => Origin::AbandonedBy(cause.instance.service()),
+            (Kind::Server, None) if !lacks_caller(trace, sites) => Origin::Request,
+            _ => Origin::Loose,
+        }
+    }
+}
+
+/// Whether a monitored host called the root. Some reasons fit a gap on either side, and a missing callee explains them.
+fn lacks_caller(trace: &Trace, sites: &[Site]) -> bool {
+    trace.reasons.iter().any(|reason| match reason.code.as_str() {
+        "caller_missing" | "never_claimed" => true,
+        "agent_late" | "agent_silent" | "ambiguous_join" => sites.iter().all(|site| site.beyond != Beyond::Missing),
+        _ => false,
+    })
+}
+
 impl Group {
     fn new(detail: Detail, summary: &TraceSummary, origin: Origin) -> Self {
         let grain_s = if detail == Detail::Operations { OPERATION_GRAIN_NS / SECOND_NS } else { 1 };
@@ -112,7 +131,11 @@ impl Scope<'_> {
         !matches!(self, Scope::Window(window) if !window.start_ns().overlaps(start_ns))
     }
 
-    fn regroup(&self, group: Group) -> Option<Group> {
+    fn regroup(&self, mut group: Group) -> Option<Group> {
+        // Older segments file every call with no parent as a request.
+        if group.origin == Origin::Request && group.entry.is_some_and(|entry| entry.kind == Kind::Client) {
+            group.origin = Origin::Loose;
+        }
         match self {
             Scope::Everything => Some(group),
             Scope::AnyEntry => Some(group.for_any_entry()),
@@ -123,15 +146,11 @@ impl Scope<'_> {
 
 impl Cells {
     pub fn add(&mut self, trace: &Trace, summary: &TraceSummary) {
-        let origin = match trace.caused_by {
-            None => Origin::Request,
-            Some(cause) if summary.entry.kind == Kind::Server => Origin::AbandonedBy(cause.instance.service()),
-            Some(_) => Origin::Detached,
-        };
         if !summary.complete {
             self.add_incomplete(summary);
         }
         load_sites(trace, &mut self.sites);
+        let origin = Origin::of(trace, &self.sites);
         let own_ns = self.walker.own_ns(trace);
         let facts = self.groups.entry(Group::new(Detail::Operations, summary, origin)).or_default();
         for ((placed, &site), &own_ns) in trace.spans.iter().zip(&self.sites).zip(own_ns) {

@@ -14,6 +14,7 @@ pub(super) struct Sums {
     counts: Vec<Step>,
     requests: Vec<Tally>,
     entries: BTreeMap<Operation, Tally>,
+    loose: BTreeMap<Operation, Tally>,
     /// By site and reason, then by step, since most steps have few of them.
     failures: BTreeMap<(Site, Name), BTreeMap<usize, Tally>>,
     /// Spans and their own time.
@@ -38,9 +39,13 @@ impl Sums {
         match fact {
             Fact::Traces => {
                 self.counts[step].traces += tally.count;
-                if let Some(entry) = group.entry.filter(|_| request) {
-                    self.requests[step].merge(tally);
-                    self.entries.entry(entry).or_default().merge(tally);
+                match (group.origin, group.entry) {
+                    (Origin::Request, Some(entry)) => {
+                        self.requests[step].merge(tally);
+                        self.entries.entry(entry).or_default().merge(tally);
+                    }
+                    (Origin::Loose, Some(entry)) => self.loose.entry(entry).or_default().merge(tally),
+                    _ => {}
                 }
             }
             Fact::Incomplete => self.counts[step].incomplete += tally.count,
@@ -88,15 +93,13 @@ impl Sums {
 
     pub fn answer(&self, from_ns: i64, step_ns: i64, partial: Option<Partial>) -> Rollup {
         let step = |step: usize| Step { requests: self.requests[step].load(), ..self.counts[step].clone() };
-        let mut entries: Vec<_> =
-            self.entries.iter().map(|(&operation, tally)| Entry { operation, requests: tally.load() }).collect();
-        entries.sort_by_key(|entry| std::cmp::Reverse(entry.requests.count));
         let service = |(&service, steps): (_, &Vec<Tally>)| ServiceLoad { service, steps: loads(steps) };
         Rollup {
             from_ns,
             step_ns,
             steps: (0..self.counts.len()).map(step).collect(),
-            entries,
+            entries: busiest_first(&self.entries),
+            loose: busiest_first(&self.loose),
             failures: self.failures(&Abandoned::default()),
             culprits: self.failures(&self.abandoned_failures),
             time: self.time(),
@@ -175,6 +178,13 @@ impl Sums {
         }
         edges.into_iter().map(|((caller, callee), steps)| Edge { caller, callee, steps: loads(&steps) }).collect()
     }
+}
+
+fn busiest_first(roots: &BTreeMap<Operation, Tally>) -> Vec<Entry> {
+    let mut entries: Vec<_> =
+        roots.iter().map(|(&operation, tally)| Entry { operation, requests: tally.load() }).collect();
+    entries.sort_by_key(|entry| std::cmp::Reverse(entry.requests.count));
+    entries
 }
 
 fn loads(steps: &[Tally]) -> Vec<Load> {

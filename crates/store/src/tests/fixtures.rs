@@ -27,7 +27,11 @@ fn segments_of_every_version_are_read_searched_summed_and_merged() {
         drop(store);
         let lines = files::read_lines::<TraceLine>(&path(version, "jsonl.zst")).unwrap();
         rig.published = lines.map(|line| line.unwrap().1.try_into().unwrap()).collect();
-        let rollup = block_on(MemoryTraces::new(&rig.published).rollup(&rollups::query(None))).unwrap();
+        // The first fixture's roll-ups count a root as a request even if its caller's agent was silent.
+        let mut as_counted = rig.published.clone();
+        let reasons = as_counted.iter_mut().flat_map(|trace| &mut trace.reasons);
+        reasons.filter(|_| version == 1).for_each(|reason| reason.code = "other".into());
+        let rollup = block_on(MemoryTraces::new(&as_counted).rollup(&rollups::query(None))).unwrap();
         for _ in 0..2 {
             assert_same(&rig.export(&Filter::default()), &rig.published);
             assert!(queries::check_searches(&rig) > 50);

@@ -29,7 +29,15 @@ fn assert_load<'a>(load: Load, spans: impl Iterator<Item = (&'a PlacedSpan, bool
 }
 
 fn check_step(rollup: &Rollup, step: usize, traces: &[&Trace]) {
-    let requests = traces.iter().filter(|trace| trace.caused_by.is_none());
+    // The made-up traces blame a silent agent at random. If no callee is missing, that can only mean the caller's.
+    let lacks_callee = |trace: &Trace| {
+        let is_unanswered = |at: u32| trace.spans.iter().all(|child| child.parent != Some(at));
+        let mut calls = (0..).zip(&trace.spans).filter(|(_, placed)| placed.span.kind == Kind::Client);
+        calls.any(|(at, call)| !call.unobserved_beyond && is_unanswered(at))
+    };
+    let is_silent = |trace: &Trace| trace.reasons.iter().any(|reason| reason.code == "agent_silent".into());
+    let requests =
+        traces.iter().filter(|trace| trace.caused_by.is_none() && (!is_silent(trace) || lacks_callee(trace)));
     assert_eq!(rollup.steps[step].traces, traces.len() as u64);
     assert_eq!(rollup.steps[step].incomplete, traces.iter().filter(|trace| !trace.is_complete()).count() as u64);
     assert_load(

@@ -87,16 +87,25 @@ export function slowdownsTable({ slowdowns, slowdowns_left_out, baseline }, { en
   return [rows, cutNote(slowdowns_left_out)];
 }
 
-/** @param {Overview} overview */
-export function entriesTable({ entries, entries_left_out }) {
-  const rows = table("Entry points", entries, [
+/** @param {string} title @param {Overview["entries"]} roots @param {(entry: Record<string, string>) => string} link */
+function rootsTable(title, roots, link) {
+  return table(title, roots, [
     {
       title: "Endpoint",
       sortBy: ({ place }) => `${place.service} ${place.method}`,
       cell: ({ place }) =>
-        h("a", { href: linkWith({ entry_service: place.service, entry_method: place.method }) }, placeName(place)),
+        h("a", { href: link({ entry_service: place.service, entry_method: place.method }) }, placeName(place)),
     },
     ...TRAFFIC_COLUMNS,
   ]);
-  return [rows, cutNote(entries_left_out)];
+}
+
+/** @param {Overview} overview */
+export function entriesTable({ entries, entries_left_out }) {
+  return [rootsTable("Entry points", entries, linkWith), cutNote(entries_left_out)];
+}
+
+/** @param {Overview} overview */
+export function looseTable({ loose, loose_left_out }) {
+  return [rootsTable("Calls outside requests", loose, (entry) => linkTo("search", entry)), cutNote(loose_left_out)];
 }

@@ -7,7 +7,7 @@ import { duration, percent, period, rate } from "../format.js";
 import { card, coverageNotice, empty, line, placeName, stack, tiles, verdict } from "../widgets/blocks.js";
 import { filterForm, operationFields } from "../widgets/fields.js";
 import { seriesChart } from "../widgets/series.js";
-import { entriesTable, failuresTable, seriesColour, slowdownsTable } from "./tables.js";
+import { entriesTable, failuresTable, looseTable, seriesColour, slowdownsTable } from "./tables.js";
 
 /** @typedef {import("schema").Overview} Overview */
 
@@ -22,7 +22,12 @@ export async function overviewView({ query }) {
   const isNarrowed = Boolean(entry_service || entry_method);
   const toolbar = line(filter, isNarrowed && h("a", { class: "button", href: all }, "All requests"));
   if (overview.totals.requests.calls === 0) {
-    return stack(coverageNotice(overview.coverage), toolbar, card(null, null, nothingHere(overview, isNarrowed)));
+    return stack(
+      coverageNotice(overview.coverage),
+      toolbar,
+      card(null, null, nothingHere(overview, isNarrowed)),
+      looseCard(overview),
+    );
   }
   const against = overview.baseline ? `against ${period(overview.baseline.period)}` : "nothing earlier to compare with";
   return stack(
@@ -43,7 +48,14 @@ export async function overviewView({ query }) {
       slowdownsTable(overview, query),
     ),
     card("Entry points", "choose one to narrow this page to its requests", entriesTable(overview)),
+    looseCard(overview),
   );
+}
+
+/** @param {Overview} overview */
+function looseCard(overview) {
+  const hint = "background work, and calls that outlived their request or were not linked to it; not counted above";
+  return overview.loose.length > 0 && card("Calls outside requests", hint, looseTable(overview));
 }
 
 /** @param {import("schema").Finding} finding */
