@@ -104,7 +104,6 @@ fn a_ten_minute_request_outlives_every_node_and_does_not_pin_the_feed() {
 }
 
 #[test]
-#[ignore = "a known miss, with or without faults: with no plan learned, neither request gets its calls"]
 fn two_rival_ten_minute_requests_that_are_the_first_of_their_kind_keep_their_calls() {
     ten_minute_requests_stay_whole(1.5);
 }

@@ -36,6 +36,7 @@ impl Belief {
         self.rank_claims();
         let searches = self.searches;
         (0..self.tracks.len()).for_each(|place| self.shorten(place, window));
+        self.guess_for_long_requests(window);
         if self.searches != searches {
             self.rank_claims();
         }
@@ -47,7 +48,9 @@ impl Belief {
         if leaving.iter().any(|&place| self.board[self.tracks[place].request].failed) {
             self.board.gather_failures();
         }
-        self.adopt_if_alone(window, !leaving.is_empty());
+        if !leaving.is_empty() {
+            self.adopt_if_alone(window);
+        }
         leaving.into_iter().for_each(|place| self.release(place, window));
         self.tracks.retain(|track| !track.has_left);
         for track in self
@@ -136,7 +139,11 @@ impl Belief {
     /// Soft bids overstate the belief in no parent, which is rare unless the step or the class is odd.
     fn outweighs_no_parent(&self, claim: Claim) -> bool {
         let call = &self.board[claim.call];
-        let weight = if call.unusual { 1.0 } else { (0.1 + 5.0 * self.board.lane(claim.call).lone_share).min(1.0) };
+        let weight = if call.unusual || call.timer_bid > 0.5 * call.reserve {
+            1.0
+        } else {
+            (0.1 + 5.0 * self.board.lane(claim.call).lone_share).min(1.0)
+        };
         claim.belief > weight * call.unclaimed()
     }
 
@@ -174,7 +181,7 @@ impl Belief {
             let (track, board) = (&mut self.tracks[place], &mut self.board);
             let old_ns = board.watermark_ns - UNDECIDED_NS_MAX;
             let is_old = track.closed_searches == 0 && board[track.root.last].start_ns < old_ns;
-            if !(track.was_just_searched(board) && (is_old || track.is_truncated)) {
+            if !(is_old || track.is_truncated && track.was_just_searched(board)) {
                 return;
             }
             let mut path: Vec<_> = track.lattice.likely_path().filter(|arc| arc.claim > 0).copied().collect();
@@ -185,8 +192,7 @@ impl Belief {
             }
             let root = path.iter().fold(track.root, |cursor, arc| cursor.advanced(&arc.taken, board));
             self.teacher.teach(track, &mut self.model, board, board[root.last].start_ns, 1.0);
-            root.slots().for_each(|slot| board.pin(slot));
-            std::mem::replace(&mut track.root, root).slots().for_each(|slot| board.unpin(slot));
+            track.move_root(root, board);
             let (request, is_new) = (track.request, self.model.is_new(track.method));
             for arc in path {
                 self.link(request, self.tracks[place].lattice.claims[usize::from(arc.claim)], window);

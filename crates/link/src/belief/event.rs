@@ -19,6 +19,8 @@ pub struct Event {
     pub reserve: f32,
     /// The part of the reserve that stands for those parents, as a share of the class's rate.
     pub heat: f32,
+    /// The part of the reserve that a timer bids.
+    pub timer_bid: f32,
     /// A call's return, or a request's arrival.
     pub input: Option<InputId>,
     /// The lists and lattices that mention it.

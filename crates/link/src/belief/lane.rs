@@ -2,6 +2,7 @@
 
 use super::affinity::Affinity;
 use super::event::Event;
+use super::timer::Timer;
 use crate::model::{Callee, LONE_SHARE_MIN, sharpen};
 use crate::window::Slot;
 
@@ -27,6 +28,7 @@ pub struct Lane {
     pub share: f32,
     pub lone_share: f32,
     pub affinity: Affinity,
+    pub timer: Timer,
 }
 
 impl Lane {
@@ -54,7 +56,7 @@ impl Lane {
             for &(_, slot) in offers {
                 let event = &mut events[slot as usize];
                 event.heat = if event.heat > 1e-3 { event.heat * heat_kept } else { 0.0 };
-                event.reserve = self.rate_per_ns * (self.lone_share.max(unbid_share) + event.heat);
+                event.reserve = self.rate_per_ns * (self.lone_share.max(unbid_share) + event.heat) + event.timer_bid;
                 hottest = hottest.max(event.heat);
             }
         }

@@ -5,8 +5,8 @@ use reqpath_records::{Inference, SECOND_NS};
 use super::Belief;
 use super::decide::UNDECIDED_NS_MAX;
 use super::event::Event;
+use super::guess::GUESS_CONFIDENCE;
 use super::lane::place_from;
-use super::track::Track;
 use crate::instance::Horizon;
 use crate::window::{Slot, Window};
 
@@ -14,32 +14,9 @@ use crate::window::{Slot, Window};
 /// is mostly background work, and if not.
 const BACKGROUND_PATIENCE_NS: i64 = SECOND_NS / 2;
 const PATIENCE_NS: i64 = 6 * SECOND_NS;
-/// A process that has served more requests than this has plans to go by.
-const ALONE_REQUESTS_MAX: f32 = 30.0;
-/// Of a link that no path supports, and only the want of a rival speaks for.
-const GUESS_CONFIDENCE: f32 = 0.7;
-
 const FAILURES_TRIED_MAX: usize = 32;
 
 impl Belief {
-    /// With next to nothing learned, a long request that has the process to itself is the best guess for any call.
-    pub(super) fn adopt_if_alone(&mut self, window: &mut Window, is_leaving: bool) {
-        let [Track { request, .. }] = self.tracks[..] else { return };
-        let board = &mut self.board;
-        let (start_ns, end_ns) = (board[request].start_ns, board[request].end_ns.min(board.watermark_ns));
-        if self.model.evidence.seen > ALONE_REQUESTS_MAX || end_ns - start_ns < SECOND_NS {
-            return;
-        }
-        let during_ns = start_ns..if is_leaving { end_ns } else { end_ns - SECOND_NS };
-        for &(_, slot) in board.offers.iter().filter(|(call_ns, _)| during_ns.contains(call_ns)) {
-            let call = &mut board.events[slot as usize];
-            if !call.decided && call.unclaimed() > 0.3 && !self.model.callee(call.class).was_ever_lone() {
-                call.decided = true;
-                window.link(slot, request, Inference { confidence: GUESS_CONFIDENCE, runners_up: Box::default() });
-            }
-        }
-    }
-
     /// Works back from the response of a failed request whose path was never found, to a call that failed just before.
     pub(super) fn adopt_last_failure(&mut self, request: Slot, window: &mut Window) {
         let (board, reaction) = (&self.board, &self.model.shapes.reaction);
@@ -72,16 +49,22 @@ impl Belief {
                 continue;
             }
             let callee = self.model.callee_mut(call.class);
-            let patience_ns = if callee.is_background() { BACKGROUND_PATIENCE_NS } else { PATIENCE_NS };
+            let (timer, had_no_claim) =
+                (&mut self.board.lanes[usize::from(call.class.0)].timer, call.unclaimed() > 0.5);
+            if had_no_claim {
+                timer.observe(start_ns);
+            }
+            let is_tick = timer.is_tick(start_ns);
+            let patience_ns = if is_tick || callee.is_background() { BACKGROUND_PATIENCE_NS } else { PATIENCE_NS };
             let is_unwanted =
                 self.leaders[slot as usize][0].1 < 0.1 && horizon.watermark_ns - call.end_ns > patience_ns;
             let is_overdue = !(0..2 * UNDECIDED_NS_MAX).contains(&(horizon.watermark_ns - start_ns));
             if is_unwanted || is_overdue || earliest_ns.is_none_or(|earliest_ns| start_ns < earliest_ns) {
                 call.decided = true;
-                let had_no_claim = call.unclaimed() > 0.5;
-                window.leave_unlinked(slot, !(had_no_claim && callee.may_be_background()));
+                window.leave_unlinked(slot, !(is_tick || had_no_claim && callee.may_be_background()));
                 callee.observe(had_no_claim);
             }
         }
+        self.board.lanes.iter_mut().for_each(|lane| lane.timer.fit());
     }
 }

@@ -9,6 +9,7 @@ mod cursor;
 mod decide;
 mod effort;
 mod event;
+mod guess;
 mod inputs;
 mod lane;
 mod lattice;
@@ -16,6 +17,7 @@ mod leftovers;
 mod schedule;
 mod search;
 mod teach;
+mod timer;
 mod track;
 
 use reqpath_records::{Kind, MILLISECOND_NS};

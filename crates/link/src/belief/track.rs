@@ -39,6 +39,11 @@ impl Track {
         Track { request, method, root, lattice, is_truncated, closed_searches, searched_ns, is_content, has_left }
     }
 
+    pub fn move_root(&mut self, root: Cursor, board: &mut Board) {
+        root.slots().for_each(|slot| board.pin(slot));
+        std::mem::replace(&mut self.root, root).slots().for_each(|slot| board.unpin(slot));
+    }
+
     pub fn note_search(&mut self, is_closed: bool, watermark_ns: i64) {
         self.closed_searches = self.closed_searches.saturating_add(u8::from(is_closed));
         self.searched_ns = Some(watermark_ns);

@@ -4,3 +4,4 @@ mod accuracy;
 mod custody;
 mod models;
 mod process;
+mod unplanned;

@@ -84,6 +84,7 @@ impl Board {
             let event = &mut self.events[slot as usize];
             (event.start_ns, event.is_tied, previous_ns) = (start_ns, at_ns == previous_ns, at_ns);
             let lane = &mut self.lanes[usize::from(event.class.0)];
+            event.timer_bid = lane.timer.bid_at(start_ns);
             lane.count += 1.0;
             lane.offers.push((start_ns, slot));
             self.offers.push((start_ns, slot));
