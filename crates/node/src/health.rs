@@ -15,7 +15,7 @@ use reqpath_catalog::{Catalog, Worker};
 use reqpath_ingest::Ingest;
 use reqpath_link::{HostLinker, InstanceReport};
 use reqpath_pipeline::Pipeline;
-use reqpath_platform::{Handler, Network, Service};
+use reqpath_platform::{Handler, Network, Service, TRAFFIC};
 use reqpath_query::ClusterTraces;
 use reqpath_records::Name;
 use reqpath_records::status::Status;
@@ -104,6 +104,9 @@ impl Health for NodeHealth {
             kind: MeasureKind::Counter,
             value: count.load(Relaxed) as f64,
         };
+        let peer_bytes = |name, service| {
+            counter(name, "Bytes of this node's calls to other nodes, and of their answers", TRAFFIC.bytes(service))
+        };
         let gauge = |name, help, value: u64| Measure { name, help, kind: MeasureKind::Gauge, value: value as f64 };
         let (ingest, (assembling, sealing)) = (&self.ingest.counters, self.pipeline.held_spans());
         let view = self.catalog.read(|state| state.roster.view().number);
@@ -119,11 +122,11 @@ impl Health for NodeHealth {
                 "Requests refused for their credential, origin, size or rate",
                 &REFUSED_REQUESTS,
             ),
-            counter(
-                "peer_calls_unanswered",
-                "Calls to other nodes that got no answer",
-                &reqpath_platform::UNANSWERED_CALLS,
-            ),
+            counter("peer_calls_unanswered", "Calls to other nodes that got no answer", &TRAFFIC.unanswered_calls),
+            peer_bytes("peer_catalog_bytes", Service::Consensus),
+            peer_bytes("peer_blob_bytes", Service::Blobs),
+            peer_bytes("peer_fragment_bytes", Service::Assemble),
+            peer_bytes("peer_query_bytes", Service::Query),
             counter(
                 "catalog_requests_failed",
                 "Commits and fresh reads of the catalog that failed",

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use disk::Disk;
-pub use local::{LocalDisk, LocalMachine, PeerTls, TcpNetwork, UNANSWERED_CALLS, listen};
+pub use local::{LocalDisk, LocalMachine, PeerTls, TRAFFIC, TcpNetwork, listen};
 pub use network::{Handler, MESSAGE_BYTES_MAX, NetError, Network, Service};
 pub use task::{owned, spawn};
 

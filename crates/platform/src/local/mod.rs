@@ -6,9 +6,11 @@ mod machine;
 mod server;
 mod tcp;
 mod tls;
+mod traffic;
 mod wire;
 
 pub use disk::LocalDisk;
 pub use machine::LocalMachine;
-pub use tcp::{TcpNetwork, UNANSWERED_CALLS, listen};
+pub use tcp::{TcpNetwork, listen};
 pub use tls::PeerTls;
+pub use traffic::TRAFFIC;

@@ -2,7 +2,6 @@ use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -16,11 +15,9 @@ use tokio::task::AbortHandle;
 use super::client::Connection;
 use super::server::Server;
 use super::tls::{PeerTls, Security};
+use super::traffic::TRAFFIC;
 use crate::network::check_size;
 use crate::{Handler, LocalMachine, Machine, NetError, Network, Service};
-
-/// Calls of this process that ran out of time, in a queue or at the peer, or lost their connection.
-pub static UNANSWERED_CALLS: AtomicU64 = AtomicU64::new(0);
 
 /// One TCP connection for each peer and service, shared by all calls to it and reopened on demand.
 pub struct TcpNetwork {
@@ -96,9 +93,10 @@ impl Network for TcpNetwork {
         limit: Duration,
     ) -> Result<Bytes, NetError> {
         check_size(&request).map_err(NetError::Refused)?;
+        let request_bytes = request.iter().map(Bytes::len).sum();
         let answer = tokio::time::timeout(limit, self.connection(address, service).call(request)).await;
         let answer = answer.map_err(|_| NetError::timed_out(address, limit)).flatten();
-        UNANSWERED_CALLS.fetch_add(matches!(answer, Err(NetError::NoAnswer(_))).into(), Relaxed);
+        TRAFFIC.count(service, request_bytes, &answer);
         answer
     }
 
