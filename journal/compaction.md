@@ -58,6 +58,6 @@ node that boots with a wrong clock, would have expired every trace within a seco
 
 Five minutes and a day are guesses: longer than any election, and long enough for someone to notice the warning.
 
-The first version also took a leap back when the clocks were set right. Its test showed that this never happens: the
-catalog's time only rises, and stands still until the clocks catch up. Letting it fall would also have to reset the
-horizon, each host's progress and the assemblers' clocks. That was not built, and is a stated limit.
+A leap is taken back when the clocks are set right. That code was once removed, because its test showed that the catalog's
+time stood still instead of falling, and the test was changed to expect that. The test had been right: see
+[cluster time](cluster-time.md).

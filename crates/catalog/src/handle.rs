@@ -32,8 +32,8 @@ impl Catalog {
 
     pub async fn status(&self) -> Result<Status, Unavailable> {
         self.0.barrier().await?;
-        let (members, leader) = (self.members(), self.leader());
-        Ok(self.read(|state| state.status(&members, leader)))
+        let (members, leader, ahead_ns) = (self.members(), self.leader(), self.ahead_ns());
+        Ok(self.read(|state| state.status(&members, leader, ahead_ns)))
     }
 }
 

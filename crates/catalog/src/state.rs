@@ -67,6 +67,13 @@ impl reqpath_consensus::State for State {
         }
         reply
     }
+
+    /// Traces get their wall times before their commit and their stamps after it, and both must be by the same clocks.
+    fn before_clocks_change(&mut self, at: Applied) {
+        self.now.advance_to(at.time_ns);
+        self.segments.publish(at.index, at.wall_ns());
+        self.open_view(self.roster.view().workers.clone());
+    }
 }
 
 impl State {
@@ -77,7 +84,7 @@ impl State {
                 self.review_workers();
             }
             Command::Pulse(pulse) => {
-                self.segments.publish(pulse.applied_index, at.time_ns);
+                self.segments.publish(pulse.applied_index, at.wall_ns());
                 self.roster.pulse(pulse, self.now)?;
                 self.review_workers();
             }

@@ -25,12 +25,13 @@ impl State {
         })
     }
 
-    pub(crate) fn status(&self, members: &[Member], leader: Option<NodeId>) -> Status {
-        let mut agents: Vec<_> = self.hosts.iter().map(|(name, host)| self.agent_status(name, host)).collect();
+    pub(crate) fn status(&self, members: &[Member], leader: Option<NodeId>, ahead_ns: i64) -> Status {
+        let mut agents: Vec<_> =
+            self.hosts.iter().map(|(name, host)| self.agent_status(name, host, ahead_ns)).collect();
         agents.sort_unstable_by_key(|agent| agent.host);
         let blob_bytes = self.blobs.bytes_by_node();
         Status {
-            now_ns: self.now.time_ns,
+            now_ns: self.now.time_ns - ahead_ns,
             nodes: members.iter().map(|member| self.node_status(member, leader, &blob_bytes)).collect(),
             agents,
             lag_ms: self.age_ms(self.roster.linked_ns()),
@@ -63,7 +64,7 @@ impl State {
         }
     }
 
-    fn agent_status(&self, name: Name, host: &Host) -> AgentStatus {
+    fn agent_status(&self, name: Name, host: &Host, ahead_ns: i64) -> AgentStatus {
         let state = if host.account.is_closed() {
             AgentState::Stopped
         } else if self.now.time_ns - host.heard.time_ns > SILENT_AFTER_NS {
@@ -77,7 +78,7 @@ impl State {
             host: name,
             state,
             node: host.owner.map(|owner| owner.0),
-            heard_ns: host.heard.time_ns,
+            heard_ns: host.heard.time_ns - ahead_ns,
             lag_ms: self.age_ms(host.watermark_ns),
             ledger: host.account.ledger(),
             gaps: host.account.gaps(),

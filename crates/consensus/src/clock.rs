@@ -1,4 +1,7 @@
 //! Cluster time: the median of the voters' clocks, carried forward on this machine's monotonic clock.
+//!
+//! Deadlines and agents' anchors rest on it, so it must neither fall nor stand still. When the median is set back it
+//! runs on, and from then on is *ahead* of the median by an amount that each log entry records.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,10 +11,20 @@ use parking_lot::Mutex;
 use reqpath_platform::NodeId;
 use tokio::time::Instant;
 
+use crate::state::Applied;
+
+const SECOND_NS: i64 = 1_000_000_000;
 /// A reading is off by up to half its round trip, so a slow one does not replace an older one.
 const ROUND_TRIP_TRUSTED: Duration = Duration::from_millis(50);
 /// Time stands still through corrections up to this size. A larger one means that most voters' clocks were set back.
-const STEP_BACK_HIDDEN_NS: i64 = 1_000_000_000;
+pub(crate) const CORRECTION_NS_MAX: i64 = SECOND_NS / 4;
+/// A monotonic clock is taken to gain on the median by at most one part in this many.
+const DRIFT_DIVISOR: i64 = 1000;
+/// Stands for a time that no clock measured. It is longer than any deadline.
+const UNMEASURED_NS: i64 = 15 * SECOND_NS;
+/// No outage explains a longer leap, so it uses up what cluster time is ahead. Otherwise a machine that always boots
+/// in 1970 would add decades each time.
+const OUTAGE_NS_MAX: i64 = 365 * 24 * 3600 * SECOND_NS;
 
 pub(crate) struct Clock {
     origin: Instant,
@@ -22,10 +35,30 @@ pub(crate) struct Clock {
 #[derive(Default)]
 struct Readings {
     by_node: BTreeMap<NodeId, i64>,
-    /// Another node's cluster time, for want of our own.
+    /// Another node's median, for want of our own.
     hearsay: Option<i64>,
-    cluster: Option<i64>,
+    median: Option<i64>,
+    floor: Option<Floor>,
+    ahead_ns: i64,
+    /// Readings from before this may show the clocks as they were before they were set.
+    ahead_since: Option<Instant>,
     latest_ns: i64,
+}
+
+/// The least that cluster time can be, going by the entries applied here.
+#[derive(Clone, Copy)]
+struct Floor {
+    origin_ns: i64,
+    noted_ns: i64,
+    /// False after a start, when the newest entry may be of any age.
+    is_tight: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Stamp {
+    pub time_ns: i64,
+    /// Of the voters' median.
+    pub ahead_ns: i64,
 }
 
 impl Clock {
@@ -33,36 +66,76 @@ impl Clock {
         Self { origin: Instant::now(), readings: Mutex::default() }
     }
 
-    pub fn now_ns(&self) -> Option<i64> {
-        let mut readings = self.readings.lock();
-        let now_ns = readings.cluster? + self.origin.elapsed().as_nanos() as i64;
-        if !(now_ns..now_ns + STEP_BACK_HIDDEN_NS).contains(&readings.latest_ns) {
-            readings.latest_ns = now_ns;
-        }
-        Some(readings.latest_ns)
+    fn elapsed_ns(&self) -> i64 {
+        self.origin.elapsed().as_nanos() as i64
     }
 
-    pub fn sample(&self, node: NodeId, wall_ns: i64, cluster_ns: Option<i64>, round_trip: Range<Instant>) {
+    pub fn median_ns(&self) -> Option<i64> {
+        Some(self.readings.lock().median? + self.elapsed_ns())
+    }
+
+    /// `own_ns` reads this machine's clock, which stands in until the voters' are known.
+    pub fn now(&self, own_ns: impl FnOnce() -> i64) -> Stamp {
+        let (mut readings, elapsed_ns) = (self.readings.lock(), self.elapsed_ns());
+        let median = readings.median.unwrap_or_else(|| own_ns() - elapsed_ns);
+        let cluster = readings.cluster_time(median);
+        let now_ns = cluster + elapsed_ns;
+        if !(now_ns..now_ns + SECOND_NS).contains(&readings.latest_ns) {
+            readings.latest_ns = now_ns;
+        }
+        Stamp { time_ns: readings.latest_ns, ahead_ns: cluster - median }
+    }
+
+    pub fn note_applied(&self, applied: Applied) {
+        let (readings, noted_ns) = (&mut *self.readings.lock(), self.elapsed_ns());
+        let earlier = readings.floor.map(|floor| floor.origin_ns - (noted_ns - floor.noted_ns) / DRIFT_DIVISOR);
+        let origin_ns = earlier.unwrap_or(i64::MIN).max(applied.time_ns - noted_ns);
+        let floor = Floor { origin_ns, noted_ns, is_tight: readings.median.is_some() };
+        readings.floor = Some(floor).filter(|_| applied.index > 0);
+        if std::mem::replace(&mut readings.ahead_ns, applied.ahead_ns) != applied.ahead_ns {
+            // The leader may have seen the clocks change before we have.
+            readings.median = readings.median.and(readings.floor).map(|floor| floor.origin_ns - applied.ahead_ns);
+            (readings.by_node, readings.hearsay, readings.ahead_since) = (BTreeMap::new(), None, Some(Instant::now()));
+        }
+    }
+
+    pub fn sample(&self, node: NodeId, wall_ns: i64, median_ns: Option<i64>, round_trip: Range<Instant>) {
         let taken = round_trip.end - round_trip.start;
         let read_at_ns = (round_trip.start + taken / 2 - self.origin).as_nanos() as i64;
         let mut readings = self.readings.lock();
+        if Some(round_trip.start) < readings.ahead_since {
+            return;
+        }
         if taken <= ROUND_TRIP_TRUSTED || !readings.by_node.contains_key(&node) {
             readings.by_node.insert(node, wall_ns - read_at_ns);
         }
-        readings.hearsay = cluster_ns.map(|ns| ns - read_at_ns).or(readings.hearsay);
+        readings.hearsay = median_ns.map(|ns| ns - read_at_ns).or(readings.hearsay);
     }
 
-    /// Moves the time no further than the voters' clocks demand. One not yet read could show anything, so the median
+    /// Moves the median no further than the voters' clocks demand. One not yet read could show anything, so the median
     /// is known only to lie in a range, as it does between two middle clocks.
     pub fn settle(&self, voters: &[NodeId]) {
         let mut readings = self.readings.lock();
         let mut clocks: Vec<i64> = voters.iter().filter_map(|voter| readings.by_node.get(voter).copied()).collect();
         clocks.sort_unstable();
         let minority = voters.len() / 2;
-        let known = readings.cluster.or(readings.hearsay).or(clocks.get(clocks.len().saturating_sub(1) / 2).copied());
-        readings.cluster = match clocks.len().checked_sub(minority + 1) {
+        let known = readings.median.or(readings.hearsay).or(clocks.get(clocks.len().saturating_sub(1) / 2).copied());
+        readings.median = match clocks.len().checked_sub(minority + 1) {
             Some(lowest) => known.map(|known| known.clamp(clocks[lowest], clocks[minority])),
             None => known,
         };
+    }
+}
+
+impl Readings {
+    fn cluster_time(&self, median: i64) -> i64 {
+        let expected = median.saturating_add(self.ahead_ns);
+        match self.floor {
+            Some(floor) if expected < floor.origin_ns - CORRECTION_NS_MAX => {
+                floor.origin_ns + if floor.is_tight { 0 } else { UNMEASURED_NS }
+            }
+            Some(floor) if expected > floor.origin_ns + OUTAGE_NS_MAX => median.max(floor.origin_ns + UNMEASURED_NS),
+            _ => expected,
+        }
     }
 }

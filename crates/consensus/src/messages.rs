@@ -107,7 +107,7 @@ pub(crate) struct Standing {
     pub last_index: u64,
     pub reach: Reach,
     pub wall_ns: i64,
-    pub cluster_ns: Option<i64>,
+    pub median_ns: Option<i64>,
     pub asker_is_removed: bool,
     pub history: Option<History>,
 }

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::clock::Clock;
+use crate::clock::Stamp;
 use crate::messages::{Envelope, Request};
 use crate::proposals::Queues;
 use crate::runtime::Seeded;
@@ -35,7 +35,6 @@ pub(crate) struct Node {
     pub started: Instant,
     pub log: Log,
     pub machine: Machine,
-    pub clock: Clock,
     pub queues: Queues,
     /// Raft runs only in a session, and a node that has none refuses Raft's messages.
     pub session: Mutex<Option<Arc<Session>>>,
@@ -63,7 +62,6 @@ impl Node {
             config,
             started: Instant::now(),
             log: Log::default(),
-            clock: Clock::new(),
             queues: Queues::default(),
             session: Mutex::default(),
             leader: Default::default(),
@@ -146,8 +144,12 @@ impl Node {
         self.session.lock().clone().ok_or_else(|| Unavailable::because("the node is still recovering"))
     }
 
+    pub fn now(&self) -> Stamp {
+        self.machine.clock().now(|| self.platform.machine.wall_ns())
+    }
+
     pub fn now_ns(&self) -> i64 {
-        self.clock.now_ns().unwrap_or_else(|| self.platform.machine.wall_ns())
+        self.now().time_ns
     }
 
     pub async fn ask<Answer: DeserializeOwned>(

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Unavailable;
 use crate::batcher::Batcher;
+use crate::clock::Stamp;
 use crate::messages::{Request, Written};
 use crate::node::Node;
 use crate::types::Commands;
@@ -107,7 +108,8 @@ impl Node {
 
     async fn write_entry(&self, commands: Vec<Bytes>) -> Result<Written, Unavailable> {
         let session = self.session()?;
-        let write = timeout(ANSWER_LIMIT, session.raft.client_write(Commands { time_ns: self.now_ns(), commands }));
+        let Stamp { time_ns, ahead_ns } = self.now();
+        let write = timeout(ANSWER_LIMIT, session.raft.client_write(Commands { time_ns, ahead_ns, commands }));
         let written = write.await.map_err(Unavailable::because)?.map_err(Unavailable::because)?;
         Ok(Written { log_index: written.log_id.index, replies: written.data })
     }

@@ -136,7 +136,12 @@ impl<S: State> Replica<S> {
         self.node.machine.applied()
     }
 
-    /// Cluster time. One voter's clock cannot move it, given three voters.
+    /// Of the same moment as [`read`](Self::read) sees. See [`Applied::ahead_ns`].
+    pub fn ahead_ns(&self) -> i64 {
+        self.node.machine.read(|image| image.books.applied.ahead_ns)
+    }
+
+    /// Cluster time. One voter's clock cannot move it, given three voters, and no clocks can turn it back.
     pub fn now_ns(&self) -> i64 {
         self.node.now_ns()
     }

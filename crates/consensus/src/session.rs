@@ -87,7 +87,7 @@ impl Node {
         {
             self.wait_because(reason);
         } else {
-            self.clock.settle(&voters);
+            self.machine.clock().settle(&voters);
             self.open_for_service();
         }
         if self.machine.is_snapshot_due() {

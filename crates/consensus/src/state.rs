@@ -10,8 +10,11 @@ use reqpath_platform::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::clock::CORRECTION_NS_MAX;
 use crate::types::{Entry, LogId, Membership, encode};
 use crate::voters::settled_voters;
+
+const MILLISECOND_NS: i64 = 1_000_000;
 
 /// `apply` must be deterministic and touch nothing but `self`: it also runs on a second copy, to make snapshots.
 pub trait State: Default + Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -19,6 +22,9 @@ pub trait State: Default + Serialize + DeserializeOwned + Send + Sync + 'static 
     type Reply: Serialize + DeserializeOwned + Send;
 
     fn apply(&mut self, at: Applied, command: Self::Command) -> Self::Reply;
+
+    /// Called just before [`Applied::ahead_ns`] changes, with the new time and the old value.
+    fn before_clocks_change(&mut self, _at: Applied) {}
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,17 +33,33 @@ pub struct Applied {
     pub index: u64,
     /// Cluster time when the leader took the command. It never goes back.
     pub time_ns: i64,
+    /// How far cluster time is ahead of the voters' clocks: zero unless most of them were once set back.
+    /// A snapshot holds it last, since the first format lacked it.
+    #[serde(skip)]
+    pub ahead_ns: i64,
+}
+
+impl Applied {
+    /// The time by the voters' clocks, which is the one to show.
+    pub fn wall_ns(self) -> i64 {
+        self.time_ns - self.ahead_ns
+    }
 }
 
 /// A [`State`] seen through bytes, so that the rest of this crate is compiled once and has no type parameter.
 pub(crate) trait Opaque: Any + Send + Sync {
     fn apply_encoded(&mut self, at: Applied, command: &[u8]) -> postcard::Result<Bytes>;
+    fn before_clocks_change(&mut self, at: Applied);
     fn encode_after(&self, prefix: Vec<u8>) -> postcard::Result<Vec<u8>>;
 }
 
 impl<S: State> Opaque for S {
     fn apply_encoded(&mut self, at: Applied, command: &[u8]) -> postcard::Result<Bytes> {
         Ok(encode(&self.apply(at, postcard::from_bytes(command)?)))
+    }
+
+    fn before_clocks_change(&mut self, at: Applied) {
+        State::before_clocks_change(self, at);
     }
 
     fn encode_after(&self, prefix: Vec<u8>) -> postcard::Result<Vec<u8>> {
@@ -49,12 +71,18 @@ impl<S: State> Opaque for S {
 #[derive(Clone, Copy)]
 pub(crate) struct Kind {
     new: fn() -> Box<dyn Opaque>,
-    decode: fn(&[u8]) -> postcard::Result<Box<dyn Opaque>>,
+    decode: fn(&[u8]) -> postcard::Result<Decoded<'_>>,
 }
+
+/// A state, and the bytes after it.
+type Decoded<'a> = (Box<dyn Opaque>, &'a [u8]);
 
 impl Kind {
     pub fn of<S: State>() -> Self {
-        Self { new: || Box::new(S::default()), decode: |bytes| Ok(Box::new(postcard::from_bytes::<S>(bytes)?)) }
+        Self {
+            new: || Box::new(S::default()),
+            decode: |bytes| postcard::take_from_bytes::<S>(bytes).map(|(state, rest)| (Box::new(state) as _, rest)),
+        }
     }
 
     pub fn empty(self) -> Image {
@@ -62,8 +90,12 @@ impl Kind {
     }
 
     pub fn decode(self, bytes: &[u8]) -> io::Result<Image> {
-        let (books, state) = postcard::take_from_bytes(bytes).map_err(unreadable)?;
-        Ok(Image { books, state: (self.decode)(state).map_err(unreadable)? })
+        let (mut books, rest) = postcard::take_from_bytes::<Books>(bytes).map_err(unreadable)?;
+        let (state, rest) = (self.decode)(rest).map_err(unreadable)?;
+        if !rest.is_empty() {
+            books.applied.ahead_ns = postcard::from_bytes(rest).map_err(unreadable)?;
+        }
+        Ok(Image { books, state })
     }
 }
 
@@ -104,6 +136,11 @@ impl Image {
             EntryPayload::Blank => {}
             EntryPayload::Normal(batch) => {
                 books.applied.time_ns = books.applied.time_ns.max(batch.time_ns);
+                // Each entry that is under way while the clocks change gives a slightly different figure.
+                if (batch.ahead_ns - books.applied.ahead_ns).abs() > CORRECTION_NS_MAX {
+                    self.state.before_clocks_change(books.applied);
+                    books.applied.ahead_ns = batch.ahead_ns - batch.ahead_ns % MILLISECOND_NS;
+                }
                 for command in &batch.commands {
                     books.applied.index += 1;
                     replies.push(self.state.apply_encoded(books.applied, command).map_err(unreadable)?);
@@ -120,6 +157,7 @@ impl Image {
     }
 
     pub fn encode(&self) -> io::Result<Bytes> {
-        self.state.encode_after(encode(&self.books).into()).map(Bytes::from).map_err(io::Error::other)
+        let bytes = self.state.encode_after(encode(&self.books).into()).map_err(io::Error::other)?;
+        postcard::to_extend(&self.books.applied.ahead_ns, bytes).map(Bytes::from).map_err(io::Error::other)
     }
 }

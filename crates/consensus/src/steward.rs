@@ -28,7 +28,6 @@ const CHANGE_LIMIT: Duration = Duration::from_secs(2);
 pub(crate) struct Steward {
     unfit_since: BTreeMap<NodeId, Instant>,
     outdone_since: Option<Instant>,
-    time_stands_still: bool,
 }
 
 impl Steward {
@@ -38,7 +37,6 @@ impl Steward {
             *self = Self::default();
             return;
         }
-        self.warn_if_time_stands_still(node);
         let claims = self.claims(node, session, &membership, survey);
         if let Some(successor) = self.successor(node, session, &claims, survey) {
             tracing::info!(%successor, "handing the catalog's leadership to a node that is better placed");
@@ -52,13 +50,6 @@ impl Steward {
         if let Ok(_changing) = session.changing.try_lock() {
             let outcome = timeout(CHANGE_LIMIT, session.reshape(membership, claims, leaving)).await;
             tracing::trace!(?outcome, "tended the membership");
-        }
-    }
-
-    fn warn_if_time_stands_still(&mut self, node: &Node) {
-        let seconds = (node.machine.read(|image| image.books.applied.time_ns) - node.now_ns()) / 1_000_000_000;
-        if !std::mem::replace(&mut self.time_stands_still, seconds > 0) && seconds > 0 {
-            tracing::warn!(seconds, "most clocks were set back; the catalog's time stands still until they catch up");
         }
     }
 

@@ -97,7 +97,7 @@ impl Node {
                     if let Some(member) = standing.identity.filter(|identity| Some(identity.cluster) == cluster) {
                         self.note_address(member, &address);
                         survey.round_trips.insert(member.id, round_trip.end - round_trip.start);
-                        self.clock.sample(member.id, standing.wall_ns, standing.cluster_ns, round_trip);
+                        self.machine.clock().sample(member.id, standing.wall_ns, standing.median_ns, round_trip);
                     }
                     survey.answers.insert(address, standing);
                 }
@@ -130,7 +130,7 @@ impl Node {
             last_index: self.log.read(|log| log.last().next_index()),
             reach: self.reach(),
             wall_ns: self.platform.machine.wall_ns(),
-            cluster_ns: self.clock.now_ns(),
+            median_ns: self.machine.clock().median_ns(),
             asker_is_removed,
             history: with_history.then(|| self.history()),
         }

@@ -23,6 +23,7 @@ pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Commands {
     pub time_ns: i64,
+    pub ahead_ns: i64,
     pub commands: Vec<Bytes>,
 }
 

@@ -12,7 +12,8 @@ pub struct Rig {
 
 impl Rig {
     pub fn with_nodes(count: u64) -> Self {
-        let mut rig = Rig { state: State::default(), at: Applied { index: 0, time_ns: 1000 * SECOND_NS }, blobs: 0 };
+        let at = Applied { time_ns: 1000 * SECOND_NS, ..Applied::default() };
+        let mut rig = Rig { state: State::default(), at, blobs: 0 };
         rig.apply(Command::Blobs(BlobCommand::OpenGeneration { writer: NodeId(1), generation: 1 })).unwrap();
         (1..=count).for_each(|node| rig.join(node, 0));
         rig

@@ -2,7 +2,9 @@
 
 use bytes::{Buf, Bytes};
 
-const MARK: &[u8] = b"reqpath-raft-1\n";
+const MARK: &[u8] = b"reqpath-raft-2\n";
+/// The second version only adds to the first: a kind of record to the log, and a number to the snapshot's end.
+const FIRST_MARK: &[u8] = b"reqpath-raft-1\n";
 const HEADER_BYTES: usize = 12;
 
 pub(super) fn frame(body: Bytes) -> [Bytes; 2] {
@@ -26,7 +28,8 @@ fn first_body(bytes: &[u8]) -> Option<&[u8]> {
 
 /// Each frame is synced before the next is written, so a crash can tear only the last, which is left out.
 pub(super) fn bodies(file: Bytes) -> Result<Vec<Bytes>, String> {
-    let mut rest = file.strip_prefix(MARK).ok_or("it is damaged, or from a newer version")?;
+    let rest = file.strip_prefix(MARK).or_else(|| file.strip_prefix(FIRST_MARK));
+    let mut rest = rest.ok_or("it is damaged, or from a newer version")?;
     let mut bodies = Vec::new();
     while let Some(body) = first_body(rest) {
         bodies.push(file.slice_ref(body));

@@ -4,20 +4,42 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use openraft::EntryPayload;
+use reqpath_platform::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::frames;
-use crate::types::{Entry, Identity, LogId, Membership, Vote};
+use crate::types::{Commands, Entry, Identity, LogId, Membership, Seat, Vote};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Record {
     Identity(Identity),
     Vote(Vote),
-    Entry(Entry),
+    /// Read, and never written.
+    FirstEntry(LogId, FirstPayload),
     /// Drops the entries from this index on.
     Truncate(u64),
     /// Drops the entries up to this one, which a snapshot covers.
     Purge(LogId),
+    Entry(Entry),
+}
+
+/// As the first version wrote it, when cluster time was never ahead of the clocks.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum FirstPayload {
+    Blank,
+    Normal { time_ns: i64, commands: Vec<Bytes> },
+    Membership(openraft::Membership<NodeId, Seat>),
+}
+
+impl FirstPayload {
+    fn into_entry(self, log_id: LogId) -> Entry {
+        let payload = match self {
+            Self::Blank => EntryPayload::Blank,
+            Self::Normal { time_ns, commands } => EntryPayload::Normal(Commands { time_ns, ahead_ns: 0, commands }),
+            Self::Membership(membership) => EntryPayload::Membership(membership),
+        };
+        Entry { log_id, payload }
+    }
 }
 
 #[derive(Default)]
@@ -43,6 +65,7 @@ impl Contents {
             Record::Identity(identity) => self.identity = Some(identity),
             Record::Vote(vote) => self.vote = Some(vote),
             Record::Entry(entry) => drop(self.entries.insert(entry.log_id.index, entry)),
+            Record::FirstEntry(log_id, payload) => self.add(Record::Entry(payload.into_entry(log_id))),
             Record::Truncate(from) => drop(self.entries.split_off(&from)),
             Record::Purge(last) => {
                 self.entries = self.entries.split_off(&(last.index + 1));

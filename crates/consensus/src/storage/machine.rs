@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -15,6 +16,7 @@ use reqpath_platform::Platform;
 use tokio::sync::watch;
 
 use super::{RETRY_PAUSE, SNAPSHOT_PATH, frames};
+use crate::clock::Clock;
 use crate::state::{Applied, Books, Image, Kind};
 use crate::types::{Entry, LogId, Membership, Snapshot, SnapshotMeta, Types, encode, entry_bytes};
 
@@ -31,6 +33,7 @@ struct Shared {
     stagger_percent: usize,
     live: RwLock<Image>,
     applied: watch::Sender<Applied>,
+    clock: Clock,
     /// The index of the next entry to apply.
     next_index: watch::Sender<u64>,
     recipe: Mutex<Recipe>,
@@ -70,6 +73,7 @@ impl Machine {
             kind,
             live: RwLock::new(kind.empty()),
             applied: Default::default(),
+            clock: Clock::new(),
             next_index: Default::default(),
             recipe: Default::default(),
             ticket: Default::default(),
@@ -82,6 +86,10 @@ impl Machine {
 
     pub fn applied(&self) -> watch::Receiver<Applied> {
         self.0.applied.subscribe()
+    }
+
+    pub fn clock(&self) -> &Clock {
+        &self.0.clock
     }
 
     pub async fn wait_until_applied(&self, log_index: u64) {
@@ -124,7 +132,15 @@ impl Machine {
 
     fn announce(&self) {
         let (applied, last) = self.read(|image| (image.books.applied, image.books.last));
-        self.0.applied.send_if_modified(|known| std::mem::replace(known, applied) != applied);
+        let known = *self.0.applied.borrow();
+        if applied != known {
+            if applied.ahead_ns != known.ahead_ns {
+                let seconds = Duration::from_nanos(applied.ahead_ns.unsigned_abs()).as_secs();
+                tracing::warn!(seconds, "most clocks were set back; deadlines run on a time that is this far ahead");
+            }
+            self.0.clock.note_applied(applied);
+            self.0.applied.send_replace(applied);
+        }
         self.0.next_index.send_replace(last.next_index());
     }
 

@@ -121,6 +121,42 @@ fn cluster_time_follows_the_majority_of_clocks() {
 }
 
 #[test]
+fn cluster_time_runs_on_when_the_clocks_are_set_back_and_after_a_restart_from_snapshots() {
+    on_cluster(3, async |mut rig| {
+        rig.hosts.iter().for_each(|host| host.jump_clock(-HOUR_NS));
+        for restarted in [vec![], vec![0, 1, 2]] {
+            restarted.into_iter().for_each(|node| rig.start(node));
+            rig.settle().await;
+            // Enough for several snapshots.
+            for _ in 0..20 {
+                rig.replicas[&0].propose((rig.world.dice.random(), vec![0; 100_000].into())).await.unwrap();
+                sleep(SECOND / 4).await;
+            }
+            for replica in rig.replicas.values() {
+                assert!((replica.now_ns() - rig.world.now_ns()).abs() < 50_000_000);
+                assert!((replica.ahead_ns() - HOUR_NS).abs() < 50_000_000);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_machine_that_always_boots_in_1970_does_not_run_out_of_time() {
+    on_cluster(1, async |mut rig| {
+        let epoch_ns = rig.world.now_ns();
+        for _ in 0..10 {
+            rig.hosts[0].jump_clock(-epoch_ns);
+            rig.start(0);
+            rig.settle().await;
+            rig.hosts[0].jump_clock(epoch_ns);
+            sleep(SECOND).await;
+            rig.settle().await;
+        }
+        assert!((0..HOUR_NS).contains(&(rig.replicas[&0].now_ns() - rig.world.now_ns() + 5_000_000)));
+    });
+}
+
+#[test]
 fn a_barrier_leaves_out_no_entry_that_got_its_time_long_before() {
     for nodes in [1, 3] {
         on_cluster(nodes, async |rig| {
