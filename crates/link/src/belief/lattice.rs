@@ -182,10 +182,8 @@ impl Lattice {
         let Some(lag) = &model.lag else { return };
         let by_source = self.arcs.chunk_by_mut(|a, b| a.taken.source == b.taken.source);
         for arcs in by_source.filter(|arcs| arcs.iter().any(|arc| arc.lagged > 0.0)) {
-            let Some(around) = board[arcs[0].taken.source].input.and_then(|input| board.inputs.around(input)) else {
-                continue;
-            };
-            let forecast = lag.forecast(around, &model.shapes.reaction);
+            let input = board[arcs[0].taken.source].input;
+            let Some(forecast) = input.and_then(|input| board.inputs.forecast(input, lag)) else { continue };
             for arc in arcs.iter_mut() {
                 let weight = arc.plain + arc.lagged * forecast.ratio(arc.taken.gap_ns);
                 self.is_stale |= (weight - arc.weight).abs() > 0.1 * weight;

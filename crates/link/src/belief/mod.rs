@@ -103,6 +103,7 @@ impl Belief {
         let young = requests.filter(|request| request.is_open() && request.start_ns > young_ns);
         let unbid_ns = young.map(|request| request.start_ns).min().unwrap_or(NEVER_NS);
         self.board.set_reserves(unbid_ns, self.model.is_cold());
+        self.board.inputs.refresh();
         self.search_first(young_ns);
         self.sweep(FIRST_SWEEPS);
         self.teacher.watch_for_shift(&self.tracks, &mut self.model, &self.board);

@@ -4,8 +4,6 @@ use super::Belief;
 use super::effort::Scope;
 use super::search::Search;
 
-/// Neighbourhoods are surveyed afresh after this many searches.
-const SEARCHES_PER_SURVEY: usize = 64;
 const CLOSED_SEARCHES_MAX: u8 = 5;
 /// A request is badly explained if it expects this many surprising moves.
 const SURPRISE_MAX: f32 = 0.3;
@@ -131,9 +129,6 @@ impl Belief {
     /// Returns whether the search found a call that had been overlooked.
     pub(super) fn search(&mut self, place: usize, scope: Scope) -> bool {
         self.searches += 1;
-        if self.searches.is_multiple_of(SEARCHES_PER_SURVEY) {
-            self.board.inputs.refresh();
-        }
         let track = &mut self.tracks[place];
         let mut breadth = self.effort.breadth(scope, self.board.work);
         breadth.seeks_asides &= !self.model.is_new(track.method);
@@ -146,7 +141,6 @@ impl Belief {
     pub(super) fn sweep(&mut self, sweeps_max: usize) {
         let lattices = self.tracks.iter_mut().map(|track| &mut track.lattice);
         let mut contenders: Vec<_> = lattices.filter(|lattice| lattice.has_alternatives()).collect();
-        self.board.inputs.refresh();
         for sweep in 0..sweeps_max {
             let mut is_moving = self.board.cool(self.model.is_cold());
             for lattice in &mut contenders {

@@ -139,9 +139,8 @@ fn teach_gap(arc: &Arc, model: &mut Model, board: &mut Board, weight: f32) {
         model.shapes.sibling.observe(taken.gap_ns, weight * arc.belief);
     } else if arc.lagged > 0.0 && !is_leaf && !taken.step.is_aside {
         model.shapes.reaction.observe(taken.gap_ns, weight);
-        let around = board[taken.source].input.and_then(|input| board.inputs.around(input));
-        if let (Some(lag), Some(around)) = (&mut model.lag, around) {
-            lag.observe(around, taken.gap_ns, weight * (1.0 - arc.plain / arc.weight));
+        if let (Some(lag), Some(input)) = (&mut model.lag, board[taken.source].input) {
+            board.inputs.teach(input, lag, taken.gap_ns, weight * (1.0 - arc.plain / arc.weight));
         }
     }
 }

@@ -15,7 +15,11 @@ const PEAK_MASS_MIN: f32 = 0.5;
 const BIN_SHIFT: u32 = 21;
 
 pub fn bin(gap_ns: f32) -> usize {
-    ((((gap_ns.abs() + OFFSET_NS).to_bits() - OFFSET_NS.to_bits()) >> BIN_SHIFT) as usize).min(BINS - 1)
+    (unbounded_bin(gap_ns) as usize).min(BINS - 1)
+}
+
+pub fn unbounded_bin(gap_ns: f32) -> u32 {
+    ((gap_ns.abs() + OFFSET_NS).to_bits() - OFFSET_NS.to_bits()) >> BIN_SHIFT
 }
 
 pub fn bin_start_ns(bin: usize) -> f32 {

@@ -2,6 +2,7 @@
 
 mod callee;
 mod counts;
+pub mod forecast;
 pub mod gaps;
 pub mod hints;
 pub mod lag;

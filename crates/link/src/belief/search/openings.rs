@@ -6,7 +6,7 @@ use crate::belief::cursor::{Cursor, Pending};
 use crate::belief::event::NEVER_NS;
 
 use crate::model::Class;
-use crate::model::lag::Forecast;
+use crate::model::forecast::Forecast;
 use crate::model::plans::{Step, Trigger};
 use crate::model::state::{Choice, LAG_SHARE_PRIOR};
 use crate::model::trouble::Reaction;
@@ -203,6 +203,6 @@ impl<'a> Search<'a> {
 
     fn forecast(&mut self, opening: &Opening) -> Option<Forecast<'a>> {
         let input = self.board[opening.source].input.filter(|_| opening.trigger.is_input())?;
-        Some(self.model.lag.as_ref()?.forecast(self.board.inputs.around(input)?, &self.model.shapes.reaction))
+        self.board.inputs.forecast(input, self.model.lag.as_ref()?)
     }
 }

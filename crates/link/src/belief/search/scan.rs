@@ -8,8 +8,8 @@ use crate::belief::cursor::Move;
 use crate::belief::event::NEVER_NS;
 use crate::belief::lane::{Offers, place_from};
 use crate::belief::lattice::Arc;
+use crate::model::forecast::Forecast;
 use crate::model::gaps;
-use crate::model::lag::Forecast;
 use crate::model::plans::{BLANK, StateKey, Step, Trigger};
 use crate::model::{Class, Model};
 use crate::window::Slot;
@@ -52,7 +52,7 @@ impl<'a> Search<'a> {
         reach_ns: f32,
     ) -> i64 {
         let after = |gap_ns: f32| opening.from_ns.saturating_add(gap_ns as i64);
-        let lag_ns = after(forecast.as_ref().map_or(0.0, |forecast| 1.5 * forecast.latest_ns));
+        let lag_ns = after(forecast.as_ref().map_or(0.0, |forecast| 1.5 * forecast.latest_ns()));
         let until_ns = self.until_ns(opening, odds.is_aside).min(after(reach_ns * self.breadth.stretch).max(lag_ns));
         // Looking far pays where the gap is a timer's, or where a hint can pick one call out of many.
         let looks_far = odds.is_slow || odds.hints.is_some_and(|hints| hints.ratio_max > STRONG_HINT_RATIO);
@@ -62,7 +62,7 @@ impl<'a> Search<'a> {
         let lane = usize::from(class.0);
         let mut first = self.first_offer(&self.board.lanes[lane].offers, opening, 0);
         let queued_ns =
-            after(forecast.as_ref().filter(|_| !odds.is_slow).map_or(0.0, |forecast| 0.7 * forecast.earliest_ns));
+            after(forecast.as_ref().filter(|_| !odds.is_slow).map_or(0.0, |forecast| 0.7 * forecast.earliest_ns()));
         let scale = opening.factor * odds.probability * odds.hints.map_or(1.0, |hints| hints.ratio_max);
         let scale =
             self.graph.nodes[opening.node as usize].forward * f64::from(scale / self.board.lanes[lane].rate_per_ns);
