@@ -31,6 +31,8 @@ struct Args {
     seconds: f64,
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
+    #[arg(long, default_value_t = 1.0)]
+    load: f64,
     #[arg(long)]
     prompt_agents: bool,
     #[arg(long, default_value_t = 0.0)]
@@ -44,10 +46,17 @@ struct Args {
 }
 
 fn main() {
-    let Args { workload, seed, seconds, scale, prompt_agents, unmonitored, dead_agents, members, shards } =
+    let Args { workload, seed, seconds, scale, load, prompt_agents, unmonitored, dead_agents, members, shards } =
         Args::parse();
-    let options =
-        Options { seconds: Some(seconds), scale, prompt_agents, unmonitored, dead_agents, ..Options::seeded(seed) };
+    let options = Options {
+        seconds: Some(seconds),
+        scale,
+        load,
+        prompt_agents,
+        unmonitored,
+        dead_agents,
+        ..Options::seeded(seed)
+    };
     let mut fleet = Fleet::simulate(&workload, &options);
     // The first run only leaves the allocator with touched pages, as a node that has run for a while has them.
     // Each has a thread of its own, so that a profile can tell them from each other and from the simulation.
