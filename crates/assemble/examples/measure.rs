@@ -1,16 +1,16 @@
 //! Measures the assembler alone, on a simulated fleet with true links inside hosts, over several members.
 
 #[path = "../tests/assemble/cluster.rs"]
-#[expect(dead_code, reason = "the tests use the rest")]
 mod cluster;
 #[path = "../tests/assemble/oracle.rs"]
 #[expect(dead_code, reason = "the tests use the rest")]
 mod oracle;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use clap::Parser;
-use reqpath_records::SECOND_NS;
+use reqpath_records::{SECOND_NS, Trace};
 use reqpath_sim::Options;
 
 use crate::cluster::Cluster;
@@ -19,8 +19,8 @@ use crate::oracle::Fleet;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Times to a final trace leave out the start, when no route is known and every trace waits out its deadline.
-const WARM_UP_NS: i64 = 10 * SECOND_NS;
+/// Times to a final trace, and the cost once warm, leave out the start, when no route is known and every trace waits out its deadline.
+const WARM_UP_NS: i64 = 12 * SECOND_NS;
 
 #[derive(Parser)]
 struct Args {
@@ -58,15 +58,20 @@ fn main() {
         ..Options::seeded(seed)
     };
     let mut fleet = Fleet::simulate(&workload, &options);
+    let (warm_ns, end_ns) = (options.start_ns + WARM_UP_NS, options.start_ns + (seconds * 1e9) as i64);
     // The first run only leaves the allocator with touched pages, as a node that has run for a while has them.
     // Each has a thread of its own, so that a profile can tell them from each other and from the simulation.
-    let [_, Some(cluster)] = ["rehearsal", "measured"].map(|name| {
+    let [_, Some((cluster, (warm_cpu, warm_bytes)))] = ["rehearsal", "measured"].map(|name| {
         let inputs = if name == "measured" { std::mem::take(&mut fleet.inputs) } else { fleet.inputs.clone() };
         let run = move || {
             let mut cluster = Cluster::new(&vec![shards; members], seed);
             cluster.enter_view(inputs);
+            cluster.run_until(warm_ns);
+            let cold = (cluster.cpu, cluster.message_bytes);
+            cluster.run_until(end_ns);
+            let warm = (cluster.cpu - cold.0, cluster.message_bytes - cold.1);
             cluster.finish();
-            (name == "measured").then_some(cluster)
+            (name == "measured").then_some((cluster, warm))
         };
         std::thread::Builder::new().name(name.into()).spawn(run).unwrap().join().unwrap()
     }) else {
@@ -87,7 +92,7 @@ fn main() {
         let mut waits_ns = [Vec::new(), Vec::new()];
         for (truth, trace) in &group {
             trace.reasons.iter().for_each(|reason| *reasons.entry(reason.code).or_default() += 1);
-            if truth.root_end_ns > options.start_ns + WARM_UP_NS {
+            if truth.root_end_ns > warm_ns {
                 waits_ns[usize::from(trace.is_complete())].extend(trace.sealed_ns.map(|ns| ns - truth.root_end_ns));
             }
         }
@@ -101,10 +106,12 @@ fn main() {
             }
         }
     }
-    let (cpu_ns, bytes) = (cluster.cpu.as_nanos() as usize / report.spans, cluster.message_bytes / report.spans);
-    let wall_ns = cluster.wall.as_nanos() as usize / report.spans;
-    println!(
-        "{} spans, each {cpu_ns} ns of CPU, {wall_ns} ns of wall time and {bytes} bytes of messages",
-        report.spans
-    );
+    let print_cost = |period: &str, spans: usize, cpu: Duration, bytes: usize| {
+        let (cpu_ns, bytes) = (cpu.as_nanos() as usize / spans.max(1), bytes as f64 / spans as f64);
+        println!("{period}: {spans} spans, each {cpu_ns} ns of CPU and {bytes:.1} bytes of messages");
+    };
+    print_cost("whole run", report.spans, cluster.cpu, cluster.message_bytes);
+    let is_warm = |trace: &&Trace| (warm_ns..end_ns).contains(&trace.id.assembled_ns());
+    let warm_spans = cluster.sealed.iter().filter(is_warm).map(|trace| trace.spans.len()).sum();
+    print_cost("once warm", warm_spans, warm_cpu, warm_bytes);
 }

@@ -1,7 +1,7 @@
 //! Several assemblers in one thread, with delayed messages and horizons that lag unevenly.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use cpu_time::ProcessTime;
@@ -21,7 +21,6 @@ pub struct Cluster {
     pub message_delay_ns_max: i64,
     pub sealed: Vec<Trace>,
     pub cpu: Duration,
-    pub wall: Duration,
     pub message_bytes: usize,
     /// By sender and recipient, each with its time of arrival.
     links: BTreeMap<(usize, usize), VecDeque<(i64, Bytes)>>,
@@ -47,9 +46,9 @@ impl Cluster {
             inputs: VecDeque::new(),
         };
         let members = (0..).zip(shards).map(member).collect();
-        let (sealed, cpu, wall, message_bytes, links) = Default::default();
+        let (sealed, cpu, message_bytes, links) = Default::default();
         let message_delay_ns_max = 2 * MILLISECOND_NS;
-        Cluster { members, now_ns: i64::MIN, message_delay_ns_max, sealed, cpu, wall, message_bytes, links, random }
+        Cluster { members, now_ns: i64::MIN, message_delay_ns_max, sealed, cpu, message_bytes, links, random }
     }
 
     /// Starts a view in which `inputs`, in order of time, are spread over the members by host.
@@ -96,7 +95,7 @@ impl Cluster {
             member.horizon_ns = member.horizon_ns.max(now_ns - member.lag_ns);
             let due = member.inputs.partition_point(|input| input.0 <= member.horizon_ns);
             let inputs: Vec<Input> = member.inputs.drain(..due).collect();
-            let began = (ProcessTime::now(), Instant::now());
+            let began = ProcessTime::now();
             for (&(from, _), link) in self.links.iter_mut().filter(|((_, to), _)| *to == me) {
                 while let Some((_, message)) = link.pop_front_if(|(arrives_ns, _)| *arrives_ns <= now_ns) {
                     member.assembler.receive(from, message).unwrap();
@@ -104,7 +103,7 @@ impl Cluster {
             }
             member.assembler.accept(&inputs.iter().map(|input| &input.1).collect::<Vec<_>>());
             let step = member.assembler.step(now_ns, member.horizon_ns);
-            (self.cpu, self.wall) = (self.cpu + began.0.elapsed(), self.wall + began.1.elapsed());
+            self.cpu += began.elapsed();
             for (to, message) in step.outgoing {
                 self.message_bytes += message.len();
                 let arrives_ns = now_ns + self.random.random_range(1..=self.message_delay_ns_max);
