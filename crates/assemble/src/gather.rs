@@ -1,73 +1,56 @@
 //! Holds fragments at their home, and moves each to the root of its tree.
 
-use reqpath_records::wire::Writer;
-use reqpath_records::{Cause, Fragment, HostProgress, Inference, Linked, REQUEST_NS_MAX, SECOND_NS, Span};
+use reqpath_records::wire::{Reader, Writer};
+use reqpath_records::{Cause, Fragment, HostProgress, Linked, REQUEST_NS_MAX, Reason, SECOND_NS};
+use rustc_hash::FxHashMap;
+use slab::Slab;
 
 use crate::Clocks;
 use crate::losses::Losses;
-use crate::mail::{Beyond, Claim, Delivery, Home, Mail, Spot, Verdict};
+use crate::mail::{Beyond, Claim, Delivery, Home, Mail, Root, Spot, Verdict};
 use crate::post::Post;
 use crate::reasons::Gap;
-use crate::shelf::{Held, Shelf};
+use crate::shelf::{Answer, Held, Marks, Shelf};
 use crate::tree::PackedTree;
 use crate::warm::{CHUNK, touch, warm};
-use crate::wire::{Core, PieceParts, add_piece, write_details};
+use crate::wire::{Core, PieceParts, read_delivery, write_details};
 
 /// No ancestor stays open this long, so a fragment that is still unclaimed is part of a cycle.
 const UNCLAIMED_NS_MAX: i64 = REQUEST_NS_MAX + 60 * SECOND_NS;
 const SWEEP_EVERY_NS: i64 = 30 * SECOND_NS;
-const TREE_BYTES_TYPICAL: usize = 2 << 10;
 
 #[derive(Default)]
 pub(crate) struct Gatherer {
-    shelf: Shelf<Role>,
-    /// Those on the shelf, and those delivered to its roots.
+    shelf: Shelf,
+    /// By serial number, for the few fragments that have any.
+    notes: FxHashMap<u32, Notes>,
+    /// The trees whose roots have claimed their callees, and left the shelf.
+    trees: Slab<PackedTree>,
+    /// Those on the shelf and in `trees`.
     pub spans: usize,
     pub gathered: Vec<PackedTree>,
     pub losses: Losses,
     sweep_ns: Option<i64>,
 }
 
-enum Role {
-    Unclaimed,
-    /// Still unclaimed at a sweep at this time.
-    Lingering(i64),
-    Claimed(Home),
-    Root(Box<Gathering>),
-}
-
 #[derive(Default)]
-struct Gathering {
+struct Notes {
+    gaps: Vec<Reason>,
     cause: Option<Cause>,
-    pieces: Writer,
-    spans: usize,
-    /// The fingerprints of the homes claimed, less those delivered. A count would not do, since a callee can overtake
-    /// its caller and make up for it.
-    awaited: u64,
 }
 
-impl Role {
-    fn root(cause: Option<Cause>) -> Self {
-        Role::Root(Box::new(Gathering { cause, ..Gathering::default() }))
-    }
-
-    fn is_unclaimed(&self) -> bool {
-        matches!(self, Role::Unclaimed | Role::Lingering(_))
-    }
-
-    /// What the link stage already knows of a fragment's place.
-    fn of(fragment: &Fragment) -> (Self, Option<Gap>) {
-        let instance = fragment.head().instance;
-        match *fragment {
-            Fragment::Request { ref request, .. } => {
-                (Role::Unclaimed, request.end_ns.is_none().then(|| Gap::EndNotSeen(instance.host())))
-            }
-            Fragment::Lone { parent_lost, .. } => {
-                (Role::root(None), parent_lost.then(|| Gap::ParentMissing(instance.host())))
-            }
-            Fragment::Detached { cause, late, .. } => {
-                (Role::root(Some(Cause { span: cause, instance })), late.then_some(Gap::SealedApart))
-            }
+/// What the link stage already knows of a fragment's place.
+fn known_place(fragment: &Fragment) -> (Marks, Option<Gap>, Option<Cause>) {
+    let instance = fragment.head().instance;
+    match *fragment {
+        Fragment::Request { ref request, .. } => {
+            (Marks::HAS_REQUEST, request.end_ns.is_none().then(|| Gap::EndNotSeen(instance.host())), None)
+        }
+        Fragment::Lone { parent_lost, .. } => {
+            (Marks::ROOT, parent_lost.then(|| Gap::ParentMissing(instance.host())), None)
+        }
+        Fragment::Detached { cause, late, .. } => {
+            (Marks::ROOT, late.then_some(Gap::SealedApart), Some(Cause { span: cause, instance }))
         }
     }
 }
@@ -88,125 +71,128 @@ impl Gatherer {
     }
 
     fn hold(&mut self, fragment: &Fragment, offset_ns: i64, has_losses: bool, post: &mut Post) {
-        let (role, gap) = Role::of(fragment);
-        let gap = gap.or_else(|| match fragment {
-            Fragment::Request { request, calls }
-                if has_losses && self.losses.may_have_lost_call(request, calls.len()) =>
-            {
-                Some(Gap::AgentDropped(request.instance.host()))
+        let (marks, mut gap, cause) = known_place(fragment);
+        let (head, inference, calls) = match fragment {
+            Fragment::Request { request, calls } => (request, None, &calls[..]),
+            Fragment::Lone { call, .. } => (call, None, &[][..]),
+            Fragment::Detached { call, .. } => (&call.span, Some(&call.inference), &[][..]),
+        };
+        let has_request = marks.contains(Marks::HAS_REQUEST);
+        if has_losses && has_request && self.losses.may_have_lost_call(head, calls.len()) {
+            gap.get_or_insert(Gap::AgentDropped(head.instance.host()));
+        }
+        let home = Home { place: post.place, serial: self.shelf.next_serial() };
+        let (end_ns, head_number) = (head.last_ns().saturating_sub(offset_ns), u32::from(!has_request));
+        self.shelf.add(head_number as usize + calls.len(), marks, |out| {
+            let (mut previous, mut head_shared_bytes) = (None, None);
+            let spans = [(head, inference)].into_iter().chain(calls.iter().map(|it| (&it.span, Some(&it.inference))));
+            for (number, (span, inference)) in (head_number..).zip(spans) {
+                let start = out.0.len();
+                let (base, shared_bytes) = post.encoder.write_core(span, out);
+                post.stub(Core { span, bytes: &out.0[start..], base }, Spot { home, span: number }, end_ns);
+                write_details(span, inference, previous.get_or_insert(base), out);
+                head_shared_bytes.get_or_insert(shared_bytes);
             }
-            _ => None,
+            head_shared_bytes.unwrap_or(0)
         });
-        let end_ns = fragment.head().last_ns().saturating_sub(offset_ns);
-        self.shelf.add(|block, serial| {
-            let (first_byte, first_call) = (block.spans.0.len() as u32, block.beyonds.len() as u32);
-            let (home, mut previous) = (Home { place: post.place, serial }, None);
-            let mut add = |span: &Span, inference: Option<&Inference>, number: u32| {
-                let start = block.spans.0.len();
-                let base = post.encoder.write_core(span, &mut block.spans);
-                post.stub(Core { span, bytes: &block.spans.0[start..], base }, Spot { home, span: number }, end_ns);
-                write_details(span, inference, previous.get_or_insert(base), &mut block.spans);
-                block.beyonds.extend((number > 0).then_some(Beyond::Nothing));
-                self.spans += 1;
-            };
-            match fragment {
-                Fragment::Request { request, calls } => {
-                    add(request, None, 0);
-                    (1..).zip(calls).for_each(|(number, call)| add(&call.span, Some(&call.inference), number));
-                }
-                Fragment::Lone { call, .. } => add(call, None, 1),
-                Fragment::Detached { call, .. } => add(&call.span, Some(&call.inference), 1),
-            }
-            let (bytes, calls) = (first_byte..block.spans.0.len() as u32, first_call..block.beyonds.len() as u32);
-            let has_request = matches!(fragment, Fragment::Request { .. });
-            let gaps = gap.map_or(Box::default(), |gap| [gap.into()].into());
-            Held { bytes, unanswered: calls.len() as u32, calls, has_request, gaps, role }
-        });
+        self.spans += 1 + calls.len();
+        self.note(home, gap.map(Into::into), cause);
+    }
+
+    #[inline]
+    fn note(&mut self, home: Home, gap: Option<Reason>, cause: Option<Cause>) {
+        if (gap.is_some() || cause.is_some())
+            && let Some(held) = self.shelf.get(home)
+        {
+            held.label.marks |= Marks::HAS_NOTES;
+            let notes = self.notes.entry(home.serial).or_default();
+            notes.gaps.extend(gap.filter(|gap| !notes.gaps.contains(gap)));
+            notes.cause = notes.cause.or(cause);
+        }
     }
 
     pub fn take_mail(&mut self, mail: &Mail, post: &mut Post) {
-        warm(&mail.verdicts, |verdict| Some(self.shelf.get(verdict.to.home)?.0.unanswered.into()));
-        warm(&mail.claims, |claim| self.shelf.touch(claim.fragment));
-        warm(&mail.deliveries, |delivery| match &self.shelf.get(delivery.root)?.0.role {
-            Role::Root(gathering) => Some(gathering.awaited),
-            _ => None,
-        });
+        warm(&mail.verdicts, |verdict| self.shelf.touch::<2>(verdict.to.home));
+        warm(&mail.claims, |claim| self.shelf.touch::<3>(claim.fragment));
+        warm(&mail.deliveries, |(slot, _)| Some(self.trees.get(*slot as usize)?.touch()));
         mail.verdicts.iter().for_each(|verdict| self.take_verdict(verdict, post));
         mail.claims.iter().for_each(|&claim| self.take_claim(claim, post));
-        mail.deliveries.iter().for_each(|delivery| self.take_delivery(delivery));
+        mail.deliveries.iter().for_each(|(slot, delivery)| self.take_delivery(*slot, delivery));
     }
 
     fn take_verdict(&mut self, verdict: &Verdict, post: &mut Post) {
-        let Some((held, beyonds)) = self.shelf.get_mut(verdict.to.home) else { return };
+        let Some(Held { label, answers, .. }) = self.shelf.get(verdict.to.home) else { return };
         if let Some(call) = verdict.to.span.checked_sub(1) {
-            beyonds[call as usize] = verdict.beyond;
-            held.unanswered -= 1;
-        } else if held.role.is_unclaimed() {
-            held.role = Role::root(verdict.cause);
+            answers[call as usize] = Answer { beyond: verdict.beyond.pack(), is_twin: verdict.is_twin.into() };
+            label.unanswered -= 1;
+        } else if label.is_unclaimed() {
+            label.marks |= Marks::ROOT;
         } else {
             return;
         }
-        if let Some(gap) = verdict.gap {
-            held.add_gap(gap);
-        }
-        if held.unanswered == 0 && !held.role.is_unclaimed() {
+        let can_leave = label.unanswered == 0 && !label.is_unclaimed();
+        self.note(verdict.to.home, verdict.gap, verdict.cause.filter(|_| verdict.to.span == 0));
+        if can_leave {
             self.advance(verdict.to.home, post);
         }
     }
 
-    fn take_claim(&mut self, Claim { fragment: home, root }: Claim, post: &mut Post) {
-        match self.shelf.get_mut(home) {
-            Some((held, _)) if held.role.is_unclaimed() => {
-                held.role = Role::Claimed(root);
+    fn take_claim(&mut self, Claim { fragment: home, root, is_twin }: Claim, post: &mut Post) {
+        match self.shelf.get(home) {
+            Some(Held { label, .. }) if label.is_unclaimed() => {
+                label.root = [root.place, root.slot];
+                label.marks |= if is_twin { Marks::CLAIMED | Marks::TWIN } else { Marks::CLAIMED };
                 self.advance(home, post);
             }
             _ => {
-                let nothing =
-                    PieceParts { home, has_request: false, gaps: &[Gap::SealedApart.into()], beyonds: &[], spans: &[] };
-                post.deliver(root, &nothing);
+                let (marks, gaps) = (Marks::empty(), &[Gap::SealedApart.into()]);
+                post.deliver(root, &PieceParts { home, marks, gaps, answers: &[], spans: &[] });
             }
         }
     }
 
-    fn take_delivery(&mut self, delivery: &Delivery) {
-        let Some((Held { role: Role::Root(gathering), .. }, _)) = self.shelf.get_mut(delivery.root) else { return };
-        if gathering.pieces.0.is_empty() {
-            gathering.pieces.0.reserve(TREE_BYTES_TYPICAL);
-        }
-        add_piece(delivery, &mut gathering.pieces);
-        gathering.spans += delivery.span_count;
+    fn take_delivery(&mut self, slot: u32, delivery: &Delivery) {
+        let Some(tree) = self.trees.get_mut(slot as usize) else { return };
+        tree.add(delivery);
         self.spans += delivery.span_count;
-        self.settle_up(delivery.root, delivery.balance);
+        if tree.is_whole() {
+            self.spans -= tree.spans;
+            self.gathered.push(self.trees.remove(slot as usize));
+        }
     }
 
     /// Claims a fragment's callees and sends it on its way, once it has a role and all its verdicts.
     fn advance(&mut self, home: Home, post: &mut Post) {
-        let Some((held @ Held { unanswered: 0, .. }, piece)) = self.shelf.get(home) else { return };
-        let root = if let Role::Claimed(root) = held.role { root } else { home };
-        let callees = piece.beyonds.iter().filter_map(|beyond| beyond.callee());
-        callees.clone().for_each(|fragment| post.claim(Claim { fragment, root }));
-        if root == home {
-            return self.settle_up(home, callees.map(Home::fingerprint).fold(0, u64::wrapping_add));
-        }
-        post.deliver(root, &piece);
-        self.spans -= piece.span_count();
-        self.shelf.remove(home);
-    }
-
-    /// Adds to what a root waits for, and hands its tree on if that leaves nothing.
-    fn settle_up(&mut self, root: Home, balance: u64) {
-        let Some((Held { role: Role::Root(gathering), .. }, _)) = self.shelf.get_mut(root) else { return };
-        gathering.awaited = gathering.awaited.wrapping_add(balance);
-        if gathering.awaited != 0 {
+        let Some(Held { label, answers, spans }) = self.shelf.get(home).filter(|held| held.label.unanswered == 0)
+        else {
             return;
+        };
+        let (marks, [place, slot]) = (label.marks, label.root);
+        label.marks |= Marks::GONE;
+        let notes = marks.contains(Marks::HAS_NOTES).then(|| self.notes.remove(&home.serial)).flatten();
+        let Notes { gaps, cause } = notes.unwrap_or_default();
+        let root = match marks.contains(Marks::ROOT) {
+            true => Root { place: post.place, slot: self.trees.insert(PackedTree::new(home, cause)) as u32 },
+            false => Root { place, slot },
+        };
+        for answer in &*answers {
+            if let Beyond::Callee(fragment) = Beyond::unpack(answer.beyond) {
+                post.claim(Claim { fragment, root, is_twin: answer.is_twin != 0 });
+            }
         }
-        let Gathering { cause, mut pieces, spans, .. } = std::mem::take(&mut **gathering);
-        let (_, own) = self.shelf.get(root).expect("it was just seen");
-        own.add_to(&mut pieces);
-        let spans = spans + own.span_count();
-        self.spans -= spans;
-        self.gathered.push(PackedTree { root, cause, spans, pieces: pieces.0 });
-        self.shelf.remove(root);
+        let spans = &spans[usize::from(label.shared_bytes) * usize::from(marks.contains(Marks::TWIN))..];
+        let piece = PieceParts { home, marks, gaps: &gaps, answers, spans };
+        self.spans -= piece.span_count();
+        if marks.contains(Marks::ROOT) {
+            // Not by post, since it must come before all that it has claimed.
+            let mut own = Writer(Vec::with_capacity(2 * spans.len()));
+            piece.write(&mut own);
+            let delivery = read_delivery(home.place, &mut Reader(&own.0));
+            self.take_delivery(root.slot, &delivery.expect("it was just written"));
+        } else {
+            post.deliver(root, &piece);
+        }
+        self.shelf.release(home.serial);
     }
 
     /// Makes roots of fragments that nothing will claim.
@@ -215,18 +201,13 @@ impl Gatherer {
             return;
         }
         self.sweep_ns = Some(horizon_ns.saturating_add(SWEEP_EVERY_NS));
-        let mut abandoned = Vec::new();
-        for (serial, held) in self.shelf.iter_mut() {
-            match held.role {
-                Role::Unclaimed => held.role = Role::Lingering(horizon_ns),
-                Role::Lingering(since_ns) if horizon_ns.saturating_sub(since_ns) > UNCLAIMED_NS_MAX => {
-                    held.role = Role::root(None);
-                    held.add_gap(Gap::NeverClaimed.into());
-                    abandoned.push(Home { place: post.place, serial });
-                }
-                _ => {}
+        for serial in self.shelf.sweep(horizon_ns, UNCLAIMED_NS_MAX) {
+            let home = Home { place: post.place, serial };
+            if let Some(held) = self.shelf.get(home).filter(|held| held.label.is_unclaimed()) {
+                held.label.marks |= Marks::ROOT;
+                self.note(home, Some(Gap::NeverClaimed.into()), None);
+                self.advance(home, post);
             }
         }
-        abandoned.into_iter().for_each(|home| self.advance(home, post));
     }
 }

@@ -223,13 +223,14 @@ impl Joining<'_> {
         let fits = pair.fits(self.fleet);
         match (client.stub.spot, server.stub.spot) {
             (Some(to), Some(callee)) if fits && !client.answered && !server.answered => {
-                self.post.verdict(Verdict { to, beyond: Beyond::Callee(callee.home), gap: None, cause: None });
+                let is_twin = pair.client_end_agrees() && pair.client.method == pair.server.method;
+                self.post.verdict(Verdict { to, beyond: Beyond::Callee(callee.home), is_twin, gap: None, cause: None });
             }
             _ => {
                 let gap = fits.then(|| Gap::SealedApart.into());
                 for (side, cause) in [(client, None), (server, Some(cause_of(pair.client)))] {
                     if let Some(to) = side.stub.spot.filter(|_| !side.answered) {
-                        self.post.verdict(Verdict { to, beyond: Beyond::Nothing, gap, cause });
+                        self.post.verdict(Verdict { to, beyond: Beyond::Nothing, is_twin: false, gap, cause });
                     }
                 }
             }
@@ -263,7 +264,7 @@ impl Joining<'_> {
 
     fn send(&mut self, stub: &Stub, beyond: Beyond, gap: Option<Gap>, cause: Option<Cause>) {
         if let Some(to) = stub.spot {
-            self.post.verdict(Verdict { to, beyond, gap: gap.map(Into::into), cause });
+            self.post.verdict(Verdict { to, beyond, is_twin: false, gap: gap.map(Into::into), cause });
         }
     }
 

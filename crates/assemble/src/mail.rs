@@ -22,7 +22,7 @@ pub(crate) fn member_and_shard(place: u32) -> (usize, usize) {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Home {
     pub place: u32,
-    /// Counts the shard's fragments, and takes far longer to wrap than any is held.
+    /// Its address on the shard's shelf, which takes far longer to wrap than any is held.
     pub serial: u32,
 }
 
@@ -61,6 +61,8 @@ pub(crate) struct Stub {
 pub(crate) struct Verdict {
     pub to: Spot,
     pub beyond: Beyond,
+    /// The callee agrees with the call on the method and the client's end, so it can leave those behind.
+    pub is_twin: bool,
     pub gap: Option<Reason>,
     pub cause: Option<Cause>,
 }
@@ -75,24 +77,55 @@ pub(crate) enum Beyond {
     Nothing,
 }
 
+const NOTHING: u32 = 0;
+const UNOBSERVED: u32 = 1;
+/// Added to a callee's place.
+pub(crate) const CALLEE: u32 = 2;
+
 impl Beyond {
+    /// A small code, and a callee's serial number.
+    #[inline]
+    pub fn pack(self) -> [u32; 2] {
+        match self {
+            Beyond::Nothing => [NOTHING, 0],
+            Beyond::Unobserved => [UNOBSERVED, 0],
+            Beyond::Callee(home) => [CALLEE + home.place, home.serial],
+        }
+    }
+
+    #[inline]
+    pub fn unpack([code, serial]: [u32; 2]) -> Self {
+        match code {
+            NOTHING => Beyond::Nothing,
+            UNOBSERVED => Beyond::Unobserved,
+            code => Beyond::Callee(Home { place: code - CALLEE, serial }),
+        }
+    }
+
     pub fn callee(self) -> Option<Home> {
         if let Beyond::Callee(home) = self { Some(home) } else { None }
     }
+}
+
+/// Where a tree is gathered.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Root {
+    pub place: u32,
+    /// Used again once all the tree's claims have been answered.
+    pub slot: u32,
 }
 
 /// Asks a fragment to move to the root of its tree.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Claim {
     pub fragment: Home,
-    pub root: Home,
+    pub root: Root,
+    pub is_twin: bool,
 }
 
 /// The answer to a claim.
 pub(crate) struct Delivery<'a> {
-    pub root: Home,
-    /// The place of the fragment's home.
-    pub from: u32,
+    pub home: Home,
     pub span_count: usize,
     /// The fingerprints of the callees that the fragment has claimed in turn, less its own.
     pub balance: u64,
@@ -105,7 +138,8 @@ pub(crate) struct Mail<'a> {
     pub stubs: Vec<Stub>,
     pub verdicts: Vec<Verdict>,
     pub claims: Vec<Claim>,
-    pub deliveries: Vec<Delivery<'a>>,
+    /// Each with its root's slot.
+    pub deliveries: Vec<(u32, Delivery<'a>)>,
 }
 
 impl Mail<'_> {

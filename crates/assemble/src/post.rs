@@ -3,7 +3,7 @@
 use reqpath_records::Span;
 use reqpath_records::wire::Writer;
 
-use crate::mail::{Claim, Home, LANES, SeqHash, Spot, Verdict, member_and_shard};
+use crate::mail::{Claim, LANES, Root, SeqHash, Spot, Verdict, member_and_shard};
 use crate::wire::letters::Lane;
 use crate::wire::{Core, Encoder, PieceParts};
 
@@ -36,6 +36,7 @@ impl Post {
         Post { place, outboxes: (0..members).map(|_| Outbox::default()).collect(), encoder: Encoder::new(members) }
     }
 
+    #[inline]
     pub fn stub(&mut self, core: Core, spot: Spot, fragment_end_ns: i64) {
         self.lane_to_join(core.span).stub(core, Some((spot, fragment_end_ns)));
     }
@@ -44,21 +45,24 @@ impl Post {
         let mut core = Writer::default();
         for span in spans {
             core.0.clear();
-            let base = self.encoder.write_core(span, &mut core);
+            let (base, _) = self.encoder.write_core(span, &mut core);
             self.lane_to_join(span).stub(Core { span, bytes: &core.0, base }, None);
         }
     }
 
+    #[inline]
     pub fn verdict(&mut self, verdict: Verdict) {
-        self.lane_home(verdict.to.home).verdict(&verdict);
+        self.lane_to(verdict.to.home.place).verdict(&verdict);
     }
 
+    #[inline]
     pub fn claim(&mut self, claim: Claim) {
-        self.lane_home(claim.fragment).claim(claim);
+        self.lane_to(claim.fragment.place).claim(claim);
     }
 
-    pub fn deliver(&mut self, root: Home, piece: &PieceParts) {
-        self.lane_home(root).delivery(root, piece);
+    #[inline]
+    pub fn deliver(&mut self, root: Root, piece: &PieceParts) {
+        self.lane_to(root.place).delivery(root.slot, piece);
     }
 
     fn lane_to_join(&mut self, span: &Span) -> &mut Lane {
@@ -66,8 +70,8 @@ impl Post {
         &mut self.outboxes[hash.member(members)].0[hash.lane()]
     }
 
-    fn lane_home(&mut self, home: Home) -> &mut Lane {
-        let (member, shard) = member_and_shard(home.place);
+    fn lane_to(&mut self, place: u32) -> &mut Lane {
+        let (member, shard) = member_and_shard(place);
         &mut self.outboxes[member].0[shard]
     }
 }

@@ -1,7 +1,5 @@
 //! Lays a gathered tree out as a trace, depth first, with every child inside its parent.
 
-use std::ops::Range;
-
 use reqpath_records::{Cause, Kind, MILLISECOND_NS, PlacedSpan, Reason, Trace, TraceId};
 
 use crate::failure::first_failure;
@@ -9,116 +7,126 @@ use crate::fleet::Fleet;
 use crate::mail::Beyond;
 use crate::placement::Placement;
 use crate::reasons::Gap;
-use crate::tree::{Piece, Tree};
+use crate::tree::{PackedTree, Tree};
+use crate::wire::{Glossaries, Piece};
 
 /// Having to move a fragment this far means that some clock is not where it was thought to be.
 const SUSPICIOUS_MOVE_NS: i64 = 20 * MILLISECOND_NS;
 const DEPTH_TYPICAL: usize = 8;
 
 /// Gives more than one trace only if a part turns out not to fit in its parent.
-pub(crate) fn seal(mut tree: Tree, fleet: &Fleet, tag: u16, sealed: &mut Vec<Trace>) {
-    let mut capacity = tree.nodes.len();
-    let mut next = tree.take(tree.root).map(|root| (root, tree.cause));
-    let mut split_off = Vec::new();
-    while let Some((root, cause)) = next {
-        let (spans, open) = (Vec::with_capacity(std::mem::take(&mut capacity)), Vec::with_capacity(DEPTH_TYPICAL));
-        let (reasons, moves) = Default::default();
-        let mut layout = Layout { fleet, tree: &mut tree, split_off: &mut split_off, spans, reasons, moves, open };
-        layout.lay_out(root);
-        sealed.push(layout.finish(cause, tag));
-        next = split_off.pop();
+pub(crate) fn seal(packed: &PackedTree, glossaries: &Glossaries, fleet: &Fleet, tag: u16, sealed: &mut Vec<Trace>) {
+    let (spans, open) = (Vec::with_capacity(packed.spans), Vec::with_capacity(DEPTH_TYPICAL));
+    let (split_off, reasons, moves) = Default::default();
+    let mut layout = Layout { fleet, tree: packed.index(glossaries), split_off, spans, reasons, moves, open };
+    layout.descend(Beyond::Callee(packed.root), None);
+    layout.lay_out();
+    sealed.push(layout.finish(packed.cause, tag));
+    while let Some(SplitOff { head, beyond, rest, cause }) = layout.split_off.pop() {
+        layout.spans.push(PlacedSpan { parent: None, ..head });
+        layout.enter(rest, beyond, None);
+        layout.lay_out();
+        sealed.push(layout.finish(Some(cause), tag));
     }
 }
 
 struct Layout<'a> {
     fleet: &'a Fleet,
-    tree: &'a mut Tree,
-    split_off: &'a mut Vec<(Piece, Option<Cause>)>,
+    tree: Tree<'a>,
+    split_off: Vec<SplitOff<'a>>,
+    /// A span is decoded into its place here, and taken out again if it does not fit.
     spans: Vec<PlacedSpan>,
     reasons: Vec<Reason>,
     /// For each fragment that had to be moved suspiciously far: its head's index, and how far.
     moves: Vec<(usize, i64)>,
     /// The path from the root, as a stack, since a tree may be deeper than the call stack.
-    open: Vec<OpenFragment>,
+    open: Vec<OpenFragment<'a>>,
 }
 
-struct OpenFragment {
-    /// The nodes of its remaining calls.
-    calls: Range<usize>,
+struct OpenFragment<'a> {
+    calls: Piece<'a>,
     head: usize,
     placement: Placement,
     /// The callee of a head that is itself a call.
     beyond_head: Beyond,
 }
 
-impl Layout<'_> {
-    fn lay_out(&mut self, root: Piece) {
-        self.enter(root, None);
+/// The root of a further trace.
+struct SplitOff<'a> {
+    head: PlacedSpan,
+    beyond: Beyond,
+    rest: Piece<'a>,
+    cause: Cause,
+}
+
+const WAS_CHECKED: &str = "its message's checksum was right";
+
+impl<'a> Layout<'a> {
+    fn lay_out(&mut self) {
         while let Some(fragment) = self.open.last_mut() {
-            let (head, placement) = (fragment.head, fragment.placement);
+            let head = fragment.head;
             if let Beyond::Callee(_) = fragment.beyond_head {
                 let beyond = std::mem::replace(&mut fragment.beyond_head, Beyond::Nothing);
-                self.descend(beyond, head);
-            } else if let Some(call) = fragment.calls.next() {
-                self.add_call(call, head, placement);
+                self.descend(beyond, Some(head));
+            } else if fragment.calls.is_empty() {
+                self.open.truncate(self.open.len() - 1);
             } else {
-                self.open.pop();
+                let call = self.spans.len();
+                let beyond = fragment.calls.read_into(&mut self.spans, Some(head)).expect(WAS_CHECKED);
+                let times = fragment.placement.times(&self.spans[call].span);
+                if let Some(times) = times.filter(|&times| is_inside(times, &self.spans[head])) {
+                    (self.spans[call].start_ns, self.spans[call].end_ns) = times;
+                    self.descend(beyond, Some(call));
+                } else {
+                    let rest = fragment.calls.emptied();
+                    self.split(rest, beyond, head);
+                }
             }
         }
     }
 
-    fn enter(&mut self, mut piece: Piece, parent: Option<usize>) {
-        let mut calls = piece.nodes.clone();
-        let Some(node) = calls.next() else { return self.reasons.append(&mut piece.gaps) };
-        let head = &self.tree.nodes[node].span;
-        let by_clock = Placement::free(head, self.fleet.clocks.offset_ns(head.instance.host(), head.start_ns));
-        let placement = match parent.map(|parent| (by_clock.inside(head, &self.spans[parent]), parent)) {
+    #[inline(always)]
+    fn descend(&mut self, beyond: Beyond, call: Option<usize>) {
+        let Some(mut piece) = beyond.callee().and_then(|home| self.tree.take(home)) else { return };
+        if piece.is_empty() {
+            return self.reasons.append(&mut piece.gaps);
+        }
+        let beyond_head = piece.read_into(&mut self.spans, call).expect(WAS_CHECKED);
+        self.enter(piece, beyond_head, call);
+    }
+
+    /// Places the fragment whose head is the last span.
+    #[inline(always)]
+    fn enter(&mut self, mut calls: Piece<'a>, beyond_head: Beyond, parent: Option<usize>) {
+        let head = self.spans.len() - 1;
+        let span = &self.spans[head].span;
+        let by_clock = Placement::free(span, self.fleet.clocks.offset_ns(span.instance.host(), span.start_ns));
+        let placement = match parent.map(|parent| (by_clock.inside(span, &self.spans[parent]), parent)) {
             None => by_clock,
             Some((Some(placement), _)) => placement,
-            Some((None, parent)) => return self.split(piece, parent),
+            Some((None, parent)) => return self.split(calls, beyond_head, parent),
         };
         let moved_ns = placement.moved_from_ns(by_clock);
         if moved_ns.saturating_abs() > SUSPICIOUS_MOVE_NS {
-            self.moves.push((self.spans.len(), moved_ns));
+            self.moves.push((head, moved_ns));
         }
-        self.reasons.append(&mut piece.gaps);
-        let times = placement.times(head).expect("a placement is chosen to hold its head");
-        let beyond_head = self.tree.beyonds[node];
-        self.open.push(OpenFragment { calls, head: self.spans.len(), placement, beyond_head });
-        self.push(node, parent, times);
-    }
-
-    fn add_call(&mut self, call: usize, parent: usize, placement: Placement) {
-        let request = &self.spans[parent];
-        let is_inside = |&(start_ns, end_ns): &(i64, Option<i64>)| {
-            request.start_ns <= start_ns && end_ns.unwrap_or(start_ns) <= request.end_ns.unwrap_or(i64::MAX)
-        };
-        let Some(times) = placement.times(&self.tree.nodes[call].span).filter(is_inside) else {
-            return self.split(Piece { nodes: call..call + 1, gaps: Vec::new() }, parent);
-        };
-        let (index, beyond) = (self.spans.len(), self.tree.beyonds[call]);
-        self.push(call, Some(parent), times);
-        self.descend(beyond, index);
-    }
-
-    fn descend(&mut self, beyond: Beyond, call: usize) {
-        if let Some(piece) = beyond.callee().and_then(|home| self.tree.take(home)) {
-            self.enter(piece, Some(call));
+        let times = placement.times(span).expect("a placement is chosen to hold its head");
+        (self.spans[head].start_ns, self.spans[head].end_ns) = times;
+        if !calls.gaps.is_empty() {
+            self.reasons.append(&mut calls.gaps);
+        }
+        if !calls.is_empty() || beyond_head.callee().is_some() {
+            self.open.push(OpenFragment { calls, head, placement, beyond_head });
         }
     }
 
-    fn push(&mut self, node: usize, parent: Option<usize>, (start_ns, end_ns): (i64, Option<i64>)) {
-        let (beyond, node) = (self.tree.beyonds[node], &mut self.tree.nodes[node]);
-        let (parent, unobserved_beyond) = (parent.map(|parent| parent as u32), beyond == Beyond::Unobserved);
-        let (span, inference) = (node.span, node.inference.take());
-        self.spans.push(PlacedSpan { span, parent, start_ns, end_ns, inference, unobserved_beyond });
-    }
-
-    fn split(&mut self, mut piece: Piece, parent: usize) {
-        let cause = &self.spans[parent].span;
-        piece.gaps.push(Gap::SealedApart.into());
+    /// Takes the last span out of this trace.
+    #[cold]
+    fn split(&mut self, mut rest: Piece<'a>, beyond: Beyond, parent: usize) {
+        let (head, cause) = (self.spans.pop().expect("it was just read"), &self.spans[parent].span);
+        rest.gaps.push(Gap::SealedApart.into());
         self.reasons.push(Gap::SealedApart.into());
-        self.split_off.push((piece, Some(Cause { span: cause.id, instance: cause.instance })));
+        self.split_off.push(SplitOff { head, beyond, rest, cause: Cause { span: cause.id, instance: cause.instance } });
     }
 
     /// If it is the root's clock that is wrong, every other fragment has been dragged along. So the whole trace moves
@@ -142,17 +150,22 @@ impl Layout<'_> {
         }
     }
 
-    fn finish(mut self, mut caused_by: Option<Cause>, tag: u16) -> Trace {
+    fn finish(&mut self, mut caused_by: Option<Cause>, tag: u16) -> Trace {
         if !self.moves.is_empty() {
             self.follow_the_majority();
+            self.moves.clear();
         }
-        let Layout { spans, mut reasons, fleet, .. } = self;
+        let (spans, mut reasons) = (std::mem::take(&mut self.spans), std::mem::take(&mut self.reasons));
         if caused_by.take_if(|cause| spans.iter().any(|placed| placed.span.id == cause.span)).is_some() {
             reasons.push(Gap::NeverClaimed.into());
         }
         reasons.sort_unstable();
         reasons.dedup();
-        let id = TraceId::new(fleet.now_ns, tag, spans[0].span.id);
+        let id = TraceId::new(self.fleet.now_ns, tag, spans[0].span.id);
         Trace { id, sealed_ns: None, reasons, caused_by, first_failure: first_failure(&spans), spans }
     }
+}
+
+fn is_inside((start_ns, end_ns): (i64, Option<i64>), request: &PlacedSpan) -> bool {
+    request.start_ns <= start_ns && end_ns.unwrap_or(start_ns) <= request.end_ns.unwrap_or(i64::MAX)
 }

@@ -47,7 +47,7 @@ impl Shard {
                 gatherer.sweep(fleet.horizon_ns, post);
             }
             gatherer.take_mail(mail, post);
-            gatherer.gathered.drain(..).for_each(|tree| seal(tree.unpack(glossaries), fleet, tag, sealed));
+            gatherer.gathered.drain(..).for_each(|tree| seal(&tree, glossaries, fleet, tag, sealed));
             mail.clear();
         };
         let mut mail = Mail::default();

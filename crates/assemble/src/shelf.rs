@@ -1,126 +1,209 @@
 //! Where a shard keeps its fragments: encoded, side by side in small blocks that are freed whole.
 //!
-//! Most fragments wait for seconds, so their cost is in the memory that they take and in allocating it. One that
-//! stays long keeps its block, which is why blocks are small.
+//! Most fragments wait for seconds, so each visit to one is a wait for memory. All of a fragment therefore lies in one
+//! run of bytes, and its serial number is its address. One that stays long keeps its block, which is why blocks are small.
 
-use std::ops::Range;
-
-use reqpath_records::Reason;
+use bytemuck::{Pod, Zeroable};
 use reqpath_records::wire::Writer;
-use rustc_hash::FxHashMap;
 
-use crate::mail::{Beyond, Home};
-use crate::wire::PieceParts;
+use crate::mail::Home;
 
-const BLOCK_FRAGMENTS: u32 = 32;
-const BLOCK_BYTES: usize = 3 << 10;
+const BLOCK_BYTES: usize = 4 << 10;
+/// Fragments begin at multiples of this.
+const UNIT_BYTES: usize = 8;
+const BLOCK_UNITS: u32 = (BLOCK_BYTES / UNIT_BYTES) as u32;
 /// A block with less room left than this is closed, so that it seldom has to grow.
 const FRAGMENT_BYTES_TYPICAL_MAX: usize = 256;
+const CACHE_LINE_BYTES: usize = 64;
 
-pub(crate) struct Shelf<Role> {
-    /// By the serial number of their first fragment.
-    blocks: FxHashMap<u32, Block<Role>>,
-    next_serial: u32,
+pub(crate) struct Shelf {
+    /// A block's position is its number modulo the length, which is a power of two. At most half are in use.
+    blocks: Vec<Block>,
+    in_use: usize,
+    /// Of the block that is being filled.
+    first_serial: u32,
 }
 
-pub(crate) struct Block<Role> {
-    held: Vec<Option<Held<Role>>>,
-    remaining: usize,
-    pub spans: Writer,
-    /// One for each call.
-    pub beyonds: Vec<Beyond>,
+#[derive(Default)]
+struct Block {
+    first_serial: u32,
+    /// Its fragments, and one more while it is being filled.
+    users: u32,
+    bytes: Writer,
+    /// The first sweep that saw it.
+    swept_ns: Option<i64>,
 }
 
-pub(crate) struct Held<Role> {
-    /// In its block's `spans`.
-    pub bytes: Range<u32>,
-    /// In its block's `beyonds`.
-    pub calls: Range<u32>,
-    pub has_request: bool,
+/// Opens a fragment. An [`Answer`] for each call follows, and then the spans.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+pub(crate) struct Label {
+    calls: u32,
+    span_bytes: u32,
     /// Calls that have no verdict yet.
     pub unanswered: u32,
-    pub gaps: Box<[Reason]>,
-    pub role: Role,
+    /// The place and slot of the root that claimed it.
+    pub root: [u32; 2],
+    /// How many of the spans' first bytes say what a twin caller knows too.
+    pub shared_bytes: u8,
+    pub marks: Marks,
 }
 
-fn wide(range: &Range<u32>) -> Range<usize> {
-    range.start as usize..range.end as usize
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(transparent)]
+pub(crate) struct Marks(u8);
+
+bitflags::bitflags! {
+    impl Marks: u8 {
+        /// If not, its head is its only call.
+        const HAS_REQUEST = 1;
+        const HAS_NOTES = 1 << 1;
+        const ROOT = 1 << 2;
+        const CLAIMED = 1 << 3;
+        const TWIN = 1 << 4;
+        const GONE = 1 << 5;
+    }
 }
 
-impl<Role> Default for Shelf<Role> {
+/// A call's verdict.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+pub(crate) struct Answer {
+    pub beyond: [u32; 2],
+    pub is_twin: u8,
+}
+
+pub(crate) struct Held<'a> {
+    pub label: &'a mut Label,
+    pub answers: &'a mut [Answer],
+    pub spans: &'a [u8],
+}
+
+impl Label {
+    pub fn is_unclaimed(&self) -> bool {
+        !self.marks.intersects(Marks::ROOT | Marks::CLAIMED)
+    }
+
+    fn answer_bytes(&self) -> usize {
+        self.calls as usize * size_of::<Answer>()
+    }
+
+    fn total_bytes(&self) -> usize {
+        (size_of::<Label>() + self.answer_bytes() + self.span_bytes as usize).next_multiple_of(UNIT_BYTES)
+    }
+}
+
+impl Default for Shelf {
     fn default() -> Self {
-        Shelf { blocks: FxHashMap::default(), next_serial: 0 }
+        let mut shelf = Shelf { blocks: vec![Block::default()], in_use: 0, first_serial: 0 };
+        shelf.open_block();
+        shelf
     }
 }
 
-impl<Role> Shelf<Role> {
-    /// `fill` gets the fragment's block and serial number, and adds its spans and calls to the block.
-    pub fn add(&mut self, fill: impl FnOnce(&mut Block<Role>, u32) -> Held<Role>) {
-        let (first, index) = locate(self.next_serial);
-        let block = self.blocks.entry(first).or_insert_with(|| Block {
-            held: Vec::with_capacity(BLOCK_FRAGMENTS as usize),
-            remaining: 0,
-            spans: Writer(Vec::with_capacity(BLOCK_BYTES)),
-            beyonds: Vec::with_capacity(2 * BLOCK_FRAGMENTS as usize),
-        });
-        let held = fill(block, self.next_serial);
-        block.held.resize_with(index, || None);
-        block.held.push(Some(held));
-        block.remaining += 1;
-        let is_full = block.spans.0.len() + FRAGMENT_BYTES_TYPICAL_MAX > BLOCK_BYTES;
-        self.next_serial = if is_full { first.wrapping_add(BLOCK_FRAGMENTS) } else { self.next_serial.wrapping_add(1) };
+impl Shelf {
+    pub fn next_serial(&self) -> u32 {
+        self.first_serial + (self.blocks[self.position(self.first_serial)].bytes.0.len() / UNIT_BYTES) as u32
     }
 
-    pub fn get(&self, home: Home) -> Option<(&Held<Role>, PieceParts<'_>)> {
-        let (first, index) = locate(home.serial);
-        let block = self.blocks.get(&first)?;
-        let held = block.held.get(index)?.as_ref()?;
-        let (spans, beyonds) = (&block.spans.0[wide(&held.bytes)], &block.beyonds[wide(&held.calls)]);
-        Some((held, PieceParts { home, has_request: held.has_request, gaps: &held.gaps, beyonds, spans }))
-    }
-
-    /// With what lies beyond each of its calls.
-    pub fn get_mut(&mut self, home: Home) -> Option<(&mut Held<Role>, &mut [Beyond])> {
-        let (first, index) = locate(home.serial);
-        let block = self.blocks.get_mut(&first)?;
-        let held = block.held.get_mut(index)?.as_mut()?;
-        let calls = wide(&held.calls);
-        Some((held, &mut block.beyonds[calls]))
-    }
-
-    /// Reads both ends of a fragment, for [`warm`](crate::warm::warm).
-    pub fn touch(&self, home: Home) -> Option<u64> {
-        let (_, PieceParts { beyonds, spans, .. }) = self.get(home)?;
-        Some(u64::from(spans.first()? ^ spans.last()?) + u64::from(beyonds.first() == Some(&Beyond::Nothing)))
-    }
-
-    pub fn remove(&mut self, home: Home) {
-        let (first, index) = locate(home.serial);
-        let Some(block) = self.blocks.get_mut(&first) else { return };
-        block.held[index] = None;
-        block.remaining -= 1;
-        if block.remaining == 0 {
-            self.blocks.remove(&first);
+    /// `write` adds the fragment's spans, and returns its label's `shared_bytes`.
+    #[inline]
+    pub fn add(&mut self, calls: usize, marks: Marks, write: impl FnOnce(&mut Writer) -> u8) {
+        let position = self.position(self.first_serial);
+        let Block { users, bytes, .. } = &mut self.blocks[position];
+        let start = bytes.0.len();
+        let spans_start = start + size_of::<Label>() + calls * size_of::<Answer>();
+        bytes.0.resize(spans_start, 0);
+        let shared_bytes = write(bytes);
+        let (calls, span_bytes) = (calls as u32, (bytes.0.len() - spans_start) as u32);
+        let label = Label { calls, span_bytes, unanswered: calls, root: [0; 2], shared_bytes, marks };
+        bytes.0[start..][..size_of::<Label>()].copy_from_slice(bytemuck::bytes_of(&label));
+        bytes.fixed(0, start + label.total_bytes() - bytes.0.len());
+        *users += 1;
+        if bytes.0.len() + FRAGMENT_BYTES_TYPICAL_MAX > BLOCK_BYTES {
+            self.close_block();
         }
     }
 
-    /// Each fragment with its serial number.
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (u32, &mut Held<Role>)> {
-        self.blocks.iter_mut().flat_map(|(&first, block)| {
-            (0..).zip(&mut block.held).filter_map(move |(index, held)| Some((first + index, held.as_mut()?)))
-        })
+    #[inline]
+    pub fn get(&mut self, home: Home) -> Option<Held<'_>> {
+        let (position, offset) = (self.position(home.serial), offset(home.serial));
+        let block = &mut self.blocks[position];
+        if block.first_serial != home.serial - home.serial % BLOCK_UNITS {
+            return None;
+        }
+        let (label, rest) = block.bytes.0.get_mut(offset..)?.split_at_mut_checked(size_of::<Label>())?;
+        let label: &mut Label = bytemuck::from_bytes_mut(label);
+        let (answers, rest) = rest.split_at_mut(label.answer_bytes());
+        let spans = &rest[..label.span_bytes as usize];
+        (!label.marks.contains(Marks::GONE)).then(|| Held { label, answers: bytemuck::cast_slice_mut(answers), spans })
     }
-}
 
-/// A serial number's block, and its index there.
-fn locate(serial: u32) -> (u32, usize) {
-    (serial - serial % BLOCK_FRAGMENTS, (serial % BLOCK_FRAGMENTS) as usize)
-}
+    /// Reads a fragment's first cache lines, for [`warm`](crate::warm::warm).
+    #[inline]
+    pub fn touch<const LINES: usize>(&self, home: Home) -> Option<u64> {
+        let bytes = self.blocks[self.position(home.serial)].bytes.0.get(offset(home.serial)..)?;
+        let last = bytes.len().checked_sub(1)?;
+        Some((0..LINES).map(|line| u64::from(bytes[last.min(line * CACHE_LINE_BYTES)])).sum())
+    }
 
-impl<Role> Held<Role> {
-    pub fn add_gap(&mut self, gap: Reason) {
-        if !self.gaps.contains(&gap) {
-            self.gaps = self.gaps.iter().copied().chain([gap]).collect();
+    /// For a fragment that has been marked as gone.
+    #[inline]
+    pub fn release(&mut self, serial: u32) {
+        let position = self.position(serial);
+        let block = &mut self.blocks[position];
+        block.users -= 1;
+        if block.users == 0 {
+            *block = Block::default();
+            self.in_use -= 1;
         }
     }
+
+    /// The serial numbers of the fragments that an earlier sweep saw more than `age_ns` ago. Some may be gone.
+    pub fn sweep(&mut self, now_ns: i64, age_ns: i64) -> Vec<u32> {
+        self.close_block();
+        let mut serials = Vec::new();
+        for block in self.blocks.iter_mut().filter(|block| !block.bytes.0.is_empty()) {
+            let is_old = now_ns.saturating_sub(*block.swept_ns.get_or_insert(now_ns)) > age_ns;
+            let mut offset = 0;
+            while let Some(label) = block.bytes.0.get(offset..offset + size_of::<Label>()).filter(|_| is_old) {
+                serials.push(block.first_serial + (offset / UNIT_BYTES) as u32);
+                offset += bytemuck::from_bytes::<Label>(label).total_bytes();
+            }
+        }
+        serials
+    }
+
+    #[inline]
+    fn position(&self, serial: u32) -> usize {
+        (serial / BLOCK_UNITS) as usize & (self.blocks.len() - 1)
+    }
+
+    fn close_block(&mut self) {
+        self.release(self.first_serial);
+        self.open_block();
+    }
+
+    fn open_block(&mut self) {
+        self.in_use += 1;
+        if 2 * self.in_use > self.blocks.len() {
+            let larger = (0..2 * self.blocks.len()).map(|_| Block::default()).collect();
+            for block in std::mem::replace(&mut self.blocks, larger).into_iter().filter(|block| block.users > 0) {
+                let position = self.position(block.first_serial);
+                self.blocks[position] = block;
+            }
+        }
+        loop {
+            self.first_serial = self.first_serial.wrapping_add(BLOCK_UNITS);
+            let (first_serial, position) = (self.first_serial, self.position(self.first_serial));
+            if self.blocks[position].users == 0 {
+                let bytes = Writer(Vec::with_capacity(BLOCK_BYTES));
+                return self.blocks[position] = Block { first_serial, users: 1, bytes, swept_ns: None };
+            }
+        }
+    }
+}
+
+fn offset(serial: u32) -> usize {
+    (serial % BLOCK_UNITS) as usize * UNIT_BYTES
 }

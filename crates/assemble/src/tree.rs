@@ -1,65 +1,78 @@
-//! All the fragments of one trace: as the bytes that were delivered to its root, and unpacked for sealing.
+//! All the fragments of one trace, as the bytes that were delivered to its root.
 
-use std::ops::Range;
+use bytes::Buf;
+use reqpath_records::Cause;
+use rustc_hash::FxHashMap;
 
-use reqpath_records::wire::Reader;
-use reqpath_records::{Cause, Inference, Reason, Span};
+use crate::mail::{Delivery, Home};
+use crate::warm::warm;
+use crate::wire::{Glossaries, Piece};
 
-use crate::mail::{Beyond, Home};
-use crate::wire::{Glossaries, read_piece};
+const TREE_BYTES_TYPICAL: usize = 2 << 10;
+const CACHE_LINE_BYTES: usize = 64;
 
 pub(crate) struct PackedTree {
     pub root: Home,
     pub cause: Option<Cause>,
     pub spans: usize,
-    /// One after another, in any order.
-    pub pieces: Vec<u8>,
+    /// Each after its home and its length. The root's is first, and the rest are in any order.
+    pieces: Vec<u8>,
+    /// The fingerprints of the homes claimed, less those delivered. A count would not do, since a callee can overtake
+    /// its caller and make up for it.
+    awaited: u64,
 }
 
-pub(crate) struct Tree {
-    pub root: Home,
-    pub cause: Option<Cause>,
-    pub nodes: Vec<Node>,
-    /// One for each node.
-    pub beyonds: Vec<Beyond>,
-    /// In order of their homes' numbers.
-    pieces: Vec<(u64, Option<Piece>)>,
-}
-
-/// A fragment with what has been found out about it.
-pub(crate) struct Piece {
-    /// The head, then its calls. Empty in the answer to a claim that came too late.
-    pub nodes: Range<usize>,
-    pub gaps: Vec<Reason>,
-}
-
-pub(crate) struct Node {
-    pub span: Span,
-    pub inference: Option<Inference>,
+/// A whole tree's pieces by their homes. They stay encoded until they are taken.
+pub(crate) struct Tree<'a> {
+    pieces: FxHashMap<u64, &'a [u8]>,
+    glossaries: &'a Glossaries,
 }
 
 impl PackedTree {
-    pub fn unpack(self, glossaries: &Glossaries) -> Tree {
-        let (mut nodes, mut pieces) = (Vec::with_capacity(self.spans), Vec::with_capacity(self.spans / 2 + 2));
-        let (mut input, mut beyonds) = (Reader(&self.pieces), Vec::with_capacity(self.spans));
-        while !input.0.is_empty() {
-            let (home, piece) =
-                read_piece(&mut input, glossaries, &mut nodes, &mut beyonds).expect("its message's checksum was right");
-            pieces.push((home.number(), Some(piece)));
+    pub fn new(root: Home, cause: Option<Cause>) -> Self {
+        PackedTree { root, cause, spans: 0, pieces: Vec::new(), awaited: root.fingerprint() }
+    }
+
+    /// Reads both its ends, for [`warm`].
+    pub fn touch(&self) -> u64 {
+        self.awaited ^ self.spans as u64 ^ u64::from(self.pieces.last().copied().unwrap_or(0))
+    }
+
+    #[inline]
+    pub fn add(&mut self, delivery: &Delivery) {
+        self.awaited = self.awaited.wrapping_add(delivery.balance);
+        self.spans += delivery.span_count;
+        if self.pieces.is_empty() && !self.is_whole() {
+            self.pieces.reserve(TREE_BYTES_TYPICAL);
         }
-        // A root in a cycle also answers a claim on itself, with an empty piece, which goes second.
-        pieces.sort_unstable_by_key(|(number, piece)| {
-            (*number, piece.as_ref().is_some_and(|piece| piece.nodes.is_empty()))
-        });
-        pieces.dedup_by_key(|(number, _)| *number);
-        Tree { root: self.root, cause: self.cause, nodes, beyonds, pieces }
+        self.pieces.extend_from_slice(&delivery.home.number().to_le_bytes());
+        self.pieces.extend_from_slice(&(delivery.piece.len() as u32).to_le_bytes());
+        self.pieces.extend_from_slice(delivery.piece);
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.awaited == 0
+    }
+
+    pub fn index<'a>(&'a self, glossaries: &'a Glossaries) -> Tree<'a> {
+        warm(self.pieces.iter().step_by(CACHE_LINE_BYTES), |&byte| Some(byte.into()));
+        let mut pieces = FxHashMap::with_capacity_and_hasher(self.spans / 2 + 2, Default::default());
+        let mut rest = &self.pieces[..];
+        while !rest.is_empty() {
+            let (home, length) = (rest.get_u64_le(), rest.get_u32_le() as usize);
+            // A root in a cycle also answers a claim on itself, with an empty piece, which comes second.
+            pieces.entry(home).or_insert(rest);
+            rest.advance(length);
+        }
+        Tree { pieces, glossaries }
     }
 }
 
-impl Tree {
+impl<'a> Tree<'a> {
     /// Gives each piece at most once.
-    pub fn take(&mut self, home: Home) -> Option<Piece> {
-        let at = self.pieces.binary_search_by_key(&home.number(), |(number, _)| *number).ok()?;
-        self.pieces[at].1.take()
+    #[inline]
+    pub fn take(&mut self, home: Home) -> Option<Piece<'a>> {
+        let bytes = self.pieces.remove(&home.number())?;
+        Some(Piece::open(bytes, self.glossaries.at(home.place)).expect("its message's checksum was right"))
     }
 }

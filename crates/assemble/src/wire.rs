@@ -16,12 +16,12 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use self::glossary::{Encoder, Glossaries, Glossary};
-pub(crate) use self::piece::{PieceParts, add_piece, read_piece};
+pub(crate) use self::piece::{Piece, PieceParts, read_delivery};
 pub(crate) use self::span::{Core, write_details};
-use crate::mail::{Beyond, Home, LANES};
+use crate::mail::{Beyond, CALLEE, Home, LANES};
 
 /// Seeds the checksum, so that members whose formats differ refuse each other's messages.
-const VERSION: u64 = 3;
+const VERSION: u64 = 4;
 const ENVELOPE_ITEM_BYTES_TYPICAL: usize = 96;
 const SERIAL_BYTES: usize = 4;
 
@@ -69,58 +69,48 @@ impl<'a> Envelope<'a, Vec<HostProgress>> {
     }
 }
 
-const NOTHING: u64 = 0;
-const UNOBSERVED: u64 = 1;
-/// Added to a home's place.
-const CALLEE: u64 = 2;
-
-#[inline]
+#[inline(always)]
 fn write_beyond(beyond: Beyond, out: &mut Writer) {
-    match beyond {
-        Beyond::Nothing => out.number(NOTHING),
-        Beyond::Unobserved => out.number(UNOBSERVED),
-        Beyond::Callee(home) => {
-            out.number(CALLEE + u64::from(home.place));
-            write_serial(home, out);
-        }
-    }
+    let [code, serial] = beyond.pack();
+    out.number(code.into());
+    out.fixed(serial.into(), SERIAL_BYTES * usize::from(code >= CALLEE));
 }
 
-#[inline]
+#[inline(always)]
 fn read_beyond(input: &mut Reader) -> Result<Beyond> {
-    Ok(match input.number()? {
-        NOTHING => Beyond::Nothing,
-        UNOBSERVED => Beyond::Unobserved,
-        place => Beyond::Callee(read_serial((place - CALLEE) as u32, input)?),
-    })
+    let code = input.number()? as u32;
+    Ok(Beyond::unpack([code, input.fixed(SERIAL_BYTES * usize::from(code >= CALLEE))? as u32]))
 }
 
-#[inline]
+#[inline(always)]
 fn write_serial(home: Home, out: &mut Writer) {
     out.fixed(home.serial.into(), SERIAL_BYTES);
 }
 
-#[inline]
+#[inline(always)]
 fn read_serial(place: u32, input: &mut Reader) -> Result<Home> {
     Ok(Home { place, serial: input.fixed(SERIAL_BYTES)? as u32 })
 }
 
 /// Writes how far `value` is from `previous`, and remembers it.
-#[inline]
+#[inline(always)]
 fn write_change(value: i64, previous: &mut i64, out: &mut Writer) {
     out.signed(value.wrapping_sub(std::mem::replace(previous, value)));
 }
 
-#[inline]
+#[inline(always)]
 fn read_change(previous: &mut i64, input: &mut Reader) -> Result<i64> {
     *previous = previous.wrapping_add(input.signed()?);
     Ok(*previous)
 }
 
+#[cold]
 fn write_rare<T: Serialize + ?Sized>(value: &T, out: &mut Writer) {
     postcard::to_io(value, &mut out.0).expect("writing to a vector cannot fail");
 }
 
+/// The reader is passed on by value, so that the caller can keep it in registers.
+#[inline(always)]
 fn read_rare<T: DeserializeOwned>(input: &mut Reader) -> Result<T> {
     let value;
     (value, input.0) =

@@ -8,6 +8,8 @@ use super::Result;
 use super::span::{Base, ports};
 use crate::mail::member_and_shard;
 
+const UNDEFINED: DecodeError = DecodeError::Malformed("a span uses a number that was not defined");
+
 /// The requests or the calls of one instance, with the values of its first, which the others mostly share.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Site {
@@ -33,9 +35,13 @@ impl Glossary {
     }
 
     #[inline]
-    pub(super) fn look_up(&self, site: u64, method: u64) -> Result<(&Site, Name)> {
-        let entries = self.sites.get(site as usize).zip(self.methods.get(method as usize).copied());
-        entries.ok_or(DecodeError::Malformed("a span uses a number that was not defined"))
+    pub(super) fn site(&self, number: u64) -> Result<&Site> {
+        self.sites.get(number as usize).ok_or(UNDEFINED)
+    }
+
+    #[inline]
+    pub(super) fn method(&self, number: u64) -> Result<Name> {
+        self.methods.get(number as usize).copied().ok_or(UNDEFINED)
     }
 }
 

@@ -9,7 +9,7 @@ use super::{
     Core, Glossary, PieceParts, Result, read_beyond, read_change, read_rare, read_serial, write_beyond, write_change,
     write_rare, write_serial,
 };
-use crate::mail::{Claim, Home, Mail, Spot, Stub, Verdict};
+use crate::mail::{Claim, Home, Mail, Root, Spot, Stub, Verdict};
 
 const STUB: u64 = 0;
 const OPEN_STUB: u64 = 1;
@@ -17,6 +17,8 @@ const VERDICT: u64 = 2;
 const VERDICT_WITH_NOTES: u64 = 3;
 const CLAIM: u64 = 4;
 const DELIVERY: u64 = 5;
+const VERDICT_OF_TWIN: u64 = 6;
+const CLAIM_OF_TWIN: u64 = 7;
 const KIND_BITS: u32 = 3;
 /// A fragment's end only sets a deadline, so it is sent in units of 17 ms.
 const FRAGMENT_END_SHIFT: u32 = 24;
@@ -46,11 +48,13 @@ impl Lane {
         self.latest = Latest::default();
     }
 
+    #[inline]
     fn open_letter(&mut self, kind: u64, field: u32) {
         self.out.number(u64::from(field) << KIND_BITS | kind);
     }
 
     /// `held` gives its spot and its fragment's end, unless it is open. Only a call's id is ever needed, as a cause.
+    #[inline]
     pub fn stub(&mut self, Core { span, bytes, mut base }: Core, held: Option<(Spot, i64)>) {
         self.open_letter(if held.is_some() { STUB } else { OPEN_STUB }, held.map_or(0, |(spot, _)| spot.span));
         let Lane { out, latest } = self;
@@ -65,9 +69,11 @@ impl Lane {
         }
     }
 
+    #[inline]
     pub fn verdict(&mut self, verdict: &Verdict) {
         let has_notes = verdict.gap.is_some() || verdict.cause.is_some();
-        self.open_letter(if has_notes { VERDICT_WITH_NOTES } else { VERDICT }, verdict.to.span);
+        let plain_kind = if verdict.is_twin { VERDICT_OF_TWIN } else { VERDICT };
+        self.open_letter(if has_notes { VERDICT_WITH_NOTES } else { plain_kind }, verdict.to.span);
         write_serial(verdict.to.home, &mut self.out);
         write_beyond(verdict.beyond, &mut self.out);
         if has_notes {
@@ -75,15 +81,16 @@ impl Lane {
         }
     }
 
-    pub fn claim(&mut self, Claim { fragment, root }: Claim) {
-        self.open_letter(CLAIM, root.place);
+    #[inline]
+    pub fn claim(&mut self, Claim { fragment, root, is_twin }: Claim) {
+        self.open_letter(if is_twin { CLAIM_OF_TWIN } else { CLAIM }, root.slot);
+        self.out.number(root.place.into());
         write_serial(fragment, &mut self.out);
-        write_serial(root, &mut self.out);
     }
 
-    pub fn delivery(&mut self, root: Home, piece: &PieceParts) {
-        self.open_letter(DELIVERY, 0);
-        write_serial(root, &mut self.out);
+    #[inline]
+    pub fn delivery(&mut self, slot: u32, piece: &PieceParts) {
+        self.open_letter(DELIVERY, slot);
         piece.write(&mut self.out);
     }
 }
@@ -108,31 +115,33 @@ impl<'a> Parcel<'a> {
 
     /// Reads until the parcel is empty or the mail is full. `to` is the reader's place.
     pub fn read(&mut self, to: u32, mail: &mut Mail<'a>) -> Result<()> {
-        while self.unread_bytes() > 0 && !mail.is_full() {
-            let input = &mut self.input;
+        let input = &mut Reader(self.input.0);
+        while !input.0.is_empty() && !mail.is_full() {
             let opening = input.number()?;
             let (kind, field) = (opening & ((1 << KIND_BITS) - 1), (opening >> KIND_BITS) as u32);
             match kind {
-                STUB | OPEN_STUB => mail.stubs.push(self.read_stub((kind == STUB).then_some(field))?),
-                VERDICT | VERDICT_WITH_NOTES => {
+                STUB | OPEN_STUB => mail.stubs.push(self.read_stub(input, (kind == STUB).then_some(field))?),
+                VERDICT | VERDICT_OF_TWIN | VERDICT_WITH_NOTES => {
                     let (to, beyond) = (Spot { home: read_serial(to, input)?, span: field }, read_beyond(input)?);
-                    let (gap, cause) = if kind == VERDICT { (None, None) } else { read_rare(input)? };
-                    mail.verdicts.push(Verdict { to, beyond, gap, cause });
+                    let (gap, cause) = if kind == VERDICT_WITH_NOTES { read_rare(input)? } else { (None, None) };
+                    mail.verdicts.push(Verdict { to, beyond, is_twin: kind == VERDICT_OF_TWIN, gap, cause });
                 }
-                CLAIM => {
-                    mail.claims.push(Claim { fragment: read_serial(to, input)?, root: read_serial(field, input)? })
+                CLAIM | CLAIM_OF_TWIN => {
+                    let root = Root { place: input.narrow()?, slot: field };
+                    mail.claims.push(Claim { fragment: read_serial(to, input)?, root, is_twin: kind == CLAIM_OF_TWIN });
                 }
-                DELIVERY => mail.deliveries.push(read_delivery(read_serial(to, input)?, self.from, input)?),
+                DELIVERY => mail.deliveries.push((field, read_delivery(self.from, input)?)),
                 _ => return Err(DecodeError::Malformed("a letter is of an unknown kind")),
             }
         }
+        self.input.0 = input.0;
         Ok(())
     }
 
-    #[inline]
-    fn read_stub(&mut self, held_as: Option<u32>) -> Result<Stub> {
-        let Parcel { input, latest, from, glossary } = self;
-        let (mut span, mut base) = read_core(input, glossary)?;
+    #[inline(always)]
+    fn read_stub(&mut self, input: &mut Reader, held_as: Option<u32>) -> Result<Stub> {
+        let Parcel { latest, from, glossary, .. } = self;
+        let (mut span, mut base) = read_core(input, glossary, None)?;
         begin_at(&mut span, read_change(&mut latest.start_ns, input)?);
         if span.kind == Kind::Client {
             span.id = SpanId(read_change(&mut base.id, input)? as u64);

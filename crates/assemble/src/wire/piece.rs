@@ -1,106 +1,126 @@
 //! A fragment on its way to its root. Its spans are copied as they were encoded at its home.
 
-use reqpath_records::Reason;
 use reqpath_records::wire::{Reader, Writer};
+use reqpath_records::{PlacedSpan, Reason, Span};
 
-use super::span::{read_core, read_details};
-use super::{Glossaries, Result, read_beyond, read_rare, read_serial, write_beyond, write_rare, write_serial};
+use super::span::{Base, read_core, read_details};
+use super::{Glossary, Result, read_beyond, read_rare, read_serial, write_beyond, write_rare, write_serial};
 use crate::mail::{Beyond, Delivery, Home};
-use crate::tree::{Node, Piece};
+use crate::shelf::{Answer, Marks};
 
 const HAS_REQUEST: u64 = 1;
 const HAS_GAPS: u64 = 2;
-const FLAG_BITS: u32 = 2;
+const IS_TWIN: u64 = 4;
+const FLAG_BITS: u32 = 3;
 
 pub(crate) struct PieceParts<'a> {
     pub home: Home,
-    /// If not, its head is its only call.
-    pub has_request: bool,
+    pub marks: Marks,
     pub gaps: &'a [Reason],
     /// One for each call.
-    pub beyonds: &'a [Beyond],
-    /// The core and the details of each span.
+    pub answers: &'a [Answer],
+    /// The core and the details of each span. A twin's first core lacks what it shares.
     pub spans: &'a [u8],
 }
 
 impl PieceParts<'_> {
     pub fn span_count(&self) -> usize {
-        usize::from(self.has_request) + self.beyonds.len()
+        usize::from(self.marks.contains(Marks::HAS_REQUEST)) + self.answers.len()
     }
 
     /// Without its home's place, which the recipient knows.
-    pub(super) fn write(&self, out: &mut Writer) {
+    #[inline]
+    pub fn write(&self, out: &mut Writer) {
         write_serial(self.home, out);
-        let flags = u64::from(self.has_request) * HAS_REQUEST + u64::from(!self.gaps.is_empty()) * HAS_GAPS;
-        out.number((self.beyonds.len() as u64) << FLAG_BITS | flags);
-        self.beyonds.iter().for_each(|&beyond| write_beyond(beyond, out));
+        let flags = u64::from(self.marks.contains(Marks::HAS_REQUEST)) * HAS_REQUEST
+            + u64::from(!self.gaps.is_empty()) * HAS_GAPS
+            + u64::from(self.marks.contains(Marks::TWIN)) * IS_TWIN;
+        out.number((self.answers.len() as u64) << FLAG_BITS | flags);
         if !self.gaps.is_empty() {
             write_rare(self.gaps, out);
         }
         out.number(self.spans.len() as u64);
         out.0.extend_from_slice(self.spans);
-    }
-
-    /// Adds a root's own piece to those of its tree.
-    pub fn add_to(&self, pieces: &mut Writer) {
-        pieces.number(self.home.place.into());
-        self.write(pieces);
+        self.answers.iter().for_each(|answer| write_beyond(Beyond::unpack(answer.beyond), out));
     }
 }
 
-/// Adds a delivered piece to those of its tree.
-pub(crate) fn add_piece(delivery: &Delivery, pieces: &mut Writer) {
-    pieces.number(delivery.from.into());
-    pieces.0.extend_from_slice(delivery.piece);
-}
-
-/// All of a piece but its calls' verdicts, with its spans still encoded.
+/// All of a piece before its calls' verdicts.
 struct Outline<'a> {
-    home: Home,
-    span_count: usize,
+    flags: u64,
+    calls: usize,
     gaps: Vec<Reason>,
+    /// The input from the first span on.
     spans: &'a [u8],
 }
 
-/// `visit` gets what lies beyond each span in turn.
-#[inline]
-fn read_outline<'a>(place: u32, input: &mut Reader<'a>, mut visit: impl FnMut(Beyond)) -> Result<Outline<'a>> {
-    let (home, header) = (read_serial(place, input)?, input.number()?);
-    let (has_request, calls) = (header & HAS_REQUEST != 0, (header >> FLAG_BITS) as usize);
-    if has_request {
-        visit(Beyond::Nothing);
+impl<'a> Outline<'a> {
+    #[inline(always)]
+    fn read(input: &mut Reader<'a>) -> Result<Self> {
+        let flags = input.number()?;
+        let gaps = if flags & HAS_GAPS != 0 { read_rare(input)? } else { Vec::new() };
+        let (length, spans) = (input.narrow()?, input.0);
+        input.take(length)?;
+        Ok(Outline { flags, calls: (flags >> FLAG_BITS) as usize, gaps, spans })
     }
+}
+
+/// `from` is the place of the piece's home.
+#[inline(always)]
+pub(crate) fn read_delivery<'a>(from: u32, input: &mut Reader<'a>) -> Result<Delivery<'a>> {
+    let home = read_serial(from, input)?;
+    let all = input.0;
+    let Outline { flags, calls, .. } = Outline::read(input)?;
+    let mut balance = home.fingerprint().wrapping_neg();
     for _ in 0..calls {
-        visit(read_beyond(input)?);
+        balance = balance.wrapping_add(read_beyond(input)?.callee().map_or(0, Home::fingerprint));
     }
-    let gaps = if header & HAS_GAPS != 0 { read_rare(input)? } else { Vec::new() };
-    let length = input.narrow()?;
-    Ok(Outline { home, span_count: usize::from(has_request) + calls, gaps, spans: input.take(length)? })
+    let (span_count, piece) = (usize::from(flags & HAS_REQUEST != 0) + calls, &all[..all.len() - input.0.len()]);
+    Ok(Delivery { home, balance, span_count, piece })
 }
 
-#[inline]
-pub(super) fn read_delivery<'a>(root: Home, from: u32, input: &mut Reader<'a>) -> Result<Delivery<'a>> {
-    let (all, mut claimed) = (input.0, 0u64);
-    let add = |beyond: Beyond| claimed = claimed.wrapping_add(beyond.callee().map_or(0, Home::fingerprint));
-    let Outline { home, span_count, .. } = read_outline(from, input, add)?;
-    let (balance, piece) = (claimed.wrapping_sub(home.fingerprint()), &all[..all.len() - input.0.len()]);
-    Ok(Delivery { root, from, balance, span_count, piece })
+/// A delivered piece, which gives up its spans one at a time: the head, then its calls.
+pub(crate) struct Piece<'a> {
+    pub gaps: Vec<Reason>,
+    /// Those that describe the next span.
+    flags: u64,
+    unread_spans: usize,
+    /// Runs on past the piece, since the last few bytes of a slice are slow to read.
+    spans: Reader<'a>,
+    beyonds: Reader<'a>,
+    glossary: &'a Glossary,
+    previous: Option<Base>,
 }
 
-/// Reads one of a tree's pieces, and adds its spans to `nodes` and what lies beyond them to `beyonds`.
-pub(crate) fn read_piece(
-    input: &mut Reader,
-    glossaries: &Glossaries,
-    nodes: &mut Vec<Node>,
-    beyonds: &mut Vec<Beyond>,
-) -> Result<(Home, Piece)> {
-    let Outline { home, span_count, gaps, spans } =
-        read_outline(input.narrow()?, input, |beyond| beyonds.push(beyond))?;
-    let (first, mut spans, mut previous) = (nodes.len(), Reader(spans), None);
-    for _ in 0..span_count {
-        let (mut span, base) = read_core(&mut spans, glossaries.at(home.place))?;
-        let inference = read_details(&mut spans, previous.get_or_insert(base), &mut span)?;
-        nodes.push(Node { span, inference });
+impl<'a> Piece<'a> {
+    #[inline(always)]
+    pub fn open(bytes: &'a [u8], glossary: &'a Glossary) -> Result<Self> {
+        let mut input = Reader(bytes);
+        let Outline { flags, calls, gaps, spans } = Outline::read(&mut input)?;
+        let unread_spans = usize::from(flags & HAS_REQUEST != 0) + calls;
+        Ok(Piece { gaps, flags, unread_spans, spans: Reader(spans), beyonds: input, glossary, previous: None })
     }
-    Ok((home, Piece { nodes: first..nodes.len(), gaps }))
+
+    /// The answer to a claim that came too late is empty from the start.
+    pub fn is_empty(&self) -> bool {
+        self.unread_spans == 0
+    }
+
+    /// One with no spans.
+    pub fn emptied(&self) -> Self {
+        Piece { gaps: Vec::new(), unread_spans: 0, spans: Reader(&[]), beyonds: Reader(&[]), ..*self }
+    }
+
+    /// Appends the next span with no times, and returns what lies beyond it. A twin's `parent` is its caller.
+    pub fn read_into(&mut self, trace: &mut Vec<PlacedSpan>, parent: Option<usize>) -> Result<Beyond> {
+        let (flags, mut input) = (std::mem::take(&mut self.flags), Reader(self.spans.0));
+        let twin: Option<&Span> = parent.filter(|_| flags & IS_TWIN != 0).map(|caller| &trace[caller].span);
+        let (mut span, base) = read_core(&mut input, self.glossary, twin)?;
+        let inference = read_details(&mut input, self.previous.get_or_insert(base), &mut span)?;
+        (self.spans, self.unread_spans) = (input, self.unread_spans - 1);
+        let beyond = if flags & HAS_REQUEST != 0 { Beyond::Nothing } else { read_beyond(&mut self.beyonds)? };
+        let (parent, unobserved_beyond) = (parent.map(|parent| parent as u32), beyond == Beyond::Unobserved);
+        trace.push(PlacedSpan { span, parent, start_ns: 0, end_ns: None, inference, unobserved_beyond });
+        Ok(beyond)
+    }
 }

@@ -1,4 +1,6 @@
 //! A span in two parts. Its core is the same bytes in its stub and in its fragment. Its details hold the rest.
+//!
+//! A core opens with what both sides of a call usually agree on, so a callee can be sent to its root without that part.
 
 use reqpath_records::wire::{Reader, Writer};
 use reqpath_records::{Endpoint, Inference, Kind, Span, SpanId};
@@ -8,6 +10,8 @@ use super::{Encoder, Glossary, Result, read_change, read_rare, write_change, wri
 
 /// Two IPv4 addresses, or two neighbours in IPv6, differ only after this many bytes.
 const PREFIX_BYTES: usize = 12;
+/// In place of the difference between a peer's address and its site's, which is written plus one.
+const FAR_PEER: u64 = 0;
 
 /// The values from which a span's own are written as differences.
 #[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
@@ -40,54 +44,60 @@ fn suffix(octets: [u8; 16]) -> u32 {
 }
 
 impl Encoder {
-    /// Returns the base of the span's site.
-    pub fn write_core(&mut self, span: &Span, out: &mut Writer) -> Base {
+    /// Returns the base of the span's site, and the length of the part that a twin shares.
+    #[inline]
+    pub fn write_core(&mut self, span: &Span, out: &mut Writer) -> (Base, u8) {
         let method = self.method_number(span.method);
         let (number, site) = self.site_of(span);
-        let [client_port, server_port] = ports(span);
-        let is_nearby =
-            span.local.octets == site.address && span.peer.octets[..PREFIX_BYTES] == site.address[..PREFIX_BYTES];
-        let (has_own_status, has_own_port) = (span.status != site.status, server_port != site.server_port);
-        let outcome = [span.error.is_some(), span.failed()];
-        out.flags([
-            span.end_ns.is_some(),
-            outcome[0],
-            outcome[1],
-            span.opaque,
-            is_nearby,
-            has_own_status,
-            has_own_port,
-        ]);
-        out.number(number.into());
+        let ([client_port, server_port], start) = (ports(span), out.0.len());
         out.number(method.into());
         out.fixed(u64::from(client_port) << 32 | u64::from(span.seq), 6);
+        if span.peer.octets[..PREFIX_BYTES] == site.address[..PREFIX_BYTES] {
+            out.number(u64::from(suffix(span.peer.octets) ^ suffix(site.address)) + 1);
+        } else {
+            out.number(FAR_PEER);
+            out.address(span.peer.octets);
+        }
+        let shared_bytes = (out.0.len() - start) as u8;
+        let own = [span.local.octets != site.address, span.status != site.status, server_port != site.server_port];
+        let [has_own_address, has_own_status, has_own_port] = own;
+        out.flags([span.end_ns.is_some(), span.error.is_some(), span.failed(), span.opaque, own[0], own[1], own[2]]);
+        out.number(number.into());
         if let Some(end_ns) = span.end_ns {
             out.number(end_ns.wrapping_sub(span.start_ns) as u64);
         }
-        if is_nearby {
-            out.number((suffix(span.peer.octets) ^ suffix(site.address)).into());
-        } else {
+        if has_own_address {
             out.address(span.local.octets);
-            out.address(span.peer.octets);
         }
         out.fixed(span.status.into(), 2 * usize::from(has_own_status));
         out.fixed(server_port.into(), 2 * usize::from(has_own_port));
-        site.base
+        (site.base, shared_bytes)
     }
 }
 
-/// The span begins at zero and has no details.
-#[inline]
-pub(super) fn read_core(input: &mut Reader, glossary: &Glossary) -> Result<(Span, Base)> {
-    let [has_ended, has_outcome, failed, opaque, is_nearby, has_own_status, has_own_port] = input.flags()?;
-    let (&Site { instance, kind, address, server_port, status, base }, method) =
-        glossary.look_up(input.number()?, input.number()?)?;
-    let port_and_seq = input.fixed(6)?;
-    let end_ns = if has_ended { Some(input.number()? as i64) } else { None };
-    let (local, peer) = match is_nearby {
-        true => (address, (u128::from_be_bytes(address) ^ u128::from(input.number()?)).to_be_bytes()),
-        false => (input.address()?, input.address()?),
+/// A peer's address is the bits that it keeps of its site's, with others flipped.
+#[inline(always)]
+fn read_peer(input: &mut Reader) -> Result<[u128; 2]> {
+    Ok(match input.number()? {
+        FAR_PEER => [0, u128::from_be_bytes(input.address()?)],
+        near => [u128::MAX, u128::from(near - 1)],
+    })
+}
+
+/// The span begins at zero and has no details. With a `twin`, the input lacks the part that they share.
+#[inline(always)]
+pub(super) fn read_core(input: &mut Reader, glossary: &Glossary, twin: Option<&Span>) -> Result<(Span, Base)> {
+    let (method, port_and_seq, [kept, flipped]) = match twin {
+        Some(&Span { method, local, seq, .. }) => {
+            (method, u64::from(local.port) << 32 | u64::from(seq), [0, u128::from_be_bytes(local.octets)])
+        }
+        None => (glossary.method(input.number()?)?, input.fixed(6)?, read_peer(input)?),
     };
+    let [has_ended, has_outcome, failed, opaque, has_own_address, has_own_status, has_own_port] = input.flags()?;
+    let &Site { instance, kind, address, server_port, status, base } = glossary.site(input.number()?)?;
+    let end_ns = if has_ended { Some(input.number()? as i64) } else { None };
+    let local = if has_own_address { input.address()? } else { address };
+    let peer = (u128::from_be_bytes(address) & kept ^ flipped).to_be_bytes();
     let status = if has_own_status { input.fixed(2)? as u16 } else { status };
     let server_port = if has_own_port { input.fixed(2)? as u16 } else { server_port };
     let client_port = (port_and_seq >> 32) as u16;
@@ -122,6 +132,7 @@ pub(super) fn begin_at(span: &mut Span, start_ns: i64) {
 }
 
 /// `previous` is the span before it in its fragment, or its site's base.
+#[inline]
 pub(crate) fn write_details(span: &Span, inference: Option<&Inference>, previous: &mut Base, out: &mut Writer) {
     let (has_sizes, has_threads) = (span.req_bytes | span.resp_bytes != 0, span.thread | span.end_thread != 0);
     let runners_up = inference.map(|inference| &inference.runners_up).filter(|runners_up| !runners_up.is_empty());
@@ -145,7 +156,7 @@ pub(crate) fn write_details(span: &Span, inference: Option<&Inference>, previous
     }
 }
 
-#[inline]
+#[inline(always)]
 pub(super) fn read_details(input: &mut Reader, previous: &mut Base, span: &mut Span) -> Result<Option<Inference>> {
     let [has_sizes, has_threads, is_inferred, has_runners_up] = input.flags()?;
     span.id = SpanId(read_change(&mut previous.id, input)? as u64);

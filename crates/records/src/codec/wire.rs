@@ -13,14 +13,14 @@ pub struct Writer(pub Vec<u8>);
 
 impl Writer {
     /// The low `width` bytes of the value.
-    #[inline]
+    #[inline(always)]
     pub fn fixed(&mut self, value: u64, width: usize) {
         let end = self.0.len() + width;
         self.0.extend_from_slice(&value.to_le_bytes());
         self.0.truncate(end);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn number(&mut self, value: u64) {
         let width = (value | 1).ilog2() as usize / 7 + 1;
         if width <= 8 {
@@ -31,12 +31,13 @@ impl Writer {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn signed(&mut self, value: i64) {
         self.number((value << 1 ^ value >> 63) as u64);
     }
 
     /// Up to 64 flags, the first in the lowest bit.
+    #[inline(always)]
     pub fn flags<const N: usize>(&mut self, flags: [bool; N]) {
         self.number(flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u64::from(flag)));
     }
@@ -56,24 +57,25 @@ impl Writer {
 pub struct Reader<'a>(pub &'a [u8]);
 
 impl<'a> Reader<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn take(&mut self, length: usize) -> Result<&'a [u8], DecodeError> {
         self.0.split_off(..length).ok_or(DecodeError::Truncated)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn fixed(&mut self, width: usize) -> Result<u64, DecodeError> {
-        let word = self.0.first_chunk().copied().unwrap_or_else(|| {
-            let mut padded = [0; 8];
-            padded[..self.0.len()].copy_from_slice(self.0);
-            padded
-        });
+        let word = self.0.first_chunk().copied().unwrap_or_else(|| padded(self.0));
         self.take(width)?;
         Ok(u64::from_le_bytes(word) & low_bytes_mask(width))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn number(&mut self) -> Result<u64, DecodeError> {
+        if let Some(&word) = self.0.first_chunk().filter(|word: &&[u8; 8]| word[0] != 0) {
+            let (word, width) = (u64::from_le_bytes(word), word[0].trailing_zeros() + 1);
+            self.0 = &self.0[width as usize..];
+            return Ok(word << (64 - 8 * width) >> (64 - 7 * width));
+        }
         let width = self.0.first().ok_or(DecodeError::Truncated)?.trailing_zeros() as usize + 1;
         if width <= 8 {
             return Ok(self.fixed(width)? >> width);
@@ -82,16 +84,17 @@ impl<'a> Reader<'a> {
         self.fixed(8)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn narrow<T: TryFrom<u64>>(&mut self) -> Result<T, DecodeError> {
         T::try_from(self.number()?).map_err(|_| DecodeError::Malformed("a number is too large for its field"))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn signed(&mut self) -> Result<i64, DecodeError> {
         self.number().map(|folded| (folded >> 1) as i64 ^ -((folded & 1) as i64))
     }
 
+    #[inline(always)]
     pub fn flags<const N: usize>(&mut self) -> Result<[bool; N], DecodeError> {
         let bits = self.number()?;
         if bits >> N != 0 {
@@ -125,6 +128,7 @@ impl<'a> Reader<'a> {
         intern(Name::existing(text), table_bytes_max, || Name::new(text))
     }
 
+    #[inline(always)]
     pub fn address(&mut self) -> Result<[u8; 16], DecodeError> {
         let length = self.fixed(1)? as usize;
         if length != 4 && length != 16 {
@@ -145,7 +149,14 @@ impl<'a> Reader<'a> {
     }
 }
 
-#[inline]
+#[cold]
+fn padded(last_bytes: &[u8]) -> [u8; 8] {
+    let mut word = [0; 8];
+    word[..last_bytes.len()].copy_from_slice(last_bytes);
+    word
+}
+
+#[inline(always)]
 pub(super) fn low_bytes_mask(width: usize) -> u64 {
     ((1u128 << (8 * width)) - 1) as u64
 }
