@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use reqpath_records::{Endpoint, Name};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Past this many hosts, an address such as a container bridge's says nothing about who is behind it.
 const TENURES_MAX: usize = 8;
@@ -11,6 +11,8 @@ const TENURES_MAX: usize = 8;
 #[derive(Default)]
 pub(crate) struct Addresses {
     tenures: FxHashMap<[u8; 16], Vec<Tenure>>,
+    /// Of the same addresses. Every other stub asks, and this is small enough to stay in the cache.
+    digests: FxHashSet<u32>,
 }
 
 /// In cluster time.
@@ -24,8 +26,13 @@ fn octets(ip: IpAddr) -> [u8; 16] {
     Endpoint::new(ip, 0).octets
 }
 
+fn digest(octets: [u8; 16]) -> u32 {
+    octets.as_chunks().0.iter().fold(0, |digest, &word| digest.rotate_left(9) ^ u32::from_le_bytes(word))
+}
+
 impl Addresses {
     pub fn gain(&mut self, host: Name, ip: IpAddr, from_ns: i64) {
+        self.digests.insert(digest(octets(ip)));
         let tenures = self.tenures.entry(octets(ip)).or_default();
         if tenures.len() == TENURES_MAX {
             tenures.remove(0);
@@ -40,8 +47,10 @@ impl Addresses {
         }
     }
 
-    pub fn is_known(&self, endpoint: Endpoint) -> bool {
-        self.tenures.contains_key(&endpoint.octets)
+    /// Exact for IPv4, and very seldom wrong for IPv6.
+    #[inline]
+    pub fn may_be_known(&self, endpoint: Endpoint) -> bool {
+        self.digests.contains(&digest(endpoint.octets))
     }
 
     /// The host that had the address all through a period. An address that several had belongs to none of them.
@@ -57,5 +66,6 @@ impl Addresses {
             tenures.retain(|tenure| tenure.until_ns >= time_ns);
             !tenures.is_empty()
         });
+        self.digests = self.tenures.keys().copied().map(digest).collect();
     }
 }

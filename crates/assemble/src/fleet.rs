@@ -104,8 +104,8 @@ impl Fleet {
         self.routes.tidy(self.horizon_ns);
     }
 
-    pub fn is_monitored(&self, endpoint: Endpoint) -> bool {
-        self.addresses.is_known(endpoint)
+    pub fn may_be_monitored(&self, endpoint: Endpoint) -> bool {
+        self.addresses.may_be_known(endpoint)
     }
 
     /// The monitored host that had the address of a span's peer while the span was open.

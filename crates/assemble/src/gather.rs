@@ -12,11 +12,14 @@ use crate::post::Post;
 use crate::reasons::Gap;
 use crate::shelf::{Answer, Held, Marks, Shelf};
 use crate::tree::PackedTree;
-use crate::warm::{CHUNK, touch, warm};
+use crate::warm::warm;
 use crate::wire::{Core, PieceParts, read_delivery, write_details};
 
 /// No ancestor stays open this long, so a fragment that is still unclaimed is part of a cycle.
 const UNCLAIMED_NS_MAX: i64 = REQUEST_NS_MAX + 60 * SECOND_NS;
+const FRAGMENTS_AHEAD: usize = 4;
+const LABEL_AND_ANSWERS_BYTES_TYPICAL: usize = 48;
+const FRAGMENT_BYTES_TYPICAL: usize = 160;
 const SWEEP_EVERY_NS: i64 = 30 * SECOND_NS;
 
 #[derive(Default)]
@@ -60,12 +63,12 @@ impl Gatherer {
         let HostProgress { host, watermark_ns, anchor, .. } = linked.progress;
         let offset_ns = anchor.map_or_else(|| clocks.offset_ns(host, watermark_ns), |anchor| anchor.offset_ns);
         let has_losses = self.losses.hear(linked);
-        for fragments in linked.fragments.chunks(CHUNK) {
-            warm(fragments, |fragment| match fragment {
-                Fragment::Request { calls, .. } => Some(touch(&calls.first()?.span)),
-                _ => None,
-            });
-            fragments.iter().for_each(|fragment| self.hold(fragment, offset_ns, has_losses, post));
+        for (index, fragment) in linked.fragments.iter().enumerate() {
+            linked.fragments.get(index + 2 * FRAGMENTS_AHEAD).into_iter().for_each(warm);
+            if let Some(Fragment::Request { calls, .. }) = linked.fragments.get(index + FRAGMENTS_AHEAD) {
+                warm(&calls[..calls.len().min(FRAGMENTS_AHEAD)]);
+            }
+            self.hold(fragment, offset_ns, has_losses, post);
         }
         post.open_stubs(&linked.unfinished);
     }
@@ -89,8 +92,9 @@ impl Gatherer {
             for (number, (span, inference)) in (head_number..).zip(spans) {
                 let start = out.0.len();
                 let (base, shared_bytes) = post.encoder.write_core(span, out);
-                post.stub(Core { span, bytes: &out.0[start..], base }, Spot { home, span: number }, end_ns);
+                let core = start..out.0.len();
                 write_details(span, inference, previous.get_or_insert(base), out);
+                post.stub(Core { span, bytes: &out.0[core], base }, Spot { home, span: number }, end_ns);
                 head_shared_bytes.get_or_insert(shared_bytes);
             }
             head_shared_bytes.unwrap_or(0)
@@ -111,10 +115,14 @@ impl Gatherer {
         }
     }
 
+    pub fn warm(&self, mail: &Mail) {
+        mail.deliveries.iter().filter_map(|(slot, _)| self.trees.get(*slot as usize)).for_each(warm);
+        mail.verdicts.iter().for_each(|verdict| self.shelf.warm(verdict.to.home, LABEL_AND_ANSWERS_BYTES_TYPICAL));
+        mail.claims.iter().for_each(|claim| self.shelf.warm(claim.fragment, FRAGMENT_BYTES_TYPICAL));
+        mail.deliveries.iter().filter_map(|(slot, _)| self.trees.get(*slot as usize)).for_each(PackedTree::warm_end);
+    }
+
     pub fn take_mail(&mut self, mail: &Mail, post: &mut Post) {
-        warm(&mail.verdicts, |verdict| self.shelf.touch::<2>(verdict.to.home));
-        warm(&mail.claims, |claim| self.shelf.touch::<3>(claim.fragment));
-        warm(&mail.deliveries, |(slot, _)| Some(self.trees.get(*slot as usize)?.touch()));
         mail.verdicts.iter().for_each(|verdict| self.take_verdict(verdict, post));
         mail.claims.iter().for_each(|&claim| self.take_claim(claim, post));
         mail.deliveries.iter().for_each(|(slot, delivery)| self.take_delivery(*slot, delivery));
@@ -156,6 +164,7 @@ impl Gatherer {
         tree.add(delivery);
         self.spans += delivery.span_count;
         if tree.is_whole() {
+            tree.warm();
             self.spans -= tree.spans;
             self.gathered.push(self.trees.remove(slot as usize));
         }

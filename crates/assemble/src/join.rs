@@ -1,5 +1,6 @@
 //! Where the two sides of a call meet. Every stub of a held span gets its verdict here, by its deadline at the latest.
 
+mod alarms;
 mod search;
 mod table;
 
@@ -13,7 +14,7 @@ use crate::mail::{Beyond, SeqHash, Stub, Verdict};
 use crate::pairing::{Pair, route_lesson};
 use crate::post::Post;
 use crate::reasons::Gap;
-use crate::warm::{CHUNK, warm};
+use crate::warm::CHUNK;
 use crate::{ClockSample, WAIT_NS};
 
 /// Chance puts two or three stubs on one number. Many more mean that the numbers are not real, and would make the
@@ -60,7 +61,15 @@ impl Joiner {
     }
 
     pub fn due_count(&self, horizon_ns: i64) -> usize {
-        self.table.due_count(horizon_ns)
+        self.table.alarms.due_count(horizon_ns)
+    }
+
+    pub fn warm_buckets(&self, stubs: &[Stub]) {
+        stubs.iter().for_each(|stub| self.table.warm_bucket(stub.span.seq));
+    }
+
+    pub fn warm_partners(&self, stubs: &[Stub]) {
+        stubs.iter().for_each(|stub| self.table.warm_newest(stub.span.seq));
     }
 
     fn is_sampled(&self, span: &Span) -> bool {
@@ -70,7 +79,6 @@ impl Joiner {
 
 impl Joining<'_> {
     pub fn take_stubs(&mut self, stubs: &[Stub]) {
-        warm(stubs, |stub| Some(self.joiner.table.with_seq(stub.span.seq).next()?.1.touch()));
         for stub in stubs {
             let undecided = self.take(stub);
             self.joiner.to_examine.extend(undecided);
@@ -80,13 +88,14 @@ impl Joining<'_> {
     /// Looks at the stubs that are new, and at those whose alarms have rung.
     pub fn examine_due(&mut self) {
         let mut due = std::mem::take(&mut self.joiner.to_examine);
-        self.joiner.table.take_due(self.fleet.horizon_ns, &mut due);
-        for slots in due.chunks(CHUNK) {
-            warm(slots, |&slot| Some(self.joiner.table.get(slot)?.touch()));
-            for &slot in slots {
-                if self.joiner.table.get(slot).is_some() {
-                    self.examine(slot);
-                }
+        self.joiner.table.alarms.take_due(self.fleet.horizon_ns, &mut due);
+        due.iter().take(CHUNK).for_each(|&slot| self.joiner.table.warm(slot));
+        for (index, &slot) in due.iter().enumerate() {
+            if let Some(&later) = due.get(index + CHUNK) {
+                self.joiner.table.warm(later);
+            }
+            if self.joiner.table.holds(slot) {
+                self.examine(slot);
             }
         }
     }
@@ -112,12 +121,24 @@ impl Joining<'_> {
                 self.settle(Side { stub, answered: false }, only)
             }
             _ if sharing >= STUBS_PER_SEQ_MAX => self.send(stub, Beyond::Nothing, Some(Gap::AmbiguousJoin), None),
-            // Most such stubs are met within moments, so judging them now would be wasted.
-            None if stub.spot.is_some() && self.fleet.is_monitored(stub.span.peer) => {
-                let slot = self.joiner.table.insert(stub, self.deadline_ns(stub));
-                self.wait(slot, FIRST_CHECK_NS);
+            Some(other) => {
+                // If there are several, they have met already.
+                self.joiner.table[other].has_company = true;
+                return Some(self.joiner.table.insert(stub, self.deadline_ns(stub), true));
             }
-            _ => return Some(self.joiner.table.insert(stub, self.deadline_ns(stub))),
+            None => {
+                let deadline_ns = self.deadline_ns(stub);
+                let slot = self.joiner.table.insert(stub, deadline_ns, false);
+                let alarm_ns = match stub.spot {
+                    None => deadline_ns,
+                    // Most such stubs are met within moments, so judging them now would be wasted.
+                    Some(_) if self.fleet.may_be_monitored(stub.span.peer) => {
+                        deadline_ns.min(self.fleet.horizon_ns.saturating_add(FIRST_CHECK_NS))
+                    }
+                    Some(_) => return Some(slot),
+                };
+                self.joiner.table.alarms.set(slot, alarm_ns);
+            }
         }
         None
     }
@@ -271,11 +292,12 @@ impl Joining<'_> {
     fn wait(&mut self, slot: Slot, wait_ns: i64) {
         let (horizon_ns, deadline_ns) = (self.fleet.horizon_ns, self.joiner.table[slot].deadline_ns);
         let again_ns = horizon_ns.saturating_add(wait_ns);
-        self.joiner.table.wake_at(slot, if deadline_ns > horizon_ns { again_ns.min(deadline_ns) } else { again_ns });
+        self.joiner.table.alarms.set(slot, if deadline_ns > horizon_ns { again_ns.min(deadline_ns) } else { again_ns });
     }
 
     fn sleep(&mut self, slot: Slot) {
-        self.joiner.table.wake_at(slot, self.joiner.table[slot].deadline_ns.max(self.fleet.horizon_ns));
+        let deadline_ns = self.joiner.table[slot].deadline_ns;
+        self.joiner.table.alarms.set(slot, deadline_ns.max(self.fleet.horizon_ns));
     }
 }
 

@@ -173,6 +173,11 @@ impl SeqHash {
         self.pick(32, LANES)
     }
 
+    /// For a hash table, which uses the low bits.
+    pub fn bucket(self) -> usize {
+        (self.0 ^ self.0 >> 29) as usize
+    }
+
     pub fn is_one_in(self, calls: usize) -> bool {
         self.pick(16, calls) == 0
     }

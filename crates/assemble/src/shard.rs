@@ -39,6 +39,10 @@ impl Shard {
         let place = self.post.place;
         let Shard { joiner, gatherer, post, sealed } = self;
         let mut read = |mail: &mut Mail, is_last: bool| {
+            joiner.warm_buckets(&mail.stubs);
+            gatherer.warm(mail);
+            joiner.warm_partners(&mail.stubs);
+            gatherer.take_mail(mail, post);
             let mut joining = Joining { joiner, fleet, post };
             joining.take_stubs(&mail.stubs);
             // The hosts' progress already counts all these stubs, so none is judged to be alone until all are in.
@@ -46,7 +50,6 @@ impl Shard {
                 joining.examine_due();
                 gatherer.sweep(fleet.horizon_ns, post);
             }
-            gatherer.take_mail(mail, post);
             gatherer.gathered.drain(..).for_each(|tree| seal(&tree, glossaries, fleet, tag, sealed));
             mail.clear();
         };

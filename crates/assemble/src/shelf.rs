@@ -7,6 +7,7 @@ use bytemuck::{Pod, Zeroable};
 use reqpath_records::wire::Writer;
 
 use crate::mail::Home;
+use crate::warm::{warm_from, warm_room};
 
 const BLOCK_BYTES: usize = 4 << 10;
 /// Fragments begin at multiples of this.
@@ -14,7 +15,6 @@ const UNIT_BYTES: usize = 8;
 const BLOCK_UNITS: u32 = (BLOCK_BYTES / UNIT_BYTES) as u32;
 /// A block with less room left than this is closed, so that it seldom has to grow.
 const FRAGMENT_BYTES_TYPICAL_MAX: usize = 256;
-const CACHE_LINE_BYTES: usize = 64;
 
 pub(crate) struct Shelf {
     /// A block's position is its number modulo the length, which is a power of two. At most half are in use.
@@ -119,6 +119,7 @@ impl Shelf {
         let label = Label { calls, span_bytes, unanswered: calls, root: [0; 2], shared_bytes, marks };
         bytes.0[start..][..size_of::<Label>()].copy_from_slice(bytemuck::bytes_of(&label));
         bytes.fixed(0, start + label.total_bytes() - bytes.0.len());
+        warm_room(&bytes.0);
         *users += 1;
         if bytes.0.len() + FRAGMENT_BYTES_TYPICAL_MAX > BLOCK_BYTES {
             self.close_block();
@@ -139,12 +140,11 @@ impl Shelf {
         (!label.marks.contains(Marks::GONE)).then(|| Held { label, answers: bytemuck::cast_slice_mut(answers), spans })
     }
 
-    /// Reads a fragment's first cache lines, for [`warm`](crate::warm::warm).
     #[inline]
-    pub fn touch<const LINES: usize>(&self, home: Home) -> Option<u64> {
-        let bytes = self.blocks[self.position(home.serial)].bytes.0.get(offset(home.serial)..)?;
-        let last = bytes.len().checked_sub(1)?;
-        Some((0..LINES).map(|line| u64::from(bytes[last.min(line * CACHE_LINE_BYTES)])).sum())
+    pub fn warm(&self, home: Home, bytes: usize) {
+        if let Some(first) = self.blocks[self.position(home.serial)].bytes.0.get(offset(home.serial)) {
+            warm_from(first, bytes);
+        }
     }
 
     /// For a fragment that has been marked as gone.

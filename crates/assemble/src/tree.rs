@@ -5,11 +5,10 @@ use reqpath_records::Cause;
 use rustc_hash::FxHashMap;
 
 use crate::mail::{Delivery, Home};
-use crate::warm::warm;
+use crate::warm::{warm, warm_room};
 use crate::wire::{Glossaries, Piece};
 
 const TREE_BYTES_TYPICAL: usize = 2 << 10;
-const CACHE_LINE_BYTES: usize = 64;
 
 pub(crate) struct PackedTree {
     pub root: Home,
@@ -33,9 +32,9 @@ impl PackedTree {
         PackedTree { root, cause, spans: 0, pieces: Vec::new(), awaited: root.fingerprint() }
     }
 
-    /// Reads both its ends, for [`warm`].
-    pub fn touch(&self) -> u64 {
-        self.awaited ^ self.spans as u64 ^ u64::from(self.pieces.last().copied().unwrap_or(0))
+    /// Where the next piece will go.
+    pub fn warm_end(&self) {
+        warm_room(&self.pieces);
     }
 
     #[inline]
@@ -50,12 +49,15 @@ impl PackedTree {
         self.pieces.extend_from_slice(delivery.piece);
     }
 
+    pub fn warm(&self) {
+        warm(&self.pieces[..]);
+    }
+
     pub fn is_whole(&self) -> bool {
         self.awaited == 0
     }
 
     pub fn index<'a>(&'a self, glossaries: &'a Glossaries) -> Tree<'a> {
-        warm(self.pieces.iter().step_by(CACHE_LINE_BYTES), |&byte| Some(byte.into()));
         let mut pieces = FxHashMap::with_capacity_and_hasher(self.spans / 2 + 2, Default::default());
         let mut rest = &self.pieces[..];
         while !rest.is_empty() {

@@ -1,19 +1,32 @@
-//! Most letters lead to memory that was last touched seconds ago. Reading it for many letters in one tight loop lets
-//! the processor wait for all of it at once, where handling them in turn would wait for each.
+//! Most letters lead to memory that was last touched seconds ago. Asking for it for many letters before handling any
+//! lets the processor wait for all of it at once, where handling them in turn would wait for each.
 
-use std::hint::black_box;
+use branches::prefetch_read_data;
 
-use reqpath_records::Span;
-
-/// How many letters are warmed, and then handled, at a time.
+/// How many fragments or alarms are warmed, and then handled, at a time.
 pub(crate) const CHUNK: usize = 32;
+const CACHE_LINE_BYTES: usize = 64;
+const ROOM_BYTES: usize = 192;
+const NEAREST_CACHE: i32 = 0;
 
-/// `read` returns anything that depends on the memory that it reads.
-pub(crate) fn warm<T>(items: impl IntoIterator<Item = T>, read: impl Fn(T) -> Option<u64>) {
-    black_box(items.into_iter().filter_map(read).fold(0, u64::wrapping_add));
+/// Asks for all of a value, and does not wait for it.
+#[inline(always)]
+pub(crate) fn warm<T: ?Sized>(value: &T) {
+    warm_from(value, size_of_val(value));
 }
 
-/// Reads fields from all over a span.
-pub(crate) fn touch(span: &Span) -> u64 {
-    span.start_ns as u64 ^ u64::from(span.end_ns.is_some()) ^ u64::from(span.seq) ^ u64::from(span.opaque)
+/// The same for some bytes from the value's start, which may reach past its end.
+#[inline(always)]
+pub(crate) fn warm_from<T: ?Sized>(value: &T, bytes: usize) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    for line in 0..bytes.div_ceil(CACHE_LINE_BYTES) {
+        prefetch_read_data::<_, NEAREST_CACHE>(start.wrapping_add(line * CACHE_LINE_BYTES));
+    }
+    prefetch_read_data::<_, NEAREST_CACHE>(start.wrapping_add(bytes.saturating_sub(1)));
+}
+
+/// Asks for the room that a buffer will grow into next, since a write to cold memory holds up the reads behind it.
+#[inline(always)]
+pub(crate) fn warm_room(buffer: &[u8]) {
+    warm_from(&buffer[buffer.len()..], ROOM_BYTES);
 }

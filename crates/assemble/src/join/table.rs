@@ -1,17 +1,19 @@
-//! The stubs that wait at a shard, by sequence number and by when to look at them again.
+//! The stubs that wait at a shard, by sequence number.
+//!
+//! It is a chained hash table of its own so that each step of a look-up can be asked for ahead of time.
 
-use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 
-use reqpath_records::{MILLISECOND_NS, Span};
-use rustc_hash::FxHashMap;
+use super::alarms::Alarms;
+use crate::mail::{SeqHash, Stub};
+use crate::warm::warm;
 
-use crate::mail::Stub;
-use crate::warm::touch;
-
-const TICK_NS: i64 = 50 * MILLISECOND_NS;
-
-const FREE: i64 = i64::MAX;
+const BUCKETS_PER_STUB_MIN: usize = 4;
+const FREE_SLOTS_AHEAD: usize = 3;
+const BUCKETS_MIN: usize = 64;
+/// In place of a slot: the end of a chain, and the mark of a slot that is in none.
+const END: Slot = Slot::MAX;
+const FREE: Slot = Slot::MAX - 1;
 
 pub(super) type Slot = u32;
 
@@ -25,30 +27,37 @@ pub(super) struct Waiting {
     pub answered: bool,
     /// Some other stub has had its sequence number, so a search may find something.
     pub has_company: bool,
-    /// The next stub with the same sequence number.
-    next: Option<Slot>,
 }
 
 impl Waiting {
-    /// Reads each of its cache lines, for [`warm`](crate::warm::warm).
-    pub fn touch(&self) -> u64 {
-        touch(&self.stub.span) ^ self.deadline_ns as u64 ^ u64::from(self.is_open()) ^ u64::from(self.answered)
-    }
-
     pub fn is_open(&self) -> bool {
         self.stub.spot.is_none()
     }
 }
 
+#[derive(Clone, Copy)]
+struct Link {
+    seq: u32,
+    /// An older stub in the same bucket.
+    next: Slot,
+}
+
 /// A slab that never reads a free slot, which would be a wait for memory at each insertion.
-#[derive(Default)]
 pub(super) struct Table {
+    /// The newest stub of each. The length is a power of two.
+    buckets: Vec<Slot>,
+    /// By slot, like `stubs`.
+    links: Vec<Link>,
     stubs: Vec<Waiting>,
-    /// By slot, or `FREE`. Most alarms are for stubs that have left, and need look no further than here.
-    wake_ticks: Vec<i64>,
     free: Vec<Slot>,
-    newest_by_seq: FxHashMap<u32, Slot>,
-    alarms: BTreeMap<i64, Vec<Slot>>,
+    pub alarms: Alarms,
+}
+
+impl Default for Table {
+    fn default() -> Self {
+        let (links, stubs, free, alarms) = Default::default();
+        Table { buckets: vec![END; BUCKETS_MIN], links, stubs, free, alarms }
+    }
 }
 
 impl Table {
@@ -56,66 +65,97 @@ impl Table {
         self.stubs.len() - self.free.len()
     }
 
-    pub fn insert(&mut self, stub: &Stub, deadline_ns: i64) -> Slot {
+    #[inline]
+    pub fn insert(&mut self, stub: &Stub, deadline_ns: i64, has_company: bool) -> Slot {
+        let (seq, bucket) = (stub.span.seq, self.bucket(stub.span.seq));
         let slot = self.free.pop().unwrap_or(self.stubs.len() as Slot);
-        let next = self.newest_by_seq.insert(stub.span.seq, slot);
-        let has_company = next.inspect(|&older| self[older].has_company = true).is_some();
-        let waiting = Waiting { stub: *stub, deadline_ns, partner: None, answered: false, has_company, next };
+        if let Some(&soon) = self.free.iter().nth_back(FREE_SLOTS_AHEAD) {
+            self.warm(soon);
+        }
+        let link = Link { seq, next: std::mem::replace(&mut self.buckets[bucket], slot) };
+        let waiting = Waiting { stub: *stub, deadline_ns, partner: None, answered: false, has_company };
         if slot as usize == self.stubs.len() {
             self.stubs.push(waiting);
-            self.wake_ticks.push(i64::MIN);
+            self.links.push(link);
+            if self.stubs.len() * BUCKETS_PER_STUB_MIN > self.buckets.len() {
+                self.grow();
+            }
         } else {
-            (self[slot], self.wake_ticks[slot as usize]) = (waiting, i64::MIN);
+            (self[slot], self.links[slot as usize]) = (waiting, link);
         }
         slot
     }
 
-    pub fn remove(&mut self, slot: Slot) {
-        let Waiting { stub: Stub { span: Span { seq, .. }, .. }, partner, next, has_company, .. } = self[slot];
-        let newer = has_company.then(|| self.with_seq(seq).find(|(_, stub)| stub.next == Some(slot))).flatten();
-        match (newer.map(|(newer, _)| newer), next) {
-            (Some(newer), _) => self[newer].next = next,
-            (None, Some(next)) => _ = self.newest_by_seq.insert(seq, next),
-            (None, None) => _ = self.newest_by_seq.remove(&seq),
-        }
-        if let Some(partner) = partner {
-            self[partner].partner = None;
-        }
-        self.wake_ticks[slot as usize] = FREE;
-        self.free.push(slot);
-    }
-
-    /// Newest first.
-    pub fn with_seq(&self, seq: u32) -> impl Iterator<Item = (Slot, &Waiting)> {
-        let slots = std::iter::successors(self.newest_by_seq.get(&seq).copied(), |&slot| self[slot].next);
-        slots.map(|slot| (slot, &self[slot]))
-    }
-
-    /// Replaces the stub's earlier alarm.
-    pub fn wake_at(&mut self, slot: Slot, horizon_ns: i64) {
-        let tick = horizon_ns.div_euclid(TICK_NS) + 1;
-        self.wake_ticks[slot as usize] = tick;
-        self.alarms.entry(tick).or_default().push(slot);
-    }
-
-    pub fn take_due(&mut self, horizon_ns: i64, due: &mut Vec<Slot>) {
-        for (tick, slots) in self.alarms.extract_if(..=horizon_ns.div_euclid(TICK_NS), |_, _| true) {
-            for slot in slots {
-                let wake_tick = &mut self.wake_ticks[slot as usize];
-                if *wake_tick == tick {
-                    *wake_tick = i64::MIN;
-                    due.push(slot);
-                }
+    #[cold]
+    fn grow(&mut self) {
+        let (larger, mut chain) = (vec![END; 2 * self.buckets.len()], Vec::new());
+        for newest in std::mem::replace(&mut self.buckets, larger) {
+            chain.extend(self.chain(newest));
+            while let Some(slot) = chain.pop() {
+                let bucket = self.bucket(self.links[slot as usize].seq);
+                self.links[slot as usize].next = std::mem::replace(&mut self.buckets[bucket], slot);
             }
         }
     }
 
-    pub fn due_count(&self, horizon_ns: i64) -> usize {
-        self.alarms.range(..=horizon_ns.div_euclid(TICK_NS)).map(|(_, slots)| slots.len()).sum()
+    #[inline]
+    pub fn remove(&mut self, slot: Slot) {
+        let Link { seq, next } = self.links[slot as usize];
+        let bucket = self.bucket(seq);
+        if self.buckets[bucket] == slot {
+            self.buckets[bucket] = next;
+        } else {
+            let newer = self.chain(self.buckets[bucket]).find(|&newer| self.links[newer as usize].next == slot);
+            self.links[newer.expect("a stub is in its bucket's chain") as usize].next = next;
+        }
+        if let Some(partner) = self[slot].partner {
+            self[partner].partner = None;
+        }
+        self.links[slot as usize].next = FREE;
+        self.alarms.cancel(slot);
+        self.free.push(slot);
     }
 
-    pub fn get(&self, slot: Slot) -> Option<&Waiting> {
-        (self.wake_ticks[slot as usize] != FREE).then(|| &self[slot])
+    /// Newest first.
+    #[inline]
+    pub fn with_seq(&self, seq: u32) -> impl Iterator<Item = (Slot, &Waiting)> {
+        let slots = self.chain(self.buckets[self.bucket(seq)]);
+        slots.filter(move |&slot| self.links[slot as usize].seq == seq).map(|slot| (slot, &self[slot]))
+    }
+
+    #[inline]
+    fn chain(&self, mut next: Slot) -> impl Iterator<Item = Slot> {
+        std::iter::from_fn(move || self.links.get(next as usize).map(|link| std::mem::replace(&mut next, link.next)))
+    }
+
+    #[inline]
+    fn bucket(&self, seq: u32) -> usize {
+        SeqHash::of(seq).bucket() & (self.buckets.len() - 1)
+    }
+
+    pub fn holds(&self, slot: Slot) -> bool {
+        self.links[slot as usize].next != FREE
+    }
+
+    /// The first step of a look-up.
+    #[inline]
+    pub fn warm_bucket(&self, seq: u32) {
+        warm(&self.buckets[self.bucket(seq)]);
+    }
+
+    /// The second step.
+    #[inline]
+    pub fn warm_newest(&self, seq: u32) {
+        self.warm(self.buckets[self.bucket(seq)]);
+    }
+
+    /// An empty bucket warms the last slot, since a branch here could not be predicted.
+    #[inline]
+    pub fn warm(&self, slot: Slot) {
+        if let Some(last) = self.stubs.len().checked_sub(1) {
+            warm(&self.links[last.min(slot as usize)]);
+            warm(&self.stubs[last.min(slot as usize)]);
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use super::{
     write_rare, write_serial,
 };
 use crate::mail::{Claim, Home, Mail, Root, Spot, Stub, Verdict};
+use crate::warm::warm_room;
 
 const STUB: u64 = 0;
 const OPEN_STUB: u64 = 1;
@@ -50,6 +51,7 @@ impl Lane {
 
     #[inline]
     fn open_letter(&mut self, kind: u64, field: u32) {
+        warm_room(&self.out.0);
         self.out.number(u64::from(field) << KIND_BITS | kind);
     }
 
