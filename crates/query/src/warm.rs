@@ -22,7 +22,7 @@ pub(crate) fn digester_of(run: &[Segment], peers: &[Peer]) -> Option<usize> {
 pub(crate) async fn run(node: Arc<Node>) {
     loop {
         sleep(INTERVAL).await;
-        let (peers, since_ns) = (node.peers_up(), node.catalog.now_ns() - RECENT_NS);
+        let (peers, since_ns) = (node.peers_up(), node.catalog.now_ns() - node.catalog.ahead_ns() - RECENT_NS);
         let is_recent = |segment: &&Segment| segment.sealed_ns.max > since_ns;
         let recent: Vec<Segment> =
             node.catalog.read(|state| state.segments.visible().rev().take_while(is_recent).copied().collect());

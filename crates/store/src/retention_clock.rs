@@ -23,20 +23,28 @@ struct Leap {
 }
 
 impl RetentionClock {
-    /// The catalog's time never goes back.
     pub(crate) fn advance_to(&mut self, cluster_ns: i64) {
         let step_ns = cluster_ns.saturating_sub(self.cluster_ns.replace(cluster_ns).unwrap_or(cluster_ns));
-        if step_ns >= LEAP_NS_MIN {
-            return self.doubt(step_ns);
+        match step_ns {
+            ..0 => self.take_back(step_ns.saturating_neg()),
+            0..LEAP_NS_MIN => self.leaps.iter_mut().for_each(|leap| leap.doubt_left_ns -= step_ns),
+            LEAP_NS_MIN.. => self.doubt(step_ns),
         }
-        self.leaps.iter_mut().for_each(|leap| leap.doubt_left_ns -= step_ns);
-        self.leaps.retain(|leap| leap.doubt_left_ns > 0);
+        self.leaps.retain(|leap| leap.length_ns > 0 && leap.doubt_left_ns > 0);
     }
 
     fn doubt(&mut self, step_ns: i64) {
         let is_full = self.leaps.len() == LEAPS_MAX;
         let merged_ns = self.leaps.pop_if(|_| is_full).map_or(0, |leap| leap.length_ns);
         self.leaps.push(Leap { length_ns: step_ns.saturating_add(merged_ns), doubt_left_ns: DOUBT_NS });
+    }
+
+    fn take_back(&mut self, mut back_ns: i64) {
+        for leap in self.leaps.iter_mut().rev() {
+            let undone_ns = back_ns.min(leap.length_ns);
+            leap.length_ns -= undone_ns;
+            back_ns -= undone_ns;
+        }
     }
 
     /// How far it is behind cluster time.
@@ -69,6 +77,12 @@ mod tests {
     fn a_leap_is_believed_after_a_day_of_running() {
         let doubted_after = |minutes| after([YEAR_NS].into_iter().chain(vec![MINUTE_NS; minutes])).doubted_ns();
         assert_eq!([0, 1439, 1440].map(doubted_after), [YEAR_NS, YEAR_NS, 0]);
+    }
+
+    #[test]
+    fn a_clock_that_is_set_right_leaves_no_doubt() {
+        let clock = after([YEAR_NS, MINUTE_NS, YEAR_NS, -2 * YEAR_NS]);
+        assert_eq!((clock.now_ns(), clock.doubted_ns()), (50 * YEAR_NS + MINUTE_NS, 0));
     }
 
     #[test]

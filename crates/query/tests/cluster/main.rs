@@ -195,7 +195,10 @@ fn wrong_clocks_on_every_node_expire_nothing() {
             let mut follower = Follower::default();
             follower.catch_up(&cluster, 0).await;
             assert_eq!(follower.seen.len(), sealed.len());
-            assert!(cluster.nodes[0].catalog.read(|state| state.segments.clock().doubted_ns()) >= YEAR_NS);
+            assert_eq!(
+                cluster.nodes[0].catalog.read(|state| state.segments.clock().doubted_ns() > YEAR_NS / 2),
+                by_ns > 0
+            );
         }
     });
 }
