@@ -17,8 +17,8 @@ use reqpath_link::{HostLinker, InstanceReport};
 use reqpath_pipeline::Pipeline;
 use reqpath_platform::{Handler, Network, Service, TRAFFIC};
 use reqpath_query::ClusterTraces;
-use reqpath_records::Name;
 use reqpath_records::status::Status;
+use reqpath_records::{Name, SECOND_NS};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -94,7 +94,14 @@ impl Health for NodeHealth {
 
     /// Every assembler sees a sample of all calls, so any one will do.
     async fn clocks(&self) -> Result<Vec<ClockReport>, String> {
-        self.ask(self.workers().into_iter().take(1).collect(), Question::Clocks).await
+        let reports = self.ask(self.workers().into_iter().take(1).collect(), Question::Clocks).await?;
+        let ahead_ns = self.catalog.ahead_ns();
+        let against_wall_time = |report: ClockReport| {
+            let offset_ns = report.offset_ns.saturating_add(ahead_ns);
+            let (far_off, stepped_ns) = (offset_ns.saturating_abs() > SECOND_NS, report.stepped_ns);
+            ClockReport { offset_ns, far_off, stepped_ns: stepped_ns.map(|ns| ns - ahead_ns), ..report }
+        };
+        Ok(reports.into_iter().map(against_wall_time).collect())
     }
 
     fn measures(&self) -> Vec<Measure> {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use reqpath_blobs::NewBlob;
 use reqpath_catalog::{Command, ProposeError, Rejection, Seal};
-use reqpath_records::Trace;
+use reqpath_records::{Trace, TraceId};
 use reqpath_store::EncodedSegment;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -106,7 +106,9 @@ pub(crate) async fn run(context: Arc<Context>) {
         while let Ok(slot) = encoded.reserve().await {
             let next_seal = Instant::now() + SEAL_INTERVAL;
             if let Some(lot) = context.sealed.take() {
-                slot.send(context.busy.encoding.time(context.platform.compute(|| lot.encode())).await);
+                // If this has changed since the lot's view began, the view has ended and the lot is never committed.
+                let ahead_ns = context.catalog.ahead_ns();
+                slot.send(context.busy.encoding.time(context.platform.compute(move || lot.encode(ahead_ns))).await);
             }
             sleep_until(next_seal).await;
         }
@@ -120,13 +122,25 @@ pub(crate) async fn run(context: Arc<Context>) {
 }
 
 impl Lot {
-    fn encode(self) -> EncodedLot {
-        let Lot { view, number, traces } = self;
+    fn encode(self, ahead_ns: i64) -> EncodedLot {
+        let Lot { view, number, mut traces } = self;
+        if ahead_ns != 0 {
+            traces.iter_mut().for_each(|trace| move_to_wall_time(trace, ahead_ns));
+        }
         let spans: usize = traces.iter().map(|trace| trace.spans.len()).sum();
         let traces_per_task = traces.len().div_ceil(spans.div_ceil(TASK_SPANS_MAX));
         let segments = || traces.par_chunks(traces_per_task).flat_map_iter(reqpath_store::encode).collect();
         let (segments, receipt) = rayon::join(segments, || Receipt::of(&traces));
         EncodedLot { view, number, segments, receipt }
+    }
+}
+
+/// Traces are assembled in cluster time, which is ahead of the nodes' clocks if those were ever set back.
+fn move_to_wall_time(trace: &mut Trace, ahead_ns: i64) {
+    trace.id = TraceId::new(trace.id.assembled_ns() - ahead_ns, trace.id.assembler(), trace.root().span.id);
+    for placed in &mut trace.spans {
+        placed.start_ns = placed.start_ns.saturating_sub(ahead_ns);
+        placed.end_ns = placed.end_ns.map(|end_ns| end_ns.saturating_sub(ahead_ns));
     }
 }
 
