@@ -1,18 +1,21 @@
-//! Empties the spool into the cluster, oldest stream first, with one request in flight.
+//! Empties the spool into the cluster, oldest stream first, with one request in flight while all is well.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use reqpath_records::{Ack, Shipment, StreamId, StreamReport};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Urls;
 use crate::clock::ClusterTime;
-use crate::nodes::Nodes;
+use crate::nodes::{Nodes, Place};
 use crate::shipper::Shared;
 
 /// A request's size falls to the least after a failure or push-back, so that a cluster that is behind is not sent
@@ -33,6 +36,15 @@ pub trait Transport: Send + Sync + 'static {
     async fn send(&self, url: &str, shipment: &Shipment) -> Result<Ack, String>;
 }
 
+struct Request {
+    node: Place,
+    /// Of its batches, if it has any.
+    numbers: Option<Range<u64>>,
+    /// The stream's own, which differs from the shipment's under an alias.
+    report: StreamReport,
+    sent: Instant,
+}
+
 pub(crate) struct Sender {
     shared: Arc<Shared>,
     transport: Arc<dyn Transport>,
@@ -51,17 +63,50 @@ impl Sender {
     pub async fn run(mut self) {
         while !self.shared.state.lock().finished {
             self.wait_for_news().await;
-            let (shipment, report) = self.next_shipment().await;
-            let bytes = shipment.batches.iter().map(|batch| batch.body.len()).sum();
-            let sent = Instant::now();
-            let answer = timeout(self.nodes.time_limit(bytes), self.transport.send(self.nodes.url(), &shipment)).await;
-            match answer.unwrap_or_else(|_| Err("no answer in time".into())) {
-                Ok(ack) if shipment.batches.first().is_some_and(|first| ack.next_number < first.number) => {
-                    self.handle_denial(report, sent).await
-                }
-                Ok(ack) => self.handle_ack(&shipment, report, sent, &ack).await,
-                Err(cause) => self.handle_failure(sent, cause).await,
+            let (request, ack) = self.first_answer().await;
+            if request.numbers.as_ref().is_some_and(|numbers| ack.next_number < numbers.start) {
+                self.handle_denial(&request).await;
+            } else {
+                self.handle_ack(request, &ack).await;
             }
+        }
+    }
+
+    /// Brings in another node whenever one fails or is silent. A silent one may be merely slow, so it can still win.
+    async fn first_answer(&mut self) -> (Request, Ack) {
+        let (mut under_way, mut next_at) = (FuturesUnordered::new(), Instant::now());
+        loop {
+            if next_at <= Instant::now() && self.nodes.can_ask_another() {
+                let (shipment, report) = self.next_shipment().await;
+                let bytes = shipment.batches.iter().map(|batch| batch.body.len()).sum();
+                under_way.push(self.send(shipment, report, bytes));
+                next_at = Instant::now() + self.nodes.head_start(bytes);
+            }
+            tokio::select! {
+                biased;
+                Some((request, answer)) = under_way.next() => match answer {
+                    Ok(ack) => return (request, ack),
+                    Err(cause) => next_at = Instant::now() + self.handle_failure(&request, cause),
+                },
+                () = sleep_until(next_at), if self.nodes.can_ask_another() => self.request_bytes = REQUEST_BYTES_MIN,
+            }
+        }
+    }
+
+    fn send(
+        &mut self,
+        shipment: Shipment,
+        report: StreamReport,
+        bytes: usize,
+    ) -> impl Future<Output = (Request, Result<Ack, String>)> + use<> {
+        let (node, batches) = (self.nodes.ask_another(&mut self.random), &shipment.batches);
+        let numbers = batches.first().zip(batches.last()).map(|(first, last)| first.number..last.number + 1);
+        let (transport, url, limit) =
+            (self.transport.clone(), self.nodes.url(node).to_owned(), self.nodes.time_limit(bytes));
+        async move {
+            let request = Request { node, numbers, report, sent: Instant::now() };
+            let answer = timeout(limit, transport.send(&url, &shipment)).await;
+            (request, answer.unwrap_or_else(|_| Err("no answer in time".into())))
         }
     }
 
@@ -86,7 +131,6 @@ impl Sender {
         }
     }
 
-    /// Also gives the stream's own report, which differs from the shipment's under an alias.
     async fn next_shipment(&self) -> (Shipment, StreamReport) {
         let (order, report, (mut shipment, places)) = {
             let mut state = self.shared.state.lock();
@@ -101,11 +145,11 @@ impl Sender {
         (shipment, report)
     }
 
-    async fn handle_ack(&mut self, shipment: &Shipment, report: StreamReport, sent: Instant, ack: &Ack) {
-        self.nodes.answered(sent.elapsed(), ack.owner_url.as_deref());
+    async fn handle_ack(&mut self, Request { node, numbers, report, sent }: Request, ack: &Ack) {
+        self.nodes.answered(node, sent.elapsed(), ack.owner_url.as_deref());
         self.denials_in_a_row = 0;
         let sample = ClusterTime::from_round_trip(sent, Instant::now(), ack);
-        let stream_is_done = report.ended && shipment.batches.is_empty();
+        let stream_is_done = report.ended && numbers.is_none();
         let (order, spent_segments) = {
             let mut state = self.shared.state.lock();
             state.error = None;
@@ -113,7 +157,7 @@ impl Sender {
             let stream = state.spool.oldest();
             stream.confirmed = Some(report);
             // An answer can vouch only for what was sent, whatever number it names.
-            stream.acknowledge(shipment.batches.last().map_or(0, |last| ack.next_number.min(last.number + 1)));
+            stream.acknowledge(numbers.as_ref().map_or(0, |numbers| ack.next_number.min(numbers.end)));
             (stream.order, stream.take_spent_segments())
         };
         if let Some(log) = &self.shared.log {
@@ -126,9 +170,9 @@ impl Sender {
         }
         self.shared.acknowledged.notify_waiters();
 
-        if shipment.batches.last().is_some_and(|last| ack.next_number <= last.number) {
+        if numbers.is_some_and(|numbers| ack.next_number < numbers.end) {
             self.request_bytes = REQUEST_BYTES_MIN;
-            self.pause().await;
+            sleep(self.pause()).await;
         } else {
             self.request_bytes = (2 * self.request_bytes).min(REQUEST_BYTES_MAX);
         }
@@ -147,42 +191,44 @@ impl Sender {
     }
 
     /// The cluster lacks batches that it once acknowledged: it is new, or was restored from a backup.
-    async fn handle_denial(&mut self, report: StreamReport, sent: Instant) {
+    async fn handle_denial(&mut self, request: &Request) {
+        self.nodes.forget_requests();
         self.denials_in_a_row += 1;
         if self.denials_in_a_row < DENIALS_BEFORE_NEW_STREAM {
-            return self.handle_failure(sent, "it does not know batches that were acknowledged".into()).await;
+            return sleep(self.handle_failure(request, "it does not know batches that were acknowledged".into())).await;
         }
         let (order, host, alias) = {
             let mut state = self.shared.state.lock();
             let stream = state.spool.oldest();
-            (stream.order, stream.host, stream.next_alias(StreamId(self.random.random()), report))
+            (stream.order, stream.host, stream.next_alias(StreamId(self.random.random()), request.report.clone()))
         };
         if let Some(log) = &self.shared.log
             && let Err(cause) = log.write_alias(order, host, alias.clone()).await
         {
-            return self.handle_failure(sent, format!("cannot record a new stream in the spool: {cause}")).await;
+            let cause = format!("cannot record a new stream in the spool: {cause}");
+            return sleep(self.handle_failure(request, cause)).await;
         }
         tracing::warn!(%host, "the cluster has lost batches that it acknowledged; going on under a new stream");
         self.denials_in_a_row = 0;
         self.shared.state.lock().spool.oldest().alias = Some(alias);
     }
 
-    async fn handle_failure(&mut self, sent: Instant, cause: String) {
-        let error = format!("{}: {cause}", self.nodes.url());
-        self.nodes.failed(sent.elapsed(), &mut self.random);
+    /// Returns how long to wait before the next request.
+    fn handle_failure(&mut self, request: &Request, cause: String) -> Duration {
+        let (error, took) = (format!("{}: {cause}", self.nodes.url(request.node)), request.sent.elapsed());
+        tracing::debug!(error, ?took, "a shipment failed");
+        self.nodes.failed(request.node, took);
         self.request_bytes = REQUEST_BYTES_MIN;
         if self.nodes.all_are_failing() && warning_is_due() {
             tracing::warn!(error, "no node takes shipments; still trying");
         }
         self.shared.state.lock().error = Some(error);
-        if self.nodes.all_are_failing() && sent.elapsed() < PAUSE {
-            self.pause().await;
-        }
+        if self.nodes.all_are_failing() && took < PAUSE { self.pause() } else { Duration::ZERO }
     }
 
     /// Uneven, so that a fleet does not come back all at once.
-    async fn pause(&mut self) {
-        sleep(PAUSE.mul_f64(self.random.random_range(0.75..1.25))).await;
+    fn pause(&mut self) -> Duration {
+        PAUSE.mul_f64(self.random.random_range(0.75..1.25))
     }
 }
 

@@ -43,6 +43,20 @@ fn acknowledgements_resume_soon_after_the_owner_falls_silent() {
 }
 
 #[test]
+fn a_listed_machine_that_is_off_adds_little_to_the_loss_of_the_owner() {
+    for seed in 0..20 {
+        run(seed, |world| async move {
+            let rig = Rig::new(world);
+            rig.ingest().owner_url = Some(URLS[1].into());
+            let shipper = rig.boot(ROOMY).await;
+            ship_steadily(&shipper, 2).await;
+            rig.ingest().silent.extend([URLS[0].into(), URLS[1].into()]);
+            assert!(ship_steadily(&shipper, 60).await < Duration::from_millis(2500));
+        });
+    }
+}
+
+#[test]
 fn an_owner_that_the_user_did_not_list_is_never_used() {
     run(1, |world| async move {
         let rig = Rig::new(world);
@@ -81,7 +95,9 @@ fn a_cluster_that_is_slow_everywhere_is_waited_for() {
         rig.ingest().commit_time = Duration::from_secs(4);
         let shipper = rig.boot(ROOMY).await;
         ship_steadily(&shipper, 60).await;
+        rig.ingest().requests.clear();
         assert!(ship_steadily(&shipper, 60).await < Duration::from_secs(5));
+        assert!(rig.ingest().requests.len() <= 15, "a slow cluster was sent copies");
     });
 }
 
