@@ -19,6 +19,8 @@ const TRIM_INTERVAL_NS: i64 = SECOND_NS;
 const REBALANCE_INTERVAL_NS: i64 = 15 * SECOND_NS;
 /// A new view stalls assembly for a moment, and distorts the measured costs for a while.
 const REBALANCED_PAUSE_NS: i64 = 180 * SECOND_NS;
+/// More lag than a change of view causes by itself.
+const BEHIND_NS: i64 = 3 * SECOND_NS;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -107,13 +109,21 @@ impl State {
 
     fn review_workers(&mut self) {
         let workers = self.roster.review(self.now);
-        let uneven = is_due(&mut self.due.rebalance_ns, REBALANCE_INTERVAL_NS, self.now)
-            && Balance::of(&self.roster, &self.hosts).gains_enough();
+        let uneven = self.is_time_to_weigh() && Balance::of(&self.roster, &self.hosts).gains_enough();
         if uneven || workers != self.roster.view().workers {
             self.open_view(workers);
             self.due.rebalance_ns =
                 self.now.uptime_ns + if uneven { REBALANCED_PAUSE_NS } else { REBALANCE_INTERVAL_NS };
         }
+    }
+
+    /// The long pause after a rebalance is cut short if traces are being held up, since one node is then the limit.
+    fn is_time_to_weigh(&mut self) -> bool {
+        let is_behind = self.now.time_ns.saturating_sub(self.roster.linked_ns()) > BEHIND_NS;
+        if is_behind {
+            self.due.rebalance_ns = self.due.rebalance_ns.min(self.now.uptime_ns + REBALANCE_INTERVAL_NS);
+        }
+        is_due(&mut self.due.rebalance_ns, REBALANCE_INTERVAL_NS, self.now)
     }
 
     pub(crate) fn open_view(&mut self, workers: Vec<Worker>) {

@@ -83,6 +83,21 @@ fn hosts_move_when_measured_costs_are_uneven() {
 }
 
 #[test]
+fn hosts_move_again_soon_only_if_linking_is_behind() {
+    for (lag_ns, moves) in [(0, false), (20 * SECOND_NS, true)] {
+        let mut rig = Rig::with_nodes(2);
+        ["a", "b", "c", "d"].into_iter().for_each(|host| _ = rig.ingest(arrival(host, 1, 0..1)));
+        rig.checkpoint(1, &[("a", 400_000), ("c", 400_000)]).unwrap();
+        rig.run(16_000, &[1, 2], |_| {});
+        let view = rig.view();
+        let on_second: Vec<_> = ["a", "b", "c", "d"].into_iter().filter(|host| rig.owner(host) == Some(2)).collect();
+        rig.checkpoint(2, &on_second.iter().map(|&host| (host, 900_000)).collect::<Vec<_>>()).unwrap();
+        rig.run(20_000, &[1, 2], |pulse| pulse.linked_ns -= lag_ns);
+        assert_eq!(rig.view() > view, moves);
+    }
+}
+
+#[test]
 fn a_new_node_gets_hosts_even_when_one_host_outweighs_the_rest() {
     let mut rig = Rig::with_nodes(2);
     ["a", "b", "c", "d"].into_iter().for_each(|host| _ = rig.ingest(arrival(host, 1, 0..1)));
