@@ -54,6 +54,13 @@ impl<'a> LoneSpan<'a> {
         }
     }
 
+    /// The host that sent this request and has reported past it, with the cluster time. It may be asked many times.
+    pub fn missing_call(&self) -> Option<(Name, i64)> {
+        let caller = self.owner.filter(|_| self.span.kind == Kind::Server)?;
+        let time_ns = || self.fleet.clocks.correct(self.span.instance.host(), self.span.start_ns);
+        (self.should_have_been_seen() && self.furthest_behind().is_none()).then(|| (caller, time_ns()))
+    }
+
     /// What the route should learn from this span's being let go.
     pub fn lesson(&self, absence: Absence, sampled: bool) -> Option<RouteLesson> {
         let says_nothing = matches!(absence, Absence::Gap(Gap::AgentLate(_) | Gap::AgentSilent(_)))

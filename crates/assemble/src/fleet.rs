@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use crate::addresses::Addresses;
 use crate::reasons::Gap;
 use crate::routes::{RouteLesson, Routes};
+use crate::unreported::Unreported;
 use crate::{ClockSample, Clocks, WAIT_NS};
 
 /// Added to the clocks' uncertainty wherever a time decides that something will not come. It covers a clock step
@@ -24,6 +25,7 @@ pub(crate) struct Fleet {
     pub horizon_ns: i64,
     pub clocks: Clocks,
     pub routes: Routes,
+    pub unreported: Unreported,
     addresses: Addresses,
     hosts: FxHashMap<Name, Host>,
     tidy_ns: i64,
@@ -34,6 +36,8 @@ struct Host {
     linked_ns: i64,
     watermark_ns: i64,
     heard_ns: i64,
+    /// When it was last heard to have lost data.
+    lossy_ns: i64,
     addresses: Vec<IpAddr>,
     stopped: bool,
 }
@@ -42,13 +46,15 @@ struct Host {
 pub(crate) struct Lessons {
     pub clocks: Vec<ClockSample>,
     pub routes: Vec<RouteLesson>,
+    /// Requests that a monitored host sent and did not record, with their cluster times.
+    pub missing_calls: Vec<(Name, i64)>,
 }
 
 impl Fleet {
     pub fn new() -> Self {
-        let (clocks, routes, addresses, hosts) = Default::default();
+        let (clocks, routes, unreported, addresses, hosts) = Default::default();
         let never = i64::MIN;
-        Fleet { now_ns: never, horizon_ns: never, clocks, routes, addresses, hosts, tidy_ns: never }
+        Fleet { now_ns: never, horizon_ns: never, clocks, routes, unreported, addresses, hosts, tidy_ns: never }
     }
 
     /// Progress speaks of fragments, which a new view drops.
@@ -60,11 +66,13 @@ impl Fleet {
     }
 
     pub fn hear(&mut self, progress: HostProgress) {
-        let HostProgress { host: name, linked_ns, watermark_ns, addresses, anchor, last, .. } = progress;
+        let HostProgress { host: name, linked_ns, watermark_ns, addresses, anchor, lossy_ns, last } = progress;
         if let Some(anchor) = anchor {
             self.clocks.anchor(name, anchor, self.now_ns);
         }
-        let heard = Host { linked_ns, watermark_ns, heard_ns: self.now_ns, addresses: Vec::new(), stopped: last };
+        let heard_ns = self.now_ns;
+        let lossy_ns = lossy_ns.map(|_| heard_ns).or_else(|| Some(self.hosts.get(&name)?.lossy_ns)).unwrap_or(i64::MIN);
+        let heard = Host { linked_ns, watermark_ns, heard_ns, lossy_ns, addresses: Vec::new(), stopped: last };
         let before = self.hosts.insert(name, heard);
         let (since_ns, had) = before.map_or((i64::MIN, Vec::new()), |host| (host.watermark_ns, host.addresses));
         self.change_addresses(name, &had, &addresses, since_ns);
@@ -88,6 +96,12 @@ impl Fleet {
         lessons.clocks.drain(..).for_each(|sample| self.clocks.observe(sample));
         let stride = lessons.routes.len() / ROUTE_LESSONS_MAX + 1;
         lessons.routes.drain(..).step_by(stride).for_each(|lesson| self.routes.learn(lesson, self.horizon_ns));
+        for (name, time_ns) in lessons.missing_calls.drain(..) {
+            // A loss that the agent owns up to is marked more exactly where its requests are held.
+            if self.hosts.get(&name).is_some_and(|host| host.lossy_ns < time_ns.saturating_sub(WAIT_NS)) {
+                self.unreported.note_missing_call(name, time_ns);
+            }
+        }
     }
 
     pub fn tidy(&mut self) {
@@ -102,6 +116,7 @@ impl Fleet {
         }
         self.addresses.forget_before(stale_ns);
         self.routes.tidy(self.horizon_ns);
+        self.unreported.tidy(self.horizon_ns);
     }
 
     pub fn may_be_monitored(&self, endpoint: Endpoint) -> bool {

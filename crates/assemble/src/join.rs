@@ -187,6 +187,7 @@ impl Joining<'_> {
         let span = &self.joiner.table[slot].stub.span;
         let lone = LoneSpan::new(span, self.fleet);
         let absence = lone.judge(is_past_deadline);
+        self.joiner.lessons.missing_calls.extend(lone.missing_call());
         if let Absence::Wait(wait_ns) = absence {
             return self.wait(slot, wait_ns);
         }

@@ -26,6 +26,7 @@ mod seal;
 mod shard;
 mod shelf;
 mod tree;
+mod unreported;
 mod warm;
 mod wire;
 

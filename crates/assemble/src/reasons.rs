@@ -10,6 +10,7 @@ pub(crate) enum Gap {
     /// With the host that should have recorded it, if there is only one.
     CalleeMissing(Option<Name>),
     CallerMissing(Option<Name>),
+    CallsMissing(Name),
     ParentMissing(Name),
     EndNotSeen(Name),
     /// The trace that this one belongs with had been sealed.
@@ -26,6 +27,7 @@ impl From<Gap> for Reason {
             Gap::AgentDropped(host) => ("agent_dropped", Some(host)),
             Gap::CalleeMissing(host) => ("callee_missing", host),
             Gap::CallerMissing(host) => ("caller_missing", host),
+            Gap::CallsMissing(host) => ("calls_missing", Some(host)),
             Gap::ParentMissing(host) => ("parent_missing", Some(host)),
             Gap::EndNotSeen(host) => ("end_not_seen", Some(host)),
             Gap::SealedApart => ("sealed_apart", None),
@@ -45,6 +47,7 @@ pub fn explain_reason(reason: Reason) -> String {
         "agent_dropped" => format!("The agent on {host} lost data during this request."),
         "callee_missing" => format!("A call was made, but {host} has no record of serving it."),
         "caller_missing" => format!("This request was served, but {host} has no record of making it."),
+        "calls_missing" => format!("A request shows no call, at a time when calls from {host} went unrecorded."),
         "parent_missing" => format!("The request that made this call on {host} was not recorded."),
         "end_not_seen" => format!("The agent on {host} never saw a request end."),
         "sealed_apart" => "Part of this call tree could not be joined in time, and is a trace of its own.".into(),

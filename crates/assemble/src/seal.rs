@@ -150,10 +150,22 @@ impl<'a> Layout<'a> {
         }
     }
 
+    fn doubt_requests_without_calls(&mut self) {
+        for (index, PlacedSpan { span, start_ns, .. }) in self.spans.iter().enumerate() {
+            let has_call = self.spans.get(index + 1).is_some_and(|next| next.parent == Some(index as u32));
+            if span.kind == Kind::Server && !has_call && self.fleet.unreported.covers(span.instance.host(), *start_ns) {
+                self.reasons.push(Gap::CallsMissing(span.instance.host()).into());
+            }
+        }
+    }
+
     fn finish(&mut self, mut caused_by: Option<Cause>, tag: u16) -> Trace {
         if !self.moves.is_empty() {
             self.follow_the_majority();
             self.moves.clear();
+        }
+        if !self.fleet.unreported.is_empty() {
+            self.doubt_requests_without_calls();
         }
         let (spans, mut reasons) = (std::mem::take(&mut self.spans), std::mem::take(&mut self.reasons));
         if caused_by.take_if(|cause| spans.iter().any(|placed| placed.span.id == cause.span)).is_some() {

@@ -1,0 +1,68 @@
+//! Hosts whose calls are being served, though their agents record neither the calls nor a loss.
+//!
+//! Nothing tells which request made such a call, so each request on the host that shows no call is in doubt. A member
+//! goes by the callees that it joins itself, which are a fair sample.
+
+use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS};
+use rustc_hash::FxHashMap;
+
+/// A run of missing calls is believed when it has this many, over this long.
+const CALLS_MIN: u32 = 3;
+const LENGTH_NS_MIN: i64 = 300 * MILLISECOND_NS;
+/// A run is taken to go on this long after its last known call, since a caller is sealed before its callee is given up.
+const LULL_NS: i64 = 2 * SECOND_NS;
+/// Runs are forgotten this long after their last call.
+const KEPT_NS: i64 = 30 * SECOND_NS;
+
+/// Times are cluster time.
+#[derive(Clone, Copy)]
+struct Run {
+    first_ns: i64,
+    last_ns: i64,
+    calls: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Unreported {
+    /// At most one of each for a monitored host.
+    suspected: FxHashMap<Name, Run>,
+    believed: FxHashMap<Name, Run>,
+}
+
+impl Run {
+    fn is_near(self, time_ns: i64) -> bool {
+        (self.first_ns.saturating_sub(LULL_NS)..self.last_ns.saturating_add(LULL_NS)).contains(&time_ns)
+    }
+}
+
+impl Unreported {
+    /// A call may be noted again, even long after.
+    pub fn note_missing_call(&mut self, host: Name, time_ns: i64) {
+        let fresh = Run { first_ns: time_ns, last_ns: time_ns, calls: 1 };
+        let run = self.suspected.entry(host).or_insert(fresh);
+        let has_lapsed = time_ns > run.last_ns && !run.is_near(time_ns);
+        let Run { first_ns, last_ns, calls } = if has_lapsed { fresh } else { *run };
+        if time_ns < first_ns.saturating_sub(LULL_NS) {
+            return;
+        }
+        let calls = calls.saturating_add(u32::from(!(first_ns..=last_ns).contains(&time_ns)));
+        *run = Run { first_ns: first_ns.min(time_ns), last_ns: last_ns.max(time_ns), calls };
+        if run.calls >= CALLS_MIN && run.last_ns.saturating_sub(run.first_ns) >= LENGTH_NS_MIN {
+            self.believed.insert(host, *run);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.believed.is_empty()
+    }
+
+    pub fn covers(&self, host: Name, time_ns: i64) -> bool {
+        self.believed.get(&host).is_some_and(|run| run.is_near(time_ns))
+    }
+
+    pub fn tidy(&mut self, horizon_ns: i64) {
+        for runs in [&mut self.suspected, &mut self.believed] {
+            runs.retain(|_, run| run.last_ns > horizon_ns.saturating_sub(KEPT_NS));
+        }
+    }
+}
