@@ -73,6 +73,8 @@ pub struct Window {
     open: FxHashMap<SpanId, Slot>,
     round: u32,
     calls_held: usize,
+    /// An empty list for the next request that gets calls.
+    spare_calls: Vec<(Slot, Inference)>,
     pub fragments: Vec<Fragment>,
     pub tally: Tally,
 }
@@ -98,6 +100,9 @@ impl Window {
     /// Takes in the spans that finished and the list of those still open.
     pub fn admit(&mut self, finished: &[&Span], open: &[&Span], changes: &mut Changes) {
         self.round = self.round.wrapping_add(1);
+        // Slots taken in order are fetched from memory ahead of their use.
+        self.free.sort_unstable_by(|a, b| b.cmp(a));
+        self.fragments.reserve(finished.iter().filter(|span| span.kind == Kind::Server).count());
         let no_calls = self.calls_held == 0 && finished.iter().chain(open).all(|span| span.kind == Kind::Server);
         for &span in finished {
             match self.take_open(span) {
@@ -159,7 +164,11 @@ impl Window {
         let weight = 1.0 / self.tally.linked_calls.min(TALLY_LINKS) as f32;
         self.tally.confidence += weight * (inference.confidence - self.tally.confidence);
         self.held[call as usize].fate = Fate::Linked;
-        self.held[request as usize].calls.push((call, inference));
+        let calls = &mut self.held[request as usize].calls;
+        if calls.capacity() == 0 {
+            mem::swap(calls, &mut self.spare_calls);
+        }
+        calls.push((call, inference));
     }
 
     pub fn leave_unlinked(&mut self, call: Slot, parent_lost: bool) {
@@ -178,15 +187,18 @@ impl Window {
     pub fn release(&mut self, slot: Slot) {
         if self.phase(slot) == Phase::Finished {
             let request = *self.span(slot);
-            let linked = mem::take(&mut self.held[slot as usize].calls);
+            let mut linked = mem::take(&mut self.held[slot as usize].calls);
             let mut calls = Vec::with_capacity(linked.len());
-            for (call, inference) in linked {
+            for (call, inference) in linked.drain(..) {
                 if self.phase(call) == Phase::Finished && contains(&request, self.span(call)) {
                     calls.push(Call { span: *self.span(call), inference });
                     self.mark_left(call);
                 } else {
                     self.send_alone(call, Solo::Detached { cause: Box::new(request), inference });
                 }
+            }
+            if linked.capacity() > 0 {
+                self.spare_calls = linked;
             }
             calls.sort_by_key(|call| call.span.start_ns);
             self.fragments.push(Fragment::Request { request, calls });

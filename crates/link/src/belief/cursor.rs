@@ -26,6 +26,8 @@ pub struct Cursor {
     /// The call sent last, and the awaited one that ends last; both are the request itself at its start.
     pub last: Slot,
     pub join: Slot,
+    /// Some pending call has failed, or may have.
+    pub has_failure: bool,
     pending_len: u8,
     pending: [Pending; PENDING_MAX],
 }
@@ -82,6 +84,7 @@ impl Cursor {
     }
 
     /// Where a move that sends a call leads.
+    #[inline(always)]
     pub fn advanced(&self, taken: &Move, board: &Board) -> Cursor {
         if taken.step.is_aside {
             return Cursor { last: taken.message, ..*self };
@@ -94,12 +97,11 @@ impl Cursor {
             ..Cursor::default()
         };
         let is_answered = |pending: &Pending| match taken.step.trigger {
-            Trigger::Join => true,
             Trigger::Return(_) if pending.call == taken.source => true,
             _ => taken.trouble.is_some_and(|(failed, _)| failed.call == pending.call),
         };
-        for &pending in self.pending().iter().filter(|pending| !is_answered(pending)) {
-            next.remember(pending, board);
+        if taken.step.trigger != Trigger::Join {
+            self.pending().iter().filter(|pending| !is_answered(pending)).for_each(|&it| next.remember(it, board));
         }
         let attempt = match taken.trouble {
             Some((failed, Reaction::Retry)) => failed.attempt.saturating_add(1),
@@ -110,6 +112,7 @@ impl Cursor {
     }
 
     /// When full, forgets the oldest call that did not fail.
+    #[inline(always)]
     fn remember(&mut self, pending: Pending, board: &Board) {
         if usize::from(self.pending_len) == PENDING_MAX {
             let dropped = self.pending.iter().position(|pending| !board[pending.call].failed).unwrap_or(0);
@@ -118,5 +121,6 @@ impl Cursor {
         }
         self.pending[usize::from(self.pending_len)] = pending;
         self.pending_len += 1;
+        self.has_failure |= board[pending.call].failed;
     }
 }

@@ -90,7 +90,7 @@ impl Belief {
     /// Gives a request each call that it believes in more than any other does, and sends it off.
     fn release(&mut self, place: usize, window: &mut Window) {
         let request = self.tracks[place].request;
-        let is_unexplained = self.board[request].failed && self.tracks[place].surprise(&self.model) > 0.5;
+        let is_unexplained = self.board[request].failed && self.tracks[place].lattice.surprise > 0.5;
         let mut lattice = std::mem::take(&mut self.tracks[place].lattice);
         self.yield_spare_failures(request, lattice.call_claims());
         let mut has_failed_call = false;
@@ -109,7 +109,6 @@ impl Belief {
         self.board[request].decided = true;
         window.release(request);
         lattice.leave(&mut self.board);
-        self.spare_lattices.push(lattice);
         self.tracks[place].root.slots().chain([request]).for_each(|slot| self.board.unpin(slot));
         self.tracks[place].has_left = true;
     }
@@ -168,10 +167,11 @@ impl Belief {
             self.leaders[claim.call as usize].iter().map(|&(rival, belief)| (rival, belief.min(1.0 - confidence)));
         let likely = rivals.filter(|&(rival, belief)| rival != request && belief >= RUNNER_UP_MIN);
         let power = self.calibration.power_after(confidence);
-        let runners_up = likely
-            .map(|(rival, confidence)| RunnerUp { parent: window.span(rival).id, confidence: confidence.powf(power) })
-            .collect();
-        window.link(claim.call, request, Inference { confidence: confidence.powf(power), runners_up });
+        let calibrated = |belief: f32| if power > 1.0 { belief.powf(power) } else { belief };
+        let runner_up = |(rival, belief)| RunnerUp { parent: window.span(rival).id, confidence: calibrated(belief) };
+        let runners_up =
+            if 1.0 - confidence < RUNNER_UP_MIN { Box::default() } else { likely.map(runner_up).collect() };
+        window.link(claim.call, request, Inference { confidence: calibrated(confidence), runners_up });
         true
     }
 

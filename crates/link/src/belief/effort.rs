@@ -19,11 +19,22 @@ pub struct Breadth {
     /// The least probability of a step never seen before.
     pub novelty: f32,
     pub seeks_asides: bool,
+    /// The least likelihood of a move, as a share of a typical one's.
+    pub likelihood_share_min: f32,
+}
+
+impl Breadth {
+    /// An open request only holds calls against its rivals, which its faint paths hardly do.
+    pub fn for_open_request(self) -> Self {
+        Breadth { cutoff: self.cutoff.max(5e-3), belief_min: self.belief_min.max(5e-3), ..self }
+    }
 }
 
 /// The searches that a request gets, each for a request that the one before left unexplained.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {
+    /// Usual steps, taken promptly. It stands only if it finds such a path; if not, it does not count as a search.
+    Quick,
     /// Usual steps at usual times.
     Narrow,
     /// Also calls that are not awaited, of classes that nothing explains yet.
@@ -106,10 +117,12 @@ impl Effort {
             novel_max: 0,
             novelty: 0.0,
             seeks_asides: false,
+            likelihood_share_min: 0.0,
         };
         let (beam, cutoff) = (scaled(16.0).max(4), f64::from(3e-4 / scale));
         let narrow = Breadth { beam, cutoff, stretch: 3.0, near_max: 5, strays_max: 0, ..wide };
         match scope {
+            Scope::Quick => Breadth { cutoff: 0.01, likelihood_share_min: 1e-3, ..narrow },
             Scope::Narrow => narrow,
             Scope::Asides => Breadth { strays_max: 3, novelty: EXPLORING_NOVELTY, seeks_asides: true, ..narrow },
             Scope::Wide => wide,

@@ -13,14 +13,19 @@ pub type Offers = Vec<(i64, Slot)>;
 const YOUNG_SHARE_MIN: f32 = 0.05;
 /// While plans are unknown, this share of any class may go unexplained.
 const COLD_SHARE_MIN: f32 = 0.02;
+const BUCKETS_PER_OFFER: usize = 6;
 
-pub fn place_from(offers: &Offers, from_ns: i64) -> usize {
+pub fn place_from(offers: &[(i64, Slot)], from_ns: i64) -> usize {
     offers.partition_point(|&(start_ns, _)| start_ns < from_ns)
 }
 
 #[derive(Default)]
 pub struct Lane {
     pub offers: Offers,
+    /// For equal stretches of time from `first_ns`, how many offers come earlier.
+    buckets: Vec<u32>,
+    first_ns: i64,
+    bucket_shift: u32,
     /// A fading count of its calls.
     pub count: f32,
     pub rate_per_ns: f32,
@@ -32,6 +37,37 @@ pub struct Lane {
 }
 
 impl Lane {
+    /// Lets `place_from` do without a binary search, until the offers next change.
+    pub fn index(&mut self) {
+        self.buckets.clear();
+        let (Some(&(first_ns, _)), Some(&(last_ns, _))) = (self.offers.first(), self.offers.last()) else { return };
+        let width_ns = (last_ns - first_ns) as u64 / (BUCKETS_PER_OFFER * self.offers.len()) as u64;
+        (self.first_ns, self.bucket_shift) = (first_ns, u64::BITS - width_ns.leading_zeros());
+        self.buckets.resize(self.bucket(last_ns) + 2, 0);
+        for place in 0..self.offers.len() {
+            let next = self.bucket(self.offers[place].0) + 1;
+            self.buckets[next] += 1;
+        }
+        let mut earlier = 0;
+        self.buckets.iter_mut().for_each(|count| (earlier, *count) = (earlier + *count, earlier + *count));
+    }
+
+    fn bucket(&self, at_ns: i64) -> usize {
+        (at_ns.saturating_sub(self.first_ns).max(0) >> self.bucket_shift) as usize
+    }
+
+    /// The place of the first offer that starts from this time on.
+    #[inline]
+    pub fn place_from(&self, from_ns: i64) -> usize {
+        let bucket = self.bucket(from_ns);
+        let Some(&[first, end]) = self.buckets.get(bucket..bucket + 2) else { return self.offers.len() };
+        let (first, end) = (first as usize, end as usize);
+        if end - first <= 1 {
+            return first + usize::from(self.offers[first].0 < from_ns);
+        }
+        first + place_from(&self.offers[first..end], from_ns)
+    }
+
     /// `total` calls of all classes were counted in `counted_ns`.
     pub fn measure(&mut self, total: f32, counted_ns: f32, callee: &Callee) {
         self.rate_per_ns = (self.count + 0.1) / counted_ns;
@@ -47,7 +83,7 @@ impl Lane {
     /// Lowers its calls' reserves by a step, and returns the highest heat left.
     /// Calls from `unbid_ns` on may be those of young requests.
     pub fn reprice(&self, events: &mut [Event], unbid_ns: i64, heat_kept: f32, is_cold: bool) -> f32 {
-        let (older, young) = self.offers.split_at(place_from(&self.offers, unbid_ns));
+        let (older, young) = self.offers.split_at(self.place_from(unbid_ns));
         let cold_share_max = self.lone_share_max().max(COLD_SHARE_MIN);
         let older_share = if is_cold { unclaimed_share(older, events).min(cold_share_max) } else { 0.0 };
         let young_share = unclaimed_share(young, events) + YOUNG_SHARE_MIN;

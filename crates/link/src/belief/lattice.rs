@@ -9,6 +9,9 @@ pub type NodeId = u16;
 
 /// The weight of leaving a request unexplained, against the best paths. It sets how much the request may bid.
 const UNEXPLAINED_WEIGHT: f32 = 1e-3;
+/// A move is a surprise if its density is below this share of a typical one's.
+const SURPRISE_SHARE: f32 = 1e-3;
+const PROMPT_SHARE: f32 = 1e-2;
 /// As a multiple of the class's rate. It keeps the other bids from being lost in the rounding of the price.
 const BID_MAX: f32 = 1e4;
 /// Paths are weighed again when prices may have moved the beliefs by this much in all.
@@ -60,6 +63,11 @@ pub struct Lattice {
     pub claims: Vec<Claim>,
     /// The expected number of its claims that are wrong, either way.
     pub doubt: f32,
+    /// The expected number of its moves that are far less likely than usual.
+    pub surprise: f32,
+    /// It has more than one way to reach a response, and so could change its mind.
+    pub has_alternatives: bool,
+    surprising_weight: f32,
     /// Its paths must be weighed again even if no price has moved.
     is_stale: bool,
     unexplained_log: f32,
@@ -77,12 +85,10 @@ impl Lattice {
         self.claims.get(1..).unwrap_or_default()
     }
 
-    /// Whether it has more than one way to reach a response, and so could change its mind.
-    pub fn has_alternatives(&self) -> bool {
-        self.arcs.len() >= self.stops.len() || self.stops.iter().filter(|&&stop| stop > 0.0).count() > 1
-    }
-
-    pub fn begin_bidding(&mut self, board: &mut Board, sums: &mut Sums, request: Slot) {
+    pub fn begin_bidding(&mut self, board: &mut Board, sums: &mut Sums, request: Slot, model: &Model) {
+        self.has_alternatives =
+            self.arcs.len() >= self.stops.len() || self.stops.iter().filter(|&&stop| stop > 0.0).count() > 1;
+        self.surprising_weight = SURPRISE_SHARE / model.shapes.typical_ns;
         // The paths of a closed request include the density of its response's time.
         let request = &board[request];
         let duration_ns = if request.is_open() { 1.0 } else { (request.end_ns - request.start_ns) as f32 + 1e5 };
@@ -125,13 +131,16 @@ impl Lattice {
         }
         let scale = 1.0 / backward[0].max(f64::MIN_POSITIVE);
         claims.iter_mut().for_each(|claim| claim.belief = 0.0);
+        let mut surprise = 0.0;
         for arc in &mut self.arcs {
             let claim = &mut claims[usize::from(arc.claim)];
             let reaching = forward[usize::from(arc.from)] * f64::from(arc.weight) * f64::from(claim.worth);
             forward[usize::from(arc.to)] += reaching;
             arc.belief = (reaching * backward[usize::from(arc.to)] * scale).max(1e-12) as f32;
             claim.belief += arc.belief;
+            surprise += arc.belief * f32::from((arc.weight < self.surprising_weight) & !arc.is_slow);
         }
+        self.surprise = surprise;
     }
 
     /// The most that it may bid for each call, given the weight of all its paths.
@@ -207,6 +216,7 @@ impl Lattice {
         self.arcs.clear();
         self.stops.clear();
         self.claims.clear();
+        (self.surprise, self.has_alternatives) = (0.0, false);
     }
 
     /// The moves of a likely path, taking the most believed arc at each node.
@@ -222,9 +232,22 @@ impl Lattice {
         self.doubt + self.call_claims().iter().map(contested).sum::<f32>()
     }
 
+    /// Whether it has likely found a whole path with no long gap, which a wider search would hardly better.
+    /// `sums` are those of its last weighing.
+    pub fn is_prompt(&self, sums: &Sums) -> bool {
+        let weight_min = self.surprising_weight * (PROMPT_SHARE / SURPRISE_SHARE);
+        let late = self.arcs.iter().filter(|arc| arc.weight < weight_min && !arc.is_slow);
+        let has_path = self.stops.iter().any(|&stop| stop > 0.0);
+        has_path && late.map(|arc| arc.belief).sum::<f32>() < 0.3 && self.stranded_as_weighed(sums) < 0.3
+    }
+
     /// The belief that it has been waiting implausibly long to send its next message.
     pub fn stranded(&mut self, sums: &mut Sums) -> f32 {
         self.weigh_paths(sums);
+        self.stranded_as_weighed(sums)
+    }
+
+    fn stranded_as_weighed(&self, sums: &Sums) -> f32 {
         let stranded = self.stops.iter().zip(&sums.forward).filter(|(stop, _)| **stop < 0.05);
         let weight: f64 = stranded.map(|(&stop, forward)| f64::from(stop) * forward).sum();
         (weight / sums.backward[0].max(f64::MIN_POSITIVE)) as f32

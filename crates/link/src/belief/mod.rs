@@ -20,6 +20,8 @@ mod teach;
 mod timer;
 mod track;
 
+use std::cell::Cell;
+
 use reqpath_records::{Kind, MILLISECOND_NS};
 
 use crate::instance::Horizon;
@@ -29,7 +31,7 @@ use board::Board;
 use decide::{Calibration, Leaders};
 use effort::Effort;
 use event::NEVER_NS;
-use lattice::{Lattice, Sums};
+use lattice::Sums;
 use schedule::Payoffs;
 use search::Graph;
 use teach::Teacher;
@@ -40,9 +42,12 @@ const YOUNG_NS: i64 = 120 * MILLISECOND_NS;
 /// After the first search of a round, how often badly explained requests are searched again.
 const PASSES: usize = 3;
 const FIRST_SWEEPS: usize = 3;
-const LATER_SWEEPS: usize = 4;
-/// Larger lattices are not kept for reuse.
-const SPARE_ARCS_MAX: usize = 32;
+const LATER_SWEEPS: usize = 3;
+
+thread_local! {
+    /// Lent to each instance for its round, so that a search works in memory that is already in the cache.
+    static GRAPH: Cell<Graph> = Cell::default();
+}
 
 #[derive(Default)]
 pub struct Belief {
@@ -60,7 +65,6 @@ pub struct Belief {
     sums: Sums,
     /// By slot.
     leaders: Vec<Leaders>,
-    spare_lattices: Vec<Lattice>,
 }
 
 impl Belief {
@@ -76,22 +80,21 @@ impl Belief {
         let elapsed_ns = (horizon.watermark_ns - self.board.watermark_ns) as f32;
         self.admit(window, changes, horizon);
         self.effort.begin_round(changes.admitted.len(), elapsed_ns, self.board.open_requests, horizon.is_hurried);
+        self.graph = GRAPH.take();
         if !self.board.offers.is_empty() {
             self.infer(horizon);
         }
         self.decide(window, horizon);
+        GRAPH.set(std::mem::take(&mut self.graph));
         self.effort.end_round(std::mem::take(&mut self.board.work));
         self.model.fit();
-        self.spare_lattices.truncate(changes.admitted.len());
-        self.spare_lattices.retain(|lattice| lattice.arcs.capacity() <= SPARE_ARCS_MAX);
         self.board.tidy(self.earliest_undecided_ns(), window);
     }
 
     fn admit(&mut self, window: &Window, changes: &Changes, horizon: Horizon) {
         self.board.admit(window, changes, &mut self.model, horizon.watermark_ns);
         for &slot in changes.admitted.iter().filter(|&&slot| window.span(slot).kind == Kind::Server) {
-            let (method, lattice) = (self.model.method_of(window.span(slot)), self.spare_lattices.pop());
-            self.tracks.push(Track::new(slot, method, lattice.unwrap_or_default(), &mut self.board));
+            self.tracks.push(Track::new(slot, self.model.method_of(window.span(slot)), &mut self.board));
         }
         self.board.open_requests = self.tracks.iter().filter(|track| self.board[track.request].is_open()).count();
         self.teacher.set_doubt(1.0 - window.tally.confidence, self.board.tracks_inputs);

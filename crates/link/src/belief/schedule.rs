@@ -3,12 +3,13 @@
 use super::Belief;
 use super::effort::Scope;
 use super::search::Search;
+use crate::model::Method;
 
 const CLOSED_SEARCHES_MAX: u8 = 5;
 /// A request is badly explained if it expects this many surprising moves.
 const SURPRISE_MAX: f32 = 0.3;
 /// Lattices with less doubt than this are not reweighed when their neighbours change.
-const LAG_DOUBT_MIN: f32 = 0.01;
+const LAG_DOUBT_MIN: f32 = 0.1;
 /// A kind of search that pays less often than this is tried on only one request in `PROBE_EVERY`.
 const PAYOFF_MIN: f32 = 0.03;
 const PROBE_EVERY: u32 = 12;
@@ -47,23 +48,40 @@ impl Payoff {
 impl Belief {
     /// Searches the requests that have closed or moved on since their last search.
     pub(super) fn search_first(&mut self, young_ns: i64) {
+        let mut hard = Vec::new();
         for place in 0..self.tracks.len() {
-            let track = &self.tracks[place];
-            let request = &self.board[track.request];
-            // With no response to land on, an open request can only follow a plan that is known.
-            let scope = match (request.is_open(), self.model.is_new(track.method)) {
-                (false, is_new) if track.closed_searches == 0 => {
-                    if is_new {
-                        Scope::Exploring
-                    } else {
-                        Scope::Narrow
-                    }
-                }
-                (true, false) if request.start_ns <= young_ns && track.may_have_moved(&self.board) => Scope::Narrow,
-                _ => continue,
-            };
+            let Some(scope) = self.first_scope(place, young_ns) else { continue };
             self.search(place, scope);
+            if scope == Scope::Quick && !self.tracks[place].lattice.is_prompt(&self.sums) {
+                self.tracks[place].closed_searches = 0;
+                hard.push(place);
+            }
         }
+        // By now the easy requests have priced their calls, and shown the lag.
+        hard.into_iter().for_each(|place| _ = self.search(place, Scope::Narrow));
+    }
+
+    fn first_scope(&self, place: usize, young_ns: i64) -> Option<Scope> {
+        let track = &self.tracks[place];
+        let request = &self.board[track.request];
+        if track.closed_searches > 0 {
+            return None;
+        }
+        let may_be_quick = || self.board.tracks_inputs && !request.failed && self.calls_at_once(track.method);
+        let usual = || if may_be_quick() { Scope::Quick } else { Scope::Narrow };
+        // With no response to land on, an open request can only follow a plan that is known.
+        match (request.is_open(), self.model.is_new(track.method)) {
+            (false, true) => Some(Scope::Exploring),
+            (false, false) => Some(usual()),
+            (true, false) if request.start_ns <= young_ns && track.may_have_moved(&self.board) => Some(usual()),
+            (true, _) => None,
+        }
+    }
+
+    /// If a request may begin by waiting, or make no call, then landing on its response says little for a path.
+    fn calls_at_once(&self, method: Method) -> bool {
+        let start = self.model.plans.state(self.model.plans.start(method));
+        !start.waits && start.choices.iter().all(|choice| choice.is_unusual() || !choice.step.class.is_response())
     }
 
     /// Searches again, more widely, the requests that are badly explained. Returns whether there were any.
@@ -87,7 +105,7 @@ impl Belief {
     fn scope_for_open(&mut self, place: usize) -> Option<Scope> {
         let track = &mut self.tracks[place];
         let is_lost = track.was_just_searched(&self.board)
-            && track.surprise(&self.model) + track.lattice.stranded(&mut self.sums) > SURPRISE_MAX;
+            && track.lattice.surprise + track.lattice.stranded(&mut self.sums) > SURPRISE_MAX;
         is_lost.then_some(Scope::Wide)
     }
 
@@ -97,7 +115,7 @@ impl Belief {
         if track.is_content || !is_new && !have_rivals_bid {
             return None;
         }
-        let (surprise, unease) = (track.surprise(model), track.lattice.unease(board));
+        let (surprise, unease) = (track.lattice.surprise, track.lattice.unease(board));
         let scope = match track.closed_searches {
             _ if is_new => (surprise + unease > 0.1).then_some(Scope::Exploring),
             CLOSED_SEARCHES_MAX.. => None,
@@ -132,15 +150,18 @@ impl Belief {
         let track = &mut self.tracks[place];
         let mut breadth = self.effort.breadth(scope, self.board.work);
         breadth.seeks_asides &= !self.model.is_new(track.method);
+        if scope == Scope::Narrow && self.board[track.request].is_open() {
+            breadth = breadth.for_open_request();
+        }
         let has_paid = Search::run(track, &self.model, &mut self.board, &mut self.graph, breadth);
-        track.lattice.begin_bidding(&mut self.board, &mut self.sums, track.request);
+        track.lattice.begin_bidding(&mut self.board, &mut self.sums, track.request, &self.model);
         has_paid
     }
 
     /// Lets the requests bid against each other until prices settle, lowering the reserves as they go.
     pub(super) fn sweep(&mut self, sweeps_max: usize) {
         let lattices = self.tracks.iter_mut().map(|track| &mut track.lattice);
-        let mut contenders: Vec<_> = lattices.filter(|lattice| lattice.has_alternatives()).collect();
+        let mut contenders: Vec<_> = lattices.filter(|lattice| lattice.has_alternatives).collect();
         for sweep in 0..sweeps_max {
             let mut is_moving = self.board.cool(self.model.is_cold());
             for lattice in &mut contenders {

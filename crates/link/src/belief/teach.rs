@@ -43,7 +43,7 @@ impl Teacher {
     /// Notices when far more of the requests that just closed are badly explained than usual.
     pub fn watch_for_shift(&mut self, tracks: &[Track], model: &mut Model, board: &Board) {
         let fresh = || tracks.iter().filter(|track| track.closed_searches == 1 && track.was_just_searched(board));
-        let surprised: f32 = fresh().map(|track| track.surprise(model).min(1.0)).sum();
+        let surprised: f32 = fresh().map(|track| track.lattice.surprise.min(1.0)).sum();
         let share = surprised / (fresh().count() as f32 + 10.0);
         self.shifted_rounds = self.shifted_rounds.saturating_sub(1);
         if share > SHIFT_SHARE_MIN + 2.0 * self.surprised_share && !model.is_cold() {

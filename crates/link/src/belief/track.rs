@@ -9,8 +9,6 @@ use super::lattice::Lattice;
 use crate::model::{Method, Model};
 use crate::window::Slot;
 
-/// A move is a surprise if its density is below this share of a typical one's.
-const SURPRISE_SHARE: f32 = 1e-3;
 /// A request with less unease than this is decided without waiting for its rivals.
 const OBVIOUS_UNEASE_MAX: f32 = 0.002;
 
@@ -32,10 +30,10 @@ pub struct Track {
 }
 
 impl Track {
-    pub fn new(request: Slot, method: Method, lattice: Lattice, board: &mut Board) -> Self {
+    pub fn new(request: Slot, method: Method, board: &mut Board) -> Self {
         let root = Cursor::start(request);
         root.slots().for_each(|slot| board.pin(slot));
-        let (is_truncated, closed_searches, searched_ns, is_content, has_left) = Default::default();
+        let (lattice, is_truncated, closed_searches, searched_ns, is_content, has_left) = Default::default();
         Track { request, method, root, lattice, is_truncated, closed_searches, searched_ns, is_content, has_left }
     }
 
@@ -51,12 +49,6 @@ impl Track {
 
     pub fn was_just_searched(&self, board: &Board) -> bool {
         self.searched_ns == Some(board.watermark_ns)
-    }
-
-    /// The expected number of its moves that are far less likely than usual.
-    pub fn surprise(&self, model: &Model) -> f32 {
-        let weight_min = SURPRISE_SHARE / model.shapes.typical_ns;
-        self.lattice.arcs.iter().filter(|arc| arc.weight < weight_min && !arc.is_slow).map(|arc| arc.belief).sum()
     }
 
     pub fn is_obvious(&self, board: &Board) -> bool {

@@ -19,7 +19,10 @@ impl<const N: usize> Default for Counts<N> {
 
 impl<const N: usize> Counts<N> {
     pub fn total(&self) -> f32 {
-        self.0.iter().sum()
+        // Four sums at once are one vector instruction.
+        let (fours, rest) = self.0.as_chunks::<4>();
+        let sums = fours.iter().fold([0.0; 4], |sums: [f32; 4], four| std::array::from_fn(|at| sums[at] + four[at]));
+        sums.iter().chain(rest).sum()
     }
 
     pub fn fade(&mut self, kept: f32) {

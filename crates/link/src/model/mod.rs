@@ -77,7 +77,7 @@ impl Evidence {
     /// Early evidence was read through a poor model, so memory starts short and grows.
     fn take(&mut self, memory_max: f32) -> Option<f32> {
         let memory = (self.seen * 0.25).clamp(30.0, memory_max);
-        let is_enough = self.fresh > 0.0 && self.fresh >= (0.1 * memory).min(0.2 * self.seen);
+        let is_enough = self.fresh > 0.0 && self.fresh >= (0.25 * memory).min(0.2 * self.seen);
         is_enough.then(|| memory / (memory + std::mem::take(&mut self.fresh)))
     }
 }

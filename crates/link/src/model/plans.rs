@@ -107,6 +107,10 @@ impl Plans {
         self.ids.get(&key).copied().unwrap_or(BLANK)
     }
 
+    pub fn start(&self, method: Method) -> StateId {
+        self.find(StateKey::general(method, Class::START))
+    }
+
     fn find_or_add(&mut self, key: StateKey, general: Option<StateId>) -> StateId {
         let (known, id) = (self.find(key), self.states.len());
         if known != BLANK || id >= if general.is_some() { SPECIFIC_STATES_MAX } else { STATES_MAX } {

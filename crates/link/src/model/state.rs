@@ -78,6 +78,12 @@ pub struct State {
     /// Some usual step does not wait for all calls to return.
     #[serde(skip)]
     pub branches: bool,
+    /// A bit for each class among the choices, modulo 64.
+    #[serde(skip)]
+    class_bits: u64,
+    /// Some step has a wait of its own.
+    #[serde(skip)]
+    pub waits: bool,
     /// Set if the request nearly always responds once its calls are back: the longest that it then takes.
     #[serde(skip)]
     pub responds_within_ns: Option<i64>,
@@ -129,6 +135,13 @@ impl Row {
 impl State {
     pub fn new(key: StateKey, general: StateId) -> Self {
         State { key, general, novel: 1.0, ..State::default() }
+    }
+
+    #[inline]
+    pub fn choice(&self, step: Step) -> Option<&Choice> {
+        let may_be_known = self.class_bits >> (step.class.0 % 64) & 1 == 1;
+        may_be_known
+            .then(|| self.choices.iter().find(|choice| choice.step.class == step.class && choice.step == step))?
     }
 
     pub fn visits(&self) -> f32 {
@@ -185,6 +198,8 @@ impl State {
         self.choices.sort_by(|a, b| b.probability.total_cmp(&a.probability));
         self.choices.iter_mut().for_each(|choice| choice.weight = sharpen(choice.probability, 0.1));
         self.branches = self.choices.iter().any(|choice| choice.step.trigger != Trigger::Join && !choice.is_unusual());
+        self.class_bits = self.choices.iter().fold(0, |bits, choice| bits | 1 << (choice.step.class.0 % 64));
+        self.waits = self.choices.iter().any(|choice| choice.is_slow);
         let last = self.choices.first().filter(|choice| choice.step.class.is_response() && choice.probability > 0.97);
         self.responds_within_ns = last.map(|choice| (3.0 * choice.reach_ns) as i64);
     }

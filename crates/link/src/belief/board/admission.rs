@@ -23,7 +23,7 @@ const RATE_MEMORY_CALLS: f32 = 300.0;
 const FIRST_ROUND_NS: f32 = 2.5e8;
 
 /// A message, ordered by its time and then by what else shows its place among those of the same packet.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Message {
     at_ns: i64,
     tie_break: i64,
@@ -35,6 +35,12 @@ impl Message {
     fn new(at_ns: i64, tie_break: i64, span: &Span, slot: Slot) -> Self {
         Message { at_ns, tie_break, place_in_stream: (span.local.port, span.peer.port, span.seq), slot }
     }
+}
+
+/// Ties are rare, and times alone are compared without a branch.
+fn sort(messages: &mut [Message]) {
+    messages.sort_unstable_by_key(|message| message.at_ns);
+    messages.chunk_by_mut(|a, b| a.at_ns == b.at_ns).filter(|tied| tied.len() > 1).for_each(<[_]>::sort_unstable);
 }
 
 impl Board {
@@ -75,7 +81,7 @@ impl Board {
     }
 
     fn offer(&mut self, mut calls: Vec<Message>) {
-        calls.sort_unstable();
+        sort(&mut calls);
         let is_in_order = self.offers.last().zip(calls.first()).is_none_or(|(last, first)| last.0 <= first.at_ns);
         let (mut start_ns, mut previous_ns) = (-1, -1);
         for Message { at_ns, slot, .. } in calls {
@@ -93,6 +99,7 @@ impl Board {
             self.offers.sort();
             self.lanes.iter_mut().for_each(|lane| lane.offers.sort());
         }
+        self.lanes.iter_mut().for_each(Lane::index);
     }
 
     fn measure_rates(&mut self, watermark_ns: i64, model: &mut Model) {
@@ -110,7 +117,7 @@ impl Board {
     }
 
     fn add_inputs(&mut self, mut inputs: Vec<Message>, model: &Model) {
-        inputs.sort_unstable();
+        sort(&mut inputs);
         let kinds: Vec<_> = inputs.iter().map(|input| (input.at_ns, self[input.slot].kind)).collect();
         for (input, &(at_ns, kind)) in inputs.iter().zip(&kinds) {
             self[input.slot].input = Some(self.inputs.push(at_ns, kind));

@@ -49,6 +49,7 @@ pub struct Graph {
     marks: Vec<u32>,
     /// The calls that the previous lattice gave a fair chance.
     known_calls: Vec<Slot>,
+    draft: Lattice,
     depth_start: u32,
     cutoff: f64,
     /// Lighter paths are dropped: a share of the best at this depth, or of the best finished one.
@@ -101,6 +102,7 @@ impl Graph {
     }
 
     /// `typical_ns` puts a path that has paid for its response on the scale of those that have yet to.
+    #[inline(always)]
     pub fn add_response(&mut self, from: u32, arc: Arc, typical_ns: f32) {
         let forward = self.nodes[from as usize].forward;
         self.note_finished(forward * f64::from((arc.weight * typical_ns).min(1.0)));
@@ -108,19 +110,20 @@ impl Graph {
         self.responses.push(Found { from, to: RESPONDED, worth: 1.0, arc });
     }
 
-    pub fn add_call(&mut self, from: u32, arc: Arc, worth: f32, board: &Board) {
+    #[inline(always)]
+    pub fn add_call(&mut self, from: u32, cursor: &Cursor, arc: Arc, worth: f32, board: &Board) {
         let weight = self.nodes[from as usize].forward * f64::from(arc.weight) * f64::from(worth);
         if weight > self.weight_min {
-            let to = self.reach(from, &arc.taken, weight, board);
+            let to = self.reach(cursor, &arc.taken, weight, board);
             self.weight_min = self.weight_min.max(self.nodes[to as usize].forward * self.cutoff);
             self.calls.push(Found { from, to, worth, arc });
         }
     }
 
     /// Finds or adds the node that a move leads to.
-    fn reach(&mut self, from: u32, taken: &Move, weight: f64, board: &Board) -> u32 {
+    #[inline(always)]
+    fn reach(&mut self, cursor: &Cursor, taken: &Move, weight: f64, board: &Board) -> u32 {
         let (nodes, mark) = (&mut self.nodes, &mut self.marks[taken.message as usize]);
-        let cursor = nodes[from as usize].cursor;
         let is_current = |node: &Node| *mark >= self.depth_start && node.cursor.last == taken.message;
         let newest = if nodes.get(*mark as usize).is_some_and(is_current) { *mark } else { NONE };
         let mut id = newest;
@@ -140,8 +143,8 @@ impl Graph {
     }
 
     /// Copies the arcs that carry some belief into an empty lattice, and says whether a likely call is new to it.
-    pub fn keep_likely(&mut self, lattice: &mut Lattice, board: &mut Board, belief_min: f64) -> bool {
-        let Graph { nodes, calls, responses, marks, known_calls, .. } = self;
+    pub fn keep_likely(&mut self, kept: &mut Lattice, board: &mut Board, belief_min: f64) -> bool {
+        let Graph { nodes, calls, responses, marks, known_calls, draft: lattice, .. } = self;
         nodes.iter_mut().for_each(|node| node.backward = f64::from(node.stop));
         let flow = |found: &Found, nodes: &[Node]| {
             f64::from(found.arc.weight) * f64::from(found.worth) * nodes[found.to as usize].backward
@@ -178,6 +181,10 @@ impl Graph {
             }
             lattice.arcs.push(arc);
         }
-        lattice.call_claims().iter().any(|claim| claim.belief > 0.3 && !known_calls.contains(&claim.call))
+        // The draft's sizes are known, so each list is allocated once.
+        kept.arcs.append(&mut lattice.arcs);
+        kept.stops.append(&mut lattice.stops);
+        kept.claims.append(&mut lattice.claims);
+        kept.call_claims().iter().any(|claim| claim.belief > 0.3 && !known_calls.contains(&claim.call))
     }
 }

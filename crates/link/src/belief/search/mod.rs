@@ -8,8 +8,7 @@ mod scan;
 use super::board::Board;
 use super::effort::Breadth;
 use super::track::Track;
-use crate::model::plans::StateKey;
-use crate::model::{Class, Method, Model};
+use crate::model::{Method, Model};
 use crate::window::Slot;
 pub use graph::Graph;
 
@@ -32,6 +31,8 @@ pub struct Search<'a> {
     /// The request's end if it has one, and otherwise the watermark.
     end_ns: i64,
     is_closed: bool,
+    /// Less likely moves are not tried, unless their step has a wait of its own.
+    likelihood_min: f32,
 }
 
 impl<'a> Search<'a> {
@@ -47,12 +48,15 @@ impl<'a> Search<'a> {
         let is_closed = !board[request].is_open();
         let end_ns = if is_closed { board[request].end_ns } else { board.watermark_ns };
         if root.is_at_start() {
-            root.state = model.plans.find(StateKey::general(method, Class::START));
+            root.state = model.plans.start(method);
         }
+        // A call may have failed since the root was fixed.
+        root.has_failure = !root.is_at_start();
         graph.begin(root, board.events.len(), breadth.cutoff, &track.lattice);
         track.lattice.withdraw(board);
         track.note_search(is_closed, board.watermark_ns);
-        let mut search = Search { model, board, graph, breadth, request, method, end_ns, is_closed };
+        let likelihood_min = breadth.likelihood_share_min / model.shapes.typical_ns;
+        let mut search = Search { model, board, graph, breadth, request, method, end_ns, is_closed, likelihood_min };
         track.is_truncated = search.explore();
         graph.keep_likely(&mut track.lattice, board, breadth.belief_min)
     }

@@ -3,7 +3,7 @@
 use crate::model::gaps::Gaps;
 use crate::model::hints::Hints;
 use crate::model::plans::{StateId, Step, Trigger};
-use crate::model::state::{Choice, LAG_SHARE_PRIOR, Row};
+use crate::model::state::{Choice, LAG_SHARE_PRIOR, Row, State};
 use crate::model::{Class, Model};
 
 /// One kind of message that an opening may lead to.
@@ -53,16 +53,18 @@ impl<'a> Odds<'a> {
 
 /// The learned steps of one state that one trigger sets off.
 pub(super) struct Menu<'a> {
-    pub choices: &'a [Choice],
+    pub state: &'a State,
     pub rows: &'a [Row],
     pub trigger: Trigger,
 }
 
 impl<'a> Menu<'a> {
-    pub fn choices(&self) -> impl Iterator<Item = &'a Choice> {
-        self.choices.iter().filter(|choice| choice.step.trigger == self.trigger)
+    pub fn usual(&self) -> impl Iterator<Item = &'a Choice> {
+        let usual = self.state.choices.iter().take_while(|choice| !choice.is_unusual());
+        usual.filter(|choice| choice.step.trigger == self.trigger)
     }
 
+    #[inline(always)]
     pub fn odds(&self, choice: &Choice) -> Odds<'a> {
         let row = &self.rows[usize::from(choice.row)];
         Odds {
@@ -79,9 +81,10 @@ impl<'a> Menu<'a> {
     }
 
     /// The odds of a step if it is learned, and never less than those of a novel one.
+    #[inline(always)]
     pub fn odds_or(&self, class: Class, novel: Odds<'a>) -> Odds<'a> {
         let step = Step { trigger: self.trigger, class, is_aside: novel.is_aside };
-        let odds = self.choices.iter().find(|choice| choice.step == step).map_or(novel, |choice| self.odds(choice));
+        let odds = self.state.choice(step).map_or(novel, |choice| self.odds(choice));
         Odds { probability: odds.probability.max(novel.probability), ..odds }
     }
 }

@@ -7,7 +7,7 @@ use crate::belief::event::NEVER_NS;
 
 use crate::model::Class;
 use crate::model::forecast::Forecast;
-use crate::model::plans::{Step, Trigger};
+use crate::model::plans::Trigger;
 use crate::model::state::{Choice, LAG_SHARE_PRIOR};
 use crate::model::trouble::Reaction;
 use crate::window::Slot;
@@ -59,6 +59,9 @@ impl<'a> Search<'a> {
         if may_branch {
             self.follow_plan(opening(Trigger::Sibling, cursor.last, self.board[cursor.last].start_ns, join_ns));
         }
+        if !may_branch && !cursor.has_failure {
+            return;
+        }
         for &pending in cursor.pending() {
             let call = &self.board[pending.call];
             let (class, end_ns, failed) = (call.class, call.end_ns, call.failed);
@@ -74,27 +77,20 @@ impl<'a> Search<'a> {
         }
     }
 
-    fn follow_plan(&mut self, mut opening: Opening) {
+    #[inline(always)]
+    fn follow_plan(&mut self, opening: Opening) {
         let state = self.model.plans.state(opening.cursor.state);
-        let is_race = opening.trigger == Trigger::Return(self.board[opening.cursor.join].class);
-        let novel = Odds::novel(state.novel.max(self.breadth.novelty), opening.trigger, self.model).times(if is_race {
-            10.0
-        } else {
-            1.0
-        });
-        let menu = Menu {
-            choices: &state.choices,
-            rows: &self.model.plans.state(state.general).rows,
-            trigger: opening.trigger,
-        };
-        let seeks_unusual = self.breadth.strays_max > 0;
-        if opening.trigger != Trigger::Join && !seeks_unusual && menu.choices().all(Choice::is_unusual) {
-            return;
+        let menu = Menu { state, rows: &self.model.plans.state(state.general).rows, trigger: opening.trigger };
+        if opening.trigger == Trigger::Join || self.breadth.strays_max > 0 || menu.usual().next().is_some() {
+            self.follow_menu(opening, &menu);
         }
+    }
+
+    fn follow_menu(&mut self, mut opening: Opening, menu: &Menu<'a>) {
         self.pass_failure(&mut opening);
         if !self.is_closed {
-            let awaited = menu.choices().filter(|choice| !choice.step.is_aside).map(|choice| menu.odds(choice));
-            self.keep_waiting(&opening, awaited.chain([novel]));
+            let awaited = menu.usual().filter(|choice| !choice.step.is_aside).map(|choice| menu.odds(choice));
+            self.keep_waiting(&opening, awaited.chain([self.novel(&opening, menu)]));
         }
         if opening.from_ns > self.end_ns {
             return;
@@ -103,29 +99,40 @@ impl<'a> Search<'a> {
         if self.is_closed && self.end_ns < opening.until_ns {
             let class = self.board[self.request].class;
             let share = if (opening.trigger, class) == (Trigger::Join, Class::SUCCESS) { 0.5 } else { 0.05 };
-            self.respond(&opening, &forecast, menu.odds_or(class, novel.times(share)));
+            self.respond(&opening, &forecast, menu.odds_or(class, self.novel(&opening, menu).times(share)));
         }
-        let mut scanned = [(Class::START, false, 0); LANES_MAX];
-        let usual = menu.choices().filter(|choice| !choice.step.class.is_response() && !choice.is_unusual());
-        for (choice, scanned) in usual.zip(&mut scanned) {
-            let Step { class, is_aside, .. } = choice.step;
-            *scanned =
-                (class, is_aside, self.scan_lane(&opening, &forecast, class, &menu.odds(choice), choice.reach_ns));
+        let mut scanned_ns = [0; LANES_MAX];
+        let usual = || menu.usual().filter(|choice| !choice.step.class.is_response());
+        for (choice, until_ns) in usual().zip(&mut scanned_ns) {
+            *until_ns = self.scan_lane(&opening, &forecast, choice.step.class, &menu.odds(choice), choice.reach_ns);
         }
-        if seeks_unusual {
-            self.scan_unusual(&opening, &forecast, |search, stranger| {
+        if self.breadth.strays_max > 0 {
+            self.scan_unusual(&opening, &forecast, menu.state.waits, |search, stranger| {
                 let Stranger { class, is_aside, start_ns, .. } = *stranger;
-                let was_scanned = scanned.iter().any(|lane| (lane.0, lane.1) == (class, is_aside) && start_ns < lane.2);
+                let is_same = |choice: &Choice| (choice.step.class, choice.step.is_aside) == (class, is_aside);
+                let was_scanned =
+                    usual().zip(&scanned_ns).any(|(choice, &until_ns)| is_same(choice) && start_ns < until_ns);
                 (!was_scanned).then(|| Odds {
                     is_unusual: true,
-                    ..menu.odds_or(class, search.novel_odds(&opening, stranger, novel))
+                    ..menu.odds_or(class, search.novel_odds(&opening, stranger, search.novel(&opening, menu)))
                 })
             });
         }
     }
 
+    /// The odds of any step that this state has never been seen to take.
+    #[inline(always)]
+    fn novel(&self, opening: &Opening, menu: &Menu) -> Odds<'a> {
+        let is_race = opening.trigger == Trigger::Return(self.board[opening.cursor.join].class);
+        let novel = Odds::novel(menu.state.novel.max(self.breadth.novelty), opening.trigger, self.model);
+        novel.times(if is_race { 10.0 } else { 1.0 })
+    }
+
     /// Following the plan after a call has failed means carrying on regardless.
     fn pass_failure(&self, opening: &mut Opening) {
+        if !opening.cursor.has_failure {
+            return;
+        }
         let has_failed =
             |pending: &&Pending| self.board[pending.call].failed && self.board[pending.call].end_ns <= opening.from_ns;
         if let Some(&failed) = opening.cursor.pending().iter().find(has_failed) {
@@ -188,7 +195,7 @@ impl<'a> Search<'a> {
             self.keep_waiting(&opening, [odds]);
         }
         let until_ns = self.scan_lane(&opening, &None, class, &odds, trouble.reach_ns);
-        self.scan_unusual(&opening, &None, |_, stranger| {
+        self.scan_unusual(&opening, &None, true, |_, stranger| {
             let is_retry = stranger.class == class && !stranger.is_aside && stranger.start_ns >= until_ns;
             is_retry.then_some(Odds { is_unusual: true, ..odds })
         });
@@ -201,6 +208,7 @@ impl<'a> Search<'a> {
         self.graph.add_stop(opening.node, opening.factor * stop);
     }
 
+    #[inline(always)]
     fn forecast(&mut self, opening: &Opening) -> Option<Forecast<'a>> {
         let input = self.board[opening.source].input.filter(|_| opening.trigger.is_input())?;
         self.board.inputs.forecast(input, self.model.lag.as_ref()?)

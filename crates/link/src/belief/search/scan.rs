@@ -28,14 +28,31 @@ const COLD_LEAF_WEIGHT: f32 = 0.03;
 /// A request that fails often leaves calls behind, whatever its plan.
 const OUTLIVES_FAILED_MIN: f32 = 0.2;
 
-type List = fn(&Board) -> &Offers;
+#[derive(Clone, Copy)]
+enum List {
+    All,
+    Strays,
+}
+
+impl List {
+    fn of(self, board: &Board) -> &Offers {
+        match self {
+            List::All => &board.offers,
+            List::Strays => &board.strays,
+        }
+    }
+}
+
+/// Unlike `f32::max` it spends nothing on NaN.
+fn larger(one: f32, other: f32) -> f32 {
+    if one > other { one } else { other }
+}
 
 impl<'a> Search<'a> {
-    /// The place in `offers` of the first call that could follow, from `from_ns` on.
-    fn first_offer(&self, offers: &Offers, opening: &Opening, from_ns: i64) -> usize {
+    /// The earliest start of a call that could follow.
+    fn first_start_ns(&self, opening: &Opening) -> i64 {
         let last = opening.cursor.last;
-        let from_ns = from_ns.max(opening.from_ns).max(self.board[last].start_ns + i64::from(last != self.request));
-        place_from(offers, from_ns)
+        opening.from_ns.max(self.board[last].start_ns + i64::from(last != self.request))
     }
 
     fn until_ns(&self, opening: &Opening, is_aside: bool) -> i64 {
@@ -51,41 +68,45 @@ impl<'a> Search<'a> {
         odds: &Odds,
         reach_ns: f32,
     ) -> i64 {
-        let after = |gap_ns: f32| opening.from_ns.saturating_add(gap_ns as i64);
-        let lag_ns = after(forecast.as_ref().map_or(0.0, |forecast| 1.5 * forecast.latest_ns()));
-        let until_ns = self.until_ns(opening, odds.is_aside).min(after(reach_ns * self.breadth.stretch).max(lag_ns));
+        let lane = &self.board.lanes[usize::from(class.0)];
+        let mut place = lane.place_from(self.first_start_ns(opening));
+        let Some(&(first_ns, _)) = lane.offers.get(place) else { return NEVER_NS };
+        let lag_ns = 1.5 * forecast.as_ref().map_or(0.0, Forecast::latest_ns);
+        let reach_ns = reach_ns * self.breadth.stretch;
+        let until_ns = opening.from_ns.saturating_add(larger(reach_ns, lag_ns) as i64);
+        let until_ns = until_ns.min(self.until_ns(opening, odds.is_aside));
+        if first_ns >= until_ns {
+            return until_ns;
+        }
         // Looking far pays where the gap is a timer's, or where a hint can pick one call out of many.
-        let looks_far = odds.is_slow || odds.hints.is_some_and(|hints| hints.ratio_max > STRONG_HINT_RATIO);
-        let far_ns = lag_ns.max(after(if looks_far { reach_ns * self.breadth.stretch } else { 0.0 }));
+        let hint_max = odds.hints.map_or(1.0, |hints| hints.ratio_max);
+        let far_ns = if odds.is_slow || hint_max > STRONG_HINT_RATIO { larger(reach_ns, lag_ns) } else { lag_ns };
         let offers_max = if odds.is_slow { SLOW_OFFERS_MAX } else { self.breadth.offers_max };
         let ends_from_ns = self.earliest_useful_end_ns(opening, odds);
-        let lane = usize::from(class.0);
-        let mut first = self.first_offer(&self.board.lanes[lane].offers, opening, 0);
-        let queued_ns =
-            after(forecast.as_ref().filter(|_| !odds.is_slow).map_or(0.0, |forecast| 0.7 * forecast.earliest_ns()));
-        let scale = opening.factor * odds.probability * odds.hints.map_or(1.0, |hints| hints.ratio_max);
-        let scale =
-            self.graph.nodes[opening.node as usize].forward * f64::from(scale / self.board.lanes[lane].rate_per_ns);
-        let mut count = 0;
-        while let Some(&(start_ns, call)) =
-            self.board.lanes[lane].offers.get(first + count).filter(|offer| offer.0 < until_ns)
-        {
-            if count >= if start_ns < far_ns { offers_max } else { self.breadth.near_max } {
+        let scale = opening.factor * odds.probability * hint_max;
+        let density_min = if odds.is_slow { 0.0 } else { self.likelihood_min / scale };
+        let scale = self.graph.nodes[opening.node as usize].forward * f64::from(scale / lane.rate_per_ns);
+        for count in 0.. {
+            let lane = &self.board.lanes[usize::from(class.0)];
+            let Some(&(start_ns, call)) = lane.offers.get(place).filter(|offer| offer.0 < until_ns) else { break };
+            let gap_ns = (start_ns - opening.from_ns) as f32;
+            if count >= if gap_ns < far_ns { offers_max } else { self.breadth.near_max } {
                 return start_ns;
             }
-            let gap_ns = (start_ns - opening.from_ns) as f32;
-            let density_max = odds.gaps.density_max_from(gap_ns)
-                * forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
-            if scale * f64::from(density_max) <= self.graph.weight_min {
+            let ratio_max = forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
+            let density_max = odds.gaps.density_max_from(gap_ns) * ratio_max;
+            if scale * f64::from(density_max) <= self.graph.weight_min || density_max < density_min {
                 return NEVER_NS;
+            }
+            place += 1;
+            // Behind a long queue, most calls before its end are out of the question.
+            if count + 1 == QUEUE_JUMPERS
+                && let Some(forecast) = forecast.as_ref().filter(|it| !odds.is_slow && gap_ns < 0.7 * it.earliest_ns())
+            {
+                place = place.max(lane.place_from(opening.from_ns + (0.7 * forecast.earliest_ns()) as i64));
             }
             if self.board[call].end_ns >= ends_from_ns {
                 self.try_call(opening, forecast, call, odds);
-            }
-            count += 1;
-            // Behind a long queue, most calls before its end are out of the question.
-            if count == QUEUE_JUMPERS && start_ns < queued_ns {
-                first = place_from(&self.board.lanes[lane].offers, queued_ns) - count;
             }
         }
         until_ns
@@ -100,20 +121,24 @@ impl<'a> Search<'a> {
     }
 
     /// Tries the next few calls whoever claims them, then the next few strays, at the odds that `odds_of` gives.
+    /// `may_wait` says that those odds may be of a step with a wait of its own.
     pub(super) fn scan_unusual(
         &mut self,
         opening: &Opening,
         forecast: &Option<Forecast>,
+        may_wait: bool,
         odds_of: impl Fn(&Self, &Stranger) -> Option<Odds<'a>>,
     ) {
-        let lists: [(List, usize); 2] =
-            [(|board| &board.offers, self.breadth.novel_max), (|board| &board.strays, self.breadth.strays_max)];
-        let mut from_ns = 0;
-        for (list, count) in lists.into_iter().filter(|&(_, count)| count > 0) {
-            let first = self.first_offer(list(self.board), opening, from_ns);
+        let mut from_ns = self.first_start_ns(opening);
+        for (list, count) in [(List::All, self.breadth.novel_max), (List::Strays, self.breadth.strays_max)] {
+            let first = if count > 0 { place_from(list.of(self.board), from_ns) } else { 0 };
             for place in first..first + count {
-                let offer = list(self.board).get(place).filter(|offer| offer.0 < self.until_ns(opening, true));
+                let offer = list.of(self.board).get(place).filter(|offer| offer.0 < self.until_ns(opening, true));
                 let Some(&(start_ns, call)) = offer else { break };
+                from_ns = start_ns + 1;
+                if !may_wait && !self.breadth.seeks_asides && self.is_out_of_reach(opening, forecast, call) {
+                    continue;
+                }
                 let may_be_awaited = start_ns < self.until_ns(opening, false);
                 let may_be_aside =
                     self.breadth.seeks_asides && opening.trigger == Trigger::Join && self.board[call].is_stray();
@@ -124,12 +149,24 @@ impl<'a> Search<'a> {
                     }
                 }
                 self.board.work += 1;
-                from_ns = start_ns + 1;
             }
         }
     }
 
+    /// Whether this call comes too late to matter even as a certain step, if its gap is like those of the process.
+    fn is_out_of_reach(&self, opening: &Opening, forecast: &Option<Forecast>, call: Slot) -> bool {
+        let gap_ns = (self.board[call].start_ns - opening.from_ns) as f32;
+        let gaps = if opening.trigger.is_input() { &self.model.shapes.reaction } else { &self.model.shapes.sibling };
+        let bound = gaps.density_max_from(gap_ns) * forecast.as_ref().map_or(1.0, |it| it.ratio_max(gap_ns));
+        self.graph.nodes[opening.node as usize].forward * f64::from(bound)
+            <= self.graph.weight_min * f64::from(self.board.lane(call).rate_per_ns)
+    }
+
+    #[inline(always)]
     pub(super) fn respond(&mut self, opening: &Opening, forecast: &Option<Forecast>, mut odds: Odds) {
+        if odds.next.is_none() && self.likelihood_min > 0.0 {
+            return;
+        }
         let gap_ns = (self.end_ns - opening.from_ns) as f32;
         let mut density = odds.gaps.density_at(gap_ns);
         if odds.next.is_none() {
@@ -143,13 +180,15 @@ impl<'a> Search<'a> {
         }
         let likelihood = opening.factor * odds.probability * density;
         let bound = likelihood * forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
-        if self.graph.nodes[opening.node as usize].forward * f64::from(bound) >= self.graph.response_weight_min() {
+        if (bound >= self.likelihood_min || odds.is_slow)
+            && self.graph.nodes[opening.node as usize].forward * f64::from(bound) >= self.graph.response_weight_min()
+        {
             let arc = self.arc(opening, forecast, self.request, gap_ns, likelihood, &odds);
             self.graph.add_response(opening.node, arc, self.model.shapes.typical_ns);
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn likelihood(&self, opening: &Opening, call: Slot, gap_ns: f32, odds: &Odds) -> f32 {
         let event = &self.board[call];
         let mut density = odds.gaps.density_at(gap_ns);
@@ -166,7 +205,7 @@ impl<'a> Search<'a> {
         opening.factor * odds.probability * density
     }
 
-    #[inline]
+    #[inline(always)]
     fn try_call(&mut self, opening: &Opening, forecast: &Option<Forecast>, call: Slot, odds: &Odds) {
         self.board.work += 1;
         let (event, request) = (&self.board[call], &self.board[self.request]);
@@ -179,7 +218,7 @@ impl<'a> Search<'a> {
             <= self.graph.weight_min * f64::from(rivals);
         // A process that calls itself sees both sides of the call.
         let is_itself = event.seq == request.seq && event.end_ns >= request.end_ns && gap_ns < 1000.0;
-        if is_too_light || is_itself || event.decided {
+        if is_too_light || bound < self.likelihood_min && !odds.is_slow || is_itself || event.decided {
             return;
         }
         self.board.work += 2;
@@ -189,10 +228,10 @@ impl<'a> Search<'a> {
             Some(next) => next,
             None => self.model.plans.find(StateKey::general(self.method, arc.taken.step.class)),
         };
-        self.graph.add_call(opening.node, arc, 1.0 / rivals, self.board);
+        self.graph.add_call(opening.node, opening.cursor, arc, 1.0 / rivals, self.board);
     }
 
-    #[inline]
+    #[inline(always)]
     fn arc(
         &self,
         opening: &Opening,
