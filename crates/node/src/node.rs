@@ -45,13 +45,13 @@ impl Node {
         let (ingest, ingesting) = Ingest::new(platform.clone(), catalog.clone(), blobs.clone());
         tasks.spawn(owned(ingesting));
         tasks.spawn(owned(membership::forget_departed_nodes(catalog.clone())));
-        let traces = Arc::new(reqpath_query::start(
+        let traces = reqpath_query::start(
             platform.clone(),
             blobs.clone(),
             catalog.clone(),
             config.retention.clone(),
             &mut tasks,
-        ));
+        );
 
         platform.network.serve(Service::Reports, Arc::new(Reporter(pipeline.clone())));
         let health = Arc::new(NodeHealth {

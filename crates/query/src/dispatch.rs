@@ -13,6 +13,7 @@ use reqpath_platform::Service;
 use reqpath_store::{Backend, Effort, Outcome, QueryError, Segment, SegmentTable, Task};
 use tokio::time::timeout;
 
+use crate::listing::Listing;
 use crate::warm::digester_of;
 use crate::worker::{Request, TASK_LIMIT};
 use crate::{Node, pick};
@@ -21,6 +22,7 @@ use crate::{Node, pick};
 const LOOK_UP_PATIENCE: Duration = Duration::from_millis(100);
 const SCAN_PATIENCE: Duration = Duration::from_millis(300);
 const PATIENCE_PER_SEGMENT: Duration = Duration::from_millis(10);
+const PATIENCE_MAX: Duration = Duration::from_secs(2);
 
 pub struct Cluster(pub(crate) Arc<Node>);
 
@@ -31,12 +33,17 @@ impl Backend for Cluster {
         Ok(self.0.catalog.read(|state| read(&state.segments)))
     }
 
+    fn table_at_hand<T>(&self, read: impl FnOnce(&SegmentTable) -> T) -> Option<T> {
+        self.0.catalog.readiness().ok().map(|()| self.0.catalog.read(|state| read(&state.segments)))
+    }
+
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {
-        let peers = self.0.peers_up();
+        let peers = self.0.catalog.peers();
         let mut shares: BTreeMap<Option<usize>, Vec<Segment>> = BTreeMap::new();
         for batch in task.batches(&segments) {
             let place = match batch {
-                [segment] => self.reader_of(segment, &peers),
+                _ if task.gives_all() => None,
+                [segment] => self.0.reader_of(segment, &peers),
                 run => digester_of(run, &peers),
             };
             let place = place.filter(|&place| peers[place].id != self.0.catalog.node_id());
@@ -52,18 +59,21 @@ impl Backend for Cluster {
     }
 }
 
-impl Cluster {
-    /// Always the same node for a segment, whose cache then serves all. A writer may still have it in memory.
-    fn reader_of(&self, segment: &Segment, peers: &[Peer]) -> Option<usize> {
-        let holders = self.0.blobs.holders(segment.blob);
-        let mut able: Vec<usize> = (0..peers.len()).collect();
-        if peers.iter().any(|peer| holders.contains(&peer.id)) {
-            able.retain(|&place| holders.contains(&peers[place].id));
-        }
-        let writer = able.iter().find(|&&place| peers[place].id == segment.blob.writer);
-        writer.or_else(|| able.get(pick(segment.first_sequence, 0, able.len())?)).copied()
+impl Node {
+    /// Always the same node for a segment, whose cache and sieve then serve all. A writer has a copy unless it lost it.
+    pub(crate) fn reader_of(&self, segment: &Segment, peers: &[Peer]) -> Option<usize> {
+        peers.iter().position(|peer| peer.up && peer.id == segment.blob.writer).or_else(|| {
+            let holders = self.blobs.holders(segment.blob);
+            let mut able: Vec<usize> = (0..peers.len()).filter(|&place| peers[place].up).collect();
+            if able.iter().any(|&place| holders.contains(&peers[place].id)) {
+                able.retain(|&place| holders.contains(&peers[place].id));
+            }
+            able.get(pick(segment.first_sequence, 0, able.len())?).copied()
+        })
     }
+}
 
+impl Cluster {
     async fn run_share(&self, peer: Option<&Peer>, task: &Task, segments: &[Segment]) -> Outcome {
         let outcome = match peer {
             Some(peer) => self.run_there_or_here(peer, task, segments).await,
@@ -77,12 +87,14 @@ impl Cluster {
     }
 
     async fn run_there_or_here(&self, peer: &Peer, task: &Task, segments: &[Segment]) -> Result<Outcome, String> {
-        let (node, request) = (&self.0, Request::Run(Box::new(task.clone()), segments.to_vec()));
+        let (node, request) = (&self.0, Request::Run(Box::new(task.clone()), Listing::of(segments)));
         let ask = node.platform.network.ask(&peer.address, Service::Query, &request, TASK_LIMIT * 2);
         let mut there = pin!(ask.map(|answer| answer.map_err(|cause| cause.to_string())));
         let patience = match task.effort() {
             Effort::LookUp => LOOK_UP_PATIENCE,
-            Effort::Scan | Effort::Sum => SCAN_PATIENCE + PATIENCE_PER_SEGMENT * segments.len() as u32,
+            Effort::Scan | Effort::Sum => {
+                PATIENCE_MAX.min(SCAN_PATIENCE + PATIENCE_PER_SEGMENT * segments.len() as u32)
+            }
         };
         let answer = timeout(patience, &mut there).await;
         if let Ok(Ok(outcome)) = answer {

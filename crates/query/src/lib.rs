@@ -2,6 +2,7 @@
 
 mod budget;
 mod dispatch;
+mod listing;
 mod upkeep;
 mod warm;
 mod worker;
@@ -33,7 +34,7 @@ pub fn start(
     catalog: Catalog,
     retention: Retention,
     tasks: &mut JoinSet<()>,
-) -> ClusterTraces {
+) -> Arc<ClusterTraces> {
     let node = Arc::new(Node {
         reader: Reader::new(Arc::new(worker::BlobSource(blobs.clone())), CACHE_BYTES),
         task_slots: Semaphore::new(TASKS_MAX),
@@ -46,7 +47,9 @@ pub fn start(
     node.platform.network.serve(Service::Query, Arc::new(worker::Server(Arc::downgrade(&node))));
     tasks.spawn(owned(upkeep::run(node.clone(), retention)));
     tasks.spawn_on(owned(warm::run(node.clone())), &node.runtime());
-    Engine::over(Cluster(node))
+    let (runtime, traces) = (node.runtime(), Arc::new(Engine::over(Cluster(node))));
+    tasks.spawn_on(owned(warm::follow_names(traces.clone())), &runtime);
+    traces
 }
 
 struct Node {

@@ -1,38 +1,69 @@
-//! Keeps digests of the recent roll-ups ready, so that the first view of an incident does not wait for them.
+//! Keeps digests, sieves and the list of names ready, so that the first question in an incident does not wait for them.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use reqpath_blobs::Peer;
+use reqpath_blobs::{Peer, Registry};
 use reqpath_records::SECOND_NS;
-use reqpath_store::Segment;
+use reqpath_store::{Segment, Traces, digest_number};
+use tokio::task::yield_now;
 use tokio::time::sleep;
 
-use crate::Node;
+use crate::{ClusterTraces, Node, pick};
 
 const INTERVAL: Duration = Duration::from_secs(5);
+const NAMES_INTERVAL: Duration = Duration::from_secs(30);
 /// An hour, and the hour before to compare it with.
 const RECENT_NS: i64 = 2 * 3_600 * SECOND_NS;
+/// Usual searches go back 15 minutes. What is older is caught up with slowly, since a node that returns has much to do.
+const URGENT_NS: i64 = 16 * 60 * SECOND_NS;
+const OLDER_SIEVES_PER_TURN: usize = 100;
 
 /// Runs go round the nodes, so that any range loads them evenly. Their pages are small, and are read from anywhere.
+/// When a node goes down, only its own runs move.
 pub(crate) fn digester_of(run: &[Segment], peers: &[Peer]) -> Option<usize> {
-    run[0].run().checked_rem(peers.len() as u64).map(|place| place as usize)
+    let number = digest_number(run);
+    let usual = number.checked_rem(peers.len() as u64).map(|place| place as usize).filter(|&place| peers[place].up);
+    usual.or_else(|| {
+        let up: Vec<usize> = (0..peers.len()).filter(|&place| peers[place].up).collect();
+        Some(up[pick(number, 0, up.len())?])
+    })
 }
 
 pub(crate) async fn run(node: Arc<Node>) {
     loop {
         sleep(INTERVAL).await;
-        let (peers, since_ns) = (node.peers_up(), node.catalog.now_ns() - node.catalog.ahead_ns() - RECENT_NS);
-        let is_recent = |segment: &&Segment| segment.sealed_ns.max > since_ns;
+        let (peers, now_ns) = (node.catalog.peers(), node.catalog.now_ns() - node.catalog.ahead_ns());
+        let is_recent = |segment: &&Segment| segment.sealed_ns.max > now_ns - RECENT_NS;
         let recent: Vec<Segment> =
             node.catalog.read(|state| state.segments.visible().rev().take_while(is_recent).copied().collect());
+        let is_mine = |place: Option<usize>| place.is_some_and(|place| peers[place].id == node.catalog.id());
+
+        let mut unsieved: Vec<&Segment> = recent.iter().filter(|segment| segment.is_large()).collect();
+        unsieved.retain(|segment| is_mine(node.reader_of(segment, &peers)) && node.reader.lacks_sieve(segment));
+        let urgent = unsieved.iter().take_while(|segment| segment.sealed_ns.max > now_ns - URGENT_NS).count();
+        for segment in unsieved.into_iter().take(urgent + OLDER_SIEVES_PER_TURN) {
+            node.count("sieves_failed", node.reader.make_sieve(segment).await.is_err().into());
+            yield_now().await;
+        }
+
         let runs: Vec<_> = recent.chunk_by(|segment, next| segment.run() == next.run()).collect();
         // The oldest run may be cut short, and a digest of a part of it would serve no query.
-        for run in runs.split_last().map_or(&[][..], |(_, whole)| whole) {
-            if digester_of(run, &peers).is_some_and(|place| peers[place].id == node.catalog.id()) {
+        let oldest = node.catalog.read(|state| state.segments.visible().next().copied());
+        let is_cut = recent.last() != oldest.as_ref();
+        for run in runs.iter().take(runs.len().saturating_sub(is_cut.into())) {
+            if is_mine(digester_of(run, &peers)) {
                 let _slot = node.sum_slots.acquire().await;
                 node.count("digests_failed", node.reader.warm(run).await.is_err().into());
             }
         }
+    }
+}
+
+/// Whatever a turn cannot read is left for the next.
+pub(crate) async fn follow_names(traces: Arc<ClusterTraces>) {
+    loop {
+        sleep(NAMES_INTERVAL).await;
+        let _ = traces.services(i64::MIN, i64::MAX).await;
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use reqpath_blobs::{BlobId, Blobs};
+use reqpath_blobs::{BlobId, Blobs, Registry};
 use reqpath_platform::{Handler, owned};
 use reqpath_store::{Effort, Outcome, Segment, Source, Task};
 use serde::{Deserialize, Serialize};
@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Node;
+use crate::listing::Listing;
 
 /// Segments that are still unread after this long are reported so.
 pub(crate) const TASK_LIMIT: Duration = Duration::from_secs(4);
@@ -25,7 +26,7 @@ const LANE_SEGMENTS_MIN: usize = 8;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Answered with an `Outcome`.
-    Run(Box<Task>, Vec<Segment>),
+    Run(Box<Task>, Listing),
     /// Answered with the bytes that the node's disk offers to blobs.
     Capacity,
 }
@@ -36,11 +37,9 @@ pub(crate) struct Server(pub Weak<Node>);
 impl Handler for Server {
     async fn handle(&self, request: Bytes) -> Result<Bytes, String> {
         let node = self.0.upgrade().ok_or("the node is stopping")?;
-        let answer = match postcard::from_bytes(&request).map_err(|cause| cause.to_string())? {
-            Request::Run(task, segments) => postcard::to_stdvec(&node.run(&task, &segments).await?),
-            Request::Capacity => postcard::to_stdvec(&node.capacity_bytes().await.ok_or("the disk does not answer")?),
-        };
-        Ok(answer.expect("answers serialize").into())
+        let (mut answering, runtime) = (JoinSet::new(), node.runtime());
+        answering.spawn_on(owned(node.answer(request)), &runtime);
+        answering.join_all().await.remove(0)
     }
 }
 
@@ -54,6 +53,25 @@ impl Source for BlobSource {
 }
 
 impl Node {
+    async fn answer(self: Arc<Self>, request: Bytes) -> Result<Bytes, String> {
+        let answer = match postcard::from_bytes(&request).map_err(|cause| cause.to_string())? {
+            Request::Run(task, listing) => {
+                postcard::to_stdvec(&self.run(&task, &self.segments_of(&listing).await?).await?)
+            }
+            Request::Capacity => postcard::to_stdvec(&self.capacity_bytes().await.ok_or("the disk does not answer")?),
+        };
+        Ok(answer.expect("answers serialize").into())
+    }
+
+    async fn segments_of(&self, listing: &Listing) -> Result<Vec<Segment>, String> {
+        let find = || self.catalog.read(|state| listing.segments(&state.segments));
+        if let Some(segments) = find() {
+            return Ok(segments);
+        }
+        Registry::barrier(&self.catalog).await?;
+        find().ok_or_else(|| "the segments have been merged meanwhile".into())
+    }
+
     /// Reads from other nodes whatever it has no sound copy of.
     pub(crate) async fn run(self: &Arc<Self>, task: &Task, segments: &[Segment]) -> Result<Outcome, String> {
         let Ok(_slot) = self.task_slots.try_acquire() else {
@@ -61,7 +79,8 @@ impl Node {
             return Err("too many queries are running".into());
         };
         let deadline = Instant::now() + TASK_LIMIT;
-        let batches = task.batches(segments);
+        let segments = task.sift(&self.reader, segments);
+        let batches = task.batches(&segments);
         let lanes = (segments.len() / LANE_SEGMENTS_MIN).clamp(1, LANES_MAX);
         let share = |lane| batches.iter().skip(lane).step_by(lanes).flat_map(|batch| batch.iter().copied()).collect();
         let mut running = JoinSet::new();

@@ -18,7 +18,7 @@ pub type MemoryTraces = Engine<MemoryBackend>;
 
 pub struct MemoryBackend {
     pub(crate) store: Arc<RwLock<MemoryStore>>,
-    reader: Reader,
+    pub(crate) reader: Reader,
 }
 
 #[derive(Default)]

@@ -6,6 +6,12 @@ use reqpath_records::Name;
 use crate::{Bounds, Segment, SegmentCommand, SegmentSummary, SegmentTable};
 
 const SEGMENT_BYTES: u64 = 64 << 20;
+/// Merging sends every byte to two more nodes, so a commit of this size is left as it is. So is a merged segment that
+/// is this many times larger for each merge that it has been through.
+const LARGE_COMMIT_BYTES: u64 = 1 << 20;
+const LARGE_GROWTH: u64 = 8;
+/// Six hours of six busy nodes' commits. Beyond this even large segments are merged, to keep the catalog in bounds.
+const SEGMENTS_MAX: u64 = 400_000;
 const INPUTS_MAX: usize = 16;
 /// A segment expires whole, so it may take only this share of a retention or of the budget.
 const SEGMENTS_MIN: u64 = 12;
@@ -49,12 +55,12 @@ impl Job {
 /// Jobs that share no segment, oldest first.
 pub fn plan(table: &SegmentTable, now_ns: i64, limits: &Limits) -> Vec<Job> {
     let segments: Vec<&Segment> = table.visible().collect();
-    let mut jobs = Vec::new();
+    let (mut jobs, is_crowded) = (Vec::new(), table.totals().segments > SEGMENTS_MAX);
     let mut rest = &segments[..];
     for run in expiries(&segments, now_ns, limits).chunk_by(|a, b| a == b) {
         let run_segments = rest.split_off(..run.len()).expect("one action for each segment");
         match run[0] {
-            None => plan_merges(run_segments, limits, &mut jobs),
+            None => plan_merges(run_segments, limits, is_crowded, &mut jobs),
             Some(action) => jobs.extend(groups(run_segments, limits).map(|(inputs, _)| job(action, inputs))),
         }
     }
@@ -82,18 +88,20 @@ fn expiries(segments: &[&Segment], now_ns: i64, limits: &Limits) -> Vec<Option<A
     segments.iter().map(expiry).collect()
 }
 
-/// Merges neighbours of one level, so that a trace is rewritten once at full load and a few times at most.
-fn plan_merges(segments: &[&Segment], limits: &Limits, jobs: &mut Vec<Job>) {
-    let level = |segment: &Segment| if limits.is_reached(&[segment], 2) { u8::MAX } else { segment.level };
+/// Merges neighbours of one level, so that a trace is never rewritten at full load, and a few times at most.
+fn plan_merges(segments: &[&Segment], limits: &Limits, is_crowded: bool, jobs: &mut Vec<Job>) {
+    let is_done = |segment: &Segment| (segment.is_large() && !is_crowded) || limits.is_reached(&[segment], 2);
+    let level = |segment: &Segment| if is_done(segment) { u8::MAX } else { segment.level };
     let class = |segment: &Segment| (segment.thinned_at.is_some(), level(segment));
     let mut runs = segments.chunk_by(|a, b| class(a) == class(b)).peekable();
     while let Some(run) = runs.next() {
         // A run grows only while what follows it may still reach its level.
         let (thin, level) = class(run[0]);
         let has_ended = runs.peek().map(|next| class(next[0])).is_some_and(|next| next.0 == thin && next.1 > level);
-        let ready =
-            groups(run, limits).filter(|(inputs, full)| level < u8::MAX && inputs.len() > 1 && (*full || has_ended));
-        jobs.extend(ready.map(|(inputs, _)| job(Action::Merge, inputs)));
+        if level < u8::MAX {
+            let ready = groups(run, limits).filter(|(inputs, full)| inputs.len() > 1 && (*full || has_ended));
+            jobs.extend(ready.map(|(inputs, _)| job(Action::Merge, inputs)));
+        }
     }
 }
 
@@ -105,6 +113,14 @@ fn groups<'a>(mut run: &'a [&'a Segment], limits: &Limits) -> impl Iterator<Item
         let group = run.split_off(..fitting)?;
         Some((group, !run.is_empty() || fitting == INPUTS_MAX))
     })
+}
+
+impl Segment {
+    /// Whether it is worth leaving alone. Thinned segments are kept too long for that.
+    pub fn is_large(&self) -> bool {
+        let large_bytes = LARGE_COMMIT_BYTES.saturating_mul(LARGE_GROWTH.saturating_pow(self.level.into()));
+        self.thinned_at.is_none() && self.summary.bytes >= large_bytes.min(SEGMENT_BYTES / 2)
+    }
 }
 
 impl Limits {

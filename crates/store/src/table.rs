@@ -3,18 +3,18 @@
 //! Each added segment takes the next sequence number. Compaction only replaces neighbours, so the segments always
 //! cover disjoint runs of numbers, and a trace keeps its number for ever. That is what an export's cursor holds.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
 use reqpath_blobs::{BlobId, NewBlob};
 use reqpath_records::{Name, Trace};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bounds, ExportCursor, RetentionClock, SegmentSummary};
+use crate::runs::Runs;
+use crate::{Bounds, Coverage, ExportCursor, RetentionClock, SegmentSummary};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SegmentTable {
-    /// By first sequence number.
-    visible: BTreeMap<u64, Segment>,
+    visible: Runs,
     /// In order of commit. They take their numbers as they become visible.
     unpublished: Vec<(u64, BlobId, SegmentSummary)>,
     last_sequence: u64,
@@ -113,7 +113,7 @@ impl SegmentTable {
             let (first_sequence, last_sequence) = (self.last_sequence, self.last_sequence);
             let segment =
                 Segment { blob, summary, first_sequence, last_sequence, sealed_ns, level: 0, thinned_at: None };
-            self.visible.insert(first_sequence, segment);
+            self.visible.insert(segment);
         }
     }
 
@@ -124,10 +124,8 @@ impl SegmentTable {
     pub fn apply(&mut self, command: SegmentCommand) -> Effects {
         let Some(inputs) = self.inputs_of(&command) else { return Effects::default() };
         let spans_before = self.totals.spans;
-        for input in &inputs {
-            self.visible.remove(&input.first_sequence);
-            self.totals.remove(&input.summary);
-        }
+        self.visible.remove(&inputs);
+        inputs.iter().for_each(|input| self.totals.remove(&input.summary));
         command.output.iter().for_each(|(_, summary)| self.totals.add(summary));
         self.totals.spans_expired += spans_before - self.totals.spans;
 
@@ -145,7 +143,7 @@ impl SegmentTable {
                 level: level.saturating_add(1),
                 thinned_at: if newly_thinned { Some(self.totals.spans_expired) } else { thinned_at },
             };
-            self.visible.insert(segment.first_sequence, segment);
+            self.visible.insert(segment);
         } else {
             self.dropped_sequence = self.dropped_sequence.max(last.last_sequence);
             self.dropped_at = self.totals.spans_expired;
@@ -155,8 +153,7 @@ impl SegmentTable {
 
     /// The command's inputs, if they are all there and the spans add up.
     fn inputs_of(&self, command: &SegmentCommand) -> Option<Vec<Segment>> {
-        let found = self.visible.range(command.first_sequence..).take(command.inputs.len());
-        let inputs: Vec<Segment> = found.map(|(_, segment)| *segment).collect();
+        let inputs = Vec::from_iter(self.visible.within(command.first_sequence..).take(command.inputs.len()).copied());
         let present = inputs.first()?.first_sequence == command.first_sequence
             && inputs.iter().map(|input| &input.blob).eq(&command.inputs);
         let spans: u64 = inputs.iter().map(|input| input.summary.spans).sum();
@@ -174,13 +171,26 @@ impl SegmentTable {
 
     /// The published segments, oldest first.
     pub fn visible(&self) -> impl DoubleEndedIterator<Item = &Segment> {
-        self.visible.values()
+        self.visible.within(..)
+    }
+
+    pub fn starting_at(&self, sequence: u64) -> Option<&Segment> {
+        self.visible.within(sequence..=sequence).next()
+    }
+
+    /// The segments of each run whose coverage is wanted, newest first.
+    pub(crate) fn runs_covering(&self, is_wanted: impl Fn(&Coverage) -> bool) -> impl Iterator<Item = &Segment> {
+        self.visible.covering(is_wanted)
     }
 
     /// The visible segments that end at or after this number.
-    pub(crate) fn visible_from(&self, sequence: u64) -> impl Iterator<Item = &Segment> {
-        let first = self.visible.range(..=sequence).next_back().map_or(0, |(&first, _)| first);
-        self.visible.range(first..).map(|(_, segment)| segment).filter(move |segment| segment.last_sequence >= sequence)
+    pub(crate) fn visible_from(&self, sequence: u64) -> impl DoubleEndedIterator<Item = &Segment> {
+        self.touching(sequence..u64::MAX)
+    }
+
+    pub(crate) fn touching(&self, Range { start, end }: Range<u64>) -> impl DoubleEndedIterator<Item = &Segment> {
+        let first = self.visible.within(..=start).next_back().map_or(0, |segment| segment.first_sequence);
+        self.visible.within(first..end.max(first)).filter(move |segment| segment.last_sequence >= start)
     }
 
     /// Whether retention has removed traces ahead of the cursor since it was given out.
@@ -192,7 +202,7 @@ impl SegmentTable {
 
     /// The times of all visible traces.
     pub(crate) fn start_ns(&self) -> Bounds {
-        self.visible().fold(Bounds::default(), |all, segment| all.union(segment.summary.coverage.start_ns))
+        self.visible.coverage().start_ns
     }
 
     pub(crate) fn next_sequence(&self) -> u64 {

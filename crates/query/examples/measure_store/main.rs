@@ -16,7 +16,7 @@ use cpu_time::ThreadTime;
 use reqpath_blobs::{BlobId, NewBlob};
 use reqpath_parquet::ParquetWriter;
 use reqpath_records::{Trace, TraceId, TraceLine, files};
-use reqpath_store::{Action, Job, Merger, SegmentSummary, SegmentTable, encode};
+use reqpath_store::{Action, Job, Merger, SegmentTable, encode};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -44,22 +44,6 @@ impl Stored {
             self.table.add(blob.id, segment.summary, 0);
         }
         self.table.publish(0, time_ns);
-    }
-
-    /// The first segment, repeated under new names until there are this many spans.
-    fn repeated(&self, spans: u64) -> Stored {
-        let mut repeated = Stored::default();
-        while let Some(first) = self.table.visible().next().filter(|_| repeated.table.totals().spans < spans) {
-            // Empty inputs before it take the sequence numbers of the commits that it was merged from.
-            let empty = (1..MERGE_INPUTS).map(|_| SegmentSummary::default());
-            empty.chain([first.summary]).for_each(|summary| repeated.table.add(BlobId::default(), summary, 0));
-            repeated.table.publish(0, 0);
-            let mut inputs: Vec<_> = repeated.table.visible().rev().take(MERGE_INPUTS).copied().collect();
-            inputs.reverse();
-            let output = Some((repeated.put(self.blobs[first.blob.number as usize].clone()), first.summary));
-            repeated.table.apply(Job { action: Action::Merge, inputs }.command(output, Vec::new()));
-        }
-        repeated
     }
 
     fn rewrite(&mut self, action: Action) -> Result<()> {

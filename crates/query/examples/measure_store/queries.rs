@@ -15,7 +15,6 @@ use reqpath_store::*;
 use crate::{Stored, timed};
 
 const SAMPLES: usize = 200;
-const PEAK_SPANS_IN_15_MINUTES: u64 = 3_100_000 * 900;
 const CACHE_BYTES: usize = 512 << 20;
 
 #[async_trait]
@@ -25,8 +24,8 @@ impl Source for Stored {
     }
 }
 
-/// With no reader of its own, it makes a new one for each task.
-struct Local(Arc<Stored>, Option<Reader>);
+/// Makes a new reader for each task.
+struct Local(Arc<Stored>);
 
 #[async_trait]
 impl Backend for Local {
@@ -35,7 +34,7 @@ impl Backend for Local {
     }
 
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {
-        task.run_all(self.1.as_ref().unwrap_or(&Reader::new(self.0.clone(), CACHE_BYTES)), &segments).await
+        task.run_all(&Reader::new(self.0.clone(), CACHE_BYTES), &segments).await
     }
 }
 
@@ -107,7 +106,7 @@ fn check_export(store: &impl Traces, traces: &[Trace]) -> Result<()> {
 }
 
 pub fn measure(stored: &Stored, traces: &[Trace]) -> Result<()> {
-    let store = Engine::over(Local(Arc::new(stored.clone()), None));
+    let store = Engine::over(Local(Arc::new(stored.clone())));
     check_export(&store, traces)?;
     let samples = traces.iter().step_by(traces.len().div_ceil(SAMPLES));
     report("look-up", samples.clone(), |trace| {
@@ -120,31 +119,6 @@ pub fn measure(stored: &Stored, traces: &[Trace]) -> Result<()> {
         let searches =
             samples.clone().map(|trace| Search { filter: filters(trace)[number].1.clone(), limit: 100, after: None });
         report(name, searches, |search| Ok(block_on(store.search(&search)).map(drop)?))?;
-    }
-    measure_rollups(&store, "")?;
-
-    let long = Arc::new(stored.repeated(PEAK_SPANS_IN_15_MINUTES));
-    println!(
-        "the first segment repeated to {} traces in {} segments:",
-        long.table.totals().traces,
-        long.table.totals().segments
-    );
-    let store = Engine::over(Local(long.clone(), None));
-    let unmatched = |trace| Search { filter: unmatched(trace), limit: 100, after: None };
-    report("search: no match", samples.step_by(10).map(unmatched), |search| {
-        Ok(block_on(store.search(&search)).map(drop)?)
-    })?;
-    measure_rollups(&store, "")?;
-    let reader = Reader::new(long.clone(), CACHE_BYTES);
-    let segments: Vec<Segment> = long.table.visible().rev().copied().collect();
-    segments.chunk_by(|segment, next| segment.run() == next.run()).try_for_each(|run| block_on(reader.warm(run)))?;
-    measure_rollups(&Engine::over(Local(long, Some(reader))), ", digested")
-}
-
-fn measure_rollups(store: &impl Traces, state: &str) -> Result<()> {
-    for (name, operations) in [("roll-up: requests", false), ("roll-up: operations", true)] {
-        let query = RollupQuery { until_ns: i64::MAX, operations, ..RollupQuery::default() };
-        report(&format!("{name}{state}"), 0..3, |_| Ok(block_on(store.rollup(&query)).map(drop)?))?;
     }
     Ok(())
 }

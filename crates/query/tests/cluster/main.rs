@@ -152,13 +152,21 @@ fn a_paused_node_delays_look_ups_only_briefly() {
 }
 
 #[test]
-fn a_node_that_is_cut_off_answers_nothing() {
+fn a_node_that_is_cut_off_gives_no_stale_answer_and_soon_none() {
     run(21, |world| async move {
         let mut cluster = Cluster::start(world, Retention::default()).await;
-        let id = seal_many(&mut cluster, 1).await[0].id;
+        let earlier = seal_many(&mut cluster, 1).await.remove(0);
+        let look_up = async |cluster: &Cluster, id| {
+            cluster.on(0, |node| async move { node.traces.trace(id).await }).await.expect("the node is running")
+        };
+        let final_trace = look_up(&cluster, earlier.id).await;
         cluster.hosts[1..].iter().for_each(|host| cluster.world.network.cut(&cluster.hosts[0].address, &host.address));
-        let answer = cluster.on(0, |node| async move { node.traces.trace(id).await }).await;
-        assert!(matches!(answer, Some(Err(QueryError::Unavailable(_)))));
+        let is_refused = |answer| matches!(answer, Err(QueryError::Unavailable(_)));
+        let answer = look_up(&cluster, earlier.id).await;
+        assert!(answer == final_trace || is_refused(answer));
+        assert!(is_refused(look_up(&cluster, TraceId(earlier.id.0 + 1)).await));
+        sleep(3 * SECOND).await;
+        assert!(is_refused(look_up(&cluster, earlier.id).await));
     });
 }
 

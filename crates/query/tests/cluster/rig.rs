@@ -18,7 +18,7 @@ pub const NODES: usize = 5;
 
 pub struct Node {
     pub catalog: Catalog,
-    pub traces: ClusterTraces,
+    pub traces: Arc<ClusterTraces>,
     blobs: Blobs,
     _tasks: JoinSet<()>,
 }

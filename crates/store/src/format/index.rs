@@ -77,6 +77,18 @@ impl Term {
     pub fn alone(self) -> Terms {
         self..=self
     }
+
+    pub fn is_of(self, field: Field) -> bool {
+        self.0 >> (2 * HASH_BITS) == field as u128
+    }
+
+    pub fn unqualified(self) -> Self {
+        Term(self.0 & !u128::from(HASH_MAX))
+    }
+
+    pub fn fingerprint(self) -> u32 {
+        xxh3_64(&self.0.to_le_bytes()) as u32
+    }
 }
 
 /// The same as `Name::stable_hash`, for text that need not be a name.
@@ -182,7 +194,7 @@ pub(crate) struct List<'a> {
 }
 
 impl List<'_> {
-    fn for_each_row(&self, mut visit: impl FnMut(u32)) {
+    pub fn for_each_row(&self, mut visit: impl FnMut(u32)) {
         if self.form == BITMAP_FORM {
             for (first, mut byte) in (0..).step_by(8).zip(self.bytes.iter().copied()) {
                 while byte != 0 {

@@ -1,71 +1,127 @@
 //! Reads roll-ups, where it can from a digest: the roll-ups of a run of neighbouring segments, added up once.
 //!
-//! At full load a segment spans about a second, and repeats nearly every cell of its neighbours. A digest is named
+//! At full load a segment repeats nearly every cell of its neighbours. A digest is named
 //! after its blobs, so it is never stale, and it lives only in memory.
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use reqpath_records::SECOND_NS;
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
+use super::cache::Key;
 use super::reader::{ReadError, Reader};
 use crate::format::rows::Selection;
 use crate::rollup::{Cells, Detail, Scope, Window};
-use crate::{Bounds, Segment};
+use crate::runs::RUN_SEQUENCES;
+use crate::{Bounds, OPERATION_GRAIN_NS, Segment};
 
-/// Twenty seconds of five nodes' commits.
-const RUN_SEQUENCES: u64 = 256;
+/// The newest runs have digests of this many commits each.
+const SHORT_RUN_SEQUENCES: u64 = 16;
+/// A run's digest is asked for only this many commits after its end, by when it has been made in the background.
+const WARMING_SEQUENCES: u64 = 128;
 
 type Digest = Vec<(Detail, Bounds, Vec<u8>)>;
 
-impl Segment {
-    pub fn run(&self) -> u64 {
-        self.first_sequence / RUN_SEQUENCES
+/// Cuts neighbours into those that share a digest, and single ones.
+pub(super) fn digestible_batches(segments: &[Segment], next_sequence: u64) -> Vec<&[Segment]> {
+    let mut batches = Vec::new();
+    for run in runs_of(segments, RUN_SEQUENCES) {
+        if is_closed(run, RUN_SEQUENCES) && (run[0].run() + 1) * RUN_SEQUENCES + WARMING_SEQUENCES <= next_sequence {
+            batches.push(run);
+            continue;
+        }
+        for short in runs_of(run, SHORT_RUN_SEQUENCES) {
+            batches.extend(short.chunks(if is_closed(short, SHORT_RUN_SEQUENCES) { short.len() } else { 1 }));
+        }
     }
+    batches
 }
 
-/// Whether these segments of one run are worth a digest: they are several, and no more will join them.
-pub(super) fn is_digestible(run: &[Segment]) -> bool {
-    run.len() > 1 && run.iter().any(|segment| (segment.last_sequence + 1) / RUN_SEQUENCES > segment.run())
+/// Counts up from one run to the next, and from one short run to the next.
+pub fn digest_number(run: &[Segment]) -> u64 {
+    run[0].first_sequence / if is_closed(run, RUN_SEQUENCES) { RUN_SEQUENCES } else { SHORT_RUN_SEQUENCES }
+}
+
+fn runs_of(segments: &[Segment], sequences: u64) -> impl Iterator<Item = &[Segment]> {
+    segments.chunk_by(move |segment, next| segment.first_sequence / sequences == next.first_sequence / sequences)
+}
+
+/// Whether no more segments will join it.
+fn is_closed(run: &[Segment], sequences: u64) -> bool {
+    run.iter().any(|segment| (segment.last_sequence + 1) / sequences > segment.first_sequence / sequences)
+}
+
+/// When nearly all of a run's traces began. Only long requests began earlier.
+fn usual_start_ns(run: &[Segment]) -> Bounds {
+    let newest = run.iter().map(|segment| Bounds::at(segment.summary.coverage.start_ns.max));
+    let Bounds { min, max } = newest.fold(Bounds::default(), Bounds::union);
+    Bounds { min: (min / OPERATION_GRAIN_NS - 1).saturating_mul(OPERATION_GRAIN_NS), max }
+}
+
+fn key_of(run: &[Segment], detail: Detail, is_total: bool) -> Key {
+    let blobs: Vec<_> = run.iter().map(|segment| segment.blob).collect();
+    (blobs[0], Xxh3DefaultBuilder.hash_one((&blobs, detail, is_total)))
+}
+
+fn add_digest(digest: &Digest, scope: &Scope, cells: &mut Cells) -> Result<(), ReadError> {
+    let mut pages = digest.iter().filter(|&&(_, start_ns, _)| scope.concerns(start_ns));
+    Ok(pages.try_for_each(|(.., page)| cells.add_page(page, scope))?)
 }
 
 impl Reader {
     pub(super) async fn roll_up(&self, batch: &[Segment], window: &Window, cells: &mut Cells) -> Result<(), ReadError> {
+        let scope = Scope::Window(window);
         for &detail in window.details() {
             if let [segment] = batch {
-                self.add_segment(segment, detail, &Scope::Window(window), cells).await?;
-                continue;
-            }
-            let digest = self.digest(batch, detail, window.needs_entries(detail)).await?;
-            for (.., page) in digest.iter().filter(|(_, start_ns, _)| start_ns.overlaps(window.start_ns())) {
-                cells.add_page(page, &Scope::Window(window))?;
+                self.add_segment(segment, detail, &scope, cells).await?;
+            } else if window.is_one_step(usual_start_ns(batch)) && !window.needs_entries(detail) {
+                add_digest(&*self.total(batch, detail).await?, &scope, cells)?;
+            } else {
+                add_digest(&*self.digest(batch, detail).await?, &scope, cells)?;
             }
         }
         Ok(())
     }
 
-    /// Makes the digests that a view of all entries needs, so that the first such view is as quick as the next.
+    /// Makes a run's digests, so that the first view is as quick as the next.
     pub async fn warm(&self, run: &[Segment]) -> Result<(), ReadError> {
-        if is_digestible(run) {
-            self.digest(run, Detail::Requests, true).await?;
-            self.digest(run, Detail::Operations, false).await?;
+        if run.len() > 1 && is_closed(run, RUN_SEQUENCES) {
+            for detail in [Detail::Requests, Detail::Operations] {
+                self.digest(run, detail).await?;
+                self.total(run, detail).await?;
+            }
         }
         Ok(())
     }
 
-    async fn digest(&self, run: &[Segment], detail: Detail, by_entry: bool) -> Result<Arc<Digest>, ReadError> {
-        let blobs: Vec<_> = run.iter().map(|segment| segment.blob).collect();
-        let key = (blobs[0], Xxh3DefaultBuilder.hash_one((&blobs, detail, by_entry)));
+    async fn digest(&self, run: &[Segment], detail: Detail) -> Result<Arc<Digest>, ReadError> {
+        let key = key_of(run, detail, false);
         if let Some(digest) = self.digests.get(key) {
             return Ok(digest);
         }
-        let (mut cells, scope) = (Cells::default(), if by_entry { Scope::Everything } else { Scope::AnyEntry });
+        let mut cells = Cells::default();
         for segment in run {
-            self.add_segment(segment, detail, &scope, &mut cells).await?;
+            self.add_segment(segment, detail, &Scope::Everything, &mut cells).await?;
         }
+        Ok(self.keep(key, &cells))
+    }
+
+    /// A digest with the entries and the usual times added up, for a query that tells neither apart.
+    async fn total(&self, run: &[Segment], detail: Detail) -> Result<Arc<Digest>, ReadError> {
+        let key = key_of(run, detail, true);
+        if let Some(total) = self.digests.get(key) {
+            return Ok(total);
+        }
+        let (mut cells, scope) = (Cells::default(), Scope::Total { since_second: usual_start_ns(run).min / SECOND_NS });
+        add_digest(&*self.digest(run, detail).await?, &scope, &mut cells)?;
+        Ok(self.keep(key, &cells))
+    }
+
+    fn keep(&self, key: Key, cells: &Cells) -> Arc<Digest> {
         let digest = cells.encode();
         let bytes = digest.iter().map(|(.., page)| page.capacity()).sum();
-        Ok(self.digests.put(key, digest, bytes))
+        self.digests.put(key, digest, bytes)
     }
 
     async fn add_segment(

@@ -8,6 +8,9 @@ use super::Outcome;
 use crate::format::draft::sorted;
 use crate::{Bounds, Operation, Segment, SegmentTable};
 
+/// A node that has just started may have hours of the peak to read.
+pub(super) const SEGMENTS_AT_ONCE: usize = 2_048;
+
 #[derive(Default)]
 pub(super) struct Directory {
     operations: FxHashMap<Operation, Bounds>,
@@ -16,14 +19,18 @@ pub(super) struct Directory {
 }
 
 impl Directory {
-    /// The segments of this range that are still to be read, newest first, and the times of all stored traces.
-    pub fn unknown(&self, table: &SegmentTable, range_ns: Bounds) -> (Vec<Segment>, Bounds) {
-        let is_unknown = |segment: &&Segment| {
-            let run = self.read.range(..=segment.first_sequence).next_back();
-            segment.summary.coverage.start_ns.overlaps(range_ns)
-                && run.is_none_or(|(_, &last)| last < segment.last_sequence)
-        };
-        (table.visible().rev().filter(is_unknown).copied().collect(), table.start_ns())
+    /// The newest segments of this range that are still to be read.
+    pub fn unknown(&self, table: &SegmentTable, range_ns: Bounds) -> Vec<Segment> {
+        let gap_starts = self.read.values().rev().map(|last| last + 1).chain([0]);
+        let gap_ends = [u64::MAX].into_iter().chain(self.read.keys().rev().copied());
+        let mut unknown: Vec<Segment> =
+            (gap_starts.zip(gap_ends).flat_map(|(start, end)| table.touching(start..end).rev()))
+                .filter(|segment| segment.summary.coverage.start_ns.overlaps(range_ns))
+                .take(SEGMENTS_AT_ONCE)
+                .copied()
+                .collect();
+        unknown.dedup();
+        unknown
     }
 
     pub fn learn(&mut self, segments: &[Segment], mut outcome: Outcome, stored_ns: Bounds) {

@@ -3,7 +3,7 @@
 use reqpath_records::Name;
 
 use crate::format::index::{Field, Term, Terms, hash_text};
-use crate::{Bounds, Filter, Segment, TraceSummary};
+use crate::{Bounds, Filter, TraceSummary};
 
 impl Filter {
     pub(crate) fn start_ns(&self) -> Bounds {
@@ -16,7 +16,7 @@ impl Filter {
     }
 
     /// Those that tend to match fewest rows come first, since a search stops reading once none is left.
-    pub(super) fn conditions(&self, segment: &Segment) -> Vec<Vec<Terms>> {
+    pub(super) fn conditions(&self, hides_lateness: bool) -> Vec<Vec<Terms>> {
         let named = |field, text: &Option<String>| text.as_ref().map(|text| Term::new(field, hash_text(text)).alone());
         let flag = |field, wanted: Option<bool>| wanted.map(|wanted| Term::new(field, wanted.into()).alone());
         let operation = match (&self.service, self.method.as_deref().map(hash_text)) {
@@ -29,7 +29,7 @@ impl Filter {
             named(Field::FailureMethod, &self.failure_method),
             named(Field::FailureService, &self.failure_service),
             flag(Field::Failed, self.failed),
-            flag(Field::Complete, self.complete.filter(|&complete| complete || !segment.hides_lateness())),
+            flag(Field::Complete, self.complete.filter(|&complete| complete || !hides_lateness)),
             named(Field::Instance, &self.instance),
             named(Field::EntryMethod, &self.entry_method),
             operation,

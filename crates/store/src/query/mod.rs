@@ -6,6 +6,7 @@ mod directory;
 mod export;
 mod filter;
 mod reader;
+mod sieve;
 mod task;
 
 use std::cmp::Reverse;
@@ -21,6 +22,7 @@ use crate::*;
 use directory::Directory;
 use task::{ANSWER_SPANS_MAX, EFFECTS_MAX, Work};
 
+pub use digest::digest_number;
 pub use reader::{ReadError, Reader, Source};
 pub use task::{Effort, Outcome, Task};
 
@@ -28,8 +30,9 @@ pub use task::{Effort, Outcome, Task};
 const LINK_SLACK_NS: i64 = 3 * SECOND_NS;
 /// Nearly every link is this close, so that is tried first.
 const CLOSE_SLACK_NS: i64 = 20 * MILLISECOND_NS;
-/// Most searches end in the newest few segments. Each further round takes this many times more.
-const SEARCH_GROWTH: usize = 8;
+/// Most searches end in the newest few segments. Each further round takes up to this many times more.
+const SEARCH_SEGMENTS_MIN: usize = 4;
+const SEARCH_GROWTH: usize = 12;
 /// A search that has missed this many segments is out of time or out of reach, and tries no further round.
 const SEARCH_UNREAD_MAX: usize = 64;
 
@@ -37,6 +40,11 @@ const SEARCH_UNREAD_MAX: usize = 64;
 pub trait Backend: Send + Sync + 'static {
     /// Reads a table that holds all that was published before the call.
     async fn table<T: Send>(&self, read: impl for<'a> FnOnce(&'a SegmentTable) -> T + Send) -> Result<T, QueryError>;
+
+    /// Reads the table without catching up, if that is quicker. It may lack segments, or list some that are gone.
+    fn table_at_hand<T>(&self, _read: impl FnOnce(&SegmentTable) -> T) -> Option<T> {
+        None
+    }
 
     /// Calls [`Task::run`] for each [batch](Task::batches), or notes it as unread. Segments that share an outcome keep their order.
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome;
@@ -80,23 +88,44 @@ impl<B: Backend> Engine<B> {
         Ok(self.insist(attempt).await?.0)
     }
 
+    /// A final trace never changes, so only an absence needs a table that has caught up.
+    async fn look_up(&self, ids: Vec<TraceId>) -> Result<Outcome, QueryError> {
+        let (wanted, task) = (ids.len(), Task(Work::LookUp(ids)));
+        if let Some(segments) = self.backend.table_at_hand(|table| task.select(table)) {
+            let outcome = self.backend.run(&task, segments).await;
+            if outcome.traces.len() >= wanted {
+                return Ok(outcome);
+            }
+        }
+        self.gather(task.0).await
+    }
+
     /// Reads ever more segments, newest first, until the older ones cannot add to the answer.
     async fn search_in_rounds(&self, search: &Search) -> Result<(Outcome, ()), QueryError> {
         let (limit, after, mut filter) = (search.limit, search.after, search.filter.clone());
-        let task = |filter: &Filter| Task(Work::Search { filter: filter.clone(), limit, after });
+        let task = |filter: &Filter| Task::for_search(filter, limit, after);
         let mut segments = self.segments_for(&task(&filter)).await?;
-        segments.sort_by_key(|segment| Reverse(segment.summary.coverage.start_ns.max));
-        let (mut outcome, mut round_segments) = (Outcome::default(), 2);
+        segments.sort_by_cached_key(|segment| Reverse(segment.summary.coverage.start_ns.max));
+        let (mut outcome, mut segments_read) = (Outcome::default(), 0);
         while !segments.is_empty() && outcome.unread.len() < SEARCH_UNREAD_MAX {
+            let round_segments = next_round_segments(segments_read, outcome.summaries.len(), limit);
             let round = segments.drain(..round_segments.min(segments.len())).collect();
             outcome.merge(self.backend.run(&task(&filter), round).await);
             filter.from_ns = filter.from_ns.max(outcome.keep_newest(limit));
             segments.retain(|segment| segment.summary.coverage.start_ns.overlaps(filter.start_ns()));
-            round_segments *= SEARCH_GROWTH;
+            segments_read += round_segments;
         }
         outcome.unread.extend(segments);
         Ok((outcome, ()))
     }
+}
+
+/// A quarter more than should fill the page, at the rate of matches so far.
+fn next_round_segments(segments_read: usize, found: usize, limit: usize) -> usize {
+    let missing = limit.saturating_sub(found);
+    // A full page leaves only the segments that overlap it in time.
+    let needed = if missing == 0 { usize::MAX } else { segments_read * missing * 5 / (found * 4).max(1) };
+    needed.min(segments_read * SEARCH_GROWTH).max(segments_read / 4).max(SEARCH_SEGMENTS_MIN)
 }
 
 fn unavailable(outcome: Outcome) -> QueryError {
@@ -121,7 +150,7 @@ impl<B: Backend> Traces for Engine<B> {
         let mut distinct = sorted(ids.iter().copied());
         distinct.dedup();
         let wanted = distinct.len();
-        let outcome = self.gather(Work::LookUp(distinct)).await?;
+        let outcome = self.look_up(distinct).await?;
         if outcome.traces.len() < wanted && outcome.spans() >= ANSWER_SPANS_MAX {
             return Err(QueryError::Invalid(format!("these traces have over {ANSWER_SPANS_MAX} spans; ask for fewer")));
         }
@@ -182,9 +211,12 @@ impl<B: Backend> Traces for Engine<B> {
 
     async fn services(&self, from_ns: i64, until_ns: i64) -> Result<Services, QueryError> {
         let range_ns = Bounds::between(Some(from_ns), Some(until_ns));
-        let (unknown, stored_ns) = self.backend.table(|table| self.directory.lock().unknown(table, range_ns)).await?;
+        let read = |table: &SegmentTable| (self.directory.lock().unknown(table, range_ns), table.start_ns());
+        let (unknown, stored_ns) = self.backend.table(read).await?;
         let outcome = self.backend.run(&Task(Work::Operations), unknown.clone()).await;
-        let partial = outcome.partial();
+        let is_cut = unknown.len() == directory::SEGMENTS_AT_ONCE;
+        let cut = || Partial { segments_unread: 0, cause: "the names in older segments are still being read".into() };
+        let partial = outcome.partial().or_else(|| is_cut.then(cut));
         let mut directory = self.directory.lock();
         directory.learn(&unknown, outcome, stored_ns);
         Ok(Services { operations: directory.operations(range_ns), partial })
@@ -192,7 +224,15 @@ impl<B: Backend> Traces for Engine<B> {
 
     async fn rollup(&self, query: &RollupQuery) -> Result<Rollup, QueryError> {
         let window = Window::new(query)?;
-        let outcome = self.gather(Work::Rollup(window.clone())).await?;
+        let attempt = || async {
+            let select = |table: &SegmentTable| {
+                let task = Task(Work::Rollup(Window { next_sequence: table.next_sequence(), ..window.clone() }));
+                (task.select(table), task)
+            };
+            let (segments, task) = self.backend.table(select).await?;
+            Ok((self.backend.run(&task, segments).await, ()))
+        };
+        let (outcome, ()) = self.insist(attempt).await?;
         Ok(window.answer(&outcome.cells, outcome.partial()))
     }
 

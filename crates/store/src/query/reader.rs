@@ -5,10 +5,13 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::try_join;
+use parking_lot::Mutex;
 use reqpath_blobs::BlobId;
 use reqpath_records::{Name, Trace};
 
 use super::cache::Cache;
+use super::sieve::Sieves;
 use crate::Segment;
 use crate::format::body::Dictionary;
 use crate::format::head::{Extent, Head, slice};
@@ -40,15 +43,17 @@ pub struct Reader {
     pages: Cache,
     /// Apart from the pages, which look-ups churn through in seconds.
     pub(super) digests: Cache,
+    pub(super) sieves: Mutex<Sieves>,
 }
 
 impl Reader {
     pub fn new(source: Arc<dyn Source>, cache_bytes_max: usize) -> Self {
-        Reader { source, pages: Cache::new(cache_bytes_max / 4 * 3), digests: Cache::new(cache_bytes_max / 4) }
+        let [pages, digests] = [cache_bytes_max / 4; 2].map(Cache::new);
+        Reader { source, pages, digests, sieves: Mutex::new(Sieves::new(cache_bytes_max / 2)) }
     }
 
     pub fn cached_bytes(&self) -> usize {
-        self.pages.bytes() + self.digests.bytes()
+        self.pages.bytes() + self.digests.bytes() + self.sieves.lock().bytes()
     }
 
     /// A segment's spans by host.
@@ -114,8 +119,9 @@ impl OpenSegment<'_> {
 
     pub async fn unstamped_rows(&self, page: usize, selection: Selection<'_>) -> Result<Vec<Row>, ReadError> {
         let decode = |page: &[u8]| Ok(read_page::<Vec<Sort>>(page)?.0);
-        let sorts = self.reader.cached(self.segment.blob, &self.head.sorts, DECODED_BYTES_PER_BYTE, decode).await?;
-        Ok(decode_rows(&self.page(&self.head.rows[page].extent).await?, &sorts, selection)?)
+        let sorts = self.reader.cached(self.segment.blob, &self.head.sorts, DECODED_BYTES_PER_BYTE, decode);
+        let (sorts, page) = try_join(sorts, self.page(&self.head.rows[page].extent)).await?;
+        Ok(decode_rows(&page, &sorts, selection)?)
     }
 
     pub async fn rows(&self, page: usize, selection: Selection<'_>) -> Result<Vec<Row>, ReadError> {
@@ -127,6 +133,21 @@ impl OpenSegment<'_> {
     /// A page that is kept as it is stored, since it is quick to decode.
     async fn page(&self, extent: &Extent) -> Result<Arc<Vec<u8>>, ReadError> {
         self.reader.cached(self.segment.blob, extent, 1, |page| Ok(page.to_vec())).await
+    }
+
+    /// They lie side by side, and are read at once.
+    pub async fn index_pages(&self) -> Result<Vec<Bytes>, ReadError> {
+        let Some(((_, first), (_, last))) = self.head.index.first().zip(self.head.index.last()) else {
+            return Ok(Vec::new());
+        };
+        let all = self.read(&(first.start..last.end)).await?;
+        let page = |(_, extent): &(_, Extent)| {
+            Ok(all.slice_ref(slice(
+                &all,
+                &(extent.start.wrapping_sub(first.start)..extent.end.wrapping_sub(first.start)),
+            )?))
+        };
+        self.head.index.iter().map(page).collect()
     }
 
     /// The rows that meet all conditions. A row meets a condition by having a term in any of its sorted ranges.
@@ -165,10 +186,10 @@ impl OpenSegment<'_> {
         };
         for run in rows.chunk_by(near).collect::<Vec<_>>() {
             let (blob, part) = (self.segment.blob, self.head.part(run[0].part)?);
-            let dictionary =
-                self.reader.cached(blob, &part.dictionary, DECODED_BYTES_PER_BYTE, Dictionary::decode).await?;
+            let dictionary = self.reader.cached(blob, &part.dictionary, DECODED_BYTES_PER_BYTE, Dictionary::decode);
             let (start, end) = (u64::from(run[0].body.start), u64::from(run[run.len() - 1].body.end));
-            let bodies = self.read(&(part.bodies.start + start..part.bodies.start + end)).await?;
+            let extent = part.bodies.start + start..part.bodies.start + end;
+            let (dictionary, bodies) = try_join(dictionary, self.read(&extent)).await?;
             for row in run {
                 let body = slice(&bodies, &(u64::from(row.body.start) - start..u64::from(row.body.end) - start))?;
                 let mut trace = dictionary.trace(row.summary.id, row.summary.spans, body)?;

@@ -3,11 +3,13 @@
 use std::cmp::Reverse;
 
 use reqpath_records::{Name, SpanId, Trace, TraceId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::digest::is_digestible;
+use super::digest::digestible_batches;
 use super::reader::{OpenSegment, ReadError, Reader};
+use super::sieve::Probe;
+use crate::format::draft::sorted;
 use crate::format::index::{Field, Term, Terms};
 use crate::format::read_page;
 use crate::format::rows::{Row, Selection};
@@ -122,13 +124,26 @@ impl Outcome {
     }
 }
 
+fn causes(spans: &[SpanId]) -> Vec<Terms> {
+    sorted(spans.iter().map(|&span| Term::cause(span))).into_iter().map(Term::alone).collect()
+}
+
 impl Task {
+    pub(crate) fn for_search(filter: &Filter, limit: usize, after: Option<SearchCursor>) -> Self {
+        Task(Work::Search { filter: filter.clone(), limit, after })
+    }
+
     pub fn effort(&self) -> Effort {
         match &self.0 {
             Work::LookUp(ids) if ids.len() == 1 => Effort::LookUp,
             Work::Rollup(_) | Work::Operations => Effort::Sum,
             _ => Effort::Scan,
         }
+    }
+
+    /// Whether it gives nearly every trace that it reads. Those are ten times smaller before they are decoded.
+    pub fn gives_all(&self) -> bool {
+        matches!(&self.0, Work::Export(query) if query.filter.conditions(false).is_empty())
     }
 
     /// Whether a segment or a page that covers this much can matter.
@@ -153,20 +168,29 @@ impl Task {
 
     /// The table's segments that it must read, newest first. A roll-up takes whole runs, which have digests.
     pub(super) fn select(&self, table: &SegmentTable) -> Vec<Segment> {
-        let concerned = |segment: &&Segment| self.concerns(&segment.summary.coverage);
-        let segments = table.visible().rev();
-        if !matches!(self.0, Work::Rollup(_)) {
-            return segments.filter(concerned).copied().collect();
-        }
-        let runs: FxHashSet<u64> = segments.filter(concerned).map(Segment::run).collect();
-        table.visible().rev().filter(|segment| runs.contains(&segment.run())).copied().collect()
+        let is_rollup = matches!(self.0, Work::Rollup(_));
+        let segments = table.runs_covering(|coverage| self.concerns(coverage));
+        segments.filter(|segment| is_rollup || self.concerns(&segment.summary.coverage)).copied().collect()
+    }
+
+    /// Leaves out the segments that this reader knows to hold nothing for it.
+    pub fn sift(&self, reader: &Reader, segments: &[Segment]) -> Vec<Segment> {
+        let probe = match &self.0 {
+            Work::Search { filter, .. } | Work::Export(ExportQuery { filter, .. }) => {
+                Probe::new(&filter.conditions(false), filter)
+            }
+            Work::Effects { spans, .. } => Probe::new(&[causes(spans)], &Filter::default()),
+            _ => return segments.to_vec(),
+        };
+        reader.sift(segments, &probe)
     }
 
     /// Cuts segments into the batches that `run` takes. Each is one segment, or a run that is read through a digest.
     pub fn batches<'a>(&self, segments: &'a [Segment]) -> Vec<&'a [Segment]> {
-        let is_rollup = matches!(self.0, Work::Rollup(_));
-        let runs = segments.chunk_by(|segment, next| segment.run() == next.run());
-        runs.flat_map(|run| run.chunks(if is_rollup && is_digestible(run) { run.len() } else { 1 })).collect()
+        match &self.0 {
+            Work::Rollup(window) => digestible_batches(segments, window.next_sequence),
+            _ => segments.chunks(1).collect(),
+        }
     }
 
     /// Adds what a batch holds to the outcome, or notes there what could not be read.
@@ -189,7 +213,7 @@ impl Task {
 
     pub async fn run_all(&self, reader: &Reader, segments: &[Segment]) -> Outcome {
         let mut outcome = Outcome::default();
-        for batch in self.batches(segments) {
+        for batch in self.batches(&self.sift(reader, segments)) {
             self.run(reader, batch, &mut outcome).await;
         }
         outcome
@@ -217,11 +241,9 @@ impl Task {
         match &self.0 {
             Work::LookUp(_) => self.fetch(open, &[], outcome, |_| true, |_| true).await,
             Work::Effects { spans, .. } => {
-                let mut terms: Vec<Terms> = spans.iter().map(|&span| Term::cause(span).alone()).collect();
-                terms.sort_unstable_by_key(|terms| *terms.start());
                 let is_effect =
                     |trace: &Trace| trace.caused_by.is_some_and(|cause| spans.binary_search(&cause.span).is_ok());
-                self.fetch(open, &[terms], outcome, |_| true, is_effect).await
+                self.fetch(open, &[causes(spans)], outcome, |_| true, is_effect).await
             }
             Work::Holder { span, instance, .. } => {
                 let terms = vec![Term::new(Field::Instance, instance.stable_hash()).alone()];
@@ -232,7 +254,7 @@ impl Task {
                 let wanted = |row: &Row| {
                     (row.sequence, row.summary.id) >= (after.sequence, after.id) && filter.admits(&row.summary)
                 };
-                self.fetch(open, &filter.conditions(open.segment), outcome, wanted, |_| true).await
+                self.fetch(open, &filter.conditions(open.segment.hides_lateness()), outcome, wanted, |_| true).await
             }
             Work::Search { filter, limit, after } => self.search(open, filter, *limit, *after, outcome).await,
             Work::Rollup(window) => reader.roll_up(&[*segment], window, &mut outcome.cells).await,
@@ -290,7 +312,7 @@ impl Task {
         after: Option<SearchCursor>,
         outcome: &mut Outcome,
     ) -> Result<(), ReadError> {
-        let matching = open.matching(&filter.conditions(open.segment)).await?;
+        let matching = open.matching(&filter.conditions(open.segment.hides_lateness())).await?;
         let pages = open.head.rows.iter().enumerate().filter(|(_, page)| self.concerns(&page.coverage));
         let pages =
             pages.filter_map(|(number, page)| Some((page.coverage.start_ns.max, number, matching.in_page(number)?)));

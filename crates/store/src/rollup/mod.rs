@@ -122,7 +122,10 @@ impl Group {
 /// Which groups are added to a sum, and which of them become one there.
 pub(crate) enum Scope<'a> {
     Everything,
-    AnyEntry,
+    /// All entries become one, and so do all times from this one on.
+    Total {
+        since_second: i64,
+    },
     Window(&'a Window),
 }
 
@@ -138,7 +141,9 @@ impl Scope<'_> {
         }
         match self {
             Scope::Everything => Some(group),
-            Scope::AnyEntry => Some(group.for_any_entry()),
+            Scope::Total { since_second } => {
+                Some(Group { second: group.second.min(*since_second), ..group.for_any_entry() })
+            }
             Scope::Window(window) => window.regroup(group),
         }
     }

@@ -10,8 +10,10 @@ use crate::*;
 /// A query with its steps laid on the grain.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Window {
-    query: RollupQuery,
-    steps: usize,
+    pub query: RollupQuery,
+    pub steps: usize,
+    /// Of the table that it is asked of.
+    pub next_sequence: u64,
 }
 
 impl Window {
@@ -38,6 +40,7 @@ impl Window {
         Ok(Window {
             query: RollupQuery { from_ns, until_ns, step_ns: clamp(step_ns), ..query.clone() },
             steps: steps as usize,
+            next_sequence: 0,
         })
     }
 
@@ -49,8 +52,13 @@ impl Window {
         if self.query.operations { &[Detail::Requests, Detail::Operations] } else { &[Detail::Requests] }
     }
 
+    /// Whether it needs entries that a total has added up.
     pub fn needs_entries(&self, detail: Detail) -> bool {
-        detail == Detail::Requests || self.query.entry_service.is_some() || self.query.entry_method.is_some()
+        detail == Detail::Operations && (self.query.entry_service.is_some() || self.query.entry_method.is_some())
+    }
+
+    pub fn is_one_step(&self, Bounds { min, max }: Bounds) -> bool {
+        self.start_ns().holds(min) && self.start_ns().holds(max) && self.step_at(min) == self.step_at(max)
     }
 
     /// Moves a stored group to the start of its step. Abandoned callees are kept whatever the entry, to be followed.
@@ -69,7 +77,11 @@ impl Window {
     }
 
     fn step_of(&self, group: &Group) -> usize {
-        ((group.start_ns() - self.query.from_ns) / self.query.step_ns) as usize
+        self.step_at(group.start_ns())
+    }
+
+    fn step_at(&self, time_ns: i64) -> usize {
+        ((time_ns - self.query.from_ns) / self.query.step_ns) as usize
     }
 
     pub fn answer(&self, cells: &Cells, partial: Option<Partial>) -> Rollup {

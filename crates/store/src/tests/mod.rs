@@ -92,8 +92,17 @@ impl Rig {
         self.apply(self.prepare(&job));
     }
 
-    /// Runs a check on fresh segments, on a mix, and on one merged segment.
+    fn make_sieves(&self) {
+        self.table().visible().for_each(|segment| block_on(self.store.backend().reader.make_sieve(segment)).unwrap());
+    }
+
+    /// Runs a check on fresh segments, on a mix, and on one merged segment, each without sieves and with them.
     fn at_every_stage(&mut self, check: impl Fn(&Rig)) {
+        let check = |rig: &Rig| {
+            check(rig);
+            rig.make_sieves();
+            check(rig);
+        };
         check(self);
         self.tidy(&NO_LIMITS);
         assert!(self.table().visible().any(|segment| segment.level > 0));

@@ -151,5 +151,18 @@ fn the_table_stays_small_and_little_is_rewritten() {
     // Three levels of merges, and a little for the failed traces.
     assert!(segments < 250 && rewritten < 32 * 1_000_000 * 1_000, "{segments} segments, {rewritten} bytes");
     let (segments, rewritten) = play(20_000, 4_500_000, SECOND_NS / 12);
-    assert!(segments < 20_000 / 12 && rewritten <= 20_000 * 4_500_000, "{segments} segments, {rewritten} bytes");
+    assert_eq!((segments, rewritten), (20_000, 0));
+    let (segments, rewritten) = play(20_000, 900_000, SECOND_NS / 12);
+    assert!(segments < 20_000 / 12 && rewritten <= 20_000 * 900_000, "{segments} segments, {rewritten} bytes");
+}
+
+#[test]
+fn large_segments_are_merged_only_in_a_crowded_table() {
+    let mut table = SegmentTable::default();
+    for (more, is_merged) in [(400_000, false), (1, true)] {
+        let summary = SegmentSummary { bytes: 3_000_000, ..SegmentSummary::default() };
+        (0..more).for_each(|_| table.add(BlobId::default(), summary, 0));
+        table.publish(0, START_NS);
+        assert_eq!(plan(&table, START_NS, &DEFAULTS).first().map(|job| job.action), is_merged.then_some(Action::Merge));
+    }
 }

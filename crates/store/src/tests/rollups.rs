@@ -89,12 +89,15 @@ fn rollups_agree_with_a_scan_also_about_late_traces() {
 #[test]
 fn digests_change_no_answer() {
     let mut rig = Rig::new(23);
-    (0..600).for_each(|_| rig.advance(SECOND_NS / 20, 2));
+    (0..700).for_each(|_| rig.advance(SECOND_NS / 20, 2));
     let whole = MemoryTraces::new(&rig.published);
     let narrow =
         RollupQuery { from_ns: START_NS + 3 * SECOND_NS, step_ns: 7 * SECOND_NS, operations: false, ..query(None) };
+    let one_step = |query: RollupQuery| RollupQuery { step_ns: 0, ..query };
+    let late_start = RollupQuery { from_ns: START_NS, ..one_step(query(None)) };
     rig.at_every_stage(|rig| {
-        for query in [query(None), query(Some("s1")), narrow.clone(), query(None)] {
+        let stepped = [query(None), query(Some("s1")), narrow.clone(), query(None)];
+        for query in stepped.clone().into_iter().chain(stepped.map(one_step)).chain([late_start.clone()]) {
             assert_eq!(block_on(rig.store.rollup(&query)), block_on(whole.rollup(&query)));
         }
     });
