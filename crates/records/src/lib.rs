@@ -9,6 +9,7 @@ mod record;
 mod shipment;
 mod span;
 pub mod status;
+mod text;
 mod trace;
 mod trace_line;
 

@@ -199,7 +199,7 @@ impl fmt::Display for Name {
 
 impl<'de> Deserialize<'de> for Name {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        crate::span::parse_text(deserializer, |text| {
+        crate::text::parse_text(deserializer, |text| {
             if text.len() > NAME_BYTES_MAX {
                 return Err(format!("a name is longer than {NAME_BYTES_MAX} bytes"));
             }

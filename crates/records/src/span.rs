@@ -1,11 +1,11 @@
 //! One side of one call, as the agent on that host saw it.
 
-use std::fmt;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::text::{Text, parse_hex, serialize_as_text, with_hex};
 use crate::{Instance, Name};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,9 +59,10 @@ pub enum Kind {
 #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct SpanId(pub u64);
 
-impl fmt::Display for SpanId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}", self.0)
+impl Text for SpanId {
+    #[inline]
+    fn with_text<T>(&self, take: impl FnOnce(&str) -> T) -> T {
+        with_hex(self.0.to_be_bytes(), take)
     }
 }
 
@@ -69,9 +70,11 @@ impl FromStr for SpanId {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        parse_hex(text, 16).map(|id| SpanId(id as u64))
+        parse_hex(text).map(|bytes| SpanId(u64::from_be_bytes(bytes)))
     }
 }
+
+const IPV4_TEXT_BYTES_MAX: usize = " 255.255.255.255:65535".len();
 
 /// An address and port. IPv4 is held in its IPv6-mapped form, so both spellings of an address are equal.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -94,9 +97,25 @@ impl Endpoint {
     }
 }
 
-impl fmt::Display for Endpoint {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        SocketAddr::new(self.ip(), self.port).fmt(f)
+impl Text for Endpoint {
+    #[inline]
+    fn with_text<T>(&self, take: impl FnOnce(&str) -> T) -> T {
+        let IpAddr::V4(ip) = self.ip() else { return take(&SocketAddr::new(self.ip(), self.port).to_string()) };
+        // The standard formatter takes five times as long, and a trace file has two of these in each span.
+        let (mut text, mut start) = ([0; IPV4_TEXT_BYTES_MAX], IPV4_TEXT_BYTES_MAX);
+        let [a, b, c, d] = ip.octets().map(u16::from);
+        for (before, mut number) in [(b':', self.port), (b'.', d), (b'.', c), (b'.', b), (b' ', a)] {
+            loop {
+                start -= 1;
+                (text[start], number) = (b'0' + (number % 10) as u8, number / 10);
+                if number == 0 {
+                    break;
+                }
+            }
+            start -= 1;
+            text[start] = before;
+        }
+        take(str::from_utf8(&text[start + 1..]).expect("it is ASCII"))
     }
 }
 
@@ -109,64 +128,8 @@ impl FromStr for Endpoint {
     }
 }
 
-/// Text in JSON and in debug output, and the plain value in binary formats.
-macro_rules! serialize_as_text {
-    ($type:ty, $plain:ty, $to_plain:expr, $from_plain:expr) => {
-        impl std::fmt::Debug for $type {
-            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                std::fmt::Display::fmt(self, f)
-            }
-        }
-        impl Serialize for $type {
-            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                if serializer.is_human_readable() {
-                    serializer.collect_str(self)
-                } else {
-                    $to_plain(*self).serialize(serializer)
-                }
-            }
-        }
-        impl<'de> Deserialize<'de> for $type {
-            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-                if deserializer.is_human_readable() {
-                    $crate::span::parse_text(deserializer, str::parse)
-                } else {
-                    <$plain>::deserialize(deserializer).map($from_plain)
-                }
-            }
-        }
-    };
-}
-pub(crate) use serialize_as_text;
-
 serialize_as_text!(SpanId, u64, |id: SpanId| id.0, SpanId);
 serialize_as_text!(Endpoint, ([u8; 16], u16), |at: Endpoint| (at.octets, at.port), |(octets, port)| Endpoint {
     octets,
     port
 });
-
-pub(crate) fn parse_hex(text: &str, digits: usize) -> Result<u128, String> {
-    let value = u128::from_str_radix(text, 16).ok().filter(|_| text.len() == digits && !text.starts_with('+'));
-    value.ok_or_else(|| format!("{text:?} is not an id of {digits} hex digits"))
-}
-
-/// Parses a string in place, without the copy that `String::deserialize` makes.
-pub(crate) fn parse_text<'de, D: Deserializer<'de>, T>(
-    deserializer: D,
-    parse: fn(&str) -> Result<T, String>,
-) -> Result<T, D::Error> {
-    struct Text<T>(fn(&str) -> Result<T, String>);
-
-    impl<T> de::Visitor<'_> for Text<T> {
-        type Value = T;
-
-        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-            f.write_str("a string")
-        }
-
-        fn visit_str<E: de::Error>(self, text: &str) -> Result<T, E> {
-            self.0(text).map_err(E::custom)
-        }
-    }
-    deserializer.deserialize_str(Text(parse))
-}

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::span::{parse_hex, serialize_as_text};
+use crate::text::{Text, parse_hex, serialize_as_text, with_hex};
 use crate::{FINAL_WITHIN_NS, Inference, Instance, MILLISECOND_NS, Name, Span, SpanId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -130,9 +130,9 @@ impl TraceId {
     }
 }
 
-impl fmt::Display for TraceId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:032x}", self.0)
+impl Text for TraceId {
+    fn with_text<T>(&self, take: impl FnOnce(&str) -> T) -> T {
+        with_hex(self.0.to_be_bytes(), take)
     }
 }
 
@@ -140,7 +140,7 @@ impl FromStr for TraceId {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        parse_hex(text, 32).map(TraceId)
+        parse_hex(text).map(|bytes| TraceId(u128::from_be_bytes(bytes)))
     }
 }
 
