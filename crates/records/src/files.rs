@@ -9,6 +9,8 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::json;
+
 #[derive(Debug, thiserror::Error)]
 #[error("{}{}: {cause}", path.display(), line.map_or(String::new(), |line| format!(":{line}")))]
 pub struct FileError {
@@ -121,11 +123,15 @@ impl Write for Packer {
 
 pub fn to_lines(values: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
     let mut text = Vec::new();
+    append_lines(values, &mut text);
+    text
+}
+
+pub fn append_lines(values: impl IntoIterator<Item = impl Serialize>, text: &mut Vec<u8>) {
     for value in values {
-        serde_json::to_writer(&mut text, &value).expect("plain data is written to memory");
+        json::append(&value, text);
         text.push(b'\n');
     }
-    text
 }
 
 /// `None` for a blank line.
@@ -139,7 +145,7 @@ pub fn parse_line<T: DeserializeOwned>(path: &Path, number: u64, line: &[u8]) ->
     if !text.trim_start().starts_with('{') {
         return Err(failed("expected one JSON object on each line".into()));
     }
-    serde_json::from_str(text).map_err(|cause| match cause.is_eof() {
+    json::from_str(text).map_err(|cause| match cause.is_eof() {
         true => failed("the line is cut short; expected one whole JSON object on each line".into()),
         false => failed(cause.to_string().replace(" at line 1 column ", " at column ")),
     })

@@ -4,6 +4,7 @@ mod batch;
 mod codec;
 pub mod files;
 mod fragment;
+mod json;
 mod name;
 mod record;
 mod shipment;

@@ -123,9 +123,27 @@ impl FromStr for Endpoint {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let address: SocketAddr = text.parse().map_err(|_| format!("{text:?} is not an address:port"))?;
+        let address = parse_ipv4(text.as_bytes()).or_else(|| text.parse().ok());
+        let address = address.ok_or_else(|| format!("{text:?} is not an address:port"))?;
         Ok(Endpoint::new(address.ip(), address.port()))
     }
+}
+
+/// The usual case, several times as fast as the standard parser.
+#[inline]
+fn parse_ipv4(mut text: &[u8]) -> Option<SocketAddr> {
+    let mut number = |after: Option<&u8>| {
+        let (mut value, mut digits) = (0u32, 0);
+        while let Some(digit @ b'0'..=b'9') = text.get(digits).filter(|_| digits < 5) {
+            (value, digits) = (10 * value + u32::from(digit - b'0'), digits + 1);
+        }
+        let is_plain = text.get(digits) == after && (digits == 1 || digits > 1 && text[0] != b'0');
+        text = text.get(digits + 1..).unwrap_or_default();
+        is_plain.then_some(value)
+    };
+    let mut octet = |after| u8::try_from(number(Some(after))?).ok();
+    let ip = [octet(&b'.')?, octet(&b'.')?, octet(&b'.')?, octet(&b':')?];
+    Some((ip, u16::try_from(number(None)?).ok()?).into())
 }
 
 serialize_as_text!(SpanId, u64, |id: SpanId| id.0, SpanId);
@@ -133,3 +151,29 @@ serialize_as_text!(Endpoint, ([u8; 16], u16), |at: Endpoint| (at.octets, at.port
     octets,
     port
 });
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 20_000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn an_endpoint_is_read_and_written_as_the_standard_library_does(text in r"([0-2]?[0-9]{1,2}\.){3}[0-9]{0,3}:[0-9]{0,6}[.:]?") {
+            let expected = text.parse::<SocketAddr>().ok().map(|address| address.to_string());
+            prop_assert_eq!(text.parse::<Endpoint>().ok().map(|endpoint| endpoint.to_string()), expected);
+        }
+    }
+
+    #[test]
+    fn an_id_is_sixteen_hex_digits_and_nothing_else() {
+        assert_eq!("00000000000001Af".parse::<SpanId>().unwrap().to_string(), "00000000000001af");
+        for text in ["0x000000000001af", "0x00000000000001af", "+0000000000001af", "1af"] {
+            assert!(text.parse::<SpanId>().is_err(), "{text}");
+        }
+    }
+}
