@@ -1,7 +1,5 @@
 //! Plays the part of one host's agent: cuts its records into batches as the timeline advances.
 
-use std::collections::VecDeque;
-
 use anyhow::Result;
 use reqpath_records::{Batch, MILLISECOND_NS, Record, SECOND_NS, Span, TIME_NS_MAX};
 
@@ -18,8 +16,9 @@ pub(crate) struct Feed<'a> {
     pub host: &'a Host,
     spill: &'a Spill,
     unloaded: &'a [Page],
-    /// Loaded, and not begun by the watermark. In order of start.
-    upcoming: VecDeque<Record>,
+    /// In order of start. The first `passed` had begun by the watermark, and have been dealt with.
+    loaded: Vec<Record>,
+    passed: usize,
     /// Begun by the watermark, and in no batch yet.
     begun: Vec<Record>,
     /// On the host's clock.
@@ -41,8 +40,13 @@ fn is_shipped(record: &Record, now_ns: i64) -> bool {
 
 impl<'a> Feed<'a> {
     pub fn new(host: &'a Host, spill: &'a Spill) -> Self {
-        let (upcoming, begun) = Default::default();
-        Feed { host, spill, unloaded: &host.pages, upcoming, begun, watermark_ns: host.active.from_ns, spans_cut: 0 }
+        let (loaded, passed, begun, spans_cut) = Default::default();
+        Feed { host, spill, unloaded: &host.pages, loaded, passed, begun, watermark_ns: host.active.from_ns, spans_cut }
+    }
+
+    /// Loaded, and not begun by the watermark.
+    fn upcoming(&self) -> &[Record] {
+        &self.loaded[self.passed..]
     }
 
     /// What the agent ships at a time on the timeline, if it has been heard by then. The last batch holds all the rest.
@@ -55,12 +59,10 @@ impl<'a> Feed<'a> {
         self.load(if last { i64::MAX } else { host_now_ns })?;
         self.watermark_ns = from_ns.max(if last { host_now_ns } else { self.watermark_at(now_ns, host_now_ns) });
         let watermark_ns = self.watermark_ns;
-        let begun = self.upcoming.partition_point(|record| last || record.span.start_ns < watermark_ns);
-        self.begun.extend(self.upcoming.drain(..begun));
-
-        let is_due = |record: &mut Record| last || closes_ns(record) < watermark_ns && is_shipped(record, now_ns);
-        let mut spans: Vec<Span> = self.begun.extract_if(.., is_due).map(|record| record.span).collect();
-        spans.sort_by_key(Span::last_ns);
+        let spans = self.take_due(
+            |record| last || record.span.start_ns < watermark_ns,
+            |record| last || closes_ns(record) < watermark_ns && is_shipped(record, now_ns),
+        );
         self.spans_cut += spans.len() as u64;
         let open = self.begun.iter().map(|record| record.span);
         let open =
@@ -70,15 +72,31 @@ impl<'a> Feed<'a> {
         Ok(Some(Batch { host: self.host.name, watermark_ns, spans, open, addresses, anchor, lossy: false, last }))
     }
 
+    /// In order of end. Records are large, so only references to them are sorted.
+    fn take_due(&mut self, has_begun: impl Fn(&Record) -> bool, is_due: impl Fn(&Record) -> bool) -> Vec<Span> {
+        let newly_begun = &self.upcoming()[..self.upcoming().partition_point(has_begun)];
+        let (mut due, mut kept) = (Vec::with_capacity(self.begun.len() + newly_begun.len()), Vec::new());
+        for record in self.begun.iter().chain(newly_begun) {
+            if is_due(record) { due.push((record.span.last_ns(), &record.span)) } else { kept.push(*record) }
+        }
+        due.sort_by_key(|&(last_ns, _)| last_ns);
+        let spans = due.into_iter().map(|(_, span)| *span).collect();
+        (self.passed, self.begun) = (self.passed + newly_begun.len(), kept);
+        spans
+    }
+
     fn load(&mut self, until_ns: i64) -> Result<()> {
         let (due, rest) = self.unloaded.split_at(self.unloaded.partition_point(|page| page.first_start_ns < until_ns));
         self.unloaded = rest;
         let Some(first) = due.first() else { return Ok(()) };
-        let in_place = self.upcoming.partition_point(|record| record.span.start_ns < first.first_start_ns);
-        for page in due {
-            self.upcoming.extend(page.load(self.spill)?);
+        if self.passed >= self.upcoming().len() {
+            self.loaded.drain(..std::mem::take(&mut self.passed));
         }
-        self.upcoming.make_contiguous()[in_place..].sort_by(by_start);
+        let in_place = self.upcoming().partition_point(|record| record.span.start_ns < first.first_start_ns);
+        for page in due {
+            self.loaded.extend(page.load(self.spill)?);
+        }
+        self.loaded[self.passed + in_place..].sort_by(by_start);
         Ok(())
     }
 
@@ -90,7 +108,7 @@ impl<'a> Feed<'a> {
                 Some(record.span.last_ns()).filter(|&end_ns| end_ns >= floor_ns && holds_back(record))
             };
             let mut earliest_ns = self.begun.iter().filter_map(end_of).fold(host_now_ns, i64::min);
-            for record in &self.upcoming {
+            for record in self.upcoming() {
                 if record.span.start_ns >= earliest_ns {
                     break;
                 }
@@ -102,14 +120,14 @@ impl<'a> Feed<'a> {
         if honest_ns >= overdue_ns {
             return honest_ns;
         }
-        let shipped = self.begun.iter().chain(&self.upcoming).filter(|record| is_shipped(record, now_ns));
+        let shipped = self.begun.iter().chain(self.upcoming()).filter(|record| is_shipped(record, now_ns));
         let newest_shipped_ns = shipped.map(closes_ns).max().unwrap_or(i64::MIN);
         earliest_end_after(self.watermark_ns.max(newest_shipped_ns.min(overdue_ns)))
     }
 
     /// A time on the timeline before which no span begins, closes or is shipped. `None` once all have been cut.
     pub fn next_event_ns(&self) -> Option<i64> {
-        let starts = self.upcoming.front().map(|record| record.span.start_ns);
+        let starts = self.upcoming().first().map(|record| record.span.start_ns);
         let starts = starts.into_iter().chain(self.unloaded.first().map(|page| page.first_start_ns));
         let leaves_ns =
             |record: &Record| self.host.to_timeline(closes_ns(record)).max(record.shipped_ns.unwrap_or(i64::MIN));

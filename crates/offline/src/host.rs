@@ -2,10 +2,11 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv6Addr};
 
 use anyhow::Result;
 use bytes::Bytes;
-use reqpath_records::{Batch, ClockAnchor, Endpoint, MILLISECOND_NS, Name, Record, SECOND_NS, TIME_NS_MAX};
+use reqpath_records::{Batch, ClockAnchor, MILLISECOND_NS, Name, Record, SECOND_NS, TIME_NS_MAX};
 
 use crate::spill::{Extent, Spill};
 
@@ -22,7 +23,7 @@ pub(crate) struct Host {
     pub offset_ns: i64,
     pub pages: Vec<Page>,
     /// When each address was in use.
-    pub addresses: BTreeMap<[u8; 16], Period>,
+    pub addresses: BTreeMap<u128, Period>,
     pub active: Period,
     pub last_shipped_ns: Option<i64>,
     /// The least time from a record's end to its shipping.
@@ -63,22 +64,22 @@ impl Host {
         Host { name, offset_ns: 0, pages, addresses, active: Period::NEVER, last_shipped_ns, least_delay_ns }
     }
 
-    pub fn add(&mut self, mut records: Vec<&Record>, spill: &Spill) -> Result<()> {
-        records.iter().for_each(|record| self.note(record));
-        records.sort_unstable_by(|one, other| by_start(one, other));
-        for page in records.chunks(PAGE_RECORDS) {
-            let first_start_ns = page[0].span.start_ns;
-            let batch = Batch { spans: page.iter().map(|record| record.span).collect(), ..Batch::empty(self.name, 0) };
-            let since_start = |record: &&Record| Some(record.shipped_ns? - record.span.start_ns);
-            let shipped: Vec<Option<i64>> = page.iter().map(since_start).collect();
-            self.pages.push(Page { first_start_ns, extent: spill.put(&(batch.encode(), shipped))? });
+    pub fn add(&mut self, records: &[&Record], spill: &Spill) -> Result<()> {
+        // The records are scattered, so each pass over them is a tight loop that can wait for many at once.
+        let mut order: Vec<(i64, &Record)> = records.iter().map(|&record| (record.span.start_ns, record)).collect();
+        order.sort_unstable_by(|one, other| one.0.cmp(&other.0).then_with(|| by_start(one.1, other.1)));
+        for page in order.chunks(PAGE_RECORDS) {
+            let batch = Batch { spans: page.iter().map(|(_, it)| it.span).collect(), ..Batch::empty(self.name, 0) };
+            page.iter().for_each(|(_, record)| self.note(record));
+            let shipped: Vec<_> = page.iter().map(|(start_ns, record)| Some(record.shipped_ns? - start_ns)).collect();
+            self.pages.push(Page { first_start_ns: page[0].0, extent: spill.put(&(batch.encode(), shipped))? });
         }
         Ok(())
     }
 
     fn note(&mut self, record: &Record) {
         self.active.cover(record);
-        let address = record.span.local.octets;
+        let address = u128::from_be_bytes(record.span.local.octets);
         if self.addresses.len() < ADDRESSES_MAX || self.addresses.contains_key(&address) {
             self.addresses.entry(address).or_insert(Period::NEVER).cover(record);
         }
@@ -109,12 +110,12 @@ impl Host {
         self.to_timeline(self.active.from_ns) + lateness_ns.clamp(0, LATENESS_NS_MAX)
     }
 
-    pub fn addresses_during(&self, period: Period) -> Vec<std::net::IpAddr> {
+    pub fn addresses_during(&self, period: Period) -> Vec<IpAddr> {
         let used = self
             .addresses
             .iter()
             .filter(|(_, used)| used.from_ns <= period.until_ns && period.from_ns <= used.until_ns);
-        used.map(|(&octets, _)| Endpoint { octets, port: 0 }.ip()).collect()
+        used.map(|(&address, _)| Ipv6Addr::from(address).to_canonical()).collect()
     }
 }
 

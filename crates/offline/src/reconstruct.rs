@@ -1,6 +1,5 @@
 //! The cluster's link and assemble stages in one process, on a recording's timeline and at full speed.
 
-use std::io::Write;
 use std::path::Path;
 
 use anyhow::Result;
@@ -8,7 +7,7 @@ use rayon::prelude::*;
 use reqpath_assemble::{Assembler, ClockReport, WAIT_NS};
 use reqpath_link::{HostLinker, InstanceReport, Library};
 use reqpath_records::files::{self, FileError};
-use reqpath_records::{Linked, SECOND_NS, Trace, TraceLine};
+use reqpath_records::{Linked, SECOND_NS, Trace};
 
 use crate::feed::{BATCH_NS, Feed};
 use crate::host::Period;
@@ -21,7 +20,6 @@ const REHEARSAL_NS: i64 = 10 * SECOND_NS;
 /// After this long with no record, every deadline has passed, and the timeline can skip to the next one.
 const QUIET_NS: i64 = 2 * WAIT_NS;
 const SHARDS: usize = 8;
-const TRACES_PER_CHUNK: usize = 64;
 
 #[derive(Clone, Copy, Default)]
 pub struct Options {
@@ -175,11 +173,6 @@ impl Output<'_> {
             self.summary.incomplete += u64::from(!trace.is_complete());
             self.summary.failed += u64::from(trace.first_failure.is_some());
         }
-        let lines = |traces: &[Trace]| files::to_lines(traces.iter().map(TraceLine::from));
-        let texts: Vec<_> = traces.par_chunks(TRACES_PER_CHUNK).map(lines).collect();
-        Ok(texts
-            .iter()
-            .try_for_each(|text| self.file.write_all(text))
-            .map_err(|cause| FileError::new(self.path, None, cause))?)
+        Ok(self.file.write_traces(traces).map_err(|cause| FileError::new(self.path, None, cause))?)
     }
 }

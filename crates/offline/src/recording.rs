@@ -101,7 +101,7 @@ impl<'a> Builder<'a> {
             self.calls.add(&record.span);
             *spans += 1;
         }
-        hosts.par_iter_mut().zip(by_host).try_for_each(|(host, records)| host.add(records, spill))
+        hosts.par_iter_mut().zip(by_host).try_for_each(|(host, records)| host.add(&records, spill))
     }
 
     fn finish(self) -> Result<Recording> {
@@ -114,7 +114,7 @@ impl<'a> Builder<'a> {
         let hosts = &mut recording.hosts;
         hosts.sort_by_key(|host| host.name);
         let clocks = calls.solve(hosts.iter().map(|host| (host.name, host.guess_clock())));
-        let mut users: FxHashMap<[u8; 16], usize> = FxHashMap::default();
+        let mut users: FxHashMap<u128, usize> = FxHashMap::default();
         hosts
             .iter()
             .flat_map(|host| host.addresses.keys())

@@ -1,15 +1,22 @@
 //! JSON Lines files, plain or compressed as their name says.
 
+use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use parking_lot::Mutex;
+use rayon::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::json;
+use crate::{Trace, TraceLine, json};
+
+/// Text is made and written in chunks that stay in one core's cache.
+const CHUNK_SPANS: usize = 512;
+const SPAN_BYTES_TYPICAL_MAX: usize = 512;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{}{}: {cause}", path.display(), line.map_or(String::new(), |line| format!(":{line}")))]
@@ -69,7 +76,7 @@ pub fn create(path: &Path) -> Result<Output, FileError> {
             _ => Packer::Plain(Box::new(File::create(path)?)),
         })
     };
-    Ok(Output(BufWriter::with_capacity(1 << 20, open().map_err(|cause| FileError::new(path, None, cause))?)))
+    Ok(Output(BufWriter::with_capacity(64 << 10, open().map_err(|cause| FileError::new(path, None, cause))?)))
 }
 
 /// Refuses an output that is the input under any name.
@@ -82,6 +89,31 @@ pub fn check_apart(input: &Path, output: &Path) -> Result<(), FileError> {
 }
 
 impl Output {
+    /// Formats on all cores, and keeps the order.
+    pub fn write_traces(&mut self, traces: Vec<Trace>) -> io::Result<()> {
+        let mut traces = traces.into_iter();
+        let chunks = std::iter::from_fn(|| {
+            let mut spans = 0;
+            let chunk = std::iter::from_fn(|| {
+                (spans < CHUNK_SPANS).then(|| traces.next())?.inspect(|trace| spans += trace.spans.len())
+            });
+            Some((Vec::from_iter(chunk), spans)).filter(|(chunk, _)| !chunk.is_empty())
+        });
+        // Chunks are begun in order, so few wait here for an earlier one.
+        let queue = Mutex::new((self, 0, BTreeMap::new()));
+        chunks.enumerate().par_bridge().try_for_each(|(number, (chunk, spans))| {
+            let mut text = Vec::with_capacity(spans * SPAN_BYTES_TYPICAL_MAX);
+            append_lines(chunk.into_iter().map(|trace| TraceLine::from(&trace)), &mut text);
+            let (output, next, waiting) = &mut *queue.lock();
+            waiting.insert(number, text);
+            while let Some(text) = waiting.remove(next) {
+                output.write_all(&text)?;
+                *next += 1;
+            }
+            Ok(())
+        })
+    }
+
     pub fn finish(self) -> io::Result<()> {
         match self.0.into_inner()? {
             Packer::Plain(mut file) => file.flush(),
@@ -127,7 +159,7 @@ pub fn to_lines(values: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
     text
 }
 
-pub fn append_lines(values: impl IntoIterator<Item = impl Serialize>, text: &mut Vec<u8>) {
+fn append_lines(values: impl IntoIterator<Item = impl Serialize>, text: &mut Vec<u8>) {
     for value in values {
         json::append(&value, text);
         text.push(b'\n');
