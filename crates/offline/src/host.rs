@@ -8,9 +8,10 @@ use anyhow::Result;
 use bytes::Bytes;
 use reqpath_records::{Batch, ClockAnchor, MILLISECOND_NS, Name, Record, SECOND_NS, TIME_NS_MAX};
 
-use crate::spill::{Extent, Spill};
+use crate::spill::{Extent, Spill, SpillWriter};
 
-const PAGE_RECORDS: usize = 1024;
+/// Records that began this long before most of their page get a page of their own, or all of it would be loaded early.
+const EARLY_NS: i64 = 2 * SECOND_NS;
 const ADDRESSES_MAX: usize = 1024;
 const ANCHOR_UNCERTAINTY_NS: i64 = 50 * MILLISECOND_NS;
 /// An agent that seems to ship everything later than this has a clock that is behind.
@@ -64,24 +65,12 @@ impl Host {
         Host { name, offset_ns: 0, pages, addresses, active: Period::NEVER, last_shipped_ns, least_delay_ns }
     }
 
-    pub fn add(&mut self, records: &[&Record], spill: &Spill) -> Result<()> {
-        // The records are scattered, so each pass over them is a tight loop that can wait for many at once.
-        let mut order: Vec<(i64, &Record)> = records.iter().map(|&record| (record.span.start_ns, record)).collect();
-        order.sort_unstable_by(|one, other| one.0.cmp(&other.0).then_with(|| by_start(one.1, other.1)));
-        for page in order.chunks(PAGE_RECORDS) {
-            let batch = Batch { spans: page.iter().map(|(_, it)| it.span).collect(), ..Batch::empty(self.name, 0) };
-            page.iter().for_each(|(_, record)| self.note(record));
-            let shipped: Vec<_> = page.iter().map(|(start_ns, record)| Some(record.shipped_ns? - start_ns)).collect();
-            self.pages.push(Page { first_start_ns: page[0].0, extent: spill.put(&(batch.encode(), shipped))? });
-        }
-        Ok(())
-    }
-
-    fn note(&mut self, record: &Record) {
+    pub fn note(&mut self, record: &Record) {
         self.active.cover(record);
-        let address = u128::from_be_bytes(record.span.local.octets);
-        if self.addresses.len() < ADDRESSES_MAX || self.addresses.contains_key(&address) {
-            self.addresses.entry(address).or_insert(Period::NEVER).cover(record);
+        self.addresses.entry(u128::from_be_bytes(record.span.local.octets)).or_insert(Period::NEVER).cover(record);
+        // Which are kept must not depend on the order of the records.
+        if self.addresses.len() > ADDRESSES_MAX {
+            self.addresses.pop_last();
         }
         if let Some(shipped_ns) = record.shipped_ns {
             let delay_ns = shipped_ns - record.span.last_ns();
@@ -120,6 +109,21 @@ impl Host {
 }
 
 impl Page {
+    /// For some records of one host.
+    pub fn store(records: &[Record], spill: &SpillWriter) -> Result<Vec<Page>> {
+        let mut order: Vec<(i64, &Record)> = records.iter().map(|record| (record.span.start_ns, record)).collect();
+        order.sort_unstable_by_key(|&(start_ns, _)| start_ns);
+        let Some(&(median_ns, _)) = order.get(order.len() / 2) else { return Ok(Vec::new()) };
+        let (early, rest) = order.split_at(order.partition_point(|&(start_ns, _)| start_ns < median_ns - EARLY_NS));
+        let store = |page: &[(i64, &Record)]| {
+            let (first_start_ns, host) = (page[0].0, page[0].1.span.instance.host());
+            let batch = Batch { spans: page.iter().map(|(_, record)| record.span).collect(), ..Batch::empty(host, 0) };
+            let shipped: Vec<_> = page.iter().map(|(start_ns, record)| Some(record.shipped_ns? - start_ns)).collect();
+            Ok(Page { first_start_ns, extent: spill.put(&(batch.encode(), shipped))? })
+        };
+        [early, rest].into_iter().filter(|page| !page.is_empty()).map(store).collect()
+    }
+
     pub fn load(&self, spill: &Spill) -> Result<impl Iterator<Item = Record>> {
         let (batch, shipped): (Bytes, Vec<Option<i64>>) = spill.get(self.extent)?;
         let spans = Batch::decode_stored(&batch)?.spans.into_iter();

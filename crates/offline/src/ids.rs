@@ -4,12 +4,13 @@ use anyhow::Result;
 use bytes::{Buf, BufMut, Bytes};
 use rayon::prelude::*;
 use reqpath_records::SpanId;
+use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::spill::{Extent, Spill};
+use crate::spill::{Extent, Spill, SpillWriter};
 
 const PARTS: usize = 512;
-const BUFFER_BYTES: usize = 16 << 10;
+const BUFFER_BYTES: usize = 8 << 10;
 
 pub(crate) struct Ids {
     parts: Vec<Part>,
@@ -34,12 +35,13 @@ impl Ids {
         Ids { parts: vec![Part::default(); PARTS] }
     }
 
-    pub fn add(&mut self, id: SpanId, line: u64, spill: &Spill) -> Result<()> {
+    pub fn add(&mut self, id: SpanId, line: u64, spill: &SpillWriter) -> Result<()> {
         let part = &mut self.parts[xxh3_64(&id.0.to_le_bytes()) as usize % PARTS];
         part.buffer.put_u64_le(id.0);
         part.buffer.put_u64_le(line);
         if part.buffer.len() >= BUFFER_BYTES {
-            part.spilled.push(spill.put(&Bytes::from(std::mem::take(&mut part.buffer)))?);
+            part.spilled
+                .push(spill.put(&Bytes::from(std::mem::replace(&mut part.buffer, Vec::with_capacity(BUFFER_BYTES))))?);
         }
         Ok(())
     }
@@ -55,6 +57,10 @@ impl Part {
         let mut pairs = Vec::new();
         for bytes in self.spilled.iter().map(|&extent| spill.get::<Bytes>(extent)).chain([Ok(self.buffer.into())]) {
             pairs.extend(bytes?.chunks_exact(16).map(|mut pair| (pair.get_u64_le(), pair.get_u64_le())));
+        }
+        let mut seen = FxHashSet::with_capacity_and_hasher(pairs.len(), Default::default());
+        if pairs.iter().all(|&(id, _)| seen.insert(id)) {
+            return Ok(None);
         }
         pairs.sort_unstable();
         let repeats = pairs.array_windows().filter(|[first, again]| first.0 == again.0);

@@ -6,7 +6,6 @@
 mod feed;
 mod host;
 mod ids;
-mod lines;
 mod offsets;
 mod progress;
 mod reconstruct;

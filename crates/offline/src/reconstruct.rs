@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
+use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 use reqpath_assemble::{Assembler, ClockReport, WAIT_NS};
 use reqpath_link::{HostLinker, InstanceReport, Library};
@@ -15,10 +16,15 @@ use crate::{Recording, progress};
 
 /// Hosts are linked side by side for this many batches before they wait for each other.
 const BATCHES_PER_ROUND: i64 = 4;
-/// How much of each host's traffic its linker sees in advance.
-const REHEARSAL_NS: i64 = 10 * SECOND_NS;
+/// How much of each host's traffic its linker sees in advance. Only a quiet host needs more than the least.
+const REHEARSAL_NS_MIN: i64 = 4 * SECOND_NS;
+const REHEARSAL_NS_MAX: i64 = 10 * SECOND_NS;
+const REHEARSAL_SPANS: u64 = 1000;
 /// After this long with no record, every deadline has passed, and the timeline can skip to the next one.
 const QUIET_NS: i64 = 2 * WAIT_NS;
+/// Assembling and writing are about this small a part of the work. They have their own threads, because their many
+/// short parallel sections would each wake all the others, to spin in search of work.
+const CORES_PER_FINISHER: usize = 3;
 const SHARDS: usize = 8;
 
 #[derive(Clone, Copy, Default)]
@@ -70,21 +76,30 @@ pub fn reconstruct(recording: &Recording, options: Options, out: &Path) -> Resul
     let mut output = Output { path: out, file: files::create(out)?, summary: Summary::default() };
     let mut linking = Linking::new(recording, options)?;
     let mut assembler = Assembler::new(SHARDS, 0);
+    let finishers =
+        ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().div_ceil(CORES_PER_FINISHER)).build()?;
     let bar = progress::bar("reconstructing", recording.spans());
     let (mut ticks, mut sealed) = (linking.round()?, Vec::new());
     while !ticks.is_empty() {
-        let finish = || rayon::join(|| assemble(&mut assembler, ticks), || output.write(sealed));
-        let (next_ticks, (next_sealed, written)) = rayon::join(|| linking.round(), finish);
+        let (mut next_sealed, mut written) = (Vec::new(), Ok(()));
+        let next_ticks = finishers.in_place_scope(|scope| {
+            scope.spawn(|_| next_sealed = assemble(&mut assembler, ticks));
+            scope.spawn(|_| written = output.write(sealed));
+            linking.round()
+        });
         written?;
         (ticks, sealed) = (next_ticks?, next_sealed);
         bar.set_position(output.summary.spans);
     }
-    let mut now_ns = linking.now_ns;
-    while assembler.held_spans() > 0 {
-        now_ns += SECOND_NS;
-        sealed.extend(assembler.step(now_ns, now_ns).sealed);
-    }
-    output.write(sealed)?;
+    finishers.install(|| {
+        let mut now_ns = linking.now_ns;
+        output.write(sealed)?;
+        while assembler.held_spans() > 0 {
+            now_ns += SECOND_NS;
+            output.write(assembler.step(now_ns, now_ns).sealed)?;
+        }
+        anyhow::Ok(())
+    })?;
     output.file.finish().map_err(|cause| FileError::new(out, None, cause))?;
     let instances = linking.hosts.iter().flat_map(|host| host.linker.reports()).collect();
     Ok(Summary { instances, clocks: assembler.clock_reports(), ..output.summary })
@@ -158,8 +173,11 @@ impl LinkedHost<'_> {
 
     fn rehearse(&mut self, library: &Library) -> Result<()> {
         let from_ns = self.feed.host.first_heard_ns();
-        for batch in 1..=REHEARSAL_NS / BATCH_NS {
+        for batch in 1..=REHEARSAL_NS_MAX / BATCH_NS {
             self.link(from_ns + batch * BATCH_NS, false, library)?;
+            if batch * BATCH_NS >= REHEARSAL_NS_MIN && self.feed.spans_cut >= REHEARSAL_SPANS {
+                break;
+            }
         }
         Ok(())
     }

@@ -4,20 +4,24 @@ use std::fs::File;
 use std::path::Path;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use reqpath_records::files::{self, FileError};
+use reqpath_records::lines::{LineReader, Numbered};
 use reqpath_records::{Name, Record};
 use rustc_hash::FxHashMap;
 
 use crate::feed::Feed;
-use crate::host::{Host, Period};
+use crate::host::{Host, Page, Period};
 use crate::ids::{Ids, Repeat};
-use crate::lines::{self, LineReader, Numbered};
 use crate::offsets::CallSample;
 use crate::progress;
-use crate::spill::Spill;
+use crate::spill::{Spill, SpillWriter};
 
-const BLOCK_RECORDS: usize = 1 << 17;
+/// Each host has up to this many in memory, first while the file is read and then while its batches are cut.
+const PAGE_RECORDS: usize = 512;
+/// A record with the longest names, all escaped, is far shorter.
+const LINE_BYTES_MAX: u64 = 1 << 20;
 
 pub struct Recording {
     hosts: Vec<Host>,
@@ -25,12 +29,19 @@ pub struct Recording {
     spans: u64,
 }
 
-struct Builder<'a> {
-    path: &'a Path,
-    recording: Recording,
-    places: FxHashMap<Name, usize>,
+/// Takes records from many threads, in any order.
+struct Builder {
+    spill: SpillWriter,
+    survey: Mutex<Survey>,
+    pages: Mutex<Vec<(Name, Page)>>,
+}
+
+struct Survey {
+    /// Each with its records that are in no page yet.
+    hosts: FxHashMap<Name, (Host, Vec<Record>)>,
     ids: Ids,
     calls: CallSample,
+    spans: u64,
 }
 
 impl Recording {
@@ -38,26 +49,17 @@ impl Recording {
     pub fn read(path: &Path) -> Result<Self> {
         let file = File::open(path).map_err(|cause| FileError::new(path, None, cause))?;
         let bar = progress::bar("reading", file.metadata().map_or(0, |metadata| metadata.len()));
-        let mut reader = LineReader::new(path, files::unpack(path, bar.wrap_read(file))?);
-        let mut builder = Builder::new(path)?;
-        let mut block = reader.block(0)?;
-        while !block.is_empty() {
-            let hosts = builder.recording.hosts();
-            let (next, added) = rayon::join(|| reader.block(hosts), || builder.add(&lines::parse(path, block)?));
-            added?;
-            block = next?;
-        }
-        builder.finish()
+        let reader = LineReader::new(path, files::unpack(path, bar.wrap_read(file))?, LINE_BYTES_MAX);
+        let builder = Builder::new()?;
+        reader.for_each_run(|records| builder.add(&records))?;
+        builder.finish(path)
     }
 
     /// For records that come from something other than lines. `source` names them in errors.
     pub fn from_records(source: &Path, records: impl IntoIterator<Item = Record>) -> Result<Self> {
-        let mut builder = Builder::new(source)?;
-        let mut records = (1..).zip(records).peekable();
-        while records.peek().is_some() {
-            builder.add(&[records.by_ref().take(BLOCK_RECORDS).collect()])?;
-        }
-        builder.finish()
+        let builder = Builder::new()?;
+        (1..).zip(records).try_for_each(|record| builder.add(&[record]))?;
+        builder.finish(source)
     }
 
     pub fn spans(&self) -> u64 {
@@ -81,53 +83,69 @@ impl Recording {
     }
 }
 
-impl<'a> Builder<'a> {
-    fn new(path: &'a Path) -> Result<Self> {
-        let recording = Recording { hosts: Vec::new(), spill: Spill::new()?, spans: 0 };
-        Ok(Builder { path, recording, places: FxHashMap::default(), ids: Ids::new(), calls: CallSample::default() })
+impl Builder {
+    fn new() -> Result<Self> {
+        let survey = Survey { hosts: FxHashMap::default(), ids: Ids::new(), calls: CallSample::default(), spans: 0 };
+        Ok(Builder { spill: SpillWriter::new()?, survey: Mutex::new(survey), pages: Mutex::default() })
     }
 
-    fn add(&mut self, block: &[Vec<Numbered>]) -> Result<()> {
-        let Recording { hosts, spill, spans } = &mut self.recording;
-        let mut by_host = vec![Vec::new(); hosts.len()];
-        for (line, record) in block.iter().flatten() {
-            let place = *self.places.entry(record.span.instance.host()).or_insert_with_key(|&name| {
-                hosts.push(Host::new(name));
-                by_host.push(Vec::new());
-                hosts.len() - 1
-            });
-            by_host[place].push(record);
-            self.ids.add(record.span.id, *line, spill)?;
-            self.calls.add(&record.span);
-            *spans += 1;
-        }
-        hosts.par_iter_mut().zip(by_host).try_for_each(|(host, records)| host.add(&records, spill))
+    fn add(&self, records: &[Numbered<Record>]) -> Result<()> {
+        let full = self.survey.lock().add(records, &self.spill)?;
+        full.into_iter().try_for_each(|(host, records)| self.store(host, &records))
     }
 
-    fn finish(self) -> Result<Recording> {
-        let Builder { path, mut recording, ids, calls, .. } = self;
-        if let Some(Repeat { line, first_line, id }) = ids.first_repeat(&recording.spill)? {
-            return Err(
-                FileError::new(path, Some(line), format!("the id {id} was already used on line {first_line}")).into()
-            );
+    fn store(&self, host: Name, records: &[Record]) -> Result<()> {
+        let pages = Page::store(records, &self.spill)?;
+        self.pages.lock().extend(pages.into_iter().map(|page| (host, page)));
+        Ok(())
+    }
+
+    fn finish(self, path: &Path) -> Result<Recording> {
+        let mut hosts = std::mem::take(&mut self.survey.lock().hosts);
+        hosts.par_iter_mut().try_for_each(|(&host, (_, records))| self.store(host, &std::mem::take(records)))?;
+        let (spill, Survey { ids, calls, spans, .. }) = (self.spill.finish()?, self.survey.into_inner());
+        if let Some(Repeat { line, first_line, id }) = ids.first_repeat(&spill)? {
+            let cause = format!("the id {id} was already used on line {first_line}");
+            return Err(FileError::new(path, Some(line), cause).into());
         }
-        let hosts = &mut recording.hosts;
+        let mut pages = self.pages.into_inner();
+        pages.sort_unstable_by_key(|(_, page)| page.first_start_ns);
+        for (name, page) in pages {
+            hosts.entry(name).and_modify(|(host, _)| host.pages.push(page));
+        }
+        let mut hosts: Vec<Host> = hosts.into_values().map(|(host, _)| host).collect();
         hosts.sort_by_key(|host| host.name);
         let clocks = calls.solve(hosts.iter().map(|host| (host.name, host.guess_clock())));
-        let mut users: FxHashMap<u128, usize> = FxHashMap::default();
-        hosts
-            .iter()
-            .flat_map(|host| host.addresses.keys())
-            .for_each(|&address| *users.entry(address).or_default() += 1);
-        for host in hosts {
-            host.offset_ns = clocks.offset_ns(host.name, host.active.from_ns);
-            host.pages.sort_by_key(|page| page.first_start_ns);
-            // An agent reports its host's addresses even while they are idle.
-            host.addresses
-                .iter_mut()
-                .filter(|(address, _)| users[*address] == 1)
-                .for_each(|(_, used)| *used = Period::ALWAYS);
-        }
-        Ok(recording)
+        hosts.iter_mut().for_each(|host| host.offset_ns = clocks.offset_ns(host.name, host.active.from_ns));
+        keep_unshared_addresses_always(&mut hosts);
+        Ok(Recording { hosts, spill, spans })
     }
+}
+
+impl Survey {
+    /// Returns the records that now fill a page.
+    fn add(&mut self, records: &[Numbered<Record>], spill: &SpillWriter) -> Result<Vec<(Name, Vec<Record>)>> {
+        let mut full = Vec::new();
+        for (line, record) in records {
+            let name = record.span.instance.host();
+            let (host, unpaged) = self.hosts.entry(name).or_insert_with(|| (Host::new(name), Vec::new()));
+            host.note(record);
+            unpaged.push(*record);
+            if unpaged.len() == PAGE_RECORDS {
+                full.push((name, std::mem::replace(unpaged, Vec::with_capacity(PAGE_RECORDS))));
+            }
+            self.ids.add(record.span.id, *line, spill)?;
+            self.calls.add(&record.span);
+        }
+        self.spans += records.len() as u64;
+        Ok(full)
+    }
+}
+
+/// An agent reports its host's addresses even while they are idle.
+fn keep_unshared_addresses_always(hosts: &mut [Host]) {
+    let mut users: FxHashMap<u128, usize> = FxHashMap::default();
+    hosts.iter().flat_map(|host| host.addresses.keys()).for_each(|&address| *users.entry(address).or_default() += 1);
+    let uses = hosts.iter_mut().flat_map(|host| &mut host.addresses);
+    uses.filter(|(address, _)| users[*address] == 1).for_each(|(_, used)| *used = Period::ALWAYS);
 }

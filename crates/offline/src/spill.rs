@@ -1,17 +1,20 @@
 //! A nameless temporary file that holds what would not fit in memory.
 
 use std::fs::File;
+use std::io::{BufWriter, Write};
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(crate) struct Spill {
-    file: File,
-    length: AtomicU64,
-}
+const BUFFER_BYTES: usize = 1 << 20;
+
+/// The file, and its length. Threads that wrote to it side by side would spin on the kernel's lock.
+pub(crate) struct SpillWriter(Mutex<(BufWriter<File>, u64)>);
+
+pub(crate) struct Spill(File);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Extent {
@@ -23,21 +26,29 @@ fn trouble() -> String {
     format!("cannot use a temporary file in {} (TMPDIR chooses the folder)", std::env::temp_dir().display())
 }
 
-impl Spill {
+impl SpillWriter {
     pub fn new() -> Result<Self> {
-        Ok(Spill { file: tempfile::tempfile().with_context(trouble)?, length: AtomicU64::new(0) })
+        let file = tempfile::tempfile().with_context(trouble)?;
+        Ok(SpillWriter(Mutex::new((BufWriter::with_capacity(BUFFER_BYTES, file), 0))))
     }
 
     pub fn put(&self, value: &impl Serialize) -> Result<Extent> {
         let bytes = postcard::to_stdvec(value)?;
-        let offset = self.length.fetch_add(bytes.len() as u64, Relaxed);
-        self.file.write_all_at(&bytes, offset).with_context(trouble)?;
+        let (file, length) = &mut *self.0.lock();
+        file.write_all(&bytes).with_context(trouble)?;
+        let offset = std::mem::replace(length, *length + bytes.len() as u64);
         Ok(Extent { offset, length: bytes.len().try_into()? })
     }
 
+    pub fn finish(self) -> Result<Spill> {
+        Ok(Spill(self.0.into_inner().0.into_inner().map_err(|cause| cause.into_error()).with_context(trouble)?))
+    }
+}
+
+impl Spill {
     pub fn get<T: DeserializeOwned>(&self, extent: Extent) -> Result<T> {
         let mut bytes = vec![0; extent.length as usize];
-        self.file.read_exact_at(&mut bytes, extent.offset).with_context(trouble)?;
+        self.0.read_exact_at(&mut bytes, extent.offset).with_context(trouble)?;
         Ok(postcard::from_bytes(&bytes)?)
     }
 }

@@ -44,7 +44,7 @@ pub fn open(path: &Path) -> Result<Box<dyn BufRead + Send>, FileError> {
 /// Like [`open`], for a caller that reads the file's bytes itself.
 pub fn unpack(path: &Path, file: impl Read + Send + 'static) -> Result<Box<dyn BufRead + Send>, FileError> {
     let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(decompress(path, file)?);
-    Ok(Box::new(BufReader::with_capacity(1 << 20, text)))
+    Ok(Box::new(BufReader::with_capacity(16 << 10, text)))
 }
 
 /// The file's bytes as they were before any compression.

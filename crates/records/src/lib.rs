@@ -5,6 +5,7 @@ mod codec;
 pub mod files;
 mod fragment;
 mod json;
+pub mod lines;
 mod name;
 mod record;
 mod shipment;

@@ -2,7 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use reqpath_records::files::{self, FileError};
+use reqpath_records::files::FileError;
+use reqpath_records::lines::LineReader;
 use reqpath_records::{Name, Record, Span, SpanId};
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
@@ -84,8 +85,8 @@ fn find(dir: &Path, name: &str) -> PathBuf {
     candidates.into_iter().find(|path| path.exists()).unwrap_or_else(|| dir.join(name))
 }
 
-fn read<Line: DeserializeOwned, T>(path: &Path, keep: fn(Line) -> T) -> Result<(Vec<u64>, Vec<T>), FileError> {
-    files::read_lines(path)?.map(|line| line.map(|(number, value)| (number, keep(value)))).collect()
+fn read<Line: DeserializeOwned, T: Send>(path: &Path, keep: fn(Line) -> T) -> Result<(Vec<u64>, Vec<T>), FileError> {
+    Ok(LineReader::open(path)?.collect(keep)?.collect())
 }
 
 /// Fails with a span that leads into a cycle.

@@ -12,7 +12,8 @@ pub mod timing;
 
 use std::path::Path;
 
-use reqpath_records::files::{self, FileError};
+use reqpath_records::files::FileError;
+use reqpath_records::lines::LineReader;
 
 pub use accuracy::Scorer;
 pub use answer::{AnswerSpan, AnswerTrace};
@@ -22,10 +23,10 @@ pub use report::{Report, Share};
 /// Scores a file of traces against `spans.jsonl` and `truth.jsonl` in `dir`.
 /// The first `after_s` seconds are left out of accuracy.
 pub fn score_files(dir: &Path, traces: &Path, after_s: f64) -> Result<Report, FileError> {
-    let read_answers = || files::read_lines::<AnswerTrace>(traces)?.collect::<Result<Vec<_>, _>>();
+    let read_answers = || LineReader::open(traces)?.collect(|trace: AnswerTrace| trace);
     let (key, answers) = rayon::join(|| Key::read(dir), read_answers);
     let key = key?;
     let mut scorer = Scorer::new(&key);
-    answers?.iter().for_each(|(_, trace)| scorer.add(trace));
+    answers?.for_each(|(_, trace)| scorer.add(&trace));
     Ok(scorer.finish(after_s))
 }
