@@ -16,6 +16,10 @@ reported past it. Each node learns that from the share of calls that it sees, wi
   go at once and are not stored. The stub stays for 7 s, so a caller that does turn up gets `caused_by` and teaches the route.
 - *Giving up on a virtual IP once its known backends have reported* would cut the traces of each new backend for its first
   5 s. It is done only where more than one call in twenty has no callee anyway. Elsewhere a lost record waits 7.2 s.
+- *Believing a young route's misses at once* cut traces behind a NAT or virtual IP with some unmonitored replicas: the route
+  knew that calls often miss before it knew any host to wait for, so a span was let go 0.2 s before its other side came, in a
+  trace called complete. Such a route now waits 1 s. Three fault seeds rose from 96.0, 98.2 and 98.3% whole to 100, 100 and
+  99.3%. With 2 s, traces missed the 3 s goal.
 - *A deadline from the root's end* needs a message to hurry the whole tree. Each span uses its own fragment's end, which
   is never later and covers the same 5 s.
 

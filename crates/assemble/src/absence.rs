@@ -12,6 +12,7 @@ use crate::routes::{Outcome, Route, RouteKey, RouteLesson};
 /// A monitored host's agent should see all its traffic. Only after this long without one join is a peer there taken
 /// for a process that the agent does not cover.
 const PATIENCE_NS: i64 = 30 * SECOND_NS;
+const YOUNG_ROUTE_WAIT_NS: i64 = SECOND_NS;
 /// What is known of routes and hosts changes, so no wait is much longer than this.
 pub(crate) const RECHECK_NS: i64 = 500 * MILLISECOND_NS;
 
@@ -47,6 +48,7 @@ impl<'a> LoneSpan<'a> {
         match self.furthest_behind() {
             Some((_, host)) if past_deadline => Absence::Gap(self.fleet.blame(host)),
             Some((behind_ns, _)) => Absence::Wait(behind_ns.min(6 * RECHECK_NS)),
+            None if !past_deadline && self.may_be_met_by_unknown_host() => Absence::Wait(RECHECK_NS),
             None if !self.should_have_been_seen() => Absence::Unobserved,
             None if self.went_unanswered() => Absence::Elsewhere,
             None if self.span.kind == Kind::Client => Absence::Gap(Gap::CalleeMissing(self.owner)),
@@ -97,6 +99,13 @@ impl<'a> LoneSpan<'a> {
         let needed_ns = needed_ns.saturating_add(clocks.uncertainty_ns(span.instance.host()).saturating_add(MARGIN_NS));
         let behind = hosts.map(|host| (needed_ns.saturating_sub(self.fleet.reported_until_ns(host)), host));
         behind.max_by_key(|&(behind_ns, _)| behind_ns).filter(|&(behind_ns, _)| behind_ns > 0)
+    }
+
+    /// A young route may know of peers with no agent before it knows of those with one, so prompt agents get their time.
+    fn may_be_met_by_unknown_host(&self) -> bool {
+        let ended_ns = self.fleet.clocks.correct(self.span.instance.host(), self.span.last_ns());
+        self.route.is_some_and(|route| !route.is_mature() && route.often_misses())
+            && self.fleet.horizon_ns < ended_ns.saturating_add(YOUNG_ROUTE_WAIT_NS)
     }
 
     fn should_have_been_seen(&self) -> bool {
