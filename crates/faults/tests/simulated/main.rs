@@ -1,3 +1,4 @@
+mod clocks;
 mod operations;
 mod recovery;
 mod regressions;

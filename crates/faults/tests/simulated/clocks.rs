@@ -1,0 +1,96 @@
+//! Wrong clocks on every node, as from one bad time server.
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use reqpath_faults::simulated::{Fault, Rig, SECOND, Scenario, Strike};
+use reqpath_faults::{Reader, Verdict};
+use reqpath_records::SECOND_NS;
+use tokio::time::sleep;
+
+use crate::{WARM, closing_ledger, prompt, survive_with};
+
+const YEAR_NS: i64 = 365 * 86_400 * SECOND_NS;
+
+fn jump_all(rig: &Rig, by_ns: i64) {
+    rig.cluster.servers.iter().for_each(|server| server.host.jump_clock(by_ns));
+}
+
+/// The status and the newest trace must both show the nodes' clocks, which are this far off.
+async fn check_shown_time(rig: &Rig, off_ns: i64) -> Result<()> {
+    let shown_ns = rig.cluster.any().status().await?.now_ns - off_ns - rig.world.now_ns();
+    ensure!(shown_ns.abs() < SECOND_NS, "the status is {shown_ns} ns off");
+    let (mut page, mut last) = (rig.cluster.any().export(Default::default()).await?, None);
+    while !page.traces.is_empty() {
+        last = page.traces.into_iter().rfind(|trace| trace.is_complete()).or(last);
+        page = rig.cluster.any().export(page.next).await?;
+    }
+    let times_ns = last.map(|it| [it.root().last_ns(), it.id.assembled_ns(), it.sealed_ns.unwrap()]);
+    let is_recent = |time_ns: i64| (0..10 * SECOND_NS).contains(&(rig.world.now_ns() + off_ns - time_ns));
+    ensure!(times_ns.is_some_and(|times_ns| times_ns.into_iter().all(is_recent)), "the last trace has {times_ns:?}");
+    Ok(())
+}
+
+fn costs_little(verdict: &Verdict) -> bool {
+    verdict.longest_acknowledgement <= 3 * SECOND && verdict.prompt_complete.percent() >= 99.0
+}
+
+#[test]
+fn clocks_that_are_set_back_cost_nothing_and_a_lost_node_is_still_replaced() {
+    for (nodes, back_ns) in [(3, YEAR_NS), (3, 2 * SECOND_NS), (5, 20 * SECOND_NS), (3, 50 * YEAR_NS)] {
+        let scenario = Scenario { nodes, ..prompt(41, &[Strike::at_worst(Fault::Lost, WARM + 5 * SECOND, SECOND)]) };
+        let (verdict, _) = survive_with(&scenario, async |rig| {
+            sleep(WARM).await;
+            jump_all(rig, -back_ns);
+            sleep(WARM).await;
+            check_shown_time(rig, -back_ns).await
+        });
+        assert!(costs_little(&verdict));
+    }
+}
+
+#[test]
+fn an_excursion_expires_nothing_and_outlasts_a_lost_node_or_a_restart() {
+    for fault in [Fault::Lost, Fault::RestartAll] {
+        for away_ns in [YEAR_NS, 20 * SECOND_NS, -3600 * SECOND_NS, -50 * YEAR_NS] {
+            let scenario = prompt(42, &[Strike::at_worst(fault, WARM + 3 * SECOND, SECOND)]);
+            let (_, history) = survive_with(&scenario, async |rig| {
+                for by_ns in [away_ns, -away_ns] {
+                    sleep(WARM / 2).await;
+                    jump_all(rig, by_ns);
+                }
+                sleep(WARM).await;
+                check_shown_time(rig, 0).await
+            });
+            assert_eq!(closing_ledger(&history).expired, 0);
+        }
+    }
+}
+
+#[test]
+fn traces_expire_on_time_after_an_excursion() {
+    let mut scenario = prompt(43, &[]);
+    (scenario.retention.all, scenario.retention.failed) = (10 * SECOND, 10 * SECOND);
+    let (_, history) = survive_with(&scenario, async |rig| {
+        for by_ns in [YEAR_NS, -YEAR_NS] {
+            jump_all(rig, by_ns);
+            sleep(2 * SECOND).await;
+        }
+        Ok(())
+    });
+    let ledger = closing_ledger(&history);
+    assert!(ledger.expired > ledger.stored / 2, "{ledger:?}");
+}
+
+/// No node can tell how long it was down, so what was under way must count as late.
+#[test]
+fn clocks_that_are_set_back_while_all_nodes_are_down_hide_no_lateness() {
+    survive_with(&prompt(44, &[]), async |rig| {
+        sleep(WARM).await;
+        let servers = &rig.cluster.servers;
+        servers.iter().for_each(|server| server.lose_power());
+        jump_all(rig, -YEAR_NS);
+        sleep(12 * SECOND).await;
+        servers.iter().for_each(|server| server.release());
+        join_all(servers.iter().map(|server| server.wait_until_ready())).await.into_iter().collect()
+    });
+}
