@@ -175,7 +175,15 @@ impl<S: State> Replica<S> {
 
     /// Removes a member for good. Refuses if the rest would have no working majority.
     pub async fn remove(&self, id: NodeId) -> Result<(), Unavailable> {
-        self.node.ask_leader(Request::Remove(id), REMOVE_LIMIT).await
+        let mut leaders = self.node.leader.subscribe();
+        let asked = *leaders.borrow();
+        let outcome = self.node.ask_leader(Request::Remove(id), REMOVE_LIMIT).await;
+        // A removal takes two steps, and a leader that gives up its vote in the first may not get to the second.
+        let is_successor = |leader: &Option<NodeId>| leader.is_some() && *leader != asked;
+        if outcome.is_err() && timeout(ANSWER_LIMIT, leaders.wait_for(is_successor)).await.is_ok() {
+            return self.node.ask_leader(Request::Remove(id), REMOVE_LIMIT).await;
+        }
+        outcome
     }
 
     /// The operator's override: removes every member that does not answer now, without their consent, and returns
