@@ -72,5 +72,6 @@ impl<In, Out> Batcher<In, Out> {
     pub fn put_back(&self, batch: Vec<Caller<In, Out>>) {
         let mut waiting = self.waiting.lock();
         batch.into_iter().rev().for_each(|caller| waiting.push_front(caller));
+        self.arrived.notify_one();
     }
 }

@@ -1,4 +1,4 @@
-//! The way of commands and barriers to the leader. Each node has one batch of each on its way at a time, and the
+//! The way of commands and barriers to the leader. Each node sends one batch of each at a time, and the
 //! leader merges the nodes' batches, so that Raft's work grows with neither callers nor nodes.
 
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Unavailable;
-use crate::batcher::Batcher;
+use crate::batcher::{Batcher, Caller};
 use crate::clock::Stamp;
 use crate::messages::{Request, Written};
 use crate::node::Node;
@@ -17,6 +17,8 @@ use crate::types::Commands;
 
 pub(crate) const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// A batch whose answer is lost must not make those behind it miss their limit too.
+const OVERTAKE_AFTER: Duration = Duration::from_millis(250);
 /// An entry costs the leader two calls to each member, so a larger cluster gets fewer and larger entries.
 const ENTRY_SPACING_PER_MEMBER: Duration = Duration::from_micros(300);
 /// A barrier leaves out no entry whose time is older than this.
@@ -41,30 +43,40 @@ impl Node {
     async fn forward_commands(self: Arc<Self>) {
         loop {
             let batch = self.queues.commands.next_batch().await;
-            let request = Request::Propose(batch.iter().map(|caller| caller.request.clone()).collect());
-            let has_leader = self.leader.borrow().is_some();
-            match if has_leader { self.ask_leader(request, ANSWER_LIMIT).await } else { Ok(None) } {
-                Ok(Some(Written { log_index, replies })) => {
-                    batch.into_iter().zip(replies).for_each(|(caller, reply)| caller.answer(Ok((log_index, reply))));
-                    continue;
-                }
-                Ok(None) => self.queues.commands.put_back(batch),
-                // They may have been committed, so only their callers can decide to try again.
-                Err(failure) => batch.into_iter().for_each(|caller| caller.answer(Err(failure.clone()))),
-            }
-            sleep(RETRY_PAUSE).await;
+            let _ = timeout(OVERTAKE_AFTER, self.spawn(self.clone().forward_command_batch(batch))).await;
         }
+    }
+
+    async fn forward_command_batch(self: Arc<Self>, batch: Vec<Caller<Bytes, (u64, Bytes)>>) {
+        let request = Request::Propose(batch.iter().map(|caller| caller.request.clone()).collect());
+        let has_leader = self.leader.borrow().is_some();
+        match if has_leader { self.ask_leader(request, ANSWER_LIMIT).await } else { Ok(None) } {
+            Ok(Some(Written { log_index, replies })) => {
+                return batch
+                    .into_iter()
+                    .zip(replies)
+                    .for_each(|(caller, reply)| caller.answer(Ok((log_index, reply))));
+            }
+            Ok(None) => self.queues.commands.put_back(batch),
+            // They may have been committed, so only their callers can decide to try again.
+            Err(failure) => batch.into_iter().for_each(|caller| caller.answer(Err(failure.clone()))),
+        }
+        sleep(RETRY_PAUSE).await;
     }
 
     async fn forward_barriers(self: Arc<Self>) {
         loop {
             let batch = self.queues.barriers.next_batch().await;
-            if let Ok(Some(log_index)) = self.ask_leader(Request::ReadIndex, ANSWER_LIMIT).await {
-                batch.into_iter().for_each(|caller| caller.answer(Ok(log_index)));
-            } else {
-                self.queues.barriers.put_back(batch);
-                sleep(RETRY_PAUSE).await;
-            }
+            let _ = timeout(OVERTAKE_AFTER, self.spawn(self.clone().forward_barrier_batch(batch))).await;
+        }
+    }
+
+    async fn forward_barrier_batch(self: Arc<Self>, batch: Vec<Caller<(), u64>>) {
+        if let Ok(Some(log_index)) = self.ask_leader(Request::ReadIndex, ANSWER_LIMIT).await {
+            batch.into_iter().for_each(|caller| caller.answer(Ok(log_index)));
+        } else {
+            self.queues.barriers.put_back(batch);
+            sleep(RETRY_PAUSE).await;
         }
     }
 

@@ -21,7 +21,7 @@ use crate::transport::{IncomingSnapshot, Peers};
 use crate::types::{Identity, LogId, Membership, Raft, Seat, Types, Vote, encode};
 use crate::voters::{settled_voters, voters_for};
 
-const SURVEY_PAUSE: Duration = Duration::from_millis(500);
+pub(crate) const SURVEY_PAUSE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Session {
     pub raft: Raft,

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::Unavailable;
 use crate::node::Node;
-use crate::session::Session;
+use crate::session::{SURVEY_PAUSE, Session};
 use crate::survey::Survey;
 use crate::types::Membership;
 use crate::voters::{Claim, choose_voters};
@@ -20,6 +20,8 @@ use crate::voters::{Claim, choose_voters};
 const REPLACE_VOTER_AFTER: Duration = Duration::from_secs(10);
 /// Longer than the voters' surveys can disagree about a node that has just died or started.
 const STEP_ASIDE_AFTER: Duration = Duration::from_millis(1500);
+/// With round trips this long to every node, commands miss their time limit. Two surveys are then proof enough.
+const CRIPPLING: Duration = Duration::from_millis(200);
 /// A member further behind than this would hold up commits as a voter.
 const LAG_ENTRIES_MAX: u64 = 1000;
 const CHANGE_LIMIT: Duration = Duration::from_secs(2);
@@ -90,7 +92,9 @@ impl Steward {
         let is_unfit = self.unfit_since.contains_key(&session.identity.id);
         let better = best.filter(|(reach, _)| is_unfit || *reach > node.reach());
         self.outdone_since = better.map(|_| self.outdone_since.unwrap_or_else(Instant::now));
-        self.outdone_since.take_if(|since| is_unfit || since.elapsed() >= STEP_ASIDE_AFTER)?;
+        let mut others = survey.round_trips.iter().filter(|(id, _)| **id != session.identity.id);
+        let wait = if others.all(|(_, taken)| *taken > CRIPPLING) { SURVEY_PAUSE } else { STEP_ASIDE_AFTER };
+        self.outdone_since.take_if(|since| is_unfit || since.elapsed() >= wait)?;
         better.map(|(_, id)| id)
     }
 }
