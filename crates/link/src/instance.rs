@@ -60,7 +60,7 @@ impl InstanceLinker {
     pub fn consult(&mut self, library: &Library) {
         if let Engine::Belief(belief) = &mut self.engine
             && self.window.len() == 0
-            && let Some(model) = library.better_model(self.instance.service(), belief.model.evidence.seen)
+            && let Some(model) = library.better_model(self.instance.service(), &belief.model)
         {
             **belief = Belief::with_model(model.clone());
         }

@@ -11,6 +11,7 @@ const OFFERS_MAX: u32 = 100;
 const MATURE_REQUESTS: f32 = 2000.0;
 /// A model that has seen fewer requests is not worth lending.
 const LENT_REQUESTS_MIN: f32 = 100.0;
+const KNOWN_SHARE_MIN: f32 = 0.9;
 
 /// The best-informed model of each service.
 #[derive(Default)]
@@ -38,9 +39,10 @@ impl Library {
         }
     }
 
-    /// The service's model, if an instance that has seen this many requests would be better off with it.
-    pub(crate) fn better_model(&self, service: Name, requests_seen: f32) -> Option<&Model> {
-        let model = &self.services.get(&service).filter(|_| requests_seen < MATURE_REQUESTS)?.model;
-        (model.evidence.seen > 4.0 * requests_seen).then_some(model)
+    /// The service's model, if an instance with this one would be better off with it.
+    pub(crate) fn better_model(&self, service: Name, own: &Model) -> Option<&Model> {
+        let model = &self.services.get(&service).filter(|_| own.evidence.seen < MATURE_REQUESTS)?.model;
+        // Instances of one service may serve different routes, as gateways and canaries do.
+        (model.evidence.seen > 4.0 * own.evidence.seen && model.share_known_of(own) > KNOWN_SHARE_MIN).then_some(model)
     }
 }

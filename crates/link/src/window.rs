@@ -64,6 +64,14 @@ pub struct Tally {
     pub confidence: f32,
 }
 
+impl Tally {
+    /// The share of recent links that are expected to be wrong, once there are enough to tell.
+    pub fn doubt(&self) -> Option<f32> {
+        (self.linked_calls >= DOUBT_LINKS_MIN).then_some(1.0 - self.confidence)
+    }
+}
+
+const DOUBT_LINKS_MIN: u64 = 100;
 const TALLY_LINKS: u64 = 4000;
 
 #[derive(Default)]

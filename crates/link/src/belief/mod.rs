@@ -5,6 +5,7 @@
 
 mod affinity;
 mod board;
+mod clock;
 mod cursor;
 mod decide;
 mod effort;

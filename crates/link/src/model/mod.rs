@@ -32,8 +32,9 @@ const PLAN_MEMORY_MAX: f32 = 1000.0;
 const SHARED_MEMORY_MAX: f32 = 8000.0;
 /// The evidence that old gaps keep when a process changes speed.
 const SHIFTED_COUNT: f32 = 30.0;
-/// The lag is followed when this many calls start within one long gap.
+/// The lag is followed when this many calls start within one long gap, or this share of links is in doubt.
 const CROWDED_CALLS_MIN: f32 = 1.5;
+const LAG_DOUBT_MIN: f32 = 0.004;
 
 /// A request's method, as an index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -138,6 +139,14 @@ impl Model {
         self.evidence.add(is_final);
     }
 
+    /// The share of the other's requests whose methods this one is as familiar with.
+    pub fn share_known_of(&self, other: &Model) -> f32 {
+        let is_known =
+            |(name, theirs): &&(Name, Evidence)| self.methods.get(*name).is_some_and(|own| own.seen >= theirs.seen);
+        let known: f32 = other.methods.entries.iter().filter(is_known).map(|(_, evidence)| evidence.seen).sum();
+        (known + 1.0) / (other.evidence.seen + 1.0)
+    }
+
     pub fn is_cold(&self) -> bool {
         self.evidence.seen < COLD_MAX
     }
@@ -165,14 +174,16 @@ impl Model {
         Class(self.callees.place(if is_full { Name::existing(&text).unwrap_or(call.method) } else { Name::new(&text) }))
     }
 
-    /// Says whether calls at this rate overlap their gaps enough for the shared lag to be worth following.
-    pub fn follow_lag_if_crowded(&mut self, calls_per_ns: f32) -> bool {
+    /// Says whether the shared lag is worth following: calls at this rate overlap their gaps, or links are in doubt.
+    pub fn follow_lag_if_needed(&mut self, calls_per_ns: f32, doubt: Option<f32>) -> bool {
         let long_gap_ns = if self.evidence.seen < 100.0 { 2e6 } else { self.shapes.reaction.quantile_ns(0.97) };
-        let is_crowded = calls_per_ns * long_gap_ns > CROWDED_CALLS_MIN * if self.lag.is_some() { 0.5 } else { 1.0 };
-        if is_crowded && self.lag.is_none() {
+        let crowding = calls_per_ns * long_gap_ns / CROWDED_CALLS_MIN;
+        let need = crowding.max(doubt.unwrap_or(0.0) / LAG_DOUBT_MIN);
+        let is_needed = need > if self.lag.is_some() { 0.5 } else { 1.0 };
+        if is_needed && self.lag.is_none() {
             self.lag.insert(Box::default()).fit(self.shapes.masses(Trigger::Join), 1.0);
         }
-        is_crowded
+        is_needed
     }
 
     /// The process has changed speed: its old gaps now count for little, and its plans as much as before.

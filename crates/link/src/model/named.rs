@@ -29,6 +29,10 @@ impl<T: Default> Named<T> {
         self.entries.len() as u16 - 1
     }
 
+    pub fn get(&self, name: Name) -> Option<&T> {
+        Some(&self.entries[usize::from(*self.places.get(&name)?)].1)
+    }
+
     pub fn is_full(&self) -> bool {
         self.entries.len() >= NAMES_MAX
     }

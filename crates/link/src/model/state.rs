@@ -196,7 +196,10 @@ impl State {
 
     fn rank_choices(&mut self) {
         self.choices.sort_by(|a, b| b.probability.total_cmp(&a.probability));
-        self.choices.iter_mut().for_each(|choice| choice.weight = sharpen(choice.probability, 0.1));
+        // No anchor speaks for a call that is not awaited, so its step starts faint and would never grow if made rarer.
+        for choice in &mut self.choices {
+            choice.weight = if choice.step.is_aside { choice.probability } else { sharpen(choice.probability, 0.1) };
+        }
         self.branches = self.choices.iter().any(|choice| choice.step.trigger != Trigger::Join && !choice.is_unusual());
         self.class_bits = self.choices.iter().fold(0, |bits, choice| bits | 1 << (choice.step.class.0 % 64));
         self.waits = self.choices.iter().any(|choice| choice.is_slow);

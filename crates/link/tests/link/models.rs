@@ -60,3 +60,15 @@ fn reports_describe_the_plan_and_survive_postcard() {
     assert_eq!(calls, [None, Some("query"), Some("stock"), Some("token")]);
     assert!(usual.iter().all(|step| (400_000..650_000).contains(&step.gap.p50_ns)));
 }
+
+#[test]
+fn an_instance_keeps_its_own_model_if_its_service_is_known_only_for_other_routes() {
+    let mut library = Library::default();
+    library.learn_from(&shop(5, 3.0).link().linker);
+    let mut canary = Process::new(6);
+    canary.serve("GET /beta", 100.0, 0.0..2.0, |handler| _ = handler.call("query", 10.0));
+    let mut linker = restore(&canary.link().linker.save()).unwrap();
+    linker.step(&canary.batches()[..1], &library);
+    let plans = &linker.reports_with_plans()[0].plans;
+    assert_eq!(plans.iter().map(|plan| plan.method.as_str()).collect::<Vec<_>>(), ["GET /beta"]);
+}

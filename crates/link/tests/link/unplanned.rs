@@ -1,4 +1,4 @@
-//! Calls that no learned plan accounts for: those of timers, and those of the first long requests.
+//! Calls that no learned plan accounts for: those of timers, of the first long requests, and those not awaited.
 
 use reqpath_records::{Fragment, Kind, SECOND_NS, Span};
 
@@ -67,4 +67,23 @@ fn a_method_whose_requests_all_outlast_the_wait_for_a_parent_is_learned() {
     let outcome = process.link();
     assert_at_least(outcome.percent_right_during(0.0..20.0), 90.0);
     assert_at_least(outcome.percent_right_during(40.0..80.0), 98.0);
+}
+
+#[test]
+fn rare_calls_that_are_not_awaited_are_not_taken_for_background_work() {
+    let mut process = Process::new(25);
+    serve_shop(&mut process, 300.0, 0.0..12.0);
+    process.serve("POST /pay", 60.0, 0.0..12.0, |handler| {
+        handler.call("ledger", 40.0);
+        if handler.chance(0.25) {
+            for (method, median_ms) in [("notify", 200.0), ("audit", 8.0)] {
+                handler.react();
+                handler.send_at(handler.now_ns, method, median_ms);
+            }
+        }
+        handler.call("store", 3.0);
+    });
+    let is_late_aside =
+        |call: &Span| ["notify", "audit"].contains(&call.method.as_str()) && call.start_ns > EPOCH_NS + 8 * SECOND_NS;
+    assert_at_least(process.link().percent_right(is_late_aside), 90.0);
 }

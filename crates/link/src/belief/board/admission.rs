@@ -64,7 +64,7 @@ impl Board {
         }
         self.lanes.resize_with(model.callees.entries.len(), Lane::default);
         self.offer(calls);
-        self.measure_rates(watermark_ns, model);
+        self.measure_rates(watermark_ns, window.tally.doubt(), model);
         for &slot in changes.admitted.iter().chain(&changes.closed) {
             let span = window.span(slot);
             self.marks[slot as usize] = marks_of(span);
@@ -82,6 +82,7 @@ impl Board {
 
     fn offer(&mut self, mut calls: Vec<Message>) {
         sort(&mut calls);
+        self.clock.observe(calls.iter().map(|call| call.at_ns));
         let is_in_order = self.offers.last().zip(calls.first()).is_none_or(|(last, first)| last.0 <= first.at_ns);
         let (mut start_ns, mut previous_ns) = (-1, -1);
         for Message { at_ns, slot, .. } in calls {
@@ -102,12 +103,12 @@ impl Board {
         self.lanes.iter_mut().for_each(Lane::index);
     }
 
-    fn measure_rates(&mut self, watermark_ns: i64, model: &mut Model) {
+    fn measure_rates(&mut self, watermark_ns: i64, doubt: Option<f32>, model: &mut Model) {
         let elapsed_ns = ((watermark_ns - self.watermark_ns) as f32).clamp(1e6, 1e10);
         self.counted_ns += if self.counted_ns > 0.0 { elapsed_ns } else { FIRST_ROUND_NS };
         self.watermark_ns = watermark_ns;
         let total: f32 = self.lanes.iter().map(|lane| lane.count).sum();
-        self.tracks_inputs = model.follow_lag_if_crowded(total / self.counted_ns);
+        self.tracks_inputs = model.follow_lag_if_needed(total / self.counted_ns, doubt);
         let kept = (RATE_MEMORY_NS / self.counted_ns).max(RATE_MEMORY_CALLS / total).min(1.0);
         for (lane, (_, callee)) in self.lanes.iter_mut().zip(&model.callees.entries) {
             lane.measure(total, self.counted_ns, callee);

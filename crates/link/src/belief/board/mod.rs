@@ -2,6 +2,7 @@
 
 mod admission;
 
+use super::clock::Clock;
 use super::event::Event;
 use super::inputs::Inputs;
 use super::lane::{Lane, Offers, place_from};
@@ -26,6 +27,7 @@ pub struct Board {
     /// By class.
     pub lanes: Vec<Lane>,
     pub inputs: Inputs,
+    pub clock: Clock,
     pub watermark_ns: i64,
     pub open_requests: usize,
     /// Calls from here on may be those of young requests, which do not bid yet.

@@ -140,8 +140,9 @@ impl<'a> Search<'a> {
                     continue;
                 }
                 let may_be_awaited = start_ns < self.until_ns(opening, false);
-                let may_be_aside =
-                    self.breadth.seeks_asides && opening.trigger == Trigger::Join && self.board[call].is_stray();
+                let may_be_aside = self.breadth.seeks_asides
+                    && !matches!(opening.trigger, Trigger::Return(_))
+                    && self.board[call].is_stray();
                 for (is_aside, is_possible) in [(false, may_be_awaited), (true, may_be_aside)] {
                     let stranger = Stranger { call, class: self.board[call].class, start_ns, is_aside };
                     if is_possible && let Some(odds) = odds_of(self, &stranger) {
@@ -167,7 +168,7 @@ impl<'a> Search<'a> {
         if odds.next.is_none() && self.likelihood_min > 0.0 {
             return;
         }
-        let gap_ns = (self.end_ns - opening.from_ns) as f32;
+        let gap_ns = self.board.clock.gap_ns(opening.from_ns, self.end_ns, [opening.source, self.request]);
         let mut density = odds.gaps.density_at(gap_ns);
         if odds.next.is_none() {
             let wide_share = if opening.cursor.is_at_start() { 1.0 } else { NOVEL_WAIT_SHARE };
@@ -209,7 +210,7 @@ impl<'a> Search<'a> {
     fn try_call(&mut self, opening: &Opening, forecast: &Option<Forecast>, call: Slot, odds: &Odds) {
         self.board.work += 1;
         let (event, request) = (&self.board[call], &self.board[self.request]);
-        let gap_ns = (event.start_ns - opening.from_ns) as f32;
+        let gap_ns = self.board.clock.gap_ns(opening.from_ns, event.start_ns, [opening.source, call]);
         let likelihood = self.likelihood(opening, call, gap_ns, odds);
         // At its true price an unclaimed call is worth so much that any path through it would push the right one out.
         let rivals = event.rivals(0.0).max(self.board.lane(call).rate_per_ns);
@@ -217,7 +218,8 @@ impl<'a> Search<'a> {
         let is_too_light = self.graph.nodes[opening.node as usize].forward * f64::from(bound)
             <= self.graph.weight_min * f64::from(rivals);
         // A process that calls itself sees both sides of the call.
-        let is_itself = event.seq == request.seq && event.end_ns >= request.end_ns && gap_ns < 1000.0;
+        let is_itself =
+            event.seq == request.seq && event.end_ns >= request.end_ns && event.start_ns - opening.from_ns < 1000;
         if is_too_light || bound < self.likelihood_min && !odds.is_slow || is_itself || event.decided {
             return;
         }

@@ -1,0 +1,48 @@
+//! Gaps on a clock that counts whole milliseconds.
+//!
+//! Such gaps are exact multiples, which a histogram takes for sharp peaks, and so for strong evidence. Spreading each
+//! over the middle of its millisecond leaves only what the clock really says.
+
+use std::hash::BuildHasher;
+
+use reqpath_records::MILLISECOND_NS;
+use rustc_hash::FxBuildHasher;
+
+use crate::window::Slot;
+
+/// The clock is coarse once this many calls in a row have started whole milliseconds apart.
+const WHOLE_STEPS_MIN: u32 = 8;
+
+#[derive(Default)]
+pub struct Clock {
+    last_ns: i64,
+    whole_steps: u32,
+}
+
+impl Clock {
+    pub fn observe(&mut self, starts_ns: impl Iterator<Item = i64>) {
+        for start_ns in starts_ns.take(4 * WHOLE_STEPS_MIN as usize) {
+            match start_ns - std::mem::replace(&mut self.last_ns, start_ns) {
+                0 => {}
+                step_ns if step_ns % MILLISECOND_NS == 0 => self.whole_steps = self.whole_steps.saturating_add(1),
+                _ => self.whole_steps = 0,
+            }
+        }
+    }
+
+    fn is_coarse(&self) -> bool {
+        self.whole_steps >= WHOLE_STEPS_MIN
+    }
+
+    /// The same two spans always give the same gap.
+    #[inline]
+    pub fn gap_ns(&self, from_ns: i64, until_ns: i64, spans: [Slot; 2]) -> f32 {
+        if self.is_coarse() { spread_ns(until_ns - from_ns, spans) } else { (until_ns - from_ns) as f32 }
+    }
+}
+
+#[cold]
+fn spread_ns(gap_ns: i64, spans: [Slot; 2]) -> f32 {
+    let whole_ns = (gap_ns + MILLISECOND_NS / 2) / MILLISECOND_NS * MILLISECOND_NS;
+    (whole_ns + MILLISECOND_NS / 4) as f32 + (FxBuildHasher.hash_one(spans) % (MILLISECOND_NS as u64 / 2)) as f32
+}
