@@ -15,6 +15,8 @@ use crate::budget::Capacities;
 use crate::{Node, Retention, pick};
 
 const IDLE_PAUSE: Duration = Duration::from_millis(500);
+/// A plan looks at every segment while it holds the catalog.
+const IDLE_PAUSE_PER_SEGMENT: Duration = Duration::from_micros(25);
 const CAPACITY_INTERVAL: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// A job that is left undone for this long passes to the next node.
@@ -73,7 +75,8 @@ pub(crate) async fn run(node: Arc<Node>, retention: Retention) {
             let limits = capacities.limits(&retention, &node);
             let jobs = node.catalog.read(|state| plan(&state.segments, state.segments.clock().now_ns(), &limits));
             let Some(job) = agenda.next(&node, jobs) else {
-                sleep(IDLE_PAUSE).await;
+                let segments = node.catalog.read(|state| state.segments.totals().segments);
+                sleep(IDLE_PAUSE.max(IDLE_PAUSE_PER_SEGMENT * segments as u32)).await;
                 continue;
             };
             if let Err(cause) = node.carry_out(&job, &limits).await {

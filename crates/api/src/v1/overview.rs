@@ -94,7 +94,10 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
     let (now, before, chart) = tokio::try_join!(
         query.tally(&sources, period, stored),
         async { earlier.await.transpose() },
-        query.rollup(&sources, RollupQuery { step_ns: step_ns(charted), ..whole(charted, false) }),
+        query.rollup(
+            &sources,
+            RollupQuery { step_ns: step_ns(charted), without_entries: true, ..whole(charted, false) }
+        ),
     )?;
     let before = before.filter(|before| before.requests.steps[0].requests.count > 0);
 

@@ -53,9 +53,15 @@ impl Traffic {
     }
 }
 
-/// One step for the whole period.
+/// One step for the whole period. Entries are listed with requests only.
 pub(super) fn whole(period: Period, operations: bool) -> RollupQuery {
-    RollupQuery { from_ns: period.since_ns(), until_ns: period.until_ns(), operations, ..RollupQuery::default() }
+    RollupQuery {
+        from_ns: period.since_ns(),
+        until_ns: period.until_ns(),
+        operations,
+        without_entries: operations,
+        ..RollupQuery::default()
+    }
 }
 
 /// The time that rates are taken over: what the roll-up covers of the stored traces.

@@ -2,6 +2,7 @@
 //!
 //! It gives the CPU time that a cluster would share out, the rounds of messages between nodes, and the reads.
 
+mod catalog;
 mod shelf;
 
 use std::path::Path;
@@ -153,6 +154,7 @@ async fn main() -> Result<()> {
     };
     let shelf = Arc::new(Shelf::open(Path::new(traces), Path::new(folder))?);
     println!("{:?}", shelf.table().totals());
+    catalog::measure(&shelf.table())?;
     let mut questions = Store::new(&shelf).questions(&mut SmallRng::seed_from_u64(1)).await?;
     questions.retain(|(route, _)| only.is_empty() || only.iter().any(|word| route.contains(word)));
     println!("| route | mean, ms | slowest, ms | rounds | reads | kB read |");

@@ -22,6 +22,8 @@ pub struct RollupQuery {
     pub entry_method: Option<String>,
     /// Also fill `time`, `services` and `edges`, at [`OPERATION_GRAIN_NS`] instead of [`REQUEST_GRAIN_NS`].
     pub operations: bool,
+    /// Leave `entries` and `loose` empty, which makes many steps much cheaper.
+    pub without_entries: bool,
 }
 
 /// Every list named `steps` has one item for each step. A request is a trace whose root was called from outside

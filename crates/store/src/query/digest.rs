@@ -6,10 +6,10 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use reqpath_records::SECOND_NS;
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
-use super::cache::Key;
 use super::reader::{ReadError, Reader};
 use crate::format::rows::Selection;
 use crate::rollup::{Cells, Detail, Scope, Window};
@@ -59,9 +59,25 @@ fn usual_start_ns(run: &[Segment]) -> Bounds {
     Bounds { min: (min / OPERATION_GRAIN_NS - 1).saturating_mul(OPERATION_GRAIN_NS), max }
 }
 
-fn key_of(run: &[Segment], detail: Detail, is_total: bool) -> Key {
-    let blobs: Vec<_> = run.iter().map(|segment| segment.blob).collect();
-    (blobs[0], Xxh3DefaultBuilder.hash_one((&blobs, detail, is_total)))
+/// How much of a run's roll-ups a digest keeps apart. The coarser ones are made from the whole one.
+#[derive(Clone, Copy, Hash)]
+enum Grain {
+    Whole,
+    /// For a chart of all requests.
+    AnyEntry,
+    /// For a run that lies within one step.
+    Total,
+}
+
+impl Grain {
+    /// The coarsest that serves.
+    fn for_query(window: &Window, run: &[Segment], detail: Detail) -> Self {
+        match (detail, window.is_narrowed(), window.is_one_step(usual_start_ns(run))) {
+            (Detail::Requests, _, true) | (Detail::Operations, false, true) => Grain::Total,
+            (Detail::Requests, false, false) if window.query.without_entries => Grain::AnyEntry,
+            _ => Grain::Whole,
+        }
+    }
 }
 
 fn add_digest(digest: &Digest, scope: &Scope, cells: &mut Cells) -> Result<(), ReadError> {
@@ -75,10 +91,9 @@ impl Reader {
         for &detail in window.details() {
             if let [segment] = batch {
                 self.add_segment(segment, detail, &scope, cells).await?;
-            } else if window.is_one_step(usual_start_ns(batch)) && !window.needs_entries(detail) {
-                add_digest(&*self.total(batch, detail).await?, &scope, cells)?;
             } else {
-                add_digest(&*self.digest(batch, detail).await?, &scope, cells)?;
+                let digest = self.digest(batch, detail, Grain::for_query(window, batch, detail)).await?;
+                add_digest(&digest, &scope, cells)?;
             }
         }
         Ok(())
@@ -88,40 +103,40 @@ impl Reader {
     pub async fn warm(&self, run: &[Segment]) -> Result<(), ReadError> {
         if run.len() > 1 && is_closed(run, RUN_SEQUENCES) {
             for detail in [Detail::Requests, Detail::Operations] {
-                self.digest(run, detail).await?;
-                self.total(run, detail).await?;
+                self.digest(run, detail, Grain::Whole).await?;
+                self.digest(run, detail, Grain::Total).await?;
             }
+            self.digest(run, Detail::Requests, Grain::AnyEntry).await?;
         }
         Ok(())
     }
 
-    async fn digest(&self, run: &[Segment], detail: Detail) -> Result<Arc<Digest>, ReadError> {
-        let key = key_of(run, detail, false);
+    async fn digest(&self, run: &[Segment], detail: Detail, grain: Grain) -> Result<Arc<Digest>, ReadError> {
+        let blobs: Vec<_> = run.iter().map(|segment| segment.blob).collect();
+        let key = (blobs[0], Xxh3DefaultBuilder.hash_one((&blobs, detail, grain)));
         if let Some(digest) = self.digests.get(key) {
             return Ok(digest);
         }
+        let scope = match grain {
+            Grain::Whole => Scope::Everything,
+            Grain::AnyEntry => Scope::AnyEntry,
+            Grain::Total => Scope::Total { since_second: usual_start_ns(run).min / SECOND_NS },
+        };
         let mut cells = Cells::default();
-        for segment in run {
-            self.add_segment(segment, detail, &Scope::Everything, &mut cells).await?;
+        if let Grain::Whole = grain {
+            for segment in run {
+                self.add_segment(segment, detail, &scope, &mut cells).await?;
+            }
+        } else {
+            add_digest(&*self.whole_digest(run, detail).await?, &scope, &mut cells)?;
         }
-        Ok(self.keep(key, &cells))
-    }
-
-    /// A digest with the entries and the usual times added up, for a query that tells neither apart.
-    async fn total(&self, run: &[Segment], detail: Detail) -> Result<Arc<Digest>, ReadError> {
-        let key = key_of(run, detail, true);
-        if let Some(total) = self.digests.get(key) {
-            return Ok(total);
-        }
-        let (mut cells, scope) = (Cells::default(), Scope::Total { since_second: usual_start_ns(run).min / SECOND_NS });
-        add_digest(&*self.digest(run, detail).await?, &scope, &mut cells)?;
-        Ok(self.keep(key, &cells))
-    }
-
-    fn keep(&self, key: Key, cells: &Cells) -> Arc<Digest> {
         let digest = cells.encode();
         let bytes = digest.iter().map(|(.., page)| page.capacity()).sum();
-        self.digests.put(key, digest, bytes)
+        Ok(self.digests.put(key, digest, bytes))
+    }
+
+    fn whole_digest<'a>(&'a self, run: &'a [Segment], detail: Detail) -> BoxFuture<'a, Result<Arc<Digest>, ReadError>> {
+        Box::pin(self.digest(run, detail, Grain::Whole))
     }
 
     async fn add_segment(

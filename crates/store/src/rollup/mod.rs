@@ -108,9 +108,10 @@ impl Group {
         Group { detail, second, entry: Some(summary.entry), origin }
     }
 
-    /// An abandoned callee's entry names the call that it belongs to, and requests are always shown by entry.
-    fn for_any_entry(self) -> Self {
-        let is_needed = matches!(self.origin, Origin::AbandonedBy(_)) || self.detail == Detail::Requests;
+    /// An abandoned callee's entry names the call that it belongs to, so it stays.
+    fn for_any_entry(self, lists_entries: bool) -> Self {
+        let is_needed =
+            matches!(self.origin, Origin::AbandonedBy(_)) || (lists_entries && self.detail == Detail::Requests);
         Group { entry: self.entry.filter(|_| is_needed), ..self }
     }
 
@@ -122,7 +123,8 @@ impl Group {
 /// Which groups are added to a sum, and which of them become one there.
 pub(crate) enum Scope<'a> {
     Everything,
-    /// All entries become one, and so do all times from this one on.
+    AnyEntry,
+    /// All times from this one on become one, and so do the entries of operations.
     Total {
         since_second: i64,
     },
@@ -141,8 +143,9 @@ impl Scope<'_> {
         }
         match self {
             Scope::Everything => Some(group),
+            Scope::AnyEntry => Some(group.for_any_entry(false)),
             Scope::Total { since_second } => {
-                Some(Group { second: group.second.min(*since_second), ..group.for_any_entry() })
+                Some(Group { second: group.second.min(*since_second), ..group.for_any_entry(true) })
             }
             Scope::Window(window) => window.regroup(group),
         }

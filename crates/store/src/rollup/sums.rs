@@ -39,11 +39,11 @@ impl Sums {
         match fact {
             Fact::Traces => {
                 self.counts[step].traces += tally.count;
+                if request {
+                    self.requests[step].merge(tally);
+                }
                 match (group.origin, group.entry) {
-                    (Origin::Request, Some(entry)) => {
-                        self.requests[step].merge(tally);
-                        self.entries.entry(entry).or_default().merge(tally);
-                    }
+                    (Origin::Request, Some(entry)) => self.entries.entry(entry).or_default().merge(tally),
                     (Origin::Loose, Some(entry)) => self.loose.entry(entry).or_default().merge(tally),
                     _ => {}
                 }

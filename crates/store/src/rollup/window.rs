@@ -52,9 +52,8 @@ impl Window {
         if self.query.operations { &[Detail::Requests, Detail::Operations] } else { &[Detail::Requests] }
     }
 
-    /// Whether it needs entries that a total has added up.
-    pub fn needs_entries(&self, detail: Detail) -> bool {
-        detail == Detail::Operations && (self.query.entry_service.is_some() || self.query.entry_method.is_some())
+    pub fn is_narrowed(&self) -> bool {
+        self.query.entry_service.is_some() || self.query.entry_method.is_some()
     }
 
     pub fn is_one_step(&self, Bounds { min, max }: Bounds) -> bool {
@@ -66,7 +65,7 @@ impl Window {
         let abandoned = matches!(group.origin, Origin::AbandonedBy(_));
         (self.start_ns().holds(group.start_ns()) && (abandoned || self.admits(&group))).then(|| Group {
             second: (self.query.from_ns + self.step_of(&group) as i64 * self.query.step_ns) / SECOND_NS,
-            ..group.for_any_entry()
+            ..group.for_any_entry(!self.query.without_entries)
         })
     }
 

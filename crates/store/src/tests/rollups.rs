@@ -10,6 +10,7 @@ pub fn query(entry_service: Option<&str>) -> RollupQuery {
         entry_service: entry_service.map(String::from),
         entry_method: None,
         operations: true,
+        without_entries: false,
     }
 }
 
@@ -94,9 +95,12 @@ fn digests_change_no_answer() {
     let narrow =
         RollupQuery { from_ns: START_NS + 3 * SECOND_NS, step_ns: 7 * SECOND_NS, operations: false, ..query(None) };
     let one_step = |query: RollupQuery| RollupQuery { step_ns: 0, ..query };
+    let chart = RollupQuery { without_entries: true, ..narrow.clone() };
+    let steps_of = |query| block_on(whole.rollup(query)).map(|rollup| (rollup.steps, rollup.culprits));
+    assert_eq!(steps_of(&chart), steps_of(&narrow));
     let late_start = RollupQuery { from_ns: START_NS, ..one_step(query(None)) };
     rig.at_every_stage(|rig| {
-        let stepped = [query(None), query(Some("s1")), narrow.clone(), query(None)];
+        let stepped = [query(None), query(Some("s1")), narrow.clone(), chart.clone()];
         for query in stepped.clone().into_iter().chain(stepped.map(one_step)).chain([late_start.clone()]) {
             assert_eq!(block_on(rig.store.rollup(&query)), block_on(whole.rollup(&query)));
         }
