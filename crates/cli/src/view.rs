@@ -7,12 +7,13 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use reqpath_access::Server;
 use reqpath_api::text::counted;
-use reqpath_records::files::{FileError, read_lines};
+use reqpath_records::files::FileError;
+use reqpath_records::lines::LineReader;
 use reqpath_records::{Trace, TraceLine};
 use reqpath_store::MemoryTraces;
 
 /// Traces are packed as they are read, so that a large file takes little memory.
-const TRACES_PER_CHUNK: usize = 20_000;
+const SPANS_PER_CHUNK: usize = 250_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,19 +39,25 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 fn load(path: &Path) -> Result<(MemoryTraces, u64), FileError> {
     let store = MemoryTraces::new([]);
     let mut ids = HashSet::new();
-    let mut chunk = Vec::new();
-    for line in read_lines::<TraceLine>(path)? {
-        let (number, line) = line?;
-        let refuse = |cause| FileError::new(path, Some(number), cause);
-        let trace = Trace::try_from(line).map_err(refuse)?;
-        if !ids.insert(trace.id) {
-            return Err(refuse(format!("trace {} is here a second time", trace.id)));
+    let (mut chunk, mut spans) = (Vec::new(), 0);
+    let refuse = |number, cause| FileError::new(path, Some(number), cause);
+    let check =
+        |(number, line): (u64, TraceLine)| Ok((number, Trace::try_from(line).map_err(|it| refuse(number, it))?));
+    let take = |run: Vec<(u64, Trace)>| {
+        for (number, trace) in run {
+            if !ids.insert(trace.id) {
+                return Err(refuse(number, format!("trace {} is here a second time", trace.id)));
+            }
+            spans += trace.spans.len();
+            chunk.push(trace);
         }
-        chunk.push(trace);
-        if chunk.len() == TRACES_PER_CHUNK {
+        if spans >= SPANS_PER_CHUNK {
             store.add(&std::mem::take(&mut chunk));
+            spans = 0;
         }
-    }
+        Ok(())
+    };
+    LineReader::open(path)?.read(|run| run.into_iter().map(check).collect(), take)?;
     store.add(&chunk);
     Ok((store, ids.len() as u64))
 }

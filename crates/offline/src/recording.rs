@@ -51,7 +51,7 @@ impl Recording {
         let bar = progress::bar("reading", file.metadata().map_or(0, |metadata| metadata.len()));
         let reader = LineReader::new(path, files::unpack(path, bar.wrap_read(file))?, LINE_BYTES_MAX);
         let builder = Builder::new()?;
-        reader.for_each_run(|records| builder.add(&records))?;
+        reader.read(|records| builder.add(&records), Ok)?;
         builder.finish(path)
     }
 

@@ -1,17 +1,15 @@
 //! JSON Lines files, plain or compressed as their name says.
 
-use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use parking_lot::Mutex;
-use rayon::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::in_order::map_in_order;
 use crate::{Trace, TraceLine, json};
 
 /// Text is made and written in chunks that stay in one core's cache.
@@ -99,19 +97,12 @@ impl Output {
             });
             Some((Vec::from_iter(chunk), spans)).filter(|(chunk, _)| !chunk.is_empty())
         });
-        // Chunks are begun in order, so few wait here for an earlier one.
-        let queue = Mutex::new((self, 0, BTreeMap::new()));
-        chunks.enumerate().par_bridge().try_for_each(|(number, (chunk, spans))| {
+        let format = |(chunk, spans): (Vec<Trace>, usize)| {
             let mut text = Vec::with_capacity(spans * SPAN_BYTES_TYPICAL_MAX);
             append_lines(chunk.into_iter().map(|trace| TraceLine::from(&trace)), &mut text);
-            let (output, next, waiting) = &mut *queue.lock();
-            waiting.insert(number, text);
-            while let Some(text) = waiting.remove(next) {
-                output.write_all(&text)?;
-                *next += 1;
-            }
-            Ok(())
-        })
+            text
+        };
+        map_in_order(chunks, format, |text| self.write_all(&text))
     }
 
     pub fn finish(self) -> io::Result<()> {

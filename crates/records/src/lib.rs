@@ -4,6 +4,7 @@ mod batch;
 mod codec;
 pub mod files;
 mod fragment;
+mod in_order;
 mod json;
 pub mod lines;
 mod name;

@@ -2,13 +2,11 @@
 
 use std::io::{BufRead, Read};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use parking_lot::Mutex;
-use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 
 use crate::files::{self, FileError};
+use crate::in_order::map_in_order;
 
 /// A piece is read and parsed by one thread, and fits in its core's cache.
 const PIECE_BYTES: u64 = 1 << 18;
@@ -39,35 +37,15 @@ impl<'a> LineReader<'a> {
         Ok(Self::new(path, files::open(path)?, u64::MAX))
     }
 
-    /// `take` gets runs of lines in any order. Of several errors, the one from the earliest run is returned.
-    pub fn for_each_run<T: DeserializeOwned, E: From<FileError> + Send>(
+    /// `work` gets runs of lines side by side, and `take` gets its results in the file's order. The earliest error ends it.
+    pub fn read<T: DeserializeOwned, R: Send, E: From<FileError> + Send>(
         mut self,
-        take: impl Fn(Vec<Numbered<T>>) -> Result<(), E> + Sync,
+        work: impl Fn(Vec<Numbered<T>>) -> Result<R, E> + Sync,
+        mut take: impl FnMut(R) -> Result<(), E> + Send,
     ) -> Result<(), E> {
-        let (path, has_failed) = (self.path, AtomicBool::new(false));
-        let pieces = std::iter::from_fn(|| (!has_failed.load(Relaxed)).then(|| self.piece().transpose())?);
-        let errors = pieces.enumerate().par_bridge().filter_map(|(number, piece)| {
-            let error = piece.and_then(|piece| piece.parse(path)).map_err(E::from).and_then(&take).err()?;
-            has_failed.store(true, Relaxed);
-            Some((number, error))
-        });
-        errors.min_by_key(|&(number, _)| number).map_or(Ok(()), |(_, error)| Err(error))
-    }
-
-    /// What `keep` makes of each value, in the file's order.
-    pub fn collect<T: DeserializeOwned, Kept: Send>(
-        self,
-        keep: impl Fn(T) -> Kept + Sync,
-    ) -> Result<impl Iterator<Item = Numbered<Kept>>, FileError> {
-        let runs = Mutex::new(Vec::new());
-        self.for_each_run(|run| {
-            let kept: Vec<_> = run.into_iter().map(|(line, value)| (line, keep(value))).collect();
-            runs.lock().push(kept);
-            Ok::<_, FileError>(())
-        })?;
-        let mut runs = runs.into_inner();
-        runs.sort_unstable_by_key(|run| run.first().map(|&(line, _)| line));
-        Ok(runs.into_iter().flatten())
+        let path = self.path;
+        let pieces = std::iter::from_fn(|| self.piece().transpose());
+        map_in_order(pieces, |piece| work(piece?.parse(path)?), |result| take(result?))
     }
 
     fn piece(&mut self) -> Result<Option<Piece>, FileError> {

@@ -45,6 +45,21 @@ struct Marks {
     bands: [(f64, Share); 10],
 }
 
+/// The part of scoring a trace that needs no other trace, and can run on any thread.
+pub(crate) struct Checked {
+    faults: Vec<&'static str>,
+    /// Each span's place in the key.
+    places: Vec<Option<usize>>,
+}
+
+impl Checked {
+    pub fn new(trace: &AnswerTrace, key: &Key) -> Self {
+        let (places, mut faults) = (trace.spans.iter().map(|span| key.place(span.id)).collect(), Vec::new());
+        check_trace(trace, key, &mut |fault, present| faults.extend(present.then_some(fault)));
+        Checked { faults, places }
+    }
+}
+
 impl<'a> Scorer<'a> {
     pub fn new(key: &'a Key) -> Self {
         let (strangers, trace_ids, complete, faults) = Default::default();
@@ -52,16 +67,20 @@ impl<'a> Scorer<'a> {
     }
 
     pub fn add(&mut self, trace: &AnswerTrace) {
+        self.add_checked(trace, Checked::new(trace, self.key));
+    }
+
+    pub(crate) fn add_checked(&mut self, trace: &AnswerTrace, Checked { faults, places }: Checked) {
         let mut check = |fault, present| {
             if present {
                 *self.faults.entry(fault).or_default() += 1;
             }
         };
-        check_trace(trace, self.key, &mut check);
+        faults.into_iter().for_each(|fault| check(fault, true));
         check("trace id used twice", !self.trace_ids.insert(trace.trace_id.clone()));
         self.complete.add(trace.is_complete());
-        for span in &trace.spans {
-            let Some(said) = self.key.place(span.id).map(|place| &mut self.said[place]) else {
+        for (span, place) in trace.spans.iter().zip(places) {
+            let Some(said) = place.map(|place| &mut self.said[place]) else {
                 check("span stored twice", !self.strangers.insert(span.id));
                 continue;
             };

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use rayon::prelude::*;
 use reqpath_records::files::FileError;
 use reqpath_records::lines::LineReader;
 use reqpath_records::{Name, Record, Span, SpanId};
@@ -57,7 +58,7 @@ impl Key {
         }
         let placed = placed.into_iter().enumerate().map(|(place, it)| it.ok_or_else(|| refuse(place, "has no truth")));
         let truth = placed.collect::<Result<Vec<Truth>, _>>()?;
-        let parents: Vec<_> = truth.iter().map(|line| places.get(&line.parent?).copied()).collect();
+        let parents: Vec<_> = truth.par_iter().map(|line| places.get(&line.parent?).copied()).collect();
         let roots = roots(&parents).map_err(|place| refuse(place, "has a cycle among its true ancestors"))?;
         Ok(Key { spans, truth, parents, roots, places })
     }
@@ -65,9 +66,8 @@ impl Key {
     /// Reads `spans.jsonl` and `truth.jsonl`, each plain or compressed.
     pub fn read(dir: &Path) -> Result<Self, FileError> {
         let (spans_path, truth_path) = (find(dir, "spans.jsonl"), find(dir, "truth.jsonl"));
-        let (records, truth) =
-            rayon::join(|| read(&spans_path, |record: Record| record.span), || read(&truth_path, |line: Truth| line));
-        let ((lines, spans), (_, truth)) = (records?, truth?);
+        let (lines, spans) = read(&spans_path, |record: Record| record.span)?;
+        let (_, truth) = read(&truth_path, |line: Truth| line)?;
         Key::new(spans, truth).map_err(|error| FileError::new(&spans_path, Some(lines[error.record]), error))
     }
 
@@ -86,7 +86,13 @@ fn find(dir: &Path, name: &str) -> PathBuf {
 }
 
 fn read<Line: DeserializeOwned, T: Send>(path: &Path, keep: fn(Line) -> T) -> Result<(Vec<u64>, Vec<T>), FileError> {
-    Ok(LineReader::open(path)?.collect(keep)?.collect())
+    let mut all = (Vec::new(), Vec::new());
+    let keep = |run: Vec<(u64, Line)>| Ok(Vec::from_iter(run.into_iter().map(|(number, line)| (number, keep(line)))));
+    LineReader::open(path)?.read(keep, |run| {
+        all.extend(run);
+        Ok::<_, FileError>(())
+    })?;
+    Ok(all)
 }
 
 /// Fails with a span that leads into a cycle.

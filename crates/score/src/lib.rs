@@ -15,6 +15,7 @@ use std::path::Path;
 use reqpath_records::files::FileError;
 use reqpath_records::lines::LineReader;
 
+use accuracy::Checked;
 pub use accuracy::Scorer;
 pub use answer::{AnswerSpan, AnswerTrace};
 pub use key::{Key, KeyError, Truth};
@@ -23,10 +24,14 @@ pub use report::{Report, Share};
 /// Scores a file of traces against `spans.jsonl` and `truth.jsonl` in `dir`.
 /// The first `after_s` seconds are left out of accuracy.
 pub fn score_files(dir: &Path, traces: &Path, after_s: f64) -> Result<Report, FileError> {
-    let read_answers = || LineReader::open(traces)?.collect(|trace: AnswerTrace| trace);
-    let (key, answers) = rayon::join(|| Key::read(dir), read_answers);
-    let key = key?;
+    let (answers, key) = (LineReader::open(traces)?, Key::read(dir)?);
     let mut scorer = Scorer::new(&key);
-    answers?.for_each(|(_, trace)| scorer.add(&trace));
+    let check = |run: Vec<(u64, AnswerTrace)>| {
+        Ok(Vec::from_iter(run.into_iter().map(|(_, trace)| (Checked::new(&trace, &key), trace))))
+    };
+    answers.read(check, |run| {
+        run.into_iter().for_each(|(checked, trace)| scorer.add_checked(&trace, checked));
+        Ok::<_, FileError>(())
+    })?;
     Ok(scorer.finish(after_s))
 }
