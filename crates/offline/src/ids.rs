@@ -1,7 +1,7 @@
 //! Finds repeated ids without holding them all: they are spilled in parts by hash, and each part is checked alone.
 
 use anyhow::Result;
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, Bytes};
 use rayon::prelude::*;
 use reqpath_records::SpanId;
 use rustc_hash::FxHashSet;
@@ -37,8 +37,7 @@ impl Ids {
 
     pub fn add(&mut self, id: SpanId, line: u64, spill: &SpillWriter) -> Result<()> {
         let part = &mut self.parts[xxh3_64(&id.0.to_le_bytes()) as usize % PARTS];
-        part.buffer.put_u64_le(id.0);
-        part.buffer.put_u64_le(line);
+        part.buffer.extend_from_slice([id.0, line].map(u64::to_le_bytes).as_flattened());
         if part.buffer.len() >= BUFFER_BYTES {
             part.spilled
                 .push(spill.put(&Bytes::from(std::mem::replace(&mut part.buffer, Vec::with_capacity(BUFFER_BYTES))))?);

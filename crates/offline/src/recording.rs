@@ -32,13 +32,13 @@ pub struct Recording {
 /// Takes records from many threads, in any order.
 struct Builder {
     spill: SpillWriter,
-    survey: Mutex<Survey>,
+    /// Each with its records that are in no page yet.
+    hosts: Mutex<FxHashMap<Name, (Host, Vec<Record>)>>,
     pages: Mutex<Vec<(Name, Page)>>,
 }
 
+/// What is learned from all hosts' records together.
 struct Survey {
-    /// Each with its records that are in no page yet.
-    hosts: FxHashMap<Name, (Host, Vec<Record>)>,
     ids: Ids,
     calls: CallSample,
     spans: u64,
@@ -50,16 +50,19 @@ impl Recording {
         let file = File::open(path).map_err(|cause| FileError::new(path, None, cause))?;
         let bar = progress::bar("reading", file.metadata().map_or(0, |metadata| metadata.len()));
         let reader = LineReader::new(path, files::unpack(path, bar.wrap_read(file))?, LINE_BYTES_MAX);
-        let builder = Builder::new()?;
-        reader.read(|records| builder.add(&records), Ok)?;
-        builder.finish(path)
+        let (builder, mut survey) = (Builder::new()?, Survey::new());
+        reader.read(|run| builder.add(&run).map(|()| run), |run| survey.add(&run, &builder.spill))?;
+        builder.finish(survey, path)
     }
 
     /// For records that come from something other than lines. `source` names them in errors.
     pub fn from_records(source: &Path, records: impl IntoIterator<Item = Record>) -> Result<Self> {
-        let builder = Builder::new()?;
-        (1..).zip(records).try_for_each(|record| builder.add(&[record]))?;
-        builder.finish(source)
+        let (builder, mut survey) = (Builder::new()?, Survey::new());
+        for record in (1..).zip(records) {
+            builder.add(&[record])?;
+            survey.add(&[record], &builder.spill)?;
+        }
+        builder.finish(survey, source)
     }
 
     pub fn spans(&self) -> u64 {
@@ -85,12 +88,21 @@ impl Recording {
 
 impl Builder {
     fn new() -> Result<Self> {
-        let survey = Survey { hosts: FxHashMap::default(), ids: Ids::new(), calls: CallSample::default(), spans: 0 };
-        Ok(Builder { spill: SpillWriter::new()?, survey: Mutex::new(survey), pages: Mutex::default() })
+        Ok(Builder { spill: SpillWriter::new()?, hosts: Mutex::default(), pages: Mutex::default() })
     }
 
     fn add(&self, records: &[Numbered<Record>]) -> Result<()> {
-        let full = self.survey.lock().add(records, &self.spill)?;
+        let (mut hosts, mut full) = (self.hosts.lock(), Vec::new());
+        for (_, record) in records {
+            let name = record.span.instance.host();
+            let (host, unpaged) = hosts.entry(name).or_insert_with(|| (Host::new(name), Vec::new()));
+            host.note(record);
+            unpaged.push(*record);
+            if unpaged.len() == PAGE_RECORDS {
+                full.push((name, std::mem::replace(unpaged, Vec::with_capacity(PAGE_RECORDS))));
+            }
+        }
+        drop(hosts);
         full.into_iter().try_for_each(|(host, records)| self.store(host, &records))
     }
 
@@ -100,10 +112,10 @@ impl Builder {
         Ok(())
     }
 
-    fn finish(self, path: &Path) -> Result<Recording> {
-        let mut hosts = std::mem::take(&mut self.survey.lock().hosts);
+    fn finish(self, Survey { ids, calls, spans }: Survey, path: &Path) -> Result<Recording> {
+        let mut hosts = std::mem::take(&mut *self.hosts.lock());
         hosts.par_iter_mut().try_for_each(|(&host, (_, records))| self.store(host, &std::mem::take(records)))?;
-        let (spill, Survey { ids, calls, spans, .. }) = (self.spill.finish()?, self.survey.into_inner());
+        let spill = self.spill.finish()?;
         if let Some(Repeat { line, first_line, id }) = ids.first_repeat(&spill)? {
             let cause = format!("the id {id} was already used on line {first_line}");
             return Err(FileError::new(path, Some(line), cause).into());
@@ -123,22 +135,17 @@ impl Builder {
 }
 
 impl Survey {
-    /// Returns the records that now fill a page.
-    fn add(&mut self, records: &[Numbered<Record>], spill: &SpillWriter) -> Result<Vec<(Name, Vec<Record>)>> {
-        let mut full = Vec::new();
+    fn new() -> Self {
+        Survey { ids: Ids::new(), calls: CallSample::default(), spans: 0 }
+    }
+
+    fn add(&mut self, records: &[Numbered<Record>], spill: &SpillWriter) -> Result<()> {
         for (line, record) in records {
-            let name = record.span.instance.host();
-            let (host, unpaged) = self.hosts.entry(name).or_insert_with(|| (Host::new(name), Vec::new()));
-            host.note(record);
-            unpaged.push(*record);
-            if unpaged.len() == PAGE_RECORDS {
-                full.push((name, std::mem::replace(unpaged, Vec::with_capacity(PAGE_RECORDS))));
-            }
             self.ids.add(record.span.id, *line, spill)?;
             self.calls.add(&record.span);
         }
         self.spans += records.len() as u64;
-        Ok(full)
+        Ok(())
     }
 }
 
