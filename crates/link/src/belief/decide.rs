@@ -70,7 +70,8 @@ impl Belief {
             return true;
         }
         let last_ns = if request.is_open() { request.start_ns } else { request.end_ns };
-        (self.board.offers.is_empty() || horizon.is_due(last_ns)) && window.phase(track.request) != Phase::Open
+        let waited = Horizon { watermark_ns: horizon.watermark_ns - self.board.haze.patience_ns(), ..horizon };
+        (self.board.offers.is_empty() || waited.is_due(last_ns)) && window.phase(track.request) != Phase::Open
     }
 
     fn rank_claims(&mut self) {
@@ -158,15 +159,18 @@ impl Belief {
     /// Returns whether the call was still free.
     fn link(&mut self, request: Slot, claim: Claim, window: &mut Window) -> bool {
         let confidence = claim.confidence(&self.board);
+        let haze = self.board.haze;
         let call = &mut self.board[claim.call];
         if std::mem::replace(&mut call.decided, true) {
             return false;
         }
+        call.is_doubted = haze.doubts(confidence);
         self.model.callee_mut(call.class).observe(false);
         let rivals =
             self.leaders[claim.call as usize].iter().map(|&(rival, belief)| (rival, belief.min(1.0 - confidence)));
         let likely = rivals.filter(|&(rival, belief)| rival != request && belief >= RUNNER_UP_MIN);
-        let power = self.calibration.power_after(confidence);
+        // In a haze, searches allow for the paths that they miss.
+        let power = if haze.is_thick { 1.0 } else { self.calibration.power_after(confidence) };
         let calibrated = |belief: f32| if power > 1.0 { belief.powf(power) } else { belief };
         let runner_up = |(rival, belief)| RunnerUp { parent: window.span(rival).id, confidence: calibrated(belief) };
         let runners_up =

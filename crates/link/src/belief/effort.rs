@@ -10,6 +10,8 @@ pub struct Breadth {
     pub belief_min: f64,
     /// How far to look for a step's call, as a multiple of its longest usual gap.
     pub stretch: f32,
+    /// The same for a step that waits, whose candidates are many.
+    pub wait_stretch: f32,
     /// How many calls to try for a step: in general, and where the process is known to have stalled.
     pub near_max: usize,
     pub offers_max: usize,
@@ -37,6 +39,8 @@ pub enum Scope {
     Quick,
     /// Usual steps at usual times.
     Narrow,
+    /// The same, trying more calls and keeping more paths, where few requests get a second search.
+    Hazy,
     /// Also calls that are not awaited, of classes that nothing explains yet.
     Asides,
     /// Also long stalls, and rare steps to calls that nobody else explains.
@@ -111,6 +115,7 @@ impl Effort {
             cutoff: f64::from(1e-4 / (scale * scale)),
             belief_min: f64::from(3e-4 / scale),
             stretch: 4.0,
+            wait_stretch: 4.0,
             near_max: scaled(96.0),
             offers_max: scaled(160.0).max(32),
             strays_max: scaled(4.0),
@@ -120,10 +125,13 @@ impl Effort {
             likelihood_share_min: 0.0,
         };
         let (beam, cutoff) = (scaled(16.0).max(4), f64::from(3e-4 / scale));
-        let narrow = Breadth { beam, cutoff, stretch: 3.0, near_max: 5, strays_max: 0, ..wide };
+        let narrow = Breadth { beam, cutoff, stretch: 3.0, wait_stretch: 3.0, near_max: 5, strays_max: 0, ..wide };
         match scope {
             Scope::Quick => Breadth { cutoff: 0.01, likelihood_share_min: 1e-3, ..narrow },
             Scope::Narrow => narrow,
+            Scope::Hazy => {
+                Breadth { beam: scaled(60.0), cutoff: 2e-3, offers_max: 160, near_max: 48, wait_stretch: 1.4, ..narrow }
+            }
             Scope::Asides => Breadth { strays_max: 3, novelty: EXPLORING_NOVELTY, seeks_asides: true, ..narrow },
             Scope::Wide => wide,
             Scope::Deep => Breadth { beam: scaled(200.0), near_max: wide.offers_max, ..wide },

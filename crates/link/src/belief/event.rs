@@ -32,6 +32,10 @@ pub struct Event {
     pub class: Class,
     pub failed: bool,
     pub decided: bool,
+    /// It was linked in doubt, and paths may still pass through it.
+    pub is_doubted: bool,
+    /// It is bid for in a haze.
+    pub is_hazy: bool,
     /// Some request explains it by an unusual step, which only looks among the strays.
     pub unusual: bool,
 }
@@ -39,6 +43,21 @@ pub struct Event {
 impl Event {
     pub fn is_open(&self) -> bool {
         self.end_ns == NEVER_NS
+    }
+
+    pub fn is_gone(&self) -> bool {
+        self.decided && !self.is_doubted
+    }
+
+    /// When the process received it: a request's arrival, or a call's return.
+    pub fn input_ns(&self) -> i64 {
+        if self.class.is_response() { self.start_ns } else { self.end_ns }
+    }
+
+    /// Raises a share to the power 3/4. In a haze it is 1/4, since only firm bids take the sure calls out of the contest.
+    fn soften(&self, share: f32) -> f32 {
+        let root = share.sqrt();
+        if self.is_hazy { root.sqrt() } else { root * root.sqrt() }
     }
 
     /// What stands against a request that now bids `own_bid`.
@@ -52,15 +71,19 @@ impl Event {
     /// quarters of a request's own bid count against it, in ratio, keeps such doubts alive.
     pub fn worth(&self, own_bid: f32) -> f32 {
         let rivals = self.rivals(own_bid);
-        if self.decided { 0.0 } else { three_quarter_power(rivals / (rivals + own_bid)) / rivals }
+        if self.is_gone() { 0.0 } else { self.soften(rivals / (rivals + own_bid)) / rivals }
     }
 
     /// The bid of a request whose odds for this call are `value` times its worth.
     /// Solves `bid = value * (rivals / (rivals + bid))^(3/4)` by a guess and one correction.
     pub fn bid_for(&self, value: f32, own_bid: f32) -> f32 {
         let rivals = self.rivals(own_bid);
+        if self.is_hazy {
+            let guess = value * self.soften(rivals / (rivals + value));
+            return value * self.soften(rivals / (rivals + guess));
+        }
         let guess = (rivals / (rivals + value)).sqrt();
-        value * (guess * three_quarter_power(rivals / (rivals + value * guess))).sqrt()
+        value * (guess * self.soften(rivals / (rivals + value * guess))).sqrt()
     }
 
     /// The belief that it belongs to the request that bids this.
@@ -76,9 +99,4 @@ impl Event {
     pub fn is_stray(&self) -> bool {
         !self.decided && (self.unusual || self.unclaimed() > STRAY_UNCLAIMED_MIN)
     }
-}
-
-fn three_quarter_power(share: f32) -> f32 {
-    let root = share.sqrt();
-    root * root.sqrt()
 }

@@ -2,6 +2,7 @@
 
 use super::affinity::Affinity;
 use super::event::Event;
+use super::haze::Haze;
 use super::timer::Timer;
 use crate::model::{Callee, LONE_SHARE_MIN, sharpen};
 use crate::window::Slot;
@@ -82,10 +83,10 @@ impl Lane {
 
     /// Lowers its calls' reserves by a step, and returns the highest heat left.
     /// Calls from `unbid_ns` on may be those of young requests.
-    pub fn reprice(&self, events: &mut [Event], unbid_ns: i64, heat_kept: f32, is_cold: bool) -> f32 {
+    pub fn reprice(&self, events: &mut [Event], unbid_ns: i64, heat_kept: f32, is_cold: bool, haze: Haze) -> f32 {
         let (older, young) = self.offers.split_at(self.place_from(unbid_ns));
         let cold_share_max = self.lone_share_max().max(COLD_SHARE_MIN);
-        let older_share = if is_cold { unclaimed_share(older, events).min(cold_share_max) } else { 0.0 };
+        let older_share = if is_cold { unclaimed_share(older, events).min(cold_share_max) } else { haze.unbid_share() };
         let young_share = unclaimed_share(young, events) + YOUNG_SHARE_MIN;
         let mut hottest = 0.0_f32;
         for (offers, unbid_share) in [(older, older_share), (young, young_share)] {
@@ -93,6 +94,7 @@ impl Lane {
                 let event = &mut events[slot as usize];
                 event.heat = if event.heat > 1e-3 { event.heat * heat_kept } else { 0.0 };
                 event.reserve = self.rate_per_ns * (self.lone_share.max(unbid_share) + event.heat) + event.timer_bid;
+                event.is_hazy = haze.is_thick;
                 hottest = hottest.max(event.heat);
             }
         }

@@ -39,6 +39,13 @@ pub struct Arc {
     pub taken: Move,
 }
 
+impl Arc {
+    /// Whether its gap is the time that the process took to react to an input.
+    pub fn is_reaction(&self) -> bool {
+        self.lagged > 0.0 && !self.taken.step.is_aside && !self.is_slow
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct Claim {
     pub call: Slot,
@@ -63,6 +70,8 @@ pub struct Lattice {
     pub claims: Vec<Claim>,
     /// The expected number of its claims that are wrong, either way.
     pub doubt: f32,
+    /// The belief, when it was searched, that the true path did not fit in the beam.
+    pub lost: f32,
     /// The expected number of its moves that are far less likely than usual.
     pub surprise: f32,
     /// It has more than one way to reach a response, and so could change its mind.
@@ -81,6 +90,10 @@ pub struct Sums {
 }
 
 impl Lattice {
+    pub fn is_lost(&self) -> bool {
+        self.lost > 0.5
+    }
+
     pub fn call_claims(&self) -> &[Claim] {
         self.claims.get(1..).unwrap_or_default()
     }
@@ -176,9 +189,7 @@ impl Lattice {
     /// Tells the board which inputs it believes were answered when, and which calls it holds by unusual steps.
     fn post(&mut self, board: &mut Board) {
         for arc in self.arcs.iter_mut().filter(|arc| (arc.belief - arc.posted).abs() > POSTED_CHANGE_MIN) {
-            if let Some(input) =
-                board[arc.taken.source].input.filter(|_| arc.lagged > 0.0 && !arc.taken.step.is_aside && !arc.is_slow)
-            {
+            if let Some(input) = board[arc.taken.source].input.filter(|_| arc.is_reaction()) {
                 board.inputs.believe(input, arc.taken.gap_ns, arc.belief - arc.posted);
             }
             board[arc.taken.message].unusual |= arc.is_unusual;
@@ -213,6 +224,7 @@ impl Lattice {
     /// Empties it but lets its bids stand, so that its rivals stay as unsure as they were.
     pub fn leave(&mut self, board: &mut Board) {
         self.call_claims().iter().for_each(|claim| board.unpin(claim.call));
+        self.lost = 0.0;
         self.arcs.clear();
         self.stops.clear();
         self.claims.clear();

@@ -62,7 +62,10 @@ impl Belief {
             if is_unwanted || is_overdue || earliest_ns.is_none_or(|earliest_ns| start_ns < earliest_ns) {
                 call.decided = true;
                 window.leave_unlinked(slot, !(is_tick || had_no_claim && callee.may_be_background()));
-                callee.observe(had_no_claim);
+                // In a haze, a call that nobody takes has more likely been lost by its request.
+                if !self.board.haze.is_thick || callee.is_background() {
+                    callee.observe(had_no_claim);
+                }
             }
         }
         self.board.lanes.iter_mut().for_each(|lane| lane.timer.fit());

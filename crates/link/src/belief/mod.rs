@@ -11,6 +11,7 @@ mod decide;
 mod effort;
 mod event;
 mod guess;
+mod haze;
 mod inputs;
 mod lane;
 mod lattice;
@@ -116,8 +117,12 @@ impl Belief {
             if !self.search_again(pass == 0) {
                 break;
             }
-            self.sweep(LATER_SWEEPS);
+            // In a haze nearly every request would bid again, for the sake of a few. They stay for several rounds anyway.
+            if !self.board.haze.is_thick {
+                self.sweep(LATER_SWEEPS);
+            }
         }
+        self.watch_for_haze();
     }
 
     /// No request can take a call that started before this.

@@ -67,12 +67,14 @@ impl Belief {
         if track.closed_searches > 0 {
             return None;
         }
-        let may_be_quick = || self.board.tracks_inputs && !request.failed && self.calls_at_once(track.method);
+        let may_be_quick = || {
+            self.board.tracks_inputs && !self.board.haze.is_thick && !request.failed && self.calls_at_once(track.method)
+        };
         let usual = || if may_be_quick() { Scope::Quick } else { Scope::Narrow };
         // With no response to land on, an open request can only follow a plan that is known.
         match (request.is_open(), self.model.is_new(track.method)) {
             (false, true) => Some(Scope::Exploring),
-            (false, false) => Some(usual()),
+            (false, false) => Some(if self.board.haze.is_thick { Scope::Hazy } else { usual() }),
             (true, false) if request.start_ns <= young_ns && track.may_have_moved(&self.board) => Some(usual()),
             (true, _) => None,
         }
@@ -105,6 +107,7 @@ impl Belief {
     fn scope_for_open(&mut self, place: usize) -> Option<Scope> {
         let track = &mut self.tracks[place];
         let is_lost = track.was_just_searched(&self.board)
+            && !self.board.haze.has_done_with(track)
             && track.lattice.surprise + track.lattice.stranded(&mut self.sums) > SURPRISE_MAX;
         is_lost.then_some(Scope::Wide)
     }
@@ -119,6 +122,7 @@ impl Belief {
         let scope = match track.closed_searches {
             _ if is_new => (surprise + unease > 0.1).then_some(Scope::Exploring),
             CLOSED_SEARCHES_MAX.. => None,
+            _ if board.haze.has_done_with(track) => None,
             1 if surprise > SURPRISE_MAX || unease > 0.2 => Some(Scope::Wide),
             2 | 4 if surprise > SURPRISE_MAX || unease > 0.5 => Some(Scope::Deep),
             1 | 2 if track.near_strays(board, model).next().is_some() => Some(Scope::Exploring),
@@ -165,7 +169,11 @@ impl Belief {
         for sweep in 0..sweeps_max {
             let mut is_moving = self.board.cool(self.model.is_cold());
             for lattice in &mut contenders {
-                if sweep == 0 && self.board.tracks_inputs && lattice.doubt > LAG_DOUBT_MIN {
+                if sweep == 0
+                    && self.board.tracks_inputs
+                    && lattice.doubt > LAG_DOUBT_MIN
+                    && !(self.board.haze.is_thick && lattice.is_lost())
+                {
                     lattice.follow_lag(&mut self.board, &self.model);
                 }
                 is_moving |= lattice.update(&mut self.board, &mut self.sums);

@@ -58,7 +58,9 @@ impl Track {
     /// Whether an open request may have sent something since its last search.
     pub fn may_have_moved(&self, board: &Board) -> bool {
         let Some(searched_ns) = self.searched_ns else { return true };
-
+        if board.haze.has_done_with(self) {
+            return false;
+        }
         let recent_ns = searched_ns - 50 * MILLISECOND_NS..NEVER_NS;
         let claimed = self.lattice.call_claims().iter().filter(|claim| claim.belief > 0.01).map(|claim| claim.call);
         let mut calls = claimed.chain(self.root.slots().filter(|&slot| slot != self.request)).map(|call| &board[call]);

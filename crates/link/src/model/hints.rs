@@ -16,6 +16,7 @@ const PRIOR_WEIGHT: f32 = 20.0;
 /// In nats per call. A weaker hint is noise, and is ignored.
 const INFORMATION_MIN: f32 = 0.05;
 const RATIO_MIN: f32 = 0.003;
+const EXACT_RATIO_MAX: f32 = 0.1;
 
 /// What a span shows besides its times. Zero is unknown.
 #[derive(Clone, Copy, Default)]
@@ -64,6 +65,9 @@ pub struct Hints {
     ratios: Vec<(usize, [f32; VALUES])>,
     #[serde(skip)]
     pub ratio_max: f32,
+    /// Some hint all but rules out the calls that contradict it.
+    #[serde(skip)]
+    pub is_exact: bool,
 }
 
 impl Hints {
@@ -89,6 +93,7 @@ impl Hints {
         let chosen = [useful(THREAD), useful(CONNECTION), size];
         self.ratios = chosen.into_iter().flatten().map(|(_, kind, ratios)| (kind, ratios)).collect();
         self.ratio_max = self.ratios.iter().map(|(_, ratios)| ratios.iter().copied().fold(1.0, f32::max)).product();
+        self.is_exact = self.ratios.iter().flat_map(|(_, ratios)| ratios).any(|&ratio| ratio < EXACT_RATIO_MAX);
     }
 
     fn weigh(&self, kind: usize) -> (f32, usize, [f32; VALUES]) {

@@ -9,6 +9,7 @@ pub mod lag;
 mod named;
 pub mod plans;
 mod shapes;
+pub mod spells;
 pub mod state;
 pub mod trouble;
 
@@ -20,6 +21,7 @@ use lag::Lag;
 use named::Named;
 use plans::{Plans, Trigger};
 use shapes::{Shapes, WIDE};
+use spells::Spells;
 use trouble::{ATTEMPTS, Trouble};
 
 // All in requests.
@@ -94,13 +96,15 @@ pub struct Model {
     /// In requests.
     pub evidence: Evidence,
     #[serde(skip)]
+    pub spells: Spells,
+    #[serde(skip)]
     unseen_trouble: Trouble,
 }
 
 impl Default for Model {
     fn default() -> Self {
-        let (methods, callees, plans, shapes, evidence, unseen_trouble) = Default::default();
-        let mut model = Model { methods, callees, plans, shapes, lag: None, evidence, unseen_trouble };
+        let (methods, callees, plans, shapes, evidence, spells, unseen_trouble) = Default::default();
+        let mut model = Model { methods, callees, plans, shapes, lag: None, evidence, spells, unseen_trouble };
         model.prepare();
         model
     }

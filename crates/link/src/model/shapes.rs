@@ -11,7 +11,7 @@ use super::plans::Trigger;
 /// For times that could be anything, such as the duration of a request that makes no call.
 pub static WIDE: LazyLock<Masses> = LazyLock::new(|| log_uniform(&[(0.98, 2e4, 1e9), (0.02, 0.0, 1e11)]));
 /// The tails matter: a process first met with a short-tailed prior settles on a wrong plan.
-static REACTION_PRIOR: LazyLock<Masses> =
+pub static REACTION_PRIOR: LazyLock<Masses> =
     LazyLock::new(|| log_uniform(&[(0.8, 1e4, 2e6), (0.15, 2e6, 6e7), (0.05, 0.0, 1e11)]));
 static SIBLING_PRIOR: LazyLock<Masses> =
     LazyLock::new(|| log_uniform(&[(0.85, 2e3, 4e5), (0.12, 4e5, 2e7), (0.03, 0.0, 1e11)]));

@@ -3,7 +3,8 @@
 mod admission;
 
 use super::clock::Clock;
-use super::event::Event;
+use super::event::{Event, NEVER_NS};
+use super::haze::Haze;
 use super::inputs::Inputs;
 use super::lane::{Lane, Offers, place_from};
 use crate::model::hints::{Marks, Trio};
@@ -13,6 +14,8 @@ pub use admission::TIE_SPREAD_NS_MAX;
 /// A call's heat starts at one, and keeps this share at each sweep.
 const HEAT_KEPT: f32 = 0.3;
 const HEAT_NEGLIGIBLE: f32 = 0.02;
+/// A call linked in doubt stays on offer until it is this old.
+const DOUBTED_NS_MAX: i64 = 6_000_000_000;
 
 #[derive(Default)]
 pub struct Board {
@@ -30,6 +33,7 @@ pub struct Board {
     pub clock: Clock,
     pub watermark_ns: i64,
     pub open_requests: usize,
+    pub haze: Haze,
     /// Calls from here on may be those of young requests, which do not bid yet.
     pub unbid_ns: i64,
     /// The process is crowded enough for its lag to be worth following.
@@ -69,7 +73,9 @@ impl Board {
 
     fn reprice(&mut self, heat_kept: f32, is_cold: bool) -> f32 {
         let lanes = self.lanes.iter().filter(|lane| !lane.offers.is_empty());
-        lanes.map(|lane| lane.reprice(&mut self.events, self.unbid_ns, heat_kept, is_cold)).fold(0.0, f32::max)
+        lanes
+            .map(|lane| lane.reprice(&mut self.events, self.unbid_ns, heat_kept, is_cold, self.haze))
+            .fold(0.0, f32::max)
     }
 
     pub fn lane(&self, call: Slot) -> &Lane {
@@ -110,16 +116,21 @@ impl Board {
 
     /// Drops what is decided, and the inputs that no request starting from `needed_ns` on can need.
     pub fn tidy(&mut self, needed_ns: Option<i64>, window: &mut Window) {
+        let doubted_ns =
+            needed_ns.filter(|_| self.haze.is_thick).unwrap_or(NEVER_NS).max(self.watermark_ns - DOUBTED_NS_MAX);
+        for &(_, slot) in &self.offers[..place_from(&self.offers, doubted_ns)] {
+            self.events[slot as usize].is_doubted = false;
+        }
         for offers in self.lanes.iter_mut().map(|lane| &mut lane.offers).chain([&mut self.strays]) {
-            offers.retain(|&(_, slot)| !self.events[slot as usize].decided);
+            offers.retain(|&(_, slot)| !self.events[slot as usize].is_gone());
         }
         let mut offers = std::mem::take(&mut self.offers);
         offers.retain(|&(_, slot)| {
-            let is_decided = self[slot].decided;
-            if is_decided {
+            let is_gone = self[slot].is_gone();
+            if is_gone {
                 self.unpin(slot);
             }
-            !is_decided
+            !is_gone
         });
         self.offers = offers;
         self.unpinned.drain(..).for_each(|slot| window.forget(slot));

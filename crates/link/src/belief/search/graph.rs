@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use super::outlook::Outlook;
 use crate::belief::board::Board;
 use crate::belief::cursor::{Cursor, Move};
 use crate::belief::lattice::{Arc, Claim, Lattice, NodeId};
@@ -10,6 +11,10 @@ use crate::window::Slot;
 const NONE: u32 = u32::MAX;
 /// Where every path that has sent the request's response leads.
 const RESPONDED: u32 = 1;
+/// A request this likely to have lost its path keeps the weight of its faint arcs, which together outweigh a poor one.
+const LOST_MIN: f32 = 0.05;
+/// The faintest arc kept by a request that has surely lost its path.
+const LOST_BELIEF_MIN: f64 = 0.01;
 
 #[derive(Clone, Copy)]
 pub struct Node {
@@ -51,6 +56,12 @@ pub struct Graph {
     known_calls: Vec<Slot>,
     draft: Lattice,
     depth_start: u32,
+    /// The weight of the paths that did not fit in the beam.
+    lost: f64,
+    /// Those paths take their share of belief. Otherwise they are only counted.
+    pub allows_for_lost: bool,
+    /// A buffer: the bits of a node's promise, the node, and the weight of going on from it.
+    ranked: Vec<(u64, u32, f32)>,
     cutoff: f64,
     /// Lighter paths are dropped: a share of the best at this depth, or of the best finished one.
     pub weight_min: f64,
@@ -63,6 +74,7 @@ impl Graph {
         self.nodes.extend([Node::new(root, 1.0), Node { stop: 1.0, ..Node::new(root, 0.0) }]);
         self.beam.clear();
         self.beam.push(0);
+        self.lost = 0.0;
         self.calls.clear();
         self.responses.clear();
         self.marks.resize(slots, NONE);
@@ -72,15 +84,34 @@ impl Graph {
         (self.depth_start, self.cutoff, self.weight_min, self.finished_weight_min) = (2, cutoff, 0.0, 0.0);
     }
 
-    /// Makes the heaviest of the newest nodes the beam.
-    pub fn deepen(&mut self, width: usize) {
+    /// Makes the most promising of the newest nodes the beam, and returns the work done.
+    pub fn deepen(&mut self, width: usize, outlook: impl Fn(&Cursor) -> Outlook) -> u64 {
         let nodes = &self.nodes;
         self.beam.clear();
         self.beam
             .extend((self.depth_start..nodes.len() as u32).filter(|&id| nodes[id as usize].forward > self.weight_min));
-        self.beam.sort_unstable_by_key(|&id| Reverse(nodes[id as usize].forward.to_bits()));
-        self.beam.truncate(width);
         (self.depth_start, self.weight_min) = (nodes.len() as u32, self.finished_weight_min);
+        let work = if self.beam.len() > width { self.narrow(width, outlook) } else { 0 };
+        self.beam.sort_unstable_by_key(|&id| Reverse(self.nodes[id as usize].forward.to_bits()));
+        work
+    }
+
+    /// A path may end at a node that is left out, for the weight expected beyond it. Otherwise a search that lost the
+    /// true path would be sure of whatever else it found.
+    fn narrow(&mut self, width: usize, outlook: impl Fn(&Cursor) -> Outlook) -> u64 {
+        self.ranked.clear();
+        self.ranked.extend(self.beam.drain(..).map(|id| {
+            let node = &self.nodes[id as usize];
+            let Outlook { landing, onward } = outlook(&node.cursor);
+            ((node.forward * f64::from(landing + onward)).to_bits(), id, onward)
+        }));
+        self.ranked.select_nth_unstable_by_key(width, |&(promise, id, _)| Reverse((promise, id)));
+        self.beam.extend(self.ranked[..width].iter().map(|&(_, id, _)| id));
+        for &(_, id, onward) in &self.ranked[width..] {
+            self.nodes[id as usize].stop = if self.allows_for_lost { onward } else { 0.0 };
+            self.lost += self.nodes[id as usize].forward * f64::from(onward);
+        }
+        self.ranked.len() as u64
     }
 
     fn note_finished(&mut self, weight: f64) {
@@ -144,7 +175,7 @@ impl Graph {
 
     /// Copies the arcs that carry some belief into an empty lattice, and says whether a likely call is new to it.
     pub fn keep_likely(&mut self, kept: &mut Lattice, board: &mut Board, belief_min: f64) -> bool {
-        let Graph { nodes, calls, responses, marks, known_calls, draft: lattice, .. } = self;
+        let Graph { nodes, calls, responses, marks, known_calls, draft: lattice, lost, allows_for_lost, .. } = self;
         nodes.iter_mut().for_each(|node| node.backward = f64::from(node.stop));
         let flow = |found: &Found, nodes: &[Node]| {
             f64::from(found.arc.weight) * f64::from(found.worth) * nodes[found.to as usize].backward
@@ -153,6 +184,9 @@ impl Graph {
             nodes[found.from as usize].backward += flow(found, nodes);
         }
         let scale = 1.0 / nodes[0].backward.max(f64::MIN_POSITIVE);
+        kept.lost = (if *allows_for_lost { *lost * scale } else { *lost / (*lost + 1.0 / scale) }) as f32;
+        let lost_share = if *allows_for_lost { kept.lost } else { 0.0 };
+        let belief_min = belief_min.max(f64::from(lost_share) * LOST_BELIEF_MIN);
         nodes[0].kept_as = 0;
         lattice.stops.push(nodes[0].stop);
         lattice.claims.push(Claim { worth: 1.0, ..Claim::default() });
@@ -160,6 +194,9 @@ impl Graph {
             let from = &nodes[found.from as usize];
             let belief = from.forward * flow(found, nodes) * scale;
             if belief <= belief_min || from.kept_as == NONE || lattice.arcs.len() + 1 == usize::from(NodeId::MAX) {
+                if lost_share > LOST_MIN && from.kept_as != NONE {
+                    lattice.stops[from.kept_as as usize] += flow(found, nodes) as f32;
+                }
                 continue;
             }
             let mut arc = Arc { from: from.kept_as as NodeId, belief: belief as f32, ..found.arc };

@@ -3,6 +3,7 @@
 mod graph;
 mod odds;
 mod openings;
+mod outlook;
 mod scan;
 
 use super::board::Board;
@@ -11,6 +12,7 @@ use super::track::Track;
 use crate::model::{Method, Model};
 use crate::window::Slot;
 pub use graph::Graph;
+use outlook::Outlook;
 
 /// A longer path is decided in pieces.
 pub const DEPTH_MAX: usize = 24;
@@ -53,6 +55,7 @@ impl<'a> Search<'a> {
         // A call may have failed since the root was fixed.
         root.has_failure = !root.is_at_start();
         graph.begin(root, board.events.len(), breadth.cutoff, &track.lattice);
+        graph.allows_for_lost = board.haze.is_thick;
         track.lattice.withdraw(board);
         track.note_search(is_closed, board.watermark_ns);
         let likelihood_min = breadth.likelihood_share_min / model.shapes.typical_ns;
@@ -67,7 +70,9 @@ impl<'a> Search<'a> {
             for place in 0..self.graph.beam.len() {
                 self.expand(self.graph.beam[place]);
             }
-            self.graph.deepen(self.breadth.beam);
+            let (board, model) = (&*self.board, self.model);
+            let outlook = |cursor: &_| Outlook::of(cursor, &board[self.request], board, model);
+            self.board.work += self.graph.deepen(self.breadth.beam, outlook);
             if self.graph.beam.is_empty() {
                 return false;
             }

@@ -3,6 +3,7 @@
 use crate::model::gaps::Gaps;
 use crate::model::hints::Hints;
 use crate::model::plans::{StateId, Step, Trigger};
+use crate::model::spells::Spell;
 use crate::model::state::{Choice, LAG_SHARE_PRIOR, Row, State};
 use crate::model::{Class, Model};
 
@@ -14,6 +15,8 @@ pub(super) struct Odds<'a> {
     pub outlives: f32,
     pub lag_share: f32,
     pub gaps: &'a Gaps,
+    /// Set if its gaps are those of this spell.
+    pub spell: Option<&'a Spell>,
     pub hints: Option<&'a Hints>,
     /// `None` for a novel step.
     pub next: Option<StateId>,
@@ -30,6 +33,7 @@ impl<'a> Odds<'a> {
             outlives: 0.01,
             lag_share,
             gaps,
+            spell: None,
             hints: None,
             next,
             is_aside: false,
@@ -46,6 +50,18 @@ impl<'a> Odds<'a> {
         }
     }
 
+    /// A prompt step takes the gaps of its time, where those are known. A hint that is only a tendency belongs to
+    /// the speed at which it was learned, and doubtful paths would go on confirming it.
+    #[inline]
+    pub fn during(self, spell: Option<&'a Spell>) -> Self {
+        match spell {
+            Some(spell) if self.lag_share > 0.0 && !self.is_slow => {
+                Odds { gaps: &spell.gaps, spell: Some(spell), hints: self.hints.filter(|hints| hints.is_exact), ..self }
+            }
+            _ => self,
+        }
+    }
+
     pub fn times(self, factor: f32) -> Self {
         Odds { probability: self.probability * factor, ..self }
     }
@@ -56,6 +72,7 @@ pub(super) struct Menu<'a> {
     pub state: &'a State,
     pub rows: &'a [Row],
     pub trigger: Trigger,
+    pub spell: Option<&'a Spell>,
 }
 
 impl<'a> Menu<'a> {
@@ -72,12 +89,14 @@ impl<'a> Menu<'a> {
             outlives: choice.outlives,
             lag_share: choice.lag_share,
             gaps: &row.gaps,
+            spell: None,
             hints: row.hints.as_deref().filter(|hints| hints.are_useful()),
             next: Some(choice.next),
             is_aside: choice.step.is_aside,
             is_unusual: choice.is_unusual(),
             is_slow: choice.is_slow,
         }
+        .during(self.spell)
     }
 
     /// The odds of a step if it is learned, and never less than those of a novel one.

@@ -80,7 +80,12 @@ impl<'a> Search<'a> {
     #[inline(always)]
     fn follow_plan(&mut self, opening: Opening) {
         let state = self.model.plans.state(opening.cursor.state);
-        let menu = Menu { state, rows: &self.model.plans.state(state.general).rows, trigger: opening.trigger };
+        let menu = Menu {
+            state,
+            rows: &self.model.plans.state(state.general).rows,
+            trigger: opening.trigger,
+            spell: self.model.spells.at(opening.from_ns),
+        };
         if opening.trigger == Trigger::Join || self.breadth.strays_max > 0 || menu.usual().next().is_some() {
             self.follow_menu(opening, &menu);
         }
@@ -176,6 +181,7 @@ impl<'a> Search<'a> {
         let Some((failed, reaction)) = opening.trouble else { return };
         let probability = self.model.trouble(self.board[failed.call].class, failed.attempt).probability(reaction);
         let odds = Odds::new(probability, LAG_SHARE_PRIOR, &self.model.shapes.reaction, Some(opening.cursor.state));
+        let odds = odds.during(self.model.spells.at(opening.from_ns));
         if !self.is_closed {
             self.keep_waiting(&opening, [odds]);
         } else if self.board[self.request].failed && opening.from_ns <= self.end_ns {

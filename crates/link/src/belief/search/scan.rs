@@ -72,7 +72,8 @@ impl<'a> Search<'a> {
         let mut place = lane.place_from(self.first_start_ns(opening));
         let Some(&(first_ns, _)) = lane.offers.get(place) else { return NEVER_NS };
         let lag_ns = 1.5 * forecast.as_ref().map_or(0.0, Forecast::latest_ns);
-        let reach_ns = reach_ns * self.breadth.stretch;
+        let stretch = if odds.is_slow { self.breadth.wait_stretch } else { self.breadth.stretch };
+        let reach_ns = odds.spell.map_or(reach_ns, |spell| spell.reach_ns) * stretch;
         let until_ns = opening.from_ns.saturating_add(larger(reach_ns, lag_ns) as i64);
         let until_ns = until_ns.min(self.until_ns(opening, odds.is_aside));
         if first_ns >= until_ns {
@@ -105,18 +106,21 @@ impl<'a> Search<'a> {
             {
                 place = place.max(lane.place_from(opening.from_ns + (0.7 * forecast.earliest_ns()) as i64));
             }
-            if self.board[call].end_ns >= ends_from_ns {
+            if self.board[call].end_ns >= ends_from_ns || self.board[call].failed {
                 self.try_call(opening, forecast, call, odds);
             }
         }
         until_ns
     }
 
-    /// A narrow search passes over a plan's last call if it returned too long before the response.
+    /// A narrow search passes over a plan's last call if it succeeded too long before the response.
     fn earliest_useful_end_ns(&self, opening: &Opening, odds: &Odds) -> i64 {
-        let is_plain = self.breadth.strays_max == 0 && self.is_closed && !self.board[self.request].failed;
-        let next = odds.next.filter(|_| is_plain && opening.trigger == Trigger::Join && !odds.is_aside);
+        let is_plain = self.breadth.strays_max == 0 && self.is_closed;
+        let next = odds.next.filter(|_| {
+            is_plain && opening.source == opening.cursor.join && opening.trigger.is_input() && !odds.is_aside
+        });
         next.and_then(|next| self.model.plans.state(next).responds_within_ns)
+            .map(|within_ns| self.model.spells.at(self.end_ns).map_or(within_ns, |spell| 2 * spell.reach_ns as i64))
             .map_or(0, |within_ns| self.end_ns - within_ns)
     }
 
@@ -213,14 +217,14 @@ impl<'a> Search<'a> {
         let gap_ns = self.board.clock.gap_ns(opening.from_ns, event.start_ns, [opening.source, call]);
         let likelihood = self.likelihood(opening, call, gap_ns, odds);
         // At its true price an unclaimed call is worth so much that any path through it would push the right one out.
-        let rivals = event.rivals(0.0).max(self.board.lane(call).rate_per_ns);
+        let rivals = event.rivals(0.0).max(self.board.lane(call).rate_per_ns * self.board.haze.price_share_min());
         let bound = likelihood * forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
         let is_too_light = self.graph.nodes[opening.node as usize].forward * f64::from(bound)
             <= self.graph.weight_min * f64::from(rivals);
         // A process that calls itself sees both sides of the call.
         let is_itself =
             event.seq == request.seq && event.end_ns >= request.end_ns && event.start_ns - opening.from_ns < 1000;
-        if is_too_light || bound < self.likelihood_min && !odds.is_slow || is_itself || event.decided {
+        if is_too_light || bound < self.likelihood_min && !odds.is_slow || is_itself || event.is_gone() {
             return;
         }
         self.board.work += 2;
@@ -250,6 +254,10 @@ impl<'a> Search<'a> {
         let lagged = if opening.trigger.is_input() { likelihood * odds.lag_share } else { 0.0 };
         let ratio = forecast.as_ref().map_or(1.0, |forecast| forecast.ratio(gap_ns));
         let (plain, is_unusual) = (likelihood - lagged, odds.is_unusual);
+        // The forecast's ratio is against the gaps of the process at all times.
+        let pooled = &self.model.shapes.reaction;
+        let lagged =
+            odds.spell.map_or(lagged, |spell| lagged * pooled.density_at(gap_ns) / spell.gaps.density_at(gap_ns));
         let weight = plain + lagged * ratio;
         let is_slow = odds.is_slow && odds.probability > 0.3 && odds.gaps.survival(gap_ns) > 0.02;
         Arc { from: 0, to: 0, claim: 0, plain, lagged, weight, belief: 0.0, posted: 0.0, is_unusual, is_slow, taken }

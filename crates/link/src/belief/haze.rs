@@ -1,0 +1,107 @@
+//! What changes when a process has more plausible paths than its searches can hold.
+//!
+//! The matcher's usual habits then work against it. A request whose path was lost takes any poor explanation, and teaches
+//! it; searching again finds only more of those; and a request that leaves early takes calls from rivals that have yet to
+//! show how they end. So in a haze each request gets one wide search, bids firmly, and waits longer.
+
+use reqpath_records::MILLISECOND_NS;
+
+use super::Belief;
+use super::track::Track;
+
+/// A haze begins when this share of requests has lost its path, and ends below the second.
+const THICK_SHARE_MIN: f32 = 0.1;
+const CLEAR_SHARE_MAX: f32 = 0.03;
+/// Where order or hints settle each link, paths are lost only while their requests are open, and there is no haze.
+const DOUBT_MIN: f32 = 0.06;
+/// Shares are of at least this many requests or calls, so that a few hard ones make no haze.
+const SAMPLE_MIN: f32 = 50.0;
+/// The share of calls that nobody bids for, as a multiple of the share of requests that are lost.
+const UNBID_PER_LOST: f32 = 0.3;
+/// A search prices no call below this share of its class's rate. It is low enough to steer round the calls of others.
+const PRICE_SHARE_MIN: f32 = 0.3;
+/// How much longer than usual a request in doubt waits for its rivals.
+const PATIENCE_NS: i64 = 750 * MILLISECOND_NS;
+/// A call that is linked with less confidence stays on offer, or one wrong link would break its true request's path.
+const DOUBTED_CONFIDENCE_MAX: f32 = 0.9;
+/// An open request with this much doubt is not followed further, until its response shows where it went.
+const FOLLOWED_DOUBT_MAX: f32 = 0.5;
+/// A closed request is searched again only if it expects this many surprising moves.
+const SURPRISE_MAX: f32 = 0.8;
+
+#[derive(Clone, Copy, Default)]
+pub struct Haze {
+    pub is_thick: bool,
+    lost_share: f32,
+}
+
+impl Haze {
+    /// The share of calls that belong to requests which cannot find them.
+    pub fn unbid_share(self) -> f32 {
+        if self.is_thick { UNBID_PER_LOST * self.lost_share } else { 0.0 }
+    }
+
+    pub fn price_share_min(self) -> f32 {
+        if self.is_thick { PRICE_SHARE_MIN } else { 1.0 }
+    }
+
+    pub fn patience_ns(self) -> i64 {
+        if self.is_thick { PATIENCE_NS } else { 0 }
+    }
+
+    pub fn doubts(self, confidence: f32) -> bool {
+        self.is_thick && confidence < DOUBTED_CONFIDENCE_MAX
+    }
+
+    /// Whether another search would be wasted on this request, as long as it stays open or closed.
+    pub fn has_done_with(self, track: &Track) -> bool {
+        let lattice = &track.lattice;
+        match track.closed_searches {
+            _ if !self.is_thick => false,
+            0 => lattice.is_lost() || lattice.doubt > FOLLOWED_DOUBT_MAX,
+            _ => lattice.surprise < SURPRISE_MAX,
+        }
+    }
+}
+
+impl Belief {
+    pub(super) fn watch_for_haze(&mut self) {
+        let lost: f32 = self.tracks.iter().map(|track| track.lattice.lost).sum();
+        let lost_share = lost / (self.tracks.len() as f32 + SAMPLE_MIN);
+        let is_thick = if self.board.haze.is_thick {
+            lost_share > CLEAR_SHARE_MAX
+        } else {
+            lost_share > THICK_SHARE_MIN && !self.model.is_cold() && self.fresh_doubt() > DOUBT_MIN
+        };
+        self.board.haze = Haze { is_thick, lost_share };
+        if is_thick {
+            self.learn_spells();
+        } else {
+            self.model.spells.clear();
+        }
+    }
+
+    fn is_fresh(&self, track: &Track) -> bool {
+        track.closed_searches > 0 && track.was_just_searched(&self.board)
+    }
+
+    /// The share of calls that the requests just searched, and closed, would get wrong if each drew a path.
+    fn fresh_doubt(&self) -> f32 {
+        let fresh = self.tracks.iter().filter(|track| self.is_fresh(track));
+        let beliefs = fresh.flat_map(|track| track.lattice.call_claims()).map(|claim| claim.belief);
+        beliefs.clone().map(|belief| belief * (1.0 - belief)).sum::<f32>() / (beliefs.sum::<f32>() + SAMPLE_MIN)
+    }
+
+    /// Learns from the requests that have just closed, since waiting until they leave would miss a change of speed.
+    fn learn_spells(&mut self) {
+        let mut spells = std::mem::take(&mut self.model.spells);
+        spells.extend_to(self.board.watermark_ns, &self.model.shapes.reaction);
+        for track in self.tracks.iter().filter(|track| self.is_fresh(track) && !track.lattice.is_lost()) {
+            for arc in track.lattice.arcs.iter().filter(|arc| arc.is_reaction()) {
+                spells.observe(self.board[arc.taken.source].input_ns(), arc.taken.gap_ns, arc.belief);
+            }
+        }
+        spells.fit();
+        self.model.spells = spells;
+    }
+}
