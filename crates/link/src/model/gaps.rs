@@ -119,7 +119,18 @@ impl Gaps {
 
     pub fn density_at(&self, gap_ns: f32) -> f32 {
         let zoomed = self.zoom.as_ref().and_then(|zoom| Some(zoom.per_ns.0[zoom.place(gap_ns)?]));
-        zoomed.unwrap_or_else(|| self.density(bin(gap_ns)))
+        zoomed.unwrap_or_else(|| self.density_between_bins(gap_ns))
+    }
+
+    /// Goes straight from each bin's middle to the next. Steps would tie two gaps of one bin, and leave it to chance
+    /// which of two close requests gets which call.
+    #[inline]
+    fn density_between_bins(&self, gap_ns: f32) -> f32 {
+        let from_middle =
+            ((gap_ns.abs() + OFFSET_NS).to_bits() - OFFSET_NS.to_bits()).saturating_sub(1 << (BIN_SHIFT - 1));
+        let below = ((from_middle >> BIN_SHIFT) as usize).min(BINS - 2);
+        let share = (from_middle & ((1 << BIN_SHIFT) - 1)) as f32 / (1 << BIN_SHIFT) as f32;
+        self.density(below) + share * (self.density(below + 1) - self.density(below))
     }
 
     pub fn fade(&mut self, kept: f32) {
