@@ -59,3 +59,30 @@ the ledger added up.
 cluster showed 38 of 197 and its alert never cleared. And the S3 check first expected the bucket to equal the catalog
 within 90 s. It never does: an idle cluster writes checkpoints, and puts that time out in a stall land later and wait for
 their generation to close.
+
+## Upkeep with a large table
+
+Repair and the comparison of disk and table each read the whole table every second, and commands wait while it is read.
+That was cheap until large segments were no longer merged, which makes 6 hours at the peak over 300,000 blobs. With
+403,200 blobs on six simulated nodes, timing one node's reads of the table on a loaded machine:
+
+| | Table held, each second | Longest hold | Totals for one status |
+| --- | --- | --- | --- |
+| All of it, every second | 165 ms | 154 ms | 87 ms |
+| The recent blobs and a slice of 8,192; totals kept by set of holders | 9 ms | 6 ms | under 1 ms, and a look at the recent blobs |
+
+Scanning everything less often would have been simpler, but a new blob's third copy would then go unrecorded for most
+of a minute. With slices, "fewest copies first" holds only within a slice.
+
+## Moving old blobs
+
+A new node copies the blobs for which it ranks among the first three, and the existing rule for surplus copies removes
+the rest, so nothing new has to be safe. The first version moved whenever a node held under 90% of its share. The chaos
+test then ended with a move under way five minutes after the last write: we take it that the nodes that gave had fallen
+below 90% in their turn. Moving now starts at 50%.
+
+## Repair against ingest
+
+Where sending a byte costs 20 ns of CPU, repair at its 64 MiB/s takes 1.3 cores of each node, just when the cluster has
+lost one. A lower fixed rate would leave a terabyte short of copies for hours even at night. So repair gives way when
+linking falls behind or blobs are slow. Last copies do not, since losing them is worse than being late.

@@ -28,7 +28,6 @@ every trace by 5 s.
 - Two overlapping 10-minute requests that are the first of their kind get none of their calls, with or without a fault,
   and are marked complete. A lone one keeps them. The test for two is kept, and ignored.
 - A timer's call to a callee that requests also use is a root, as it should be, but is marked `parent_missing`.
-- A disk write that never returns, on a disk that otherwise works, stops all repairs to that node, and so a drain.
 - After a fault in a cluster's first ten seconds a few traces are `sealed_apart` (12 in seed 11627). The cause is not known.
 - A leader that hears nothing but can still send takes up to 3.3 s to stop costing acknowledgements.
 - An agent whose list also names a machine that is switched off waits 1.5 s on it too, so a lost node can cost it 4.1 s.

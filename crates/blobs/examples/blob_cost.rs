@@ -53,6 +53,10 @@ impl Registry for Member {
     fn peers(&self) -> Vec<Peer> {
         self.1.lock().1.clone()
     }
+
+    fn is_behind(&self) -> bool {
+        false
+    }
 }
 
 #[tokio::main(worker_threads = 4)]

@@ -27,6 +27,10 @@ impl Laggards {
     pub fn contains(&self, node: NodeId) -> bool {
         self.0.lock().get(&node).is_some_and(|since| since.elapsed() < LAGGARD_FOR)
     }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().values().all(|since| since.elapsed() >= LAGGARD_FOR)
+    }
 }
 
 pub(crate) fn time_limit(bytes: u64) -> Duration {
@@ -41,7 +45,7 @@ pub(crate) struct Hedge<'a, T, Ask> {
     node: &'a Node,
     pub untried: VecDeque<Peer>,
     ask: Ask,
-    patience: Duration,
+    pub patience: Duration,
     limit: Duration,
     running: FuturesUnordered<BoxFuture<'a, (NodeId, Result<T, String>)>>,
     waiting_for: Vec<NodeId>,

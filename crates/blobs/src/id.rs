@@ -14,6 +14,9 @@ pub struct BlobId {
 }
 
 impl BlobId {
+    /// After every blob.
+    pub(crate) const END: BlobId = BlobId { writer: NodeId(u64::MAX), generation: u64::MAX, number: u32::MAX };
+
     /// An order of the nodes that differs from blob to blob and that all nodes agree on.
     pub(crate) fn rank(self, node: NodeId) -> u64 {
         let words = [self.writer.0, self.generation, self.number.into(), node.0];

@@ -6,6 +6,7 @@
 mod blobs;
 mod bucket;
 mod cache;
+mod entries;
 mod format;
 mod hedge;
 mod id;

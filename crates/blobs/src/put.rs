@@ -17,6 +17,8 @@ use crate::table::{COPIES, NUMBERS_PER_GENERATION, QUORUM};
 use crate::{BLOB_BYTES_MAX, BUCKET, BlobError, BlobId, NewBlob, Peer};
 
 const PATIENCE: Duration = Duration::from_millis(200);
+/// Nobody waits for the last copy, and a fourth would only add to the load that delays it.
+const LAST_COPY_PATIENCE: Duration = Duration::from_secs(1);
 const GENERATION_WAIT: Duration = Duration::from_secs(5);
 /// A larger blob is pulled in pieces, so that it does not hold up the small ones on the same connection.
 const PUSH_BYTES_MAX: u64 = 16 << 20;
@@ -99,6 +101,7 @@ impl Node {
         // Nobody will commit a blob whose writer has stopped waiting.
         if quorum.send(outcome.await).is_ok() {
             hedge.untried.retain(Peer::takes_copies);
+            hedge.patience += LAST_COPY_PATIENCE;
             for _ in needed..wanted {
                 let _ = hedge.next_success().await;
             }

@@ -36,4 +36,7 @@ pub trait Registry: Send + Sync + 'static {
 
     /// All members, this node included, in the order of their ids.
     fn peers(&self) -> Vec<Peer>;
+
+    /// Whether the cluster is failing to keep up with its agents, so that repair should give way.
+    fn is_behind(&self) -> bool;
 }

@@ -1,11 +1,13 @@
 //! The catalog's list of blobs and their holders: a pure state machine.
 
 use std::collections::BTreeMap;
+use std::ops::{Range, RangeBounds};
 
 use reqpath_platform::NodeId;
 use reqpath_records::status::StorageStatus;
 use serde::{Deserialize, Serialize};
 
+use crate::entries::{Entries, Entry, Group};
 use crate::{BUCKET, BlobId, NewBlob, Peer};
 
 pub(crate) const COPIES: usize = 3;
@@ -17,18 +19,10 @@ const OPEN_GENERATIONS_MAX: usize = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BlobTable {
-    blobs: BTreeMap<BlobId, Entry>,
+    blobs: Entries,
     writers: BTreeMap<NodeId, Writer>,
     /// Names the cluster's folder in an S3-compatible store.
     pub(crate) cluster_name: Option<u64>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Entry {
-    pub bytes: u64,
-    pub holders: Vec<NodeId>,
-    /// Copies that fail a checksum somewhere. They do not count, but their other blocks can still be read.
-    pub damaged: Vec<NodeId>,
 }
 
 pub(crate) enum Fate<'a> {
@@ -91,7 +85,7 @@ impl BlobTable {
 
     /// Holders remove their copies a few seconds later.
     pub fn release(&mut self, id: BlobId) {
-        self.blobs.remove(&id);
+        self.blobs.remove(id);
     }
 
     pub fn apply(&mut self, command: BlobCommand) {
@@ -100,11 +94,11 @@ impl BlobTable {
             BlobCommand::OpenGeneration { writer, generation } => self.open_generation(writer, generation),
             BlobCommand::Copies { node, .. } if self.is_forgotten(node) => {}
             BlobCommand::Copies { node, added, damaged, lost } => {
-                self.edit(&[&added[..], &damaged, &lost].concat(), |entry| entry.remove_copy(node));
-                self.edit(&added, |entry| entry.holders.push(node));
-                self.edit(&damaged, |entry| entry.damaged.push(node));
+                self.blobs.edit(&[&added[..], &damaged, &lost].concat(), |entry| entry.remove_copy(node));
+                self.blobs.edit(&added, |entry| entry.holders.push(node));
+                self.blobs.edit(&damaged, |entry| entry.damaged.push(node));
             }
-            BlobCommand::Shed { node, blobs } => self.edit(&blobs, |entry| {
+            BlobCommand::Shed { node, blobs } => self.blobs.edit(&blobs, |entry| {
                 if entry.holders.iter().filter(|&&holder| holder != node).count() >= COPIES {
                     entry.remove_copy(node);
                 }
@@ -115,58 +109,75 @@ impl BlobTable {
     /// The node has left for good: its copies are written off, and it can commit no more blobs.
     pub fn forget_node(&mut self, node: NodeId) {
         self.writers.insert(node, Writer { open: BTreeMap::new(), forgotten: true });
-        self.blobs.values_mut().for_each(|entry| entry.remove_copy(node));
+        self.blobs.remove_copies_on(node);
     }
 
     /// The size of a blob that is admitted and not released.
     pub fn size(&self, id: BlobId) -> Option<u64> {
-        self.blobs.get(&id).map(|entry| entry.bytes)
+        self.blobs.get(id).map(|entry| entry.bytes)
     }
 
     /// No member, up or down, has a sound copy.
     pub fn is_lost(&self, id: BlobId) -> bool {
-        self.blobs.get(&id).is_some_and(|entry| entry.holders.is_empty())
+        self.blobs.get(id).is_some_and(|entry| entry.holders.is_empty())
     }
 
     /// `trace_bytes` is left at zero, since the table does not know what a blob holds. A new blob whose last copy may
     /// merely be unrecorded is not short of copies, or a healthy cluster would always have some.
     pub fn totals(&self, peers: &[Peer]) -> StorageStatus {
         let wanted = copies_wanted(peers);
-        let mut totals = StorageStatus { blobs: self.blobs.len() as u64, ..StorageStatus::default() };
-        let has_room = peers.iter().filter(|peer| peer.takes_copies()).count() >= wanted;
-        for (id, entry) in self.entries() {
-            let reachable = entry.count_holders(peers, |peer| peer.up);
-            let is_unharmed = reachable == entry.holders.len() && entry.damaged.is_empty();
-            let is_settling = || has_room && is_unharmed && reachable == QUORUM && self.is_recent(id, peers);
-            totals.bytes += entry.bytes;
-            totals.blobs_short_of_copies += u64::from(reachable < wanted && !is_settling());
-            totals.blobs_unreachable += u64::from(reachable == 0);
-            totals.blobs_lost += u64::from(entry.holders.is_empty());
+        let mut totals = StorageStatus::default();
+        for Group { blobs, sum } in self.blobs.groups() {
+            let reachable = sum.count_holders(peers, |peer| peer.up);
+            totals.blobs += blobs;
+            totals.bytes += sum.bytes;
+            totals.blobs_short_of_copies += blobs * u64::from(reachable < wanted);
+            totals.blobs_unreachable += blobs * u64::from(reachable == 0);
+            totals.blobs_lost += blobs * u64::from(sum.holders.is_empty());
+        }
+        if peers.iter().filter(|peer| peer.takes_copies()).count() >= COPIES {
+            totals.blobs_short_of_copies -= self.count_settling(peers);
         }
         totals
     }
 
+    /// The recent blobs that have lost no copy, and lack only their last.
+    fn count_settling(&self, peers: &[Peer]) -> u64 {
+        let recent = self.recent_ids().filter(|(writer, _)| peers.iter().any(|peer| peer.id == *writer && peer.up));
+        let is_settling = |(_, entry): &(BlobId, &Entry)| {
+            entry.holders.len() == QUORUM
+                && entry.damaged.is_empty()
+                && entry.count_holders(peers, |peer| peer.up) == QUORUM
+        };
+        recent.flat_map(|(_, ids)| self.entries(ids)).filter(is_settling).count() as u64
+    }
+
     pub fn bytes_by_node(&self) -> BTreeMap<NodeId, u64> {
         let mut bytes = BTreeMap::new();
-        for entry in self.blobs.values() {
-            entry.holders.iter().for_each(|&node| *bytes.entry(node).or_default() += entry.bytes);
+        for Group { sum, .. } in self.blobs.groups() {
+            sum.holders.iter().for_each(|&node| *bytes.entry(node).or_default() += sum.bytes);
         }
         bytes
+    }
+
+    /// Of one copy of the blobs that are not in an S3-compatible store.
+    pub(crate) fn bytes_on_nodes(&self) -> u64 {
+        self.blobs.groups().filter(|group| !group.sum.has_copy_on(BUCKET)).map(|group| group.sum.bytes).sum()
     }
 
     /// Whether each blob on this node has all its copies on nodes that are up and staying, so that it may leave.
     pub fn is_drained(&self, node: NodeId, peers: &[Peer]) -> bool {
         let wanted = copies_wanted(peers);
-        let mut held = self.blobs.values().filter(|entry| entry.has_copy_on(node));
-        held.all(|entry| entry.count_holders(peers, |peer| peer.takes_copies() && peer.id != node) >= wanted)
+        let mut held = self.blobs.groups().filter(|group| group.sum.has_copy_on(node));
+        held.all(|group| group.sum.count_holders(peers, |peer| peer.takes_copies() && peer.id != node) >= wanted)
     }
 
-    pub(crate) fn entries(&self) -> impl Iterator<Item = (BlobId, &Entry)> {
-        self.blobs.iter().map(|(&id, entry)| (id, entry))
+    pub(crate) fn entries(&self, ids: impl RangeBounds<BlobId>) -> impl Iterator<Item = (BlobId, &Entry)> {
+        self.blobs.range(ids)
     }
 
     pub(crate) fn fate(&self, id: BlobId) -> Fate<'_> {
-        if let Some(entry) = self.blobs.get(&id) {
+        if let Some(entry) = self.blobs.get(id) {
             return Fate::Live(entry);
         }
         let gone = match self.admitted_numbers(id) {
@@ -190,45 +201,20 @@ impl BlobTable {
         }
     }
 
-    fn edit(&mut self, ids: &[BlobId], change: impl Fn(&mut Entry)) {
-        for id in ids {
-            self.blobs.get_mut(id).map(&change);
-        }
-    }
-
     fn admitted_numbers(&self, id: BlobId) -> Option<&[u8]> {
         self.writers.get(&id.writer)?.open.get(&id.generation).map(Vec::as_slice)
     }
 
-    /// Written in the last minute or two. The table has no clock, but a writer that is up moves through generations.
-    fn is_recent(&self, id: BlobId, peers: &[Peer]) -> bool {
-        let mut latest_two =
-            self.writers.get(&id.writer).into_iter().flat_map(|writer| writer.open.keys().rev().take(2));
-        latest_two.any(|&generation| generation == id.generation)
-            && peers.iter().any(|peer| peer.id == id.writer && peer.up)
+    /// Each writer's ids of the last minute or two. The table has no clock, but one that is up moves through generations.
+    pub(crate) fn recent_ids(&self) -> impl Iterator<Item = (NodeId, Range<BlobId>)> {
+        self.writers.iter().filter_map(|(&writer, state)| {
+            let &generation = state.open.keys().rev().take(2).next_back()?;
+            Some((writer, BlobId { writer, generation, number: 0 }..BlobId { writer, ..BlobId::END }))
+        })
     }
 
     fn is_forgotten(&self, node: NodeId) -> bool {
         self.writers.get(&node).is_some_and(|writer| writer.forgotten)
-    }
-}
-
-impl Entry {
-    pub(crate) fn count_holders(&self, peers: &[Peer], counts: impl Fn(&Peer) -> bool) -> usize {
-        if self.holders == [BUCKET] {
-            return COPIES;
-        }
-        let peer = |id: &NodeId| peers.binary_search_by_key(id, |peer| peer.id).ok().map(|place| &peers[place]);
-        self.holders.iter().filter_map(peer).filter(|peer| counts(peer)).count()
-    }
-
-    pub(crate) fn has_copy_on(&self, node: NodeId) -> bool {
-        self.holders.contains(&node) || self.damaged.contains(&node)
-    }
-
-    fn remove_copy(&mut self, node: NodeId) {
-        self.holders.retain(|&holder| holder != node);
-        self.damaged.retain(|&holder| holder != node);
     }
 }
 

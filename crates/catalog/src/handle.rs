@@ -4,9 +4,13 @@ use async_trait::async_trait;
 use reqpath_blobs::{BlobCommand, BlobTable, Peer, Registry};
 use reqpath_consensus::{Replica, Unavailable};
 use reqpath_platform::NodeId;
+use reqpath_records::SECOND_NS;
 use reqpath_records::status::Status;
 
 use crate::{Command, Rejection, Reply, State};
+
+/// Linking this far behind is close to making traces late.
+const BEHIND_NS: i64 = 2 * SECOND_NS;
 
 /// Has all of [`Replica`]'s methods too: `read`, `barrier`, `now_ns` and the rest.
 #[derive(Clone)]
@@ -66,5 +70,9 @@ impl Registry for Catalog {
     fn peers(&self) -> Vec<Peer> {
         let members = self.members();
         self.read(|state| state.peers(&members))
+    }
+
+    fn is_behind(&self) -> bool {
+        self.now_ns() - self.read(|state| state.roster.linked_ns()) > BEHIND_NS
     }
 }

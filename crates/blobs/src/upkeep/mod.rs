@@ -1,12 +1,13 @@
 //! A node's background work. No node directs another: each reads the table and does its own part.
 
+mod errands;
 mod generations;
 mod reconcile;
 mod repair;
 mod scrub;
 mod sweep;
+mod walk;
 
-use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,8 +16,8 @@ use reqpath_platform::owned;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
+use crate::BlobCommand;
 use crate::node::Node;
-use crate::{BlobCommand, BlobId};
 
 const TICK: Duration = Duration::from_secs(1);
 /// For readers that chose a blob just before its release.
@@ -48,19 +49,4 @@ async fn propose(node: &Node, command: BlobCommand) -> bool {
 async fn throttle(began: Instant, bytes: u64, bytes_per_second: NonZeroU64) {
     let seconds = bytes.max(64 << 10) as f64 / bytes_per_second.get() as f64;
     tokio::time::sleep_until(began + Duration::from_secs_f64(seconds)).await;
-}
-
-/// For how long each blob has been in some condition without a break.
-#[derive(Default)]
-struct Ages(BTreeMap<BlobId, Instant>);
-
-impl Ages {
-    fn update(&mut self, ids: impl Iterator<Item = BlobId>) {
-        let now = Instant::now();
-        self.0 = ids.map(|id| (id, self.0.get(&id).copied().unwrap_or(now))).collect();
-    }
-
-    fn of(&self, id: BlobId) -> Duration {
-        self.0.get(&id).map_or(Duration::ZERO, Instant::elapsed)
-    }
 }

@@ -1,4 +1,4 @@
-//! Compares this node's disk with the table every second, and corrects whichever is wrong.
+//! Compares this node's disk with the table, and corrects whichever is wrong.
 //!
 //! The one comparison records third copies and repairs, reports what an emptied or rolled-back disk lacks, and finds
 //! what to remove. A report that is lost or comes late is put right by the next.
@@ -6,12 +6,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use super::{Ages, REMOVAL_GRACE, TICK, catch_up, propose};
+use super::errands::Errands;
+use super::walk::{Ages, Step, Walk};
+use super::{REMOVAL_GRACE, TICK, catch_up, propose};
+use crate::entries::Entry;
+use crate::hedge::time_limit;
 use crate::node::Node;
 use crate::shelf::{Copy, CopyState};
-use crate::table::{COPIES, Entry, Fate};
+use crate::table::{COPIES, Fate};
 use crate::{BlobCommand, BlobId, BlobTable, Peer, format};
 
 /// Most blobs are released sooner, and their spare copies go without a catalog entry.
@@ -29,14 +33,18 @@ struct Differences {
 }
 
 pub(super) async fn run(node: Arc<Node>) {
+    let (mut walk, errands) = (Walk::default(), Errands::new(&node));
     let (mut gone_for, mut surplus_for) = (Ages::default(), Ages::default());
     loop {
         let peers = node.registry.peers();
-        let Differences { mut added, mut damaged, mut lost, mut gone, mut surplus } =
-            node.table(|table| compare(&node, table, &peers));
-        gone_for.update(gone.iter().copied());
-        gone.retain(|&id| gone_for.of(id) >= REMOVAL_GRACE);
-        surplus_for.update(surplus.iter().copied());
+        let (Differences { mut added, mut damaged, mut lost, gone, mut surplus }, step) = node.table(|table| {
+            let step = walk.step(table);
+            (compare(&node, table, &step, &peers), step)
+        });
+        gone_for.update(step.ranges(), gone.into_iter());
+        let is_due = |_: &BlobId, since: &mut Instant| since.elapsed() >= REMOVAL_GRACE;
+        let gone: Vec<_> = gone_for.0.extract_if(.., is_due).map(|(id, _)| id).collect();
+        surplus_for.update(step.ranges(), surplus.iter().copied());
         surplus.retain(|&id| surplus_for.of(id) >= SURPLUS_GRACE);
         for list in [&mut added, &mut damaged, &mut lost, &mut surplus] {
             list.truncate(IDS_PER_LIST_MAX);
@@ -48,30 +56,33 @@ pub(super) async fn run(node: Arc<Node>) {
         }
         for id in gone.into_iter().chain(shed(&node, surplus).await) {
             node.cache.lock().remove(id);
-            let removed = node.shelf.remove(id).await;
+            let remove = async move |node: Arc<Node>| node.shelf.remove(id).await.map_err(|cause| cause.to_string());
+            let removed = errands.run(time_limit(0), remove).await;
             node.count(if removed.is_ok() { "removed_copies" } else { "failed_removals" }, 1);
         }
         sleep(TICK).await;
     }
 }
 
-fn compare(node: &Node, table: &BlobTable, peers: &[Peer]) -> Differences {
+fn compare(node: &Node, table: &BlobTable, step: &Step, peers: &[Peer]) -> Differences {
     let mut found = Differences::default();
     let mut copies = node.shelf.copies.lock();
-    for (&id, copy) in copies.iter_mut() {
-        match table.fate(id) {
-            Fate::Live(entry) if is_damaged(node, copy, entry) => {
-                copy.state = CopyState::Damaged;
-                found.damaged.extend((!entry.damaged.contains(&node.id)).then_some(id));
+    for ids in step.ranges() {
+        for (&id, copy) in copies.range_mut(ids.clone()) {
+            match table.fate(id) {
+                Fate::Live(entry) if is_damaged(node, copy, entry) => {
+                    copy.state = CopyState::Damaged;
+                    found.damaged.extend((!entry.damaged.contains(&node.id)).then_some(id));
+                }
+                Fate::Live(entry) if !entry.holders.contains(&node.id) => found.added.push(id),
+                Fate::Live(entry) => found.surplus.extend(is_surplus(node, id, entry, peers).then_some(id)),
+                Fate::Pending => {}
+                Fate::Gone => found.gone.push(id),
             }
-            Fate::Live(entry) if !entry.holders.contains(&node.id) => found.added.push(id),
-            Fate::Live(entry) => found.surplus.extend(is_surplus(node, id, entry, peers).then_some(id)),
-            Fate::Pending => {}
-            Fate::Gone => found.gone.push(id),
         }
+        let listed = table.entries(ids).filter(|(_, entry)| entry.has_copy_on(node.id));
+        found.lost.extend(listed.map(|(id, _)| id).filter(|id| !copies.contains_key(id)));
     }
-    let listed = table.entries().filter(|(_, entry)| entry.has_copy_on(node.id));
-    found.lost = listed.map(|(id, _)| id).filter(|id| !copies.contains_key(id)).collect();
     found
 }
 

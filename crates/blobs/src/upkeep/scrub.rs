@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
+use super::errands::Errands;
 use super::throttle;
+use crate::hedge::time_limit;
 use crate::node::Node;
 use crate::read::pieces;
 
@@ -15,6 +17,7 @@ const SETTLE: Duration = Duration::from_secs(45);
 const REST_MAX: Duration = Duration::from_secs(600);
 
 pub(super) async fn run(node: Arc<Node>) {
+    let errands = Errands::new(&node);
     loop {
         let mut ids: Vec<_> = node.shelf.copies.lock().keys().copied().collect();
         // A node that often restarts would otherwise never reach the end.
@@ -26,7 +29,8 @@ pub(super) async fn run(node: Arc<Node>) {
         for id in ids {
             for piece in pieces(0..node.shelf.blob_bytes(id).unwrap_or(0)) {
                 let (began, bytes) = (Instant::now(), piece.end - piece.start);
-                let is_sound = node.read_disk(id, piece).await.is_ok();
+                let is_sound =
+                    errands.run(time_limit(bytes), async move |node| node.read_disk(id, piece).await).await.is_ok();
                 node.count("scrubbed_bytes", bytes);
                 throttle(began, bytes, node.config.scrub_bytes_per_second).await;
                 if !is_sound {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 
-use super::{Ages, REMOVAL_GRACE};
+use super::REMOVAL_GRACE;
+use super::walk::Ages;
+use crate::BlobId;
 use crate::node::Node;
 use crate::table::Fate;
 
@@ -31,7 +33,7 @@ async fn sweep(node: &Node, gone_for: &mut Ages) -> std::io::Result<()> {
     let folder = node.bucket_folder()?;
     let mut ids = folder.list().await?;
     node.table(|table| ids.retain(|&id| matches!(table.fate(id), Fate::Gone)));
-    gone_for.update(ids.iter().copied());
+    gone_for.update(Some(BlobId::default()..BlobId::END), ids.iter().copied());
     ids.retain(|&id| gone_for.of(id) >= REMOVAL_GRACE);
     folder.remove(&ids).await?;
     node.count("removed_copies", ids.len() as u64);

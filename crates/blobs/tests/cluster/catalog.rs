@@ -22,6 +22,7 @@ pub struct Catalog {
     pub cut_off: BTreeSet<NodeId>,
     pub stragglers: Vec<BlobCommand>,
     pub entries: u64,
+    pub is_behind: bool,
 }
 
 pub struct Replica {
@@ -78,5 +79,9 @@ impl Registry for Replica {
 
     fn peers(&self) -> Vec<Peer> {
         self.catalog.lock().peers.clone()
+    }
+
+    fn is_behind(&self) -> bool {
+        self.catalog.lock().is_behind
     }
 }

@@ -1,5 +1,7 @@
+use std::time::Duration;
+
 use bytes::Bytes;
-use reqpath_blobs::{AdmitError, BlobId};
+use reqpath_blobs::{AdmitError, BUCKET, BlobId, NewBlob};
 use reqpath_platform::simulation::run;
 use reqpath_platform::{Disk, NodeId};
 
@@ -86,10 +88,89 @@ fn repair_keeps_to_its_rate() {
         }
         cluster.add_node().await;
         while cluster.counter("repaired_bytes") == 0 {
-            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
         }
         wait(1).await;
         assert!((56 << 20..=72 << 20).contains(&cluster.counter("repaired_bytes")));
+    });
+}
+
+#[test]
+fn repair_gives_way_while_the_cluster_is_behind() {
+    run(1, |world| async move {
+        let mut cluster = Cluster::start(world, 2).await;
+        fill(&cluster, 100, 1 << 20).await;
+        cluster.catalog.lock().is_behind = true;
+        cluster.add_node().await;
+        wait(65).await;
+        assert!((24 << 20..=48 << 20).contains(&cluster.counter("repaired_bytes")));
+        cluster.catalog.lock().is_behind = false;
+        wait(4).await;
+        assert_eq!(cluster.short_of_copies(), 0);
+    });
+}
+
+#[test]
+fn disk_operations_that_never_return_stop_neither_repair_nor_removal() {
+    run(1, |world| async move {
+        let mut cluster = Cluster::start(world, 2).await;
+        let blobs = fill(&cluster, 10, 1000).await;
+        cluster.add_node().await;
+        let hang_until_overdue = async |count| {
+            cluster.hosts[2].disk.set_latency(Duration::from_hours(1000)..=Duration::from_hours(1000));
+            while cluster.counter("overdue_upkeep") < count {
+                wait(1).await;
+            }
+            cluster.hosts[2].disk.set_latency(Duration::ZERO..=Duration::ZERO);
+            wait(30).await;
+        };
+        hang_until_overdue(1).await;
+        assert_eq!(cluster.short_of_copies(), 0);
+        blobs.iter().for_each(|&(id, _)| cluster.catalog.lock().table.release(id));
+        hang_until_overdue(cluster.counter("overdue_upkeep") + 1).await;
+        assert!(cluster.hosts[2].disk.paths().len() <= 2);
+    });
+}
+
+#[test]
+fn a_new_node_takes_its_share_of_old_blobs_and_then_nothing_moves() {
+    run(1, |world| async move {
+        let mut cluster = Cluster::start(world, 3).await;
+        let blobs = fill(&cluster, 200, 1000).await;
+        cluster.add_node().await;
+        cluster.add_node().await;
+        wait(180).await;
+        let moved_bytes = cluster.counter("moved_bytes");
+        wait(180).await;
+        assert_eq!(cluster.counter("moved_bytes"), moved_bytes);
+        assert!(cluster.hosts.iter().all(|host| (100..=140).contains(&host.disk.paths().len())));
+        for (id, data) in &blobs {
+            cluster.assert_three_sound_copies(*id, data).await;
+        }
+    });
+}
+
+#[test]
+fn old_blobs_in_a_table_of_several_slices_are_repaired_and_removed() {
+    run(1, |world| async move {
+        let cluster = Cluster::start(world, 4).await;
+        let real = fill(&cluster, 8, 100).await;
+        let after = NewBlob { copies: vec![BUCKET], ..cluster.put(1, &real[0].1).await.unwrap() };
+        for number in 1000..20_000 {
+            cluster
+                .catalog
+                .lock()
+                .table
+                .admit(&NewBlob { id: BlobId { number, ..after.id }, ..after.clone() })
+                .unwrap();
+        }
+        wait(125).await;
+        cluster.take_down(0);
+        wait(70).await;
+        assert!(real.iter().all(|&(id, _)| cluster.files(id).is_superset(&[1, 2, 3].into())));
+        real.iter().for_each(|&(id, _)| cluster.catalog.lock().table.release(id));
+        wait(12).await;
+        assert!(real.iter().all(|&(id, _)| cluster.files(id).is_subset(&[0].into())));
     });
 }
 
