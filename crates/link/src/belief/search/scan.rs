@@ -100,8 +100,9 @@ impl<'a> Search<'a> {
                 return NEVER_NS;
             }
             place += 1;
-            // Behind a long queue, most calls before its end are out of the question.
+            // Behind a long queue, most calls before its end are out of the question, unless a hint speaks for one.
             if count + 1 == QUEUE_JUMPERS
+                && hint_max <= STRONG_HINT_RATIO
                 && let Some(forecast) = forecast.as_ref().filter(|it| !odds.is_slow && gap_ns < 0.7 * it.earliest_ns())
             {
                 place = place.max(lane.place_from(opening.from_ns + (0.7 * forecast.earliest_ns()) as i64));
