@@ -22,6 +22,7 @@ pub(crate) struct Host {
     pub name: Name,
     /// Host time minus the file's timeline.
     pub offset_ns: i64,
+    pub spans: u64,
     pub pages: Vec<Page>,
     /// When each address was in use.
     pub addresses: BTreeMap<u128, Period>,
@@ -62,10 +63,11 @@ pub(crate) fn by_start(one: &Record, other: &Record) -> Ordering {
 impl Host {
     pub fn new(name: Name) -> Self {
         let (pages, addresses, last_shipped_ns, least_delay_ns) = Default::default();
-        Host { name, offset_ns: 0, pages, addresses, active: Period::NEVER, last_shipped_ns, least_delay_ns }
+        Host { name, offset_ns: 0, spans: 0, pages, addresses, active: Period::NEVER, last_shipped_ns, least_delay_ns }
     }
 
     pub fn note(&mut self, record: &Record) {
+        self.spans += 1;
         self.active.cover(record);
         self.addresses.entry(u128::from_be_bytes(record.span.local.octets)).or_insert(Period::NEVER).cover(record);
         // Which are kept must not depend on the order of the records.

@@ -22,9 +22,9 @@ const REHEARSAL_NS_MAX: i64 = 10 * SECOND_NS;
 const REHEARSAL_SPANS: u64 = 1000;
 /// After this long with no record, every deadline has passed, and the timeline can skip to the next one.
 const QUIET_NS: i64 = 2 * WAIT_NS;
-/// Assembling and writing are about this small a part of the work. They have their own threads, because their many
-/// short parallel sections would each wake all the others, to spin in search of work.
-const CORES_PER_FINISHER: usize = 3;
+/// Assembling and writing have a few threads of their own. In the common pool each of their many short parallel
+/// sections would wake all its threads, to spin in search of work.
+const LINKERS_PER_FINISHER: usize = 3;
 const SHARDS: usize = 8;
 
 #[derive(Clone, Copy, Default)]
@@ -76,8 +76,8 @@ pub fn reconstruct(recording: &Recording, options: Options, out: &Path) -> Resul
     let mut output = Output { path: out, file: files::create(out)?, summary: Summary::default() };
     let mut linking = Linking::new(recording, options)?;
     let mut assembler = Assembler::new(SHARDS, 0);
-    let finishers =
-        ThreadPoolBuilder::new().num_threads(rayon::current_num_threads().div_ceil(CORES_PER_FINISHER)).build()?;
+    let linkers = rayon::current_num_threads().min(recording.parallelism());
+    let finishers = ThreadPoolBuilder::new().num_threads(linkers.div_ceil(LINKERS_PER_FINISHER)).build()?;
     let bar = progress::bar("reconstructing", recording.spans());
     let (mut ticks, mut sealed) = (linking.round()?, Vec::new());
     while !ticks.is_empty() {

@@ -26,7 +26,6 @@ const LINE_BYTES_MAX: u64 = 1 << 20;
 pub struct Recording {
     hosts: Vec<Host>,
     spill: Spill,
-    spans: u64,
 }
 
 /// Takes records from many threads, in any order.
@@ -41,7 +40,6 @@ struct Builder {
 struct Survey {
     ids: Ids,
     calls: CallSample,
-    spans: u64,
 }
 
 impl Recording {
@@ -66,7 +64,12 @@ impl Recording {
     }
 
     pub fn spans(&self) -> u64 {
-        self.spans
+        self.hosts.iter().map(|host| host.spans).sum()
+    }
+
+    /// About how many threads linking can keep busy, since each host has only one.
+    pub(crate) fn parallelism(&self) -> usize {
+        self.hosts.iter().map(|host| host.spans).max().map_or(1, |most| self.spans().div_ceil(most) as usize)
     }
 
     pub fn hosts(&self) -> usize {
@@ -112,7 +115,7 @@ impl Builder {
         Ok(())
     }
 
-    fn finish(self, Survey { ids, calls, spans }: Survey, path: &Path) -> Result<Recording> {
+    fn finish(self, Survey { ids, calls }: Survey, path: &Path) -> Result<Recording> {
         let mut hosts = std::mem::take(&mut *self.hosts.lock());
         hosts.par_iter_mut().try_for_each(|(&host, (_, records))| self.store(host, &std::mem::take(records)))?;
         let spill = self.spill.finish()?;
@@ -130,13 +133,13 @@ impl Builder {
         let clocks = calls.solve(hosts.iter().map(|host| (host.name, host.guess_clock())));
         hosts.iter_mut().for_each(|host| host.offset_ns = clocks.offset_ns(host.name, host.active.from_ns));
         keep_unshared_addresses_always(&mut hosts);
-        Ok(Recording { hosts, spill, spans })
+        Ok(Recording { hosts, spill })
     }
 }
 
 impl Survey {
     fn new() -> Self {
-        Survey { ids: Ids::new(), calls: CallSample::default(), spans: 0 }
+        Survey { ids: Ids::new(), calls: CallSample::default() }
     }
 
     fn add(&mut self, records: &[Numbered<Record>], spill: &SpillWriter) -> Result<()> {
@@ -144,7 +147,6 @@ impl Survey {
             self.ids.add(record.span.id, *line, spill)?;
             self.calls.add(&record.span);
         }
-        self.spans += records.len() as u64;
         Ok(())
     }
 }
