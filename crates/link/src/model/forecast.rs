@@ -17,13 +17,11 @@ const POOLED_ROW: usize = 2 * LEVELS;
 pub struct Densities {
     pub kernels: [[f32; 2 * OFFSET_BINS]; (2 * SIDE_KERNELS).next_power_of_two()],
     pub unaided: [[f32; BINS]; (POOLED_ROW + 1).next_power_of_two()],
-    /// What a gap is worth if it puts an input out of order with its nearest neighbour.
-    pub overtaking: f32,
 }
 
 impl Default for Densities {
     fn default() -> Self {
-        Densities { kernels: [[0.0; _]; _], unaided: [[0.0; _]; _], overtaking: 1.0 }
+        Densities { kernels: [[0.0; _]; _], unaided: [[0.0; _]; _] }
     }
 }
 
@@ -84,7 +82,7 @@ impl Forecast<'_> {
     /// By side: the density that each part of the mixture gives to this gap, and the bin that it used.
     #[inline(always)]
     pub(super) fn parts(&self, gap_ns: f32) -> [[(f32, usize); PARTS]; 2] {
-        let (Densities { kernels, unaided, .. }, blend) = (self.densities, &self.blend);
+        let (Densities { kernels, unaided }, blend) = (self.densities, &self.blend);
         let offset_bins = self.offset_bins(gap_ns);
         let mut parts = [[(0.0, 0); PARTS]; 2];
         for (part, share) in blend.shares.as_flattened().iter().enumerate() {
@@ -117,15 +115,8 @@ impl Forecast<'_> {
     pub fn ratio(&self, gap_ns: f32) -> f32 {
         let [earlier, later] = self.parts(gap_ns);
         let density = |[a, b, c, d]: [(f32, usize); PARTS]| (a.0 + b.0) + (c.0 + d.0);
-        let [before_ns, after_ns] = [0, PARTS]
-            .map(|part| self.blend.served_ns[part])
-            .map(|served_ns| if (gap_ns - served_ns).abs() <= 1e-6 * gap_ns { self.own_ns } else { served_ns });
-        let order = self
-            .densities
-            .overtaking
-            .powi(i32::from(gap_ns < before_ns) + i32::from(after_ns > 0.0 && gap_ns > after_ns));
         // Each pair of neighbours is scored from both its ends, hence the root.
-        order * (density(earlier) * density(later)).sqrt() / self.densities.unaided[POOLED_ROW][gaps::bin(gap_ns)]
+        (density(earlier) * density(later)).sqrt() / self.densities.unaided[POOLED_ROW][gaps::bin(gap_ns)]
     }
 
     /// A cheap bound that `ratio` seldom exceeds.

@@ -189,10 +189,6 @@ impl Lag {
 
     pub fn fit(&mut self, pooled: &Masses, kept: f32) {
         let [earlier, later] = &mut self.sides;
-        let count = |from: usize| {
-            10.0 + earlier.kernels[0].iter().flat_map(|it| &it.counts.0[from..from + OFFSET_BINS]).sum::<f32>()
-        };
-        self.densities.overtaking = (2.0 * count(OFFSET_BINS) / count(0)).clamp(0.15, 1.0);
         earlier.fit(pooled, IN_ORDER_PRIOR, kept, 0, &mut self.densities);
         later.fit(pooled, 1.0 - IN_ORDER_PRIOR, kept, 1, &mut self.densities);
         self.densities.set_pooled(pooled);
