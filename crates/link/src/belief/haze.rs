@@ -95,10 +95,15 @@ impl Belief {
     /// Learns from the requests that have just closed, since waiting until they leave would miss a change of speed.
     fn learn_spells(&mut self) {
         let mut spells = std::mem::take(&mut self.model.spells);
-        spells.extend_to(self.board.watermark_ns, &self.model.shapes.reaction);
+        spells.extend_to(self.board.watermark_ns, &self.model.shapes);
         for track in self.tracks.iter().filter(|track| self.is_fresh(track) && !track.lattice.is_lost()) {
-            for arc in track.lattice.arcs.iter().filter(|arc| arc.is_reaction()) {
-                spells.observe(self.board[arc.taken.source].input_ns(), arc.taken.gap_ns, arc.belief);
+            for arc in &track.lattice.arcs {
+                let (trigger, source) = (arc.taken.step.trigger, &self.board[arc.taken.source]);
+                if arc.is_reaction() {
+                    spells.observe(trigger, source.input_ns(), arc.taken.gap_ns, arc.belief);
+                } else if !trigger.is_input() && !arc.is_slow {
+                    spells.observe(trigger, source.start_ns, arc.taken.gap_ns, arc.belief);
+                }
             }
         }
         spells.fit();

@@ -106,7 +106,7 @@ impl Teacher {
         };
         if let Some((failed, reaction)) = taken.trouble.filter(|_| !taken.step.is_aside) {
             let trouble = model.trouble_mut(board[failed.call].class, failed.attempt);
-            trouble.observe(reaction, taken.gap_ns, weight);
+            trouble.observe(track.method, reaction, taken.gap_ns, weight);
             if reaction == Reaction::Retry {
                 teach_hints(&mut trouble.hints);
             }

@@ -6,23 +6,34 @@
 use std::collections::VecDeque;
 
 use super::gaps::{Gaps, Masses};
-use super::shapes::REACTION_PRIOR;
+use super::plans::Trigger;
+use super::shapes::{REACTION_PRIOR, Shapes};
 
 const SPELL_NS: i64 = 250_000_000;
 const SPELLS_MAX: usize = 40;
+/// How many spells are made for the time before they were first wanted.
+const EARLIER_SPELLS: i64 = 4;
 /// How many gaps the spell before counts as, and the share of those that could be anything.
 const INHERITED_WEIGHT: f32 = 300.0;
 const SURPRISE_SHARE: f32 = 0.03;
+/// Gaps within a fan-out show too little to find a new speed alone, so this share of them is expected to be like the
+/// spell's reactions, only shorter by some bins.
+const PACED_SHARE: f32 = 0.1;
+const SIBLING_LEAD_BINS: usize = 6;
 const REACH_QUANTILE: f32 = 0.97;
-/// A pause may have gone unseen, so searches look this much further than the gaps that were.
+/// A pause may have gone unseen, so searches look this much further than the reactions that were.
 const REACH_FACTOR: f32 = 4.0;
 
+/// One kind of gap during one spell.
 #[derive(Clone, Default)]
-pub struct Spell {
+pub struct Pace {
     pub gaps: Gaps,
     /// Its longest plausible gap.
     pub reach_ns: f32,
 }
+
+/// Reactions to inputs, then the gaps within fan-outs.
+type Spell = [Pace; 2];
 
 /// Empty while the process's gaps can be trusted as they were learned.
 #[derive(Clone, Default)]
@@ -32,14 +43,16 @@ pub struct Spells {
     first: i64,
 }
 
-impl Spell {
-    fn fit(&mut self, inherited: &Masses) -> Masses {
-        let prior =
-            std::array::from_fn(|bin| (1.0 - SURPRISE_SHARE) * inherited[bin] + SURPRISE_SHARE * REACTION_PRIOR[bin]);
-        let masses = self.gaps.fit(&prior, INHERITED_WEIGHT);
-        self.reach_ns = REACH_FACTOR * self.gaps.quantile_ns(REACH_QUANTILE);
+impl Pace {
+    fn fit(&mut self, prior: &Masses, reach_factor: f32) -> Masses {
+        let masses = self.gaps.fit(prior, INHERITED_WEIGHT);
+        self.reach_ns = reach_factor * self.gaps.quantile_ns(REACH_QUANTILE);
         masses
     }
+}
+
+fn mix(masses: &Masses, share: f32, other: &[f32]) -> Masses {
+    std::array::from_fn(|bin| (1.0 - share) * masses[bin] + share * other.get(bin).unwrap_or(&0.0))
 }
 
 impl Spells {
@@ -47,17 +60,18 @@ impl Spells {
         (time_ns / SPELL_NS - self.first).min(self.spells.len() as i64 - 1).max(0) as usize
     }
 
+    /// For a trigger at this time.
     #[inline]
-    pub fn at(&self, time_ns: i64) -> Option<&Spell> {
-        if self.spells.is_empty() { None } else { self.spells.get(self.place(time_ns)) }
+    pub fn pace(&self, trigger: Trigger, time_ns: i64) -> Option<&Pace> {
+        (!self.spells.is_empty()).then(|| &self.spells[self.place(time_ns)][usize::from(!trigger.is_input())])
     }
 
-    /// Makes sure of a spell for each time up to `now_ns`. `so_far` are the gaps before the first.
-    pub fn extend_to(&mut self, now_ns: i64, so_far: &Gaps) {
+    /// Makes sure of a spell for each time up to `now_ns`.
+    pub fn extend_to(&mut self, now_ns: i64, so_far: &Shapes) {
         let last = now_ns / SPELL_NS;
         if self.spells.is_empty() || !(0..2 * SPELLS_MAX as i64).contains(&(last - self.first)) {
-            self.spells = VecDeque::from([Spell { gaps: so_far.clone(), ..Spell::default() }]);
-            self.first = last - 4;
+            let earliest = [&so_far.reaction, &so_far.sibling].map(|gaps| Pace { gaps: gaps.clone(), reach_ns: 0.0 });
+            (self.spells, self.first) = (VecDeque::from([earliest]), last - EARLIER_SPELLS);
         }
         self.spells.resize_with(self.spells.len().max((last - self.first) as usize + 1), Spell::default);
         while self.spells.len() > SPELLS_MAX {
@@ -70,12 +84,18 @@ impl Spells {
         self.spells = VecDeque::new();
     }
 
-    pub fn observe(&mut self, from_ns: i64, gap_ns: f32, weight: f32) {
-        let place = self.place(from_ns);
-        self.spells.get_mut(place).into_iter().for_each(|spell| spell.gaps.observe(gap_ns, weight));
+    pub fn observe(&mut self, trigger: Trigger, time_ns: i64, gap_ns: f32, weight: f32) {
+        let place = self.place(time_ns);
+        if let Some(spell) = self.spells.get_mut(place) {
+            spell[usize::from(!trigger.is_input())].gaps.observe(gap_ns, weight);
+        }
     }
 
     pub fn fit(&mut self) {
-        self.spells.iter_mut().fold(*REACTION_PRIOR, |inherited, spell| spell.fit(&inherited));
+        let (mut reactions, mut siblings) = (*REACTION_PRIOR, *REACTION_PRIOR);
+        for [reaction, sibling] in &mut self.spells {
+            reactions = reaction.fit(&mix(&reactions, SURPRISE_SHARE, &*REACTION_PRIOR), REACH_FACTOR);
+            siblings = sibling.fit(&mix(&siblings, PACED_SHARE, &reactions[SIBLING_LEAD_BINS..]), 1.0);
+        }
     }
 }

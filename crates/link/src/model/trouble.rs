@@ -1,12 +1,14 @@
 //! What a request does after one of its calls fails.
 //!
-//! Failures are too rare in calm traffic to learn per plan, so they are learned per callee, from a prior.
+//! Failures are too rare in calm traffic to learn per plan, so they are learned per callee, from a prior. Whether to
+//! retry is often decided where the call is made, so each method's own reactions take over as they are seen.
 
 use serde::{Deserialize, Serialize};
 
 use super::counts::Counts;
 use super::gaps::{Gaps, Masses, log_uniform};
 use super::hints::Hints;
+use super::{Method, sharpen};
 
 /// Later attempts share the last one's reactions.
 pub const ATTEMPTS: usize = 4;
@@ -23,6 +25,20 @@ pub enum Reaction {
 
 const PRIOR_COUNTS: [f32; 4] = [0.7, 0.7, 0.3, 0.3];
 const COUNT_MAX: f32 = 2000.0;
+/// Further methods go by the reactions of all.
+const HABITS_MAX: usize = 16;
+/// How many reactions of its own a method needs to count as much as those of all.
+const SHARED_REACTIONS_WEIGHT: f32 = 5.0;
+const RARE_KNEE: f32 = 0.02;
+const PROBABILITY_MIN: f32 = 1e-3;
+
+/// The reactions of one method's requests.
+#[derive(Clone)]
+struct Habit {
+    method: Method,
+    counts: Counts<4>,
+    probabilities: [f32; 4],
+}
 
 /// The reactions to one attempt at one class of call.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -32,17 +48,27 @@ pub struct Trouble {
     pub hints: Hints,
     #[serde(skip)]
     probabilities: [f32; 4],
+    /// Not saved, since a few failures bring them back.
+    #[serde(skip)]
+    habits: Vec<Habit>,
     #[serde(skip)]
     pub reach_ns: f32,
 }
 
 impl Trouble {
-    pub fn probability(&self, reaction: Reaction) -> f32 {
-        self.probabilities[reaction as usize]
+    pub fn probability(&self, method: Method, reaction: Reaction) -> f32 {
+        let habit = self.habits.iter().find(|habit| habit.method == method);
+        habit.map_or(&self.probabilities, |habit| &habit.probabilities)[reaction as usize]
     }
 
-    pub fn observe(&mut self, reaction: Reaction, gap_ns: f32, belief: f32) {
+    pub fn observe(&mut self, method: Method, reaction: Reaction, gap_ns: f32, belief: f32) {
         self.counts.0[reaction as usize] += belief;
+        if self.habits.len() < HABITS_MAX && self.habits.iter().all(|habit| habit.method != method) {
+            self.habits.push(Habit { method, counts: Counts::default(), probabilities: self.probabilities });
+        }
+        if let Some(habit) = self.habits.iter_mut().find(|habit| habit.method == method) {
+            habit.counts.0[reaction as usize] += belief;
+        }
         if reaction == Reaction::Retry {
             self.backoff.observe(gap_ns, belief);
         }
@@ -57,6 +83,12 @@ impl Trouble {
         self.backoff.fit_peak();
         self.reach_ns = self.backoff.quantile_ns(0.9);
         let kept = (COUNT_MAX / total).min(1.0);
+        for Habit { counts, probabilities, .. } in &mut self.habits {
+            let total = counts.total() + SHARED_REACTIONS_WEIGHT;
+            let share = |place: usize| (counts.0[place] + SHARED_REACTIONS_WEIGHT * self.probabilities[place]) / total;
+            *probabilities = std::array::from_fn(|place| sharpen(share(place), RARE_KNEE).max(PROBABILITY_MIN));
+            counts.fade(kept);
+        }
         self.hints.fit();
         self.hints.fade(kept);
         self.counts.fade(kept);

@@ -3,7 +3,7 @@
 use crate::model::gaps::Gaps;
 use crate::model::hints::Hints;
 use crate::model::plans::{StateId, Step, Trigger};
-use crate::model::spells::Spell;
+use crate::model::spells::Pace;
 use crate::model::state::{Choice, LAG_SHARE_PRIOR, Row, State};
 use crate::model::{Class, Model};
 
@@ -15,8 +15,8 @@ pub(super) struct Odds<'a> {
     pub outlives: f32,
     pub lag_share: f32,
     pub gaps: &'a Gaps,
-    /// Set if its gaps are those of this spell.
-    pub spell: Option<&'a Spell>,
+    /// Set if its gaps are those of its time.
+    pub pace: Option<&'a Pace>,
     pub hints: Option<&'a Hints>,
     /// `None` for a novel step.
     pub next: Option<StateId>,
@@ -33,7 +33,7 @@ impl<'a> Odds<'a> {
             outlives: 0.01,
             lag_share,
             gaps,
-            spell: None,
+            pace: None,
             hints: None,
             next,
             is_aside: false,
@@ -53,10 +53,10 @@ impl<'a> Odds<'a> {
     /// A prompt step takes the gaps of its time, where those are known. A hint that is only a tendency belongs to
     /// the speed at which it was learned, and doubtful paths would go on confirming it.
     #[inline]
-    pub fn during(self, spell: Option<&'a Spell>) -> Self {
-        match spell {
-            Some(spell) if self.lag_share > 0.0 && !self.is_slow => {
-                Odds { gaps: &spell.gaps, spell: Some(spell), hints: self.hints.filter(|hints| hints.is_exact), ..self }
+    pub fn at(self, pace: Option<&'a Pace>) -> Self {
+        match pace {
+            Some(pace) if !self.is_slow => {
+                Odds { gaps: &pace.gaps, pace: Some(pace), hints: self.hints.filter(|hints| hints.is_exact), ..self }
             }
             _ => self,
         }
@@ -72,7 +72,7 @@ pub(super) struct Menu<'a> {
     pub state: &'a State,
     pub rows: &'a [Row],
     pub trigger: Trigger,
-    pub spell: Option<&'a Spell>,
+    pub pace: Option<&'a Pace>,
 }
 
 impl<'a> Menu<'a> {
@@ -89,14 +89,15 @@ impl<'a> Menu<'a> {
             outlives: choice.outlives,
             lag_share: choice.lag_share,
             gaps: &row.gaps,
-            spell: None,
+            pace: None,
             hints: row.hints.as_deref().filter(|hints| hints.are_useful()),
             next: Some(choice.next),
             is_aside: choice.step.is_aside,
             is_unusual: choice.is_unusual(),
             is_slow: choice.is_slow,
         }
-        .during(self.spell)
+        // The whole duration of a request that makes no call is no reaction, and follows no lag.
+        .at(self.pace.filter(|_| choice.lag_share > 0.0 || !self.trigger.is_input()))
     }
 
     /// The odds of a step if it is learned, and never less than those of a novel one.

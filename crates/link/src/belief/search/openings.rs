@@ -84,7 +84,7 @@ impl<'a> Search<'a> {
             state,
             rows: &self.model.plans.state(state.general).rows,
             trigger: opening.trigger,
-            spell: self.model.spells.at(opening.from_ns),
+            pace: self.model.spells.pace(opening.trigger, opening.from_ns),
         };
         if opening.trigger == Trigger::Join || self.breadth.strays_max > 0 || menu.usual().next().is_some() {
             self.follow_menu(opening, &menu);
@@ -143,7 +143,7 @@ impl<'a> Search<'a> {
         if let Some(&failed) = opening.cursor.pending().iter().find(has_failed) {
             let trouble = self.model.trouble(self.board[failed.call].class, failed.attempt);
             (opening.factor, opening.trouble) =
-                (trouble.probability(Reaction::CarryOn), Some((failed, Reaction::CarryOn)));
+                (trouble.probability(self.method, Reaction::CarryOn), Some((failed, Reaction::CarryOn)));
         }
     }
 
@@ -179,9 +179,10 @@ impl<'a> Search<'a> {
 
     fn abort(&mut self, opening: Opening) {
         let Some((failed, reaction)) = opening.trouble else { return };
-        let probability = self.model.trouble(self.board[failed.call].class, failed.attempt).probability(reaction);
+        let probability =
+            self.model.trouble(self.board[failed.call].class, failed.attempt).probability(self.method, reaction);
         let odds = Odds::new(probability, LAG_SHARE_PRIOR, &self.model.shapes.reaction, Some(opening.cursor.state));
-        let odds = odds.during(self.model.spells.at(opening.from_ns));
+        let odds = odds.at(self.model.spells.pace(opening.trigger, opening.from_ns));
         if !self.is_closed {
             self.keep_waiting(&opening, [odds]);
         } else if self.board[self.request].failed && opening.from_ns <= self.end_ns {
@@ -194,7 +195,8 @@ impl<'a> Search<'a> {
         let Some((failed, reaction)) = opening.trouble else { return };
         let class = self.board[failed.call].class;
         let trouble = self.model.trouble(class, failed.attempt);
-        let mut odds = Odds::new(trouble.probability(reaction), 0.0, &trouble.backoff, Some(opening.cursor.state));
+        let mut odds =
+            Odds::new(trouble.probability(self.method, reaction), 0.0, &trouble.backoff, Some(opening.cursor.state));
         odds.is_slow = true;
         odds.hints = Some(&trouble.hints).filter(|hints| hints.are_useful());
         if !self.is_closed {

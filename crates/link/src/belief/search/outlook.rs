@@ -42,7 +42,7 @@ impl Outlook {
         if join_ns > request.end_ns {
             return Outlook { landing: 0.0, onward: OVERRUN_WEIGHT * onward };
         }
-        let gaps = model.spells.at(join_ns).map_or(&model.shapes.reaction, |spell| &spell.gaps);
+        let gaps = model.spells.pace(Trigger::Join, join_ns).map_or(&model.shapes.reaction, |pace| &pace.gaps);
         Outlook { landing: lands * gaps.density_at((request.end_ns - join_ns) as f32), onward }
     }
 }

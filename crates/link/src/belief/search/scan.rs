@@ -73,7 +73,7 @@ impl<'a> Search<'a> {
         let Some(&(first_ns, _)) = lane.offers.get(place) else { return NEVER_NS };
         let lag_ns = 1.5 * forecast.as_ref().map_or(0.0, Forecast::latest_ns);
         let stretch = if odds.is_slow { self.breadth.wait_stretch } else { self.breadth.stretch };
-        let reach_ns = odds.spell.map_or(reach_ns, |spell| spell.reach_ns) * stretch;
+        let reach_ns = odds.pace.map_or(reach_ns, |pace| pace.reach_ns) * stretch;
         let until_ns = opening.from_ns.saturating_add(larger(reach_ns, lag_ns) as i64);
         let until_ns = until_ns.min(self.until_ns(opening, odds.is_aside));
         if first_ns >= until_ns {
@@ -121,7 +121,9 @@ impl<'a> Search<'a> {
             is_plain && opening.source == opening.cursor.join && opening.trigger.is_input() && !odds.is_aside
         });
         next.and_then(|next| self.model.plans.state(next).responds_within_ns)
-            .map(|within_ns| self.model.spells.at(self.end_ns).map_or(within_ns, |spell| 2 * spell.reach_ns as i64))
+            .map(|within_ns| {
+                self.model.spells.pace(Trigger::Join, self.end_ns).map_or(within_ns, |pace| 2 * pace.reach_ns as i64)
+            })
             .map_or(0, |within_ns| self.end_ns - within_ns)
     }
 
@@ -257,8 +259,7 @@ impl<'a> Search<'a> {
         let (plain, is_unusual) = (likelihood - lagged, odds.is_unusual);
         // The forecast's ratio is against the gaps of the process at all times.
         let pooled = &self.model.shapes.reaction;
-        let lagged =
-            odds.spell.map_or(lagged, |spell| lagged * pooled.density_at(gap_ns) / spell.gaps.density_at(gap_ns));
+        let lagged = odds.pace.map_or(lagged, |pace| lagged * pooled.density_at(gap_ns) / pace.gaps.density_at(gap_ns));
         let weight = plain + lagged * ratio;
         let is_slow = odds.is_slow && odds.probability > 0.3 && odds.gaps.survival(gap_ns) > 0.02;
         Arc { from: 0, to: 0, claim: 0, plain, lagged, weight, belief: 0.0, posted: 0.0, is_unusual, is_slow, taken }
