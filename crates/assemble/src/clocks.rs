@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::clock_tree::{self, ClockSample, Relative};
+use crate::warm::warm;
 
 const SOLVE_EVERY_NS: i64 = SECOND_NS;
 /// How soon a host that no call has placed yet is worth solving again for.
@@ -102,6 +103,11 @@ impl Clocks {
         let since_ns = host_ns.saturating_sub(clock.offset_ns).saturating_sub(clock.at_ns);
         let since_s = since_ns.clamp(-REQUEST_NS_MAX, REQUEST_NS_MAX) / SECOND_NS;
         clock.offset_ns.saturating_add((since_s as f64 * clock.drift_ppm * 1e3) as i64) / 1000 * 1000
+    }
+
+    #[inline]
+    pub(crate) fn warm(&self, host: Name) {
+        self.clocks.get(&host).into_iter().for_each(warm);
     }
 
     pub(crate) fn correct(&self, host: Name, host_ns: i64) -> i64 {

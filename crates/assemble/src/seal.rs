@@ -18,7 +18,8 @@ const DEPTH_TYPICAL: usize = 8;
 pub(crate) fn seal(packed: &PackedTree, glossaries: &Glossaries, fleet: &Fleet, tag: u16, sealed: &mut Vec<Trace>) {
     let (spans, open) = (Vec::with_capacity(packed.spans), Vec::with_capacity(DEPTH_TYPICAL));
     let (split_off, reasons, moves) = Default::default();
-    let mut layout = Layout { fleet, tree: packed.index(glossaries), split_off, spans, reasons, moves, open };
+    let mut layout =
+        Layout { fleet, tree: packed.open(glossaries, &fleet.clocks), split_off, spans, reasons, moves, open };
     layout.descend(Beyond::Callee(packed.root), None);
     layout.lay_out();
     sealed.push(layout.finish(packed.cause, tag));

@@ -1,12 +1,15 @@
 //! All the fragments of one trace, as the bytes that were delivered to its root.
 
+use std::hint::black_box;
+
 use bytes::Buf;
 use reqpath_records::Cause;
 use rustc_hash::FxHashMap;
 
+use crate::Clocks;
 use crate::mail::{Delivery, Home};
-use crate::warm::{warm, warm_room};
-use crate::wire::{Glossaries, Piece};
+use crate::warm::{warm, warm_from, warm_room};
+use crate::wire::{Glossaries, Piece, Site};
 
 const TREE_BYTES_TYPICAL: usize = 2 << 10;
 
@@ -21,10 +24,11 @@ pub(crate) struct PackedTree {
     awaited: u64,
 }
 
-/// A whole tree's pieces by their homes. They stay encoded until they are taken.
+/// A whole tree's pieces. Their spans stay encoded until they are taken.
 pub(crate) struct Tree<'a> {
-    pieces: FxHashMap<u64, &'a [u8]>,
-    glossaries: &'a Glossaries,
+    /// Indexes into `pieces`.
+    by_home: FxHashMap<u64, usize>,
+    pieces: Vec<Option<Piece<'a>>>,
 }
 
 impl PackedTree {
@@ -57,16 +61,26 @@ impl PackedTree {
         self.awaited == 0
     }
 
-    pub fn index<'a>(&'a self, glossaries: &'a Glossaries) -> Tree<'a> {
-        let mut pieces = FxHashMap::with_capacity_and_hasher(self.spans / 2 + 2, Default::default());
-        let mut rest = &self.pieces[..];
+    /// Also warms the pieces' sites and their hosts' clocks, which laying out would wait for one at a time.
+    pub fn open<'a>(&'a self, glossaries: &'a Glossaries, clocks: &Clocks) -> Tree<'a> {
+        let capacity = self.spans / 2 + 2;
+        let mut by_home = FxHashMap::with_capacity_and_hasher(capacity, Default::default());
+        let (mut pieces, mut sites, mut rest) =
+            (Vec::with_capacity(capacity), Vec::<&Site>::with_capacity(capacity), &self.pieces[..]);
         while !rest.is_empty() {
             let (home, length) = (rest.get_u64_le(), rest.get_u32_le() as usize);
+            let piece =
+                Piece::open(rest, glossaries.at((home >> 32) as u32)).expect("its message's checksum was right");
+            // The site of its calls was mostly numbered next.
+            sites.extend(piece.head_site().inspect(|&site| warm_from(site, 2 * size_of_val(site))));
             // A root in a cycle also answers a claim on itself, with an empty piece, which comes second.
-            pieces.entry(home).or_insert(rest);
+            by_home.entry(home).or_insert(pieces.len());
+            pieces.push(Some(piece));
             rest.advance(length);
         }
-        Tree { pieces, glossaries }
+        black_box(sites.iter().fold(0, |all, site| all ^ site.instance.host().stable_hash()));
+        sites.iter().for_each(|site| clocks.warm(site.instance.host()));
+        Tree { by_home, pieces }
     }
 }
 
@@ -74,7 +88,6 @@ impl<'a> Tree<'a> {
     /// Gives each piece at most once.
     #[inline]
     pub fn take(&mut self, home: Home) -> Option<Piece<'a>> {
-        let bytes = self.pieces.remove(&home.number())?;
-        Some(Piece::open(bytes, self.glossaries.at(home.place)).expect("its message's checksum was right"))
+        self.pieces[*self.by_home.get(&home.number())?].take()
     }
 }

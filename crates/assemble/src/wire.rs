@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub(crate) use self::glossary::{Encoder, Glossaries, Glossary};
+pub(crate) use self::glossary::{Encoder, Glossaries, Glossary, Site};
 pub(crate) use self::piece::{Piece, PieceParts, read_delivery};
 pub(crate) use self::span::{Core, write_details};
 use crate::mail::{Beyond, CALLEE, Home, LANES};

@@ -12,7 +12,7 @@ const UNDEFINED: DecodeError = DecodeError::Malformed("a span uses a number that
 
 /// The requests or the calls of one instance, with the values of its first, which the others mostly share.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Site {
+pub(crate) struct Site {
     pub instance: Instance,
     pub kind: Kind,
     pub address: [u8; 16],

@@ -3,7 +3,8 @@
 use reqpath_records::wire::{Reader, Writer};
 use reqpath_records::{PlacedSpan, Reason, Span};
 
-use super::span::{Base, read_core, read_details};
+use super::glossary::Site;
+use super::span::{Base, peek_site, read_core, read_details};
 use super::{Glossary, Result, read_beyond, read_rare, read_serial, write_beyond, write_rare, write_serial};
 use crate::mail::{Beyond, Delivery, Home};
 use crate::shelf::{Answer, Marks};
@@ -104,6 +105,12 @@ impl<'a> Piece<'a> {
     /// The answer to a claim that came too late is empty from the start.
     pub fn is_empty(&self) -> bool {
         self.unread_spans == 0
+    }
+
+    /// `None` if it is empty.
+    #[inline]
+    pub fn head_site(&self) -> Option<&'a Site> {
+        peek_site(Reader(self.spans.0), self.glossary, self.flags & IS_TWIN != 0).ok().filter(|_| !self.is_empty())
     }
 
     /// One with no spans.

@@ -84,6 +84,16 @@ fn read_peer(input: &mut Reader) -> Result<[u128; 2]> {
     })
 }
 
+/// The site of the core that opens the input.
+#[inline]
+pub(super) fn peek_site<'a>(mut input: Reader, glossary: &'a Glossary, is_twin: bool) -> Result<&'a Site> {
+    if !is_twin {
+        _ = (input.number()?, input.fixed(6)?, read_peer(&mut input)?);
+    }
+    let (_flags, site) = (input.number()?, input.number()?);
+    glossary.site(site)
+}
+
 /// The span begins at zero and has no details. With a `twin`, the input lacks the part that they share.
 #[inline(always)]
 pub(super) fn read_core(input: &mut Reader, glossary: &Glossary, twin: Option<&Span>) -> Result<(Span, Base)> {
