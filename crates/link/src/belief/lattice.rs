@@ -2,6 +2,7 @@
 
 use super::board::Board;
 use super::cursor::Move;
+use super::ending::Endings;
 use crate::model::Model;
 use crate::window::Slot;
 
@@ -68,6 +69,7 @@ pub struct Lattice {
     /// By node: the weight of a path that ends there. Paths begin at the first.
     pub stops: Vec<f32>,
     pub claims: Vec<Claim>,
+    pub endings: Endings,
     /// The expected number of its claims that are wrong, either way.
     pub doubt: f32,
     /// The belief, when it was searched, that the true path did not fit in the beam.
@@ -154,6 +156,7 @@ impl Lattice {
             surprise += arc.belief * f32::from((arc.weight < self.surprising_weight) & !arc.is_slow);
         }
         self.surprise = surprise;
+        self.endings.believe(claims);
     }
 
     /// The most that it may bid for each call, given the weight of all its paths.
@@ -228,6 +231,7 @@ impl Lattice {
         self.arcs.clear();
         self.stops.clear();
         self.claims.clear();
+        self.endings.clear();
         (self.surprise, self.has_alternatives) = (0.0, false);
     }
 

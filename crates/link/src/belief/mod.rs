@@ -9,6 +9,7 @@ mod clock;
 mod cursor;
 mod decide;
 mod effort;
+mod ending;
 mod event;
 mod guess;
 mod haze;
@@ -109,6 +110,7 @@ impl Belief {
         let unbid_ns = young.map(|request| request.start_ns).min().unwrap_or(NEVER_NS);
         self.board.set_reserves(unbid_ns, self.model.is_cold());
         self.board.inputs.refresh();
+        self.board.gather_returns();
         self.search_first(young_ns);
         self.sweep(FIRST_SWEEPS);
         self.teacher.watch_for_shift(&self.tracks, &mut self.model, &self.board);

@@ -158,6 +158,9 @@ impl Belief {
             breadth = breadth.for_open_request();
         }
         let has_paid = Search::run(track, &self.model, &mut self.board, &mut self.graph, breadth);
+        if self.board.haze.is_thick {
+            track.seek_endings(&mut self.board, &self.model);
+        }
         track.lattice.begin_bidding(&mut self.board, &mut self.sums, track.request, &self.model);
         has_paid
     }

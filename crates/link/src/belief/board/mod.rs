@@ -27,6 +27,8 @@ pub struct Board {
     pub strays: Offers,
     /// The undecided calls that failed, by their ends, when last gathered.
     pub failures: Vec<(i64, Slot)>,
+    /// In a haze, the calls on offer that have lately returned, by their ends.
+    pub returns: Vec<(i64, Slot)>,
     /// By class.
     pub lanes: Vec<Lane>,
     pub inputs: Inputs,
