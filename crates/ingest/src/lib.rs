@@ -18,8 +18,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use crate::pack::{Pack, Parcel};
 
-/// Fewer, larger blobs cost less to sync and to commit; each agent waits half of this on average.
-const PACK_INTERVAL: Duration = Duration::from_millis(80);
+/// Fewer, larger blobs cost less to sync and to commit; each agent waits half of this on average. Every node
+/// applies every commit, so in a large cluster each node makes fewer.
+const PACK_INTERVAL_MIN: Duration = Duration::from_millis(80);
+const PACK_INTERVAL_MAX: Duration = Duration::from_millis(200);
+const PACK_INTERVAL_PER_NODE: Duration = Duration::from_millis(8);
 const PACKS_AT_ONCE: usize = 8;
 const WRITE_LIMIT: Duration = Duration::from_secs(2);
 /// A large blob gets a millisecond more for each of these.
@@ -103,11 +106,16 @@ impl Ingest {
 
     async fn run(self: Arc<Self>, queue: mpsc::UnboundedReceiver<Waiting>) {
         let groups = futures::stream::unfold(queue, async |mut queue| {
-            tokio::time::sleep(PACK_INTERVAL).await;
+            tokio::time::sleep(self.pack_interval()).await;
             let mut group = Vec::new();
             (queue.recv_many(&mut group, usize::MAX).await > 0).then_some((group, queue))
         });
         groups.for_each_concurrent(PACKS_AT_ONCE, |group| self.answer_group(group)).await;
+    }
+
+    fn pack_interval(&self) -> Duration {
+        let nodes = self.catalog.read(|state| state.roster.nodes().len());
+        (PACK_INTERVAL_PER_NODE * nodes as u32).clamp(PACK_INTERVAL_MIN, PACK_INTERVAL_MAX)
     }
 
     async fn answer_group(&self, group: Vec<Waiting>) {

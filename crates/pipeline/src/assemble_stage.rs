@@ -15,8 +15,10 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{Context, Progress, Questions};
 
-/// A trace takes about one step for each level of its tree.
-const STEP_INTERVAL: Duration = Duration::from_millis(20);
+/// A trace takes about one step for each level of its tree, but each step also costs a call to every peer.
+const STEP_INTERVAL_MIN: Duration = Duration::from_millis(20);
+const STEP_INTERVAL_MAX: Duration = Duration::from_millis(50);
+const STEP_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(2);
 
 /// Short steps let sending, receiving and sealing overlap with the flood of fragments that follows a change of view.
 const STEP_FRAGMENTS_PER_CORE_MAX: usize = 10_000;
@@ -111,6 +113,7 @@ impl Stage {
 
     async fn assemble(&mut self, view: u64, queues: &[mpsc::UnboundedSender<Bytes>]) -> Option<View> {
         let mut waiting = Waiting { steps: VecDeque::new(), horizon_ns: i64::MIN };
+        let interval = (STEP_INTERVAL_PER_MEMBER * queues.len() as u32).clamp(STEP_INTERVAL_MIN, STEP_INTERVAL_MAX);
         loop {
             let began = Instant::now();
             while let Some(input) = self.inputs.recv().now_or_never() {
@@ -142,7 +145,7 @@ impl Stage {
             if let Ok(question) = self.questions.try_recv() {
                 self.with_assembler(question).await;
             }
-            sleep_until(began + STEP_INTERVAL).await;
+            sleep_until(began + interval).await;
         }
     }
 
