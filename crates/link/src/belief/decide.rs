@@ -16,21 +16,6 @@ const RUNNER_UP_MIN: f32 = 0.02;
 /// The requests that believe most in a call, best first.
 pub type Leaders = [(Slot, f32); 3];
 
-/// Beliefs are about right until doubt is widespread. Then searches miss rivals and the model fits noise, and the share
-/// of links that are right falls as a power of their belief.
-#[derive(Default)]
-pub struct Calibration {
-    /// A moving average over the last thousand links or so.
-    doubt: f32,
-}
-
-impl Calibration {
-    fn power_after(&mut self, belief: f32) -> f32 {
-        self.doubt += 1e-3 * (1.0 - belief - self.doubt);
-        1.0 + 3.0 * (self.doubt - 0.1).max(0.0)
-    }
-}
-
 impl Belief {
     pub(super) fn decide(&mut self, window: &mut Window, horizon: Horizon) {
         self.rank_claims();
@@ -169,9 +154,8 @@ impl Belief {
         let rivals =
             self.leaders[claim.call as usize].iter().map(|&(rival, belief)| (rival, belief.min(1.0 - confidence)));
         let likely = rivals.filter(|&(rival, belief)| rival != request && belief >= RUNNER_UP_MIN);
-        // In a haze, searches allow for the paths that they miss.
-        let power = if haze.is_thick { 1.0 } else { self.calibration.power_after(confidence) };
-        let calibrated = |belief: f32| if power > 1.0 { belief.powf(power) } else { belief };
+        self.calibration.observe(confidence);
+        let calibrated = |belief: f32| self.calibration.confidence(belief, haze);
         let runner_up = |(rival, belief)| RunnerUp { parent: window.span(rival).id, confidence: calibrated(belief) };
         let runners_up =
             if 1.0 - confidence < RUNNER_UP_MIN { Box::default() } else { likely.map(runner_up).collect() };

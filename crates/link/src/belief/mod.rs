@@ -5,6 +5,7 @@
 
 mod affinity;
 mod board;
+mod calibration;
 mod clock;
 mod cursor;
 mod decide;
@@ -31,7 +32,8 @@ use crate::instance::Horizon;
 use crate::model::Model;
 use crate::window::{Changes, Window};
 use board::Board;
-use decide::{Calibration, Leaders};
+use calibration::Calibration;
+use decide::Leaders;
 use effort::Effort;
 use event::NEVER_NS;
 use lattice::Sums;
