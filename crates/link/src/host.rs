@@ -11,6 +11,9 @@ use crate::{InstanceReport, Library, Options};
 
 /// Batches closer together than this are matched as one round.
 const ROUND_NS_MIN: i64 = 200 * MILLISECOND_NS;
+/// The same for long rounds, which a new linker takes only once it has learned from some short ones.
+const LONG_ROUND_NS_MIN: i64 = 700 * MILLISECOND_NS;
+const SHORT_ROUNDS: u64 = 8;
 /// A span still held this long after it began is announced, so that progress need not wait for it.
 const ANNOUNCE_AFTER_NS: i64 = 700 * MILLISECOND_NS;
 /// A watermark that goes back by more than this has left the spans in custody in its future.
@@ -20,6 +23,7 @@ const CLOCK_STEP_NS: i64 = 500 * MILLISECOND_NS;
 pub struct HostLinker {
     options: Options,
     is_hurried: bool,
+    rounds: u64,
     instances: Vec<InstanceLinker>,
     places: FxHashMap<Instance, usize>,
     progress: HostProgress,
@@ -44,7 +48,14 @@ impl HostLinker {
         let (addresses, anchor) = Default::default();
         let progress =
             HostProgress { host, linked_ns: 0, watermark_ns: 0, addresses, anchor, lossy_ns: None, last: false };
-        HostLinker { options, is_hurried: false, instances: Vec::new(), places: FxHashMap::default(), progress }
+        HostLinker {
+            options,
+            is_hurried: false,
+            rounds: 0,
+            instances: Vec::new(),
+            places: FxHashMap::default(),
+            progress,
+        }
     }
 
     /// Starts from the models that [`save`](Self::save) wrote, with no spans in custody.
@@ -73,12 +84,28 @@ impl HostLinker {
 
     /// Takes the host's next batches, in order.
     pub fn step(&mut self, batches: &[Batch], library: &Library) -> Linked {
+        self.step_in_rounds(batches, library, false)
+    }
+
+    /// Like [`step`](Self::step), but matches up to a second's batches together, so that fewer requests are met while
+    /// open. Two batches at a time cost a fifth less, and three a third. The links then depend on how steps were cut.
+    pub fn step_in_long_rounds(&mut self, batches: &[Batch], library: &Library) -> Linked {
+        self.step_in_rounds(batches, library, true)
+    }
+
+    fn step_in_rounds(&mut self, batches: &[Batch], library: &Library, may_be_long: bool) -> Linked {
         self.progress.lossy_ns = lossy_period_ns(self.progress.watermark_ns, batches);
         let mut first = 0;
         for (index, batch) in batches.iter().enumerate() {
             let moved_ns = batch.watermark_ns.saturating_sub(self.progress.watermark_ns);
             let is_final = batch.last || moved_ns < -CLOCK_STEP_NS;
-            if is_final || moved_ns >= ROUND_NS_MIN || index + 1 == batches.len() {
+            let left_ns = batches[batches.len() - 1].watermark_ns.saturating_sub(batch.watermark_ns);
+            let is_full = if may_be_long && self.rounds >= SHORT_ROUNDS {
+                moved_ns >= LONG_ROUND_NS_MIN && !(0..LONG_ROUND_NS_MIN / 2).contains(&left_ns)
+            } else {
+                moved_ns >= ROUND_NS_MIN
+            };
+            if is_final || is_full || index + 1 == batches.len() {
                 self.run_round(&batches[first..=index], is_final, library);
                 first = index + 1;
             }
@@ -126,6 +153,7 @@ impl HostLinker {
             linker.consult(library);
             linker.advance(&arrivals.finished, &arrivals.open, horizon);
         }
+        self.rounds += 1;
         self.progress.watermark_ns = newest.watermark_ns;
         self.progress.addresses.clone_from(&newest.addresses);
         self.progress.anchor = newest.anchor;

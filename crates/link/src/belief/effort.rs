@@ -26,9 +26,10 @@ pub struct Breadth {
 }
 
 impl Breadth {
-    /// An open request only holds calls against its rivals, which its faint paths hardly do.
-    pub fn for_open_request(self) -> Self {
-        Breadth { cutoff: self.cutoff.max(5e-3), belief_min: self.belief_min.max(5e-3), ..self }
+    /// Drops paths this many times heavier.
+    pub fn coarser(self, factor: f64) -> Self {
+        let coarse = |share: f64| (share * factor).min(SHARE_DROPPED_MAX).max(share);
+        Breadth { cutoff: coarse(self.cutoff), belief_min: coarse(self.belief_min), ..self }
     }
 }
 
@@ -61,6 +62,7 @@ const PER_NS_MAX: f32 = 0.025;
 const HURRIED_SHARE: f32 = 0.4;
 /// The allowance that may be saved up, in rounds.
 const SAVED_ROUNDS_MAX: f32 = 3.0;
+const SHARE_DROPPED_MAX: f64 = 0.03;
 const SCALE_MIN: f32 = 0.1;
 /// The probability given to a step never seen before, by the scopes that look for one.
 const EXPLORING_NOVELTY: f32 = 0.03;
@@ -124,18 +126,24 @@ impl Effort {
             seeks_asides: false,
             likelihood_share_min: 0.0,
         };
-        let (beam, cutoff) = (scaled(16.0).max(4), f64::from(3e-4 / scale));
+        let (beam, cutoff) = (scaled(24.0).max(4), f64::from(3e-4 / scale));
         let narrow = Breadth { beam, cutoff, stretch: 3.0, wait_stretch: 3.0, near_max: 5, strays_max: 0, ..wide };
         match scope {
-            Scope::Quick => Breadth { cutoff: 0.01, likelihood_share_min: 1e-3, ..narrow },
+            Scope::Quick => Breadth { cutoff: 0.01, likelihood_share_min: 5e-4, ..narrow },
             Scope::Narrow => narrow,
             Scope::Hazy => {
                 Breadth { beam: scaled(60.0), cutoff: 2e-3, offers_max: 160, near_max: 48, wait_stretch: 1.4, ..narrow }
             }
             Scope::Asides => Breadth { strays_max: 3, novelty: EXPLORING_NOVELTY, seeks_asides: true, ..narrow },
-            Scope::Wide => wide,
+            Scope::Wide => Breadth { cutoff: 2.0 * wide.cutoff, ..wide },
             Scope::Deep => Breadth { beam: scaled(200.0), near_max: wide.offers_max, ..wide },
-            Scope::Exploring => Breadth { novel_max: 3, novelty: EXPLORING_NOVELTY, seeks_asides: true, ..wide },
+            Scope::Exploring => Breadth {
+                beam: scaled(20.0).max(4),
+                novel_max: 2,
+                novelty: EXPLORING_NOVELTY,
+                seeks_asides: true,
+                ..wide
+            },
         }
     }
 }

@@ -12,7 +12,7 @@ pub type NodeId = u16;
 const UNEXPLAINED_WEIGHT: f32 = 1e-3;
 /// A move is a surprise if its density is below this share of a typical one's.
 const SURPRISE_SHARE: f32 = 1e-3;
-const PROMPT_SHARE: f32 = 1e-2;
+const PROMPT_SHARE: f32 = 5e-2;
 /// As a multiple of the class's rate. It keeps the other bids from being lost in the rounding of the price.
 const BID_MAX: f32 = 1e4;
 /// Paths are weighed again when prices may have moved the beliefs by this much in all.

@@ -9,10 +9,11 @@ const CLOSED_SEARCHES_MAX: u8 = 5;
 /// A request is badly explained if it expects this many surprising moves.
 const SURPRISE_MAX: f32 = 0.3;
 /// Lattices with less doubt than this are not reweighed when their neighbours change.
-const LAG_DOUBT_MIN: f32 = 0.1;
+const LAG_DOUBT_MIN: f32 = 0.03;
 /// A kind of search that pays less often than this is tried on only one request in `PROBE_EVERY`.
 const PAYOFF_MIN: f32 = 0.03;
 const PROBE_EVERY: u32 = 12;
+const FINE_EVERY: usize = 4;
 
 /// For one method: of searching open requests again, and then closed ones in each scope.
 #[derive(Clone, Default)]
@@ -25,23 +26,29 @@ pub struct Payoffs {
 #[derive(Clone, Copy)]
 struct Payoff {
     share: f32,
+    tried: f32,
     skipped: u32,
 }
 
 impl Default for Payoff {
     fn default() -> Self {
-        Payoff { share: 0.3, skipped: 0 }
+        Payoff { share: 0.3, tried: 0.0, skipped: 0 }
     }
 }
 
 impl Payoff {
+    fn pays(&self) -> bool {
+        self.share > PAYOFF_MIN
+    }
+
     fn is_worth_trying(&mut self) -> bool {
-        self.skipped = if self.share > PAYOFF_MIN { 0 } else { (self.skipped + 1) % PROBE_EVERY };
+        self.skipped = if self.pays() { 0 } else { (self.skipped + 1) % PROBE_EVERY };
         self.skipped == 0
     }
 
     fn note(&mut self, has_paid: bool) {
-        self.share += 0.03 * (f32::from(has_paid) - self.share);
+        self.tried += 1.0;
+        self.share += (1.0 / (self.tried + 4.0)).max(0.03) * (f32::from(has_paid) - self.share);
     }
 }
 
@@ -119,11 +126,18 @@ impl Belief {
             return None;
         }
         let (surprise, unease) = (track.lattice.surprise, track.lattice.unease(board));
+        // With no path lost and no call contested, a wider beam would only find the same again.
+        let is_off_plan = surprise > SURPRISE_MAX && track.lattice.lost == 0.0 && unease - track.lattice.doubt < 0.3;
         let scope = match track.closed_searches {
             _ if is_new => (surprise + unease > 0.1).then_some(Scope::Exploring),
             CLOSED_SEARCHES_MAX.. => None,
             _ if board.haze.has_done_with(track) => None,
             1 if surprise > SURPRISE_MAX || unease > 0.2 => Some(Scope::Wide),
+            2 if is_off_plan && self.payoffs[usize::from(track.method.0)].of(2, Scope::Exploring).pays() => {
+                track.closed_searches += 1;
+                Some(Scope::Exploring)
+            }
+            4 if is_off_plan && track.scope == Scope::Exploring => None,
             2 | 4 if surprise > SURPRISE_MAX || unease > 0.5 => Some(Scope::Deep),
             1 | 2 if track.near_strays(board, model).next().is_some() => Some(Scope::Exploring),
             _ => (surprise > SURPRISE_MAX).then_some(Scope::Exploring),
@@ -154,13 +168,17 @@ impl Belief {
         let track = &mut self.tracks[place];
         let mut breadth = self.effort.breadth(scope, self.board.work);
         breadth.seeks_asides &= !self.model.is_new(track.method);
-        if scope == Scope::Narrow && self.board[track.request].is_open() {
-            breadth = breadth.for_open_request();
+        // An open request only holds calls against its rivals, which faint paths hardly do. With no plan the faint paths
+        // are countless, and a sample of them is enough to start a rare step off.
+        let is_planless = self.model.is_new(track.method) && !self.searches.is_multiple_of(FINE_EVERY);
+        if self.board[track.request].is_open() || is_planless {
+            breadth = breadth.coarser(10.0);
         }
         let has_paid = Search::run(track, &self.model, &mut self.board, &mut self.graph, breadth);
         if self.board.haze.is_thick {
             track.seek_endings(&mut self.board, &self.model);
         }
+        track.scope = scope;
         track.lattice.begin_bidding(&mut self.board, &mut self.sums, track.request, &self.model);
         has_paid
     }

@@ -4,6 +4,7 @@ use reqpath_records::MILLISECOND_NS;
 
 use super::board::Board;
 use super::cursor::Cursor;
+use super::effort::Scope;
 use super::event::NEVER_NS;
 use super::lattice::Lattice;
 use crate::model::{Method, Model};
@@ -24,6 +25,8 @@ pub struct Track {
     pub closed_searches: u8,
     /// The watermark at its last search.
     pub searched_ns: Option<i64>,
+    /// That of its last search.
+    pub scope: Scope,
     /// It was obvious, and needed no further search, when last looked at.
     pub is_content: bool,
     pub has_left: bool,
@@ -34,7 +37,18 @@ impl Track {
         let root = Cursor::start(request);
         root.slots().for_each(|slot| board.pin(slot));
         let (lattice, is_truncated, closed_searches, searched_ns, is_content, has_left) = Default::default();
-        Track { request, method, root, lattice, is_truncated, closed_searches, searched_ns, is_content, has_left }
+        Track {
+            scope: Scope::Narrow,
+            request,
+            method,
+            root,
+            lattice,
+            is_truncated,
+            closed_searches,
+            searched_ns,
+            is_content,
+            has_left,
+        }
     }
 
     pub fn move_root(&mut self, root: Cursor, board: &mut Board) {

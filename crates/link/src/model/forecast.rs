@@ -52,10 +52,11 @@ impl Blend {
     };
 
     #[inline(always)]
-    pub fn set_neighbour(&mut self, part: usize, row: usize, served_ns: f32) {
+    pub fn set_neighbour(&mut self, part: usize, row: usize, served_ns: f32, has_waited_with: bool) {
         (self.rows[part], self.served_ns[part]) = (row as u8, served_ns);
         self.earliest_ns = if served_ns < self.earliest_ns { served_ns } else { self.earliest_ns };
-        self.latest_ns = if served_ns > self.latest_ns { served_ns } else { self.latest_ns };
+        let shared_ns = served_ns * f32::from(has_waited_with);
+        self.latest_ns = if shared_ns > self.latest_ns { shared_ns } else { self.latest_ns };
     }
 
     pub fn knows(&self, side: usize) -> bool {
@@ -75,6 +76,7 @@ impl Forecast<'_> {
         self.blend.earliest_ns.min(self.blend.latest_ns)
     }
 
+    /// The latest that a neighbour was served, of those that could have waited with the input.
     pub fn latest_ns(&self) -> f32 {
         self.blend.latest_ns
     }
@@ -121,6 +123,6 @@ impl Forecast<'_> {
 
     /// A cheap bound that `ratio` seldom exceeds.
     pub fn ratio_max(&self, gap_ns: f32) -> f32 {
-        if gap_ns > 2.0 * self.blend.latest_ns { 2.0 } else { 30.0 }
+        if gap_ns > 2.0 * self.blend.latest_ns { 0.7 } else { 30.0 }
     }
 }

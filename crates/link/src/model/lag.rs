@@ -145,8 +145,9 @@ impl Lag {
         for (place, neighbour) in (0..NEIGHBOURS).zip(neighbours) {
             let set = if neighbour.is_vague { NEIGHBOURS } else { place };
             let row = side * SIDE_KERNELS + set * LEVELS + usize::from(neighbour.level);
-            blend.set_neighbour(side * PARTS + place, row, neighbour.arrived_ns + neighbour.gap_ns);
             classes[place] = neighbour.class();
+            let served_ns = neighbour.arrived_ns + neighbour.gap_ns;
+            blend.set_neighbour(side * PARTS + place, row, served_ns, classes[place] != APART);
             kin = if kin == 0 && neighbour.is_kin { place + 1 } else { kin };
             if place == 0 {
                 blend.rows[side * PARTS + NEIGHBOURS] = (side * LEVELS) as u8 + neighbour.level;
