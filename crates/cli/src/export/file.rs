@@ -2,16 +2,13 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use rayon::prelude::*;
 use reqpath_api::text::counted;
 use reqpath_parquet::ParquetWriter;
-use reqpath_records::{Trace, TraceLine, files};
+use reqpath_records::{Trace, files};
 use reqpath_store::ExportPage;
 use tokio::sync::mpsc;
 
 use super::Source;
-
-const TRACES_PER_TASK: usize = 64;
 
 #[derive(Default)]
 struct Tally {
@@ -68,12 +65,9 @@ fn write_parquet(mut file: impl Write + Send, mut pages: impl Iterator<Item = Ve
     Ok(file.flush()?)
 }
 
-fn write_lines(mut file: impl Write, pages: impl Iterator<Item = Vec<Trace>>) -> anyhow::Result<()> {
-    let lines = |traces: &[Trace]| files::to_lines(traces.iter().map(TraceLine::from));
+fn write_lines(file: &mut files::Output, pages: impl Iterator<Item = Vec<Trace>>) -> anyhow::Result<()> {
     for traces in pages {
-        for lines in traces.par_chunks(TRACES_PER_TASK).map(lines).collect::<Vec<_>>() {
-            file.write_all(&lines)?;
-        }
+        file.write_traces(traces)?;
         file.flush()?;
     }
     Ok(())
