@@ -3,5 +3,6 @@
 mod losses;
 mod mistakes;
 mod old_data;
+mod secrets;
 mod secured;
 mod support;
