@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
@@ -31,8 +32,7 @@ impl IntoResponse for V3Problem {
     }
 }
 
-type Answer<T = Value> = Result<Json<T>, V3Problem>;
-type Otlp = BTreeMap<&'static str, TracesData>;
+type Answer<T = Json<Value>> = Result<T, V3Problem>;
 
 pub(super) fn routes() -> Router<Arc<Sources>> {
     Router::new()
@@ -60,7 +60,7 @@ async fn summaries(State(sources): Shared, Query(parameters): Query<Parameters>)
     Ok(Json(json!({ "summaries": traces.iter().map(summary).collect::<Vec<_>>() })))
 }
 
-async fn traces(State(sources): Shared, Query(parameters): Query<Parameters>) -> Answer<Otlp> {
+async fn traces(State(sources): Shared, Query(parameters): Query<Parameters>) -> Answer<Response> {
     let (traces, _) = search(&sources, &parameters).await?;
     if traces.is_empty() {
         return Err(Problem::not_found("No traces found").into());
@@ -68,12 +68,17 @@ async fn traces(State(sources): Shared, Query(parameters): Query<Parameters>) ->
     Ok(otlp(&traces))
 }
 
-async fn trace(State(sources): Shared, Path(id): Path<String>) -> Answer<Otlp> {
+async fn trace(State(sources): Shared, Path(id): Path<String>) -> Answer<Response> {
     Ok(otlp(&[sources.trace(trace_id(&id)?).await?]))
 }
 
-fn otlp(traces: &[Trace]) -> Json<Otlp> {
-    Json(BTreeMap::from([("result", TracesData { resource_spans: resource_spans(spans_of(traces)) })]))
+/// Jaeger UI's schema allows neither an empty parent nor a null status. Captured text cannot match here, since its
+/// quotes are escaped.
+fn otlp(traces: &[Trace]) -> Response {
+    let result = BTreeMap::from([("result", TracesData { resource_spans: resource_spans(spans_of(traces)) })]);
+    let text = serde_json::to_string(&result).expect("traces serialize");
+    let text = text.replace(r#""parentSpanId":"","#, "").replace(r#""status":null"#, r#""status":{}"#);
+    ([(CONTENT_TYPE, "application/json")], text).into_response()
 }
 
 fn summary(trace: &Trace) -> Value {

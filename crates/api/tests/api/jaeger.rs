@@ -78,6 +78,15 @@ async fn a_v3_trace_is_otlp_json_that_grafana_can_read() {
 }
 
 #[tokio::test]
+async fn a_v3_root_has_no_parent_field_and_an_unset_status_is_empty() {
+    let answer = served().await.0.json("/api/v3/traces?query.serviceName=web&query.searchDepth=1", 200).await;
+    let resources = answer["result"]["resourceSpans"].as_array().unwrap();
+    let spans = resources.iter().flat_map(|resource| resource["scopeSpans"][0]["spans"].as_array().unwrap());
+    assert_eq!(spans.clone().filter(|span| span.get("parentSpanId").is_none()).count(), 1);
+    assert_eq!(spans.map(|span| &span["status"]).collect::<Vec<_>>(), [&json!({}); 3]);
+}
+
+#[tokio::test]
 async fn each_generation_has_its_own_errors() {
     let (server, _) = served().await;
     assert_eq!(server.json("/api/traces/abc", 404).await["errors"][0]["code"], 404);
