@@ -18,8 +18,6 @@ use crate::{Health, Period, wall_ns};
 
 /// The status of a large fleet is costly to gather, so questions share one for this long.
 const PULSE_LIFE: Duration = Duration::from_secs(1);
-/// Gathering it holds the catalog while every blob is counted, so with very many it is shared for longer.
-const PULSE_LIFE_PER_BLOB: Duration = Duration::from_micros(25);
 const HEALTH_ANSWER_WITHIN: Duration = Duration::from_secs(4);
 /// Linking that is less far behind than this is keeping up.
 const USUAL_LAG_MS: u64 = 3_000;
@@ -50,9 +48,7 @@ impl Sources {
             return Ok(Pulse { now_ns: newest_ns.saturating_add(1), ..Pulse::default() });
         };
         let mut kept = self.pulse.lock().await;
-        if let Some((taken, pulse)) =
-            kept.as_ref().filter(|(taken, pulse)| taken.elapsed() < pulse.life.max(PULSE_LIFE))
-        {
+        if let Some((taken, pulse)) = kept.as_ref().filter(|(taken, _)| taken.elapsed() < PULSE_LIFE) {
             return Ok(Pulse { now_ns: pulse.now_ns + taken.elapsed().as_nanos() as i64, ..pulse.clone() });
         }
         let pulse = match in_time(health.status()).await {
@@ -84,7 +80,6 @@ pub(crate) struct Pulse {
     silent_for_ms: Vec<u64>,
     lag_ms: u64,
     unknown: bool,
-    life: Duration,
 }
 
 /// Whether an answer may lack traces, and why.
@@ -104,7 +99,6 @@ impl Pulse {
             silent_for_ms: lags_ms(AgentState::Silent),
             lag_ms: status.lag_ms,
             unknown: false,
-            life: PULSE_LIFE_PER_BLOB * status.storage.blobs as u32,
         }
     }
 

@@ -43,7 +43,7 @@ pub(crate) async fn run(node: Arc<Node>) {
         unsieved.retain(|segment| is_mine(node.reader_of(segment, &peers)) && node.reader.lacks_sieve(segment));
         let urgent = unsieved.iter().take_while(|segment| segment.sealed_ns.max > now_ns - URGENT_NS).count();
         for segment in unsieved.into_iter().take(urgent + OLDER_SIEVES_PER_TURN) {
-            node.count("sieves_failed", node.reader.make_sieve(segment).await.is_err().into());
+            node.count(if node.reader.make_sieve(segment).await.is_ok() { "sieves_made" } else { "sieves_failed" }, 1);
             yield_now().await;
         }
 

@@ -12,7 +12,7 @@ use reqpath_records::Trace;
 
 use crate::{Backend, Bounds, Engine, Outcome, QueryError, Reader, Segment, SegmentTable, Source, Task, encode};
 
-const CACHE_BYTES: usize = 64 << 20;
+const CACHE_BYTES: usize = 256 << 20;
 
 pub type MemoryTraces = Engine<MemoryBackend>;
 

@@ -134,6 +134,31 @@ fn faults_during_compaction_change_no_answer() {
 }
 
 #[test]
+fn large_segments_stay_as_they_are_and_are_searched_also_without_their_writer() {
+    run(25, |world| async move {
+        let mut cluster = Cluster::start(world, Retention::default()).await;
+        cluster.padding_bytes = 1 << 20;
+        for _ in 0..100 {
+            assert!(cluster.seal(4).await.1);
+        }
+        sleep(10 * SECOND).await;
+        let mut follower = Follower::default();
+        follower.catch_up(&cluster, 0).await;
+        assert_sums_agree(&cluster, 0, &follower.seen).await;
+        assert_eq!(cluster.nodes[0].traces.backend().counters().get("query_tasks_taken_back"), None);
+        assert_eq!(cluster.nodes[4].traces.backend().counters()["sieves_made"], 100);
+
+        cluster.hosts[4].lose_power();
+        sleep(15 * SECOND).await;
+        assert_sums_agree(&cluster, 1, &follower.seen).await;
+        let sieves =
+            cluster.nodes[..4].iter().filter_map(|node| node.traces.backend().counters().remove("sieves_made"));
+        assert_eq!(sieves.sum::<u64>(), 100);
+        assert_eq!(cluster.nodes[0].catalog.read(|state| state.segments.totals().segments), 100);
+    });
+}
+
+#[test]
 fn a_paused_node_delays_look_ups_only_briefly() {
     run(20, |world| async move {
         let mut cluster = Cluster::start(world, Retention::default()).await;

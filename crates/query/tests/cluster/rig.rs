@@ -10,7 +10,7 @@ use reqpath_platform::simulation::{Host, World};
 use reqpath_platform::{Platform, spawn};
 use reqpath_query::{ClusterTraces, Retention};
 use reqpath_records::*;
-use reqpath_store::encode;
+use reqpath_store::{EncodedSegment, SegmentSummary, encode};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -29,6 +29,8 @@ pub struct Cluster {
     pub nodes: Vec<Arc<Node>>,
     retention: Retention,
     batches: u64,
+    /// Added to each segment, so that it counts as large.
+    pub padding_bytes: usize,
 }
 
 fn address(index: usize) -> String {
@@ -72,7 +74,7 @@ async fn pulse(catalog: Catalog, Join { node, incarnation, .. }: Join) {
 impl Cluster {
     pub async fn start(world: World, retention: Retention) -> Self {
         let hosts = (0..NODES).map(|index| world.host(&address(index))).collect();
-        let mut cluster = Cluster { world, hosts, nodes: Vec::new(), retention, batches: 0 };
+        let mut cluster = Cluster { world, hosts, nodes: Vec::new(), retention, batches: 0, padding_bytes: 0 };
         cluster.nodes = futures::future::join_all((0..NODES).map(|index| cluster.boot(index))).await;
         sleep(Duration::from_secs(1)).await;
         cluster
@@ -98,15 +100,14 @@ impl Cluster {
         let trace = |_| one_call(self.world.dice.random(), index as u16, self.world.now_ns());
         let traces: Vec<Trace> = (0..=self.world.dice.below(8)).map(trace).collect();
         self.batches += 1;
-        let (batch, sealing) = (self.batches, traces.clone());
-        let committed = self.on(index, move |node| async move { node.commit(batch, &sealing).await }).await;
+        let (batch, segment) = (self.batches, padded(encode(&traces).remove(0), self.padding_bytes));
+        let committed = self.on(index, move |node| async move { node.commit(batch, segment).await }).await;
         (traces, committed.flatten().is_some())
     }
 }
 
 impl Node {
-    async fn commit(&self, batch: u64, traces: &[Trace]) -> Option<()> {
-        let segment = encode(traces).remove(0);
+    async fn commit(&self, batch: u64, segment: EncodedSegment) -> Option<()> {
         let spans = segment.summary.spans;
         let taken = Taken::Stored { bytes: 0..1, watermark_ns: 0 };
         let arrival = Arrival {
@@ -123,6 +124,13 @@ impl Node {
         let seal = Seal { node, view, number: batch, segments, spans, receipt, sections: Vec::new() };
         self.catalog.propose(Command::Seal(seal)).await.ok().map(drop)
     }
+}
+
+/// Nothing refers to the place just before the head.
+fn padded(EncodedSegment { bytes, summary }: EncodedSegment, padding_bytes: usize) -> EncodedSegment {
+    let (pages, head) = bytes.split_at(bytes.len() - summary.head_bytes as usize);
+    let bytes = [pages, &vec![0; padding_bytes], head].concat();
+    EncodedSegment { summary: SegmentSummary { bytes: bytes.len() as u64, ..summary }, bytes: bytes.into() }
 }
 
 /// A request and its call. One in eight fails.

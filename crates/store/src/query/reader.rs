@@ -41,19 +41,21 @@ pub enum ReadError {
 pub struct Reader {
     source: Arc<dyn Source>,
     pages: Cache,
-    /// Apart from the pages, which look-ups churn through in seconds.
+    /// Apart from the pages, since look-ups churn through them in a second.
+    dictionaries: Cache,
     pub(super) digests: Cache,
     pub(super) sieves: Mutex<Sieves>,
 }
 
 impl Reader {
     pub fn new(source: Arc<dyn Source>, cache_bytes_max: usize) -> Self {
-        let [pages, digests] = [cache_bytes_max / 4; 2].map(Cache::new);
-        Reader { source, pages, digests, sieves: Mutex::new(Sieves::new(cache_bytes_max / 2)) }
+        let eighths = |count: usize| cache_bytes_max / 8 * count;
+        let [pages, dictionaries, digests] = [2, 1, 2].map(eighths).map(Cache::new);
+        Reader { source, pages, dictionaries, digests, sieves: Mutex::new(Sieves::new(eighths(3))) }
     }
 
     pub fn cached_bytes(&self) -> usize {
-        self.pages.bytes() + self.digests.bytes() + self.sieves.lock().bytes()
+        self.pages.bytes() + self.dictionaries.bytes() + self.digests.bytes() + self.sieves.lock().bytes()
     }
 
     /// A segment's spans by host.
@@ -63,7 +65,9 @@ impl Reader {
     }
 
     pub(crate) async fn open<'a>(&'a self, segment: &'a Segment) -> Result<OpenSegment<'a>, ReadError> {
-        let head = self.cached(segment.blob, &segment.summary.head(), DECODED_BYTES_PER_BYTE, Head::decode).await?;
+        let head = self
+            .cached(&self.pages, segment.blob, &segment.summary.head(), DECODED_BYTES_PER_BYTE, Head::decode)
+            .await?;
         Ok(OpenSegment { reader: self, segment, head })
     }
 
@@ -76,17 +80,18 @@ impl Reader {
 
     async fn cached<T: Send + Sync + 'static>(
         &self,
+        cache: &Cache,
         blob: BlobId,
         extent: &Extent,
         bytes_per_byte: usize,
         decode: impl FnOnce(&[u8]) -> Result<T, Corrupt>,
     ) -> Result<Arc<T>, ReadError> {
         let key = (blob, extent.start);
-        if let Some(page) = self.pages.get(key) {
+        if let Some(page) = cache.get(key) {
             return Ok(page);
         }
         let bytes = self.read(blob, extent).await?;
-        Ok(self.pages.put(key, decode(&bytes)?, bytes.len() * bytes_per_byte))
+        Ok(cache.put(key, decode(&bytes)?, bytes.len() * bytes_per_byte))
     }
 }
 
@@ -119,7 +124,8 @@ impl OpenSegment<'_> {
 
     pub async fn unstamped_rows(&self, page: usize, selection: Selection<'_>) -> Result<Vec<Row>, ReadError> {
         let decode = |page: &[u8]| Ok(read_page::<Vec<Sort>>(page)?.0);
-        let sorts = self.reader.cached(self.segment.blob, &self.head.sorts, DECODED_BYTES_PER_BYTE, decode);
+        let sorts =
+            self.reader.cached(&self.reader.pages, self.segment.blob, &self.head.sorts, DECODED_BYTES_PER_BYTE, decode);
         let (sorts, page) = try_join(sorts, self.page(&self.head.rows[page].extent)).await?;
         Ok(decode_rows(&page, &sorts, selection)?)
     }
@@ -132,7 +138,7 @@ impl OpenSegment<'_> {
 
     /// A page that is kept as it is stored, since it is quick to decode.
     async fn page(&self, extent: &Extent) -> Result<Arc<Vec<u8>>, ReadError> {
-        self.reader.cached(self.segment.blob, extent, 1, |page| Ok(page.to_vec())).await
+        self.reader.cached(&self.reader.pages, self.segment.blob, extent, 1, |page| Ok(page.to_vec())).await
     }
 
     /// They lie side by side, and are read at once.
@@ -186,7 +192,13 @@ impl OpenSegment<'_> {
         };
         for run in rows.chunk_by(near).collect::<Vec<_>>() {
             let (blob, part) = (self.segment.blob, self.head.part(run[0].part)?);
-            let dictionary = self.reader.cached(blob, &part.dictionary, DECODED_BYTES_PER_BYTE, Dictionary::decode);
+            let dictionary = self.reader.cached(
+                &self.reader.dictionaries,
+                blob,
+                &part.dictionary,
+                DECODED_BYTES_PER_BYTE,
+                Dictionary::decode,
+            );
             let (start, end) = (u64::from(run[0].body.start), u64::from(run[run.len() - 1].body.end));
             let extent = part.bodies.start + start..part.bodies.start + end;
             let (dictionary, bodies) = try_join(dictionary, self.read(&extent)).await?;

@@ -80,7 +80,7 @@ fn sieves_pass_over_most_segments_and_never_a_match_also_once_folded() {
     let segments = Vec::from_iter(rig.table().visible().copied());
     let filter = Filter { service: Some("s4".into()), failed: Some(true), ..Filter::default() };
     let matches = rig.published.iter().filter(|trace| meets(trace, &filter)).count();
-    for (cache_bytes, is_folded) in [(1 << 24, false), (1 << 18, true)] {
+    for (cache_bytes, is_folded) in [(1 << 24, false), (5 << 16, true)] {
         let reader = Reader::new(rig.store.backend().store.clone(), cache_bytes);
         segments.iter().for_each(|segment| block_on(reader.make_sieve(segment)).unwrap());
         assert!(reader.cached_bytes() <= cache_bytes && !segments.iter().any(|segment| reader.lacks_sieve(segment)));
