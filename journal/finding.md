@@ -43,6 +43,15 @@ the ledger at 2× in 16 of 20 (14 on seeds 41 to 45), at 4× in 20, `fraud` in 2
 in 20. The first rule got 0, 13 and 1 of the three slow cases.
 
 **Known weaknesses.** Time is averaged over all requests, so a rare endpoint can slow down unnamed until the page is
-narrowed to it, and a shift of traffic towards a slow endpoint looks like added time. Calls that the matcher left
-without a parent count as requests of their own: on `incident` (seed 9, 16 s) the headline rightly named `warehouse`,
-but of 8,484 failures, where 5,498 user requests had failed.
+narrowed to it, and a shift of traffic towards a slow endpoint looks like added time. A root whose caller's agent is silent counts as a
+request if one of its own callees is missing too, since the reason does not say which side it is about.
+
+**What is a request.** At first it was any trace with no `caused_by`. But in an incident the matcher leaves calls without
+a parent, and each failed one was counted beside its request: on `incident` (seed 9) 10,608 failures, where 7,941 roots
+called from outside had failed. Leaving out only the roots marked `parent_missing` would have removed 596 of the 2,667,
+since the matcher takes the rest for background work. So no root that is an outgoing call is a request, nor is one whose
+caller is missing. They are listed apart, so that a failing timer is still seen. On `marrowgate` at 1% of its load with
+an incident (seed 72), the overview then counted 1,129 failures, as did the simulator.
+
+**The baseline's end.** Time spent is kept by 10 s, and a baseline was rounded outwards. In the demo that put the
+incident's first seconds into it, and the ledger vanished from the added time. Its end is now rounded down.

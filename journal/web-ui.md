@@ -22,5 +22,13 @@ screenshot, an edge passing behind `payments` read as a call to it. Edges that s
 Marking the service with most first failures painted a calm fleet's busiest service red, so it also takes 0.5% of that
 service's requests.
 
+With an incident in all 25 ledgers of `marrowgate`, the drawing showed seven and gave no sign of the others. So a grid
+now holds all 380 names on one screen, and a box counts its undrawn callees. Around `gateway`, the first callee's own
+callees had taken the whole second ring, in a tangle; neighbours now take turns.
+
+**A service that is no entry point.** "Checkout is failing" invites typing `checkout`, which in the demo lies behind
+`gateway`, and the page said only that no request entered there. Roll-ups by every service that a request passes would
+multiply their cells about eightfold, and were not built. Two searches instead find the entry points that lead there.
+
 **Metrics use the classic text format.** OpenMetrics through `prometheus-client` came first (commit 1da5b06), but
 `promtool check metrics` 2.42 reads only the classic format and reported every counter as having no help text.

@@ -3,8 +3,8 @@
 use axum::Json;
 use axum::extract::State;
 use futures::future::OptionFuture;
-use reqpath_records::{MILLISECOND_NS, TraceId};
-use reqpath_store::{Filter, REQUEST_GRAIN_NS, Rollup, RollupQuery, Search};
+use reqpath_records::{Kind, MILLISECOND_NS, TraceId};
+use reqpath_store::{Filter, OPERATION_GRAIN_NS, REQUEST_GRAIN_NS, Rollup, RollupQuery, Search};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -19,6 +19,8 @@ const CHART_STEPS_MAX: i64 = 120;
 const FAILURE_GROUPS_MAX: usize = 100;
 const SLOWDOWNS_MAX: usize = 50;
 const ENTRIES_MAX: usize = 500;
+const REACHING_TRACES: usize = 200;
+const REACHING_ENTRIES_MAX: usize = 8;
 /// A baseline is this many times as long as its period, if that much is stored.
 const BASELINE_LENGTHS: i64 = 2;
 const BASELINE_MS_MIN: i64 = 3_000;
@@ -68,6 +70,9 @@ pub struct Overview {
     /// The calls that are in no request's trace, by their roots, in the same order.
     pub loose: Vec<Entry>,
     pub loose_left_out: usize,
+    /// If the overview is narrowed to a service or method where no request enters: the entry points of the latest
+    /// requests that passed through it, those of failed ones first.
+    pub reached_from: Vec<Place>,
     /// From the oldest stored trace to the newest.
     pub stored: Option<Period>,
     pub coverage: Coverage,
@@ -90,9 +95,10 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
     let period = stored.and_then(|stored| stored.overlap(asked)).unwrap_or(asked).widened(REQUEST_GRAIN_NS);
     let baseline_period = stored.and_then(|stored| baseline_of(period, stored));
     let charted = Period { since_ms: baseline_period.unwrap_or(period).since_ms, ..period };
-    let earlier = OptionFuture::from(baseline_period.map(|period| query.tally(&sources, period, stored)));
+    let earlier =
+        OptionFuture::from(baseline_period.map(|period| query.tally(&sources, period, without_spill(period), stored)));
     let (now, before, chart) = tokio::try_join!(
-        query.tally(&sources, period, stored),
+        query.tally(&sources, period, period, stored),
         async { earlier.await.transpose() },
         query.rollup(
             &sources,
@@ -109,6 +115,13 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
     let mut finding = Finding::of(&totals, baseline.as_ref().map(|baseline| &baseline.totals), &failures, &slowdowns);
     if let (Mood::Slow, Some(place)) = (finding.mood, &finding.place) {
         finding.example = query.slow_example(&sources, period, place, now.requests.steps[0].requests.p90_ns).await?;
+    }
+    let is_dead_end = totals.requests.calls == 0 && (query.entry_service.is_some() || query.entry_method.is_some());
+    let reached_from = if is_dead_end { query.reached_from(&sources, period).await? } else { Vec::new() };
+    if let Some(entry) = reached_from.first() {
+        finding.headline = "No request enters there".into();
+        finding.detail =
+            format!("Requests pass through it after entering at {entry}. {}", finding.detail).trim().into();
     }
     let [mut entries, mut loose] =
         [&now.requests.entries, &now.requests.loose].map(|roots| now.most_failed_first(roots));
@@ -130,9 +143,14 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
         entries,
         loose_left_out: cut(&mut loose, ENTRIES_MAX),
         loose,
+        reached_from,
         stored,
         coverage: pulse.coverage(asked, partial),
     }))
+}
+
+fn within(period: Period) -> Filter {
+    Filter { from_ns: Some(period.since_ns()), until_ns: Some(period.until_ns()), ..Filter::default() }
 }
 
 fn cut<T>(list: &mut Vec<T>, length_max: usize) -> usize {
@@ -151,16 +169,44 @@ fn baseline_of(period: Period, stored: Period) -> Option<Period> {
     candidates.find(|found| found.length_ms() >= BASELINE_MS_MIN).map(|found| found.widened(REQUEST_GRAIN_NS))
 }
 
+/// Times are kept at a coarser grain. Rounded up, a baseline would take in the start of what it is compared with.
+fn without_spill(baseline: Period) -> Period {
+    let until_ms = baseline.until_ms - baseline.until_ms.rem_euclid(OPERATION_GRAIN_NS / MILLISECOND_NS);
+    if until_ms - baseline.since_ms >= BASELINE_MS_MIN { Period { until_ms, ..baseline } } else { baseline }
+}
+
 impl OverviewQuery {
     async fn rollup(&self, sources: &Sources, query: RollupQuery) -> Result<Rollup, Problem> {
         let OverviewQuery { entry_service, entry_method, .. } = self.clone();
         Ok(sources.traces.rollup(&RollupQuery { entry_service, entry_method, ..query }).await?)
     }
 
-    async fn tally(&self, sources: &Sources, period: Period, stored: Option<Period>) -> Result<Tally, Problem> {
+    async fn tally(
+        &self,
+        sources: &Sources,
+        period: Period,
+        timed: Period,
+        stored: Option<Period>,
+    ) -> Result<Tally, Problem> {
         let (requests, times) =
-            tokio::try_join!(self.rollup(sources, whole(period, false)), self.rollup(sources, whole(period, true)))?;
+            tokio::try_join!(self.rollup(sources, whole(period, false)), self.rollup(sources, whole(timed, true)))?;
         Ok(Tally { seconds: seconds_covered(&requests, stored), requests, times })
+    }
+
+    async fn reached_from(&self, sources: &Sources, period: Period) -> Result<Vec<Place>, Problem> {
+        let mut entries = Vec::new();
+        for failed in [true, false] {
+            let (service, method) = (self.entry_service.clone(), self.entry_method.clone());
+            let filter = Filter { service, method, failed: Some(failed), ..within(period) };
+            let found = sources.traces.search(&Search { filter, limit: REACHING_TRACES, after: None }).await?;
+            let requests = found.traces.iter().filter(|trace| !trace.caused && trace.entry.kind == Kind::Server);
+            for entry in requests.map(|trace| Place::from(trace.entry)) {
+                if !entries.contains(&entry) && entries.len() < REACHING_ENTRIES_MAX {
+                    entries.push(entry);
+                }
+            }
+        }
+        Ok(entries)
     }
 
     async fn slow_example(
@@ -171,14 +217,12 @@ impl OverviewQuery {
         slow_ns: i64,
     ) -> Result<Option<TraceId>, Problem> {
         let filter = Filter {
-            from_ns: Some(period.since_ns()),
-            until_ns: Some(period.until_ns()),
             service: Some(place.service.clone()),
             method: Some(place.method.clone()),
             entry_service: self.entry_service.clone(),
             entry_method: self.entry_method.clone(),
             duration_ns_min: Some(slow_ns),
-            ..Filter::default()
+            ..within(period)
         };
         let found = sources.traces.search(&Search { filter, limit: 1, after: None }).await?;
         Ok(found.traces.first().map(|trace| trace.id))

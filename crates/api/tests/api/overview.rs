@@ -110,6 +110,23 @@ async fn calls_with_no_parent_or_caller_are_counted_apart_from_requests() {
 }
 
 #[tokio::test]
+async fn a_service_that_is_no_entry_point_leads_to_those_that_reach_it() {
+    let server = Server::with(&traffic(900..1000, with_noise), Cluster::default()).await;
+    let inner = server.json("/api/v1/overview?entry_service=flaky", 200).await;
+    assert_eq!(inner["finding"]["detail"], "Requests pass through it after entering at web GET /.");
+    assert_eq!(inner["reached_from"].as_array().unwrap().len(), 1);
+    let unknown = server.json("/api/v1/overview?entry_service=nobody", 200).await;
+    assert_eq!(unknown["finding"]["headline"], "No requests in this period");
+}
+
+#[tokio::test]
+async fn time_added_just_after_the_baseline_is_not_counted_in_it() {
+    let slowed = |number, usual| Request { callee_ms: if number >= 9_520 { 110 } else { 10 }, ..usual };
+    let overview = overview(&traffic(940..1000, slowed)).await;
+    assert_eq!(overview.finding.headline, "adds 80 ms to the average request");
+}
+
+#[tokio::test]
 async fn an_empty_cluster_has_an_empty_overview() {
     let overview = overview(&[]).await;
     assert_eq!((verdict(&overview), overview.stored), ((Mood::Calm, None), None));

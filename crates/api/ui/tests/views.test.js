@@ -72,8 +72,17 @@ test("a map of 380 services draws a few dozen, none overlapping, and says so", a
     .evaluateAll((boxes) => boxes.map(({ style }) => `${style.left} ${style.top}`));
   assert.ok(corners.length > 20 && corners.length < 50);
   assert.equal(new Set(corners).size, corners.length);
+  assert.equal(await page.getByRole("region", { name: "The whole fleet" }).getByRole("link").count(), 380);
   await page.locator(".service", { hasText: "gateway" }).click();
   await see(page, "Around gateway");
+  assert.match(await page.locator(".service[aria-current] .undrawn").innerText(), /^\+\d+$/);
+});
+
+test("naming a service that is no entry point leads on to the guilty one", async (t) => {
+  const page = await open(t, `${shop}/#/?entry_service=checkout`);
+  await see(page, "No request enters there");
+  await page.getByRole("link", { name: "gateway POST /checkout" }).click();
+  assert.equal(await page.locator("#culprit").innerText(), "ledger");
 });
 
 test("empty views say what to try", async (t) => {

@@ -23,6 +23,9 @@ const SECTIONS = new Map([
 ]);
 const IN_MENU = ["", "map", "search", "health"];
 const REFRESH_MS = 3000;
+/** A view that is costly to answer is refreshed less often: after this many times as long as it took. */
+const REFRESH_PER_LOAD = 20;
+const REFRESH_MS_MAX = 30_000;
 const FOCUSABLE = "a[href], button, input, select, summary";
 
 const main = byId("view");
@@ -49,7 +52,7 @@ function navigate() {
 async function load(isRefresh) {
   const thisLoad = ++newestLoad;
   clearTimeout(refreshTimer);
-  const address = currentAddress();
+  const [address, beganMs] = [currentAddress(), performance.now()];
   const section = SECTIONS.get(address.section);
   const content = await (section?.view(address) ?? notFound()).catch((/** @type {Error} */ error) => error);
   if (thisLoad !== newestLoad) return;
@@ -57,11 +60,13 @@ async function load(isRefresh) {
   else if (!isRefresh) show(content);
   else if (!isBeingUsed()) showInPlace(content);
   main.ariaBusy = "false";
-  if (section?.refreshes && !address.query.until) scheduleRefresh();
+  const restMs = content instanceof Error ? 0 : (performance.now() - beganMs) * REFRESH_PER_LOAD;
+  if (section?.refreshes && !address.query.until) scheduleRefresh(Math.min(restMs, REFRESH_MS_MAX));
 }
 
-function scheduleRefresh() {
-  refreshTimer = window.setTimeout(() => (document.hidden ? scheduleRefresh() : load(true)), REFRESH_MS);
+function scheduleRefresh(restMs = 0) {
+  const refresh = () => (document.hidden ? scheduleRefresh() : load(true));
+  refreshTimer = window.setTimeout(refresh, Math.max(restMs, REFRESH_MS));
 }
 
 /** A refresh must not pull a field, a selection or a chart from under the reader. */

@@ -68,22 +68,29 @@ function spread({ gap_ns }, scale) {
   );
 }
 
+const STEPS_SHOWN = 40;
+
 /** @param {string} name @param {Step[]} steps @param {import("../widgets/plot.js").Scale} scale */
 function planTable(name, steps, scale) {
-  return table(name, steps, [
-    { title: "After", cell: ({ after }) => after ?? toned("muted", "the request") },
-    { title: "When", cell: ({ trigger }) => toned("muted", trigger) },
-    { title: "It sends", cell: ({ call }) => h("strong", {}, call ?? "its response") },
-    figure(
-      "Per request",
-      ({ per_request }) => per_request,
-      (times) => times.toFixed(2),
-    ),
-    figure("Median gap", ({ gap_ns }) => gap_ns[1], duration),
-    figure("99th", ({ gap_ns }) => gap_ns[3], duration),
-    {
-      title: `Gaps, from ${duration(scale.ticks[0])} to ${duration(scale.ticks.at(-1))} on a log scale`,
-      cell: (step) => spread(step, scale),
-    },
-  ]);
+  return table(
+    name,
+    steps,
+    [
+      { title: "After", cell: ({ after }) => after ?? toned("muted", "the request") },
+      { title: "When", cell: ({ trigger }) => toned("muted", trigger) },
+      { title: "It sends", cell: ({ call }) => h("strong", {}, call ?? "its response") },
+      figure(
+        "Per request",
+        ({ per_request }) => per_request,
+        (times) => times.toFixed(2),
+      ),
+      figure("Median gap", ({ gap_ns }) => gap_ns[1], duration),
+      figure("99th", ({ gap_ns }) => gap_ns[3], duration),
+      {
+        title: `Gaps, from ${duration(scale.ticks[0])} to ${duration(scale.ticks.at(-1))} on a log scale`,
+        cell: (step) => spread(step, scale),
+      },
+    ],
+    STEPS_SHOWN,
+  );
 }

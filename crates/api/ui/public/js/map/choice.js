@@ -8,7 +8,7 @@ const FLEET_SERVICES_MAX = 28;
 const NEIGHBOURS_MAX = 14;
 
 /** Failures first, then traffic. @param {Edge} a @param {Edge} b */
-const byInterest = (a, b) => b.traffic.failed - a.traffic.failed || b.traffic.calls - a.traffic.calls;
+export const byInterest = (a, b) => b.traffic.failed - a.traffic.failed || b.traffic.calls - a.traffic.calls;
 
 /** Each service's callers and callees, the most notable first. @param {Edge[]} edges */
 function neighbours(edges) {
@@ -31,7 +31,10 @@ export function columnsAround({ edges }, focus) {
   const placed = new Set([focus]);
   /** @param {string[]} column @param {(name: string) => string[]} next */
   function beside(column, next) {
-    const names = [...new Set(column.flatMap(next))].filter((name) => !placed.has(name)).slice(0, NEIGHBOURS_MAX);
+    // By turns, so that the first service's neighbours do not take all the room.
+    const lists = column.map((name) => next(name).filter((other) => !placed.has(other)));
+    const byTurns = Array.from({ length: NEIGHBOURS_MAX }, (_, turn) => lists.flatMap((list) => list[turn] ?? []));
+    const names = [...new Set(byTurns.flat())].slice(0, NEIGHBOURS_MAX);
     for (const name of names) placed.add(name);
     return names;
   }

@@ -8,11 +8,11 @@ import { BOX, COLUMN_GAP, layOut } from "./layout.js";
 /** @typedef {import("./layout.js").Slot} Slot */
 
 /**
- * Failures begin here if it has half as many first failures as the worst service, and not just a trickle.
+ * Failures begin here if it has a tenth as many first failures as the worst service, and not just a trickle.
  * @param {import("schema").MapService} service @param {number} worst
  */
-function isOrigin({ first_failures, traffic }, worst) {
-  return first_failures >= Math.max(2, worst / 2) && failureTone(first_failures / traffic.calls) !== "";
+export function isOrigin({ first_failures, traffic }, worst) {
+  return first_failures >= Math.max(2, worst / 10) && failureTone(first_failures / traffic.calls) !== "";
 }
 
 /** @param {import("schema").Traffic} traffic */
@@ -21,8 +21,8 @@ function figures(traffic) {
   return [rate(traffic.per_second), " · ", toned(failureTone(share), percent(share)), " · ", duration(traffic.p99_ns)];
 }
 
-/** @param {import("schema").MapService} service @param {Slot} at @param {boolean} isFocus @param {boolean} isFilled */
-function box(service, at, isFocus, isFilled) {
+/** @param {import("schema").MapService} service @param {Slot} at @param {boolean} isFocus @param {boolean} isFilled @param {number} undrawn */
+function box(service, at, isFocus, isFilled, undrawn) {
   const { name, traffic, first_failures } = service;
   const attributes = {
     class: `service ${failureTone(failedShare(service))} ${isFilled ? "origin" : ""}`,
@@ -36,7 +36,8 @@ function box(service, at, isFocus, isFilled) {
       height: `${BOX.height}px`,
     },
   };
-  return h("a", attributes, h("strong", {}, name), h("small", {}, figures(traffic)));
+  const more = undrawn > 0 && h("span", { class: "undrawn", title: `It calls ${undrawn} more` }, `+${undrawn}`);
+  return h("a", attributes, h("strong", {}, name), h("small", {}, figures(traffic)), more);
 }
 
 /** @param {import("schema").MapEdge} edge @param {Slot[]} slots @param {number} mostCalls */
@@ -72,7 +73,16 @@ export function drawing({ services, edges }, columns, focus) {
   const boxes = services.flatMap((service) => {
     const at = layout.boxes.get(service.name);
     if (!at) return [];
-    const drawn = box(service, at, service.name === focus, isOrigin(service, services[0].first_failures));
+    const undrawn = edges.filter(
+      ({ caller, callee }) => caller === service.name && callee != null && !layout.boxes.has(callee),
+    );
+    const drawn = box(
+      service,
+      at,
+      service.name === focus,
+      isOrigin(service, services[0].first_failures),
+      undrawn.length,
+    );
     for (const event of ["pointerenter", "focus"]) drawn.addEventListener(event, highlight(service.name));
     for (const event of ["pointerleave", "blur"]) drawn.addEventListener(event, highlight(null));
     return drawn;

@@ -6,13 +6,14 @@ import { card, coverageNotice, empty, line, stack, toned } from "../widgets/bloc
 import { filterForm, serviceField } from "../widgets/fields.js";
 import { figure, table } from "../widgets/table.js";
 import { TRAFFIC_COLUMNS } from "../widgets/traffic.js";
-import { columnsAround, columnsOfFleet } from "./choice.js";
+import { byInterest, columnsAround, columnsOfFleet } from "./choice.js";
 import { drawing } from "./drawing.js";
+import { fleetGrid } from "./fleet.js";
 
 /** @typedef {import("schema").ServiceMap} ServiceMap */
 
 const KEY =
-  "Calls run left to right. Each box shows rate, failed share and 99th percentile. A filled one is where failures begin.";
+  "Calls run left to right. Each box shows rate, failed share and 99th percentile. A filled one is where failures begin, and +3 means three callees not drawn.";
 
 /** @param {import("../address.js").Address} address */
 export async function mapView({ query }) {
@@ -44,6 +45,9 @@ export async function mapView({ query }) {
       drawing(map, columns, focus),
       h("p", { class: "legend" }, KEY),
     ),
+    !focus &&
+      drawn < map.services.length &&
+      card("The whole fleet", "by name, with the failed share where it is 0.5% or more", fleetGrid(map)),
     focus ? edgeCards(map, focus) : card("All services", null, servicesTable(map)),
   );
 }
@@ -71,7 +75,7 @@ function servicesTable({ services }) {
 function edgeCards({ edges }, focus) {
   /** @param {string} title @param {"caller" | "callee"} near @param {"caller" | "callee"} far */
   function side(title, near, far) {
-    const rows = edges.filter((edge) => edge[near] === focus);
+    const rows = edges.filter((edge) => edge[near] === focus).sort(byInterest);
     const columns = [
       { title: "Service", cell: (/** @type {import("schema").MapEdge} */ edge) => serviceLink(edge[far]) },
       ...TRAFFIC_COLUMNS,

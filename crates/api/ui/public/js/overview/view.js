@@ -72,7 +72,16 @@ function findingBanner({ mood, place, headline, detail, example }) {
 }
 
 /** @param {Overview} overview @param {boolean} isFiltered */
-function nothingHere({ stored }, isFiltered) {
+function nothingHere({ stored, reached_from }, isFiltered) {
+  if (reached_from.length > 0) {
+    const button = (/** @type {import("schema").Place} */ place) =>
+      h(
+        "a",
+        { class: "button", href: linkWith({ entry_service: place.service, entry_method: place.method }) },
+        placeName(place),
+      );
+    return empty("No request enters there", "Requests pass through it after entering at:", ...reached_from.map(button));
+  }
   if (!stored) {
     const command = h("code", {}, `reqpath agent --to ${location.origin}`);
     return empty("No traces yet", ["This page fills in a few seconds after the first agent reports: ", command]);
