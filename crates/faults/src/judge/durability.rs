@@ -7,7 +7,9 @@ use super::Promise::{Counted, Durable};
 use super::{Breaches, Kept};
 use crate::history::Record;
 
-pub(super) fn check(record: &Record, kept: Kept, breaches: &mut Breaches) {
+/// Returns the traces that an operator wrote off, each of which is a breach here.
+pub(super) fn check(record: &Record, kept: Kept, breaches: &mut Breaches) -> FxHashSet<TraceId> {
+    let mut written_off = FxHashSet::default();
     let placed = place_spans(record, breaches);
     let acknowledged = record.batches.values().filter(|batch| batch.acknowledged_ns.is_some());
     let unseen: Vec<&Span> =
@@ -17,21 +19,26 @@ pub(super) fn check(record: &Record, kept: Kept, breaches: &mut Breaches) {
     for (status, export) in &record.audits {
         let pages = &record.exports[*export];
         let left: FxHashSet<TraceId> = pages.iter().flat_map(|page| page.answer.ids.iter().copied()).collect();
+        let written_off_spans = status.ledger.dropped_by_reason.get(&"written_off".into()).copied().unwrap_or(0);
         let (mut left_spans, mut gone_spans) = (0, 0);
         for trace in record.seen().map(|seen| &seen.trace) {
             let is_left = left.contains(&trace.id);
             *(if is_left { &mut left_spans } else { &mut gone_spans }) += trace.spans.len() as u64;
             let is_excused = is_left || kept.may_be_gone(trace, pages[pages.len() - 1].answered_ns);
             breaches.require(is_excused, Durable, "a trace is gone before its time", || trace.id.to_string());
+            if !is_excused && written_off_spans > 0 {
+                written_off.insert(trace.id);
+            }
         }
         // A trace may expire before any reader gets to it, and then only the ledger can speak for its spans.
         let ledger = &status.ledger;
         let are_expired = unseen.len() as u64 <= ledger.expired.saturating_sub(gone_spans);
         breaches.require(are_expired, Durable, "acknowledged spans are in no trace", lost);
-        let agrees = ledger.in_traces == left_spans && ledger.expired >= gone_spans;
+        let agrees = ledger.in_traces == left_spans && ledger.expired + written_off_spans >= gone_spans;
         let counts = || format!("{left_spans} spans exported and {gone_spans} gone, against {ledger:?}");
         breaches.require(agrees, Counted, "the ledger disagrees with the export", counts);
     }
+    written_off
 }
 
 fn place_spans(record: &Record, breaches: &mut Breaches) -> FxHashSet<SpanId> {

@@ -9,29 +9,34 @@ use super::{Breaches, Kept};
 use crate::Hit;
 use crate::history::{Export, Read, Record, Seen};
 
-pub(super) fn check(record: &Record, kept: Kept, breaches: &mut Breaches) {
+/// Whether a read that was answered at this time may lack the trace.
+type MayBeGone<'a> = &'a dyn Fn(&Trace, i64) -> bool;
+
+/// A trace that was written off has broken the first promise, and its absence is not counted again here.
+pub(super) fn check(record: &Record, kept: Kept, written_off: &FxHashSet<TraceId>, breaches: &mut Breaches) {
+    let may_be_gone: MayBeGone = &|trace, at_ns| kept.may_be_gone(trace, at_ns) || written_off.contains(&trace.id);
     for Seen { trace, changed_to, .. } in record.seen() {
         breaches.require(changed_to.is_none(), Final, "a trace changed", || format!("{trace:?} to {changed_to:?}"));
         let in_time = trace.sealed_ns.is_some_and(|ns| ns - trace.root().last_ns() <= FINAL_WITHIN_NS);
         let fault = "a complete trace is stamped after its deadline";
         breaches.require(in_time || !trace.is_complete(), Final, fault, || trace.id.to_string());
     }
-    record.exports.iter().for_each(|export| check_export(record, export, kept, breaches));
+    record.exports.iter().for_each(|export| check_export(record, export, may_be_gone, breaches));
     for read in &record.lookups {
         let (id, found) = read.answer;
-        let is_due = record.traces.get(&id).is_some_and(|seen| is_owed(seen, read, kept));
+        let is_due = record.traces.get(&id).is_some_and(|seen| is_owed(seen, read, may_be_gone));
         breaches.require(found || !is_due, Final, "a look-up misses a trace", || id.to_string());
     }
-    check_searches(record, kept, breaches);
+    check_searches(record, may_be_gone, breaches);
 }
 
 /// Whether a read that should have this trace may not leave it out.
-fn is_owed<T>(seen: &Seen, read: &Read<T>, kept: Kept) -> bool {
-    seen.first_ns < read.asked_ns && !kept.may_be_gone(&seen.trace, read.answered_ns)
+fn is_owed<T>(seen: &Seen, read: &Read<T>, may_be_gone: MayBeGone) -> bool {
+    seen.first_ns < read.asked_ns && !may_be_gone(&seen.trace, read.answered_ns)
 }
 
 /// A page that is caught up proves that no trace given after it was visible when it was asked for.
-fn check_export(record: &Record, export: &Export, kept: Kept, breaches: &mut Breaches) {
+fn check_export(record: &Record, export: &Export, may_be_gone: MayBeGone, breaches: &mut Breaches) {
     let mut last_without: FxHashMap<TraceId, Option<&Read<_>>> = FxHashMap::default();
     let mut last_caught_up = None;
     for page in export {
@@ -43,9 +48,9 @@ fn check_export(record: &Record, export: &Export, kept: Kept, breaches: &mut Bre
     }
     for seen @ Seen { trace, .. } in record.seen() {
         let Some(page) = last_without.get(&trace.id).copied().unwrap_or(last_caught_up) else { continue };
-        breaches.require(!is_owed(seen, page, kept), Final, "an export misses a trace", || trace.id.to_string());
+        breaches.require(!is_owed(seen, page, may_be_gone), Final, "an export misses a trace", || trace.id.to_string());
         let absent_ns = page.asked_ns - true_end_ns(record, trace);
-        let is_excused = !trace.is_complete() || kept.may_be_gone(trace, page.answered_ns);
+        let is_excused = !trace.is_complete() || may_be_gone(trace, page.answered_ns);
         let example = || format!("{} was absent {absent_ns} ns after its root ended", trace.id);
         breaches.require(absent_ns <= FINAL_WITHIN_NS || is_excused, Final, "a complete trace came late", example);
     }
@@ -61,7 +66,7 @@ fn true_end_ns(record: &Record, trace: &Trace) -> i64 {
     to_true(root.last_ns(), to_true(root.last_ns(), root.last_ns()))
 }
 
-fn check_searches(record: &Record, kept: Kept, breaches: &mut Breaches) {
+fn check_searches(record: &Record, may_be_gone: MayBeGone, breaches: &mut Breaches) {
     let mut by_start: Vec<&Seen> = record.seen().collect();
     by_start.sort_by_key(|seen| seen.trace.root().start_ns);
     let first_from = |time_ns| by_start.partition_point(|seen| seen.trace.root().start_ns < time_ns);
@@ -77,7 +82,7 @@ fn check_searches(record: &Record, kept: Kept, breaches: &mut Breaches) {
             let agrees = ids.insert(hit.id) && (true_hits.get(&hit.id) == Some(hit) || expired_unread);
             breaches.require(agrees, Final, "a search disagrees with look-up", || format!("{hit:?} for {filter:?}"));
         }
-        for seen in matching().filter(|seen| found.are_all && is_owed(seen, read, kept)) {
+        for seen in matching().filter(|seen| found.are_all && is_owed(seen, read, may_be_gone)) {
             let id = seen.trace.id;
             breaches.require(ids.contains(&id), Final, "a search misses a trace", || format!("{id} for {filter:?}"));
         }

@@ -93,9 +93,9 @@ impl Verdict {
 pub fn judge(history: &History, kept: Kept) -> Verdict {
     let record: &Record = &history.record();
     let mut breaches = Breaches::default();
-    durability::check(record, kept, &mut breaches);
+    let written_off = durability::check(record, kept, &mut breaches);
     ledger::check(record, &mut breaches);
-    finality::check(record, kept, &mut breaches);
+    finality::check(record, kept, &written_off, &mut breaches);
     let accuracy = trees::check(record, &mut breaches);
     let (prompt_complete, prompt_misses) = recovery::prompt_complete(record);
     let acknowledged = record.batches.values().filter(|batch| batch.acknowledged_ns.is_some());

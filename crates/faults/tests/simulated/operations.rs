@@ -72,8 +72,9 @@ async fn lose_a_majority_and_override(rig: &Rig) -> Result<()> {
 /// Whatever only the missing nodes had is lost, so only the first promise may break.
 #[test]
 fn the_override_goes_on_without_a_majority_and_counts_what_was_lost() {
-    for nodes in [3, 5] {
-        let (verdict, history) = Scenario { nodes, ..prompt(24, &[]) }.run_with(lose_a_majority_and_override).unwrap();
+    for (nodes, seed) in [(3, 24), (5, 24), (5, 25), (5, 26)] {
+        let (verdict, history) =
+            Scenario { nodes, ..prompt(seed, &[]) }.run_with(lose_a_majority_and_override).unwrap();
         println!("{verdict}");
         assert!(verdict.breaches.0.keys().all(|(promise, _)| *promise == Promise::Durable));
         let ledger = closing_ledger(&history);
