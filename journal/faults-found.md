@@ -23,11 +23,26 @@ We first took the false silence for the cause of the broken backlog. Mending it 
 broken in the paused run. Waiting for every agent at all times was not built: one agent on a thin link would then delay
 every trace by 5 s.
 
+## Recovery that took too long
+
+Times are the longest wait for an acknowledgement, against a target of 3 s.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| 77 of 133 seeds with a spare that is off, up to 4.1 s | An agent gave the dead node 1.5 s and then the spare as long | It leaves the request open and asks a second node, and a third 0.5 s later: at most 2.1 s in 54 seeds |
+| Seed 21507, a leader that cannot hear: 3.2 s | We had blamed the election, which was over after 1.7 s. Agents that failed during it picked the deaf node next | The same change: at most 1.8 s in 26 seeds |
+| Seed 21959, 3% of messages lost: 3.3 s, and 89% complete | A node had one batch of commands under way. A lost one held up those behind it, pulses too, until they also timed out | The next batch may overtake after 250 ms: at most 2.6 s in 49 seeds |
+| Seed 22088, a slow leader: 3.1 s | It waited for three surveys before stepping aside, while no command met its limit | Two suffice when every round trip is over 200 ms |
+| Seeds 20465, 20479 and 21408: 96 to 98% complete | Not the fault: the same seeds did as badly without it. Behind a translated address with some unmonitored replicas, a young route knew that calls go unanswered before it knew any host that answers | Such a route waits 1 s: 99.3 to 100%. With 2 s, traces missed their 3 s |
+| A removal of the leader fails half done | It gave up its vote in the first step, and its place before the second | The order follows the new leader |
+
+Agents could instead have probed their lists in the background, but that is traffic from 2,400 agents at all times, and
+would not help when the dead node is the second choice. A shorter first wait would send copies whenever a loaded cluster
+took a second to answer, so it stays at 1.5 s, and grows once a second node has proved no quicker.
+
 ## Left as they are
 
-- Two overlapping 10-minute requests that are the first of their kind get none of their calls, with or without a fault,
-  and are marked complete. A lone one keeps them. The test for two is kept, and ignored.
 - A timer's call to a callee that requests also use is a root, as it should be, but is marked `parent_missing`.
-- After a fault in a cluster's first ten seconds a few traces are `sealed_apart` (12 in seed 11627). The cause is not known.
-- A leader that hears nothing but can still send takes up to 3.3 s to stop costing acknowledgements.
-- An agent whose list also names a machine that is switched off waits 1.5 s on it too, so a lost node can cost it 4.1 s.
+- A rolling restart makes up to 1% of a 36 s run `late` (seed 24309). Probably a restarted node, which has forgotten
+  which peers have no agent, waits out 7 s deadlines, and the next restart adds to that.
+- A leader that is slow but still commits keeps its place for three surveys, and can cost 3.1 s (seed 20168).
