@@ -21,7 +21,7 @@ const UNBID_PER_LOST: f32 = 0.3;
 /// A search prices no call below this share of its class's rate. It is low enough to steer round the calls of others.
 const PRICE_SHARE_MIN: f32 = 0.3;
 /// How much longer than usual a request in doubt waits for its rivals.
-const PATIENCE_NS: i64 = 750 * MILLISECOND_NS;
+const ADDED_DELAY_NS: i64 = 750 * MILLISECOND_NS;
 /// A call that is linked with less confidence stays on offer, or one wrong link would break its true request's path.
 const DOUBTED_CONFIDENCE_MAX: f32 = 0.9;
 /// An open request with this much doubt is not followed further, until its response shows where it went.
@@ -46,7 +46,7 @@ impl Haze {
     }
 
     pub fn patience_ns(self) -> i64 {
-        if self.is_thick { PATIENCE_NS } else { 0 }
+        if self.is_thick { ADDED_DELAY_NS } else { 0 }
     }
 
     pub fn doubts(self, confidence: f32) -> bool {

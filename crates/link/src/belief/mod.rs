@@ -47,6 +47,8 @@ const YOUNG_NS: i64 = 120 * MILLISECOND_NS;
 /// After the first search of a round, how often badly explained requests are searched again.
 const PASSES: usize = 3;
 const FIRST_SWEEPS: usize = 3;
+/// In a haze a sweep is dear, and requests stay for several rounds.
+const HAZY_SWEEPS: usize = 1;
 const LATER_SWEEPS: usize = 3;
 
 thread_local! {
@@ -114,7 +116,7 @@ impl Belief {
         self.board.inputs.refresh();
         self.board.gather_returns();
         self.search_first(young_ns);
-        self.sweep(FIRST_SWEEPS);
+        self.sweep(if self.board.haze.is_thick { HAZY_SWEEPS } else { FIRST_SWEEPS });
         self.teacher.watch_for_shift(&self.tracks, &mut self.model, &self.board);
         for pass in 0..PASSES {
             self.teacher.teach_early(&self.tracks, &mut self.model, &mut self.board, pass > 0);

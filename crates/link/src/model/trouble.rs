@@ -23,6 +23,10 @@ pub enum Reaction {
     CarryOn,
 }
 
+impl Reaction {
+    pub const ALL: [Reaction; 4] = [Reaction::Retry, Reaction::Abort, Reaction::AbortAfterJoin, Reaction::CarryOn];
+}
+
 const PRIOR_COUNTS: [f32; 4] = [0.7, 0.7, 0.3, 0.3];
 const COUNT_MAX: f32 = 2000.0;
 /// Further methods go by the reactions of all.

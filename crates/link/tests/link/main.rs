@@ -3,6 +3,7 @@
 mod accuracy;
 mod clocks;
 mod custody;
+mod haze;
 mod models;
 mod process;
 mod unplanned;

@@ -6,9 +6,12 @@ use crate::belief::event::Event;
 use crate::model::Model;
 use crate::model::plans::Trigger;
 use crate::model::state::Choice;
+use crate::model::trouble::Reaction;
 
 /// Any plan may go on for longer than it is known to.
 const ONWARD_MIN: f32 = 0.003;
+/// Roughly how often a request fails although its calls have not.
+const OWN_FAILURE_SHARE: f32 = 0.01;
 /// The weight of going on although a call that was awaited outlives the request.
 const OVERRUN_WEIGHT: f32 = 1e-3;
 
@@ -27,15 +30,17 @@ impl Outlook {
             return Outlook { landing: 0.0, onward: 1.0 };
         }
         let is_response = |choice: &&Choice| choice.step.class.is_response() && choice.step.trigger == Trigger::Join;
-        let choices = &model.plans.state(cursor.state).choices;
-        let responds: f32 = choices.iter().filter(is_response).map(|choice| choice.weight).sum();
-        let has_failure = cursor.pending().iter().any(|pending| board[pending.call].failed);
-        // Rough odds are enough to rank by: a failed call is retried or fails its request, and seldom passes unnoticed.
-        let (lands, goes_on) = match (has_failure, request.failed) {
-            (true, true) => (0.5, 0.5),
-            (true, false) => (0.1 * responds, 0.5),
-            (false, true) => (0.01, 1.0 - responds),
-            (false, false) => (responds, 1.0 - responds),
+        let state = model.plans.state(cursor.state);
+        let responds: f32 = state.choices.iter().filter(is_response).map(|choice| choice.weight).sum();
+        let (lands, goes_on) = match cursor.pending().iter().find(|pending| board[pending.call].failed) {
+            Some(failed) => {
+                let trouble = model.trouble(board[failed.call].class, failed.attempt);
+                let [retries, aborts, aborts_later, carries_on] =
+                    Reaction::ALL.map(|reaction| trouble.probability(state.key.method, reaction));
+                let lands = if request.failed { aborts + aborts_later } else { carries_on * responds };
+                (lands, retries + (aborts_later * f32::from(state.branches) + carries_on) * (1.0 - responds))
+            }
+            None => (if request.failed { OWN_FAILURE_SHARE } else { responds }, 1.0 - responds),
         };
         let onward = goes_on.max(ONWARD_MIN) / ((request.end_ns - request.start_ns) as f32 + 1e3);
         let join_ns = cursor.join_ns(board);
