@@ -108,8 +108,7 @@ impl Board {
         self.counted_ns += if self.counted_ns > 0.0 { elapsed_ns } else { FIRST_ROUND_NS };
         self.watermark_ns = watermark_ns;
         let total: f32 = self.lanes.iter().map(|lane| lane.count).sum();
-        self.calls_per_ns = total / self.counted_ns;
-        self.tracks_inputs = model.follow_lag_if_needed(self.calls_per_ns, doubt);
+        self.tracks_inputs = model.follow_lag_if_needed(total / self.counted_ns, doubt);
         let kept = (RATE_MEMORY_NS / self.counted_ns).max(RATE_MEMORY_CALLS / total).min(1.0);
         for (lane, (_, callee)) in self.lanes.iter_mut().zip(&model.callees.entries) {
             lane.measure(total, self.counted_ns, callee);

@@ -40,8 +40,6 @@ pub struct Board {
     pub unbid_ns: i64,
     /// The process is crowded enough for its lag to be worth following.
     pub tracks_inputs: bool,
-    /// The rate of all calls.
-    pub calls_per_ns: f32,
     /// Done in this round, in calls tried and arcs weighed.
     pub work: u64,
     /// The time over which the lanes have counted, fading as their counts do.

@@ -23,12 +23,6 @@ const STRONG_HINT_RATIO: f32 = 30.0;
 const QUEUE_JUMPERS: usize = 4;
 /// The share of responses, by steps never seen, taken to follow a wait of any length.
 const NOVEL_WAIT_SHARE: f32 = 0.2;
-/// With more calls than this in a gap, steps are weak evidence, and a wait would be learned in place of the later ones.
-const CROWDED_GAP_CALLS: f32 = 2.0;
-const CROWDED_WAIT_SHARE: f32 = 0.003;
-/// Where a process's gaps are usually this long, a novel step is tried on up to so many times more calls.
-const LONG_GAP_NS: f32 = 8e5;
-const NOVEL_FACTOR_MAX: usize = 7;
 /// Making no call explains any request, so it must not be learned before the plans that compete with it.
 const COLD_LEAF_WEIGHT: f32 = 0.03;
 /// A request that fails often leaves calls behind, whatever its plan.
@@ -55,12 +49,6 @@ fn larger(one: f32, other: f32) -> f32 {
 }
 
 impl<'a> Search<'a> {
-    /// How many calls a sluggish process sends while it reacts to one input; zero for any other.
-    fn calls_per_long_gap(&self) -> f32 {
-        let typical_ns = self.model.shapes.typical_ns;
-        if typical_ns > LONG_GAP_NS { self.board.calls_per_ns * typical_ns } else { 0.0 }
-    }
-
     /// The earliest start of a call that could follow.
     fn first_start_ns(&self, opening: &Opening) -> i64 {
         let last = opening.cursor.last;
@@ -149,8 +137,7 @@ impl<'a> Search<'a> {
         odds_of: impl Fn(&Self, &Stranger) -> Option<Odds<'a>>,
     ) {
         let mut from_ns = self.first_start_ns(opening);
-        let novel_max = self.breadth.novel_max * (self.calls_per_long_gap() as usize).clamp(1, NOVEL_FACTOR_MAX);
-        for (list, count) in [(List::All, novel_max), (List::Strays, self.breadth.strays_max)] {
+        for (list, count) in [(List::All, self.breadth.novel_max), (List::Strays, self.breadth.strays_max)] {
             let first = if count > 0 { place_from(list.of(self.board), from_ns) } else { 0 };
             for place in first..first + count {
                 let offer = list.of(self.board).get(place).filter(|offer| offer.0 < self.until_ns(opening, true));
@@ -191,11 +178,7 @@ impl<'a> Search<'a> {
         let gap_ns = self.board.clock.gap_ns(opening.from_ns, self.end_ns, [opening.source, self.request]);
         let mut density = odds.gaps.density_at(gap_ns);
         if odds.next.is_none() {
-            let wide_share = match (opening.cursor.is_at_start(), self.calls_per_long_gap() > CROWDED_GAP_CALLS) {
-                (true, _) => 1.0,
-                (false, false) => NOVEL_WAIT_SHARE,
-                (false, true) => CROWDED_WAIT_SHARE,
-            };
+            let wide_share = if opening.cursor.is_at_start() { 1.0 } else { NOVEL_WAIT_SHARE };
             let wide = wide_share * Model::wide_density(gaps::bin(gap_ns));
             density = wide + (1.0 - wide_share) * density;
             odds.lag_share *= 1.0 - wide / density;
