@@ -23,8 +23,6 @@ pub struct Breadth {
     pub seeks_asides: bool,
     /// The least likelihood of a move, as a share of a typical one's.
     pub likelihood_share_min: f32,
-    /// It may carry on from the last search.
-    pub resumes: bool,
 }
 
 impl Breadth {
@@ -127,12 +125,11 @@ impl Effort {
             novelty: 0.0,
             seeks_asides: false,
             likelihood_share_min: 0.0,
-            resumes: false,
         };
         let (beam, cutoff) = (scaled(24.0).max(4), f64::from(3e-4 / scale));
         let narrow = Breadth { beam, cutoff, stretch: 3.0, wait_stretch: 3.0, near_max: 5, strays_max: 0, ..wide };
         match scope {
-            Scope::Quick => Breadth { cutoff: 0.01, likelihood_share_min: 5e-4, resumes: true, ..narrow },
+            Scope::Quick => Breadth { cutoff: 0.01, likelihood_share_min: 5e-4, ..narrow },
             Scope::Narrow => narrow,
             Scope::Hazy => {
                 Breadth { beam: scaled(60.0), cutoff: 2e-3, offers_max: 160, near_max: 48, wait_stretch: 1.4, ..narrow }

@@ -249,10 +249,10 @@ impl Lattice {
     }
 
     /// Whether it has likely found a whole path with no long gap, which a wider search would hardly better.
-    /// `sums` are those of its last weighing, and only fresh moves are judged.
-    pub fn is_prompt(&self, sums: &Sums, is_fresh: impl Fn(&Arc) -> bool) -> bool {
+    /// `sums` are those of its last weighing.
+    pub fn is_prompt(&self, sums: &Sums) -> bool {
         let weight_min = self.surprising_weight * (PROMPT_SHARE / SURPRISE_SHARE);
-        let late = self.arcs.iter().filter(|arc| arc.weight < weight_min && !arc.is_slow && is_fresh(arc));
+        let late = self.arcs.iter().filter(|arc| arc.weight < weight_min && !arc.is_slow);
         let has_path = self.stops.iter().any(|&stop| stop > 0.0);
         has_path && late.map(|arc| arc.belief).sum::<f32>() < 0.3 && self.stranded_as_weighed(sums) < 0.3
     }

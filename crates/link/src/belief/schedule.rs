@@ -2,9 +2,7 @@
 
 use super::Belief;
 use super::effort::Scope;
-use super::lattice::Arc;
 use super::search::Search;
-use super::track::Track;
 use crate::model::Method;
 
 const CLOSED_SEARCHES_MAX: u8 = 5;
@@ -61,18 +59,13 @@ impl Belief {
         for place in 0..self.tracks.len() {
             let Some(scope) = self.first_scope(place, young_ns) else { continue };
             self.search(place, scope);
-            if scope == Scope::Quick && !self.is_prompt(&self.tracks[place]) {
+            if scope == Scope::Quick && !self.tracks[place].lattice.is_prompt(&self.sums) {
                 self.tracks[place].closed_searches = 0;
                 hard.push(place);
             }
         }
         // By now the easy requests have priced their calls, and shown the lag.
         hard.into_iter().for_each(|place| _ = self.search(place, Scope::Narrow));
-    }
-
-    fn is_prompt(&self, track: &Track) -> bool {
-        let is_fresh = |arc: &Arc| arc.claim == 0 || self.board[arc.taken.message].start_ns >= track.resumed_ns;
-        track.lattice.is_prompt(&self.sums, is_fresh)
     }
 
     fn first_scope(&self, place: usize, young_ns: i64) -> Option<Scope> {

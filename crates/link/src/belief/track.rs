@@ -25,8 +25,6 @@ pub struct Track {
     pub closed_searches: u8,
     /// The watermark at its last search.
     pub searched_ns: Option<i64>,
-    /// The watermark from which that search carried on, or zero.
-    pub resumed_ns: i64,
     /// That of its last search.
     pub scope: Scope,
     /// It was obvious, and needed no further search, when last looked at.
@@ -41,7 +39,6 @@ impl Track {
         let (lattice, is_truncated, closed_searches, searched_ns, is_content, has_left) = Default::default();
         Track {
             scope: Scope::Narrow,
-            resumed_ns: 0,
             request,
             method,
             root,

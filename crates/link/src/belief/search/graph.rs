@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 
 use super::outlook::Outlook;
-use super::resume::Past;
 use crate::belief::board::Board;
 use crate::belief::cursor::{Cursor, Move};
 use crate::belief::lattice::{Arc, Claim, Lattice, NodeId};
@@ -34,14 +33,6 @@ impl Node {
     fn new(cursor: Cursor, forward: f64) -> Self {
         Node { cursor, forward, heaviest: forward, backward: 0.0, stop: 0.0, twin: NONE, kept_as: NONE }
     }
-
-    #[inline(always)]
-    fn merge(&mut self, from: &Cursor, taken: &Move, weight: f64, board: &Board) {
-        self.forward += weight;
-        if weight > self.heaviest {
-            (self.cursor, self.heaviest) = (from.advanced(taken, board), weight);
-        }
-    }
 }
 
 struct Found {
@@ -64,7 +55,6 @@ pub struct Graph {
     /// The calls that the previous lattice gave a fair chance.
     known_calls: Vec<Slot>,
     draft: Lattice,
-    pub past: Past,
     depth_start: u32,
     /// The weight of the paths that did not fit in the beam.
     lost: f64,
@@ -161,26 +151,6 @@ impl Graph {
         }
     }
 
-    /// Adds a move of an earlier search, and its node unless that is given.
-    pub fn add_past_call(&mut self, from: u32, to: Option<u32>, arc: Arc, worth: f32, board: &Board) -> u32 {
-        let Node { cursor, forward, .. } = self.nodes[from as usize];
-        let weight = forward * f64::from(arc.weight) * f64::from(worth);
-        let to = to.unwrap_or(self.nodes.len() as u32);
-        match self.nodes.get_mut(to as usize) {
-            Some(node) => node.merge(&cursor, &arc.taken, weight, board),
-            None => self.nodes.push(Node::new(cursor.advanced(&arc.taken, board), weight)),
-        }
-        self.calls.push(Found { from, to, worth, arc });
-        to
-    }
-
-    pub fn resume_from(&mut self, beam: impl Iterator<Item = u32>) {
-        self.beam.clear();
-        self.beam.extend(beam);
-        self.beam.sort_unstable_by_key(|&id| Reverse(self.nodes[id as usize].forward.to_bits()));
-        self.depth_start = self.nodes.len() as u32;
-    }
-
     /// Finds or adds the node that a move leads to.
     #[inline(always)]
     fn reach(&mut self, cursor: &Cursor, taken: &Move, weight: f64, board: &Board) -> u32 {
@@ -190,7 +160,10 @@ impl Graph {
         let mut id = newest;
         while let Some(node) = nodes.get_mut(id as usize) {
             if node.cursor.state == taken.next && node.cursor.join == cursor.join_after(taken, board) {
-                node.merge(cursor, taken, weight, board);
+                node.forward += weight;
+                if weight > node.heaviest {
+                    (node.cursor, node.heaviest) = (cursor.advanced(taken, board), weight);
+                }
                 return id;
             }
             id = node.twin;

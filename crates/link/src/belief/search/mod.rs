@@ -4,7 +4,6 @@ mod graph;
 mod odds;
 mod openings;
 mod outlook;
-mod resume;
 mod scan;
 
 use super::board::Board;
@@ -36,8 +35,6 @@ pub struct Search<'a> {
     is_closed: bool,
     /// Less likely moves are not tried, unless their step has a wait of its own.
     likelihood_min: f32,
-    /// Calls before this were dealt with by the search that this one resumes.
-    resumed_ns: i64,
 }
 
 impl<'a> Search<'a> {
@@ -59,26 +56,10 @@ impl<'a> Search<'a> {
         root.has_failure = !root.is_at_start();
         graph.begin(root, board.events.len(), breadth.cutoff, &track.lattice);
         graph.allows_for_lost = board.haze.is_thick;
-        let resumed_ns = if breadth.resumes { graph.past.keep(track, board) } else { None };
         track.lattice.withdraw(board);
         track.note_search(is_closed, board.watermark_ns);
         let likelihood_min = breadth.likelihood_share_min / model.shapes.typical_ns;
-        let mut search = Search {
-            model,
-            board,
-            graph,
-            breadth,
-            request,
-            method,
-            end_ns,
-            is_closed,
-            likelihood_min,
-            resumed_ns: resumed_ns.unwrap_or(0),
-        };
-        if resumed_ns.is_some() {
-            search.resume();
-        }
-        track.resumed_ns = search.resumed_ns;
+        let mut search = Search { model, board, graph, breadth, request, method, end_ns, is_closed, likelihood_min };
         track.is_truncated = search.explore();
         graph.keep_likely(&mut track.lattice, board, breadth.belief_min)
     }

@@ -52,7 +52,7 @@ impl<'a> Search<'a> {
     /// The earliest start of a call that could follow.
     fn first_start_ns(&self, opening: &Opening) -> i64 {
         let last = opening.cursor.last;
-        opening.from_ns.max(self.resumed_ns).max(self.board[last].start_ns + i64::from(last != self.request))
+        opening.from_ns.max(self.board[last].start_ns + i64::from(last != self.request))
     }
 
     fn until_ns(&self, opening: &Opening, is_aside: bool) -> i64 {
@@ -213,19 +213,14 @@ impl<'a> Search<'a> {
         opening.factor * odds.probability * density
     }
 
-    /// At its true price an unclaimed call is worth so much that any path through it would push the right one out.
-    #[inline(always)]
-    pub(super) fn price(&self, call: Slot) -> f32 {
-        larger(self.board[call].rivals(0.0), self.board.lane(call).rate_per_ns * self.board.haze.price_share_min())
-    }
-
     #[inline(always)]
     fn try_call(&mut self, opening: &Opening, forecast: &Option<Forecast>, call: Slot, odds: &Odds) {
         self.board.work += 1;
         let (event, request) = (&self.board[call], &self.board[self.request]);
         let gap_ns = self.board.clock.gap_ns(opening.from_ns, event.start_ns, [opening.source, call]);
         let likelihood = self.likelihood(opening, call, gap_ns, odds);
-        let rivals = self.price(call);
+        // At its true price an unclaimed call is worth so much that any path through it would push the right one out.
+        let rivals = event.rivals(0.0).max(self.board.lane(call).rate_per_ns * self.board.haze.price_share_min());
         let bound = likelihood * forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
         let is_too_light = self.graph.nodes[opening.node as usize].forward * f64::from(bound)
             <= self.graph.weight_min * f64::from(rivals);
