@@ -77,7 +77,7 @@ impl HostLinker {
         self.instances.iter().filter_map(|linker| Some((linker.instance, linker.model()?)))
     }
 
-    /// While set, each instance gets under half its allowance of work. Only those that need more lose accuracy.
+    /// While set, doubtful requests get one further search at most, and each instance a quarter of its allowance of work.
     pub fn set_hurry(&mut self, is_hurried: bool) {
         self.is_hurried = is_hurried;
     }

@@ -34,7 +34,7 @@ impl Breadth {
 }
 
 /// The searches that a request gets, each for a request that the one before left unexplained.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Scope {
     /// Usual steps, taken promptly. It stands only if it finds such a path; if not, it does not count as a search.
     Quick,
@@ -48,7 +48,8 @@ pub enum Scope {
     Wide,
     /// The same, keeping many more paths.
     Deep,
-    /// Also steps never seen, to any call.
+    /// Also steps never seen, to any call: for a request that is explained but lies beside a stray, and for others.
+    NearStrays,
     Exploring,
 }
 
@@ -59,7 +60,7 @@ const PER_SPAN_AND_OPEN_REQUEST: f32 = 12.0;
 const PER_SPAN_MAX: f32 = 8000.0;
 /// Beyond the base, it may not spend more than this for each nanosecond of its input, since it has one thread.
 const PER_NS_MAX: f32 = 0.025;
-const HURRIED_SHARE: f32 = 0.4;
+const HURRIED_SHARE: f32 = 0.25;
 /// The allowance that may be saved up, in rounds.
 const SAVED_ROUNDS_MAX: f32 = 3.0;
 const SHARE_DROPPED_MAX: f64 = 0.03;
@@ -74,16 +75,19 @@ pub struct Effort {
     allowance: f32,
     /// The share of the full breadth in use.
     scale: f32,
+    /// The node is falling behind, so whatever buys the least accuracy for its cost is left out.
+    pub is_hurried: bool,
 }
 
 impl Default for Effort {
     fn default() -> Self {
-        Effort { balance: 0.0, allowance: 0.0, scale: 1.0 }
+        Effort { balance: 0.0, allowance: 0.0, scale: 1.0, is_hurried: false }
     }
 }
 
 impl Effort {
     pub fn begin_round(&mut self, spans: usize, elapsed_ns: f32, open_requests: usize, is_hurried: bool) {
+        self.is_hurried = is_hurried;
         // An idle instance still has its open requests to follow.
         let spans = spans as f32 + 10.0;
         let per_span = (BASE_PER_SPAN + PER_SPAN_AND_OPEN_REQUEST * open_requests as f32).min(PER_SPAN_MAX);
@@ -135,9 +139,10 @@ impl Effort {
                 Breadth { beam: scaled(60.0), cutoff: 2e-3, offers_max: 160, near_max: 48, wait_stretch: 1.4, ..narrow }
             }
             Scope::Asides => Breadth { strays_max: 3, novelty: EXPLORING_NOVELTY, seeks_asides: true, ..narrow },
+            Scope::Wide if self.is_hurried => Breadth { cutoff: 15.0 * wide.cutoff, near_max: 16, ..wide },
             Scope::Wide => Breadth { cutoff: 2.0 * wide.cutoff, ..wide },
             Scope::Deep => Breadth { beam: scaled(200.0), near_max: wide.offers_max, ..wide },
-            Scope::Exploring => Breadth {
+            Scope::NearStrays | Scope::Exploring => Breadth {
                 beam: scaled(20.0).max(4),
                 novel_max: 2,
                 novelty: EXPLORING_NOVELTY,

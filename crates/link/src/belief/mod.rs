@@ -50,6 +50,7 @@ const FIRST_SWEEPS: usize = 3;
 /// In a haze a sweep is dear, and requests stay for several rounds.
 const HAZY_SWEEPS: usize = 1;
 const LATER_SWEEPS: usize = 3;
+const HURRIED_SWEEPS: (usize, usize) = (2, 1);
 
 thread_local! {
     /// Lent to each instance for its round, so that a search works in memory that is already in the cache.
@@ -116,16 +117,18 @@ impl Belief {
         self.board.inputs.refresh();
         self.board.gather_returns();
         self.search_first(young_ns);
-        self.sweep(if self.board.haze.is_thick { HAZY_SWEEPS } else { FIRST_SWEEPS });
+        let (first_sweeps, later_sweeps) =
+            if self.effort.is_hurried { HURRIED_SWEEPS } else { (FIRST_SWEEPS, LATER_SWEEPS) };
+        self.sweep(if self.board.haze.is_thick { HAZY_SWEEPS } else { first_sweeps });
         self.teacher.watch_for_shift(&self.tracks, &mut self.model, &self.board);
         for pass in 0..PASSES {
             self.teacher.teach_early(&self.tracks, &mut self.model, &mut self.board, pass > 0);
-            if !self.search_again(pass == 0) {
+            if !self.search_again(pass == 0 && !self.effort.is_hurried) {
                 break;
             }
             // In a haze nearly every request would bid again, for the sake of a few. They stay for several rounds anyway.
             if !self.board.haze.is_thick {
-                self.sweep(LATER_SWEEPS);
+                self.sweep(later_sweeps);
             }
         }
         self.watch_for_haze();

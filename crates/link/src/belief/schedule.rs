@@ -12,6 +12,8 @@ const SURPRISE_MAX: f32 = 0.3;
 const LAG_DOUBT_MIN: f32 = 0.03;
 /// A kind of search that pays less often than this is tried on only one request in `PROBE_EVERY`.
 const PAYOFF_MIN: f32 = 0.03;
+/// A stray near a request that is well explained is usually another's.
+const NEAR_STRAYS_PAYOFF_MIN: f32 = 0.12;
 const PROBE_EVERY: u32 = 12;
 const FINE_EVERY: usize = 4;
 
@@ -37,12 +39,8 @@ impl Default for Payoff {
 }
 
 impl Payoff {
-    fn pays(&self) -> bool {
-        self.share > PAYOFF_MIN
-    }
-
-    fn is_worth_trying(&mut self) -> bool {
-        self.skipped = if self.pays() { 0 } else { (self.skipped + 1) % PROBE_EVERY };
+    fn is_worth_trying(&mut self, share_min: f32) -> bool {
+        self.skipped = if self.share > share_min { 0 } else { (self.skipped + 1) % PROBE_EVERY };
         self.skipped == 0
     }
 
@@ -133,13 +131,16 @@ impl Belief {
             CLOSED_SEARCHES_MAX.. => None,
             _ if board.haze.has_done_with(track) => None,
             1 if surprise > SURPRISE_MAX || unease > 0.2 => Some(Scope::Wide),
-            2 if is_off_plan && self.payoffs[usize::from(track.method.0)].of(2, Scope::Exploring).pays() => {
+            _ if self.effort.is_hurried && !model.is_cold() => None,
+            2 if is_off_plan
+                && self.payoffs[usize::from(track.method.0)].of(2, Scope::Exploring).share > PAYOFF_MIN =>
+            {
                 track.closed_searches += 1;
                 Some(Scope::Exploring)
             }
-            4 if is_off_plan && track.scope == Scope::Exploring => None,
+            4 if is_off_plan && track.scope >= Scope::NearStrays => None,
             2 | 4 if surprise > SURPRISE_MAX || unease > 0.5 => Some(Scope::Deep),
-            1 | 2 if track.near_strays(board, model).next().is_some() => Some(Scope::Exploring),
+            1 | 2 if track.near_strays(board, model).next().is_some() => Some(Scope::NearStrays),
             _ => (surprise > SURPRISE_MAX).then_some(Scope::Exploring),
         };
         track.is_content = scope.is_none() && have_rivals_bid && track.is_obvious(board);
@@ -151,7 +152,10 @@ impl Belief {
         let (method, searches) = (track.method, track.closed_searches);
         let is_near_background =
             || track.near_strays(&self.board, &self.model).any(|call| self.board.lane(call).lone_share > 0.1);
-        if self.model.is_new(method) || self.payoffs[usize::from(method.0)].of(searches, scope).is_worth_trying() {
+        let share_min = if scope == Scope::NearStrays { NEAR_STRAYS_PAYOFF_MIN } else { PAYOFF_MIN };
+        if self.model.is_new(method)
+            || self.payoffs[usize::from(method.0)].of(searches, scope).is_worth_trying(share_min)
+        {
             let has_paid = self.search(place, scope);
             self.payoffs[usize::from(method.0)].of(searches, scope).note(has_paid);
         } else if searches == 1 && is_near_background() {
@@ -171,7 +175,7 @@ impl Belief {
         // An open request only holds calls against its rivals, which faint paths hardly do. With no plan the faint paths
         // are countless, and a sample of them is enough to start a rare step off.
         let is_planless = self.model.is_new(track.method) && !self.searches.is_multiple_of(FINE_EVERY);
-        if self.board[track.request].is_open() || is_planless {
+        if self.board[track.request].is_open() && scope != Scope::Quick || is_planless {
             breadth = breadth.coarser(10.0);
         }
         let has_paid = Search::run(track, &self.model, &mut self.board, &mut self.graph, breadth);
