@@ -10,14 +10,14 @@ use super::event::Event;
 use super::lane::place_from;
 use super::lattice::Claim;
 use super::track::Track;
-use crate::model::plans::{BLANK, StateKey};
+use crate::model::plans::{BLANK, StateKey, Trigger};
 use crate::model::{Method, Model};
 use crate::window::Slot;
 
 /// A request less likely than this to have lost its path looks for no ending.
 const LOST_MIN: f32 = 0.05;
 /// Requests are searched soon after they close, so older returns are not needed.
-const RETURNS_NS: i64 = 4 * SECOND_NS;
+const RETURNS_NS: i64 = 2 * SECOND_NS;
 const RETURNS_TRIED_MAX: usize = 96;
 /// Against the likeliest ending.
 const WEIGHT_SHARE_MIN: f32 = 0.01;
@@ -61,30 +61,22 @@ impl Board {
             let recent_ns = self.watermark_ns - RETURNS_NS..=self.watermark_ns;
             self.returns.extend(ends.filter(|(end_ns, _)| recent_ns.contains(end_ns)));
             self.returns.sort_unstable();
-            self.work += self.returns.len() as u64;
         }
-        self.failed_returns = self.returns.iter().copied().filter(|&(_, call)| self[call].failed).collect();
-    }
-
-    /// The calls that may have been this closed request's last, each with the weight of responding after it.
-    pub fn last_calls(&self, request: Slot, method: Method, model: &Model) -> impl Iterator<Item = (Slot, f32)> {
-        let (request, gaps) = (&self[request], model.reactions_at(self[request].end_ns));
-        let earlier = self.returns[..place_from(&self.returns, request.end_ns)].iter().rev().take(RETURNS_TRIED_MAX);
-        let weigh = move |&(end_ns, call): &(i64, Slot)| {
-            let density = gaps.density_at((request.end_ns - end_ns) as f32);
-            (call, density * last_call_odds(&self[call], request, method, model))
-        };
-        earlier.map(weigh).filter(|&(_, weight)| weight > 0.0)
     }
 }
 
 impl Track {
     /// Call it after a search, before bidding.
     pub fn seek_endings(&mut self, board: &mut Board, model: &Model) {
-        if board[self.request].is_open() || self.lattice.lost <= LOST_MIN {
-            return;
-        }
-        let weighed: Vec<(Slot, f32)> = board.last_calls(self.request, self.method, model).collect();
+        let request = board[self.request];
+        let is_wanted = !request.is_open() && self.lattice.lost > LOST_MIN;
+        let Some(pace) = model.spells.pace(Trigger::Join, request.end_ns).filter(|_| is_wanted) else { return };
+        let earlier = board.returns[..place_from(&board.returns, request.end_ns)].iter().rev().take(RETURNS_TRIED_MAX);
+        let weigh = |&(end_ns, call): &(i64, Slot)| {
+            let density = pace.gaps.density_at((request.end_ns - end_ns) as f32);
+            (call, density * last_call_odds(&board[call], &request, self.method, model))
+        };
+        let weighed: Vec<(Slot, f32)> = earlier.map(weigh).collect();
         let weight_min = WEIGHT_SHARE_MIN * weighed.iter().map(|&(_, weight)| weight).fold(0.0, f32::max);
         board.work += weighed.len() as u64;
         for (call, weight) in weighed.into_iter().filter(|&(_, weight)| weight > weight_min) {

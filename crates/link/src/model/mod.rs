@@ -120,11 +120,6 @@ impl Model {
         self.plans.fit(&self.shapes, |_| Some(1.0));
     }
 
-    /// The process's gaps from an input at this time to the message that it sets off.
-    pub fn reactions_at(&self, time_ns: i64) -> &gaps::Gaps {
-        self.spells.pace(Trigger::Join, time_ns).map_or(&self.shapes.reaction, |pace| &pace.gaps)
-    }
-
     pub fn callee(&self, class: Class) -> &Callee {
         &self.callees.entries[usize::from(class.0)].1
     }

@@ -29,7 +29,6 @@ pub struct Board {
     pub failures: Vec<(i64, Slot)>,
     /// In a haze, the calls on offer that have lately returned, by their ends.
     pub returns: Vec<(i64, Slot)>,
-    pub failed_returns: Vec<(i64, Slot)>,
     /// By class.
     pub lanes: Vec<Lane>,
     pub inputs: Inputs,
@@ -83,12 +82,6 @@ impl Board {
 
     pub fn lane(&self, call: Slot) -> &Lane {
         &self.lanes[usize::from(self[call].class.0)]
-    }
-
-    /// At its true price an unclaimed call is worth so much that any path through it would push the right one out.
-    #[inline(always)]
-    pub fn search_price(&self, call: Slot) -> f32 {
-        self[call].rivals(0.0).max(self.lane(call).rate_per_ns * self.haze.price_share_min())
     }
 
     pub fn gather_strays(&mut self) {

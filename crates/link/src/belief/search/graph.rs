@@ -55,7 +55,6 @@ pub struct Graph {
     /// The calls that the previous lattice gave a fair chance.
     known_calls: Vec<Slot>,
     draft: Lattice,
-    pub funnel: super::funnel::Funnel,
     depth_start: u32,
     /// The weight of the paths that did not fit in the beam.
     lost: f64,
@@ -83,10 +82,6 @@ impl Graph {
         self.known_calls
             .extend(previous.call_claims().iter().filter(|claim| claim.belief > 0.02).map(|claim| claim.call));
         (self.depth_start, self.cutoff, self.weight_min, self.finished_weight_min) = (2, cutoff, 0.0, 0.0);
-    }
-
-    pub fn newest_count(&self) -> usize {
-        self.nodes[self.depth_start as usize..].iter().filter(|node| node.forward > self.weight_min).count()
     }
 
     /// Makes the most promising of the newest nodes the beam, and returns the work done.

@@ -1,6 +1,5 @@
 //! Builds a request's lattice by a beam search, one call deeper at a time.
 
-mod funnel;
 mod graph;
 mod odds;
 mod openings;
@@ -67,19 +66,13 @@ impl<'a> Search<'a> {
 
     /// Returns whether paths were cut off at the greatest depth.
     fn explore(&mut self) -> bool {
-        self.graph.funnel.clear();
         for _ in 0..DEPTH_MAX {
             for place in 0..self.graph.beam.len() {
                 self.expand(self.graph.beam[place]);
             }
-            let mut funnel = std::mem::take(&mut self.graph.funnel);
-            if self.board.haze.is_thick && self.is_closed && self.graph.newest_count() > self.breadth.beam {
-                funnel.deepen(self.request, self.method, self.board, self.model);
-            }
             let (board, model) = (&*self.board, self.model);
-            let outlook = |cursor: &_| Outlook::of(cursor, &board[self.request], board, model, &funnel);
+            let outlook = |cursor: &_| Outlook::of(cursor, &board[self.request], board, model);
             self.board.work += self.graph.deepen(self.breadth.beam, outlook);
-            self.graph.funnel = funnel;
             if self.graph.beam.is_empty() {
                 return false;
             }

@@ -1,6 +1,5 @@
 //! What lies ahead of an unfinished path, which decides who stays when the beam overflows.
 
-use super::funnel::Funnel;
 use crate::belief::board::Board;
 use crate::belief::cursor::Cursor;
 use crate::belief::event::Event;
@@ -26,7 +25,7 @@ pub struct Outlook {
 }
 
 impl Outlook {
-    pub fn of(cursor: &Cursor, request: &Event, board: &Board, model: &Model, funnel: &Funnel) -> Self {
+    pub fn of(cursor: &Cursor, request: &Event, board: &Board, model: &Model) -> Self {
         if request.is_open() {
             return Outlook { landing: 0.0, onward: 1.0 };
         }
@@ -48,8 +47,7 @@ impl Outlook {
         if join_ns > request.end_ns {
             return Outlook { landing: 0.0, onward: OVERRUN_WEIGHT * onward };
         }
-        let attempt = cursor.pending().last().map_or(0, |pending| pending.attempt);
-        let at_once = lands * model.reactions_at(join_ns).density_at((request.end_ns - join_ns) as f32);
-        Outlook { landing: at_once + funnel.weight_after(&board[cursor.join], attempt, state, model), onward }
+        let gaps = model.spells.pace(Trigger::Join, join_ns).map_or(&model.shapes.reaction, |pace| &pace.gaps);
+        Outlook { landing: lands * gaps.density_at((request.end_ns - join_ns) as f32), onward }
     }
 }

@@ -219,7 +219,8 @@ impl<'a> Search<'a> {
         let (event, request) = (&self.board[call], &self.board[self.request]);
         let gap_ns = self.board.clock.gap_ns(opening.from_ns, event.start_ns, [opening.source, call]);
         let likelihood = self.likelihood(opening, call, gap_ns, odds);
-        let rivals = self.board.search_price(call);
+        // At its true price an unclaimed call is worth so much that any path through it would push the right one out.
+        let rivals = event.rivals(0.0).max(self.board.lane(call).rate_per_ns * self.board.haze.price_share_min());
         let bound = likelihood * forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
         let is_too_light = self.graph.nodes[opening.node as usize].forward * f64::from(bound)
             <= self.graph.weight_min * f64::from(rivals);
