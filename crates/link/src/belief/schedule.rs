@@ -3,7 +3,7 @@
 use super::Belief;
 use super::effort::Scope;
 use super::search::Search;
-use crate::model::Method;
+use crate::model::{Method, Model};
 
 const CLOSED_SEARCHES_MAX: u8 = 5;
 /// A request is badly explained if it expects this many surprising moves.
@@ -16,6 +16,8 @@ const PAYOFF_MIN: f32 = 0.03;
 const NEAR_STRAYS_PAYOFF_MIN: f32 = 0.12;
 const PROBE_EVERY: u32 = 12;
 const FINE_EVERY: usize = 4;
+const EXPLORE_EVERY: usize = 4;
+const DRAFT_VISITS_MIN: f32 = 20.0;
 
 /// For one method: of searching open requests again, and then closed ones in each scope.
 #[derive(Clone, Default)]
@@ -78,7 +80,7 @@ impl Belief {
         let usual = || if may_be_quick() { Scope::Quick } else { Scope::Narrow };
         // With no response to land on, an open request can only follow a plan that is known.
         match (request.is_open(), self.model.is_new(track.method)) {
-            (false, true) => Some(Scope::Exploring),
+            (false, true) => Some(scope_for_new(&self.model, track.method, place)),
             (false, false) => Some(if self.board.haze.is_thick { Scope::Hazy } else { usual() }),
             (true, false) if request.start_ns <= young_ns && track.may_have_moved(&self.board) => Some(usual()),
             (true, _) => None,
@@ -127,7 +129,10 @@ impl Belief {
         // With no path lost and no call contested, a wider beam would only find the same again.
         let is_off_plan = surprise > SURPRISE_MAX && track.lattice.lost == 0.0 && unease - track.lattice.doubt < 0.3;
         let scope = match track.closed_searches {
-            _ if is_new => (surprise + unease > 0.1).then_some(Scope::Exploring),
+            _ if is_new && surprise > SURPRISE_MAX => Some(Scope::Exploring),
+            searches if is_new => {
+                (surprise + unease > 0.1).then(|| scope_for_new(model, track.method, place + usize::from(searches)))
+            }
             CLOSED_SEARCHES_MAX.. => None,
             _ if board.haze.has_done_with(track) => None,
             1 if surprise > SURPRISE_MAX || unease > 0.2 => Some(Scope::Wide),
@@ -208,6 +213,12 @@ impl Belief {
             }
         }
     }
+}
+
+/// Once a new method has the draft of a plan, most of its requests follow that, and a few go on exploring.
+fn scope_for_new(model: &Model, method: Method, dice: usize) -> Scope {
+    let has_draft = model.plans.state(model.plans.start(method)).visits() > DRAFT_VISITS_MIN;
+    if has_draft && !dice.is_multiple_of(EXPLORE_EVERY) { Scope::Narrow } else { Scope::Exploring }
 }
 
 impl Payoffs {
