@@ -207,3 +207,42 @@ impl Shelf {
 fn offset(serial: u32) -> usize {
     (serial % BLOCK_UNITS) as usize * UNIT_BYTES
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    fn add(shelf: &mut Shelf, spans: &[u8]) -> Home {
+        let home = Home { place: 0, serial: shelf.next_serial() };
+        shelf.add(spans.len() % 3, Marks::empty(), |out| {
+            out.0.extend_from_slice(spans);
+            0
+        });
+        home
+    }
+
+    #[test]
+    fn fragments_of_any_size_are_found_while_the_shelf_grows_and_its_numbers_wrap() {
+        let mut shelf = Shelf::default();
+        shelf.release(shelf.first_serial);
+        shelf.first_serial = 0u32.wrapping_sub(100 * BLOCK_UNITS);
+        shelf.open_block();
+        let (stayer, mut passing) = (add(&mut shelf, b"stays"), VecDeque::new());
+        for number in 0..20_000 {
+            let spans = vec![number as u8; if number % 500 == 0 { 3 * BLOCK_BYTES } else { number % 200 }];
+            passing.push_back((add(&mut shelf, &spans), spans));
+            if passing.len() > 1000 {
+                let (home, spans) = passing.pop_front().unwrap();
+                let held = shelf.get(home).unwrap();
+                assert_eq!((held.spans, held.answers.len()), (&spans[..], spans.len() % 3));
+                held.label.marks |= Marks::GONE;
+                shelf.release(home.serial);
+                assert!(shelf.get(home).is_none());
+            }
+        }
+        assert!(shelf.next_serial() < stayer.serial && shelf.in_use < 50);
+        assert_eq!(shelf.get(stayer).unwrap().spans, b"stays");
+    }
+}

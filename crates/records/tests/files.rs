@@ -1,6 +1,7 @@
-use std::io::{ErrorKind, Write};
+use std::io::{Cursor, ErrorKind, Write};
 
 use reqpath_records::files;
+use reqpath_records::lines::LineReader;
 
 #[test]
 #[cfg(target_os = "linux")]
@@ -31,4 +32,24 @@ fn a_name_that_promises_another_compression_is_refused() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("traces.jsonl.xz");
     assert!(files::create(&path).is_err() && !path.exists());
+}
+
+#[test]
+fn a_long_file_is_taken_in_order_up_to_its_first_bad_line() {
+    #[derive(serde::Deserialize)]
+    struct Line {
+        number: u64,
+    }
+    let line = |number| if number % 150_000 == 0 { "{\n".into() } else { format!("{{\"number\":{number}}}\n") };
+    let text: String = (1..400_000).map(line).collect();
+    let (reader, mut taken) = (LineReader::new("long".as_ref(), Box::new(Cursor::new(text)), 100), 0);
+    let take = |run: Vec<(u64, Line)>| {
+        for (number, line) in run {
+            taken += 1;
+            assert_eq!((number, line.number), (taken, taken));
+        }
+        Ok::<_, files::FileError>(())
+    };
+    assert_eq!(reader.read(Ok, take).unwrap_err().line, Some(150_000));
+    assert!((100_000..150_000).contains(&taken));
 }
