@@ -43,6 +43,32 @@ Lanes were kept though they measured slower too. A step had about ten parallel s
 behind a long job of the link stage in the shared thread pool, and a backlog decoded into buffers as large as itself.
 It now has two. That gain was not measured apart from the other changes.
 
-The aim of 0.75 µs was not reached: the best run of the final code was 0.95. No function has more than a tenth of the
-profile. Not tried: dropping the ten bytes that a callee's record shares with its caller's, and prefetch instructions,
-which need `unsafe`.
+## Waiting less for memory
+
+That left 1.3 µs, and a flat profile: no function had a tenth. Annotated, nearly every hot instruction was a load, at
+the end of a chain of two to four. Old and new ran side by side again, without the first 12 s, whose rechecks of unknown
+routes had been a quarter of a run.
+
+| change | commit | ns per span, before and after | bytes per span |
+| --- | --- | --- | --- |
+| a fragment is one run of bytes whose serial number is its address; trees in a slab; spans decoded straight into the trace; a callee leaves behind what its caller knows | `1025adc` | 1,526, 1,271 | 57.5 to 53 |
+| prefetch instructions instead of reads, a chained table for the join, a wheel of alarms (with the row above) | `6ba131f` | 1,258, 751 | 55.6 to 51.3 |
+| also prefetch where buffers will be *written* | the same | 921, 833 | |
+| with 2,400 hosts, warm a tree's sites and clocks before laying it out | `a49f997` | a third off sealing's share | |
+| the same for the routes and addresses of due stubs | not kept | 1,173, 1,247 | |
+| all together, three new seeds | `bd3fa58` against `a49f997` | 1,268, 942; 1,388, 747; 1,376, 727 | 55.4 to 51.2 |
+| all together, 2,400 hosts at a tenth of their load | the same, in separate runs | 1,940, 1,170 to 1,280 | 61 to 57 |
+
+The aim was to halve it. The gain is 26 to 47%, and the spread is the machine's.
+
+- We had thought that reading memory in a tight loop was as good as a prefetch. It is not: whether a stub has a partner
+  is a coin toss, and each mispredicted branch ended the overlap. A library's hash table cannot be prefetched in steps,
+  which is why the join has its own. The `branches` crate gives the instruction without `unsafe`.
+- A write to a cold buffer looks free in a profile, and is paid for by the next load.
+- Alarms were kept until they rang, so each span that was ever announced as open left one for 15 minutes. That is 0.13 a
+  span, or about 290 MB on a node at the peak, which no run had been long enough to show. The wheel reaches 13 s.
+
+Of each span's letters, before a fifth stays on its own node, stubs were 26 bytes, open stubs 3, verdicts 5, claims 5 and
+deliveries 32. Two further savings were worked out and not built. Slim stubs, with the rest fetched when a stub stays alone, save
+13 bytes on the three quarters that meet plainly, and pay most of it back on the others, with two more hops. Leaving a
+call's random id out of its stub saves 4 bytes, but a late callee needs that id after its caller has been sealed.

@@ -10,13 +10,11 @@ stage also needs each span from its *start*, as an open span, while files are wr
 | parse once to survey and again to run | parsing is about a quarter of the cost, and a pipe cannot be read twice |
 | **parse once, and spill sorted pages per host in the batch format** | |
 
-The index of pages stays in memory, at 24 bytes for a page of up to 1,024 records. Repeated ids are found in 512 spilled parts,
-one at a time. Peak memory on `marrowgate` at 2% scale with the greedy matcher was 377 MB for 0.9M spans and 373 MB for 3.7M.
+The index of pages stays in memory, at 24 bytes for a page of up to 512 records. Repeated ids are found in 512 spilled parts,
+one at a time.
 
 Clocks are placed before anything runs, or the two sides of a call would be cut into batches an hour apart. A sample
 chosen by `seq` keeps both sides of its calls whatever their order, and the assembler's own solver turns it into offsets.
 
-With the greedy matcher `reconstruct` took 5.3 µs of CPU per span on that file, on an overloaded machine. That is already past
-the 5 µs that 200,000 spans a CPU second allows, before the real matcher's cost. Reading and writing JSON are about two fifths,
-and assembling a fifth. Interning names was another tenth, from cores fighting over read locks, until each thread got a cache
-(`525963a`). A hand-written JSON writer would save perhaps an eighth, but would be a second definition of the trace format.
+Interning names was a tenth of the cost, from cores fighting over read locks, until each thread got a cache (`525963a`).
+[reconstruct-cost.md](reconstruct-cost.md) has the rest of the work on speed.
