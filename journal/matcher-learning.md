@@ -46,5 +46,6 @@ dozens of calls fit each retry equally well. Both are reported as below 90%.
 ## Not done
 
 Instances borrow the best model of their service, but do not add their evidence together: class numbers differ between models, and a
-borrowed model was already within a point of steady accuracy in its first second. The callee's record is not used. It could tell
+borrowed model was already within a point of steady accuracy in its first second. [matcher-limit.md](matcher-limit.md) shows how little
+better learning could gain. The callee's record is not used. It could tell
 which retry belongs to which attempt, but it arrives on another host, and later.

@@ -1,0 +1,66 @@
+# Confidence where there is little signal
+
+**Problem.** The aim is a calibration error of 5 points where accuracy is under 80%, and 2 elsewhere. With independent gaps of
+milliseconds, confidences were 11 points too high on the input that we knew, and up to 35 on new ones.
+
+The inputs are one simulated process with four plans and unordered, lognormal gaps, named by median gap and requests at once; a second,
+simpler generator; and the real captures with their times cut to whole milliseconds. Figures are from one run each.
+
+## Millisecond clocks
+
+Gaps that are exact multiples look like sharp peaks to a histogram, so a gap of zero counted as strong evidence. Each gap is now spread
+over the middle half of its millisecond by a hash of its two spans (`27a530f`).
+
+| links right (calibration error) | Node | Java | Go |
+| --- | --- | --- | --- |
+| as they come | 84.1% (7.6) | 86.0% (6.1) | 36.0% (35.9) |
+| spread over the whole millisecond | 98.2% (0.5) | 77.7% (3.7) | 55.1% (5.5) |
+| over its second half | 97.9% (0.4) | 82.1% (1.4) | 52.0% (6.1) |
+| over its middle half (kept) | 98.1% (0.5) | 83.3% (1.3) | 57.4% (4.2) |
+
+## From belief to confidence
+
+We recorded belief, mean doubt and the share of calls left alone for each link of 18 runs, and fitted four maps.
+
+| map | worst error | runs over 5 points |
+| --- | --- | --- |
+| a power that grows with doubt, as it was | 33 | 13 |
+| the same, refitted | 26 | 11 |
+| a power and a discount | 26 | 8 |
+| the same, with the share left alone | 26 | 9 |
+| a power, and a discount that is steeper in a haze | 16 | 9 |
+
+The kept rates (`5d5e437`) lie between the third and the last. On new seeds:
+
+| input | links right | error before | after |
+| --- | --- | --- | --- |
+| 2.5 ms, 500 | 85% | 6.7 | **8.3** |
+| 4 ms, 500 | 11% | 34.4 | **12.8** |
+| 6 ms, 500 | 26% | 7.8 | 4.6 |
+| 12 ms, 500 | 14% | 9.4 | 1.4 |
+| 10 ms, 100 | 67% | 5.9 | 2.9 |
+| the second generator, 3 ms | 6% | 9.4 | 3.1 |
+| the Go capture in milliseconds, which was among the 18 | 68% | 8.7 | **5.2** |
+
+## Where the limit lies
+
+In this range a process may settle on a wrong plan, and its beliefs do not show it. At the same mean doubt, links believed at over 0.9
+were 98% right in one run and 4% right in another, where a fan-out had been learned for the wrong method. With the right plan, beliefs
+err the other way: at 2.5 ms they are 3 to 8 points too low. No map of beliefs can serve all three.
+
+**Time-shifted decoys** should tell them apart, so we moved every call 250 ms later and linked that from the learned model. The matcher was as
+sure of nonsense as of the real input, or surer: a mean confidence of 0.46 against 0.21 at 4 ms, 0.49 against 0.39 at 12 ms, and 0.43
+against 0.53 at 10 ms and 100 requests. The model went on learning in both. Competition for calls makes beliefs sharp whether or not a true path exists,
+and the check would double the work. It was a script, and has no commit.
+
+**Finding the right plan** would mend accuracy too: taught the truth, the 4 ms process gets 74% instead of 16%. A novel step is
+tried on only the next three calls, and a wait explains whatever is left.
+
+| change | result |
+| --- | --- |
+| no class over 2% background work | fewer calls left alone, and no more of them right at 4 ms |
+| novel steps tried on 20 calls, and waits 70 times less likely | 53% at 4 ms, and 81% against 67% at 10 ms |
+| the same only where many calls fit in a gap, taking cold gaps as 1 ms | 61% at 4 ms, but a cold `marrowgate` loses 0.1 points and costs more |
+| the same only once gaps are known to be long (`57e7e52`) | of eight new runs, two gained 15 to 21 points and three lost 7 to 32 |
+
+None was kept. The runs that went wrong had mean confidences under 90%, which flags the instance.

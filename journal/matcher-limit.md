@@ -1,0 +1,67 @@
+# Why `marrowgate` stays near 98.4% of links
+
+**Problem.** The aims are 99% of inferred links and 90% of whole traces. We had 98.1% and 79%. A trace has 17 inferred links,
+so 90% of traces needs about 99.2% of links.
+
+Figures are wrong links among 1.54 million: seed 1, 5 cells for 10 s, learned in advance as `reconstruct` does, one run each.
+A change of code that should not matter moves a service's count by up to 5%.
+
+## Where the errors were
+
+| service | what is hard | wrong, before | after | model fitted to the truth | all other links given |
+| --- | --- | --- | --- | --- | --- |
+| `pricing` | two parallel calls, then a long wait | 5,393 | 5,370 | 5,307 | 1,952 |
+| `documents` | a quick loop, shuffled after each pause | 3,968 | 4,051 | 3,483 | 378 |
+| `api` | calls not awaited; two paths that cross | 3,485 | 2,174 | 1,597 | 26 |
+| `rules`, `ranking` | one call, then a wait | 3,838 | 3,705 | 3,747 | 2,442 |
+| `inventory`, `auth`, `ledger` | a wait, then one call | 3,719 | 3,636 | 3,739 | 2,154 |
+| `catalog`, `search`, `geo` | parallel calls; quick callees | 4,022 | 3,716 | 3,879 | 2,278 |
+| `planner` | over 500 requests at once | 2,072 | 2,167 | 2,079 | 668 |
+| `profile` | a queue behind a pause | 1,730 | 870 | 1,060 | 16 |
+| `gateway` | nothing | 968 | 23 | not measured | 12 |
+| links right | | 98.10% | 98.33% | about 98.4% | 99.36% |
+
+Printing wrong requests beside their true paths showed three faults, all mended in `27a530f`:
+
+- `gateway` instances of quiet domains gave up their models for that of a busy sibling, which knew none of their routes.
+- Rare calls that are not awaited were learned as background work. Their step was made rarer like any rare step, and so never grew.
+- `profile` was just under the crowding at which the lag is followed. Doubt now turns it on too.
+
+Gap densities were also flat within a bin, so two close requests tied. Interpolating (`1b11d41`) gave 0.02 points, and 0.04 to 0.06 on
+the real Java and Go captures.
+
+## Two bounds
+
+**A model fitted to the truth.** We let searches see only each request's true calls while the model learned, froze it, and linked
+blind with wide searches for all and 30 times the allowance. That is 0.06 points better than blind learning was at the time. So better
+learning, such as pooling the evidence of a service's instances, has next to nothing to gain. The gateway is left out, since it then
+still borrowed the wrong model.
+
+**All other links given.** To test the model's form as well, we paired neighbouring calls of one class, gave a gradient-boosted
+classifier every true link outside the pair, and asked which way round the pair goes. It had about 70 timing features and was trained
+on the truth of another seed. It still got 0.64% of all links wrong, in disjoint pairs alone. No real matcher is told the other links:
+in a loop or a queue they give the answer away, which is why `documents` and `profile` look easy in that column. Where they tell little,
+the two are close. On the same pairs the matcher and the classifier got 2,152 and 1,870 wrong in `rules`, 1,763 and 1,622 in
+`inventory`, and 1,835 and 1,562 in `catalog`.
+
+So 99% is not proved impossible. It would need over half of the way from our figure to that of a classifier which knows every other
+answer, and 90% of traces would need nearly all of it. The matcher's own expected accuracy is within 0.2 points of its real one.
+Load matters most: the first three cells, which leave out the one at twice the mean load, get 99.0% of links and 88% of traces (seed 3).
+
+## Tried without gain
+
+Only the penalty was more than a changed constant or a script, so only it has a commit.
+
+| approach | result |
+| --- | --- |
+| Wide searches for all, 30 times the allowance, the lag everywhere | 98.34% when the usual settings gave 98.26%, for about twice the CPU |
+| Exact solving of each contested group, with densities fitted to the truth | `rules` 2,066 wrong by exact marginals and 2,081 by the best assignment, against 2,209; `ranking` 1,641 and 1,635, against 1,496 |
+| A learned penalty for serving inputs out of order (`cc229d8`) | `api` 1,566 but `profile` 1,078, where a shifted order then holds. Links +0.02, whole traces -0.1 |
+| Following the lag in every sweep | `profile` 695; 98.30% in all, against 98.31% |
+| Plan states leaning six times more on their general state | +0.01 on seed 2, and -0.2 on DeathStarBench `media` |
+| Capping rivals' prices in wide searches, to find paths that cross | +0.004 on seed 2, and -0.1 on the real Java capture |
+| Four times the memory; more smoothing of gaps | no change |
+| Not skipping to the end of a known queue | +0.02 on seed 1, nothing on seed 2 |
+
+The callee's own record was not tried. It describes what happened after the call left, and in the simulator that does not depend on
+which request sent it. Real services may differ, where a request's content sets both the callee's work and its own.

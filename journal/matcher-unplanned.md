@@ -1,0 +1,45 @@
+# Calls that no plan accounts for
+
+## Timers
+
+**Problem.** 86% to 96% of background calls were left alone, against an aim of 95%. A timer that calls the same method as requests do
+is a few calls in a thousand of its class, so the class is not background work. Its calls were adopted as optional steps, or
+swapped with a request's own. Every one that was left alone was marked `parent_missing`.
+
+Each class now looks for a period among its last 32 unwanted calls, and a timer bids for the call that is due (`437d601`).
+Figures are for `busy`, seed 1, with 240 ticks.
+
+| variant | left alone | of all ticks, marked `parent_missing` |
+| --- | --- | --- |
+| a share for each class, as before | 91.2% | 91.2% |
+| a period checked 8 ticks back; the bid is its density | 95.8% | 17.1% |
+| the bid 5 and 30 times that, since a due timer nearly always calls | 97.5%, 99.2% | 19.6%, 18.3% |
+| checked 32 ticks back, at 15 times (kept) | 97.9% | 3.8% |
+
+With a fixed number of steps back, twice the period scored as well as the period itself, and every other tick was lost. Bids of 60 to
+1,000 times the density changed nothing beyond chance on four more runs. A period takes three or four ticks to find and is not saved,
+so a short run scores lower: 93% to 97% over 20 s.
+
+## The first long requests
+
+**Problem.** Plans are learned from requests that have ended, and an unwanted call is let go after 6 s. Two overlapping ten-minute
+requests of a new method therefore got none of their calls, and were sealed as complete. The only fallback needed a request to have the
+process to itself.
+
+Holding calls until such requests end would make every background trace late. Instead a call that has gone unwanted for 5 s goes to a
+planless request whose last event it follows promptly. Failing that, it goes to the one that has waited longest, since requests of a
+kind wait alike. That second rule needs a request that has already made a call, or a process that has learned nothing, so a tunnel adopts
+nothing. The step is taught, or the method would learn that it makes no calls.
+
+Our test for this found a second fault. An open request's early calls were decided only just after a search, and it is not searched
+while it waits for a call. So a call that lasted over 20 s cost its request the calls before it: 84% of links right, and over 98% once mended.
+
+## Calls that were never recorded
+
+**Problem.** When an agent missed a process's client records and counted no loss, each callee's trace said `caller_missing`, but the callers' own
+traces were sealed as complete.
+
+Comparing a request with its service's habits needs a sibling on the same shard, which few have. Telling the caller's node of each orphan
+comes too late, since the caller is sealed first. So each node extrapolates from the orphans that it joins itself, with no new message
+(`aedac42`). Our first version counted an orphan when it was given up. For a new instance that takes 7 s, and the requests from the seventh
+second on were still called complete. An orphan now counts as soon as its caller's host has reported past it.
