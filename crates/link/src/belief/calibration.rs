@@ -6,11 +6,13 @@
 use super::haze::Haze;
 
 const DOUBT_HARMLESS: f32 = 0.1;
+/// In a haze, searches allow for the paths that they miss.
+const HAZY_DOUBT_HARMLESS: f32 = 0.2;
 // For each unit of doubt beyond that.
 const POWER_RATE: f32 = 0.6;
 const DISCOUNT_RATE: f32 = 0.5;
 /// Firm bids make beliefs surer, whether or not the plan is right.
-const HAZY_DISCOUNT_RATE: f32 = 0.9;
+const HAZY_DISCOUNT_RATE: f32 = 1.2;
 
 #[derive(Default)]
 pub struct Calibration {
@@ -24,7 +26,7 @@ impl Calibration {
     }
 
     pub fn confidence(&self, belief: f32, haze: Haze) -> f32 {
-        let excess = self.doubt - DOUBT_HARMLESS;
+        let excess = self.doubt - if haze.is_thick { HAZY_DOUBT_HARMLESS } else { DOUBT_HARMLESS };
         if excess <= 0.0 {
             return belief;
         }

@@ -8,6 +8,7 @@ use reqpath_records::{Inference, RunnerUp, SECOND_NS};
 use super::Belief;
 use super::cursor::Move;
 use super::effort::Scope;
+use super::event::NEVER_NS;
 use super::lane::place_from;
 use super::track::Track;
 use crate::model::plans::{Observation, StateKey, Step, Trigger};
@@ -35,10 +36,7 @@ impl Belief {
     pub(super) fn guess_for_long_requests(&mut self, window: &mut Window) {
         let old_ns = self.board.watermark_ns - GUESS_AFTER_NS;
         let old_calls = place_from(&self.board.offers, old_ns);
-        let is_lost = |track: &Track| {
-            let is_planless = self.model.is_new(track.method) || !track.root.is_at_start();
-            is_planless && track.closed_searches == 0 && self.board[track.request].start_ns < old_ns
-        };
+        let is_lost = |track: &Track| self.is_planless(track) && self.board[track.request].start_ns < old_ns;
         let tracks = if old_calls > 0 { &self.tracks[..] } else { &[] };
         let places: Vec<usize> = (0..tracks.len()).filter(|&place| is_lost(&tracks[place])).collect();
         for offer in 0..if places.is_empty() { 0 } else { old_calls } {
@@ -49,6 +47,17 @@ impl Belief {
                 self.guess_parent(call, &places, window);
             }
         }
+    }
+
+    /// Calls from here on may yet go to a planless request, whose steady loop would pass for a timer.
+    pub(super) fn unguessed_from_ns(&self) -> i64 {
+        let planless = self.tracks.iter().filter(|track| self.is_planless(track));
+        let earliest_ns = planless.map(|track| self.board[track.request].start_ns).min().unwrap_or(NEVER_NS);
+        earliest_ns.max(self.board.watermark_ns - GUESS_AFTER_NS)
+    }
+
+    fn is_planless(&self, track: &Track) -> bool {
+        track.closed_searches == 0 && (self.model.is_new(track.method) || !track.root.is_at_start())
     }
 
     fn is_background(&self, call: Slot) -> bool {

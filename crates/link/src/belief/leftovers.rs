@@ -42,7 +42,7 @@ impl Belief {
     }
 
     pub(super) fn release_lone_calls(&mut self, window: &mut Window, horizon: Horizon) {
-        let earliest_ns = self.earliest_undecided_ns();
+        let (earliest_ns, unguessed_ns) = (self.earliest_undecided_ns(), self.unguessed_from_ns());
         for &(start_ns, slot) in &self.board.offers {
             let call = &mut self.board.events[slot as usize];
             if call.decided || !horizon.is_due(start_ns) {
@@ -51,7 +51,7 @@ impl Belief {
             let callee = self.model.callee_mut(call.class);
             let (timer, had_no_claim) =
                 (&mut self.board.lanes[usize::from(call.class.0)].timer, call.unclaimed() > 0.5);
-            if had_no_claim {
+            if had_no_claim && start_ns < unguessed_ns {
                 timer.observe(start_ns);
             }
             let is_tick = timer.is_tick(start_ns);

@@ -87,3 +87,16 @@ fn rare_calls_that_are_not_awaited_are_not_taken_for_background_work() {
         |call: &Span| ["notify", "audit"].contains(&call.method.as_str()) && call.start_ns > EPOCH_NS + 8 * SECOND_NS;
     assert_at_least(process.link().percent_right(is_late_aside), 90.0);
 }
+
+#[test]
+fn the_steady_loop_of_a_first_request_is_not_taken_for_a_timer() {
+    for (pace_ms, calls) in [(8.0, 200), (500.0, 8), (500.0, 60)] {
+        let mut process = Process::new(26);
+        let request = process.add(Kind::Server, "GET /all", EPOCH_NS, EPOCH_NS + calls * ms(pace_ms) + ms(0.1));
+        for start_ns in (0..calls).map(|turn| EPOCH_NS + turn * ms(pace_ms)) {
+            let call = process.add(Kind::Client, "poll", start_ns + ms(0.02), start_ns + ms(8.0));
+            process.truth.insert(process.spans[call].id, Some(process.spans[request].id));
+        }
+        assert_at_least(process.link().percent(), 100.0);
+    }
+}
