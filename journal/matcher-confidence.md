@@ -25,7 +25,7 @@ We recorded belief, mean doubt and the share of calls left alone for each link o
 | map | worst error | runs over 5 points |
 | --- | --- | --- |
 | a power that grows with doubt, as it was | 33 | 13 |
-| the same, refitted | 26 | 11 |
+| the same, refitted | 26 | 12 |
 | a power and a discount | 26 | 8 |
 | the same, with the share left alone | 26 | 9 |
 | a power, and a discount that is steeper in a haze | 16 | 9 |
