@@ -1,7 +1,8 @@
 # Compaction
 
-**The problem.** Five nodes commit 12 segments a second. Six hours of them would be 270,000 entries in the catalog,
-and a search over 15 minutes would open 11,000. An export must still see each trace once while segments are replaced
+**The problem.** Five nodes commit 14 segments a second, however little is in them. Six hours of them are 300,000
+entries in the catalog, and a search over 15 minutes would open 13,000.
+An export must still see each trace once while segments are replaced
 under it, and a dead node's segments must not be left behind.
 
 ## Which segments to merge
@@ -28,9 +29,25 @@ outweigh their spans: commits of 8,000 spans go from 16.7 to 14.2 bytes in one m
 17.7. So parts under 32,000 spans are encoded again. That costs about 0.5 µs a span, on clusters far below the peak.
 The threshold is a guess between those sizes.
 
-Copying is not free: a merged segment is replicated again, so about 35 bytes a span cross the network. At the 20 ns a
-byte seen on one cluster's machines that is 0.7 µs a span, more than encoding. Having each holder merge its own copies
-would avoid it, but needs neighbours to share their holders. It was not built.
+## Leaving large segments alone
+
+Copying is not free: a merged segment is replicated again. We had estimated 35 bytes a span between nodes. On six nodes
+it was 66 of 230: 33 bytes were rewritten for each span, so each was merged twice. At the 20 ns
+a byte seen on one cluster's machines, that is 1.3 µs a span, three times the cost of encoding.
+
+| option | bytes a span between nodes | against |
+| --- | --- | --- |
+| Merge everything, up to 64 MiB (last in 3638a9f) | 66, measured | the dearest part of the store |
+| Each holder merges its own copies (on paper) | 6 more at the first write, as the writer is then not always a holder | neighbours must share their holders, so three nodes take all commits for seconds at a time, and the merge's CPU is paid three times |
+| Merge only indexes and roll-ups (on paper) | about 8 | the catalog still lists every blob, and the format changes |
+| Merge only after the searched 15 minutes (on paper) | as the first | it would only look free in a short run |
+| Leave commits of 1 MiB alone (chosen, 76b3a99) | 0 | 17 times the segments, and 4% more disk |
+
+What merging had bought was then found in memory, and [searching.md](searching.md) has how. Six hours are 309,000
+segments. A query had passed over them all while it held the catalog, so the table now keeps the coverage of each 256
+commits. A plan still passes over all, so nodes plan less often as the table grows. Beyond 400,000 segments merging
+starts again, which is what 60 nodes would meet after about 40 minutes: at that size this saving is gone. The 1 MiB is a
+judgement: a node that writes less has cores to spare.
 
 ## Stamps
 

@@ -29,6 +29,8 @@ made by repeating one merged segment 753 times:
 With the first, one open browser would have taken three of the cluster's 40 cores. Repeating a segment flatters the
 digests somewhat: a real run spans 20 s, so it has two or three times the time buckets that this one has.
 
+Segments are no longer merged at the peak, and [searching.md](searching.md#the-overview) has what that changed.
+
 Two other ways were dropped on paper. A cache of answers by minute is invalidated by every long request that ends.
 A stored tier of coarser roll-ups needs its own entries in the catalog and its own expiry. A digest is named after its
 blobs, so it cannot be stale, and losing it costs only time. Making one in the background costs about 2 ns a span.

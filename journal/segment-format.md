@@ -43,6 +43,9 @@ The first version (39139fb) took 0.9 to 1.1 µs a span, where we had guessed 0.3
 | A look-up interned all 2,400 hosts' names to use about 17 | Names are resolved when first used (b26b1b5) | |
 | A search decompressed and interned a small dictionary for each page of rows | One dictionary for each segment | a search by service from 22-32 ms to 9 ms |
 
+Writing bits is still a fifth of the time. A third writer, which kept its state in registers and did not skip constants,
+took 374 ns a span against 371, and was dropped.
+
 Dense index lists became bitmaps (22ce676), to speed up the search that visits every segment. That search did not get
 measurably quicker from a cold cache (123 ms before, 116 to 184 ms after). They cost 0.02 bytes a span, and stayed.
 

@@ -75,6 +75,7 @@ impl Store {
         for segment in &segments {
             reader.make_sieve(segment).await?;
         }
+        while self.engine.services(i64::MIN, i64::MAX).await?.partial.is_some() {}
         let cpu_ns = began.elapsed().as_nanos() as u64 / table.totals().spans;
         println!("in the background: {cpu_ns} ns of CPU a span, {} MB", reader.cached_bytes() >> 20);
         Ok(())
