@@ -22,7 +22,7 @@ What is rare is the pair. So a sieve keeps, for each term, whether any of its tr
 took. Durations have 256 steps to a doubling, where the index has 8, because timeouts pile traces up just under a round
 number, and a search just above it would pass every sieve. Two rare names together still fall back on the index.
 
-Sieves cost about 35 kB a segment and 12 ns a span. Storing them in the segment would spare a returning node that work,
+Sieves cost 33 kB a segment and about 12 ns a span. Storing them in the segment would spare a returning node that work,
 but needs a new format. When memory is short, 256 commits' sieves are folded into one.
 
 Telling peers which segments to search took about 90 bytes each, over 1 MB for one search. They are now named by the
@@ -44,7 +44,7 @@ Dictionaries have a cache of their own, since 40 look-ups a second on a node wou
 | --- | --- | --- |
 | digests of 256 commits, as before | 870 ms | 22 s |
 | keep them by entry point; add a total of each, and digests of 16 commits for the newest | 610 ms | 0.4 s |
-| chart requests without their entry points | 270 ms | 0.7 s |
+| chart requests without their entry points | 270 ms | 0.3 to 0.7 s |
 
 We had guessed that the operations' many cells were the cost. Over half was the chart, which kept some 450 roots apart in
 each of 120 steps only to add them up at the end.
