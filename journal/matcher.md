@@ -41,7 +41,8 @@ alike, only with opposite signs, so we learn a kernel of signed offsets. The fir
 | steps with waits of their own left out of the neighbours (kept) | 97.8% | 71.8% |
 | all arrivals counted as one kind (kept) | 97.8% | 72.8% |
 
-Plain first-in, first-out gets 84% on that Python service, so a matcher that kept the order exactly would do better there.
+Plain first-in, first-out gets 84% on that Python service, so a matcher that kept the order exactly would do better there. A learned
+penalty for serving out of order (`cc229d8`) locked some simulated services into a shifted order, and was not tried on this one.
 Using the mean answer of a neighbour that has no likely one took an earlier recording of it from 28.6% to 35.0%.
 
 ## Soft bids
@@ -97,13 +98,22 @@ time-shifted decoys would measure this directly, and is untried.
 
 ## Where the limit lies
 
-`java` stays at 98.2% to 98.5% against an aim of 99%. A cutoff 100 times lower, beams up to 320, more sweeps and a longer reach
-each moved it by 0.3 points or less. About half of the errors are parallel calls that are not the last to return: two requests
-fan out within 100 µs, on different threads, and nothing later depends on which got which. The matcher's own expected error is
-within half a point of its real one, so under this model the rest is chance. The simulated Go process has the same limit.
+`java` stays at 98.2% to 98.5% against an aim of 99%.
 
-`marrowgate` stays at 98.1% against 99%, and so its whole traces at 79% against 90%. Its busy instances get 99.1%. The errors are on ordinary
-ones that are busy for short moments: a call followed by a long wait, which has no anchor; quick loops to one callee just after a pause; a fan-out of
-three like calls. Each instance's expected accuracy is mostly within a point of its real one, and wider searches gained under 0.1 points on one
-cell. Background calls that share a method with requests' calls are sometimes swapped with one of those; learning a timer's period might tell
-them apart, and is untried. Sizes add 0.1 points on the real Java and Go captures.
+| approach | links |
+| --- | --- |
+| a cutoff 100 times lower, beams up to 320, more sweeps, a longer reach | each within 0.3 points |
+| without connection reuse, and with it | 98.44%, 98.34% |
+| with sizes | +0.1 |
+| ranking the beam by whether a path can land (`59792b2`) | 98.34%, against 98.36% |
+| sampling swaps of calls from our answer, with the true plans and gaps | 98.4%, as before |
+
+To bound it we ran that sampler from the truth, for 100 sweeps; [matcher-incident.md](matcher-incident.md) has the method. Its
+commonest parent was right for 98.8% of calls, and for 99.0% when it was also given the true gaps of each input's neighbours, with or without connection
+reuse. Its bound, which is generous, was 99.1% to 99.3%. So the aim is about what knowing the answer to nearly everything else gives.
+
+Over half of our errors are parallel calls that are not the last to return: two requests fan out within 100 µs, on different threads, and
+nothing later depends on which got which. On the two such calls we get 92.8% and 95.7%, and the sampler 93.3% and 96.6%. On all other calls we get
+98.9% to 99.7%, and it 99.6% to 99.9%.
+
+[matcher-limit.md](matcher-limit.md) covers `marrowgate`, and [matcher-incident.md](matcher-incident.md) the incident.
