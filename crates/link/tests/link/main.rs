@@ -5,5 +5,6 @@ mod clocks;
 mod custody;
 mod haze;
 mod models;
+mod pace;
 mod process;
 mod unplanned;

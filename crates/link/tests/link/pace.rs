@@ -1,0 +1,45 @@
+//! The cheaper ways to link, which a node that is behind takes, lose no span and little accuracy.
+
+use reqpath_link::{HostLinker, Library, Options};
+use reqpath_records::Fragment;
+
+use crate::process::{Process, assert_at_least, serve_shop};
+
+/// Links a busy process in steps of this many batches, and gives the percentage of its calls that are right.
+fn percent_right(process: &Process, batches_per_step: usize, is_hurried: bool) -> f64 {
+    let mut linker = HostLinker::new("host".into(), Options::default());
+    linker.set_hurry(is_hurried);
+    let (mut spans, mut right) = (0, 0);
+    for batches in process.batches().chunks(batches_per_step) {
+        for fragment in linker.step_in_long_rounds(batches, &Library::default()).fragments {
+            spans += 1;
+            if let Fragment::Request { request, calls } = fragment {
+                spans += calls.len();
+                right += calls.iter().filter(|call| process.truth[&call.span.id] == Some(request.id)).count();
+            }
+        }
+    }
+    assert_eq!(spans, process.spans.len());
+    100.0 * right as f64 / process.truth.len() as f64
+}
+
+fn busy_process(seed: u64) -> Process {
+    let mut process = Process::new(seed);
+    serve_shop(&mut process, 1000.0, 0.0..8.0);
+    process
+}
+
+#[test]
+fn long_rounds_are_about_as_right_as_short_ones_even_for_a_cold_backlog() {
+    let process = busy_process(41);
+    let prompt = process.link().percent();
+    for batches_per_step in [2, 3, 4, 100] {
+        assert_at_least(percent_right(&process, batches_per_step, false), prompt - 0.2);
+    }
+}
+
+#[test]
+fn hurrying_from_a_cold_start_costs_under_half_a_point() {
+    let process = busy_process(42);
+    assert_at_least(percent_right(&process, 3, true), process.link().percent() - 0.5);
+}
