@@ -86,3 +86,10 @@ below 90% in their turn. Moving now starts at 50%.
 Where sending a byte costs 20 ns of CPU, repair at its 64 MiB/s takes 1.3 cores of each node, just when the cluster has
 lost one. A lower fixed rate would leave a terabyte short of copies for hours even at night. So repair gives way when
 linking falls behind or blobs are slow. Last copies do not, since losing them is worse than being late.
+
+## Two copies for short-lived blobs
+
+Batches, receipts and checkpoints live for about 15 s, and the promise needs only two synced copies. Leaving out their
+third would save at least 22 bytes a span on the network, about 0.5 µs at 20 ns a byte, and repair would still add one
+after a minute. But five nodes can lose two and keep a majority, and linking would then wait for one of them to return.
+We kept three copies, and did not build it.
