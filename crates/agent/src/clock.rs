@@ -18,8 +18,11 @@ pub(crate) struct ClusterTime {
 
 impl ClusterTime {
     pub fn from_round_trip(sent: Instant, answered: Instant, ack: &Ack) -> Self {
-        let held_ns = ack.replied_ns.saturating_sub(ack.received_ns).max(0);
-        let one_way_ns = (((answered - sent).as_nanos() as i64 - held_ns) / 2).abs();
+        let (round_trip_ns, held_ns) =
+            ((answered - sent).as_nanos() as i64, ack.replied_ns.saturating_sub(ack.received_ns));
+        // Otherwise cluster time leapt while the node held the request.
+        let held_ns = if (0..=round_trip_ns).contains(&held_ns) { held_ns } else { 0 };
+        let one_way_ns = (round_trip_ns - held_ns) / 2;
         ClusterTime { at: answered, cluster_ns: ack.replied_ns.saturating_add(one_way_ns), uncertainty_ns: one_way_ns }
     }
 
