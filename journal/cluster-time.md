@@ -18,6 +18,22 @@ Each node finds a step back by comparing the median with the newest applied entr
 Comparing with its own last reading would be simpler, but a node that alone had seen a brief leap would then stay ahead of
 the others for good.
 
+## What drawn faults added
+
+The scripted tests passed at once. Running an excursion beside each seed's own faults then broke the fourth promise in 3 of
+150 runs, and after mending those in 3 of 280.
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 400033, 400208 | An older bug. When time leapt while a node held a request, the agent took half the leap for travel time, and its anchor pointed into the future | A hold longer than the round trip is ignored |
+| 400148 | An outage that no clock measured counted as 15 s, more than any deadline. But agents' own clocks ran on through it, so the later part of their backlogs looked prompt | It counts as a day |
+| 401060 | The new leader had restarted, and only another node knew how long the outage was | Surveys pass that on |
+| 401109, 401217 | Every node restarted, and the step back was shorter than the outage | None: only the agents know, and letting them move cluster time would let one wrong agent do so |
+
+With those changes, 210 more such runs kept every promise.
+
+## Cost
+
 In the simulation, setting all clocks back by 2 s to 50 years and then losing the leader left 99.39% of prompt requests
 complete in time, and the rest had lost records at their agents. A leap ahead made 5 of 650 late in a warm cluster, and
 143 in one that was 7.5 s old and still waited out every deadline.

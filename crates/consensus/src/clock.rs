@@ -20,11 +20,11 @@ const ROUND_TRIP_TRUSTED: Duration = Duration::from_millis(50);
 pub(crate) const CORRECTION_NS_MAX: i64 = SECOND_NS / 4;
 /// A monotonic clock is taken to gain on the median by at most one part in this many.
 const DRIFT_DIVISOR: i64 = 1000;
-/// Stands for a time that no clock measured. It is longer than any deadline.
-const UNMEASURED_NS: i64 = 15 * SECOND_NS;
+/// Stands for an outage that no clock measured. Were it shorter than the real one, agents' backlogs would look prompt.
+const UNMEASURED_NS: i64 = 24 * 3600 * SECOND_NS;
 /// No outage explains a longer leap, so it uses up what cluster time is ahead. Otherwise a machine that always boots
 /// in 1970 would add decades each time.
-const OUTAGE_NS_MAX: i64 = 365 * 24 * 3600 * SECOND_NS;
+const OUTAGE_NS_MAX: i64 = 365 * UNMEASURED_NS;
 
 pub(crate) struct Clock {
     origin: Instant,
@@ -45,7 +45,7 @@ struct Readings {
     latest_ns: i64,
 }
 
-/// The least that cluster time can be, going by the entries applied here.
+/// The least that cluster time can be, going by the entries applied here and on the nodes that were asked.
 #[derive(Clone, Copy)]
 struct Floor {
     origin_ns: i64,
@@ -86,12 +86,21 @@ impl Clock {
         Stamp { time_ns: readings.latest_ns, ahead_ns: cluster - median }
     }
 
+    /// The least that cluster time can be, if this node has run since it saw the catalog work.
+    pub fn floor_ns(&self) -> Option<i64> {
+        let (floor, elapsed_ns) = (self.readings.lock().floor.filter(|floor| floor.is_tight)?, self.elapsed_ns());
+        Some(floor.less_drift(elapsed_ns) + elapsed_ns)
+    }
+
+    /// Tells a node that has just started how long the catalog was down, whatever the clocks did meanwhile.
+    pub fn note_floor(&self, floor_ns: i64) {
+        self.readings.lock().raise_floor(floor_ns, self.elapsed_ns(), true);
+    }
+
     pub fn note_applied(&self, applied: Applied) {
-        let (readings, noted_ns) = (&mut *self.readings.lock(), self.elapsed_ns());
-        let earlier = readings.floor.map(|floor| floor.origin_ns - (noted_ns - floor.noted_ns) / DRIFT_DIVISOR);
-        let origin_ns = earlier.unwrap_or(i64::MIN).max(applied.time_ns - noted_ns);
-        let floor = Floor { origin_ns, noted_ns, is_tight: readings.median.is_some() };
-        readings.floor = Some(floor).filter(|_| applied.index > 0);
+        let readings = &mut *self.readings.lock();
+        readings.raise_floor(applied.time_ns, self.elapsed_ns(), readings.median.is_some());
+        readings.floor.take_if(|_| applied.index == 0);
         if std::mem::replace(&mut readings.ahead_ns, applied.ahead_ns) != applied.ahead_ns {
             // The leader may have seen the clocks change before we have.
             readings.median = readings.median.and(readings.floor).map(|floor| floor.origin_ns - applied.ahead_ns);
@@ -127,15 +136,23 @@ impl Clock {
     }
 }
 
+impl Floor {
+    fn less_drift(self, elapsed_ns: i64) -> i64 {
+        self.origin_ns - (elapsed_ns - self.noted_ns) / DRIFT_DIVISOR
+    }
+}
+
 impl Readings {
+    fn raise_floor(&mut self, time_ns: i64, noted_ns: i64, is_tight: bool) {
+        let origin_ns = self.floor.map_or(i64::MIN, |floor| floor.less_drift(noted_ns)).max(time_ns - noted_ns);
+        let is_tight = is_tight || self.floor.is_some_and(|floor| floor.is_tight);
+        self.floor = Some(Floor { origin_ns, noted_ns, is_tight });
+    }
+
     fn cluster_time(&self, median: i64) -> i64 {
         let expected = median.saturating_add(self.ahead_ns);
-        match self.floor {
-            Some(floor) if expected < floor.origin_ns - CORRECTION_NS_MAX => {
-                floor.origin_ns + if floor.is_tight { 0 } else { UNMEASURED_NS }
-            }
-            Some(floor) if expected > floor.origin_ns + OUTAGE_NS_MAX => median.max(floor.origin_ns + UNMEASURED_NS),
-            _ => expected,
-        }
+        let is_broken = |floor: &Floor| !(-CORRECTION_NS_MAX..OUTAGE_NS_MAX).contains(&(expected - floor.origin_ns));
+        let run_on = |floor: Floor| median.max(floor.origin_ns + if floor.is_tight { 0 } else { UNMEASURED_NS });
+        self.floor.filter(is_broken).map_or(expected, run_on)
     }
 }

@@ -108,6 +108,7 @@ pub(crate) struct Standing {
     pub reach: Reach,
     pub wall_ns: i64,
     pub median_ns: Option<i64>,
+    pub time_floor_ns: Option<i64>,
     pub asker_is_removed: bool,
     pub history: Option<History>,
 }

@@ -98,6 +98,7 @@ impl Node {
                         self.note_address(member, &address);
                         survey.round_trips.insert(member.id, round_trip.end - round_trip.start);
                         self.machine.clock().sample(member.id, standing.wall_ns, standing.median_ns, round_trip);
+                        standing.time_floor_ns.into_iter().for_each(|ns| self.machine.clock().note_floor(ns));
                     }
                     survey.answers.insert(address, standing);
                 }
@@ -131,6 +132,7 @@ impl Node {
             reach: self.reach(),
             wall_ns: self.platform.machine.wall_ns(),
             median_ns: self.machine.clock().median_ns(),
+            time_floor_ns: self.machine.clock().floor_ns(),
             asker_is_removed,
             history: with_history.then(|| self.history()),
         }

@@ -152,7 +152,7 @@ fn a_machine_that_always_boots_in_1970_does_not_run_out_of_time() {
             sleep(SECOND).await;
             rig.settle().await;
         }
-        assert!((0..HOUR_NS).contains(&(rig.replicas[&0].now_ns() - rig.world.now_ns() + 5_000_000)));
+        assert!((0..11 * 24 * HOUR_NS).contains(&(rig.replicas[&0].now_ns() - rig.world.now_ns() + 5_000_000)));
     });
 }
 

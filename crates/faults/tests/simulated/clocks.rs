@@ -81,7 +81,7 @@ fn traces_expire_on_time_after_an_excursion() {
     assert!(ledger.expired > ledger.stored / 2, "{ledger:?}");
 }
 
-/// No node can tell how long it was down, so what was under way must count as late.
+/// No node can tell how long it was down, so what was under way or spooled meanwhile must count as late.
 #[test]
 fn clocks_that_are_set_back_while_all_nodes_are_down_hide_no_lateness() {
     survive_with(&prompt(44, &[]), async |rig| {
@@ -89,8 +89,28 @@ fn clocks_that_are_set_back_while_all_nodes_are_down_hide_no_lateness() {
         let servers = &rig.cluster.servers;
         servers.iter().for_each(|server| server.lose_power());
         jump_all(rig, -YEAR_NS);
-        sleep(12 * SECOND).await;
+        sleep(2 * WARM).await;
         servers.iter().for_each(|server| server.release());
         join_all(servers.iter().map(|server| server.wait_until_ready())).await.into_iter().collect()
     });
+}
+
+#[test]
+fn the_promises_hold_when_an_excursion_meets_any_other_faults() {
+    let aways_ns =
+        [YEAR_NS, -3600 * SECOND_NS, 20 * SECOND_NS, -20 * SECOND_NS, -50 * YEAR_NS, 2 * SECOND_NS, 3600 * SECOND_NS];
+    for seed in [400_033, 400_148, 400_208, 401_060].into_iter().chain(0..5) {
+        let away_ns = aways_ns[seed as usize % aways_ns.len()];
+        let scenario = Scenario { retention: Default::default(), ..Scenario::drawn(seed) };
+        survive_with(&scenario, async |rig| {
+            for by_ns in [away_ns, -away_ns] {
+                sleep(rig.world.dice.duration(SECOND..=16 * SECOND)).await;
+                for server in &rig.cluster.servers {
+                    server.host.jump_clock(by_ns);
+                    sleep(rig.world.dice.duration(SECOND / 100..=SECOND)).await;
+                }
+            }
+            Ok(())
+        });
+    }
 }
