@@ -33,9 +33,7 @@ impl Belief {
         if leaving.iter().any(|&place| self.board[self.tracks[place].request].failed) {
             self.board.gather_failures();
         }
-        if !leaving.is_empty() {
-            self.adopt_if_alone(window);
-        }
+        self.adopt_if_alone(window, !leaving.is_empty());
         leaving.into_iter().for_each(|place| self.release(place, window));
         self.tracks.retain(|track| !track.has_left);
         for track in self

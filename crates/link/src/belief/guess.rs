@@ -124,14 +124,16 @@ impl Belief {
         }
     }
 
-    /// With next to nothing learned, a long request that had the process to itself is the best guess for any call.
-    pub(super) fn adopt_if_alone(&mut self, window: &mut Window) {
-        let [Track { request, .. }] = self.tracks[..] else { return };
+    /// With next to nothing learned, a long request that had the process to itself is the best guess for any call
+    /// that its path has passed over.
+    pub(super) fn adopt_if_alone(&mut self, window: &mut Window, is_leaving: bool) {
+        let [Track { request, root, .. }] = self.tracks[..] else { return };
         let board = &mut self.board;
-        let during_ns = board[request].start_ns..board[request].end_ns.min(board.watermark_ns);
-        if self.model.evidence.seen > UNLEARNED_REQUESTS_MAX || during_ns.end - during_ns.start < SECOND_NS {
+        let (start_ns, end_ns) = (board[request].start_ns, board[request].end_ns.min(board.watermark_ns));
+        if self.model.evidence.seen > UNLEARNED_REQUESTS_MAX || end_ns - start_ns < SECOND_NS {
             return;
         }
+        let during_ns = start_ns..if is_leaving { end_ns } else { board[root.last].start_ns };
         for &(_, slot) in board.offers.iter().filter(|(call_ns, _)| during_ns.contains(call_ns)) {
             let call = &mut board.events[slot as usize];
             if !call.decided && call.unclaimed() > 0.3 && !self.model.callee(call.class).was_ever_lone() {
