@@ -10,8 +10,8 @@ use rustc_hash::FxBuildHasher;
 
 use crate::window::Slot;
 
-/// The clock is coarse once this many calls in a row have started whole milliseconds apart.
-const WHOLE_STEPS_MIN: u32 = 8;
+/// The clock is coarse once this many starts and ends in a row are whole milliseconds apart.
+const WHOLE_STEPS_MIN: u32 = 16;
 
 #[derive(Default)]
 pub struct Clock {
@@ -20,9 +20,9 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn observe(&mut self, starts_ns: impl Iterator<Item = i64>) {
-        for start_ns in starts_ns.take(4 * WHOLE_STEPS_MIN as usize) {
-            match start_ns - std::mem::replace(&mut self.last_ns, start_ns) {
+    pub fn observe(&mut self, times_ns: impl Iterator<Item = i64>) {
+        for time_ns in times_ns.take(2 * WHOLE_STEPS_MIN as usize) {
+            match time_ns - std::mem::replace(&mut self.last_ns, time_ns) {
                 0 => {}
                 step_ns if step_ns % MILLISECOND_NS == 0 => self.whole_steps = self.whole_steps.saturating_add(1),
                 _ => self.whole_steps = 0,

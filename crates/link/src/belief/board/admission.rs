@@ -62,6 +62,8 @@ impl Board {
                 Kind::Server => inputs.push(Message::new(self[slot].start_ns, NEVER_NS, span, slot)),
             }
         }
+        let spans = changes.admitted.iter().map(|&slot| window.span(slot));
+        self.clock.observe(spans.flat_map(|span| [span.start_ns, span.last_ns()]).map(clamp_time));
         self.lanes.resize_with(model.callees.entries.len(), Lane::default);
         self.offer(calls);
         self.measure_rates(watermark_ns, window.tally.doubt(), model);
@@ -82,7 +84,6 @@ impl Board {
 
     fn offer(&mut self, mut calls: Vec<Message>) {
         sort(&mut calls);
-        self.clock.observe(calls.iter().map(|call| call.at_ns));
         let is_in_order = self.offers.last().zip(calls.first()).is_none_or(|(last, first)| last.0 <= first.at_ns);
         let (mut start_ns, mut previous_ns) = (-1, -1);
         for Message { at_ns, slot, .. } in calls {
