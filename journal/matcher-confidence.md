@@ -30,7 +30,8 @@ We recorded belief, mean doubt and the share of calls left alone for each link o
 | the same, with the share left alone | 26 | 9 |
 | a power, and a discount that is steeper in a haze | 16 | 9 |
 
-The kept rates (`5d5e437`) lie between the third and the last. On new seeds:
+The kept rates (`5d5e437`) lie between the third and the last. In a haze they made the starved Java process of `incident`
+report 61% where it got 73%, so the discount there now starts at a doubt of 20%, not 10%. Before that change, on new seeds:
 
 | input | links right | error before | after |
 | --- | --- | --- | --- |

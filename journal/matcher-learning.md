@@ -38,14 +38,11 @@ at all, nearly all on the Java process, where the search lost the path long befo
 to a call that failed just before (`c49bf85`) gave 93%. Keeping unwanted calls for 8 s after their end, not 2 s, raised links in failed requests from
 92.5% to 94.6% on Node and from 92.9% to 96.7% on Python; we keep 6 s, to stay inside the deadline for a trace.
 
-The aims of 95% in the slow phase and in failed requests are met only by the ordered runtimes, or nearly. The Java process then has gaps of over a
-millisecond at 8,000 calls a second and no order. With almost no limit on work (470 µs a span) it reached 53% of links in the slow phase
-and expected about that itself. The Go process retries after a jittered back-off among 3,000 calls a second to the same callee, so
-dozens of calls fit each retry equally well. Both are reported as below 90%.
+[matcher-incident.md](matcher-incident.md) takes the incident from there.
 
 ## Not done
 
 Instances borrow the best model of their service, but do not add their evidence together: class numbers differ between models, and a
 borrowed model was already within a point of steady accuracy in its first second. [matcher-limit.md](matcher-limit.md) shows how little
-better learning could gain. The callee's record is not used. It could tell
-which retry belongs to which attempt, but it arrives on another host, and later.
+better learning could gain. The callee's record is not used. It arrives
+on another host, and later.

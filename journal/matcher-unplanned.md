@@ -20,6 +20,9 @@ With a fixed number of steps back, twice the period scored as well as the period
 1,000 times the density changed nothing beyond chance on four more runs. A period takes three or four ticks to find and is not saved,
 so a short run scores lower: 93% to 97% over 20 s.
 
+The first version took a request's steady loop for a timer, because an open request with no plan does not bid. One request of 200 calls
+became 153 traces. A call that such a request could own now counts toward a rhythm only once it is 5 s old.
+
 ## The first long requests
 
 **Problem.** Plans are learned from requests that have ended, and an unwanted call is let go after 6 s. Two overlapping ten-minute
