@@ -55,3 +55,7 @@ an incident (seed 72), the overview then counted 1,129 failures, as did the simu
 
 **The baseline's end.** Time spent is kept by 10 s, and a baseline was rounded outwards. In the demo that put the
 incident's first seconds into it, and the ledger vanished from the added time. Its end is now rounded down.
+
+**A sliver of baseline.** Any 3 s of earlier traffic used to be preferred to the period's own beginning. A cluster 18 s
+older than its 15-minute period then called 5,070 failures in one minute "no clear rise": against so short a baseline no
+one service's 400 were beyond chance. The longer of the two is now taken.

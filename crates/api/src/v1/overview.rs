@@ -24,7 +24,7 @@ const REACHING_ENTRIES_MAX: usize = 8;
 /// A baseline is this many times as long as its period, if that much is stored.
 const BASELINE_LENGTHS: i64 = 2;
 const BASELINE_MS_MIN: i64 = 3_000;
-/// With nothing stored before a period, one part in this many of it serves as its baseline.
+/// One part in this many of a period serves as its baseline, if less than that is stored before it.
 const OWN_BASELINE_PARTS: i64 = 5;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams, clap::Args)]
@@ -52,7 +52,7 @@ pub struct Overview {
     /// What was asked for, less any part in which nothing is stored.
     pub period: Period,
     pub totals: Totals,
-    /// The time before the period or, if none is stored, its own beginning.
+    /// The time before the period or, if too little is stored, its own beginning.
     pub baseline: Option<Baseline>,
     /// What `steps` covers: the baseline and the period.
     pub chart: Period,
@@ -165,8 +165,9 @@ fn baseline_of(period: Period, stored: Period) -> Option<Period> {
     let before =
         Period { since_ms: period.since_ms - BASELINE_LENGTHS * period.length_ms(), until_ms: period.since_ms };
     let beginning = Period { until_ms: period.since_ms + period.length_ms() / OWN_BASELINE_PARTS, ..period };
-    let mut candidates = [before, beginning].into_iter().filter_map(|candidate| candidate.overlap(stored));
-    candidates.find(|found| found.length_ms() >= BASELINE_MS_MIN).map(|found| found.widened(REQUEST_GRAIN_NS))
+    let candidates = [beginning, before].into_iter().filter_map(|candidate| candidate.overlap(stored));
+    let longer = candidates.max_by_key(|found| found.length_ms());
+    longer.filter(|found| found.length_ms() >= BASELINE_MS_MIN).map(|found| found.widened(REQUEST_GRAIN_NS))
 }
 
 /// Times are kept at a coarser grain. Rounded up, a baseline would take in the start of what it is compared with.

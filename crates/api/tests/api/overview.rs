@@ -62,10 +62,18 @@ async fn a_few_stray_failures_in_little_traffic_are_no_finding() {
 
 #[tokio::test]
 async fn a_short_clean_baseline_does_not_make_rare_failures_a_rise() {
-    let traces = traffic(690..1000, |number, usual| Request { fails: number % 300 == 299, ..usual });
+    let traces = traffic(690..1000, |number, usual| Request { fails: number > 7_600 && number % 240 == 239, ..usual });
     let overview = overview(&traces).await;
     assert_eq!((overview.failures[0].requests, overview.failures[0].baseline_per_second), (10.0, Some(0.0)));
     assert_eq!(verdict(&overview), (Mood::Calm, None));
+}
+
+#[tokio::test]
+async fn a_sliver_of_earlier_traffic_does_not_hide_a_rise() {
+    // Under 1% of the requests fail, so only a rise can name them.
+    let request = |number: i64| Request { at_ms: 696_000 + number * 10, fails: number >= 30_200, ..Request::USUAL };
+    let traces: Vec<_> = (0..30_400).map(|number| request(number).trace(number as u64)).collect();
+    assert_eq!(verdict(&overview(&traces).await), (Mood::Failing, Some("cart")));
 }
 
 #[tokio::test]
