@@ -140,7 +140,7 @@ impl OwnedHost {
         let horizon_ns = self.arrived.last().map(|batch| batch.horizon_ns);
         let batches = self.take_unsealed();
         self.heard_ns = horizon_ns.zip(batches.last()).map(|(horizon_ns, batch)| heard_until_ns(batch, horizon_ns));
-        let mut linked = self.linker.step(&batches, library);
+        let mut linked = self.linker.step_in_long_rounds(&batches, library);
         if self.heard_ns.is_none() {
             let flushed = self.linker.flush();
             linked.fragments.extend(flushed.fragments);

@@ -22,15 +22,19 @@ use crate::owned::OwnedHosts;
 use crate::{Context, Questions};
 
 const TURN_INTERVAL: Duration = Duration::from_millis(50);
+/// Matching two of a host's batches together costs a fifth less than matching each as it comes.
+const STEP_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
 /// Fragments wait in memory for the slowest node's, so running further ahead of it gains nothing.
 const AHEAD_OF_SLOWEST_NS_MAX: i64 = 4 * SECOND_NS;
 /// Steps well inside that window keep a backlog flowing: the others hear of each step only when it ends.
-const STEP_NS_MAX: i64 = 750 * MILLISECOND_NS;
-const STEP_SPANS_PER_CORE_MAX: u64 = 60_000;
-/// Further behind the feed than this, matchers search less widely rather than make traces late.
-const HURRY_BEHIND_NS: i64 = 1500 * MILLISECOND_NS;
+const STEP_NS_MAX: i64 = SECOND_NS;
+const STEP_SPANS_PER_CORE_MAX: u64 = 200_000;
+/// When a step leaves more of the feed than this, matchers search less widely rather than make traces late.
+const HURRY_BEHIND_NS: i64 = 250 * MILLISECOND_NS;
+/// A node this far ahead of the slowest is behind only because it waits for that one, so hurrying gains nothing.
+const WAITING_AHEAD_NS: i64 = 3 * SECOND_NS;
 
 pub(crate) struct LinkStage {
     context: Arc<Context>,
@@ -43,6 +47,7 @@ pub(crate) struct LinkStage {
     view: u64,
     receipts_position: u64,
     batches_position: u64,
+    next_step: Instant,
     checkpointed: Instant,
 }
 
@@ -76,6 +81,7 @@ impl LinkStage {
             view: 0,
             receipts_position: 0,
             batches_position: 0,
+            next_step: Instant::now(),
             checkpointed: Instant::now(),
         }
     }
@@ -111,7 +117,7 @@ impl LinkStage {
         if reading.view.number != self.view {
             self.enter_view(&reading.view).await?;
         }
-        if self.context.is_worker(&reading.view) {
+        if self.context.is_worker(&reading.view) && Instant::now() >= self.next_step {
             let horizon_ns = self.link(&reading).await?;
             if self.checkpointed.elapsed() >= CHECKPOINT_INTERVAL {
                 self.checkpoint(horizon_ns).await;
@@ -197,7 +203,7 @@ impl LinkStage {
         tracing::info!(view = view.number, workers = view.workers.len(), hosts = self.hosts.by_name.len(), "new view");
         self.assembler.send(Input::View(view.clone())).await?;
         self.assembler.send(Input::Linked { linked, horizon_ns: i64::MIN }).await?;
-        self.view = view.number;
+        (self.view, self.next_step) = (view.number, Instant::now());
         Ok(())
     }
 
@@ -206,7 +212,8 @@ impl LinkStage {
         let unread =
             &reading.entries[reading.entries.partition_point(|entry| entry.position < self.batches_position)..];
         let began = Instant::now();
-        let (count, wanted) = self.choose(unread, reading.linked_ns);
+        let slowest_ns = self.context.slowest_horizon_ns(self.view).max(reading.linked_ns);
+        let (count, wanted) = self.choose(unread, reading.linked_ns, slowest_ns);
         let (taken, left) = unread.split_at(count);
         let pieces: Vec<Piece> = wanted.iter().map(|(entry, batch)| (entry.blob, batch.bytes.clone())).collect();
         let bodies = fetch(&self.context.blobs, &pieces).await?;
@@ -222,7 +229,8 @@ impl LinkStage {
         let (position, horizon_ns) = reached.unwrap_or((reading.end, reading.horizon_ns));
         self.batches_position = position;
         let fetched = began.elapsed();
-        let hurry = reading.horizon_ns - horizon_ns > HURRY_BEHIND_NS;
+        self.next_step = if left.is_empty() { began + STEP_INTERVAL - TURN_INTERVAL / 2 } else { began };
+        let hurry = reading.horizon_ns - horizon_ns > HURRY_BEHIND_NS && horizon_ns - slowest_ns < WAITING_AHEAD_NS;
         let is_idle = !self.hosts.by_name.values().any(|host| host.has_work(horizon_ns));
         let linked =
             if is_idle { Vec::new() } else { self.with_hosts(move |hosts| hosts.step(horizon_ns, hurry)).await };
@@ -232,11 +240,15 @@ impl LinkStage {
     }
 
     /// How many entries to take now, and the batches in them that need linking.
-    fn choose<'a>(&self, unread: &'a [Arc<FeedEntry>], linked_ns: i64) -> (usize, Vec<(&'a FeedEntry, &'a BatchRef)>) {
+    fn choose<'a>(
+        &self,
+        unread: &'a [Arc<FeedEntry>],
+        linked_ns: i64,
+        slowest_ns: i64,
+    ) -> (usize, Vec<(&'a FeedEntry, &'a BatchRef)>) {
         // A node that took over hosts reads old entries again, and need not wait for anyone in that.
-        let horizon_ns_max = self.context.slowest_horizon_ns(self.view).max(linked_ns) + AHEAD_OF_SLOWEST_NS_MAX;
         let step_end_ns = unread.first().map_or(0, |entry| entry.horizon_ns).max(linked_ns) + STEP_NS_MAX;
-        let horizon_ns_max = horizon_ns_max.min(step_end_ns);
+        let horizon_ns_max = step_end_ns.min(slowest_ns + AHEAD_OF_SLOWEST_NS_MAX);
         let spans_max = STEP_SPANS_PER_CORE_MAX * self.context.platform.machine.cores() as u64;
         let (mut count, mut spans, mut wanted) = (0, 0, Vec::new());
         if self.context.sealed.is_backed_up() {
