@@ -19,10 +19,11 @@ fn jump_all(rig: &Rig, by_ns: i64) {
 async fn check_shown_time(rig: &Rig, off_ns: i64) -> Result<()> {
     let shown_ns = rig.cluster.any().status().await?.now_ns - off_ns - rig.world.now_ns();
     ensure!(shown_ns.abs() < SECOND_NS, "the status is {shown_ns} ns off");
-    let (mut page, mut last) = (rig.cluster.any().export(Default::default()).await?, None);
-    while !page.traces.is_empty() {
+    let (mut after, mut last, mut caught_up) = (Default::default(), None, false);
+    while !caught_up {
+        let page = rig.cluster.any().export(after).await?;
+        (after, caught_up) = (page.next, page.caught_up);
         last = page.traces.into_iter().rfind(|trace| trace.is_complete()).or(last);
-        page = rig.cluster.any().export(page.next).await?;
     }
     let times_ns = last.map(|it| [it.root().last_ns(), it.id.assembled_ns(), it.sealed_ns.unwrap()]);
     let is_recent = |time_ns: i64| (0..10 * SECOND_NS).contains(&(rig.world.now_ns() + off_ns - time_ns));
