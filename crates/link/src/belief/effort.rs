@@ -136,7 +136,8 @@ impl Effort {
             Scope::Quick => Breadth { cutoff: 0.01, likelihood_share_min: 5e-4, ..narrow },
             Scope::Narrow => narrow,
             Scope::Hazy => {
-                Breadth { beam: scaled(60.0), cutoff: 2e-3, offers_max: 160, near_max: 48, wait_stretch: 1.4, ..narrow }
+                let cutoff = f64::from(5e-4 / scale);
+                Breadth { beam: scaled(120.0), cutoff, offers_max: 160, near_max: 48, wait_stretch: 1.4, ..narrow }
             }
             Scope::Asides => Breadth { strays_max: 3, novelty: EXPLORING_NOVELTY, seeks_asides: true, ..narrow },
             Scope::Wide if self.is_hurried => Breadth { cutoff: 15.0 * wide.cutoff, near_max: 16, ..wide },

@@ -73,7 +73,12 @@ impl Track {
         let Some(pace) = model.spells.pace(Trigger::Join, request.end_ns).filter(|_| is_wanted) else { return };
         let earlier = board.returns[..place_from(&board.returns, request.end_ns)].iter().rev().take(RETURNS_TRIED_MAX);
         let weigh = |&(end_ns, call): &(i64, Slot)| {
-            let density = pace.gaps.density_at((request.end_ns - end_ns) as f32);
+            let density = model
+                .spells
+                .pace(Trigger::Join, end_ns)
+                .unwrap_or(pace)
+                .gaps
+                .density_at((request.end_ns - end_ns) as f32);
             (call, density * last_call_odds(&board[call], &request, self.method, model))
         };
         let weighed: Vec<(Slot, f32)> = earlier.map(weigh).collect();

@@ -4,10 +4,11 @@
 //! it; searching again finds only more of those; and a request that leaves early takes calls from rivals that have yet to
 //! show how they end. So in a haze each request gets one wide search, bids firmly, and waits longer.
 
-use reqpath_records::MILLISECOND_NS;
+use reqpath_records::{Kind, MILLISECOND_NS};
 
 use super::Belief;
 use super::track::Track;
+use crate::window::{Changes, Slot, Window};
 
 /// A haze begins when this share of requests has lost its path, and ends below the second.
 const THICK_SHARE_MIN: f32 = 0.1;
@@ -19,9 +20,11 @@ const SAMPLE_MIN: f32 = 50.0;
 /// The share of calls that nobody bids for, as a multiple of the share of requests that are lost.
 const UNBID_PER_LOST: f32 = 0.3;
 /// A search prices no call below this share of its class's rate. It is low enough to steer round the calls of others.
-const PRICE_SHARE_MIN: f32 = 0.3;
+const PRICE_SHARE_MIN: f32 = 0.1;
+/// Long gaps make every path worth little, so requests may bid this many times their fair share of it.
+const BID_FACTOR: f32 = 8.0;
 /// How much longer than usual a request in doubt waits for its rivals.
-const ADDED_DELAY_NS: i64 = 750 * MILLISECOND_NS;
+const ADDED_DELAY_NS: i64 = 1000 * MILLISECOND_NS;
 /// A call that is linked with less confidence stays on offer, or one wrong link would break its true request's path.
 const DOUBTED_CONFIDENCE_MAX: f32 = 0.9;
 /// An open request with this much doubt is not followed further, until its response shows where it went.
@@ -32,6 +35,8 @@ const SURPRISE_MAX: f32 = 0.8;
 #[derive(Clone, Copy, Default)]
 pub struct Haze {
     pub is_thick: bool,
+    /// It became thick at the end of the last round.
+    is_new: bool,
     lost_share: f32,
 }
 
@@ -43,6 +48,10 @@ impl Haze {
 
     pub fn price_share_min(self) -> f32 {
         if self.is_thick { PRICE_SHARE_MIN } else { 1.0 }
+    }
+
+    pub fn bid_factor(self) -> f32 {
+        if self.is_thick { BID_FACTOR } else { 1.0 }
     }
 
     pub fn patience_ns(self) -> i64 {
@@ -73,11 +82,33 @@ impl Belief {
         } else {
             lost_share > THICK_SHARE_MIN && !self.model.is_cold() && self.fresh_doubt() > DOUBT_MIN
         };
-        self.board.haze = Haze { is_thick, lost_share };
+        self.board.haze = Haze { is_thick, is_new: is_thick && !self.board.haze.is_thick, lost_share };
         if is_thick {
             self.learn_spells();
         } else {
             self.model.spells.clear();
+        }
+    }
+
+    /// Call it in a haze, before a round's searches.
+    pub(super) fn prepare_hazy_round(&mut self, window: &Window, changes: &Changes) {
+        let board = &self.board;
+        let starts = |kind| {
+            let is_of_kind = move |slot: &&Slot| window.span(**slot).kind == kind;
+            changes.admitted.iter().filter(is_of_kind).map(|&slot| board[slot].start_ns)
+        };
+        let ends = |kind| {
+            let has_ended = move |slot: &&Slot| window.span(**slot).kind == kind && !board[**slot].is_open();
+            changes.admitted.iter().chain(&changes.closed).filter(has_ended).map(|&slot| board[slot].end_ns)
+        };
+        let (inputs, outputs) =
+            (starts(Kind::Server).chain(ends(Kind::Client)), starts(Kind::Client).chain(ends(Kind::Server)));
+        self.model.spells.stalls.observe(board.watermark_ns, inputs, outputs);
+        // A haze is noticed late, and the paths found meanwhile were weighed by the gaps from before it.
+        if board.haze.is_new {
+            for track in &mut self.tracks {
+                (track.closed_searches, track.searched_ns, track.is_content) = (0, None, false);
+            }
         }
     }
 

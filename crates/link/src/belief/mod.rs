@@ -105,6 +105,9 @@ impl Belief {
             self.tracks.push(Track::new(slot, self.model.method_of(window.span(slot)), &mut self.board));
         }
         self.board.open_requests = self.tracks.iter().filter(|track| self.board[track.request].is_open()).count();
+        if self.board.haze.is_thick {
+            self.prepare_hazy_round(window, changes);
+        }
         self.teacher.set_doubt(1.0 - window.tally.confidence, self.board.tracks_inputs);
     }
 

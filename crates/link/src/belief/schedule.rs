@@ -114,7 +114,7 @@ impl Belief {
     fn scope_for_open(&mut self, place: usize) -> Option<Scope> {
         let track = &mut self.tracks[place];
         let is_lost = track.was_just_searched(&self.board)
-            && !self.board.haze.has_done_with(track)
+            && !self.board.haze.is_thick
             && track.lattice.surprise + track.lattice.stranded(&mut self.sums) > SURPRISE_MAX;
         is_lost.then_some(Scope::Wide)
     }

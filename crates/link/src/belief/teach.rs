@@ -105,9 +105,12 @@ impl Teacher {
             }
         };
         if let Some((failed, reaction)) = taken.trouble.filter(|_| !taken.step.is_aside) {
-            let trouble = model.trouble_mut(board[failed.call].class, failed.attempt);
-            trouble.observe(track.method, reaction, taken.gap_ns, weight);
+            let call = &board[failed.call];
+            let is_stalled = model.is_retry_stalled(model.trouble(call.class, failed.attempt), call.end_ns);
+            let trouble = model.trouble_mut(call.class, failed.attempt);
+            trouble.observe(track.method, reaction, weight);
             if reaction == Reaction::Retry {
+                trouble.observe_backoff(taken.gap_ns, is_stalled, weight);
                 teach_hints(&mut trouble.hints);
             }
         }

@@ -10,6 +10,7 @@ mod named;
 pub mod plans;
 mod shapes;
 pub mod spells;
+mod stalls;
 pub mod state;
 pub mod trouble;
 
@@ -130,6 +131,12 @@ impl Model {
 
     pub fn trouble(&self, class: Class, attempt: u8) -> &Trouble {
         self.callee(class).troubles.get(usize::from(attempt).min(ATTEMPTS - 1)).unwrap_or(&self.unseen_trouble)
+    }
+
+    /// Whether the process was behind when a call failed, or when its retry was due.
+    pub fn is_retry_stalled(&self, trouble: &Trouble, failed_ns: i64) -> bool {
+        let times_ns = [failed_ns, failed_ns.saturating_add(trouble.typical_backoff_ns as i64)];
+        times_ns.iter().any(|&time_ns| self.spells.stalls.pace(time_ns).is_some())
     }
 
     pub fn trouble_mut(&mut self, class: Class, attempt: u8) -> &mut Trouble {

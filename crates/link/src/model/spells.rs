@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use super::gaps::{Gaps, Masses};
 use super::plans::Trigger;
 use super::shapes::{REACTION_PRIOR, Shapes};
+use super::stalls::Stalls;
 
 const SPELL_NS: i64 = 250_000_000;
 const SPELLS_MAX: usize = 40;
@@ -30,6 +31,8 @@ pub struct Pace {
     pub gaps: Gaps,
     /// Its longest plausible gap.
     pub reach_ns: f32,
+    /// It is that of a queue, and not of a whole spell.
+    pub is_stall: bool,
 }
 
 /// Reactions to inputs, then the gaps within fan-outs.
@@ -41,6 +44,7 @@ pub struct Spells {
     /// The first stands for all earlier times too, and the last for all later ones.
     spells: VecDeque<Spell>,
     first: i64,
+    pub stalls: Stalls,
 }
 
 impl Pace {
@@ -63,14 +67,24 @@ impl Spells {
     /// For a trigger at this time.
     #[inline]
     pub fn pace(&self, trigger: Trigger, time_ns: i64) -> Option<&Pace> {
-        (!self.spells.is_empty()).then(|| &self.spells[self.place(time_ns)][usize::from(!trigger.is_input())])
+        (!self.spells.is_empty()).then(|| {
+            let [reaction, sibling] = &self.spells[self.place(time_ns)];
+            if trigger.is_input() { self.stalls.pace(time_ns).unwrap_or(reaction) } else { sibling }
+        })
+    }
+
+    /// The arrival of the earliest input that a message sent at this time could plausibly answer.
+    pub fn earliest_answered_ns(&self, sent_ns: i64) -> Option<i64> {
+        let [reaction, _] = self.spells.get(self.place(sent_ns))?;
+        Some(self.stalls.queued_since_ns(sent_ns).min(sent_ns - reaction.reach_ns as i64))
     }
 
     /// Makes sure of a spell for each time up to `now_ns`.
     pub fn extend_to(&mut self, now_ns: i64, so_far: &Shapes) {
         let last = now_ns / SPELL_NS;
         if self.spells.is_empty() || !(0..2 * SPELLS_MAX as i64).contains(&(last - self.first)) {
-            let earliest = [&so_far.reaction, &so_far.sibling].map(|gaps| Pace { gaps: gaps.clone(), reach_ns: 0.0 });
+            let earliest =
+                [&so_far.reaction, &so_far.sibling].map(|gaps| Pace { gaps: gaps.clone(), ..Pace::default() });
             (self.spells, self.first) = (VecDeque::from([earliest]), last - EARLIER_SPELLS);
         }
         self.spells.resize_with(self.spells.len().max((last - self.first) as usize + 1), Spell::default);
@@ -81,12 +95,12 @@ impl Spells {
     }
 
     pub fn clear(&mut self) {
-        self.spells = VecDeque::new();
+        *self = Spells::default();
     }
 
     pub fn observe(&mut self, trigger: Trigger, time_ns: i64, gap_ns: f32, weight: f32) {
-        let place = self.place(time_ns);
-        if let Some(spell) = self.spells.get_mut(place) {
+        let (place, is_stalled) = (self.place(time_ns), trigger.is_input() && self.stalls.pace(time_ns).is_some());
+        if let Some(spell) = self.spells.get_mut(place).filter(|_| !is_stalled) {
             spell[usize::from(!trigger.is_input())].gaps.observe(gap_ns, weight);
         }
     }

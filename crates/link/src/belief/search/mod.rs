@@ -35,6 +35,8 @@ pub struct Search<'a> {
     is_closed: bool,
     /// Less likely moves are not tried, unless their step has a wait of its own.
     likelihood_min: f32,
+    /// In a haze, the earliest return that could have set off its response.
+    landing_ns: Option<i64>,
 }
 
 impl<'a> Search<'a> {
@@ -59,7 +61,9 @@ impl<'a> Search<'a> {
         track.lattice.withdraw(board);
         track.note_search(is_closed, board.watermark_ns);
         let likelihood_min = breadth.likelihood_share_min / model.shapes.typical_ns;
-        let mut search = Search { model, board, graph, breadth, request, method, end_ns, is_closed, likelihood_min };
+        let landing_ns = if is_closed { model.spells.earliest_answered_ns(end_ns) } else { None };
+        let mut search =
+            Search { model, board, graph, breadth, request, method, end_ns, is_closed, likelihood_min, landing_ns };
         track.is_truncated = search.explore();
         graph.keep_likely(&mut track.lattice, board, breadth.belief_min)
     }

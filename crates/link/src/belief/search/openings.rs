@@ -195,14 +195,14 @@ impl<'a> Search<'a> {
         let Some((failed, reaction)) = opening.trouble else { return };
         let class = self.board[failed.call].class;
         let trouble = self.model.trouble(class, failed.attempt);
-        let mut odds =
-            Odds::new(trouble.probability(self.method, reaction), 0.0, &trouble.backoff, Some(opening.cursor.state));
+        let (gaps, reach_ns) = trouble.retry_gaps(self.model.is_retry_stalled(trouble, opening.from_ns));
+        let mut odds = Odds::new(trouble.probability(self.method, reaction), 0.0, gaps, Some(opening.cursor.state));
         odds.is_slow = true;
         odds.hints = Some(&trouble.hints).filter(|hints| hints.are_useful());
         if !self.is_closed {
             self.keep_waiting(&opening, [odds]);
         }
-        let until_ns = self.scan_lane(&opening, &None, class, &odds, trouble.reach_ns);
+        let until_ns = self.scan_lane(&opening, &None, class, &odds, reach_ns);
         self.scan_unusual(&opening, &None, true, |_, stranger| {
             let is_retry = stranger.class == class && !stranger.is_aside && stranger.start_ns >= until_ns;
             is_retry.then_some(Odds { is_unusual: true, ..odds })

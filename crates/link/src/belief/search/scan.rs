@@ -81,9 +81,16 @@ impl<'a> Search<'a> {
         }
         // Looking far pays where the gap is a timer's, or where a hint can pick one call out of many.
         let hint_max = odds.hints.map_or(1.0, |hints| hints.ratio_max);
-        let far_ns = if odds.is_slow || hint_max > STRONG_HINT_RATIO { larger(reach_ns, lag_ns) } else { lag_ns };
+        let far_ns = match odds.pace {
+            Some(pace) if pace.is_stall => f32::INFINITY,
+            _ if odds.is_slow || hint_max > STRONG_HINT_RATIO => larger(reach_ns, lag_ns),
+            _ => lag_ns,
+        };
         let offers_max = if odds.is_slow { SLOW_OFFERS_MAX } else { self.breadth.offers_max };
         let ends_from_ns = self.earliest_useful_end_ns(opening, odds);
+        // A wait has so many candidates that a haze cannot afford those which outlive the request.
+        let is_pruned = odds.is_slow && self.landing_ns.is_some() && odds.outlives < OUTLIVES_FAILED_MIN;
+        let ends_until_ns = if is_pruned { self.end_ns } else { NEVER_NS };
         let scale = opening.factor * odds.probability * hint_max;
         let density_min = if odds.is_slow { 0.0 } else { self.likelihood_min / scale };
         let scale = self.graph.nodes[opening.node as usize].forward * f64::from(scale / lane.rate_per_ns);
@@ -107,7 +114,8 @@ impl<'a> Search<'a> {
             {
                 place = place.max(lane.place_from(opening.from_ns + (0.7 * forecast.earliest_ns()) as i64));
             }
-            if self.board[call].end_ns >= ends_from_ns || self.board[call].failed {
+            let event = &self.board[call];
+            if (event.end_ns >= ends_from_ns || event.failed) && event.end_ns <= ends_until_ns {
                 self.try_call(opening, forecast, call, odds);
             }
         }
@@ -121,10 +129,7 @@ impl<'a> Search<'a> {
             is_plain && opening.source == opening.cursor.join && opening.trigger.is_input() && !odds.is_aside
         });
         next.and_then(|next| self.model.plans.state(next).responds_within_ns)
-            .map(|within_ns| {
-                self.model.spells.pace(Trigger::Join, self.end_ns).map_or(within_ns, |pace| 2 * pace.reach_ns as i64)
-            })
-            .map_or(0, |within_ns| self.end_ns - within_ns)
+            .map_or(0, |within_ns| self.landing_ns.unwrap_or(self.end_ns - within_ns))
     }
 
     /// Tries the next few calls whoever claims them, then the next few strays, at the odds that `odds_of` gives.
