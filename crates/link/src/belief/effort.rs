@@ -42,6 +42,8 @@ pub enum Scope {
     Narrow,
     /// The same, trying more calls and keeping more paths, where few requests get a second search.
     Hazy,
+    /// The same, wider still, once its rivals have bid.
+    Review,
     /// Also calls that are not awaited, of classes that nothing explains yet.
     Asides,
     /// Also long stalls, and rare steps to calls that nobody else explains.
@@ -108,6 +110,11 @@ impl Effort {
         (work as f32) < self.balance + self.allowance
     }
 
+    /// Whether a round that has done this much is still within its own allowance, savings aside.
+    pub fn has_spare(&self, work: u64) -> bool {
+        !self.is_hurried && (work as f32) < self.allowance
+    }
+
     pub fn is_cut_short(&self) -> bool {
         self.scale < 0.7
     }
@@ -132,13 +139,12 @@ impl Effort {
         };
         let (beam, cutoff) = (scaled(24.0).max(4), f64::from(3e-4 / scale));
         let narrow = Breadth { beam, cutoff, stretch: 3.0, wait_stretch: 3.0, near_max: 5, strays_max: 0, ..wide };
+        let hazy = Breadth { offers_max: 160, near_max: 48, wait_stretch: 1.4, ..narrow };
         match scope {
             Scope::Quick => Breadth { cutoff: 0.01, likelihood_share_min: 5e-4, ..narrow },
             Scope::Narrow => narrow,
-            Scope::Hazy => {
-                let cutoff = f64::from(5e-4 / scale);
-                Breadth { beam: scaled(120.0), cutoff, offers_max: 160, near_max: 48, wait_stretch: 1.4, ..narrow }
-            }
+            Scope::Hazy => Breadth { beam: scaled(60.0), cutoff: f64::from(1e-3 / scale), ..hazy },
+            Scope::Review => Breadth { beam: 100, cutoff: 7e-4, belief_min: 3e-4, ..hazy },
             Scope::Asides => Breadth { strays_max: 3, novelty: EXPLORING_NOVELTY, seeks_asides: true, ..narrow },
             Scope::Wide if self.is_hurried => Breadth { cutoff: 15.0 * wide.cutoff, near_max: 16, ..wide },
             Scope::Wide => Breadth { cutoff: 2.0 * wide.cutoff, ..wide },

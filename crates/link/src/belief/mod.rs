@@ -18,6 +18,7 @@ mod inputs;
 mod lane;
 mod lattice;
 mod leftovers;
+mod review;
 mod schedule;
 mod search;
 mod teach;
@@ -135,6 +136,9 @@ impl Belief {
             }
         }
         self.watch_for_haze();
+        if self.board.haze.is_thick {
+            self.review();
+        }
     }
 
     /// No request can take a call that started before this.

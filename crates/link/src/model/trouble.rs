@@ -64,6 +64,9 @@ pub struct Trouble {
     reach_ns: f32,
     #[serde(skip)]
     pub typical_backoff_ns: f32,
+    /// Hardly any retry comes sooner.
+    #[serde(skip)]
+    pub backoff_min_ns: f32,
     /// Back-offs that met a stall, kept apart so that they do not blur the others.
     #[serde(skip)]
     stalled: Option<Box<Pace>>,
@@ -118,6 +121,7 @@ impl Trouble {
         let masses = self.backoff.fit(&prior, 3.0);
         self.backoff.fit_peak();
         self.typical_backoff_ns = self.backoff.quantile_ns(0.5);
+        self.backoff_min_ns = 0.8 * self.backoff.quantile_ns(0.03);
         self.reach_ns = self.backoff.quantile_ns(REACH_QUANTILE);
         self.backoff.fade(kept);
         if let Some(stalled) = &mut self.stalled {

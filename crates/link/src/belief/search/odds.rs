@@ -24,6 +24,8 @@ pub(super) struct Odds<'a> {
     pub is_unusual: bool,
     /// Its gap is the request's own, not a sign of a stall.
     pub is_slow: bool,
+    /// Earlier calls are not tried.
+    pub gap_min_ns: i64,
 }
 
 impl<'a> Odds<'a> {
@@ -39,6 +41,7 @@ impl<'a> Odds<'a> {
             is_aside: false,
             is_unusual: next.is_none(),
             is_slow: false,
+            gap_min_ns: 0,
         }
     }
 
@@ -95,6 +98,7 @@ impl<'a> Menu<'a> {
             is_aside: choice.step.is_aside,
             is_unusual: choice.is_unusual(),
             is_slow: choice.is_slow,
+            gap_min_ns: 0,
         }
         // The whole duration of a request that makes no call is no reaction, and follows no lag.
         .at(self.pace.filter(|_| choice.lag_share > 0.0 || !self.trigger.is_input()))

@@ -69,7 +69,7 @@ impl<'a> Search<'a> {
         reach_ns: f32,
     ) -> i64 {
         let lane = &self.board.lanes[usize::from(class.0)];
-        let mut place = lane.place_from(self.first_start_ns(opening));
+        let mut place = lane.place_from(self.first_start_ns(opening).max(opening.from_ns + odds.gap_min_ns));
         let Some(&(first_ns, _)) = lane.offers.get(place) else { return NEVER_NS };
         let lag_ns = 1.5 * forecast.as_ref().map_or(0.0, Forecast::latest_ns);
         let stretch = if odds.is_slow { self.breadth.wait_stretch } else { self.breadth.stretch };
@@ -88,8 +88,8 @@ impl<'a> Search<'a> {
         };
         let offers_max = if odds.is_slow { SLOW_OFFERS_MAX } else { self.breadth.offers_max };
         let ends_from_ns = self.earliest_useful_end_ns(opening, odds);
-        // A wait has so many candidates that a haze cannot afford those which outlive the request.
-        let is_pruned = odds.is_slow && self.landing_ns.is_some() && odds.outlives < OUTLIVES_FAILED_MIN;
+        // A haze cannot afford the calls that outlive the request, unless the step is known to leave them behind.
+        let is_pruned = self.landing_ns.is_some() && odds.outlives < OUTLIVES_FAILED_MIN;
         let ends_until_ns = if is_pruned { self.end_ns } else { NEVER_NS };
         let scale = opening.factor * odds.probability * hint_max;
         let density_min = if odds.is_slow { 0.0 } else { self.likelihood_min / scale };
