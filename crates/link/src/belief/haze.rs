@@ -2,7 +2,7 @@
 //!
 //! The matcher's usual habits then work against it. A request whose path was lost takes any poor explanation, and teaches
 //! it; searching again finds only more of those; and a request that leaves early takes calls from rivals that have yet to
-//! show how they end. So in a haze each request gets one wide search, bids firmly, and waits longer.
+//! show how they end. So in a haze each request gets one wide search and perhaps a `review`, bids firmly, and waits longer.
 
 use reqpath_records::{Kind, MILLISECOND_NS};
 
@@ -18,7 +18,7 @@ const DOUBT_MIN: f32 = 0.06;
 /// Shares are of at least this many requests or calls, so that a few hard ones make no haze.
 const SAMPLE_MIN: f32 = 50.0;
 /// The share of calls that nobody bids for, as a multiple of the share of requests that are lost.
-const UNBID_PER_LOST: f32 = 0.3;
+const UNBID_PER_LOST: f32 = 0.45;
 /// A search prices no call below this share of its class's rate. It is low enough to steer round the calls of others.
 const PRICE_SHARE_MIN: f32 = 0.1;
 /// Long gaps make every path worth little, so requests may bid this many times their fair share of it.

@@ -71,6 +71,11 @@ pub struct Forecast<'a> {
 }
 
 impl Forecast<'_> {
+    /// No earlier input near it is believed to have been answered.
+    pub fn is_unaided(&self) -> bool {
+        !self.blend.knows(0)
+    }
+
     /// The earliest that a neighbour was served.
     pub fn earliest_ns(&self) -> f32 {
         self.blend.earliest_ns.min(self.blend.latest_ns)

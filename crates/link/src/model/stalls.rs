@@ -16,7 +16,7 @@ const SLICES_MAX: usize = 8192;
 const WAIT_SLICES_MAX: usize = 256;
 /// Under one, so that the chance surplus of a process that keeps up drains away.
 const OUTPUTS_PER_INPUT: f32 = 0.95;
-const STALLED_QUEUE_MIN: f32 = 60.0;
+const STALLED_QUEUE_MIN: f32 = 80.0;
 /// A pause is over once this many messages have been sent.
 const RESUMED_OUTPUTS: f32 = 25.0;
 /// Later inputs may be served first, so an answer comes within this many lengths of the queue.

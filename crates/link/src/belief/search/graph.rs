@@ -14,7 +14,7 @@ const RESPONDED: u32 = 1;
 /// A request this likely to have lost its path keeps the weight of its faint arcs, which together outweigh a poor one.
 const LOST_MIN: f32 = 0.05;
 /// The faintest arc kept by a request that has surely lost its path.
-const LOST_BELIEF_MIN: f64 = 0.01;
+const LOST_BELIEF_MIN: f64 = 0.003;
 
 #[derive(Clone, Copy)]
 pub struct Node {

@@ -27,6 +27,8 @@ const NOVEL_WAIT_SHARE: f32 = 0.2;
 const COLD_LEAF_WEIGHT: f32 = 0.03;
 /// A request that fails often leaves calls behind, whatever its plan.
 const OUTLIVES_FAILED_MIN: f32 = 0.2;
+/// With no neighbour to go by, a forecast knows only the gaps of all times, so in a haze it yields to those of its own.
+const UNAIDED_LAG_FACTOR: f32 = 0.3;
 
 #[derive(Clone, Copy)]
 enum List {
@@ -101,6 +103,13 @@ impl<'a> Search<'a> {
             if count >= if gap_ns < far_ns { offers_max } else { self.breadth.near_max } {
                 return start_ns;
             }
+            let event = &self.board[call];
+            let is_useful = (event.end_ns >= ends_from_ns || event.failed) && event.end_ns <= ends_until_ns;
+            // In a haze most are useless, and not worth a look at their density.
+            if !is_useful && count >= QUEUE_JUMPERS && self.landing_ns.is_some() {
+                place += 1;
+                continue;
+            }
             let ratio_max = forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
             let density_max = odds.gaps.density_max_from(gap_ns) * ratio_max;
             if scale * f64::from(density_max) <= self.graph.weight_min || density_max < density_min {
@@ -114,8 +123,7 @@ impl<'a> Search<'a> {
             {
                 place = place.max(lane.place_from(opening.from_ns + (0.7 * forecast.earliest_ns()) as i64));
             }
-            let event = &self.board[call];
-            if (event.end_ns >= ends_from_ns || event.failed) && event.end_ns <= ends_until_ns {
+            if is_useful {
                 self.try_call(opening, forecast, call, odds);
             }
         }
@@ -259,7 +267,9 @@ impl<'a> Search<'a> {
         let Opening { cursor, source, trouble, .. } = *opening;
         let taken =
             Move { state: cursor.state, after: cursor.after, next: BLANK, step, source, message, trouble, gap_ns };
-        let lagged = if opening.trigger.is_input() { likelihood * odds.lag_share } else { 0.0 };
+        let is_unaided = odds.pace.is_some() && forecast.as_ref().is_none_or(Forecast::is_unaided);
+        let lag_share = odds.lag_share * if is_unaided { UNAIDED_LAG_FACTOR } else { 1.0 };
+        let lagged = if opening.trigger.is_input() { likelihood * lag_share } else { 0.0 };
         let ratio = forecast.as_ref().map_or(1.0, |forecast| forecast.ratio(gap_ns));
         let (plain, is_unusual) = (likelihood - lagged, odds.is_unusual);
         // The forecast's ratio is against the gaps of the process at all times.
