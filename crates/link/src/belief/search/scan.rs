@@ -71,7 +71,8 @@ impl<'a> Search<'a> {
         reach_ns: f32,
     ) -> i64 {
         let lane = &self.board.lanes[usize::from(class.0)];
-        let mut place = lane.place_from(self.first_start_ns(opening).max(opening.from_ns + odds.gap_min_ns));
+        let mut place =
+            lane.place_from(self.first_start_ns(opening).max(opening.from_ns.saturating_add(odds.gap_min_ns)));
         let Some(&(first_ns, _)) = lane.offers.get(place) else { return NEVER_NS };
         let lag_ns = 1.5 * forecast.as_ref().map_or(0.0, Forecast::latest_ns);
         let stretch = if odds.is_slow { self.breadth.wait_stretch } else { self.breadth.stretch };
