@@ -57,7 +57,7 @@ def percents_right(reqpath: str, runtime: str, concurrency: int, gap_us: int) ->
         folder = Path(name)
         spans, traces = folder / "spans.jsonl", folder / "traces.jsonl"
         (folder / "workload.toml").write_text(workload + "".join(CALLEE.format(name=name) for name in "abcd"))
-        run("sim", folder / "workload.toml", "--seed", "7", "--out", folder)
+        run("sim", folder / "workload.toml", "--seed", "301", "--out", folder)
         records = (json.loads(line) | {"req_bytes": 0, "resp_bytes": 0} for line in spans.read_text().splitlines())
         spans.write_text("".join(json.dumps(record) + "\n" for record in records))
         percents = {}
