@@ -18,6 +18,7 @@ mod inputs;
 mod lane;
 mod lattice;
 mod leftovers;
+mod relearn;
 mod review;
 mod schedule;
 mod search;
@@ -38,6 +39,7 @@ use decide::Leaders;
 use effort::Effort;
 use event::NEVER_NS;
 use lattice::Sums;
+use relearn::Relearning;
 use schedule::Payoffs;
 use search::Graph;
 use teach::Teacher;
@@ -66,6 +68,7 @@ pub struct Belief {
     effort: Effort,
     teacher: Teacher,
     calibration: Calibration,
+    relearning: Relearning,
     /// By method.
     payoffs: Vec<Payoffs>,
     searches: usize,
@@ -97,6 +100,10 @@ impl Belief {
         GRAPH.set(std::mem::take(&mut self.graph));
         self.effort.end_round(std::mem::take(&mut self.board.work));
         self.model.fit();
+        if window.tally.doubt().is_some_and(|doubt| self.relearning.is_due(doubt, self.model.shapes.typical_ns)) {
+            self.model.forget_plans();
+            self.board.haze = Default::default();
+        }
         self.board.tidy(self.earliest_undecided_ns(), window);
     }
 

@@ -205,6 +205,16 @@ impl Model {
         self.prepare();
     }
 
+    /// Starts cold again, but for the gaps of the process. States keep their numbers, which paths still hold.
+    pub fn forget_plans(&mut self) {
+        self.plans.states.iter_mut().for_each(|state| state.fade(0.0));
+        self.methods.entries.iter_mut().for_each(|(_, evidence)| *evidence = Evidence::default());
+        self.callees.entries.iter_mut().for_each(|(_, callee)| *callee = Callee::default());
+        self.evidence = Evidence::default();
+        self.spells.clear();
+        self.prepare();
+    }
+
     /// Refits whatever has enough new evidence.
     pub fn fit(&mut self) {
         if let Some(kept) = self.evidence.take(SHARED_MEMORY_MAX) {
