@@ -92,12 +92,56 @@ machine, as it did before.
 | Following open requests however doubtful; not following them at all | slow phase +0.5 at more cost; -1.5 |
 | Today's matcher with no allowance, a beam of 200 and a cutoff 20 times lower | whole run 88.5%, at up to 6 cores' worth of CPU |
 
+## Stalls, and a second look
+
+That left Java 1.5 to 2 points short. Accuracy by the half second showed where: 77% in the best ones and 57% in the worst, which we put down
+to the collector's pauses, and 63% to 76% just after the incident. We had guessed that the last was a poisoned model. Much of it was the
+allowance: a thousand long requests close together, the beam fell to a quarter of its width, and then the next rounds had nothing to do.
+
+A pause can be found with no link known. A process sends one message for each that it receives, so a surplus of inputs is a queue
+(`model/stalls.rs`). Knowing that was worth little in itself. It paid by exposing two faults. Retries that met a pause had blurred the learned
+back-off. And a search passed over last calls by the gaps at the response's time, when the call had returned during the pause before it.
+
+Figures here are Java's links on seed 1, over the first 24 s, which give about 2.5 points less than the whole run.
+
+| change, each on top of the last | 0 to 24 s | 10 to 12 s | 12 to 20 s | 20 to 22 s |
+| --- | --- | --- | --- | --- |
+| at first | 84.8% | 67.5% | 71.3% | 81.1% |
+| gaps of their own for inputs that meet a queue | 85.2% | 67.6% | 72.0% | 82.4% |
+| back-offs and last calls by the queue; higher bids; 250 ms more for rivals; a wider beam; all searched again when a haze begins (`4843121`) | 87.0% | 73.2% | 75.3% | 84.0% |
+| a narrower first search, and a second with the round's spare work, shortest request first; no calls that outlive the request (`f29c17a`) | 87.6% | 74.2% | 76.0% | 87.9% |
+
+Using the spell's gaps where a forecast has no neighbour (`3cb6ac1`) added 0.1. The real captures, `busy` and `marrowgate` give the same figures as before, to two decimals.
+
+We tuned on seeds 1 and 3. Java's whole run on new seeds:
+
+| seed | 301 | 302 | 303 | 304 | 305 | 306 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `reconstruct` | 91.0% | **89.9%** | **89.2%** | 90.6% | 90.5% | 91.5% |
+| `--live` | 91.0% | **89.9%** | **89.3%** | 90.5% | 90.5% | **89.8%** |
+
+Fed straight to the linker, seeds 311 to 316 went from 88.3–89.8% to 90.8–91.8%, and 302 and 303 from 87.4% and 86.6% to 89.8% and 89.5%.
+Seed 306 gets 91.5% that way, and we did not find out why `--live` gets less. On seeds 301 to 306 the slow phase of all processes gets 89.7% to 91.0%, and failed requests 84.8% to 86.0%.
+
+The price is CPU. In the slow phase the Java process takes about 0.87 s each second where it took 0.72 s, and up to 1.4 s when the machine is overloaded. A node that falls behind
+leaves out the second search. With a fifth less allowance the run loses about 0.3.
+
+| tried without enough gain | result over 12 to 20 s |
+| --- | --- |
+| Learning each method's timeouts from the lengths of its calls | none: it helps only the long calls of one method, which were 96% right already |
+| Trusting the neighbours' lag less | Java +0.5, Go -1.3, and Go's next two seconds -6 |
+| Not learning the lag in a haze, so as to return with the calm one | -1.0, for +0.5 in the next two seconds |
+| Teaching plans less in a haze, or not from lost requests | within 0.3. The plans learned were close to the true ones |
+| A share of unbid calls measured for each class | -0.3 to 0 |
+| Following every open request, with beams three times as wide | -0.3, for twice the CPU |
+| Spells of 100 ms; sharper gaps or back-offs; learning mostly from sure links | -0.3 to +0.1 |
+| A back-off fixed at its true range | -1.5 to -1.9 |
+| More sweeps; firmer or softer bids | -0.5 to 0 |
+
 ## Where the limit lies
 
-The promise is still broken, by 1.5 to 2 points, and the instance is reported as below 90% during the slow phase. The run needs
-about 77% there. The bound does not rule that out, but the only matchers that reached it were told the plans and the
-collector's pauses. Ours is within 2 points of one that knows the plans alone.
+The promise now holds on most seeds and not on all: Java averages 90.5% by `reconstruct`, two seeds in six miss, and the worst by 0.8. The instance is still reported as below 90% during the slow
+phase. There it gets 73% to 78%, close to the 77.6% of the program that was told the plans and the pauses, so more work on the search is unlikely to buy a margin.
 
-What remains is mostly loops of five or more calls, at about 30%: each step has several candidates, one response cannot single out a path, and
-the rivals that could are still open. The second after the incident gets 69% on Java and 62% on Go, because the late replies and the
-prompt ones arrive together and saturate the process. The sampler's bound there is above 90%, and we have not tried to reach it.
+What remains is mostly the two kinds of call that set the bound, and loops of five or more calls, at 15% to 40%: each step has several
+candidates, one response cannot single out a path, and the rivals that could are still open.
