@@ -34,6 +34,12 @@ impl Bounds {
         self.min.max(other.min) <= self.max.min(other.max)
     }
 
+    /// How much of this lies in bounds that overlap it.
+    pub(crate) fn share_in(self, other: Bounds) -> f64 {
+        let length = |min: i64, max: i64| max.abs_diff(min) as f64 + 1.0;
+        length(self.min.max(other.min), self.max.min(other.max)) / length(self.min, self.max)
+    }
+
     pub(crate) fn holds(self, time_ns: i64) -> bool {
         self.overlaps(Bounds::at(time_ns))
     }

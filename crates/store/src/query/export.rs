@@ -6,6 +6,8 @@ use super::{Outcome, Task, unavailable};
 use crate::{ExportCursor, ExportPage, ExportQuery, QueryError, Segment, SegmentTable};
 
 const EXPORT_SEGMENTS_MAX: usize = 64;
+/// Roots are not spread evenly over a segment's times, so this bounds what a page can decode in vain.
+const WANTED_SHARE_MIN: f64 = 0.125;
 
 /// The next segments, and the page as it will be if all that they hold fits in it.
 pub(super) fn plan(
@@ -24,7 +26,8 @@ pub(super) fn plan(
         && segments.len() < EXPORT_SEGMENTS_MAX
         && let Some(segment) = ahead.next()
     {
-        spans += segment.summary.spans;
+        let wanted_share = segment.summary.coverage.start_ns.share_in(query.filter.start_ns());
+        spans += (segment.summary.spans as f64 * wanted_share.max(WANTED_SHARE_MIN)) as u64;
         segments.push(*segment);
     }
     let beyond = ahead.next().map(|segment| segment.first_sequence);
