@@ -152,7 +152,9 @@ fn a_machine_that_always_boots_in_1970_does_not_run_out_of_time() {
             sleep(SECOND).await;
             rig.settle().await;
         }
-        assert!((0..11 * 24 * HOUR_NS).contains(&(rig.replicas[&0].now_ns() - rig.world.now_ns() + 5_000_000)));
+        // Each outage of unknown length counts as a day.
+        let ahead_ns = rig.replicas[&0].now_ns() - rig.world.now_ns();
+        assert!((ahead_ns - 10 * 24 * HOUR_NS).abs() < HOUR_NS / 2, "{ahead_ns}");
     });
 }
 

@@ -1,5 +1,6 @@
 //! Every acknowledged span is in exactly one trace, as it was sent, until retention takes it.
 
+use reqpath_records::status::Status;
 use reqpath_records::{Span, SpanId, TraceId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -19,7 +20,7 @@ pub(super) fn check(record: &Record, kept: Kept, breaches: &mut Breaches) -> FxH
     for (status, export) in &record.audits {
         let pages = &record.exports[*export];
         let left: FxHashSet<TraceId> = pages.iter().flat_map(|page| page.answer.ids.iter().copied()).collect();
-        let written_off_spans = status.ledger.dropped_by_reason.get(&"written_off".into()).copied().unwrap_or(0);
+        let written_off_spans = written_off_spans(status);
         let (mut left_spans, mut gone_spans) = (0, 0);
         for trace in record.seen().map(|seen| &seen.trace) {
             let is_left = left.contains(&trace.id);
@@ -39,6 +40,10 @@ pub(super) fn check(record: &Record, kept: Kept, breaches: &mut Breaches) -> FxH
         breaches.require(agrees, Counted, "the ledger disagrees with the export", counts);
     }
     written_off
+}
+
+pub(super) fn written_off_spans(status: &Status) -> u64 {
+    status.ledger.dropped_by_reason.get(&"written_off".into()).copied().unwrap_or(0)
 }
 
 fn place_spans(record: &Record, breaches: &mut Breaches) -> FxHashSet<SpanId> {

@@ -5,6 +5,7 @@ use reqpath_store::Filter;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Promise::Final;
+use super::durability::written_off_spans;
 use super::{Breaches, Kept};
 use crate::Hit;
 use crate::history::{Export, Read, Record, Seen};
@@ -12,9 +13,12 @@ use crate::history::{Export, Read, Record, Seen};
 /// Whether a read that was answered at this time may lack the trace.
 type MayBeGone<'a> = &'a dyn Fn(&Trace, i64) -> bool;
 
-/// A trace that was written off has broken the first promise, and its absence is not counted again here.
+/// A trace that was written off has broken the first promise, and its absence from then on is not counted again here.
 pub(super) fn check(record: &Record, kept: Kept, written_off: &FxHashSet<TraceId>, breaches: &mut Breaches) {
-    let may_be_gone: MayBeGone = &|trace, at_ns| kept.may_be_gone(trace, at_ns) || written_off.contains(&trace.id);
+    let before_write_off = record.statuses.iter().filter(|read| written_off_spans(&read.answer) == 0);
+    let owed_until_ns = before_write_off.map(|read| read.asked_ns).max().unwrap_or(i64::MIN);
+    let may_be_gone: MayBeGone =
+        &|trace, at_ns| kept.may_be_gone(trace, at_ns) || (at_ns > owed_until_ns && written_off.contains(&trace.id));
     for Seen { trace, changed_to, .. } in record.seen() {
         breaches.require(changed_to.is_none(), Final, "a trace changed", || format!("{trace:?} to {changed_to:?}"));
         let in_time = trace.sealed_ns.is_some_and(|ns| ns - trace.root().last_ns() <= FINAL_WITHIN_NS);

@@ -13,6 +13,7 @@ use std::time::Duration;
 use reqpath_records::{SECOND_NS, Trace};
 use reqpath_score::{Report, Share};
 
+pub(crate) use self::trees::BUSY_LINKS_MIN;
 use crate::History;
 use crate::history::Record;
 pub(crate) use recovery::prompt_requests;

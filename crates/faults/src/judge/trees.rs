@@ -11,7 +11,7 @@ use crate::history::{Record, Seen};
 
 const BUSY_LINKS_PERCENT_MIN: f64 = 90.0;
 /// Fewer cannot come from 500 requests at once, whatever a very short run's average says.
-const BUSY_LINKS_MIN: u64 = 500;
+pub(crate) const BUSY_LINKS_MIN: u64 = 500;
 
 pub(super) fn check(record: &Record, breaches: &mut Breaches) -> Report {
     // `caused_by` may name a request that its agent reported as open and then never finished.

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::agents::{Agents, Spools};
 use super::timeline::Timeline;
 use super::{Connection, eventually};
+use crate::judge::BUSY_LINKS_MIN;
 use crate::{History, Kept, Promise, Verdict, audit, judge, watch};
 
 pub struct Witness {
@@ -93,7 +94,7 @@ impl fmt::Display for Testimony {
         let Testimony { verdict, audited, timeline, mesh_behind, settled_in } = self;
         writeln!(f, "{timeline}the load was at most {mesh_behind:.2?} behind its time")?;
         writeln!(f, "audited within {settled_in:.1?} of the end: {}", audited.join(" "))?;
-        let has_busy_links = verdict.accuracy.share("inferred links: busy").of > 0;
+        let has_busy_links = verdict.accuracy.share("inferred links: busy").of >= BUSY_LINKS_MIN;
         for promise in [Promise::Durable, Promise::Counted, Promise::Tree, Promise::Final, Promise::Accurate] {
             let outcome = if verdict.breaches.0.keys().any(|(broken, _)| *broken == promise) {
                 "BROKEN"

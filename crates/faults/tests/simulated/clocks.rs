@@ -85,15 +85,17 @@ fn traces_expire_on_time_after_an_excursion() {
 /// No node can tell how long it was down, so what was under way or spooled meanwhile must count as late.
 #[test]
 fn clocks_that_are_set_back_while_all_nodes_are_down_hide_no_lateness() {
-    survive_with(&prompt(44, &[]), async |rig| {
-        sleep(WARM).await;
-        let servers = &rig.cluster.servers;
-        servers.iter().for_each(|server| server.lose_power());
-        jump_all(rig, -YEAR_NS);
-        sleep(2 * WARM).await;
-        servers.iter().for_each(|server| server.release());
-        join_all(servers.iter().map(|server| server.wait_until_ready())).await.into_iter().collect()
-    });
+    for outage in [12 * SECOND, 2 * WARM] {
+        survive_with(&prompt(44, &[]), async |rig| {
+            sleep(WARM).await;
+            let servers = &rig.cluster.servers;
+            servers.iter().for_each(|server| server.lose_power());
+            jump_all(rig, -YEAR_NS);
+            sleep(outage).await;
+            servers.iter().for_each(|server| server.release());
+            join_all(servers.iter().map(|server| server.wait_until_ready())).await.into_iter().collect()
+        });
+    }
 }
 
 #[test]

@@ -185,6 +185,7 @@ fn a_node_that_is_cut_off_gives_no_stale_answer_and_soon_none() {
             cluster.on(0, |node| async move { node.traces.trace(id).await }).await.expect("the node is running")
         };
         let final_trace = look_up(&cluster, earlier.id).await;
+        assert!(matches!(final_trace, Ok(Some(_))));
         cluster.hosts[1..].iter().for_each(|host| cluster.world.network.cut(&cluster.hosts[0].address, &host.address));
         let is_refused = |answer| matches!(answer, Err(QueryError::Unavailable(_)));
         let answer = look_up(&cluster, earlier.id).await;
