@@ -43,6 +43,8 @@ report 61% where it got 73%, so the discount there now starts at a doubt of 20%,
 | the second generator, 3 ms | 6% | 9.4 | 3.1 |
 | the Go capture in milliseconds, which was among the 18 | 68% | 8.7 | **5.2** |
 
+[accuracy.md](../docs/accuracy.md) has the errors of the final matcher on a further seed, which are larger.
+
 ## Where the limit lies
 
 In this range a process may settle on a wrong plan, and its beliefs do not show it. At the same mean doubt, links believed at over 0.9

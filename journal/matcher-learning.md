@@ -40,6 +40,17 @@ to a call that failed just before (`c49bf85`) gave 93%. Keeping unwanted calls f
 
 [matcher-incident.md](matcher-incident.md) takes the incident from there.
 
+## Deploys
+
+To test a deploy we gave every method another's plan at second 12. The real captures were back within 2 points in 10 s. But on two seeds of four, `busy`'s
+Go process entered a haze, where few requests get a search for novel steps, and stayed at 9% and 17% of links. A cold start does far better than
+that, so a warm model is now given up when doubt stays over 45% and gaps have not grown (`804150a`). The test on gaps keeps the plans through a slowdown,
+where the Java process's doubt reaches 41%. The same seeds then got 94% and 98% on that process.
+
+The aim of 2 points is still missed on two seeds of five, by up to 7.5. What we saw left was a wrong plan that fits fairly well, such as one
+call of a fan-out learned as not awaited, and it raises too little doubt. Over four seeds the busy processes then got 96.0%; making such steps rarer
+again gave 95.5%, and not seeking them after a sibling 95.8%. A toy process with gaps of 0.6 ms recovers only from 24% to 70%, of 94%.
+
 ## Not done
 
 Instances borrow the best model of their service, but do not add their evidence together: class numbers differ between models, and a
