@@ -18,7 +18,8 @@ Figures are for `busy`, seed 1, with 240 ticks.
 
 With a fixed number of steps back, twice the period scored as well as the period itself, and every other tick was lost. Bids of 60 to
 1,000 times the density changed nothing beyond chance on four more runs. A period takes three or four ticks to find and is not saved,
-so a short run scores lower: 93% to 97% over 20 s.
+so a short run scores lower: 93% to 97% over 20 s. `incident` gets 94% to 97% over 30 s, on either side of the aim. Its slow phase
+blurs the ticks of one process tenfold; we did not measure how much of the miss that explains.
 
 The first version took a request's steady loop for a timer, because an open request with no plan does not bid. One request of 200 calls
 became 153 traces. A call that such a request could own now counts toward a rhythm only once it is 5 s old.
