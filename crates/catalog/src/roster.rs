@@ -123,6 +123,10 @@ impl Roster {
         self.linked_ns
     }
 
+    pub(crate) fn view_age_ns(&self, now: Moment) -> i64 {
+        now.uptime_ns - self.view_since_ns
+    }
+
     pub fn knows(&self, node: NodeId, incarnation: u64) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.incarnation == incarnation)
     }
@@ -248,7 +252,7 @@ impl Roster {
         let fresh = Trailing { node: slowest, since_ns: now.uptime_ns, linked_ns: least_ns };
         let trailing = self.trailing.filter(|trailing| trailing.node == slowest && !others_busy).unwrap_or(fresh);
         let waited_ns = now.uptime_ns - trailing.since_ns;
-        let judged = waited_ns > TRAILING_FOR_NS_MAX && now.uptime_ns - self.view_since_ns > SETTLING_IN_NS;
+        let judged = waited_ns > TRAILING_FOR_NS_MAX && self.view_age_ns(now) > SETTLING_IN_NS;
         self.trailing = Some(if judged { fresh } else { trailing });
         Some(slowest).filter(|_| judged && least_ns.saturating_sub(trailing.linked_ns) < waited_ns)
     }

@@ -19,8 +19,7 @@ const TRIM_INTERVAL_NS: i64 = SECOND_NS;
 const REBALANCE_INTERVAL_NS: i64 = 15 * SECOND_NS;
 /// A new view stalls assembly for a moment, and distorts the measured costs for a while.
 const REBALANCED_PAUSE_NS: i64 = 180 * SECOND_NS;
-/// More lag than a change of view causes by itself.
-const BEHIND_NS: i64 = 3 * SECOND_NS;
+const BEHIND_NS: i64 = 6 * SECOND_NS;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct State {
@@ -118,9 +117,10 @@ impl State {
     }
 
     /// The long pause after a rebalance is cut short if traces are being held up, since one node is then the limit.
+    /// The lag just after a change of view does not count, or each rebalance would bring on the next.
     fn is_time_to_weigh(&mut self) -> bool {
         let is_behind = self.now.time_ns.saturating_sub(self.roster.linked_ns()) > BEHIND_NS;
-        if is_behind {
+        if is_behind && self.roster.view_age_ns(self.now) > REBALANCE_INTERVAL_NS {
             self.due.rebalance_ns = self.due.rebalance_ns.min(self.now.uptime_ns + REBALANCE_INTERVAL_NS);
         }
         is_due(&mut self.due.rebalance_ns, REBALANCE_INTERVAL_NS, self.now)

@@ -83,8 +83,8 @@ fn hosts_move_when_measured_costs_are_uneven() {
 }
 
 #[test]
-fn hosts_move_again_soon_only_if_linking_is_behind() {
-    for (lag_ns, moves) in [(0, false), (20 * SECOND_NS, true)] {
+fn hosts_move_again_soon_only_if_linking_stays_behind() {
+    for (behind_ms, moves) in [(0, false), (10_000, false), (20_000, true)] {
         let mut rig = Rig::with_nodes(2);
         ["a", "b", "c", "d"].into_iter().for_each(|host| _ = rig.ingest(arrival(host, 1, 0..1)));
         rig.checkpoint(1, &[("a", 400_000), ("c", 400_000)]).unwrap();
@@ -92,7 +92,8 @@ fn hosts_move_again_soon_only_if_linking_is_behind() {
         let view = rig.view();
         let on_second: Vec<_> = ["a", "b", "c", "d"].into_iter().filter(|host| rig.owner(host) == Some(2)).collect();
         rig.checkpoint(2, &on_second.iter().map(|&host| (host, 900_000)).collect::<Vec<_>>()).unwrap();
-        rig.run(20_000, &[1, 2], |pulse| pulse.linked_ns -= lag_ns);
+        rig.run(behind_ms, &[1, 2], |pulse| pulse.linked_ns -= 20 * SECOND_NS);
+        rig.run(20_000, &[1, 2], |_| {});
         assert_eq!(rig.view() > view, moves);
     }
 }
