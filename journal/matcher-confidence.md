@@ -67,3 +67,21 @@ tried on only the next three calls, and a wait explains whatever is left.
 | the same only once gaps are known to be long (`57e7e52`) | of eight new runs, two gained 15 to 21 points and three lost 7 to 32 |
 
 None was kept. The runs that went wrong had mean confidences under 90%, which flags the instance.
+
+## Can anything in the output correct it?
+
+We ran the unordered process of `scripts/plot_accuracy.py` for 20 s, at the five settings of gaps and requests above, on seeds 302 to 304. `reconstruct` got 6% to 91% of links.
+Each correction was fitted to the truth of two seeds and judged on the third. The last but one is a check by repetition: whether `--live`, which learns separately, chose
+the same parent.
+
+| correction | median error | worst | of 15 runs, over the aim |
+| --- | --- | --- | --- |
+| none | 7.4 | 14.2 | 12 |
+| the best rising map of confidence | 5.8 | 11.5 | 13 |
+| logistic, also given the run's mean confidence and its share left alone | 6.0 | 14.2 | 11 |
+| the same, also given agreement with a second run | 8.6 | 20.2 | 11 |
+| a rising map fitted to the truth of the run itself, on half its links | 0.7 | 2.8 | 0 |
+
+Each run has a map that meets the aim, but nothing that we can see says which. Mean confidence was from 7 points too low to 13 too high. Two runs at 6 ms and
+4 ms said 32% and 31%, and of the links that they made 28% and 18% were right. At 12 ms one seed was 0.1 too high and another 12.4. Every run's mean confidence was
+under 86%, so the flag for 90% is sounder than the figure.

@@ -47,13 +47,43 @@ Go process entered a haze, where few requests get a search for novel steps, and 
 that, so a warm model is now given up when doubt stays over 45% and gaps have not grown (`804150a`). The test on gaps keeps the plans through a slowdown,
 where the Java process's doubt reaches 41%. The same seeds then got 94% and 98% on that process.
 
-The aim of 2 points is still missed on two seeds of five, by up to 7.5. What we saw left was a wrong plan that fits fairly well, such as one
+The aim of 2 points is still missed. What we saw left was a wrong plan that fits fairly well, such as one
 call of a fan-out learned as not awaited, and it raises too little doubt. Over four seeds the busy processes then got 96.0%; making such steps rarer
 again gave 95.5%, and not seeking them after a sibling 95.8%. A toy process with gaps of 0.6 ms recovers only from 24% to 70%, of 94%.
+
+How much is lost depends on which plans change places. A script rotated the names of `busy`'s four methods, in alphabetical order, from second 12.
+These are points lost by the four busy processes over seconds 22 to 30, with `--live`, against the unaltered run.
+
+| seed | 301 | 302 | 303 | 304 | 305 |
+| --- | --- | --- | --- | --- | --- |
+| rotated by one | 0.0 | 0.1 | 0.0 | 0.4 | -0.1 |
+| by two | **3.0** | **3.5** | **2.7** | **19.6** | **9.8** |
+| by three | 1.9 | **2.4** | **2.1** | **9.0** | **8.1** |
+| new names instead: plans start empty, and the rest of the model is kept | 0.0 | 0.0 | 0.0 | 0.1 | -0.1 |
+| a cold start at second 15 | 0.1 | 0.0 | 0.0 | 0.0 | 0.0 |
+
+**The limit is in noticing the change, not in the input or the time allowed.** Forgetting everything, even 3 s late, loses nothing. Keeping the wrong plans
+does not mend itself: in the four worst runs, seconds 28 to 30 were only 0.4 to 2.8 points better than seconds 22 to 24. Those are the Go process, at 52% to 81% of links with a
+mean confidence of 78% to 83%. That flags the instance, but is far from the 45% of doubt at which plans are given up. The milder losses come with a confidence of 92% or more.
+A test against the process's own former doubt might catch both. It is not built, and would have to spare a slowdown.
+
+## Hints that turn false
+
+A script gave the real Go capture exact thread ids, and from second 12 random ones out of four. Figures are links right with `--live`, one run each.
+
+| thread ids | second 11 | 12 | 13 | 14 |
+| --- | --- | --- | --- | --- |
+| none | 98.6% | 97.9% | 98.5% | 98.7% |
+| random throughout | 98.2% | 97.9% | 98.2% | 98.7% |
+| exact, then random | 99.4% | **92.8%** | **97.4%** | 98.3% |
+| the same, withheld from 250 ms after the change | 99.4% | 97.0% | 98.5% | 98.7% |
+| withheld from the change on | 99.4% | 98.1% | 98.3% | 98.8% |
+
+The aim is to lose nothing. Noticing within one round would leave a loss of 0.9 points for a second, against 5.1 now. No such detector was tried.
 
 ## Not done
 
 Instances borrow the best model of their service, but do not add their evidence together: class numbers differ between models, and a
-borrowed model was already within a point of steady accuracy in its first second. [matcher-limit.md](matcher-limit.md) shows how little
-better learning could gain. The callee's record is not used. It arrives
-on another host, and later.
+borrowed model was already within a point of steady accuracy in its first second. Pooling can at best approach a model fitted to the truth, which gained
+0.06 points on `marrowgate` where 0.7 are missing, and four times the memory gained nothing ([matcher-limit.md](matcher-limit.md)). The processes that miss
+in `incident` and the Java capture are each their service's only instance. The callee's record is not used; the same page measures it.

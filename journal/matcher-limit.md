@@ -63,5 +63,24 @@ Only the penalty was more than a changed constant or a script, so only it has a 
 | Four times the memory; more smoothing of gaps | no change |
 | Not skipping to the end of a known queue | +0.02 on seed 1, nothing on seed 2 |
 
-The callee's own record was not tried. It describes what happened after the call left, and in the simulator that does not depend on
-which request sent it. Real services may differ, where a request's content sets both the callee's work and its own.
+## The callee's record
+
+It arrives later and on another host, so we measured its worth before building anything. We took every link whose true parent was
+`reconstruct`'s choice or its first runner-up, and whose callee was recorded. A gradient-boosted classifier said which of the two, trained on the truth of
+alternate half seconds and tested on the rest. From the caller it had both confidences, and the methods, times and statuses of the call and both requests.
+From the callee it had the instance, status, duration, own time and network time, and the size, depth, methods and errors of its *true* subtree.
+
+| wrong choices (log loss in bits), mean of three fits | `marrowgate`, 3 cells, seed 301 | `incident`, seed 302 |
+| --- | --- | --- |
+| links with such a choice | 16,552 | 41,500 |
+| the matcher | 3,978 | 8,743 |
+| the caller's records | 3,996 (0.674) | 8,729 (0.624) |
+| and the callee's | 4,008 (0.676) | 8,721 (0.624) |
+| and another call's callee, as a control | 4,015 (0.676) | 8,703 (0.624) |
+| and a planted field: the true parent's duration, with 30% noise | 2,538 (0.468) | 6,358 (0.476) |
+
+The test finds a planted signal, and finds none in the callee. Nor would a callee that gave away its parent's method mend much. It is recorded, and the
+true parent's method differs from the chosen one's, in only 380 of 7,947 wrong links on `marrowgate` and 8,438 of 41,520 on `incident`.
+
+This holds for the simulator, where a callee's work does not depend on who called. Real services may differ, where a request's content sets both the
+callee's work and its own. In DeathStarBench `hotel` and `media`, 15 of 18 kinds of call come from just one method; the other three are `compose-review`'s.

@@ -18,11 +18,39 @@ Figures are for `busy`, seed 1, with 240 ticks.
 
 With a fixed number of steps back, twice the period scored as well as the period itself, and every other tick was lost. Bids of 60 to
 1,000 times the density changed nothing beyond chance on four more runs. A period takes three or four ticks to find and is not saved,
-so a short run scores lower: 93% to 97% over 20 s. `incident` gets 94% to 97% over 30 s, on either side of the aim. Its slow phase
-blurs the ticks of one process tenfold; we did not measure how much of the miss that explains.
+so a short run scores lower: 93% to 97% over 20 s. `incident` gets 94% to 97% over 30 s, on either side of the aim.
 
 The first version took a request's steady loop for a timer, because an open request with no plan does not bid. One request of 200 calls
 became 153 traces. A call that such a request could own now counts toward a rhythm only once it is 5 s old.
+
+### Why `incident` misses
+
+We guessed that the slow phase blurs the ticks. Mostly it is the start. A script compared `reconstruct`'s output with the truth
+on seeds 301 to 306. All 1,439 background calls come from timers, and 67 were adopted: 29 on Java, 19 on Go, 14 on Python and 5 on Node.
+
+| phase | ticks | adopted | left alone |
+| --- | --- | --- | --- |
+| the first 2.5 s, or five ticks | 120 | 32 | 73.3% |
+| calm | 744 | 15 | 98.0% |
+| slow | 479 | 13 | 97.3% |
+| the 2 s after it | 96 | 7 | 92.7% |
+
+We then tried two kinds of rule on that output, for calls of the timer's method only. The rhythm rules are told the period, and fit its phase
+to the lone calls of the whole file. At a tick with no lone call, they take one from its parent.
+
+| rule | left alone | worst seed | ticks freed | right links lost |
+| --- | --- | --- | --- | --- |
+| none | 95.3% | 93.8% | | |
+| unlink below a confidence of 0.3 | 95.9% | 94.2% | 8 | 92 |
+| below 0.5 | 96.9% | 95.8% | 23 | 383 |
+| below 0.7 | 99.0% | 98.8% | 53 | 1,243 |
+| rhythm: the nearest call | 98.0% | 97.1% | 38 | 32 |
+| rhythm: nearness times doubt | 98.2% | 97.5% | 41 | 28 |
+
+**The limit is ours, not the input's.** Three seeds of six miss the aim, but 97.3% of ticks are left alone after the first 2.5 s. Only 13 ticks, or 0.9%,
+look like true swaps, where a request's call within 20 ms was left alone instead. A threshold meets the aim by breaking 17 or more right links for each tick.
+A rhythm known from the start meets it and mends more than it breaks. A cold cluster cannot know one, but `reconstruct` and a restored model could if the period were
+saved. That is not built.
 
 ## The first long requests
 
