@@ -143,7 +143,7 @@ impl Effort {
         match scope {
             Scope::Quick => Breadth { cutoff: 0.01, likelihood_share_min: 5e-4, ..narrow },
             Scope::Narrow => narrow,
-            Scope::Hazy => Breadth { beam: scaled(60.0), cutoff: f64::from(1e-3 / scale), ..hazy },
+            Scope::Hazy => Breadth { beam: scaled(40.0), cutoff: f64::from(1e-3 / scale), ..hazy },
             Scope::Review => Breadth { beam: 100, cutoff: 7e-4, belief_min: 3e-4, ..hazy },
             Scope::Asides => Breadth { strays_max: 3, novelty: EXPLORING_NOVELTY, seeks_asides: true, ..narrow },
             Scope::Wide if self.is_hurried => Breadth { cutoff: 15.0 * wide.cutoff, near_max: 16, ..wide },

@@ -88,6 +88,10 @@ impl Belief {
         } else {
             self.model.spells.clear();
         }
+        // The slowdown may have surprised too few requests to be noticed, and the lag would go on expecting calm gaps.
+        if self.board.haze.is_new {
+            self.model.adopt_recent_gaps();
+        }
     }
 
     /// Call it in a haze, before a round's searches.
@@ -131,6 +135,10 @@ impl Belief {
             for arc in &track.lattice.arcs {
                 let (trigger, source) = (arc.taken.step.trigger, &self.board[arc.taken.source]);
                 if arc.is_reaction() {
+                    if let Some(ratio) = arc.lag_ratio() {
+                        let density = ratio * self.model.shapes.reaction.density_at(arc.taken.gap_ns);
+                        spells.observe_forecast(source.input_ns(), arc.taken.gap_ns, density, arc.belief);
+                    }
                     spells.observe(trigger, source.input_ns(), arc.taken.gap_ns, arc.belief);
                 } else if !trigger.is_input() && !arc.is_slow {
                     spells.observe(trigger, source.start_ns, arc.taken.gap_ns, arc.belief);

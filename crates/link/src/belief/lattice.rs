@@ -45,6 +45,11 @@ impl Arc {
     pub fn is_reaction(&self) -> bool {
         self.lagged > 0.0 && !self.taken.step.is_aside && !self.is_slow
     }
+
+    /// For a reaction, how much likelier the neighbouring inputs make its gap, unless they say nothing.
+    pub fn lag_ratio(&self) -> Option<f32> {
+        Some((self.weight - self.plain) / self.lagged).filter(|ratio| (ratio - 1.0).abs() > 1e-3)
+    }
 }
 
 #[derive(Clone, Copy, Default)]

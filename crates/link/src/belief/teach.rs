@@ -7,6 +7,7 @@ use super::lattice::Arc;
 use super::track::Track;
 use crate::model::hints::Hints;
 use crate::model::plans::{Observation, StateKey, Step, Trigger};
+use crate::model::state::LAG_SHARE_PRIOR;
 use crate::model::trouble::Reaction;
 use crate::model::{Class, Model};
 
@@ -123,7 +124,7 @@ impl Teacher {
             step: taken.step,
             gap_ns: taken.gap_ns,
             outlived: board[taken.message].end_ns > board[track.request].end_ns,
-            lagged_share: if arc.lagged > 0.0 { 1.0 - arc.plain / arc.weight } else { 0.0 },
+            lagged_share: lagged_share(arc, model, board),
             weight,
         });
         let Some(row) = row else { return false };
@@ -131,6 +132,19 @@ impl Teacher {
             teach_hints(row.hints.get_or_insert_default());
         }
         row.is_slow
+    }
+}
+
+/// The part of a move's weight that is owed to the lag. Where the lag is doubted its step keeps the share that it has,
+/// or it would not follow the lag when that is worth following again.
+fn lagged_share(arc: &Arc, model: &Model, board: &Board) -> f32 {
+    let taken = &arc.taken;
+    if arc.lagged <= 0.0 {
+        0.0
+    } else if model.spells.doubts_lag(board[taken.source].input_ns()) {
+        model.plans.state(taken.state).choice(taken.step).map_or(LAG_SHARE_PRIOR, |choice| choice.lag_share)
+    } else {
+        1.0 - arc.plain / arc.weight
     }
 }
 

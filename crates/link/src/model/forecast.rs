@@ -11,6 +11,8 @@ pub const OFFSET_BINS: usize = 32;
 pub const PARTS: usize = NEIGHBOURS + 1;
 /// The unaided row of a side on which nothing is known.
 const POOLED_ROW: usize = 2 * LEVELS;
+/// A doubted forecast has too small a share of a weight to raise it by much.
+const DOUBTED_RATIO_MAX: f32 = 1.5;
 
 /// The fitted lag model, per nanosecond. The numbers of rows are powers of two, so that a mask checks an index.
 #[derive(Clone)]
@@ -68,6 +70,8 @@ pub struct Forecast<'a> {
     pub(super) densities: &'a Densities,
     pub(super) blend: Blend,
     pub(super) own_ns: f32,
+    /// Forecasts for its time have told nothing, so it must not rule any gap out.
+    pub is_doubted: bool,
 }
 
 impl Forecast<'_> {
@@ -78,7 +82,7 @@ impl Forecast<'_> {
 
     /// The earliest that a neighbour was served.
     pub fn earliest_ns(&self) -> f32 {
-        self.blend.earliest_ns.min(self.blend.latest_ns)
+        if self.is_doubted { 0.0 } else { self.blend.earliest_ns.min(self.blend.latest_ns) }
     }
 
     /// The latest that a neighbour was served, of those that could have waited with the input.
@@ -128,6 +132,12 @@ impl Forecast<'_> {
 
     /// A cheap bound that `ratio` seldom exceeds.
     pub fn ratio_max(&self, gap_ns: f32) -> f32 {
-        if gap_ns > 2.0 * self.blend.latest_ns { 0.7 } else { 30.0 }
+        if self.is_doubted {
+            DOUBTED_RATIO_MAX
+        } else if gap_ns > 2.0 * self.blend.latest_ns {
+            0.7
+        } else {
+            30.0
+        }
     }
 }

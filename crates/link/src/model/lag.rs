@@ -167,7 +167,7 @@ impl Lag {
 
     /// `own_ns` is when the input itself is now believed to have been served.
     pub fn forecast(&self, blend: Blend, own_ns: f32) -> Forecast<'_> {
-        Forecast { densities: &self.densities, blend, own_ns }
+        Forecast { densities: &self.densities, blend, own_ns, is_doubted: false }
     }
 
     pub fn observe(&mut self, blend: Blend, own_ns: f32, gap_ns: f32, belief: f32) {

@@ -205,6 +205,12 @@ impl Model {
         self.prepare();
     }
 
+    /// Takes the gaps of the latest spells for those of the process.
+    pub fn adopt_recent_gaps(&mut self) {
+        self.spells.hand_over(&mut self.shapes);
+        self.fit_shared(1.0);
+    }
+
     /// Starts cold again, but for the gaps of the process. States keep their numbers, which paths still hold.
     pub fn forget_plans(&mut self) {
         self.plans.states.iter_mut().for_each(|state| state.fade(0.0));

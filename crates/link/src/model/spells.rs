@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use super::gaps::{Gaps, Masses};
+use super::gaps::{BINS, Gaps, Masses};
 use super::plans::Trigger;
 use super::shapes::{REACTION_PRIOR, Shapes};
 use super::stalls::Stalls;
@@ -24,6 +24,11 @@ const SIBLING_LEAD_BINS: usize = 6;
 const REACH_QUANTILE: f32 = 0.97;
 /// A pause may have gone unseen, so searches look this much further than the reactions that were.
 const REACH_FACTOR: f32 = 4.0;
+/// The lag is doubted unless its forecasts beat a spell's own gaps by this mean edge. The spell before counts as so many.
+const LAG_EDGE_MIN: f32 = 0.02;
+const INHERITED_EDGE_WEIGHT: f32 = 30.0;
+/// How many spells show the present speed of the process.
+const RECENT_SPELLS: usize = 3;
 
 /// One kind of gap during one spell.
 #[derive(Clone, Default)]
@@ -35,8 +40,16 @@ pub struct Pace {
     pub is_stall: bool,
 }
 
-/// Reactions to inputs, then the gaps within fan-outs.
-type Spell = [Pace; 2];
+#[derive(Clone, Default)]
+struct Spell {
+    reaction: Pace,
+    /// The gaps within fan-outs.
+    sibling: Pace,
+    /// Sums over the reactions that the lag forecast: their weight, and its edge on each, from -1 to 1.
+    forecasts: f32,
+    lag_edge: f32,
+    trusts_lag: bool,
+}
 
 /// Empty while the process's gaps can be trusted as they were learned.
 #[derive(Clone, Default)]
@@ -68,14 +81,14 @@ impl Spells {
     #[inline]
     pub fn pace(&self, trigger: Trigger, time_ns: i64) -> Option<&Pace> {
         (!self.spells.is_empty()).then(|| {
-            let [reaction, sibling] = &self.spells[self.place(time_ns)];
+            let Spell { reaction, sibling, .. } = &self.spells[self.place(time_ns)];
             if trigger.is_input() { self.stalls.pace(time_ns).unwrap_or(reaction) } else { sibling }
         })
     }
 
     /// The arrival of the earliest input that a message sent at this time could plausibly answer.
     pub fn earliest_answered_ns(&self, sent_ns: i64) -> Option<i64> {
-        let [reaction, _] = self.spells.get(self.place(sent_ns))?;
+        let reaction = &self.spells.get(self.place(sent_ns))?.reaction;
         Some(self.stalls.queued_since_ns(sent_ns).min(sent_ns - reaction.reach_ns as i64))
     }
 
@@ -83,8 +96,9 @@ impl Spells {
     pub fn extend_to(&mut self, now_ns: i64, so_far: &Shapes) {
         let last = now_ns / SPELL_NS;
         if self.spells.is_empty() || !(0..2 * SPELLS_MAX as i64).contains(&(last - self.first)) {
-            let earliest =
+            let [reaction, sibling] =
                 [&so_far.reaction, &so_far.sibling].map(|gaps| Pace { gaps: gaps.clone(), ..Pace::default() });
+            let earliest = Spell { reaction, sibling, ..Spell::default() };
             (self.spells, self.first) = (VecDeque::from([earliest]), last - EARLIER_SPELLS);
         }
         self.spells.resize_with(self.spells.len().max((last - self.first) as usize + 1), Spell::default);
@@ -101,15 +115,66 @@ impl Spells {
     pub fn observe(&mut self, trigger: Trigger, time_ns: i64, gap_ns: f32, weight: f32) {
         let (place, is_stalled) = (self.place(time_ns), trigger.is_input() && self.stalls.pace(time_ns).is_some());
         if let Some(spell) = self.spells.get_mut(place).filter(|_| !is_stalled) {
-            spell[usize::from(!trigger.is_input())].gaps.observe(gap_ns, weight);
+            let pace = if trigger.is_input() { &mut spell.reaction } else { &mut spell.sibling };
+            pace.gaps.observe(gap_ns, weight);
+        }
+    }
+
+    /// Notes the density that the lag gave to the gap after an input at this time.
+    pub fn observe_forecast(&mut self, time_ns: i64, gap_ns: f32, density: f32, weight: f32) {
+        let (place, is_stalled) = (self.place(time_ns), self.stalls.pace(time_ns).is_some());
+        let Some(spell) = self.spells.get_mut(place).filter(|_| !is_stalled) else { return };
+        // A spell has no density until it is first fitted.
+        let own = spell.reaction.gaps.density_at(gap_ns);
+        if own > 0.0 {
+            spell.forecasts += weight;
+            spell.lag_edge += weight * (density - own) / (density + own);
+        }
+    }
+
+    /// Whether the neighbours of an input at this time are not known to tell more of its gap than its spell does.
+    #[inline]
+    pub fn doubts_lag(&self, time_ns: i64) -> bool {
+        !self.spells.is_empty() && !self.spells[self.place(time_ns)].trusts_lag
+    }
+
+    /// Replaces the gaps that the process was seen to have with those of the last few spells.
+    pub fn hand_over(&self, shapes: &mut Shapes) {
+        let recent = || self.spells.iter().rev().take(RECENT_SPELLS);
+        for bin in 0..BINS {
+            shapes.reaction.counts.0[bin] = recent().map(|spell| spell.reaction.gaps.counts.0[bin]).sum();
+            shapes.sibling.counts.0[bin] = recent().map(|spell| spell.sibling.gaps.counts.0[bin]).sum();
         }
     }
 
     pub fn fit(&mut self) {
         let (mut reactions, mut siblings) = (*REACTION_PRIOR, *REACTION_PRIOR);
-        for [reaction, sibling] in &mut self.spells {
+        let mut edge = 0.0;
+        for Spell { reaction, sibling, forecasts, lag_edge, trusts_lag } in &mut self.spells {
+            edge = (*lag_edge + INHERITED_EDGE_WEIGHT * edge) / (*forecasts + INHERITED_EDGE_WEIGHT);
+            *trusts_lag = edge > LAG_EDGE_MIN;
             reactions = reaction.fit(&mix(&reactions, SURPRISE_SHARE, &*REACTION_PRIOR), REACH_FACTOR);
             siblings = sibling.fit(&mix(&siblings, PACED_SHARE, &reactions[SIBLING_LEAD_BINS..]), 1.0);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_lag_is_trusted_only_in_spells_where_it_beats_their_gaps() {
+        let ([idle_ns, telling_ns], gap_ns) = ([99 * SPELL_NS, 100 * SPELL_NS], 1e6);
+        let mut spells = Spells::default();
+        assert!(!spells.doubts_lag(idle_ns));
+        spells.extend_to(telling_ns, &Shapes::default());
+        spells.fit();
+        for (time_ns, factor) in [(idle_ns, 1.0), (telling_ns, 2.0)] {
+            let own = spells.pace(Trigger::Join, time_ns).unwrap().gaps.density_at(gap_ns);
+            spells.observe_forecast(time_ns, gap_ns, factor * own, 100.0);
+        }
+        spells.fit();
+        assert_eq!([idle_ns, telling_ns].map(|time_ns| spells.doubts_lag(time_ns)), [true, false]);
     }
 }

@@ -4,6 +4,7 @@
 //! input that joins it is answered by one of the next so many messages. That needs no link to be known.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use super::gaps::{self, BINS, Masses};
 use super::shapes::REACTION_PRIOR;
@@ -24,6 +25,10 @@ const QUEUE_LENGTHS: f32 = 2.5;
 /// The weight of gaps that could be anything, against that of the queue's.
 const SURPRISE_WEIGHT: f32 = 40.0;
 const QUEUE_WEIGHT: f32 = 1000.0;
+/// A process that polls takes up all waiting inputs together, and polls again when it has answered them. This share of
+/// answers is expected in that wave, if it holds at least the second share of the queue.
+const WAVE_SHARE: f32 = 0.9;
+const WAVE_QUEUE_SHARE_MIN: f32 = 0.3;
 
 #[derive(Clone, Default)]
 struct Slice {
@@ -31,6 +36,9 @@ struct Slice {
     outputs: f32,
     /// The inputs unanswered at its end.
     queue: f32,
+    /// The messages that the wave under way at its end has yet to send.
+    wave_left: f32,
+    ends_wave: bool,
     /// For its inputs, if they had to wait.
     pace: Option<Box<Pace>>,
 }
@@ -89,8 +97,11 @@ impl Stalls {
         let slices = self.slices.make_contiguous();
         let unsettled = (self.settled - self.first).max(1) as usize..slices.len();
         for place in unsettled.clone() {
-            let surplus = OUTPUTS_PER_INPUT * slices[place].inputs - slices[place].outputs;
-            slices[place].queue = (slices[place - 1].queue + surplus).max(0.0);
+            let Slice { queue, wave_left, .. } = slices[place - 1];
+            let slice = &mut slices[place];
+            slice.queue = (queue + OUTPUTS_PER_INPUT * slice.inputs - slice.outputs).max(0.0);
+            slice.ends_wave = slice.outputs >= wave_left;
+            slice.wave_left = if slice.ends_wave { slice.queue / OUTPUTS_PER_INPUT } else { wave_left - slice.outputs };
         }
         for place in unsettled {
             let ahead = &slices[place..slices.len().min(place + WAIT_SLICES_MAX)];
@@ -113,15 +124,28 @@ fn queue_on_resuming(ahead: &[Slice]) -> f32 {
     queue.max(ahead[0].queue)
 }
 
-/// Gives each message that may answer an input in the first slice an equal chance.
+/// The slices of the first wave to begin after an input in the first slice, and the messages sent in them.
+fn next_wave(ahead: &[Slice]) -> Option<(RangeInclusive<usize>, f32)> {
+    let mut ends = (0..ahead.len()).filter(|&place| ahead[place].ends_wave);
+    let wave = ends.next()? + 1..=ends.next()?;
+    Some((wave.clone(), ahead[wave].iter().map(|slice| slice.outputs).sum()))
+}
+
+/// Gives each message that may answer an input in the first slice an equal chance, and those of its wave a greater one.
 fn pace_behind(queue: f32, ahead: &[Slice]) -> Pace {
     let candidates = QUEUE_LENGTHS * queue;
+    let wave = next_wave(ahead).filter(|&(_, outputs)| outputs > WAVE_QUEUE_SHARE_MIN * queue);
+    let weight_at = |place: usize| match &wave {
+        Some((places, outputs)) if places.contains(&place) => 1.0 - WAVE_SHARE + WAVE_SHARE * candidates / outputs,
+        Some(_) => 1.0 - WAVE_SHARE,
+        None => 1.0,
+    };
     let mut masses: Masses = [0.0; BINS];
     let (mut left, mut until_ns) = (candidates, 0.1 * SLICE_NS as f32);
     for (place, slice) in ahead.iter().enumerate() {
         let from_ns = std::mem::replace(&mut until_ns, (place as f32 + 0.5) * SLICE_NS as f32);
         let bins = &mut masses[gaps::bin(from_ns)..=gaps::bin(until_ns)];
-        let each = slice.outputs.min(left) / bins.len() as f32;
+        let each = weight_at(place) * slice.outputs.min(left) / bins.len() as f32;
         bins.iter_mut().for_each(|mass| *mass += each);
         left -= slice.outputs;
         if left <= 0.0 {
@@ -164,6 +188,14 @@ mod tests {
         let stalls = paused_process();
         let is_stalled = |at_ms: i64| stalls.pace(START_NS + at_ms * MILLISECOND_NS).is_some();
         assert_eq!([50, 90, 102, 125, 140, 170].map(is_stalled), [false, false, true, true, true, false]);
+    }
+
+    #[test]
+    fn an_input_in_a_pause_is_expected_in_the_wave_that_follows_it() {
+        // The 300 inputs of the pause are answered from 130 to 145 ms, and the queue lasts until 160.
+        let stalls = paused_process();
+        let pace = stalls.pace(START_NS + 125 * MILLISECOND_NS).unwrap();
+        assert!(pace.gaps.quantile_ns(0.8) < 22e6);
     }
 
     #[test]

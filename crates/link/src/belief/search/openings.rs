@@ -220,6 +220,8 @@ impl<'a> Search<'a> {
     #[inline(always)]
     fn forecast(&mut self, opening: &Opening) -> Option<Forecast<'a>> {
         let input = self.board[opening.source].input.filter(|_| opening.trigger.is_input())?;
-        self.board.inputs.forecast(input, self.model.lag.as_ref()?)
+        let mut forecast = self.board.inputs.forecast(input, self.model.lag.as_ref()?)?;
+        forecast.is_doubted = self.model.spells.doubts_lag(opening.from_ns);
+        Some(forecast)
     }
 }

@@ -28,6 +28,7 @@ const COLD_LEAF_WEIGHT: f32 = 0.03;
 /// A request that fails often leaves calls behind, whatever its plan.
 const OUTLIVES_FAILED_MIN: f32 = 0.2;
 /// With no neighbour to go by, a forecast knows only the gaps of all times, so in a haze it yields to those of its own.
+/// So does one that is doubted.
 const UNAIDED_LAG_FACTOR: f32 = 0.3;
 
 #[derive(Clone, Copy)]
@@ -268,7 +269,7 @@ impl<'a> Search<'a> {
         let Opening { cursor, source, trouble, .. } = *opening;
         let taken =
             Move { state: cursor.state, after: cursor.after, next: BLANK, step, source, message, trouble, gap_ns };
-        let is_unaided = odds.pace.is_some() && forecast.as_ref().is_none_or(Forecast::is_unaided);
+        let is_unaided = odds.pace.is_some() && forecast.as_ref().is_none_or(|it| it.is_doubted || it.is_unaided());
         let lag_share = odds.lag_share * if is_unaided { UNAIDED_LAG_FACTOR } else { 1.0 };
         let lagged = if opening.trigger.is_input() { likelihood * lag_share } else { 0.0 };
         let ratio = forecast.as_ref().map_or(1.0, |forecast| forecast.ratio(gap_ns));
