@@ -121,7 +121,7 @@ We tuned on seeds 1 and 3. Java's whole run on new seeds:
 | `--live` | 91.0% | **89.9%** | **89.3%** | 90.5% | 90.5% | **89.8%** |
 
 Fed straight to the linker, seeds 311 to 316 went from 88.3–89.8% to 90.8–91.8%, and 302 and 303 from 87.4% and 86.6% to 89.8% and 89.5%.
-Seed 306 gets 91.5% that way, and we did not find out why `--live` gets less. On seeds 301 to 306 the slow phase of all processes gets 89.7% to 91.0%, and failed requests 84.8% to 86.0%.
+Seed 306 gets 91.5% that way, and the next section says why `--live` got less. On seeds 301 to 306 the slow phase of all processes gets 89.7% to 91.0%, and failed requests 84.8% to 86.0%.
 
 The price is CPU. In the slow phase the Java process takes about 0.87 s each second where it took 0.72 s, and up to 1.4 s when the machine is overloaded. A node that falls behind
 leaves out the second search. With a fifth less allowance the run loses about 0.3.
@@ -138,10 +138,57 @@ leaves out the second search. With a fifth less allowance the run loses about 0.
 | A back-off fixed at its true range | -1.5 to -1.9 |
 | More sweeps; firmer or softer bids | -0.5 to 0 |
 
+## Waves, and a lag that tells nothing
+
+Accuracy by the second explained seed 306. With `--live` its slowdown surprised too few requests at once to count as a shift, so the process's
+typical gap stayed near 160 µs for over two seconds of the haze. The spells knew the new gaps, but most of a step's weight is the lag's, which
+did not. Seconds 10 and 11 got 57% and 66%, against 83% and 79%.
+
+Trusting the lag less had been tried, and had cost Go. So each spell now measures it: the mean of (lag - spell) / (lag + spell) over the densities
+of believed gaps. That was -0.05 to 0.02 for Java's slow phase and 0.04 or more for Go, and under 0.02 the lag is doubted. At first this lost more after the
+incident than it gained during it, because steps learned their share of lag from the lowered weights. They now keep the share that they have.
+
+The true gaps round one pause showed waves. Inputs from -3 to 58 ms were answered from 61 to 95 ms, in no order, and those from 59 to 93 ms by about 113 ms.
+We had spread each over two and a half queues. Counting messages finds the waves as it finds the queue.
+
+Figures are Java's whole run, from its host's records alone, which gave the same as the whole file within 0.02. We tuned on 303 and 306, and checked the last settings on 302.
+
+| `--live` | 303 | 306 |
+| --- | --- | --- |
+| before | 89.33% | 89.83% |
+| now: waves, the doubted lag, the spells' gaps adopted as a haze begins, and a first beam of 40 for 60 | 89.86% | 91.65% |
+| without waves | 89.50% | |
+| without doubting the lag | 89.48% | |
+| without adopting the gaps | 89.85% | 91.48% |
+
+| new seed | 401 | 402 | 403 | 404 | 405 | 406 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `reconstruct`, before | 90.83% | 90.73% | 91.07% | 90.84% | 90.68% | 90.76% |
+| `reconstruct`, now | 91.23% | 91.11% | 91.51% | 91.31% | 91.06% | 91.24% |
+| `--live`, before | 90.88% | 90.71% | 91.10% | 90.81% | 90.73% | 90.77% |
+| `--live`, now | 91.14% | 91.11% | 91.42% | 91.24% | 91.09% | 91.17% |
+
+Those twelve runs took 203 s of CPU where they had taken 221 s, on a loaded machine where single runs vary by a quarter. On seed 303 Go, Node and Python
+stay within 0.01, and `busy` on seed 301 gives the same bytes.
+
+| tried without enough gain | on 303, in points |
+| --- | --- |
+| Damping of 0 or a half; firmer or softer bids; higher bids; a sweep after the review | -0.15 to 0 |
+| Ranking claims by the request's belief alone, or the call's; never preferring no parent | 0. Only 0.2% of calls are left unlinked |
+| Waiting 250 ms longer; reviewing later, more requests or more widely | -0.1 to 0 |
+| Halving or doubling the unbid share; other floors for prices; other weights for dropped paths | -0.35 to 0 |
+| Reserves that cool more slowly | +0.1 alone, and 0 with the rest |
+| Beginning the haze a round sooner | +0.1 alone, and 0 to +0.03 with the rest |
+| Twice the allowance | +0.3 |
+| Loosening the old gaps as a haze begins, and teaching early as after a shift | +0.1, and +1.5 on 306; but -0.3 if the haze begins a round sooner |
+| Adopting the spells' gaps in every round | -0.3: when the incident ends, its last inputs are weighed by calm gaps |
+| Not teaching a doubted lag; spells with shorter or longer memory, or taught mostly by sure links | -0.2 to 0 |
+| Other lengths of wave or queue, or a lower threshold for a stall | -0.1 to +0.1 |
+
 ## Where the limit lies
 
-The promise now holds on most seeds and not on all: Java averages 90.5% by `reconstruct`, two seeds in six miss, and the worst by 0.8. The instance is still reported as below 90% during the slow
-phase. There it gets 73% to 78%, close to the 77.6% of the program that was told the plans and the pauses, so more work on the search is unlikely to buy a margin.
+The promise now holds on most seeds and not on all: over seeds 301 to 306 and 401 to 406 Java averages 91.1% by `reconstruct`, and only 303 misses, by 0.14. The instance is still reported as below 90% during the slow
+phase. There it gets 75% to 78%, close to the 77.6% of the program that was told the plans and the pauses, so more work on the search is unlikely to buy a margin.
 
 What remains is mostly the two kinds of call that set the bound, and loops of five or more calls, at 15% to 40%: each step has several
 candidates, one response cannot single out a path, and the rivals that could are still open.
