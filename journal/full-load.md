@@ -34,22 +34,40 @@ instance's work, and a node more than 1.5 s behind tells its matchers to hurry.
   unsealed fragments again is not, and with agents 5 s late that is about 15M spans. Moving hosts without a new view
   would avoid it for rebalances, and is not built.
 
-## Where the peak stands
+## From 18 µs a span to 8
 
-The goal is 3.1M spans a second on five working machines of 8 cores: 13 µs a span. It is not met, and the whole peak
-has not been run with the real matcher. These runs were on six such machines, with the load made on others and the
-query load running. Each was a single run of 45 to 50 s, on code older than the baseline.
+On the baseline, six machines held 1.24M spans a second at 18 µs a span, and linking was 13 of them. The peak allows 13 in
+all. These changes brought one machine from 70,000 spans per CPU second to 112,000:
 
-| Matcher | Spans a second | Cores used by nodes | µs a span | Lag | Look-up p99 |
-| --- | --- | --- | --- | --- | --- |
-| Greedy, agents up to 5 s late, before 58-byte messages | 3.1M | 18 to 23 | 6.6 | grew to 6.6 s | 130 to 400 ms |
-| Real, prompt agents, before the cap on an instance's work | 1.24M | 21 to 23 | 18 | 0.4 to 0.8 s after 35 s | 66 to 88 ms |
+| Change | Gain | Where |
+| --- | --- | --- |
+| Cheaper searches in the matcher | a quarter of linking | [matcher-cost.md](matcher-cost.md) |
+| Linking twice a second, so that a host's two batches are one round (`24d556a`) | a fifth of the rest, for 0.3 s on the median trace | the same |
+| Fragments held as runs of bytes | 26 to 47% of assembling | [fragment-exchange.md](fragment-exchange.md) |
+| Large segments left unmerged | 66 of 230 bytes a span between nodes | [compaction.md](compaction.md) |
+| Slower steps and packs in large clusters (`8864407`) | a tenth of all CPU on 24 nodes | |
 
-The tunnels took about 0.7 of a core more on each machine. In a profile of the second workload, linking was 13 µs a
-span. So the matcher is the bottleneck, and after it the bytes between nodes. The matcher has become cheaper since,
-but that has been measured only on one faster machine; see `docs/performance.md`.
+We had estimated 170 bytes a span between nodes. Counting them by service gave 230, and showed what merging cost.
 
-Still to measure: the peak for ten minutes with a node killed, twice the peak for five, 3 to 24 nodes, and the
-hottest instance. On paper the catalog is the limit at ten times the peak. Each batch costs it about 80 bytes, so
-24,000 agents make 8 MB/s, which the leader sends to 59 members: 470 MB/s. That would need members to relay entries,
-or agents' reports to be sent less often than their batches.
+**Tried without gain.** Assembling every 35 ms on half as many shards, and looking at the feed every 100 ms, gave 83,000
+spans per CPU second against 86,000 in three alternating pairs (`5ad5c03`, tagged `longer-steps`). On one shared disk of
+300 MB/s, six nodes at 2.4M spans a second stalled for up to 10 s as the first traces were sealed; with data in memory they did not.
+
+**Rebalancing, wrong twice.** With three minutes between rebalances, a storm left a quarter of the cores idle behind one
+node. So we let any lag over 3 s cut the pause to 15 s (`02b0735`). On 24 nodes a new view itself costs more lag than that,
+so hosts moved every 15 s for ever, and the lag swung between 3 and 7 s. Twelve nodes at 7.4M spans a second never caught
+up. Now only a lag of 6 s counts, and only from 15 s after the view (`8185be3`). The same 24 nodes then settled at 1.5 s.
+
+## The misses, and what limits each
+
+The peak takes six machines with one down; `docs/performance.md` has the figures.
+
+| Miss | Bottleneck | Tried, and what is left |
+| --- | --- | --- |
+| 150,000 spans per core | In a profile at the peak, linking is 55% of a node, assembling and encoding 27%, and requests, blobs and the kernel 15%. None has a dominant function | The table above. Three batches a round with hurrying would save a further quarter of linking, for 0.25 points and 0.3 s |
+| p99 of 3 s to a final trace | Half a second of gathering, half for the matcher's rivals, and up to a second more for a process in doubt leave little room. A trace waits for the slowest node. Each new view holds all traces for 2 to 5 s | A step every 50 ms gave a median 0.3 s lower, at a tenth more CPU. Moving hosts without a new view is not built |
+| Look-ups at p99 50 ms | A look-up is 1.4 ms of CPU, but crosses tunnels that carry 100 MB/s of bulk data, between nodes 65% busy. It is 15 to 24 ms on one machine. Queries also wait out an election | A pool of their own, and no wait for the leader when the trace is found. We did not separate the network's share from the scheduler's |
+| Searches during thinning | Their p99 is met until retention thins the segments being searched, which the small disks forced after 580 s in both long runs. Why that takes seconds was not found | Nothing. With six hours kept, a 15-minute search does not meet thinning |
+| A saturated network | Calls time out, so nodes take each other for cut off, and each new view sends all unsealed fragments again. One run went through 20 views | Nothing yet. Eviction could wait while bytes still flow |
+| A saturated process | With gaps of 80 ms every search overflows, and the work limit does not bound a cold start: 190 µs a span | Nothing yet. Its messages are 91% in order, so following the order would be both cheap and right |
+| `reconstruct` at 200,000 | See [reconstruct-cost.md](reconstruct-cost.md) | |

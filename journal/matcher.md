@@ -94,7 +94,7 @@ With independent gaps of 6 ms, 8% of links were right and beliefs were 31 points
 noise. The share right fell roughly as the 2.7th power of the belief, so the reported confidence is now the belief to a power that grows with the
 instance's mean doubt (`c7bc871`). On new seeds the calibration error went from 29 to 11 points at 6 ms, from 23 to 3 at 9 ms, and from
 2.7 and 3.0 to 1.6 and 1.8 on `incident`. At 2.5 ms, where beliefs are too low, it went from 4.1 to 5.1. The aim is 5. Checking the fit against
-time-shifted decoys would measure this directly, and is untried.
+time-shifted decoys is in [matcher-confidence.md](matcher-confidence.md).
 
 ## Where the limit lies
 
