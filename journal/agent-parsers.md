@@ -48,3 +48,10 @@ Misra-Gries counters, in fixed room.
 A live agent must name a call before it has seen the next, so the first 16 words at a place do reach names. Holding
 every word back until it repeats would turn each rare route into `{id}`, and a newcomer's first request with it. A file
 is read twice instead, so there only words that stay literal to the end get out.
+
+## A false call from HTTP/2 inside TLS 1.3
+
+The check against real traffic once counted 47 turns for 46 requests. In 128 repeats, 7 HTTP/2 connections each gave one
+false call: the server answered the client's opening record, and the client spoke again, before any record small enough to give
+HTTP/2 away. A first request of exactly that opening's 64 bytes, from a client that offered HTTP/2, now gives it away, and the
+same recording has no false call. A client with a longer opening can still give one. A wider rule would catch short HTTP/1 requests.

@@ -18,6 +18,8 @@ const ALERT_BYTES: usize = 2 + OVERHEAD_BYTES;
 const FINISHED_BYTES: [usize; 2] = [4 + 32 + OVERHEAD_BYTES, 4 + 48 + OVERHEAD_BYTES];
 /// HTTP/2 messages too small for HTTP/1: a settings acknowledgement, a window update, a ping, and the preface.
 const HTTP2_CONTROL_BYTES: [usize; 4] = [9, 13, 17, 24];
+/// The preface, three settings and a window update in one record. The server may answer it before any smaller one comes.
+const HTTP2_OPENING_BYTES: usize = 24 + 27 + 13 + OVERHEAD_BYTES;
 /// Of TLS 1.3, and of TLS 1.2 with GCM and with ChaCha20.
 const CIPHER_OVERHEADS: [usize; 3] = [OVERHEAD_BYTES, 24, 16];
 
@@ -42,6 +44,7 @@ enum Phase {
 pub(crate) struct Tls {
     phase: Phase,
     offered_http2: bool,
+    has_asked: bool,
     /// The server's passing record, if it is part of a response: its length, and the pause that ends that response.
     passing: Option<(u64, i64)>,
     turns: Turns,
@@ -150,6 +153,11 @@ impl Protocol for Tls {
             let quiet_ns = if is_data { self.server_record(body_bytes, calls) } else { None };
             self.passing = quiet_ns.map(|quiet_ns| (length as u64, quiet_ns));
         } else if self.client_record(record, body_bytes, calls.now_ns) && !is_alert {
+            let is_first = !std::mem::replace(&mut self.has_asked, true);
+            if is_first && self.offered_http2 && body_bytes == HTTP2_OPENING_BYTES {
+                give_up_as_multiplexed(calls);
+                return Step::Unit(length as u64);
+            }
             if calls.open.front().is_some_and(|call| call.is_settling()) {
                 self.phase = Phase::Talking;
             }

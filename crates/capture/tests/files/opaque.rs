@@ -48,6 +48,13 @@ fn http2_inside_tls_is_reported_and_gives_no_calls() {
 }
 
 #[test]
+fn an_answered_http2_opening_is_no_call() {
+    let mut recording = tls13(b"\0\x10\0\x0e\0\x0c\x02h2\x08http/1.1");
+    let found = recording.ask(data(81)).answer(data(66)).ask(data(70)).ask(data(26)).answer(data(300)).read();
+    assert_eq!((found.calls(), found.unseen("multiplexed_connections")), (vec![], 1));
+}
+
+#[test]
 fn ends_that_talk_over_each_other_are_reported() {
     let mut recording = Recording::midway();
     for _ in 0..10 {
