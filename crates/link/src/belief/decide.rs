@@ -167,7 +167,8 @@ impl Belief {
             let (track, board) = (&mut self.tracks[place], &mut self.board);
             let old_ns = board.watermark_ns - UNDECIDED_NS_MAX;
             let is_old = track.closed_searches == 0 && board[track.root.last].start_ns < old_ns;
-            if !(is_old || track.is_truncated && track.was_just_searched(board)) {
+            if !(is_old || track.is_truncated && track.was_just_searched(board)) || self.effort.is_exhausted(board.work)
+            {
                 return;
             }
             let mut path: Vec<_> = track.lattice.likely_path().filter(|arc| arc.claim > 0).copied().collect();

@@ -1,4 +1,6 @@
 //! Keeps the work bounded, by searching less widely when an instance has spent its allowance.
+//!
+//! Even the narrowest searches can cost several cores, so there is also a ceiling, at which all searching and bidding stop.
 
 /// How widely to search.
 #[derive(Clone, Copy)]
@@ -62,6 +64,19 @@ const PER_SPAN_AND_OPEN_REQUEST: f32 = 12.0;
 const PER_SPAN_MAX: f32 = 8000.0;
 /// Beyond the base, it may not spend more than this for each nanosecond of its input, since it has one thread.
 const PER_NS_MAX: f32 = 0.025;
+/// The ceiling on all work, for each nanosecond of input, or for each span if time stands still or spans are very many.
+const CEILING_PER_NS: f32 = 0.03;
+const CEILING_PER_SPAN: f32 = 100.0;
+/// Work that reaches the ceiling buys few links, and its scattered paths make each unit slow. It gets this share.
+const EXHAUSTED_SHARE: f32 = 0.6;
+/// How much unused time counts toward the ceiling, for a cold start or a burst.
+const CEILING_SAVED_NS: f32 = 1e9;
+/// What a span costs in each round that it is held, whether or not anything is searched.
+const HOLDING_WORK: f32 = 20.0;
+/// Holding never takes more than this share of a round's ceiling, or a large backlog would stop all searches.
+const HOLDING_SHARE_MAX: f32 = 0.5;
+/// The allowance stays this far under the ceiling, so that searches narrow before any is left out.
+const ALLOWED_SHARE_MAX: f32 = 0.9;
 const HURRIED_SHARE: f32 = 0.25;
 /// The allowance that may be saved up, in rounds.
 const SAVED_ROUNDS_MAX: f32 = 3.0;
@@ -75,6 +90,12 @@ pub struct Effort {
     balance: f32,
     /// For one round. It falls slowly, since a burst's requests are decided in the rounds after it.
     allowance: f32,
+    /// Work left under the ceiling. An overrun is paid back.
+    headroom: f32,
+    /// The last round reached the ceiling, so this one keeps its work for the requests that have closed.
+    pub was_exhausted: bool,
+    /// All the work counted so far.
+    pub spent: u64,
     /// The share of the full breadth in use.
     scale: f32,
     /// The node is falling behind, so whatever buys the least accuracy for its cost is left out.
@@ -83,40 +104,74 @@ pub struct Effort {
 
 impl Default for Effort {
     fn default() -> Self {
-        Effort { balance: 0.0, allowance: 0.0, scale: 1.0, is_hurried: false }
+        Effort {
+            balance: 0.0,
+            allowance: 0.0,
+            headroom: 0.0,
+            was_exhausted: false,
+            spent: 0,
+            scale: 1.0,
+            is_hurried: false,
+        }
     }
 }
 
+/// What a round has to deal with.
+pub struct Load {
+    pub new_spans: usize,
+    pub held_spans: usize,
+    pub open_requests: usize,
+    pub elapsed_ns: f32,
+}
+
 impl Effort {
-    pub fn begin_round(&mut self, spans: usize, elapsed_ns: f32, open_requests: usize, is_hurried: bool) {
+    pub fn begin_round(&mut self, Load { new_spans, held_spans, open_requests, elapsed_ns }: Load, is_hurried: bool) {
         self.is_hurried = is_hurried;
         // An idle instance still has its open requests to follow.
-        let spans = spans as f32 + 10.0;
+        let spans = new_spans as f32 + 10.0;
+        let ceiling = (CEILING_PER_NS * elapsed_ns.min(CEILING_SAVED_NS)).max(CEILING_PER_SPAN * spans);
+        let ceiling = ceiling * if self.was_exhausted { EXHAUSTED_SHARE } else { 1.0 };
+        let ceiling = ceiling - (HOLDING_WORK * held_spans as f32).min(HOLDING_SHARE_MAX * ceiling);
+        self.headroom = (self.headroom + ceiling).min(ceiling.max(CEILING_PER_NS * CEILING_SAVED_NS));
         let per_span = (BASE_PER_SPAN + PER_SPAN_AND_OPEN_REQUEST * open_requests as f32).min(PER_SPAN_MAX);
         let earned = (PER_NS_MAX * elapsed_ns).clamp(BASE_PER_SPAN * spans, per_span * spans);
+        let earned = earned.min(ALLOWED_SHARE_MAX * ceiling);
         let (earned, inertia) = if is_hurried { (HURRIED_SHARE * earned, 0.0) } else { (earned, 0.9) };
         self.allowance = earned.max(inertia * self.allowance + (1.0 - inertia) * earned);
         self.balance = (self.balance + self.allowance).clamp(0.0, SAVED_ROUNDS_MAX * self.allowance);
     }
 
     pub fn end_round(&mut self, work: u64) {
+        self.was_exhausted = self.is_exhausted(work);
+        self.charge_ceiling(work);
         self.balance -= work as f32;
-        let room = (self.allowance + 0.25 * self.balance) / (work as f32 + 1.0);
+        let room = (self.allowance + 0.25 * self.balance).max(0.0) / (work as f32 + 1.0);
         self.scale = (self.scale * room.sqrt().clamp(0.5, 1.2)).clamp(SCALE_MIN, 1.0);
+    }
+
+    /// Counts work toward the ceiling alone.
+    pub fn charge_ceiling(&mut self, work: u64) {
+        self.spent += work;
+        self.headroom -= work as f32;
+    }
+
+    /// Whether a round that has done this much must stop searching and bidding.
+    pub fn is_exhausted(&self, work: u64) -> bool {
+        work as f32 >= self.headroom
     }
 
     /// Whether a round that has done this much may do anything optional.
     pub fn can_afford(&self, work: u64) -> bool {
-        (work as f32) < self.balance + self.allowance
+        (work as f32) < self.balance + self.allowance && !self.is_exhausted(work)
     }
 
     /// Whether a round that has done this much is still within its own allowance, savings aside.
     pub fn has_spare(&self, work: u64) -> bool {
-        !self.is_hurried && (work as f32) < self.allowance
+        !self.is_hurried && (work as f32) < self.allowance && !self.is_exhausted(work)
     }
 
     pub fn is_cut_short(&self) -> bool {
-        self.scale < 0.7
+        self.scale < 0.7 || self.was_exhausted
     }
 
     /// The breadth for a search in a round that has done this much.

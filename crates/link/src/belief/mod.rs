@@ -5,6 +5,8 @@
 
 mod affinity;
 mod board;
+#[cfg(test)]
+mod bounded;
 mod calibration;
 mod clock;
 mod cursor;
@@ -36,7 +38,7 @@ use crate::window::{Changes, Window};
 use board::Board;
 use calibration::Calibration;
 use decide::Leaders;
-use effort::Effort;
+use effort::{Effort, Load};
 use event::NEVER_NS;
 use lattice::Sums;
 use relearn::Relearning;
@@ -91,7 +93,9 @@ impl Belief {
     pub fn advance(&mut self, window: &mut Window, changes: &Changes, horizon: Horizon) {
         let elapsed_ns = (horizon.watermark_ns - self.board.watermark_ns) as f32;
         self.admit(window, changes, horizon);
-        self.effort.begin_round(changes.admitted.len(), elapsed_ns, self.board.open_requests, horizon.is_hurried);
+        let (new_spans, open_requests) = (changes.admitted.len(), self.board.open_requests);
+        let load = Load { new_spans, held_spans: window.len(), open_requests, elapsed_ns };
+        self.effort.begin_round(load, horizon.is_hurried);
         self.graph = GRAPH.take();
         if !self.board.offers.is_empty() {
             self.infer(horizon);
@@ -133,6 +137,9 @@ impl Belief {
         self.sweep(if self.board.haze.is_thick { HAZY_SWEEPS } else { first_sweeps });
         self.teacher.watch_for_shift(&self.tracks, &mut self.model, &self.board);
         for pass in 0..PASSES {
+            if self.effort.is_exhausted(self.board.work) {
+                break;
+            }
             self.teacher.teach_early(&self.tracks, &mut self.model, &mut self.board, pass > 0);
             if !self.search_again(pass == 0 && !self.effort.is_hurried) {
                 break;

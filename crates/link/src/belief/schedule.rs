@@ -57,6 +57,9 @@ impl Belief {
     pub(super) fn search_first(&mut self, young_ns: i64) {
         let mut hard = Vec::new();
         for place in 0..self.tracks.len() {
+            if self.effort.is_exhausted(self.board.work) {
+                return;
+            }
             let Some(scope) = self.first_scope(place, young_ns) else { continue };
             self.search(place, scope);
             if scope == Scope::Quick && !self.tracks[place].lattice.is_prompt(&self.sums) {
@@ -65,7 +68,11 @@ impl Belief {
             }
         }
         // By now the easy requests have priced their calls, and shown the lag.
-        hard.into_iter().for_each(|place| _ = self.search(place, Scope::Narrow));
+        for place in hard {
+            if !self.effort.is_exhausted(self.board.work) {
+                self.search(place, Scope::Narrow);
+            }
+        }
     }
 
     fn first_scope(&self, place: usize, young_ns: i64) -> Option<Scope> {
@@ -82,6 +89,7 @@ impl Belief {
         match (request.is_open(), self.model.is_new(track.method)) {
             (false, true) => Some(scope_for_new(&self.model, track.method, place)),
             (false, false) => Some(if self.board.haze.is_thick { Scope::Hazy } else { usual() }),
+            (true, _) if self.effort.was_exhausted => None,
             (true, false) if request.start_ns <= young_ns && track.may_have_moved(&self.board) => Some(usual()),
             (true, _) => None,
         }
@@ -199,6 +207,9 @@ impl Belief {
         for sweep in 0..sweeps_max {
             let mut is_moving = self.board.cool(self.model.is_cold());
             for lattice in &mut contenders {
+                if self.effort.is_exhausted(self.board.work) {
+                    return;
+                }
                 if sweep == 0
                     && self.board.tracks_inputs
                     && lattice.doubt > LAG_DOUBT_MIN

@@ -15,6 +15,8 @@ const RESPONDED: u32 = 1;
 const LOST_MIN: f32 = 0.05;
 /// The faintest arc kept by a request that has surely lost its path.
 const LOST_BELIEF_MIN: f64 = 0.003;
+/// Looking at this many nodes with the same last call is part of trying it. Equal times can make thousands.
+const FREE_TWINS: usize = 8;
 
 #[derive(Clone, Copy)]
 pub struct Node {
@@ -142,7 +144,7 @@ impl Graph {
     }
 
     #[inline(always)]
-    pub fn add_call(&mut self, from: u32, cursor: &Cursor, arc: Arc, worth: f32, board: &Board) {
+    pub fn add_call(&mut self, from: u32, cursor: &Cursor, arc: Arc, worth: f32, board: &mut Board) {
         let weight = self.nodes[from as usize].forward * f64::from(arc.weight) * f64::from(worth);
         if weight > self.weight_min {
             let to = self.reach(cursor, &arc.taken, weight, board);
@@ -153,12 +155,14 @@ impl Graph {
 
     /// Finds or adds the node that a move leads to.
     #[inline(always)]
-    fn reach(&mut self, cursor: &Cursor, taken: &Move, weight: f64, board: &Board) -> u32 {
+    fn reach(&mut self, cursor: &Cursor, taken: &Move, weight: f64, board: &mut Board) -> u32 {
         let (nodes, mark) = (&mut self.nodes, &mut self.marks[taken.message as usize]);
         let is_current = |node: &Node| *mark >= self.depth_start && node.cursor.last == taken.message;
         let newest = if nodes.get(*mark as usize).is_some_and(is_current) { *mark } else { NONE };
         let mut id = newest;
-        while let Some(node) = nodes.get_mut(id as usize) {
+        for twins in 0.. {
+            let Some(node) = nodes.get_mut(id as usize) else { break };
+            board.work += u64::from(twins >= FREE_TWINS);
             if node.cursor.state == taken.next && node.cursor.join == cursor.join_after(taken, board) {
                 node.forward += weight;
                 if weight > node.heaviest {

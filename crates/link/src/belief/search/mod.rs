@@ -22,6 +22,8 @@ const CREDIBLE_STOP: f32 = 0.1;
 const DUBIOUS_STOP: f32 = 1e-8;
 /// With no more than this many requests open, a long run of calls cannot have been pieced together from others'.
 const FEW_REQUESTS: usize = 4;
+/// One search is given up after this much work, about 10 ms.
+const WORK_MAX: u64 = 500_000;
 
 pub struct Search<'a> {
     model: &'a Model,
@@ -70,8 +72,12 @@ impl<'a> Search<'a> {
 
     /// Returns whether paths were cut off at the greatest depth.
     fn explore(&mut self) -> bool {
+        let work_max = self.board.work + WORK_MAX;
         for _ in 0..DEPTH_MAX {
             for place in 0..self.graph.beam.len() {
+                if self.board.work > work_max {
+                    return false;
+                }
                 self.expand(self.graph.beam[place]);
             }
             let (board, model) = (&*self.board, self.model);

@@ -14,6 +14,9 @@ use crate::window::Slot;
 
 /// How many usual steps of one opening are looked for among all calls; the rest are looked for among the strays.
 const LANES_MAX: usize = 12;
+/// The work of looking into a lane, beyond the first few.
+const LANE_WORK: u64 = 2;
+const FREE_LANES: usize = 3;
 
 pub(super) struct Opening<'a> {
     pub node: u32,
@@ -111,6 +114,8 @@ impl<'a> Search<'a> {
         for (choice, until_ns) in usual().zip(&mut scanned_ns) {
             *until_ns = self.scan_lane(&opening, &forecast, choice.step.class, &menu.odds(choice), choice.reach_ns);
         }
+        let lanes = scanned_ns.iter().take_while(|&&until_ns| until_ns != 0).count();
+        self.board.work += LANE_WORK * lanes.saturating_sub(FREE_LANES) as u64;
         if self.breadth.strays_max > 0 {
             self.scan_unusual(&opening, &forecast, menu.state.waits, |search, stranger| {
                 let Stranger { class, is_aside, start_ns, .. } = *stranger;
