@@ -34,3 +34,21 @@ Segments are no longer merged at the peak, and [searching.md](searching.md#the-o
 Two other ways were dropped on paper. A cache of answers by minute is invalidated by every long request that ends.
 A stored tier of coarser roll-ups needs its own entries in the catalog and its own expiry. A digest is named after its
 blobs, so it cannot be stale, and losing it costs only time. Making one in the background costs about 2 ns a span.
+
+## After a restart
+
+Digests lived only in memory, so after a restart of all nodes the first overview of 15 minutes of the peak added up
+12,600 segments: 18 to 29 s of CPU and 38,000 reads, more than the 4 s that a node's share may take. Making them sooner
+could not help, since the work itself is that long, and a node that returns also has a backlog to link.
+
+Each node now writes a run's five digests to one file on its own disk, and reads them back as it starts. Because a
+digest is named after its blobs, the file needs no entry in the catalog, no copies and no trust: a checksum is enough.
+
+| first overview, CPU of all nodes together | time | reads |
+| --- | --- | --- |
+| nothing kept | 18 to 29 s | 38,000 |
+| 38 MB of saved digests, read in 65 ms (chosen) | 0.95 to 1.07 s | 957 |
+| a running cluster, for comparison | 0.27 to 0.41 s | 36 to 212 |
+
+What remains is the newest 312 commits, which have only short digests. They are shared among all nodes, so saving them
+too, at sixteen times the writes, was not tried.

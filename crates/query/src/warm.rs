@@ -9,6 +9,7 @@ use reqpath_store::{Segment, Traces, digest_number};
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
+use crate::saved::SavedDigests;
 use crate::{ClusterTraces, Node, pick};
 
 const INTERVAL: Duration = Duration::from_secs(5);
@@ -31,6 +32,7 @@ pub(crate) fn digester_of(run: &[Segment], peers: &[Peer]) -> Option<usize> {
 }
 
 pub(crate) async fn run(node: Arc<Node>) {
+    let mut saved = SavedDigests::restore(&node).await;
     loop {
         sleep(INTERVAL).await;
         let (peers, now_ns) = (node.catalog.peers(), node.catalog.now_ns() - node.catalog.ahead_ns());
@@ -53,9 +55,18 @@ pub(crate) async fn run(node: Arc<Node>) {
         let is_cut = recent.last() != oldest.as_ref();
         for run in runs.iter().take(runs.len().saturating_sub(is_cut.into())) {
             if is_mine(digester_of(run, &peers)) {
-                let _slot = node.sum_slots.acquire().await;
-                node.count("digests_failed", node.reader.warm(run).await.is_err().into());
+                let slot = node.sum_slots.acquire().await;
+                let made = node.reader.warm(run).await;
+                drop(slot);
+                node.count("digests_failed", made.is_err().into());
+                if let Ok(Some(digests)) = made {
+                    saved.save(&node, run, &digests).await;
+                }
             }
+        }
+        // A catalog that is still catching up may lack runs that it will list.
+        if node.catalog.readiness().is_ok() {
+            saved.keep_only(&node, &runs).await;
         }
     }
 }

@@ -23,7 +23,7 @@ pub use format::draft::{EncodedSegment, encode};
 pub use memory::{MemoryBackend, MemoryTraces};
 pub use merge::Merger;
 pub use plan::{Action, Job, Limits, plan};
-pub use query::{Backend, Effort, Engine, Outcome, ReadError, Reader, Source, Task, digest_number};
+pub use query::{Backend, Effort, Engine, Outcome, ReadError, Reader, RunDigests, Source, Task, digest_number};
 pub use retention_clock::RetentionClock;
 pub use summary::{Bounds, Coverage, SegmentSummary};
 pub use table::{Effects, Segment, SegmentCommand, SegmentTable, SegmentTotals};

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
 use axum::Router;
 use axum::body::{Body, to_bytes};
@@ -65,12 +65,19 @@ impl Store {
         Store { router: reqpath_api::router_without_cluster(engine.clone()), engine }
     }
 
-    /// Does what nodes do in the background.
-    async fn warm(&self) -> Result<()> {
+    /// Reads saved digests, as nodes do when they start.
+    fn restore(&self, saved: &[Vec<u8>]) -> Result<()> {
+        let reader = &self.engine.backend().reader;
+        saved.iter().try_for_each(|bytes| reader.restore_digests(bytes).context("a digest is damaged"))
+    }
+
+    /// Does what nodes do in the background, and returns what they save.
+    async fn warm(&self) -> Result<Vec<Vec<u8>>> {
         let Local { table, reader, .. } = self.engine.backend();
         let (segments, began) = (Vec::from_iter(table.visible().rev().copied()), ThreadTime::now());
+        let mut saved = Vec::new();
         for run in segments.chunk_by(|segment, next| segment.run() == next.run()) {
-            reader.warm(run).await?;
+            saved.extend(reader.warm(run).await?.map(|digests| digests.encode()));
         }
         for segment in &segments {
             reader.make_sieve(segment).await?;
@@ -78,7 +85,7 @@ impl Store {
         while self.engine.services(i64::MIN, i64::MAX).await?.partial.is_some() {}
         let cpu_ns = began.elapsed().as_nanos() as u64 / table.totals().spans;
         println!("in the background: {cpu_ns} ns of CPU a span, {} MB", reader.cached_bytes() >> 20);
-        Ok(())
+        Ok(saved)
     }
 
     /// Prints a row of a table.
@@ -160,15 +167,17 @@ async fn main() -> Result<()> {
     questions.retain(|(route, _)| only.is_empty() || only.iter().any(|word| route.contains(word)));
     println!("| route | mean, ms | slowest, ms | rounds | reads | kB read |");
     let store = Store::new(&shelf);
-    store.warm().await?;
+    let saved = store.warm().await?;
     for (route, paths) in &questions {
         store.measure(route, paths).await?;
     }
-    println!("with nothing in memory:");
+    let (saved_bytes, began) = (saved.iter().map(Vec::len).sum::<usize>(), ThreadTime::now());
+    Store::new(&shelf).restore(&saved)?;
+    println!("after a restart, which reads {} MB of digests in {:.0?}:", saved_bytes >> 20, began.elapsed());
     for (route, paths) in &questions {
-        Store::new(&shelf)
-            .measure(route, &paths[..if paths.len() > REPEATS { SAMPLES_AFTER_START } else { 1 }])
-            .await?;
+        let store = Store::new(&shelf);
+        store.restore(&saved)?;
+        store.measure(route, &paths[..if paths.len() > REPEATS { SAMPLES_AFTER_START } else { 1 }]).await?;
     }
     Ok(())
 }

@@ -3,9 +3,10 @@
 mod rig;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use reqpath_platform::simulation::run;
+use reqpath_platform::simulation::{Host, run};
 use reqpath_query::Retention;
 use reqpath_records::{Trace, TraceId};
 use reqpath_store::*;
@@ -68,9 +69,8 @@ async fn seal_many(cluster: &mut Cluster, commits: usize) -> Vec<Trace> {
 async fn assert_sums_agree(cluster: &Cluster, node: usize, seen: &BTreeMap<TraceId, Trace>) {
     let search = Search { filter: Filter { failed: Some(true), ..Filter::default() }, limit: 2_000, after: None };
     let query = RollupQuery { until_ns: i64::MAX, operations: true, ..RollupQuery::default() };
-    let ask = |node: std::sync::Arc<rig::Node>| async move {
-        (node.traces.search(&search).await, node.traces.rollup(&query).await)
-    };
+    let ask =
+        |node: Arc<rig::Node>| async move { (node.traces.search(&search).await, node.traces.rollup(&query).await) };
     let (found, rollup) = cluster.on(node, ask).await.unwrap();
     let (mut found, rollup) = (found.unwrap(), rollup.unwrap());
     assert_eq!((found.partial, rollup.partial), (None, None));
@@ -155,6 +155,39 @@ fn large_segments_stay_as_they_are_and_are_searched_also_without_their_writer() 
             cluster.nodes[..4].iter().filter_map(|node| node.traces.backend().counters().remove("sieves_made"));
         assert_eq!(sieves.sum::<u64>(), 100);
         assert_eq!(cluster.nodes[0].catalog.read(|state| state.segments.totals().segments), 100);
+    });
+}
+
+#[test]
+fn digests_outlast_a_restart_of_all_nodes_unless_damaged_and_go_with_their_traces() {
+    run(26, |world| async move {
+        let retention = Retention { all: 600 * SECOND, failed: 600 * SECOND, disk_budget: None };
+        let mut cluster = Cluster::start(world, retention).await;
+        cluster.padding_bytes = 1 << 20;
+        seal_many(&mut cluster, 400).await;
+        sleep(10 * SECOND).await;
+        let mut follower = Follower::default();
+        follower.catch_up(&cluster, 0).await;
+        let saved = |cluster: &Cluster| {
+            let paths = |(place, host): (usize, &Arc<Host>)| host.disk.paths().into_iter().map(move |at| (place, at));
+            Vec::from_iter(cluster.hosts.iter().enumerate().flat_map(paths).filter(|(_, at)| at.starts_with("digests")))
+        };
+        let [(digester, path)] = &saved(&cluster)[..] else { panic!("one run is closed") };
+        for is_damaged in [false, true, false] {
+            cluster.hosts.iter().for_each(|host| host.lose_power());
+            if is_damaged {
+                cluster.hosts[*digester].disk.corrupt(path);
+            }
+            cluster.nodes = futures::future::join_all((0..NODES).map(|index| cluster.boot(index))).await;
+            sleep(2 * SECOND).await;
+            let backend = cluster.nodes[*digester].traces.backend();
+            assert_eq!(backend.counters()["digests_restored"], u64::from(!is_damaged));
+            assert_eq!(backend.cached_bytes() > 0, !is_damaged);
+            assert_sums_agree(&cluster, 1, &follower.seen).await;
+            sleep(10 * SECOND).await;
+        }
+        sleep(700 * SECOND).await;
+        assert_eq!(saved(&cluster), []);
     });
 }
 

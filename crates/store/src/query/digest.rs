@@ -1,15 +1,16 @@
 //! Reads roll-ups, where it can from a digest: the roll-ups of a run of neighbouring segments, added up once.
 //!
 //! At full load a segment repeats nearly every cell of its neighbours. A digest is named
-//! after its blobs, so it is never stale, and it lives only in memory.
+//! after its blobs, so it is never stale, and losing it costs only time.
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use reqpath_records::SECOND_NS;
-use xxhash_rust::xxh3::Xxh3DefaultBuilder;
+use xxhash_rust::xxh3::{Xxh3DefaultBuilder, xxh3_64_with_seed};
 
+use super::cache::Key;
 use super::reader::{ReadError, Reader};
 use crate::format::rows::Selection;
 use crate::rollup::{Cells, Detail, Scope, Window};
@@ -20,6 +21,18 @@ use crate::{Bounds, OPERATION_GRAIN_NS, Segment};
 const SHORT_RUN_SEQUENCES: u64 = 16;
 /// A run's digest is asked for only this many commits after its end, by when it has been made in the background.
 const WARMING_SEQUENCES: u64 = 128;
+
+/// Seeds the checksum of saved digests. Raise it when their form or meaning changes, and older ones are made again.
+const SAVED_VERSION: u64 = 1;
+
+/// The digests that every long run gets ahead of any query.
+const WARMED: [(Detail, Grain); 5] = [
+    (Detail::Requests, Grain::Whole),
+    (Detail::Requests, Grain::Total),
+    (Detail::Requests, Grain::AnyEntry),
+    (Detail::Operations, Grain::Whole),
+    (Detail::Operations, Grain::Total),
+];
 
 type Digest = Vec<(Detail, Bounds, Vec<u8>)>;
 
@@ -80,6 +93,32 @@ impl Grain {
     }
 }
 
+fn key_of(run: &[Segment], detail: Detail, grain: Grain) -> Key {
+    let blobs: Vec<_> = run.iter().map(|segment| segment.blob).collect();
+    (blobs[0], Xxh3DefaultBuilder.hash_one((&blobs, detail, grain)))
+}
+
+/// All of one run's digests.
+pub struct RunDigests(Vec<(Key, Arc<Digest>)>);
+
+impl RunDigests {
+    /// Differs for each set of segments, and sorts older runs first.
+    pub fn name(run: &[Segment]) -> String {
+        format!("{:016x}-{:016x}", run[0].run(), key_of(run, Detail::Requests, Grain::Whole).1)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let digests: Vec<(Key, &Digest)> = self.0.iter().map(|(key, digest)| (*key, &**digest)).collect();
+        let mut bytes = postcard::to_stdvec(&digests).expect("digests serialize");
+        bytes.extend(checksum_of(&bytes));
+        bytes
+    }
+}
+
+fn checksum_of(bytes: &[u8]) -> [u8; 8] {
+    xxh3_64_with_seed(bytes, SAVED_VERSION).to_le_bytes()
+}
+
 fn add_digest(digest: &Digest, scope: &Scope, cells: &mut Cells) -> Result<(), ReadError> {
     let mut pages = digest.iter().filter(|&&(_, start_ns, _)| scope.concerns(start_ns));
     Ok(pages.try_for_each(|(.., page)| cells.add_page(page, scope))?)
@@ -100,20 +139,34 @@ impl Reader {
     }
 
     /// Makes a run's digests, so that the first view is as quick as the next.
-    pub async fn warm(&self, run: &[Segment]) -> Result<(), ReadError> {
-        if run.len() > 1 && is_closed(run, RUN_SEQUENCES) {
-            for detail in [Detail::Requests, Detail::Operations] {
-                self.digest(run, detail, Grain::Whole).await?;
-                self.digest(run, detail, Grain::Total).await?;
-            }
-            self.digest(run, Detail::Requests, Grain::AnyEntry).await?;
+    pub async fn warm(&self, run: &[Segment]) -> Result<Option<RunDigests>, ReadError> {
+        if run.len() == 1 || !is_closed(run, RUN_SEQUENCES) {
+            return Ok(None);
         }
-        Ok(())
+        let mut digests = Vec::new();
+        for (detail, grain) in WARMED {
+            digests.push((key_of(run, detail, grain), self.digest(run, detail, grain).await?));
+        }
+        Ok(Some(RunDigests(digests)))
+    }
+
+    /// Takes back what [`RunDigests::encode`] gave. `None` if that is damaged or of another version.
+    pub fn restore_digests(&self, saved: &[u8]) -> Option<()> {
+        let (body, checksum) = saved.split_last_chunk()?;
+        let body = Some(body).filter(|body| checksum_of(body) == *checksum)?;
+        for (key, digest) in postcard::from_bytes::<Vec<(Key, Digest)>>(body).ok()? {
+            self.keep_digest(key, digest);
+        }
+        Some(())
+    }
+
+    fn keep_digest(&self, key: Key, digest: Digest) -> Arc<Digest> {
+        let bytes = digest.iter().map(|(.., page)| page.capacity()).sum();
+        self.digests.put(key, digest, bytes)
     }
 
     async fn digest(&self, run: &[Segment], detail: Detail, grain: Grain) -> Result<Arc<Digest>, ReadError> {
-        let blobs: Vec<_> = run.iter().map(|segment| segment.blob).collect();
-        let key = (blobs[0], Xxh3DefaultBuilder.hash_one((&blobs, detail, grain)));
+        let key = key_of(run, detail, grain);
         if let Some(digest) = self.digests.get(key) {
             return Ok(digest);
         }
@@ -130,9 +183,7 @@ impl Reader {
         } else {
             add_digest(&*self.whole_digest(run, detail).await?, &scope, &mut cells)?;
         }
-        let digest = cells.encode();
-        let bytes = digest.iter().map(|(.., page)| page.capacity()).sum();
-        Ok(self.digests.put(key, digest, bytes))
+        Ok(self.keep_digest(key, cells.encode()))
     }
 
     fn whole_digest<'a>(&'a self, run: &'a [Segment], detail: Detail) -> BoxFuture<'a, Result<Arc<Digest>, ReadError>> {

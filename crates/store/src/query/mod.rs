@@ -22,7 +22,7 @@ use crate::*;
 use directory::Directory;
 use task::{ANSWER_SPANS_MAX, EFFECTS_MAX, Work};
 
-pub use digest::digest_number;
+pub use digest::{RunDigests, digest_number};
 pub use reader::{ReadError, Reader, Source};
 pub use task::{Effort, Outcome, Task};
 
