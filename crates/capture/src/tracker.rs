@@ -35,6 +35,7 @@ pub(crate) struct Tracker<I> {
     unseen: Unseen,
     lossy: bool,
     warned_servers: HashSet<Endpoint>,
+    warnings_max: usize,
 }
 
 impl<I: Identity> Tracker<I> {
@@ -53,7 +54,12 @@ impl<I: Identity> Tracker<I> {
             unseen: Unseen::new(),
             lossy: false,
             warned_servers: HashSet::default(),
+            warnings_max: WARNED_SERVERS_MAX,
         }
+    }
+
+    pub fn without_warnings(self) -> Self {
+        Tracker { warnings_max: 0, ..self }
     }
 
     pub fn into_names(self) -> Names {
@@ -109,7 +115,7 @@ impl<I: Identity> Tracker<I> {
         collect(connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.waiting);
         if self.harvest.findings.losses.multiplexed_connections > multiplexed {
             let server = ends[connection.conversation.client().other() as usize];
-            if self.warned_servers.len() < WARNED_SERVERS_MAX && self.warned_servers.insert(server) {
+            if self.warned_servers.len() < self.warnings_max && self.warned_servers.insert(server) {
                 tracing::warn!(
                     "a connection to {server} is multiplexed and cannot be read, so its calls give no spans"
                 );
