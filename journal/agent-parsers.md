@@ -54,4 +54,23 @@ is read twice instead, so there only words that stay literal to the end get out.
 The check against real traffic once counted 47 turns for 46 requests. In 128 repeats, 7 HTTP/2 connections each gave one
 false call: the server answered the client's opening record, and the client spoke again, before any record small enough to give
 HTTP/2 away. A first request of exactly that opening's 64 bytes, from a client that offered HTTP/2, now gives it away, and the
-same recording has no false call. A client with a longer opening can still give one. A wider rule would catch short HTTP/1 requests.
+same recording has no false call. That rule (101d349) fitted one client. Eight clients were then recorded against nginx, Node and Go
+servers over TLS 1.2 and 1.3, and three against gRPC's server, each connection with three requests (Chromium's with one page):
+
+| client | false calls with that rule | why | now |
+| --- | --- | --- | --- |
+| curl, Go, Node, grpcio | 0 | | 0 |
+| httpx | 169 | it offers `http/1.1` before `h2`, and the offer was searched for as one fixed string | 0 |
+| Java | 79 | it pads each record by 16 bytes, so no control frame had a known size | 0 |
+| nghttp | 39 | it offers drafts of `h2` as well | 0 |
+| Chromium, with 20 ms added to each turn | 5 | a call older than 10 ms could not be taken back | 0 |
+
+So the opening's size is no longer used. The hellos are parsed, which settles TLS 1.2. In TLS 1.3 the size of the server's
+first hidden record often names its choice: 15 bytes for `h2` from OpenSSL, Go and Node. Servers that send it together
+with their certificate show nothing, so there the first calls are held for 500 ms, by when a control frame has come.
+Listing more opening sizes was dropped on paper: a third of all sizes from 33 to 88 bytes are openings, and so are short
+HTTP/1 requests. The figures are from recordings made after the rules were written. Their 576 HTTP/1 calls, from clients
+that offered `h2` in vain, are all still found.
+
+Reading the code showed the opposite fault too: a 13-byte HTTP/1 body at any time made such a connection count as
+multiplexed. Once the handshake or the first turns speak against HTTP/2, only a tiny record that begins a turn counts.

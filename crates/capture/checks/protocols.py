@@ -120,7 +120,7 @@ class Comparison:
 
     def tls(self, log: str) -> str:
         expect(self.verbs(traffic.TLS), Counter(TLS=traffic.TLS_CALLS), "turns")
-        expect("2 multiplexed_connections" in log and f":{traffic.TLS} is multiplexed" in log, True, log)
+        expect("3 multiplexed_connections" in log and f":{traffic.TLS} is multiplexed" in log, True, log)
         return f"{traffic.TLS_CALLS} requests gave as many turns, and HTTP/2 inside TLS was reported"
 
     def same_calls(self, others: list[Span]) -> None:

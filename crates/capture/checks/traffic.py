@@ -64,6 +64,7 @@ def talk_tls(host: Host) -> None:
         for _ in range(3):
             host.run(*curl, "--http1.1", f"{url}/big", "-o", "/dev/null")
         host.run(*curl, "--http2", f"{url}/ok?[1-20]")
+    host.run("nghttp", "--null-out", "--multiply=3", f"{url}/ok")
 
 
 def talk_redis(host: Host) -> None:

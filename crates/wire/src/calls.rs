@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use reqpath_records::{MILLISECOND_NS, Name};
 
+use crate::probation::Probation;
 use crate::{Names, Position, Role, WATERMARK_LAG_NS};
 
 /// Deep enough for a bulk pipeline. A connection that passes it is no longer read.
@@ -101,6 +102,7 @@ pub(crate) enum Handover {
 pub(crate) struct Calls<'a> {
     /// In order of start.
     pub open: &'a mut VecDeque<Call>,
+    pub probation: &'a mut Option<Box<Probation>>,
     pub findings: &'a mut Findings,
     pub server_port: u16,
     pub now_ns: i64,
@@ -177,7 +179,12 @@ impl Calls<'_> {
     }
 
     pub fn finish_settling(&mut self) {
-        self.findings.finished.extend(self.open.pop_front_if(|call| call.is_settling()));
+        let finished = self.probation.as_mut().map_or(&mut self.findings.finished, |held| &mut held.finished);
+        finished.extend(self.open.pop_front_if(|call| call.is_settling()));
+    }
+
+    pub fn end_probation(&mut self) {
+        self.findings.finished.extend(self.probation.take().into_iter().flat_map(|held| held.finished));
     }
 
     /// Ends the calls from this index on, with no end unless one was seen.

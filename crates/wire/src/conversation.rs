@@ -6,6 +6,7 @@ use reqpath_records::{MILLISECOND_NS, REQUEST_NS_MAX};
 
 use crate::calls::{Calls, Handover, Stage};
 use crate::framer::{Framer, Protocol};
+use crate::probation::Probation;
 use crate::sniff::{self, Sniffed};
 use crate::turns::UnknownProtocol;
 use crate::{Call, Chunk, Findings, Position, Role, Side};
@@ -59,6 +60,7 @@ pub struct Conversation {
     last_request_ns: i64,
     state: State,
     open: VecDeque<Call>,
+    probation: Option<Box<Probation>>,
 }
 
 impl Conversation {
@@ -66,7 +68,17 @@ impl Conversation {
     pub fn new(client: Side, ports: [u16; 2], from_start: bool) -> Self {
         let (state, open) = (State::sniffing(), VecDeque::new());
         let (whole, at_start) = (from_start, from_start);
-        Conversation { client, ports, whole, at_start, last_speaker: None, last_request_ns: 0, state, open }
+        Conversation {
+            client,
+            ports,
+            whole,
+            at_start,
+            last_speaker: None,
+            last_request_ns: 0,
+            state,
+            open,
+            probation: None,
+        }
     }
 
     pub fn client(&self) -> Side {
@@ -74,7 +86,7 @@ impl Conversation {
     }
 
     pub fn open_calls(&self) -> impl ExactSizeIterator<Item = &Call> {
-        self.open.iter()
+        self.open.range(..if self.probation.is_some() { 0 } else { self.open.len() })
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -85,7 +97,8 @@ impl Conversation {
             }
             State::Ignoring => 0,
         };
-        state + self.open.capacity() * size_of::<Call>()
+        let held = self.probation.as_ref().map_or(0, |probation| probation.finished.capacity());
+        state + (self.open.capacity() + held) * size_of::<Call>()
     }
 
     /// The earliest time at which a call may yet turn out to have begun or ended.
@@ -96,7 +109,8 @@ impl Conversation {
             State::Reading { framers, .. } => framers[Role::Client as usize].held_since_ns(),
             State::Ignoring => None,
         };
-        unread.into_iter().chain(self.open.front().and_then(|call| call.end_ns)).min()
+        let doubted = self.probation.as_ref().map(|probation| probation.since_ns);
+        unread.into_iter().chain(doubted).chain(self.open.front().and_then(|call| call.end_ns)).min()
     }
 
     pub fn feed(&mut self, from: Side, chunk: &Chunk, findings: &mut Findings) {
@@ -162,7 +176,7 @@ impl Conversation {
         if role == Role::Client {
             self.last_request_ns = chunk.time_ns;
         }
-        let mut calls = calls_at(&mut self.open, findings, chunk.time_ns);
+        let mut calls = calls_at(&mut self.open, &mut self.probation, findings, chunk.time_ns);
         calls.server_port = self.ports[self.client.other() as usize];
         calls.doubted_ack = (!self.whole).then_some(chunk.ack);
         calls.crossed = chunk.crossed;
@@ -175,6 +189,7 @@ impl Conversation {
         }
         self.at_start = false;
         if let Some(handover) = calls.handover {
+            calls.end_probation();
             calls.abandon_from(0);
             self.state = if handover == Handover::Sniff { State::sniffing() } else { State::Ignoring };
         }
@@ -182,6 +197,10 @@ impl Conversation {
 
     /// Ends what only the passing of time can end.
     pub fn tick(&mut self, now_ns: i64, findings: &mut Findings) {
+        if self.probation.as_ref().is_some_and(|probation| !probation.is_over(now_ns)) {
+            return;
+        }
+        calls_at(&mut self.open, &mut self.probation, findings, now_ns).end_probation();
         let settled = |call: &mut Call| matches!(call.stage, Stage::Settling { until_ns } if until_ns <= now_ns);
         findings.finished.extend(self.open.pop_front_if(settled));
         for call in self.open.iter_mut().take_while(|call| now_ns - call.start_ns > REQUEST_NS_MAX) {
@@ -198,8 +217,9 @@ impl Conversation {
 
     /// Opens a call that stands for an attempt to connect, which the server's program never sees.
     pub fn begin_connect(&mut self, seq: u32, time_ns: i64, findings: &mut Findings) {
-        calls_at(&mut self.open, findings, time_ns).begin("connect".into(), Position { seq, time_ns }).for_server =
-            false;
+        calls_at(&mut self.open, &mut self.probation, findings, time_ns)
+            .begin("connect".into(), Position { seq, time_ns })
+            .for_server = false;
     }
 
     pub fn end_connect(&mut self, end_ns: Option<i64>, failed: bool, findings: &mut Findings) {
@@ -207,7 +227,8 @@ impl Conversation {
     }
 
     pub fn end(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
-        let mut calls = calls_at(&mut self.open, findings, now_ns);
+        let mut calls = calls_at(&mut self.open, &mut self.probation, findings, now_ns);
+        calls.end_probation();
         calls.finish_settling();
         if ending != Ending::Unwatched {
             calls.take_back(|call| call.opaque && call.req_bytes <= GOODBYE_BYTES_MAX);
@@ -249,6 +270,11 @@ fn failure_of_unanswered(call: &Call) -> Option<bool> {
     (!call.opaque).then_some(true)
 }
 
-fn calls_at<'a>(open: &'a mut VecDeque<Call>, findings: &'a mut Findings, now_ns: i64) -> Calls<'a> {
-    Calls { open, findings, server_port: 0, now_ns, doubted_ack: None, crossed: false, handover: None }
+fn calls_at<'a>(
+    open: &'a mut VecDeque<Call>,
+    probation: &'a mut Option<Box<Probation>>,
+    findings: &'a mut Findings,
+    now_ns: i64,
+) -> Calls<'a> {
+    Calls { open, probation, findings, server_port: 0, now_ns, doubted_ack: None, crossed: false, handover: None }
 }

@@ -2,6 +2,7 @@
 //!
 //! Payload goes in, and only a [`Call`] comes out: a bounded name, times, a status and sizes.
 
+mod alpn;
 mod calls;
 mod conversation;
 mod framer;
@@ -10,6 +11,7 @@ mod http2;
 mod mysql;
 mod names;
 mod postgres;
+mod probation;
 mod redis;
 mod routes;
 mod sniff;

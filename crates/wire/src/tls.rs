@@ -1,7 +1,9 @@
 //! TLS, which is never decrypted. Its record headers tell the handshake and the goodbyes from the calls.
 
+use crate::alpn::{Alpn, Http2};
 use crate::calls::{Calls, QUIET_NS, Stage};
 use crate::framer::{Head, Protocol, Step};
+use crate::probation::Probation;
 use crate::turns::{Turns, give_up_as_multiplexed};
 use crate::{Role, UNDECIDED_NS_MAX, big_endian};
 
@@ -16,12 +18,6 @@ const APPLICATION_DATA: u8 = 23;
 const OVERHEAD_BYTES: usize = 17;
 const ALERT_BYTES: usize = 2 + OVERHEAD_BYTES;
 const FINISHED_BYTES: [usize; 2] = [4 + 32 + OVERHEAD_BYTES, 4 + 48 + OVERHEAD_BYTES];
-/// HTTP/2 messages too small for HTTP/1: a settings acknowledgement, a window update, a ping, and the preface.
-const HTTP2_CONTROL_BYTES: [usize; 4] = [9, 13, 17, 24];
-/// The preface, three settings and a window update in one record. The server may answer it before any smaller one comes.
-const HTTP2_OPENING_BYTES: usize = 24 + 27 + 13 + OVERHEAD_BYTES;
-/// Of TLS 1.3, and of TLS 1.2 with GCM and with ChaCha20.
-const CIPHER_OVERHEADS: [usize; 3] = [OVERHEAD_BYTES, 24, 16];
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Phase {
@@ -43,7 +39,7 @@ enum Phase {
 #[derive(Default)]
 pub(crate) struct Tls {
     phase: Phase,
-    offered_http2: bool,
+    alpn: Alpn,
     has_asked: bool,
     /// The server's passing record, if it is part of a response: its length, and the pause that ends that response.
     passing: Option<(u64, i64)>,
@@ -69,14 +65,6 @@ fn record_bytes(bytes: &[u8]) -> Option<usize> {
 fn is_client_hello(bytes: &[u8]) -> bool {
     matches!(bytes, [HANDSHAKE, 3, _, _, _, 1, 0, ..])
 }
-
-/// Searches a hello for a protocol's name as ALPN lists it, after its length.
-fn lists(hello: &[u8], protocol: &[u8]) -> bool {
-    memchr::memmem::find(hello, protocol).is_some()
-}
-
-/// The whole ALPN extension of a hello that names HTTP/2 alone, and of one from gRPC's C core.
-const ONLY_HTTP2: [&[u8]; 2] = [b"\x00\x10\x00\x05\x00\x03\x02h2", b"\x08grpc-exp\x02h2"];
 
 impl Tls {
     /// Whether a client's record belongs to a request.
@@ -120,15 +108,6 @@ impl Tls {
             _ => None,
         }
     }
-
-    fn shows_http2(&mut self, record: &[u8], body_bytes: usize) -> bool {
-        if record[0] == HANDSHAKE {
-            self.offered_http2 |= lists(record, b"\x02h2\x08http/1.1");
-            return ONLY_HTTP2.iter().any(|list| lists(record, list));
-        }
-        let is_control = |overhead: &usize| HTTP2_CONTROL_BYTES.contains(&body_bytes.wrapping_sub(*overhead));
-        self.offered_http2 && record[0] == APPLICATION_DATA && CIPHER_OVERHEADS.iter().any(is_control)
-    }
 }
 
 impl Protocol for Tls {
@@ -146,7 +125,14 @@ impl Protocol for Tls {
         }
         let (record, body_bytes) = (&head.bytes[..length.min(head.bytes.len())], length - HEADER_BYTES);
         let is_alert = body_bytes == ALERT_BYTES;
-        if self.shows_http2(record, body_bytes) {
+        match record[0] {
+            HANDSHAKE if self.phase == Phase::Hello || is_client_hello(record) => {
+                self.alpn.read_handshake(role, &record[HEADER_BYTES..]);
+            }
+            APPLICATION_DATA => self.alpn.read_hidden(role, body_bytes.saturating_sub(OVERHEAD_BYTES)),
+            _ => {}
+        }
+        if self.alpn.http2 == Http2::Certain {
             give_up_as_multiplexed(calls);
         } else if role == Role::Server {
             let is_data = record[0] == APPLICATION_DATA && !is_alert;
@@ -154,9 +140,8 @@ impl Protocol for Tls {
             self.passing = quiet_ns.map(|quiet_ns| (length as u64, quiet_ns));
         } else if self.client_record(record, body_bytes, calls.now_ns) && !is_alert {
             let is_first = !std::mem::replace(&mut self.has_asked, true);
-            if is_first && self.offered_http2 && body_bytes == HTTP2_OPENING_BYTES {
-                give_up_as_multiplexed(calls);
-                return Step::Unit(length as u64);
+            if is_first && self.alpn.http2 == Http2::Possible {
+                *calls.probation = Some(Probation::begin(head.at.time_ns));
             }
             if calls.open.front().is_some_and(|call| call.is_settling()) {
                 self.phase = Phase::Talking;

@@ -33,7 +33,10 @@ impl Turns {
 }
 
 pub(crate) fn give_up_as_multiplexed(calls: &mut Calls) {
-    calls.take_back(|_| true);
+    match calls.probation.take() {
+        Some(_) => calls.open.clear(),
+        None => calls.take_back(|_| true),
+    }
     calls.findings.losses.multiplexed_connections += 1;
     calls.handover = Some(Handover::Ignore);
 }

@@ -12,18 +12,55 @@ fn data(bytes: usize) -> Vec<u8> {
     record(23, &vec![0xaa; bytes])
 }
 
-/// Up to the client's Finished.
-fn tls13(extensions: &[u8]) -> Recording {
+fn counted(length_bytes: usize, body: &[u8]) -> Vec<u8> {
+    [&body.len().to_be_bytes()[size_of::<usize>() - length_bytes..], body].concat()
+}
+
+/// The extension that offers or chooses protocols.
+fn alpn(names: &[&str]) -> Vec<u8> {
+    let list: Vec<u8> = names.iter().flat_map(|name| counted(1, name.as_bytes())).collect();
+    [&[0, 16], &counted(2, &counted(2, &list))[..]].concat()
+}
+
+const BOTH: &[&str] = &["h2", "http/1.1"];
+
+fn hellos(offer: &[&str], answer: &[u8]) -> Recording {
+    let hello = |kind: u8, suites: &[u8], extensions: &[u8]| {
+        let body = [&[3; 34], &counted(1, &[7; 32])[..], suites, &counted(2, extensions)].concat();
+        record(22, &[&[kind], &counted(3, &body)[..]].concat())
+    };
     let mut recording = Recording::connected();
-    recording.ask(record(22, &[b"\x01\0\0\x40\x03\x03", extensions].concat()));
-    recording.answer([record(22, &[2; 90]), record(20, &[1]), data(900), data(69)].concat());
-    recording.ask([record(20, &[1]), data(69)].concat());
+    recording.ask(hello(1, b"\0\x02\x13\x02\x01\0", &alpn(offer))).answer(hello(2, b"\x13\x02\0", answer));
     recording
+}
+
+/// Up to the client's Finished, with the sizes of that and of the server's first hidden record.
+fn tls13_sized(offer: &[&str], first_bytes: usize, finished_bytes: usize) -> Recording {
+    let mut recording = hellos(offer, b"\0\x2b\0\x02\x03\x04");
+    recording.answer([record(20, &[1]), data(first_bytes), data(69)].concat());
+    recording.ask([record(20, &[1]), data(finished_bytes)].concat());
+    recording
+}
+
+fn tls13(offer: &[&str]) -> Recording {
+    tls13_sized(offer, 900, 69)
+}
+
+fn tls12(choice: &str) -> Recording {
+    let mut recording = hellos(BOTH, &alpn(&[choice]));
+    recording.ask([record(22, &[16; 37]), record(20, &[1]), record(22, &[0; 40])].concat());
+    recording.answer([record(20, &[1]), record(22, &[0; 40])].concat());
+    recording
+}
+
+fn assert_multiplexed(recording: &mut Recording) {
+    let found = recording.read();
+    assert_eq!((found.calls(), found.unseen("multiplexed_connections")), (vec![], 1));
 }
 
 #[test]
 fn tls_turns_are_calls_but_tickets_and_goodbyes_are_not() {
-    let mut recording = tls13(b"");
+    let mut recording = tls13(&[]);
     recording.ask(data(100)).answer(data(250)).answer(data(250)).wait_ms(2000).answer(data(300)).answer(data(40));
     recording.wait_ms(3000).ask(data(100)).ask(data(70)).wait_ms(10).answer(data(300));
     let found = recording.wait_ms(50).ask(data(19)).answer(data(19)).send(CLIENT, Flag::Fin, b"").read();
@@ -33,25 +70,47 @@ fn tls_turns_are_calls_but_tickets_and_goodbyes_are_not() {
 
 #[test]
 fn a_goodbye_inside_tls_is_no_call() {
-    let mut recording = tls13(b"");
+    let mut recording = tls13(&[]);
     recording.ask(data(100)).answer(data(300)).ask(data(35)).ask(data(35)).send(CLIENT, Flag::Fin, b"");
     assert_eq!(recording.answer(data(35)).send(SERVER, Flag::Fin, b"").read().calls(), ["TLS 0 ended"]);
 }
 
 #[test]
 fn http2_inside_tls_is_reported_and_gives_no_calls() {
-    for offer in [&b"\0\x10\0\x05\0\x03\x02h2"[..], b"\0\x10\0\x0e\0\x0c\x02h2\x08http/1.1"] {
-        let mut recording = tls13(offer);
-        let found = recording.ask(data(90)).answer(data(60)).ask(data(26)).ask(data(120)).answer(data(300)).read();
-        assert_eq!((found.calls(), found.unseen("multiplexed_connections")), (vec![], 1));
+    for offer in [&["h2"], BOTH, &["http/1.1", "h2"]] {
+        assert_multiplexed(tls13(offer).ask(data(90)).answer(data(60)).ask(data(26)).ask(data(120)).answer(data(300)));
     }
 }
 
 #[test]
-fn an_answered_http2_opening_is_no_call() {
-    let mut recording = tls13(b"\0\x10\0\x0e\0\x0c\x02h2\x08http/1.1");
-    let found = recording.ask(data(81)).answer(data(66)).ask(data(70)).ask(data(26)).answer(data(300)).read();
-    assert_eq!((found.calls(), found.unseen("multiplexed_connections")), (vec![], 1));
+fn a_handshake_can_show_http2_without_any_control_frame() {
+    for mut recording in [tls13(&["h2", "h2-16"]), tls13(&["grpc-exp", "h2"]), tls13_sized(BOTH, 32, 69), tls12("h2")] {
+        assert_multiplexed(recording.ask(data(200)).answer(data(300)).ask(data(90)).answer(data(300)));
+    }
+}
+
+#[test]
+fn an_answered_http2_opening_is_no_call_whatever_its_size_and_the_round_trip() {
+    for (opening_bytes, wait_ms) in [(81, 0), (99, 0), (221, 0), (99, 150)] {
+        let mut recording = tls13(BOTH);
+        recording.ask(data(opening_bytes)).wait_ms(wait_ms).answer(data(66)).wait_ms(wait_ms);
+        assert_multiplexed(recording.ask(data(70)).ask(data(26)).answer(data(300)));
+    }
+}
+
+#[test]
+fn a_client_that_pads_its_records_shows_http2_too() {
+    assert_multiplexed(tls13_sized(BOTH, 900, 85).ask(data(160)).answer(data(84)).ask(data(42)).ask(data(77)));
+}
+
+#[test]
+fn a_client_that_offered_http2_in_vain_keeps_its_calls_even_with_tiny_bodies() {
+    for (mut recording, tiny_from) in [(tls12("http/1.1"), 0), (tls13_sized(BOTH, 42, 69), 0), (tls13(BOTH), 3)] {
+        for call in 0..5 {
+            recording.ask(data(81)).wait_ms(100).answer(data(200)).answer(data(if call < tiny_from { 50 } else { 30 }));
+        }
+        assert_eq!(recording.read().durations_ms(Kind::Client), [102; 5]);
+    }
 }
 
 #[test]
