@@ -2,6 +2,7 @@
 
 use axum::Json;
 use axum::extract::FromRequestParts;
+use axum::extract::path::ErrorKind;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
@@ -56,7 +57,14 @@ impl From<QueryRejection> for Problem {
 
 impl From<PathRejection> for Problem {
     fn from(rejection: PathRejection) -> Self {
-        Problem::invalid(rejection.body_text())
+        match &rejection {
+            PathRejection::FailedToDeserializePathParams(failure)
+                if let ErrorKind::DeserializeError { message, .. } = failure.kind() =>
+            {
+                Problem::invalid(message)
+            }
+            _ => Problem::invalid(rejection.body_text()),
+        }
     }
 }
 

@@ -21,6 +21,7 @@ use std::sync::Arc;
 use axum::routing::get;
 use axum::{Json, Router};
 use utoipa::OpenApi;
+use utoipa::openapi::RefOr;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -35,6 +36,7 @@ pub use selection::Selection;
 pub use tally::Place;
 pub use tree::{Link, SpanView, TraceView};
 
+use crate::problem::Problem;
 pub use crate::sources::Coverage;
 use crate::sources::Sources;
 
@@ -46,7 +48,7 @@ use crate::sources::Sources;
 struct Description;
 
 pub(crate) fn routes() -> Router<Arc<Sources>> {
-    let (router, description) = OpenApiRouter::with_openapi(Description::openapi())
+    let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(overview::overview))
         .routes(routes!(map::map))
         .routes(routes!(names::services))
@@ -61,6 +63,21 @@ pub(crate) fn routes() -> Router<Arc<Sources>> {
         .routes(routes!(health::clocks))
         .routes(routes!(health::process))
         .split_for_parts();
+    describe_responses(&mut description);
     let description = Arc::new(description);
-    router.route("/api/v1/openapi.json", get(|| async { Json(description) }))
+    let unknown = || async { Problem::not_found("there is no such route; /api/v1/openapi.json lists them") };
+    router.route("/api/v1/openapi.json", get(|| async { Json(description) })).route("/api/v1/{*unknown}", get(unknown))
+}
+
+/// OpenAPI requires a description of every response.
+fn describe_responses(description: &mut utoipa::openapi::OpenApi) {
+    for operation in description.paths.paths.values_mut().filter_map(|item| item.get.as_mut()) {
+        for (status, response) in &mut operation.responses.responses {
+            if let RefOr::T(response) = response
+                && response.description.is_empty()
+            {
+                response.description = if status == "default" { "Why there is no answer" } else { "The answer" }.into();
+            }
+        }
+    }
 }

@@ -32,6 +32,9 @@ async fn every_described_route_answers_as_described() {
         let response = server.get(&address).await;
         assert_eq!(response.status(), 200, "{path}");
         let media_type = response.headers()["content-type"].to_str().unwrap();
+        for (status, described) in item["get"]["responses"].as_object().unwrap() {
+            assert!(described["description"].is_string(), "OpenAPI requires a description of {path}'s {status}");
+        }
         let described = &item["get"]["responses"]["200"];
         assert!(described["content"].get(media_type).is_some(), "{path} gives {media_type}");
         for header in described["headers"].as_object().into_iter().flat_map(|headers| headers.keys()) {
@@ -47,6 +50,13 @@ async fn every_described_route_answers_as_described() {
             schemas.validate(&body, schema).unwrap_or_else(|fault| panic!("{path}: {fault:#}"));
         }
     }
+}
+
+#[tokio::test]
+async fn a_wrong_address_gets_a_plain_error() {
+    let server = Server::with(&[], Cluster::default()).await;
+    assert_eq!(server.json("/api/v1/traces/a64f", 400).await["error"], r#""a64f" is not an id of 32 hex digits"#);
+    assert!(server.json("/api/v1/trace/a64f", 404).await["error"].as_str().unwrap().contains("openapi.json"));
 }
 
 #[tokio::test]
