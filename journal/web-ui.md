@@ -32,3 +32,7 @@ multiply their cells about eightfold, and were not built. Two searches instead f
 
 **Metrics use the classic text format.** OpenMetrics through `prometheus-client` came first (commit 1da5b06), but
 `promtool check metrics` 2.42 reads only the classic format and reported every counter as having no help text.
+
+**The newest seconds read as a recovery.** In a screenshot taken in the middle of an incident, the 99th percentile fell
+from 1.2 s to 70 ms at the chart's right edge, because only the quick requests of those seconds were final. Ending the chart
+earlier would hide the start of an incident for as long, so those steps are faded instead.

@@ -79,6 +79,7 @@ pub(crate) struct Pulse {
     late_by_ms: Vec<u64>,
     silent_for_ms: Vec<u64>,
     lag_ms: u64,
+    is_live: bool,
     unknown: bool,
 }
 
@@ -98,8 +99,15 @@ impl Pulse {
             late_by_ms: lags_ms(AgentState::Late),
             silent_for_ms: lags_ms(AgentState::Silent),
             lag_ms: status.lag_ms,
+            is_live: true,
             unknown: false,
         }
+    }
+
+    /// Requests that began before this time, and took no longer than `duration_ns`, should be final by now.
+    pub fn settled_until_ms(&self, duration_ns: i64) -> Option<i64> {
+        let lag_ms = self.lag_ms.max(USUAL_LAG_MS) as i64;
+        self.is_live.then(|| (self.now_ns - duration_ns) / MILLISECOND_NS - lag_ms)
     }
 
     pub fn coverage(&self, period: Period, partial: Option<&Partial>) -> Coverage {

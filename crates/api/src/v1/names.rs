@@ -2,13 +2,16 @@ use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::extract::State;
-use reqpath_records::Name;
+use reqpath_records::{Kind, Name};
 use reqpath_store::Operation;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::Place;
 use crate::problem::{Answer, Problem, Query};
 use crate::sources::{Shared, Sources};
+
+const SIMILAR_MAX: usize = 8;
 
 impl Sources {
     /// Those of one service, or of all.
@@ -24,6 +27,28 @@ impl Sources {
 
     pub(crate) async fn method_names(&self, service: Option<&str>) -> Result<BTreeSet<Name>, Problem> {
         Ok(self.operations(service).await?.iter().map(|operation| operation.method).collect())
+    }
+
+    /// Served methods whose names hold these in any case, the shortest first. None if the names are exact.
+    pub(super) async fn similar_places(
+        &self,
+        service: Option<&str>,
+        method: Option<&str>,
+    ) -> Result<Vec<Place>, Problem> {
+        let fits = |operation: &Operation, test: fn(&str, &str) -> bool| {
+            service.is_none_or(|typed| test(operation.service.as_str(), typed))
+                && method.is_none_or(|typed| test(operation.method.as_str(), typed))
+        };
+        let mut served = self.operations(None).await?;
+        served.retain(|operation| operation.kind == Kind::Server);
+        if served.iter().any(|operation| fits(operation, |name, typed| name == typed)) {
+            return Ok(Vec::new());
+        }
+        served.retain(|operation| {
+            fits(operation, |name, typed| name.to_lowercase().contains(&typed.trim().to_lowercase()))
+        });
+        served.sort_by_key(|operation| operation.service.as_str().len() + operation.method.as_str().len());
+        Ok(served.into_iter().take(SIMILAR_MAX).map(Place::from).collect())
     }
 }
 

@@ -56,6 +56,8 @@ pub struct Overview {
     pub baseline: Option<Baseline>,
     /// What `steps` covers: the baseline and the period.
     pub chart: Period,
+    /// On a cluster, the slower requests that began after this time are not final yet, so later steps look too good.
+    pub settled_until_ms: Option<i64>,
     pub step_ms: i64,
     pub steps: Vec<Traffic>,
     /// The heaviest first.
@@ -73,6 +75,9 @@ pub struct Overview {
     /// If the overview is narrowed to a service or method where no request enters: the entry points of the latest
     /// requests that passed through it, those of failed ones first.
     pub reached_from: Vec<Place>,
+    /// If it is narrowed to names that nothing has: the methods whose names hold them, in any case.
+    #[serde(default)]
+    pub similar: Vec<Place>,
     /// From the oldest stored trace to the newest.
     pub stored: Option<Period>,
     pub coverage: Coverage,
@@ -118,11 +123,16 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
     }
     let is_dead_end = totals.requests.calls == 0 && (query.entry_service.is_some() || query.entry_method.is_some());
     let reached_from = if is_dead_end { query.reached_from(&sources, period).await? } else { Vec::new() };
-    if let Some(entry) = reached_from.first() {
+    let similar = match is_dead_end && reached_from.is_empty() {
+        true => sources.similar_places(query.entry_service.as_deref(), query.entry_method.as_deref()).await?,
+        false => Vec::new(),
+    };
+    let passed = reached_from.first().map(|entry| format!("Requests pass through it after entering at {entry}."));
+    if let Some(hint) = passed.or(similar.first().map(|place| format!("Did you mean {place}?"))) {
         finding.headline = "No request enters there".into();
-        finding.detail =
-            format!("Requests pass through it after entering at {entry}. {}", finding.detail).trim().into();
+        finding.detail = format!("{hint} {}", finding.detail).trim().into();
     }
+    let settled_until_ms = pulse.settled_until_ms(totals.requests.p99_ns.unwrap_or(0));
     let [mut entries, mut loose] =
         [&now.requests.entries, &now.requests.loose].map(|roots| now.most_failed_first(roots));
     let step_ms = chart.step_ns / MILLISECOND_NS;
@@ -133,6 +143,7 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
         totals,
         baseline,
         chart: Period { until_ms: charted.since_ms + step_ms * chart.steps.len() as i64, ..charted },
+        settled_until_ms,
         step_ms,
         steps: chart.steps.iter().map(|step| Traffic::of(step.requests, step_ms as f64 / 1e3)).collect(),
         failures_left_out: cut(&mut failures, FAILURE_GROUPS_MAX),
@@ -144,6 +155,7 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
         loose_left_out: cut(&mut loose, ENTRIES_MAX),
         loose,
         reached_from,
+        similar,
         stored,
         coverage: pulse.coverage(asked, partial),
     }))

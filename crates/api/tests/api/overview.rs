@@ -128,6 +128,17 @@ async fn a_service_that_is_no_entry_point_leads_to_those_that_reach_it() {
 }
 
 #[tokio::test]
+async fn a_part_of_a_name_in_any_case_leads_to_the_whole() {
+    let server = Server::with(&traffic(900..1000, with_noise), Cluster::default()).await;
+    for typed in ["entry_service=WE", "entry_service=web&entry_method=/"] {
+        let near = server.json(&format!("/api/v1/overview?{typed}"), 200).await;
+        assert_eq!(near["finding"]["detail"], "Did you mean web GET /?");
+    }
+    let quiet = server.json("/api/v1/overview?entry_service=web&until=30m", 200).await;
+    assert_eq!(quiet["similar"].as_array().unwrap().len(), 0);
+}
+
+#[tokio::test]
 async fn time_added_just_after_the_baseline_is_not_counted_in_it() {
     let slowed = |number, usual| Request { callee_ms: if number >= 9_520 { 110 } else { 10 }, ..usual };
     let overview = overview(&traffic(940..1000, slowed)).await;

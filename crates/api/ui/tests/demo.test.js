@@ -35,6 +35,7 @@ test("within a minute the demo's first page names the service that the incident 
   const culprit = page.locator(".verdict.bad #culprit", { hasText: new RegExp(`^${truth}$`) });
   await culprit.waitFor({ timeout: Math.max(1, NAMED_WITHIN_MS - (performance.now() - began)) });
   t.diagnostic(`named ${truth} after ${Math.round((performance.now() - began) / 1000)} s`);
+  await see(page, "still arriving");
   await page.getByRole("link", { name: "Open a failed request" }).click();
   assert.match(await selectedCall(page), new RegExp(`^${truth} .* first failure`));
 

@@ -85,6 +85,19 @@ test("naming a service that is no entry point leads on to the guilty one", async
   assert.equal(await page.locator("#culprit").innerText(), "ledger");
 });
 
+test("an endpoint typed without its verb leads on to the guilty service", async (t) => {
+  const page = await open(t, `${shop}/#/?entry_method=/Checkout`);
+  await see(page, "Did you mean");
+  await page.getByRole("link", { name: "gateway POST /checkout" }).click();
+  assert.equal(await page.locator("#culprit").innerText(), "ledger");
+  assert.equal(await page.getByText("still arriving").count(), 0, "a file is whole");
+});
+
+test("a period that ends on another day says so", async (t) => {
+  const address = `${shop}/#/map?since=2020-01-01T00:00:00Z&until=2020-01-02T00:00:00Z`;
+  await see(await open(t, address, { timezoneId: "UTC" }), "2020-01-01 00:00:00 to 2020-01-02 00:00:00");
+});
+
 test("empty views say what to try", async (t) => {
   const page = await open(t, `${shop}/#/?since=2020-01-01T00:00:00Z&until=2020-01-02T00:00:00Z`);
   await page.getByRole("link", { name: "Show all that is stored" }).click();

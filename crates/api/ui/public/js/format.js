@@ -64,8 +64,10 @@ export const dateTime = (ms) => new Date(ms).toLocaleString("sv-SE");
 
 /** @param {import("schema").Period} period */
 export function period({ since_ms, until_ms }) {
-  const isToday = new Date(since_ms).toDateString() === new Date().toDateString();
-  return `${isToday ? clock(since_ms) : dateTime(since_ms)} to ${clock(until_ms)}`;
+  /** @param {number} ms @param {number} knownMs A time whose day goes without saying. */
+  const time = (ms, knownMs) =>
+    new Date(ms).toDateString() === new Date(knownMs).toDateString() ? clock(ms) : dateTime(ms);
+  return `${time(since_ms, Date.now())} to ${time(until_ms, since_ms)}`;
 }
 
 /** A code such as `agent_silent` as words. @param {string} code */

@@ -26,6 +26,10 @@ const REFRESH_MS = 3000;
 /** A view that is costly to answer is refreshed less often: after this many times as long as it took. */
 const REFRESH_PER_LOAD = 20;
 const REFRESH_MS_MAX = 30_000;
+const FAILURE_TITLES = new Map([
+  [404, "Not found"],
+  [503, "This node cannot answer just now"],
+]);
 const FOCUSABLE = "a[href], button, input, select, summary";
 
 const main = byId("view");
@@ -104,7 +108,7 @@ function showFailure(error, isRefresh) {
     main.firstElementChild?.prepend(Object.assign(stale, { id: "stale" }));
     return;
   }
-  const title = error instanceof ApiError && error.status === 404 ? "Not found" : "This view could not be loaded";
+  const title = (error instanceof ApiError && FAILURE_TITLES.get(error.status)) || "This view could not be loaded";
   const retry = h("button", { onclick: navigate }, "Try again");
   main.replaceChildren(
     h("div", { id: "failure", role: "alert" }, card(null, null, empty(title, error.message, retry))),

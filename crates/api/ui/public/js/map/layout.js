@@ -3,8 +3,8 @@
 /** @typedef {import("schema").MapEdge} Edge */
 /** @typedef {{ name: string, column: number, isLane: boolean, neighbours: Slot[], x: number, middle: number }} Slot */
 
-export const BOX = { width: 168, height: 44 };
-export const COLUMN_GAP = 64;
+export const BOX = { width: 176, height: 44 };
+export const COLUMN_GAP = 46;
 const ROW_GAP = 10;
 const ORDERING_SWEEPS = 6;
 

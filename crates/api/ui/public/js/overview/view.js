@@ -72,15 +72,17 @@ function findingBanner({ mood, place, headline, detail, example }) {
 }
 
 /** @param {Overview} overview @param {boolean} isFiltered */
-function nothingHere({ stored, reached_from }, isFiltered) {
-  if (reached_from.length > 0) {
+function nothingHere({ stored, reached_from, similar = [] }, isFiltered) {
+  const offered = [...reached_from, ...similar];
+  if (offered.length > 0) {
     const button = (/** @type {import("schema").Place} */ place) =>
       h(
         "a",
         { class: "button", href: linkWith({ entry_service: place.service, entry_method: place.method }) },
         placeName(place),
       );
-    return empty("No request enters there", "Requests pass through it after entering at:", ...reached_from.map(button));
+    const hint = similar.length > 0 ? "Did you mean:" : "Requests pass through it after entering at:";
+    return empty("No request enters there", hint, ...offered.map(button));
   }
   if (!stored) {
     const command = h("code", {}, `reqpath agent --to ${location.origin}`);
@@ -114,7 +116,7 @@ function totalTiles({ totals, baseline }) {
 }
 
 /** @param {Overview} overview */
-function failuresChart({ chart, baseline, step_ms, steps, failures }) {
+function failuresChart({ chart, baseline, settled_until_ms, step_ms, steps, failures }) {
   const perSecond = (/** @type {number} */ requests) => (requests * 1000) / step_ms;
   const charted = failures.slice(0, CHARTED_FAILURES);
   const series = charted.map((failure, index) => ({
@@ -135,13 +137,14 @@ function failuresChart({ chart, baseline, step_ms, steps, failures }) {
     kind: "bars",
     period: chart,
     baseline: baseline?.period,
+    settledUntilMs: settled_until_ms,
     series,
     format: rate,
   });
 }
 
 /** @param {Overview} overview */
-function latencyChart({ chart, baseline, steps }) {
+function latencyChart({ chart, baseline, settled_until_ms, steps }) {
   const series = [
     { name: "99th percentile", colour: "var(--series-2)", values: steps.map(({ p99_ns }) => p99_ns ?? null) },
     { name: "median", colour: "var(--accent)", values: steps.map(({ p50_ns }) => p50_ns ?? null) },
@@ -151,6 +154,7 @@ function latencyChart({ chart, baseline, steps }) {
     kind: "curves",
     period: chart,
     baseline: baseline?.period,
+    settledUntilMs: settled_until_ms,
     series,
     format: duration,
   });

@@ -70,7 +70,7 @@ function heading(trace, calls, waterfall) {
     "div",
     {},
     line(
-      h("h1", {}, placeName(root)),
+      h("h1", {}, placeName({ ...root, outgoing: root.kind === "client" })),
       trace.parts[0].reasons.length === 0 ? chip("good", "complete") : chip("warn", "incomplete"),
     ),
     h(

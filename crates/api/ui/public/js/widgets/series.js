@@ -56,10 +56,11 @@ export function sparkline(values, colour) {
  * @param {"bars" | "curves"} chart.kind
  * @param {import("schema").Period} chart.period
  * @param {import("schema").Period | null | undefined} chart.baseline
+ * @param {number | null | undefined} chart.settledUntilMs
  * @param {Series[]} chart.series
  * @param {(value: number) => string} chart.format
  */
-export function seriesChart({ label, kind, period, baseline, series, format }) {
+export function seriesChart({ label, kind, period, baseline, settledUntilMs, series, format }) {
   const steps = series[0].values.length;
   const heights = series[0].values.map((_, step) => {
     const values = series.map(({ values }) => values[step] ?? 0);
@@ -69,7 +70,10 @@ export function seriesChart({ label, kind, period, baseline, series, format }) {
   const shade =
     baseline &&
     h("div", { class: "before", style: { width: percentOf(shareOfPeriod(period, baseline.until_ms)) } }, "before");
-  const marks = [shade, canvas(steps, (kind === "bars" ? stackedBars : curves)(series, scale.share))];
+  // The newest steps lack their slowest requests, and would read as a recovery.
+  const settled = Math.max(0, Math.floor(shareOfPeriod(period, settledUntilMs ?? period.until_ms) * steps));
+  const veil = settled < steps && h("div", { class: "arriving", style: { left: percentOf(settled / steps) } });
+  const marks = [shade, canvas(steps, (kind === "bars" ? stackedBars : curves)(series, scale.share)), veil];
 
   /** @param {number} share */
   function readOut(share) {
@@ -80,6 +84,7 @@ export function seriesChart({ label, kind, period, baseline, series, format }) {
     return [
       h("div", { class: "muted" }, clock(period.since_ms + (step * (period.until_ms - period.since_ms)) / steps)),
       ...rows,
+      ...(step < settled ? [] : [h("div", { class: "muted" }, "still arriving")]),
     ];
   }
 
@@ -87,6 +92,7 @@ export function seriesChart({ label, kind, period, baseline, series, format }) {
     "div",
     { class: "legend" },
     series.map(({ name, colour }) => h("span", {}, swatch(colour), name)),
+    veil && h("span", {}, "faded: still arriving"),
   );
   return [plot({ label, period, scale, format, marks, readOut }), legend];
 }
