@@ -6,6 +6,8 @@ use reqpath_link::Matcher;
 use reqpath_offline::{Options, Summary, reconstruct};
 use reqpath_records::files;
 
+const INSTANCES_NAMED_MAX: usize = 10;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Call records as JSON Lines, or a pcap or pcapng file: plain, .gz or .zst
@@ -53,12 +55,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn warn(summary: &Summary) {
-    for report in summary.instances.iter().filter(|report| report.below_floor) {
+    let mut low: Vec<_> = summary.instances.iter().filter(|report| report.below_floor).collect();
+    low.sort_by(|a, b| a.expected_accuracy.unwrap_or(0.0).total_cmp(&b.expected_accuracy.unwrap_or(0.0)));
+    for report in low.iter().take(INSTANCES_NAMED_MAX) {
         let (instance, percent) = (report.instance, 100.0 * report.expected_accuracy.unwrap_or(0.0));
         let (name, host) = (instance.name().as_str(), instance.host().as_str());
         eprintln!(
             "warning: only about {percent:.0}% of the links on instance {name:?} of host {host:?} are expected to be right"
         );
+    }
+    if low.len() > INSTANCES_NAMED_MAX {
+        eprintln!("warning: those are the worst of {} instances that are expected to be under 90%", low.len());
     }
     for clock in &summary.clocks {
         let host = clock.host.as_str();

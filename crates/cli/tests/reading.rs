@@ -90,6 +90,8 @@ fn export_writes_every_trace_and_a_failed_one_leaves_the_file_alone() {
     assert!(refusal.contains("incomplete") && refusal.contains("127.0.0.1:1"), "{refusal}");
     assert_eq!(trees(&shop.text("all.jsonl.zst")), all);
 
+    assert!(shop.run("export --out spans.csv").unwrap_err().contains("JSON Lines, or Parquet"));
+
     let half = |option: &str| shop.run(&format!("export --out - {option} 1799150006")).unwrap();
     let (early, late) = (half("--until"), half("--since"));
     assert!(!early.is_empty() && !late.is_empty());

@@ -20,6 +20,8 @@ struct Tally {
 pub(super) async fn export(source: Source, path: PathBuf, parquet: bool) -> anyhow::Result<()> {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let parquet = parquet || [".parquet", ".parquet.gz", ".parquet.zst"].iter().any(|ending| name.ends_with(ending));
+    let is_table = [".csv", ".tsv", ".xlsx"].iter().any(|ending| name.to_lowercase().ends_with(ending));
+    ensure!(!is_table, "cannot write {name}: an export is JSON Lines, or Parquet if its name ends in .parquet");
     // The next page is fetched while this one is written.
     let (pages, arriving) = mpsc::channel(1);
     let writing =
