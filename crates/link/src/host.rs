@@ -9,10 +9,16 @@ use crate::saved::{self, RestoreError};
 use crate::window::clamp_time;
 use crate::{InstanceReport, Library, Options};
 
+/// How often a node steps its linkers. Matching two batches together costs a fifth less than matching each as it comes.
+pub const STEP_NS: i64 = 500 * MILLISECOND_NS;
 /// Batches closer together than this are matched as one round.
 const ROUND_NS_MIN: i64 = 200 * MILLISECOND_NS;
-/// The same for long rounds, which a new linker takes only once it has learned from some short ones.
-const LONG_ROUND_NS_MIN: i64 = 700 * MILLISECOND_NS;
+/// The same for a calm host, and for one that is hurried too. The longer the round, the later a slowdown is noticed.
+const CALM_ROUND_NS_MIN: i64 = 450 * MILLISECOND_NS;
+const HURRIED_ROUND_NS_MIN: i64 = 700 * MILLISECOND_NS;
+/// A calm host's round takes in the rest of the step if that is shorter than this.
+const REMNANT_NS_MAX: i64 = 350 * MILLISECOND_NS;
+/// A new linker learns from this many short rounds before it counts as calm.
 const SHORT_ROUNDS: u64 = 8;
 /// A span still held this long after it began is announced, so that progress need not wait for it.
 const ANNOUNCE_AFTER_NS: i64 = 700 * MILLISECOND_NS;
@@ -22,7 +28,7 @@ const CLOCK_STEP_NS: i64 = 500 * MILLISECOND_NS;
 /// Links the calls of every process on one host.
 pub struct HostLinker {
     options: Options,
-    is_hurried: bool,
+    effort: f32,
     rounds: u64,
     instances: Vec<InstanceLinker>,
     places: FxHashMap<Instance, usize>,
@@ -48,14 +54,7 @@ impl HostLinker {
         let (addresses, anchor) = Default::default();
         let progress =
             HostProgress { host, linked_ns: 0, watermark_ns: 0, addresses, anchor, lossy_ns: None, last: false };
-        HostLinker {
-            options,
-            is_hurried: false,
-            rounds: 0,
-            instances: Vec::new(),
-            places: FxHashMap::default(),
-            progress,
-        }
+        HostLinker { options, effort: 1.0, rounds: 0, instances: Vec::new(), places: FxHashMap::default(), progress }
     }
 
     /// Starts from the models that [`save`](Self::save) wrote, with no spans in custody.
@@ -77,35 +76,23 @@ impl HostLinker {
         self.instances.iter().filter_map(|linker| Some((linker.instance, linker.model()?)))
     }
 
-    /// While set, doubtful requests get one further search at most, and each instance a quarter of its allowance of work.
-    pub fn set_hurry(&mut self, is_hurried: bool) {
-        self.is_hurried = is_hurried;
+    /// Gives each instance this share of its allowance of work. At a low one, calm instances too search less.
+    pub fn set_effort(&mut self, effort: f32) {
+        self.effort = effort;
     }
 
     /// Takes the host's next batches, in order.
+    ///
+    /// A calm host's are matched two or more at a time, so that fewer requests are met while open. While a host is new
+    /// or in doubt each batch is a round, and its links do not depend on how the steps were cut.
     pub fn step(&mut self, batches: &[Batch], library: &Library) -> Linked {
-        self.step_in_rounds(batches, library, false)
-    }
-
-    /// Like [`step`](Self::step), but matches up to a second's batches together, so that fewer requests are met while
-    /// open. Two batches at a time cost a fifth less, and three a third. The links then depend on how steps were cut.
-    pub fn step_in_long_rounds(&mut self, batches: &[Batch], library: &Library) -> Linked {
-        self.step_in_rounds(batches, library, true)
-    }
-
-    fn step_in_rounds(&mut self, batches: &[Batch], library: &Library, may_be_long: bool) -> Linked {
         self.progress.lossy_ns = lossy_period_ns(self.progress.watermark_ns, batches);
         let mut first = 0;
         for (index, batch) in batches.iter().enumerate() {
             let moved_ns = batch.watermark_ns.saturating_sub(self.progress.watermark_ns);
             let is_final = batch.last || moved_ns < -CLOCK_STEP_NS;
             let left_ns = batches[batches.len() - 1].watermark_ns.saturating_sub(batch.watermark_ns);
-            let is_full = if may_be_long && self.rounds >= SHORT_ROUNDS {
-                moved_ns >= LONG_ROUND_NS_MIN && !(0..LONG_ROUND_NS_MIN / 2).contains(&left_ns)
-            } else {
-                moved_ns >= ROUND_NS_MIN
-            };
-            if is_final || is_full || index + 1 == batches.len() {
+            if is_final || self.is_round_full(moved_ns, left_ns) || index + 1 == batches.len() {
                 self.run_round(&batches[first..=index], is_final, library);
                 first = index + 1;
             }
@@ -113,13 +100,25 @@ impl HostLinker {
         self.collect()
     }
 
+    fn is_round_full(&self, moved_ns: i64, left_ns: i64) -> bool {
+        if self.rounds < SHORT_ROUNDS || self.instances.iter().any(InstanceLinker::needs_short_rounds) {
+            return moved_ns >= ROUND_NS_MIN;
+        }
+        let round_ns_min = if self.horizon(self.progress.watermark_ns, false).is_hurried() {
+            HURRIED_ROUND_NS_MIN
+        } else {
+            CALM_ROUND_NS_MIN
+        };
+        moved_ns >= round_ns_min && !(0..REMNANT_NS_MAX).contains(&left_ns)
+    }
+
+    fn horizon(&self, watermark_ns: i64, is_final: bool) -> Horizon {
+        Horizon { watermark_ns: clamp_time(watermark_ns), is_final, effort: self.effort }
+    }
+
     /// Emits all that is held, for an agent that has gone silent. It may come back.
     pub fn flush(&mut self) -> Linked {
-        let horizon = Horizon {
-            watermark_ns: clamp_time(self.progress.watermark_ns),
-            is_final: true,
-            is_hurried: self.is_hurried,
-        };
+        let horizon = self.horizon(self.progress.watermark_ns, true);
         self.instances.iter_mut().for_each(|linker| linker.advance(&[], &[], horizon));
         self.progress.lossy_ns = None;
         self.collect()
@@ -148,7 +147,7 @@ impl HostLinker {
         for span in &newest.open {
             self.arrivals_of(span.instance, &mut arrivals).open.push(span);
         }
-        let horizon = Horizon { watermark_ns: clamp_time(newest.watermark_ns), is_final, is_hurried: self.is_hurried };
+        let horizon = self.horizon(newest.watermark_ns, is_final);
         for (linker, arrivals) in self.instances.iter_mut().zip(&arrivals) {
             linker.consult(library);
             linker.advance(&arrivals.finished, &arrivals.open, horizon);

@@ -16,6 +16,10 @@ const FUTURE_NS: i64 = 2 * SECOND_NS;
 /// Past this many spans in custody, all are decided at once. Only a stalled watermark gets here.
 const HELD_SPANS_MAX: usize = 1 << 20;
 const ACCURACY_FLOOR: f32 = 0.9;
+/// This many at once mostly outlast a round, as when a callee is slow.
+const PILED_UP_REQUESTS_MIN: f32 = 1000.0;
+/// Down to this effort only the allowance shrinks, which saves the most time for each link lost.
+const UNHURRIED_EFFORT_MIN: f32 = 0.6;
 
 /// How far the input is known.
 #[derive(Clone, Copy)]
@@ -23,11 +27,16 @@ pub struct Horizon {
     pub watermark_ns: i64,
     /// No more input is to be waited for.
     pub is_final: bool,
-    /// The caller is falling behind.
-    pub is_hurried: bool,
+    /// The share of the usual work that the caller has time for.
+    pub effort: f32,
 }
 
 impl Horizon {
+    /// Whether to leave out the searches and sweeps that buy least, even where the allowance would cover them.
+    pub fn is_hurried(self) -> bool {
+        self.effort < UNHURRIED_EFFORT_MIN
+    }
+
     /// Whether something that happened at this time must be decided now.
     pub fn is_due(self, time_ns: i64) -> bool {
         self.is_final || !(-FUTURE_NS..DECISION_DELAY_NS).contains(&(self.watermark_ns - time_ns))
@@ -84,6 +93,13 @@ impl InstanceLinker {
                 Engine::Greedy(greedy) => *greedy = Greedy::default(),
             }
         }
+    }
+
+    /// Whether long rounds would cost it accuracy: in a haze, below the floor, or with requests piling up.
+    pub fn needs_short_rounds(&self) -> bool {
+        let Engine::Belief(belief) = &self.engine else { return false };
+        let is_below_floor = self.window.tally.doubt().is_some_and(|doubt| doubt > 1.0 - ACCURACY_FLOOR);
+        belief.is_hazy() || is_below_floor || self.concurrency > PILED_UP_REQUESTS_MIN
     }
 
     pub fn model(&self) -> Option<&Model> {

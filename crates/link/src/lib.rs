@@ -12,7 +12,7 @@ mod report;
 mod saved;
 mod window;
 
-pub use host::HostLinker;
+pub use host::{HostLinker, STEP_NS};
 pub use library::Library;
 pub use report::{GapQuantiles, InstanceReport, PlanReport, StepReport};
 pub use saved::RestoreError;

@@ -6,7 +6,7 @@ use anyhow::Result;
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 use reqpath_assemble::{Assembler, ClockReport, WAIT_NS};
-use reqpath_link::{HostLinker, InstanceReport, Library};
+use reqpath_link::{HostLinker, InstanceReport, Library, STEP_NS};
 use reqpath_records::files::{self, FileError};
 use reqpath_records::{Linked, SECOND_NS, Trace};
 
@@ -14,8 +14,8 @@ use crate::feed::{BATCH_NS, Feed};
 use crate::host::Period;
 use crate::{Recording, progress};
 
-/// Hosts are linked side by side for this many batches before they wait for each other.
-const BATCHES_PER_ROUND: i64 = 4;
+/// Hosts are linked side by side for this long before they wait for each other.
+const ROUND_NS: i64 = 2 * STEP_NS;
 /// How much of each host's traffic its linker sees in advance. Only a quiet host needs more than the least.
 const REHEARSAL_NS_MIN: i64 = 4 * SECOND_NS;
 const REHEARSAL_NS_MAX: i64 = 10 * SECOND_NS;
@@ -30,7 +30,7 @@ const SHARDS: usize = 8;
 #[derive(Clone, Copy, Default)]
 pub struct Options {
     pub link: reqpath_link::Options,
-    /// Learn nothing in advance.
+    /// Learn nothing in advance, and take steps as long as a node's. Otherwise each batch is a step, which links best.
     pub live: bool,
 }
 
@@ -49,7 +49,7 @@ struct LinkedHost<'a> {
     linker: HostLinker,
 }
 
-/// What the linkers made of one moment's batches.
+/// What the linkers made of one step's batches.
 struct Tick {
     now_ns: i64,
     linked: Vec<Linked>,
@@ -59,6 +59,7 @@ struct Linking<'a> {
     hosts: Vec<LinkedHost<'a>>,
     library: Library,
     timeline: Period,
+    step_ns: i64,
     now_ns: i64,
     /// When a batch last held a span.
     busy_ns: i64,
@@ -133,7 +134,8 @@ impl<'a> Linking<'a> {
             }
         }
         let timeline = recording.timeline().unwrap_or(Period { from_ns: 0, until_ns: 0 });
-        Ok(Linking { hosts, library, timeline, now_ns: timeline.from_ns, busy_ns: timeline.from_ns, finished: false })
+        let (step_ns, now_ns) = (if options.live { STEP_NS } else { BATCH_NS }, timeline.from_ns);
+        Ok(Linking { hosts, library, timeline, step_ns, now_ns, busy_ns: now_ns, finished: false })
     }
 
     /// Empty once the last batches have been linked.
@@ -145,12 +147,15 @@ impl<'a> Linking<'a> {
             let next_ns = self.hosts.iter().filter_map(|host| host.feed.next_event_ns()).min();
             self.now_ns = self.now_ns.max(next_ns.unwrap_or(self.timeline.until_ns) - BATCH_NS);
         }
-        let times: Vec<i64> = (1..=BATCHES_PER_ROUND).map(|batch| self.now_ns + batch * BATCH_NS).collect();
+        let times: Vec<i64> = (1..=ROUND_NS / self.step_ns).map(|step| self.now_ns + step * self.step_ns).collect();
         let last_ns = times.last().copied().filter(|_| self.now_ns > self.timeline.until_ns);
-        (self.now_ns, self.finished) = (self.now_ns + BATCHES_PER_ROUND * BATCH_NS, last_ns.is_some());
+        (self.now_ns, self.finished) = (self.now_ns + ROUND_NS, last_ns.is_some());
         let cut_before = self.spans_cut();
         let link = |host: &mut LinkedHost| -> Result<Vec<Option<Linked>>> {
-            times.iter().map(|&now_ns| host.link(now_ns, Some(now_ns) == last_ns, &self.library)).collect()
+            times
+                .iter()
+                .map(|&now_ns| host.link(now_ns, self.step_ns, Some(now_ns) == last_ns, &self.library))
+                .collect()
         };
         let mut by_host: Vec<_> = self.hosts.par_iter_mut().with_max_len(1).map(link).collect::<Result<_>>()?;
         if self.spans_cut() > cut_before {
@@ -167,14 +172,18 @@ impl<'a> Linking<'a> {
 }
 
 impl LinkedHost<'_> {
-    fn link(&mut self, now_ns: i64, last: bool, library: &Library) -> Result<Option<Linked>> {
-        Ok(self.feed.cut(now_ns, last)?.map(|batch| self.linker.step(&[batch], library)))
+    fn link(&mut self, now_ns: i64, step_ns: i64, last: bool, library: &Library) -> Result<Option<Linked>> {
+        let mut batches = Vec::new();
+        for left in (0..step_ns / BATCH_NS).rev() {
+            batches.extend(self.feed.cut(now_ns - left * BATCH_NS, last && left == 0)?);
+        }
+        Ok((!batches.is_empty()).then(|| self.linker.step(&batches, library)))
     }
 
     fn rehearse(&mut self, library: &Library) -> Result<()> {
         let from_ns = self.feed.host.first_heard_ns();
         for batch in 1..=REHEARSAL_NS_MAX / BATCH_NS {
-            self.link(from_ns + batch * BATCH_NS, false, library)?;
+            self.link(from_ns + batch * BATCH_NS, BATCH_NS, false, library)?;
             if batch * BATCH_NS >= REHEARSAL_NS_MIN && self.feed.spans_cut >= REHEARSAL_SPANS {
                 break;
             }

@@ -14,6 +14,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::pace::Pace;
 use crate::sealed_set::SealedSet;
 
 const CHECKPOINT_VERSION: u8 = 1;
@@ -64,6 +65,7 @@ pub(crate) struct OwnedHost {
     pub tenure: u64,
     pub sealed: SealedSet,
     pub linker: HostLinker,
+    pub pace: Pace,
     /// Waiting for the next step.
     pub arrived: Vec<FedBatch>,
     /// The feed before this position, and spans before this ordinal, have been dealt with.
@@ -90,6 +92,7 @@ impl OwnedHost {
             tenure,
             sealed: SealedSet::below(next_ordinal, std::iter::empty()),
             linker: HostLinker::new(name, Options::default()),
+            pace: Pace::default(),
             arrived: Vec::new(),
             position,
             next_ordinal,
@@ -140,7 +143,8 @@ impl OwnedHost {
         let horizon_ns = self.arrived.last().map(|batch| batch.horizon_ns);
         let batches = self.take_unsealed();
         self.heard_ns = horizon_ns.zip(batches.last()).map(|(horizon_ns, batch)| heard_until_ns(batch, horizon_ns));
-        let mut linked = self.linker.step_in_long_rounds(&batches, library);
+        self.linker.set_effort(self.pace.effort);
+        let mut linked = self.linker.step(&batches, library);
         if self.heard_ns.is_none() {
             let flushed = self.linker.flush();
             linked.fragments.extend(flushed.fragments);
@@ -148,6 +152,7 @@ impl OwnedHost {
             linked.progress = flushed.progress;
         }
         let spans: usize = batches.iter().map(|batch| batch.spans.len()).sum();
+        self.pace.note_step(began.elapsed(), &batches);
         self.spent += began.elapsed() + INGEST_COST * spans as u32;
         self.keep(linked)
     }

@@ -17,6 +17,7 @@ mod fetch;
 mod host;
 mod link_stage;
 mod owned;
+mod pace;
 mod pulse;
 mod receipt;
 mod seal_stage;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rayon::prelude::*;
 use reqpath_catalog::{BatchRef, FeedEntry, FeedItem, Resume, Start, State, View};
-use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS};
+use reqpath_records::{Name, SECOND_NS};
 use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -22,8 +22,7 @@ use crate::owned::OwnedHosts;
 use crate::{Context, Questions};
 
 const TURN_INTERVAL: Duration = Duration::from_millis(50);
-/// Matching two of a host's batches together costs a fifth less than matching each as it comes.
-const STEP_INTERVAL: Duration = Duration::from_millis(500);
+const STEP_INTERVAL: Duration = Duration::from_nanos(reqpath_link::STEP_NS as u64);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(3);
 /// Fragments wait in memory for the slowest node's, so running further ahead of it gains nothing.
@@ -31,8 +30,6 @@ const AHEAD_OF_SLOWEST_NS_MAX: i64 = 4 * SECOND_NS;
 /// Steps well inside that window keep a backlog flowing: the others hear of each step only when it ends.
 const STEP_NS_MAX: i64 = SECOND_NS;
 const STEP_SPANS_PER_CORE_MAX: u64 = 200_000;
-/// When a step leaves more of the feed than this, matchers search less widely rather than make traces late.
-const HURRY_BEHIND_NS: i64 = 250 * MILLISECOND_NS;
 /// A node this far ahead of the slowest is behind only because it waits for that one, so hurrying gains nothing.
 const WAITING_AHEAD_NS: i64 = 3 * SECOND_NS;
 
@@ -230,11 +227,13 @@ impl LinkStage {
         self.batches_position = position;
         let fetched = began.elapsed();
         self.next_step = if left.is_empty() { began + STEP_INTERVAL - TURN_INTERVAL / 2 } else { began };
-        let hurry = reading.horizon_ns - horizon_ns > HURRY_BEHIND_NS && horizon_ns - slowest_ns < WAITING_AHEAD_NS;
+        let oldest = taken.first().filter(|_| horizon_ns - slowest_ns < WAITING_AHEAD_NS);
+        let backlog_ns = oldest.map_or(0, |entry| reading.horizon_ns - entry.horizon_ns.max(reading.linked_ns));
+        let cores = self.context.platform.machine.cores();
         let is_idle = !self.hosts.by_name.values().any(|host| host.has_work(horizon_ns));
-        let linked =
-            if is_idle { Vec::new() } else { self.with_hosts(move |hosts| hosts.step(horizon_ns, hurry)).await };
-        tracing::trace!(entries = count, left = left.len(), hosts = linked.len(), ?fetched, took = ?began.elapsed(), "linked");
+        let step = move |hosts: &mut OwnedHosts| hosts.step(horizon_ns, backlog_ns, cores);
+        let linked = if is_idle { Vec::new() } else { self.with_hosts(step).await };
+        tracing::trace!(entries = count, left = left.len(), hosts = linked.len(), backlog_ns, ?fetched, took = ?began.elapsed(), "linked");
         self.assembler.send(Input::Linked { linked, horizon_ns }).await?;
         Ok(horizon_ns)
     }

@@ -13,7 +13,7 @@ use reqpath_records::{Linked, Name};
 use rustc_hash::FxHashMap;
 
 use crate::host::OwnedHost;
-use crate::receipt;
+use crate::{pace, receipt};
 
 /// Less than this is linked sooner than the other threads wake and go back to sleep.
 const PARALLEL_SPANS_MIN: u64 = 1000;
@@ -36,9 +36,9 @@ impl OwnedHosts {
         Ok(())
     }
 
-    pub fn step(&mut self, horizon_ns: i64, hurry: bool) -> Vec<Arc<Linked>> {
+    pub fn step(&mut self, horizon_ns: i64, backlog_ns: i64, cores: usize) -> Vec<Arc<Linked>> {
         let mut due: Vec<_> = self.by_name.values_mut().filter(|host| host.has_work(horizon_ns)).collect();
-        due.iter_mut().for_each(|host| host.linker.set_hurry(hurry));
+        pace::adjust(due.iter_mut().map(|host| &mut host.pace).collect(), backlog_ns, cores);
         let spans: u64 =
             due.iter().flat_map(|host| &host.arrived).map(|batch| batch.ordinals.end - batch.ordinals.start).sum();
         if spans < PARALLEL_SPANS_MIN {

@@ -78,7 +78,7 @@ fn assert_bounded(shape: Shape) -> bool {
         let open: Vec<Span> = open.map(|span| Span { end_ns: None, error: None, ..*span }).collect();
         let mut changes = Changes::default();
         window.admit(&finished.collect::<Vec<_>>(), &open.iter().collect::<Vec<_>>(), &mut changes);
-        belief.advance(&mut window, &changes, Horizon { watermark_ns, is_final: false, is_hurried: false });
+        belief.advance(&mut window, &changes, Horizon { watermark_ns, is_final: false, effort: 1.0 });
         let work_max = WORK_PER_SECOND_MAX * (round * ROUND_NS + SECOND_NS) as u64 / SECOND_NS as u64;
         assert!(belief.effort.spent < work_max, "{} units by round {round}", belief.effort.spent);
         was_cut_short |= belief.is_cut_short();

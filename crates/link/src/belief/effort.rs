@@ -2,6 +2,8 @@
 //!
 //! Even the narrowest searches can cost several cores, so there is also a ceiling, at which all searching and bidding stop.
 
+use crate::instance::Horizon;
+
 /// How widely to search.
 #[derive(Clone, Copy)]
 pub struct Breadth {
@@ -77,7 +79,6 @@ const HOLDING_WORK: f32 = 20.0;
 const HOLDING_SHARE_MAX: f32 = 0.5;
 /// The allowance stays this far under the ceiling, so that searches narrow before any is left out.
 const ALLOWED_SHARE_MAX: f32 = 0.9;
-const HURRIED_SHARE: f32 = 0.25;
 /// The allowance that may be saved up, in rounds.
 const SAVED_ROUNDS_MAX: f32 = 3.0;
 const SHARE_DROPPED_MAX: f64 = 0.03;
@@ -89,6 +90,8 @@ pub struct Effort {
     /// Work left to spend; negative after an overrun.
     balance: f32,
     /// For one round. It falls slowly, since a burst's requests are decided in the rounds after it.
+    full_allowance: f32,
+    /// The part of it that the node has time for.
     allowance: f32,
     /// Work left under the ceiling. An overrun is paid back.
     headroom: f32,
@@ -106,6 +109,7 @@ impl Default for Effort {
     fn default() -> Self {
         Effort {
             balance: 0.0,
+            full_allowance: 0.0,
             allowance: 0.0,
             headroom: 0.0,
             was_exhausted: false,
@@ -125,8 +129,8 @@ pub struct Load {
 }
 
 impl Effort {
-    pub fn begin_round(&mut self, Load { new_spans, held_spans, open_requests, elapsed_ns }: Load, is_hurried: bool) {
-        self.is_hurried = is_hurried;
+    pub fn begin_round(&mut self, Load { new_spans, held_spans, open_requests, elapsed_ns }: Load, horizon: Horizon) {
+        self.is_hurried = horizon.is_hurried();
         // An idle instance still has its open requests to follow.
         let spans = new_spans as f32 + 10.0;
         let ceiling = (CEILING_PER_NS * elapsed_ns.min(CEILING_SAVED_NS)).max(CEILING_PER_SPAN * spans);
@@ -136,8 +140,8 @@ impl Effort {
         let per_span = (BASE_PER_SPAN + PER_SPAN_AND_OPEN_REQUEST * open_requests as f32).min(PER_SPAN_MAX);
         let earned = (PER_NS_MAX * elapsed_ns).clamp(BASE_PER_SPAN * spans, per_span * spans);
         let earned = earned.min(ALLOWED_SHARE_MAX * ceiling);
-        let (earned, inertia) = if is_hurried { (HURRIED_SHARE * earned, 0.0) } else { (earned, 0.9) };
-        self.allowance = earned.max(inertia * self.allowance + (1.0 - inertia) * earned);
+        self.full_allowance = earned.max(0.9 * self.full_allowance + 0.1 * earned);
+        self.allowance = horizon.effort * self.full_allowance;
         self.balance = (self.balance + self.allowance).clamp(0.0, SAVED_ROUNDS_MAX * self.allowance);
     }
 
@@ -167,7 +171,7 @@ impl Effort {
 
     /// Whether a round that has done this much is still within its own allowance, savings aside.
     pub fn has_spare(&self, work: u64) -> bool {
-        !self.is_hurried && (work as f32) < self.allowance && !self.is_exhausted(work)
+        (work as f32) < self.allowance && !self.is_exhausted(work)
     }
 
     pub fn is_cut_short(&self) -> bool {

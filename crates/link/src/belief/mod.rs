@@ -90,12 +90,16 @@ impl Belief {
         self.effort.is_cut_short()
     }
 
+    pub fn is_hazy(&self) -> bool {
+        self.board.haze.is_thick
+    }
+
     pub fn advance(&mut self, window: &mut Window, changes: &Changes, horizon: Horizon) {
         let elapsed_ns = (horizon.watermark_ns - self.board.watermark_ns) as f32;
         self.admit(window, changes, horizon);
         let (new_spans, open_requests) = (changes.admitted.len(), self.board.open_requests);
         let load = Load { new_spans, held_spans: window.len(), open_requests, elapsed_ns };
-        self.effort.begin_round(load, horizon.is_hurried);
+        self.effort.begin_round(load, horizon);
         self.graph = GRAPH.take();
         if !self.board.offers.is_empty() {
             self.infer(horizon);

@@ -136,14 +136,6 @@ fn a_request_that_never_ends_gives_up_its_calls() {
 }
 
 #[test]
-fn a_backlog_gives_the_same_fragments_as_prompt_steps() {
-    let mut process = Process::new(4);
-    serve_shop(&mut process, 300.0, 0.0..4.0);
-    let [mut linker, _] = linkers();
-    assert!(linker.step(&process.batches(), &Library::default()).fragments == process.link().fragments);
-}
-
-#[test]
 fn a_call_is_never_the_child_of_its_own_server_side() {
     let mut process = Process::new(5);
     process.serve("GET /front", 50.0, 0.0..5.0, |handler| {

@@ -5,18 +5,20 @@ use reqpath_records::Fragment;
 
 use crate::process::{Process, assert_at_least, serve_shop};
 
-/// Links a busy process in steps of this many batches, and gives the percentage of its calls that are right.
-fn percent_right(process: &Process, batches_per_step: usize, is_hurried: bool) -> f64 {
-    let mut linker = HostLinker::new("host".into(), Options::default());
-    linker.set_hurry(is_hurried);
+fn fragments(process: &Process, batches_per_step: usize, effort: f32) -> Vec<Fragment> {
+    let (mut linker, library) = (HostLinker::new("host".into(), Options::default()), Library::default());
+    linker.set_effort(effort);
+    process.batches().chunks(batches_per_step).flat_map(|batches| linker.step(batches, &library).fragments).collect()
+}
+
+/// The percentage of calls that are right.
+fn percent_right(process: &Process, batches_per_step: usize, effort: f32) -> f64 {
     let (mut spans, mut right) = (0, 0);
-    for batches in process.batches().chunks(batches_per_step) {
-        for fragment in linker.step_in_long_rounds(batches, &Library::default()).fragments {
-            spans += 1;
-            if let Fragment::Request { request, calls } = fragment {
-                spans += calls.len();
-                right += calls.iter().filter(|call| process.truth[&call.span.id] == Some(request.id)).count();
-            }
+    for fragment in fragments(process, batches_per_step, effort) {
+        spans += 1;
+        if let Fragment::Request { request, calls } = fragment {
+            spans += calls.len();
+            right += calls.iter().filter(|call| process.truth[&call.span.id] == Some(request.id)).count();
         }
     }
     assert_eq!(spans, process.spans.len());
@@ -34,12 +36,23 @@ fn long_rounds_are_about_as_right_as_short_ones_even_for_a_cold_backlog() {
     let process = busy_process(41);
     let prompt = process.link().percent();
     for batches_per_step in [2, 3, 4, 100] {
-        assert_at_least(percent_right(&process, batches_per_step, false), prompt - 0.2);
+        assert_at_least(percent_right(&process, batches_per_step, 1.0), prompt - 0.2);
+    }
+}
+
+#[test]
+fn a_process_in_doubt_gets_the_same_fragments_however_its_steps_are_cut() {
+    let mut process = Process::new(43);
+    process.gap_ms = 3.0;
+    serve_shop(&mut process, 1000.0, 0.0..4.0);
+    let prompt = process.link().fragments;
+    for batches_per_step in [2, 3, 100] {
+        assert!(fragments(&process, batches_per_step, 1.0) == prompt, "{batches_per_step} batches a step");
     }
 }
 
 #[test]
 fn hurrying_from_a_cold_start_costs_under_half_a_point() {
     let process = busy_process(42);
-    assert_at_least(percent_right(&process, 3, true), process.link().percent() - 0.5);
+    assert_at_least(percent_right(&process, 3, 0.2), process.link().percent() - 0.5);
 }
