@@ -36,7 +36,9 @@ that had already gone. Now a look-up is skipped when half the budget is spent an
   for every connection. The price is that the matcher sees the workers' traffic mixed.
 - **A whole container.** Its address says whose a packet is with no look-up, and asking inside its namespace would need
   `CAP_SYS_ADMIN`. The first design found new containers by a recount every 1 to 5 s, which lost all three calls
-  of a new container in the live check. Now a packet on an interface that was never seen causes the recount (ff5e155).
+  of a new container in the live check. Then any packet on an interface that was never seen caused the recount (ff5e155).
+  That check still failed 10 times in 28 on a busy machine: a new interface sends IPv6 multicast reports, which used up its
+  recount before the container had a program. Now its first SYN causes one, and so does its first answered SYN.
 - **Numbered by slot** (`nginx-1`), not by process id. A restarted service keeps what the matcher learned, and a loop of
   `curl` is one instance and not thousands of names that are never freed.
 

@@ -5,6 +5,7 @@ import json
 import shutil
 import signal
 import sys
+import time
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
@@ -115,10 +116,14 @@ def containers_behind_a_virtual_address(hosts: dict[str, Host]) -> None:
         chain after { type nat hook postrouting priority 100; ct status dnat masquerade; }
     }"""
     machine.run("nft", "--file", "-", input=translation)
-    environment = ("env", "OTEL_SERVICE_NAME=web")
-    found = watch(
-        machine, lambda: hosts["client"].run(*environment, sys.executable, "-c", FETCH, "http://198.19.0.1/a")
-    )
+
+    def work() -> None:
+        # A new address is announced on the container's interface, before its program runs.
+        hosts["client"].ip("address add fd00::1/64 dev eth0")
+        time.sleep(0.5)
+        hosts["client"].run("env", "OTEL_SERVICE_NAME=web", sys.executable, "-c", FETCH, "http://198.19.0.1/a")
+
+    found = watch(machine, work)
     expect(found, Counter({"web-1 client GET /a": 3, "nginx-1 server GET /a": 3}), "spans")
 
 

@@ -109,7 +109,7 @@ impl Capture {
             let stepped = self.restamper.observe(self.clock.wall_lead_ns(), self.clock.now_ns());
             self.tracker.count("clock_steps", stepped.into());
             self.ring.read_block(|packet| {
-                self.tracker.identity.see_interface(packet.interface);
+                self.tracker.identity.see_interface(&packet);
                 self.tracker.handle(&Packet { time_ns: self.restamper.restamp(packet.time_ns), ..packet });
             });
         }

@@ -44,7 +44,14 @@ struct State {
 
 pub(super) struct HostOwners {
     state: Arc<Mutex<State>>,
-    interfaces: HashMap<u32, ()>,
+    /// The furthest that any connection on each has come.
+    interfaces: HashMap<u32, Handshake>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Handshake {
+    Begun,
+    Answered,
 }
 
 fn remember<Key: Eq + std::hash::Hash, Value>(map: &mut HashMap<Key, Value>, key: Key, value: Value) {
@@ -74,10 +81,16 @@ impl HostOwners {
         census.addresses.iter().chain(census.containers.keys()).copied().collect()
     }
 
-    /// A container comes with a new interface, so it can be found before its first packet is handled.
-    pub fn see_interface(&mut self, interface: u32) {
-        if !self.interfaces.contains_key(&interface) {
-            remember(&mut self.interfaces, interface, ());
+    /// A container comes with a new interface, so it can be found before its first packet is handled. Its program may
+    /// start only after the interface has carried IPv6 chatter or a refused probe, but it runs once a SYN is answered.
+    pub fn see_interface(&mut self, packet: &Packet) {
+        let known = self.interfaces.get(&packet.interface).copied();
+        if known != Some(Handshake::Answered)
+            && let Some(syn) = packet.segment().ok().filter(|segment| segment.syn)
+            && let seen = if syn.opens() { Handshake::Begun } else { Handshake::Answered }
+            && known != Some(seen)
+        {
+            remember(&mut self.interfaces, packet.interface, seen);
             self.state.lock().census.recount_if_due(true);
         }
     }
