@@ -21,6 +21,8 @@ pub struct Event {
     pub heat: f32,
     /// The part of the reserve that a timer bids.
     pub timer_bid: f32,
+    /// The weight of the likeliest move to this call that any search has found.
+    pub best_move: f32,
     /// A call's return, or a request's arrival.
     pub input: Option<InputId>,
     /// The lists and lattices that mention it.

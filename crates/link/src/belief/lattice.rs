@@ -19,6 +19,7 @@ const BID_MAX: f32 = 1e4;
 const SHIFT_MIN: f32 = 0.05;
 /// Smaller changes of belief are not posted to the board.
 const POSTED_CHANGE_MIN: f32 = 0.01;
+const TOTAL_WEIGHT_MAX: f64 = 1e280;
 
 /// A move between two nodes. Arcs are in an order in which every arc into a node precedes every arc out of it.
 #[derive(Clone, Copy)]
@@ -138,7 +139,8 @@ impl Lattice {
         true
     }
 
-    fn weigh_paths(&mut self, Sums { forward, backward }: &mut Sums) {
+    fn weigh_paths(&mut self, sums: &mut Sums) {
+        let Sums { forward, backward } = sums;
         forward.clear();
         forward.resize(self.stops.len(), 0.0);
         forward[0] = 1.0;
@@ -148,6 +150,11 @@ impl Lattice {
         for arc in self.arcs.iter().rev() {
             let weight = f64::from(arc.weight) * f64::from(claims[usize::from(arc.claim)].worth);
             backward[usize::from(arc.from)] += weight * backward[usize::from(arc.to)];
+        }
+        // Scores of calls that nobody has priced yet are worth more together than a number holds.
+        if !(..TOTAL_WEIGHT_MAX).contains(&backward[0]) && claims[1..].iter().any(|claim| claim.worth > 1.0) {
+            claims[1..].iter_mut().for_each(|claim| claim.worth = 0.1 * claim.worth.min(f32::MAX));
+            return self.weigh_paths(sums);
         }
         let scale = 1.0 / backward[0].max(f64::MIN_POSITIVE);
         claims.iter_mut().for_each(|claim| claim.belief = 0.0);

@@ -7,4 +7,5 @@ mod haze;
 mod models;
 mod pace;
 mod process;
+mod shapes;
 mod unplanned;

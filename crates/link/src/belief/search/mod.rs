@@ -15,7 +15,7 @@ pub use graph::Graph;
 use outlook::Outlook;
 
 /// A longer path is decided in pieces.
-pub const DEPTH_MAX: usize = 24;
+pub const DEPTH_MAX: usize = 128;
 /// The weight of a path cut off at that depth, if it is credible and if not. Most are pieced together from the calls
 /// of others, and must lose to any path that lands on the response.
 const CREDIBLE_STOP: f32 = 0.1;
@@ -39,6 +39,8 @@ pub struct Search<'a> {
     likelihood_min: f32,
     /// In a haze, the earliest return that could have set off its response.
     landing_ns: Option<i64>,
+    /// How many calls the paths in the beam have made.
+    depth: usize,
 }
 
 impl<'a> Search<'a> {
@@ -64,8 +66,19 @@ impl<'a> Search<'a> {
         track.note_search(is_closed, board.watermark_ns);
         let likelihood_min = breadth.likelihood_share_min / model.shapes.typical_ns;
         let landing_ns = if is_closed { model.spells.earliest_answered_ns(end_ns) } else { None };
-        let mut search =
-            Search { model, board, graph, breadth, request, method, end_ns, is_closed, likelihood_min, landing_ns };
+        let mut search = Search {
+            model,
+            board,
+            graph,
+            breadth,
+            request,
+            method,
+            end_ns,
+            is_closed,
+            likelihood_min,
+            landing_ns,
+            depth: 0,
+        };
         track.is_truncated = search.explore();
         graph.keep_likely(&mut track.lattice, board, breadth.belief_min)
     }
@@ -73,7 +86,8 @@ impl<'a> Search<'a> {
     /// Returns whether paths were cut off at the greatest depth.
     fn explore(&mut self) -> bool {
         let work_max = self.board.work + WORK_MAX;
-        for _ in 0..DEPTH_MAX {
+        for depth in 0..DEPTH_MAX {
+            self.depth = depth;
             for place in 0..self.graph.beam.len() {
                 if self.board.work > work_max {
                     return false;

@@ -30,6 +30,8 @@ const OUTLIVES_FAILED_MIN: f32 = 0.2;
 /// With no neighbour to go by, a forecast knows only the gaps of all times, so in a haze it yields to those of its own.
 /// So does one that is doubted.
 const UNAIDED_LAG_FACTOR: f32 = 0.3;
+/// A path's first calls are too few to be a run, and their gains pay for a step never seen.
+const RUN_DEPTH_MIN: usize = 4;
 
 #[derive(Clone, Copy)]
 enum List {
@@ -236,6 +238,7 @@ impl<'a> Search<'a> {
         let likelihood = self.likelihood(opening, call, gap_ns, odds);
         // At its true price an unclaimed call is worth so much that any path through it would push the right one out.
         let rivals = event.rivals(0.0).max(self.board.lane(call).rate_per_ns * self.board.haze.price_share_min());
+        let rivals = self.price_in_run(rivals, event.best_move);
         let bound = likelihood * forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
         let is_too_light = self.graph.nodes[opening.node as usize].forward * f64::from(bound)
             <= self.graph.weight_min * f64::from(rivals);
@@ -252,7 +255,16 @@ impl<'a> Search<'a> {
             Some(next) => next,
             None => self.model.plans.find(StateKey::general(self.method, arc.taken.step.class)),
         };
-        self.graph.add_call(opening.node, opening.cursor, arc, 1.0 / rivals, self.board);
+        self.board[call].best_move = larger(self.board[call].best_move, arc.weight);
+        let worth = 1.0 / self.price_in_run(rivals, arc.weight);
+        self.graph.add_call(opening.node, opening.cursor, arc, worth, self.board);
+    }
+
+    /// A call that plainly follows another does so whoever owns the two, so it speaks for no path. If each such call
+    /// were a gain, a long run of them would pay for any way in and any way out, and push the true path from the beam.
+    #[inline(always)]
+    fn price_in_run(&self, price: f32, move_weight: f32) -> f32 {
+        if self.depth < RUN_DEPTH_MIN { price } else { larger(price, move_weight) }
     }
 
     #[inline(always)]
