@@ -95,7 +95,7 @@ impl Assembler {
         let work = self.held_spans();
         for_each(self.shards.iter_mut().enumerate().collect(), work, |(number, shard)| {
             let old = std::mem::replace(shard, Shard::new(Post::new(place(me, number), members)));
-            shard.gatherer.losses = old.gatherer.losses;
+            (shard.gatherer.habits, shard.gatherer.losses) = (old.gatherer.habits, old.gatherer.losses);
         });
         self.view = View::new(me, members, self.shards.len());
         self.fleet.forget_progress();
@@ -110,7 +110,7 @@ impl Assembler {
         }
         let work = linked.iter().map(|linked| 2 * linked.fragments.len() + linked.unfinished.len()).sum();
         for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, linked)| {
-            linked.iter().for_each(|linked| shard.gatherer.accept(linked, &self.fleet.clocks, &mut shard.post));
+            linked.iter().for_each(|linked| shard.gatherer.accept(linked, &self.fleet, &mut shard.post));
         });
         let View { me, glossaries, .. } = &mut self.view;
         for (glossary, shard) in glossaries.of_member(*me, self.shards.len()).iter_mut().zip(&mut self.shards) {
@@ -124,7 +124,7 @@ impl Assembler {
         if from == view.me || from >= view.horizons_ns.len() {
             return Err(MalformedMessage("its sender is not another member"));
         }
-        let Envelope { horizon_ns, progress, sections } = Envelope::open(&message)?;
+        let Envelope { horizon_ns, progress, missing_calls, sections } = Envelope::open(&message)?;
         let glossaries = view.glossaries.of_member(from, sections.len());
         for (shard, (glossary, section)) in glossaries.iter_mut().zip(sections).enumerate() {
             glossary.extend(section.news);
@@ -134,6 +134,7 @@ impl Assembler {
         }
         view.horizons_ns[from] = view.horizons_ns[from].max(horizon_ns);
         view.other_progress.extend(progress);
+        missing_calls.into_iter().for_each(|(host, time_ns)| self.fleet.unreported.note_missing_call(host, time_ns));
         Ok(())
     }
 
@@ -145,6 +146,9 @@ impl Assembler {
         (self.fleet.now_ns, self.fleet.horizon_ns) = (now_ns, self.least_horizon_ns());
         let progress = std::mem::take(&mut self.view.own_progress);
         self.view.other_progress.drain(..).chain(progress.iter().cloned()).for_each(|it| self.fleet.hear(it));
+        if self.shards.iter().any(|shard| shard.gatherer.hushes.is_holding()) {
+            self.fleet.find_all_reported();
+        }
         self.pass();
         while self.is_worth_another_pass() {
             self.pass();
@@ -180,7 +184,10 @@ impl Assembler {
 
     fn messages(&mut self, progress: &[HostProgress], horizon_moved: bool) -> Vec<(usize, Bytes)> {
         let (me, horizon_ns) = (self.view.me, self.view.horizons_ns[self.view.me]);
-        let has_news = |&member: &usize| horizon_moved || !progress.is_empty() || self.bytes_for(member) > 0;
+        let missing_calls = self.fleet.unreported.take_news();
+        let has_news = |&member: &usize| {
+            horizon_moved || !progress.is_empty() || !missing_calls.is_empty() || self.bytes_for(member) > 0
+        };
         let peers: Vec<usize> =
             (0..self.view.horizons_ns.len()).filter(|&member| member != me).filter(has_news).collect();
         // Copying a letter costs far less than handling one.
@@ -191,7 +198,7 @@ impl Assembler {
             let lanes =
                 self.shards.iter().map(|shard| shard.post.outboxes[peer].0.each_ref().map(|lane| lane.bytes().into()));
             let sections = news.into_iter().zip(lanes).map(|(news, lanes)| Section { news, lanes }).collect();
-            (peer, Envelope { horizon_ns, progress, sections }.close())
+            (peer, Envelope { horizon_ns, progress, missing_calls: missing_calls.clone(), sections }.close())
         });
         for shard in &mut self.shards {
             peers.iter().for_each(|&peer| shard.post.outboxes[peer].clear());

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use crate::addresses::Addresses;
 use crate::reasons::Gap;
 use crate::routes::{RouteLesson, Routes};
+use crate::services::Services;
 use crate::unreported::Unreported;
 use crate::{ClockSample, Clocks, WAIT_NS};
 
@@ -23,8 +24,11 @@ pub(crate) struct Fleet {
     pub now_ns: i64,
     /// The least of all members' horizons.
     pub horizon_ns: i64,
+    /// How far every host that is still heard had reported, when last found.
+    pub all_reported_ns: i64,
     pub clocks: Clocks,
     pub routes: Routes,
+    pub services: Services,
     pub unreported: Unreported,
     addresses: Addresses,
     hosts: FxHashMap<Name, Host>,
@@ -46,27 +50,40 @@ struct Host {
 pub(crate) struct Lessons {
     pub clocks: Vec<ClockSample>,
     pub routes: Vec<RouteLesson>,
+    /// The services on the two sides of joined calls.
+    pub services: Vec<[Name; 2]>,
     /// Requests that a monitored host sent and did not record, with their cluster times.
     pub missing_calls: Vec<(Name, i64)>,
 }
 
 impl Fleet {
     pub fn new() -> Self {
-        let (clocks, routes, unreported, addresses, hosts) = Default::default();
+        let (clocks, routes, services, unreported, addresses, hosts) = Default::default();
         let never = i64::MIN;
-        Fleet { now_ns: never, horizon_ns: never, clocks, routes, unreported, addresses, hosts, tidy_ns: never }
+        Fleet {
+            now_ns: never,
+            horizon_ns: never,
+            all_reported_ns: never,
+            clocks,
+            routes,
+            services,
+            unreported,
+            addresses,
+            hosts,
+            tidy_ns: never,
+        }
     }
 
     /// Progress speaks of fragments, which a new view drops.
     pub fn forget_progress(&mut self) {
-        self.horizon_ns = i64::MIN;
+        (self.horizon_ns, self.all_reported_ns) = (i64::MIN, i64::MIN);
         for host in self.hosts.values_mut() {
             (host.linked_ns, host.stopped) = (i64::MIN, false);
         }
     }
 
     pub fn hear(&mut self, progress: HostProgress) {
-        let HostProgress { host: name, linked_ns, watermark_ns, addresses, anchor, lossy_ns, last } = progress;
+        let HostProgress { host: name, linked_ns, watermark_ns, addresses, anchor, lossy_ns, last, .. } = progress;
         if let Some(anchor) = anchor {
             self.clocks.anchor(name, anchor, self.now_ns);
         }
@@ -96,10 +113,11 @@ impl Fleet {
         lessons.clocks.drain(..).for_each(|sample| self.clocks.observe(sample));
         let stride = lessons.routes.len() / ROUTE_LESSONS_MAX + 1;
         lessons.routes.drain(..).step_by(stride).for_each(|lesson| self.routes.learn(lesson, self.horizon_ns));
+        lessons.services.drain(..).step_by(stride).for_each(|sides| self.services.learn(sides, self.now_ns));
         for (name, time_ns) in lessons.missing_calls.drain(..) {
             // A loss that the agent owns up to is marked more exactly where its requests are held.
             if self.hosts.get(&name).is_some_and(|host| host.lossy_ns < time_ns.saturating_sub(WAIT_NS)) {
-                self.unreported.note_missing_call(name, time_ns);
+                self.unreported.find_missing_call(name, time_ns);
             }
         }
     }
@@ -115,6 +133,7 @@ impl Fleet {
             self.clocks.forget(name);
         }
         self.addresses.forget_before(stale_ns);
+        self.services.forget_before(stale_ns);
         self.routes.tidy(self.horizon_ns);
         self.unreported.tidy(self.horizon_ns);
     }
@@ -142,7 +161,12 @@ impl Fleet {
         }
     }
 
-    /// The same on the host's own clock.
+    pub fn find_all_reported(&mut self) {
+        let heard = self.hosts.iter().filter(|(_, host)| !self.is_silent(host));
+        self.all_reported_ns = heard.map(|(&name, _)| self.reported_until_ns(name)).min().unwrap_or(i64::MIN);
+    }
+
+    /// Like `reported_until_ns`, on the host's own clock.
     pub fn linked_ns(&self, name: Name) -> i64 {
         self.hosts.get(&name).map_or(i64::MIN, |host| host.linked_ns)
     }

@@ -5,7 +5,9 @@ use reqpath_records::{Cause, Fragment, HostProgress, Linked, REQUEST_NS_MAX, Rea
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use crate::Clocks;
+use crate::fleet::Fleet;
+use crate::habits::{Conduct, Habits};
+use crate::hush::Hushes;
 use crate::losses::Losses;
 use crate::mail::{Beyond, Claim, Delivery, Home, Mail, Root, Spot, Verdict};
 use crate::post::Post;
@@ -20,6 +22,8 @@ const UNCLAIMED_NS_MAX: i64 = REQUEST_NS_MAX + 60 * SECOND_NS;
 const FRAGMENTS_AHEAD: usize = 4;
 const LABEL_AND_ANSWERS_BYTES_TYPICAL: usize = 48;
 const FRAGMENT_BYTES_TYPICAL: usize = 160;
+/// Of each step of each host, this many teach the habits.
+const SAMPLED_FRAGMENTS: usize = 16;
 const SWEEP_EVERY_NS: i64 = 30 * SECOND_NS;
 
 #[derive(Default)]
@@ -32,7 +36,9 @@ pub(crate) struct Gatherer {
     /// Those on the shelf and in `trees`.
     pub spans: usize,
     pub gathered: Vec<PackedTree>,
+    pub habits: Habits,
     pub losses: Losses,
+    pub hushes: Hushes,
     sweep_ns: Option<i64>,
 }
 
@@ -59,31 +65,52 @@ fn known_place(fragment: &Fragment) -> (Marks, Option<Gap>, Option<Cause>) {
 }
 
 impl Gatherer {
-    pub fn accept(&mut self, linked: &Linked, clocks: &Clocks, post: &mut Post) {
+    pub fn accept(&mut self, linked: &Linked, fleet: &Fleet, post: &mut Post) {
         let HostProgress { host, watermark_ns, anchor, .. } = linked.progress;
-        let offset_ns = anchor.map_or_else(|| clocks.offset_ns(host, watermark_ns), |anchor| anchor.offset_ns);
-        let has_losses = self.losses.hear(linked);
+        let offset_ns = anchor.map_or_else(|| fleet.clocks.offset_ns(host, watermark_ns), |anchor| anchor.offset_ns);
+        let has_losses = self.losses.hear(&linked.progress);
+        let has_hush = self.hushes.hear(linked, &self.habits, fleet);
+        // A span ends before it arrives, whatever its clock says.
+        let to_cluster_ns = |ns: i64| ns.saturating_sub(offset_ns).min(fleet.now_ns.saturating_add(SECOND_NS));
+        let stride = linked.fragments.len() / SAMPLED_FRAGMENTS + 1;
         for (index, fragment) in linked.fragments.iter().enumerate() {
             linked.fragments.get(index + 2 * FRAGMENTS_AHEAD).into_iter().for_each(warm);
             if let Some(Fragment::Request { calls, .. }) = linked.fragments.get(index + FRAGMENTS_AHEAD) {
                 warm(&calls[..calls.len().min(FRAGMENTS_AHEAD)]);
             }
-            self.hold(fragment, offset_ns, has_losses, post);
+            let home = self.hold(fragment, offset_ns, post);
+            let Fragment::Request { request, calls } = fragment else { continue };
+            if has_losses && self.losses.may_have_lost_call(request, calls.len(), &self.habits) {
+                self.note(home, request.end_ns.map(|_| Gap::AgentDropped(host).into()), None);
+            } else if has_hush && self.hushes.hold(home, request, calls, &self.habits, to_cluster_ns) {
+                // It waits as if for one more verdict.
+                self.shelf.get(home).expect("it was just added").label.unanswered += 1;
+            } else if index % stride == 0 && !(has_losses && self.losses.overlaps(request)) {
+                self.habits.learn(Conduct::of(request, calls));
+            }
         }
         post.open_stubs(&linked.unfinished);
     }
 
-    fn hold(&mut self, fragment: &Fragment, offset_ns: i64, has_losses: bool, post: &mut Post) {
-        let (marks, mut gap, cause) = known_place(fragment);
+    pub fn release_hushed(&mut self, fleet: &Fleet, post: &mut Post) {
+        for (home, lacking_host) in self.hushes.release(&mut self.habits, fleet) {
+            self.note(home, lacking_host.map(|host| Gap::CallsMissing(host).into()), None);
+            let Some(Held { label, .. }) = self.shelf.get(home) else { continue };
+            label.unanswered -= 1;
+            if !label.is_unclaimed() {
+                self.advance(home, post);
+            }
+        }
+    }
+
+    fn hold(&mut self, fragment: &Fragment, offset_ns: i64, post: &mut Post) -> Home {
+        let (marks, gap, cause) = known_place(fragment);
         let (head, inference, calls) = match fragment {
             Fragment::Request { request, calls } => (request, None, &calls[..]),
             Fragment::Lone { call, .. } => (call, None, &[][..]),
             Fragment::Detached { call, .. } => (&call.span, Some(&call.inference), &[][..]),
         };
         let has_request = marks.contains(Marks::HAS_REQUEST);
-        if has_losses && has_request && self.losses.may_have_lost_call(head, calls.len()) {
-            gap.get_or_insert(Gap::AgentDropped(head.instance.host()));
-        }
         let home = Home { place: post.place, serial: self.shelf.next_serial() };
         let (end_ns, head_number) = (head.last_ns().saturating_sub(offset_ns), u32::from(!has_request));
         self.shelf.add(head_number as usize + calls.len(), marks, |out| {
@@ -101,6 +128,7 @@ impl Gatherer {
         });
         self.spans += 1 + calls.len();
         self.note(home, gap.map(Into::into), cause);
+        home
     }
 
     #[inline]

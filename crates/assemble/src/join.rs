@@ -262,6 +262,7 @@ impl Joining<'_> {
         lessons.routes.extend(route_lesson(pair.client, pair.server, client.answered && fits, sampled, self.fleet));
         lessons.routes.extend(route_lesson(pair.server, pair.client, server.answered && fits, sampled, self.fleet));
         if sampled {
+            lessons.services.push([pair.client, pair.server].map(|span| span.instance.service()));
             lessons.clocks.extend(ClockSample::of(pair.client, pair.server));
         }
         self.joiner.table.remove(other);

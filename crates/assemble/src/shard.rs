@@ -48,6 +48,7 @@ impl Shard {
             // The hosts' progress already counts all these stubs, so none is judged to be alone until all are in.
             if is_last {
                 joining.examine_due();
+                gatherer.release_hushed(fleet, post);
                 gatherer.sweep(fleet.horizon_ns, post);
             }
             gatherer.gathered.drain(..).for_each(|tree| seal(&tree, glossaries, fleet, tag, sealed));

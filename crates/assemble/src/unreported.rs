@@ -1,7 +1,7 @@
 //! Hosts whose calls are being served, though their agents record neither the calls nor a loss.
 //!
-//! Nothing tells which request made such a call, so each request on the host that shows no call is in doubt. A member
-//! goes by the callees that it joins itself, which are a fair sample.
+//! Nothing tells which request made such a call, so each request on the host that shows no call is in doubt. Each member
+//! sees a share of the callees, and tells the others.
 
 use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS};
 use rustc_hash::FxHashMap;
@@ -27,6 +27,8 @@ pub(crate) struct Unreported {
     /// At most one of each for a monitored host.
     suspected: FxHashMap<Name, Run>,
     believed: FxHashMap<Name, Run>,
+    /// What the other members have yet to hear: for each host, the first and last call.
+    news: FxHashMap<Name, [i64; 2]>,
 }
 
 impl Run {
@@ -36,6 +38,17 @@ impl Run {
 }
 
 impl Unreported {
+    /// Of a callee that this member holds.
+    pub fn find_missing_call(&mut self, host: Name, time_ns: i64) {
+        self.note_missing_call(host, time_ns);
+        let [first_ns, last_ns] = self.news.entry(host).or_insert([time_ns; 2]);
+        (*first_ns, *last_ns) = (time_ns.min(*first_ns), time_ns.max(*last_ns));
+    }
+
+    pub fn take_news(&mut self) -> Vec<(Name, i64)> {
+        self.news.drain().flat_map(|(host, times_ns)| times_ns.map(|time_ns| (host, time_ns))).collect()
+    }
+
     /// A call may be noted again, even long after.
     pub fn note_missing_call(&mut self, host: Name, time_ns: i64) {
         let fresh = Run { first_ns: time_ns, last_ns: time_ns, calls: 1 };
@@ -58,6 +71,12 @@ impl Unreported {
 
     pub fn covers(&self, host: Name, time_ns: i64) -> bool {
         self.believed.get(&host).is_some_and(|run| run.is_near(time_ns))
+    }
+
+    /// Whether even one call is missing around this stretch.
+    pub fn has_any_near(&self, host: Name, from_ns: i64, until_ns: i64) -> bool {
+        let is_near = |run: &Run| run.is_near(run.first_ns.max(from_ns).min(until_ns));
+        [&self.suspected, &self.believed].iter().any(|runs| runs.get(&host).is_some_and(is_near))
     }
 
     pub fn tidy(&mut self, horizon_ns: i64) {

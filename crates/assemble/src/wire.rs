@@ -10,7 +10,7 @@ mod span;
 
 use bytes::{BufMut, Bytes};
 use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{DecodeError, HostProgress};
+use reqpath_records::{DecodeError, HostProgress, Name};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -21,7 +21,7 @@ pub(crate) use self::span::{Core, write_details};
 use crate::mail::{Beyond, CALLEE, Home, LANES};
 
 /// Seeds the checksum, so that members whose formats differ refuse each other's messages.
-const VERSION: u64 = 4;
+const VERSION: u64 = 5;
 const ENVELOPE_ITEM_BYTES_TYPICAL: usize = 96;
 const SERIAL_BYTES: usize = 4;
 
@@ -36,6 +36,8 @@ pub(crate) struct Envelope<'a, Progress> {
     /// Holds once the rest of the message has been taken in.
     pub horizon_ns: i64,
     pub progress: Progress,
+    /// Calls that the sender has found to be unrecorded: their hosts and cluster times.
+    pub missing_calls: Vec<(Name, i64)>,
     /// One for each of the sender's shards.
     #[serde(borrow)]
     pub sections: Vec<Section<'a>>,

@@ -1,6 +1,6 @@
 //! One host: routes its batches to its instances, and keeps the promise about progress.
 
-use reqpath_records::{Batch, HostProgress, Instance, Linked, MILLISECOND_NS, Name, Span};
+use reqpath_records::{Batch, HostProgress, Instance, Linked, Lull, MILLISECOND_NS, Name, Span};
 use rustc_hash::FxHashMap;
 
 use crate::instance::{Horizon, InstanceLinker};
@@ -51,9 +51,9 @@ fn lossy_period_ns(watermark_ns: i64, batches: &[Batch]) -> Option<(i64, i64)> {
 
 impl HostLinker {
     pub fn new(host: Name, options: Options) -> Self {
-        let (addresses, anchor) = Default::default();
+        let (addresses, anchor, lulls) = Default::default();
         let progress =
-            HostProgress { host, linked_ns: 0, watermark_ns: 0, addresses, anchor, lossy_ns: None, last: false };
+            HostProgress { host, linked_ns: 0, watermark_ns: 0, addresses, anchor, lossy_ns: None, lulls, last: false };
         HostLinker { options, effort: 1.0, rounds: 0, instances: Vec::new(), places: FxHashMap::default(), progress }
     }
 
@@ -87,6 +87,7 @@ impl HostLinker {
     /// or in doubt each batch is a round, and its links do not depend on how the steps were cut.
     pub fn step(&mut self, batches: &[Batch], library: &Library) -> Linked {
         self.progress.lossy_ns = lossy_period_ns(self.progress.watermark_ns, batches);
+        Lull::follow(&mut self.progress.lulls, batches);
         let mut first = 0;
         for (index, batch) in batches.iter().enumerate() {
             let moved_ns = batch.watermark_ns.saturating_sub(self.progress.watermark_ns);

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClockAnchor, Name, Span, SpanId};
+use crate::{ClockAnchor, Lull, Name, Span, SpanId};
 
 /// One step's output for one host. Every span of a batch ends in exactly one fragment.
 #[derive(Clone, Debug, PartialEq)]
@@ -69,6 +69,9 @@ pub struct HostProgress {
     pub anchor: Option<ClockAnchor>,
     /// On the host's clock, from the start of this step's first lossy batch to the end of its last.
     pub lossy_ns: Option<(i64, i64)>,
+    /// Only for the node that holds the fragments.
+    #[serde(skip)]
+    pub lulls: Vec<Lull>,
     /// The agent said that it was stopping.
     pub last: bool,
 }

@@ -7,6 +7,7 @@ mod fragment;
 mod in_order;
 mod json;
 pub mod lines;
+mod lull;
 mod name;
 mod record;
 mod shipment;
@@ -23,6 +24,7 @@ pub use codec::{
     SHIPMENT_BATCHES_MAX, TIME_NS_MAX,
 };
 pub use fragment::{Call, Fragment, HostProgress, Inference, Linked, RunnerUp};
+pub use lull::Lull;
 pub use name::{Instance, NAME_BYTES_MAX, Name};
 pub use record::Record;
 pub use shipment::{Ack, CaptureGap, EncodedBatch, SHIPMENT_BYTES_MAX, Shipment, StreamId, StreamReport};

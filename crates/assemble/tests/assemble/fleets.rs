@@ -1,6 +1,6 @@
 //! Simulated fleets, judged against their truth.
 
-use reqpath_records::{Linked, MILLISECOND_NS, SECOND_NS, Trace};
+use reqpath_records::{Kind, Linked, MILLISECOND_NS, SECOND_NS, Trace};
 use reqpath_sim::{Options, TrueTrace, Window};
 use rustc_hash::FxHashSet;
 
@@ -68,6 +68,24 @@ fn unmonitored_hosts_and_a_dead_agent_delay_only_the_traces_that_blame_it() {
     assert!(!blaming.is_empty() && blaming.len() < others.len());
     assert_mostly(&others, 99, is_prompt);
     assert_mostly(&others, 98, |(_, trace)| trace.is_complete());
+}
+
+#[test]
+fn no_request_whose_calls_went_unrecorded_is_complete_on_any_of_many_members() {
+    for prompt_agents in [true, false] {
+        let options = Options { prompt_agents, ..one_cell(7, 26.0) };
+        let outage_ns = options.start_ns + 15 * SECOND_NS..options.start_ns + 23 * SECOND_NS;
+        let fleet = Fleet::simulate_recording("marrowgate", &options, |span| {
+            span.kind == Kind::Server
+                || span.instance.name().as_str() != "booking-api-1"
+                || !outage_ns.contains(&span.start_ns)
+        });
+        let mut cluster = Cluster::new(&[1; 12], 7);
+        cluster.enter_view(fleet.inputs.clone());
+        cluster.finish();
+        let holds = |trace: &&Trace| trace.spans.iter().any(|placed| fleet.lacking_calls.contains(&placed.span.id));
+        assert_mostly(cluster.sealed.iter().filter(holds), 100, |trace| !trace.is_complete());
+    }
 }
 
 #[test]

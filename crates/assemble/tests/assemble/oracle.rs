@@ -1,8 +1,8 @@
 //! A simulated fleet whose links inside hosts are all true, so that every error that remains is the assembler's.
 
 use reqpath_records::{
-    Batch, Call, ClockAnchor, Fragment, HostProgress, Inference, Kind, Linked, MILLISECOND_NS, Name, SECOND_NS, Span,
-    SpanId, Trace,
+    Batch, Call, ClockAnchor, Fragment, HostProgress, Inference, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS,
+    Span, SpanId, Trace,
 };
 use reqpath_score::{AnswerTrace, Key, Report, Scorer};
 use reqpath_sim::{Concurrency, Host, Mesh, Options, TrueTrace, Workload};
@@ -19,6 +19,8 @@ pub struct Fleet {
     pub hosts: Vec<Host>,
     pub truth: Vec<TrueTrace>,
     pub inputs: Vec<Input>,
+    /// The requests that made a call which was left out.
+    pub lacking_calls: FxHashSet<SpanId>,
 }
 
 #[derive(Default)]
@@ -27,11 +29,17 @@ struct Oracle {
     shipped: FxHashMap<SpanId, (Span, Option<SpanId>)>,
     /// Calls by host and by the open request that they wait for.
     waiting: FxHashMap<Name, FxHashMap<SpanId, Vec<Call>>>,
+    lulls: FxHashMap<Name, Vec<Lull>>,
     announced: FxHashSet<SpanId>,
 }
 
 impl Fleet {
     pub fn simulate(workload: &str, options: &Options) -> Self {
+        Self::simulate_recording(workload, options, |_| true)
+    }
+
+    /// The agents leave out the other spans, and count no loss.
+    pub fn simulate_recording(workload: &str, options: &Options, is_recorded: impl Fn(&Span) -> bool) -> Self {
         let mut mesh = Mesh::new(&Workload::named(workload).unwrap(), options).unwrap();
         let hosts: Vec<Host> = mesh.hosts().collect();
         let (mut handovers, mut truth, mut now_ns) = (Vec::new(), Vec::new(), options.start_ns);
@@ -42,15 +50,19 @@ impl Fleet {
             truth.extend(step.truth);
         }
         let spans = truth.iter().flat_map(|trace| &trace.spans);
+        let lacking_calls =
+            spans.clone().filter(|it| !is_recorded(&it.record.span)).filter_map(|it| it.parent).collect();
         let shipped = spans.map(|it| (it.record.span.id, (it.record.span, it.parent))).collect();
         let mut oracle = Oracle { shipped, ..Oracle::default() };
         let clocks: FxHashMap<_, _> = hosts.iter().map(|host| (host.name, host.clock)).collect();
-        let link = |reqpath_sim::Handover { at_ns, batch, .. }| {
+        let link = |reqpath_sim::Handover { at_ns, mut batch, .. }| {
+            batch.spans.retain(&is_recorded);
+            batch.open.retain(&is_recorded);
             let offset_ns = clocks[&batch.host].at(at_ns) - at_ns + batch.host.stable_hash() as i64 % ANCHOR_ERROR_NS;
             let anchor = Some(ClockAnchor { offset_ns, uncertainty_ns: ANCHOR_ERROR_NS });
             (at_ns + DECISION_DELAY_NS, oracle.link(Batch { anchor, ..batch }))
         };
-        Fleet { hosts, truth, inputs: handovers.into_iter().map(link).collect() }
+        Fleet { hosts, truth, inputs: handovers.into_iter().map(link).collect(), lacking_calls }
     }
 
     pub fn score(&self, traces: &[Trace]) -> Report {
@@ -71,6 +83,9 @@ impl Fleet {
 
 impl Oracle {
     fn link(&mut self, batch: Batch) -> Linked {
+        let lulls = self.lulls.entry(batch.host).or_default();
+        Lull::follow(lulls, std::slice::from_ref(&batch));
+        let lulls = lulls.clone();
         let Batch { host, watermark_ns, spans, open, addresses, anchor, lossy, last } = batch;
         let waiting = self.waiting.entry(host).or_default();
         let mut fragments = Vec::new();
@@ -94,7 +109,7 @@ impl Oracle {
         let held = waiting.values().flatten().map(|call| call.span).chain(open);
         let unfinished = held.filter(|span| span.start_ns < linked_ns && self.announced.insert(span.id)).collect();
         let lossy_ns = lossy.then_some((watermark_ns - reqpath_sim::BATCH_NS, watermark_ns));
-        let progress = HostProgress { host, linked_ns, watermark_ns, addresses, anchor, lossy_ns, last };
+        let progress = HostProgress { host, linked_ns, watermark_ns, addresses, anchor, lossy_ns, lulls, last };
         Linked { fragments, unfinished, progress }
     }
 }

@@ -66,6 +66,7 @@ pub fn batch(host: u8, now_ns: i64, fragments: Vec<Fragment>) -> Input {
         addresses,
         anchor: None,
         lossy_ns: None,
+        lulls: Vec::new(),
         last: false,
     };
     (now_ns, Linked { fragments, unfinished: Vec::new(), progress })

@@ -34,24 +34,6 @@ fn missing_client_records_leave_incomplete_pieces() {
 }
 
 #[test]
-fn requests_whose_calls_go_unrecorded_without_a_counted_loss_are_incomplete() {
-    for from_ms in [0, 20_000] {
-        let mut scene = Scene::traffic(40, &[2]);
-        let missing_ns = at_ms(from_ms)..at_ms(from_ms + 8000);
-        scene.records.retain(|Record { span, .. }| span.kind == Kind::Server || !missing_ns.contains(&span.start_ns));
-        let outcome = scene.reconstruct();
-        for trace in outcome.traces.iter().filter(|it| it.root().span.instance.host().as_str() == "h1") {
-            let start_ns = trace.root().span.start_ns;
-            if !missing_ns.contains(&start_ns) {
-                assert!(trace.is_complete() && trace.spans.len() == 3);
-            } else if start_ns > missing_ns.start + 3 * SECOND_NS / 2 {
-                assert_eq!(reasons(trace), ["calls_missing:h1"], "at {} ns", start_ns - missing_ns.start);
-            }
-        }
-    }
-}
-
-#[test]
 fn an_outcome_that_the_caller_did_not_see_stays_unknown() {
     let mut scene = Scene::traffic(10, &[2]);
     scene.call(USER, 1, 10_000, 10_005);

@@ -1,0 +1,37 @@
+//! Which services call a monitored host, learned from a sample of the joined calls.
+
+use reqpath_records::{Name, SECOND_NS};
+use rustc_hash::FxHashMap;
+
+/// A service that has served this long, and made no such call, is taken to make none.
+const LEAF_AFTER_NS: i64 = 5 * SECOND_NS;
+
+#[derive(Default)]
+pub(crate) struct Services(FxHashMap<Name, Service>);
+
+struct Service {
+    first_seen_ns: i64,
+    last_seen_ns: i64,
+    calls: bool,
+}
+
+impl Services {
+    pub fn learn(&mut self, [caller, callee]: [Name; 2], time_ns: i64) {
+        for (name, calls) in [(caller, true), (callee, false)] {
+            let new = Service { first_seen_ns: time_ns, last_seen_ns: time_ns, calls };
+            let service = self.0.entry(name).or_insert(new);
+            (service.last_seen_ns, service.calls) = (time_ns, service.calls || calls);
+        }
+    }
+
+    /// No callee would ever show that one of its calls went unrecorded.
+    pub fn is_leaf(&self, name: Name) -> bool {
+        self.0
+            .get(&name)
+            .is_some_and(|it| !it.calls && it.last_seen_ns.saturating_sub(it.first_seen_ns) > LEAF_AFTER_NS)
+    }
+
+    pub fn forget_before(&mut self, time_ns: i64) {
+        self.0.retain(|_, service| service.last_seen_ns >= time_ns);
+    }
+}
