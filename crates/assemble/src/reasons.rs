@@ -53,7 +53,7 @@ pub fn explain_reason(reason: Reason) -> String {
         "sealed_apart" => "Part of this call tree could not be joined in time, and is a trace of its own.".into(),
         "ambiguous_join" => "Several calls looked alike, so their two sides were not joined.".into(),
         "never_claimed" => "The links above this request form a cycle, which was cut here.".into(),
-        "late" => "The trace became final more than 10 s after its root ended.".into(),
+        "late" => "The trace became final more than 10 s after its root ended, or may have during an outage.".into(),
         _ => reason.to_string(),
     }
 }

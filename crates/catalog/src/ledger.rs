@@ -90,7 +90,15 @@ impl Account {
     }
 
     pub fn next_number(&self, id: StreamId) -> u64 {
-        self.streams.iter().rfind(|stream| stream.id == id).map_or(0, |stream| stream.next_number)
+        self.stream(id).map_or(0, |stream| stream.next_number)
+    }
+
+    pub fn taken(&self, id: StreamId) -> u64 {
+        self.stream(id).map_or(0, |stream| stream.taken)
+    }
+
+    fn stream(&self, id: StreamId) -> Option<&Stream> {
+        self.streams.iter().rfind(|stream| stream.id == id)
     }
 
     pub fn refuse(&mut self, reason: Name, spans: u64) {

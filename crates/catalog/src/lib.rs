@@ -5,6 +5,7 @@
 
 mod balance;
 mod command;
+mod doubts;
 mod feed;
 mod handle;
 mod hosts;
@@ -17,6 +18,7 @@ mod write_off;
 pub use command::{
     Arrival, BatchArrival, Checkpoint, Command, HostCheckpoint, Ingest, Join, Pulse, Rejection, Reply, Seal, Taken,
 };
+pub use doubts::Doubts;
 pub use feed::{BatchRef, Feed, FeedEntry, FeedItem};
 pub use handle::{Catalog, ProposeError};
 pub use hosts::{Host, Hosts, Resume, Start};

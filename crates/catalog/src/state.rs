@@ -2,12 +2,13 @@
 
 use reqpath_blobs::{BlobId, BlobTable, NewBlob};
 use reqpath_consensus::Applied;
-use reqpath_records::{MILLISECOND_NS, SECOND_NS};
+use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, SECOND_NS};
 use reqpath_store::{SegmentCommand, SegmentTable};
 use serde::{Deserialize, Serialize};
 
 use crate::balance::Balance;
 use crate::command::{Checkpoint, Command, Ingest, Rejection, Reply, Seal};
+use crate::doubts::Doubts;
 use crate::feed::{Feed, FeedItem};
 use crate::hosts::Hosts;
 use crate::roster::{Moment, Roster, Worker};
@@ -34,6 +35,9 @@ pub struct State {
     pub(crate) written_off: WrittenOff,
     checkpoint_blobs: Vec<BlobId>,
     due: Due,
+    /// Stored as the appendix.
+    #[serde(skip)]
+    pub doubts: Doubts,
 }
 
 /// The uptime at which each periodic job runs next.
@@ -74,6 +78,23 @@ impl reqpath_consensus::State for State {
         self.now.advance_to(at.time_ns);
         self.segments.publish(at.index, at.wall_ns());
         self.open_view(self.roster.view().workers.clone());
+    }
+
+    /// Traces that were made ready without these doubts are stamped late if committed, and otherwise fenced off.
+    fn after_unmeasured_outage(&mut self, at: Applied) {
+        let too_late_ns = at.time_ns.max(self.now.time_ns + FINAL_WITHIN_NS);
+        self.segments.publish(at.index, too_late_ns - at.ahead_ns);
+        self.now.advance_to(at.time_ns);
+        self.doubts = Doubts::after_outage(&self.hosts, at.time_ns);
+        self.open_view(self.roster.view().workers.clone());
+    }
+
+    fn encode_appendix(&self) -> Vec<u8> {
+        postcard::to_stdvec(&self.doubts).expect("doubts serialize")
+    }
+
+    fn decode_appendix(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        postcard::from_bytes(bytes).map(|doubts| self.doubts = doubts)
     }
 }
 
@@ -136,7 +157,10 @@ impl State {
     fn ingest(&mut self, ingest: Ingest) -> Result<Vec<u64>, Rejection> {
         self.admit(ingest.blob.iter())?;
         let mut stored = Vec::new();
-        let receive = |arrival| self.hosts.receive(arrival, self.now, &mut stored);
+        let receive = |arrival| {
+            self.doubts.hear(&arrival, &self.hosts);
+            self.hosts.receive(arrival, self.now, &mut stored)
+        };
         let next_numbers = ingest.arrivals.into_iter().map(receive).collect();
         for batch in &stored {
             self.hosts.wake(batch, self.feed.end(), self.roster.view());
@@ -200,6 +224,7 @@ impl State {
     /// Releases the feed entries and checkpoints that no host would resume from.
     pub(crate) fn trim(&mut self) {
         self.hosts.forget_the_long_gone(self.now);
+        self.doubts.forget_all_but(&self.hosts);
         let needed = self.hosts.checkpoint_blobs();
         let replaced = self.checkpoint_blobs.extract_if(.., |blob| !needed.contains(blob));
         let passed = self.feed.trim(self.hosts.least_position().unwrap_or(u64::MAX));

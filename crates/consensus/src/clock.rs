@@ -59,6 +59,8 @@ pub(crate) struct Stamp {
     pub time_ns: i64,
     /// Of the voters' median.
     pub ahead_ns: i64,
+    /// Only wall clocks say how long ago the newest entry was.
+    pub follows_unmeasured_outage: bool,
 }
 
 impl Clock {
@@ -83,7 +85,8 @@ impl Clock {
         if !(now_ns..now_ns + SECOND_NS).contains(&readings.latest_ns) {
             readings.latest_ns = now_ns;
         }
-        Stamp { time_ns: readings.latest_ns, ahead_ns: cluster - median }
+        let follows_unmeasured_outage = readings.floor.is_some_and(|floor| !floor.is_tight);
+        Stamp { time_ns: readings.latest_ns, ahead_ns: cluster - median, follows_unmeasured_outage }
     }
 
     /// The least that cluster time can be, if this node has run since it saw the catalog work.
@@ -95,6 +98,11 @@ impl Clock {
     /// Tells a node that has just started how long the catalog was down, whatever the clocks did meanwhile.
     pub fn note_floor(&self, floor_ns: i64) {
         self.readings.lock().raise_floor(floor_ns, self.elapsed_ns(), true);
+    }
+
+    /// Unlike [`note_floor`](Self::note_floor), it does not say that the outage was no longer.
+    pub fn note_reached(&self, time_ns: i64) {
+        self.readings.lock().raise_floor(time_ns, self.elapsed_ns(), false);
     }
 
     pub fn note_applied(&self, applied: Applied) {

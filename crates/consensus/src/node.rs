@@ -87,6 +87,8 @@ impl Node {
 
     async fn live(self: Arc<Self>) {
         let mut loss = self.load().await;
+        let last_seen = self.read_last_seen().await;
+        self.spawn(self.clone().keep_noting_time());
         self.platform.network.serve(Service::Consensus, Arc::new(Server(self.clone())));
         loop {
             let identity = match self.identity() {
@@ -96,7 +98,7 @@ impl Node {
             let end = tokio::select! {
                 biased;
                 takeover = self.takeover_ordered() => Ok(takeover),
-                end = self.recover_and_serve(identity) => Err(end),
+                end = self.recover_and_serve(identity, last_seen) => Err(end),
             };
             self.end_session().await;
             match end {

@@ -120,9 +120,15 @@ impl Node {
 
     async fn write_entry(&self, commands: Vec<Bytes>) -> Result<Written, Unavailable> {
         let session = self.session()?;
-        let Stamp { time_ns, ahead_ns } = self.now();
-        let write = timeout(ANSWER_LIMIT, session.raft.client_write(Commands { time_ns, ahead_ns, commands }));
-        let written = write.await.map_err(Unavailable::because)?.map_err(Unavailable::because)?;
+        let write = async |commands| {
+            let Stamp { time_ns, ahead_ns, .. } = self.now();
+            let write = timeout(ANSWER_LIMIT, session.raft.client_write(Commands { time_ns, ahead_ns, commands }));
+            write.await.map_err(Unavailable::because)?.map_err(Unavailable::because)
+        };
+        if self.now().follows_unmeasured_outage {
+            write(Vec::new()).await?;
+        }
+        let written = write(commands).await?;
         Ok(Written { log_index: written.log_id.index, replies: written.data })
     }
 }

@@ -146,6 +146,11 @@ impl<S: State> Replica<S> {
         self.node.now_ns()
     }
 
+    /// Makes cluster time run on from here, if it has fallen short. The leader follows within a second.
+    pub fn note_time_reached(&self, time_ns: i64) {
+        self.node.machine.clock().note_reached(time_ns);
+    }
+
     /// For a moment after a node returns with an empty disk, its old and new ids are both listed.
     pub fn members(&self) -> Vec<Member> {
         let membership = self.node.machine.read(|image| image.books.membership.clone());

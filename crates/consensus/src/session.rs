@@ -13,6 +13,7 @@ use reqpath_platform::NodeId;
 use tokio::time::sleep;
 
 use crate::Unavailable;
+use crate::last_seen::LastSeen;
 use crate::messages::{Floor, RaftRequest, Rejection};
 use crate::node::{End, Node, RETRY_PAUSE};
 use crate::steward::Steward;
@@ -54,11 +55,12 @@ fn raft_config() -> openraft::Config {
 }
 
 impl Node {
-    pub async fn recover_and_serve(self: &Arc<Self>, identity: Identity) -> End {
+    pub async fn recover_and_serve(self: &Arc<Self>, identity: Identity, last_seen: Option<LastSeen>) -> End {
         let session = match self.recover(identity).await {
             Ok(session) => session,
             Err(end) => return end,
         };
+        last_seen.into_iter().for_each(|seen| self.measure_outage(seen));
         let mut steward = Steward::default();
         loop {
             if let Err(end) = self.look_around(&session, &mut steward).await {

@@ -25,6 +25,18 @@ pub trait State: Default + Serialize + DeserializeOwned + Send + Sync + 'static 
 
     /// Called just before [`Applied::ahead_ns`] changes, with the new time and the old value.
     fn before_clocks_change(&mut self, _at: Applied) {}
+
+    /// Called before the first command after an outage that may have been longer than the entries' times say.
+    fn after_unmeasured_outage(&mut self, _at: Applied) {}
+
+    /// What the state has gained since its first stored form. A snapshot holds it last, and an older one lacks it.
+    fn encode_appendix(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn decode_appendix(&mut self, _bytes: &[u8]) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +46,7 @@ pub struct Applied {
     /// Cluster time when the leader took the command. It never goes back.
     pub time_ns: i64,
     /// How far cluster time is ahead of the voters' clocks: zero unless most of them were once set back.
-    /// A snapshot holds it last, since the first format lacked it.
+    /// A snapshot holds it after the state, since the first format lacked it.
     #[serde(skip)]
     pub ahead_ns: i64,
 }
@@ -50,7 +62,8 @@ impl Applied {
 pub(crate) trait Opaque: Any + Send + Sync {
     fn apply_encoded(&mut self, at: Applied, command: &[u8]) -> postcard::Result<Bytes>;
     fn before_clocks_change(&mut self, at: Applied);
-    fn encode_after(&self, prefix: Vec<u8>) -> postcard::Result<Vec<u8>>;
+    fn after_unmeasured_outage(&mut self, at: Applied);
+    fn encode_after(&self, prefix: Vec<u8>, ahead_ns: i64) -> postcard::Result<Vec<u8>>;
 }
 
 impl<S: State> Opaque for S {
@@ -62,27 +75,39 @@ impl<S: State> Opaque for S {
         State::before_clocks_change(self, at);
     }
 
-    fn encode_after(&self, prefix: Vec<u8>) -> postcard::Result<Vec<u8>> {
-        postcard::to_extend(self, prefix)
+    fn after_unmeasured_outage(&mut self, at: Applied) {
+        State::after_unmeasured_outage(self, at);
     }
+
+    fn encode_after(&self, prefix: Vec<u8>, ahead_ns: i64) -> postcard::Result<Vec<u8>> {
+        let mut bytes = postcard::to_extend(&(self, ahead_ns), prefix)?;
+        bytes.extend(self.encode_appendix());
+        Ok(bytes)
+    }
+}
+
+fn decode<S: State>(bytes: &[u8]) -> postcard::Result<Decoded> {
+    let (mut state, rest) = postcard::take_from_bytes::<S>(bytes)?;
+    let (ahead_ns, appendix) = if rest.is_empty() { (0, rest) } else { postcard::take_from_bytes(rest)? };
+    if !appendix.is_empty() {
+        state.decode_appendix(appendix)?;
+    }
+    Ok((Box::new(state), ahead_ns))
 }
 
 /// The constructors of one type of [`State`].
 #[derive(Clone, Copy)]
 pub(crate) struct Kind {
     new: fn() -> Box<dyn Opaque>,
-    decode: fn(&[u8]) -> postcard::Result<Decoded<'_>>,
+    decode: fn(&[u8]) -> postcard::Result<Decoded>,
 }
 
-/// A state, and the bytes after it.
-type Decoded<'a> = (Box<dyn Opaque>, &'a [u8]);
+/// A state, and [`Applied::ahead_ns`].
+type Decoded = (Box<dyn Opaque>, i64);
 
 impl Kind {
     pub fn of<S: State>() -> Self {
-        Self {
-            new: || Box::new(S::default()),
-            decode: |bytes| postcard::take_from_bytes::<S>(bytes).map(|(state, rest)| (Box::new(state) as _, rest)),
-        }
+        Self { new: || Box::new(S::default()), decode: decode::<S> }
     }
 
     pub fn empty(self) -> Image {
@@ -91,10 +116,8 @@ impl Kind {
 
     pub fn decode(self, bytes: &[u8]) -> io::Result<Image> {
         let (mut books, rest) = postcard::take_from_bytes::<Books>(bytes).map_err(unreadable)?;
-        let (state, rest) = (self.decode)(rest).map_err(unreadable)?;
-        if !rest.is_empty() {
-            books.applied.ahead_ns = postcard::from_bytes(rest).map_err(unreadable)?;
-        }
+        let (state, ahead_ns) = (self.decode)(rest).map_err(unreadable)?;
+        books.applied.ahead_ns = ahead_ns;
         Ok(Image { books, state })
     }
 }
@@ -136,6 +159,9 @@ impl Image {
             EntryPayload::Blank => {}
             EntryPayload::Normal(batch) => {
                 books.applied.time_ns = books.applied.time_ns.max(batch.time_ns);
+                if batch.commands.is_empty() {
+                    self.state.after_unmeasured_outage(books.applied);
+                }
                 // Each entry that is under way while the clocks change gives a slightly different figure.
                 if (batch.ahead_ns - books.applied.ahead_ns).abs() > CORRECTION_NS_MAX {
                     self.state.before_clocks_change(books.applied);
@@ -157,7 +183,7 @@ impl Image {
     }
 
     pub fn encode(&self) -> io::Result<Bytes> {
-        let bytes = self.state.encode_after(encode(&self.books).into()).map_err(io::Error::other)?;
-        postcard::to_extend(&self.books.applied.ahead_ns, bytes).map(Bytes::from).map_err(io::Error::other)
+        let bytes = self.state.encode_after(encode(&self.books).into(), self.books.applied.ahead_ns);
+        bytes.map(Bytes::from).map_err(io::Error::other)
     }
 }

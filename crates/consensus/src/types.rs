@@ -19,7 +19,7 @@ pub(crate) type Membership = alias::StoredMembershipOf<Types>;
 pub(crate) type Snapshot = alias::SnapshotOf<Types, Bytes>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 
-/// One log entry's worth of encoded commands.
+/// One log entry's worth of encoded commands. An entry with none says that an unmeasured outage came before it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Commands {
     pub time_ns: i64,

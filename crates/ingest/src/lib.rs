@@ -13,8 +13,9 @@ use futures::StreamExt;
 use reqpath_blobs::{Blobs, NewBlob};
 use reqpath_catalog::{Catalog, Command, Reply, State};
 use reqpath_platform::Platform;
-use reqpath_records::{Ack, DecodeError, Name, SECOND_NS, Shipment};
+use reqpath_records::{Ack, Batch, DecodeError, EncodedBatch, Name, SECOND_NS, Shipment};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::pack::{Pack, Parcel};
 
@@ -91,17 +92,32 @@ impl Ingest {
     }
 
     async fn answer(&self, request: Bytes) -> Result<Ack, IngestError> {
-        let received_ns = self.catalog.now_ns();
+        let (received, received_ns) = (Instant::now(), self.catalog.now_ns());
         let shipment = Shipment::decode(&request)?;
         let host = shipment.host;
+        let newest = shipment.batches.last().cloned();
         let weight = (request.len() + SHIPMENT_OVERHEAD_BYTES) as u32;
         let room = self.room.clone().try_acquire_many_owned(weight).map_err(|_| IngestError::Busy)?;
         let (answer, answered) = oneshot::channel();
         let stopped = || IngestError::Unavailable("it is stopping".into());
         self.waiting.send(Waiting { shipment, answer, room }).map_err(|_| stopped())?;
         let next_number = answered.await.map_err(|_| stopped())??;
+        // Before the answer, which would replace what the agent knows of the time.
+        newest.into_iter().for_each(|batch| self.learn_time(host, &batch, received));
         let owner_url = self.catalog.read(|state| owner_url(state, host));
         Ok(Ack { next_number, received_ns, replied_ns: self.catalog.now_ns(), owner_url })
+    }
+
+    /// An agent that ran through an unmeasured outage has carried cluster time on its own monotonic clock. If its
+    /// batch seems to come from the future, the nodes' clocks were set back meanwhile.
+    fn learn_time(&self, host: Name, batch: &EncodedBatch, received: Instant) {
+        let time_ns = || batch.cut_ns.saturating_add(received.elapsed().as_nanos() as i64);
+        if time_ns() > self.catalog.now_ns()
+            && self.catalog.read(|state| state.doubts.may_vouch(host, &state.hosts, time_ns()))
+            && let Ok(Batch { anchor: Some(anchor), .. }) = Batch::decode(&batch.body)
+        {
+            self.catalog.note_time_reached(time_ns().saturating_sub(anchor.uncertainty_ns.max(0)));
+        }
     }
 
     async fn run(self: Arc<Self>, queue: mpsc::UnboundedReceiver<Waiting>) {

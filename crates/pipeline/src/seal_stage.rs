@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use reqpath_blobs::NewBlob;
 use reqpath_catalog::{Command, ProposeError, Rejection, Seal};
-use reqpath_records::{Trace, TraceId};
+use reqpath_records::{Span, Trace, TraceId};
 use reqpath_store::EncodedSegment;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -105,7 +105,12 @@ pub(crate) async fn run(context: Arc<Context>) {
     let encoding = async {
         while let Ok(slot) = encoded.reserve().await {
             let next_seal = Instant::now() + SEAL_INTERVAL;
-            if let Some(lot) = context.sealed.take() {
+            if let Some(mut lot) = context.sealed.take() {
+                context.catalog.read(|state| {
+                    let is_doubted = |root: &Span| state.doubts.covers(root.instance.host(), root.ordinal);
+                    let doubted = lot.traces.iter_mut().filter(|trace| is_doubted(&trace.root().span));
+                    doubted.for_each(Trace::mark_late);
+                });
                 // If this has changed since the lot's view began, the view has ended and the lot is never committed.
                 let ahead_ns = context.catalog.ahead_ns();
                 slot.send(context.busy.encoding.time(context.platform.compute(move || lot.encode(ahead_ns))).await);

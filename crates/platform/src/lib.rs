@@ -37,9 +37,20 @@ impl std::fmt::Display for NodeId {
     }
 }
 
+/// A reading of the clock that counts from the machine's boot, and that nobody can set.
+#[derive(Clone, Copy, Debug)]
+pub struct Uptime {
+    /// Differs at each boot.
+    pub boot: u128,
+    pub ns: i64,
+}
+
 pub trait Machine: Send + Sync + 'static {
     /// Unix time on this machine's clock, which may be wrong and may jump.
     fn wall_ns(&self) -> i64;
+
+    /// `None` where the system does not tell.
+    fn uptime(&self) -> Option<Uptime>;
 
     fn random(&self) -> u64;
 

@@ -42,7 +42,14 @@ impl Trace {
     pub fn publish(&mut self, sealed_ns: i64) {
         self.sealed_ns = Some(sealed_ns);
         if Self::is_late(self.root().last_ns(), sealed_ns) {
-            self.reasons.push(Reason { code: "late".into(), subject: None });
+            self.mark_late();
+        }
+    }
+
+    pub fn mark_late(&mut self) {
+        let late = Reason { code: "late".into(), subject: None };
+        if !self.reasons.contains(&late) {
+            self.reasons.push(late);
         }
     }
 }

@@ -145,6 +145,7 @@ fn a_machine_that_always_boots_in_1970_does_not_run_out_of_time() {
     on_cluster(1, async |mut rig| {
         let epoch_ns = rig.world.now_ns();
         for _ in 0..10 {
+            rig.hosts[0].lose_power();
             rig.hosts[0].jump_clock(-epoch_ns);
             rig.start(0);
             rig.settle().await;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reqpath_platform::{Disk, Handler, Machine, NetError, Network, Platform, Service};
+use reqpath_platform::{Disk, Handler, Machine, NetError, Network, Platform, Service, Uptime};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -38,6 +38,10 @@ pub(super) fn wrap(inner: Platform, dials: Arc<Mutex<Dials>>) -> Platform {
 impl Machine for Hardware {
     fn wall_ns(&self) -> i64 {
         self.inner.machine.wall_ns()
+    }
+
+    fn uptime(&self) -> Option<Uptime> {
+        self.inner.machine.uptime()
     }
 
     fn random(&self) -> u64 {

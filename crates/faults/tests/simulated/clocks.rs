@@ -1,8 +1,10 @@
 //! Wrong clocks on every node, as from one bad time server.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use futures::future::join_all;
-use reqpath_faults::simulated::{Fault, Rig, SECOND, Scenario, Strike};
+use reqpath_faults::simulated::{Fault, Rig, SECOND, Scenario, Server, Strike};
 use reqpath_faults::{Reader, Verdict};
 use reqpath_records::SECOND_NS;
 use tokio::time::sleep;
@@ -82,18 +84,65 @@ fn traces_expire_on_time_after_an_excursion() {
     assert!(ledger.expired > ledger.stored / 2, "{ledger:?}");
 }
 
+/// Stops every node, in one way or the other, and sets the clocks back meanwhile.
+async fn stop_all(rig: &Rig, stop: fn(&Server), outage: Duration, back_ns: i64) {
+    let servers = rig.cluster.in_service();
+    servers.iter().for_each(|server| stop(server));
+    jump_all(rig, -back_ns);
+    sleep(outage).await;
+    servers.iter().for_each(|server| server.release());
+}
+
 /// No node can tell how long it was down, so what was under way or spooled meanwhile must count as late.
 #[test]
 fn clocks_that_are_set_back_while_all_nodes_are_down_hide_no_lateness() {
-    for outage in [12 * SECOND, 2 * WARM] {
-        survive_with(&prompt(44, &[]), async |rig| {
+    for (outage_s, back_ns) in [(12, YEAR_NS), (30, YEAR_NS), (12, 11 * SECOND_NS), (30, 3 * SECOND_NS)] {
+        for stop in [Server::lose_power, Server::kill] {
+            survive_with(&prompt(44, &[]), async |rig| {
+                sleep(WARM).await;
+                stop_all(rig, stop, outage_s * SECOND, back_ns).await;
+                join_all(rig.cluster.servers.iter().map(Server::wait_until_ready)).await.into_iter().collect()
+            });
+        }
+    }
+}
+
+#[test]
+fn a_short_restart_of_all_processes_makes_no_trace_late_whatever_the_clocks_do() {
+    for (nodes, back_ns) in [(1, 0), (3, 0), (3, SECOND_NS), (3, YEAR_NS)] {
+        let (verdict, _) = survive_with(&Scenario { nodes, ..prompt(45, &[]) }, async |rig| {
             sleep(WARM).await;
-            let servers = &rig.cluster.servers;
-            servers.iter().for_each(|server| server.lose_power());
-            jump_all(rig, -YEAR_NS);
-            sleep(outage).await;
-            servers.iter().for_each(|server| server.release());
-            join_all(servers.iter().map(|server| server.wait_until_ready())).await.into_iter().collect()
+            stop_all(rig, Server::kill, 2 * SECOND, back_ns).await;
+            sleep(10 * SECOND).await;
+            check_shown_time(rig, -back_ns).await
+        });
+        assert!(!verdict.prompt_misses.contains_key("late"));
+    }
+}
+
+#[test]
+fn agents_tell_how_long_a_power_loss_was_and_later_traces_are_complete() {
+    survive_with(&prompt(46, &[]), async |rig| {
+        sleep(WARM / 3).await;
+        stop_all(rig, Server::lose_power, 12 * SECOND, 9 * SECOND_NS).await;
+        sleep(WARM).await;
+        let ahead_ns = rig.cluster.any().catalog().unwrap().ahead_ns();
+        ensure!((ahead_ns - 9 * SECOND_NS).abs() < SECOND_NS / 2, "cluster time is {ahead_ns} ns ahead");
+        check_shown_time(rig, -9 * SECOND_NS).await
+    });
+}
+
+#[test]
+fn the_promises_hold_when_a_shortened_outage_meets_any_other_faults() {
+    let outlasts_a_restart =
+        |it: &Scenario| it.strikes.iter().all(|it| !matches!(it.fault, Fault::Lost | Fault::LostAndReplaced));
+    for scenario in (0..).map(Scenario::drawn).filter(outlasts_a_restart).take(8) {
+        survive_with(&Scenario { retention: Default::default(), ..scenario }, async |rig| {
+            let dice = &rig.world.dice;
+            sleep(dice.duration(SECOND..=16 * SECOND)).await;
+            let (stop, outage) = ([Server::lose_power, Server::kill][dice.below(2)], dice.duration(SECOND..=2 * WARM));
+            stop_all(rig, stop, outage, dice.duration(Duration::ZERO..=outage).as_nanos() as i64).await;
+            Ok(())
         });
     }
 }
@@ -102,7 +151,7 @@ fn clocks_that_are_set_back_while_all_nodes_are_down_hide_no_lateness() {
 fn the_promises_hold_when_an_excursion_meets_any_other_faults() {
     let aways_ns =
         [YEAR_NS, -3600 * SECOND_NS, 20 * SECOND_NS, -20 * SECOND_NS, -50 * YEAR_NS, 2 * SECOND_NS, 3600 * SECOND_NS];
-    for seed in [400_033, 400_148, 400_208, 401_060].into_iter().chain(0..5) {
+    for seed in [400_033, 400_148, 400_208, 401_060, 401_109, 401_217].into_iter().chain(0..5) {
         let away_ns = aways_ns[seed as usize % aways_ns.len()];
         let scenario = Scenario { retention: Default::default(), ..Scenario::drawn(seed) };
         survive_with(&scenario, async |rig| {

@@ -1,10 +1,10 @@
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
 use super::{Process, SimDisk, World};
-use crate::{Machine, Platform};
+use crate::{Machine, Platform, Uptime};
 
 /// A machine. Its disk and its clock outlast its processes.
 pub struct Host {
@@ -17,6 +17,7 @@ pub struct Host {
 struct SimMachine {
     world: World,
     clock_error_ns: AtomicI64,
+    boots: AtomicU64,
 }
 
 impl Host {
@@ -26,7 +27,7 @@ impl Host {
         Self {
             address: address.to_owned(),
             disk: Arc::new(SimDisk::new(world.dice.clone())),
-            machine: Arc::new(SimMachine { world, clock_error_ns: AtomicI64::new(0) }),
+            machine: Arc::new(SimMachine { world, clock_error_ns: AtomicI64::new(0), boots: AtomicU64::new(0) }),
             process: Mutex::new(process),
         }
     }
@@ -49,6 +50,7 @@ impl Host {
         self.process().kill();
         self.machine.world.network.detach(&self.address);
         self.disk.lose_power();
+        self.machine.boots.fetch_add(1, Relaxed);
     }
 
     pub fn jump_clock(&self, by_ns: i64) {
@@ -59,6 +61,10 @@ impl Host {
 impl Machine for SimMachine {
     fn wall_ns(&self) -> i64 {
         self.world.now_ns() + self.clock_error_ns.load(Relaxed)
+    }
+
+    fn uptime(&self) -> Option<Uptime> {
+        Some(Uptime { boot: self.boots.load(Relaxed).into(), ns: self.world.now_ns() })
     }
 
     fn random(&self) -> u64 {
