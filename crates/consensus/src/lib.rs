@@ -7,6 +7,7 @@
 mod batcher;
 mod clock;
 mod joining;
+mod lapses;
 mod last_seen;
 mod messages;
 mod node;

@@ -76,6 +76,7 @@ impl Node {
         });
         node.spawn(node.log.clone().keep_writing(node.platform.disk.clone()));
         node.spawn(node.clone().live());
+        node.spawn(node.clone().watch_for_lapses());
         node.start_queues();
         node
     }

@@ -1,10 +1,14 @@
 //! What the loss of a node may cost. Run with `--nocapture` to see the figures.
 
+use std::time::Duration;
+
 use reqpath_faults::Verdict;
 use reqpath_faults::simulated::{Aim, Fault, SECOND, Scenario, Strike};
+use reqpath_platform::simulation::SimNetwork;
 use reqpath_sim::{Options, Workload};
+use tokio::time::sleep;
 
-use crate::{WARM, prompt, survive};
+use crate::{WARM, prompt, survive, survive_with};
 
 fn links(verdict: &Verdict) -> f64 {
     verdict.accuracy.share("inferred links").percent()
@@ -61,4 +65,22 @@ fn links_at_five_hundred_requests_at_once_survive_a_restart_of_every_node() {
         ..Scenario::calm(4)
     });
     assert!(verdict.accuracy.share("inferred links: busy").of > 10_000);
+}
+
+#[test]
+fn a_leader_whose_links_flap_at_any_pace_costs_little() {
+    for (nodes, period_ms) in [(3, 100), (3, 250), (3, 450), (3, 700), (6, 100), (6, 500), (6, 600)] {
+        let (verdict, _) = survive_with(&Scenario { nodes, ..prompt(period_ms, &[]) }, async |rig| {
+            sleep(WARM).await;
+            let leader = rig.cluster.leader().unwrap().host.address.clone();
+            let peers = Vec::from_iter(rig.cluster.servers.iter().map(|server| server.host.address.clone()));
+            let flap = move |network: &SimNetwork| {
+                peers.iter().for_each(|peer| network.flap(&leader, peer, Duration::from_millis(period_ms)));
+            };
+            rig.cluster.harm_network(20 * SECOND, flap).await;
+            Ok(())
+        });
+        assert!(verdict.longest_acknowledgement <= 3 * SECOND);
+        assert!(verdict.prompt_complete.percent() >= 99.0);
+    }
 }
