@@ -30,14 +30,18 @@ impl State {
             self.hosts.iter().map(|(name, host)| self.agent_status(name, host, ahead_ns)).collect();
         agents.sort_unstable_by_key(|agent| agent.host);
         let blob_bytes = self.blobs.bytes_by_node();
+        let now_ns = self.now.time_ns - ahead_ns;
+        let [all_kept_since_ns, failed_kept_since_ns] = self.segments.kept_since_ns(now_ns);
         Status {
-            now_ns: self.now.time_ns - ahead_ns,
+            now_ns,
             nodes: members.iter().map(|member| self.node_status(member, leader, &blob_bytes)).collect(),
             agents,
             lag_ms: self.age_ms(self.roster.linked_ns()),
             ledger: self.ledger(),
             storage: StorageStatus {
                 trace_bytes: self.segments.totals().bytes,
+                all_kept_since_ns,
+                failed_kept_since_ns,
                 ..self.blobs.totals(&self.peers(members))
             },
         }

@@ -11,6 +11,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use reqpath_api::v1::{Selection, TraceSummary};
 use reqpath_api::{Client, ClientError, Length, Moment};
+use reqpath_records::status::StorageStatus;
 use reqpath_records::{MILLISECOND_NS, Name};
 use serde::Serialize;
 use tokio::task::JoinSet;
@@ -28,6 +29,7 @@ pub struct QueryMeter {
     pub delays: Delays,
     unanswered: AtomicU64,
     wrong: AtomicU64,
+    expired: AtomicU64,
     first_failure: Mutex<Option<String>>,
 }
 
@@ -37,12 +39,17 @@ pub struct QueryTally {
     /// Refused, timed out, or said to be partial.
     pub unanswered: u64,
     pub wrong: u64,
+    /// Rightly not found, since retention had removed the trace after a search gave it.
+    pub expired: u64,
     pub first_failure: Option<String>,
 }
 
 impl fmt::Display for QueryTally {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}; {} unanswered, {} wrong", self.latency, self.unanswered, self.wrong)?;
+        if self.expired > 0 {
+            write!(f, ", {} of traces that had expired", self.expired)?;
+        }
         self.first_failure.iter().try_for_each(|why| write!(f, " (first: {why})"))
     }
 }
@@ -70,8 +77,9 @@ impl QueryMeter {
 
     pub fn tally(&self) -> QueryTally {
         let first_failure = self.first_failure.lock().clone();
-        let [unanswered, wrong] = [&self.unanswered, &self.wrong].map(|count| count.load(Relaxed));
-        QueryTally { latency: self.delays.total(), unanswered, wrong, first_failure }
+        let [unanswered, wrong, expired] =
+            [&self.unanswered, &self.wrong, &self.expired].map(|count| count.load(Relaxed));
+        QueryTally { latency: self.delays.total(), unanswered, wrong, expired, first_failure }
     }
 }
 
@@ -84,14 +92,16 @@ pub struct Queries {
     clock: TrueClock,
     /// Traces that searches found. Look-ups draw from all of them, so most are of old, uncached traces.
     known: Mutex<Vec<TraceSummary>>,
+    /// As of the last look-up that had to ask.
+    storage: Mutex<StorageStatus>,
     pub lookups: Arc<QueryMeter>,
     pub searches: Arc<QueryMeter>,
 }
 
 impl Queries {
     pub fn new(clients: Vec<Client>, operations: Vec<(Name, Name)>, window: Length, clock: TrueClock) -> Arc<Self> {
-        let (known, lookups, searches) = Default::default();
-        Arc::new(Queries { clients, operations, window, clock, known, lookups, searches })
+        let (known, storage, lookups, searches) = Default::default();
+        Arc::new(Queries { clients, operations, window, clock, known, storage, lookups, searches })
     }
 
     /// Asks between two true times, and returns once the last queries are answered.
@@ -138,11 +148,28 @@ impl Queries {
     }
 
     async fn look_up(self: Arc<Self>, found: TraceSummary) -> Result<(), Failure> {
-        let trace = self.client().trace(found.id).await?;
-        let gist = trace.map(|trace| (trace.id, trace.spans.len(), trace.is_complete()));
-        if gist != Some((found.id, found.spans as usize, found.complete)) {
-            return Err(Failure::Wrong(format!("trace {} is gone, or is not as a search gave it", found.id)));
+        let Some(trace) = self.client().trace(found.id).await? else { return self.explain_absence(&found).await };
+        if (trace.id, trace.spans.len(), trace.is_complete()) != (found.id, found.spans as usize, found.complete) {
+            return Err(Failure::Wrong(format!("trace {} is not as a search gave it", found.id)));
         }
+        Ok(())
+    }
+
+    /// An absence is right only if the cluster says that retention has reached such traces of that time.
+    async fn explain_absence(&self, found: &TraceSummary) -> Result<(), Failure> {
+        let is_expired = |storage: &StorageStatus| {
+            let kept_since_ns =
+                if found.first_failure.is_some() { storage.failed_kept_since_ns } else { storage.all_kept_since_ns };
+            Some(found.id.assembled_ns()) < kept_since_ns
+        };
+        if !is_expired(&self.storage.lock()) {
+            let storage = self.client().status().await?.storage;
+            if !is_expired(&storage) {
+                return Err(Failure::Wrong(format!("trace {} is gone, though retention has not reached it", found.id)));
+            }
+            *self.storage.lock() = storage;
+        }
+        self.lookups.expired.fetch_add(1, Relaxed);
         Ok(())
     }
 

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::FutureExt;
 use futures::future::{join_all, select_ok};
+use futures::{FutureExt, TryFutureExt};
 use reqpath_blobs::{Peer, Registry};
-use reqpath_platform::Service;
+use reqpath_platform::{NetError, Service};
 use reqpath_store::{Backend, Effort, Outcome, QueryError, Segment, SegmentTable, Task};
 use tokio::time::timeout;
 
-use crate::listing::Listing;
+use crate::listing::{Listing, OUTDATED};
 use crate::warm::digester_of;
 use crate::worker::{Request, TASK_LIMIT};
 use crate::{Node, pick};
@@ -86,10 +86,25 @@ impl Cluster {
         })
     }
 
+    /// Replaced segments stay readable for a few seconds, so the peer is told of them in full. Here the share would
+    /// take thousands of reads from other nodes, for lack of its sieves.
+    async fn run_there(&self, peer: &Peer, task: &Task, segments: &[Segment]) -> Result<Outcome, NetError> {
+        let ask = async |listing| {
+            let request = Request::Run(Box::new(task.clone()), listing);
+            self.0.platform.network.ask(&peer.address, Service::Query, &request, TASK_LIMIT * 2).await
+        };
+        match ask(Listing::of(segments)).await {
+            Err(NetError::Refused(cause)) if cause == OUTDATED => {
+                self.0.count("query_listings_outdated", 1);
+                ask(Listing::Whole(segments.to_vec())).await
+            }
+            answer => answer,
+        }
+    }
+
     async fn run_there_or_here(&self, peer: &Peer, task: &Task, segments: &[Segment]) -> Result<Outcome, String> {
-        let (node, request) = (&self.0, Request::Run(Box::new(task.clone()), Listing::of(segments)));
-        let ask = node.platform.network.ask(&peer.address, Service::Query, &request, TASK_LIMIT * 2);
-        let mut there = pin!(ask.map(|answer| answer.map_err(|cause| cause.to_string())));
+        let node = &self.0;
+        let mut there = pin!(self.run_there(peer, task, segments).map_err(|cause| cause.to_string()));
         let patience = match task.effort() {
             Effort::LookUp => LOOK_UP_PATIENCE,
             Effort::Scan | Effort::Sum => {

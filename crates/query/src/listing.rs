@@ -7,6 +7,9 @@ use xxhash_rust::xxh3::xxh3_64;
 /// So few are often the newest, which the peer may not know yet.
 const WHOLE_MAX: usize = 32;
 
+/// A peer's refusal of a brief listing that its table no longer matches.
+pub(crate) const OUTDATED: &str = "the segments have been merged meanwhile";
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Listing {
     Whole(Vec<Segment>),

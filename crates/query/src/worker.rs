@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Node;
-use crate::listing::Listing;
+use crate::listing::{Listing, OUTDATED};
 
 /// Segments that are still unread after this long are reported so.
 pub(crate) const TASK_LIMIT: Duration = Duration::from_secs(4);
@@ -69,7 +69,7 @@ impl Node {
             return Ok(segments);
         }
         Registry::barrier(&self.catalog).await?;
-        find().ok_or_else(|| "the segments have been merged meanwhile".into())
+        find().ok_or_else(|| OUTDATED.into())
     }
 
     /// Reads from other nodes whatever it has no sound copy of.

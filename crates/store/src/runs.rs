@@ -1,6 +1,6 @@
 //! The visible segments, with the coverage of each run of them, so that a query does not pass them one by one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,8 @@ pub(crate) struct Runs {
     segments: BTreeMap<u64, Segment>,
     #[serde(skip)]
     coverages: BTreeMap<u64, Coverage>,
+    #[serde(skip)]
+    thinned: BTreeSet<u64>,
 }
 
 impl Segment {
@@ -30,7 +32,8 @@ impl From<BTreeMap<u64, Segment>> for Runs {
     fn from(segments: BTreeMap<u64, Segment>) -> Self {
         let mut coverages = BTreeMap::new();
         segments.values().for_each(|segment| cover(&mut coverages, segment));
-        Runs { segments, coverages }
+        let thinned = segments.iter().filter_map(|(&first, segment)| segment.thinned_at.and(Some(first))).collect();
+        Runs { segments, coverages, thinned }
     }
 }
 
@@ -46,12 +49,16 @@ fn sequences_of(run: u64) -> std::ops::Range<u64> {
 impl Runs {
     pub fn insert(&mut self, segment: Segment) {
         cover(&mut self.coverages, &segment);
+        self.thinned.extend(segment.thinned_at.and(Some(segment.first_sequence)));
         self.segments.insert(segment.first_sequence, segment);
     }
 
     pub fn remove(&mut self, neighbours: &[Segment]) {
         for gone in neighbours.chunk_by(|segment, next| segment.run() == next.run()) {
-            gone.iter().for_each(|segment| _ = self.segments.remove(&segment.first_sequence));
+            for segment in gone {
+                self.segments.remove(&segment.first_sequence);
+                self.thinned.remove(&segment.first_sequence);
+            }
             self.coverages.remove(&gone[0].run());
             self.segments.range(sequences_of(gone[0].run())).for_each(|(_, left)| cover(&mut self.coverages, left));
         }
@@ -60,6 +67,17 @@ impl Runs {
     /// By their first sequence numbers, oldest first.
     pub fn within(&self, sequences: impl RangeBounds<u64>) -> impl DoubleEndedIterator<Item = &Segment> {
         self.segments.range(sequences).map(|(_, segment)| segment)
+    }
+
+    /// Newest first.
+    pub fn thinned(&self) -> impl Iterator<Item = &Segment> {
+        self.thinned.iter().rev().map(|first| &self.segments[first])
+    }
+
+    /// The segments of whole runs from this one on, oldest first.
+    pub fn covering_from(&self, run: u64, is_wanted: impl Fn(&Coverage) -> bool) -> impl Iterator<Item = &Segment> {
+        let runs = self.coverages.range(run..).filter(move |(_, coverage)| is_wanted(coverage));
+        runs.flat_map(|(&run, _)| self.within(sequences_of(run)))
     }
 
     /// Whole runs, newest first.

@@ -188,6 +188,17 @@ impl SegmentTable {
         self.touching(sequence..u64::MAX)
     }
 
+    /// Of those, the ones whose coverage is wanted.
+    pub(crate) fn covering_from(
+        &self,
+        sequence: u64,
+        is_wanted: impl Fn(&Coverage) -> bool + Copy,
+    ) -> impl Iterator<Item = &Segment> {
+        let first_run = self.visible_from(sequence).next().map_or(u64::MAX, Segment::run);
+        let segments = self.visible.covering_from(first_run, is_wanted);
+        segments.filter(move |segment| segment.last_sequence >= sequence && is_wanted(&segment.summary.coverage))
+    }
+
     pub(crate) fn touching(&self, Range { start, end }: Range<u64>) -> impl DoubleEndedIterator<Item = &Segment> {
         let first = self.visible.within(..=start).next_back().map_or(0, |segment| segment.first_sequence);
         self.visible.within(first..end.max(first)).filter(move |segment| segment.last_sequence >= start)
@@ -197,7 +208,17 @@ impl SegmentTable {
     pub(crate) fn has_overtaken(&self, cursor: ExportCursor) -> bool {
         let thinned = |segment: &Segment| segment.thinned_at > Some(cursor.spans_expired);
         let dropped = self.dropped_sequence >= cursor.sequence && self.dropped_at > cursor.spans_expired;
-        cursor != ExportCursor::default() && (dropped || self.visible_from(cursor.sequence).any(thinned))
+        let mut ahead = self.visible.thinned().take_while(|segment| segment.last_sequence >= cursor.sequence);
+        cursor != ExportCursor::default() && (dropped || ahead.any(thinned))
+    }
+
+    /// The stamps from which on retention has removed no trace, and no failed one. `None` if it has removed none.
+    pub fn kept_since_ns(&self, now_ns: i64) -> [Option<i64>; 2] {
+        let thinned_sequence = self.visible.thinned().next().map_or(0, |newest| newest.last_sequence);
+        [thinned_sequence.max(self.dropped_sequence), self.dropped_sequence].map(|sequence| {
+            let next = self.visible.within(sequence + 1..).next();
+            (sequence > 0).then(|| next.map_or(now_ns, |next| next.sealed_ns.min).saturating_add(1))
+        })
     }
 
     /// The times of all visible traces.

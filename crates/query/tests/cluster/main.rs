@@ -1,6 +1,7 @@
 //! Queries, compaction and retention on five simulated nodes.
 
 mod rig;
+mod thinning;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
