@@ -2,28 +2,65 @@
 
 use reqpath_records::TraceId;
 
-use super::{Outcome, Task, unavailable};
+use super::task::Work;
+use super::{Backend, Engine, Outcome, Task, unavailable};
 use crate::{ExportCursor, ExportPage, ExportQuery, QueryError, Segment, SegmentTable};
 
-const EXPORT_SEGMENTS_MAX: usize = 64;
+/// How much of a segment a filter lets through is not known beforehand. So while a page is nearly empty, each further
+/// round reads this many times what would fill it if all passed.
+const REACHES: [usize; 4] = [1, 8, 64, 512];
+const FIRST_ROUND_SEGMENTS_MAX: usize = 64;
+const ROUND_SEGMENTS_MAX: usize = 1024;
 /// Roots are not spread evenly over a segment's times, so this bounds what a page can decode in vain.
 const WANTED_SHARE_MIN: f64 = 0.125;
 
+impl<B: Backend> Engine<B> {
+    pub(super) async fn export_in_rounds(&self, query: &ExportQuery) -> Result<ExportPage, QueryError> {
+        let (mut page, mut all_were_read) = self.export_round(query, REACHES[0]).await?;
+        for &reach in &REACHES[1..] {
+            let spans: usize = page.traces.iter().map(|trace| trace.spans.len()).sum();
+            if page.caught_up || !all_were_read || spans > query.spans / 8 {
+                break;
+            }
+            let rest = ExportQuery { after: page.next, spans: query.spans - spans, filter: query.filter.clone() };
+            // The next page will meet the same trouble, and say so.
+            let Ok((more, were_read)) = self.export_round(&rest, reach).await else { break };
+            page.traces.extend(more.traces);
+            page.overtaken |= more.overtaken;
+            (page.next, page.caught_up, all_were_read) = (more.next, more.caught_up, were_read);
+        }
+        Ok(page)
+    }
+
+    /// Also says whether every segment could be read.
+    async fn export_round(&self, query: &ExportQuery, reach: usize) -> Result<(ExportPage, bool), QueryError> {
+        let task = Task(Work::Export(query.clone()));
+        let attempt = || async {
+            let (segments, page) = self.backend.table(|table| plan(table, &task, query, reach)).await??;
+            Ok((self.backend.run(&task, segments).await, page))
+        };
+        let (outcome, page) = self.insist(attempt).await?;
+        let all_were_read = outcome.unread.is_empty();
+        Ok((fill(page, outcome, query)?, all_were_read))
+    }
+}
+
 /// The next segments, and the page as it will be if all that they hold fits in it.
-pub(super) fn plan(
+fn plan(
     table: &SegmentTable,
     task: &Task,
     query: &ExportQuery,
+    reach: usize,
 ) -> Result<(Vec<Segment>, ExportPage), QueryError> {
     if query.after.sequence > table.next_sequence() {
         return Err(QueryError::Invalid(
             "the cursor lies beyond this cluster's last commit, so it is another's".into(),
         ));
     }
-    let mut ahead = table.visible_from(query.after.sequence).filter(|segment| task.concerns(&segment.summary.coverage));
+    let mut ahead = table.covering_from(query.after.sequence, |coverage| task.concerns(coverage));
     let (mut segments, mut spans) = (Vec::new(), 0);
-    while spans < query.spans as u64
-        && segments.len() < EXPORT_SEGMENTS_MAX
+    while spans < (query.spans * reach) as u64
+        && segments.len() < ROUND_SEGMENTS_MAX.min(FIRST_ROUND_SEGMENTS_MAX * reach)
         && let Some(segment) = ahead.next()
     {
         let wanted_share = segment.summary.coverage.start_ns.share_in(query.filter.start_ns());
@@ -38,7 +75,7 @@ pub(super) fn plan(
 }
 
 /// Ends the page where it is full, or before the first segment that could not be read.
-pub(super) fn fill(mut page: ExportPage, mut outcome: Outcome, query: &ExportQuery) -> Result<ExportPage, QueryError> {
+fn fill(mut page: ExportPage, mut outcome: Outcome, query: &ExportQuery) -> Result<ExportPage, QueryError> {
     outcome.traces.sort_by_key(|(sequence, trace)| (*sequence, trace.id));
     let first_unread = outcome.unread.iter().map(|segment| segment.first_sequence).min();
     let readable = outcome.traces.partition_point(|&(sequence, _)| first_unread.is_none_or(|first| sequence < first));

@@ -238,13 +238,7 @@ impl<B: Backend> Traces for Engine<B> {
 
     async fn export(&self, query: &ExportQuery) -> Result<ExportPage, QueryError> {
         check_limit("a page's spans", query.spans, EXPORT_SPANS_MAX)?;
-        let task = Task(Work::Export(query.clone()));
-        let attempt = || async {
-            let (segments, page) = self.backend.table(|table| export::plan(table, &task, query)).await??;
-            Ok((self.backend.run(&task, segments).await, page))
-        };
-        let (outcome, page) = self.insist(attempt).await?;
-        export::fill(page, outcome, query)
+        self.export_in_rounds(query).await
     }
 
     async fn time_range(&self) -> Result<Option<(i64, i64)>, QueryError> {

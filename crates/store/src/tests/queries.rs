@@ -106,6 +106,28 @@ fn a_filtered_export_agrees_with_a_scan() {
     });
 }
 
+/// One long request in each commit makes every segment overlap the range.
+#[test]
+fn an_export_of_a_narrow_range_takes_few_pages_of_a_large_store() {
+    let mut rig = Rig::new(17);
+    for _ in 0..1000 {
+        rig.now_ns += SECOND_NS;
+        let times_ns = [START_NS - 100 * SECOND_NS, rig.now_ns, rig.now_ns];
+        let traces = times_ns.map(|time_ns| rig.traffic.trace(time_ns)).into();
+        rig.commit(traces);
+    }
+    let from_ns = Some(START_NS + 10 * SECOND_NS);
+    let filter = Filter { from_ns, until_ns: Some(START_NS + 15 * SECOND_NS), ..Filter::default() };
+    let mut pages = vec![rig.page(&filter, ExportCursor::default(), 20)];
+    while let Some(last) = pages.last().filter(|last| !last.caught_up) {
+        pages.push(rig.page(&filter, last.next, 20));
+    }
+    assert!(pages.len() <= 6, "{} pages", pages.len());
+    let expected: Vec<_> = rig.published.iter().filter(|trace| meets(trace, &filter)).cloned().collect();
+    assert!(!expected.is_empty());
+    assert_same(&Vec::from_iter(pages.into_iter().flat_map(|page| page.traces)), &expected);
+}
+
 #[test]
 fn a_follower_sees_each_trace_once_while_segments_come_and_merge() {
     let (mut rig, mut random) = (Rig::new(14), Traffic::new(15).random);
