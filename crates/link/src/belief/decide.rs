@@ -18,6 +18,9 @@ pub type Leaders = [(Slot, f32); 3];
 
 impl Belief {
     pub(super) fn decide(&mut self, window: &mut Window, horizon: Horizon) {
+        if self.board.tracks_inputs {
+            self.board.learn_reuse(&self.tracks);
+        }
         self.rank_claims();
         let searches = self.searches;
         (0..self.tracks.len()).for_each(|place| self.shorten(place, window));

@@ -23,6 +23,8 @@ pub struct Event {
     pub timer_bid: f32,
     /// The weight of the likeliest move to this call that any search has found.
     pub best_move: f32,
+    /// From a call's return to the next use of its connection; zero if unknown.
+    pub idle_ns: f32,
     /// A call's return, or a request's arrival.
     pub input: Option<InputId>,
     /// The lists and lattices that mention it.

@@ -116,13 +116,9 @@ impl Belief {
         }
     }
 
-    fn is_fresh(&self, track: &Track) -> bool {
-        track.closed_searches > 0 && track.was_just_searched(&self.board)
-    }
-
     /// The share of calls that the requests just searched, and closed, would get wrong if each drew a path.
     fn fresh_doubt(&self) -> f32 {
-        let fresh = self.tracks.iter().filter(|track| self.is_fresh(track));
+        let fresh = self.tracks.iter().filter(|track| track.is_fresh(&self.board));
         let beliefs = fresh.flat_map(|track| track.lattice.call_claims()).map(|claim| claim.belief);
         beliefs.clone().map(|belief| belief * (1.0 - belief)).sum::<f32>() / (beliefs.sum::<f32>() + SAMPLE_MIN)
     }
@@ -131,7 +127,7 @@ impl Belief {
     fn learn_spells(&mut self) {
         let mut spells = std::mem::take(&mut self.model.spells);
         spells.extend_to(self.board.watermark_ns, &self.model.shapes);
-        for track in self.tracks.iter().filter(|track| self.is_fresh(track) && !track.lattice.is_lost()) {
+        for track in self.tracks.iter().filter(|track| track.is_fresh(&self.board) && !track.lattice.is_lost()) {
             for arc in &track.lattice.arcs {
                 let (trigger, source) = (arc.taken.step.trigger, &self.board[arc.taken.source]);
                 if arc.is_reaction() {

@@ -65,6 +65,11 @@ impl Track {
         self.searched_ns == Some(board.watermark_ns)
     }
 
+    /// Whether it is closed, and was searched in this round.
+    pub fn is_fresh(&self, board: &Board) -> bool {
+        self.closed_searches > 0 && self.was_just_searched(board)
+    }
+
     pub fn is_obvious(&self, board: &Board) -> bool {
         self.lattice.unease(board) < OBVIOUS_UNEASE_MAX
     }

@@ -65,6 +65,7 @@ impl Board {
         let spans = changes.admitted.iter().map(|&slot| window.span(slot));
         self.clock.observe(spans.flat_map(|span| [span.start_ns, span.last_ns()]).map(clamp_time));
         self.lanes.resize_with(model.callees.entries.len(), Lane::default);
+        let known_offers = self.offers.len();
         self.offer(calls);
         self.measure_rates(watermark_ns, window.tally.doubt(), model);
         for &slot in changes.admitted.iter().chain(&changes.closed) {
@@ -79,6 +80,7 @@ impl Board {
         }
         if self.tracks_inputs {
             self.add_inputs(inputs, model);
+            self.follow_connections(known_offers);
         }
     }
 

@@ -1,6 +1,8 @@
 //! What all requests share: the calls on offer, and what is bid for each.
 
 mod admission;
+mod connections;
+mod reuse;
 
 use super::clock::Clock;
 use super::event::{Event, NEVER_NS};
@@ -10,6 +12,8 @@ use super::lane::{Lane, Offers, place_from};
 use crate::model::hints::{Marks, Trio};
 use crate::window::{Slot, Window};
 pub use admission::TIE_SPREAD_NS_MAX;
+use connections::Connections;
+pub use reuse::{Release, Reuse};
 
 /// A call's heat starts at one, and keeps this share at each sweep.
 const HEAT_KEPT: f32 = 0.3;
@@ -32,6 +36,8 @@ pub struct Board {
     /// By class.
     pub lanes: Vec<Lane>,
     pub inputs: Inputs,
+    connections: Connections,
+    pub reuse: Reuse,
     pub clock: Clock,
     pub watermark_ns: i64,
     pub open_requests: usize,

@@ -2,6 +2,7 @@
 
 use super::Search;
 use super::odds::{Menu, Odds};
+use crate::belief::board::Release;
 use crate::belief::cursor::{Cursor, Pending};
 use crate::belief::event::NEVER_NS;
 
@@ -17,6 +18,8 @@ const LANES_MAX: usize = 12;
 /// The work of looking into a lane, beyond the first few.
 const LANE_WORK: u64 = 2;
 const FREE_LANES: usize = 3;
+/// A shorter idle time is common enough without a queue.
+const QUEUED_NS_MIN: f32 = 1e6;
 
 pub(super) struct Opening<'a> {
     pub node: u32,
@@ -28,6 +31,8 @@ pub(super) struct Opening<'a> {
     pub trouble: Option<(Pending, Reaction)>,
     /// The probability of getting past that trouble to the plan.
     pub factor: f32,
+    /// Set if the source's connection tells when its return was dealt with.
+    pub release: Option<Release>,
 }
 
 /// A call that only an unusual step could explain.
@@ -50,6 +55,7 @@ impl<'a> Search<'a> {
             until_ns,
             trouble: None,
             factor: 1.0,
+            release: None,
         };
         let join_ns = cursor.join_ns(self.board);
         let join = || opening(Trigger::Join, cursor.join, join_ns, NEVER_NS);
@@ -104,6 +110,7 @@ impl<'a> Search<'a> {
             return;
         }
         let forecast = self.forecast(&opening);
+        opening.release = self.release(&opening, &forecast, menu);
         if self.is_closed && self.end_ns < opening.until_ns {
             let class = self.board[self.request].class;
             let share = if (opening.trigger, class) == (Trigger::Join, Class::SUCCESS) { 0.5 } else { 0.05 };
@@ -220,6 +227,18 @@ impl<'a> Search<'a> {
         let waited_ns = self.end_ns.saturating_sub(opening.from_ns) as f32;
         let stop: f32 = awaited.into_iter().map(|odds| odds.probability * odds.gaps.survival(waited_ns)).sum();
         self.graph.add_stop(opening.node, opening.factor * stop);
+    }
+
+    #[inline(always)]
+    fn release(&self, opening: &Opening, forecast: &Option<Forecast>, menu: &Menu) -> Option<Release> {
+        let queued_density = |gap_ns| match (menu.pace, forecast) {
+            (Some(pace), _) if pace.is_stall => pace.gaps.density_at(gap_ns),
+            (_, Some(forecast)) if (QUEUED_NS_MIN..2.0 * forecast.latest_ns()).contains(&gap_ns) => {
+                self.model.shapes.reaction.density_at(gap_ns) * forecast.ratio(gap_ns)
+            }
+            _ => 0.0,
+        };
+        opening.trigger.is_input().then(|| self.board.reuse.release(&self.board[opening.source], queued_density))?
     }
 
     #[inline(always)]

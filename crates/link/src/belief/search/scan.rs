@@ -203,7 +203,7 @@ impl<'a> Search<'a> {
         if opening.cursor.is_at_start() && self.model.is_cold() {
             density *= COLD_LEAF_WEIGHT;
         }
-        let likelihood = opening.factor * odds.probability * density;
+        let likelihood = opening.factor * odds.probability * density * self.released(opening, gap_ns, &odds);
         let bound = likelihood * forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
         if (bound >= self.likelihood_min || odds.is_slow)
             && self.graph.nodes[opening.node as usize].forward * f64::from(bound) >= self.graph.response_weight_min()
@@ -224,10 +224,20 @@ impl<'a> Search<'a> {
         if self.is_closed && event.end_ns > self.end_ns {
             density *= odds.outlives.max(if self.board[self.request].failed { OUTLIVES_FAILED_MIN } else { 0.0 });
         }
-        if let Some(hints) = odds.hints {
-            density *= hints.ratio(self.board.trio(self.request, opening.source, call));
-        }
-        opening.factor * odds.probability * density
+        let hinted = odds.hints.map_or(1.0, |hints| hints.ratio(self.board.trio(self.request, opening.source, call)));
+        let released = self.released(opening, gap_ns, odds);
+        // Of the call that takes over the source's connection, both say the same.
+        let is_said_twice = hinted > 1.0 && opening.release.is_some_and(|release| release.is_taken_after(gap_ns));
+        opening.factor
+            * odds.probability
+            * density
+            * if is_said_twice { larger(hinted, released) } else { hinted * released }
+    }
+
+    /// How much likelier the next use of the source's connection makes this gap.
+    #[inline(always)]
+    fn released(&self, opening: &Opening, gap_ns: f32, odds: &Odds) -> f32 {
+        opening.release.filter(|_| !odds.is_slow).map_or(1.0, |release| self.board.reuse.ratio(&release, gap_ns))
     }
 
     #[inline(always)]
