@@ -86,7 +86,10 @@ impl InstanceLinker {
         self.overflowed = self.window.len() > HELD_SPANS_MAX;
         horizon.is_final |= self.overflowed;
         match &mut self.engine {
-            Engine::Belief(belief) => belief.advance(&mut self.window, &changes, horizon),
+            Engine::Belief(belief) => {
+                belief.advance(&mut self.window, &changes, horizon);
+                belief.relearn(finished, open, &self.window, horizon);
+            }
             Engine::Greedy(greedy) => greedy.advance(&mut self.window, &changes, horizon),
         }
         if horizon.is_final {

@@ -13,7 +13,7 @@ const MATURE_REQUESTS: f32 = 2000.0;
 const LENT_REQUESTS_MIN: f32 = 100.0;
 const KNOWN_SHARE_MIN: f32 = 0.9;
 
-/// The best-informed model of each service.
+/// The best-informed model of each service. One whose plans have been learned afresh beats one that may be outdated.
 #[derive(Default)]
 pub struct Library {
     services: FxHashMap<Name, Entry>,
@@ -31,7 +31,8 @@ impl Library {
             let is_better = self.services.get_mut(&instance.service()).is_none_or(|known| {
                 known.offers += 1;
                 let (seen, known_seen) = (model.evidence.seen, known.model.evidence.seen);
-                seen > 2.0 * known_seen || known.offers > OFFERS_MAX && seen >= known_seen.min(MATURE_REQUESTS)
+                let is_wiser = (model.revisions, seen) > (known.model.revisions, 2.0 * known_seen);
+                is_wiser || known.offers > OFFERS_MAX && seen >= known_seen.min(MATURE_REQUESTS)
             });
             if is_better {
                 self.services.insert(instance.service(), Entry { model: model.clone(), offers: 0 });
@@ -42,7 +43,8 @@ impl Library {
     /// The service's model, if an instance with this one would be better off with it.
     pub(crate) fn better_model(&self, service: Name, own: &Model) -> Option<&Model> {
         let model = &self.services.get(&service).filter(|_| own.evidence.seen < MATURE_REQUESTS)?.model;
+        let is_wiser = model.revisions >= own.revisions && model.evidence.seen > 4.0 * own.evidence.seen;
         // Instances of one service may serve different routes, as gateways and canaries do.
-        (model.evidence.seen > 4.0 * own.evidence.seen && model.share_known_of(own) > KNOWN_SHARE_MIN).then_some(model)
+        (is_wiser && model.share_known_of(own) > KNOWN_SHARE_MIN).then_some(model)
     }
 }

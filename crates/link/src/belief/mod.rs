@@ -4,6 +4,7 @@
 //! other as `schedule` directs, and then `decide`s those that are due, learning from them as it goes.
 
 mod affinity;
+mod audit;
 mod board;
 #[cfg(test)]
 mod bounded;
@@ -11,11 +12,13 @@ mod calibration;
 mod clock;
 mod cursor;
 mod decide;
+mod drift;
 mod effort;
 mod ending;
 mod event;
 mod guess;
 mod haze;
+mod hedges;
 mod inputs;
 mod lane;
 mod lattice;
@@ -27,6 +30,7 @@ mod search;
 mod teach;
 mod timer;
 mod track;
+mod trial;
 
 use std::cell::Cell;
 
@@ -40,6 +44,7 @@ use calibration::Calibration;
 use decide::Leaders;
 use effort::{Effort, Load};
 use event::NEVER_NS;
+use hedges::Hedges;
 use lattice::Sums;
 use relearn::Relearning;
 use schedule::Payoffs;
@@ -71,6 +76,7 @@ pub struct Belief {
     teacher: Teacher,
     calibration: Calibration,
     relearning: Relearning,
+    hedges: Hedges,
     /// By method.
     payoffs: Vec<Payoffs>,
     searches: usize,
@@ -103,15 +109,12 @@ impl Belief {
         self.graph = GRAPH.take();
         if !self.board.offers.is_empty() {
             self.infer(horizon);
+            self.hedges.watch(changes, &self.board, &mut self.model);
         }
         self.decide(window, horizon);
         GRAPH.set(std::mem::take(&mut self.graph));
         self.effort.end_round(std::mem::take(&mut self.board.work));
         self.model.fit();
-        if window.tally.doubt().is_some_and(|doubt| self.relearning.is_due(doubt, self.model.shapes.typical_ns)) {
-            self.model.forget_plans();
-            self.board.haze = Default::default();
-        }
         self.board.tidy(self.earliest_undecided_ns(), window);
     }
 
@@ -136,6 +139,10 @@ impl Belief {
         self.board.inputs.refresh();
         self.board.gather_returns();
         self.search_first(young_ns);
+        if self.drop_false_hints() {
+            self.void_searches();
+            self.search_first(young_ns);
+        }
         let (first_sweeps, later_sweeps) =
             if self.effort.is_hurried { HURRIED_SWEEPS } else { (FIRST_SWEEPS, LATER_SWEEPS) };
         self.sweep(if self.board.haze.is_thick { HAZY_SWEEPS } else { first_sweeps });
@@ -156,6 +163,14 @@ impl Belief {
         self.watch_for_haze();
         if self.board.haze.is_thick {
             self.review();
+        }
+    }
+
+    /// Takes back every path and bid, since they were weighed by a model that is gone.
+    fn void_searches(&mut self) {
+        for track in &mut self.tracks {
+            track.lattice.withdraw(&mut self.board);
+            (track.closed_searches, track.searched_ns, track.is_content) = (0, None, false);
         }
     }
 

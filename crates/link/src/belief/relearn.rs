@@ -1,35 +1,79 @@
-//! Notices that the plans no longer fit, as after a deploy, and has them learned afresh.
+//! Decides when to have plans learned afresh, and puts them in place if they are better.
 //!
-//! A few changed steps are found by searching more widely. When most change in a crowded process, no true path is
-//! found, and wrong ones keep the old plans alive. A slowdown also spreads doubt, but there the plans must be kept.
+//! A few changed steps are found by searching more widely. But in a crowded process wrong paths can keep an outdated
+//! plan alive, or settle on a new and wrong one. A cold start does better, except in a slowdown, so it gets a `trial`.
 
-/// Links were sure if fewer than the first share was in doubt, and the plans have failed if more than the second is.
-const CALM_DOUBT_MAX: f32 = 0.06;
-const FAILED_DOUBT_MIN: f32 = 0.45;
-const FAILED_ROUNDS: u8 = 4;
-/// Gaps this many times the calm ones show a slowdown.
-const SLOWED_FACTOR: f32 = 2.5;
+use reqpath_records::{SECOND_NS, Span};
+
+use super::Belief;
+use super::drift::Collapse;
+use super::trial::{Fits, Trial, Verdict};
+use crate::instance::Horizon;
+use crate::model::plans::StateKey;
+use crate::window::Window;
+
+/// With less of the links in doubt, a trial has little to gain. Plans that have drifted are then accepted after a while.
+const DOUBT_MIN: f32 = 0.01;
+const ACCEPTED_AFTER_NS: i64 = 10 * SECOND_NS;
+/// A trial doubles the work, and a process with little signal drifts for ever. So trials take one part in this many
+/// of the time, beyond a few in a row.
+const TIME_PARTS: i64 = 20;
+const BURST_NS: i64 = 6 * SECOND_NS;
 
 #[derive(Default)]
 pub struct Relearning {
-    /// The typical gap when links were last sure. Plans are given up only once for each such time.
-    calm_gap_ns: Option<f32>,
-    failed_rounds: u8,
+    drifted_since_ns: Option<i64>,
+    collapse: Collapse,
+    trial: Option<Box<Trial>>,
+    /// When the time taken by past trials will have been earned.
+    repaid_ns: i64,
 }
 
-impl Relearning {
-    /// Call it once a round.
-    pub fn is_due(&mut self, doubt: f32, typical_gap_ns: f32) -> bool {
-        if doubt < CALM_DOUBT_MAX {
-            self.calm_gap_ns =
-                Some(self.calm_gap_ns.map_or(typical_gap_ns, |calm_ns| calm_ns + 0.05 * (typical_gap_ns - calm_ns)));
+impl Belief {
+    /// Call it after each round, with the round's spans.
+    pub fn relearn(&mut self, finished: &[&Span], open: &[&Span], window: &Window, horizon: Horizon) {
+        let now_ns = horizon.watermark_ns;
+        if let (Some(trial), Some(fits)) = (&mut self.relearning.trial, &mut self.teacher.fits) {
+            trial.advance(finished, open, &self.model, horizon);
+            if let Some(verdict) = trial.judge(fits, now_ns) {
+                self.end_trial(verdict, now_ns);
+            }
+        } else if self.is_trial_due(window.tally.doubt(), now_ns) {
+            let model = self.model.without_plans_of(&self.teacher.drift.suspects());
+            self.relearning.trial = Some(Box::new(Trial::new(model, now_ns)));
+            self.teacher.fits = Some(Fits::default());
         }
-        let is_as_quick = self.calm_gap_ns.is_some_and(|calm_ns| typical_gap_ns < SLOWED_FACTOR * calm_ns);
-        self.failed_rounds = if is_as_quick && doubt > FAILED_DOUBT_MIN { self.failed_rounds + 1 } else { 0 };
-        let is_due = self.failed_rounds == FAILED_ROUNDS;
-        if is_due {
-            *self = Relearning::default();
+    }
+
+    fn is_trial_due(&mut self, doubt: Option<f32>, now_ns: i64) -> bool {
+        let (relearning, drift) = (&mut self.relearning, &mut self.teacher.drift);
+        relearning.drifted_since_ns = drift.is_found().then(|| relearning.drifted_since_ns.unwrap_or(now_ns));
+        let is_in_doubt = doubt.is_some_and(|doubt| doubt > DOUBT_MIN);
+        if !is_in_doubt && relearning.drifted_since_ns.is_some_and(|since_ns| now_ns - since_ns > ACCEPTED_AFTER_NS) {
+            drift.accept();
         }
-        is_due
+        let is_wanted = relearning.collapse.is_found(doubt, &self.model, now_ns) || is_in_doubt && drift.is_found();
+        is_wanted && !self.effort.was_exhausted && relearning.repaid_ns - now_ns < TIME_PARTS * BURST_NS
+    }
+
+    fn end_trial(&mut self, verdict: Verdict, now_ns: i64) {
+        let Some(trial) = self.relearning.trial.take() else { return };
+        self.relearning.repaid_ns = self.relearning.repaid_ns.max(now_ns) + TIME_PARTS * trial.age_ns(now_ns);
+        if verdict == Verdict::Better {
+            self.adopt(trial.challenger);
+            self.teacher.drift.unsettle(now_ns);
+        }
+        (self.teacher.fits, self.relearning.collapse) = Default::default();
+        self.teacher.drift.accept();
+    }
+
+    fn adopt(&mut self, challenger: Belief) {
+        (self.model, self.payoffs, self.teacher) = (challenger.model, challenger.payoffs, challenger.teacher);
+        self.board.haze = challenger.board.haze;
+        self.void_searches();
+        // Its states have other numbers.
+        for track in &mut self.tracks {
+            track.root.state = self.model.plans.find(StateKey::general(track.method, track.root.after));
+        }
     }
 }

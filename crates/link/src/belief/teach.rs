@@ -2,9 +2,11 @@
 
 use super::board::Board;
 use super::cursor::Move;
+use super::drift::Drift;
 use super::event::NEVER_NS;
 use super::lattice::Arc;
 use super::track::Track;
+use super::trial::Fits;
 use crate::model::hints::Hints;
 use crate::model::plans::{Observation, StateKey, Step, Trigger};
 use crate::model::state::LAG_SHARE_PRIOR;
@@ -20,6 +22,8 @@ const REORDER_SAMPLE: usize = 4;
 const REORDER_WEIGHT: f32 = 0.2;
 /// What a step with a wait of its own adds to the gaps of the process. Not zero, so that a general slowdown gets in.
 const SLOW_GAP_WEIGHT: f32 = 0.02;
+/// A call that ends before its request can nearly always be read as not awaited, which fits as well and links worse.
+const INNER_ASIDE_WEIGHT: f32 = 0.4;
 /// Hints are learned only where this share of links is in doubt without them.
 const HINTED_DOUBT_MIN: f32 = 5e-4;
 /// Gaps have shifted if this share more than twice the usual is badly explained. They are then relearned for a while.
@@ -28,6 +32,11 @@ const SHIFT_ROUNDS: u8 = 3;
 
 #[derive(Default)]
 pub struct Teacher {
+    pub drift: Drift,
+    /// Kept by both sides of a trial.
+    pub fits: Option<Fits>,
+    /// Earlier calls may bear out a hint that has since turned false.
+    pub hints_from_ns: i64,
     wants_hints: bool,
     /// The usual share of requests that one narrow search explains badly.
     surprised_share: f32,
@@ -74,6 +83,10 @@ impl Teacher {
     }
 
     pub fn teach_decided(&mut self, track: &Track, model: &mut Model, board: &mut Board) {
+        match &mut self.fits {
+            Some(fits) => fits.observe(track, board),
+            None => self.drift.observe(track, model, board),
+        }
         let is_routine = track.is_content && model.is_well_known(track.method) && !board[track.request].failed;
         self.routine_requests += usize::from(is_routine);
         if !is_routine || self.routine_requests.is_multiple_of(OBVIOUS_SAMPLE) {
@@ -101,7 +114,9 @@ impl Teacher {
     fn teach_step(&self, track: &Track, arc: &Arc, model: &mut Model, board: &Board, weight: f32) -> bool {
         let taken = &arc.taken;
         let teach_hints = |hints: &mut Hints| {
-            if let Some(decoy) = board.decoy_for(taken.message) {
+            if board[taken.message].start_ns >= self.hints_from_ns
+                && let Some(decoy) = board.decoy_for(taken.message)
+            {
                 hints.observe(board.trio(track.request, taken.source, taken.message), decoy, weight);
             }
         };
@@ -118,12 +133,18 @@ impl Teacher {
         if !taken.follows_plan() {
             return false;
         }
+        let outlived = board[taken.message].end_ns > board[track.request].end_ns;
+        let weight = if taken.step.is_aside && !outlived { INNER_ASIDE_WEIGHT * weight } else { weight };
+        let source = &board[taken.source];
+        if taken.step.trigger == Trigger::Join && source.class == taken.after && !source.failed {
+            model.plans.observe_unhedged(taken.state, (source.end_ns - source.start_ns) as f32, weight);
+        }
         let row = model.plans.observe(&Observation {
             state: taken.state,
             general_key: StateKey::general(track.method, taken.after),
             step: taken.step,
             gap_ns: taken.gap_ns,
-            outlived: board[taken.message].end_ns > board[track.request].end_ns,
+            outlived,
             lagged_share: lagged_share(arc, model, board),
             weight,
         });

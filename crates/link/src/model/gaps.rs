@@ -113,6 +113,10 @@ impl Gaps {
         }
     }
 
+    pub fn has_peak(&self) -> bool {
+        self.zoom.is_some()
+    }
+
     pub fn forget_peak(&mut self) {
         self.zoom = None;
     }

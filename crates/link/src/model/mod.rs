@@ -4,6 +4,7 @@ mod callee;
 mod counts;
 pub mod forecast;
 pub mod gaps;
+mod hedging;
 pub mod hints;
 pub mod lag;
 mod named;
@@ -96,6 +97,9 @@ pub struct Model {
     pub lag: Option<Box<Lag>>,
     /// In requests.
     pub evidence: Evidence,
+    /// How often its plans have been learned afresh.
+    #[serde(skip)]
+    pub revisions: u32,
     #[serde(skip)]
     pub spells: Spells,
     #[serde(skip)]
@@ -105,7 +109,8 @@ pub struct Model {
 impl Default for Model {
     fn default() -> Self {
         let (methods, callees, plans, shapes, evidence, spells, unseen_trouble) = Default::default();
-        let mut model = Model { methods, callees, plans, shapes, lag: None, evidence, spells, unseen_trouble };
+        let mut model =
+            Model { methods, callees, plans, shapes, lag: None, evidence, revisions: 0, spells, unseen_trouble };
         model.prepare();
         model
     }
@@ -205,20 +210,39 @@ impl Model {
         self.prepare();
     }
 
+    pub fn forget_hint(&mut self, kind: usize) {
+        let rows = self.plans.states.iter_mut().flat_map(|state| &mut state.rows);
+        let troubles = self.callees.entries.iter_mut().flat_map(|(_, callee)| &mut callee.troubles);
+        for hints in rows.filter_map(|row| row.hints.as_deref_mut()).chain(troubles.map(|it| &mut it.hints)) {
+            hints.forget(kind);
+        }
+    }
+
     /// Takes the gaps of the latest spells for those of the process.
     pub fn adopt_recent_gaps(&mut self) {
         self.spells.hand_over(&mut self.shapes);
         self.fit_shared(1.0);
     }
 
-    /// Starts cold again, but for the gaps of the process. States keep their numbers, which paths still hold.
-    pub fn forget_plans(&mut self) {
-        self.plans.states.iter_mut().for_each(|state| state.fade(0.0));
-        self.methods.entries.iter_mut().for_each(|(_, evidence)| *evidence = Evidence::default());
-        self.callees.entries.iter_mut().for_each(|(_, callee)| *callee = Callee::default());
-        self.evidence = Evidence::default();
-        self.spells.clear();
-        self.prepare();
+    pub fn requests_of(&self, method: Method) -> f32 {
+        self.methods.entries[usize::from(method.0)].1.seen
+    }
+
+    /// Gives new names the numbers that they have in the model of which this is a copy.
+    pub fn number_like(&mut self, original: &Model) {
+        self.methods.extend_like(&original.methods);
+        self.callees.extend_like(&original.callees);
+    }
+
+    /// A cold model that knows only the other methods' plans, and what follows a failure.
+    pub fn without_plans_of(&self, forgotten: &[Method]) -> Self {
+        let Model { mut methods, mut callees, mut plans, revisions, .. } = self.clone();
+        plans.forget(forgotten);
+        forgotten.iter().for_each(|method| methods.entries[usize::from(method.0)].1 = Evidence::default());
+        callees.entries.iter_mut().for_each(|(_, callee)| callee.troubles = std::mem::take(callee).troubles);
+        let mut model = Model { methods, callees, plans, revisions: revisions + 1, ..Model::default() };
+        model.prepare();
+        model
     }
 
     /// Refits whatever has enough new evidence.

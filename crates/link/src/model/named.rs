@@ -29,6 +29,11 @@ impl<T: Default> Named<T> {
         self.entries.len() as u16 - 1
     }
 
+    /// Adds the names that the original of this copy has added since.
+    pub fn extend_like(&mut self, original: &Self) {
+        original.entries.iter().skip(self.entries.len()).for_each(|(name, _)| _ = self.place(*name));
+    }
+
     pub fn get(&self, name: Name) -> Option<&T> {
         Some(&self.entries[usize::from(*self.places.get(&name)?)].1)
     }

@@ -61,7 +61,7 @@ impl StateKey {
         StateKey { method, after, history: 0, depth: 0 }
     }
 
-    fn specific_after(self, class: Class) -> Option<Self> {
+    pub(super) fn specific_after(self, class: Class) -> Option<Self> {
         let knows_history = self.depth > 0 || self.after == Class::START;
         let mixed = (u32::from(class.0) + 1).wrapping_mul(0x9e37_79b9);
         let history = self.history.wrapping_add((mixed ^ mixed >> 15).wrapping_mul(0x85eb_ca6b));
@@ -90,11 +90,18 @@ pub struct Plans {
     pub states: Vec<State>,
     #[serde(skip)]
     ids: FxHashMap<StateKey, StateId>,
+    /// Some step has had one.
+    #[serde(skip)]
+    pub has_exact_hints: bool,
 }
 
 impl Default for Plans {
     fn default() -> Self {
-        Plans { states: vec![State::new(StateKey::default(), BLANK)], ids: FxHashMap::default() }
+        Plans {
+            states: vec![State::new(StateKey::default(), BLANK)],
+            ids: FxHashMap::default(),
+            has_exact_hints: false,
+        }
     }
 }
 
@@ -111,7 +118,7 @@ impl Plans {
         self.find(StateKey::general(method, Class::START))
     }
 
-    fn find_or_add(&mut self, key: StateKey, general: Option<StateId>) -> StateId {
+    pub(super) fn find_or_add(&mut self, key: StateKey, general: Option<StateId>) -> StateId {
         let (known, id) = (self.find(key), self.states.len());
         if known != BLANK || id >= if general.is_some() { SPECIFIC_STATES_MAX } else { STATES_MAX } {
             return known;
@@ -170,6 +177,18 @@ impl Plans {
         }
     }
 
+    /// Drops the states of some methods, and numbers the others anew. Call `index` and `fit` next.
+    pub fn forget(&mut self, methods: &[Method]) {
+        let mut ids = vec![BLANK; self.states.len()];
+        let kept =
+            self.states.split_off(1).into_iter().zip(1..).filter(|(state, _)| !methods.contains(&state.key.method));
+        for (mut state, old_id) in kept {
+            ids[old_id] = self.states.len() as StateId;
+            state.general = ids[usize::from(state.general)];
+            self.states.push(state);
+        }
+    }
+
     /// Rebuilds what is not saved.
     pub fn index(&mut self) {
         self.states[usize::from(BLANK)].novel = 1.0;
@@ -184,6 +203,8 @@ impl Plans {
             if kept(self.states[id].key.method).is_some() {
                 if usize::from(self.states[id].general) == id {
                     self.states[id].fit_general(shapes);
+                    self.has_exact_hints |=
+                        self.states[id].rows.iter().flat_map(|row| &row.hints).any(|it| it.is_exact);
                 } else {
                     let (earlier, later) = self.states.split_at_mut(id);
                     let state = &mut later[0];

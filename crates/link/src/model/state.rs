@@ -8,13 +8,13 @@ use super::plans::{BLANK, Observation, StateId, StateKey, Step, Trigger};
 use super::shapes::{Shapes, WIDE};
 use super::{Class, sharpen};
 
-const ROWS_MAX: usize = 32;
+pub(super) const ROWS_MAX: usize = 32;
 /// A step gets a row once one request believes in it this much.
 pub const ROW_COUNT_MIN: f32 = 0.015;
 /// A step rarer than this is looked for only among the calls that nobody else explains.
 const USUAL_PROBABILITY_MIN: f32 = 0.01;
 /// How many visits the belief in unseen steps, or in the general state, counts as.
-const PRIOR_VISITS: f32 = 2.0;
+pub(super) const PRIOR_VISITS: f32 = 2.0;
 const NOVEL_MIN: f32 = 0.003;
 /// How many gaps of its own a step needs to count as much as those of the process.
 const SHARED_GAPS_WEIGHT: f32 = 30.0;
@@ -36,6 +36,9 @@ pub struct Row {
     /// Its gaps are far longer than the process needs to react: it waits or computes.
     #[serde(skip)]
     pub is_slow: bool,
+    /// For a hedge: how often the call stayed open past the timer, and none was sent.
+    #[serde(skip)]
+    pub(super) forgone_count: f32,
 }
 
 /// A step as the search sees it.
@@ -68,7 +71,7 @@ pub struct State {
     /// Only in a general state.
     pub rows: Vec<Row>,
     /// Only in a specific state.
-    counts: Vec<(Step, f32)>,
+    pub(super) counts: Vec<(Step, f32)>,
     /// Likeliest first.
     #[serde(skip)]
     pub choices: Vec<Choice>,
@@ -90,6 +93,20 @@ pub struct State {
 }
 
 impl Row {
+    pub(super) fn new(step: Step) -> Self {
+        let (count, outlived_count, lagged_count, gaps, hints, is_slow, forgone_count) = Default::default();
+        Row { step, count, outlived_count, lagged_count, gaps, hints, is_slow, forgone_count }
+    }
+
+    pub(super) fn fade(&mut self, kept: f32) {
+        self.count *= kept;
+        self.outlived_count *= kept;
+        self.lagged_count *= kept;
+        self.forgone_count *= kept;
+        self.gaps.fade(kept);
+        self.hints.iter_mut().for_each(|hints| hints.fade(kept));
+    }
+
     pub fn observe(&mut self, seen: &Observation) {
         self.count += seen.weight;
         self.outlived_count += if seen.outlived { seen.weight } else { 0.0 };
@@ -98,13 +115,14 @@ impl Row {
     }
 
     /// `is_leaf` says that its gap is the whole duration of a request that makes no call.
-    fn fit(&mut self, shapes: &Shapes, is_leaf: bool) {
+    pub(super) fn fit(&mut self, shapes: &Shapes, is_leaf: bool) {
         if is_leaf || self.is_slow {
             self.gaps.fit(&WIDE, 2.0);
         } else {
             self.gaps.fit(shapes.masses(self.step.trigger), SHARED_GAPS_WEIGHT);
         }
-        self.is_slow = self.count > 10.0 && self.gaps.quantile_ns(0.3) > SLOW_FACTOR * shapes.quick_ns;
+        let count_min = if self.gaps.has_peak() { 2.0 } else { 10.0 };
+        self.is_slow = self.count > count_min && self.gaps.quantile_ns(0.3) > SLOW_FACTOR * shapes.quick_ns;
         if self.is_slow {
             self.gaps.fit_peak();
         } else {
@@ -161,8 +179,7 @@ impl State {
     pub fn row_for(&mut self, seen: &Observation) -> Option<&mut Row> {
         let place = self.rows.iter().position(|row| row.step == seen.step).unwrap_or(self.rows.len());
         if place == self.rows.len() && place < ROWS_MAX && seen.weight >= ROW_COUNT_MIN {
-            let (count, outlived_count, lagged_count, gaps, hints, is_slow) = Default::default();
-            self.rows.push(Row { step: seen.step, count, outlived_count, lagged_count, gaps, hints, is_slow });
+            self.rows.push(Row::new(seen.step));
         }
         self.rows.get_mut(place)
     }
@@ -180,6 +197,7 @@ impl State {
             self.choices.push(row.choice(place, row.count / (visits + PRIOR_VISITS), is_leaf));
         }
         self.rank_choices();
+        self.weigh_hedge(self.hedge_odds());
     }
 
     pub fn fit_specific(&mut self, general: &State) {
@@ -192,6 +210,7 @@ impl State {
         }
         self.novel = general.novel;
         self.rank_choices();
+        self.weigh_hedge(general.hedge_odds());
     }
 
     fn rank_choices(&mut self) {
@@ -209,12 +228,6 @@ impl State {
 
     pub fn fade(&mut self, kept: f32) {
         self.counts.iter_mut().for_each(|(_, count)| *count *= kept);
-        for row in &mut self.rows {
-            row.count *= kept;
-            row.outlived_count *= kept;
-            row.lagged_count *= kept;
-            row.gaps.fade(kept);
-            row.hints.iter_mut().for_each(|hints| hints.fade(kept));
-        }
+        self.rows.iter_mut().for_each(|row| row.fade(kept));
     }
 }

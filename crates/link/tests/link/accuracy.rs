@@ -92,21 +92,6 @@ fn requests_that_fail_together_each_keep_a_failed_call() {
 }
 
 #[test]
-fn hedged_calls_are_linked_whichever_wins() {
-    let mut process = Process::new(5);
-    process.serve("GET /find", 300.0, 0.0..10.0, |handler| {
-        handler.react();
-        let hedge_ns = handler.now_ns + ms(30.0) + handler.process.about_ns(0.1);
-        handler.now_ns = handler.send_at(handler.now_ns, "index", 30.0).last_ns();
-        if handler.now_ns > hedge_ns {
-            handler.now_ns = handler.now_ns.min(handler.send_at(hedge_ns, "index", 30.0).last_ns());
-        }
-        handler.call("render", 20.0);
-    });
-    assert_at_least(process.link().percent_right_during(5.0..10.0), 90.0);
-}
-
-#[test]
 fn independent_branches_are_linked() {
     let mut process = Process::new(6);
     process.serve("GET /page", 300.0, 0.0..10.0, |handler| {

@@ -3,7 +3,10 @@
 mod accuracy;
 mod clocks;
 mod custody;
+mod deploys;
 mod haze;
+mod hedges;
+mod hints;
 mod models;
 mod pace;
 mod process;

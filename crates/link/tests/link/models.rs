@@ -72,27 +72,3 @@ fn an_instance_keeps_its_own_model_if_its_service_is_known_only_for_other_routes
     let plans = &linker.reports_with_plans()[0].plans;
     assert_eq!(plans.iter().map(|plan| plan.method.as_str()).collect::<Vec<_>>(), ["GET /beta"]);
 }
-
-/// Keeping the old plans gets a quarter of the links. Recovery is not complete at this load.
-#[test]
-fn a_crowded_process_gives_up_its_plans_when_all_change_at_once() {
-    let mut process = Process::new(8);
-    process.gap_ms = 0.6;
-    for (turn, seconds) in [0.0..3.0, 3.0..12.0].into_iter().enumerate() {
-        let method = |plan: usize| ["GET /a", "GET /b", "GET /c"][(plan + turn) % 3];
-        process.serve(method(0), 600.0, seconds.clone(), |handler| {
-            ["token", "query", "stock"].iter().for_each(|it| _ = handler.call(it, 60.0))
-        });
-        process.serve(method(1), 600.0, seconds.clone(), |handler| {
-            handler.fan_out(&["stock", "quote", "route"], 100.0);
-            handler.call("query", 60.0);
-        });
-        process.serve(method(2), 600.0, seconds, |handler| {
-            handler.call("query", 60.0);
-            while handler.chance(0.7) {
-                handler.call("stock", 60.0);
-            }
-        });
-    }
-    assert_at_least(process.link().percent_right_during(10.0..12.0), 45.0);
-}
