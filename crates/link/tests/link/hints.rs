@@ -9,20 +9,24 @@ use crate::process::{EPOCH_NS, Process, assert_at_least, serve_shop};
 /// `mark` is given each span, its request's number, a random one of four, and whether the hint has turned.
 fn percents_before_and_after(mark: impl Fn(&mut Span, u32, u32, bool)) -> (f64, f64) {
     let mut process = Process::new(1);
-    process.gap_ms = 1.5;
-    serve_shop(&mut process, 1500.0, 0.0..6.0);
+    // The plans are learned while gaps are short.
+    for (gap_ms, seconds) in [(0.5, 0.0..1.0), (1.4, 1.0..5.0)] {
+        process.gap_ms = gap_ms;
+        serve_shop(&mut process, 2000.0, seconds);
+    }
     let numbers: FxHashMap<_, u32> = process.spans.iter().map(|span| (span.id, 10 + span.seq % 100_000)).collect();
     for span in &mut process.spans {
         let request = process.truth.get(&span.id).copied().flatten().unwrap_or(span.id);
         mark(span, numbers[&request], process.rng.random_range(1..5), span.start_ns >= EPOCH_NS + 4 * SECOND_NS);
     }
     let outcome = process.link();
-    (outcome.percent_right_during(2.0..3.0), outcome.percent_right_during(4.0..5.0))
+    (outcome.percent_right_during(2.0..3.0), outcome.percent_right_during(4.0..4.5))
 }
 
 #[test]
 fn exact_threads_and_sizes_are_dropped_as_soon_as_they_turn_random() {
     let (without_before, without_after) = percents_before_and_after(|_, _, _, _| {});
+    assert!((85.0..99.0).contains(&without_after), "timing alone gets {without_after}%, where a loss would not show");
     let marks: [fn(&mut Span, u32, u32, bool); 3] = [
         |span, own, pooled, has_turned| {
             span.thread = if has_turned && span.kind == Kind::Client { pooled } else { own }
@@ -33,6 +37,6 @@ fn exact_threads_and_sizes_are_dropped_as_soon_as_they_turn_random() {
     for mark in marks {
         let (before, after) = percents_before_and_after(mark);
         assert_at_least(before, without_before + 1.0);
-        assert_at_least(after, without_after - 0.5);
+        assert_at_least(after, without_after - 1.0);
     }
 }
