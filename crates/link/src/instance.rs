@@ -101,12 +101,12 @@ impl InstanceLinker {
         }
     }
 
-    /// Whether long rounds would cost it accuracy: in a haze, in doubt, or with requests piling up.
+    /// Whether long rounds would cost it accuracy: in a haze, behind a queue, in doubt, or with requests piling up.
     pub fn needs_short_rounds(&self) -> bool {
         let Engine::Belief(belief) = &self.engine else { return false };
         let doubt_max = if self.concurrency > BUSY_REQUESTS_MIN { BUSY_DOUBT_MAX } else { 1.0 - ACCURACY_FLOOR };
         let is_in_doubt = self.window.tally.doubt().is_some_and(|doubt| doubt > doubt_max);
-        belief.is_hazy() || is_in_doubt || self.concurrency > PILED_UP_REQUESTS_MIN
+        belief.is_hazy() || belief.is_queued() || is_in_doubt || self.concurrency > PILED_UP_REQUESTS_MIN
     }
 
     pub fn model(&self) -> Option<&Model> {

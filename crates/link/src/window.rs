@@ -81,6 +81,7 @@ pub struct Window {
     open: FxHashMap<SpanId, Slot>,
     round: u32,
     calls_held: usize,
+    open_surplus: i64,
     /// An empty list for the next request that gets calls.
     spare_calls: Vec<(Slot, Inference)>,
     pub fragments: Vec<Fragment>,
@@ -105,6 +106,11 @@ impl Window {
         self.held.len() - self.free.len()
     }
 
+    /// The open requests, less the open calls.
+    pub fn open_surplus(&self) -> i64 {
+        self.open_surplus
+    }
+
     /// Takes in the spans that finished and the list of those still open.
     pub fn admit(&mut self, finished: &[&Span], open: &[&Span], changes: &mut Changes) {
         self.round = self.round.wrapping_add(1);
@@ -119,6 +125,7 @@ impl Window {
                 None => changes.admitted.push(self.hold(span, Phase::Finished)),
             }
         }
+        self.open_surplus = open.iter().map(|span| if span.kind == Kind::Server { 1 } else { -1 }).sum();
         for &span in open {
             if let Some(&slot) = self.open.get(&span.id) {
                 self.held[slot as usize].listed_round = self.round;

@@ -71,6 +71,8 @@ const CEILING_PER_NS: f32 = 0.03;
 const CEILING_PER_SPAN: f32 = 100.0;
 /// Work that reaches the ceiling buys few links, and its scattered paths make each unit slow. It gets this share.
 const EXHAUSTED_SHARE: f32 = 0.6;
+/// What may be spent beside the ceiling on looking for a queue.
+const LOOKOUT_PER_NS: f32 = 0.0025;
 /// How much unused time counts toward the ceiling, for a cold start or a burst.
 const CEILING_SAVED_NS: f32 = 1e9;
 /// What a span costs in each round that it is held, whether or not anything is searched.
@@ -126,15 +128,18 @@ pub struct Load {
     pub held_spans: usize,
     pub open_requests: usize,
     pub elapsed_ns: f32,
+    /// Its queue is being followed, so there is signal to be had.
+    pub is_queued: bool,
 }
 
 impl Effort {
-    pub fn begin_round(&mut self, Load { new_spans, held_spans, open_requests, elapsed_ns }: Load, horizon: Horizon) {
+    pub fn begin_round(&mut self, load: Load, horizon: Horizon) {
+        let Load { new_spans, held_spans, open_requests, elapsed_ns, is_queued } = load;
         self.is_hurried = horizon.is_hurried();
         // An idle instance still has its open requests to follow.
         let spans = new_spans as f32 + 10.0;
         let ceiling = (CEILING_PER_NS * elapsed_ns.min(CEILING_SAVED_NS)).max(CEILING_PER_SPAN * spans);
-        let ceiling = ceiling * if self.was_exhausted { EXHAUSTED_SHARE } else { 1.0 };
+        let ceiling = ceiling * if self.was_exhausted && !is_queued { EXHAUSTED_SHARE } else { 1.0 };
         let ceiling = ceiling - (HOLDING_WORK * held_spans as f32).min(HOLDING_SHARE_MAX * ceiling);
         self.headroom = (self.headroom + ceiling).min(ceiling.max(CEILING_PER_NS * CEILING_SAVED_NS));
         let per_span = (BASE_PER_SPAN + PER_SPAN_AND_OPEN_REQUEST * open_requests as f32).min(PER_SPAN_MAX);
@@ -151,6 +156,12 @@ impl Effort {
         self.balance -= work as f32;
         let room = (self.allowance + 0.25 * self.balance).max(0.0) / (work as f32 + 1.0);
         self.scale = (self.scale * room.sqrt().clamp(0.5, 1.2)).clamp(SCALE_MIN, 1.0);
+    }
+
+    /// Counts a look for a queue that was not there. A small one takes nothing from the searches.
+    pub fn charge_lookout(&mut self, work: u64, elapsed_ns: f32) {
+        self.charge_ceiling(work);
+        self.headroom += (work as f32).min(LOOKOUT_PER_NS * elapsed_ns.clamp(0.0, CEILING_SAVED_NS));
     }
 
     /// Counts work toward the ceiling alone.

@@ -23,6 +23,7 @@ mod inputs;
 mod lane;
 mod lattice;
 mod leftovers;
+mod queue;
 mod relearn;
 mod review;
 mod schedule;
@@ -46,6 +47,7 @@ use effort::{Effort, Load};
 use event::NEVER_NS;
 use hedges::Hedges;
 use lattice::Sums;
+use queue::Queue;
 use relearn::Relearning;
 use schedule::Payoffs;
 use search::Graph;
@@ -72,6 +74,7 @@ pub struct Belief {
     pub model: Model,
     board: Board,
     tracks: Vec<Track>,
+    queue: Queue,
     effort: Effort,
     teacher: Teacher,
     calibration: Calibration,
@@ -100,11 +103,17 @@ impl Belief {
         self.board.haze.is_thick
     }
 
+    pub fn is_queued(&self) -> bool {
+        self.queue.is_standing()
+    }
+
     pub fn advance(&mut self, window: &mut Window, changes: &Changes, horizon: Horizon) {
         let elapsed_ns = (horizon.watermark_ns - self.board.watermark_ns) as f32;
+        let retimed = self.follow_queue(window, changes, horizon);
+        let changes = retimed.as_ref().unwrap_or(changes);
         self.admit(window, changes, horizon);
         let (new_spans, open_requests) = (changes.admitted.len(), self.board.open_requests);
-        let load = Load { new_spans, held_spans: window.len(), open_requests, elapsed_ns };
+        let load = Load { new_spans, held_spans: window.len(), open_requests, elapsed_ns, is_queued: self.is_queued() };
         self.effort.begin_round(load, horizon);
         self.graph = GRAPH.take();
         if !self.board.offers.is_empty() {
@@ -119,7 +128,7 @@ impl Belief {
     }
 
     fn admit(&mut self, window: &Window, changes: &Changes, horizon: Horizon) {
-        self.board.admit(window, changes, &mut self.model, horizon.watermark_ns);
+        self.board.admit(window, changes, &self.queue.waiting, &mut self.model, horizon.watermark_ns);
         for &slot in changes.admitted.iter().filter(|&&slot| window.span(slot).kind == Kind::Server) {
             self.tracks.push(Track::new(slot, self.model.method_of(window.span(slot)), &mut self.board));
         }

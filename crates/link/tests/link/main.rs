@@ -10,5 +10,6 @@ mod hints;
 mod models;
 mod pace;
 mod process;
+mod saturation;
 mod shapes;
 mod unplanned;

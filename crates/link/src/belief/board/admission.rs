@@ -9,6 +9,7 @@ use super::Board;
 use crate::belief::affinity::InputKind;
 use crate::belief::event::{Event, NEVER_NS};
 use crate::belief::lane::{Lane, place_from};
+use crate::belief::queue::Waiting;
 use crate::model::hints::Marks;
 use crate::model::{Class, Model};
 use crate::window::{Changes, Phase, Slot, Window, clamp_time};
@@ -44,7 +45,14 @@ fn sort(messages: &mut [Message]) {
 }
 
 impl Board {
-    pub fn admit(&mut self, window: &Window, changes: &Changes, model: &mut Model, watermark_ns: i64) {
+    pub fn admit(
+        &mut self,
+        window: &Window,
+        changes: &Changes,
+        waiting: &Waiting,
+        model: &mut Model,
+        watermark_ns: i64,
+    ) {
         let (mut calls, mut inputs) = (Vec::with_capacity(changes.admitted.len()), Vec::new());
         self.events.resize(window.slots(), Event::default());
         self.marks.resize(window.slots(), Marks::default());
@@ -59,7 +67,10 @@ impl Board {
                     span,
                     slot,
                 )),
-                Kind::Server => inputs.push(Message::new(self[slot].start_ns, NEVER_NS, span, slot)),
+                Kind::Server => {
+                    self[slot].start_ns = waiting.taken_ns(slot).unwrap_or(self[slot].start_ns);
+                    inputs.push(Message::new(self[slot].start_ns, NEVER_NS, span, slot));
+                }
             }
         }
         let spans = changes.admitted.iter().map(|&slot| window.span(slot));
@@ -71,8 +82,8 @@ impl Board {
         for &slot in changes.admitted.iter().chain(&changes.closed) {
             let span = window.span(slot);
             self.marks[slot as usize] = marks_of(span);
-            if window.phase(slot) == Phase::Finished {
-                close_event(&mut self[slot], span);
+            if window.phase(slot) == Phase::Finished && !waiting.holds(slot) {
+                close_event(&mut self[slot], span, waiting.taken_ns(slot).filter(|_| span.kind == Kind::Client));
             }
             if self.tracks_inputs && span.kind == Kind::Client && !self[slot].is_open() {
                 inputs.push(Message::new(self[slot].end_ns, span.start_ns, span, slot));
@@ -145,8 +156,8 @@ fn open_event(span: &Span, model: &mut Model) -> Event {
     Event { start_ns, end_ns: NEVER_NS, pins: 1, heat: 1.0, seq: span.seq, class, kind, ..Event::default() }
 }
 
-fn close_event(event: &mut Event, span: &Span) {
-    event.end_ns = span.end_ns.map_or(NEVER_NS, |_| clamp_time(span.last_ns()));
+fn close_event(event: &mut Event, span: &Span, taken_ns: Option<i64>) {
+    event.end_ns = span.end_ns.map_or(NEVER_NS, |_| taken_ns.unwrap_or(clamp_time(span.last_ns())));
     event.failed = span.failed();
     if span.kind == Kind::Server && event.failed {
         event.class = Class::FAILURE;

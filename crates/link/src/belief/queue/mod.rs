@@ -1,0 +1,132 @@
+//! Follows the standing queue of a saturated process, and hides it from the search.
+//!
+//! Behind a queue of thousands, each input has thousands of plausible answers, and no beam holds them. But most runtimes
+//! keep an order, so the time at which each input was taken up can be found without any link. The board is given that
+//! time for its arrival, and sees a process that answers promptly; until then the input is held back.
+//!
+//! A process may be short of cores, so that all its inputs queue (`follower`), or of threads, so that only requests do (`pool`).
+
+mod filter;
+mod follower;
+mod habits;
+mod line;
+mod owners;
+mod pool;
+mod runs;
+mod suspicion;
+mod waiting;
+
+use reqpath_records::SECOND_NS;
+
+use super::Belief;
+use crate::instance::Horizon;
+use crate::window::{Changes, Window};
+use follower::Follower;
+use line::{Input, Place, Traffic};
+use pool::Pool;
+use suspicion::Suspicion;
+use waiting::Turnover;
+pub use waiting::Waiting;
+
+/// No more inputs than this are followed.
+const WAITING_MAX: Place = 1 << 16;
+/// Following more spans than this would take a core by itself. A round counts as lasting within this range.
+const SPANS_PER_NS_MAX: f32 = 8e-5;
+const ROUND_NS_RANGE: (f32, f32) = (2.5e8, 1e9);
+/// A queue that has not been seen for this long is given up.
+const UNSEEN_NS_MAX: i64 = 2 * SECOND_NS;
+
+/// What one round showed of one kind of queue.
+#[derive(Default)]
+struct Findings {
+    /// Inputs, and the earliest that each may have been taken up.
+    taken: Vec<(Input, i64)>,
+    /// A long queue was seen, or it was seen that there is none. Neither may hold.
+    is_standing: bool,
+    is_prompt: bool,
+    work: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Shortage {
+    Cores,
+    Threads,
+}
+
+#[derive(Default)]
+struct Watch {
+    follower: Follower,
+    pool: Pool,
+}
+
+#[derive(Default)]
+pub struct Queue {
+    pub waiting: Waiting,
+    suspicion: Suspicion,
+    /// Only while a queue is suspected, since following one that is not there costs as much as a calm search.
+    watch: Option<Box<Watch>>,
+    /// With the watermark at which it was last seen.
+    standing: Option<(Shortage, i64)>,
+}
+
+impl Queue {
+    pub fn is_standing(&self) -> bool {
+        self.standing.is_some()
+    }
+
+    /// Says which findings to go by.
+    fn judge(&mut self, cores: &Findings, threads: &Findings, watermark_ns: i64) -> Option<Shortage> {
+        let of = |shortage| if shortage == Shortage::Cores { cores } else { threads };
+        let earlier = self.standing.map(|(shortage, _)| shortage);
+        let seen = earlier.into_iter().chain([Shortage::Cores, Shortage::Threads]).find(|&it| of(it).is_standing);
+        let may_stand = |&(shortage, seen_ns): &(Shortage, i64)| {
+            !of(shortage).is_prompt && (0..UNSEEN_NS_MAX).contains(&(watermark_ns - seen_ns))
+        };
+        self.standing = seen.map(|shortage| (shortage, watermark_ns)).or(self.standing.filter(may_stand));
+        seen.or(earlier)
+    }
+}
+
+impl Belief {
+    /// Gives the changes that the board should hear of, if they are not the window's.
+    pub(super) fn follow_queue(&mut self, window: &Window, changes: &Changes, horizon: Horizon) -> Option<Changes> {
+        let (queue, now_ns) = (&mut self.queue, horizon.watermark_ns);
+        let is_struggling = self.effort.is_cut_short() || window.tally.doubt().is_some_and(Suspicion::is_grave);
+        let elapsed_ns = (now_ns - self.board.watermark_ns) as f32;
+        let is_flood =
+            changes.admitted.len() as f32 > SPANS_PER_NS_MAX * elapsed_ns.clamp(ROUND_NS_RANGE.0, ROUND_NS_RANGE.1);
+        let surplus = window.open_surplus();
+        if !queue.suspicion.is_raised(surplus, changes.admitted.len(), is_struggling, queue.is_standing(), now_ns)
+            || is_flood
+        {
+            (queue.watch, queue.standing) = (None, None);
+            return queue.waiting.pass(
+                Turnover { joined: &[], taken: &[], is_over: true },
+                window,
+                changes,
+                &self.board,
+            );
+        }
+        let mut traffic = Traffic::of(window, changes, &mut self.model, now_ns);
+        let watch = queue.watch.get_or_insert_default();
+        let cores = match queue.standing {
+            Some((Shortage::Threads, _)) => Findings::default(),
+            _ => watch.follower.follow(&traffic, &self.model),
+        };
+        let threads = watch.pool.follow(&traffic);
+        let shortage = queue.judge(&cores, &threads, now_ns);
+        match cores.work + threads.work {
+            work if queue.is_standing() => self.board.work += work,
+            work => self.effort.charge_lookout(work, elapsed_ns),
+        }
+        if shortage == Some(Shortage::Threads) {
+            queue.watch.iter_mut().for_each(|watch| watch.follower = Follower::default());
+        }
+        traffic
+            .inputs
+            .retain(|input| shortage.is_some_and(|it| it == Shortage::Cores || input.message.label.is_request()));
+        let taken = if shortage == Some(Shortage::Threads) { &threads.taken } else { &cores.taken };
+        let turnover = Turnover { joined: &traffic.inputs, taken, is_over: horizon.is_final || !queue.is_standing() };
+        queue.waiting.pass(turnover, window, changes, &self.board)
+    }
+}

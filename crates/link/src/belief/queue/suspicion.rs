@@ -1,0 +1,65 @@
+//! Says when a process may have a standing queue, at no cost for each span.
+
+use reqpath_records::SECOND_NS;
+
+/// A queue shows as a rise in the open requests that have no call out. This rise is looked into.
+const RISE_MIN: f32 = 48.0;
+/// How quickly the usual surplus follows a rise, and a fall.
+const USUAL_RATES: (f32, f32) = (0.1, 0.5);
+/// A round with fewer spans has no queue that a search could not see through.
+const SPANS_MIN: usize = 100;
+const FIRST_SPANS_MIN: usize = 500;
+const GRAVE_DOUBT_MIN: f32 = 0.25;
+/// A watch lasts this long after the last sign of a queue, and at most this long if none is found.
+const WATCH_NS_MIN: i64 = SECOND_NS;
+const WATCH_NS_MAX: i64 = 6 * SECOND_NS;
+/// It then rests, unless the surplus rises by this much more.
+const WAKING_RISE: i64 = 150;
+const REST_NS: i64 = 4 * SECOND_NS;
+
+#[derive(Default)]
+pub struct Suspicion {
+    /// `None` before the first round, in which any large process may have a queue.
+    usual_surplus: Option<f32>,
+    /// Since when a watch has found nothing, and its latest cause.
+    watch_ns: Option<(i64, i64)>,
+    /// When a watch last gave up, and the surplus then.
+    gave_up: Option<(i64, i64)>,
+}
+
+impl Suspicion {
+    pub fn is_grave(doubt: f32) -> bool {
+        doubt > GRAVE_DOUBT_MIN
+    }
+
+    /// Call it once a round.
+    pub fn is_raised(
+        &mut self,
+        surplus: i64,
+        spans: usize,
+        is_struggling: bool,
+        is_standing: bool,
+        now_ns: i64,
+    ) -> bool {
+        let is_struggling = is_struggling || self.usual_surplus.is_none() && spans >= FIRST_SPANS_MIN;
+        if spans == 0 && self.usual_surplus.is_none() {
+            return false;
+        }
+        let usual = self.usual_surplus.get_or_insert(0.0);
+        let rise = surplus as f32 - *usual;
+        *usual += rise * if rise > 0.0 { USUAL_RATES.0 } else { USUAL_RATES.1 };
+        let is_within = |since_ns: i64, length_ns| (0..length_ns).contains(&(now_ns - since_ns));
+        let is_resting =
+            self.gave_up.is_some_and(|(at_ns, then)| is_within(at_ns, REST_NS) && surplus < then + WAKING_RISE);
+        if is_standing {
+            self.watch_ns = Some((now_ns, now_ns));
+        } else if spans >= SPANS_MIN && (rise > RISE_MIN || is_struggling) && !is_resting {
+            self.watch_ns = Some((self.watch_ns.map_or(now_ns, |(since_ns, _)| since_ns), now_ns));
+        }
+        if self.watch_ns.is_some_and(|(since_ns, _)| !is_within(since_ns, WATCH_NS_MAX)) {
+            (self.watch_ns, self.gave_up) = (None, Some((now_ns, surplus)));
+        }
+        self.watch_ns = self.watch_ns.filter(|&(_, cause_ns)| is_within(cause_ns, WATCH_NS_MIN));
+        self.watch_ns.is_some()
+    }
+}

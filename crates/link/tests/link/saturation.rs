@@ -1,0 +1,146 @@
+//! Processes that receive more than they can serve, so that thousands of inputs wait in a queue.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::ops::Range;
+
+use rand::Rng;
+use reqpath_records::{Fragment, Kind};
+
+use crate::process::{EPOCH_NS, Outcome, Process, assert_at_least, ms};
+
+const PLANS: [(&str, &[&[&str]]); 3] = [
+    ("GET /order", &[&["token"], &["stock", "price"]]),
+    ("GET /cart", &[&["query"]]),
+    ("POST /ship", &[&["stock"], &["route"]]),
+];
+/// Those plans take this many requests a second of one core.
+const CAPACITY: f64 = 3000.0;
+const WORK_MS: f64 = 0.095;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Runtime {
+    InOrder,
+    /// Each poll is served backwards.
+    Backwards,
+    /// It has cores enough, and this many threads.
+    Pool(usize),
+}
+
+struct Request {
+    span: usize,
+    stages: &'static [&'static [&'static str]],
+    calls_out: usize,
+}
+
+struct Server {
+    process: Process,
+    runtime: Runtime,
+    requests: Vec<Request>,
+    /// When each input arrives, and whose it is.
+    inputs: BinaryHeap<Reverse<(i64, usize)>>,
+    busy_threads: usize,
+    backlog: VecDeque<usize>,
+}
+
+impl Server {
+    /// Each load is a share of the capacity, and lasts for its seconds.
+    fn run(seed: u64, runtime: Runtime, loads: &[(f64, Range<f64>)]) -> Process {
+        let (requests, inputs, backlog) = Default::default();
+        let mut server = Server { process: Process::new(seed), runtime, requests, inputs, busy_threads: 0, backlog };
+        for (load, seconds) in loads {
+            for _ in 0..(load * CAPACITY * (seconds.end - seconds.start)) as usize {
+                let at_ns = EPOCH_NS + ms(1e3 * server.process.rng.random_range(seconds.clone()));
+                let (method, stages) = PLANS[server.process.rng.random_range(0..PLANS.len())];
+                let span = server.process.add(Kind::Server, method, at_ns, at_ns);
+                server.inputs.push(Reverse((at_ns, server.requests.len())));
+                server.requests.push(Request { span, stages, calls_out: 0 });
+            }
+        }
+        let mut now_ns = 0;
+        while let Some(&Reverse((next_ns, _))) = server.inputs.peek() {
+            now_ns = if let Runtime::Pool(_) = runtime { next_ns } else { next_ns.max(now_ns) };
+            for request in server.poll(now_ns) {
+                now_ns += server.process.about_ns(WORK_MS);
+                server.handle(request, &mut now_ns);
+            }
+        }
+        server.process
+    }
+
+    fn poll(&mut self, now_ns: i64) -> Vec<usize> {
+        let mut ready = Vec::new();
+        while let Some(&Reverse((_, request))) = self.inputs.peek().filter(|input| input.0.0 <= now_ns) {
+            self.inputs.pop();
+            let is_new = self.requests[request].calls_out == 0;
+            if is_new && self.runtime == Runtime::Pool(self.busy_threads) {
+                self.backlog.push_back(request);
+            } else {
+                self.busy_threads += usize::from(is_new);
+                ready.push(request);
+            }
+        }
+        if self.runtime == Runtime::Backwards {
+            ready.reverse();
+        }
+        ready
+    }
+
+    fn handle(&mut self, number: usize, now_ns: &mut i64) {
+        let (process, request) = (&mut self.process, &mut self.requests[number]);
+        request.calls_out = request.calls_out.saturating_sub(1);
+        if request.calls_out > 0 {
+            return;
+        }
+        let Some((calls, later)) = request.stages.split_first() else {
+            process.spans[request.span].end_ns = Some(*now_ns);
+            match self.backlog.pop_front() {
+                Some(next) => {
+                    *now_ns += process.about_ns(WORK_MS);
+                    self.handle(next, now_ns);
+                }
+                None => self.busy_threads -= 1,
+            }
+            return;
+        };
+        (request.stages, request.calls_out) = (later, calls.len());
+        for method in *calls {
+            let end_ns = *now_ns + process.about_ns(30.0);
+            let call = process.add(Kind::Client, method, *now_ns, end_ns);
+            process.truth.insert(process.spans[call].id, Some(process.spans[request.span].id));
+            self.inputs.push(Reverse((end_ns, number)));
+            *now_ns += process.about_ns(0.02);
+        }
+    }
+}
+
+/// Links a process that is known to have saturated, and checks that no span is lost and that confidence is right.
+fn link(process: &Process) -> Outcome<'_> {
+    let longest_ns = process.spans.iter().map(|span| span.last_ns() - span.start_ns).max();
+    assert!(longest_ns > Some(ms(600.0)));
+    let outcome = process.link();
+    let spans = |fragment: &Fragment| if let Fragment::Request { calls, .. } = fragment { 1 + calls.len() } else { 1 };
+    assert_eq!(outcome.fragments.iter().map(spans).sum::<usize>(), process.spans.len());
+    let excess =
+        outcome.links.iter().map(|(&call, (_, it))| f64::from(it.confidence) - f64::from(outcome.is_right(call)));
+    let error = excess.sum::<f64>() / outcome.links.len() as f64;
+    assert!(error.abs() < 0.02, "confidence is off by {error}");
+    outcome
+}
+
+const SURGE: [(f64, Range<f64>); 3] = [(0.5, 0.0..2.0), (1.25, 2.0..5.0), (0.5, 5.0..9.0)];
+
+#[test]
+fn an_event_loop_that_is_saturated_from_a_cold_start() {
+    assert_at_least(link(&Server::run(51, Runtime::InOrder, &[(1.2, 0.0..4.0)])).percent(), 97.0);
+}
+
+#[test]
+fn a_warm_process_that_saturates_and_recovers() {
+    for runtime in [Runtime::InOrder, Runtime::Backwards, Runtime::Pool(160)] {
+        let process = Server::run(52, runtime, &SURGE);
+        let outcome = link(&process);
+        assert_at_least(outcome.percent_right_during(2.0..7.0), 95.0);
+        assert_at_least(outcome.percent_right_during(8.0..9.0), 98.0);
+    }
+}
