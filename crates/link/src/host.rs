@@ -69,7 +69,7 @@ impl HostLinker {
 
     /// The learned models, without any span.
     pub fn save(&self) -> Vec<u8> {
-        saved::encode(&self.models().collect::<Vec<_>>())
+        saved::encode(self.models())
     }
 
     pub(crate) fn models(&self) -> impl Iterator<Item = (Instance, &Model)> {

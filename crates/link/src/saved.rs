@@ -14,8 +14,9 @@ pub enum RestoreError {
     Damaged,
 }
 
-pub fn encode(models: &[(Instance, &Model)]) -> Vec<u8> {
-    let mut bytes = postcard::to_extend(models, vec![VERSION]).expect("a model holds nothing that postcard refuses");
+pub fn encode<'a>(models: impl Iterator<Item = (Instance, &'a Model)>) -> Vec<u8> {
+    let models: Vec<_> = models.map(|(instance, model)| (instance, model.abridged())).collect();
+    let mut bytes = postcard::to_extend(&models, vec![VERSION]).expect("a model holds nothing that postcard refuses");
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes
 }

@@ -15,6 +15,8 @@ mod stalls;
 pub mod state;
 pub mod trouble;
 
+use std::borrow::Cow;
+
 use reqpath_records::{Name, Span};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +27,8 @@ use plans::{Plans, Trigger};
 use shapes::{Shapes, WIDE};
 use spells::Spells;
 use trouble::{ATTEMPTS, Trouble};
+
+const SAVED_PLANS_MAX: usize = 400;
 
 // All in requests.
 /// A method is new, and then a process cold, until it has served this many.
@@ -236,13 +240,39 @@ impl Model {
 
     /// A cold model that knows only the other methods' plans, and what follows a failure.
     pub fn without_plans_of(&self, forgotten: &[Method]) -> Self {
-        let Model { mut methods, mut callees, mut plans, revisions, .. } = self.clone();
-        plans.forget(forgotten);
-        forgotten.iter().for_each(|method| methods.entries[usize::from(method.0)].1 = Evidence::default());
+        let Model { methods, mut callees, plans, revisions, .. } = self.forgetting(forgotten);
         callees.entries.iter_mut().for_each(|(_, callee)| callee.troubles = std::mem::take(callee).troubles);
         let mut model = Model { methods, callees, plans, revisions: revisions + 1, ..Model::default() };
         model.prepare();
         model
+    }
+
+    /// What is worth a checkpoint: all but the plans of the rarest methods, where there are very many.
+    pub fn abridged(&self) -> Cow<'_, Self> {
+        if self.methods.entries.len() <= SAVED_PLANS_MAX {
+            return Cow::Borrowed(self);
+        }
+        let mut methods: Vec<Method> = (0..self.methods.entries.len() as u16).map(Method).collect();
+        methods.sort_by(|&a, &b| self.requests_of(b).total_cmp(&self.requests_of(a)));
+        Cow::Owned(self.forgetting(&methods[SAVED_PLANS_MAX..]))
+    }
+
+    /// A copy in which some methods are new again. Call `prepare` before using it.
+    fn forgetting(&self, forgotten: &[Method]) -> Self {
+        let (mut methods, mut is_kept) = (self.methods.clone(), vec![true; self.methods.entries.len()]);
+        for place in forgotten.iter().map(|method| usize::from(method.0)) {
+            (methods.entries[place].1, is_kept[place]) = (Evidence::default(), false);
+        }
+        Model {
+            methods,
+            callees: self.callees.clone(),
+            plans: self.plans.of(|method| is_kept[usize::from(method.0)]),
+            shapes: self.shapes.clone(),
+            lag: self.lag.clone(),
+            evidence: self.evidence,
+            revisions: self.revisions,
+            ..Model::default()
+        }
     }
 
     /// Refits whatever has enough new evidence.

@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 /// Methods beyond this many, of requests and of calls each, share one model.
-const NAMES_MAX: usize = 400;
+const NAMES_MAX: usize = 4096;
 
 /// Names in order of first sight, each with what is known of it.
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -15,8 +15,8 @@ pub type StateId = u16;
 /// Stands for every state that has not been learned: all its steps are novel.
 pub const BLANK: StateId = 0;
 
-const STATES_MAX: usize = 4096;
-const SPECIFIC_STATES_MAX: usize = 3000;
+const STATES_MAX: usize = 16_384;
+const SPECIFIC_STATES_MAX: usize = 12_000;
 const DEPTH_MAX: u8 = 14;
 /// A step leads to a specific state once it has been taken this often.
 const SPECIFIC_COUNT_MIN: f32 = 4.0;
@@ -177,16 +177,16 @@ impl Plans {
         }
     }
 
-    /// Drops the states of some methods, and numbers the others anew. Call `index` and `fit` next.
-    pub fn forget(&mut self, methods: &[Method]) {
-        let mut ids = vec![BLANK; self.states.len()];
-        let kept =
-            self.states.split_off(1).into_iter().zip(1..).filter(|(state, _)| !methods.contains(&state.key.method));
-        for (mut state, old_id) in kept {
-            ids[old_id] = self.states.len() as StateId;
+    /// A copy of some methods' states, numbered anew. Call `index` and `fit` before using it.
+    pub fn of(&self, is_kept: impl Fn(Method) -> bool) -> Plans {
+        let (mut plans, mut ids) = (Plans::default(), vec![BLANK; self.states.len()]);
+        for (old_id, state) in self.states.iter().enumerate().skip(1).filter(|(_, state)| is_kept(state.key.method)) {
+            ids[old_id] = plans.states.len() as StateId;
+            let mut state = state.clone();
             state.general = ids[usize::from(state.general)];
-            self.states.push(state);
+            plans.states.push(state);
         }
+        plans
     }
 
     /// Rebuilds what is not saved.

@@ -1,5 +1,6 @@
 //! What is learned outlives a linker, and serves other instances.
 
+use rand::Rng;
 use reqpath_link::{HostLinker, Library, Options, RestoreError};
 
 use crate::process::{Process, assert_at_least, serve_shop};
@@ -71,4 +72,30 @@ fn an_instance_keeps_its_own_model_if_its_service_is_known_only_for_other_routes
     linker.step(&canary.batches()[..1], &library);
     let plans = &linker.reports_with_plans()[0].plans;
     assert_eq!(plans.iter().map(|plan| plan.method.as_str()).collect::<Vec<_>>(), ["GET /beta"]);
+}
+
+fn monolith(seed: u64, seconds: f64) -> Process {
+    let mut process = Process::new(seed);
+    process.gap_ms = 0.3;
+    process.serve("", 1500.0, 0.0..seconds, |handler| {
+        let page: u32 = handler.process.rng.random_range(0..1000);
+        handler.request().method = format!("GET /page/{page}").as_str().into();
+        let part = |number: u32| format!("GET /part/{}", (page * 7 + number * 311) % 900);
+        handler.fan_out(&[part(0).as_str(), &part(1), &part(2)][..=page as usize % 3], 60.0);
+        (0..page % 4).for_each(|step| _ = handler.call(&part(3 + step), 60.0));
+    });
+    process
+}
+
+#[test]
+fn a_thousand_methods_each_learn_a_plan_and_the_commonest_are_saved() {
+    let veteran = monolith(5, 8.0);
+    let learned = veteran.link();
+    assert_at_least(learned.percent_right_during(5.0..8.0), 97.0);
+
+    let restored = restore(&learned.linker.save()).unwrap();
+    assert_eq!(restored.reports_with_plans()[0].plans.len(), 400);
+    let mut successor = monolith(6, 5.0);
+    successor.spans.iter_mut().for_each(|span| span.instance = veteran.instance);
+    assert_at_least(successor.link_with(restored, &Library::default()).percent_right_during(3.0..5.0), 97.0);
 }
