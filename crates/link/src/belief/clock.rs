@@ -30,7 +30,7 @@ impl Clock {
         }
     }
 
-    fn is_coarse(&self) -> bool {
+    pub fn is_coarse(&self) -> bool {
         self.whole_steps >= WHOLE_STEPS_MIN
     }
 

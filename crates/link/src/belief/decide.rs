@@ -13,7 +13,7 @@ use crate::window::{Phase, Slot, Window};
 pub const UNDECIDED_NS_MAX: i64 = 10 * SECOND_NS;
 const RUNNER_UP_MIN: f32 = 0.02;
 
-/// The requests that believe most in a call, best first.
+/// The requests that believe most in a call, best first. The call's own slot stands for the crowds of open requests.
 pub type Leaders = [(Slot, f32); 3];
 
 impl Belief {
@@ -62,7 +62,13 @@ impl Belief {
 
     fn rank_claims(&mut self) {
         self.leaders.resize(self.board.events.len(), Leaders::default());
-        self.board.offers.iter().for_each(|&(_, call)| self.leaders[call as usize] = Leaders::default());
+        for &(_, call) in &self.board.offers {
+            self.leaders[call as usize] = Leaders::default();
+            let event = &self.board[call];
+            if event.crowd_bid > 0.0 {
+                self.leaders[call as usize][0] = (call, event.share_of(event.crowd_bid));
+            }
+        }
         for track in &self.tracks {
             for claim in track.lattice.call_claims() {
                 let (leaders, confidence) = (&mut self.leaders[claim.call as usize], claim.confidence(&self.board));
@@ -109,8 +115,9 @@ impl Belief {
         failed.sort_by(|a, b| b.belief.total_cmp(&a.belief));
         for claim in failed.into_iter().skip(expected) {
             let leaders = &mut self.leaders[claim.call as usize];
-            let is_heir =
-                |&(rival, belief): &(Slot, f32)| belief >= 0.1 && rival != request && !self.board[rival].decided;
+            let is_heir = |&(rival, belief): &(Slot, f32)| {
+                belief >= 0.1 && ![request, claim.call].contains(&rival) && !self.board[rival].decided
+            };
             if let Some(heir) = leaders.iter().position(is_heir) {
                 leaders.swap(0, heir);
             }
@@ -154,7 +161,8 @@ impl Belief {
         self.model.callee_mut(call.class).observe(false);
         let rivals =
             self.leaders[claim.call as usize].iter().map(|&(rival, belief)| (rival, belief.min(1.0 - confidence)));
-        let likely = rivals.filter(|&(rival, belief)| rival != request && belief >= RUNNER_UP_MIN);
+        let likely =
+            rivals.filter(|&(rival, belief)| ![request, claim.call].contains(&rival) && belief >= RUNNER_UP_MIN);
         self.calibration.observe(confidence);
         let calibrated = |belief: f32| self.calibration.confidence(belief, haze);
         let runner_up = |(rival, belief)| RunnerUp { parent: window.span(rival).id, confidence: calibrated(belief) };

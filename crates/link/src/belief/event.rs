@@ -25,6 +25,8 @@ pub struct Event {
     pub best_move: f32,
     /// From a call's return to the next use of its connection; zero if unknown.
     pub idle_ns: f32,
+    /// The part of the price that crowds of open requests bid.
+    pub crowd_bid: f32,
     /// A call's return, or a request's arrival.
     pub input: Option<InputId>,
     /// The lists and lattices that mention it.
@@ -88,6 +90,10 @@ impl Event {
         }
         let guess = (rivals / (rivals + value)).sqrt();
         value * (guess * self.soften(rivals / (rivals + value * guess))).sqrt()
+    }
+
+    pub fn set_crowd_bid(&mut self, bid: f32) {
+        self.price += f64::from(bid) - f64::from(std::mem::replace(&mut self.crowd_bid, bid));
     }
 
     /// The belief that it belongs to the request that bids this.

@@ -15,6 +15,8 @@ const THICK_SHARE_MIN: f32 = 0.1;
 const CLEAR_SHARE_MAX: f32 = 0.03;
 /// Where order or hints settle each link, paths are lost only while their requests are open, and there is no haze.
 const DOUBT_MIN: f32 = 0.06;
+/// The trellis loses few paths, so while it runs a haze lasts as long as this much doubt does.
+const CHAINED_DOUBT_MIN: f32 = 0.04;
 /// Shares are of at least this many requests or calls, so that a few hard ones make no haze.
 const SAMPLE_MIN: f32 = 50.0;
 /// The share of calls that nobody bids for, as a multiple of the share of requests that are lost.
@@ -78,7 +80,7 @@ impl Belief {
         let lost: f32 = self.tracks.iter().map(|track| track.lattice.lost).sum();
         let lost_share = lost / (self.tracks.len() as f32 + SAMPLE_MIN);
         let is_thick = if self.board.haze.is_thick {
-            lost_share > CLEAR_SHARE_MAX
+            lost_share > CLEAR_SHARE_MAX || self.board.has_crowds && self.fresh_doubt() > CHAINED_DOUBT_MIN
         } else {
             lost_share > THICK_SHARE_MIN && !self.model.is_cold() && self.fresh_doubt() > DOUBT_MIN
         };

@@ -14,7 +14,7 @@ const UNEXPLAINED_WEIGHT: f32 = 1e-3;
 const SURPRISE_SHARE: f32 = 1e-3;
 const PROMPT_SHARE: f32 = 5e-2;
 /// As a multiple of the class's rate. It keeps the other bids from being lost in the rounding of the price.
-const BID_MAX: f32 = 1e4;
+pub const BID_MAX: f32 = 1e4;
 /// Paths are weighed again when prices may have moved the beliefs by this much in all.
 const SHIFT_MIN: f32 = 0.05;
 /// Smaller changes of belief are not posted to the board.

@@ -31,6 +31,7 @@ mod search;
 mod teach;
 mod timer;
 mod track;
+mod trellis;
 mod trial;
 
 use std::cell::Cell;
@@ -147,6 +148,7 @@ impl Belief {
         self.board.set_reserves(unbid_ns, self.model.is_cold());
         self.board.inputs.refresh();
         self.board.gather_returns();
+        self.search_chains();
         self.search_first(young_ns);
         if self.drop_false_hints() {
             self.void_searches();

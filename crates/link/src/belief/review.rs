@@ -35,6 +35,7 @@ impl Belief {
 
     fn is_due(&self, track: &Track) -> bool {
         track.closed_searches > 0
+            && track.chained_ns.is_none()
             && track.scope != Scope::Review
             && !track.was_just_searched(&self.board)
             && (track.lattice.doubt > DOUBT_MIN || track.lattice.lost > LOST_MIN)

@@ -78,7 +78,7 @@ impl Belief {
     fn first_scope(&self, place: usize, young_ns: i64) -> Option<Scope> {
         let track = &self.tracks[place];
         let request = &self.board[track.request];
-        if track.closed_searches > 0 {
+        if track.closed_searches > 0 || track.chained_ns.is_some() {
             return None;
         }
         let may_be_quick = || {
@@ -195,22 +195,25 @@ impl Belief {
         if self.board.haze.is_thick {
             track.seek_endings(&mut self.board, &self.model);
         }
-        track.scope = scope;
+        (track.scope, track.chained_ns) = (scope, None);
         track.lattice.begin_bidding(&mut self.board, &mut self.sums, track.request, &self.model);
         has_paid
     }
 
     /// Lets the requests bid against each other until prices settle, lowering the reserves as they go.
     pub(super) fn sweep(&mut self, sweeps_max: usize) {
-        let lattices = self.tracks.iter_mut().map(|track| &mut track.lattice);
-        let mut contenders: Vec<_> = lattices.filter(|lattice| lattice.has_alternatives).collect();
+        let mut contenders: Vec<_> = self.tracks.iter_mut().filter(|track| track.lattice.has_alternatives).collect();
         for sweep in 0..sweeps_max {
             let mut is_moving = self.board.cool(self.model.is_cold());
-            for lattice in &mut contenders {
+            for track in &mut contenders {
                 if self.effort.is_exhausted(self.board.work) {
                     return;
                 }
+                // A chain follows the lag only once, to measure it.
+                let follows_lag = track.chained_ns.is_none() || track.was_just_searched(&self.board);
+                let lattice = &mut track.lattice;
                 if sweep == 0
+                    && follows_lag
                     && self.board.tracks_inputs
                     && lattice.doubt > LAG_DOUBT_MIN
                     && !(self.board.haze.is_thick && lattice.is_lost())

@@ -25,6 +25,8 @@ pub struct Track {
     pub closed_searches: u8,
     /// The watermark at its last search.
     pub searched_ns: Option<i64>,
+    /// The same for the trellis, as long as no beam has searched it since.
+    pub chained_ns: Option<i64>,
     /// That of its last search.
     pub scope: Scope,
     /// It was obvious, and needed no further search, when last looked at.
@@ -39,6 +41,7 @@ impl Track {
         let (lattice, is_truncated, closed_searches, searched_ns, is_content, has_left) = Default::default();
         Track {
             scope: Scope::Narrow,
+            chained_ns: None,
             request,
             method,
             root,

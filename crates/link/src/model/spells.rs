@@ -29,6 +29,9 @@ const LAG_EDGE_MIN: f32 = 0.02;
 const INHERITED_EDGE_WEIGHT: f32 = 30.0;
 /// How many spells show the present speed of the process.
 const RECENT_SPELLS: usize = 3;
+/// The lag is often doubted if it is in so many of so many spells.
+const DOUBTED_SPELLS_MIN: usize = 3;
+const DOUBT_SPELLS: usize = 10;
 
 /// One kind of gap during one spell.
 #[derive(Clone, Default)]
@@ -136,6 +139,16 @@ impl Spells {
     #[inline]
     pub fn doubts_lag(&self, time_ns: i64) -> bool {
         !self.spells.is_empty() && !self.spells[self.place(time_ns)].trusts_lag
+    }
+
+    /// The longest plausible reaction outside a stall, in the quickest of the last few spells.
+    pub fn usual_reach_ns(&self) -> f32 {
+        self.spells.iter().rev().take(RECENT_SPELLS).map(|spell| spell.reaction.reach_ns).fold(f32::MAX, f32::min)
+    }
+
+    /// Whether the lag has been doubted lately, and more than by chance.
+    pub fn often_doubts_lag(&self) -> bool {
+        self.spells.iter().rev().take(DOUBT_SPELLS).filter(|spell| !spell.trusts_lag).count() >= DOUBTED_SPELLS_MIN
     }
 
     /// Replaces the gaps that the process was seen to have with those of the last few spells.

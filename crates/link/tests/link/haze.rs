@@ -43,7 +43,8 @@ fn a_starved_process_keeps_most_links_and_recovers() {
         look_up(handler, items);
     });
     let outcome = process.link();
-    assert_at_least(outcome.percent_right_during(SLOW_S), 65.0);
+    assert_at_least(outcome.percent_right_during(SLOW_S), 75.0);
+    assert_at_least(outcome.percent_right_during(6.0..7.0), 96.0);
     assert_at_least(outcome.percent_right_during(7.0..9.0), 98.5);
 
     let failed = process.spans.iter().filter(|span| span.kind == Kind::Server && span.failed()).count();

@@ -10,6 +10,7 @@ mod hints;
 mod models;
 mod pace;
 mod process;
+mod reuse;
 mod saturation;
 mod shapes;
 mod unplanned;

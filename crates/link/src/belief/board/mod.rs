@@ -42,6 +42,8 @@ pub struct Board {
     pub watermark_ns: i64,
     pub open_requests: usize,
     pub haze: Haze,
+    /// Some open requests bid as crowds, with no paths of their own.
+    pub has_crowds: bool,
     /// Calls from here on may be those of young requests, which do not bid yet.
     pub unbid_ns: i64,
     /// The process is crowded enough for its lag to be worth following.

@@ -156,12 +156,11 @@ impl Reuse {
         Some(Release { class, idle_ns, idle_density, scale: 1.0 / idle_density.max(prompt_density) })
     }
 
-    /// How much likelier a release makes this gap. The releases of one pool are not independent, hence the power of 3/4.
+    /// How much likelier a release makes this gap.
     #[inline]
     pub fn ratio(&self, release: &Release, gap_ns: f32) -> f32 {
         let (pool, trust) = (&self.pools[usize::from(release.class.0)], self.levels[level(gap_ns)].trust);
         let followed = if trust > 0.0 { trust * pool.offset_density(release.idle_ns - gap_ns) } else { 0.0 };
-        let root = ((followed + (1.0 - trust) * release.idle_density) * release.scale).sqrt();
-        root * root.sqrt()
+        (followed + (1.0 - trust) * release.idle_density) * release.scale
     }
 }

@@ -237,7 +237,10 @@ impl<'a> Search<'a> {
     /// How much likelier the next use of the source's connection makes this gap.
     #[inline(always)]
     fn released(&self, opening: &Opening, gap_ns: f32, odds: &Odds) -> f32 {
-        opening.release.filter(|_| !odds.is_slow).map_or(1.0, |release| self.board.reuse.ratio(&release, gap_ns))
+        let Some(release) = opening.release.filter(|_| !odds.is_slow) else { return 1.0 };
+        let ratio = self.board.reuse.ratio(&release, gap_ns);
+        // A lag that is trusted has said some of the same, hence the power of 3/4.
+        if self.model.spells.doubts_lag(opening.from_ns) { ratio } else { (ratio * ratio.sqrt()).sqrt() }
     }
 
     #[inline(always)]
