@@ -18,9 +18,11 @@ use crate::clock::ClusterTime;
 use crate::nodes::{Nodes, Place};
 use crate::shipper::Shared;
 
-/// A request's size falls to the least after a failure or push-back, so that a cluster that is behind is not sent
-/// the same megabytes again and again, and doubles with each one that is taken whole.
-const REQUEST_BYTES_MIN: usize = 64 << 10;
+/// A request's size falls to this after a failure or push-back, and then to a quarter each time, down to one batch.
+/// Otherwise a fleet's vain attempts would take several times the network that its spans do. It doubles with each
+/// request that is taken whole.
+const REQUEST_BYTES_WARY: usize = 64 << 10;
+const REQUEST_BYTES_MIN: usize = 1 << 10;
 const REQUEST_BYTES_MAX: usize = 2 << 20;
 /// After push-back, or when every node has failed.
 const PAUSE: Duration = Duration::from_millis(400);
@@ -57,7 +59,7 @@ pub(crate) struct Sender {
 impl Sender {
     pub fn new(shared: Arc<Shared>, transport: Arc<dyn Transport>, urls: &Urls, mut random: SmallRng) -> Self {
         let nodes = Nodes::new(urls, &mut random);
-        Sender { shared, transport, nodes, random, request_bytes: REQUEST_BYTES_MIN, denials_in_a_row: 0 }
+        Sender { shared, transport, nodes, random, request_bytes: REQUEST_BYTES_WARY, denials_in_a_row: 0 }
     }
 
     pub async fn run(mut self) {
@@ -88,7 +90,7 @@ impl Sender {
                     Ok(ack) => return (request, ack),
                     Err(cause) => next_at = Instant::now() + self.handle_failure(&request, cause),
                 },
-                () = sleep_until(next_at), if self.nodes.can_ask_another() => self.request_bytes = REQUEST_BYTES_MIN,
+                () = sleep_until(next_at), if self.nodes.can_ask_another() => self.send_less(),
             }
         }
     }
@@ -171,11 +173,15 @@ impl Sender {
         self.shared.acknowledged.notify_waiters();
 
         if numbers.is_some_and(|numbers| ack.next_number < numbers.end) {
-            self.request_bytes = REQUEST_BYTES_MIN;
+            self.send_less();
             sleep(self.pause()).await;
         } else {
-            self.request_bytes = (2 * self.request_bytes).min(REQUEST_BYTES_MAX);
+            self.request_bytes = (2 * self.request_bytes).clamp(REQUEST_BYTES_WARY / 8, REQUEST_BYTES_MAX);
         }
+    }
+
+    fn send_less(&mut self) {
+        self.request_bytes = (self.request_bytes / 4).clamp(REQUEST_BYTES_MIN, REQUEST_BYTES_WARY);
     }
 
     async fn retire_stream(&self, order: u64) {
@@ -218,7 +224,7 @@ impl Sender {
         let (error, took) = (format!("{}: {cause}", self.nodes.url(request.node)), request.sent.elapsed());
         tracing::debug!(error, ?took, "a shipment failed");
         self.nodes.failed(request.node, took);
-        self.request_bytes = REQUEST_BYTES_MIN;
+        self.send_less();
         if self.nodes.all_are_failing() && warning_is_due() {
             tracing::warn!(error, "no node takes shipments; still trying");
         }

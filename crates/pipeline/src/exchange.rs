@@ -1,5 +1,7 @@
 //! Carries assemblers' messages: between two workers of one view, each arrives once and in order.
 
+mod flow;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -14,15 +16,14 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
-const CALL_BYTES_MAX: usize = 4 << 20;
+use flow::Flow;
+
 /// Past this the assembler is given no new fragments.
 const UNSENT_BYTES_MAX: usize = 32 << 20;
-const CALL_LIMIT: Duration = Duration::from_secs(1);
 /// A call gets a millisecond more for each of these, as on a link of 80 Mbit/s.
 const BYTES_PER_MILLISECOND_MIN: usize = 10_000;
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 /// A peer that answers but is not yet in our view may be loading hosts, so it gets longer than a silent one.
-const SILENCE_MAX: Duration = Duration::from_secs(1);
 const REFUSAL_MAX: Duration = Duration::from_secs(4);
 
 /// Followed by the pieces themselves.
@@ -43,6 +44,8 @@ pub(crate) struct Exchange {
     unsent_bytes: AtomicUsize,
     /// Peers that a call is waiting for or has failed on, and when that becomes a complaint.
     overdue_at: Mutex<BTreeMap<NodeId, Instant>>,
+    /// It outlasts views, as congestion does.
+    flows: Mutex<BTreeMap<NodeId, Flow>>,
 }
 
 #[derive(Default)]
@@ -94,13 +97,13 @@ impl Exchange {
                 unsent.push_back(message);
             }
             unsent.extend(std::iter::from_fn(|| queue.try_recv().ok()));
-            let (mut parts, pieces): (Vec<Bytes>, Vec<_>) = take_pieces(&mut unsent).into_iter().unzip();
+            let (mut parts, pieces): (Vec<Bytes>, Vec<_>) =
+                take_pieces(&mut unsent, self.flow(&peer).call_bytes).into_iter().unzip();
             let bytes: usize = parts.iter().map(Bytes::len).sum();
             let header = Header { view, from, to: peer.node, first_number, pieces };
             first_number += parts.len() as u64;
             parts.insert(0, postcard::to_stdvec(&header).expect("a header serializes").into());
-            let limit = CALL_LIMIT + Duration::from_millis((bytes / BYTES_PER_MILLISECOND_MIN) as u64);
-            self.deliver(&*network, &peer, parts, limit).await;
+            self.deliver(&*network, &peer, parts, bytes).await;
             self.unsent_bytes.fetch_sub(bytes, Relaxed);
         }
     }
@@ -114,13 +117,21 @@ impl Exchange {
         self.unsent_bytes.load(Relaxed) > UNSENT_BYTES_MAX
     }
 
-    async fn deliver(&self, network: &dyn Network, peer: &Worker, request: Vec<Bytes>, limit: Duration) {
-        let began = Instant::now();
+    fn flow(&self, peer: &Worker) -> Flow {
+        *self.flows.lock().entry(peer.node).or_default()
+    }
+
+    async fn deliver(&self, network: &dyn Network, peer: &Worker, request: Vec<Bytes>, bytes: usize) {
+        let (began, patience) = (Instant::now(), self.flow(peer).patience());
+        let limit = patience + Duration::from_millis((bytes / BYTES_PER_MILLISECOND_MIN) as u64);
+        let mut sent = began;
         while let Err(failure) = network.call(&peer.address, Service::Assemble, request.clone(), limit).await {
-            let patience = if matches!(failure, NetError::Refused(_)) { REFUSAL_MAX } else { SILENCE_MAX };
+            let patience = if matches!(failure, NetError::Refused(_)) { patience.max(REFUSAL_MAX) } else { patience };
             self.overdue_at.lock().insert(peer.node, began + patience);
             sleep(RETRY_AFTER).await;
+            sent = Instant::now();
         }
+        self.flows.lock().entry(peer.node).or_default().answered(bytes, sent.elapsed(), Instant::now());
         self.overdue_at.lock().remove(&peer.node);
     }
 }
@@ -157,8 +168,8 @@ impl Handler for Exchange {
 
 /// One call's worth from the front, cutting a message that does not fit: after a change of view one can be far larger
 /// than the network takes.
-fn take_pieces(unsent: &mut VecDeque<Bytes>) -> Vec<(Bytes, (usize, bool))> {
-    let (mut pieces, mut room) = (Vec::new(), CALL_BYTES_MAX);
+fn take_pieces(unsent: &mut VecDeque<Bytes>, mut room: usize) -> Vec<(Bytes, (usize, bool))> {
+    let mut pieces = Vec::new();
     while let Some(message) = unsent.front_mut().filter(|_| room > 0) {
         let piece = message.split_to(message.len().min(room));
         let (length, ends_message) = (piece.len(), unsent.pop_front_if(|rest| rest.is_empty()).is_some());

@@ -77,6 +77,7 @@ fn two_minutes_of_push_back_and_a_lost_acknowledgement_lose_and_double_nothing()
             let mut ingest = rig.ingest();
             assert!((200..350).contains(&ingest.requests.len()), "{} requests", ingest.requests.len());
             assert!(ingest.requests.iter().all(|&(_, _, bytes)| bytes < 70_000));
+            assert!(ingest.requests[10..].iter().all(|&(_, _, bytes)| bytes < 8_000), "vain requests stay large");
             assert!(ingest.ledger().adds_up() && ingest.ledger().in_flight > 119_000);
             ingest.pushing_back = false;
             ingest.chance_of_losing_an_ack = 1.0;

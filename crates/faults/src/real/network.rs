@@ -64,6 +64,16 @@ pub async fn firewall(node: usize, from: usize, port: u16) -> Result<()> {
     run(&[&format!("{} nft add rule ip cuts in ip saddr {} tcp dport {port} drop", inside(node), address(from))]).await
 }
 
+/// Limits what the node sends and what it receives, or with `None` lifts the limit.
+pub async fn narrow(node: usize, megabits_per_s: Option<u32>) -> Result<()> {
+    let queue = megabits_per_s.map_or("pfifo".into(), |rate| format!("tbf rate {rate}mbit burst 32k latency 100ms"));
+    run(&[
+        &format!("{} tc qdisc replace dev eth0 root {queue}", inside(node)),
+        &format!("tc qdisc replace dev port{node} root {queue}"),
+    ])
+    .await
+}
+
 pub async fn heal(node: usize) -> Result<()> {
     run(&[&format!("{} nft flush chain ip cuts in", inside(node))]).await
 }

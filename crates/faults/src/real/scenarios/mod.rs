@@ -84,6 +84,7 @@ impl Scenario {
         let whole = [
             scenario!(outages::lose_at_busy_load, workload: "busy", seconds: 30.0),
             scenario!(outages::overload, workload: "busy", seconds: 30.0),
+            scenario!(outages::saturate_network, workload: "busy", seconds: 40.0),
             scenario!(outages::lose_two_of_five, founders: 5),
             scenario!(outages::restart_all),
             scenario!(outages::crash_agents),

@@ -148,6 +148,20 @@ pub async fn flap(Stage { cluster, target, .. }: Stage<'_>) -> Result<()> {
     Ok(())
 }
 
+/// Every link carries about half of what the load and its readers need.
+pub async fn saturate_network(Stage { cluster, .. }: Stage<'_>) -> Result<()> {
+    let limit_all = async |megabits_per_s| {
+        futures::future::try_join_all(cluster.nodes().into_iter().map(|node| network::narrow(node, megabits_per_s)))
+            .await
+    };
+    limit_all(Some(24)).await?;
+    cluster.note("every link is limited to 24 Mbit/s");
+    wait(30.0).await;
+    limit_all(None).await?;
+    cluster.note("the links are free again");
+    Ok(())
+}
+
 async fn cut_off(cluster: &Cluster, node: usize, from: &[usize]) -> Result<()> {
     cluster.note(format!("node {node} is cut off from {from:?}"));
     network::deafen(node, from).await?;
