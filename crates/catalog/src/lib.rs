@@ -13,6 +13,7 @@ mod ledger;
 mod roster;
 mod state;
 mod status;
+mod withheld;
 mod write_off;
 
 pub use command::{

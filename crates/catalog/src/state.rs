@@ -12,6 +12,7 @@ use crate::doubts::Doubts;
 use crate::feed::{Feed, FeedItem};
 use crate::hosts::Hosts;
 use crate::roster::{Moment, Roster, Worker};
+use crate::withheld::Withheld;
 use crate::write_off::WrittenOff;
 
 /// These bound the scans over all hosts, which would otherwise grow with hosts times nodes.
@@ -35,9 +36,11 @@ pub struct State {
     pub(crate) written_off: WrittenOff,
     checkpoint_blobs: Vec<BlobId>,
     due: Due,
-    /// Stored as the appendix.
+    // These two are stored as the appendix.
     #[serde(skip)]
     pub doubts: Doubts,
+    #[serde(skip)]
+    pub(crate) withheld: Withheld,
 }
 
 /// The uptime at which each periodic job runs next.
@@ -80,21 +83,20 @@ impl reqpath_consensus::State for State {
         self.open_view(self.roster.view().workers.clone());
     }
 
-    /// Traces that were made ready without these doubts are stamped late if committed, and otherwise fenced off.
+    /// Traces that were made ready without these doubts are withheld if committed, and otherwise fenced off.
     fn after_unmeasured_outage(&mut self, at: Applied) {
-        let too_late_ns = at.time_ns.max(self.now.time_ns + FINAL_WITHIN_NS);
-        self.segments.publish(at.index, too_late_ns - at.ahead_ns);
+        self.withheld.take_from(&mut self.segments, self.now.time_ns + FINAL_WITHIN_NS, at.ahead_ns);
         self.now.advance_to(at.time_ns);
         self.doubts = Doubts::after_outage(&self.hosts, at.time_ns);
         self.open_view(self.roster.view().workers.clone());
     }
 
     fn encode_appendix(&self) -> Vec<u8> {
-        postcard::to_stdvec(&self.doubts).expect("doubts serialize")
+        postcard::to_stdvec(&(&self.doubts, &self.withheld)).expect("the appendix serializes")
     }
 
     fn decode_appendix(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        postcard::from_bytes(bytes).map(|doubts| self.doubts = doubts)
+        postcard::from_bytes(bytes).map(|appendix| (self.doubts, self.withheld) = appendix)
     }
 }
 
@@ -106,6 +108,7 @@ impl State {
                 self.review_workers();
             }
             Command::Pulse(pulse) => {
+                self.withheld.publish_due(&mut self.segments, at.time_ns);
                 self.segments.publish(pulse.applied_index, at.wall_ns());
                 self.roster.pulse(pulse, self.now)?;
                 self.review_workers();

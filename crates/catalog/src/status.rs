@@ -19,7 +19,7 @@ impl State {
     pub fn ledger(&self) -> Ledger {
         self.written_off.move_to_dropped(Ledger {
             in_traces: self.segments.totals().spans,
-            pending: self.stored - self.sealed,
+            pending: self.stored - self.sealed + self.withheld.spans(),
             expired: self.segments.totals().spans_expired,
             ..self.hosts.intake()
         })

@@ -108,13 +108,27 @@ impl SegmentTable {
     /// With empty bounds, traces keep whatever stamps they were encoded with.
     pub(crate) fn reveal(&mut self, through_index: u64, sealed_ns: Bounds) {
         let ready = self.unpublished.partition_point(|&(index, ..)| index <= through_index);
-        for (_, blob, summary) in self.unpublished.drain(..ready) {
-            self.last_sequence += 1;
-            let (first_sequence, last_sequence) = (self.last_sequence, self.last_sequence);
-            let segment =
-                Segment { blob, summary, first_sequence, last_sequence, sealed_ns, level: 0, thinned_at: None };
-            self.visible.insert(segment);
+        for (_, blob, summary) in Vec::from_iter(self.unpublished.drain(..ready)) {
+            self.show(blob, summary, sealed_ns);
         }
+    }
+
+    fn show(&mut self, blob: BlobId, summary: SegmentSummary, sealed_ns: Bounds) {
+        self.last_sequence += 1;
+        let (first_sequence, last_sequence) = (self.last_sequence, self.last_sequence);
+        let segment = Segment { blob, summary, first_sequence, last_sequence, sealed_ns, level: 0, thinned_at: None };
+        self.visible.insert(segment);
+    }
+
+    /// The table forgets them.
+    pub fn take_unpublished(&mut self) -> Vec<(BlobId, SegmentSummary)> {
+        self.unpublished.iter().for_each(|(.., summary)| self.totals.remove(summary));
+        self.unpublished.drain(..).map(|(_, blob, summary)| (blob, summary)).collect()
+    }
+
+    pub fn add_published(&mut self, blob: BlobId, summary: SegmentSummary, stamp_ns: i64) {
+        self.totals.add(&summary);
+        self.show(blob, summary, Bounds::at(stamp_ns));
     }
 
     pub fn has_unpublished(&self) -> bool {

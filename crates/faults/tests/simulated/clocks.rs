@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
+use reqpath_catalog::State;
 use reqpath_faults::simulated::{Fault, Rig, SECOND, Scenario, Server, Strike};
 use reqpath_faults::{Reader, Verdict};
 use reqpath_records::SECOND_NS;
@@ -104,6 +105,25 @@ fn clocks_that_are_set_back_while_all_nodes_are_down_hide_no_lateness() {
                 join_all(rig.cluster.servers.iter().map(Server::wait_until_ready)).await.into_iter().collect()
             });
         }
+    }
+}
+
+/// Seed 116 found such a trace shown with a stamp that lay in the future.
+#[test]
+fn a_trace_that_was_committed_but_not_shown_waits_until_its_stamp_makes_it_late() {
+    for (outage_s, back_s) in [(1, 0), (12, 11)] {
+        survive_with(&prompt(47, &[]), async |rig| {
+            sleep(WARM).await;
+            let leader = rig.cluster.leader().unwrap().catalog().unwrap();
+            while !leader.read(|state| state.segments.has_unpublished()) {
+                sleep(SECOND / 1000).await;
+            }
+            stop_all(rig, Server::lose_power, outage_s * SECOND, back_s * SECOND_NS).await;
+            sleep(3 * SECOND).await;
+            let stamp_ns = |state: &State| state.segments.visible().map(|segment| segment.sealed_ns.max).max();
+            ensure!(rig.cluster.any().catalog().unwrap().read(stamp_ns) <= Some(rig.world.now_ns()));
+            Ok(())
+        });
     }
 }
 
