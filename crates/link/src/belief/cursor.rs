@@ -7,7 +7,7 @@ use crate::model::trouble::Reaction;
 use crate::window::Slot;
 
 /// How many unanswered calls a path remembers.
-const PENDING_MAX: usize = 4;
+const PENDING_MAX: usize = 8;
 
 /// A call whose return the request has not yet acted on.
 #[derive(Clone, Copy, Default)]
@@ -29,7 +29,9 @@ pub struct Cursor {
     /// Some pending call has failed, or may have.
     pub has_failure: bool,
     pending_len: u8,
-    pending: [Pending; PENDING_MAX],
+    /// Kept apart, since a search copies many cursors and a `Pending` is padded.
+    calls: [Slot; PENDING_MAX],
+    attempts: [u8; PENDING_MAX],
 }
 
 /// One message of a request, and why it was sent.
@@ -64,8 +66,9 @@ impl Cursor {
         self.after == Class::START
     }
 
-    pub fn pending(&self) -> &[Pending] {
-        &self.pending[..usize::from(self.pending_len)]
+    pub fn pending(&self) -> impl Iterator<Item = Pending> + Clone {
+        let calls = self.calls[..usize::from(self.pending_len)].iter();
+        calls.zip(&self.attempts).map(|(&call, &attempt)| Pending { call, attempt })
     }
 
     pub fn join_ns(&self, board: &Board) -> i64 {
@@ -80,7 +83,7 @@ impl Cursor {
     }
 
     pub fn slots(&self) -> impl Iterator<Item = Slot> + Clone {
-        self.pending().iter().map(|pending| pending.call).chain([self.last, self.join])
+        self.pending().map(|pending| pending.call).chain([self.last, self.join])
     }
 
     /// Where a move that sends a call leads.
@@ -101,7 +104,7 @@ impl Cursor {
             _ => taken.trouble.is_some_and(|(failed, _)| failed.call == pending.call),
         };
         if taken.step.trigger != Trigger::Join {
-            self.pending().iter().filter(|pending| !is_answered(pending)).for_each(|&it| next.remember(it, board));
+            self.pending().filter(|pending| !is_answered(pending)).for_each(|it| next.remember(it, board));
         }
         let attempt = match taken.trouble {
             Some((failed, Reaction::Retry)) => failed.attempt.saturating_add(1),
@@ -115,11 +118,13 @@ impl Cursor {
     #[inline(always)]
     fn remember(&mut self, pending: Pending, board: &Board) {
         if usize::from(self.pending_len) == PENDING_MAX {
-            let dropped = self.pending.iter().position(|pending| !board[pending.call].failed).unwrap_or(0);
-            self.pending.copy_within(dropped + 1.., dropped);
+            let dropped = self.calls.iter().position(|&call| !board[call].failed).unwrap_or(0);
+            self.calls.copy_within(dropped + 1.., dropped);
+            self.attempts.copy_within(dropped + 1.., dropped);
             self.pending_len -= 1;
         }
-        self.pending[usize::from(self.pending_len)] = pending;
+        let place = usize::from(self.pending_len);
+        (self.calls[place], self.attempts[place]) = (pending.call, pending.attempt);
         self.pending_len += 1;
         self.has_failure |= board[pending.call].failed;
     }

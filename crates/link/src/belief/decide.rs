@@ -32,6 +32,7 @@ impl Belief {
             (0..self.tracks.len()).filter(|&place| self.is_leaving(place, window, horizon)).collect();
         for track in leaving.iter().map(|&place| &self.tracks[place]).filter(|track| track.closed_searches > 0) {
             self.teacher.teach_decided(track, &mut self.model, &mut self.board);
+            self.board.learn_sequels(track);
         }
         if leaving.iter().any(|&place| self.board[self.tracks[place].request].failed) {
             self.board.gather_failures();

@@ -2,6 +2,7 @@
 
 mod callee;
 mod counts;
+pub mod delays;
 pub mod forecast;
 pub mod gaps;
 mod hedging;
@@ -21,6 +22,7 @@ use reqpath_records::{Name, Span};
 use serde::{Deserialize, Serialize};
 
 pub use callee::{Callee, LONE_SHARE_MIN};
+use delays::Delays;
 use lag::Lag;
 use named::Named;
 use plans::{Plans, Trigger};
@@ -105,6 +107,8 @@ pub struct Model {
     #[serde(skip)]
     pub revisions: u32,
     #[serde(skip)]
+    pub delays: Delays,
+    #[serde(skip)]
     pub spells: Spells,
     #[serde(skip)]
     unseen_trouble: Trouble,
@@ -112,9 +116,19 @@ pub struct Model {
 
 impl Default for Model {
     fn default() -> Self {
-        let (methods, callees, plans, shapes, evidence, spells, unseen_trouble) = Default::default();
-        let mut model =
-            Model { methods, callees, plans, shapes, lag: None, evidence, revisions: 0, spells, unseen_trouble };
+        let (methods, callees, plans, shapes, evidence, delays, spells, unseen_trouble) = Default::default();
+        let mut model = Model {
+            methods,
+            callees,
+            plans,
+            shapes,
+            lag: None,
+            evidence,
+            revisions: 0,
+            delays,
+            spells,
+            unseen_trouble,
+        };
         model.prepare();
         model
     }
@@ -214,6 +228,19 @@ impl Model {
         self.prepare();
     }
 
+    /// Takes up new fixed delays. What a cold process has learned without them is chance, so it starts again.
+    /// States keep their numbers, which paths still hold.
+    pub fn set_delays(&mut self, delays: Delays) {
+        if self.is_cold() {
+            self.plans.states.iter_mut().for_each(|state| state.fade(0.0));
+            self.methods.entries.iter_mut().for_each(|(_, evidence)| *evidence = Evidence::default());
+            self.callees.entries.iter_mut().for_each(|(_, callee)| *callee = Callee::default());
+            self.evidence = Evidence::default();
+        }
+        self.delays = delays;
+        self.expect_new_gaps();
+    }
+
     pub fn forget_hint(&mut self, kind: usize) {
         let rows = self.plans.states.iter_mut().flat_map(|state| &mut state.rows);
         let troubles = self.callees.entries.iter_mut().flat_map(|(_, callee)| &mut callee.troubles);
@@ -240,9 +267,9 @@ impl Model {
 
     /// A cold model that knows only the other methods' plans, and what follows a failure.
     pub fn without_plans_of(&self, forgotten: &[Method]) -> Self {
-        let Model { methods, mut callees, plans, revisions, .. } = self.forgetting(forgotten);
+        let Model { methods, mut callees, plans, revisions, delays, .. } = self.forgetting(forgotten);
         callees.entries.iter_mut().for_each(|(_, callee)| callee.troubles = std::mem::take(callee).troubles);
-        let mut model = Model { methods, callees, plans, revisions: revisions + 1, ..Model::default() };
+        let mut model = Model { methods, callees, plans, revisions: revisions + 1, delays, ..Model::default() };
         model.prepare();
         model
     }

@@ -1,8 +1,8 @@
-//! Requests of many calls: long loops and chains, and wide fan-outs.
+//! Requests of other shapes than a short chain: long loops, wide fan-outs, many branches and fixed delays.
 
 use rand::Rng;
 
-use crate::process::{Handler, Process, assert_at_least};
+use crate::process::{Handler, Process, assert_at_least, ms};
 
 fn percent_right(seed: u64, per_second: f64, seconds: f64, handle: impl Fn(&mut Handler)) -> f64 {
     let mut process = Process::new(seed);
@@ -48,4 +48,56 @@ fn loops_of_up_to_twelve_queries_are_told_apart() {
         }
     });
     assert_at_least(percent, 92.0);
+}
+
+/// Runs each branch from the present, and goes on when all have ended.
+fn in_parallel(handler: &mut Handler, branches: &[&[&str]]) {
+    let (start_ns, mut end_ns) = (handler.now_ns, 0);
+    for branch in branches {
+        handler.now_ns = start_ns;
+        branch.iter().for_each(|method| _ = handler.call(method, 80.0));
+        end_ns = end_ns.max(handler.now_ns);
+    }
+    handler.now_ns = end_ns;
+}
+
+#[test]
+fn branches_keep_their_calls_in_every_interleaving() {
+    let branches: [&[&str]; 3] = [&["user", "avatar", "badge"], &["feed", "ads"], &["cart", "price"]];
+    assert_at_least(percent_right(75, 300.0, 10.0, |handler| in_parallel(handler, &branches)), 93.0);
+}
+
+#[test]
+fn six_like_branches_are_all_remembered() {
+    let branches: [&[&str]; 6] = [&["item", "stock"]; 6];
+    assert_at_least(percent_right(76, 20.0, 40.0, |handler| in_parallel(handler, &branches)), 97.0);
+}
+
+fn serve_with_delay(process: &mut Process, seconds: std::ops::Range<f64>, delay_ms: f64) {
+    process.serve("GET /quote", 1000.0, seconds, |handler| {
+        for method in ["token", "rates", "tax"] {
+            handler.now_ns += ms(delay_ms);
+            handler.call(method, 80.0);
+        }
+        handler.now_ns += ms(delay_ms);
+    });
+}
+
+#[test]
+fn a_fixed_delay_before_every_message_costs_nothing() {
+    for (seed, delay_ms) in [(77, 4.0), (78, 30.0)] {
+        let mut process = Process::new(seed);
+        serve_with_delay(&mut process, 0.0..5.0, delay_ms);
+        assert_at_least(process.link().percent(), 98.0);
+    }
+}
+
+#[test]
+fn a_fixed_delay_is_dropped_as_soon_as_it_ends() {
+    let mut process = Process::new(79);
+    serve_with_delay(&mut process, 0.0..4.0, 6.0);
+    serve_with_delay(&mut process, 4.0..8.0, 0.0);
+    let outcome = process.link();
+    assert_at_least(outcome.percent_right_during(1.0..3.5), 98.0);
+    assert_at_least(outcome.percent_right_during(5.0..8.0), 98.0);
 }

@@ -53,6 +53,12 @@ impl Board {
         model: &mut Model,
         watermark_ns: i64,
     ) {
+        let spans = changes.admitted.iter().map(|&slot| window.span(slot));
+        self.clock.observe(spans.flat_map(|span| [span.start_ns, span.last_ns()]).map(clamp_time));
+        // On a coarse clock every whole millisecond looks like a fixed delay.
+        if !self.clock.is_coarse() {
+            self.work += self.delay_watch.observe(window, changes, model);
+        }
         let (mut calls, mut inputs) = (Vec::with_capacity(changes.admitted.len()), Vec::new());
         self.events.resize(window.slots(), Event::default());
         self.marks.resize(window.slots(), Marks::default());
@@ -73,8 +79,6 @@ impl Board {
                 }
             }
         }
-        let spans = changes.admitted.iter().map(|&slot| window.span(slot));
-        self.clock.observe(spans.flat_map(|span| [span.start_ns, span.last_ns()]).map(clamp_time));
         self.lanes.resize_with(model.callees.entries.len(), Lane::default);
         let known_offers = self.offers.len();
         self.offer(calls);
@@ -83,7 +87,7 @@ impl Board {
             let span = window.span(slot);
             self.marks[slot as usize] = marks_of(span);
             if window.phase(slot) == Phase::Finished && !waiting.holds(slot) {
-                close_event(&mut self[slot], span, waiting.taken_ns(slot).filter(|_| span.kind == Kind::Client));
+                close_event(&mut self[slot], span, waiting.taken_ns(slot), model.delays.reaction_ns);
             }
             if self.tracks_inputs && span.kind == Kind::Client && !self[slot].is_open() {
                 inputs.push(Message::new(self[slot].end_ns, span.start_ns, span, slot));
@@ -152,12 +156,19 @@ fn open_event(span: &Span, model: &mut Model) -> Event {
         Kind::Client => (model.class_of(span), None),
         Kind::Server => (Class::SUCCESS, Some(InputKind::arrival(model.method_of(span)))),
     };
-    let (start_ns, kind) = (clamp_time(span.start_ns), kind.unwrap_or(InputKind::return_of(class)));
+    let delay_ns = if span.kind == Kind::Server { model.delays.reaction_ns } else { 0 };
+    let (start_ns, kind) = (clamp_time(span.start_ns) + delay_ns, kind.unwrap_or(InputKind::return_of(class)));
     Event { start_ns, end_ns: NEVER_NS, pins: 1, heat: 1.0, seq: span.seq, class, kind, ..Event::default() }
 }
 
-fn close_event(event: &mut Event, span: &Span, taken_ns: Option<i64>) {
-    event.end_ns = span.end_ns.map_or(NEVER_NS, |_| taken_ns.unwrap_or(clamp_time(span.last_ns())));
+fn close_event(event: &mut Event, span: &Span, taken_ns: Option<i64>, delay_ns: i64) {
+    event.end_ns = span.end_ns.map_or(NEVER_NS, |_| match span.kind {
+        Kind::Client => taken_ns.unwrap_or(clamp_time(span.last_ns()) + delay_ns),
+        Kind::Server => clamp_time(span.last_ns()),
+    });
+    if span.kind == Kind::Server {
+        event.start_ns = event.start_ns.min(event.end_ns);
+    }
     event.failed = span.failed();
     if span.kind == Kind::Server && event.failed {
         event.class = Class::FAILURE;

@@ -2,7 +2,9 @@
 
 mod admission;
 mod connections;
+mod delay;
 mod reuse;
+mod sequels;
 
 use super::clock::Clock;
 use super::event::{Event, NEVER_NS};
@@ -13,7 +15,9 @@ use crate::model::hints::{Marks, Trio};
 use crate::window::{Slot, Window};
 pub use admission::TIE_SPREAD_NS_MAX;
 use connections::Connections;
+use delay::DelayWatch;
 pub use reuse::{Release, Reuse};
+use sequels::Sequels;
 
 /// A call's heat starts at one, and keeps this share at each sweep.
 const HEAT_KEPT: f32 = 0.3;
@@ -38,7 +42,9 @@ pub struct Board {
     pub inputs: Inputs,
     connections: Connections,
     pub reuse: Reuse,
+    pub sequels: Sequels,
     pub clock: Clock,
+    delay_watch: DelayWatch,
     pub watermark_ns: i64,
     pub open_requests: usize,
     pub haze: Haze,

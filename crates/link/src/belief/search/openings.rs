@@ -15,6 +15,8 @@ use crate::window::Slot;
 
 /// How many usual steps of one opening are looked for among all calls; the rest are looked for among the strays.
 const LANES_MAX: usize = 12;
+const NOVEL_RETURNS_MAX: usize = 4;
+const SEQUEL_PROBABILITY: f32 = 0.2;
 /// The work of looking into a lane, beyond the first few.
 const LANE_WORK: u64 = 2;
 const FREE_LANES: usize = 3;
@@ -66,16 +68,24 @@ impl<'a> Search<'a> {
         }
         let may_branch = self.breadth.strays_max > 0 || self.model.plans.state(cursor.state).branches;
         if may_branch {
-            self.follow_plan(opening(Trigger::Sibling, cursor.last, self.board[cursor.last].start_ns, join_ns));
+            let sent_ns = self.board[cursor.last].start_ns + self.model.delays.sibling_ns;
+            self.follow_plan(opening(Trigger::Sibling, cursor.last, sent_ns, join_ns));
         }
         if !may_branch && !cursor.has_failure {
             return;
         }
-        for &pending in cursor.pending() {
+        // Of a wide fan-out's many returns, only the latest few are tried for a step never seen.
+        let state = self.model.plans.state(cursor.state);
+        let is_return = |choice: &Choice| matches!(choice.step.trigger, Trigger::Return(_)) && !choice.is_unusual();
+        let passed_over = match cursor.pending().count().saturating_sub(NOVEL_RETURNS_MAX) {
+            count if count > 0 && state.choices.iter().any(is_return) => 0,
+            count => count,
+        };
+        for (place, pending) in cursor.pending().enumerate() {
             let call = &self.board[pending.call];
             let (class, end_ns, failed) = (call.class, call.end_ns, call.failed);
             let returned = || opening(Trigger::Return(class), pending.call, end_ns, NEVER_NS);
-            if may_branch && pending.call != cursor.join {
+            if may_branch && place >= passed_over && pending.call != cursor.join {
                 self.follow_plan(returned());
             }
             if failed {
@@ -124,17 +134,37 @@ impl<'a> Search<'a> {
         let lanes = scanned_ns.iter().take_while(|&&until_ns| until_ns != 0).count();
         self.board.work += LANE_WORK * lanes.saturating_sub(FREE_LANES) as u64;
         if self.breadth.strays_max > 0 {
+            let sequel = self.follow_sequel(&opening, &forecast, menu);
             self.scan_unusual(&opening, &forecast, menu.state.waits, |search, stranger| {
                 let Stranger { class, is_aside, start_ns, .. } = *stranger;
                 let is_same = |choice: &Choice| (choice.step.class, choice.step.is_aside) == (class, is_aside);
                 let was_scanned =
                     usual().zip(&scanned_ns).any(|(choice, &until_ns)| is_same(choice) && start_ns < until_ns);
-                (!was_scanned).then(|| Odds {
+                let was_followed =
+                    !is_aside && sequel.is_some_and(|(sequel, until_ns)| sequel == class && start_ns < until_ns);
+                (!was_scanned && !was_followed).then(|| Odds {
                     is_unusual: true,
                     ..menu.odds_or(class, search.novel_odds(&opening, stranger, search.novel(&opening, menu)))
                 })
             });
         }
+    }
+
+    /// Tries the step that the returning call's branch takes in other interleavings, if it is not usual in this one.
+    /// Returns its class, and the time up to which it looked.
+    fn follow_sequel(
+        &mut self,
+        opening: &Opening,
+        forecast: &Option<Forecast>,
+        menu: &Menu<'a>,
+    ) -> Option<(Class, i64)> {
+        let class = self.board.sequels.after(self.method, self.board[opening.source].class)?;
+        if !opening.trigger.is_input() || menu.usual().any(|choice| choice.step.class == class) {
+            return None;
+        }
+        let novel = Odds { probability: SEQUEL_PROBABILITY, ..Odds::novel(1.0, opening.trigger, self.model) };
+        let odds = Odds { is_unusual: true, ..menu.odds_or(class, novel) };
+        Some((class, self.scan_lane(opening, forecast, class, &odds, 3.0 * self.model.shapes.typical_ns)))
     }
 
     /// The odds of any step that this state has never been seen to take.
@@ -151,8 +181,8 @@ impl<'a> Search<'a> {
             return;
         }
         let has_failed =
-            |pending: &&Pending| self.board[pending.call].failed && self.board[pending.call].end_ns <= opening.from_ns;
-        if let Some(&failed) = opening.cursor.pending().iter().find(has_failed) {
+            |pending: &Pending| self.board[pending.call].failed && self.board[pending.call].end_ns <= opening.from_ns;
+        if let Some(failed) = opening.cursor.pending().find(has_failed) {
             let trouble = self.model.trouble(self.board[failed.call].class, failed.attempt);
             (opening.factor, opening.trouble) =
                 (trouble.probability(self.method, Reaction::CarryOn), Some((failed, Reaction::CarryOn)));

@@ -32,7 +32,7 @@ impl Outlook {
         let is_response = |choice: &&Choice| choice.step.class.is_response() && choice.step.trigger == Trigger::Join;
         let state = model.plans.state(cursor.state);
         let responds: f32 = state.choices.iter().filter(is_response).map(|choice| choice.weight).sum();
-        let (lands, goes_on) = match cursor.pending().iter().find(|pending| board[pending.call].failed) {
+        let (lands, goes_on) = match cursor.pending().find(|pending| board[pending.call].failed) {
             Some(failed) => {
                 let trouble = model.trouble(board[failed.call].class, failed.attempt);
                 let [retries, aborts, aborts_later, carries_on] =

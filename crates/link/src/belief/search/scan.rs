@@ -23,8 +23,10 @@ const STRONG_HINT_RATIO: f32 = 30.0;
 const QUEUE_JUMPERS: usize = 4;
 /// The share of responses, by steps never seen, taken to follow a wait of any length.
 const NOVEL_WAIT_SHARE: f32 = 0.2;
-/// Making no call explains any request, so it must not be learned before the plans that compete with it.
-const COLD_LEAF_WEIGHT: f32 = 0.03;
+/// Making no call, or waiting long after the last, explains any request. So neither must be learned before the plans
+/// that compete with it. A wait is this many typical gaps.
+const COLD_UNANCHORED_WEIGHT: f32 = 0.03;
+const WAIT_FACTOR: f32 = 20.0;
 /// A request that fails often leaves calls behind, whatever its plan.
 const OUTLIVES_FAILED_MIN: f32 = 0.2;
 /// With no neighbour to go by, a forecast knows only the gaps of all times, so in a haze it yields to those of its own.
@@ -200,8 +202,9 @@ impl<'a> Search<'a> {
             density = wide + (1.0 - wide_share) * density;
             odds.lag_share *= 1.0 - wide / density;
         }
-        if opening.cursor.is_at_start() && self.model.is_cold() {
-            density *= COLD_LEAF_WEIGHT;
+        let has_waited = (odds.is_slow || odds.is_unusual) && gap_ns > WAIT_FACTOR * self.model.shapes.typical_ns;
+        if (opening.cursor.is_at_start() || has_waited) && self.model.is_cold() {
+            density *= COLD_UNANCHORED_WEIGHT;
         }
         let likelihood = opening.factor * odds.probability * density * self.released(opening, gap_ns, &odds);
         let bound = likelihood * forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));

@@ -1,0 +1,9 @@
+//! The fixed times with which a process's gaps begin. Gaps are learned without them.
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Delays {
+    /// From an input to the message that it sets off.
+    pub reaction_ns: i64,
+    /// From one call to the next of the same fan-out.
+    pub sibling_ns: i64,
+}
