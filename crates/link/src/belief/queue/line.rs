@@ -1,20 +1,14 @@
 //! The messages that a process received, in order of arrival, and those that it sent.
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
 
 use reqpath_records::{Kind, Span, SpanId};
-use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use crate::model::{Class, Method, Model};
 use crate::window::{Changes, Phase, Slot, Window, clamp_time};
 
 /// Counts the inputs since the queue was first watched.
 pub type Place = i64;
-/// A hash of a connection's two ends.
-pub type Connection = u64;
-
-const CONNECTIONS_MAX: usize = 1 << 16;
 
 /// A kind of message: first those of calls, by class, then those of requests, by method. Many classes share a kind.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -23,9 +17,7 @@ pub struct Label(pub u8);
 impl Label {
     pub const COUNT: usize = 64;
     const HALF: u16 = Self::COUNT as u16 / 2;
-    /// A failed call's return. As an output, the first call on its connection: it is sent when the connect completes, which
-    /// takes another turn through the queue.
-    pub const ODD_CALL: Label = Label(Self::HALF as u8 - 1);
+    const FAILED_RETURN: Label = Label(Self::HALF as u8 - 1);
 
     fn of(span: &Span, model: &mut Model) -> Self {
         match span.kind {
@@ -67,7 +59,6 @@ pub struct Input {
     pub message: Message,
     /// Its slot may be another span's by the time that it is taken up.
     pub span: SpanId,
-    pub connection: Connection,
     /// The queue's head has passed it.
     pub is_taken: bool,
     pub is_answered: bool,
@@ -85,34 +76,22 @@ pub struct Traffic<'a> {
 }
 
 impl<'a> Traffic<'a> {
-    /// `used` are the connections seen so far.
-    pub fn of(window: &Window, changes: &'a Changes, model: &mut Model, used: &mut FxHashSet<Connection>, watermark_ns: i64) -> Self {
+    pub fn of(window: &Window, changes: &'a Changes, model: &mut Model, watermark_ns: i64) -> Self {
         let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
         let admitted = changes.admitted.iter().map(|&slot| (slot, true));
         for (slot, is_new) in admitted.chain(changes.closed.iter().map(|&slot| (slot, false))) {
             let span = window.span(slot);
             let (start_ns, label) = (clamp_time(span.start_ns), Label::of(span, model));
-            let connection = FxBuildHasher.hash_one((span.local.port, span.peer));
             let start = is_new.then_some(Message { at_ns: start_ns, start_ns, slot, label });
-            let label = if span.kind == Kind::Client && span.failed() { Label::ODD_CALL } else { label };
+            let label = if span.kind == Kind::Client && span.failed() { Label::FAILED_RETURN } else { label };
             let end = Message { at_ns: clamp_time(span.last_ns()), start_ns, slot, label };
             let end = (window.phase(slot) == Phase::Finished && span.end_ns.is_some()).then_some(end);
             let (input, output) = if span.kind == Kind::Server { (start, end) } else { (end, start) };
-            inputs.extend(input.map(|message| Input { message, span: span.id, connection, is_taken: false, is_answered: false }));
-            outputs.extend(output.map(|message| (message, connection)));
+            inputs.extend(input.map(|message| Input { message, span: span.id, is_taken: false, is_answered: false }));
+            outputs.extend(output);
         }
         inputs.sort_by_key(|input| (input.message.at_ns, input.message.start_ns));
-        outputs.sort_by_key(|(output, _)| output.at_ns);
-        let is_first_round = used.is_empty() || used.len() > CONNECTIONS_MAX;
-        if is_first_round {
-            used.clear();
-            used.extend(inputs.iter().map(|input| input.connection));
-        }
-        let relabel = |(output, connection): (Message, Connection)| {
-            let is_new = !output.label.is_request() && used.insert(connection) && !is_first_round;
-            Message { label: if is_new && std::env::var("NC").is_err() { Label::ODD_CALL } else { output.label }, ..output }
-        };
-        let outputs = outputs.into_iter().map(relabel).collect();
+        outputs.sort_by_key(|output| output.at_ns);
         let (slots, surplus) = (window.slots(), window.open_surplus());
         Traffic { inputs, outputs, admitted: &changes.admitted, slots, surplus, watermark_ns }
     }

@@ -12,7 +12,6 @@ mod habits;
 mod line;
 mod owners;
 mod pool;
-mod ready;
 mod runs;
 mod suspicion;
 mod waiting;
@@ -45,7 +44,6 @@ struct Findings {
     /// A long queue was seen, or it was seen that there is none. Neither may hold.
     is_standing: bool,
     is_prompt: bool,
-    ordered_share: f32,
     work: u64,
 }
 
@@ -58,8 +56,6 @@ enum Shortage {
 #[derive(Default)]
 struct Watch {
     follower: Follower,
-    level: Option<Follower>,
-    used: rustc_hash::FxHashSet<u64>,
     pool: Pool,
 }
 
@@ -111,14 +107,12 @@ impl Belief {
                 &self.board,
             );
         }
+        let mut traffic = Traffic::of(window, changes, &mut self.model, now_ns);
         let watch = queue.watch.get_or_insert_default();
-        let mut traffic = Traffic::of(window, changes, &mut self.model, &mut watch.used, now_ns);
         let cores = match queue.standing {
             Some((Shortage::Threads, _)) => Findings::default(),
             _ => watch.follower.follow(&traffic, &self.model),
         };
-        let level = watch.level.get_or_insert_with(Follower::level_triggered).follow(&traffic, &self.model);
-        let cores = if follower::k("LV", 0.0) > 0.0 { level } else { cores };
         let threads = watch.pool.follow(&traffic);
         let shortage = queue.judge(&cores, &threads, now_ns);
         match cores.work + threads.work {

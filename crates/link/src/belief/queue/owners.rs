@@ -1,6 +1,6 @@
 //! A first guess at each call's request: that of the input which it answers. It lets a response vouch for a head.
 
-use super::line::{Input, Line, Message, Place, Traffic};
+use super::line::{Line, Message, Place, Traffic};
 use crate::window::Slot;
 
 /// How much likelier a response is after a return that is guessed to be of its request, of one that arrived just beside
@@ -35,21 +35,17 @@ pub struct Owners {
 }
 
 impl Owners {
-    pub fn admit(&mut self, traffic: &Traffic) {
+    /// Takes note of the new spans, and of the line's inputs from this place on.
+    pub fn admit(&mut self, traffic: &Traffic, line: &Line, from: Place) {
         self.by_slot.resize(traffic.slots, Entry::default());
         traffic.admitted.iter().for_each(|&slot| self.by_slot[slot as usize] = Entry::default());
-        if let [first, .., last] = &traffic.inputs[..] {
-            let intervals = traffic.inputs.len() as i64 + NEAR_INTERVALS;
-            self.near_ns = (last.message.at_ns - first.message.at_ns) / intervals * NEAR_INTERVALS;
-        }
-    }
-
-    /// Puts inputs at the end of the line, and notes their places.
-    pub fn line_up(&mut self, inputs: &[Input], line: &mut Line) {
-        for (place, input) in (line.end()..).zip(inputs) {
+        for (place, input) in (from..).map_while(|place| Some((place, line.get(place)?))) {
             self.by_slot[input.message.slot as usize].input = Some(place);
         }
-        line.extend(inputs);
+        if let (Some(first), Some(last)) = (line.get(from), line.get(line.end() - 1)) {
+            self.near_ns =
+                (last.message.at_ns - first.message.at_ns) / (line.end() - from + NEAR_INTERVALS) * NEAR_INTERVALS;
+        }
     }
 
     #[inline]
