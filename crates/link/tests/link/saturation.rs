@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use rand::Rng;
 use reqpath_records::{Fragment, Kind};
+use rustc_hash::FxHashMap;
 
 use crate::process::{EPOCH_NS, Outcome, Process, assert_at_least, ms};
 
@@ -23,6 +24,8 @@ enum Runtime {
     InOrder,
     /// Each poll is served backwards.
     Backwards,
+    /// Each poll begins with the connections of the last that have data again, as with a level-triggered `epoll`.
+    LevelTriggered,
     /// It has cores enough, and this many threads.
     Pool(usize),
 }
@@ -37,8 +40,11 @@ struct Server {
     process: Process,
     runtime: Runtime,
     requests: Vec<Request>,
-    /// When each input arrives, and whose it is.
-    inputs: BinaryHeap<Reverse<(i64, usize)>>,
+    /// When each input arrives, whose it is, and the port of its call.
+    inputs: BinaryHeap<Reverse<(i64, usize, Option<u16>)>>,
+    idle_ports: Vec<u16>,
+    /// The place of each port in the last poll.
+    polled: FxHashMap<u16, usize>,
     busy_threads: usize,
     backlog: VecDeque<usize>,
 }
@@ -46,21 +52,32 @@ struct Server {
 impl Server {
     /// Each load is a share of the capacity, and lasts for its seconds.
     fn run(seed: u64, runtime: Runtime, loads: &[(f64, Range<f64>)]) -> Process {
-        let (requests, inputs, backlog) = Default::default();
-        let mut server = Server { process: Process::new(seed), runtime, requests, inputs, busy_threads: 0, backlog };
+        let (requests, inputs, backlog, polled) = Default::default();
+        let idle_ports = (1000..20_000).collect();
+        let mut server = Server {
+            process: Process::new(seed),
+            runtime,
+            requests,
+            inputs,
+            idle_ports,
+            polled,
+            busy_threads: 0,
+            backlog,
+        };
         for (load, seconds) in loads {
             for _ in 0..(load * CAPACITY * (seconds.end - seconds.start)) as usize {
                 let at_ns = EPOCH_NS + ms(1e3 * server.process.rng.random_range(seconds.clone()));
                 let (method, stages) = PLANS[server.process.rng.random_range(0..PLANS.len())];
                 let span = server.process.add(Kind::Server, method, at_ns, at_ns);
-                server.inputs.push(Reverse((at_ns, server.requests.len())));
+                server.inputs.push(Reverse((at_ns, server.requests.len(), None)));
                 server.requests.push(Request { span, stages, calls_out: 0 });
             }
         }
         let mut now_ns = 0;
-        while let Some(&Reverse((next_ns, _))) = server.inputs.peek() {
+        while let Some(&Reverse((next_ns, ..))) = server.inputs.peek() {
             now_ns = if let Runtime::Pool(_) = runtime { next_ns } else { next_ns.max(now_ns) };
-            for request in server.poll(now_ns) {
+            for (request, port) in server.poll(now_ns) {
+                server.idle_ports.extend(port);
                 now_ns += server.process.about_ns(WORK_MS);
                 server.handle(request, &mut now_ns);
             }
@@ -68,20 +85,23 @@ impl Server {
         server.process
     }
 
-    fn poll(&mut self, now_ns: i64) -> Vec<usize> {
+    fn poll(&mut self, now_ns: i64) -> Vec<(usize, Option<u16>)> {
         let mut ready = Vec::new();
-        while let Some(&Reverse((_, request))) = self.inputs.peek().filter(|input| input.0.0 <= now_ns) {
+        while let Some(&Reverse((_, request, port))) = self.inputs.peek().filter(|input| input.0.0 <= now_ns) {
             self.inputs.pop();
             let is_new = self.requests[request].calls_out == 0;
             if is_new && self.runtime == Runtime::Pool(self.busy_threads) {
                 self.backlog.push_back(request);
             } else {
                 self.busy_threads += usize::from(is_new);
-                ready.push(request);
+                ready.push((request, port));
             }
         }
         if self.runtime == Runtime::Backwards {
             ready.reverse();
+        } else if self.runtime == Runtime::LevelTriggered {
+            ready.sort_by_key(|(_, port)| port.and_then(|port| self.polled.get(&port).copied()).unwrap_or(usize::MAX));
+            self.polled = ready.iter().enumerate().filter_map(|(place, (_, port))| Some(((*port)?, place))).collect();
         }
         ready
     }
@@ -108,7 +128,9 @@ impl Server {
             let end_ns = *now_ns + process.about_ns(30.0);
             let call = process.add(Kind::Client, method, *now_ns, end_ns);
             process.truth.insert(process.spans[call].id, Some(process.spans[request.span].id));
-            self.inputs.push(Reverse((end_ns, number)));
+            let port = self.idle_ports.pop().expect("there are ports enough");
+            process.spans[call].local.port = port;
+            self.inputs.push(Reverse((end_ns, number, Some(port))));
             *now_ns += process.about_ns(0.02);
         }
     }
@@ -137,10 +159,16 @@ fn an_event_loop_that_is_saturated_from_a_cold_start() {
 
 #[test]
 fn a_warm_process_that_saturates_and_recovers() {
-    for runtime in [Runtime::InOrder, Runtime::Backwards, Runtime::Pool(160)] {
+    let floors = [
+        (Runtime::InOrder, 98.0),
+        (Runtime::Backwards, 98.0),
+        (Runtime::LevelTriggered, 85.0),
+        (Runtime::Pool(160), 95.0),
+    ];
+    for (runtime, least) in floors {
         let process = Server::run(52, runtime, &SURGE);
         let outcome = link(&process);
-        assert_at_least(outcome.percent_right_during(2.0..7.0), 95.0);
+        assert_at_least(outcome.percent_right_during(2.0..7.0), least);
         assert_at_least(outcome.percent_right_during(8.0..9.0), 98.0);
     }
 }

@@ -1,40 +1,32 @@
 //! Follows the head of a queue from output to output, as a hidden Markov model.
 //!
-//! The hidden state is the input being answered, and which way the head moves. An output is evidence by its kind, and a
+//! The hidden state is the input being answered, and the order in which the head moves. An output is evidence by its kind, and a
 //! response also by whose it is. One further state says that no order is kept; all weights are ratios against it, so a
 //! head is believed only where it foretells the outputs better than they foretell each other.
 
-use super::habits::Habits;
-use super::line::{Label, Line, Message, Place};
-use super::owners::Owners;
+use super::line::{Head, Order, Place};
+use super::scene::{STRIDE_MAX, Scene, fit, moves};
+use super::traffic::{Label, Message};
 
-/// How far the head may move in a step, against its way and along it.
-const BACK_MAX: Place = 3;
-const ONWARD_MAX: Place = 7;
-/// The probability of each of those steps, where the order is broken.
-const ODD_STEPS: [f32; STEPS] = [0.03, 0.08, 0.22, 0.0, 0.1, 0.32, 0.14, 0.06, 0.03, 0.015, 0.005];
-const STEPS: usize = (BACK_MAX + 1 + ONWARD_MAX) as usize;
+/// A run in order of turns is of the same poll after a break of up to this many outputs.
+const BREAK_OUTPUTS_MAX: usize = 24;
 const HEADS_MAX: usize = 40;
 const WEIGHT_MIN: f32 = 2e-5;
 /// The probability, at each output, that the order ends, and that it begins at each kind of place.
 const LOSS_CHANCE: f32 = 2e-3;
 const LIKELY_START_CHANCE: f32 = 0.01;
+const TURN_START_CHANCE: f32 = 1e-3;
 const RANDOM_START_CHANCE: f32 = 3e-4;
 const RANDOM_STARTS: u64 = 6;
 /// Until habits are trusted, no order is made this much less likely, so that there is a head to learn them from.
 const UNTRUSTED_ORDERLESS_FACTOR: f32 = 0.5;
 /// A poll is this many inputs old, at most, when its first answer is sent.
 const POLL_AGE_MAX: Place = 3;
+/// An order resumes within this many places of where it is expected to.
+const RESUMED_SPREAD: Place = 2;
 /// Tells where to find a head among those of one step.
 const MARKS: usize = 1 << 12;
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
-
-#[derive(Clone, Copy, PartialEq, Eq, Debug)]
-pub struct Head {
-    pub place: Place,
-    /// 1 if inputs are served in order, and -1 if each poll is served backwards.
-    pub way: Place,
-}
 
 #[derive(Clone, Copy)]
 struct Weighed {
@@ -51,6 +43,7 @@ struct Step {
     orderless: f32,
     /// Inputs from here on had yet to arrive.
     arrived: Place,
+    polled_ns: i64,
 }
 
 /// An output, and the input that it most likely answers.
@@ -60,18 +53,8 @@ pub struct Answer {
     pub before: Label,
     pub head: Option<Head>,
     pub arrived: Place,
-}
-
-/// All that a step is judged by.
-#[derive(Clone, Copy)]
-pub struct Scene<'a> {
-    pub line: &'a Line,
-    pub habits: &'a Habits,
-    pub owners: &'a Owners,
-    /// Earlier inputs have all been taken.
-    pub floor: Place,
-    /// The habits have lately foretold the outputs.
-    pub is_trusted: bool,
+    /// If it is one of a run in order of turns, when that began.
+    pub polled_ns: i64,
 }
 
 #[derive(Clone, Copy)]
@@ -91,6 +74,10 @@ pub struct Filter {
     starts: Vec<bool>,
     /// The first input that arrived after the order was last kept.
     next_wave: Place,
+    /// The input after the last that was answered in order of arrival.
+    resumed: Place,
+    /// When the present run in order of turns began, and how many outputs ago it was last believed in.
+    polled: Option<(i64, usize)>,
     dice: u64,
     pub work: u64,
     /// The logarithm of how much better order has explained the outputs than none.
@@ -107,6 +94,8 @@ impl Default for Filter {
             heads,
             starts,
             next_wave: 0,
+            resumed: 0,
+            polled: None,
             dice: 0,
             work: 0,
             evidence: 0.0,
@@ -116,33 +105,9 @@ impl Default for Filter {
     }
 }
 
-/// The probability of each step from this head, given that it moves.
-#[inline]
-fn step_chances(head: Head, scene: Scene) -> [f32; STEPS] {
-    let disorder = scene.habits.disorder;
-    let (mut chances, mut passed) = (ODD_STEPS.map(|chance| chance * disorder), 1.0 - disorder);
-    for step in 1..=ONWARD_MAX {
-        let Some(input) = scene.line.get(head.place + step * head.way).filter(|_| passed > 1e-4) else { break };
-        let silent = scene.habits.silent[input.message.label.index()];
-        chances[(BACK_MAX + step) as usize] += passed * (1.0 - silent);
-        passed *= silent;
-    }
-    chances
-}
-
-/// The likelihood of an output as the first answer to the input at this head.
-#[inline]
-fn fit(head: Head, output: &Message, scene: Scene) -> f32 {
-    let Some(input) = scene.line.get(head.place).map(|input| &input.message) else { return 0.0 };
-    if input.at_ns > output.at_ns || head.place < scene.floor - BACK_MAX {
-        return 0.0;
-    }
-    scene.habits.answer[input.label.index()][output.label.index()] * scene.owners.agreement(input, output)
-}
-
 impl Filter {
     fn candidate(&mut self, head: Head) -> &mut Candidate {
-        let mark = &mut self.marks[(2 * head.place + Place::from(head.way < 0)) as usize % MARKS];
+        let mark = &mut self.marks[(4 * head.place + head.order as Place) as usize % MARKS];
         if self.candidates.get(usize::from(*mark)).is_none_or(|candidate| candidate.head != head) {
             *mark = self.candidates.len() as u16;
             self.candidates.push(Candidate { head, moved: 0.0, stayed: 0.0, started: 0.0 });
@@ -153,14 +118,17 @@ impl Filter {
     /// Returns the likeliest head so far, and the belief in it. `counted` is where it would be if each input got one answer.
     pub fn see(&mut self, output: Message, counted: Place, scene: Scene) -> Option<(Head, f32)> {
         let (before, previous, orderless, mut arrived) = match self.steps.last() {
-            Some(step) => (step.output.label, step.heads.clone(), step.orderless, step.arrived.max(scene.line.first)),
-            None => (output.label, 0..0, 1.0, scene.line.first),
+            Some(step) => {
+                (step.output.label, step.heads.clone(), step.orderless, step.arrived.max(scene.line.entries.first))
+            }
+            None => (output.label, 0..0, 1.0, scene.line.entries.first),
         };
-        while scene.line.get(arrived).is_some_and(|input| input.message.at_ns <= output.at_ns) {
+        while scene.line.entries.get(arrived).is_some_and(|entry| entry.input.message.at_ns <= output.at_ns) {
             arrived += 1;
         }
+        let polled_ns = self.polled.map_or(output.at_ns, |(at_ns, _)| at_ns);
         self.candidates.clear();
-        self.move_heads(previous, before, output.label, scene);
+        self.move_heads(previous, before, &output, polled_ns, scene);
         let orderless = orderless + LOSS_CHANCE * (1.0 - orderless);
         self.start_heads(orderless, &output, arrived, counted, scene);
         let unaided = scene.habits.next[before.index()][output.label.index()];
@@ -169,52 +137,80 @@ impl Filter {
         let total = self.keep_likely(orderless, &output, scene);
         let orderless = orderless / total;
         self.evidence += (total / unaided).ln();
-        self.steps.push(Step { output, before, heads: first..self.heads.len(), orderless, arrived });
-        if orderless < 0.01 {
+        self.steps.push(Step { output, before, heads: first..self.heads.len(), orderless, arrived, polled_ns });
+        let likeliest = self.likeliest(self.steps.len() - 1).map(|place| self.heads[place]);
+        if let Some(Weighed { head, .. }) = likeliest.filter(|_| orderless < 0.01) {
             self.next_wave = arrived;
+            self.resumed = if head.order == Order::Arrival { head.place + 1 } else { self.resumed };
         }
-        self.likeliest(self.steps.len() - 1).map(|place| (self.heads[place].head, self.heads[place].weight))
+        self.polled = match likeliest.filter(|it| it.weight > 0.3).map(|it| it.head.order) {
+            Some(Order::Turns) => Some((polled_ns, 0)),
+            Some(_) if orderless < 0.01 => None,
+            _ => self.polled.map(|(at_ns, age)| (at_ns, age + 1)).filter(|&(_, age)| age < BREAK_OUTPUTS_MAX),
+        };
+        likeliest.map(|it| (it.head, it.weight))
     }
 
-    fn move_heads(&mut self, previous: std::ops::Range<usize>, before: Label, output: Label, scene: Scene) {
-        let stays = scene.habits.sibling[before.index()][output.index()];
-        self.work += 3 * previous.len() as u64;
+    fn move_heads(
+        &mut self,
+        previous: std::ops::Range<usize>,
+        before: Label,
+        output: &Message,
+        polled_ns: i64,
+        scene: Scene,
+    ) {
+        let (stays, moves_on) = scene.habits.stays_or_moves(before, output);
         for place in previous {
             let Weighed { head, weight } = self.heads[place];
             self.candidate(head).stayed += weight * stays;
-            let weight = weight * scene.habits.moves_on[before.index()];
-            for (step, chance) in (-BACK_MAX..).zip(step_chances(head, scene)) {
-                if weight * chance > 0.1 * WEIGHT_MIN {
-                    self.candidate(Head { place: head.place + step * head.way, ..head }).moved += weight * chance;
+            let places = moves(head, polled_ns, scene, |head, chance| {
+                if weight * moves_on * chance > 0.1 * WEIGHT_MIN {
+                    self.candidate(head).moved += weight * moves_on * chance;
                 }
-            }
+            });
+            self.work += 3 + places / 6;
         }
     }
 
     /// Order may begin with a new poll, at the input that a response is known to follow, or anywhere.
     fn start_heads(&mut self, orderless: f32, output: &Message, arrived: Place, counted: Place, scene: Scene) {
-        let start = |filter: &mut Self, place, way, chance: f32| {
+        let start = |filter: &mut Self, place, order, chance: f32| {
             if orderless * chance > 0.1 * WEIGHT_MIN {
-                let candidate = filter.candidate(Head { place, way });
+                let candidate = filter.candidate(Head { place, order });
                 candidate.moved += orderless * chance;
                 candidate.started += orderless * chance;
             }
         };
         for place in arrived - 1 - POLL_AGE_MAX..arrived {
-            start(self, place, -1, LIKELY_START_CHANCE);
+            start(self, place, Order::Backwards, LIKELY_START_CHANCE);
         }
-        start(self, counted, 1, LIKELY_START_CHANCE);
-        start(self, arrived - 1, 1, 0.1 * LIKELY_START_CHANCE);
-        start(self, self.next_wave, 1, 0.1 * LIKELY_START_CHANCE);
+        start(self, counted, Order::Arrival, LIKELY_START_CHANCE);
+        start(self, arrived - 1, Order::Arrival, 0.1 * LIKELY_START_CHANCE);
+        for (place, order) in [(self.resumed, Order::Arrival), (scene.first_turn, Order::Turns)] {
+            let heads = (-RESUMED_SPREAD..STRIDE_MAX).map(|steps| Head { place, order }.moved(steps));
+            let heads =
+                heads.filter(|&head| !scene.line.is_gap(head, output.at_ns)).take(2 * RESUMED_SPREAD as usize + 1);
+            heads.for_each(|head| start(self, head.place, order, 0.5 * LIKELY_START_CHANCE));
+        }
+        start(self, self.next_wave, Order::Arrival, 0.1 * LIKELY_START_CHANCE);
         if let Some(place) = scene.owners.latest_input(output) {
-            [1, -1].into_iter().for_each(|way| start(self, place, way, RANDOM_START_CHANCE));
+            [Order::Arrival, Order::Backwards]
+                .into_iter()
+                .for_each(|order| start(self, place, order, RANDOM_START_CHANCE));
+            if let Some(turn) = scene.line.entries.get(place).and_then(|entry| entry.turn) {
+                start(self, turn, Order::Turns, TURN_START_CHANCE);
+            }
         }
-        let floor = scene.floor.max(scene.line.first);
+        let floor = scene.floor.max(scene.line.entries.first);
         for count in 0..if arrived > floor { RANDOM_STARTS } else { 0 } {
             // Multiples of the golden ratio spread more evenly than chance would.
             self.dice = self.dice.wrapping_add(GOLDEN);
             let place = floor + (((self.dice >> 32) * (arrived - floor) as u64) >> 32) as Place;
-            start(self, place, if count % 2 == 0 { 1 } else { -1 }, RANDOM_START_CHANCE);
+            match (count % 3, scene.line.entries.get(place).and_then(|entry| entry.turn)) {
+                (0, _) => start(self, place, Order::Backwards, RANDOM_START_CHANCE),
+                (1, Some(turn)) => start(self, turn, Order::Turns, RANDOM_START_CHANCE),
+                _ => start(self, place, Order::Arrival, RANDOM_START_CHANCE),
+            }
         }
     }
 
@@ -243,23 +239,21 @@ impl Filter {
 
     /// Where the path came from to a head of the next step, or to no order.
     fn origin(&self, step: usize, next: Option<usize>, scene: Scene) -> Option<usize> {
-        let (Step { heads, orderless, .. }, Step { output, before, .. }) = (&self.steps[step], &self.steps[step + 1]);
+        let (Step { heads, orderless, .. }, Step { output, before, polled_ns, .. }) =
+            (&self.steps[step], &self.steps[step + 1]);
         let Some(next) = next else {
             return self.likeliest(step).filter(|_| LOSS_CHANCE * (1.0 - orderless) > *orderless);
         };
         let (to, habits) = (self.heads[next].head, scene.habits);
-        let moves = habits.moves_on[before.index()] * fit(to, output, scene);
+        let (stays, moves_on) = habits.stays_or_moves(*before, output);
+        let moves_on = moves_on * fit(to, output, scene);
         let weigh = |place: usize| {
             let Weighed { head, weight } = self.heads[place];
-            let chance = match (to.place - head.place) * head.way {
-                _ if head.way != to.way => return None,
-                0 => habits.sibling[before.index()][output.label.index()],
-                step @ ..=ONWARD_MAX if step >= -BACK_MAX => {
-                    moves * step_chances(head, scene)[(BACK_MAX + step) as usize]
-                }
-                _ => return None,
-            };
-            Some((weight * chance, place))
+            let mut chance = if head == to { stays } else { 0.0 };
+            if head.order == to.order && to.steps_from(head).abs() <= STRIDE_MAX {
+                moves(head, *polled_ns, scene, |head, step| chance += if head == to { moves_on * step } else { 0.0 });
+            }
+            (chance > 0.0).then_some((weight * chance, place))
         };
         if self.starts[next] {
             return self.origin(step, None, scene);
@@ -284,9 +278,15 @@ impl Filter {
         let mut answers = Vec::with_capacity(self.steps.len());
         // The first step was settled before, and stays only for the next to start from.
         for step in (1..=last).rev() {
-            let Step { output, before, arrived, .. } = self.steps[step];
+            let Step { output, before, arrived, polled_ns, .. } = self.steps[step];
             if step <= last - left {
-                answers.push(Answer { output, before, head: place.map(|place| self.heads[place].head), arrived });
+                answers.push(Answer {
+                    output,
+                    before,
+                    head: place.map(|place| self.heads[place].head),
+                    arrived,
+                    polled_ns,
+                });
             }
             place = self.origin(step - 1, place, scene);
         }

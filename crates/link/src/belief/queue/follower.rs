@@ -1,17 +1,20 @@
-//! Finds when a process took up each input, if it serves one queue in order or each poll backwards.
+//! Finds when a process took up each input, if it serves one queue in one of the known orders.
 
 use super::Findings;
-use super::filter::{Filter, Scene};
+use super::filter::Filter;
 use super::habits::Habits;
-use super::line::{Line, Place, Traffic};
+use super::line::{Line, Place};
 use super::owners::Owners;
 use super::runs::Runs;
+use super::scene::Scene;
+use super::traffic::{Message, Traffic};
 use crate::model::Model;
 
-/// Outputs are settled this many at a time, by the evidence of this many more.
-const SETTLED_OUTPUTS: usize = 320;
-const LOOKAHEAD_OUTPUTS: usize = 64;
-/// Habits are trusted for this many outputs after order explained such a batch of them this well, in nats.
+/// Outputs are settled this many at a time, by the evidence of this many more. One poll's turns must be settled by the next.
+const SETTLED_OUTPUTS: usize = 24;
+const LOOKAHEAD_OUTPUTS: usize = 32;
+const FITTED_OUTPUTS: usize = 320;
+/// Habits are trusted for this many outputs after order explained one fit's outputs this well, in nats.
 const TRUSTED_OUTPUTS: usize = 20_000;
 const EVIDENCE_MIN: f32 = 15.0;
 /// How many of a process's first outputs each rehearsal follows.
@@ -47,17 +50,28 @@ pub struct Follower {
 
 impl Follower {
     pub fn follow(&mut self, traffic: &Traffic, model: &Model) -> Findings {
-        if self.line.end() == 0 {
+        if self.line.entries.end() == 0 {
             if model.is_cold() { self.rehearse(traffic) } else { self.habits.adopt(model) }
         }
         self.see(traffic, traffic.outputs.len());
         let (taken, lags) = self.runs.end_round(&mut self.line, traffic.watermark_ns);
-        let share = |count: usize| count as f32 / (traffic.outputs.len() as f32 + 10.0);
+        // Few outputs, as in a pause, show little.
+        let share =
+            |count: usize| count as f32 / (traffic.outputs.len().max(traffic.inputs.len() * 2 / 3) as f32 + 10.0);
         let least = if self.was_standing { LASTING } else { BEGINNING };
-        let is_standing = share(lags.iter().filter(|&&lag| lag > least.inputs).count()) > least.share;
+        let arrival = |response: &Message| self.line.entries.get(self.owners.arrival(response)?);
+        let is_waiting = |response: &Message| arrival(response).is_some_and(|entry| entry.taken_in.is_none());
+        let is_standing =
+            share(lags.iter().filter(|&&lag| lag > least.inputs).count()) > least.share && !traffic.refutes(is_waiting);
         let is_prompt = !is_standing && share(lags.len()) > PROMPT_SHARE_MIN;
         self.was_standing = is_standing || self.was_standing && !is_prompt;
-        Findings { taken, is_standing, is_prompt, work: std::mem::take(&mut self.filter.work) }
+        Findings {
+            taken,
+            is_standing,
+            is_prompt,
+            ordered_share: share(lags.len()).min(1.0),
+            work: std::mem::take(&mut self.filter.work),
+        }
     }
 
     /// Learns from the first outputs several times over. The head is then near the newest input, and if it were lost
@@ -73,43 +87,59 @@ impl Follower {
 
     /// Follows the first so many outputs of a round.
     fn see(&mut self, traffic: &Traffic, outputs: usize) {
-        let from = self.line.end();
-        self.line.extend(&traffic.inputs);
-        self.owners.admit(traffic, &self.line, from);
-        let mut counted = self.line.end() - traffic.surplus - traffic.outputs.len() as Place;
-        for outputs in traffic.outputs[..outputs].chunks(SETTLED_OUTPUTS) {
+        self.owners.admit(traffic, self.line.entries.end());
+        traffic.inputs.iter().for_each(|&input| _ = self.line.push(input));
+        let mut counted = self.line.entries.end() - traffic.surplus - traffic.outputs.len() as Place;
+        for outputs in traffic.outputs[..outputs].chunks(FITTED_OUTPUTS) {
             outputs.windows(2).for_each(|pair| self.habits.see_output(pair[0].label, pair[1].label));
             self.habits.fit(self.trusted_outputs > 0);
             self.filter.work += FIT_WORK + OUTPUT_WORK * outputs.len() as u64;
-            for output in outputs {
+            for (count, output) in (1..).zip(outputs) {
                 let (filter, scene) = self.filter_and_scene();
                 let (head, belief) = filter.see(*output, counted, scene).unzip();
-                let input = head.and_then(|head| self.line.get(head.place)).map(|input| &input.message);
+                let input = head
+                    .and_then(|head| self.line.at(head))
+                    .filter(|_| !self.habits.is_late(output))
+                    .map(|entry| &entry.input.message);
                 self.owners.guess(output, input, belief.unwrap_or(0.0).max(GUESS_BELIEF_MIN));
                 counted += 1;
+                if count % SETTLED_OUTPUTS == 0 {
+                    self.settle(LOOKAHEAD_OUTPUTS);
+                }
             }
             let is_evident = std::mem::take(&mut self.filter.evidence) > EVIDENCE_MIN;
             self.trusted_outputs =
                 if is_evident { TRUSTED_OUTPUTS } else { self.trusted_outputs.saturating_sub(outputs.len()) };
-            self.settle(LOOKAHEAD_OUTPUTS);
         }
         self.settle(0);
     }
 
     fn filter_and_scene(&mut self) -> (&mut Filter, Scene<'_>) {
         let Follower { line, habits, owners, filter, runs, trusted_outputs, .. } = self;
-        (filter, Scene { line, habits, owners, floor: runs.floor, is_trusted: *trusted_outputs > 0 })
+        (
+            filter,
+            Scene {
+                line,
+                habits,
+                owners,
+                floor: runs.floor,
+                first_turn: runs.first_turn,
+                is_trusted: *trusted_outputs > 0,
+            },
+        )
     }
 
     fn settle(&mut self, left: usize) {
         let (filter, scene) = self.filter_and_scene();
         let is_trusted = scene.is_trusted;
         for answer in filter.settle(left, scene) {
-            if let Some(input) = answer.head.and_then(|head| self.line.get_mut(head.place)) {
-                input.is_answered = true;
+            if let Some(entry) =
+                answer.head.and_then(|head| self.line.at_mut(head)).filter(|_| !self.habits.is_late(&answer.output))
+            {
+                entry.is_answered = true;
                 self.owners.guess(
                     &answer.output,
-                    Some(&input.message),
+                    Some(&entry.input.message),
                     if is_trusted { 1.0 } else { UNTRUSTED_BELIEF },
                 );
             }

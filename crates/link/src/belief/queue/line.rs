@@ -1,135 +1,177 @@
-//! The messages that a process received, in order of arrival, and those that it sent.
+//! The inputs that may still be waiting, and the orders in which a process may go through them.
 
 use std::collections::VecDeque;
 
-use reqpath_records::{Kind, Span, SpanId};
+use rustc_hash::FxHashMap;
 
-use crate::model::{Class, Method, Model};
-use crate::window::{Changes, Phase, Slot, Window, clamp_time};
+use super::WAITING_MAX;
+use super::traffic::{CONNECTIONS_MAX, Connection, Input};
 
-/// Counts the inputs since the queue was first watched.
+/// Counts the inputs, or the turns, since the queue was first watched.
 pub type Place = i64;
 
-/// A kind of message: first those of calls, by class, then those of requests, by method. Many classes share a kind.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Label(pub u8);
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub enum Order {
+    Arrival,
+    /// Each poll is served backwards.
+    Backwards,
+    /// That of each connection's last turn. A level-triggered `epoll`, as in Node.js and asyncio, keeps the connections
+    /// that it reported at the front of its list, and reports them first again if they have data by the next poll.
+    Turns,
+}
 
-impl Label {
-    pub const COUNT: usize = 64;
-    const HALF: u16 = Self::COUNT as u16 / 2;
-    const FAILED_RETURN: Label = Label(Self::HALF as u8 - 1);
+/// A position in one of the orders.
+#[derive(Clone, Copy, PartialEq, Eq, Debug)]
+pub struct Head {
+    pub place: Place,
+    pub order: Order,
+}
 
-    fn of(span: &Span, model: &mut Model) -> Self {
-        match span.kind {
-            Kind::Client => Label::of_call(model.class_of(span)),
-            Kind::Server => Label::of_request(model.method_of(span)),
-        }
+impl Head {
+    pub fn way(self) -> Place {
+        if self.order == Order::Backwards { -1 } else { 1 }
     }
 
-    pub fn of_call(class: Class) -> Self {
-        Label((class.0 % (Self::HALF - 1)) as u8)
+    pub fn moved(self, steps: Place) -> Self {
+        Head { place: self.place + steps * self.way(), ..self }
     }
 
-    pub fn of_request(method: Method) -> Self {
-        Label((Self::HALF + method.0 % Self::HALF) as u8)
-    }
-
-    pub fn is_request(self) -> bool {
-        u16::from(self.0) >= Self::HALF
-    }
-
-    pub fn index(self) -> usize {
-        usize::from(self.0) % Self::COUNT
+    pub fn steps_from(self, other: Head) -> Place {
+        (self.place - other.place) * self.way()
     }
 }
 
-/// The start or the end of a span.
-#[derive(Clone, Copy)]
-pub struct Message {
-    pub at_ns: i64,
-    /// Its span's start.
-    pub start_ns: i64,
-    pub slot: Slot,
-    pub label: Label,
-}
-
-/// A request's arrival, or a call's return.
-#[derive(Clone, Copy)]
-pub struct Input {
-    pub message: Message,
-    /// Its slot may be another span's by the time that it is taken up.
-    pub span: SpanId,
-    /// The queue's head has passed it.
-    pub is_taken: bool,
-    pub is_answered: bool,
-}
-
-/// One round's messages, each list in order of time.
-pub struct Traffic<'a> {
-    pub inputs: Vec<Input>,
-    pub outputs: Vec<Message>,
-    pub admitted: &'a [Slot],
-    pub slots: usize,
-    /// Open requests less open calls, at its end: the queue, if no request sleeps or has two calls out.
-    pub surplus: i64,
-    pub watermark_ns: i64,
-}
-
-impl<'a> Traffic<'a> {
-    pub fn of(window: &Window, changes: &'a Changes, model: &mut Model, watermark_ns: i64) -> Self {
-        let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
-        let admitted = changes.admitted.iter().map(|&slot| (slot, true));
-        for (slot, is_new) in admitted.chain(changes.closed.iter().map(|&slot| (slot, false))) {
-            let span = window.span(slot);
-            let (start_ns, label) = (clamp_time(span.start_ns), Label::of(span, model));
-            let start = is_new.then_some(Message { at_ns: start_ns, start_ns, slot, label });
-            let label = if span.kind == Kind::Client && span.failed() { Label::FAILED_RETURN } else { label };
-            let end = Message { at_ns: clamp_time(span.last_ns()), start_ns, slot, label };
-            let end = (window.phase(slot) == Phase::Finished && span.end_ns.is_some()).then_some(end);
-            let (input, output) = if span.kind == Kind::Server { (start, end) } else { (end, start) };
-            inputs.extend(input.map(|message| Input { message, span: span.id, is_taken: false, is_answered: false }));
-            outputs.extend(output);
-        }
-        inputs.sort_by_key(|input| (input.message.at_ns, input.message.start_ns));
-        outputs.sort_by_key(|output| output.at_ns);
-        let (slots, surplus) = (window.slots(), window.open_surplus());
-        Traffic { inputs, outputs, admitted: &changes.admitted, slots, surplus, watermark_ns }
-    }
-}
-
-/// The inputs that may still be waiting, and a few before them.
-#[derive(Default)]
-pub struct Line {
-    inputs: VecDeque<Input>,
+/// The later part of a list that only grows.
+pub struct Tail<T> {
+    items: VecDeque<T>,
     pub first: Place,
 }
 
-impl Line {
+impl<T> Default for Tail<T> {
+    fn default() -> Self {
+        Tail { items: VecDeque::new(), first: 0 }
+    }
+}
+
+impl<T> Tail<T> {
     pub fn end(&self) -> Place {
-        self.first + self.inputs.len() as Place
+        self.first + self.items.len() as Place
     }
 
     #[inline]
-    pub fn get(&self, place: Place) -> Option<&Input> {
-        self.inputs.get((place - self.first) as usize)
+    pub fn get(&self, place: Place) -> Option<&T> {
+        self.items.get((place - self.first) as usize)
     }
 
-    pub fn get_mut(&mut self, place: Place) -> Option<&mut Input> {
-        self.inputs.get_mut((place - self.first) as usize)
+    pub fn get_mut(&mut self, place: Place) -> Option<&mut T> {
+        self.items.get_mut((place - self.first) as usize)
     }
 
-    pub fn extend(&mut self, inputs: &[Input]) {
-        self.inputs.extend(inputs);
+    pub fn push(&mut self, item: T) -> Place {
+        self.items.push_back(item);
+        self.end() - 1
     }
 
-    /// The first input to arrive at this time or later.
-    pub fn place_from(&self, from_ns: i64) -> Place {
-        self.first + self.inputs.partition_point(|input| input.message.at_ns < from_ns) as Place
+    pub fn partition_point(&self, is_before: impl FnMut(&T) -> bool) -> Place {
+        self.first + self.items.partition_point(is_before) as Place
     }
 
     pub fn forget_before(&mut self, place: Place) {
         let count = place.clamp(self.first, self.end()) - self.first;
-        self.inputs.drain(..count as usize);
+        self.items.drain(..count as usize);
         self.first += count;
+    }
+}
+
+pub struct Entry {
+    pub input: Input,
+    pub is_answered: bool,
+    /// The order in which a head passed it.
+    pub taken_in: Option<Order>,
+    /// The next input on its connection.
+    next: Option<Place>,
+    /// The turn of the input before it on its connection.
+    pub turn: Option<Place>,
+}
+
+#[derive(Clone, Copy)]
+enum Latest {
+    Waiting(Place),
+    TakenAt(Place),
+}
+
+#[derive(Default)]
+pub struct Line {
+    /// In order of arrival.
+    pub entries: Tail<Entry>,
+    /// For each input that a head took, the next on its connection.
+    pub turns: Tail<Option<Place>>,
+    latest: FxHashMap<Connection, Latest>,
+}
+
+impl Line {
+    /// The place in order of arrival.
+    #[inline]
+    pub fn place_of(&self, head: Head) -> Option<Place> {
+        if head.order == Order::Turns { *self.turns.get(head.place)? } else { Some(head.place) }
+    }
+
+    #[inline]
+    pub fn at(&self, head: Head) -> Option<&Entry> {
+        self.entries.get(self.place_of(head)?)
+    }
+
+    pub fn at_mut(&mut self, head: Head) -> Option<&mut Entry> {
+        self.entries.get_mut(self.place_of(head)?)
+    }
+
+    /// Whether a head goes by this place without stopping: its input has been served in the other order, or is yet to come.
+    #[inline]
+    pub fn is_gap(&self, head: Head, now_ns: i64) -> bool {
+        match (head.order, self.at(head)) {
+            (Order::Turns, Some(entry)) => {
+                entry.input.message.at_ns > now_ns || entry.taken_in.is_some_and(|order| order != Order::Turns)
+            }
+            (Order::Turns, None) => head.place < self.turns.end(),
+            (_, entry) => entry.is_some_and(|entry| entry.taken_in == Some(Order::Turns)),
+        }
+    }
+
+    pub fn push(&mut self, input: Input) -> Place {
+        let (place, mut turn) = (self.entries.end(), None);
+        match self.latest.insert(input.message.connection, Latest::Waiting(place)) {
+            Some(Latest::Waiting(earlier)) => {
+                self.entries.get_mut(earlier).into_iter().for_each(|it| it.next = Some(place))
+            }
+            Some(Latest::TakenAt(earlier)) => {
+                self.turns.get_mut(earlier).into_iter().for_each(|next| *next = Some(place));
+                turn = Some(earlier);
+            }
+            None => {}
+        }
+        self.entries.push(Entry { input, is_answered: false, taken_in: None, next: None, turn })
+    }
+
+    /// Notes that this input's connection has just had its turn.
+    pub fn add_turn(&mut self, head: Head) {
+        let Some(&Entry { input, next, .. }) = self.at(head) else { return };
+        let turn = self.turns.push(next);
+        match next.and_then(|next| self.entries.get_mut(next)) {
+            Some(next) => next.turn = Some(turn),
+            None => drop(self.latest.insert(input.message.connection, Latest::TakenAt(turn))),
+        }
+    }
+
+    /// The first input to arrive at this time or later.
+    pub fn place_from(&self, from_ns: i64) -> Place {
+        self.entries.partition_point(|entry| entry.input.message.at_ns < from_ns)
+    }
+
+    pub fn forget_before(&mut self, place: Place) {
+        self.entries.forget_before(place);
+        self.turns.forget_before(self.turns.end() - WAITING_MAX);
+        if self.latest.len() > CONNECTIONS_MAX {
+            self.latest.clear();
+        }
     }
 }

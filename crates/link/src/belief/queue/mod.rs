@@ -13,18 +13,22 @@ mod line;
 mod owners;
 mod pool;
 mod runs;
+mod scene;
 mod suspicion;
+mod traffic;
 mod waiting;
 
 use reqpath_records::SECOND_NS;
+use rustc_hash::FxHashSet;
 
 use super::Belief;
 use crate::instance::Horizon;
 use crate::window::{Changes, Window};
 use follower::Follower;
-use line::{Input, Place, Traffic};
+use line::Place;
 use pool::Pool;
 use suspicion::Suspicion;
+use traffic::{Connection, Input, Traffic};
 use waiting::Turnover;
 pub use waiting::Waiting;
 
@@ -33,6 +37,9 @@ const WAITING_MAX: Place = 1 << 16;
 /// Following more spans than this would take a core by itself. A round counts as lasting within this range.
 const SPANS_PER_NS_MAX: f32 = 8e-5;
 const ROUND_NS_RANGE: (f32, f32) = (2.5e8, 1e9);
+/// For each round, and for each unit of that share. The latter was fitted to real and simulated processes.
+const MISSED_RATE: f32 = 0.2;
+const MISSED_POWER: f32 = 4.0;
 /// A queue that has not been seen for this long is given up.
 const UNSEEN_NS_MAX: i64 = 2 * SECOND_NS;
 
@@ -44,6 +51,8 @@ struct Findings {
     /// A long queue was seen, or it was seen that there is none. Neither may hold.
     is_standing: bool,
     is_prompt: bool,
+    /// The share of outputs that were followed.
+    ordered_share: f32,
     work: u64,
 }
 
@@ -57,6 +66,7 @@ enum Shortage {
 struct Watch {
     follower: Follower,
     pool: Pool,
+    used: FxHashSet<Connection>,
 }
 
 #[derive(Default)]
@@ -67,11 +77,18 @@ pub struct Queue {
     watch: Option<Box<Watch>>,
     /// With the watermark at which it was last seen.
     standing: Option<(Shortage, i64)>,
+    /// A moving average of the share of outputs that a standing queue's head has missed.
+    missed_share: f32,
 }
 
 impl Queue {
     pub fn is_standing(&self) -> bool {
         self.standing.is_some()
+    }
+
+    /// A request whose input was missed has lost its path, and may be fairly sure of another.
+    pub fn discount(&self, confidence: f32) -> f32 {
+        if self.missed_share < 0.01 { confidence } else { confidence.powf(1.0 + MISSED_POWER * self.missed_share) }
     }
 
     /// Says which findings to go by.
@@ -83,6 +100,9 @@ impl Queue {
             !of(shortage).is_prompt && (0..UNSEEN_NS_MAX).contains(&(watermark_ns - seen_ns))
         };
         self.standing = seen.map(|shortage| (shortage, watermark_ns)).or(self.standing.filter(may_stand));
+        if let Some((shortage, _)) = self.standing {
+            self.missed_share += MISSED_RATE * (1.0 - of(shortage).ordered_share);
+        }
         seen.or(earlier)
     }
 }
@@ -91,6 +111,7 @@ impl Belief {
     /// Gives the changes that the board should hear of, if they are not the window's.
     pub(super) fn follow_queue(&mut self, window: &Window, changes: &Changes, horizon: Horizon) -> Option<Changes> {
         let (queue, now_ns) = (&mut self.queue, horizon.watermark_ns);
+        queue.missed_share *= 1.0 - MISSED_RATE;
         let is_struggling = self.effort.is_cut_short() || window.tally.doubt().is_some_and(Suspicion::is_grave);
         let elapsed_ns = (now_ns - self.board.watermark_ns) as f32;
         let is_flood =
@@ -100,15 +121,11 @@ impl Belief {
             || is_flood
         {
             (queue.watch, queue.standing) = (None, None);
-            return queue.waiting.pass(
-                Turnover { joined: &[], taken: &[], is_over: true },
-                window,
-                changes,
-                &self.board,
-            );
+            let turnover = Turnover { joined: &[], taken: &[], is_over: true };
+            return queue.waiting.pass(turnover, window, changes, &self.board);
         }
-        let mut traffic = Traffic::of(window, changes, &mut self.model, now_ns);
         let watch = queue.watch.get_or_insert_default();
+        let mut traffic = Traffic::of(window, changes, &mut self.model, &mut watch.used, now_ns);
         let cores = match queue.standing {
             Some((Shortage::Threads, _)) => Findings::default(),
             _ => watch.follower.follow(&traffic, &self.model),
@@ -119,13 +136,12 @@ impl Belief {
             work if queue.is_standing() => self.board.work += work,
             work => self.effort.charge_lookout(work, elapsed_ns),
         }
-        if shortage == Some(Shortage::Threads) {
+        let is_of_threads = shortage == Some(Shortage::Threads);
+        if is_of_threads {
             queue.watch.iter_mut().for_each(|watch| watch.follower = Follower::default());
         }
-        traffic
-            .inputs
-            .retain(|input| shortage.is_some_and(|it| it == Shortage::Cores || input.message.label.is_request()));
-        let taken = if shortage == Some(Shortage::Threads) { &threads.taken } else { &cores.taken };
+        traffic.inputs.retain(|input| shortage.is_some() && (!is_of_threads || input.message.label.is_request()));
+        let taken = if is_of_threads { &threads.taken } else { &cores.taken };
         let turnover = Turnover { joined: &traffic.inputs, taken, is_over: horizon.is_final || !queue.is_standing() };
         queue.waiting.pass(turnover, window, changes, &self.board)
     }

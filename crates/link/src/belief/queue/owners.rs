@@ -1,6 +1,7 @@
 //! A first guess at each call's request: that of the input which it answers. It lets a response vouch for a head.
 
-use super::line::{Line, Message, Place, Traffic};
+use super::line::Place;
+use super::traffic::{Message, Traffic};
 use crate::window::Slot;
 
 /// How much likelier a response is after a return that is guessed to be of its request, of one that arrived just beside
@@ -35,16 +36,16 @@ pub struct Owners {
 }
 
 impl Owners {
-    /// Takes note of the new spans, and of the line's inputs from this place on.
-    pub fn admit(&mut self, traffic: &Traffic, line: &Line, from: Place) {
+    /// Takes note of the new spans, whose inputs have places from `from` on.
+    pub fn admit(&mut self, traffic: &Traffic, from: Place) {
         self.by_slot.resize(traffic.slots, Entry::default());
         traffic.admitted.iter().for_each(|&slot| self.by_slot[slot as usize] = Entry::default());
-        for (place, input) in (from..).map_while(|place| Some((place, line.get(place)?))) {
+        for (place, input) in (from..).zip(&traffic.inputs) {
             self.by_slot[input.message.slot as usize].input = Some(place);
         }
-        if let (Some(first), Some(last)) = (line.get(from), line.get(line.end() - 1)) {
-            self.near_ns =
-                (last.message.at_ns - first.message.at_ns) / (line.end() - from + NEAR_INTERVALS) * NEAR_INTERVALS;
+        if let [first, .., last] = &traffic.inputs[..] {
+            let intervals = traffic.inputs.len() as i64 + NEAR_INTERVALS;
+            self.near_ns = (last.message.at_ns - first.message.at_ns) / intervals * NEAR_INTERVALS;
         }
     }
 
@@ -63,6 +64,10 @@ impl Owners {
                 self.by_slot[owner.request as usize].latest_call = Some(output.slot);
             }
         }
+    }
+
+    pub fn arrival(&self, response: &Message) -> Option<Place> {
+        self.by_slot[response.slot as usize].input
     }
 
     /// The input that a response is guessed to follow.

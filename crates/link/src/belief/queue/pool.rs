@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
-use super::line::{Input, Line, Message, Place, Traffic};
+use super::line::{Place, Tail};
+use super::traffic::{Input, Message, Traffic};
 use super::{Findings, WAITING_MAX};
 
 /// How many responses of a round are worked back from, through how many calls, and how many returns before each.
@@ -31,7 +32,7 @@ const RACE_MAX: Place = 3;
 
 #[derive(Default)]
 pub struct Pool {
-    arrivals: Line,
+    arrivals: Tail<Input>,
     /// Arrivals before this one have been given a thread.
     floor: Place,
     returns: VecDeque<Message>,
@@ -47,7 +48,7 @@ impl Pool {
         let (arrivals, returns): (Vec<Input>, Vec<Input>) =
             traffic.inputs.iter().partition(|input| input.message.label.is_request());
         let responses: Vec<&Message> = traffic.outputs.iter().filter(|output| output.label.is_request()).collect();
-        self.arrivals.extend(&arrivals);
+        arrivals.into_iter().for_each(|arrival| _ = self.arrivals.push(arrival));
         self.returns.extend(returns.iter().map(|input| input.message));
         self.responses_ns.extend(responses.iter().map(|response| response.at_ns));
         self.votes.retain(|_, votes| {
@@ -55,18 +56,24 @@ impl Pool {
             *votes > 0.1
         });
         let voters = responses.iter().step_by(responses.len() / VOTERS_MAX + 1);
-        let mut findings = Findings { work: VOTER_WORK * voters.len() as u64, ..Findings::default() };
+        let mut findings =
+            Findings { ordered_share: 1.0, work: VOTER_WORK * voters.len() as u64, ..Findings::default() };
         voters.for_each(|response| self.vote(response));
         let winner = self.winner();
         self.lead = winner.or(self.lead);
         self.give_threads(&mut findings);
-        findings.is_standing &= winner.is_some();
+        findings.is_standing &=
+            winner.is_some() && !traffic.refutes(|response| self.arrivals_before(response.start_ns) > self.floor);
         self.forget();
         findings
     }
 
+    fn arrivals_before(&self, at_ns: i64) -> Place {
+        self.arrivals.partition_point(|arrival| arrival.message.at_ns < at_ns)
+    }
+
     fn vote(&mut self, response: &Message) {
-        let place = self.arrivals.place_from(response.start_ns);
+        let place = self.arrivals_before(response.start_ns);
         if place == self.arrivals.first {
             return;
         }
@@ -76,7 +83,7 @@ impl Pool {
         };
         for last in returns_before(response.at_ns) {
             for call in std::iter::successors(Some(last), |call| returns_before(call.start_ns).next()).take(CALLS_MAX) {
-                if self.arrivals.place_from(call.start_ns) - place > QUEUED_MIN {
+                if self.arrivals_before(call.start_ns) - place > QUEUED_MIN {
                     let responded = self.responses_ns.partition_point(|&at_ns| at_ns <= call.start_ns) as Place;
                     *self.votes.entry(place - self.forgotten_responses - responded).or_default() += 1.0;
                 }

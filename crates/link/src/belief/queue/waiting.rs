@@ -3,7 +3,7 @@
 use reqpath_records::{Kind, SpanId};
 use rustc_hash::FxHashMap;
 
-use super::line::Input;
+use super::traffic::Input;
 use crate::belief::board::Board;
 use crate::window::{Changes, Phase, Slot, Window};
 
