@@ -24,8 +24,9 @@ const BELIEF_MIN: f32 = 0.05;
 const CALM_DOUBT_MAX: f32 = 0.12;
 const COLLAPSED_DOUBT_MIN: f32 = 0.3;
 const COLLAPSED_NS_MIN: i64 = SECOND_NS / 2;
-/// Gaps this many times the calm ones show a slowdown.
+/// Gaps this many times the calm ones show a slowdown, unless doubt is so great that they are those of wrong paths.
 const SLOWED_FACTOR: f32 = 2.5;
+const SLOWED_DOUBT_MIN: f32 = 0.5;
 /// Stands for any call of a fan-out.
 const PARALLEL: Class = Class::FAILURE;
 
@@ -90,8 +91,8 @@ impl Collapse {
         if doubt.unwrap_or(0.0) < CALM_DOUBT_MAX && !model.is_cold() {
             self.calm_gap_ns = Some(self.calm_gap_ns.map_or(gap_ns, |calm_ns| calm_ns + 0.05 * (gap_ns - calm_ns)));
         }
-        let is_as_quick = self.calm_gap_ns.is_some_and(|calm_ns| gap_ns < SLOWED_FACTOR * calm_ns);
-        let has_failed = is_as_quick && doubt.is_some_and(|doubt| doubt > COLLAPSED_DOUBT_MIN);
+        let doubt_min = |calm_ns| if gap_ns < SLOWED_FACTOR * calm_ns { COLLAPSED_DOUBT_MIN } else { SLOWED_DOUBT_MIN };
+        let has_failed = doubt.zip(self.calm_gap_ns).is_some_and(|(doubt, calm_ns)| doubt > doubt_min(calm_ns));
         self.since_ns = has_failed.then(|| self.since_ns.unwrap_or(now_ns));
         self.since_ns.is_some_and(|since_ns| now_ns - since_ns >= COLLAPSED_NS_MIN)
     }

@@ -53,7 +53,7 @@ impl Belief {
             drift.accept();
         }
         let is_wanted = relearning.collapse.is_found(doubt, &self.model, now_ns) || is_in_doubt && drift.is_found();
-        is_wanted && !self.effort.was_exhausted && relearning.repaid_ns - now_ns < TIME_PARTS * BURST_NS
+        is_wanted && relearning.repaid_ns - now_ns < TIME_PARTS * BURST_NS
     }
 
     fn end_trial(&mut self, verdict: Verdict, now_ns: i64) {
