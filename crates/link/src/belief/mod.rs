@@ -16,6 +16,7 @@ mod drift;
 mod effort;
 mod ending;
 mod event;
+mod fan_outs;
 mod guess;
 mod haze;
 mod hedges;

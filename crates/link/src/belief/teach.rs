@@ -1,14 +1,14 @@
 //! Turns the matcher's beliefs into evidence for its model.
 
 use super::board::Board;
-use super::cursor::Move;
 use super::drift::Drift;
 use super::event::NEVER_NS;
+use super::fan_outs;
 use super::lattice::Arc;
 use super::track::Track;
 use super::trial::Fits;
 use crate::model::hints::Hints;
-use crate::model::plans::{Observation, StateKey, Step, Trigger};
+use crate::model::plans::{Observation, StateKey, Trigger};
 use crate::model::state::LAG_SHARE_PRIOR;
 use crate::model::trouble::Reaction;
 use crate::model::{Class, Model};
@@ -17,9 +17,8 @@ use crate::model::{Class, Model};
 const BELIEF_MIN: f32 = 0.005;
 /// Of a well-known method's obvious requests, one in this many is learned from, with this weight.
 const OBVIOUS_SAMPLE: usize = 4;
-/// One request in this many also teaches its fan-outs in another order, with this weight.
-const REORDER_SAMPLE: usize = 4;
-const REORDER_WEIGHT: f32 = 0.2;
+/// One request in this many also teaches variants of its fan-outs.
+const FAN_OUT_SAMPLE: usize = 4;
 /// What a step with a wait of its own adds to the gaps of the process. Not zero, so that a general slowdown gets in.
 const SLOW_GAP_WEIGHT: f32 = 0.02;
 /// A call that ends before its request can nearly always be read as not awaited, which fits as well and links worse.
@@ -92,8 +91,8 @@ impl Teacher {
         if !is_routine || self.routine_requests.is_multiple_of(OBVIOUS_SAMPLE) {
             self.teach(track, model, board, NEVER_NS, if is_routine { OBVIOUS_SAMPLE as f32 } else { 1.0 });
         }
-        if self.requests.is_multiple_of(REORDER_SAMPLE) {
-            teach_other_orders(track, model, self.requests / REORDER_SAMPLE);
+        if self.requests.is_multiple_of(FAN_OUT_SAMPLE) {
+            fan_outs::teach_variants(track, model, board, self.requests / FAN_OUT_SAMPLE);
         }
         self.requests += 1;
         model.count_request(track.method, true);
@@ -180,30 +179,5 @@ fn teach_gap(arc: &Arc, model: &mut Model, board: &mut Board, weight: f32) {
         if let (Some(lag), Some(input)) = (&mut model.lag, board[taken.source].input) {
             board.inputs.teach(input, lag, taken.gap_ns, weight * (1.0 - arc.plain / arc.weight));
         }
-    }
-}
-
-/// Teaches each of a request's fan-outs in another order, picked by `dice`.
-///
-/// Which of several parallel calls leaves first is an accident. Finding a new order takes several novel steps at once,
-/// so without this a plan learns to leave the early call out.
-fn teach_other_orders(track: &Track, model: &mut Model, dice: usize) {
-    if track.lattice.doubt > 1.0 || track.lattice.arcs.iter().all(|arc| arc.taken.step.trigger != Trigger::Sibling) {
-        return;
-    }
-    let path: Vec<Move> =
-        track.lattice.likely_path().map(|arc| arc.taken).filter(|taken| !taken.step.is_aside).collect();
-    let stages: Vec<&[Move]> = path.chunk_by(|_, next| next.step.trigger == Trigger::Sibling).collect();
-    for pair in stages.windows(2) {
-        let (stage, following) = (pair[0], pair[1][0]);
-        if stage.len() == 1 || stage.iter().chain([&following]).any(|taken| taken.trouble.is_some()) {
-            continue;
-        }
-        let mut classes: Vec<Class> = stage.iter().map(|taken| taken.step.class).collect();
-        let from = dice % stage.len();
-        let moved = classes.remove(from);
-        classes.insert((from + 1 + dice / stage.len() % (stage.len() - 1)) % stage.len(), moved);
-        let reordered = stage.iter().zip(classes).map(|(taken, class)| (Step { class, ..taken.step }, taken.gap_ns));
-        model.plans.imagine(stage[0].state, reordered.chain([(following.step, following.gap_ns)]), REORDER_WEIGHT);
     }
 }
