@@ -28,6 +28,8 @@ impl Belief {
         kinds.dedup();
         for &kind in &kinds {
             self.model.forget_hint(kind);
+            // Wider searches will pay again.
+            self.payoffs.clear();
             self.teacher.hints_from_ns = self.board.watermark_ns;
         }
         !kinds.is_empty()

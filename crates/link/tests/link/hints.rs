@@ -7,8 +7,8 @@ use rustc_hash::FxHashMap;
 use crate::process::{EPOCH_NS, Process, assert_at_least, serve_shop};
 
 /// `mark` is given each span, its request's number, a random one of four, and whether the hint has turned.
-fn percents_before_and_after(mark: impl Fn(&mut Span, u32, u32, bool)) -> (f64, f64) {
-    let mut process = Process::new(1);
+fn percents_before_and_after(seed: u64, mark: impl Fn(&mut Span, u32, u32, bool)) -> (f64, f64) {
+    let mut process = Process::new(seed);
     // The plans are learned while gaps are short.
     for (gap_ms, seconds) in [(0.5, 0.0..1.0), (1.4, 1.0..5.0)] {
         process.gap_ms = gap_ms;
@@ -25,8 +25,6 @@ fn percents_before_and_after(mark: impl Fn(&mut Span, u32, u32, bool)) -> (f64, 
 
 #[test]
 fn exact_threads_and_sizes_are_dropped_as_soon_as_they_turn_random() {
-    let (without_before, without_after) = percents_before_and_after(|_, _, _, _| {});
-    assert!((85.0..99.0).contains(&without_after), "timing alone gets {without_after}%, where a loss would not show");
     let marks: [fn(&mut Span, u32, u32, bool); 3] = [
         |span, own, pooled, has_turned| {
             span.thread = if has_turned && span.kind == Kind::Client { pooled } else { own }
@@ -34,9 +32,17 @@ fn exact_threads_and_sizes_are_dropped_as_soon_as_they_turn_random() {
         |span, own, pooled, has_turned| span.thread = if has_turned { pooled } else { own },
         |span, own, _, has_turned| span.req_bytes = if has_turned { span.seq % 100_000 } else { own },
     ];
-    for mark in marks {
-        let (before, after) = percents_before_and_after(mark);
+    // Any change moves half a second of one run by up to a point. Keeping the first hint alone would lose over four.
+    let mut mean_gain = 0.0;
+    for (seed, mark) in (1..).zip(marks) {
+        let (without_before, without_after) = percents_before_and_after(seed, |_, _, _, _| {});
+        assert!(
+            (85.0..99.0).contains(&without_after),
+            "timing alone gets {without_after}%, where a loss would not show"
+        );
+        let (before, after) = percents_before_and_after(seed, mark);
         assert_at_least(before, without_before + 1.0);
-        assert_at_least(after, without_after - 1.0);
+        mean_gain += (after - without_after) / 3.0;
     }
+    assert!(mean_gain > -0.7, "{:.2} points were lost", -mean_gain);
 }
