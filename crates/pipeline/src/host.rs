@@ -92,7 +92,7 @@ impl OwnedHost {
             tenure,
             sealed: SealedSet::below(next_ordinal, std::iter::empty()),
             linker: HostLinker::new(name, Options::default()),
-            pace: Pace::default(),
+            pace: Pace::FULL,
             arrived: Vec::new(),
             position,
             next_ordinal,
@@ -117,7 +117,7 @@ impl OwnedHost {
             Err(cause) => tracing::warn!(host = %name, %cause, "learning its models again"),
         }
         (host.unlinked, host.survivors) = (saved.survivors.clone(), saved.survivors);
-        host.heard_ns = Some(horizon_ns);
+        (host.heard_ns, host.pace) = (Some(horizon_ns), Pace::MOVED);
         Ok(host)
     }
 

@@ -19,6 +19,7 @@ use crate::checkpoint_stage::Draft;
 use crate::fetch::{Piece, fetch};
 use crate::host::{FedBatch, OwnedHost};
 use crate::owned::OwnedHosts;
+use crate::pace::Pressure;
 use crate::{Context, Questions};
 
 const TURN_INTERVAL: Duration = Duration::from_millis(50);
@@ -227,13 +228,13 @@ impl LinkStage {
         self.batches_position = position;
         let fetched = began.elapsed();
         self.next_step = if left.is_empty() { began + STEP_INTERVAL - TURN_INTERVAL / 2 } else { began };
-        let oldest = taken.first().filter(|_| horizon_ns - slowest_ns < WAITING_AHEAD_NS);
-        let backlog_ns = oldest.map_or(0, |entry| reading.horizon_ns - entry.horizon_ns.max(reading.linked_ns));
-        let cores = self.context.platform.machine.cores();
+        let backlog_ns = taken.first().map_or(0, |entry| reading.horizon_ns - entry.horizon_ns.max(reading.linked_ns));
+        let is_far_ahead = horizon_ns - slowest_ns >= WAITING_AHEAD_NS;
+        let pressure = Pressure { backlog_ns, is_far_ahead, cores: self.context.platform.machine.cores() };
         let is_idle = !self.hosts.by_name.values().any(|host| host.has_work(horizon_ns));
-        let step = move |hosts: &mut OwnedHosts| hosts.step(horizon_ns, backlog_ns, cores);
+        let step = move |hosts: &mut OwnedHosts| hosts.step(horizon_ns, pressure);
         let linked = if is_idle { Vec::new() } else { self.with_hosts(step).await };
-        tracing::trace!(entries = count, left = left.len(), hosts = linked.len(), backlog_ns, ?fetched, took = ?began.elapsed(), "linked");
+        tracing::trace!(entries = count, left = left.len(), hosts = linked.len(), backlog_ns, effort = self.hosts.least_effort(), ?fetched, took = ?began.elapsed(), "linked");
         self.assembler.send(Input::Linked { linked, horizon_ns }).await?;
         Ok(horizon_ns)
     }

@@ -13,7 +13,8 @@ use reqpath_records::{Linked, Name};
 use rustc_hash::FxHashMap;
 
 use crate::host::OwnedHost;
-use crate::{pace, receipt};
+use crate::pace::{self, Pressure};
+use crate::receipt;
 
 /// Less than this is linked sooner than the other threads wake and go back to sleep.
 const PARALLEL_SPANS_MIN: u64 = 1000;
@@ -36,9 +37,9 @@ impl OwnedHosts {
         Ok(())
     }
 
-    pub fn step(&mut self, horizon_ns: i64, backlog_ns: i64, cores: usize) -> Vec<Arc<Linked>> {
+    pub fn step(&mut self, horizon_ns: i64, pressure: Pressure) -> Vec<Arc<Linked>> {
         let mut due: Vec<_> = self.by_name.values_mut().filter(|host| host.has_work(horizon_ns)).collect();
-        pace::adjust(due.iter_mut().map(|host| &mut host.pace).collect(), backlog_ns, cores);
+        pace::adjust(due.iter_mut().map(|host| &mut host.pace).collect(), pressure);
         let spans: u64 =
             due.iter().flat_map(|host| &host.arrived).map(|batch| batch.ordinals.end - batch.ordinals.start).sum();
         if spans < PARALLEL_SPANS_MIN {
@@ -50,6 +51,10 @@ impl OwnedHosts {
         let mut linked: Vec<_> = due.into_iter().enumerate().par_bridge().map(step).collect();
         linked.sort_unstable_by_key(|&(order, _)| order);
         linked.into_iter().map(|(_, linked)| linked).collect()
+    }
+
+    pub fn least_effort(&self) -> f32 {
+        self.by_name.values().map(|host| host.pace.effort).fold(1.0, f32::min)
     }
 
     pub fn output_again(&mut self) -> Vec<Arc<Linked>> {

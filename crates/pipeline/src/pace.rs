@@ -10,15 +10,18 @@ use reqpath_records::{Batch, MILLISECOND_NS, SECOND_NS};
 /// A backlog up to this is one long step. It absorbs bursts, and still leaves traces on time.
 const HARMLESS_BACKLOG_NS: i64 = 1250 * MILLISECOND_NS;
 /// The time in which to work off the rest.
-const CATCH_UP_NS: i64 = 10 * SECOND_NS;
+const CATCH_UP_NS: i64 = 5 * SECOND_NS;
 const LOAD_AIM_MIN: f32 = 0.25;
 /// Assembling and encoding need the other cores.
 const LINKING_CORES_SHARE: f32 = 0.6;
-/// Below this little more time is saved, and a process in doubt loses most of its links.
+/// Below the first, links are lost several times faster than time is saved. That is worth it only to stop a backlog
+/// from growing, or to shrink one that makes even the traces of prompt agents late.
+const CATCHING_UP_EFFORT_MIN: f32 = 0.4;
 const EFFORT_MIN: f32 = 0.2;
+const LATE_BACKLOG_NS: i64 = 6 * SECOND_NS;
 /// The most that one step changes a host's effort by.
-const CUT_FACTOR: f32 = 0.7;
-const RISE_FACTOR: f32 = 1.2;
+const CUT_FACTOR: f32 = 0.6;
+const RISE_FACTOR: f32 = 1.25;
 const BATCH_NS: i64 = 250 * MILLISECOND_NS;
 
 #[derive(Clone, Copy)]
@@ -26,33 +29,43 @@ pub(crate) struct Pace {
     /// The share of its usual work that the host may do.
     pub effort: f32,
     /// The time that its last step took, as a share of the time that its batches covered.
-    load: f32,
-}
-
-impl Default for Pace {
-    fn default() -> Self {
-        Pace { effort: 1.0, load: 0.0 }
-    }
+    load: Option<f32>,
 }
 
 impl Pace {
+    pub const FULL: Pace = Pace { effort: 1.0, load: None };
+    /// A host that has moved has seconds to redo before its load is known, and all the node's hosts wait for that.
+    pub const MOVED: Pace = Pace { effort: CATCHING_UP_EFFORT_MIN, load: None };
+
     /// Wall time, so that a core which is shared or slow counts as such.
     pub fn note_step(&mut self, took: Duration, batches: &[Batch]) {
         let ends = batches.first().zip(batches.last());
         let moved_ns = ends.map_or(0, |(first, last)| last.watermark_ns.saturating_sub(first.watermark_ns));
-        self.load = took.as_nanos() as f32 / moved_ns.max(0).saturating_add(BATCH_NS) as f32;
+        self.load = Some(took.as_nanos() as f32 / moved_ns.max(0).saturating_add(BATCH_NS) as f32);
     }
 }
 
-/// Sets the efforts for the next step, of a node with this much of the feed unlinked.
-pub(crate) fn adjust(mut paces: Vec<&mut Pace>, backlog_ns: i64, cores: usize) {
+/// How a node stands before a step.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Pressure {
+    /// How much of the feed is unlinked.
+    pub backlog_ns: i64,
+    /// It would only wait for a slower node if it caught up, so keeping up is enough.
+    pub is_far_ahead: bool,
+    pub cores: usize,
+}
+
+/// Sets the efforts for the next step.
+pub(crate) fn adjust(paces: Vec<&mut Pace>, Pressure { backlog_ns, is_far_ahead, cores }: Pressure) {
     let excess_ns = backlog_ns.saturating_sub(HARMLESS_BACKLOG_NS).max(0);
-    let load_aim = (1.0 - excess_ns as f32 / CATCH_UP_NS as f32).max(LOAD_AIM_MIN);
+    let load_aim = if is_far_ahead { 1.0 } else { (1.0 - excess_ns as f32 / CATCH_UP_NS as f32).max(LOAD_AIM_MIN) };
     let factor_min = if excess_ns > 0 { CUT_FACTOR } else { 1.0 };
-    let node_load = paces.iter().map(|pace| pace.load).sum::<f32>() / (LINKING_CORES_SHARE * cores as f32);
-    for pace in &mut paces {
-        let factor = (load_aim / pace.load.max(node_load)).clamp(factor_min, RISE_FACTOR);
-        pace.effort = (pace.effort * factor).clamp(EFFORT_MIN, 1.0);
+    let node_load = paces.iter().filter_map(|pace| pace.load).sum::<f32>() / (LINKING_CORES_SHARE * cores as f32);
+    for pace in paces {
+        let Some(load) = pace.load.map(|load| load.max(node_load)) else { continue };
+        let effort_for = |aim: f32| pace.effort * (aim / load).clamp(factor_min, RISE_FACTOR);
+        let effort_min = if backlog_ns > LATE_BACKLOG_NS { 0.0 } else { effort_for(1.0).min(CATCHING_UP_EFFORT_MIN) };
+        pace.effort = effort_for(load_aim).max(effort_min).clamp(EFFORT_MIN, 1.0);
     }
 }
 
@@ -68,18 +81,19 @@ mod tests {
 
     impl Node {
         fn new(hosts: usize, backlog_s: f32) -> Self {
-            Node { paces: vec![Pace::default(); hosts], backlog_s }
+            Node { paces: vec![Pace::FULL; hosts], backlog_s }
         }
 
         /// Gives each host's least effort meanwhile.
         fn run(&mut self, full_loads: &[f32], cores: usize, steps: usize) -> Vec<f32> {
             let mut least = vec![1.0f32; full_loads.len()];
             for _ in 0..steps {
-                adjust(self.paces.iter_mut().collect(), (self.backlog_s * 1e9) as i64, cores);
+                let pressure = Pressure { backlog_ns: (self.backlog_s * 1e9) as i64, is_far_ahead: false, cores };
+                adjust(self.paces.iter_mut().collect(), pressure);
                 for ((pace, full_load), least) in self.paces.iter_mut().zip(full_loads).zip(&mut least) {
-                    (pace.load, *least) = (full_load * pace.effort, least.min(pace.effort));
+                    (pace.load, *least) = (Some(full_load * pace.effort), least.min(pace.effort));
                 }
-                let loads = self.paces.iter().map(|pace| pace.load);
+                let loads = self.paces.iter().filter_map(|pace| pace.load);
                 let load = loads.clone().fold(loads.sum::<f32>() / cores as f32, f32::max);
                 self.backlog_s = (self.backlog_s - self.backlog_s.min(1.0) * (1.0 - load)).max(0.5);
             }
@@ -89,7 +103,7 @@ mod tests {
 
     #[test]
     fn a_node_with_idle_cores_catches_up_at_full_effort() {
-        let mut node = Node::new(3, 5.0);
+        let mut node = Node::new(3, 4.0);
         assert_eq!(node.run(&[0.4, 0.3, 0.1], 8, 10), [1.0; 3]);
         assert_eq!(node.backlog_s, 0.5);
     }
@@ -107,6 +121,15 @@ mod tests {
         assert!(node.backlog_s < 1.5, "{} s behind", node.backlog_s);
         node.run(&[0.3, 0.3, 0.1], 8, 5);
         assert_eq!(node.paces[0].effort, 1.0);
+    }
+
+    #[test]
+    fn the_dearest_links_are_given_up_only_when_prompt_traces_would_be_late() {
+        for (backlog_s, least) in [(5.0, CATCHING_UP_EFFORT_MIN), (10.0, EFFORT_MIN)] {
+            let mut node = Node::new(1, backlog_s);
+            assert_eq!(node.run(&[1.5], 8, 50), [least]);
+            assert!(node.backlog_s < 1.5, "{} s behind", node.backlog_s);
+        }
     }
 
     #[test]
