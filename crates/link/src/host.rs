@@ -1,6 +1,6 @@
 //! One host: routes its batches to its instances, and keeps the promise about progress.
 
-use reqpath_records::{Batch, HostProgress, Instance, Linked, Lull, MILLISECOND_NS, Name, Span};
+use reqpath_records::{Batch, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, Span};
 use rustc_hash::FxHashMap;
 
 use crate::instance::{Horizon, InstanceLinker};
@@ -20,6 +20,8 @@ const HURRIED_ROUND_NS_MIN: i64 = 700 * MILLISECOND_NS;
 const REMNANT_NS_MAX: i64 = 350 * MILLISECOND_NS;
 /// A new linker learns from this many short rounds before it counts as calm.
 const SHORT_ROUNDS: u64 = 8;
+/// With this many requests open, a slowdown that is met in a long round spoils seconds of links.
+const BUSY_REQUESTS_MIN: usize = 400;
 /// A span still held this long after it began is announced, so that progress need not wait for it.
 const ANNOUNCE_AFTER_NS: i64 = 700 * MILLISECOND_NS;
 /// A watermark that goes back by more than this has left the spans in custody in its future.
@@ -47,6 +49,16 @@ fn lossy_period_ns(watermark_ns: i64, batches: &[Batch]) -> Option<(i64, i64)> {
     let (first, last) = (batches.iter().position(|batch| batch.lossy)?, batches.iter().rfind(|batch| batch.lossy)?);
     let from_ns = batches[..first].last().map_or(watermark_ns, |batch| batch.watermark_ns);
     Some((from_ns.min(last.watermark_ns), last.watermark_ns))
+}
+
+/// Judged by the batch itself, since a linker that has just been restored knows nothing of its instances' load.
+fn has_busy_instance(batch: &Batch) -> bool {
+    let mut counts = FxHashMap::<Instance, usize>::default();
+    let is_one_too_many = |request: &Span| {
+        *counts.entry(request.instance).and_modify(|count| *count += 1).or_insert(1) >= BUSY_REQUESTS_MIN
+    };
+    batch.open.len() >= BUSY_REQUESTS_MIN
+        && batch.open.iter().filter(|span| span.kind == Kind::Server).any(is_one_too_many)
 }
 
 impl HostLinker {
@@ -83,8 +95,8 @@ impl HostLinker {
 
     /// Takes the host's next batches, in order.
     ///
-    /// A calm host's are matched two or more at a time, so that fewer requests are met while open. While a host is new
-    /// or in doubt each batch is a round, and its links do not depend on how the steps were cut.
+    /// A calm host's are matched two or more at a time, so that fewer requests are met while open. While a host is new,
+    /// busy or in doubt each batch is a round, and its links do not depend on how the steps were cut.
     pub fn step(&mut self, batches: &[Batch], library: &Library) -> Linked {
         self.progress.lossy_ns = lossy_period_ns(self.progress.watermark_ns, batches);
         Lull::follow(&mut self.progress.lulls, batches);
@@ -93,7 +105,7 @@ impl HostLinker {
             let moved_ns = batch.watermark_ns.saturating_sub(self.progress.watermark_ns);
             let is_final = batch.last || moved_ns < -CLOCK_STEP_NS;
             let left_ns = batches[batches.len() - 1].watermark_ns.saturating_sub(batch.watermark_ns);
-            if is_final || self.is_round_full(moved_ns, left_ns) || index + 1 == batches.len() {
+            if is_final || self.is_round_full(batch, moved_ns, left_ns) || index + 1 == batches.len() {
                 self.run_round(&batches[first..=index], is_final, library);
                 first = index + 1;
             }
@@ -101,8 +113,9 @@ impl HostLinker {
         self.collect()
     }
 
-    fn is_round_full(&self, moved_ns: i64, left_ns: i64) -> bool {
-        if self.rounds < SHORT_ROUNDS || self.instances.iter().any(InstanceLinker::needs_short_rounds) {
+    fn is_round_full(&self, newest: &Batch, moved_ns: i64, left_ns: i64) -> bool {
+        let is_unsettled = self.rounds < SHORT_ROUNDS || self.instances.iter().any(InstanceLinker::needs_short_rounds);
+        if is_unsettled || has_busy_instance(newest) {
             return moved_ns >= ROUND_NS_MIN;
         }
         let round_ns_min = if self.horizon(self.progress.watermark_ns, false).is_hurried() {

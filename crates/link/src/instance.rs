@@ -16,11 +16,6 @@ const FUTURE_NS: i64 = 2 * SECOND_NS;
 /// Past this many spans in custody, all are decided at once. Only a stalled watermark gets here.
 const HELD_SPANS_MAX: usize = 1 << 20;
 const ACCURACY_FLOOR: f32 = 0.9;
-/// With this many requests at once, even a little doubt shows that a slowdown would have to be noticed promptly.
-const BUSY_REQUESTS_MIN: f32 = 400.0;
-const BUSY_DOUBT_MAX: f32 = 0.003;
-/// This many at once mostly outlast a round, as when a callee is slow.
-const PILED_UP_REQUESTS_MIN: f32 = 1000.0;
 /// Down to this effort only the allowance shrinks, which saves the most time for each link lost.
 const UNHURRIED_EFFORT_MIN: f32 = 0.6;
 
@@ -101,12 +96,11 @@ impl InstanceLinker {
         }
     }
 
-    /// Whether long rounds would cost it accuracy: in a haze, behind a queue, in doubt, or with requests piling up.
+    /// Whether long rounds would cost it accuracy: in a haze, behind a queue, or below the floor.
     pub fn needs_short_rounds(&self) -> bool {
         let Engine::Belief(belief) = &self.engine else { return false };
-        let doubt_max = if self.concurrency > BUSY_REQUESTS_MIN { BUSY_DOUBT_MAX } else { 1.0 - ACCURACY_FLOOR };
-        let is_in_doubt = self.window.tally.doubt().is_some_and(|doubt| doubt > doubt_max);
-        belief.is_hazy() || belief.is_queued() || is_in_doubt || self.concurrency > PILED_UP_REQUESTS_MIN
+        let is_in_doubt = self.window.tally.doubt().is_some_and(|doubt| doubt > 1.0 - ACCURACY_FLOOR);
+        belief.is_hazy() || belief.is_queued() || is_in_doubt
     }
 
     pub fn model(&self) -> Option<&Model> {

@@ -4,6 +4,7 @@ mod accuracy;
 mod clocks;
 mod custody;
 mod deploys;
+mod failover;
 mod haze;
 mod hedges;
 mod hints;

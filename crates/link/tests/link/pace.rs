@@ -33,11 +33,27 @@ fn busy_process(seed: u64) -> Process {
 
 #[test]
 fn long_rounds_are_about_as_right_as_short_ones_even_for_a_cold_backlog() {
-    let process = busy_process(41);
+    let mut process = Process::new(41);
+    serve_shop(&mut process, 600.0, 0.0..8.0);
     let prompt = process.link().percent();
     for batches_per_step in [2, 3, 4, 100] {
         assert_at_least(percent_right(&process, batches_per_step, 1.0), prompt - 0.2);
     }
+}
+
+/// About a thousand requests at once, whose gaps grow tenfold after a second and a half.
+pub fn slowed_shop(seed: u64, seconds: f64) -> Process {
+    let mut process = Process::new(seed);
+    serve_shop(&mut process, 2000.0, 0.0..1.5);
+    process.gap_ms = 1.5;
+    serve_shop(&mut process, 2000.0, 1.5..seconds);
+    process
+}
+
+#[test]
+fn a_busy_process_that_slows_down_gets_the_same_links_in_a_backlog() {
+    let process = slowed_shop(45, 4.0);
+    assert!(fragments(&process, 100, 1.0) == process.link().fragments);
 }
 
 #[test]
