@@ -13,7 +13,7 @@ use reqpath_assemble::ClockReport;
 use reqpath_blobs::Blobs;
 use reqpath_catalog::{Catalog, Worker};
 use reqpath_ingest::Ingest;
-use reqpath_link::{HostLinker, InstanceReport};
+use reqpath_link::InstanceReport;
 use reqpath_pipeline::Pipeline;
 use reqpath_platform::{Handler, Network, Service, TRAFFIC};
 use reqpath_query::ClusterTraces;
@@ -37,8 +37,8 @@ pub(crate) struct Reporter(pub Arc<Pipeline>);
 impl Handler for Reporter {
     async fn handle(&self, request: Bytes) -> Result<Bytes, String> {
         match postcard::from_bytes(&request).map_err(|cause| cause.to_string())? {
-            Question::Instances => encode(self.0.read_linkers(None, HostLinker::reports).await),
-            Question::Plans(host) => encode(self.0.read_linkers(Some(host), HostLinker::reports_with_plans).await),
+            Question::Instances => encode(Some(self.0.instance_reports())),
+            Question::Plans(host) => encode(self.0.plans(host).await),
             Question::Clocks => encode(self.0.clock_reports().await),
         }
     }

@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 use reqpath_assemble::{Assembler, ClockReport};
 use reqpath_blobs::Blobs;
 use reqpath_catalog::{Catalog, Join, View};
-use reqpath_link::HostLinker;
+use reqpath_link::InstanceReport;
 use reqpath_platform::{NodeId, Platform, Service, owned};
 use reqpath_records::Name;
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -65,6 +65,7 @@ struct Context {
     exchange: Arc<Exchange>,
     sealed: SealQueue,
     progress: Mutex<Progress>,
+    reports: Mutex<Vec<InstanceReport>>,
     busy: Busy,
     /// Traces that were just committed become visible with the next pulse.
     pulse_now: Notify,
@@ -100,7 +101,7 @@ impl Pipeline {
         let exchange = Arc::new(Exchange::default());
         platform.network.serve(Service::Assemble, exchange.clone());
         let urgent = platform.machine.urgent_runtime();
-        let (sealed, progress, busy, pulse_now) = Default::default();
+        let (sealed, progress, reports, busy, pulse_now) = Default::default();
         let context = Arc::new(Context {
             platform,
             catalog,
@@ -110,6 +111,7 @@ impl Pipeline {
             exchange,
             sealed,
             progress,
+            reports,
             busy,
             pulse_now,
         });
@@ -141,17 +143,15 @@ impl Pipeline {
         self.context.busy_times()
     }
 
-    /// What `read` finds in each of this node's linkers, or in one host's. `None` if too many questions are waiting.
-    pub async fn read_linkers<T: Send + 'static>(
-        &self,
-        only: Option<Name>,
-        read: impl Fn(&HostLinker) -> Vec<T> + Send + 'static,
-    ) -> Option<Vec<T>> {
-        let read_all = move |hosts: &OwnedHosts| {
-            let chosen = hosts.by_name.values().filter(|host| only.is_none_or(|name| name == host.name));
-            chosen.flat_map(|host| read(&host.linker)).collect()
-        };
-        ask(&self.link_questions, read_all).await
+    /// Of this node's instances, as of its last step.
+    pub fn instance_reports(&self) -> Vec<InstanceReport> {
+        self.context.reports.lock().clone()
+    }
+
+    /// Of one host's instances, with their plans. `None` if too many questions are waiting.
+    pub async fn plans(&self, host: Name) -> Option<Vec<InstanceReport>> {
+        let read = move |hosts: &OwnedHosts| hosts.by_name.get(&host).map(|host| host.linker.reports_with_plans());
+        ask(&self.link_questions, read).await.map(Option::unwrap_or_default)
     }
 
     /// Only a working node answers.

@@ -20,7 +20,7 @@ use crate::fetch::{Piece, fetch};
 use crate::host::{FedBatch, OwnedHost};
 use crate::owned::OwnedHosts;
 use crate::pace::Pressure;
-use crate::{Context, Questions};
+use crate::{Context, QUESTIONS_MAX, Questions};
 
 const TURN_INTERVAL: Duration = Duration::from_millis(50);
 const STEP_INTERVAL: Duration = Duration::from_nanos(reqpath_link::STEP_NS as u64);
@@ -102,8 +102,9 @@ impl LinkStage {
     }
 
     async fn answer_questions(&mut self) {
-        if let Ok(question) = self.questions.try_recv() {
-            self.with_hosts(question).await;
+        let questions: Vec<_> = std::iter::from_fn(|| self.questions.try_recv().ok()).take(QUESTIONS_MAX).collect();
+        if !questions.is_empty() {
+            self.with_hosts(|hosts| questions.into_iter().for_each(|question| question(hosts))).await;
         }
     }
 
@@ -154,6 +155,7 @@ impl LinkStage {
             self.hosts.by_name.insert(host.name, host);
         }
         self.tenures = reading.tenures;
+        self.publish_reports();
         Ok(())
     }
 
@@ -235,8 +237,15 @@ impl LinkStage {
         let step = move |hosts: &mut OwnedHosts| hosts.step(horizon_ns, pressure);
         let linked = if is_idle { Vec::new() } else { self.with_hosts(step).await };
         tracing::trace!(entries = count, left = left.len(), hosts = linked.len(), backlog_ns, effort = self.hosts.least_effort(), ?fetched, took = ?began.elapsed(), "linked");
+        self.publish_reports();
         self.assembler.send(Input::Linked { linked, horizon_ns }).await?;
         Ok(horizon_ns)
+    }
+
+    /// Accuracy matters most during a backlog, when a question would wait seconds for the end of a step.
+    fn publish_reports(&self) {
+        let reports = self.hosts.by_name.values().flat_map(|host| host.linker.reports()).collect();
+        *self.context.reports.lock() = reports;
     }
 
     /// How many entries to take now, and the batches in them that need linking.
