@@ -185,6 +185,11 @@ impl Effort {
         (work as f32) < self.allowance && !self.is_exhausted(work)
     }
 
+    /// The share of the full breadth in use.
+    pub fn scale(&self) -> f32 {
+        self.scale
+    }
+
     pub fn is_cut_short(&self) -> bool {
         self.scale < 0.7 || self.was_exhausted
     }

@@ -42,6 +42,12 @@ pub struct Arc {
 }
 
 impl Arc {
+    /// One that follows no lag, and has yet to be given its nodes and its claim.
+    pub fn new(taken: Move, weight: f32) -> Self {
+        let (from, to, claim, lagged, belief, posted, is_unusual, is_slow) = Default::default();
+        Arc { from, to, claim, plain: weight, lagged, weight, belief, posted, is_unusual, is_slow, taken }
+    }
+
     /// Whether its gap is the time that the process took to react to an input.
     pub fn is_reaction(&self) -> bool {
         self.lagged > 0.0 && !self.taken.step.is_aside && !self.is_slow
@@ -104,6 +110,17 @@ impl Lattice {
 
     pub fn call_claims(&self) -> &[Claim] {
         self.claims.get(1..).unwrap_or_default()
+    }
+
+    /// Finds or adds the claim on a call. `mark` remembers its place, and is believed only if the claim there agrees.
+    #[inline]
+    pub fn claim_on(&mut self, call: Slot, worth: f32, mark: &mut u32, board: &mut Board) -> u16 {
+        if *mark == 0 || self.claims.get(*mark as usize).is_none_or(|claim| claim.call != call) {
+            *mark = self.claims.len() as u32;
+            self.claims.push(Claim { call, worth, ..Claim::default() });
+            board.pin(call);
+        }
+        *mark as u16
     }
 
     pub fn begin_bidding(&mut self, board: &mut Board, sums: &mut Sums, request: Slot, model: &Model) {

@@ -88,6 +88,7 @@ pub struct Belief {
     // The rest are buffers.
     graph: Graph,
     sums: Sums,
+    trellis: trellis::Buffers,
     /// By slot.
     leaders: Vec<Leaders>,
 }
@@ -124,7 +125,10 @@ impl Belief {
         }
         self.decide(window, horizon);
         GRAPH.set(std::mem::take(&mut self.graph));
-        self.effort.end_round(std::mem::take(&mut self.board.work));
+        // If spare work counted, it would narrow the first searches to make room for itself.
+        let spare_work = std::mem::take(&mut self.board.spare_work);
+        self.effort.charge_ceiling(spare_work);
+        self.effort.end_round(std::mem::take(&mut self.board.work) - spare_work);
         self.model.fit();
         self.board.tidy(self.earliest_undecided_ns(), window);
     }

@@ -29,8 +29,7 @@ impl Belief {
             }
             self.search(place, Scope::Review);
         }
-        // If it counted, it would narrow the first searches to make room for itself.
-        self.effort.charge_ceiling(std::mem::replace(&mut self.board.work, needed_work) - needed_work);
+        self.board.spare_work += self.board.work - needed_work;
     }
 
     fn is_due(&self, track: &Track) -> bool {

@@ -121,6 +121,7 @@ impl Gaps {
         self.zoom = None;
     }
 
+    #[inline]
     pub fn density_at(&self, gap_ns: f32) -> f32 {
         let zoomed = self.zoom.as_ref().and_then(|zoom| Some(zoom.per_ns.0[zoom.place(gap_ns)?]));
         zoomed.unwrap_or_else(|| self.density_between_bins(gap_ns))

@@ -56,6 +56,8 @@ pub struct Board {
     pub tracks_inputs: bool,
     /// Done in this round, in calls tried and arcs weighed.
     pub work: u64,
+    /// The part of it that was done only because there was some to spare.
+    pub spare_work: u64,
     /// The time over which the lanes have counted, fading as their counts do.
     counted_ns: f32,
     /// Slots that nothing mentions any more.

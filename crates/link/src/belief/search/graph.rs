@@ -211,14 +211,9 @@ impl Graph {
             }
             arc.to = target.kept_as as NodeId;
             if found.to != RESPONDED {
-                let (call, mark) = (arc.taken.message, &mut marks[arc.taken.message as usize]);
-                if *mark == 0 || lattice.claims.get(*mark as usize).is_none_or(|claim| claim.call != call) {
-                    *mark = lattice.claims.len() as u32;
-                    lattice.claims.push(Claim { call, worth: found.worth, ..Claim::default() });
-                    board.pin(call);
-                }
-                arc.claim = *mark as u16;
-                lattice.claims[*mark as usize].belief += arc.belief;
+                let call = arc.taken.message;
+                arc.claim = lattice.claim_on(call, found.worth, &mut marks[call as usize], board);
+                lattice.claims[usize::from(arc.claim)].belief += arc.belief;
             }
             lattice.arcs.push(arc);
         }

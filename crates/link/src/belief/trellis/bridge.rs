@@ -18,7 +18,7 @@ const FORWARD_SHARE: f32 = 0.55;
 const INHERITED_SHARE: f32 = 0.1;
 
 /// For one layer and one way.
-#[derive(Clone)]
+#[derive(Default)]
 pub struct Sheets {
     /// The weight of the paths up to each call, not counting its worth, in the order in which the way meets calls.
     pub reached: Sheet,
@@ -48,9 +48,12 @@ pub struct Bridge {
 }
 
 impl Bridge {
-    pub fn new(layers: usize, calls: usize) -> Self {
-        let sheets = || Sheets { reached: Sheet::new(calls), passed: Sheet::new(calls), heaviest: 0.0 };
-        Bridge { sheets: (0..layers).map(|_| [sheets(), sheets()]).collect(), ..Bridge::default() }
+    pub fn resize(&mut self, layers: usize, calls: usize) {
+        self.sheets.resize_with(layers, Default::default);
+        for Sheets { reached, passed, .. } in self.sheets.as_flattened_mut() {
+            reached.resize(calls);
+            passed.resize(calls);
+        }
     }
 
     pub fn clear(&mut self, chain: &Chain) {

@@ -5,7 +5,6 @@
 
 use super::bridge::Bridge;
 use super::chain::Chain;
-use super::gap::Answer;
 use super::sheet::{BLOCK, lanes_above, total};
 use super::strand::Way;
 use super::web::Web;
@@ -13,7 +12,7 @@ use super::web::Web;
 /// The weight of a request having gone some way that the chain does not know.
 const UNEXPLAINED_WEIGHT: f32 = 1e-3;
 /// A call that is worth less than this, against its class's rate, is surely another's.
-const WORTH_SHARE_MIN: f32 = 0.03;
+const WORTH_SHARE_MIN: f32 = 0.01;
 /// A crowd that takes more than this, about 50 ms, does not bid.
 const STEPS_MAX: u64 = 15_000_000;
 const CUTOFF: f32 = 1e-6;
@@ -24,6 +23,7 @@ const BEHIND: usize = Way::Forward as usize;
 
 impl Bridge {
     /// Adds, by slot, the belief that a call belongs to one of the requests that arrived at these times.
+    /// Returns whether it could afford to.
     pub fn follow_crowd(
         &mut self,
         arrivals_ns: &[i64],
@@ -31,13 +31,13 @@ impl Bridge {
         chain: &Chain,
         web: &mut Web,
         beliefs: &mut [f32],
-    ) {
+    ) -> bool {
         self.clear(chain);
         let from_ns = arrivals_ns.iter().copied().min().unwrap_or(now_ns);
         for layer in (0..chain.layers.len()).rev() {
             self.look_ahead(layer, from_ns, now_ns, chain, web);
             if web.steps > STEPS_MAX {
-                return;
+                return false;
             }
         }
         for &arrived_ns in arrivals_ns {
@@ -48,8 +48,7 @@ impl Bridge {
             let onward = rows
                 .iter()
                 .map(|&(layer, opens, row)| opens * total(self.sheets[layer][AHEAD].passed.times(web.rows.run(row))));
-            let weight =
-                onward.sum::<f32>() + Answer::reaction(arrived_ns, web.model).waits(now_ns) + UNEXPLAINED_WEIGHT;
+            let weight = onward.sum::<f32>() + web.arrival(arrived_ns).waits(now_ns) + UNEXPLAINED_WEIGHT;
             rows.iter().for_each(|&(layer, opens, row)| {
                 self.sheets[layer][BEHIND].reached.add(web.rows.run(row), opens / weight)
             });
@@ -64,6 +63,7 @@ impl Bridge {
                 }
             }
         }
+        true
     }
 
     /// Weighs the paths from each call of a layer up to the present.

@@ -15,7 +15,7 @@ use crate::window::Slot;
 const ROW_CALLS_MAX: usize = 512;
 /// How far gaps are followed, as multiples of their reach.
 const STALL_STRETCH: f32 = 2.0;
-const BACKOFF_STRETCH: f32 = 1.5;
+const BACKOFF_STRETCH: f32 = 1.2;
 
 /// What passes between an input and the message that it sets off.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,9 +36,9 @@ pub struct Answer<'a> {
 }
 
 impl<'a> Answer<'a> {
-    pub fn reaction(input_ns: i64, model: &'a Model) -> Self {
+    pub fn reaction(input_ns: i64, model: &'a Model, stretch: f32) -> Self {
         let (gaps, reach_ns) = match model.spells.pace(Trigger::Join, input_ns) {
-            Some(pace) => (&pace.gaps, pace.reach_ns * if pace.is_stall { STALL_STRETCH } else { 1.0 }),
+            Some(pace) => (&pace.gaps, pace.reach_ns * if pace.is_stall { STALL_STRETCH } else { stretch }),
             None => (&model.shapes.reaction, 0.0),
         };
         Answer { gaps, input_ns, until_ns: input_ns + reach_ns as i64, release: None }
@@ -64,6 +64,7 @@ impl<'a> Answer<'a> {
     }
 
     /// The probability that it is still unanswered.
+    #[inline]
     pub fn waits(&self, now_ns: i64) -> f32 {
         if now_ns < self.until_ns { self.gaps.survival((now_ns - self.input_ns) as f32) } else { 0.0 }
     }
@@ -84,13 +85,13 @@ pub struct Answers<'a> {
 }
 
 impl<'a> Answers<'a> {
-    pub fn new(strand: &Strand, delay: Delay, model: &'a Model, reuse: &'a Reuse, board: &Board) -> Self {
+    pub fn new(strand: &Strand, delay: Delay, model: &'a Model, reuse: &'a Reuse, board: &Board, stretch: f32) -> Self {
         let ends_ns = strand[Way::Backward].times_ns.iter().take_while(|&&end_ns| end_ns != NEVER_NS);
         let answer = |(&end_ns, &call): (&i64, &Slot)| match delay {
             Delay::Reaction => {
                 let stall = model.spells.stalls.pace(end_ns);
                 let release = stall.and_then(|pace| reuse.release(&board[call], |gap_ns| pace.gaps.density_at(gap_ns)));
-                Answer { release: release.map(|release| (release, reuse)), ..Answer::reaction(end_ns, model) }
+                Answer { release: release.map(|release| (release, reuse)), ..Answer::reaction(end_ns, model, stretch) }
             }
             Delay::Backoff(attempt) => Answer::backoff(strand.class, attempt, end_ns, model),
         };
@@ -126,6 +127,10 @@ pub struct Rows {
 }
 
 impl Rows {
+    pub fn clear(&mut self) {
+        self.blocks.clear();
+    }
+
     fn push(&mut self, places: Range<usize>, density_at: impl Fn(usize) -> f32) -> Row {
         let (stored_at, first) = (self.blocks.len(), places.start / BLOCK);
         let blocks = if places.is_empty() { 0 } else { places.end.div_ceil(BLOCK) - first };

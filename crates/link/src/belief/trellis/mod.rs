@@ -25,6 +25,7 @@ use super::track::Track;
 use crate::model::{Method, Model};
 use bridge::Bridge;
 use chain::Chain;
+use gap::Rows;
 use trace::{Traced, Tracer};
 use web::Web;
 
@@ -35,6 +36,9 @@ const CHAINED_REQUESTS_MIN: usize = 50;
 const LAYERED_CALLS_MAX: usize = 2_000_000;
 /// An older open request needs a path of its own, since its first calls will soon be decided.
 const CROWD_AGE_NS_MAX: i64 = 8 * SECOND_NS;
+/// Where work is short, a crowd is cut to no less than this age, and reactions to no less than this share of their reach.
+const CROWD_AGE_NS_MIN: f32 = 7e8;
+const STRETCH_MIN: f32 = 0.45;
 /// A request in this much doubt is searched again after this long.
 const AGAIN_DOUBT_MIN: f32 = 0.3;
 const AGAIN_AFTER_NS: i64 = 375 * MILLISECOND_NS;
@@ -43,27 +47,38 @@ const AGAIN_ALLOWANCE_SHARE: f32 = 0.7;
 /// The faintest arc kept, as a multiple of the search's cutoff.
 const BELIEF_MIN_FACTOR: f32 = 2.0;
 
+/// Several megabytes, kept from round to round while a haze lasts.
+#[derive(Default)]
+pub struct Buffers {
+    rows: Rows,
+    bridge: Bridge,
+    tracer: Tracer,
+}
+
 struct Trellis<'a> {
     web: Web<'a>,
     chains: Vec<Chain>,
-    bridge: Bridge,
-    tracer: Tracer,
+    bridge: &'a mut Bridge,
+    tracer: &'a mut Tracer,
     effort: &'a Effort,
 }
 
 impl Belief {
     /// Call it before a round's other searches, which pass over the requests that it takes.
     pub(super) fn search_chains(&mut self) {
-        let Belief { model, board, tracks, sums, effort, .. } = self;
+        let Belief { model, board, tracks, sums, effort, trellis: buffers, .. } = self;
         if !board.haze.is_thick && !board.has_crowds {
             return;
         }
         tracks.iter_mut().filter(|track| track.closed_searches == 0).for_each(|track| track.chained_ns = None);
         let is_wanted = board.haze.is_thick && model.spells.often_doubts_lag() && !board.clock.is_coarse();
         let reuse = std::mem::take(&mut board.reuse);
-        match is_wanted.then(|| Trellis::new(tracks, model, &reuse, board, effort)).flatten() {
+        match is_wanted.then(|| Trellis::new(tracks, model, &reuse, board, effort, buffers)).flatten() {
             Some(mut trellis) => trellis.run(tracks, board, sums),
-            None => board.bid_for_crowds(&[]),
+            None => {
+                board.bid_for_crowds(&[]);
+                *buffers = Buffers::default();
+            }
         }
         board.reuse = reuse;
     }
@@ -91,14 +106,21 @@ fn busiest_methods(tracks: &[Track], model: &Model) -> impl Iterator<Item = Meth
 }
 
 impl<'a> Trellis<'a> {
-    fn new(tracks: &[Track], model: &'a Model, reuse: &'a Reuse, board: &Board, effort: &'a Effort) -> Option<Self> {
-        let mut web = Web::new(model, reuse, board);
+    fn new(
+        tracks: &[Track],
+        model: &'a Model,
+        reuse: &'a Reuse,
+        board: &Board,
+        effort: &'a Effort,
+        Buffers { rows, bridge, tracer }: &'a mut Buffers,
+    ) -> Option<Self> {
+        let mut web = Web::new(model, reuse, board, rows, effort.scale().powi(2).max(STRETCH_MIN));
         let chain_of = |method| Chain::new(method, &mut web, board);
         let chains: Vec<_> = busiest_methods(tracks, model).filter_map(chain_of).collect();
         let layers = chains.iter().map(|chain| chain.layers.len()).max()?;
         let calls = web.strands.iter().map(|strand| strand.len()).max()?;
-        let bridge = (layers * calls <= LAYERED_CALLS_MAX).then(|| Bridge::new(layers, calls))?;
-        Some(Trellis { web, chains, bridge, tracer: Tracer::default(), effort })
+        (layers * calls <= LAYERED_CALLS_MAX).then(|| bridge.resize(layers, calls))?;
+        Some(Trellis { web, chains, bridge, tracer, effort })
     }
 
     fn run(&mut self, tracks: &mut [Track], board: &mut Board, sums: &mut Sums) {
@@ -117,9 +139,6 @@ impl<'a> Trellis<'a> {
                 self.search(track, board, sums);
             }
         }
-        if !self.effort.is_hurried {
-            self.follow_crowds(tracks, board);
-        }
         self.search_again(tracks, board, sums);
     }
 
@@ -131,11 +150,13 @@ impl<'a> Trellis<'a> {
             tracks.iter_mut().filter(|track| stale_ns(track) > AGAIN_AFTER_NS && is_doubtful(track)).collect();
         let waited_ns = |track: &Track| board.watermark_ns - board[track.request].end_ns;
         due.sort_by_key(|track| Reverse(i128::from(waited_ns(track)) * i128::from(stale_ns(track))));
+        let needed_work = board.work;
         for track in due {
             if self.effort.has_spare((board.work as f32 / AGAIN_ALLOWANCE_SHARE) as u64) {
                 self.search(track, board, sums);
             }
         }
+        board.spare_work += board.work - needed_work;
     }
 
     fn chain_of(&self, track: &Track) -> Option<usize> {
@@ -150,7 +171,7 @@ impl<'a> Trellis<'a> {
         held.into_iter().for_each(|call| self.web.reprice(call, board));
         let cutoff = self.effort.breadth(Scope::Hazy, board.work).cutoff as f32;
         self.bridge.build(&board[track.request], chain, &mut self.web, cutoff);
-        let (request, bridge, belief_min) = (track.request, &self.bridge, BELIEF_MIN_FACTOR * cutoff);
+        let (request, bridge, belief_min) = (track.request, &*self.bridge, BELIEF_MIN_FACTOR * cutoff);
         let traced = Traced { request, has_failed: board[request].failed, chain, bridge, belief_min };
         let has_path = self.tracer.trace(traced, &mut self.web, &mut track.lattice, board);
         board.work += self.web.take_work();
@@ -167,15 +188,21 @@ impl<'a> Trellis<'a> {
         (track.chained_ns, track.is_truncated) = (Some(board.watermark_ns), false);
     }
 
-    fn follow_crowds(&mut self, tracks: &[Track], board: &mut Board) {
-        let mut beliefs = vec![0.0; board.events.len()];
+    /// The requests of a crowd that cannot bid count as lost, so that the reserves allow for their calls.
+    fn follow_crowds(&mut self, tracks: &mut [Track], board: &mut Board) {
+        // A crowd costs in proportion to the age of its oldest, so those are the first to go where work is short.
+        let age_ns = (CROWD_AGE_NS_MAX as f32 * self.effort.scale().powi(3)).max(CROWD_AGE_NS_MIN);
+        let (from_ns, mut beliefs) = (board.watermark_ns - age_ns as i64, vec![0.0; board.events.len()]);
         for chain in &self.chains {
-            let chained = tracks.iter().filter(|track| track.method == chain.method && track.chained_ns.is_some());
-            let open = chained.map(|track| &board[track.request]).filter(|request| request.is_open());
-            let arrivals_ns: Vec<i64> = open.map(|request| request.start_ns).collect();
-            if self.effort.can_afford(board.work) {
-                self.bridge.follow_crowd(&arrivals_ns, board.watermark_ns, chain, &mut self.web, &mut beliefs);
-            }
+            let is_member = |track: &&mut Track| {
+                track.method == chain.method && track.chained_ns.is_some() && board[track.request].is_open()
+            };
+            let members: Vec<_> = tracks.iter_mut().filter(is_member).collect();
+            let arrivals_ns = members.iter().map(|track| board[track.request].start_ns);
+            let arrivals_ns: Vec<i64> = arrivals_ns.filter(|&start_ns| start_ns > from_ns).collect();
+            let has_bid = self.effort.can_afford(board.work)
+                && self.bridge.follow_crowd(&arrivals_ns, board.watermark_ns, chain, &mut self.web, &mut beliefs);
+            members.into_iter().for_each(|track| track.lattice.lost = f32::from(!has_bid));
             board.work += self.web.take_work();
         }
         board.bid_for_crowds(&beliefs);

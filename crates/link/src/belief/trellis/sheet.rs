@@ -10,7 +10,7 @@ pub struct Run<'a> {
     pub blocks: &'a [Block],
 }
 
-#[derive(Clone)]
+#[derive(Default)]
 pub struct Sheet {
     blocks: Vec<Block>,
     /// A bit for each block that may not be zero.
@@ -64,9 +64,10 @@ fn set_bits(mut bits: u64) -> impl Iterator<Item = usize> {
 }
 
 impl Sheet {
-    pub fn new(calls: usize) -> Self {
-        let blocks = calls.div_ceil(BLOCK);
-        Sheet { blocks: vec![[0.0; BLOCK]; blocks], used: vec![0; blocks.div_ceil(64)] }
+    pub fn resize(&mut self, calls: usize) {
+        self.clear();
+        self.blocks.resize(calls.div_ceil(BLOCK), [0.0; BLOCK]);
+        self.used.resize(self.blocks.len().div_ceil(64), 0);
     }
 
     #[inline]

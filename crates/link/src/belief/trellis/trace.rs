@@ -53,7 +53,7 @@ pub struct Tracer {
     by_layer: Vec<Vec<NodeId>>,
     found: Vec<Found>,
     /// By slot: the node, or the claim, for that call. Only believed if that node or claim agrees.
-    marks: Vec<u16>,
+    marks: Vec<u32>,
     /// By node: the weight of the paths found to it.
     forward: Vec<f64>,
     /// A buffer: the place of a call, the belief in its arc, and the density of its gap.
@@ -75,11 +75,11 @@ impl Tracer {
     pub fn trace(&mut self, traced: Traced, web: &mut Web, lattice: &mut Lattice, board: &mut Board) -> bool {
         let total: f64 = traced.bridge.meetings.iter().map(|meeting| meeting.weight).sum();
         self.begin(traced, web, total, board.events.len());
-        for (way, layers) in [Way::Forward, Way::Backward].map(|way| (way, traced.chain.layers.len())) {
-            for layer in (0..layers).map(|count| if way == Way::Forward { layers - 1 - count } else { count }) {
-                self.retrace(layer, way, traced, web);
-                self.reach_end(layer, way, traced, web);
-            }
+        let layers = 0..traced.chain.layers.len();
+        let to_arrival = layers.clone().rev().map(|layer| (layer, Way::Forward));
+        for (layer, way) in to_arrival.chain(layers.map(|layer| (layer, Way::Backward))) {
+            self.retrace(layer, way, traced, web);
+            self.reach_end(layer, way, traced, web);
         }
         let nodes = &self.nodes;
         self.found.sort_by_key(|found| nodes[usize::from(found.to)].layer);
@@ -98,8 +98,9 @@ impl Tracer {
         self.marks.resize(slots, 0);
         self.by_layer.iter_mut().for_each(Vec::clear);
         self.by_layer.resize(self.by_layer.len().max(traced.chain.layers.len()), Vec::new());
-        for meeting in traced.bridge.meetings.iter().filter(|it| it.weight > total * f64::from(2.0 * traced.belief_min))
-        {
+        // A meeting is split among several arcs on each side.
+        let weight_min = total * f64::from(2.0 * traced.belief_min);
+        for meeting in traced.bridge.meetings.iter().filter(|meeting| meeting.weight > weight_min) {
             let order = &web.strands[traced.chain.layers[meeting.layer].strand][Way::Forward];
             let (places, belief) =
                 ([meeting.place, order.twins[meeting.place] as usize], (meeting.weight / total) as f32);
@@ -109,7 +110,7 @@ impl Tracer {
 
     fn add(&mut self, node: Node) -> NodeId {
         let id = self.nodes.len() as NodeId;
-        self.marks[node.call as usize] = id;
+        self.marks[node.call as usize] = id.into();
         self.by_layer[node.layer].push(id);
         self.nodes.push(node);
         id
@@ -119,7 +120,7 @@ impl Tracer {
     fn retrace(&mut self, layer: usize, way: Way, traced: Traced, web: &mut Web) {
         let Traced { chain, bridge, belief_min, .. } = traced;
         let (own, back) = (&chain.layers[layer], way.reversed());
-        self.by_layer[layer].iter().for_each(|&id| self.marks[self.nodes[usize::from(id)].call as usize] = id);
+        self.by_layer[layer].iter().for_each(|&id| self.marks[self.nodes[usize::from(id)].call as usize] = id.into());
         let share = |node: &Node| {
             node.beliefs[way as usize] / bridge.sheets[node.layer][way as usize].reached.get(node.places[way as usize])
         };
@@ -153,7 +154,7 @@ impl Tracer {
     /// For the call at this place in the order of this way, unless the lattice is full.
     fn node_for(&mut self, layer: usize, way: Way, place: usize, order: &Order) -> Option<NodeId> {
         let (call, mut places) = (order.calls[place], [order.twins[place] as usize; 2]);
-        let known = self.marks[call as usize];
+        let known = self.marks[call as usize] as NodeId;
         if self.nodes.get(usize::from(known)).is_some_and(|node| (node.call, node.layer) == (call, layer)) {
             return Some(known);
         }
@@ -195,15 +196,8 @@ impl Tracer {
             let worth = later.map_or(1.0, |layer| web.strands[layer.strand][Way::Forward].worth(target.places[0]));
             let weight = exit.probability * density;
             self.forward[usize::from(to)] += self.forward[usize::from(from)] * f64::from(weight) * f64::from(worth);
-            let mark = &mut self.marks[target.call as usize];
-            if later.is_none() {
-                *mark = 0;
-            } else if *mark == 0 || lattice.claims.get(usize::from(*mark)).is_none_or(|claim| claim.call != target.call)
-            {
-                *mark = lattice.claims.len() as u16;
-                lattice.claims.push(Claim { call: target.call, worth, ..Claim::default() });
-                board.pin(target.call);
-            }
+            let claim =
+                later.map_or(0, |_| lattice.claim_on(target.call, worth, &mut self.marks[target.call as usize], board));
             let sent_ns = if later.is_some() { board[target.call].start_ns } else { board[request].end_ns };
             let taken = Move {
                 state: earlier.map_or(chain.start, |layer| layer.state),
@@ -223,15 +217,11 @@ impl Tracer {
             lattice.arcs.push(Arc {
                 from,
                 to,
-                claim: *mark,
+                claim,
                 plain: weight - lagged,
                 lagged,
-                weight,
-                belief: 0.0,
-                posted: 0.0,
-                is_unusual: false,
                 is_slow,
-                taken,
+                ..Arc::new(taken, weight)
             });
         }
         self.forward[usize::from(RESPONDED)]
@@ -249,17 +239,5 @@ fn without_calls(traced: Traced, model: &Model, board: &Board) -> Option<Arc> {
     let weight = responds(state, request.failed, model) * density;
     let (source, message) = (traced.request, traced.request);
     let taken = Move { state, after: Class::START, next: BLANK, step, source, message, trouble: None, gap_ns };
-    (weight > 0.0).then_some(Arc {
-        from: ARRIVED,
-        to: RESPONDED,
-        claim: 0,
-        plain: weight,
-        lagged: 0.0,
-        weight,
-        belief: 0.0,
-        posted: 0.0,
-        is_unusual: false,
-        is_slow: false,
-        taken,
-    })
+    (weight > 0.0).then(|| Arc { from: ARRIVED, to: RESPONDED, ..Arc::new(taken, weight) })
 }

@@ -30,7 +30,9 @@ pub struct Web<'a> {
     pub strands: Vec<Strand>,
     answers: Vec<(usize, Delay, Answers<'a>)>,
     bands: Vec<Band>,
-    pub rows: Rows,
+    pub rows: &'a mut Rows,
+    /// The share of its reach to which a reaction is followed.
+    stretch: f32,
     /// By slot: a call's strand, and its place there in order of start.
     places: Vec<Option<(u16, u32)>>,
     /// The blocks summed and densities weighed that have yet to be counted as work.
@@ -38,9 +40,10 @@ pub struct Web<'a> {
 }
 
 impl<'a> Web<'a> {
-    pub fn new(model: &'a Model, reuse: &'a Reuse, board: &Board) -> Self {
-        let (strands, answers, bands, rows) = Default::default();
-        Web { model, reuse, strands, answers, bands, rows, steps: 0, places: vec![None; board.events.len()] }
+    pub fn new(model: &'a Model, reuse: &'a Reuse, board: &Board, rows: &'a mut Rows, stretch: f32) -> Self {
+        rows.clear();
+        let (strands, answers, bands) = Default::default();
+        Web { model, reuse, strands, answers, bands, rows, stretch, steps: 0, places: vec![None; board.events.len()] }
     }
 
     pub fn strand(&mut self, class: Class, failed: bool, board: &Board) -> usize {
@@ -61,7 +64,7 @@ impl<'a> Web<'a> {
             self.answers.push((
                 strand,
                 delay,
-                Answers::new(&self.strands[strand], delay, self.model, self.reuse, board),
+                Answers::new(&self.strands[strand], delay, self.model, self.reuse, board, self.stretch),
             ));
             self.answers.len() - 1
         })
@@ -80,14 +83,18 @@ impl<'a> Web<'a> {
         &self.answers[number].2.answers
     }
 
+    pub fn arrival(&self, arrived_ns: i64) -> Answer<'a> {
+        Answer::reaction(arrived_ns, self.model, self.stretch)
+    }
+
     /// Over the calls that may answer a request's arrival.
     pub fn first_calls(&mut self, arrived_ns: i64, strand: usize) -> Row {
-        Answer::reaction(arrived_ns, self.model).weigh_calls(&self.strands[strand][Way::Forward], &mut self.rows)
+        self.arrival(arrived_ns).weigh_calls(&self.strands[strand][Way::Forward], self.rows)
     }
 
     /// Over the returns that a response may answer.
     pub fn last_calls(&mut self, responded_ns: i64, answers: usize) -> Row {
-        self.answers[answers].2.weigh_returns(responded_ns, &mut self.rows)
+        self.answers[answers].2.weigh_returns(responded_ns, self.rows)
     }
 
     /// Over the calls that come after one, or before it. Going forward, that call must have returned.
@@ -104,8 +111,8 @@ impl<'a> Web<'a> {
         let band = &mut self.bands[band];
         let (answers, calls) = (&self.answers[band.answers].2, &self.strands[band.to][Way::Forward]);
         *band.rows[way as usize][place].insert(match way {
-            Way::Forward => answers.answers[place].weigh_calls(calls, &mut self.rows),
-            Way::Backward => answers.weigh_returns(calls.times_ns[place], &mut self.rows),
+            Way::Forward => answers.answers[place].weigh_calls(calls, self.rows),
+            Way::Backward => answers.weigh_returns(calls.times_ns[place], self.rows),
         })
     }
 
