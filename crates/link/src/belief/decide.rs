@@ -133,7 +133,7 @@ impl Belief {
     /// Soft bids overstate the belief in no parent, which is rare unless the step or the class is odd.
     fn outweighs_no_parent(&self, claim: Claim) -> bool {
         let call = &self.board[claim.call];
-        let weight = if call.unusual || call.timer_bid > 0.5 * call.reserve {
+        let weight = if call.unusual || call.is_tick() {
             1.0
         } else {
             (0.1 + 5.0 * self.board.lane(claim.call).lone_share).min(1.0)

@@ -51,7 +51,7 @@ impl Belief {
 
     /// Calls from here on may yet go to a planless request, whose steady loop would pass for a timer.
     pub(super) fn unguessed_from_ns(&self) -> i64 {
-        let planless = self.tracks.iter().filter(|track| self.is_planless(track));
+        let planless = self.tracks.iter().filter(|track| self.is_planless(track) || self.model.is_new(track.method));
         let earliest_ns = planless.map(|track| self.board[track.request].start_ns).min().unwrap_or(NEVER_NS);
         earliest_ns.max(self.board.watermark_ns - GUESS_AFTER_NS)
     }
@@ -62,7 +62,7 @@ impl Belief {
 
     fn is_background(&self, call: Slot) -> bool {
         let event = &self.board[call];
-        self.model.callee(event.class).is_background() || self.board.lane(call).timer.is_tick(event.start_ns)
+        self.model.callee(event.class).is_background() || event.is_tick()
     }
 
     fn guess_parent(&mut self, call: Slot, places: &[usize], window: &mut Window) {

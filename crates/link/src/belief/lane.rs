@@ -3,7 +3,7 @@
 use super::affinity::Affinity;
 use super::event::Event;
 use super::haze::Haze;
-use super::timer::Timer;
+use super::timer::Timers;
 use crate::model::{Callee, LONE_SHARE_MIN, sharpen};
 use crate::window::Slot;
 
@@ -34,7 +34,7 @@ pub struct Lane {
     pub share: f32,
     pub lone_share: f32,
     pub affinity: Affinity,
-    pub timer: Timer,
+    pub timers: Timers,
 }
 
 impl Lane {
@@ -83,7 +83,7 @@ impl Lane {
 
     /// Lowers its calls' reserves by a step, and returns the highest heat left.
     /// Calls from `unbid_ns` on may be those of young requests.
-    pub fn reprice(&self, events: &mut [Event], unbid_ns: i64, heat_kept: f32, is_cold: bool, haze: Haze) -> f32 {
+    pub fn reprice(&mut self, events: &mut [Event], unbid_ns: i64, heat_kept: f32, is_cold: bool, haze: Haze) -> f32 {
         let (older, young) = self.offers.split_at(self.place_from(unbid_ns));
         let cold_share_max = self.lone_share_max().max(COLD_SHARE_MIN);
         let older_share = if is_cold { unclaimed_share(older, events).min(cold_share_max) } else { haze.unbid_share() };
@@ -98,6 +98,7 @@ impl Lane {
                 hottest = hottest.max(event.heat);
             }
         }
+        self.timers.bid(&self.offers, events);
         hottest
     }
 }

@@ -1,6 +1,6 @@
 //! What becomes of the calls that no request takes.
 
-use reqpath_records::{Inference, SECOND_NS};
+use reqpath_records::{Inference, MILLISECOND_NS, SECOND_NS};
 
 use super::Belief;
 use super::decide::UNDECIDED_NS_MAX;
@@ -14,7 +14,13 @@ use crate::window::{Slot, Window};
 /// is mostly background work, and if not.
 const BACKGROUND_PATIENCE_NS: i64 = SECOND_NS / 2;
 const PATIENCE_NS: i64 = 6 * SECOND_NS;
+/// A tick is learned from at this age, just before its call can be let go.
+const TICK_SETTLED_NS: i64 = 440 * MILLISECOND_NS;
 const FAILURES_TRIED_MAX: usize = 32;
+/// Among many requests, some will fit any call of a rare class. So however sure they are, it may be a timer's.
+const RARE_SHARE_MAX: f32 = 0.05;
+const RARE_RATE_PER_NS_MAX: f32 = 1e-8;
+const RARE_UNCLAIMED: f32 = 0.6;
 
 impl Belief {
     /// Works back from the response of a failed request whose path was never found, to a call that failed just before.
@@ -42,19 +48,15 @@ impl Belief {
     }
 
     pub(super) fn release_lone_calls(&mut self, window: &mut Window, horizon: Horizon) {
-        let (earliest_ns, unguessed_ns) = (self.earliest_undecided_ns(), self.unguessed_from_ns());
+        self.learn_timers(window, horizon);
+        let earliest_ns = self.earliest_undecided_ns();
         for &(start_ns, slot) in &self.board.offers {
             let call = &mut self.board.events[slot as usize];
             if call.decided || !horizon.is_due(start_ns) {
                 continue;
             }
             let callee = self.model.callee_mut(call.class);
-            let (timer, had_no_claim) =
-                (&mut self.board.lanes[usize::from(call.class.0)].timer, call.unclaimed() > 0.5);
-            if had_no_claim && start_ns < unguessed_ns {
-                timer.observe(start_ns);
-            }
-            let is_tick = timer.is_tick(start_ns);
+            let (had_no_claim, is_tick) = (call.unclaimed() > 0.5, call.is_tick());
             let patience_ns = if is_tick || callee.is_background() { BACKGROUND_PATIENCE_NS } else { PATIENCE_NS };
             let is_unwanted =
                 self.leaders[slot as usize][0].1 < 0.1 && horizon.watermark_ns - call.end_ns > patience_ns;
@@ -68,6 +70,23 @@ impl Belief {
                 }
             }
         }
-        self.board.lanes.iter_mut().for_each(|lane| lane.timer.fit());
+    }
+
+    fn learn_timers(&mut self, window: &Window, horizon: Horizon) {
+        let Some(&(_, slot)) = self.board.offers.first() else { return };
+        let (instance, unguessed_ns) = (window.span(slot).instance, self.unguessed_from_ns());
+        let due_ns = horizon.watermark_ns - TICK_SETTLED_NS;
+        for (lane, (_, callee)) in self.board.lanes.iter_mut().zip(&mut self.model.callees.entries) {
+            // A request that adopts a rare call may leave with it at once.
+            let is_rare = lane.share < RARE_SHARE_MAX && lane.rate_per_ns < RARE_RATE_PER_NS_MAX;
+            let (until_ns, unclaimed_min) =
+                if is_rare { (horizon.watermark_ns, RARE_UNCLAIMED) } else { (due_ns, 0.0) };
+            let offers = &lane.offers[..lane.place_from(until_ns.min(unguessed_ns))];
+            let calls = offers.iter().map(|&(_, slot)| &self.board.events[slot as usize]);
+            let is_unguessed = |call: &&Event| !call.decided || is_rare && call.start_ns > due_ns - SECOND_NS;
+            lane.timers.strays.observe(calls.filter(is_unguessed), unclaimed_min);
+            lane.timers.learn(due_ns, horizon.watermark_ns, &lane.offers, &mut self.board.events);
+            lane.timers.save(&mut callee.beats, instance);
+        }
     }
 }

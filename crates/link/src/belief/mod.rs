@@ -27,6 +27,7 @@ mod leftovers;
 mod queue;
 mod relearn;
 mod review;
+mod rhythm;
 mod schedule;
 mod search;
 mod teach;

@@ -1,129 +1,192 @@
-//! The rhythm of a class's background calls.
+//! The timers of one class of calls, which bid for them as requests do.
 //!
 //! A timer often calls a callee that requests call too. Its calls are then too few to count as background work, but
-//! they come when they are due.
+//! they come when they are due. Each timer makes one call at each tick, so a burst is several timers.
 
-use std::collections::VecDeque;
+use reqpath_records::Instance;
 
-use reqpath_records::MILLISECOND_NS;
+use super::event::Event;
+use super::lane::place_from;
+use super::rhythm::Strays;
+use crate::model::beat::{Beat, Beats, Tick};
+use crate::window::Slot;
 
-/// How many calls without a parent are remembered, and how many of the newest are tried as ticks.
-const LONE_CALLS_MAX: usize = 32;
-const ANCHORS: usize = 3;
-/// How many periods back a rhythm is checked, and how many on it is believed.
-const PERIODS: i64 = 32;
-/// The next ticks are foretold from this many, since some timers drift.
-const FITTED_TICKS: usize = 9;
-const PERIOD_NS_MIN: i64 = 50 * MILLISECOND_NS;
-/// A rhythm must explain the calls this much better than chance does. It is the best of about a hundred.
-const ODDS_MIN: f64 = 300.0;
-/// The share of ticks whose call is not among the lone ones.
-const MISSED_SHARE: f32 = 0.2;
-/// A timer that is due nearly always calls, so it bids this multiple of its density.
-const DUE_ODDS: f32 = 15.0;
-const JITTER_NS_MIN: f32 = 1e5;
+const TIMERS_MAX: usize = 8;
+/// The next ticks are foretold from this many.
+const FITTED_TICKS: usize = 12;
+const FITTED_TICKS_MIN: usize = 4;
+/// Bid for at once. Only a round that is many seconds long has more.
+const OPEN_TICKS_MAX: usize = 64;
+/// The share of a real timer's ticks that have no call within their window.
+const MISSED_SHARE: f32 = 0.01;
+/// The same in judging whether it is real, where a call that a request has taken by mistake is missed too.
+const DOUBTED_MISSED_SHARE: f32 = 0.1;
+/// Of a timer's being real. It is dropped below the first, and the cap lets one that has stopped get there.
+const LOG_ODDS_MIN: f32 = -3.0;
+const LOG_ODDS_MAX: f32 = 14.0;
+/// A rhythm of few ticks may be every second or third tick of a timer whose others were taken by requests.
+const BETWEEN_LOG_ODDS: f32 = -1.0;
+const BETWEEN_TICKS_MAX: usize = 4;
+const RESUMED_LOG_ODDS: f32 = 7.0;
 
-#[derive(Clone, Copy)]
-struct Rhythm {
-    tick_ns: i64,
-    period_ns: i64,
-    jitter_ns: f32,
+struct Timer {
+    /// Of the first tick that is not settled.
+    beat: Beat,
+    turn: i64,
+    ticks: Vec<Tick>,
+    log_odds: f32,
+    /// For the calls of unsettled ticks, each with its start, since a slot may have been used again.
+    bids: Vec<(i64, Slot, f32)>,
 }
 
-impl Rhythm {
-    /// How long after the nearest tick this is.
-    fn offset_ns(self, at_ns: i64) -> i64 {
-        (at_ns - self.tick_ns + self.period_ns / 2).rem_euclid(self.period_ns) - self.period_ns / 2
-    }
-
-    /// Cauchy, since a pause can hold up a tick for a hundred times its usual jitter.
-    fn density(self, offset_ns: i64) -> f32 {
-        1.0 / (std::f32::consts::PI * self.jitter_ns * (1.0 + (offset_ns as f32 / self.jitter_ns).powi(2)))
-    }
+/// How a tick's bidding stands.
+struct Round {
+    /// The call that is probably its own.
+    tick: Option<Tick>,
+    /// That some call in the window is the timer's, against none.
+    odds: f32,
 }
 
 #[derive(Default)]
-pub struct Timer {
-    /// In order.
-    lone_starts_ns: VecDeque<i64>,
-    has_news: bool,
-    rhythm: Option<Rhythm>,
+pub struct Timers {
+    timers: Vec<Timer>,
+    pub strays: Strays,
+    has_begun: bool,
 }
 
 impl Timer {
-    /// Notes a call that no request wants. One no later than the last is ignored, so a call may be noted again.
-    pub fn observe(&mut self, start_ns: i64) {
-        if self.lone_starts_ns.back().is_none_or(|&last_ns| start_ns > last_ns) {
-            if self.lone_starts_ns.len() == LONE_CALLS_MAX {
-                self.lone_starts_ns.pop_front();
+    fn new(beat: Beat, log_odds: f32) -> Self {
+        Timer { beat, turn: 0, ticks: Vec::new(), log_odds, bids: Vec::new() }
+    }
+
+    fn withdraw_bids(&mut self, events: &mut [Event]) {
+        for (start_ns, slot, bid) in self.bids.drain(..) {
+            let call = &mut events[slot as usize];
+            if call.start_ns == start_ns {
+                call.set_timer_bid(if call.timer_bid > 1.001 * bid { call.timer_bid - bid } else { 0.0 });
             }
-            self.lone_starts_ns.push_back(start_ns);
-            self.has_news = true;
         }
     }
 
-    /// Its bid for a call that starts at this moment, per nanosecond.
-    pub fn bid_at(&self, at_ns: i64) -> f32 {
-        DUE_ODDS * self.rate_at(at_ns)
+    /// Bids for the calls around one tick. A call is worth less to the timer the likelier another is to be its own.
+    fn bid(&mut self, beat: Beat, offers: &[(i64, Slot)], events: &mut [Event]) -> Round {
+        let [from, until] = beat.window_ns().map(|ns| place_from(offers, ns));
+        let odds_of = |call: &Event| if call.decided { 0.0 } else { beat.density(call.start_ns) / call.rivals(0.0) };
+        let odds: Vec<f64> =
+            offers[from..until].iter().map(|&(_, slot)| odds_of(&events[slot as usize]).into()).collect();
+        let (total, missed) = (odds.iter().sum::<f64>(), f64::from(MISSED_SHARE + (-self.log_odds).exp()));
+        let calls = || offers[from..until].iter().zip(&odds).filter(|(_, odds)| **odds > 0.0);
+        for (&(start_ns, slot), &odds) in calls() {
+            let (call, others) = (&mut events[slot as usize], missed + total - odds);
+            let bid = beat.density(start_ns) / others as f32;
+            call.set_timer_bid(call.timer_bid + bid);
+            self.bids.push((start_ns, slot, bid));
+        }
+        // The calls of a burst share the odds, and any of them tells the time.
+        let odds_near = |at_ns: i64| {
+            calls().filter(|(it, _)| it.0.abs_diff(at_ns) as f32 <= beat.spread_ns).map(|it| it.1).sum::<f64>()
+        };
+        let best = calls().max_by(|a, b| a.1.total_cmp(b.1)).filter(|(it, _)| 3.0 * odds_near(it.0) > missed + total);
+        Round { tick: best.map(|(it, _)| events[it.1 as usize].as_tick(self.turn)), odds: total as f32 }
     }
 
-    fn rate_at(&self, at_ns: i64) -> f32 {
-        let is_current = |rhythm: &Rhythm| (at_ns - rhythm.tick_ns).abs() / rhythm.period_ns < PERIODS;
-        self.rhythm.filter(is_current).map_or(0.0, |rhythm| rhythm.density(rhythm.offset_ns(at_ns)))
+    fn bid_for_open_ticks(&mut self, offers: &[(i64, Slot)], events: &mut [Event]) {
+        self.withdraw_bids(events);
+        let (mut beat, last_ns) = (self.beat, offers.last().map_or(i64::MIN, |offer| offer.0));
+        for _ in 0..OPEN_TICKS_MAX {
+            if beat.window_ns()[0] > last_ns {
+                break;
+            }
+            beat = beat.after(self.bid(beat, offers, events).tick);
+        }
     }
 
-    pub fn is_tick(&self, at_ns: i64) -> bool {
-        self.rhythm.is_some_and(|rhythm| self.rate_at(at_ns) * rhythm.period_ns as f32 > 0.1)
-    }
-
-    pub fn fit(&mut self) {
-        if !std::mem::take(&mut self.has_news) {
+    /// Learns from the ticks that came, or failed to, before this time. Their bids stand from then on.
+    fn settle(&mut self, before_ns: i64, offers: &[(i64, Slot)], events: &mut [Event]) {
+        if self.beat.window_ns()[0] >= before_ns {
             return;
         }
-        let starts_ns = &*self.lone_starts_ns.make_contiguous();
-        let pairs = (0..starts_ns.len()).rev().take(ANCHORS).flat_map(|last| (0..last).map(move |first| (first, last)));
-        let guesses = pairs.map(|(first, last)| (starts_ns[last], starts_ns[last] - starts_ns[first]));
-        let fits = guesses.filter(|&(_, period_ns)| period_ns >= PERIOD_NS_MIN).map(|guess| follow(starts_ns, guess));
-        let best = fits.filter(|&(odds, _)| odds > ODDS_MIN).max_by(|a, b| a.0.total_cmp(&b.0));
-        self.rhythm = best.map(|(_, rhythm)| rhythm).or(self.rhythm);
+        self.withdraw_bids(events);
+        while self.log_odds > LOG_ODDS_MIN {
+            let Round { tick, odds } = self.bid(self.beat, offers, events);
+            if tick.map_or(self.beat.window_ns()[1], |tick| tick.start_ns) >= before_ns {
+                break;
+            }
+            self.bids.clear();
+            self.log_odds = (self.log_odds + (DOUBTED_MISSED_SHARE + odds).ln()).min(LOG_ODDS_MAX);
+            self.ticks.extend(tick);
+            self.ticks.drain(..self.ticks.len().saturating_sub(FITTED_TICKS));
+            let can_fit = tick.is_some() && self.ticks.len() >= FITTED_TICKS_MIN;
+            self.beat = if can_fit { Beat::through(&self.ticks) } else { self.beat.after(tick) };
+            self.turn += 1;
+        }
+        if self.log_odds > LOG_ODDS_MIN {
+            self.bid_for_open_ticks(offers, events);
+        }
+    }
+}
+
+impl Timers {
+    /// Goes on from what was learned of this process before, even from calls later than these.
+    #[inline]
+    pub fn begin(&mut self, beats: &Beats, instance: impl Fn() -> Instance, from_ns: i64) {
+        if std::mem::replace(&mut self.has_begun, true) || beats.instance != Some(instance()) {
+            return;
+        }
+        self.timers.extend(beats.beats.iter().map(|beat| Timer::new(beat.first_from(from_ns), RESUMED_LOG_ODDS)));
+    }
+
+    pub fn save(&self, beats: &mut Beats, instance: Instance) {
+        if self.has_begun {
+            *beats = Beats {
+                instance: Some(instance),
+                beats: self.timers.iter().filter(|it| it.log_odds > 0.0).map(|it| it.beat).collect(),
+            };
+        }
+    }
+
+    pub fn bid(&mut self, offers: &[(i64, Slot)], events: &mut [Event]) {
+        self.timers.iter_mut().for_each(|timer| timer.bid_for_open_ticks(offers, events));
+    }
+
+    /// Learns from the ticks that are due, and starts the timers that its strays show.
+    pub fn learn(&mut self, due_ns: i64, watermark_ns: i64, offers: &[(i64, Slot)], events: &mut [Event]) {
+        self.timers.iter_mut().for_each(|timer| timer.settle(due_ns, offers, events));
+        self.timers.retain(|timer| timer.log_odds > LOG_ODDS_MIN);
+        while self.timers.len() < TIMERS_MAX
+            && let Some((ticks, log_odds)) = self.strays.take_rhythm()
+        {
+            for tick in &ticks {
+                let Some(&(_, slot)) = offers.get(place_from(offers, tick.start_ns)) else { continue };
+                let call = &mut events[slot as usize];
+                if call.start_ns == tick.start_ns {
+                    call.set_timer_bid(call.timer_bid + 2.0 * call.reserve);
+                }
+            }
+            let (beat, turn) = (Beat::through(&ticks), ticks[ticks.len() - 1].turn + 1);
+            let sixths = if ticks.len() <= BETWEEN_TICKS_MAX { &[2, 3, 4][..] } else { &[] };
+            self.timers.push(Timer { turn, ticks, ..Timer::new(beat, log_odds.min(LOG_ODDS_MAX)) });
+            for sixths in sixths.iter().take(TIMERS_MAX - self.timers.len()) {
+                // Calls that are already on offer may have left with requests that had no rival.
+                let between = Beat { due_ns: beat.due_ns - beat.period_ns * sixths / 6, ..beat };
+                self.timers.push(Timer::new(between.first_from(watermark_ns), BETWEEN_LOG_ODDS));
+            }
+        }
     }
 }
 
-/// Walks back from a tick in steps of a period. Gives the odds against chance, and the rhythm of the calls that it met.
-fn follow(starts_ns: &[i64], (tick_ns, period_ns): (i64, i64)) -> (f64, Rhythm) {
-    let guess = Rhythm { tick_ns, period_ns, jitter_ns: JITTER_NS_MIN + 1e-3 * period_ns as f32 };
-    let rate_per_ns = starts_ns.len() as f32 / (starts_ns[starts_ns.len() - 1] - starts_ns[0]) as f32;
-    let mut met = vec![(0, tick_ns), (1, tick_ns - period_ns)];
-    let (mut odds, mut expected_ns) = (1.0, tick_ns - period_ns);
-    for back in 2..=PERIODS {
-        expected_ns -= period_ns;
-        if expected_ns < starts_ns[0] - period_ns / 2 {
-            break;
-        }
-        let place = starts_ns.partition_point(|&start_ns| start_ns < expected_ns);
-        let around = starts_ns[place.saturating_sub(1)..].iter().take(2).copied();
-        let nearest_ns = around.min_by_key(|start_ns| start_ns.abs_diff(expected_ns)).unwrap_or(tick_ns);
-        let ratio = guess.density(nearest_ns - expected_ns) / rate_per_ns;
-        odds *= f64::from(MISSED_SHARE + (1.0 - MISSED_SHARE) * ratio);
-        if ratio > 1.0 {
-            met.push((back, nearest_ns));
-            expected_ns = nearest_ns;
-        }
+impl Event {
+    /// If it has no parent, a timer is the likeliest reason.
+    pub fn is_tick(&self) -> bool {
+        self.timer_bid > 0.5 * self.reserve
     }
-    (odds, if odds > ODDS_MIN { rhythm_through(&met[..met.len().min(FITTED_TICKS)]) } else { guess })
-}
 
-/// Fits a line by medians to ticks, each with how many periods back it is. There must be two.
-fn rhythm_through(ticks: &[(i64, i64)]) -> Rhythm {
-    let period_ns = median(ticks.windows(2).map(|pair| (pair[0].1 - pair[1].1) / (pair[1].0 - pair[0].0))).max(1);
-    let latest_ns = || ticks.iter().map(|&(back, at_ns)| at_ns + back * period_ns);
-    let tick_ns = median(latest_ns());
-    let spread_ns = median(latest_ns().map(|at_ns| (at_ns - tick_ns).abs()));
-    Rhythm { tick_ns, period_ns, jitter_ns: JITTER_NS_MIN + 2.0 * spread_ns as f32 }
-}
+    pub fn as_tick(&self, turn: i64) -> Tick {
+        Tick { turn, start_ns: self.start_ns, end_ns: (!self.is_open()).then_some(self.end_ns) }
+    }
 
-fn median(values: impl Iterator<Item = i64>) -> i64 {
-    let mut values: Vec<i64> = values.collect();
-    let middle = values.len() / 2;
-    *values.select_nth_unstable(middle).1
+    fn set_timer_bid(&mut self, bid: f32) {
+        self.reserve = (self.reserve - self.timer_bid).max(1e-6 * self.reserve) + bid;
+        self.timer_bid = bid;
+    }
 }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::beat::Beats;
 use super::sharpen;
 use super::trouble::Trouble;
 
@@ -16,6 +17,9 @@ pub struct Callee {
     lone: f32,
     /// By attempt; empty until a call fails.
     pub(super) troubles: Vec<Trouble>,
+    /// Saved after the models.
+    #[serde(skip)]
+    pub beats: Beats,
 }
 
 impl Callee {

@@ -1,5 +1,6 @@
 //! All that is learned about one process, by expectation-maximisation on the matcher's own beliefs.
 
+pub mod beat;
 mod callee;
 mod counts;
 pub mod delays;

@@ -1,45 +1,10 @@
 //! Calls that no learned plan accounts for: those of timers, of the first long requests, and those not awaited.
 
-use reqpath_records::{Fragment, Kind, SECOND_NS, Span};
+mod timers;
+
+use reqpath_records::{Kind, SECOND_NS, Span};
 
 use crate::process::{EPOCH_NS, Process, assert_at_least, ms, serve_shop};
-
-#[test]
-fn a_timer_that_shares_its_callee_with_requests_is_told_by_its_rhythm() {
-    for drifts in [false, true] {
-        let mut process = Process::new(21);
-        process.serve("GET /item", 400.0, 0.0..12.0, |handler| {
-            while handler.chance(0.6) {
-                handler.call("query", 5.0);
-            }
-        });
-        let (mut due_ns, first_tick) = (EPOCH_NS, process.spans.len() as u64);
-        for _ in 0..60 {
-            let start_ns = due_ns + process.about_ns(0.4);
-            process.background("query", start_ns);
-            due_ns = if drifts { start_ns } else { due_ns } + ms(200.0);
-        }
-        let outcome = process.link();
-        let is_later_tick = |call: &Span| call.ordinal >= first_tick + 10;
-        assert_at_least(outcome.percent_right(is_later_tick), 95.0);
-        let is_called_lost =
-            |fragment: &Fragment| matches!(fragment, Fragment::Lone { call, parent_lost: true } if is_later_tick(call));
-        assert!(!outcome.fragments.iter().any(is_called_lost));
-    }
-}
-
-#[test]
-fn calls_whose_requests_were_not_recorded_are_not_taken_for_a_timer() {
-    let mut process = Process::new(22);
-    process.serve("GET /item", 100.0, 0.0..20.0, |handler| _ = handler.call("query", 5.0));
-    process.spans.retain(|span| span.kind == Kind::Client || span.id.0 % 40 > 0);
-    let lost: Vec<bool> = (process.link().fragments.iter())
-        .filter_map(
-            |fragment| if let Fragment::Lone { parent_lost, .. } = fragment { Some(*parent_lost) } else { None },
-        )
-        .collect();
-    assert_at_least(100.0 * lost.iter().filter(|&&is_lost| is_lost).count() as f64 / lost.len() as f64, 90.0);
-}
 
 #[test]
 fn the_first_long_requests_of_a_method_keep_their_calls_in_a_new_process_and_an_old_one() {

@@ -81,7 +81,7 @@ impl Board {
         }
         self.lanes.resize_with(model.callees.entries.len(), Lane::default);
         let known_offers = self.offers.len();
-        self.offer(calls);
+        self.offer(calls, window, model);
         self.measure_rates(watermark_ns, window.tally.doubt(), model);
         for &slot in changes.admitted.iter().chain(&changes.closed) {
             let span = window.span(slot);
@@ -99,7 +99,7 @@ impl Board {
         }
     }
 
-    fn offer(&mut self, mut calls: Vec<Message>) {
+    fn offer(&mut self, mut calls: Vec<Message>, window: &Window, model: &Model) {
         sort(&mut calls);
         let is_in_order = self.offers.last().zip(calls.first()).is_none_or(|(last, first)| last.0 <= first.at_ns);
         let (mut start_ns, mut previous_ns) = (-1, -1);
@@ -109,7 +109,7 @@ impl Board {
             let event = &mut self.events[slot as usize];
             (event.start_ns, event.is_tied, previous_ns) = (start_ns, at_ns == previous_ns, at_ns);
             let lane = &mut self.lanes[usize::from(event.class.0)];
-            event.timer_bid = lane.timer.bid_at(start_ns);
+            lane.timers.begin(&model.callee(event.class).beats, || window.span(slot).instance, start_ns);
             lane.count += 1.0;
             lane.offers.push((start_ns, slot));
             self.offers.push((start_ns, slot));

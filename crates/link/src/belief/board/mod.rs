@@ -90,7 +90,7 @@ impl Board {
     }
 
     fn reprice(&mut self, heat_kept: f32, is_cold: bool) -> f32 {
-        let lanes = self.lanes.iter().filter(|lane| !lane.offers.is_empty());
+        let lanes = self.lanes.iter_mut().filter(|lane| !lane.offers.is_empty());
         lanes
             .map(|lane| lane.reprice(&mut self.events, self.unbid_ns, heat_kept, is_cold, self.haze))
             .fold(0.0, f32::max)
