@@ -242,8 +242,12 @@ impl<'a> Search<'a> {
     fn released(&self, opening: &Opening, gap_ns: f32, odds: &Odds) -> f32 {
         let Some(release) = opening.release.filter(|_| !odds.is_slow) else { return 1.0 };
         let ratio = self.board.reuse.ratio(&release, gap_ns);
-        // A lag that is trusted has said some of the same, hence the power of 3/4.
-        if self.model.spells.doubts_lag(opening.from_ns) { ratio } else { (ratio * ratio.sqrt()).sqrt() }
+        // A lag that is trusted has said some of the same, and firm bids make more of what is counted twice.
+        match (self.board.haze.is_thick, self.model.spells.doubts_lag(opening.from_ns)) {
+            (_, true) => ratio,
+            (true, false) => ratio.sqrt(),
+            (false, false) => (ratio * ratio.sqrt()).sqrt(),
+        }
     }
 
     #[inline(always)]
