@@ -28,7 +28,7 @@ The scripted tests passed at once. Running an excursion beside each seed's own f
 | 400033, 400208 | An older bug. When time leapt while a node held a request, the agent took half the leap for travel time, and its anchor pointed into the future | A hold longer than the round trip is ignored |
 | 400148 | An outage that no clock measured counted as 15 s, more than any deadline. But agents' own clocks ran on through it, so the later part of their backlogs looked prompt | It counts as a day |
 | 401060 | The new leader had restarted, and only another node knew how long the outage was | Surveys pass that on |
-| 401109, 401217 | Every node restarted, and the step back was shorter than the outage | None: only the agents know, and letting them move cluster time would let one wrong agent do so |
+| 401109, 401217 | Every node restarted, and the step back was shorter than the outage | At first none, since only the agents know. [Mended later](unmeasured-outages.md) |
 
 With those changes, 210 more such runs kept every promise.
 

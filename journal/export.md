@@ -26,3 +26,9 @@ OTLP says not to retry most errors. Followed to the letter, an expired token wou
 speed. So errors that concern the credential, path or format stop the export with its cursor in place, and only those
 that concern a batch are counted as lost. A relative `--since` is fixed in the state file, since taking it anew after a
 restart would skip what became final meanwhile.
+
+**Sparse pages.** A page took as many segments as would fill it if every trace passed the filter. One long request in each commit makes all
+segments overlap a narrow range, so such an export got a segment or two a page. Each page also scanned the whole table for
+thinned segments. A page now goes on in up to four rounds, each eight times wider, and the scans use the table's summaries (`b848f8b`).
+Five seconds out of 1,000 such commits took 152 pages, and now take 5. Every overlapping segment is still opened. Fixed larger pages
+were not built, since a dense range would then decode many pages' worth in vain.

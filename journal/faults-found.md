@@ -46,5 +46,5 @@ took a second to answer, so it stays at 1.5 s, and grows once a second node has 
 - A rolling restart makes up to 1% of a 36 s run `late` (seed 24309). Probably a restarted node, which has forgotten
   which peers have no agent, waits out 7 s deadlines, and the next restart adds to that.
 - A leader that is slow but still commits keeps its place for three surveys, and can cost 3.1 s (seed 20168).
-- A leader whose links flap every 0.45 s cost 9.2 s (seed 53958), and another 3.7 s (seed 55046). Heartbeats get through
-  too often for an election, while a lost append takes 0.8 s to be sent again, probably into the next cut.
+
+A leader whose links flap (seeds 53958 and 55046) was on this list, and is [mended](bad-networks.md).
