@@ -158,6 +158,35 @@ fn an_event_loop_that_is_saturated_from_a_cold_start() {
 }
 
 #[test]
+fn requests_that_make_one_call_and_then_wait_are_paired_in_order() {
+    let (mut process, mut free_ns) = (Process::new(53), 0);
+    process.serve("GET /product", 3000.0, 0.0..5.0, |handler| handler.now_ns += handler.process.about_ns(100.0));
+    for request in process.spans.clone() {
+        free_ns = request.start_ns.max(free_ns) + process.about_ns(0.25);
+        let call = process.add(Kind::Client, "query", free_ns, free_ns + ms(1.0));
+        process.truth.insert(process.spans[call].id, Some(request.id));
+    }
+    assert_at_least(process.link().percent_right_during(1.0..5.0), 98.0);
+}
+
+#[test]
+fn a_fixed_wait_before_each_call_is_not_taken_for_a_queue() {
+    let mut process = Process::new(54);
+    process.serve("GET /order", 3000.0, 0.0..4.0, |handler| {
+        for methods in [&["token"][..], &["stock", "price"]] {
+            handler.now_ns += ms(20.0);
+            let starts_ns = (0..).map(|count| count * ms(4.0)).zip(methods);
+            let now_ns = handler.now_ns + handler.process.about_ns(0.1);
+            let ends_ns =
+                starts_ns.map(|(after_ns, method)| handler.send_at(now_ns + after_ns, method, 30.0).last_ns());
+            handler.now_ns = ends_ns.max().expect("each stage has a call");
+        }
+        handler.now_ns += ms(20.0);
+    });
+    assert_at_least(process.link().percent_right_during(2.0..4.0), 90.0);
+}
+
+#[test]
 fn a_warm_process_that_saturates_and_recovers() {
     let floors = [
         (Runtime::InOrder, 98.0),

@@ -5,7 +5,7 @@ use super::filter::Filter;
 use super::habits::Habits;
 use super::line::{Line, Place};
 use super::owners::Owners;
-use super::runs::Runs;
+use super::runs::{Lag, Runs};
 use super::scene::Scene;
 use super::traffic::{Message, Traffic};
 use crate::model::Model;
@@ -17,21 +17,27 @@ const FITTED_OUTPUTS: usize = 320;
 /// Habits are trusted for this many outputs after order explained one fit's outputs this well, in nats.
 const TRUSTED_OUTPUTS: usize = 20_000;
 const EVIDENCE_MIN: f32 = 15.0;
+/// A round with less shows no queue, whatever its head did.
+const EVIDENCE_PER_OUTPUT_MIN: f32 = 0.05;
 /// How many of a process's first outputs each rehearsal follows.
 const REHEARSED_OUTPUTS: [usize; 5] = [160, 320, 320, 640, 1280];
 /// The belief in a guess at a call's owner: the least, and that of a settled guess by habits not yet trusted.
 const GUESS_BELIEF_MIN: f32 = 0.2;
 const UNTRUSTED_BELIEF: f32 = 0.5;
 /// A queue begins to stand when this share of a round's outputs are this many inputs behind. A search sees through less.
-const BEGINNING: Lag = Lag { inputs: 150, share: 0.6 };
-const LASTING: Lag = Lag { inputs: 48, share: 0.5 };
+const BEGINNING: Backlog = Backlog { inputs: 150, share: 0.6 };
+const LASTING: Backlog = Backlog { inputs: 48, share: 0.5 };
+/// For a search that is lost, even a short one is worth following.
+const HELPFUL: Backlog = Backlog { inputs: 6, share: 0.4 };
+/// A long queue's wait wanders by more than this within a round.
+const FIXED_SPREAD_NS_MAX: i64 = 1_500_000;
 /// Otherwise there is none, if this share is in order.
 const PROMPT_SHARE_MIN: f32 = 0.7;
 /// The work of fitting the habits, and of sorting and settling an output and its input.
 const FIT_WORK: u64 = 1500;
 const OUTPUT_WORK: u64 = 12;
 
-struct Lag {
+struct Backlog {
     inputs: Place,
     share: f32,
 }
@@ -49,20 +55,28 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn follow(&mut self, traffic: &Traffic, model: &Model) -> Findings {
+    /// `is_lost` says that the search gets most links wrong.
+    pub fn follow(&mut self, traffic: &Traffic, model: &Model, is_lost: bool) -> Findings {
         if self.line.entries.end() == 0 {
             if model.is_cold() { self.rehearse(traffic) } else { self.habits.adopt(model) }
         }
-        self.see(traffic, traffic.outputs.len());
-        let (taken, lags) = self.runs.end_round(&mut self.line, traffic.watermark_ns);
+        let is_evident =
+            self.see(traffic, traffic.outputs.len()) > EVIDENCE_PER_OUTPUT_MIN * traffic.outputs.len() as f32;
+        let (taken, mut lags) = self.runs.end_round(&mut self.line, traffic.watermark_ns);
+        let may_stand = is_evident && (self.was_standing || !is_fixed(&mut lags));
         // Few outputs, as in a pause, show little.
         let share =
             |count: usize| count as f32 / (traffic.outputs.len().max(traffic.inputs.len() * 2 / 3) as f32 + 10.0);
-        let least = if self.was_standing { LASTING } else { BEGINNING };
+        let least = match (is_lost, self.was_standing) {
+            (true, _) => HELPFUL,
+            (false, true) => LASTING,
+            (false, false) => BEGINNING,
+        };
         let arrival = |response: &Message| self.line.entries.get(self.owners.arrival(response)?);
         let is_waiting = |response: &Message| arrival(response).is_some_and(|entry| entry.taken_in.is_none());
-        let is_standing =
-            share(lags.iter().filter(|&&lag| lag > least.inputs).count()) > least.share && !traffic.refutes(is_waiting);
+        let is_standing = may_stand
+            && share(lags.iter().filter(|lag| lag.inputs > least.inputs).count()) > least.share
+            && !traffic.refutes(is_waiting);
         let is_prompt = !is_standing && share(lags.len()) > PROMPT_SHARE_MIN;
         self.was_standing = is_standing || self.was_standing && !is_prompt;
         Findings {
@@ -85,8 +99,9 @@ impl Follower {
         }
     }
 
-    /// Follows the first so many outputs of a round.
-    fn see(&mut self, traffic: &Traffic, outputs: usize) {
+    /// Follows the first so many outputs of a round, and returns the evidence for order.
+    fn see(&mut self, traffic: &Traffic, outputs: usize) -> f32 {
+        let mut total = 0.0;
         self.owners.admit(traffic, self.line.entries.end());
         traffic.inputs.iter().for_each(|&input| _ = self.line.push(input));
         let mut counted = self.line.entries.end() - traffic.surplus - traffic.outputs.len() as Place;
@@ -107,11 +122,13 @@ impl Follower {
                     self.settle(LOOKAHEAD_OUTPUTS);
                 }
             }
+            total += self.filter.evidence;
             let is_evident = std::mem::take(&mut self.filter.evidence) > EVIDENCE_MIN;
             self.trusted_outputs =
                 if is_evident { TRUSTED_OUTPUTS } else { self.trusted_outputs.saturating_sub(outputs.len()) };
         }
         self.settle(0);
+        total
     }
 
     fn filter_and_scene(&mut self) -> (&mut Filter, Scene<'_>) {
@@ -146,4 +163,11 @@ impl Follower {
             self.runs.advance(&answer, &mut self.line, &mut self.habits, is_trusted);
         }
     }
+}
+
+/// A process that waits a fixed time before each message also lags in order, and the search does better on it alone.
+fn is_fixed(lags: &mut [Lag]) -> bool {
+    lags.sort_unstable_by_key(|lag| lag.ns);
+    let quartile_ns = |quarters: usize| lags.get(lags.len() * quarters / 4).map_or(0, |lag| lag.ns);
+    quartile_ns(3) - quartile_ns(1) < FIXED_SPREAD_NS_MAX.min(quartile_ns(2) / 10)
 }

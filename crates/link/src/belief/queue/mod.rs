@@ -14,6 +14,7 @@ mod owners;
 mod pool;
 mod runs;
 mod scene;
+mod single;
 mod suspicion;
 mod traffic;
 mod waiting;
@@ -23,10 +24,11 @@ use rustc_hash::FxHashSet;
 
 use super::Belief;
 use crate::instance::Horizon;
-use crate::window::{Changes, Window};
+use crate::window::{Changes, Slot, Window};
 use follower::Follower;
 use line::Place;
 use pool::Pool;
+use single::SingleCalls;
 use suspicion::Suspicion;
 use traffic::{Connection, Input, Traffic};
 use waiting::Turnover;
@@ -40,6 +42,7 @@ const ROUND_NS_RANGE: (f32, f32) = (2.5e8, 1e9);
 /// For each round, and for each unit of that share. The latter was fitted to real and simulated processes.
 const MISSED_RATE: f32 = 0.2;
 const MISSED_POWER: f32 = 4.0;
+const LOST_DOUBT_MIN: f32 = 0.5;
 /// A queue that has not been seen for this long is given up.
 const UNSEEN_NS_MAX: i64 = 2 * SECOND_NS;
 
@@ -60,12 +63,15 @@ struct Findings {
 enum Shortage {
     Cores,
     Threads,
+    /// Any backlog, however short, of requests that make one call and then wait.
+    Single,
 }
 
 #[derive(Default)]
 struct Watch {
-    follower: Follower,
+    follower: Option<Follower>,
     pool: Pool,
+    single: SingleCalls,
     used: FxHashSet<Connection>,
 }
 
@@ -87,15 +93,21 @@ impl Queue {
     }
 
     /// A request whose input was missed has lost its path, and may be fairly sure of another.
-    pub fn discount(&self, confidence: f32) -> f32 {
+    pub fn discount(&self, confidence: f32, request: Slot, window: &Window) -> f32 {
+        if let (Some(watch), Some((Shortage::Single, _))) = (&self.watch, self.standing) {
+            return confidence * watch.single.confidence_max(request, window);
+        }
         if self.missed_share < 0.01 { confidence } else { confidence.powf(1.0 + MISSED_POWER * self.missed_share) }
     }
 
     /// Says which findings to go by.
-    fn judge(&mut self, cores: &Findings, threads: &Findings, watermark_ns: i64) -> Option<Shortage> {
-        let of = |shortage| if shortage == Shortage::Cores { cores } else { threads };
+    fn judge(&mut self, findings: &[Findings; 3], watermark_ns: i64) -> Option<Shortage> {
+        let of = |shortage: Shortage| &findings[shortage as usize];
         let earlier = self.standing.map(|(shortage, _)| shortage);
-        let seen = earlier.into_iter().chain([Shortage::Cores, Shortage::Threads]).find(|&it| of(it).is_standing);
+        let seen = earlier
+            .into_iter()
+            .chain([Shortage::Cores, Shortage::Threads, Shortage::Single])
+            .find(|&it| of(it).is_standing);
         let may_stand = |&(shortage, seen_ns): &(Shortage, i64)| {
             !of(shortage).is_prompt && (0..UNSEEN_NS_MAX).contains(&(watermark_ns - seen_ns))
         };
@@ -112,7 +124,7 @@ impl Belief {
     pub(super) fn follow_queue(&mut self, window: &Window, changes: &Changes, horizon: Horizon) -> Option<Changes> {
         let (queue, now_ns) = (&mut self.queue, horizon.watermark_ns);
         queue.missed_share *= 1.0 - MISSED_RATE;
-        let is_struggling = self.effort.is_cut_short() || window.tally.doubt().is_some_and(Suspicion::is_grave);
+        let is_struggling = self.effort.is_cut_short() || Suspicion::is_grave(&window.tally);
         let elapsed_ns = (now_ns - self.board.watermark_ns) as f32;
         let is_flood =
             changes.admitted.len() as f32 > SPANS_PER_NS_MAX * elapsed_ns.clamp(ROUND_NS_RANGE.0, ROUND_NS_RANGE.1);
@@ -126,22 +138,24 @@ impl Belief {
         }
         let watch = queue.watch.get_or_insert_default();
         let mut traffic = Traffic::of(window, changes, &mut self.model, &mut watch.used, now_ns);
-        let cores = match queue.standing {
-            Some((Shortage::Threads, _)) => Findings::default(),
-            _ => watch.follower.follow(&traffic, &self.model),
-        };
-        let threads = watch.pool.follow(&traffic);
-        let shortage = queue.judge(&cores, &threads, now_ns);
-        match cores.work + threads.work {
+        let is_of_arrivals = |shortage: Shortage| shortage != Shortage::Cores;
+        if queue.standing.is_some_and(|(shortage, _)| is_of_arrivals(shortage)) {
+            watch.follower = None;
+        } else {
+            watch.follower.get_or_insert_default();
+        }
+        let is_lost = window.tally.doubt().is_some_and(|doubt| doubt > LOST_DOUBT_MIN);
+        let cores = watch.follower.as_mut().map(|follower| follower.follow(&traffic, &self.model, is_lost));
+        let findings = [cores.unwrap_or_default(), watch.pool.follow(&traffic), watch.single.follow(&traffic, window)];
+        let shortage = queue.judge(&findings, now_ns);
+        match findings.iter().map(|findings| findings.work).sum() {
             work if queue.is_standing() => self.board.work += work,
             work => self.effort.charge_lookout(work, elapsed_ns),
         }
-        let is_of_threads = shortage == Some(Shortage::Threads);
-        if is_of_threads {
-            queue.watch.iter_mut().for_each(|watch| watch.follower = Follower::default());
-        }
-        traffic.inputs.retain(|input| shortage.is_some() && (!is_of_threads || input.message.label.is_request()));
-        let taken = if is_of_threads { &threads.taken } else { &cores.taken };
+        traffic
+            .inputs
+            .retain(|input| shortage.is_some_and(|it| !is_of_arrivals(it) || input.message.label.is_request()));
+        let taken = shortage.map_or(&[][..], |shortage| &findings[shortage as usize].taken);
         let turnover = Turnover { joined: &traffic.inputs, taken, is_over: horizon.is_final || !queue.is_standing() };
         queue.waiting.pass(turnover, window, changes, &self.board)
     }

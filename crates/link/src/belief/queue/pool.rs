@@ -21,11 +21,13 @@ const VOTER_WORK: u64 = 100;
 const HISTORY_MAX: usize = 1 << 15;
 /// A request was queued if this many arrived after it before it made a call.
 const QUEUED_MIN: Place = 12;
+/// A search sees through a shorter queue.
+const STANDING_MIN: Place = 48;
 const VOTES_KEPT: f32 = 0.6;
 /// A winner has this many votes more than this many times the mean of the numbers on either side of it.
 const WINNING_VOTES_MIN: f32 = 10.0;
-const WINNING_FACTOR: f32 = 3.0;
-const NEIGHBOURS: std::ops::Range<Place> = 4..20;
+const WINNING_FACTOR: f32 = 2.5;
+const NEIGHBOURS: std::ops::Range<Place> = 3..8;
 /// Threads race. An earlier response is taken if it has this share of the winner's votes.
 const RACE_SHARE_MIN: f32 = 0.05;
 const RACE_MAX: Place = 3;
@@ -102,16 +104,16 @@ impl Pool {
 
     fn give_threads(&mut self, findings: &mut Findings) {
         let Some(lead) = self.lead else { return };
-        let mut queued = 0;
+        let mut longest = 0;
         while let Some(&input) = self.arrivals.get(self.floor) {
             let freed = usize::try_from(self.floor - lead - 1 - self.forgotten_responses);
             let Some(&freed_ns) = freed.map_or(Some(&0), |freed| self.responses_ns.get(freed)) else { break };
             findings.taken.push((input, freed_ns.max(input.message.at_ns)));
-            queued += usize::from(freed_ns > input.message.at_ns);
+            longest = longest.max(self.arrivals_before(freed_ns) - self.floor);
             self.floor += 1;
         }
-        findings.is_standing = queued > 0 || self.floor < self.arrivals.end();
-        findings.is_prompt = !findings.is_standing;
+        let longest = longest.max(self.arrivals.end() - self.floor);
+        (findings.is_standing, findings.is_prompt) = (longest > STANDING_MIN, longest <= 0);
     }
 
     fn forget(&mut self) {

@@ -30,6 +30,13 @@ const WAIT_NS_MAX: i64 = 8 * SECOND_NS;
 /// Times this close are one, and are moved apart to keep their order.
 const TIED_NS: i64 = 1000;
 
+/// What came between an input and its answer.
+#[derive(Clone, Copy)]
+pub struct Lag {
+    pub inputs: Place,
+    pub ns: i64,
+}
+
 /// The outputs that one head has answered, with no break.
 #[derive(Clone, Copy)]
 struct Run {
@@ -72,8 +79,8 @@ pub struct Runs {
     ordered_ns: i64,
     last_taken_ns: i64,
     taken: Vec<(Input, i64)>,
-    /// For each output of a sure run, how many inputs had arrived since the one that it answers.
-    lags: Vec<Place>,
+    /// For each output of a sure run.
+    lags: Vec<Lag>,
 }
 
 impl Runs {
@@ -138,14 +145,16 @@ impl Runs {
         if !run.is_sure {
             self.extend_back(run, line);
         }
-        let lag = answer.arrived - if order == Order::Turns { self.floor } else { place };
+        let inputs = answer.arrived - if order == Order::Turns { self.floor } else { place };
+        let lag =
+            Lag { inputs, ns: line.at(run.head).map_or(0, |entry| answer.output.at_ns - entry.input.message.at_ns) };
         self.lags.extend(std::iter::repeat_n(lag, if run.is_sure { 1 } else { run.outputs }));
         self.clear_behind(run, line);
         self.ordered_ns = answer.output.at_ns;
     }
 
     /// Gives the inputs that were taken in this round, and the lags of the outputs that were in order.
-    pub fn end_round(&mut self, line: &mut Line, watermark_ns: i64) -> (Vec<(Input, i64)>, Vec<Place>) {
+    pub fn end_round(&mut self, line: &mut Line, watermark_ns: i64) -> (Vec<(Input, i64)>, Vec<Lag>) {
         self.raise_floor(line, line.place_from(watermark_ns - WAIT_NS_MAX).max(line.entries.end() - WAITING_MAX));
         line.forget_before(self.floor - PASSED_PLACES);
         (std::mem::take(&mut self.taken), std::mem::take(&mut self.lags))

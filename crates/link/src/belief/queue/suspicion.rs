@@ -2,6 +2,8 @@
 
 use reqpath_records::SECOND_NS;
 
+use crate::window::Tally;
+
 /// A queue shows as a rise in the open requests that have no call out. This rise is looked into.
 const RISE_MIN: f32 = 48.0;
 /// How quickly the usual surplus follows a rise, and a fall.
@@ -9,7 +11,7 @@ const USUAL_RATES: (f32, f32) = (0.1, 0.5);
 /// A round with fewer spans has no queue that a search could not see through.
 const SPANS_MIN: usize = 100;
 const FIRST_SPANS_MIN: usize = 500;
-const GRAVE_DOUBT_MIN: f32 = 0.25;
+const GRAVE_DOUBT_MIN: f32 = 0.12;
 /// A watch lasts this long after the last sign of a queue, and at most this long if none is found.
 const WATCH_NS_MIN: i64 = SECOND_NS;
 const WATCH_NS_MAX: i64 = 6 * SECOND_NS;
@@ -28,8 +30,9 @@ pub struct Suspicion {
 }
 
 impl Suspicion {
-    pub fn is_grave(doubt: f32) -> bool {
-        doubt > GRAVE_DOUBT_MIN
+    pub fn is_grave(tally: &Tally) -> bool {
+        tally.doubt().is_some_and(|doubt| doubt > GRAVE_DOUBT_MIN)
+            || tally.lone_calls > tally.linked_calls + SPANS_MIN as u64
     }
 
     /// Call it once a round.

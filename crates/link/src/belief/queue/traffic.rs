@@ -12,6 +12,8 @@ use crate::window::{Changes, Phase, Slot, Window, clamp_time};
 pub type Connection = u64;
 
 pub const CONNECTIONS_MAX: usize = 1 << 16;
+/// Where more calls than this open a connection, that marks nothing. Were they all taken to be late, any head would fit.
+const CONNECTING_SHARE_MAX: f32 = 0.85;
 const REFUTING_SHARE: f32 = 0.2;
 
 /// A kind of message: first those of calls, by class, then those of requests, by method. Many classes share a kind.
@@ -111,6 +113,11 @@ impl<'a> Traffic<'a> {
         let is_first_round = used.is_empty();
         for call in outputs.iter_mut().filter(|output| !output.label.is_request()) {
             call.is_connecting = used.insert(call.connection) && !is_first_round;
+        }
+        let calls = outputs.iter().filter(|output| !output.label.is_request());
+        if calls.clone().filter(|call| call.is_connecting).count() as f32 > CONNECTING_SHARE_MAX * calls.count() as f32
+        {
+            outputs.iter_mut().for_each(|output| output.is_connecting = false);
         }
         let (slots, surplus) = (window.slots(), window.open_surplus());
         Traffic { inputs, outputs, admitted: &changes.admitted, slots, surplus, watermark_ns }

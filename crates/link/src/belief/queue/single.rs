@@ -1,0 +1,111 @@
+//! Pairs arrivals with calls in order, if each request makes one call and then waits.
+//!
+//! No response then says whose call was whose, and the search can only guess among the calls of a batch, or decides that
+//! they have no parent. Most runtimes serve a batch in order, and counting follows that exactly.
+
+use std::collections::VecDeque;
+
+use reqpath_records::SpanId;
+use rustc_hash::FxHashMap;
+
+use super::Findings;
+use super::traffic::{Input, Message, Traffic};
+use crate::window::{Slot, Window};
+
+/// An arrival is shown this long before its call, so that no other call fits as well.
+const GAP_NS: i64 = 10_000;
+/// How many calls show the pattern, the share of them that may break it, and how much of that count outlasts a round.
+const CALLS_MIN: f32 = 150.0;
+const MISFIT_SHARE_MAX: f32 = 0.02;
+const COUNTS_KEPT: f32 = 0.7;
+/// A request waits if it lasts this many times as long as it takes for a call to return. Nearly all must.
+const WAIT_FACTOR: i64 = 3;
+const WAITING_SHARE_MIN: f32 = 0.7;
+/// Nothing shows whether the order was kept. These shares of batches are taken to keep it: in one thread, and in several.
+const IN_ORDER_SHARES: (f32, f32) = (0.85, 0.3);
+/// One thread does not send this share of its calls this soon after the one before.
+const CLOSE_SHARE_MIN: f32 = 0.005;
+const CLOSE_NS: i64 = 5000;
+/// A queue whose least length is the same in this many rounds holds that many requests which made no call.
+const STUCK_ROUNDS: u8 = 3;
+
+#[derive(Default)]
+pub struct SingleCalls {
+    unanswered: VecDeque<Input>,
+    /// By request: how many it waited among.
+    paired: FxHashMap<Slot, (SpanId, f32)>,
+    gap_ns: i64,
+    call_ns: i64,
+    least_queue: (usize, u8),
+    calls: f32,
+    misfits: f32,
+    close_calls: f32,
+    last_call_ns: i64,
+}
+
+impl SingleCalls {
+    /// The most that a link to this request may be believed.
+    pub fn confidence_max(&self, request: Slot, window: &Window) -> f32 {
+        let paired = self.paired.get(&request).filter(|(id, _)| *id == window.span(request).id);
+        let share = if self.close_calls < CLOSE_SHARE_MIN * self.calls { IN_ORDER_SHARES.0 } else { IN_ORDER_SHARES.1 };
+        paired.map_or(1.0, |&(_, rivals)| share + (1.0 - share) / rivals)
+    }
+
+    pub fn follow(&mut self, traffic: &Traffic, window: &Window) -> Findings {
+        let mut arrivals = traffic.inputs.iter().filter(|input| input.message.label.is_request()).peekable();
+        let (mut findings, mut least, mut earlier_queue) =
+            (Findings { ordered_share: 1.0, ..Findings::default() }, usize::MAX, 0);
+        [&mut self.calls, &mut self.misfits, &mut self.close_calls].into_iter().for_each(|count| *count *= COUNTS_KEPT);
+        let mut gaps_ns = Vec::new();
+        for call in traffic.outputs.iter().filter(|output| !output.label.is_request()) {
+            self.unanswered.extend(std::iter::from_fn(|| arrivals.next_if(|it| it.message.at_ns <= call.at_ns)));
+            while self.unanswered.pop_front_if(|arrival| has_responded(arrival, call, window)).is_some() {
+                self.misfits += 1.0;
+            }
+            self.close_calls +=
+                f32::from(call.at_ns - std::mem::replace(&mut self.last_call_ns, call.at_ns) < CLOSE_NS);
+            let rivals = self.unanswered.len().max(earlier_queue + 1) as f32;
+            match self.unanswered.pop_front() {
+                Some(arrival) => {
+                    findings.taken.push((arrival, arrival.message.at_ns.max(call.at_ns - GAP_NS)));
+                    self.paired.insert(arrival.message.slot, (arrival.span, rivals));
+                    gaps_ns.push(call.at_ns - arrival.message.at_ns);
+                }
+                None => self.misfits += 1.0,
+            }
+            (self.calls, earlier_queue) = (self.calls + 1.0, self.unanswered.len());
+            least = least.min(earlier_queue);
+        }
+        self.unanswered.extend(arrivals);
+        self.unstick(least, &mut findings);
+        let returns = traffic.inputs.iter().map(|input| &input.message).filter(|it| !it.label.is_request());
+        self.gap_ns = median(gaps_ns).unwrap_or(self.gap_ns);
+        self.call_ns = median(returns.map(|it| it.at_ns - it.start_ns).collect()).unwrap_or(self.call_ns);
+        let responses = traffic.outputs.iter().filter(|output| output.label.is_request());
+        let waits = |it: &&Message| (it.at_ns - it.start_ns) / WAIT_FACTOR > self.gap_ns.saturating_add(self.call_ns);
+        findings.is_standing = self.calls > CALLS_MIN
+            && self.misfits < MISFIT_SHARE_MAX * self.calls
+            && responses.clone().filter(waits).count() as f32 > WAITING_SHARE_MIN * responses.count() as f32;
+        findings.is_prompt = self.misfits > 3.0 * MISFIT_SHARE_MAX * self.calls;
+        findings
+    }
+
+    fn unstick(&mut self, least: usize, findings: &mut Findings) {
+        let rounds = if least == self.least_queue.0 { self.least_queue.1 + 1 } else { 1 };
+        self.least_queue = (least, rounds % STUCK_ROUNDS);
+        let excess = self.unanswered.len().saturating_sub(super::WAITING_MAX as usize);
+        let stuck = if rounds == STUCK_ROUNDS && least <= self.unanswered.len() { least } else { 0 }.max(excess);
+        findings.taken.extend(self.unanswered.drain(..stuck).map(|arrival| (arrival, arrival.message.at_ns)));
+        self.misfits += stuck as f32;
+    }
+}
+
+fn has_responded(arrival: &Input, call: &Message, window: &Window) -> bool {
+    let request = window.span(arrival.message.slot);
+    request.id != arrival.span || request.end_ns.is_some_and(|end_ns| end_ns < call.at_ns)
+}
+
+fn median(mut values: Vec<i64>) -> Option<i64> {
+    let middle = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(middle).1)
+}
