@@ -11,6 +11,8 @@ showed it, so we swept the period from 0.1 to 2 s on three nodes and on six.
 | Before | 6 | 9.5 s | 7 | 68.9% |
 | The leader probes the voters every 90 ms, and hands over after two probes without a majority (`4b7b020`) | 0 | 2.3 s | 1 | 97.4% |
 
+The 49 seeds now wait 1.6 s at most, and 97 new ones 2.5 s. But 5 of the 49 have under 99% of their requests complete in time, against 3 before.
+
 Three others were weighed on paper. Remembering failed surveys needs about 3 s to see two. Raft's own acknowledgements can wait for
 the followers' disks, so a slow shared disk would pass the leadership round. Sending a lost append again sooner helps only in the
 simulation, since TCP keeps order. One lapse is not enough: with 3% of messages lost, that would be a hand-over every half minute.
