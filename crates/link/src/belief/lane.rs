@@ -14,6 +14,7 @@ pub type Offers = Vec<(i64, Slot)>;
 const YOUNG_SHARE_MIN: f32 = 0.05;
 /// While plans are unknown, this share of any class may go unexplained.
 const COLD_SHARE_MIN: f32 = 0.02;
+const LOST_DOUBT_MIN: f32 = 0.2;
 const BUCKETS_PER_OFFER: usize = 6;
 
 pub fn place_from(offers: &[(i64, Slot)], from_ns: i64) -> usize {
@@ -33,6 +34,8 @@ pub struct Lane {
     /// Of all calls.
     pub share: f32,
     pub lone_share: f32,
+    /// So many links are in doubt that a call with no bidder has more likely lost its request than had none.
+    has_lost_calls: bool,
     pub affinity: Affinity,
     pub timers: Timers,
 }
@@ -70,7 +73,9 @@ impl Lane {
     }
 
     /// `total` calls of all classes were counted in `counted_ns`.
-    pub fn measure(&mut self, total: f32, counted_ns: f32, callee: &Callee) {
+    pub fn measure(&mut self, total: f32, counted_ns: f32, callee: &Callee, doubt: Option<f32>) {
+        let is_plainly_background = callee.is_background() && self.affinity.reactive_share == 0.0;
+        self.has_lost_calls = doubt.is_some_and(|doubt| doubt > LOST_DOUBT_MIN) && !is_plainly_background;
         self.rate_per_ns = (self.count + 0.1) / counted_ns;
         self.share = (self.count + 0.1) / (total + 1.0);
         self.lone_share = callee.lone_share().min(self.lone_share_max());
@@ -78,7 +83,11 @@ impl Lane {
 
     /// Calls that plainly follow inputs are not background work, however few of them are explained so far.
     fn lone_share_max(&self) -> f32 {
-        (1.0 - self.affinity.reactive_share).powi(4).max(LONE_SHARE_MIN)
+        if self.has_lost_calls {
+            LONE_SHARE_MIN
+        } else {
+            (1.0 - self.affinity.reactive_share).powi(4).max(LONE_SHARE_MIN)
+        }
     }
 
     /// Lowers its calls' reserves by a step, and returns the highest heat left.
@@ -106,4 +115,21 @@ impl Lane {
 fn unclaimed_share(offers: &[(i64, Slot)], events: &[Event]) -> f32 {
     let priced = offers.iter().map(|&(_, slot)| &events[slot as usize]).filter(|event| event.reserve > 0.0);
     sharpen(priced.map(Event::unclaimed).sum::<f32>() / (offers.len() as f32 + 10.0), 1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heavy_doubt_leaves_a_share_for_background_work_only_to_classes_that_are_mostly_that() {
+        let lone_share = |lone_in_ten, doubt| {
+            let (mut lane, mut callee) = (Lane::default(), Callee::default());
+            (0..200).for_each(|call| callee.observe(call % 10 < lone_in_ten));
+            lane.measure(100.0, 1e9, &callee, Some(doubt));
+            lane.lone_share
+        };
+        assert!(lone_share(3, 0.05) > 0.1 && lone_share(10, 0.5) > 0.9);
+        assert_eq!(lone_share(3, 0.5), LONE_SHARE_MIN);
+    }
 }

@@ -129,7 +129,7 @@ impl Board {
         self.tracks_inputs = model.follow_lag_if_needed(total / self.counted_ns, doubt);
         let kept = (RATE_MEMORY_NS / self.counted_ns).max(RATE_MEMORY_CALLS / total).min(1.0);
         for (lane, (_, callee)) in self.lanes.iter_mut().zip(&model.callees.entries) {
-            lane.measure(total, self.counted_ns, callee);
+            lane.measure(total, self.counted_ns, callee, doubt);
             lane.count = (lane.count * kept).max(1e-3);
         }
         self.counted_ns *= kept;
