@@ -82,7 +82,9 @@ impl InstanceLinker {
         horizon.is_final |= self.overflowed;
         match &mut self.engine {
             Engine::Belief(belief) => {
+                let earlier_fragments = self.window.fragments.len();
                 belief.advance(&mut self.window, &changes, horizon);
+                belief.check_self(&self.window.fragments[earlier_fragments..], horizon);
                 belief.relearn(finished, open, &self.window, horizon);
             }
             Engine::Greedy(greedy) => greedy.advance(&mut self.window, &changes, horizon),

@@ -166,7 +166,10 @@ impl Belief {
             rivals.filter(|&(rival, belief)| ![request, claim.call].contains(&rival) && belief >= RUNNER_UP_MIN);
         self.calibration.observe(confidence);
         let calibrated = |belief: f32| self.queue.discount(self.calibration.confidence(belief, haze), request, window);
-        let runner_up = |(rival, belief)| RunnerUp { parent: window.span(rival).id, confidence: calibrated(belief) };
+        let runner_up = |(rival, belief)| RunnerUp {
+            parent: window.span(rival).id,
+            confidence: calibrated(belief).min(1.0 - calibrated(confidence)),
+        };
         let runners_up =
             if 1.0 - confidence < RUNNER_UP_MIN { Box::default() } else { likely.map(runner_up).collect() };
         window.link(claim.call, request, Inference { confidence: calibrated(confidence), runners_up });

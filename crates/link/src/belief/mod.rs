@@ -24,6 +24,7 @@ mod inputs;
 mod lane;
 mod lattice;
 mod leftovers;
+mod mock;
 mod queue;
 mod relearn;
 mod review;
@@ -50,6 +51,7 @@ use effort::{Effort, Load};
 use event::NEVER_NS;
 use hedges::Hedges;
 use lattice::Sums;
+use mock::SelfCheck;
 use queue::Queue;
 use relearn::Relearning;
 use schedule::Payoffs;
@@ -81,6 +83,7 @@ pub struct Belief {
     effort: Effort,
     teacher: Teacher,
     calibration: Calibration,
+    self_check: SelfCheck,
     relearning: Relearning,
     hedges: Hedges,
     /// By method.

@@ -2,6 +2,7 @@
 
 mod accuracy;
 mod clocks;
+mod confidence;
 mod custody;
 mod deploys;
 mod failover;

@@ -1,0 +1,147 @@
+//! Measures how often links of each confidence are right, on traffic whose truth is known.
+//!
+//! The requests that the matcher has decided are played again to a copy of it, each with the calls that it was given,
+//! at a new random time. That traffic is as crowded as the real one and has its gaps, and its true links are known.
+//! It has no shared lag, so it stands only for a process whose gaps are independent.
+
+use std::hash::BuildHasher;
+use std::ops::Range;
+
+use reqpath_records::{Fragment, MILLISECOND_NS, SECOND_NS, Span, SpanId};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use super::Belief;
+use super::calibration::Correction;
+use crate::instance::Horizon;
+use crate::window::{Changes, Window};
+
+/// Below this share of links in doubt, confidences need no correction.
+const DOUBT_MIN: f32 = 0.05;
+/// Firm bids hide some of the doubt.
+const HAZY_DOUBT_MIN: f32 = 0.015;
+/// Above this the plans may be wrong. The copy is then given an easier task, since its traffic follows them.
+const DOUBT_MAX: f32 = 0.25;
+/// Between the first gaps of successive requests.
+const CORRELATION_MAX: f32 = 0.12;
+const CORRELATED_PAIRS_MIN: f32 = 150.0;
+const CORRELATED_PAIRS_MAX: f32 = 2000.0;
+/// A check about doubles the work while it runs. So it then rests this many times as long.
+const RUN_NS: i64 = 20 * SECOND_NS;
+const REST_FACTOR: i64 = 6;
+/// What it found is dropped if the doubt moves this far.
+const DOUBT_CHANGE_MAX: f32 = 0.15;
+/// Requests are played within this long of leaving, and are judged once the copy is as crowded as it will get.
+const SHUFFLE_MS: u64 = 750;
+const WARM_UP_NS: i64 = 1500 * MILLISECOND_NS;
+
+#[derive(Default)]
+pub struct SelfCheck {
+    mock: Option<Box<Mock>>,
+    neighbours: Correlation,
+    /// The last check and the rest after it, and the doubt when it ended.
+    rest_ns: Range<i64>,
+    checked_doubt: f32,
+}
+
+struct Mock {
+    matcher: Belief,
+    window: Window,
+    from_ns: i64,
+    /// Those that have yet to end.
+    spans: Vec<Span>,
+    parents: FxHashMap<SpanId, SpanId>,
+}
+
+/// Fading sums over the first gaps of successive requests, each taken as above or below the median of its round.
+#[derive(Default)]
+struct Correlation {
+    pairs: f32,
+    agreement: f32,
+}
+
+impl Correlation {
+    fn observe(&mut self, fragments: &[Fragment]) {
+        let first_gap = |fragment: &Fragment| {
+            let Fragment::Request { request, calls } = fragment else { return None };
+            Some((request.start_ns, calls.first()?.span.start_ns.saturating_sub(request.start_ns)))
+        };
+        let mut gaps: Vec<(i64, i64)> = fragments.iter().filter_map(first_gap).collect();
+        gaps.sort_unstable_by_key(|gap| gap.1);
+        let Some(&(_, median_ns)) = gaps.get(gaps.len() / 2) else { return };
+        gaps.sort_unstable();
+        for pair in gaps.windows(2) {
+            let agreement = (pair[0].1 - median_ns).signum() * (pair[1].1 - median_ns).signum();
+            let kept = 1.0 - 1.0 / CORRELATED_PAIRS_MAX;
+            (self.pairs, self.agreement) = (kept * self.pairs + 1.0, kept * self.agreement + agreement as f32);
+        }
+    }
+
+    fn is_absent(&self) -> bool {
+        self.pairs > CORRELATED_PAIRS_MIN && self.agreement < CORRELATION_MAX * self.pairs + self.pairs.sqrt()
+    }
+}
+
+impl Mock {
+    fn play(&mut self, fragment: &Fragment, now_ns: i64) {
+        let head = fragment.head();
+        let (Fragment::Request { .. } | Fragment::Lone { .. }, Some(_)) = (fragment, head.end_ns) else { return };
+        // In whole milliseconds, which keeps a coarse clock coarse.
+        let age_ms = now_ns.saturating_sub(head.start_ns) / MILLISECOND_NS;
+        let shift_ms = age_ms + 1 + (FxBuildHasher.hash_one(head.id) % SHUFFLE_MS) as i64;
+        let shift = |time_ns: i64| time_ns.saturating_add(shift_ms.saturating_mul(MILLISECOND_NS));
+        let moved = |span: &Span| Span { start_ns: shift(span.start_ns), end_ns: Some(shift(span.last_ns())), ..*span };
+        self.spans.push(moved(head));
+        if let Fragment::Request { calls, .. } = fragment {
+            self.spans.extend(calls.iter().map(|call| moved(&call.span)));
+            self.parents.extend(calls.iter().map(|call| (call.span.id, head.id)));
+        }
+    }
+
+    fn advance(&mut self, horizon: Horizon, correction: &mut Correction) {
+        let finished: Vec<Span> = self.spans.extract_if(.., |span| span.last_ns() < horizon.watermark_ns).collect();
+        let begun = self.spans.iter().filter(|span| span.start_ns < horizon.watermark_ns);
+        let open: Vec<Span> = begun.map(|span| Span { end_ns: None, error: None, status: 0, ..*span }).collect();
+        let mut changes = Changes::default();
+        self.window.admit(&Vec::from_iter(&finished), &Vec::from_iter(&open), &mut changes);
+        self.matcher.advance(&mut self.window, &changes, horizon);
+        for fragment in self.window.fragments.drain(..) {
+            let (parent, calls) = match &fragment {
+                Fragment::Request { request, calls } => (request.id, &calls[..]),
+                Fragment::Detached { call, cause, .. } => (*cause, std::slice::from_ref(call)),
+                Fragment::Lone { .. } => continue,
+            };
+            for call in calls.iter().filter(|call| call.span.start_ns > self.from_ns + WARM_UP_NS) {
+                correction.observe(call.inference.confidence, self.parents.remove(&call.span.id) == Some(parent));
+            }
+        }
+    }
+}
+
+impl Belief {
+    /// Call it after each round, with the fragments that left in it.
+    pub fn check_self(&mut self, fragments: &[Fragment], horizon: Horizon) {
+        let can_work = !horizon.is_final && horizon.effort >= 1.0 && !self.is_queued();
+        let doubt_min = if self.is_hazy() || self.self_check.mock.is_some() { HAZY_DOUBT_MIN } else { DOUBT_MIN };
+        let (doubt, now_ns, check) = (self.calibration.doubt(), horizon.watermark_ns, &mut self.self_check);
+        if doubt > doubt_min {
+            check.neighbours.observe(fragments);
+        }
+        let is_wanted = (doubt_min..DOUBT_MAX).contains(&doubt) && check.neighbours.is_absent();
+        if let Some(mock) =
+            check.mock.take_if(|mock| !(is_wanted && can_work && (0..RUN_NS).contains(&(now_ns - mock.from_ns))))
+        {
+            check.rest_ns = mock.from_ns..now_ns + REST_FACTOR * (now_ns - mock.from_ns).clamp(0, RUN_NS);
+        }
+        if check.mock.is_none() && is_wanted && can_work && !check.rest_ns.contains(&now_ns) {
+            let (matcher, (window, spans, parents)) = (Belief::with_model(self.model.clone()), Default::default());
+            check.mock = Some(Box::new(Mock { matcher, window, from_ns: now_ns, spans, parents }));
+        }
+        if let Some(mock) = &mut check.mock {
+            mock.advance(horizon, &mut self.calibration.correction);
+            fragments.iter().for_each(|fragment| mock.play(fragment, now_ns));
+            check.checked_doubt = doubt;
+        } else if !is_wanted || (doubt - check.checked_doubt).abs() > DOUBT_CHANGE_MAX {
+            self.calibration.correction = Correction::default();
+        }
+    }
+}
