@@ -8,6 +8,9 @@ const LAG_RATIO: f32 = 1.03;
 const WIDTHS: [usize; 9] = [1, 2, 3, 5, 8, 12, 18, 26, 36];
 /// Thousands of peaks are tried.
 const DEVIATIONS_MIN: f32 = 5.0;
+/// Each of so many parts of the causes must show about the whole's share.
+const PARTS: usize = 4;
+const PART_SHARES: std::ops::Range<f32> = 0.35..1.7;
 const BURST_NS: f32 = 1e6;
 /// How far before a peak its earliest answers come, as a share of its width.
 const FOOT_SHARE: f32 = 0.8;
@@ -123,7 +126,13 @@ impl<'a> Streams<'a> {
         // A lesser swell makes a peak look wider than it is.
         let merit =
             |peak: &Peak| peak.deviations() / peak.share.max(1.0).powi(2) / (peak.until_ns - peak.from_ns).powf(0.1);
-        views_of_first.max_by(|a, b| merit(a).total_cmp(&merit(b)))
+        views_of_first.max_by(|a, b| merit(a).total_cmp(&merit(b))).filter(|peak| seen.shows_throughout(peak))
+    }
+
+    /// A pause or a passing queue makes a tall peak out of a few of the causes.
+    fn shows_throughout(self, peak: &Peak) -> bool {
+        let mut parts = self.causes.chunks(self.causes.len() / PARTS + 1).map(|causes| Streams { causes, ..self });
+        parts.all(|part| PART_SHARES.contains(&(part.peak_at(peak.from_ns, peak.until_ns).share / peak.share)))
     }
 }
 
