@@ -55,7 +55,7 @@ pub struct Follower {
 }
 
 impl Follower {
-    /// `is_lost` says that the search gets most links wrong.
+    /// `is_lost` says that the search gets most links wrong, or cannot keep up.
     pub fn follow(&mut self, traffic: &Traffic, model: &Model, is_lost: bool) -> Findings {
         if self.line.entries.end() == 0 {
             if model.is_cold() { self.rehearse(traffic) } else { self.habits.adopt(model) }

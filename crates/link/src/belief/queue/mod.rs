@@ -144,7 +144,7 @@ impl Belief {
         } else {
             watch.follower.get_or_insert_default();
         }
-        let is_lost = window.tally.doubt().is_some_and(|doubt| doubt > LOST_DOUBT_MIN);
+        let is_lost = self.effort.was_exhausted || window.tally.doubt().is_some_and(|doubt| doubt > LOST_DOUBT_MIN);
         let cores = watch.follower.as_mut().map(|follower| follower.follow(&traffic, &self.model, is_lost));
         let findings = [cores.unwrap_or_default(), watch.pool.follow(&traffic), watch.single.follow(&traffic, window)];
         let shortage = queue.judge(&findings, now_ns);
