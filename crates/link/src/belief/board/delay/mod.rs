@@ -19,7 +19,8 @@ const SAMPLE_MAX: usize = 16_000;
 const CALLS_MIN: usize = 75;
 /// A process with no delay is watched for this many messages at first, and from time to time while it is in doubt.
 const WATCHED_MESSAGES: usize = 64_000;
-const DOUBT_MIN: f32 = 0.2;
+/// With less doubt the true gaps have been found, and a peak at another lag is a pause's, or chance.
+const DOUBT_MIN: f32 = 0.45;
 /// Most processes show at a glance that they have no delay, by messages that leave this promptly.
 const PROMPT_NS: f32 = 3e5;
 const PROMPT_SHARE_MIN: f32 = 0.03;
