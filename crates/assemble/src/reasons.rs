@@ -47,7 +47,7 @@ pub fn explain_reason(reason: Reason) -> String {
         "agent_dropped" => format!("The agent on {host} lost data during this request."),
         "callee_missing" => format!("A call was made, but {host} has no record of serving it."),
         "caller_missing" => format!("This request was served, but {host} has no record of making it."),
-        "calls_missing" => format!("A request shows no call, at a time when calls from {host} went unrecorded."),
+        "calls_missing" => format!("A request may lack calls, at a time when calls from {host} went unrecorded."),
         "parent_missing" => format!("The request that made this call on {host} was not recorded."),
         "end_not_seen" => format!("The agent on {host} never saw a request end."),
         "sealed_apart" => "Part of this call tree could not be joined in time, and is a trace of its own.".into(),
