@@ -50,7 +50,7 @@ to the lone calls of the whole file. At a tick with no lone call, they take one 
 **The limit is ours, not the input's.** Three seeds of six miss the aim, but 97.3% of ticks are left alone after the first 2.5 s. Only 13 ticks, or 0.9%,
 look like true swaps, where a request's call within 20 ms was left alone instead. A threshold meets the aim by breaking 17 or more right links for each tick.
 A rhythm known from the start meets it and mends more than it breaks. A cold cluster cannot know one, but `reconstruct` and a restored model could if the period were
-saved. That is not built.
+saved. [timers.md](timers.md) has what was then built.
 
 ## The first long requests
 
@@ -75,3 +75,4 @@ Comparing a request with its service's habits needs a sibling on the same shard,
 comes too late, since the caller is sealed first. So each node extrapolates from the orphans that it joins itself, with no new message
 (`aedac42`). Our first version counted an orphan when it was given up. For a new instance that takes 7 s, and the requests from the seventh
 second on were still called complete. An orphan now counts as soon as its caller's host has reported past it.
+That still left the first second of an outage wrong; [unrecorded-calls.md](unrecorded-calls.md) has what followed.
