@@ -6,6 +6,7 @@ mod confidence;
 mod custody;
 mod deploys;
 mod failover;
+mod formats;
 mod haze;
 mod hedges;
 mod hints;

@@ -30,9 +30,7 @@ fn add_timer(process: &mut Process, first_ms: f64, next_ns: impl Fn(i64, &Span) 
 
 fn percent_left_alone(process: &Process, outcome: &Outcome, seconds: std::ops::Range<i64>) -> f64 {
     let is_counted = |call: &Span| seconds.contains(&((call.start_ns - EPOCH_NS) / SECOND_NS));
-    let percent = outcome.percent_right(|call| process.truth[&call.id].is_none() && is_counted(call));
-    println!("left alone {percent:.1} links {:.2}", outcome.percent_right(|call| process.truth[&call.id].is_some()));
-    percent
+    outcome.percent_right(|call| process.truth[&call.id].is_none() && is_counted(call))
 }
 
 #[test]
@@ -68,8 +66,11 @@ fn a_restored_model_knows_the_first_ticks_and_a_borrowed_one_expects_none() {
         let is_early_tick = |it: &&Fragment| matches!(it, Fragment::Lone { call, parent_lost: false } if call.start_ns < EPOCH_NS + SECOND_NS);
         outcome.fragments.iter().filter(is_early_tick).count()
     };
-    let restored = HostLinker::restore("host".into(), Options::default(), &rehearsal.save()).unwrap();
-    assert_eq!(ticks_known(process.link_with(restored, &Library::default())), 2);
+    // The file is the same rehearsal as an earlier build saved it.
+    for saved in [&rehearsal.save()[..], include_bytes!("../../fixtures/models-v3-timers")] {
+        let restored = HostLinker::restore("host".into(), Options::default(), saved).unwrap();
+        assert_eq!(ticks_known(process.link_with(restored, &Library::default())), 2);
+    }
 
     let mut library = Library::default();
     library.learn_from(&rehearsal);
@@ -88,9 +89,7 @@ fn requests_that_come_on_a_timer_keep_their_calls() {
             process.truth.insert(process.spans[call].id, Some(process.spans[probe].id));
         }
         let first_probe = (process.spans.len() - 120) as u64;
-        let percent = process.link().percent_right(|call| call.ordinal >= first_probe);
-        println!("probe {percent}");
-        assert_at_least(percent, 95.0);
+        assert_at_least(process.link().percent_right(|call| call.ordinal >= first_probe), 95.0);
     }
 }
 

@@ -1,0 +1,29 @@
+//! Models that the first release saved must go on loading. Never write their file again.
+
+use reqpath_link::{HostLinker, Library, Options};
+use reqpath_records::Instance;
+
+use crate::process::{Process, assert_at_least, serve_shop};
+
+/// Saved after 5 s of `serve_shop` and of a third method whose calls are retried.
+fn first_release() -> HostLinker {
+    HostLinker::restore("host".into(), Options::default(), include_bytes!("../fixtures/models-v3")).unwrap()
+}
+
+#[test]
+fn plans_and_gaps_of_the_first_release_read_as_they_did_in_it() {
+    let plans = &first_release().reports_with_plans()[0].plans;
+    let outlines: Vec<_> = plans.iter().map(|plan| (plan.method.as_str(), plan.steps.len())).collect();
+    assert_eq!(outlines, [("GET /flaky", 2), ("GET /order", 4), ("POST /ship", 13)]);
+    let steps: Vec<_> =
+        plans[1].steps.iter().map(|step| (step.call.map(|call| call.as_str()), step.gap.p50_ns / 10_000)).collect();
+    assert_eq!(steps, [(Some("token"), 49), (Some("query"), 51), (Some("stock"), 50), (None, 48)]);
+}
+
+#[test]
+fn models_of_the_first_release_still_link_well() {
+    let mut process = Process::new(2);
+    (process.instance, process.gap_ms) = (Instance::named("host", "shop", "shop-1"), 0.5);
+    serve_shop(&mut process, 1000.0, 0.0..2.0);
+    assert_at_least(process.link_with(first_release(), &Library::default()).percent_right_during(0.0..1.0), 99.0);
+}
