@@ -17,6 +17,8 @@ const NEAR_STRAYS_PAYOFF_MIN: f32 = 0.12;
 const PROBE_EVERY: u32 = 12;
 const FINE_EVERY: usize = 4;
 const EXPLORE_EVERY: usize = 4;
+/// A strict model tries novel steps on this many times as many calls.
+const STRICT_NOVEL_FACTOR: usize = 3;
 const DRAFT_VISITS_MIN: f32 = 20.0;
 
 /// For one method: of searching open requests again, and then closed ones in each scope.
@@ -184,7 +186,8 @@ impl Belief {
         self.searches += 1;
         let track = &mut self.tracks[place];
         let mut breadth = self.effort.breadth(scope, self.board.work);
-        breadth.seeks_asides &= !self.model.is_new(track.method);
+        breadth.novel_max *= if self.model.is_strict() { STRICT_NOVEL_FACTOR } else { 1 };
+        breadth.seeks_asides &= !self.model.is_strict() && !self.model.is_new(track.method);
         // An open request only holds calls against its rivals, which faint paths hardly do. With no plan the faint paths
         // are countless, and a sample of them is enough to start a rare step off.
         let is_planless = self.model.is_new(track.method) && !self.searches.is_multiple_of(FINE_EVERY);

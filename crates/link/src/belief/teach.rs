@@ -23,6 +23,9 @@ const FAN_OUT_SAMPLE: usize = 4;
 const SLOW_GAP_WEIGHT: f32 = 0.02;
 /// A call that ends before its request can nearly always be read as not awaited, which fits as well and links worse.
 const INNER_ASIDE_WEIGHT: f32 = 0.4;
+/// What a strict model learns from a step after this many typical gaps.
+const STRICT_WAIT_GAPS: f32 = 10.0;
+const STRICT_WAIT_WEIGHT: f32 = 0.02;
 /// Hints are learned only where this share of links is in doubt without them.
 const HINTED_DOUBT_MIN: f32 = 5e-4;
 /// Gaps have shifted if this share more than twice the usual is badly explained. They are then relearned for a while.
@@ -134,6 +137,8 @@ impl Teacher {
         }
         let outlived = board[taken.message].end_ns > board[track.request].end_ns;
         let weight = if taken.step.is_aside && !outlived { INNER_ASIDE_WEIGHT * weight } else { weight };
+        let has_waited = taken.step.trigger.is_input() && taken.gap_ns > STRICT_WAIT_GAPS * model.shapes.typical_ns;
+        let weight = if has_waited && model.is_strict() { STRICT_WAIT_WEIGHT * weight } else { weight };
         let source = &board[taken.source];
         if taken.step.trigger == Trigger::Join && source.class == taken.after && !source.failed {
             model.plans.observe_unhedged(taken.state, (source.end_ns - source.start_ns) as f32, weight);

@@ -37,6 +37,7 @@ const SAVED_PLANS_MAX: usize = 400;
 /// A method is new, and then a process cold, until it has served this many.
 const NEW_MAX: f32 = 30.0;
 const COLD_MAX: f32 = 1000.0;
+const STRICT_MAX: f32 = 5000.0;
 const WELL_KNOWN_MIN: f32 = 500.0;
 /// How much a method's plan remembers, and how much all that the methods share.
 const PLAN_MEMORY_MAX: f32 = 1000.0;
@@ -107,6 +108,9 @@ pub struct Model {
     /// How often its plans have been learned afresh.
     #[serde(skip)]
     pub revisions: u32,
+    /// It was started as a strict model.
+    #[serde(skip)]
+    pub began_strict: bool,
     #[serde(skip)]
     pub delays: Delays,
     #[serde(skip)]
@@ -126,6 +130,7 @@ impl Default for Model {
             lag: None,
             evidence,
             revisions: 0,
+            began_strict: false,
             delays,
             spells,
             unseen_trouble,
@@ -184,6 +189,12 @@ impl Model {
 
     pub fn is_cold(&self) -> bool {
         self.evidence.seen < COLD_MAX
+    }
+
+    /// Where each step has many candidates, a wait or a call that is not awaited is found long before the true steps,
+    /// and explains enough to keep them out. A strict model has next to no belief in either.
+    pub fn is_strict(&self) -> bool {
+        self.began_strict && self.evidence.seen < STRICT_MAX
     }
 
     pub fn is_new(&self, method: Method) -> bool {

@@ -27,6 +27,7 @@ const NOVEL_WAIT_SHARE: f32 = 0.2;
 /// that compete with it. A wait is this many typical gaps.
 const COLD_UNANCHORED_WEIGHT: f32 = 0.03;
 const WAIT_FACTOR: f32 = 20.0;
+const STRICT_UNANCHORED_WEIGHT: f32 = 1e-3;
 /// A request that fails often leaves calls behind, whatever its plan.
 const OUTLIVES_FAILED_MIN: f32 = 0.2;
 /// With no neighbour to go by, a forecast knows only the gaps of all times, so in a haze it yields to those of its own.
@@ -203,8 +204,9 @@ impl<'a> Search<'a> {
             odds.lag_share *= 1.0 - wide / density;
         }
         let has_waited = (odds.is_slow || odds.is_unusual) && gap_ns > WAIT_FACTOR * self.model.shapes.typical_ns;
-        if (opening.cursor.is_at_start() || has_waited) && self.model.is_cold() {
-            density *= COLD_UNANCHORED_WEIGHT;
+        if opening.cursor.is_at_start() || has_waited {
+            density *= if self.model.is_cold() { COLD_UNANCHORED_WEIGHT } else { 1.0 };
+            density *= if self.model.is_strict() { STRICT_UNANCHORED_WEIGHT } else { 1.0 };
         }
         let likelihood = opening.factor * odds.probability * density * self.released(opening, gap_ns, &odds);
         let bound = likelihood * forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
