@@ -96,10 +96,6 @@ impl Collapse {
         self.since_ns = has_failed.then(|| self.since_ns.unwrap_or(now_ns));
         self.since_ns.is_some_and(|since_ns| now_ns - since_ns >= COLLAPSED_NS_MIN)
     }
-
-    pub fn was_calm(&self) -> bool {
-        self.calm_gap_ns.is_some()
-    }
 }
 
 #[derive(Default)]

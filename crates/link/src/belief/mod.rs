@@ -124,7 +124,7 @@ impl Belief {
         self.effort.begin_round(load, horizon);
         self.graph = GRAPH.take();
         if !self.board.offers.is_empty() {
-            self.infer(horizon);
+            self.infer(horizon, window.tally.doubt());
             self.hedges.watch(changes, &self.board, &mut self.model);
         }
         self.decide(window, horizon);
@@ -149,7 +149,7 @@ impl Belief {
         self.teacher.set_doubt(1.0 - window.tally.confidence, self.board.tracks_inputs);
     }
 
-    fn infer(&mut self, horizon: Horizon) {
+    fn infer(&mut self, horizon: Horizon, doubt: Option<f32>) {
         let young_ns = if horizon.is_final { NEVER_NS } else { horizon.watermark_ns - YOUNG_NS };
         let requests = self.tracks.iter().map(|track| &self.board[track.request]);
         let young = requests.filter(|request| request.is_open() && request.start_ns > young_ns);
@@ -172,6 +172,9 @@ impl Belief {
                 break;
             }
             self.teacher.teach_early(&self.tracks, &mut self.model, &mut self.board, pass > 0);
+            // A cold model's gaps show only now.
+            let calls_per_ns = self.board.lanes.iter().map(|lane| lane.rate_per_ns).sum();
+            self.model.set_strictness(calls_per_ns, doubt);
             if !self.search_again(pass == 0 && !self.effort.is_hurried) {
                 break;
             }

@@ -47,6 +47,9 @@ const SHIFTED_COUNT: f32 = 30.0;
 /// The lag is followed when this many calls start within one long gap, or this share of links is in doubt.
 const CROWDED_CALLS_MIN: f32 = 1.5;
 const LAG_DOUBT_MIN: f32 = 0.004;
+/// A young model is strict when this many calls start within one typical gap, unless less than this share is in doubt.
+const STRICT_CALLS_MIN: f32 = 5.0;
+const STRICT_DOUBT_MIN: f32 = 0.2;
 
 /// A request's method, as an index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -108,9 +111,10 @@ pub struct Model {
     /// How often its plans have been learned afresh.
     #[serde(skip)]
     pub revisions: u32,
-    /// It was started as a strict model.
+    /// Where each step has many candidates, a wait or a call that is not awaited is found long before the true steps,
+    /// and explains enough to keep them out. So a young model of such a process has next to no belief in either.
     #[serde(skip)]
-    pub began_strict: bool,
+    is_strict: bool,
     #[serde(skip)]
     pub delays: Delays,
     #[serde(skip)]
@@ -130,7 +134,7 @@ impl Default for Model {
             lag: None,
             evidence,
             revisions: 0,
-            began_strict: false,
+            is_strict: false,
             delays,
             spells,
             unseen_trouble,
@@ -191,10 +195,14 @@ impl Model {
         self.evidence.seen < COLD_MAX
     }
 
-    /// Where each step has many candidates, a wait or a call that is not awaited is found long before the true steps,
-    /// and explains enough to keep them out. A strict model has next to no belief in either.
     pub fn is_strict(&self) -> bool {
-        self.began_strict && self.evidence.seen < STRICT_MAX
+        self.is_strict
+    }
+
+    pub fn set_strictness(&mut self, calls_per_ns: f32, doubt: Option<f32>) {
+        let is_crowded = calls_per_ns * self.shapes.typical_ns > STRICT_CALLS_MIN;
+        self.is_strict =
+            is_crowded && self.evidence.seen < STRICT_MAX && doubt.is_none_or(|doubt| doubt > STRICT_DOUBT_MIN);
     }
 
     pub fn is_new(&self, method: Method) -> bool {
