@@ -235,3 +235,15 @@ fn thousands_of_methods_share_a_bounded_model() {
     assert_at_least(outcome.percent_right_during(3.0..8.0), 93.0);
     assert!(outcome.linker.save().len() < 500_000);
 }
+
+/// A seed that learns a wait in place of its calls gets under half.
+#[test]
+fn plans_are_mostly_learned_from_a_cold_start_with_gaps_of_milliseconds() {
+    let percent = |seed| {
+        let mut process = Process::new(seed);
+        process.gap_ms = 2.0;
+        serve_shop(&mut process, 1200.0, 0.0..6.0);
+        process.link().percent_right_during(3.0..6.0)
+    };
+    assert_at_least((1..=3).map(percent).sum::<f64>() / 3.0, 85.0);
+}
