@@ -5,7 +5,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::ops::Range;
 
 use rand::Rng;
-use reqpath_records::{Fragment, Kind};
+use reqpath_records::{Fragment, Kind, Span};
 use rustc_hash::FxHashMap;
 
 use crate::process::{EPOCH_NS, Outcome, Process, assert_at_least, ms};
@@ -157,16 +157,91 @@ fn an_event_loop_that_is_saturated_from_a_cold_start() {
     assert_at_least(link(&Server::run(51, Runtime::InOrder, &[(1.2, 0.0..4.0)])).percent(), 97.0);
 }
 
+/// One thread, whose requests each make one call and then wait. It serves each poll as `arrange` leaves it.
+fn single_calls(seed: u64, arrange: fn(&mut [Span])) -> Process {
+    let (mut process, mut free_ns) = (Process::new(seed), 0);
+    process.serve("GET /product", 3000.0, 0.0..5.0, |handler| handler.now_ns += handler.process.about_ns(100.0));
+    let mut requests = process.spans.clone();
+    while let Some(first) = requests.first() {
+        free_ns = first.start_ns.max(free_ns);
+        let mut poll: Vec<Span> = requests.drain(..requests.partition_point(|it| it.start_ns <= free_ns)).collect();
+        arrange(&mut poll);
+        for request in poll {
+            free_ns += process.about_ns(0.25);
+            let call = process.add(Kind::Client, "query", free_ns, free_ns + ms(1.0));
+            process.truth.insert(process.spans[call].id, Some(request.id));
+        }
+    }
+    process
+}
+
 #[test]
 fn requests_that_make_one_call_and_then_wait_are_paired_in_order() {
-    let (mut process, mut free_ns) = (Process::new(53), 0);
-    process.serve("GET /product", 3000.0, 0.0..5.0, |handler| handler.now_ns += handler.process.about_ns(100.0));
-    for request in process.spans.clone() {
-        free_ns = request.start_ns.max(free_ns) + process.about_ns(0.25);
-        let call = process.add(Kind::Client, "query", free_ns, free_ns + ms(1.0));
-        process.truth.insert(process.spans[call].id, Some(request.id));
+    assert_at_least(single_calls(53, |_| {}).link().percent_right_during(1.0..5.0), 98.0);
+}
+
+#[test]
+fn requests_that_sleep_before_their_one_call_are_not_paired_in_order() {
+    let mut process = Process::new(55);
+    for (method, callee, sleep_ms) in [("GET /product", "query", 0.0), ("GET /price", "quote", 5.0)] {
+        process.serve(method, 400.0, 0.0..6.0, |handler| {
+            handler.now_ns += ms(sleep_ms);
+            handler.call(callee, 1.0);
+            handler.now_ns += handler.process.about_ns(100.0);
+        });
     }
-    assert_at_least(process.link().percent_right_during(1.0..5.0), 98.0);
+    assert_at_least(process.link().percent_right(|call| call.method.as_str() == "query"), 80.0);
+}
+
+#[test]
+fn a_pairing_by_order_alone_does_not_look_sure() {
+    let process = single_calls(56, <[Span]>::reverse);
+    let outcome = process.link();
+    let sure_and_wrong =
+        outcome.links.iter().filter(|&(&call, (_, it))| it.confidence > 0.9 && !outcome.is_right(call));
+    assert!(outcome.percent() < 80.0, "the order was to be misleading");
+    assert!(sure_and_wrong.count() < outcome.links.len() / 100);
+    assert!(outcome.linker.reports()[0].below_floor);
+}
+
+#[test]
+fn racing_threads_with_short_calls_are_not_taken_for_a_short_queue() {
+    let mut process = Process::new(57);
+    process.gap_ms = 1.0;
+    process.serve("GET /order", 1500.0, 0.0..6.0, |handler| {
+        handler.call("token", 1.0);
+        handler.call("query", 2.0);
+    });
+    assert_at_least(process.link().percent(), 50.0);
+}
+
+#[test]
+fn a_crowded_process_whose_calls_get_no_parent_is_flagged() {
+    let mut process = Process::new(58);
+    process.serve("GET /order", 2000.0, 0.0..5.0, |handler| {
+        handler.now_ns += handler.process.about_ns(20.0);
+        handler.call("query", 1.0);
+        handler.now_ns += handler.process.about_ns(100.0);
+    });
+    let outcome = process.link();
+    assert!(outcome.links.len() < process.truth.len() / 10, "the search was to find no paths");
+    let report = &outcome.linker.reports()[0];
+    assert!(report.below_floor && report.expected_accuracy < Some(0.05), "{report:?}");
+}
+
+#[test]
+fn background_work_is_not_flagged_where_it_is_rare_or_requests_are_few() {
+    for (requests_per_second, calls) in [(2000.0, 150), (5.0, 5000)] {
+        let mut process = Process::new(59);
+        process.serve("GET /health", requests_per_second, 0.0..5.0, |handler| handler.now_ns += ms(50.0));
+        process.serve("GET /order", 10.0, 0.0..5.0, |handler| _ = handler.call("query", 5.0));
+        for _ in 0..calls {
+            let start_ns = EPOCH_NS + process.rng.random_range(0..ms(5000.0));
+            process.background("poll", start_ns);
+        }
+        let report = &process.link().linker.reports()[0];
+        assert!(report.lone_calls > calls * 9 / 10 && !report.below_floor, "{report:?}");
+    }
 }
 
 #[test]

@@ -27,8 +27,10 @@ const UNTRUSTED_BELIEF: f32 = 0.5;
 /// A queue begins to stand when this share of a round's outputs are this many inputs behind. A search sees through less.
 const BEGINNING: Backlog = Backlog { inputs: 150, share: 0.6 };
 const LASTING: Backlog = Backlog { inputs: 48, share: 0.5 };
-/// For a search that is lost, even a short one is worth following.
+/// For a search that is lost, even a short one is worth following, if it is strictly in order. A loose head is out by as
+/// many places as such a queue is long, and racing threads or a coarse clock give one too.
 const HELPFUL: Backlog = Backlog { inputs: 6, share: 0.4 };
+const STRICT_EVIDENCE_PER_OUTPUT_MIN: f32 = 0.4;
 /// A long queue's wait wanders by more than this within a round.
 const FIXED_SPREAD_NS_MAX: i64 = 1_500_000;
 /// Otherwise there is none, if this share is in order.
@@ -60,16 +62,15 @@ impl Follower {
         if self.line.entries.end() == 0 {
             if model.is_cold() { self.rehearse(traffic) } else { self.habits.adopt(model) }
         }
-        let is_evident =
-            self.see(traffic, traffic.outputs.len()) > EVIDENCE_PER_OUTPUT_MIN * traffic.outputs.len() as f32;
+        let evidence = self.see(traffic, traffic.outputs.len()) / traffic.outputs.len().max(1) as f32;
         let (taken, mut lags) = self.runs.end_round(&mut self.line, traffic.watermark_ns);
-        let may_stand = is_evident && (self.was_standing || !is_fixed(&mut lags));
+        let may_stand = evidence > EVIDENCE_PER_OUTPUT_MIN && (self.was_standing || !is_fixed(&mut lags));
         // Few outputs, as in a pause, show little.
         let share =
             |count: usize| count as f32 / (traffic.outputs.len().max(traffic.inputs.len() * 2 / 3) as f32 + 10.0);
         let least = match (is_lost, self.was_standing) {
-            (true, _) => HELPFUL,
-            (false, true) => LASTING,
+            (true, _) if evidence > STRICT_EVIDENCE_PER_OUTPUT_MIN => HELPFUL,
+            (true, _) | (_, true) => LASTING,
             (false, false) => BEGINNING,
         };
         let arrival = |response: &Message| self.line.entries.get(self.owners.arrival(response)?);

@@ -26,9 +26,9 @@ const DISORDER_PRIOR: f32 = 0.1;
 const DISORDER_RANGE: (f32, f32) = (0.01, 0.9);
 /// A swap of two inputs takes three odd steps, of which one goes back.
 const ODD_STEPS_PER_BACKSTEP: f32 = 3.0;
-/// Nothing is ruled out.
 /// Plans count as this many requests.
 const ADOPTED_REQUESTS: f32 = 200.0;
+/// Nothing is ruled out.
 const SHARE_MIN: f32 = 0.003;
 
 type Table = [[f32; LABELS]; LABELS];

@@ -11,6 +11,7 @@ mod follower;
 mod habits;
 mod line;
 mod owners;
+mod pace;
 mod pool;
 mod runs;
 mod scene;

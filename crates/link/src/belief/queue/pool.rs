@@ -28,6 +28,8 @@ const VOTES_KEPT: f32 = 0.6;
 const WINNING_VOTES_MIN: f32 = 10.0;
 const WINNING_FACTOR: f32 = 2.5;
 const NEIGHBOURS: std::ops::Range<Place> = 3..8;
+/// It also has this share of a round's voters, since a pause can give a few of them the same number.
+const WINNING_SHARE_MIN: f32 = 0.2;
 /// Threads race. An earlier response is taken if it has this share of the winner's votes.
 const RACE_SHARE_MIN: f32 = 0.05;
 const RACE_MAX: Place = 3;
@@ -60,8 +62,8 @@ impl Pool {
         let voters = responses.iter().step_by(responses.len() / VOTERS_MAX + 1);
         let mut findings =
             Findings { ordered_share: 1.0, work: VOTER_WORK * voters.len() as u64, ..Findings::default() };
-        voters.for_each(|response| self.vote(response));
-        let winner = self.winner();
+        voters.clone().for_each(|response| self.vote(response));
+        let winner = self.winner(voters.len());
         self.lead = winner.or(self.lead);
         self.give_threads(&mut findings);
         findings.is_standing &=
@@ -93,13 +95,14 @@ impl Pool {
         }
     }
 
-    fn winner(&self) -> Option<Place> {
+    fn winner(&self, voters: usize) -> Option<Place> {
         let votes = |lead: Place| self.votes.get(&lead).copied().unwrap_or(0.0);
         let (&lead, &most) = self.votes.iter().max_by(|a, b| a.1.total_cmp(b.1).then(a.0.cmp(b.0)))?;
         let mean =
             |way: Place| NEIGHBOURS.map(|step| votes(lead + way * step)).sum::<f32>() / NEIGHBOURS.count() as f32;
         let races = (1..=RACE_MAX).take_while(|step| votes(lead + step) > mean(1) + RACE_SHARE_MIN * most).count();
-        (most > WINNING_VOTES_MIN + WINNING_FACTOR * mean(1).max(mean(-1))).then_some(lead + races as Place)
+        let least = WINNING_VOTES_MIN + WINNING_FACTOR * mean(1).max(mean(-1));
+        (most > least.max(WINNING_SHARE_MIN * voters as f32)).then_some(lead + races as Place)
     }
 
     fn give_threads(&mut self, findings: &mut Findings) {
@@ -112,8 +115,8 @@ impl Pool {
             longest = longest.max(self.arrivals_before(freed_ns) - self.floor);
             self.floor += 1;
         }
-        let longest = longest.max(self.arrivals.end() - self.floor);
-        (findings.is_standing, findings.is_prompt) = (longest > STANDING_MIN, longest <= 0);
+        let waiting = self.arrivals.end() - self.floor;
+        (findings.is_standing, findings.is_prompt) = (waiting > STANDING_MIN, longest.max(waiting) <= 0);
     }
 
     fn forget(&mut self) {
