@@ -159,7 +159,7 @@ impl Filter {
         polled_ns: i64,
         scene: Scene,
     ) {
-        let (stays, moves_on) = scene.habits.stays_or_moves(before, output);
+        let (stays, moves_on) = scene.habits.stays_or_moves(before, output.label);
         for place in previous {
             let Weighed { head, weight } = self.heads[place];
             self.candidate(head).stayed += weight * stays;
@@ -245,7 +245,7 @@ impl Filter {
             return self.likeliest(step).filter(|_| LOSS_CHANCE * (1.0 - orderless) > *orderless);
         };
         let (to, habits) = (self.heads[next].head, scene.habits);
-        let (stays, moves_on) = habits.stays_or_moves(*before, output);
+        let (stays, moves_on) = habits.stays_or_moves(*before, output.label);
         let moves_on = moves_on * fit(to, output, scene);
         let weigh = |place: usize| {
             let Weighed { head, weight } = self.heads[place];

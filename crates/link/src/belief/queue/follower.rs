@@ -113,10 +113,7 @@ impl Follower {
             for (count, output) in (1..).zip(outputs) {
                 let (filter, scene) = self.filter_and_scene();
                 let (head, belief) = filter.see(*output, counted, scene).unzip();
-                let input = head
-                    .and_then(|head| self.line.at(head))
-                    .filter(|_| !self.habits.is_late(output))
-                    .map(|entry| &entry.input.message);
+                let input = head.and_then(|head| self.line.at(head)).map(|entry| &entry.input.message);
                 self.owners.guess(output, input, belief.unwrap_or(0.0).max(GUESS_BELIEF_MIN));
                 counted += 1;
                 if count % SETTLED_OUTPUTS == 0 {
@@ -151,9 +148,7 @@ impl Follower {
         let (filter, scene) = self.filter_and_scene();
         let is_trusted = scene.is_trusted;
         for answer in filter.settle(left, scene) {
-            if let Some(entry) =
-                answer.head.and_then(|head| self.line.at_mut(head)).filter(|_| !self.habits.is_late(&answer.output))
-            {
+            if let Some(entry) = answer.head.and_then(|head| self.line.at_mut(head)) {
                 entry.is_answered = true;
                 self.owners.guess(
                     &answer.output,

@@ -1,6 +1,6 @@
 //! What a process tends to send for each kind of input, learned while following its queue.
 
-use super::traffic::{Label, Message};
+use super::traffic::Label;
 use crate::model::{Class, Model};
 
 const LABELS: usize = Label::COUNT;
@@ -19,9 +19,6 @@ const SILENT_RETURN_PRIOR: f32 = 0.2;
 /// The shares of outputs that take no new input: as part of a fan-out, and as when a timer sends them.
 const SIBLING_PRIOR: f32 = 0.05;
 const TIMER_PRIOR: f32 = 0.025;
-/// The share of first calls on a connection that are sent in a turn of their own. Above the second, all are taken to be.
-const LATE_PRIOR: f32 = 0.4;
-const LATE_MIN: f32 = 0.6;
 const DISORDER_PRIOR: f32 = 0.1;
 const DISORDER_RANGE: (f32, f32) = (0.01, 0.9);
 /// A swap of two inputs takes three odd steps, of which one goes back.
@@ -42,9 +39,6 @@ struct Counts {
     siblings: Table,
     taken: [f32; LABELS],
     silent: [f32; LABELS],
-    /// Of first calls on a connection: all, and those that took no new input.
-    connects: f32,
-    late_connects: f32,
     steps: f32,
     backsteps: f32,
 }
@@ -64,26 +58,13 @@ pub struct Habits {
     pub silent: [f32; LABELS],
     /// The share of steps that are out of order.
     pub disorder: f32,
-    /// The probability that the first call on a connection is sent in a turn of its own.
-    pub late: f32,
 }
 
 impl Default for Habits {
     fn default() -> Self {
         let (row, table) = ([0.0; LABELS], [[0.0; LABELS]; LABELS]);
         let (answers, pairs, siblings, followed, taken, silent) = (table, table, table, row, row, row);
-        let counts = Counts {
-            answers,
-            pairs,
-            followed,
-            siblings,
-            taken,
-            silent,
-            connects: 0.0,
-            late_connects: 0.0,
-            steps: 0.0,
-            backsteps: 0.0,
-        };
+        let counts = Counts { answers, pairs, followed, siblings, taken, silent, steps: 0.0, backsteps: 0.0 };
         Habits {
             counts,
             fits: 0.0,
@@ -93,7 +74,6 @@ impl Default for Habits {
             moves_on: row,
             silent: row,
             disorder: DISORDER_PRIOR,
-            late: 0.0,
         }
     }
 }
@@ -135,12 +115,8 @@ impl Habits {
     }
 
     /// `input` is `None` if the head stayed where it was.
-    pub fn see_step(&mut self, before: Label, input: Option<Label>, output: &Message, goes_back: bool) {
+    pub fn see_step(&mut self, before: Label, input: Option<Label>, output: Label, goes_back: bool) {
         let counts = &mut self.counts;
-        if self.late > LATE_MIN && output.is_connecting {
-            return;
-        }
-        let output = output.label;
         counts.followed[before.index()] += 1.0;
         match input {
             Some(input) => counts.answers[input.index()][output.index()] += 1.0,
@@ -150,24 +126,10 @@ impl Habits {
         counts.backsteps += f32::from(goes_back);
     }
 
-    pub fn see_connect(&mut self, is_late: bool) {
-        self.counts.connects += 1.0;
-        self.counts.late_connects += f32::from(is_late);
-    }
-
-    pub fn is_late(&self, output: &Message) -> bool {
-        output.is_connecting && self.late > LATE_MIN
-    }
-
     /// The likelihood of an output that takes no new input, and the probability that one is taken.
     #[inline]
-    pub fn stays_or_moves(&self, before: Label, output: &Message) -> (f32, f32) {
-        let (before, label) = (before.index(), output.label.index());
-        let late = if output.is_connecting { self.late } else { 0.0 };
-        (
-            late * self.next[before][label] + (1.0 - late) * self.sibling[before][label],
-            (1.0 - late) * self.moves_on[before],
-        )
+    pub fn stays_or_moves(&self, before: Label, output: Label) -> (f32, f32) {
+        (self.sibling[before.index()][output.index()], self.moves_on[before.index()])
     }
 
     pub fn see_taken(&mut self, input: Label, is_answered: bool) {
@@ -202,7 +164,6 @@ impl Habits {
             let prior = if is_request { SILENT_ARRIVAL_PRIOR } else { SILENT_RETURN_PRIOR };
             self.silent[row] = share(counts.silent[row], counts.taken[row], prior);
         }
-        self.late = share(counts.late_connects, counts.connects, LATE_PRIOR);
         let disorder = share(ODD_STEPS_PER_BACKSTEP * counts.backsteps, counts.steps, DISORDER_PRIOR);
         let disorder = if is_trusted { disorder } else { self.disorder };
         self.disorder = disorder.clamp(DISORDER_RANGE.0, DISORDER_RANGE.1);
@@ -214,7 +175,7 @@ impl Counts {
     fn fade(&mut self, kept: f32) {
         let tables = [&mut self.answers, &mut self.pairs, &mut self.siblings].map(|table| table.as_flattened_mut());
         let rows = [&mut self.followed, &mut self.taken, &mut self.silent].map(|row| row.as_mut_slice());
-        let counts = tables.into_iter().chain(rows).flatten().chain([&mut self.connects, &mut self.late_connects]);
+        let counts = tables.into_iter().chain(rows).flatten();
         let kept_steps = (STEP_MEMORY / self.steps).min(1.0);
         (self.steps, self.backsteps) = (self.steps * kept_steps, self.backsteps * kept_steps);
         // Tiny floats are slow.

@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 
 use super::WAITING_MAX;
-use super::traffic::{CONNECTIONS_MAX, Connection, Input};
+use super::traffic::{Connection, Input};
+
+const CONNECTIONS_MAX: usize = 1 << 16;
 
 /// Counts the inputs, or the turns, since the queue was first watched.
 pub type Place = i64;

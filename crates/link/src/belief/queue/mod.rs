@@ -21,7 +21,6 @@ mod traffic;
 mod waiting;
 
 use reqpath_records::SECOND_NS;
-use rustc_hash::FxHashSet;
 
 use super::Belief;
 use crate::instance::Horizon;
@@ -31,7 +30,7 @@ use line::Place;
 use pool::Pool;
 use single::SingleCalls;
 use suspicion::Suspicion;
-use traffic::{Connection, Input, Traffic};
+use traffic::{Input, Traffic};
 use waiting::Turnover;
 pub use waiting::Waiting;
 
@@ -73,7 +72,6 @@ struct Watch {
     follower: Option<Follower>,
     pool: Pool,
     single: SingleCalls,
-    used: FxHashSet<Connection>,
 }
 
 #[derive(Default)]
@@ -138,7 +136,7 @@ impl Belief {
             return queue.waiting.pass(turnover, window, changes, &self.board);
         }
         let watch = queue.watch.get_or_insert_default();
-        let mut traffic = Traffic::of(window, changes, &mut self.model, &mut watch.used, now_ns);
+        let mut traffic = Traffic::of(window, changes, &mut self.model, now_ns);
         let is_of_arrivals = |shortage: Shortage| shortage != Shortage::Cores;
         if queue.standing.is_some_and(|(shortage, _)| is_of_arrivals(shortage)) {
             watch.follower = None;

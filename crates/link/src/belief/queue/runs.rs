@@ -69,8 +69,6 @@ pub struct Runs {
     /// By order, the last run that was sure.
     sure_runs: [Option<Run>; 3],
     orderless_outputs: usize,
-    /// Only first calls on connections have been sent since the last output that had a head.
-    follows_head: bool,
     /// The last input of the latest poll that was served backwards.
     polled: Place,
     /// The times of the last outputs, newest first.
@@ -90,17 +88,13 @@ impl Runs {
         self.recent_ns.push_front(answer.output.at_ns);
         let (earlier, lost) = (self.run.take(), self.orderless_outputs);
         self.orderless_outputs = if answer.head.is_some() { 0 } else { lost + 1 };
-        self.follows_head = answer.head.is_some() || self.follows_head && answer.output.is_connecting;
-        if answer.output.is_connecting && is_trusted && self.follows_head {
-            habits.see_connect(answer.head.is_none() || answer.head == earlier.map(|run| run.head));
-        }
         let Some(head) = answer.head else { return };
         let earlier =
             earlier.filter(|run| run.head.order == head.order && head.steps_from(run.head).abs() <= STRIDE_MAX);
         if let (Some(run), Some(entry)) = (earlier, line.at(head)) {
             let steps = head.steps_from(run.head);
             let input = (steps != 0).then_some(entry.input.message.label);
-            habits.see_step(answer.before, input, &answer.output, steps < 0);
+            habits.see_step(answer.before, input, answer.output.label, steps < 0);
         }
         let run = earlier.unwrap_or_else(|| self.begin(head, lost, line));
         let mut run = Run { head, outputs: run.outputs + 1, ..run };

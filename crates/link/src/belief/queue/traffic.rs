@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use reqpath_records::{Kind, Span, SpanId};
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::FxBuildHasher;
 
 use crate::model::{Class, Method, Model};
 use crate::window::{Changes, Phase, Slot, Window, clamp_time};
@@ -11,9 +11,6 @@ use crate::window::{Changes, Phase, Slot, Window, clamp_time};
 /// A hash of a connection's two ends.
 pub type Connection = u64;
 
-pub const CONNECTIONS_MAX: usize = 1 << 16;
-/// Where more calls than this open a connection, that marks nothing. Were they all taken to be late, any head would fit.
-const CONNECTING_SHARE_MAX: f32 = 0.85;
 const REFUTING_SHARE: f32 = 0.2;
 
 /// A kind of message: first those of calls, by class, then those of requests, by method. Many classes share a kind.
@@ -58,8 +55,6 @@ pub struct Message {
     pub slot: Slot,
     pub label: Label,
     pub connection: Connection,
-    /// It is the first call on its connection, and so may have waited for the connect to get through the queue too.
-    pub is_connecting: bool,
 }
 
 /// A request's arrival, or a call's return.
@@ -82,21 +77,14 @@ pub struct Traffic<'a> {
 }
 
 impl<'a> Traffic<'a> {
-    /// `used` are the connections on which calls have been seen.
-    pub fn of(
-        window: &Window,
-        changes: &'a Changes,
-        model: &mut Model,
-        used: &mut FxHashSet<Connection>,
-        watermark_ns: i64,
-    ) -> Self {
+    pub fn of(window: &Window, changes: &'a Changes, model: &mut Model, watermark_ns: i64) -> Self {
         let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
         let admitted = changes.admitted.iter().map(|&slot| (slot, true));
         for (slot, is_new) in admitted.chain(changes.closed.iter().map(|&slot| (slot, false))) {
             let span = window.span(slot);
             let (start_ns, label) = (clamp_time(span.start_ns), Label::of(span, model));
             let connection = FxBuildHasher.hash_one((span.local.port, span.peer));
-            let start = Message { at_ns: start_ns, start_ns, slot, label, connection, is_connecting: false };
+            let start = Message { at_ns: start_ns, start_ns, slot, label, connection };
             let label = if span.kind == Kind::Client && span.failed() { Label::FAILED_RETURN } else { label };
             let end = Message { at_ns: clamp_time(span.last_ns()), label, ..start };
             let start = is_new.then_some(start);
@@ -107,18 +95,6 @@ impl<'a> Traffic<'a> {
         }
         inputs.sort_by_key(|input| (input.message.at_ns, input.message.start_ns));
         outputs.sort_by_key(|output| output.at_ns);
-        if used.len() > CONNECTIONS_MAX {
-            used.clear();
-        }
-        let is_first_round = used.is_empty();
-        for call in outputs.iter_mut().filter(|output| !output.label.is_request()) {
-            call.is_connecting = used.insert(call.connection) && !is_first_round;
-        }
-        let calls = outputs.iter().filter(|output| !output.label.is_request());
-        if calls.clone().filter(|call| call.is_connecting).count() as f32 > CONNECTING_SHARE_MAX * calls.count() as f32
-        {
-            outputs.iter_mut().for_each(|output| output.is_connecting = false);
-        }
         let (slots, surplus) = (window.slots(), window.open_surplus());
         Traffic { inputs, outputs, admitted: &changes.admitted, slots, surplus, watermark_ns }
     }
