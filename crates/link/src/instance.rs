@@ -5,6 +5,7 @@ use reqpath_records::{Instance, Kind, MILLISECOND_NS, SECOND_NS, Span};
 use crate::belief::Belief;
 use crate::greedy::Greedy;
 use crate::model::Model;
+use crate::orphans::Orphans;
 use crate::report::describe_plans;
 use crate::window::{Changes, Window};
 use crate::{InstanceReport, Library, Matcher};
@@ -50,6 +51,7 @@ pub struct InstanceLinker {
     pub instance: Instance,
     pub window: Window,
     engine: Engine,
+    orphans: Orphans,
     concurrency: f32,
     overflowed: bool,
 }
@@ -60,7 +62,8 @@ impl InstanceLinker {
             Matcher::Belief => Engine::Belief(Box::new(Belief::with_model(model))),
             Matcher::Greedy => Engine::Greedy(Greedy::default()),
         };
-        InstanceLinker { instance, window: Window::default(), engine, concurrency: 0.0, overflowed: false }
+        let (window, orphans) = Default::default();
+        InstanceLinker { instance, window, engine, orphans, concurrency: 0.0, overflowed: false }
     }
 
     /// Takes the service's model if it is much better informed, and no span in custody depends on the present one.
@@ -89,6 +92,8 @@ impl InstanceLinker {
             }
             Engine::Greedy(greedy) => greedy.advance(&mut self.window, &changes, horizon),
         }
+        let finished_requests = finished.iter().filter(|span| span.kind == Kind::Server).count();
+        self.orphans.observe(&self.window.tally, finished_requests, open_requests);
         if horizon.is_final {
             self.window.clear();
             match &mut self.engine {
@@ -114,7 +119,10 @@ impl InstanceLinker {
 
     pub fn report(&self, with_plans: bool) -> InstanceReport {
         let tally = &self.window.tally;
-        let expected_accuracy = (tally.linked_calls > 0).then_some(tally.confidence);
+        let expected_accuracy = match self.orphans.doubtful_linked_share() {
+            Some(share) => Some(share * tally.confidence),
+            None => (tally.linked_calls > 0).then_some(tally.confidence),
+        };
         InstanceReport {
             instance: self.instance,
             expected_accuracy,

@@ -8,6 +8,7 @@ mod host;
 mod instance;
 mod library;
 mod model;
+mod orphans;
 mod report;
 mod saved;
 mod window;

@@ -12,6 +12,7 @@ use crate::model::{Class, Model};
 pub struct InstanceReport {
     pub instance: Instance,
     /// The share of inferred links expected to be right; `None` before the first.
+    /// Calls with no parent count as wrong if they are most of a crowded instance's.
     pub expected_accuracy: Option<f32>,
     /// The expected accuracy is below the promised 90%.
     pub below_floor: bool,

@@ -1,0 +1,46 @@
+//! Notices when most calls get no parent, though a crowd of requests could have made them.
+//!
+//! A search that finds no path at all concludes that the calls are background work, and then has no link to doubt.
+//! Timing cannot tell that from a process whose calls really are, so neither is reported as accurate.
+
+use crate::window::Tally;
+
+const MEMORY_SPANS: f32 = 8000.0;
+/// Among fewer open requests, a search finds the paths that there are.
+const CROWD_MIN: usize = 20;
+/// Fewer lone calls are those of timers, beside requests that make none.
+const LONE_CALLS_MIN: f32 = 100.0;
+const LONE_CALLS_PER_REQUEST_MIN: f32 = 0.25;
+
+/// Fading counts of the calls decided and the requests finished.
+#[derive(Default)]
+pub struct Orphans {
+    linked_calls: f32,
+    lone_calls: f32,
+    requests: f32,
+    crowded_requests: f32,
+    /// The tally's linked and lone calls after the last round.
+    counted: (u64, u64),
+}
+
+impl Orphans {
+    /// Call it after each round.
+    pub fn observe(&mut self, tally: &Tally, finished_requests: usize, open_requests: usize) {
+        let (linked, lone) = ((tally.linked_calls - self.counted.0) as f32, (tally.lone_calls - self.counted.1) as f32);
+        self.counted = (tally.linked_calls, tally.lone_calls);
+        let requests = finished_requests as f32;
+        let crowded = if open_requests >= CROWD_MIN { requests } else { 0.0 };
+        let kept = MEMORY_SPANS / (MEMORY_SPANS + linked + lone + requests);
+        self.linked_calls = kept * (self.linked_calls + linked);
+        self.lone_calls = kept * (self.lone_calls + lone);
+        self.requests = kept * (self.requests + requests);
+        self.crowded_requests = kept * (self.crowded_requests + crowded);
+    }
+
+    /// The share of recent calls that were linked, if the rest cannot be taken for background work.
+    pub fn doubtful_linked_share(&self) -> Option<f32> {
+        let lone_calls_min = self.linked_calls.max(LONE_CALLS_MIN).max(LONE_CALLS_PER_REQUEST_MIN * self.requests);
+        (self.lone_calls > lone_calls_min && self.crowded_requests > 0.5 * self.requests)
+            .then(|| self.linked_calls / (self.linked_calls + self.lone_calls))
+    }
+}
