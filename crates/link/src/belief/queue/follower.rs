@@ -27,6 +27,8 @@ const UNTRUSTED_BELIEF: f32 = 0.5;
 /// A queue begins to stand when this share of a round's outputs are this many inputs behind. A search sees through less.
 const BEGINNING: Backlog = Backlog { inputs: 150, share: 0.6 };
 const LASTING: Backlog = Backlog { inputs: 48, share: 0.5 };
+/// It must also grow by this many inputs in the round. The search copes with what a pause leaves behind.
+const GROWTH_MIN: usize = 16;
 /// For a search that is lost, even a short one is worth following, if it is strictly in order. A loose head is out by as
 /// many places as such a queue is long, and racing threads or a coarse clock give one too.
 const HELPFUL: Backlog = Backlog { inputs: 6, share: 0.4 };
@@ -75,7 +77,9 @@ impl Follower {
         };
         let arrival = |response: &Message| self.line.entries.get(self.owners.arrival(response)?);
         let is_waiting = |response: &Message| arrival(response).is_some_and(|entry| entry.taken_in.is_none());
+        let is_growing = traffic.inputs.len() > traffic.outputs.len() + GROWTH_MIN;
         let is_standing = may_stand
+            && (is_lost || self.was_standing || is_growing)
             && share(lags.iter().filter(|lag| lag.inputs > least.inputs).count()) > least.share
             && !traffic.refutes(is_waiting);
         let is_prompt = !is_standing && share(lags.len()) > PROMPT_SHARE_MIN;

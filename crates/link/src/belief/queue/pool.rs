@@ -29,7 +29,7 @@ const WINNING_VOTES_MIN: f32 = 10.0;
 const WINNING_FACTOR: f32 = 2.5;
 const NEIGHBOURS: std::ops::Range<Place> = 3..8;
 /// It also has this share of a round's voters, since a pause can give a few of them the same number.
-const WINNING_SHARE_MIN: f32 = 0.2;
+const WINNING_SHARE_MIN: f32 = 0.12;
 /// Threads race. An earlier response is taken if it has this share of the winner's votes.
 const RACE_SHARE_MIN: f32 = 0.05;
 const RACE_MAX: Place = 3;
@@ -68,6 +68,7 @@ impl Pool {
         self.give_threads(&mut findings);
         findings.is_standing &=
             winner.is_some() && !traffic.refutes(|response| self.arrivals_before(response.start_ns) > self.floor);
+        findings.is_prompt |= winner.is_none();
         self.forget();
         findings
     }
