@@ -14,6 +14,10 @@ const ANCHOR_WEIGHT_MIN: f32 = 0.3;
 /// Each round, this many new calls are tried as a tick, each with this many as the one before.
 const ANCHORS_MAX: usize = 8;
 const PARTNERS_MAX: usize = 32;
+/// Where links are in doubt, strays never stop coming. So a class may try only this many pairs in vain, and earns more
+/// with time. A timer's earlier ticks are still here when its turn comes.
+const VAIN_PAIRS_MAX: f32 = 600.0;
+const VAIN_PAIRS_PER_NS: f32 = 1e-8;
 /// How many periods back a rhythm is checked.
 const PERIODS: i64 = 16;
 const PERIOD_NS_MIN: i64 = 50 * MILLISECOND_NS;
@@ -40,6 +44,7 @@ pub struct Strays {
     /// The starts of the last call observed, and of the last that was tried as a tick.
     observed_ns: i64,
     tried_ns: i64,
+    vain_pairs: f32,
 }
 
 /// People choose round periods, so a time near one is far likelier to be a period than its neighbours.
@@ -61,21 +66,27 @@ impl Strays {
                 self.strays.push_back(Stray { call: call.as_tick(0), weight });
             }
         }
+        let elapsed_ns = self.observed_ns.saturating_sub(observed_ns) as f32;
+        self.vain_pairs = (self.vain_pairs - VAIN_PAIRS_PER_NS * elapsed_ns).max(0.0);
         self.strays.drain(..self.strays.len().saturating_sub(STRAYS_MAX));
     }
 
     /// Takes out the ticks of the likeliest new rhythm, and gives them in order with the log odds that it is real.
     pub fn take_rhythm(&mut self) -> Option<(Vec<Tick>, f32)> {
+        if self.tried_ns == self.observed_ns || self.vain_pairs > VAIN_PAIRS_MAX {
+            return None;
+        }
         let strays = &*self.strays.make_contiguous();
         let likely = |until: usize| (0..until).rev().filter(|&place| strays[place].weight > ANCHOR_WEIGHT_MIN);
         let anchors = likely(strays.len()).take_while(|&last| strays[last].call.start_ns > self.tried_ns);
         let mut best: Option<(Vec<Tick>, f32)> = None;
-        let mut ticks = Vec::new();
+        let (mut ticks, mut pairs) = (Vec::new(), 0.0);
         let total: f32 = strays.iter().map(|stray| stray.weight).sum();
         for last in anchors.take(ANCHORS_MAX) {
             let rate_per_ns = total / (self.observed_ns - strays[0].call.start_ns).max(1) as f32;
             let is_apart = |&first: &usize| strays[last].call.start_ns - strays[first].call.start_ns >= PERIOD_NS_MIN;
             for first in likely(last).filter(is_apart).take(PARTNERS_MAX) {
+                pairs += 1.0;
                 for (way, share) in WAYS.into_iter().flat_map(|way| JITTER_SHARES.map(|share| (way, share))) {
                     let odds = follow(strays, [first, last], way, share, rate_per_ns, &mut ticks);
                     if odds > best.as_ref().map_or(0.0, |best| best.1) && ticks.len() > 2 {
@@ -86,7 +97,7 @@ impl Strays {
         }
         match &best {
             Some((ticks, _)) => self.strays.retain(|it| ticks.iter().all(|tick| tick.start_ns != it.call.start_ns)),
-            None => self.tried_ns = self.observed_ns,
+            None => (self.tried_ns, self.vain_pairs) = (self.observed_ns, self.vain_pairs + pairs),
         }
         best
     }
