@@ -15,9 +15,10 @@ const GRAVE_DOUBT_MIN: f32 = 0.12;
 /// A watch lasts this long after the last sign of a queue, and at most this long if none is found.
 const WATCH_NS_MIN: i64 = SECOND_NS;
 const WATCH_NS_MAX: i64 = 6 * SECOND_NS;
-/// It then rests, unless the surplus rises by this much more.
+/// It then rests, unless the surplus rises by this much more. Each vain watch doubles the rest, a few times.
 const WAKING_RISE: i64 = 150;
 const REST_NS: i64 = 4 * SECOND_NS;
+const DOUBLINGS_MAX: u32 = 4;
 
 #[derive(Default)]
 pub struct Suspicion {
@@ -27,6 +28,8 @@ pub struct Suspicion {
     watch_ns: Option<(i64, i64)>,
     /// When a watch last gave up, and the surplus then.
     gave_up: Option<(i64, i64)>,
+    /// Since a queue last stood.
+    vain_watches: u32,
 }
 
 impl Suspicion {
@@ -52,17 +55,36 @@ impl Suspicion {
         let rise = surplus as f32 - *usual;
         *usual += rise * if rise > 0.0 { USUAL_RATES.0 } else { USUAL_RATES.1 };
         let is_within = |since_ns: i64, length_ns| (0..length_ns).contains(&(now_ns - since_ns));
+        let rest_ns = REST_NS << self.vain_watches.saturating_sub(1).min(DOUBLINGS_MAX);
         let is_resting =
-            self.gave_up.is_some_and(|(at_ns, then)| is_within(at_ns, REST_NS) && surplus < then + WAKING_RISE);
+            self.gave_up.is_some_and(|(at_ns, then)| is_within(at_ns, rest_ns) && surplus < then + WAKING_RISE);
         if is_standing {
-            self.watch_ns = Some((now_ns, now_ns));
+            (self.watch_ns, self.vain_watches) = (Some((now_ns, now_ns)), 0);
         } else if spans >= SPANS_MIN && (rise > RISE_MIN || is_struggling) && !is_resting {
             self.watch_ns = Some((self.watch_ns.map_or(now_ns, |(since_ns, _)| since_ns), now_ns));
         }
         if self.watch_ns.is_some_and(|(since_ns, _)| !is_within(since_ns, WATCH_NS_MAX)) {
             (self.watch_ns, self.gave_up) = (None, Some((now_ns, surplus)));
+            self.vain_watches += 1;
         }
         self.watch_ns = self.watch_ns.filter(|&(_, cause_ns)| is_within(cause_ns, WATCH_NS_MIN));
         self.watch_ns.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROUND_NS: i64 = SECOND_NS / 4;
+
+    #[test]
+    fn a_process_that_always_struggles_is_seldom_watched_until_its_surplus_rises() {
+        let mut suspicion = Suspicion::default();
+        let rounds = 0..2400;
+        let watched = rounds.filter(|round| suspicion.is_raised(10, 1000, true, false, round * ROUND_NS)).count();
+        assert!((100..360).contains(&watched), "watched for {watched} rounds");
+        assert!(!suspicion.is_raised(10, 1000, true, false, 2400 * ROUND_NS));
+        assert!(suspicion.is_raised(200, 1000, true, false, 2401 * ROUND_NS));
     }
 }
