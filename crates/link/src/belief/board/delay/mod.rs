@@ -21,6 +21,8 @@ const CALLS_MIN: usize = 75;
 const WATCHED_MESSAGES: usize = 64_000;
 /// With less doubt the true gaps have been found, and a peak at another lag is a pause's, or chance.
 const DOUBT_MIN: f32 = 0.45;
+/// With less than this, even the first watch ends.
+const WELL_LINKED_DOUBT_MAX: f32 = 0.03;
 /// Most processes show at a glance that they have no delay, by messages that leave this promptly.
 const PROMPT_NS: f32 = 3e5;
 const PROMPT_SHARE_MIN: f32 = 0.03;
@@ -62,7 +64,10 @@ impl DelayWatch {
         if self.doubted > SAMPLE_MAX {
             (self.watched, self.doubted) = (WATCHED_MESSAGES - SAMPLE_MAX, 0);
         }
-        if self.watched >= WATCHED_MESSAGES && model.delays.reaction_ns == 0 {
+        let is_linked_well = window.tally.doubt().is_some_and(|doubt| doubt < WELL_LINKED_DOUBT_MAX)
+            && window.tally.lone_calls < window.tally.linked_calls / 10;
+        if (self.watched >= WATCHED_MESSAGES || is_linked_well) && model.delays.reaction_ns == 0 {
+            self.watched = WATCHED_MESSAGES;
             self.sample = Sample::default();
             return 0;
         }
