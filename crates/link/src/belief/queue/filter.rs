@@ -16,8 +16,7 @@ const WEIGHT_MIN: f32 = 2e-5;
 const LOSS_CHANCE: f32 = 2e-3;
 const LIKELY_START_CHANCE: f32 = 0.01;
 const TURN_START_CHANCE: f32 = 1e-3;
-const RANDOM_START_CHANCE: f32 = 3e-4;
-const RANDOM_STARTS: u64 = 6;
+const OWNER_START_CHANCE: f32 = 3e-4;
 /// Until habits are trusted, no order is made this much less likely, so that there is a head to learn them from.
 const UNTRUSTED_ORDERLESS_FACTOR: f32 = 0.5;
 /// A poll is this many inputs old, at most, when its first answer is sent.
@@ -26,7 +25,6 @@ const POLL_AGE_MAX: Place = 3;
 const RESUMED_SPREAD: Place = 2;
 /// Tells where to find a head among those of one step.
 const MARKS: usize = 1 << 12;
-const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
 #[derive(Clone, Copy)]
 struct Weighed {
@@ -72,13 +70,10 @@ pub struct Filter {
     heads: Vec<Weighed>,
     /// For each of `heads`: whether it more likely began there than came from another.
     starts: Vec<bool>,
-    /// The first input that arrived after the order was last kept.
-    next_wave: Place,
     /// The input after the last that was answered in order of arrival.
     resumed: Place,
     /// When the present run in order of turns began, and how many outputs ago it was last believed in.
     polled: Option<(i64, usize)>,
-    dice: u64,
     pub work: u64,
     /// The logarithm of how much better order has explained the outputs than none.
     pub evidence: f32,
@@ -93,10 +88,8 @@ impl Default for Filter {
             steps,
             heads,
             starts,
-            next_wave: 0,
             resumed: 0,
             polled: None,
-            dice: 0,
             work: 0,
             evidence: 0.0,
             candidates,
@@ -140,7 +133,6 @@ impl Filter {
         self.steps.push(Step { output, before, heads: first..self.heads.len(), orderless, arrived, polled_ns });
         let likeliest = self.likeliest(self.steps.len() - 1).map(|place| self.heads[place]);
         if let Some(Weighed { head, .. }) = likeliest.filter(|_| orderless < 0.01) {
-            self.next_wave = arrived;
             self.resumed = if head.order == Order::Arrival { head.place + 1 } else { self.resumed };
         }
         self.polled = match likeliest.filter(|it| it.weight > 0.3).map(|it| it.head.order) {
@@ -172,7 +164,7 @@ impl Filter {
         }
     }
 
-    /// Order may begin with a new poll, at the input that a response is known to follow, or anywhere.
+    /// Order may begin with a new poll, where it left off, or at the input that a response is guessed to follow.
     fn start_heads(&mut self, orderless: f32, output: &Message, arrived: Place, counted: Place, scene: Scene) {
         let start = |filter: &mut Self, place, order, chance: f32| {
             if orderless * chance > 0.1 * WEIGHT_MIN {
@@ -192,24 +184,12 @@ impl Filter {
                 heads.filter(|&head| !scene.line.is_gap(head, output.at_ns)).take(2 * RESUMED_SPREAD as usize + 1);
             heads.for_each(|head| start(self, head.place, order, 0.5 * LIKELY_START_CHANCE));
         }
-        start(self, self.next_wave, Order::Arrival, 0.1 * LIKELY_START_CHANCE);
         if let Some(place) = scene.owners.latest_input(output) {
             [Order::Arrival, Order::Backwards]
                 .into_iter()
-                .for_each(|order| start(self, place, order, RANDOM_START_CHANCE));
+                .for_each(|order| start(self, place, order, OWNER_START_CHANCE));
             if let Some(turn) = scene.line.entries.get(place).and_then(|entry| entry.turn) {
                 start(self, turn, Order::Turns, TURN_START_CHANCE);
-            }
-        }
-        let floor = scene.floor.max(scene.line.entries.first);
-        for count in 0..if arrived > floor { RANDOM_STARTS } else { 0 } {
-            // Multiples of the golden ratio spread more evenly than chance would.
-            self.dice = self.dice.wrapping_add(GOLDEN);
-            let place = floor + (((self.dice >> 32) * (arrived - floor) as u64) >> 32) as Place;
-            match (count % 3, scene.line.entries.get(place).and_then(|entry| entry.turn)) {
-                (0, _) => start(self, place, Order::Backwards, RANDOM_START_CHANCE),
-                (1, Some(turn)) => start(self, turn, Order::Turns, RANDOM_START_CHANCE),
-                _ => start(self, place, Order::Arrival, RANDOM_START_CHANCE),
             }
         }
     }
@@ -258,17 +238,7 @@ impl Filter {
         if self.starts[next] {
             return self.origin(step, None, scene);
         }
-        // The likeliest origin would never be out of order, and so would never teach that some are.
-        let draw = |(weight, place): (f32, usize)| {
-            (if scene.is_trusted { weight / self.exponential(place) } else { weight }, place)
-        };
-        heads.clone().filter_map(weigh).map(draw).max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, place)| place)
-    }
-
-    /// A random draw. Dividing weights by such draws makes each the largest in proportion to it.
-    fn exponential(&self, place: usize) -> f32 {
-        let bits = (self.dice ^ place as u64).wrapping_mul(GOLDEN).rotate_left(29).wrapping_mul(GOLDEN) >> 41;
-        -((bits as f32 + 0.5) / (1 << 23) as f32).ln()
+        heads.clone().filter_map(weigh).max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, place)| place)
     }
 
     /// Works back from the last output, and gives the answers of all but the last `left` outputs.

@@ -1,14 +1,11 @@
 //! What a process tends to send for each kind of input, learned while following its queue.
 
 use super::traffic::Label;
-use crate::model::{Class, Model};
 
 const LABELS: usize = Label::COUNT;
-/// In outputs. Memory grows while the habits are trusted, and that of the disorder is short.
-const MEMORY_MIN: f32 = 3000.0;
-const MEMORY_PER_FIT: f32 = 100.0;
+/// In outputs.
+const MEMORY: f32 = 3000.0;
 const STEP_MEMORY: f32 = 1000.0;
-const MEMORY: f32 = 8000.0;
 /// How many observations each prior counts as.
 const PRIOR_WEIGHT: f32 = 12.0;
 /// The share of inputs that are answered by a response, before any is seen: of arrivals, and of returns.
@@ -23,8 +20,6 @@ const DISORDER_PRIOR: f32 = 0.1;
 const DISORDER_RANGE: (f32, f32) = (0.01, 0.9);
 /// A swap of two inputs takes three odd steps, of which one goes back.
 const ODD_STEPS_PER_BACKSTEP: f32 = 3.0;
-/// Plans count as this many requests.
-const ADOPTED_REQUESTS: f32 = 200.0;
 /// Nothing is ruled out.
 const SHARE_MIN: f32 = 0.003;
 
@@ -45,8 +40,6 @@ struct Counts {
 
 pub struct Habits {
     counts: Counts,
-    /// Since the habits were last not trusted.
-    fits: f32,
     /// The probability of each output, given the input that it is the first answer to.
     pub answer: Table,
     /// Given the output before: the probability of each output, and of each that also takes no new input.
@@ -67,7 +60,6 @@ impl Default for Habits {
         let counts = Counts { answers, pairs, followed, siblings, taken, silent, steps: 0.0, backsteps: 0.0 };
         Habits {
             counts,
-            fits: 0.0,
             answer: table,
             next: table,
             sibling: table,
@@ -84,32 +76,6 @@ fn share(count: f32, total: f32, prior: f32) -> f32 {
 }
 
 impl Habits {
-    /// Starts from what the plans say.
-    pub fn adopt(&mut self, model: &Model) {
-        let counts = &mut self.counts;
-        for state in model.plans.states.iter().filter(|state| !state.rows.is_empty()) {
-            let request = Label::of_request(state.key.method);
-            let label = |class: Class| if class >= Class::START { request } else { Label::of_call(class) };
-            let (after, seen) =
-                (label(state.key.after).index(), model.methods.entries[usize::from(state.key.method.0)].1.seen);
-            let scale = ADOPTED_REQUESTS * seen
-                / model.evidence.seen
-                / model.plans.state(model.plans.start(state.key.method)).visits().max(1.0);
-            for row in &state.rows {
-                let (output, count) = (label(row.step.class).index(), scale * row.count);
-                if row.step.trigger.is_input() {
-                    counts.answers[after][output] += count;
-                } else {
-                    counts.siblings[after][output] += count;
-                    // Of two parallel calls, one returns to no answer.
-                    [after, output].into_iter().for_each(|call| counts.silent[call] += 0.5 * count);
-                }
-                counts.followed[after] += count;
-                counts.taken[after] += count;
-            }
-        }
-    }
-
     pub fn see_output(&mut self, before: Label, output: Label) {
         self.counts.pairs[before.index()][output.index()] += 1.0;
     }
@@ -138,7 +104,6 @@ impl Habits {
     }
 
     pub fn fit(&mut self, is_trusted: bool) {
-        self.fits = if is_trusted { self.fits + 1.0 } else { 0.0 };
         let counts = &mut self.counts;
         let seen: [f32; LABELS] =
             std::array::from_fn(|output| counts.pairs.iter().map(|row| row[output]).sum::<f32>() + 0.01);
@@ -167,7 +132,7 @@ impl Habits {
         let disorder = share(ODD_STEPS_PER_BACKSTEP * counts.backsteps, counts.steps, DISORDER_PRIOR);
         let disorder = if is_trusted { disorder } else { self.disorder };
         self.disorder = disorder.clamp(DISORDER_RANGE.0, DISORDER_RANGE.1);
-        counts.fade(((MEMORY_MIN + self.fits * MEMORY_PER_FIT).min(MEMORY) / (calls + responses)).min(1.0));
+        counts.fade((MEMORY / (calls + responses)).min(1.0));
     }
 }
 
