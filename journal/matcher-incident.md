@@ -14,22 +14,21 @@ Two throwaway programs were told the true plans, and fitted their gaps to the tr
 
 The first gives an **upper bound**. It starts at the truth and samples the posterior by swapping runs of calls between two
 requests, for 400 sweeps. The bound is the mean share of samples that each call spends with its commonest parent. A chain that
-mixes poorly stays near the truth, which can only raise it. It holds as far as that model is right.
+mixes poorly stays near the truth, which can only raise it. It holds only for methods that use no other evidence.
 
 | the sampler also knows | Java, slow phase | Java, failed requests | Go, slow phase | Go, failed requests |
 | --- | --- | --- | --- | --- |
 | nothing more | 85.2% | 75.7% | 90.8% | 83.9% |
 | the true gaps of the ten nearest inputs | 85.6% | 75.9% | | |
-| and connection reuse | 85.6% | 76.0% | 95.0% | 90.2% |
+| and whether a call took the last one's connection | 85.6% | 76.0% | 95.0% | 90.2% |
 
-So neither the neighbours' lag nor connections hold much for Java. Its delay comes after a task has left the queue and freed its
-connection, and is independent for each message. Two kinds of call set the limit. A timeout has a fixed length, so requests that time out together
+We concluded that neither the neighbours' lag nor connections hold much for Java, since its delay comes after a task has left the queue
+and freed its connection. That was wrong for the inputs that meet a pause: *when* a connection is next used tells a great deal. Two kinds of call set the limit. A timeout has a fixed length, so requests that time out together
 can swap calls unseen: failed calls are bounded at 60% on Java and 79% to 85% on Go. And nothing depends on which request got a parallel
 call that was not the last to return: 57% and 65% on Java. The callee's record cannot help, since nothing in it depends on the parent.
 
-**The two aims of 95% are above these bounds.** With every link of every other process right, the slow phase would get 94.4% and
-failed requests 90.9%. Java's bound is firm, as its gaps are nearly independent. Go's is softer: we already beat its first row, and an exact
-model of its scheduler might raise its last. Even with Go perfect, the two would be 95.8% and 93.5%.
+By these bounds, with every link of every other process right, the slow phase would get 94.4% and failed requests 90.9%. We called both aims of 95%
+impossible. [matcher-haze.md](matcher-haze.md) has a bound that allows for the reuse's time, by which only the second is.
 
 The second program shows what **can be reached**. It is belief propagation with a beam of 100, scored on Java's calls of seconds 13 to 16.
 
@@ -185,10 +184,11 @@ stay within 0.01, and `busy` on seed 301 gives the same bytes.
 | Not teaching a doubted lag; spells with shorter or longer memory, or taught mostly by sure links | -0.2 to 0 |
 | Other lengths of wave or queue, or a lower threshold for a stall | -0.1 to +0.1 |
 
-## Where the limit lies
+## Where that left us
 
-The promise now holds on most seeds and not on all: over seeds 301 to 306 and 401 to 406 Java averages 91.1% by `reconstruct`, and only 303 misses, by 0.14. The instance is still reported as below 90% during the slow
-phase. There it gets 75% to 78%, close to the 77.6% of the program that was told the plans and the pauses, so more work on the search is unlikely to buy a margin.
+At `11abb25` the promise held on most seeds and not on all: over seeds 301 to 306 and 401 to 406 Java averaged 91.1% by `reconstruct`, and 303 missed, by 0.14.
+Its slow phase got 75% to 78%, close to the 77.6% of the program that was told the plans and the pauses, so we expected no margin from more work on the search.
+But that program had a beam too. [matcher-haze.md](matcher-haze.md) goes on from here, and has the present limit.
 
-What remains is mostly the two kinds of call that set the bound, and loops of five or more calls, at 15% to 40%: each step has several
+What remained was mostly the two kinds of call that set the bound, and loops of five or more calls, at 15% to 40%: each step has several
 candidates, one response cannot single out a path, and the rivals that could are still open.

@@ -116,4 +116,4 @@ Over half of our errors are parallel calls that are not the last to return: two 
 nothing later depends on which got which. On the two such calls we get 92.8% and 95.7%, and the sampler 93.3% and 96.6%. On all other calls we get
 98.9% to 99.7%, and it 99.6% to 99.9%.
 
-[matcher-limit.md](matcher-limit.md) covers `marrowgate`, and [matcher-incident.md](matcher-incident.md) the incident.
+[matcher-limit.md](matcher-limit.md) covers `marrowgate`, and [matcher-incident.md](matcher-incident.md) and [matcher-haze.md](matcher-haze.md) the incident.
