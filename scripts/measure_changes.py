@@ -137,6 +137,13 @@ def new_instance(request: Request, process: Process) -> None:
         span["instance"] += "-new"
 
 
+def new_service(request: Request, process: Process) -> None:
+    """It has no model to borrow, so it starts cold."""
+    new_instance(request, process)
+    for span in [request.span, *request.calls]:
+        span["service"] += "-new"
+
+
 def new_version(request: Request, process: Process) -> None:
     rotate(2)(request, process)
     new_instance(request, process)
@@ -169,6 +176,7 @@ CHANGES = {
     "swap-calls": Change(swap_calls, keep),
     "chain-to-fan-out": Change(keep, fan_out, fan_out),
     "fan-out-to-chain": Change(fan_out, keep),
+    "cold-start": Change(keep, new_service),
     "new-instance": Change(keep, new_instance, judged_s=(0, 1)),
     "new-version": Change(keep, new_version),
     "pooled-threads": Change(pooled_threads, pooled_threads),
@@ -189,6 +197,8 @@ def link(arguments: argparse.Namespace, name: str, is_steady: bool) -> Outcome:
             is_after = request.span["start_ns"] >= process.start_ns + arguments.at * SECOND_NS
             (change.steady if is_steady else change.after if is_after else change.before)(request, process)
             spans += [request.span, *request.calls]
+        if change.after is milliseconds and not is_steady:
+            milliseconds(Request(process.requests[0].span, process.others), process)
         spans += process.others
     parents = {}
     with tempfile.TemporaryDirectory() as folder:

@@ -10,8 +10,11 @@ use rustc_hash::FxBuildHasher;
 
 use crate::window::Slot;
 
-/// The clock is coarse once this many starts and ends in a row are whole milliseconds apart.
+/// The clock is coarse once this many starts and ends are whole milliseconds apart.
 const WHOLE_STEPS_MIN: u32 = 16;
+/// A few finer times among them change nothing: in one round taken as fine, whole milliseconds pass for a fixed delay.
+const WHOLE_STEPS_MAX: u32 = 64;
+const FINE_STEP_COST: u32 = 4;
 
 #[derive(Default)]
 pub struct Clock {
@@ -24,8 +27,10 @@ impl Clock {
         for time_ns in times_ns.take(2 * WHOLE_STEPS_MIN as usize) {
             match time_ns - std::mem::replace(&mut self.last_ns, time_ns) {
                 0 => {}
-                step_ns if step_ns % MILLISECOND_NS == 0 => self.whole_steps = self.whole_steps.saturating_add(1),
-                _ => self.whole_steps = 0,
+                step_ns if step_ns % MILLISECOND_NS == 0 => {
+                    self.whole_steps = WHOLE_STEPS_MAX.min(self.whole_steps + 1)
+                }
+                _ => self.whole_steps = self.whole_steps.saturating_sub(FINE_STEP_COST),
             }
         }
     }
@@ -45,4 +50,20 @@ impl Clock {
 fn spread_ns(gap_ns: i64, spans: [Slot; 2]) -> f32 {
     let whole_ns = (gap_ns + MILLISECOND_NS / 2) / MILLISECOND_NS * MILLISECOND_NS;
     (whole_ns + MILLISECOND_NS / 4) as f32 + (FxBuildHasher.hash_one(spans) % (MILLISECOND_NS as u64 / 2)) as f32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_stays_coarse_through_one_finely_timed_span_but_not_through_many() {
+        let whole = |from: i64| (from..from + 32).map(|count| count * MILLISECOND_NS);
+        let mut clock = Clock::default();
+        clock.observe(whole(1));
+        clock.observe(whole(33).take(29).chain([70_000_123, 80_000_456, 90 * MILLISECOND_NS]));
+        assert!(clock.is_coarse());
+        clock.observe(whole(100).map(|time_ns| time_ns + time_ns / 1000));
+        assert!(!clock.is_coarse());
+    }
 }
