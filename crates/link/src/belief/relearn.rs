@@ -10,19 +10,37 @@ use super::drift::Collapse;
 use super::trial::{Fits, Trial, Verdict};
 use crate::instance::Horizon;
 use crate::model::plans::StateKey;
-use crate::window::Window;
+use crate::window::{Tally, Window};
 
-/// With less of the links in doubt, a trial has little to gain. Plans that have drifted are then accepted after a while.
+/// With less of the links in doubt, a trial has little to gain.
 const DOUBT_MIN: f32 = 0.01;
+/// A plan that lacks a step can be sure of all its links. So that share of calls with no parent counts too, from this many.
+const LONE_CALLS_MIN: u64 = 50;
+/// Plans that have drifted harmlessly are accepted after this long.
 const ACCEPTED_AFTER_NS: i64 = 10 * SECOND_NS;
 /// A trial doubles the work, and a process with little signal drifts for ever. So trials take one part in this many
 /// of the time, beyond a few in a row.
 const TIME_PARTS: i64 = 20;
 const BURST_NS: i64 = 6 * SECOND_NS;
 
+/// When a drift was found, and how many calls had been decided.
+#[derive(Clone, Copy)]
+struct Onset {
+    at_ns: i64,
+    linked_calls: u64,
+    lone_calls: u64,
+}
+
+impl Onset {
+    fn has_lost_calls(self, tally: &Tally) -> bool {
+        let (linked, lone) = (tally.linked_calls - self.linked_calls, tally.lone_calls - self.lone_calls);
+        lone >= LONE_CALLS_MIN && lone as f32 > DOUBT_MIN * linked as f32
+    }
+}
+
 #[derive(Default)]
 pub struct Relearning {
-    drifted_since_ns: Option<i64>,
+    onset: Option<Onset>,
     collapse: Collapse,
     trial: Option<Box<Trial>>,
     /// When the time taken by past trials will have been earned.
@@ -38,18 +56,20 @@ impl Belief {
             if let Some(verdict) = trial.judge(fits, now_ns) {
                 self.end_trial(verdict, now_ns);
             }
-        } else if self.is_trial_due(window.tally.doubt(), now_ns) {
+        } else if self.is_trial_due(&window.tally, now_ns) {
             let model = self.model.without_plans_of(&self.teacher.drift.suspects());
             self.relearning.trial = Some(Box::new(Trial::new(model, now_ns)));
             self.teacher.fits = Some(Fits::default());
         }
     }
 
-    fn is_trial_due(&mut self, doubt: Option<f32>, now_ns: i64) -> bool {
+    fn is_trial_due(&mut self, tally: &Tally, now_ns: i64) -> bool {
         let (relearning, drift) = (&mut self.relearning, &mut self.teacher.drift);
-        relearning.drifted_since_ns = drift.is_found().then(|| relearning.drifted_since_ns.unwrap_or(now_ns));
-        let is_in_doubt = doubt.is_some_and(|doubt| doubt > DOUBT_MIN);
-        if !is_in_doubt && relearning.drifted_since_ns.is_some_and(|since_ns| now_ns - since_ns > ACCEPTED_AFTER_NS) {
+        let now = Onset { at_ns: now_ns, linked_calls: tally.linked_calls, lone_calls: tally.lone_calls };
+        relearning.onset = drift.is_found().then(|| relearning.onset.unwrap_or(now));
+        let (doubt, onset) = (tally.doubt(), relearning.onset.unwrap_or(now));
+        let is_in_doubt = doubt.is_some_and(|doubt| doubt > DOUBT_MIN) || onset.has_lost_calls(tally);
+        if !is_in_doubt && now_ns - onset.at_ns > ACCEPTED_AFTER_NS {
             drift.accept();
         }
         let is_wanted = relearning.collapse.is_found(doubt, &self.model, now_ns) || is_in_doubt && drift.is_found();
