@@ -1,5 +1,7 @@
 //! Turns the matcher's beliefs into evidence for its model.
 
+use reqpath_records::MILLISECOND_NS;
+
 use super::board::Board;
 use super::drift::Drift;
 use super::event::NEVER_NS;
@@ -31,6 +33,13 @@ const HINTED_DOUBT_MIN: f32 = 5e-4;
 /// Gaps have shifted if this share more than twice the usual is badly explained. They are then relearned for a while.
 const SHIFT_SHARE_MIN: f32 = 0.3;
 const SHIFT_ROUNDS: u8 = 3;
+/// In a crowd most requests find some path through the new gaps, and fewer are badly explained. With this share, gaps
+/// have shifted if under the second share of the latest are quick. Seven in ten usually are, and a pause spares most.
+const SLOWED_SHARE_MIN: f32 = 0.1;
+const QUICK_SHARE_MIN: f32 = 0.25;
+/// A quick reaction takes up to this many typical gaps. The latest are to the inputs of this long.
+const QUICK_GAPS_MAX: f32 = 1.5;
+const LATEST_NS: i64 = 250 * MILLISECOND_NS;
 
 #[derive(Default)]
 pub struct Teacher {
@@ -52,13 +61,15 @@ impl Teacher {
         self.wants_hints = is_crowded || doubted_share > HINTED_DOUBT_MIN;
     }
 
-    /// Notices when far more of the requests that just closed are badly explained than usual.
+    /// Notices when far more of the requests that just closed are badly explained than usual, or quick gaps cease.
     pub fn watch_for_shift(&mut self, tracks: &[Track], model: &mut Model, board: &Board) {
         let fresh = || tracks.iter().filter(|track| track.closed_searches == 1 && track.was_just_searched(board));
         let surprised: f32 = fresh().map(|track| track.lattice.surprise.min(1.0)).sum();
         let share = surprised / (fresh().count() as f32 + 10.0);
         self.shifted_rounds = self.shifted_rounds.saturating_sub(1);
-        if share > SHIFT_SHARE_MIN + 2.0 * self.surprised_share && !model.is_cold() {
+        let has_slowed =
+            || share > SLOWED_SHARE_MIN && !board.haze.is_thick && quick_share(fresh(), model, board) < QUICK_SHARE_MIN;
+        if !model.is_cold() && (share > SHIFT_SHARE_MIN + 2.0 * self.surprised_share || has_slowed()) {
             model.expect_new_gaps();
             self.shifted_rounds = SHIFT_ROUNDS;
         }
@@ -158,6 +169,18 @@ impl Teacher {
         }
         row.is_slow
     }
+}
+
+/// Of the latest reactions in these requests. A few tell little, so it starts from five in ten.
+fn quick_share<'a>(tracks: impl Iterator<Item = &'a Track>, model: &Model, board: &Board) -> f32 {
+    let (mut quick, mut all) = (5.0, 10.0);
+    for arc in tracks.flat_map(|track| &track.lattice.arcs).filter(|arc| arc.is_reaction()) {
+        if board[arc.taken.source].input_ns() > board.watermark_ns - LATEST_NS {
+            quick += arc.belief * f32::from(arc.taken.gap_ns < QUICK_GAPS_MAX * model.shapes.typical_ns);
+            all += arc.belief;
+        }
+    }
+    quick / all
 }
 
 /// The part of a move's weight that is owed to the lag. Where the lag is doubted its step keeps the share that it has,

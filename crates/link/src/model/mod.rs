@@ -44,6 +44,7 @@ const PLAN_MEMORY_MAX: f32 = 1000.0;
 const SHARED_MEMORY_MAX: f32 = 8000.0;
 /// The evidence that old gaps keep when a process changes speed.
 const SHIFTED_COUNT: f32 = 30.0;
+const SHIFTED_LAG_SHARE: f32 = 0.05;
 /// The lag is followed when this many calls start within one long gap, or this share of links is in doubt.
 const CROWDED_CALLS_MIN: f32 = 1.5;
 const LAG_DOUBT_MIN: f32 = 0.004;
@@ -245,6 +246,9 @@ impl Model {
         self.shapes.reaction.loosen(SHIFTED_COUNT);
         self.shapes.sibling.loosen(SHIFTED_COUNT);
         self.plans.loosen_gaps(SHIFTED_COUNT / 3.0);
+        if let Some(lag) = &mut self.lag {
+            lag.fit(self.shapes.masses(Trigger::Join), SHIFTED_LAG_SHARE);
+        }
         self.prepare();
     }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use reqpath_link::{HostLinker, Library, Options};
 
-use crate::process::{Process, assert_at_least};
+use crate::process::{Process, assert_at_least, serve_shop};
 
 const CHAIN: [&str; 3] = ["token", "query", "stock"];
 
@@ -76,10 +76,24 @@ fn plans_are_kept_when_one_changes_during_a_slowdown() {
     for (gap_ms, seconds) in [(0.2, 0.0..5.0), (3.0, 5.0..12.0)] {
         process.gap_ms = gap_ms;
         let has_fallback = gap_ms > 1.0;
-        crate::process::serve_shop(&mut process, 700.0, seconds.clone());
+        serve_shop(&mut process, 700.0, seconds.clone());
         process.serve("GET /price", 100.0, seconds, |handler| {
             handler.call(if has_fallback { "cache" } else { "rates" }, 100.0);
         });
     }
     assert_at_least(process.link().percent_right_during(10.0..12.0), 85.0);
+}
+
+/// It gets over 97% two seconds later. Going only by badly explained requests gets 87%.
+#[test]
+fn gaps_that_grow_tenfold_are_followed_in_their_first_second() {
+    let percent = |seed| {
+        let mut process = Process::new(seed);
+        for (gap_ms, seconds) in [(0.2, 0.0..4.0), (2.0, 4.0..8.0)] {
+            process.gap_ms = gap_ms;
+            serve_shop(&mut process, 1000.0, seconds);
+        }
+        process.link().percent_right_during(4.0..5.0)
+    };
+    assert_at_least((1..=4).map(percent).sum::<f64>() / 4.0, 91.0);
 }
