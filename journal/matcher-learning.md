@@ -40,16 +40,18 @@ to a call that failed just before (`c49bf85`) gave 93%. Keeping unwanted calls f
 
 [matcher-incident.md](matcher-incident.md) takes the incident from there.
 
-## Deploys
+## Deploys, at first
+
+This section and the next describe `11abb25`. [matcher-deploys.md](matcher-deploys.md) has what replaced them.
 
 To test a deploy we gave every method another's plan at second 12. The real captures were back within 2 points in 10 s. But on two seeds of four, `busy`'s
 Go process entered a haze, where few requests get a search for novel steps, and stayed at 9% and 17% of links. A cold start does far better than
-that, so a warm model is now given up when doubt stays over 45% and gaps have not grown (`804150a`). The test on gaps keeps the plans through a slowdown,
+that, so a warm model was given up when doubt stayed over 45% and gaps had not grown (`804150a`). The test on gaps kept the plans through a slowdown,
 where the Java process's doubt reaches 41%. The same seeds then got 94% and 98% on that process.
 
-The aim of 2 points is still missed. What we saw left was a wrong plan that fits fairly well, such as one
+The aim of 2 points was still missed. What we saw left was a wrong plan that fits fairly well, such as one
 call of a fan-out learned as not awaited, and it raises too little doubt. Over four seeds the busy processes then got 96.0%; making such steps rarer
-again gave 95.5%, and not seeking them after a sibling 95.8%. A toy process with gaps of 0.6 ms recovers only from 24% to 70%, of 94%.
+again gave 95.5%, and not seeking them after a sibling 95.8%. A toy process with gaps of 0.6 ms recovered only from 24% to 70%, of 94%.
 
 How much is lost depends on which plans change places. A script rotated the names of `busy`'s four methods, in alphabetical order, from second 12.
 These are points lost by the four busy processes over seconds 22 to 30, with `--live`, against the unaltered run.
@@ -62,12 +64,11 @@ These are points lost by the four busy processes over seconds 22 to 30, with `--
 | new names instead: plans start empty, and the rest of the model is kept | 0.0 | 0.0 | 0.0 | 0.1 | -0.1 |
 | a cold start at second 15 | 0.1 | 0.0 | 0.0 | 0.0 | 0.0 |
 
-**The limit is in noticing the change, not in the input or the time allowed.** Forgetting everything, even 3 s late, loses nothing. Keeping the wrong plans
+**The limit was in noticing the change, not in the input or the time allowed.** Forgetting everything, even 3 s late, loses nothing. Keeping the wrong plans
 does not mend itself: in the four worst runs, seconds 28 to 30 were only 0.4 to 2.8 points better than seconds 22 to 24. Those are the Go process, at 52% to 81% of links with a
-mean confidence of 78% to 83%. That flags the instance, but is far from the 45% of doubt at which plans are given up. The milder losses come with a confidence of 92% or more.
-A test against the process's own former doubt might catch both. It is not built, and would have to spare a slowdown.
+mean confidence of 78% to 83%. That flags the instance, but was far from the 45% of doubt at which plans were given up. The milder losses come with a confidence of 92% or more.
 
-## Hints that turn false
+## Hints that turn false, at first
 
 A script gave the real Go capture exact thread ids, and from second 12 random ones out of four. Figures are links right with `--live`, one run each.
 
@@ -79,7 +80,7 @@ A script gave the real Go capture exact thread ids, and from second 12 random on
 | the same, withheld from 250 ms after the change | 99.4% | 97.0% | 98.5% | 98.7% |
 | withheld from the change on | 99.4% | 98.1% | 98.3% | 98.8% |
 
-The aim is to lose nothing. Noticing within one round would leave a loss of 0.9 points for a second, against 5.1 now. No such detector was tried.
+The aim is to lose nothing. Noticing within one round would leave a loss of 0.9 points for a second, against 5.1.
 
 ## Not done
 
