@@ -5,6 +5,7 @@ milliseconds, confidences were 11 points too high on the input that we knew, and
 
 The inputs are one simulated process with four plans and unordered, lognormal gaps, named by median gap and requests at once; a second,
 simpler generator; and the real captures with their times cut to whole milliseconds. Figures are from one run each.
+The steps are in the order in which we took them, so each section's figures are for the matcher of its time.
 
 ## Millisecond clocks
 
@@ -43,9 +44,7 @@ report 61% where it got 73%, so the discount there now starts at a doubt of 20%,
 | the second generator, 3 ms | 6% | 9.4 | 3.1 |
 | the Go capture in milliseconds, which was among the 18 | 68% | 8.7 | **5.2** |
 
-[accuracy.md](../docs/accuracy.md) has the errors of the final matcher on a further seed, which are larger.
-
-## Where the limit lies
+## Wrong plans
 
 In this range a process may settle on a wrong plan, and its beliefs do not show it. At the same mean doubt, links believed at over 0.9
 were 98% right in one run and 4% right in another, where a fan-out had been learned for the wrong method. With the right plan, beliefs
@@ -66,7 +65,7 @@ tried on only the next three calls, and a wait explains whatever is left.
 | the same only where many calls fit in a gap, taking cold gaps as 1 ms | 61% at 4 ms, but a cold `marrowgate` loses 0.1 points and costs more |
 | the same only once gaps are known to be long (`57e7e52`) | of eight new runs, two gained 15 to 21 points and three lost 7 to 32 |
 
-None was kept. The runs that went wrong had mean confidences under 90%, which flags the instance.
+None was kept then. The runs that went wrong had mean confidences under 90%, which flags the instance.
 
 ## Can anything in the output correct it?
 
@@ -84,4 +83,50 @@ the same parent.
 
 Each run has a map that meets the aim, but nothing that we can see says which. Mean confidence was from 7 points too low to 13 too high. Two runs at 6 ms and
 4 ms said 32% and 31%, and of the links that they made 28% and 18% were right. At 12 ms one seed was 0.1 too high and another 12.4. Every run's mean confidence was
-under 86%, so the flag for 90% is sounder than the figure.
+under 86%, so the flag for 90% was sounder than the figure.
+
+## A replay whose links are known
+
+Since each run has its own map, the matcher now measures it (`101fb46`). A copy of the matcher links the decided requests again, each moved to a
+random time with the calls that it was given. That traffic is as crowded as the real one, and its true links are known. The copy's excess
+at each level of confidence corrects the real links. It runs for 20 s and rests for 120 s.
+
+The first version had a fault. The copy judged for itself whether it was in a haze, and often differed from its original. Beliefs are too
+modest out of a haze and too sure in one, so the correction then had the wrong sign. It also stopped in a haze with little doubt, which is just where firm bids hide the doubt.
+
+These are 16 runs with 66% to 97% of links right, on top of `af86961`: gaps of 2.8 and 3.2 ms at 500 requests, 8 and 10 ms at 100, and two of the second generator.
+The variants were switches in one build, and have no commits.
+
+| variant | mean error | worst | over the aim |
+| --- | --- | --- | --- |
+| no replay | 4.0 | 6.2 | 11 |
+| the first version | 3.5 | 7.8 | 9 |
+| count its links only while both agree on the haze | 2.5 | 5.2 | 7 |
+| the copy takes its original's haze | 2.1 | 3.8 | 5 |
+| and runs in any haze (kept) | 1.9 | 3.1 | 5 |
+| and judges only requests whose links all had a confidence of 0.4 | 2.0 | 3.7 | 5 |
+| as kept, with one correction for a haze and one for none | 1.9 | 3.1 | 5 |
+
+The last also lost the flag of a process whose haze ended as its traffic drained.
+
+Loops of up to 12 calls at 500 requests at once gain most. They get 74% of links with the right plan. With no replay they claim 98% and are
+not flagged. With it they claim 75% from the fourth second on.
+
+**Where it does not run.** Above a doubt of 25% the plans may be wrong. The replayed traffic follows them, so the copy has an easier task. On 18 harder runs the mean error
+was 6.3 with that bound, 6.1 with a bound of 40%, and 8.2 with none, which also cost half as much CPU again. The replay has no shared lag, so it needs
+successive first gaps to be uncorrelated. That bound fell from 0.12 to 0.04: the Java process of `incident` is near 0.1, paid for a replay all through
+its slow phase, and gained nothing. Out of a haze it needs two calls within a typical gap. That spares the dozens of `marrowgate` processes that ran it for no gain.
+
+## Better maps, tried again
+
+We recorded 18 more facts about each link of 37 runs, such as its method's own doubt, its strongest rival and the chance that its request's path was lost. The replay was off.
+
+| map | judged on | mean error | worst |
+| --- | --- | --- | --- |
+| the present one | | 5.3 | 11.3 |
+| logistic, with the nine best terms | the runs that it was fitted to | 4.8 | 9.6 |
+| boosted trees on five facts | other runs | 4.7 | 12.5 |
+| boosted trees on 22 facts | other runs | 3.4 | 12.1 |
+
+None was kept. The worst case hardly moved, and the best trees took the two `incident` processes from an error of 1 to errors of 4 and 7.
+On the first 29 of those runs, a discount by each method's own doubt was worse than one by the process's: 6.4 against 5.0.

@@ -40,6 +40,8 @@ pub struct Haze {
     /// It became thick at the end of the last round.
     is_new: bool,
     lost_share: f32,
+    /// For a copy of the matcher, which must bid as its original does: whether that is in a haze.
+    pub imposed: Option<bool>,
 }
 
 impl Haze {
@@ -79,12 +81,15 @@ impl Belief {
     pub(super) fn watch_for_haze(&mut self) {
         let lost: f32 = self.tracks.iter().map(|track| track.lattice.lost).sum();
         let lost_share = lost / (self.tracks.len() as f32 + SAMPLE_MIN);
-        let is_thick = if self.board.haze.is_thick {
+        let Haze { is_thick: was_thick, imposed, .. } = self.board.haze;
+        let is_thick = if let Some(is_thick) = imposed {
+            is_thick
+        } else if was_thick {
             lost_share > CLEAR_SHARE_MAX || self.board.has_crowds && self.fresh_doubt() > CHAINED_DOUBT_MIN
         } else {
             lost_share > THICK_SHARE_MIN && !self.model.is_cold() && self.fresh_doubt() > DOUBT_MIN
         };
-        self.board.haze = Haze { is_thick, is_new: is_thick && !self.board.haze.is_thick, lost_share };
+        self.board.haze = Haze { is_thick, is_new: is_thick && !was_thick, lost_share, imposed };
         if is_thick {
             self.learn_spells();
         } else {

@@ -15,14 +15,16 @@ use super::calibration::Correction;
 use crate::instance::Horizon;
 use crate::window::{Changes, Window};
 
-/// Below this share of links in doubt, confidences need no correction.
+/// The firm bids of a haze hide doubt. Out of one, confidences need no correction below this share of links in doubt.
 const DOUBT_MIN: f32 = 0.05;
-/// Firm bids hide some of the doubt.
-const HAZY_DOUBT_MIN: f32 = 0.015;
 /// Above this the plans may be wrong. The copy is then given an easier task, since its traffic follows them.
 const DOUBT_MAX: f32 = 0.25;
+/// Nor do they where fewer calls start within a typical gap.
+const CROWDED_CALLS_MIN: f32 = 2.0;
+/// A check that has begun goes on down to this much doubt.
+const RUNNING_DOUBT_MIN: f32 = 0.015;
 /// Between the first gaps of successive requests.
-const CORRELATION_MAX: f32 = 0.12;
+const CORRELATION_MAX: f32 = 0.04;
 const CORRELATED_PAIRS_MIN: f32 = 150.0;
 const CORRELATED_PAIRS_MAX: f32 = 2000.0;
 /// A check about doubles the work while it runs. So it then rests this many times as long.
@@ -118,15 +120,24 @@ impl Mock {
 }
 
 impl Belief {
+    fn may_err(&self) -> bool {
+        let doubt = self.calibration.doubt();
+        match self.self_check.mock {
+            _ if self.is_hazy() => true,
+            Some(_) => doubt > RUNNING_DOUBT_MIN,
+            None => doubt > DOUBT_MIN && self.board.calls_per_ns() * self.model.shapes.typical_ns > CROWDED_CALLS_MIN,
+        }
+    }
+
     /// Call it after each round, with the fragments that left in it.
     pub fn check_self(&mut self, fragments: &[Fragment], horizon: Horizon) {
         let can_work = !horizon.is_final && horizon.effort >= 1.0 && !self.is_queued();
-        let doubt_min = if self.is_hazy() || self.self_check.mock.is_some() { HAZY_DOUBT_MIN } else { DOUBT_MIN };
+        let may_err = self.may_err();
         let (doubt, now_ns, check) = (self.calibration.doubt(), horizon.watermark_ns, &mut self.self_check);
-        if doubt > doubt_min {
+        if may_err {
             check.neighbours.observe(fragments);
         }
-        let is_wanted = (doubt_min..DOUBT_MAX).contains(&doubt) && check.neighbours.is_absent();
+        let is_wanted = may_err && doubt < DOUBT_MAX && check.neighbours.is_absent();
         if let Some(mock) =
             check.mock.take_if(|mock| !(is_wanted && can_work && (0..RUN_NS).contains(&(now_ns - mock.from_ns))))
         {
@@ -137,6 +148,8 @@ impl Belief {
             check.mock = Some(Box::new(Mock { matcher, window, from_ns: now_ns, spans, parents }));
         }
         if let Some(mock) = &mut check.mock {
+            // Soft bids are too modest and firm ones too sure, so the copy must make the same kind.
+            mock.matcher.board.haze.imposed = Some(self.board.haze.is_thick);
             mock.advance(horizon, &mut self.calibration.correction);
             fragments.iter().for_each(|fragment| mock.play(fragment, now_ns));
             check.checked_doubt = doubt;

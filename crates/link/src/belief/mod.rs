@@ -173,8 +173,7 @@ impl Belief {
             }
             self.teacher.teach_early(&self.tracks, &mut self.model, &mut self.board, pass > 0);
             // A cold model's gaps show only now.
-            let calls_per_ns = self.board.lanes.iter().map(|lane| lane.rate_per_ns).sum();
-            self.model.set_strictness(calls_per_ns, doubt);
+            self.model.set_strictness(self.board.calls_per_ns(), doubt);
             if !self.search_again(pass == 0 && !self.effort.is_hurried) {
                 break;
             }

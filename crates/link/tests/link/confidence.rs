@@ -1,8 +1,9 @@
 //! Confidences where gaps of milliseconds leave many links in doubt.
 
+use rand::Rng;
 use reqpath_records::{Kind, SECOND_NS};
 
-use crate::process::{EPOCH_NS, Process, serve_shop};
+use crate::process::{EPOCH_NS, Outcome, Process, serve_shop};
 
 /// Its plans are learned while gaps are short.
 fn slowed_shop(seed: u64, gap_ms: f64) -> Process {
@@ -14,16 +15,36 @@ fn slowed_shop(seed: u64, gap_ms: f64) -> Process {
     process
 }
 
+/// Mean confidence less the share right, in points, of the links made after this many seconds.
+fn excess_after(process: &Process, outcome: &Outcome, seconds: i64) -> f32 {
+    let late_calls =
+        process.spans.iter().filter(|it| it.kind == Kind::Client && it.start_ns > EPOCH_NS + seconds * SECOND_NS);
+    let links =
+        late_calls.filter_map(|call| Some((outcome.links.get(&call.id)?.1.confidence, outcome.is_right(call.id))));
+    let excesses: Vec<f32> = links.map(|(confidence, is_right)| confidence - f32::from(is_right)).collect();
+    100.0 * excesses.iter().sum::<f32>() / excesses.len() as f32
+}
+
 #[test]
 fn a_process_in_some_doubt_measures_its_confidences() {
     let process = slowed_shop(41, 5.0);
     let outcome = process.link();
-    let late_calls =
-        process.spans.iter().filter(|it| it.kind == Kind::Client && it.start_ns > EPOCH_NS + 10 * SECOND_NS);
-    let links =
-        late_calls.filter_map(|call| Some((outcome.links.get(&call.id)?.1.confidence, outcome.is_right(call.id))));
-    let excesses: Vec<f32> = links.map(|(confidence, is_right)| confidence - f32::from(is_right)).collect();
-    let error = 100.0 * excesses.iter().sum::<f32>() / excesses.len() as f32;
+    let error = excess_after(&process, &outcome, 10);
     assert!(outcome.percent_right_during(10.0..16.0) < 95.0, "with so little doubt an error would not show");
     assert!(error.abs() < 2.0, "confidence is off by {error} points");
+}
+
+#[test]
+fn loops_whose_firm_bids_hide_their_doubt_are_flagged() {
+    let mut process = Process::new(42);
+    process.gap_ms = 0.12;
+    process.serve("GET /list", 1000.0, 0.0..10.0, |handler| {
+        handler.call("list", 60.0);
+        (0..handler.process.rng.random_range(1..=12)).for_each(|_| _ = handler.call("row", 60.0));
+    });
+    let outcome = process.link();
+    let error = excess_after(&process, &outcome, 7);
+    assert!(outcome.percent_right_during(7.0..10.0) < 90.0, "the input is meant to be too hard");
+    assert!(outcome.linker.reports()[0].below_floor);
+    assert!(error.abs() < 5.0, "confidence is off by {error} points");
 }

@@ -100,6 +100,10 @@ impl Board {
         &self.lanes[usize::from(self[call].class.0)]
     }
 
+    pub fn calls_per_ns(&self) -> f32 {
+        self.lanes.iter().map(|lane| lane.rate_per_ns).sum()
+    }
+
     pub fn gather_strays(&mut self) {
         let older = &self.offers[..place_from(&self.offers, self.unbid_ns)];
         self.strays.clear();
