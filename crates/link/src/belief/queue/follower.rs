@@ -8,6 +8,7 @@ use super::owners::Owners;
 use super::runs::{Lag, Runs};
 use super::scene::Scene;
 use super::traffic::{Message, Traffic};
+use crate::model::Model;
 
 /// Outputs are settled this many at a time, by the evidence of this many more. One poll's turns must be settled by the next.
 const SETTLED_OUTPUTS: usize = 24;
@@ -59,9 +60,9 @@ pub struct Follower {
 
 impl Follower {
     /// `is_lost` says that the search gets most links wrong, or cannot keep up.
-    pub fn follow(&mut self, traffic: &Traffic, is_lost: bool) -> Findings {
+    pub fn follow(&mut self, traffic: &Traffic, model: &Model, is_lost: bool) -> Findings {
         if self.line.entries.end() == 0 {
-            self.rehearse(traffic);
+            if model.is_cold() { self.rehearse(traffic) } else { self.habits.adopt(model) }
         }
         let evidence = self.see(traffic, traffic.outputs.len()) / traffic.outputs.len().max(1) as f32;
         let (taken, mut lags) = self.runs.end_round(&mut self.line, traffic.watermark_ns);
@@ -83,7 +84,13 @@ impl Follower {
             && !traffic.refutes(is_waiting);
         let is_prompt = !is_standing && share(lags.len()) > PROMPT_SHARE_MIN;
         self.was_standing = is_standing || self.was_standing && !is_prompt;
-        Findings { taken, is_standing, is_prompt, work: std::mem::take(&mut self.filter.work) }
+        Findings {
+            taken,
+            is_standing,
+            is_prompt,
+            ordered_share: share(lags.len()).min(1.0),
+            work: std::mem::take(&mut self.filter.work),
+        }
     }
 
     /// Learns from the first outputs several times over. The head is then near the newest input, and if it were lost

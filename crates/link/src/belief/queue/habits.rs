@@ -1,6 +1,7 @@
 //! What a process tends to send for each kind of input, learned while following its queue.
 
 use super::traffic::Label;
+use crate::model::{Class, Model};
 
 const LABELS: usize = Label::COUNT;
 /// In outputs.
@@ -20,6 +21,8 @@ const DISORDER_PRIOR: f32 = 0.1;
 const DISORDER_RANGE: (f32, f32) = (0.01, 0.9);
 /// A swap of two inputs takes three odd steps, of which one goes back.
 const ODD_STEPS_PER_BACKSTEP: f32 = 3.0;
+/// Plans count as this many requests.
+const ADOPTED_REQUESTS: f32 = 200.0;
 /// Nothing is ruled out.
 const SHARE_MIN: f32 = 0.003;
 
@@ -76,6 +79,32 @@ fn share(count: f32, total: f32, prior: f32) -> f32 {
 }
 
 impl Habits {
+    /// Starts from what the plans say.
+    pub fn adopt(&mut self, model: &Model) {
+        let counts = &mut self.counts;
+        for state in model.plans.states.iter().filter(|state| !state.rows.is_empty()) {
+            let request = Label::of_request(state.key.method);
+            let label = |class: Class| if class >= Class::START { request } else { Label::of_call(class) };
+            let (after, seen) =
+                (label(state.key.after).index(), model.methods.entries[usize::from(state.key.method.0)].1.seen);
+            let scale = ADOPTED_REQUESTS * seen
+                / model.evidence.seen
+                / model.plans.state(model.plans.start(state.key.method)).visits().max(1.0);
+            for row in &state.rows {
+                let (output, count) = (label(row.step.class).index(), scale * row.count);
+                if row.step.trigger.is_input() {
+                    counts.answers[after][output] += count;
+                } else {
+                    counts.siblings[after][output] += count;
+                    // Of two parallel calls, one returns to no answer.
+                    [after, output].into_iter().for_each(|call| counts.silent[call] += 0.5 * count);
+                }
+                counts.followed[after] += count;
+                counts.taken[after] += count;
+            }
+        }
+    }
+
     pub fn see_output(&mut self, before: Label, output: Label) {
         self.counts.pairs[before.index()][output.index()] += 1.0;
     }

@@ -39,6 +39,9 @@ const WAITING_MAX: Place = 1 << 16;
 /// Following more spans than this would take a core by itself. A round counts as lasting within this range.
 const SPANS_PER_NS_MAX: f32 = 8e-5;
 const ROUND_NS_RANGE: (f32, f32) = (2.5e8, 1e9);
+/// For each round, and for each unit of that share. The latter was fitted to real and simulated processes.
+const MISSED_RATE: f32 = 0.2;
+const MISSED_POWER: f32 = 4.0;
 const LOST_DOUBT_MIN: f32 = 0.5;
 /// A queue that has not been seen for this long is given up.
 const UNSEEN_NS_MAX: i64 = 2 * SECOND_NS;
@@ -51,6 +54,8 @@ struct Findings {
     /// A long queue was seen, or it was seen that there is none. Neither may hold.
     is_standing: bool,
     is_prompt: bool,
+    /// The share of outputs that were followed.
+    ordered_share: f32,
     work: u64,
 }
 
@@ -77,6 +82,8 @@ pub struct Queue {
     watch: Option<Box<Watch>>,
     /// With the watermark at which it was last seen.
     standing: Option<(Shortage, i64)>,
+    /// A moving average of the share of outputs that a standing queue's head has missed.
+    missed_share: f32,
 }
 
 impl Queue {
@@ -84,12 +91,12 @@ impl Queue {
         self.standing.is_some()
     }
 
-    /// Lowers the confidence of a link that rests on order alone.
+    /// A request whose input was missed has lost its path, and may be fairly sure of another.
     pub fn discount(&self, confidence: f32, request: Slot, window: &Window) -> f32 {
-        match (&self.watch, self.standing) {
-            (Some(watch), Some((Shortage::Single, _))) => confidence * watch.single.confidence_max(request, window),
-            _ => confidence,
+        if let (Some(watch), Some((Shortage::Single, _))) = (&self.watch, self.standing) {
+            return confidence * watch.single.confidence_max(request, window);
         }
+        if self.missed_share < 0.01 { confidence } else { confidence.powf(1.0 + MISSED_POWER * self.missed_share) }
     }
 
     /// Says which findings to go by.
@@ -104,6 +111,9 @@ impl Queue {
             !of(shortage).is_prompt && (0..UNSEEN_NS_MAX).contains(&(watermark_ns - seen_ns))
         };
         self.standing = seen.map(|shortage| (shortage, watermark_ns)).or(self.standing.filter(may_stand));
+        if let Some((shortage, _)) = self.standing {
+            self.missed_share += MISSED_RATE * (1.0 - of(shortage).ordered_share);
+        }
         seen.or(earlier)
     }
 }
@@ -112,6 +122,7 @@ impl Belief {
     /// Gives the changes that the board should hear of, if they are not the window's.
     pub(super) fn follow_queue(&mut self, window: &Window, changes: &Changes, horizon: Horizon) -> Option<Changes> {
         let (queue, now_ns) = (&mut self.queue, horizon.watermark_ns);
+        queue.missed_share *= 1.0 - MISSED_RATE;
         let is_struggling = self.effort.is_cut_short() || Suspicion::is_grave(&window.tally);
         let elapsed_ns = (now_ns - self.board.watermark_ns) as f32;
         let is_flood =
@@ -135,7 +146,7 @@ impl Belief {
             watch.follower.get_or_insert_default();
         }
         let is_lost = self.effort.was_exhausted || window.tally.doubt().is_some_and(|doubt| doubt > LOST_DOUBT_MIN);
-        let cores = watch.follower.as_mut().map(|follower| follower.follow(&traffic, is_lost));
+        let cores = watch.follower.as_mut().map(|follower| follower.follow(&traffic, &self.model, is_lost));
         let findings = [cores.unwrap_or_default(), watch.pool.follow(&traffic), watch.single.follow(&traffic, window)];
         let shortage = queue.judge(&findings, now_ns);
         match findings.iter().map(|findings| findings.work).sum() {

@@ -60,7 +60,8 @@ impl Pool {
             *votes > 0.1
         });
         let voters = responses.iter().step_by(responses.len() / VOTERS_MAX + 1);
-        let mut findings = Findings { work: VOTER_WORK * voters.len() as u64, ..Findings::default() };
+        let mut findings =
+            Findings { ordered_share: 1.0, work: VOTER_WORK * voters.len() as u64, ..Findings::default() };
         voters.clone().for_each(|response| self.vote(response));
         let winner = self.winner(voters.len());
         self.lead = winner.or(self.lead);

@@ -53,7 +53,8 @@ impl SingleCalls {
 
     pub fn follow(&mut self, traffic: &Traffic, window: &Window) -> Findings {
         let mut arrivals = traffic.inputs.iter().filter(|input| input.message.label.is_request()).peekable();
-        let (mut findings, mut least, mut earlier_queue) = (Findings::default(), usize::MAX, 0);
+        let (mut findings, mut least, mut earlier_queue) =
+            (Findings { ordered_share: 1.0, ..Findings::default() }, usize::MAX, 0);
         (self.calls, self.misfits) = (COUNTS_KEPT * self.calls, COUNTS_KEPT * self.misfits);
         let (mut gaps_ns, mut intervals_ns, mut last_call_ns) = (Vec::new(), [Vec::new(), Vec::new()], None);
         for (place, call) in traffic.outputs.iter().enumerate().filter(|(_, output)| !output.label.is_request()) {

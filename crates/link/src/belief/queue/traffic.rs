@@ -29,11 +29,11 @@ impl Label {
         }
     }
 
-    fn of_call(class: Class) -> Self {
+    pub fn of_call(class: Class) -> Self {
         Label((class.0 % (Self::HALF - 1)) as u8)
     }
 
-    fn of_request(method: Method) -> Self {
+    pub fn of_request(method: Method) -> Self {
         Label((Self::HALF + method.0 % Self::HALF) as u8)
     }
 
