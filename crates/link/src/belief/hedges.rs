@@ -85,10 +85,14 @@ impl Delays {
         let mut open = self.ends;
         (1..BINS).rev().for_each(|bin| open[bin - 1] += open[bin]);
         let count = |first: usize| self.strays[first..first + PEAK_BINS].iter().sum::<f32>();
-        let exposure = |bin: usize| (open[bin] + 1.0) * bin_start_ns(bin);
+        // A bin counts one stray for each call, so where strays are many its count is not in proportion to its width.
+        let room = |first: usize| PEAK_BINS as f32 * (open[first] + 1.0);
+        let rate = |first: usize| -(1.0 - count(first) / room(first)).ln() / bin_start_ns(first);
+        let rates: Vec<f32> = (0..BINS - PEAK_BINS).map(rate).collect();
         let strength = |first: usize| {
             let flanks = FLANK_BINS.flat_map(|distance| [first - distance, first + distance]);
-            let expected = flanks.map(|flank| count(flank) / exposure(flank)).fold(0.0, f32::max) * exposure(first);
+            let rate = flanks.map(|flank| rates[flank]).fold(0.0, f32::max);
+            let expected = room(first) * (1.0 - (-rate * bin_start_ns(first)).exp());
             (count(first) - expected) / (DEVIATIONS * (expected + 2.0).sqrt()).max(HEDGED_SHARE_MIN * open[first])
         };
         let is_full = |&first: &usize| count(first) > DEVIATIONS.max(HEDGED_SHARE_MIN * open[first]);

@@ -48,3 +48,15 @@ fn rare_hedges_are_found_when_a_deploy_brings_them_to_one_of_two_methods() {
         assert_at_least(process.link().percent_right_during(14.0..18.0), 99.0);
     }
 }
+
+/// Without its hedges it would get 90%.
+#[test]
+fn a_timer_is_found_among_hundreds_of_hedges_a_second() {
+    let mut process = Process::new(21);
+    process.serve("GET /find", 2500.0, 0.0..6.0, |handler| {
+        handler.call("token", 60.0);
+        hedge(handler, "read", 60.0, 80.0, true);
+        handler.call("render", 60.0);
+    });
+    assert_at_least(process.link().percent_right_during(4.0..6.0), 98.0);
+}
