@@ -60,6 +60,8 @@ pub struct Changes {
 pub struct Tally {
     pub linked_calls: u64,
     pub lone_calls: u64,
+    /// The lone calls that are not taken for background work.
+    pub lost_calls: u64,
     /// A moving average over recent links.
     pub confidence: f32,
 }
@@ -188,6 +190,7 @@ impl Window {
 
     pub fn leave_unlinked(&mut self, call: Slot, parent_lost: bool) {
         self.tally.lone_calls += 1;
+        self.tally.lost_calls += u64::from(parent_lost);
         self.send_alone(call, Solo::Lone { parent_lost });
     }
 

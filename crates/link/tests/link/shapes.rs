@@ -101,3 +101,19 @@ fn a_fixed_delay_is_dropped_as_soon_as_it_ends() {
     assert_at_least(outcome.percent_right_during(1.0..3.5), 98.0);
     assert_at_least(outcome.percent_right_during(5.0..8.0), 98.0);
 }
+
+#[test]
+fn calls_that_lost_their_request_count_against_the_expected_accuracy() {
+    let mut process = Process::new(87);
+    process.serve("GET /quote", 500.0, 0.0..10.0, |handler| {
+        handler.call("rates", 20.0);
+        // No path leads to a call that is sent well after the response.
+        if handler.chance(0.15) {
+            handler.send_at(handler.now_ns + ms(500.0), "rates", 20.0);
+        }
+    });
+    let outcome = process.link();
+    // Some pass for background work.
+    let report = &outcome.linker.reports()[0];
+    assert!(outcome.percent() < 90.0 && report.expected_accuracy < Some(0.93), "{report:?}");
+}
