@@ -77,7 +77,10 @@ impl Cursor {
 
     pub fn join_after(&self, taken: &Move, board: &Board) -> Slot {
         // A request that goes on when the first of two like calls returns does not wait for the other.
-        let has_won_race = taken.step.trigger == Trigger::Return(board[self.join].class) && taken.follows_plan();
+        // One that replaces each of several as it returns is keeping a window full, and waits for them all.
+        let class = board[self.join].class;
+        let is_refill = || taken.step.class == class && self.pending_len > 2;
+        let has_won_race = taken.step.trigger == Trigger::Return(class) && taken.follows_plan() && !is_refill();
         let is_later = board[taken.message].end_ns >= self.join_ns(board);
         if !taken.step.is_aside && (is_later || has_won_race) { taken.message } else { self.join }
     }
