@@ -80,7 +80,9 @@ fn describe_step(model: &Model, state: &State, row: &Row, requests: f32) -> Step
         Trigger::Return(class) => format!("{} returned", name(class).map_or("a call", Name::as_str)),
     };
     let trigger = if row.step.is_aside { trigger + "; not awaited" } else { trigger };
-    let [p10_ns, p50_ns, p90_ns, p99_ns] = [0.1, 0.5, 0.9, 0.99].map(|share| row.gaps.quantile_ns(share) as i64);
+    let delay_ns = if row.step.trigger.is_input() { model.delays.reaction_ns } else { model.delays.sibling_ns };
+    let [p10_ns, p50_ns, p90_ns, p99_ns] =
+        [0.1, 0.5, 0.9, 0.99].map(|share| delay_ns + row.gaps.quantile_ns(share) as i64);
     let gap = GapQuantiles { p10_ns, p50_ns, p90_ns, p99_ns };
     StepReport {
         after: name(state.key.after),

@@ -1,9 +1,10 @@
-//! Learned models as bytes: a version, the models, their timers, and a checksum of all that.
+//! Learned models as bytes: a version, the models, their timers and fixed delays, and a checksum of all that.
 
 use reqpath_records::Instance;
 
 use crate::model::Model;
 use crate::model::beat::Beats;
+use crate::model::delays::Delays;
 
 const VERSION: u8 = 3;
 
@@ -17,10 +18,11 @@ pub enum RestoreError {
 
 pub fn encode<'a>(models: impl Iterator<Item = (Instance, &'a Model)>) -> Vec<u8> {
     let models: Vec<_> = models.map(|(instance, model)| (instance, model.abridged())).collect();
-    let mut bytes = postcard::to_extend(&models, vec![VERSION]).expect("a model holds nothing that postcard refuses");
     let callees = models.iter().flat_map(|(_, model)| &model.callees.entries);
-    bytes = postcard::to_extend(&Vec::from_iter(callees.map(|(_, callee)| &callee.beats)), bytes)
-        .expect("nor do its timers");
+    let beats: Vec<&Beats> = callees.map(|(_, callee)| &callee.beats).collect();
+    let delays: Vec<Delays> = models.iter().map(|(_, model)| model.delays).collect();
+    let mut bytes = postcard::to_extend(&(&models, beats, delays), vec![VERSION])
+        .expect("a model holds nothing that postcard refuses");
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes
 }
@@ -32,10 +34,12 @@ pub fn decode(bytes: &[u8]) -> Result<Vec<(Instance, Model)>, RestoreError> {
         [VERSION, body @ ..] => {
             let (mut models, rest): (Vec<(Instance, Model)>, _) =
                 postcard::take_from_bytes(body).map_err(|_| RestoreError::Damaged)?;
-            // The first release saved no timers.
-            let beats: Vec<Beats> = postcard::from_bytes(rest).unwrap_or_default();
+            // The first release saved neither.
+            let (beats, rest): (Vec<Beats>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
+            let delays: Vec<Delays> = postcard::from_bytes(rest).unwrap_or_default();
             let callees = models.iter_mut().flat_map(|(_, model)| &mut model.callees.entries);
             callees.zip(beats).for_each(|((_, callee), beats)| callee.beats = beats);
+            models.iter_mut().zip(delays).for_each(|((_, model), delays)| model.delays = delays);
             models.iter_mut().for_each(|(_, model)| model.prepare());
             Ok(models)
         }

@@ -1,6 +1,8 @@
 //! The fixed times with which a process's gaps begin. Gaps are learned without them.
 
-#[derive(Clone, Copy, Default, PartialEq)]
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Delays {
     /// From an input to the message that it sets off.
     pub reaction_ns: i64,

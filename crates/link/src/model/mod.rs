@@ -327,6 +327,7 @@ impl Model {
     }
 
     /// Refits whatever has enough new evidence.
+            delays: self.delays,
     pub fn fit(&mut self) {
         if let Some(kept) = self.evidence.take(SHARED_MEMORY_MAX) {
             self.fit_shared(kept);
