@@ -87,7 +87,10 @@ impl Belief {
         } else if was_thick {
             lost_share > CLEAR_SHARE_MAX || self.board.has_crowds && self.fresh_doubt() > CHAINED_DOUBT_MIN
         } else {
-            lost_share > THICK_SHARE_MIN && !self.model.is_cold() && self.fresh_doubt() > DOUBT_MIN
+            // In a blurred process a beam may hold most paths, but only firm bids settle which is whose.
+            let is_blurred = self.model.is_blurred(self.board.calls_per_ns());
+            let share_min = if is_blurred { CLEAR_SHARE_MAX } else { THICK_SHARE_MIN };
+            lost_share > share_min && !self.model.is_cold() && self.fresh_doubt() > DOUBT_MIN
         };
         self.board.haze = Haze { is_thick, is_new: is_thick && !was_thick, lost_share, imposed };
         if is_thick {

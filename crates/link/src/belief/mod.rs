@@ -25,6 +25,7 @@ mod lane;
 mod lattice;
 mod leftovers;
 mod mock;
+mod pairs;
 mod queue;
 mod relearn;
 mod review;
@@ -174,6 +175,9 @@ impl Belief {
             self.teacher.teach_early(&self.tracks, &mut self.model, &mut self.board, pass > 0);
             // A cold model's gaps show only now.
             self.model.set_strictness(self.board.calls_per_ns(), doubt);
+            if self.model.is_strict() {
+                self.count_pairs();
+            }
             if !self.search_again(pass == 0 && !self.effort.is_hurried) {
                 break;
             }

@@ -48,8 +48,8 @@ const SHIFTED_LAG_SHARE: f32 = 0.05;
 /// The lag is followed when this many calls start within one long gap, or this share of links is in doubt.
 const CROWDED_CALLS_MIN: f32 = 1.5;
 const LAG_DOUBT_MIN: f32 = 0.004;
-/// A young model is strict when this many calls start within one typical gap, unless less than this share is in doubt.
-const STRICT_CALLS_MIN: f32 = 5.0;
+const BLURRED_CALLS_MIN: f32 = 3.0;
+/// The young model of a blurred process is strict, unless less than this share of links is in doubt.
 const STRICT_DOUBT_MIN: f32 = 0.2;
 
 /// A request's method, as an index.
@@ -200,10 +200,15 @@ impl Model {
         self.is_strict
     }
 
+    /// Whether several calls start within a typical gap.
+    pub fn is_blurred(&self, calls_per_ns: f32) -> bool {
+        calls_per_ns * self.shapes.typical_ns > BLURRED_CALLS_MIN
+    }
+
     pub fn set_strictness(&mut self, calls_per_ns: f32, doubt: Option<f32>) {
-        let is_crowded = calls_per_ns * self.shapes.typical_ns > STRICT_CALLS_MIN;
-        self.is_strict =
-            is_crowded && self.evidence.seen < STRICT_MAX && doubt.is_none_or(|doubt| doubt > STRICT_DOUBT_MIN);
+        self.is_strict = self.is_blurred(calls_per_ns)
+            && self.evidence.seen < STRICT_MAX
+            && doubt.is_none_or(|doubt| doubt > STRICT_DOUBT_MIN);
     }
 
     pub fn is_new(&self, method: Method) -> bool {
@@ -322,12 +327,12 @@ impl Model {
             lag: self.lag.clone(),
             evidence: self.evidence,
             revisions: self.revisions,
+            delays: self.delays,
             ..Model::default()
         }
     }
 
     /// Refits whatever has enough new evidence.
-            delays: self.delays,
     pub fn fit(&mut self) {
         if let Some(kept) = self.evidence.take(SHARED_MEMORY_MAX) {
             self.fit_shared(kept);

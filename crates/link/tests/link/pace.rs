@@ -59,9 +59,11 @@ fn a_busy_process_that_slows_down_gets_the_same_links_in_a_backlog() {
 #[test]
 fn a_process_in_doubt_gets_the_same_fragments_however_its_steps_are_cut() {
     let mut process = Process::new(43);
-    process.gap_ms = 3.0;
+    process.gap_ms = 5.0;
     serve_shop(&mut process, 1000.0, 0.0..4.0);
-    let prompt = process.link().fragments;
+    let outcome = process.link();
+    assert!(outcome.linker.reports()[0].below_floor, "a process that is sure may take long rounds");
+    let prompt = outcome.fragments;
     for batches_per_step in [2, 3, 100] {
         assert!(fragments(&process, batches_per_step, 1.0) == prompt, "{batches_per_step} batches a step");
     }

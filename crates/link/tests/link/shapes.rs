@@ -1,6 +1,7 @@
 //! Requests of other shapes than a short chain: long loops, wide fan-outs, many branches and fixed delays.
 
 use rand::Rng;
+use reqpath_link::{HostLinker, Library, Options};
 
 use crate::process::{Handler, Process, assert_at_least, ms};
 
@@ -116,4 +117,78 @@ fn calls_that_lost_their_request_count_against_the_expected_accuracy() {
     // Some pass for background work.
     let report = &outcome.linker.reports()[0];
     assert!(outcome.percent() < 90.0 && report.expected_accuracy < Some(0.93), "{report:?}");
+}
+
+#[test]
+fn a_restored_model_knows_its_delay() {
+    let (mut first, mut successor) = (Process::new(80), Process::new(81));
+    successor.instance = first.instance;
+    serve_with_delay(&mut first, 0.0..4.0, 30.0);
+    // Too few messages to measure the delay from.
+    serve_with_delay(&mut successor, 0.0..0.06, 30.0);
+    let restored = HostLinker::restore("host".into(), Options::default(), &first.link().linker.save()).unwrap();
+    let plan = &restored.reports_with_plans()[0].plans[0];
+    let usual = plan.steps.iter().filter(|step| step.per_request > 0.5);
+    assert_eq!(usual.filter(|step| (ms(30.0)..ms(30.5)).contains(&step.gap.p50_ns)).count(), 4);
+    assert_at_least(successor.link_with(restored, &Library::default()).percent(), 98.0);
+}
+
+#[test]
+fn plans_are_found_where_many_calls_start_within_each_gap() {
+    let mut process = Process::new(82);
+    process.gap_ms = 0.6;
+    process.serve("GET /order", 1500.0, 0.0..5.0, |handler| {
+        ["token", "query", "stock"].iter().for_each(|method| _ = handler.call(method, 60.0));
+    });
+    process.serve("GET /basket", 400.0, 0.0..5.0, |handler| {
+        handler.call("token", 60.0);
+        for _ in 0..handler.process.rng.random_range(1..=6) {
+            handler.call("price", 60.0);
+        }
+    });
+    process.serve("POST /ship", 700.0, 0.0..5.0, |handler| {
+        handler.react();
+        let mut start_ns = handler.now_ns;
+        for method in ["token", "query", "price"] {
+            handler.now_ns = handler.now_ns.max(handler.send_at(start_ns, method, 60.0).last_ns());
+            start_ns += handler.process.about_ns(0.3);
+        }
+        handler.call("stock", 60.0);
+    });
+    assert_at_least(process.link().percent(), 95.5);
+}
+
+#[test]
+fn gaps_spread_evenly_from_zero_are_not_taken_for_a_delay() {
+    for seed in 83..86 {
+        let mut process = Process::new(seed);
+        process.gap_ms = 0.005;
+        let think = |handler: &mut Handler| handler.now_ns += handler.process.rng.random_range(0..ms(2.0));
+        process.serve("GET /quote", 1200.0, 0.0..3.0, |handler| {
+            for method in ["token", "rates", "tax"] {
+                think(handler);
+                handler.call(method, 80.0);
+            }
+            think(handler);
+        });
+        assert_at_least(process.link().percent(), 95.0);
+    }
+}
+
+/// Ten calls, three at a time.
+fn keep_window_full(handler: &mut Handler) {
+    handler.call("list", 60.0);
+    handler.fan_out(&["item"; 3], 60.0);
+    let mut ends_ns: Vec<i64> = handler.process.spans.iter().rev().take(3).map(|call| call.last_ns()).collect();
+    for _ in 0..7 {
+        ends_ns.sort_unstable();
+        handler.now_ns = ends_ns[0];
+        ends_ns[0] = handler.call("item", 60.0).last_ns();
+    }
+    handler.now_ns = ends_ns.into_iter().max().expect("three calls are open");
+}
+
+#[test]
+fn a_sliding_window_of_calls_is_not_taken_for_a_race() {
+    assert_at_least(percent_right(86, 30.0, 30.0, keep_window_full), 97.0);
 }

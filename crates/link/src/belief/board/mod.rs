@@ -11,6 +11,7 @@ use super::event::{Event, NEVER_NS};
 use super::haze::Haze;
 use super::inputs::Inputs;
 use super::lane::{Lane, Offers, place_from};
+use super::pairs::Pairs;
 use crate::model::hints::{Marks, Trio};
 use crate::window::{Slot, Window};
 pub use admission::TIE_SPREAD_NS_MAX;
@@ -43,6 +44,7 @@ pub struct Board {
     connections: Connections,
     pub reuse: Reuse,
     pub sequels: Sequels,
+    pub pairs: Pairs,
     pub clock: Clock,
     delay_watch: DelayWatch,
     pub watermark_ns: i64,

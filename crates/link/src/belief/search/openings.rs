@@ -8,7 +8,7 @@ use crate::belief::event::NEVER_NS;
 
 use crate::model::Class;
 use crate::model::forecast::Forecast;
-use crate::model::plans::Trigger;
+use crate::model::plans::{StateKey, Trigger};
 use crate::model::state::{Choice, LAG_SHARE_PRIOR};
 use crate::model::trouble::Reaction;
 use crate::window::Slot;
@@ -17,6 +17,9 @@ use crate::window::Slot;
 const LANES_MAX: usize = 12;
 const NOVEL_RETURNS_MAX: usize = 4;
 const SEQUEL_PROBABILITY: f32 = 0.2;
+const FAN_OUT_PROBABILITY: f32 = 0.15;
+/// A method is known to make a call once it has been seen to this often.
+const KNOWN_VISITS_MIN: f32 = 3.0;
 /// The work of looking into a lane, beyond the first few.
 const LANE_WORK: u64 = 2;
 const FREE_LANES: usize = 3;
@@ -206,6 +209,9 @@ impl<'a> Search<'a> {
                 ..odds
             };
         }
+        if opening.trigger == Trigger::Sibling && self.may_complete_fan_out(opening.cursor, stranger) {
+            return Odds { probability: odds.probability.max(FAN_OUT_PROBABILITY), ..odds };
+        }
         // A failure often takes a form never seen, such as a refused connection, and then fails its request.
         if self.board[stranger.call].failed && self.board[self.request].failed {
             return Odds { probability: odds.probability.max(0.05), ..odds };
@@ -217,6 +223,17 @@ impl<'a> Search<'a> {
             }
             _ => odds,
         }
+    }
+
+    /// Only the last of a fan-out's calls to return is tied to what follows, so a strict model first learns it as a
+    /// choice of one call, and leaves the others stray.
+    fn may_complete_fan_out(&self, cursor: &Cursor, stranger: &Stranger) -> bool {
+        let plans = &self.model.plans;
+        self.model.is_strict()
+            && self.breadth.novel_max > 0
+            && self.board[stranger.call].is_stray()
+            && cursor.pending().all(|sent| self.board[sent.call].class != stranger.class)
+            && plans.state(plans.find(StateKey::general(self.method, stranger.class))).visits() > KNOWN_VISITS_MIN
     }
 
     fn abort(&mut self, opening: Opening) {

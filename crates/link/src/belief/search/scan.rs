@@ -8,6 +8,7 @@ use crate::belief::cursor::Move;
 use crate::belief::event::NEVER_NS;
 use crate::belief::lane::{Offers, place_from};
 use crate::belief::lattice::Arc;
+use crate::belief::pairs::{Cause, Effect};
 use crate::model::forecast::Forecast;
 use crate::model::gaps;
 use crate::model::plans::{BLANK, StateKey, Step, Trigger};
@@ -203,6 +204,7 @@ impl<'a> Search<'a> {
             density = wide + (1.0 - wide_share) * density;
             odds.lag_share *= 1.0 - wide / density;
         }
+        density *= self.support(opening, Effect::Response(self.method));
         let has_waited = (odds.is_slow || odds.is_unusual) && gap_ns > WAIT_FACTOR * self.model.shapes.typical_ns;
         if opening.cursor.is_at_start() || has_waited {
             density *= if self.model.is_cold() { COLD_UNANCHORED_WEIGHT } else { 1.0 };
@@ -221,7 +223,7 @@ impl<'a> Search<'a> {
     #[inline(always)]
     fn likelihood(&self, opening: &Opening, call: Slot, gap_ns: f32, odds: &Odds) -> f32 {
         let event = &self.board[call];
-        let mut density = odds.gaps.density_at(gap_ns);
+        let mut density = odds.gaps.density_at(gap_ns) * self.support(opening, Effect::Call(event.class));
         // Calls of many requests share a packet too, so sharing one is not the evidence that so short a gap would be.
         if event.is_tied && opening.trigger == Trigger::Sibling {
             density = density.min(1.0 / self.model.shapes.typical_ns);
@@ -237,6 +239,17 @@ impl<'a> Search<'a> {
             * odds.probability
             * density
             * if is_said_twice { larger(hinted, released) } else { hinted * released }
+    }
+
+    /// A strict model hardly believes in a step that the traffic as a whole does not show.
+    #[inline(always)]
+    fn support(&self, opening: &Opening, effect: Effect) -> f32 {
+        if !self.model.is_strict() {
+            return 1.0;
+        }
+        let source = &self.board[opening.source];
+        let cause = if opening.trigger.is_input() { Cause::Input(source.kind) } else { Cause::Sent(source.class) };
+        self.board.pairs.weight(cause, effect)
     }
 
     /// How much likelier the next use of the source's connection makes this gap.

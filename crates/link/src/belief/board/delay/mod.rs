@@ -31,7 +31,7 @@ const PROMPT_DEVIATIONS_MIN: f32 = 4.0;
 const REACTION_SHARE_MIN: f32 = 0.1;
 const SIBLING_SHARE_MIN: f32 = 0.03;
 /// A delay in which fewer calls start is found by the search itself.
-const CALLS_WITHIN_MIN: f32 = 2.0;
+const CALLS_WITHIN_MIN: f32 = 4.0;
 /// Of a look at all lags, for each message.
 const SURVEY_WORK: u64 = 30;
 
