@@ -50,7 +50,7 @@ impl<'a> LoneSpan<'a> {
             Some((behind_ns, _)) => Absence::Wait(behind_ns.min(6 * RECHECK_NS)),
             None if !past_deadline && self.may_be_met_by_unknown_host() => Absence::Wait(RECHECK_NS),
             None if !self.should_have_been_seen() => Absence::Unobserved,
-            None if self.went_unanswered() => Absence::Elsewhere,
+            None if self.span.went_unanswered() => Absence::Elsewhere,
             None if self.span.kind == Kind::Client => Absence::Gap(Gap::CalleeMissing(self.owner)),
             None => Absence::Gap(Gap::CallerMissing(self.owner)),
         }
@@ -66,7 +66,7 @@ impl<'a> LoneSpan<'a> {
     /// What the route should learn from this span's being let go.
     pub fn lesson(&self, absence: Absence, sampled: bool) -> Option<RouteLesson> {
         let says_nothing = matches!(absence, Absence::Gap(Gap::AgentLate(_) | Gap::AgentSilent(_)))
-            || self.went_unanswered()
+            || self.span.went_unanswered()
             || self.is_direct();
         let is_news = self.route.map_or(!self.fleet.routes.faces_outside(&self.key), |route| !route.is_mature());
         let outcome = Outcome::Missed { stranger: self.owner.is_none() };
@@ -117,9 +117,5 @@ impl<'a> LoneSpan<'a> {
                 is_patient && self.owner.is_some_and(|owner| owner != self.span.instance.host())
             }
         }
-    }
-
-    fn went_unanswered(&self) -> bool {
-        self.span.kind == Kind::Client && self.span.failed() && self.span.status == 0
     }
 }

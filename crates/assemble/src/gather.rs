@@ -9,7 +9,7 @@ use crate::fleet::Fleet;
 use crate::habits::{Conduct, Habits};
 use crate::hush::Hushes;
 use crate::losses::Losses;
-use crate::mail::{Beyond, Claim, Delivery, Home, Mail, Root, Spot, Verdict};
+use crate::mail::{Beyond, Claim, Delivery, Home, Mail, Root, Spot, Standing, Verdict};
 use crate::post::Post;
 use crate::reasons::Gap;
 use crate::shelf::{Answer, Held, Marks, Shelf};
@@ -89,7 +89,8 @@ impl Gatherer {
                 self.habits.learn(Conduct::of(request, calls));
             }
         }
-        post.open_stubs(&linked.unfinished);
+        post.unheld_stubs(&linked.unfinished, Standing::Open);
+        post.unheld_stubs(&linked.sealed_calls, Standing::Sealed);
     }
 
     pub fn release_hushed(&mut self, fleet: &Fleet, post: &mut Post) {

@@ -85,6 +85,18 @@ impl Joining<'_> {
         }
     }
 
+    /// Keeps a call of an earlier view as if it had been answered in this one.
+    pub fn take_sealed(&mut self, stub: &Stub) {
+        let table = &mut self.joiner.table;
+        let sharing: Vec<Slot> = table.with_seq(stub.span.seq).map(|(slot, _)| slot).collect();
+        if sharing.len() < STUBS_PER_SEQ_MAX {
+            sharing.iter().for_each(|&other| table[other].has_company = true);
+            let slot = table.insert(stub, self.fleet.now_ns.saturating_add(GAP_KEPT_NS), !sharing.is_empty());
+            table[slot].answered = true;
+            self.joiner.to_examine.push(slot);
+        }
+    }
+
     /// Looks at the stubs that are new, and at those whose alarms have rung.
     pub fn examine_due(&mut self) {
         let mut due = std::mem::take(&mut self.joiner.to_examine);

@@ -51,9 +51,21 @@ pub(crate) struct Stub {
     /// Only its core and its start, and a call's id.
     pub span: Span,
     /// `None` for a span that is in no fragment yet. It will send a second stub, and needs no verdict until then.
+    /// Nor has one of [`Mail::sealed_calls`] any.
     pub spot: Option<Spot>,
     /// When its fragment ended, roughly, in cluster time.
     pub fragment_end_ns: i64,
+}
+
+/// Where a stub's span is.
+#[derive(Clone, Copy)]
+pub(crate) enum Standing {
+    /// At this spot, in a fragment that ended at this time.
+    Held(Spot, i64),
+    /// In no fragment yet.
+    Open,
+    /// In a trace of an earlier view.
+    Sealed,
 }
 
 /// Each call gets exactly one. A request gets one only if it is a root.
@@ -136,6 +148,8 @@ pub(crate) struct Delivery<'a> {
 #[derive(Default)]
 pub(crate) struct Mail<'a> {
     pub stubs: Vec<Stub>,
+    /// Calls that an earlier view sealed. They have no spot, and get no verdict.
+    pub sealed_calls: Vec<Stub>,
     pub verdicts: Vec<Verdict>,
     pub claims: Vec<Claim>,
     /// Each with its root's slot.
@@ -144,11 +158,13 @@ pub(crate) struct Mail<'a> {
 
 impl Mail<'_> {
     pub fn is_full(&self) -> bool {
-        self.stubs.len() + self.verdicts.len() + self.claims.len() + self.deliveries.len() >= MAIL_LETTERS
+        let stubs = self.stubs.len() + self.sealed_calls.len();
+        stubs + self.verdicts.len() + self.claims.len() + self.deliveries.len() >= MAIL_LETTERS
     }
 
     pub fn clear(&mut self) {
         self.stubs.clear();
+        self.sealed_calls.clear();
         self.verdicts.clear();
         self.claims.clear();
         self.deliveries.clear();

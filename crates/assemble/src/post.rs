@@ -3,7 +3,7 @@
 use reqpath_records::Span;
 use reqpath_records::wire::Writer;
 
-use crate::mail::{Claim, LANES, Root, SeqHash, Spot, Verdict, member_and_shard};
+use crate::mail::{Claim, LANES, Root, SeqHash, Spot, Standing, Verdict, member_and_shard};
 use crate::wire::letters::Lane;
 use crate::wire::{Core, Encoder, PieceParts};
 
@@ -38,15 +38,15 @@ impl Post {
 
     #[inline]
     pub fn stub(&mut self, core: Core, spot: Spot, fragment_end_ns: i64) {
-        self.lane_to_join(core.span).stub(core, Some((spot, fragment_end_ns)));
+        self.lane_to_join(core.span).stub(core, Standing::Held(spot, fragment_end_ns));
     }
 
-    pub fn open_stubs(&mut self, spans: &[Span]) {
+    pub fn unheld_stubs(&mut self, spans: &[Span], standing: Standing) {
         let mut core = Writer::default();
         for span in spans {
             core.0.clear();
             let (base, _) = self.encoder.write_core(span, &mut core);
-            self.lane_to_join(span).stub(Core { span, bytes: &core.0, base }, None);
+            self.lane_to_join(span).stub(Core { span, bytes: &core.0, base }, standing);
         }
     }
 

@@ -45,6 +45,7 @@ impl Shard {
             gatherer.take_mail(mail, post);
             let mut joining = Joining { joiner, fleet, post };
             joining.take_stubs(&mail.stubs);
+            mail.sealed_calls.iter().for_each(|stub| joining.take_sealed(stub));
             // The hosts' progress already counts all these stubs, so none is judged to be alone until all are in.
             if is_last {
                 joining.examine_due();

@@ -21,7 +21,7 @@ pub(crate) use self::span::{Core, write_details};
 use crate::mail::{Beyond, CALLEE, Home, LANES};
 
 /// Seeds the checksum, so that members whose formats differ refuse each other's messages.
-const VERSION: u64 = 5;
+const VERSION: u64 = 6;
 const ENVELOPE_ITEM_BYTES_TYPICAL: usize = 96;
 const SERIAL_BYTES: usize = 4;
 

@@ -195,6 +195,6 @@ impl HostLinker {
                 fragments.append(&mut window.fragments);
             }
         }
-        Linked { fragments, unfinished, progress: self.progress.clone() }
+        Linked { fragments, unfinished, sealed_calls: Vec::new(), progress: self.progress.clone() }
     }
 }

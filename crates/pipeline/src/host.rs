@@ -9,11 +9,12 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use reqpath_catalog::{BatchRef, HostCheckpoint};
 use reqpath_link::{HostLinker, Library, Options};
-use reqpath_records::{Batch, HostProgress, Linked, MILLISECOND_NS, Name, SECOND_NS, Span};
+use reqpath_records::{Batch, HostProgress, Linked, MILLISECOND_NS, Name, SECOND_NS, Span, SpanId};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::given_up::GivenUp;
 use crate::pace::Pace;
 use crate::sealed_set::SealedSet;
 
@@ -51,6 +52,7 @@ fn heard_until_ns(batch: &Batch, horizon_ns: i64) -> i64 {
     watermark_ns.clamp(horizon_ns, horizon_ns + AHEAD_OF_HORIZON_NS_MAX)
 }
 
+/// A checkpoint is this and then a [`GivenUp`], which the first release did not write.
 #[derive(Serialize, Deserialize)]
 struct Saved {
     version: u8,
@@ -68,6 +70,11 @@ pub(crate) struct OwnedHost {
     pub pace: Pace,
     /// Waiting for the next step.
     pub arrived: Vec<FedBatch>,
+    /// Batches of later steps, to be looked through for sealed spans. They have reached this ordinal.
+    previews: Vec<FedBatch>,
+    previewed_ordinal: u64,
+    /// Of the sealed spans that batches yet to be linked may list as open.
+    sealed_ids: FxHashSet<SpanId>,
     /// The feed before this position, and spans before this ordinal, have been dealt with.
     position: u64,
     next_ordinal: u64,
@@ -78,6 +85,9 @@ pub(crate) struct OwnedHost {
     unlinked: Vec<Span>,
     /// What the assembler was given, to give it again in a new view.
     output: Vec<Arc<Linked>>,
+    given_up: GivenUp,
+    /// This view has had the sealed ones before this ordinal.
+    recalled_ordinal: u64,
     progress: Option<HostProgress>,
     /// How far the host's last batch reached, until it has been flushed.
     heard_ns: Option<i64>,
@@ -94,12 +104,17 @@ impl OwnedHost {
             linker: HostLinker::new(name, Options::default()),
             pace: Pace::FULL,
             arrived: Vec::new(),
+            previews: Vec::new(),
+            previewed_ordinal: 0,
+            sealed_ids: FxHashSet::default(),
             position,
             next_ordinal,
             batches: VecDeque::new(),
             survivors: Vec::new(),
             unlinked: Vec::new(),
             output: Vec::new(),
+            given_up: GivenUp::default(),
+            recalled_ordinal: 0,
             progress: None,
             heard_ns: None,
             spent: Duration::ZERO,
@@ -109,9 +124,12 @@ impl OwnedHost {
 
     pub fn restore(name: Name, tenure: u64, position: u64, checkpoint: &[u8], horizon_ns: i64) -> Result<Self> {
         ensure!(checkpoint.first() == Some(&CHECKPOINT_VERSION), "the checkpoint of {name} is from a later release");
-        let saved: Saved = postcard::from_bytes(checkpoint)?;
+        let (saved, rest): (Saved, _) = postcard::take_from_bytes(checkpoint)?;
         let mut host = Self::fresh(name, tenure, position, saved.next_ordinal);
         host.sealed = SealedSet::below(saved.next_ordinal, saved.survivors.iter().map(|span| span.ordinal));
+        if !rest.is_empty() {
+            host.given_up = postcard::from_bytes(rest)?;
+        }
         match HostLinker::restore(name, Options::default(), &saved.models) {
             Ok(linker) => host.linker = linker,
             Err(cause) => tracing::warn!(host = %name, %cause, "learning its models again"),
@@ -121,11 +139,19 @@ impl OwnedHost {
         Ok(host)
     }
 
-    /// Whether the linker should get this batch. After a move, much of the feed is already sealed.
     pub fn wants(&self, position: u64, batch: &BatchRef) -> bool {
-        let ordinals = batch.ordinals();
-        let is_new = position >= self.position && ordinals.start >= self.next_ordinal;
-        is_new && (ordinals.is_empty() || !self.sealed.contains_all(ordinals))
+        position >= self.position && batch.ordinals().start >= self.next_ordinal
+    }
+
+    /// Whether a batch that is beyond this step may hold sealed spans, as after a move. Earlier batches list those as
+    /// open, and the linker would let them compete for calls.
+    pub fn wants_preview(&self, position: u64, batch: &BatchRef) -> bool {
+        self.wants(position, batch) && (self.previewed_ordinal..self.sealed.end()).contains(&batch.ordinals().start)
+    }
+
+    pub fn preview(&mut self, batch: FedBatch) {
+        self.previewed_ordinal = batch.ordinals.end;
+        self.previews.push(batch);
     }
 
     pub fn pass(&mut self, position: u64, batch: &BatchRef) {
@@ -151,6 +177,7 @@ impl OwnedHost {
             linked.unfinished.extend(flushed.unfinished);
             linked.progress = flushed.progress;
         }
+        linked.sealed_calls = self.recall();
         let spans: usize = batches.iter().map(|batch| batch.spans.len()).sum();
         self.pace.note_step(began.elapsed(), &batches);
         self.spent += began.elapsed() + INGEST_COST * spans as u32;
@@ -158,7 +185,13 @@ impl OwnedHost {
     }
 
     fn take_unsealed(&mut self) -> Vec<Batch> {
-        let mut batches: Vec<Batch> = self.arrived.iter().map(FedBatch::decode).collect();
+        let mut read = |fed: &FedBatch| {
+            let batch = fed.decode();
+            self.given_up.gather(&batch, fed.horizon_ns);
+            batch
+        };
+        let mut batches: Vec<Batch> = self.arrived.iter().map(&mut read).collect();
+        let mut previews: Vec<Batch> = std::mem::take(&mut self.previews).iter().map(read).collect();
         self.batches.extend(self.arrived.drain(..).filter(|batch| !batch.ordinals.is_empty()));
         if let Some(watermark_ns) = self.unlinked.iter().map(Span::last_ns).max() {
             if batches.is_empty() {
@@ -167,14 +200,22 @@ impl OwnedHost {
             batches[0].spans.splice(..0, self.unlinked.drain(..));
         }
         let sealed = |span: &mut Span| self.sealed.contains(span.ordinal);
-        let mut sealed_ids = FxHashSet::default();
-        for batch in &mut batches {
-            sealed_ids.extend(batch.spans.extract_if(.., sealed).map(|span| span.id));
+        for batch in batches.iter_mut().chain(&mut previews) {
+            self.sealed_ids.extend(batch.spans.extract_if(.., sealed).map(|span| span.id));
         }
-        if !sealed_ids.is_empty() {
-            batches.iter_mut().for_each(|batch| batch.open.retain(|span| !sealed_ids.contains(&span.id)));
+        if !self.sealed_ids.is_empty() {
+            batches.iter_mut().for_each(|batch| batch.open.retain(|span| !self.sealed_ids.contains(&span.id)));
+        }
+        if self.next_ordinal >= self.previewed_ordinal {
+            self.sealed_ids = FxHashSet::default();
         }
         batches
+    }
+
+    /// The calls that were given up and sealed, but for those that this view has had.
+    fn recall(&mut self) -> Vec<Span> {
+        let from = std::mem::replace(&mut self.recalled_ordinal, self.given_up.next_ordinal);
+        self.given_up.since(from).filter(|call| self.sealed.contains(call.ordinal)).collect()
     }
 
     fn keep(&mut self, linked: Linked) -> Arc<Linked> {
@@ -189,7 +230,9 @@ impl OwnedHost {
         let progress = self.progress.clone()?;
         let fragments = self.output.drain(..).flat_map(|linked| Arc::unwrap_or_clone(linked).fragments);
         let fragments = fragments.filter(|fragment| !self.sealed.contains(fragment.head().ordinal)).collect();
-        Some(self.keep(Linked { fragments, unfinished: self.linker.unfinished(), progress }))
+        self.recalled_ordinal = 0;
+        let (unfinished, sealed_calls) = (self.linker.unfinished(), self.recall());
+        Some(self.keep(Linked { fragments, unfinished, sealed_calls, progress }))
     }
 
     /// Lets go of sealed work, and describes the rest. The feed has been read up to `read_position`.
@@ -203,12 +246,13 @@ impl OwnedHost {
             self.batches.front().map_or(unread, |batch| (batch.position, batch.ordinals.start));
         let (survivors, models) = (self.survivors.clone(), self.linker.save().into());
         let saved = Saved { version: CHECKPOINT_VERSION, next_ordinal, survivors, models };
-        let bytes = postcard::to_stdvec(&saved).expect("a checkpoint serializes").into();
+        let bytes = postcard::to_stdvec(&(saved, &self.given_up)).expect("a checkpoint serializes").into();
         let (host, tenure, sealed, cost) = (self.name, self.tenure, self.sealed.count(), self.cost);
         (bytes, HostCheckpoint { host, tenure, position, bytes: 0..0, sealed, cost })
     }
 
     fn forget_sealed(&mut self, horizon_ns: i64) {
+        self.given_up.forget_old(horizon_ns);
         self.sealed.shrink();
         let sealed = &self.sealed;
         while let Some(batch) = self.batches.front() {
@@ -231,3 +275,6 @@ impl OwnedHost {
         });
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -14,6 +14,7 @@ mod assemble_stage;
 mod checkpoint_stage;
 mod exchange;
 mod fetch;
+mod given_up;
 mod host;
 mod link_stage;
 mod owned;

@@ -215,12 +215,16 @@ impl LinkStage {
         let slowest_ns = self.context.slowest_horizon_ns(self.view).max(reading.linked_ns);
         let (count, wanted) = self.choose(unread, reading.linked_ns, slowest_ns);
         let (taken, left) = unread.split_at(count);
-        let pieces: Vec<Piece> = wanted.iter().map(|(entry, batch)| (entry.blob, batch.bytes.clone())).collect();
-        let bodies = fetch(&self.context.blobs, &pieces).await?;
-        for ((entry, batch), body) in wanted.into_iter().zip(bodies) {
-            let fed =
-                FedBatch { position: entry.position, horizon_ns: entry.horizon_ns, ordinals: batch.ordinals(), body };
-            self.hosts.by_name.entry(batch.host).and_modify(|host| host.arrived.push(fed));
+        let is_previewed = |(entry, batch): &(&FeedEntry, &BatchRef)| {
+            self.hosts.by_name.get(&batch.host).is_some_and(|host| host.wants_preview(entry.position, batch))
+        };
+        let previewed = left.iter().flat_map(|entry| batches(entry)).filter(is_previewed).collect();
+        let (arrived, previews) = (self.fetch_batches(wanted).await?, self.fetch_batches(previewed).await?);
+        for (name, batch) in arrived {
+            self.hosts.by_name.entry(name).and_modify(|host| host.arrived.push(batch));
+        }
+        for (name, batch) in previews {
+            self.hosts.by_name.entry(name).and_modify(|host| host.preview(batch));
         }
         for (entry, batch) in taken.iter().flat_map(|entry| batches(entry)) {
             self.hosts.by_name.entry(batch.host).and_modify(|host| host.pass(entry.position, batch));
@@ -240,6 +244,15 @@ impl LinkStage {
         self.publish_reports();
         self.assembler.send(Input::Linked { linked, horizon_ns }).await?;
         Ok(horizon_ns)
+    }
+
+    async fn fetch_batches(&self, batches: Vec<(&FeedEntry, &BatchRef)>) -> Result<Vec<(Name, FedBatch)>> {
+        let pieces: Vec<Piece> = batches.iter().map(|(entry, batch)| (entry.blob, batch.bytes.clone())).collect();
+        let fed = |((entry, batch), body): ((&FeedEntry, &BatchRef), _)| {
+            let FeedEntry { position, horizon_ns, .. } = *entry;
+            (batch.host, FedBatch { position, horizon_ns, ordinals: batch.ordinals(), body })
+        };
+        Ok(batches.into_iter().zip(fetch(&self.context.blobs, &pieces).await?).map(fed).collect())
     }
 
     /// Accuracy matters most during a backlog, when a question would wait seconds for the end of a step.

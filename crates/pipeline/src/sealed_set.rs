@@ -36,6 +36,12 @@ impl SealedSet {
         ordinals.all(|ordinal| self.contains(ordinal))
     }
 
+    /// No ordinal from here on is sealed.
+    pub fn end(&self) -> u64 {
+        let last = self.words.back().map_or(0, |word| word.leading_zeros());
+        (self.first_word + self.words.len() as u64) * 64 - u64::from(last)
+    }
+
     pub fn count(&self) -> u64 {
         self.first_word * 64 + self.words.iter().map(|word| u64::from(word.count_ones())).sum::<u64>()
     }
@@ -64,7 +70,7 @@ mod tests {
         assert_eq!(sealed.count(), 198);
         [70, 70, 3, 500].into_iter().for_each(|ordinal| sealed.insert(ordinal));
         sealed.shrink();
-        assert_eq!(sealed.count(), 200);
+        assert_eq!((sealed.count(), sealed.end()), (200, 501));
         assert!(sealed.contains_all(0..199) && sealed.contains(500) && !sealed.contains_all(190..200));
     }
 }

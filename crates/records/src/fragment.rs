@@ -13,6 +13,8 @@ pub struct Linked {
     /// Spans that began before `progress.linked_ns` and are in no fragment yet, because they or their request are
     /// still open. Each is announced once, and comes in a fragment later unless its agent dies.
     pub unfinished: Vec<Span>,
+    /// Calls that were sealed in an earlier view, and whose callees may be yet to come.
+    pub sealed_calls: Vec<Span>,
     pub progress: HostProgress,
 }
 

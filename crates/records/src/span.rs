@@ -46,6 +46,11 @@ impl Span {
     pub fn failed(&self) -> bool {
         self.error == Some(true)
     }
+
+    /// Whether it is a call whose caller gave up or lost the connection.
+    pub fn went_unanswered(&self) -> bool {
+        self.failed() && self.kind == Kind::Client && self.status == 0
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]

@@ -31,7 +31,7 @@ pub(super) struct Waiting {
 
 impl Waiting {
     pub fn is_open(&self) -> bool {
-        self.stub.spot.is_none()
+        self.stub.spot.is_none() && !self.answered
     }
 }
 

@@ -9,11 +9,12 @@ use super::{
     Core, Glossary, PieceParts, Result, read_beyond, read_change, read_rare, read_serial, write_beyond, write_change,
     write_rare, write_serial,
 };
-use crate::mail::{Claim, Home, Mail, Root, Spot, Stub, Verdict};
+use crate::mail::{Claim, Home, Mail, Root, Spot, Standing, Stub, Verdict};
 use crate::warm::warm_room;
 
 const STUB: u64 = 0;
-const OPEN_STUB: u64 = 1;
+/// Its field says whether it is sealed, or still open.
+const UNHELD_STUB: u64 = 1;
 const VERDICT: u64 = 2;
 const VERDICT_WITH_NOTES: u64 = 3;
 const CLAIM: u64 = 4;
@@ -55,17 +56,22 @@ impl Lane {
         self.out.number(u64::from(field) << KIND_BITS | kind);
     }
 
-    /// `held` gives its spot and its fragment's end, unless it is open. Only a call's id is ever needed, as a cause.
+    /// Only a call's id is ever needed, as a cause.
     #[inline]
-    pub fn stub(&mut self, Core { span, bytes, mut base }: Core, held: Option<(Spot, i64)>) {
-        self.open_letter(if held.is_some() { STUB } else { OPEN_STUB }, held.map_or(0, |(spot, _)| spot.span));
+    pub fn stub(&mut self, Core { span, bytes, mut base }: Core, standing: Standing) {
+        let (kind, field) = match standing {
+            Standing::Held(spot, _) => (STUB, spot.span),
+            Standing::Open => (UNHELD_STUB, 0),
+            Standing::Sealed => (UNHELD_STUB, 1),
+        };
+        self.open_letter(kind, field);
         let Lane { out, latest } = self;
         out.0.extend_from_slice(bytes);
         write_change(span.start_ns, &mut latest.start_ns, out);
         if span.kind == Kind::Client {
             write_change(span.id.0 as i64, &mut base.id, out);
         }
-        if let Some((spot, fragment_end_ns)) = held {
+        if let Standing::Held(spot, fragment_end_ns) = standing {
             write_change(spot.home.serial.into(), &mut latest.serial, out);
             write_change(fragment_end_ns >> FRAGMENT_END_SHIFT, &mut latest.fragment_end, out);
         }
@@ -122,7 +128,8 @@ impl<'a> Parcel<'a> {
             let opening = input.number()?;
             let (kind, field) = (opening & ((1 << KIND_BITS) - 1), (opening >> KIND_BITS) as u32);
             match kind {
-                STUB | OPEN_STUB => mail.stubs.push(self.read_stub(input, (kind == STUB).then_some(field))?),
+                UNHELD_STUB if field == 1 => mail.sealed_calls.push(self.read_stub(input, None)?),
+                STUB | UNHELD_STUB => mail.stubs.push(self.read_stub(input, (kind == STUB).then_some(field))?),
                 VERDICT | VERDICT_OF_TWIN | VERDICT_WITH_NOTES => {
                     let (to, beyond) = (Spot { home: read_serial(to, input)?, span: field }, read_beyond(input)?);
                     let (gap, cause) = if kind == VERDICT_WITH_NOTES { read_rare(input)? } else { (None, None) };

@@ -110,6 +110,6 @@ impl Oracle {
         let unfinished = held.filter(|span| span.start_ns < linked_ns && self.announced.insert(span.id)).collect();
         let lossy_ns = lossy.then_some((watermark_ns - reqpath_sim::BATCH_NS, watermark_ns));
         let progress = HostProgress { host, linked_ns, watermark_ns, addresses, anchor, lossy_ns, lulls, last };
-        Linked { fragments, unfinished, progress }
+        Linked { fragments, unfinished, sealed_calls: Vec::new(), progress }
     }
 }

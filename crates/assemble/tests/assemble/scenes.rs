@@ -69,7 +69,7 @@ pub fn batch(host: u8, now_ns: i64, fragments: Vec<Fragment>) -> Input {
         lulls: Vec::new(),
         last: false,
     };
-    (now_ns, Linked { fragments, unfinished: Vec::new(), progress })
+    (now_ns, Linked { fragments, unfinished: Vec::new(), sealed_calls: Vec::new(), progress })
 }
 
 /// Hosts 1 to 4 have agents, which ship each fragment when it ends.

@@ -25,3 +25,17 @@ fn a_new_view_does_not_take_waiting_fragments_for_cycles() {
 fn a_slow_commit_does_not_show_a_complete_trace_after_its_deadline() {
     [455, 615, 778, 1018].into_iter().for_each(|seed| drop(survive(&Scenario::drawn(seed))));
 }
+
+#[test]
+fn a_callee_whose_caller_gave_up_names_it_across_a_change_of_view() {
+    // The mesh's reports run for about 20 s after their callers have given up. Lossy agents make a few orphans anyway.
+    let orphans = |strikes: &[Strike]| {
+        let traces = survive(&prompt(31, strikes)).1.traces();
+        let reasons = traces.iter().flat_map(|trace| &trace.reasons);
+        reasons.filter(|reason| reason.code.as_str() == "caller_missing").count()
+    };
+    let calm = orphans(&[]);
+    for fault in [Fault::Kill, Fault::RollingRestart, Fault::RestartAll] {
+        assert_eq!(orphans(&[Strike::at_worst(fault, WARM, 5 * SECOND)]), calm, "{fault:?}");
+    }
+}
