@@ -23,7 +23,7 @@ struct Load {
     node: NodeId,
     cores: u64,
     cost: u64,
-    /// Cheapest first.
+    /// Those that may move, cheapest first.
     hosts: Vec<(u64, Name)>,
 }
 
@@ -46,10 +46,13 @@ impl Balance {
         let mut balance =
             Balance { loads: view.workers.iter().map(|worker| load(worker.node)).collect(), unowned: vec![] };
         let awake = hosts.iter().filter(|(_, host)| host.resume.is_some());
-        let mut by_cost: Vec<_> = awake.map(|(name, host)| ((u64::from(host.cost) + 1, name), host.owner)).collect();
+        let mut by_cost: Vec<_> = awake
+            .map(|(name, host)| ((u64::from(host.cost.millionths) + 1, name), host.owner, host.cost.is_pinned))
+            .collect();
         by_cost.sort_unstable();
-        for (host, owner) in by_cost {
+        for (host, owner, is_pinned) in by_cost {
             match owner.and_then(|owner| view.index_of(owner)) {
+                Some(index) if is_pinned => balance.loads[index].cost += host.0,
                 Some(index) => balance.loads[index].add(host),
                 None => balance.unowned.push(host),
             }

@@ -8,6 +8,8 @@ use reqpath_records::{Name, StreamId, StreamReport};
 use reqpath_store::{SegmentCommand, SegmentSummary};
 use serde::{Deserialize, Serialize};
 
+use crate::cost::Cost;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     Join(Join),
@@ -152,6 +154,5 @@ pub struct HostCheckpoint {
     pub bytes: Range<u32>,
     /// How many of the host's spans receipts have covered.
     pub sealed: u64,
-    /// What linking the host takes, in millionths of a core.
-    pub cost: u32,
+    pub cost: Cost,
 }

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Arrival, HostCheckpoint, Taken};
+use crate::cost::Cost;
 use crate::feed::BatchRef;
 use crate::ledger::{Account, add_intake};
 use crate::roster::{Moment, View};
@@ -46,7 +47,7 @@ pub struct Host {
     pub tenure: u64,
     /// `None` while the host is dormant.
     pub resume: Option<Resume>,
-    pub(crate) cost: u32,
+    pub(crate) cost: Cost,
     pub(crate) account: Account,
     pub(crate) heard: Moment,
     pub(crate) watermark_ns: i64,
@@ -138,7 +139,7 @@ impl Hosts {
         let Some(host) = self.by_name.get_mut(&batch.host).filter(|host| host.resume.is_none()) else { return };
         host.resume = Some(Resume { position, start: Start::Fresh { ordinal: batch.first_ordinal } });
         // A guess until the first checkpoint, good enough to spread hosts by.
-        host.cost = batch.spans.saturating_mul(20);
+        host.cost = Cost { millionths: batch.spans.saturating_mul(20), is_pinned: false };
         let in_turn = view.workers.get(self.tenures as usize % view.workers.len().max(1));
         self.set_owner(batch.host, in_turn.map(|worker| worker.node));
     }

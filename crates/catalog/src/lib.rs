@@ -5,6 +5,7 @@
 
 mod balance;
 mod command;
+mod cost;
 mod doubts;
 mod feed;
 mod handle;
@@ -19,6 +20,7 @@ mod write_off;
 pub use command::{
     Arrival, BatchArrival, Checkpoint, Command, HostCheckpoint, Ingest, Join, Pulse, Rejection, Reply, Seal, Taken,
 };
+pub use cost::Cost;
 pub use doubts::Doubts;
 pub use feed::{BatchRef, Feed, FeedEntry, FeedItem};
 pub use handle::{Catalog, ProposeError};

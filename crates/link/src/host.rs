@@ -143,6 +143,12 @@ impl HostLinker {
         self.instances.iter().flat_map(|linker| linker.window.announced()).collect()
     }
 
+    /// Whether a process that is past its cold start is in a haze, behind a queue, or below the floor.
+    pub fn is_in_doubt(&self) -> bool {
+        let is_warm = |linker: &InstanceLinker| linker.model().is_some_and(|model| !model.is_cold());
+        self.instances.iter().any(|linker| linker.needs_short_rounds() && is_warm(linker))
+    }
+
     pub fn reports(&self) -> Vec<InstanceReport> {
         self.instances.iter().map(|linker| linker.report(false)).collect()
     }

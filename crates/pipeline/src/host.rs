@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use reqpath_catalog::{BatchRef, HostCheckpoint};
+use reqpath_catalog::{BatchRef, Cost, HostCheckpoint};
 use reqpath_link::{HostLinker, Library, Options};
 use reqpath_records::{Batch, HostProgress, Linked, MILLISECOND_NS, Name, SECOND_NS, Span, SpanId};
 use rustc_hash::FxHashSet;
@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::given_up::GivenUp;
 use crate::pace::Pace;
+use crate::pin::Pin;
 use crate::sealed_set::SealedSet;
 
 const CHECKPOINT_VERSION: u8 = 1;
@@ -93,6 +94,7 @@ pub(crate) struct OwnedHost {
     heard_ns: Option<i64>,
     spent: Duration,
     pub cost: u32,
+    pin: Pin,
 }
 
 impl OwnedHost {
@@ -119,6 +121,7 @@ impl OwnedHost {
             heard_ns: None,
             spent: Duration::ZERO,
             cost: 0,
+            pin: Pin::default(),
         }
     }
 
@@ -178,6 +181,9 @@ impl OwnedHost {
             linked.progress = flushed.progress;
         }
         linked.sealed_calls = self.recall();
+        if let Some(horizon_ns) = horizon_ns.filter(|_| self.linker.is_in_doubt()) {
+            self.pin.note_doubt(horizon_ns);
+        }
         let spans: usize = batches.iter().map(|batch| batch.spans.len()).sum();
         self.pace.note_step(began.elapsed(), &batches);
         self.spent += began.elapsed() + INGEST_COST * spans as u32;
@@ -247,7 +253,8 @@ impl OwnedHost {
         let (survivors, models) = (self.survivors.clone(), self.linker.save().into());
         let saved = Saved { version: CHECKPOINT_VERSION, next_ordinal, survivors, models };
         let bytes = postcard::to_stdvec(&(saved, &self.given_up)).expect("a checkpoint serializes").into();
-        let (host, tenure, sealed, cost) = (self.name, self.tenure, self.sealed.count(), self.cost);
+        let cost = Cost { millionths: self.cost, is_pinned: self.pin.holds(horizon_ns) };
+        let (host, tenure, sealed) = (self.name, self.tenure, self.sealed.count());
         (bytes, HostCheckpoint { host, tenure, position, bytes: 0..0, sealed, cost })
     }
 

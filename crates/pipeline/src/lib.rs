@@ -19,6 +19,7 @@ mod host;
 mod link_stage;
 mod owned;
 mod pace;
+mod pin;
 mod pulse;
 mod receipt;
 mod seal_stage;

@@ -84,7 +84,17 @@ impl Rig {
     }
 
     pub fn checkpoint(&mut self, node: u64, hosts: &[(&str, u32)]) -> Result<Reply, Rejection> {
-        let host = |&(name, cost): &(&str, u32)| {
+        self.checkpoint_pinning(node, hosts, false)
+    }
+
+    pub fn checkpoint_pinning(
+        &mut self,
+        node: u64,
+        hosts: &[(&str, u32)],
+        is_pinned: bool,
+    ) -> Result<Reply, Rejection> {
+        let host = |&(name, millionths): &(&str, u32)| {
+            let cost = reqpath_catalog::Cost { millionths, is_pinned };
             let tenure = self.state.hosts.get(name.into()).unwrap().tenure;
             HostCheckpoint { host: name.into(), tenure, position: self.state.feed.end(), bytes: 0..1, sealed: 10, cost }
         };

@@ -83,6 +83,23 @@ fn hosts_move_when_measured_costs_are_uneven() {
 }
 
 #[test]
+fn a_pinned_host_moves_only_when_it_is_let_go_or_its_owner_stops() {
+    for is_let_go in [true, false] {
+        let mut rig = Rig::with_nodes(2);
+        ["a", "b", "c", "d"].into_iter().for_each(|host| _ = rig.ingest(arrival(host, 1, 0..1)));
+        let (dear, owners) = ([("a", 400_000), ("c", 400_000)], |rig: &Rig| [rig.owner("a"), rig.owner("c")]);
+        rig.checkpoint_pinning(1, &dear, true).unwrap();
+        rig.join(3, 0);
+        let view = rig.view();
+        rig.run(40_000, &[1, 2, 3], |_| {});
+        assert_eq!((owners(&rig), rig.view()), ([Some(1); 2], view));
+        rig.checkpoint_pinning(1, &dear, !is_let_go).unwrap();
+        rig.run(16_000, if is_let_go { &[1, 2, 3] } else { &[2, 3] }, |_| {});
+        assert_ne!(rig.owner("a"), rig.owner("c"));
+    }
+}
+
+#[test]
 fn hosts_move_again_soon_only_if_linking_stays_behind() {
     for (behind_ms, moves) in [(0, false), (10_000, false), (20_000, true)] {
         let mut rig = Rig::with_nodes(2);
