@@ -1,7 +1,8 @@
 //! How much of its usual work each host may do, so that a node that is behind catches up.
 //!
-//! Being behind is no reason by itself: after a failover a node with idle cores catches up at full effort. A host gives
-//! up work only if its one thread, or the node's cores together, are too slow for that, and then only as much as needed.
+//! Being behind is no reason by itself: a node with idle cores catches up at full effort. A host gives up work only if
+//! its one thread, or the node's cores together, are too slow for that, and then only as much as needed. The exception
+//! is a host that has just moved, which starts low and rises as its load becomes known.
 
 use std::time::Duration;
 
@@ -106,6 +107,13 @@ mod tests {
         let mut node = Node::new(3, 4.0);
         assert_eq!(node.run(&[0.4, 0.3, 0.1], 8, 10), [1.0; 3]);
         assert_eq!(node.backlog_s, 0.5);
+    }
+
+    #[test]
+    fn a_moved_host_is_back_at_full_effort_five_steps_after_its_first() {
+        let mut node = Node { paces: vec![Pace::MOVED], backlog_s: 4.0 };
+        assert_eq!(node.run(&[0.4], 8, 6), [CATCHING_UP_EFFORT_MIN]);
+        assert_eq!(node.paces[0].effort, 1.0);
     }
 
     #[test]

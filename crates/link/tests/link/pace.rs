@@ -33,11 +33,13 @@ fn busy_process(seed: u64) -> Process {
 
 #[test]
 fn long_rounds_are_about_as_right_as_short_ones_even_for_a_cold_backlog() {
-    let mut process = Process::new(41);
-    serve_shop(&mut process, 600.0, 0.0..8.0);
-    let prompt = process.link().percent();
-    for batches_per_step in [2, 3, 4, 100] {
-        assert_at_least(percent_right(&process, batches_per_step, 1.0), prompt - 0.2);
+    for per_second in [600.0, 1000.0] {
+        let mut process = Process::new(41);
+        serve_shop(&mut process, per_second, 0.0..8.0);
+        let prompt = process.link().percent();
+        for batches_per_step in [2, 3, 4, 100] {
+            assert_at_least(percent_right(&process, batches_per_step, 1.0), prompt - 0.2);
+        }
     }
 }
 
