@@ -20,6 +20,7 @@ use tower_http::compression::CompressionLayer;
 
 pub use client::{Client, ClientError, Export};
 pub use health::{Health, Measure, MeasureKind};
+pub use problem::Problem;
 pub use time::{Length, Moment, Period, wall_ns};
 
 use sources::Sources;

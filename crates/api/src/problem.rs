@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 
 /// Comes with status 400 for a wrong question, 404 for a thing that is not stored, or 503 for data out of reach.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
-pub(crate) struct Problem {
+pub struct Problem {
     #[serde(skip)]
     pub status: StatusCode,
     pub error: String,

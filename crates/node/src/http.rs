@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use bytes::Bytes;
 use reqpath_access::{Keys, READY_PATH, Server};
+use reqpath_api::Problem;
 use reqpath_catalog::Catalog;
 use reqpath_ingest::{Ingest, IngestError};
 use reqpath_platform::{LocalDisk, LocalMachine, Platform, TcpNetwork};
@@ -66,6 +67,7 @@ async fn ready(State(front): State<Arc<Front>>) -> Result<&'static str, (StatusC
 async fn once_started(State(front): State<Arc<Front>>, request: Request) -> Response {
     match front.started() {
         Ok((_, routes)) => routes.clone().oneshot(request).await.into_response(),
+        Err((_, cause)) if request.uri().path().starts_with("/api/v1/") => Problem::unavailable(cause).into_response(),
         Err(waiting) => waiting.into_response(),
     }
 }

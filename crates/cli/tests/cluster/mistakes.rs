@@ -1,6 +1,9 @@
 //! Each mistake gets a failure that says where it is and what is wrong.
 
-use crate::support::{Cluster, eventually, free_ports, run};
+use std::io::Write;
+use std::net::TcpStream;
+
+use crate::support::{Cluster, eventually, free_ports, run, start_node};
 
 fn assert_says(outcome: Result<String, String>, words: &[&str]) {
     let error = outcome.expect_err(words[0]);
@@ -51,4 +54,16 @@ fn bad_input_and_orders_are_refused_and_change_nothing() {
     assert_says(Err(refusal("cluster remove 9 --force")), &["does not know this node"]);
     assert_says(Err(refusal("cluster retire-host nobody")), &["does not know this host"]);
     assert_eq!(cluster.until(|_| true).ledger.captured, 0);
+}
+
+#[test]
+fn a_node_without_its_peers_says_why_in_the_apis_own_form() {
+    let mut cluster = Cluster::new(3);
+    cluster.start();
+    cluster.stop();
+    let _alone = start_node(cluster.dir(), 1);
+    let mut stream = eventually(|| TcpStream::connect(("127.0.0.1", cluster.port)).map_err(|cause| cause.to_string()));
+    stream.write_all(b"GET /api/v1/instances HTTP/1.1\r\nHost: 127.0.0.1\r\nConnection: close\r\n\r\n").unwrap();
+    let answer = std::io::read_to_string(stream).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("\r\n\r\n{\"error\":\""), "{answer}");
 }
