@@ -42,8 +42,8 @@ These are the processes of `examples/workloads/saturated.toml`, each 5% to 20% o
 | `python` | 0.7% → 2%, 4% | 32% → 32%, 31% | 40% → 48%, 28% | 6.8 | 44 → 307, 248 |
 | `java` | 0.7% → 0.4%, 0.8% | 29% → 29%, 29% | 45% → 43%, 45% | 19.1 | 66 → 28, 40 |
 
-The last two shuffle each poll, so there is no order to follow. They are flagged as below 90%, a second or two after they saturate. The Python process now costs more, since
-it has few spans and so stays under the ceiling with wide searches.
+The last two shuffle each poll, so there is no order to follow. They are flagged as below 90%, a second or two after they saturate. The Python process now costs
+more than it did, and gains nothing by it.
 
 ## A real saturated service
 
@@ -52,14 +52,14 @@ The service and its recordings are not distributed. It does much worse than the 
 
 | run | before | now |
 | --- | --- | --- |
-| warm, a surge to 1,700 or 1,900 a second that leaves up to 1,600 open | 68%, 53% | 94%, 77% |
-| warm, a surge to 1,900 or 2,300 that leaves up to 4,700 open | 28%, 27% | 59%, 60% |
-| warm, a surge to 2,500 or 3,000, with thousands of calls waiting for new connections | 28%, 36% | 35%, 41% |
+| warm, a surge to 1,700 or 1,900 a second that leaves up to 1,600 open | 68%, 53% | 95%, 80% |
+| warm, a surge to 1,900 or 2,300 that leaves up to 4,700 open | 28%, 27% | 58%, 62% |
+| warm, a surge to 2,500 or 3,000, with thousands of calls waiting for new connections | 28%, 36% | 40%, 42% |
 | cold, at 1,900 to 2,500 throughout | under 1% | 0 to 2% |
-| the first row with its first 1.5 s, in which the process is itself starting | 4%, 4% | 49%, 21% |
+| the first row with its first 1.5 s, in which the process is itself starting | 4%, 4% | 62%, 21% |
 
-Links hold at 80% or more until about a thousand inputs wait. Beyond that, calls on new connections left over a second late, and under a third of messages were in
-order of arrival. The last row learns wrong plans in its first second. It is flagged, but its confidences are 17 and 27 points too high.
+Links fall off as the queue passes about a thousand inputs. Calls on new connections then left up to seconds late, and often under half of the messages were in
+order of arrival. The last row learns wrong plans in its first second. It is flagged, but its confidences are off by 9 and 18 points.
 
 ## Processes that were wrongly taken for a queue
 
@@ -70,11 +70,13 @@ A cell has links right, and their mean confidence in brackets.
 | --- | --- | --- | --- | --- |
 | half of the requests sleep 5 ms before their one call | one call each | 20% (91%), not flagged | 69% (64%) | calls must leave at the even pace of one thread with a backlog |
 | all of them do | one call each | 3% (86%) | no links, flagged | the same |
-| one call each, on racing threads | one call each | 76% (76%) | 88% (87%) | the same |
+| one call each, on racing threads | one call each | 76% (76%) | 88% (83%) | the same |
 | one thread that shuffles each poll | one call each | 52% (91%), not flagged | 46% (64%) | half of the polls are taken to be in order, not 85% |
 | calls of 1 ms, with gaps as long | a short queue | 19% | 51% | a short queue must be strictly in order |
 | calls of 1 ms, on a millisecond clock | a short queue | 11% | 41% | a coarse clock is not watched. No true queue was ever found on one |
 | the Java process of `incident`, seed 301, after a pause | a pool | 85.5% | 92.3% | the winner needs 12% of the voters, and must keep winning |
+
+On a new seed, with slowdowns and overloads added, the queue code took 11 of 127 such runs for a queue, and lost links in none.
 
 These rules have a price. Nothing shows whether a thread shuffled its poll, so one that did not gets 99% of links with a confidence of 68% to 91%, and is often flagged.
 Pairing also helped racing threads at 85% load: a Go process fell from 32% to no links, and a Java one from 53% to 37%.
@@ -101,8 +103,21 @@ Each part was switched off in turn, on 27 saturated runs whose mean was 76.8%. O
 | random starts, a start at the next wave, random origins, a growing memory | no change beyond that swing | removed in `15bf2bb` |
 | a first call on a connection may be late | six of the nine real runs gain 3 to 44 points | removed in `1e74184` |
 
+## Other hard input
+
+| input | before | now | µs a span now |
+| --- | --- | --- | --- |
+| 5,000 requests at once (`examples/workloads/crowded.toml`), five seeds | 97.9% to 98.2% | 97.9% to 98.3% | 37 to 46 |
+| the same on a millisecond clock, seeds 721 and 722 | 82% on the first | 55%, 92% | 164, 243 |
+| 3,000 methods with plans of their own, in Zipf's shares | 99.1% | 98.9% | 21 |
+| the real Node, Java and Go captures on a millisecond clock | 98%, 83%, 71% | 98%, 86%, 73% | 13, 122, 110 |
+
+The first two depend on where the first batches are cut. Of 16 shorter runs of the first, two learned a wrong plan and stayed at 88% to 92%, both before and now.
+Another that did so expected 91%, got 87%, and was not flagged.
+
 ## Where the limit lies
 
 - A runtime that shuffles a long queue leaves no signal that we can use. Neither, in our runs, does any saturated process on a millisecond clock.
 - A cold follower learns its habits while the queue is still short. If it loses the head then, it may never find it: two of three cold Go runs with fan-outs got under 6%.
-- The expected accuracy leaves out calls that get no parent until they are the majority. One Go process near its capacity left out 17% and was not flagged.
+- The expected accuracy leaves out calls that get no parent until they are the majority. Two processes that sleep before some calls left out a third, and were not flagged.
+- `reconstruct` warns only of the instances that are below 90% as the file ends.
