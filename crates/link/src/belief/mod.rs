@@ -90,6 +90,8 @@ pub struct Belief {
     /// By method.
     payoffs: Vec<Payoffs>,
     searches: usize,
+    /// When the matcher that saved its model was last in a haze.
+    inherited_haze_ns: Option<i64>,
     // The rest are buffers.
     graph: Graph,
     sums: Sums,
@@ -100,7 +102,12 @@ pub struct Belief {
 
 impl Belief {
     pub fn with_model(model: Model) -> Self {
-        Belief { model, ..Belief::default() }
+        let mut belief = Belief { model, ..Belief::default() };
+        if std::mem::take(&mut belief.model.is_resumed) {
+            belief.inherited_haze_ns = belief.model.hazy_ns;
+            belief.board.delay_watch.resume(&belief.model);
+        }
+        belief
     }
 
     pub fn is_cut_short(&self) -> bool {

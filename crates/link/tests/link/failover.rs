@@ -1,27 +1,32 @@
 //! A host that moves in the middle of a haze has only its saved models, and the spans that had not left.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use reqpath_link::{HostLinker, Library, Options};
 use reqpath_records::{Call, Fragment, SECOND_NS, SpanId};
 
 use crate::pace::slowed_shop;
-use crate::process::{EPOCH_NS, Process, assert_at_least};
+use crate::process::{EPOCH_NS, Process, assert_at_least, serve_shop};
+use crate::shapes::serve_with_delay;
 
-const MOVED_AFTER_BATCHES: usize = 20;
-const SAVED_AFTER_BATCHES: usize = 12;
 const CATCHING_UP_EFFORT: f32 = 0.4;
 
 fn calls_of(fragment: &Fragment) -> &[Call] {
     if let Fragment::Request { calls, .. } = fragment { calls } else { &[] }
 }
 
-fn link_with_a_move(process: &Process) -> Vec<Fragment> {
+/// The model is saved after some batches. What has left after some others is sealed, and the rest is linked again.
+fn link_with_a_move(process: &Process, saved_after: usize, sealed_after: usize) -> Vec<Fragment> {
     let (mut batches, library) = (process.batches(), Library::default());
     let mut linker = HostLinker::new("host".into(), Options::default());
-    let mut fragments = linker.step(&batches[..SAVED_AFTER_BATCHES], &library).fragments;
-    let saved = linker.save();
-    fragments.extend(linker.step(&batches[SAVED_AFTER_BATCHES..MOVED_AFTER_BATCHES], &library).fragments);
+    let (mut fragments, mut saved) = (Vec::new(), Vec::new());
+    for (count, batch) in (1..=saved_after.max(sealed_after)).zip(batches.chunks(1)) {
+        fragments.extend(linker.step(batch, &library).fragments.into_iter().filter(|_| count <= sealed_after));
+        if count == saved_after {
+            saved = linker.save();
+        }
+    }
 
     let calls = fragments.iter().flat_map(calls_of).map(|call| call.span.id);
     let left: BTreeSet<SpanId> = fragments.iter().map(|fragment| fragment.head().id).chain(calls).collect();
@@ -35,9 +40,9 @@ fn link_with_a_move(process: &Process) -> Vec<Fragment> {
     fragments
 }
 
-/// Of the calls sent from two seconds before the move until one after it.
-fn percent_right(process: &Process, fragments: &[Fragment]) -> f64 {
-    let near_ns = EPOCH_NS + 3 * SECOND_NS..EPOCH_NS + 6 * SECOND_NS;
+/// Of the calls sent in these seconds.
+fn percent_right(process: &Process, fragments: &[Fragment], seconds: &Range<i64>) -> f64 {
+    let near_ns = EPOCH_NS + seconds.start * SECOND_NS..EPOCH_NS + seconds.end * SECOND_NS;
     let is_near = |start_ns: &i64| near_ns.contains(start_ns);
     let right = fragments.iter().flat_map(|fragment| {
         let is_right = |call: &&Call| process.truth[&call.span.id] == Some(fragment.head().id);
@@ -47,9 +52,39 @@ fn percent_right(process: &Process, fragments: &[Fragment]) -> f64 {
     100.0 * right.count() as f64 / all.count() as f64
 }
 
+#[track_caller]
+fn assert_move_costs_under_two_points(process: &Process, saved_after: usize, sealed_after: usize, seconds: Range<i64>) {
+    let unmoved = percent_right(process, &process.link().fragments, &seconds);
+    let moved = percent_right(process, &link_with_a_move(process, saved_after, sealed_after), &seconds);
+    assert_at_least(moved, unmoved - 2.0);
+}
+
 #[test]
 fn a_move_in_a_haze_costs_under_two_points_even_while_catching_up() {
-    let process = slowed_shop(44, 7.0);
-    let unmoved = percent_right(&process, &process.link().fragments);
-    assert_at_least(percent_right(&process, &link_with_a_move(&process)), unmoved - 2.0);
+    assert_move_costs_under_two_points(&slowed_shop(44, 7.0), 12, 20, 3..6);
+}
+
+#[test]
+fn a_model_that_was_saved_in_a_haze_meets_the_end_of_it() {
+    let mut process = Process::new(46);
+    for (gap_ms, seconds) in [(0.15, 0.0..2.0), (1.5, 2.0..8.0), (0.15, 8.0..10.0)] {
+        process.gap_ms = gap_ms;
+        serve_shop(&mut process, 2000.0, seconds);
+    }
+    assert_move_costs_under_two_points(&process, 28, 20, 6..9);
+}
+
+#[test]
+fn a_new_owner_does_not_take_a_slowdown_for_a_fixed_delay() {
+    let mut process = Process::new(47);
+    serve_with_delay(&mut process, 0.0..2.0, 0.0);
+    serve_with_delay(&mut process, 2.0..6.0, 2.0);
+    assert_move_costs_under_two_points(&process, 20, 16, 3..6);
+}
+
+#[test]
+fn a_fixed_delay_moves_with_its_model() {
+    let mut process = Process::new(47);
+    serve_with_delay(&mut process, 0.0..6.0, 30.0);
+    assert_move_costs_under_two_points(&process, 20, 16, 3..4);
 }

@@ -74,7 +74,7 @@ fn six_like_branches_are_all_remembered() {
     assert_at_least(percent_right(76, 20.0, 40.0, |handler| in_parallel(handler, &branches)), 97.0);
 }
 
-fn serve_with_delay(process: &mut Process, seconds: std::ops::Range<f64>, delay_ms: f64) {
+pub fn serve_with_delay(process: &mut Process, seconds: std::ops::Range<f64>, delay_ms: f64) {
     process.serve("GET /quote", 1000.0, seconds, |handler| {
         for method in ["token", "rates", "tax"] {
             handler.now_ns += ms(delay_ms);

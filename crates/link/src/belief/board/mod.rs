@@ -46,7 +46,7 @@ pub struct Board {
     pub sequels: Sequels,
     pub pairs: Pairs,
     pub clock: Clock,
-    delay_watch: DelayWatch,
+    pub delay_watch: DelayWatch,
     pub watermark_ns: i64,
     pub open_requests: usize,
     pub haze: Haze,

@@ -56,6 +56,13 @@ pub struct DelayWatch {
 }
 
 impl DelayWatch {
+    /// A process that is known to have no delay is not watched anew, since the gaps of a slowdown can pass for one.
+    pub fn resume(&mut self, model: &Model) {
+        if !model.is_cold() && model.delays.reaction_ns == 0 {
+            self.watched = WATCHED_MESSAGES;
+        }
+    }
+
     /// Call it before a round's spans go on the board. Returns the work done.
     pub fn observe(&mut self, window: &Window, changes: &Changes, model: &mut Model) -> u64 {
         if window.tally.doubt().is_some_and(|doubt| doubt > DOUBT_MIN) && self.watched >= WATCHED_MESSAGES {
