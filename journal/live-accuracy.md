@@ -18,7 +18,7 @@ Java's host alone, on seed 301, fed to the linker as a node would. Links in the 
 1. **Long rounds** were guilty, and saved no CPU in a haze. Only nodes used them, so no accuracy check had ever run them.
 2. **Hurrying** was the most of it. Java needs 0.7 to 2 s of its one thread for each second, depending on the machine. So it made its node late,
    which cut every host's allowance to a quarter and lengthened the rounds: the table's worst corner.
-3. **The checkpoint lacking the haze** was a wrong guess. See below.
+3. **The checkpoint lacking the haze** was not the cause here, though it mattered to some moves. See below.
 
 ## Effort by measured time
 
@@ -62,7 +62,7 @@ We then tried the third suspect on the restored process, which had been saved 0.
 | --- | --- | --- | --- | --- | --- |
 | 96% | 40% | 60% | 91 to 93% | 92 to 94% | 92 to 93% |
 
-Short rounds are enough, so the checkpoint is unchanged.
+Short rounds were enough for that process. They were not for `incident`: see [below](#a-move-at-the-end-of-a-slowdown).
 
 **Long rounds for `reconstruct`** saved about 8% of its CPU, and cost 0.1 points on the real Java capture and `busy` and 0.02 on `marrowgate`. That is far from 200,000 spans
 per CPU second, and two of those aims were missed already. So only `--live` takes a node's steps.
@@ -70,10 +70,37 @@ per CPU second, and two of those aims were missed already. So only `--live` take
 **Not built: rounds on a fixed grid.** Holding a calm host's odd batch for the next step would make all links independent of the steps. It would add up to
 250 ms to every trace, or need twice the steps, to remove a difference of about 0.03 points.
 
+## A move at the end of a slowdown
+
+A second checker killed and restarted a node during `incident`, seed 9101. When the node came back, the rebalance moved Java's host 3 s after its slow phase. In one
+run of four, calls begun in seconds 18 to 20 got 54, 30 and 50%, and Java 87.7% over the run, against 92.0%.
+
+We replayed that host into a linker, taking out what the run had sealed. The first guess, a checkpoint newer than the work to redo, was wrong: its age changed
+0.1 points. Keeping the sealed spans as rivals gained 0.3 points for four times the CPU, and was not kept. There were three other causes, and each strikes only some moves.
+
+| cause | how it showed | fix |
+| --- | --- | --- |
+| Sealed spans stayed in the lists of open spans, if they ended in a later step or in a batch that was skipped | Found by the checker: 18% of unsealed calls right in the worst seconds, against 59% or more with exact lists | Read every batch, and look ahead through later steps |
+| The watch for a fixed delay began anew, and took the slow gaps for a delay of 0.45 ms | 62 to 66% in the slowdown's last second, against 81% unmoved | Save the delays, and do not watch a process that had none |
+| A model that has learned the slow gaps loses too few paths to show the haze | With the sealed spans kept: work reached its ceiling, 40% right, and up to 27% with no parent | Save when the last haze was. Within 15 s of it, one begins at 3% of paths lost and not 10% |
+
+Beginning such a haze on doubt alone was worse. It came while the redone batches were still sparse, and one move in ten fell to 60%.
+
+Forty replayed moves, at 17 to 24 s with five alignments of the batches and exact open lists. Links of seconds 5 to 25, where the unmoved host gets 89.2%:
+
+| | worst | fourth worst | mean |
+| --- | --- | --- | --- |
+| before | 86.7% | 87.5% | 88.4% |
+| with the delays and the haze saved | 88.1% | 88.4% | 88.6% |
+
+A move still costs links and seconds, so a rebalance now leaves a host that is in doubt where it is. The mark lapses after a minute. Otherwise
+hosts that are always in doubt could never leave a node that is too slow for them.
+
 ## Where the limit lies
 
 It is one thread. Where that is fast enough, the live slow phase was 91.25% against 91.21%, and 90.99% with the owner killed. Where it is not, links are given up for the deadline, and Java
 loses 0.1 to 1.2 points with no fault and up to 2.7 after one. On a machine with several times more runnable threads than cores, a busy process has fallen to 85% over a whole run.
 
-A new owner must also redo all that was unsealed, which in the slow phase takes about 3 s, and its other hosts wait for that step. Left to try: searching one process on several threads,
+A new owner must also redo all that was unsealed, which in the slow phase takes about 3 s, and its other hosts wait for that step. Redone
+seconds usually lose 1 to 4 points, and the worst lost 7. Left to try: searching one process on several threads,
 which needs searches that only read the board; and a task for each host in place of a step for the node.

@@ -26,6 +26,19 @@ reported past it. Each node learns that from the share of calls that it sees, wi
 On `marrowgate` with prompt agents, p99 to final is 2.4 s, of which about 2 s is shipping, linking and publishing. With
 30% of hosts unmonitored and one dead it is 2.6 s for the complete traces.
 
+## Callees that outlast a view
+
+A caller that gives up is sealed at once, and its stub stays so that the callee can name it. A new view dropped those stubs. A second
+checker found 29 to 1,455 of `incident`'s 27,259 such callees marked `caller_missing`, and up to 908 traces falsely marked `calls_missing` for them.
+
+- *Carrying the stubs into the new view* was argued and not built. It loses a dead node's share. It also misses the pairs that had met
+  already, whose stubs are gone though the callee's trace may wait seconds more. And an answered stub may belong to a trace that was never committed.
+- *The host's owner sends them* (kept). It knows from the receipts which calls are sealed, and its checkpoint carries them to the next owner.
+  Only calls that failed with no status are kept, so ordinary traffic pays one test of a flag for each span.
+
+Every checkpoint holds the whole list, so it is bounded at 30 s and 10,000 calls. Keeping all calls would also link the callees of agents that are
+past the deadline, and would copy every call into ten checkpoints.
+
 ## What a lossy batch means
 
 An agent knows that it lost something in 250 ms, but not what. A lost request shows as a missing callee. A lost call leaves
