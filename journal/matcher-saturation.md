@@ -85,7 +85,7 @@ Two more faults showed on the way.
 
 - A search that finds no path takes every call for background work. With no links it had no doubt, so a process with 0% right was not flagged. Now, where most calls get no
   parent among a crowd of requests, they count as wrong in the expected accuracy. A crowded process whose calls really are mostly background work is flagged too.
-- The real service's callees answered after about 30 ms, which once passed for a fixed delay. It fell from 99% to nothing for two seconds. A process that is linked well is no longer watched for one.
+- In one run of the real service, a peak near its callees' latency of 30 ms passed for a fixed delay. It fell from 99% to nothing for two seconds. A process that is linked well is no longer watched for one.
 
 ## What each part earns
 
