@@ -9,6 +9,7 @@ use super::board::Board;
 use super::track::Track;
 use crate::model::plans::{Step, Trigger};
 use crate::model::{Class, Method, Model};
+use crate::window::Window;
 
 /// A plan is noted once its method has served this many, and the process has been warm for this long.
 const SETTLED_REQUESTS: f32 = 120.0;
@@ -27,6 +28,8 @@ const COLLAPSED_NS_MIN: i64 = SECOND_NS / 2;
 /// Gaps this many times the calm ones show a slowdown, unless doubt is so great that they are those of wrong paths.
 const SLOWED_FACTOR: f32 = 2.5;
 const SLOWED_DOUBT_MIN: f32 = 0.5;
+/// With more requests waiting, a process that was never sure would give a cold start no better chance than its first.
+const BACKLOG_MAX: i64 = 200;
 /// Stands for any call of a fan-out.
 const PARALLEL: Class = Class::FAILURE;
 
@@ -79,20 +82,22 @@ impl Watch {
 /// Where a process is so crowded that old plans always find some path, only doubt shows that they have failed.
 #[derive(Default)]
 pub struct Collapse {
-    /// The typical gap when links were last sure. A collapse is reported once for each such time.
+    /// The typical gap when links were last sure. They may never have been, as after a start behind a backlog.
     calm_gap_ns: Option<f32>,
     since_ns: Option<i64>,
 }
 
 impl Collapse {
     /// Call it once a round. A model that comes warm is taken to have been sure.
-    pub fn is_found(&mut self, doubt: Option<f32>, model: &Model, now_ns: i64) -> bool {
-        let gap_ns = model.shapes.typical_ns;
+    pub fn is_found(&mut self, window: &Window, model: &Model, now_ns: i64) -> bool {
+        let (doubt, gap_ns) = (window.tally.doubt(), model.shapes.typical_ns);
         if doubt.unwrap_or(0.0) < CALM_DOUBT_MAX && !model.is_cold() {
             self.calm_gap_ns = Some(self.calm_gap_ns.map_or(gap_ns, |calm_ns| calm_ns + 0.05 * (gap_ns - calm_ns)));
         }
-        let doubt_min = |calm_ns| if gap_ns < SLOWED_FACTOR * calm_ns { COLLAPSED_DOUBT_MIN } else { SLOWED_DOUBT_MIN };
-        let has_failed = doubt.zip(self.calm_gap_ns).is_some_and(|(doubt, calm_ns)| doubt > doubt_min(calm_ns));
+        let is_as_quick = self.calm_gap_ns.is_some_and(|calm_ns| gap_ns < SLOWED_FACTOR * calm_ns);
+        let doubt_min = if is_as_quick { COLLAPSED_DOUBT_MIN } else { SLOWED_DOUBT_MIN };
+        let may_do_better = self.calm_gap_ns.is_some() || !model.is_cold() && window.open_surplus() < BACKLOG_MAX;
+        let has_failed = may_do_better && doubt.is_some_and(|doubt| doubt > doubt_min);
         self.since_ns = has_failed.then(|| self.since_ns.unwrap_or(now_ns));
         self.since_ns.is_some_and(|since_ns| now_ns - since_ns >= COLLAPSED_NS_MIN)
     }

@@ -56,23 +56,23 @@ impl Belief {
             if let Some(verdict) = trial.judge(fits, now_ns) {
                 self.end_trial(verdict, now_ns);
             }
-        } else if self.is_trial_due(&window.tally, now_ns) {
+        } else if self.is_trial_due(window, now_ns) {
             let model = self.model.without_plans_of(&self.teacher.drift.suspects());
             self.relearning.trial = Some(Box::new(Trial::new(model, now_ns)));
             self.teacher.fits = Some(Fits::default());
         }
     }
 
-    fn is_trial_due(&mut self, tally: &Tally, now_ns: i64) -> bool {
-        let (relearning, drift) = (&mut self.relearning, &mut self.teacher.drift);
+    fn is_trial_due(&mut self, window: &Window, now_ns: i64) -> bool {
+        let (relearning, drift, tally) = (&mut self.relearning, &mut self.teacher.drift, &window.tally);
         let now = Onset { at_ns: now_ns, linked_calls: tally.linked_calls, lone_calls: tally.lone_calls };
         relearning.onset = drift.is_found().then(|| relearning.onset.unwrap_or(now));
-        let (doubt, onset) = (tally.doubt(), relearning.onset.unwrap_or(now));
-        let is_in_doubt = doubt.is_some_and(|doubt| doubt > DOUBT_MIN) || onset.has_lost_calls(tally);
+        let onset = relearning.onset.unwrap_or(now);
+        let is_in_doubt = tally.doubt().is_some_and(|doubt| doubt > DOUBT_MIN) || onset.has_lost_calls(tally);
         if !is_in_doubt && now_ns - onset.at_ns > ACCEPTED_AFTER_NS {
             drift.accept();
         }
-        let is_wanted = relearning.collapse.is_found(doubt, &self.model, now_ns) || is_in_doubt && drift.is_found();
+        let is_wanted = relearning.collapse.is_found(window, &self.model, now_ns) || is_in_doubt && drift.is_found();
         is_wanted && relearning.repaid_ns - now_ns < TIME_PARTS * BURST_NS
     }
 

@@ -97,3 +97,16 @@ fn gaps_that_grow_tenfold_are_followed_in_their_first_second() {
     };
     assert_at_least((1..=4).map(percent).sum::<f64>() / 4.0, 91.0);
 }
+
+/// Keeping what it learned at first gets 1% to 39%.
+#[test]
+fn plans_learned_during_a_slow_start_are_given_up() {
+    for seed in 1..=2 {
+        let mut process = Process::new(seed);
+        for (gap_ms, seconds) in [(10.0, 0.0..2.0), (1.0, 2.0..9.0)] {
+            process.gap_ms = gap_ms;
+            serve_shop(&mut process, 1500.0, seconds);
+        }
+        assert_at_least(process.link().percent_right_during(7.0..9.0), 97.0);
+    }
+}
