@@ -82,16 +82,18 @@ We replayed that host into a linker, taking out what the run had sealed. The fir
 | --- | --- | --- |
 | Sealed spans stayed in the lists of open spans, if they ended in a later step or in a batch that was skipped | Found by the checker: 18% of unsealed calls right in the worst seconds, against 59% or more with exact lists | Read every batch, and look ahead through later steps |
 | The watch for a fixed delay began anew, and took the slow gaps for a delay of 0.45 ms | 62 to 66% in the slowdown's last second, against 81% unmoved | Save the delays, and do not watch a process that had none |
-| A model that has learned the slow gaps loses too few paths to show the haze | With the sealed spans kept: work reached its ceiling, 40% right, and up to 27% with no parent | Save when the last haze was. Within 15 s of it, one begins at 3% of paths lost and not 10% |
+| A model that has learned the slow gaps loses too few paths to show the haze | With the sealed spans kept: work reached its ceiling, 40% right, and up to 27% with no parent | Begin a haze at 3% of paths lost, and not 10% |
 
-Beginning such a haze on doubt alone was worse. It came while the redone batches were still sparse, and one move in ten fell to 60%.
+We first mended the third by saving when the last haze was, and beginning one more readily near that time (`c87bcf3`). Then hazes were made to begin as readily
+in any blurred process, which is one where many calls start within each gap (`468eb74`). The saved time gained 0.02 points after that, and was removed.
 
 Forty replayed moves, at 17 to 24 s with five alignments of the batches and exact open lists. Links of seconds 5 to 25, where the unmoved host gets 89.2%:
 
 | | worst | fourth worst | mean |
 | --- | --- | --- | --- |
 | before | 86.7% | 87.5% | 88.4% |
-| with the delays and the haze saved | 88.1% | 88.4% | 88.6% |
+| with the readier haze | 83.5% | 88.1% | 88.5% |
+| and no new watch for a delay (kept) | 88.2% | 88.4% | 88.7% |
 
 A move still costs links and seconds, so a rebalance now leaves a host that is in doubt where it is. The mark lapses after a minute. Otherwise
 hosts that are always in doubt could never leave a node that is too slow for them.

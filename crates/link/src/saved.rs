@@ -1,4 +1,4 @@
-//! Learned models as bytes: a version, the models, their timers, fixed delays and last hazes, and a checksum of all that.
+//! Learned models as bytes: a version, the models, their timers and fixed delays, and a checksum of all that.
 
 use reqpath_records::Instance;
 
@@ -17,12 +17,11 @@ pub enum RestoreError {
 }
 
 pub fn encode<'a>(models: impl Iterator<Item = (Instance, &'a Model)>) -> Vec<u8> {
-    let (models, hazes_ns): (Vec<_>, Vec<Option<i64>>) =
-        models.map(|(instance, model)| ((instance, model.abridged()), model.hazy_ns)).unzip();
+    let models: Vec<_> = models.map(|(instance, model)| (instance, model.abridged())).collect();
     let callees = models.iter().flat_map(|(_, model)| &model.callees.entries);
     let beats: Vec<&Beats> = callees.map(|(_, callee)| &callee.beats).collect();
     let delays: Vec<Delays> = models.iter().map(|(_, model)| model.delays).collect();
-    let mut bytes = postcard::to_extend(&(&models, beats, delays, hazes_ns), vec![VERSION])
+    let mut bytes = postcard::to_extend(&(&models, beats, delays), vec![VERSION])
         .expect("a model holds nothing that postcard refuses");
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes
@@ -35,15 +34,13 @@ pub fn decode(bytes: &[u8]) -> Result<Vec<(Instance, Model)>, RestoreError> {
         [VERSION, body @ ..] => {
             let (mut models, rest): (Vec<(Instance, Model)>, _) =
                 postcard::take_from_bytes(body).map_err(|_| RestoreError::Damaged)?;
-            // The first release saved none of these.
+            // The first release saved neither.
             let (beats, rest): (Vec<Beats>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
-            let (delays, rest): (Vec<Delays>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
-            let hazes_ns: Vec<Option<i64>> = postcard::from_bytes(rest).unwrap_or_default();
+            let delays: Vec<Delays> = postcard::from_bytes(rest).unwrap_or_default();
             let callees = models.iter_mut().flat_map(|(_, model)| &mut model.callees.entries);
             callees.zip(beats).for_each(|((_, callee), beats)| callee.beats = beats);
-            models.iter_mut().zip(delays).for_each(|((_, model), delays)| model.delays = delays);
-            for ((_, model), hazy_ns) in models.iter_mut().zip(hazes_ns) {
-                (model.hazy_ns, model.is_resumed) = (hazy_ns, true);
+            for ((_, model), delays) in models.iter_mut().zip(delays) {
+                (model.delays, model.is_resumed) = (delays, true);
             }
             models.iter_mut().for_each(|(_, model)| model.prepare());
             Ok(models)

@@ -4,7 +4,7 @@
 //! it; searching again finds only more of those; and a request that leaves early takes calls from rivals that have yet to
 //! show how they end. So in a haze each request gets one wide search and perhaps a `review`, bids firmly, and waits longer.
 
-use reqpath_records::{Kind, MILLISECOND_NS, SECOND_NS};
+use reqpath_records::{Kind, MILLISECOND_NS};
 
 use super::Belief;
 use super::track::Track;
@@ -15,9 +15,6 @@ const THICK_SHARE_MIN: f32 = 0.1;
 const CLEAR_SHARE_MAX: f32 = 0.03;
 /// Where order or hints settle each link, paths are lost only while their requests are open, and there is no haze.
 const DOUBT_MIN: f32 = 0.06;
-/// A model that was saved in a haze knows the slow gaps, and loses too few paths to show it. So this near to that haze,
-/// one begins at the share at which it would end.
-const INHERITED_WITHIN_NS: i64 = 15 * SECOND_NS;
 /// The trellis loses few paths, so while it runs a haze lasts as long as this much doubt does.
 const CHAINED_DOUBT_MIN: f32 = 0.04;
 /// Shares are of at least this many requests or calls, so that a few hard ones make no haze.
@@ -92,14 +89,11 @@ impl Belief {
         } else {
             // In a blurred process a beam may hold most paths, but only firm bids settle which is whose.
             let is_blurred = self.model.is_blurred(self.board.calls_per_ns());
-            let is_near = |hazy_ns: i64| hazy_ns.abs_diff(self.board.watermark_ns) < INHERITED_WITHIN_NS as u64;
-            let is_expected = is_blurred || self.inherited_haze_ns.is_some_and(is_near);
-            let share_min = if is_expected { CLEAR_SHARE_MAX } else { THICK_SHARE_MIN };
+            let share_min = if is_blurred { CLEAR_SHARE_MAX } else { THICK_SHARE_MIN };
             lost_share > share_min && !self.model.is_cold() && self.fresh_doubt() > DOUBT_MIN
         };
         self.board.haze = Haze { is_thick, is_new: is_thick && !was_thick, lost_share, imposed };
         if is_thick {
-            self.model.hazy_ns = Some(self.board.watermark_ns);
             self.learn_spells();
         } else {
             self.model.spells.clear();

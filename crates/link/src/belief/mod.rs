@@ -90,8 +90,6 @@ pub struct Belief {
     /// By method.
     payoffs: Vec<Payoffs>,
     searches: usize,
-    /// When the matcher that saved its model was last in a haze.
-    inherited_haze_ns: Option<i64>,
     // The rest are buffers.
     graph: Graph,
     sums: Sums,
@@ -104,7 +102,6 @@ impl Belief {
     pub fn with_model(model: Model) -> Self {
         let mut belief = Belief { model, ..Belief::default() };
         if std::mem::take(&mut belief.model.is_resumed) {
-            belief.inherited_haze_ns = belief.model.hazy_ns;
             belief.board.delay_watch.resume(&belief.model);
         }
         belief

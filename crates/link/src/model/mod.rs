@@ -118,10 +118,7 @@ pub struct Model {
     is_strict: bool,
     #[serde(skip)]
     pub delays: Delays,
-    /// The watermark of its last round in a haze.
-    #[serde(skip)]
-    pub hazy_ns: Option<i64>,
-    /// It was just restored with its delays and `hazy_ns`, for a matcher that will redo the last few seconds.
+    /// It was just restored with its delays, for a matcher that will redo the last few seconds.
     #[serde(skip)]
     pub is_resumed: bool,
     #[serde(skip)]
@@ -143,7 +140,6 @@ impl Default for Model {
             revisions: 0,
             is_strict: false,
             delays,
-            hazy_ns: None,
             is_resumed: false,
             spells,
             unseen_trouble,

@@ -78,7 +78,7 @@ fn a_model_that_was_saved_in_a_haze_meets_the_end_of_it() {
 fn a_new_owner_does_not_take_a_slowdown_for_a_fixed_delay() {
     let mut process = Process::new(47);
     serve_with_delay(&mut process, 0.0..2.0, 0.0);
-    serve_with_delay(&mut process, 2.0..6.0, 2.0);
+    serve_with_delay(&mut process, 2.0..6.0, 2.5);
     assert_move_costs_under_two_points(&process, 20, 16, 3..6);
 }
 
