@@ -71,6 +71,8 @@ const CEILING_PER_NS: f32 = 0.03;
 const CEILING_PER_SPAN: f32 = 100.0;
 /// Work that reaches the ceiling buys few links, and its scattered paths make each unit slow. It gets this share.
 const EXHAUSTED_SHARE: f32 = 0.6;
+/// Searches then narrow as if the allowance had covered this share of the work.
+const EXHAUSTED_ROOM_MAX: f32 = 0.5;
 /// What may be spent beside the ceiling on looking for a queue.
 const LOOKOUT_PER_NS: f32 = 0.0025;
 /// How much unused time counts toward the ceiling, for a cold start or a burst.
@@ -155,6 +157,8 @@ impl Effort {
         self.charge_ceiling(work);
         self.balance -= work as f32;
         let room = (self.allowance + 0.25 * self.balance).max(0.0) / (work as f32 + 1.0);
+        // The ceiling cut this round's work short, so it says nothing of how much was wanted.
+        let room = if self.was_exhausted { room.min(EXHAUSTED_ROOM_MAX) } else { room };
         self.scale = (self.scale * room.sqrt().clamp(0.5, 1.2)).clamp(SCALE_MIN, 1.0);
     }
 
