@@ -55,10 +55,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn warn(summary: &Summary) {
-    let mut low: Vec<_> = summary.instances.iter().filter(|report| report.below_floor).collect();
-    low.sort_by(|a, b| a.expected_accuracy.unwrap_or(0.0).total_cmp(&b.expected_accuracy.unwrap_or(0.0)));
-    for report in low.iter().take(INSTANCES_NAMED_MAX) {
-        let (instance, percent) = (report.instance, 100.0 * report.expected_accuracy.unwrap_or(0.0));
+    let low = &summary.below_floor;
+    for (instance, share) in low.iter().take(INSTANCES_NAMED_MAX) {
+        let percent = 100.0 * share;
         let (name, host) = (instance.name().as_str(), instance.host().as_str());
         eprintln!(
             "warning: only about {percent:.0}% of the links on instance {name:?} of host {host:?} are expected to be right"

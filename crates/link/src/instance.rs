@@ -16,7 +16,8 @@ const DECISION_DELAY_NS: i64 = 450 * MILLISECOND_NS;
 const FUTURE_NS: i64 = 2 * SECOND_NS;
 /// Past this many spans in custody, all are decided at once. Only a stalled watermark gets here.
 const HELD_SPANS_MAX: usize = 1 << 20;
-const ACCURACY_FLOOR: f32 = 0.9;
+/// The share of links that is promised to be right.
+pub const ACCURACY_FLOOR: f32 = 0.9;
 /// Down to this effort only the allowance shrinks, which saves the most time for each link lost.
 const UNHURRIED_EFFORT_MIN: f32 = 0.6;
 

@@ -14,6 +14,7 @@ mod saved;
 mod window;
 
 pub use host::{HostLinker, STEP_NS};
+pub use instance::ACCURACY_FLOOR;
 pub use library::Library;
 pub use report::{GapQuantiles, InstanceReport, PlanReport, StepReport};
 pub use saved::RestoreError;

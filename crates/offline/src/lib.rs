@@ -3,6 +3,7 @@
 //! A [`Recording`] reads the file once, checks it, and sorts it by host into a compact temporary file. From there each
 //! host's batches are cut in time order, for [`reconstruct`] to link and assemble or for [`replay`] to ship.
 
+mod accuracy;
 mod feed;
 mod host;
 mod ids;

@@ -6,10 +6,11 @@ use anyhow::Result;
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 use reqpath_assemble::{Assembler, ClockReport, WAIT_NS};
-use reqpath_link::{HostLinker, InstanceReport, Library, STEP_NS};
+use reqpath_link::{HostLinker, Library, STEP_NS};
 use reqpath_records::files::{self, FileError};
-use reqpath_records::{Linked, SECOND_NS, Trace};
+use reqpath_records::{Instance, Linked, SECOND_NS, Trace};
 
+use crate::accuracy::Accuracies;
 use crate::feed::{BATCH_NS, Feed};
 use crate::host::Period;
 use crate::{Recording, progress};
@@ -40,7 +41,8 @@ pub struct Summary {
     pub traces: u64,
     pub incomplete: u64,
     pub failed: u64,
-    pub instances: Vec<InstanceReport>,
+    /// The instances whose share of right links is expected to be under 90% over the whole recording, worst first.
+    pub below_floor: Vec<(Instance, f32)>,
     pub clocks: Vec<ClockReport>,
 }
 
@@ -58,6 +60,7 @@ struct Tick {
 struct Linking<'a> {
     hosts: Vec<LinkedHost<'a>>,
     library: Library,
+    accuracies: Accuracies,
     timeline: Period,
     step_ns: i64,
     now_ns: i64,
@@ -102,8 +105,7 @@ pub fn reconstruct(recording: &Recording, options: Options, out: &Path) -> Resul
         anyhow::Ok(())
     })?;
     output.file.finish().map_err(|cause| FileError::new(out, None, cause))?;
-    let instances = linking.hosts.iter().flat_map(|host| host.linker.reports()).collect();
-    Ok(Summary { instances, clocks: assembler.clock_reports(), ..output.summary })
+    Ok(Summary { below_floor: linking.accuracies.below_floor(), clocks: assembler.clock_reports(), ..output.summary })
 }
 
 fn assemble(assembler: &mut Assembler, ticks: Vec<Tick>) -> Vec<Trace> {
@@ -135,7 +137,16 @@ impl<'a> Linking<'a> {
         }
         let timeline = recording.timeline().unwrap_or(Period { from_ns: 0, until_ns: 0 });
         let (step_ns, now_ns) = (if options.live { STEP_NS } else { BATCH_NS }, timeline.from_ns);
-        Ok(Linking { hosts, library, timeline, step_ns, now_ns, busy_ns: now_ns, finished: false })
+        Ok(Linking {
+            hosts,
+            library,
+            accuracies: Accuracies::default(),
+            timeline,
+            step_ns,
+            now_ns,
+            busy_ns: now_ns,
+            finished: false,
+        })
     }
 
     /// Empty once the last batches have been linked.
@@ -162,6 +173,7 @@ impl<'a> Linking<'a> {
             self.busy_ns = self.now_ns;
             self.hosts.iter().for_each(|host| self.library.learn_from(&host.linker));
         }
+        self.hosts.iter().flat_map(|host| host.linker.reports()).for_each(|report| self.accuracies.observe(&report));
         let mut linked_at = |index: usize| by_host.iter_mut().filter_map(|linked| linked[index].take()).collect();
         Ok(times.iter().enumerate().map(|(index, &now_ns)| Tick { now_ns, linked: linked_at(index) }).collect())
     }
