@@ -106,9 +106,14 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn up(nodes: u16, dir: PathBuf, port: u16) -> Result<()> {
-    let mut cluster = LocalCluster::start(&dir, nodes, port).await?;
-    println!("The cluster is ready at {}", cluster.urls().as_slice().join(","));
+    // Signals are caught only from the first poll, which must come before anyone is told that the cluster is ready.
     let mut interrupted = std::pin::pin!(interrupted());
+    let mut cluster = tokio::select! {
+        biased;
+        interrupted = &mut interrupted => return interrupted,
+        cluster = LocalCluster::start(&dir, nodes, port) => cluster?,
+    };
+    println!("The cluster is ready at {}", cluster.urls().as_slice().join(","));
     loop {
         tokio::select! {
             interrupted = &mut interrupted => {
