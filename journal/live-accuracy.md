@@ -98,6 +98,10 @@ Forty replayed moves, at 17 to 24 s with five alignments of the batches and exac
 A move still costs links and seconds, so a rebalance now leaves a host that is in doubt where it is. The mark lapses after a minute. Otherwise
 hosts that are always in doubt could never leave a node that is too slow for them.
 
+The checker then made eight live runs of that seed, on a build that still saved the last haze. With the leader or the owner killed, or all nodes restarted, Java got
+91.6 to 92.0%. The fault had shown in one run of four, so that is likely and not sure. The one restart of all nodes left 76% of traces complete, against 87% in the
+one run before. A node entered the view 2 s late there, and we did not find out whether the look-ahead had a part in it.
+
 ## Where the limit lies
 
 It is one thread. Where that is fast enough, the live slow phase was 91.25% against 91.21%, and 90.99% with the owner killed. Where it is not, links are given up for the deadline, and Java

@@ -36,7 +36,7 @@ checker found 29 to 1,455 of `incident`'s 27,259 such callees marked `caller_mis
 - *The host's owner sends them* (kept). It knows from the receipts which calls are sealed, and its checkpoint carries them to the next owner.
   Only calls that failed with no status are kept, so ordinary traffic pays one test of a flag for each span.
 
-Every checkpoint holds the whole list, so it is bounded at 30 s and 10,000 calls. Keeping all calls would also link the callees of agents that are
+In eight more runs of the checker no callee lost its `caused_by`. Every checkpoint holds the whole list, so it is bounded at 30 s and 10,000 calls. Keeping all calls would also link the callees of agents that are
 past the deadline, and would copy every call into ten checkpoints.
 
 ## What a lossy batch means
