@@ -130,3 +130,16 @@ We recorded 18 more facts about each link of 37 runs, such as its method's own d
 
 None was kept. The worst case hardly moved, and the best trees took the two `incident` processes from an error of 1 to errors of 4 and 7.
 On the first 29 of those runs, a discount by each method's own doubt was worse than one by the process's: 6.4 against 5.0.
+
+## The discount, fitted again
+
+Later changes to learning (`90f00e8`, `9597bfa`, `468eb74`) found the right plans far more often. The steep discount in a haze had been fitted to wrong plans, and
+such runs were now 10 to 21 points too modest. We fitted new forms to 36 runs. The best four lay within 0.2 points of each other. The simplest was kept: belief is
+divided by `1 + (doubt / 0.65)⁴`. It was then judged on 30 new runs, with gaps of 1.4 to 14 ms.
+
+| discount in a haze | mean error | worst | over the aim |
+| --- | --- | --- | --- |
+| a power and a straight line, as it was | 6.4 | 21.3 | 16 |
+| the new one | 4.8 | 15.4 | 9 |
+
+The price is that a run which keeps a wrong plan is up to 6 points surer than it was.

@@ -7,13 +7,12 @@
 use super::haze::Haze;
 
 const DOUBT_HARMLESS: f32 = 0.1;
-/// In a haze, searches allow for the paths that they miss.
-const HAZY_DOUBT_HARMLESS: f32 = 0.2;
 // For each unit of doubt beyond that.
 const POWER_RATE: f32 = 0.6;
 const DISCOUNT_RATE: f32 = 0.5;
-/// Firm bids make beliefs surer, whether or not the plan is right.
-const HAZY_DISCOUNT_RATE: f32 = 1.2;
+/// In a haze, searches allow for the paths that they miss. Beliefs hold until the doubt is such that plans are
+/// seldom right, and are halved at this much.
+const HAZY_HALVING_DOUBT: f32 = 0.65;
 
 const STEPS: usize = 8;
 const CORRECTION_MEMORY_LINKS: f32 = 1000.0;
@@ -66,11 +65,13 @@ impl Calibration {
     }
 
     fn discounted(&self, belief: f32, haze: Haze) -> f32 {
-        let excess = self.doubt - if haze.is_thick { HAZY_DOUBT_HARMLESS } else { DOUBT_HARMLESS };
+        if haze.is_thick {
+            return belief / (1.0 + (self.doubt / HAZY_HALVING_DOUBT).powi(4));
+        }
+        let excess = self.doubt - DOUBT_HARMLESS;
         if excess <= 0.0 {
             return belief;
         }
-        let discount_rate = if haze.is_thick { HAZY_DISCOUNT_RATE } else { DISCOUNT_RATE };
-        belief.powf(1.0 + POWER_RATE * excess) * (1.0 - discount_rate * excess)
+        belief.powf(1.0 + POWER_RATE * excess) * (1.0 - DISCOUNT_RATE * excess)
     }
 }
