@@ -54,6 +54,9 @@ pub enum Scope {
     Wide,
     /// The same, keeping many more paths.
     Deep,
+    /// Those two in a quick process whose plans are known: looking as far as a pause may last.
+    Far,
+    FarAndDeep,
     /// Also steps never seen, to any call: for a request that is explained but lies beside a stray, and for others.
     NearStrays,
     Exploring,
@@ -89,6 +92,8 @@ const SHARE_DROPPED_MAX: f64 = 0.03;
 const SCALE_MIN: f32 = 0.1;
 /// The probability given to a step never seen before, by the scopes that look for one.
 const EXPLORING_NOVELTY: f32 = 0.03;
+/// Rare pauses do not show in a step's usual gaps, and an input may wait one out while its neighbours are served at once.
+const FAR_STRETCH: f32 = 50.0;
 
 pub struct Effort {
     /// Work left to spend; negative after an overrun.
@@ -219,15 +224,18 @@ impl Effort {
         let (beam, cutoff) = (scaled(24.0).max(4), f64::from(3e-4 / scale));
         let narrow = Breadth { beam, cutoff, stretch: 3.0, wait_stretch: 3.0, near_max: 5, strays_max: 0, ..wide };
         let hazy = Breadth { offers_max: 160, near_max: 48, wait_stretch: 1.4, ..narrow };
+        let deep = Breadth { beam: scaled(200.0), near_max: wide.offers_max, ..wide };
         match scope {
             Scope::Quick => Breadth { cutoff: 0.01, likelihood_share_min: 5e-4, ..narrow },
             Scope::Narrow => narrow,
             Scope::Hazy => Breadth { beam: scaled(40.0), cutoff: f64::from(1e-3 / scale), ..hazy },
             Scope::Review => Breadth { beam: 100, cutoff: 7e-4, belief_min: 3e-4, ..hazy },
             Scope::Asides => Breadth { strays_max: 3, novelty: EXPLORING_NOVELTY, seeks_asides: true, ..narrow },
-            Scope::Wide if self.is_hurried => Breadth { cutoff: 15.0 * wide.cutoff, near_max: 16, ..wide },
+            Scope::Wide | Scope::Far if self.is_hurried => Breadth { cutoff: 15.0 * wide.cutoff, near_max: 16, ..wide },
             Scope::Wide => Breadth { cutoff: 2.0 * wide.cutoff, ..wide },
-            Scope::Deep => Breadth { beam: scaled(200.0), near_max: wide.offers_max, ..wide },
+            Scope::Deep => deep,
+            Scope::Far => Breadth { stretch: FAR_STRETCH, cutoff: 4.0 * wide.cutoff, ..wide },
+            Scope::FarAndDeep => Breadth { stretch: FAR_STRETCH, ..deep },
             Scope::NearStrays | Scope::Exploring => Breadth {
                 beam: scaled(20.0).max(4),
                 novel_max: 2,

@@ -55,7 +55,7 @@ use lattice::Sums;
 use mock::SelfCheck;
 use queue::Queue;
 use relearn::Relearning;
-use schedule::Payoffs;
+use schedule::{Payoffs, looks_far};
 use search::Graph;
 use teach::Teacher;
 use track::Track;
@@ -64,11 +64,12 @@ use track::Track;
 const YOUNG_NS: i64 = 120 * MILLISECOND_NS;
 /// After the first search of a round, how often badly explained requests are searched again.
 const PASSES: usize = 3;
-const FIRST_SWEEPS: usize = 3;
+/// After a round's first searches, and after later ones.
+const SWEEPS: (usize, usize) = (3, 3);
+const FAR_SWEEPS: (usize, usize) = (2, 2);
+const HURRIED_SWEEPS: (usize, usize) = (2, 1);
 /// In a haze a sweep is dear, and requests stay for several rounds.
 const HAZY_SWEEPS: usize = 1;
-const LATER_SWEEPS: usize = 3;
-const HURRIED_SWEEPS: (usize, usize) = (2, 1);
 
 thread_local! {
     /// Lent to each instance for its round, so that a search works in memory that is already in the cache.
@@ -168,8 +169,11 @@ impl Belief {
             self.void_searches();
             self.search_first(young_ns);
         }
-        let (first_sweeps, later_sweeps) =
-            if self.effort.is_hurried { HURRIED_SWEEPS } else { (FIRST_SWEEPS, LATER_SWEEPS) };
+        let (first_sweeps, later_sweeps) = match (self.effort.is_hurried, looks_far(&self.model, &self.board)) {
+            (true, _) => HURRIED_SWEEPS,
+            (false, true) => FAR_SWEEPS,
+            (false, false) => SWEEPS,
+        };
         self.sweep(if self.board.haze.is_thick { HAZY_SWEEPS } else { first_sweeps });
         self.teacher.watch_for_shift(&self.tracks, &mut self.model, &self.board);
         for pass in 0..PASSES {

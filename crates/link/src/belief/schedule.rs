@@ -1,6 +1,7 @@
 //! Decides which requests to search, and how widely: most are explained by one narrow search.
 
 use super::Belief;
+use super::board::Board;
 use super::effort::Scope;
 use super::search::Search;
 use crate::model::{Method, Model};
@@ -15,6 +16,8 @@ const PAYOFF_MIN: f32 = 0.03;
 /// A stray near a request that is well explained is usually another's.
 const NEAR_STRAYS_PAYOFF_MIN: f32 = 0.12;
 const PROBE_EVERY: u32 = 12;
+/// The longest typical gap of a process that looks far.
+const FAR_GAP_NS_MAX: f32 = 5e5;
 const FINE_EVERY: usize = 4;
 const EXPLORE_EVERY: usize = 4;
 /// A strict model tries novel steps on this many times as many calls.
@@ -126,7 +129,7 @@ impl Belief {
         let is_lost = track.was_just_searched(&self.board)
             && !self.board.haze.is_thick
             && track.lattice.surprise + track.lattice.stranded(&mut self.sums) > SURPRISE_MAX;
-        is_lost.then_some(Scope::Wide)
+        is_lost.then_some(if looks_far(&self.model, &self.board) { Scope::Far } else { Scope::Wide })
     }
 
     fn scope_for_closed(&mut self, place: usize) -> Option<Scope> {
@@ -138,6 +141,7 @@ impl Belief {
         let (surprise, unease) = (track.lattice.surprise, track.lattice.unease(board));
         // With no path lost and no call contested, a wider beam would only find the same again.
         let is_off_plan = surprise > SURPRISE_MAX && track.lattice.lost == 0.0 && unease - track.lattice.doubt < 0.3;
+        let looks_far = looks_far(model, board);
         let scope = match track.closed_searches {
             _ if is_new && surprise > SURPRISE_MAX => Some(Scope::Exploring),
             searches if is_new => {
@@ -145,7 +149,7 @@ impl Belief {
             }
             CLOSED_SEARCHES_MAX.. => None,
             _ if board.haze.has_done_with(track) => None,
-            1 if surprise > SURPRISE_MAX || unease > 0.2 => Some(Scope::Wide),
+            1 if surprise > SURPRISE_MAX || unease > 0.2 => Some(if looks_far { Scope::Far } else { Scope::Wide }),
             _ if self.effort.is_hurried && !model.is_cold() => None,
             2 if is_off_plan
                 && self.payoffs[usize::from(track.method.0)].of(2, Scope::Exploring).share > PAYOFF_MIN =>
@@ -154,7 +158,8 @@ impl Belief {
                 Some(Scope::Exploring)
             }
             4 if is_off_plan && track.scope >= Scope::NearStrays => None,
-            2 | 4 if surprise > SURPRISE_MAX || unease > 0.5 => Some(Scope::Deep),
+            2 | 4 if looks_far && (surprise > SURPRISE_MAX || unease > 1.0) => Some(Scope::FarAndDeep),
+            2 | 4 if !looks_far && (surprise > SURPRISE_MAX || unease > 0.5) => Some(Scope::Deep),
             1 | 2 if track.near_strays(board, model).next().is_some() => Some(Scope::NearStrays),
             _ => (surprise > SURPRISE_MAX).then_some(Scope::Exploring),
         };
@@ -230,6 +235,12 @@ impl Belief {
             }
         }
     }
+}
+
+/// Whether work is better spent on looking across pauses than on more sweeps. While plans are being learned, that would
+/// find chance paths and teach them. Long gaps already reach as far, and a haze finds its pauses itself.
+pub(super) fn looks_far(model: &Model, board: &Board) -> bool {
+    !model.is_cold() && !model.is_strict() && model.shapes.typical_ns < FAR_GAP_NS_MAX && !board.haze.is_thick
 }
 
 /// Once a new method has the draft of a plan, most of its requests follow that, and a few go on exploring.

@@ -12,6 +12,7 @@ mod hedges;
 mod hints;
 mod models;
 mod pace;
+mod pauses;
 mod process;
 mod reuse;
 mod saturation;
