@@ -31,7 +31,9 @@ const PROMPT_DEVIATIONS_MIN: f32 = 4.0;
 const REACTION_SHARE_MIN: f32 = 0.1;
 const SIBLING_SHARE_MIN: f32 = 0.03;
 /// A delay in which fewer calls start is found by the search itself.
-const CALLS_WITHIN_MIN: f32 = 4.0;
+const CALLS_WITHIN_MIN: f32 = 2.0;
+/// The same for one that is shorter than its peak is wide. Such a peak comes and goes, and each change costs links.
+const CALLS_WITHIN_SLIGHT_MIN: f32 = 4.0;
 /// Of a look at all lags, for each message.
 const SURVEY_WORK: u64 = 30;
 
@@ -164,6 +166,8 @@ impl Sample {
 
     fn is_worth_removing(&self, peak: &Peak) -> bool {
         let calls_per_ns = self.calls.len() as f32 / (self.calls[self.calls.len() - 1] - self.calls[0] + 1) as f32;
-        peak.is_narrow() && peak.foot_ns() as f32 * calls_per_ns > CALLS_WITHIN_MIN
+        let foot_ns = peak.foot_ns() as f32;
+        let calls_min = if foot_ns > peak.until_ns - peak.from_ns { CALLS_WITHIN_MIN } else { CALLS_WITHIN_SLIGHT_MIN };
+        peak.is_narrow() && foot_ns * calls_per_ns > calls_min
     }
 }
