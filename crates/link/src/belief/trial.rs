@@ -16,6 +16,8 @@ const WIN: (i64, usize) = (2 * SECOND_NS, 100);
 /// It has lost if it has not won by then, or in any case by the longest time.
 const LOSS: (i64, usize) = (4 * SECOND_NS, 1200);
 const TRIAL_NS_MAX: i64 = 15 * SECOND_NS;
+/// One that is ahead, though not yet clearly, has this long.
+const AHEAD_NS_MAX: i64 = 8 * SECOND_NS;
 /// It must gain this many standard errors.
 const DEVIATIONS: f32 = 3.0;
 /// A cold model is too sure of itself and fits noise, so a smaller gain counts only if more links are expected to be right.
@@ -114,7 +116,8 @@ impl Trial {
         if has_reached(WIN) && are_convincing(gains) {
             return Some(Verdict::Better);
         }
-        (has_reached(LOSS) || age_ns >= TRIAL_NS_MAX).then_some(Verdict::NoBetter)
+        let may_yet_win = age_ns < AHEAD_NS_MAX && gains.iter().map(|gain| gain.nats).sum::<f32>() > 0.0;
+        (has_reached(LOSS) && !may_yet_win || age_ns >= TRIAL_NS_MAX).then_some(Verdict::NoBetter)
     }
 }
 
