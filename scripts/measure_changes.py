@@ -224,6 +224,14 @@ def percent_right(calls: list[tuple[float, bool]], judged_s: tuple[float, float]
     return 100 * sum(judged) / len(judged)
 
 
+def print_seconds(arguments: argparse.Namespace) -> None:
+    """For changes that the records already hold, such as an incident."""
+    outcome = link(arguments, "cold-start", is_steady=True)
+    calls = [(second + arguments.at, is_right) for calls in outcome.values() for second, is_right in calls]
+    for second in sorted({int(second) for second, _ in calls}):
+        print(f"second {second:3} {percent_right(calls, (second, second + 1)):5.1f}%")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("reqpath")
@@ -233,7 +241,11 @@ def main() -> None:
     parser.add_argument("--at", type=float, default=12, help="the second of the change")
     parser.add_argument("--loss-max", type=float, default=100, help="fail if an instance loses more points")
     parser.add_argument("--jobs", type=int, default=2)
+    parser.add_argument("--by-second", action="store_true", help="change nothing, and judge each second apart")
     arguments = parser.parse_args()
+    if arguments.by_second:
+        print_seconds(arguments)
+        return
 
     steady_names = {CHANGES[name].steady: name for name in arguments.changes}
     worst = 0.0
