@@ -4,7 +4,7 @@
 seed 303 missed. [matcher-incident.md](matcher-incident.md) had concluded that more work was unlikely to buy a margin. Two
 mechanisms bought one and a half points.
 
-Figures are links right, with no sizes or threads, from that host's records alone, one run each.
+Figures are links right, with no sizes or threads, one run each. Unless said otherwise they are from that host's records alone.
 
 ## What each is worth
 
@@ -56,13 +56,28 @@ breadth, which gave 75%. A second pass over the crowds bought nothing.
 
 ## The floor
 
-| `496134e`, seeds 301 to 306 and 501 to 512 | `reconstruct` | `--live` |
+| Java, seeds 301 to 306 and 501 to 512 | `reconstruct` | `--live` |
 | --- | --- | --- |
-| seed 301 | **85.5%** | **85.5%** |
-| the other 17 | 91.4% to 93.0% | 91.3% to 93.0% |
+| `496134e`, seed 301 | **85.5%** | **85.5%** |
+| `496134e`, the other 17 | 91.4% to 93.0% | 91.3% to 93.0% |
+| `7bb7030`, all 18 | 91.4% to 93.1%, mean 92.5% | 91.4% to 93.2%, mean 92.4% |
+| its slow phase | 78.4% to 82.1% | 78.4% to 82.3% |
+| its failed requests | 66.1% to 70.8% | 66.3% to 70.7% |
 
 Seed 301 was no matter of signal. Six seconds after the incident, a collector's pause was taken for a queue for threads, by 14 votes. Arrivals were
 then held back for over two seconds, in which links fell to 14%. `0f9f03c` asks for a fifth of the voters.
+With a margin of two points, such a collapse is a greater risk to the promise than any steady loss. So we also ran whole files by `reconstruct`, on
+seeds 301, 302, 501 to 504 and 513 to 524, and found no other.
+
+| `7bb7030`, 18 whole files | aim | worst | best |
+| --- | --- | --- | --- |
+| Java | 90% | 91.8% | 92.9% |
+| Go | 90% | 95.2% | 96.1% |
+| Python | 90% | 95.3% | 98.3% |
+| Node | 90% | 98.3% | 99.2% |
+| slow phase, all processes | 95% | **91.4%** | **92.4%** |
+| failed requests | 95% | **86.3%** | **87.7%** |
+| first failure's service | 97% | 98.2% | 98.8% |
 
 ## Where the limit lies
 
@@ -89,5 +104,5 @@ The same two kinds of call set it as before. A call that times out closes its co
 | slow phase | 95% | 91.5% | 93.9% | 96.6% |
 | failed requests | 95% | 86.7% | 89.7% | 94.4% |
 
-So 95% of failed requests cannot be reached: Java's errors alone exceed it. 95% of the slow phase is not proved impossible. It would need
+So on this seed 95% of failed requests is out of reach, narrowly, by Java's errors alone. 95% of the slow phase is not proved impossible. It would need
 Java at a bound that assumes what no record shows, and two fifths of all other errors gone as well.

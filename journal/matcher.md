@@ -98,7 +98,7 @@ time-shifted decoys is in [matcher-confidence.md](matcher-confidence.md).
 
 ## Where the limit lies
 
-`java` stays at 98.2% to 98.5% against an aim of 99%.
+`java` stayed at 98.2% to 98.5% against an aim of 99%. [matcher-real-java.md](matcher-real-java.md) has the later work.
 
 | approach | links |
 | --- | --- |
