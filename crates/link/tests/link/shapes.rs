@@ -192,3 +192,18 @@ fn keep_window_full(handler: &mut Handler) {
 fn a_sliding_window_of_calls_is_not_taken_for_a_race() {
     assert_at_least(percent_right(86, 30.0, 30.0, keep_window_full), 97.0);
 }
+
+#[test]
+fn a_fixed_delay_is_found_in_a_quiet_process() {
+    for seed in 88..104 {
+        let mut process = Process::new(seed);
+        process.serve("GET /quote", 7.0, 0.0..150.0, |handler| {
+            for method in ["token", "rates", "tax"] {
+                handler.now_ns += ms(50.0);
+                handler.call(method, 60.0);
+            }
+            handler.now_ns += ms(50.0);
+        });
+        assert_at_least(process.link().percent(), 90.0);
+    }
+}

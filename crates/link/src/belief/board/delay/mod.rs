@@ -34,6 +34,9 @@ const SIBLING_SHARE_MIN: f32 = 0.03;
 const CALLS_WITHIN_MIN: f32 = 2.0;
 /// The same for one that is shorter than its peak is wide. Such a peak comes and goes, and each change costs links.
 const CALLS_WITHIN_SLIGHT_MIN: f32 = 4.0;
+/// And for one so long that a cold search hardly expects it.
+const CALLS_WITHIN_LONG_MIN: f32 = 0.25;
+const LONG_NS_MIN: f32 = 1e7;
 /// Of a look at all lags, for each message.
 const SURVEY_WORK: u64 = 30;
 
@@ -167,7 +170,11 @@ impl Sample {
     fn is_worth_removing(&self, peak: &Peak) -> bool {
         let calls_per_ns = self.calls.len() as f32 / (self.calls[self.calls.len() - 1] - self.calls[0] + 1) as f32;
         let foot_ns = peak.foot_ns() as f32;
-        let calls_min = if foot_ns > peak.until_ns - peak.from_ns { CALLS_WITHIN_MIN } else { CALLS_WITHIN_SLIGHT_MIN };
+        let calls_min = match foot_ns {
+            _ if foot_ns <= peak.until_ns - peak.from_ns => CALLS_WITHIN_SLIGHT_MIN,
+            LONG_NS_MIN.. => CALLS_WITHIN_LONG_MIN,
+            _ => CALLS_WITHIN_MIN,
+        };
         peak.is_narrow() && foot_ns * calls_per_ns > calls_min
     }
 }
