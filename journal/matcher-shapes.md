@@ -30,7 +30,7 @@ on seed 4, then `d240384` on seeds 4 and 5. `*` means that `reconstruct` warned 
 | gaps of about 1 ms | 99.9 → 99.9, 100 | 98.6 → 98.6, 99.0 | 89* → 94.2, 94.3 |
 | gaps from 0 to 2 ms | 100 → 100, 99.9 | 98.8 → 99.0, 98.9 | 94* → 94.9, 94.6 |
 
-Every run under 90% now has a warning. Eight had none before. Three cells got worse; see the last section.
+Every run under 90% now has a warning. Nine had none before. Three cells got worse; see the last section.
 
 ## Runs of calls
 
@@ -76,7 +76,8 @@ whole, and such a step does not. The table has means of five seeds from a cold s
 
 | option | mean | worst |
 | --- | --- | --- |
-| a strict first model ([matcher-deploys.md](matcher-deploys.md)) | 60% | 13% |
+| a strict first model ([matcher-deploys.md](matcher-deploys.md)) | 76% | 61% |
+| and a tighter cap on the share of background work | 60% | 13% |
 | and more calls tried for a new step, waits doubted, fan-outs completed | 62% | 11% |
 | that, with four times the work | 83% | 58% |
 | that, with unclaimed calls priced by their share instead | 76% | 31% |
@@ -85,7 +86,7 @@ whole, and such a step does not. The table has means of five seeds from a cold s
 | with firmer weights, and strict from three calls in a gap, not five | 88% | 85% |
 | and a haze from 3% of paths lost, not 10% | 94% | 93% |
 
-We kept the last (`468eb74`, `belief/pairs.rs`). Trying more calls and doubting waits then gained nothing, and were removed. Expecting a stray of a
+We kept the last (`468eb74`, `belief/pairs.rs`). The tighter cap, trying more calls and doubting waits were then not needed, and were removed. Expecting a stray of a
 known call to be a sibling is worth 3 points. Without that, the weights are worth 10. The earlier haze is only for such blurred processes: applied to all,
 it cost a saturated one its recovery, 96.6% against a floor of 98%.
 
