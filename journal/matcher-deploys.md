@@ -39,7 +39,7 @@ and changed no second's accuracy. All four had been lost anyway. It was not kept
 **One miss remains.** With three rotations on seeds 501 to 505, the worst of 60 processes loses 0.5 points. Those seeds led to the last two changes, so we also ran the Node and
 Python processes of seeds 521 to 530: 59 lose 0.5 or less, and one loses **4.2**. It is the Node process again, with the same call left out. Drift was found within a second, and two trials ran.
 Both challengers began 2 nats a request behind, and were 0.6 behind and closing when their time ran out. The plans were then accepted. Also extending a challenger that expects more
-links right changed nothing. So the limit is in how fast a challenger learns, or how soon it is judged, and not in the input: Node's other runs get 99.9% or more. Judging by the trend was not tried.
+links right changed nothing. So the limit is in how fast a challenger learns, or how soon it is judged, and not in the input: Node's other runs get 99.8% or more. Judging by the trend was not tried.
 
 ## Cold starts
 
@@ -61,7 +61,7 @@ explains enough to keep them out.
 | gaps of 6 ms | 7%, 7%, 26% | 35%, 17%, **23%** |
 | 100 at once, gaps of 10 ms | 82%, 69%, 31% | 83%, 73%, 33% |
 
-`busy`, `incident`, `marrowgate`, the public traces and the calm captures gave the same figures as before. The Node capture with a slow callee gained 0.3.
+`busy`, `incident`, `marrowgate`, the public traces and the calm captures gave the same figures as before. The Node capture with a slow callee gained 0.3. [matcher-shapes.md](matcher-shapes.md) takes the strict model further.
 
 One cold start in five† of a Go or Java process left the quickest call of a fan-out out of its plan for good, at a cost of 1 to 7 points†. Finding it takes two novel
 steps at once. A young fan-out is now also taught with the stray calls sent amid it (`25d6b94`), and a call that ends inside its request is taught as not awaited at less weight (`3251352`).
