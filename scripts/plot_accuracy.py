@@ -83,7 +83,7 @@ def main(reqpath: str, out: str) -> None:
             axes.plot(values, [result[matcher] for result in results], marker="o", label=name)
         axes.axhline(90, color="grey", linestyle=":", label="promised")
         axes.set(xscale="log", xlabel=label, ylabel="Inferred links right, %", ylim=(0, 102))
-        axes.set_xticks(values, [str(value) for value in values])
+        axes.set_xticks(values, [str(value) for value in values], fontsize="small")
         axes.minorticks_off()
         axes.legend(loc="lower left")
     figure.savefig(out, metadata={"Date": None})
