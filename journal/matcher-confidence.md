@@ -89,7 +89,7 @@ under 86%, so the flag for 90% was sounder than the figure.
 
 Since each run has its own map, the matcher now measures it (`101fb46`). A copy of the matcher links the decided requests again, each moved to a
 random time with the calls that it was given. That traffic is as crowded as the real one, and its true links are known. The copy's excess
-at each level of confidence corrects the real links. It runs for 20 s and rests for 120 s.
+at each level of confidence corrects the real links. It runs for 20 s and rests for 120 s. While it runs, CPU rises by about 60%: the 16 runs below took 117 s against 72 s.
 
 The first version had a fault. The copy judged for itself whether it was in a haze, and often differed from its original. Beliefs are too
 modest out of a haze and too sure in one, so the correction then had the wrong sign. It also stopped in a haze with little doubt, which is just where firm bids hide the doubt.
@@ -143,3 +143,54 @@ divided by `1 + (doubt / 0.65)⁴`. It was then judged on 30 new runs, with gaps
 | the new one | 4.8 | 15.4 | 9 |
 
 The price is that a run which keeps a wrong plan is up to 6 points surer than it was.
+
+## Where it stands
+
+This compares `11abb25` with `413744a`, by `reconstruct`. Seeds 531 to 533 were not used in any fit. Errors over the aim are in bold.
+
+| median gap, requests at once | links right before | error before | links right now | error now |
+| --- | --- | --- | --- | --- |
+| 2.5 ms, 500 | 95%, 95%, 96% | **3.2**, **3.0**, **2.4** | 89.5% each | 1.0, 0.6, 1.1 |
+| 4 ms, 500 | 31%, 21%, 18% | **7.0**, **7.7**, **6.4** | 68%, 69%, 67% | 3.1, 3.7, 2.5 |
+| 6 ms, 500 | 34%, 23%, 23% | 4.3, 4.7, 3.0 | 53%, 10%, 48% | 3.0, **6.2**, 3.5 |
+| 12 ms, 500 | 11%, 4%, 13% | 4.2, **16.7**, 1.7 | 7%, 26%, 26% | 3.7, **6.1**, 2.1 |
+| 10 ms, 100 | 73%, 76%, 74% | **9.1**, **10.5**, **9.1** | 86%, 77%, 93% | **6.3**, 3.4, 1.1 |
+
+Misses fell from 10 of 15 to 3, and the mean error from 6.2 to 3.2. With `--live` there are 2, and the worst is 5.1. These seeds were kind: 521 to 523 also had 3 misses, but one was 14.9.
+The 15 runs took 158 s of CPU against 100 s.
+
+The inputs below have one seed each, and most were seen while fitting.
+
+| links right (error) | before | now |
+| --- | --- | --- |
+| the second generator, 0.7 ms | 91% (**6.8**) | 95% (1.4) |
+| 1 ms | 24% (**16.6**) | 87% (1.4) |
+| 2 ms | 8% (**5.7**) | 37% (**11.9**) |
+| 3 ms | 6% (**5.0**) | 7% (4.3) |
+| 0.15 ms, on a millisecond clock | 87% (**5.1**) | 90% (1.1) |
+| 0.4 ms, on a millisecond clock | 63% (3.9) | 82% (1.3) |
+| the Node capture in milliseconds | 98% (0.5) | 98% (0.4) |
+| the Java capture in milliseconds | 87% (1.0) | 85% (**2.6**) |
+| the Go capture in milliseconds | 72% (1.1) | 76% (4.9) |
+| loops of up to 12 calls | 76% (**20.5**) | 74% (**6.8**) |
+
+**The flag.** `reconstruct` warned of every one of these runs that got under 89%. It did not warn of the three at 89.5%. We also compared moving averages of confidence and of accuracy over
+4,000 links, which is close to what a cluster reports. Accuracy was never under 85% while confidence was over 90%, except for the loops. Those went unflagged for their first
+three seconds or so, at 67% to 75%, until the replay had results.
+
+**The limit.** At one level of doubt, a run with the right plans is too modest and a run with wrong ones too sure. The second generator at 2 ms is 12 points too low. A wrong plan at 6 ms was 15 too high,
+and one at 20 ms about 20. Maps, decoys, a second run and the replay all failed to tell the two apart. A host whose effort is cut, or a process behind a queue, gets no replay.
+
+## A haze that comes too soon
+
+The 2.5 ms process got 97% to 98% until `468eb74`, which lets a process with many calls in each gap enter a haze when 3% of its requests are lost, not 10%. These variants have no commits.
+
+| entering a haze | 2.5 ms, seeds 531 to 533 | the second generator at 1 ms, `--live`, mean of five |
+| --- | --- | --- |
+| at 3%, as it is | 89.5% each | 93.3% |
+| at 6% | 98.1%, 89.7%, 98.0% | |
+| at 10% | 98.1%, 98.1%, 98.0% | 92.3% |
+| at 3%, unless the model is strict | 89.5%, 89.8%, 89.3% | |
+| at 3%, once the process has served 5,000 requests | 95.6%, 98.1%, 98.0% | 92.8% |
+
+The last looks best, and left a short `incident` unchanged. But the test of hints that turn false then fails by 1.5 points, and we did not find out why. So the loss stands.

@@ -69,6 +69,8 @@ Each cell covers seeds 501 to 506, before (`11abb25`) and after (`496134e`). Oth
 | `marrowgate` | 96.9% to 98.3% | 0 | 99.1% to 99.6% | 0 | 4.0%, 0.05% |
 | `marrowgate`, `--live` | 95.1% to 97.6% | 0 | 96.3% to 98.0% | 0 | 3.9%, 1.7% |
 
+At `bd68873`, with the search for rhythms rationed, the same 36 runs got 95.8% to 99.6%.
+
 **Where the limit lies.** A cold process must see about three ticks before it has a rhythm. With `--live`, the first 2.5 s hold 18 of the 26 adopted
 ticks of `busy`, and 100 of the 121 of `marrowgate`. On `incident` the margin is thin: the worst run is one tick above the aim, so other seeds may miss it.
 Of the 34 ticks that `reconstruct` gave a parent there, 17 are on the Java process.
