@@ -27,3 +27,11 @@ fn models_of_the_first_release_still_link_well() {
     serve_shop(&mut process, 1000.0, 0.0..2.0);
     assert_at_least(process.link_with(first_release(), &Library::default()).percent_right_during(0.0..1.0), 99.0);
 }
+
+#[test]
+fn a_saved_delay_of_30_ms_reads_as_it_did() {
+    let bytes = include_bytes!("../fixtures/models-v3-delays");
+    let restored = HostLinker::restore("host".into(), Options::default(), bytes).unwrap();
+    let usual = restored.reports_with_plans()[0].plans[0].steps.clone().into_iter().filter(|it| it.per_request > 0.5);
+    assert_eq!(usual.map(|step| step.gap.p50_ns / 1_000_000).collect::<Vec<_>>(), [30; 4]);
+}
