@@ -146,7 +146,7 @@ The price is that a run which keeps a wrong plan is up to 6 points surer than it
 
 ## Where it stands
 
-This compares `11abb25` with `413744a`, by `reconstruct`. Seeds 531 to 533 were not used in any fit. Errors over the aim are in bold.
+This compares `11abb25` with `413744a`, by `reconstruct`. The last section mends the first row. Seeds 531 to 533 were not used in any fit. Errors over the aim are in bold.
 
 | median gap, requests at once | links right before | error before | links right now | error now |
 | --- | --- | --- | --- | --- |
@@ -183,14 +183,17 @@ and one at 20 ms about 20. Maps, decoys, a second run and the replay all failed 
 
 ## A haze that comes too soon
 
-The 2.5 ms process got 97% to 98% until `468eb74`, which lets a process with many calls in each gap enter a haze when 3% of its requests are lost, not 10%. These variants have no commits.
+The 2.5 ms process got 97% to 98% until `468eb74`, which lets a process with many calls in each gap enter a haze when 3% of its requests are lost, not 10%. Only the last variant has a commit.
 
 | entering a haze | 2.5 ms, seeds 531 to 533 | the second generator at 1 ms, `--live`, mean of five |
 | --- | --- | --- |
-| at 3%, as it is | 89.5% each | 93.3% |
+| at 3% | 89.5% each | 93.3% |
 | at 6% | 98.1%, 89.7%, 98.0% | |
 | at 10% | 98.1%, 98.1%, 98.0% | 92.3% |
 | at 3%, unless the model is strict | 89.5%, 89.8%, 89.3% | |
 | at 3%, once the process has served 5,000 requests | 95.6%, 98.1%, 98.0% | 92.8% |
+| and only with over 15% of doubt (kept) | 98.1%, 98.1%, 98.0% | 0 to 1.2 below the first row, on three inputs |
 
-The last looks best, and left a short `incident` unchanged. But the test of hints that turn false then fails by 1.5 points, and we did not find out why. So the loss stands.
+A haze ignores weak hints such as connection reuse, so a process that would have learned them keeps its doubt, and never leaves. The door at 3% opened just as the cold start
+ended, when doubt was 19% and falling; five rounds later it was 5%. Waiting for 5,000 requests alone failed the test of false hints. That test's baseline had been
+losing 3 points to the same door, which hid the loss. With the bound on doubt it passes, and new seeds 541 to 543 go from 90%, 89% and 94% to 98% each.

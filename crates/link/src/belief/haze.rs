@@ -15,6 +15,8 @@ const THICK_SHARE_MIN: f32 = 0.1;
 const CLEAR_SHARE_MAX: f32 = 0.03;
 /// Where order or hints settle each link, paths are lost only while their requests are open, and there is no haze.
 const DOUBT_MIN: f32 = 0.06;
+/// With this much, a blurred process enters a haze though it loses few paths.
+const BLURRED_DOUBT_MIN: f32 = 0.15;
 /// The trellis loses few paths, so while it runs a haze lasts as long as this much doubt does.
 const CHAINED_DOUBT_MIN: f32 = 0.04;
 /// Shares are of at least this many requests or calls, so that a few hard ones make no haze.
@@ -87,10 +89,11 @@ impl Belief {
         } else if was_thick {
             lost_share > CLEAR_SHARE_MAX || self.board.has_crowds && self.fresh_doubt() > CHAINED_DOUBT_MIN
         } else {
-            // In a blurred process a beam may hold most paths, but only firm bids settle which is whose.
-            let is_blurred = self.model.is_blurred(self.board.calls_per_ns());
-            let share_min = if is_blurred { CLEAR_SHARE_MAX } else { THICK_SHARE_MIN };
-            lost_share > share_min && !self.model.is_cold() && self.fresh_doubt() > DOUBT_MIN
+            // In a blurred process a beam may hold most paths, but only firm bids settle which is whose. A haze ignores
+            // weak hints, so it waits until the model has had time to learn them and they have not removed the doubt.
+            let is_blurred = self.model.is_blurred(self.board.calls_per_ns()) && !self.model.is_young();
+            lost_share > THICK_SHARE_MIN && !self.model.is_cold() && self.fresh_doubt() > DOUBT_MIN
+                || lost_share > CLEAR_SHARE_MAX && is_blurred && self.fresh_doubt() > BLURRED_DOUBT_MIN
         };
         self.board.haze = Haze { is_thick, is_new: is_thick && !was_thick, lost_share, imposed };
         if is_thick {

@@ -37,7 +37,7 @@ const SAVED_PLANS_MAX: usize = 400;
 /// A method is new, and then a process cold, until it has served this many.
 const NEW_MAX: f32 = 30.0;
 const COLD_MAX: f32 = 1000.0;
-const STRICT_MAX: f32 = 5000.0;
+const YOUNG_MAX: f32 = 5000.0;
 const WELL_KNOWN_MIN: f32 = 500.0;
 /// How much a method's plan remembers, and how much all that the methods share.
 const PLAN_MEMORY_MAX: f32 = 1000.0;
@@ -200,6 +200,10 @@ impl Model {
         self.evidence.seen < COLD_MAX
     }
 
+    pub fn is_young(&self) -> bool {
+        self.evidence.seen < YOUNG_MAX
+    }
+
     pub fn is_strict(&self) -> bool {
         self.is_strict
     }
@@ -210,9 +214,8 @@ impl Model {
     }
 
     pub fn set_strictness(&mut self, calls_per_ns: f32, doubt: Option<f32>) {
-        self.is_strict = self.is_blurred(calls_per_ns)
-            && self.evidence.seen < STRICT_MAX
-            && doubt.is_none_or(|doubt| doubt > STRICT_DOUBT_MIN);
+        self.is_strict =
+            self.is_blurred(calls_per_ns) && self.is_young() && doubt.is_none_or(|doubt| doubt > STRICT_DOUBT_MIN);
     }
 
     pub fn is_new(&self, method: Method) -> bool {

@@ -3,7 +3,7 @@
 use rand::Rng;
 use reqpath_records::{Fragment, Kind};
 
-use crate::process::{EPOCH_NS, Handler, Process, assert_at_least, ms};
+use crate::process::{EPOCH_NS, Handler, Process, assert_at_least, ms, serve_shop};
 
 const SLOW_S: std::ops::Range<f64> = 2.0..6.0;
 
@@ -54,4 +54,15 @@ fn a_starved_process_keeps_most_links_and_recovers() {
     };
     let explained = outcome.fragments.iter().filter(is_explained).count();
     assert_at_least(100.0 * explained as f64 / failed as f64, 99.5);
+}
+
+/// In a haze it would get 94%, and have doubt enough to stay there.
+#[test]
+fn a_blurred_process_that_links_well_is_left_out_of_a_haze() {
+    let mut process = Process::new(3);
+    for (gap_ms, seconds) in [(0.5, 0.0..1.0), (1.4, 1.0..5.0)] {
+        process.gap_ms = gap_ms;
+        serve_shop(&mut process, 2000.0, seconds);
+    }
+    assert_at_least(process.link().percent_right_during(2.0..4.5), 96.5);
 }
