@@ -105,8 +105,8 @@ on calm instances. Processes that make no calls cost 0.06 µs a span, and checkp
 Carrying on from a lattice was the design that we expected most from. Replaying its arcs and bidding again cost most of what a prompt search
 does, and paths through open parallel calls cannot be carried on at all, having been merged before it was known which call ends last.
 
-Long rounds have a price besides latency: a backlog no longer gives exactly the links that prompt steps would. So `step` keeps that
-property, and a caller asks for them with `step_in_long_rounds`.
+Long rounds have a price besides latency: a backlog no longer gives exactly the links that prompt steps would. They also cost a
+busy process points in a slowdown, so only calm hosts get them; see [live-accuracy.md](live-accuracy.md).
 
 ## Constants, many at a time
 
