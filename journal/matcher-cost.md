@@ -144,6 +144,21 @@ Hurrying used only to cut the allowance, which most instances never reach. It no
 At twice the load an unhurried span costs a quarter more. Hurried and in long rounds it costs about 0.7 of an ordinary span, so such a storm
 needs about 1.4 times the matcher's usual CPU.
 
+## The price of the harder cases
+
+Queues, timers, replays, freed connections and fixed delays were each cheap where they were tried. Together, on six pinned nodes with `marrowgate`, they took the cluster from
+104,000, 103,000 and 94,000 spans per CPU second (`11abb25`) to 82,000, 87,000 and 79,000 (`496134e`). No accuracy check could have shown it. Most was spent looking for things that were not there.
+
+| in a profile of calm traffic | share of all CPU | remedy |
+| --- | --- | --- |
+| trying every stray call as a timer's tick | 6% | a ration of vain tries for each class (`98f2914`): 1%, with the same links |
+| the replay, in its first 25 s | 4% | only where two calls start within a gap (`9c79a6a`) |
+| watching for a queue | 2.5% | a rest that doubles after each vain watch (`bcb6800`) |
+
+At the peak on six machines, with the first remedy, one pair of two-minute runs gave 119,000 before and 111,000 after. With all three, on a noisy host, the pinned nodes gave 88,000, 79,000 and
+82,000 before, and 76,000, 82,000 and 72,000 after. So about 7% remains, and we did not see the last two remedies pay. Those nodes were short of CPU, and their p99 time to final rose from 2.1–2.5 s to 3.3–3.9 s;
+in one run only 84% of traces were complete, against 98%. With cores to spare it was 1.7 s for both. We suspect the gentler cut of effort, or the first rebalance, and did not find which.
+
 ## What is left
 
 The profile is flat: about 17,000 instructions a span on one cell, a fifth of them in scanning lanes, where some 23 calls are tried for each span.
