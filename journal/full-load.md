@@ -50,7 +50,7 @@ all. These changes brought one machine from 70,000 spans per CPU second to 112,0
 We had estimated 170 bytes a span between nodes. Counting them by service gave 230, and showed what merging cost.
 
 **Tried without gain.** Assembling every 35 ms on half as many shards, and looking at the feed every 100 ms, gave 83,000
-spans per CPU second against 86,000 in three alternating pairs (`5ad5c03`, tagged `longer-steps`). On one shared disk of
+spans per CPU second against 86,000 in three alternating pairs (that code was not kept). On one shared disk of
 300 MB/s, six nodes at 2.4M spans a second stalled for up to 10 s as the first traces were sealed; with data in memory they did not.
 
 **Rebalancing, wrong twice.** With three minutes between rebalances, a storm left a quarter of the cores idle behind one
@@ -67,6 +67,7 @@ The peak takes six machines with one down; `docs/performance.md` has the figures
 | 150,000 spans per core | In a profile at the peak, linking is 55% of a node, assembling and encoding 27%, and requests, blobs and the kernel 15%. None has a dominant function | The table above. Three batches a round with hurrying would save a further quarter of linking, for 0.25 points and 0.3 s |
 | p99 of 3 s to a final trace | Half a second of gathering, half for the matcher's rivals, and up to a second more for a process in doubt leave little room. A trace waits for the slowest node. Each new view holds all traces for 2 to 5 s | The baseline stepped every 50 ms, and its median was 0.3 s lower in two runs of three. That pace cost 3% more CPU at the median of three noisy pairs, and 9% in the quietest. Moving hosts without a new view is not built |
 | Look-ups at p99 50 ms | A look-up is 1.4 ms of CPU, but crosses tunnels that carry 100 MB/s of bulk data, between nodes 65% busy. It is 15 to 24 ms on one machine. Queries also wait out an election | A pool of their own, and no wait for the leader when the trace is found. We did not separate the network's share from the scheduler's |
+| Acknowledgements within 3 s of a failover | Not found. The election took 1 to 2 s, and shipments then waited up to 6 s. We took that for a regression, but `11abb25` waited 7 to 8 s on the same machines, and 1.9 s on others | Nothing yet. Agents' retries and the new owners' reading may overfill the tunnels; we did not measure them |
 | Searches during thinning | Their p99 is met until retention thins the segments being searched, which the small disks forced after 580 s in both long runs. Peers then refused their shares | [Mended](thinning.md). In two more runs at the peak, thinning slowed no search |
 | A saturated network | Calls time out, so nodes take each other for cut off, and each new view sends all unsealed fragments again. One run went through 20 views | [Patience that follows late answers, and smaller retries](bad-networks.md) |
 | A saturated process | With gaps of 80 ms every search overflows, and the work limit does not bound a cold start: 190 µs a span | [A ceiling on work, and following the order](matcher-saturation.md). Not run again on a cluster |
