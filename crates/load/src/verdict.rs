@@ -113,9 +113,8 @@ mod tests {
                 AnswerSpan { id: span.id, parent: it.parent, start_ns, end_ns, confidence: Some(1.0) }
             });
             let (trace_id, state) = (truth.root_end_ns.to_string(), "complete".into());
-            let (reasons, first_failure, caused_by) = Default::default();
             let sealed_ns = Some(truth.root_end_ns + 3 * SECOND_NS);
-            AnswerTrace { trace_id, state, reasons, sealed_ns, first_failure, caused_by, spans: spans.collect() }
+            AnswerTrace { trace_id, state, sealed_ns, spans: spans.collect(), ..AnswerTrace::default() }
         };
         fleet().advance(i64::MAX).truth.into_iter().map(answer).collect()
     }

@@ -3,12 +3,16 @@
 use std::collections::BTreeMap;
 use std::hash::Hash;
 
-use reqpath_records::{Endpoint, Instance, Kind, Name, SpanId};
+use reqpath_records::{Endpoint, Instance, Kind, Name, SECOND_NS, SpanId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::report::hundredths;
 use crate::shape::{check_trace, fits};
-use crate::{AnswerTrace, Key, Report, Share};
+use crate::tally::Claims;
+use crate::{AnswerTrace, Key, Report, Share, Tally};
+
+/// A link is sure if it is rated at least this.
+const SURE: f64 = 0.9;
+const WINDOW_S: i64 = 5;
 
 /// What the traces said of one span.
 #[derive(Clone, Copy, Default)]
@@ -18,14 +22,19 @@ struct Said {
     /// Its parent, or else what caused its trace.
     link: Option<SpanId>,
     confidence: Option<f64>,
-    /// Its trace's first failure, if it is the root.
+    /// Its trace's first failure and confidence, if it is the root.
     blamed: Option<SpanId>,
+    trace_confidence: Option<f64>,
 }
 
 pub struct Scorer<'a> {
     key: &'a Key,
+    /// The key has only some of the true traces.
+    is_share: bool,
     said: Vec<Said>,
     strangers: FxHashSet<SpanId>,
+    /// True roots whose traces were given a span from outside the key.
+    invaded: FxHashSet<usize>,
     trace_ids: FxHashSet<String>,
     complete: Share,
     faults: BTreeMap<&'static str, u64>,
@@ -38,11 +47,13 @@ struct Marks {
     tags: FxHashMap<(Name, bool), Share>,
     busy_instances: FxHashMap<Instance, Share>,
     services: FxHashMap<Name, Share>,
-    /// By true root.
+    /// By instance and the window's first second.
+    sure_links: FxHashMap<(Instance, i64), Share>,
+    /// These three are by true root.
     whole: FxHashMap<usize, bool>,
+    invaded: FxHashSet<usize>,
     causes: FxHashMap<usize, Vec<usize>>,
-    /// For each tenth of confidence, the sum of the confidences and the links.
-    bands: [(f64, Share); 10],
+    link_claims: Claims,
 }
 
 /// The part of scoring a trace that needs no other trace, and can run on any thread.
@@ -53,21 +64,32 @@ pub(crate) struct Checked {
 }
 
 impl Checked {
-    pub fn new(trace: &AnswerTrace, key: &Key) -> Self {
+    pub fn new(trace: &AnswerTrace, key: &Key, is_share: bool) -> Self {
         let (places, mut faults) = (trace.spans.iter().map(|span| key.place(span.id)).collect(), Vec::new());
-        check_trace(trace, key, &mut |fault, present| faults.extend(present.then_some(fault)));
+        check_trace(trace, key, is_share, &mut |fault, present| faults.extend(present.then_some(fault)));
         Checked { faults, places }
     }
 }
 
 impl<'a> Scorer<'a> {
+    /// For a key that holds every span.
     pub fn new(key: &'a Key) -> Self {
-        let (strangers, trace_ids, complete, faults) = Default::default();
-        Scorer { key, said: vec![Said::default(); key.spans.len()], strangers, trace_ids, complete, faults }
+        let (strangers, invaded, trace_ids, complete, faults) = Default::default();
+        let said = vec![Said::default(); key.spans.len()];
+        Scorer { key, is_share: false, said, strangers, invaded, trace_ids, complete, faults }
+    }
+
+    /// For a key that holds some true traces, each of them whole. It must be given every answer that has one of their
+    /// spans. A span from outside the key is no fault, but a trace that holds one is not exact.
+    pub fn of_share(key: &'a Key) -> Self {
+        Scorer { is_share: true, ..Scorer::new(key) }
     }
 
     pub fn add(&mut self, trace: &AnswerTrace) {
-        self.add_checked(trace, Checked::new(trace, self.key));
+        let mut ids = trace.spans.iter().map(|span| span.id).chain(trace.caused_by);
+        if !self.is_share || ids.any(|id| self.key.place(id).is_some()) {
+            self.add_checked(trace, Checked::new(trace, self.key, self.is_share));
+        }
     }
 
     pub(crate) fn add_checked(&mut self, trace: &AnswerTrace, Checked { faults, places }: Checked) {
@@ -78,40 +100,54 @@ impl<'a> Scorer<'a> {
         };
         faults.into_iter().for_each(|fault| check(fault, true));
         check("trace id used twice", !self.trace_ids.insert(trace.trace_id.clone()));
-        self.complete.add(trace.is_complete());
+        // An answer may bear on several shares, but its root is in one.
+        let has_root = trace.spans.iter().zip(&places).any(|(span, place)| span.parent.is_none() && place.is_some());
+        if has_root || !self.is_share {
+            self.complete.add(trace.is_complete());
+        }
         for (span, place) in trace.spans.iter().zip(places) {
+            let link = span.parent.or(trace.caused_by);
             let Some(said) = place.map(|place| &mut self.said[place]) else {
                 check("span stored twice", !self.strangers.insert(span.id));
+                self.invaded.extend(link.and_then(|id| self.key.place(id)).map(|place| self.key.roots[place]));
                 continue;
             };
             check("span stored twice", std::mem::replace(&mut said.stored, true));
-            said.link = span.parent.or(trace.caused_by);
+            said.link = link;
             said.confidence = span.confidence.or(said.confidence);
             if span.parent.is_none() {
-                (said.is_root, said.blamed) = (true, trace.first_failure);
+                (said.is_root, said.blamed, said.trace_confidence) = (true, trace.first_failure, trace.confidence);
             }
         }
     }
 
     /// Spans of the first `after_s` seconds are left out of accuracy.
-    pub fn finish(mut self, after_s: f64) -> Report {
+    pub fn finish(self, after_s: f64) -> Report {
+        let from_ns = self.scored_from_ns(after_s);
+        self.tally(from_ns).report()
+    }
+
+    /// Spans that began before `from_ns` are left out of accuracy.
+    pub fn tally(mut self, from_ns: i64) -> Tally {
         let missing = self.said.iter().filter(|said| !said.stored).count() as u64;
         self.faults.extend((missing > 0).then_some(("span missing", missing)));
-        self.report(after_s, |_| true)
+        self.mark_all(from_ns, |_| true)
     }
 
     /// For a sample of the traces, whose key must hold every true trace that shares a span with them.
     /// Only their own spans are marked, so whole traces cannot be judged.
     pub fn finish_sample(self, after_s: f64) -> Report {
-        let spans = self.said.iter().filter(|said| said.stored).count();
-        let mut report = self.report(after_s, |said| said.stored);
-        report.shares.remove("whole traces");
-        Report { spans, ..report }
+        let (spans, from_ns) = (self.said.iter().filter(|said| said.stored).count(), self.scored_from_ns(after_s));
+        let mut report = self.mark_all(from_ns, |said| said.stored).report();
+        report.shares.retain(|name, _| name != "whole traces" && name != "exact traces");
+        Report { spans, trace_calibration_error_percent: None, ..report }
     }
 
-    fn report(self, after_s: f64, is_sampled: fn(Said) -> bool) -> Report {
-        let (mut marks, from_ns, busy) = (Marks::default(), self.scored_from_ns(after_s), Name::new("busy"));
-        for place in (0..self.said.len()).filter(|&place| self.key.spans[place].start_ns >= from_ns) {
+    fn mark_all(mut self, from_ns: i64, is_sampled: fn(Said) -> bool) -> Tally {
+        let mut marks = Marks { invaded: std::mem::take(&mut self.invaded), ..Marks::default() };
+        let scored = (0..self.said.len()).filter(|&place| self.key.spans[place].start_ns >= from_ns);
+        let busy = Name::new("busy");
+        for place in scored.clone() {
             let root = self.key.roots[place];
             if self.key.truth[place].cause && is_sampled(self.said[root]) {
                 marks.causes.entry(root).or_default().push(self.call_of(place));
@@ -121,22 +157,30 @@ impl<'a> Scorer<'a> {
             }
         }
         self.mark_failures(&mut marks);
+        let is_exact = |root: &usize| marks.whole.get(root) != Some(&false) && !marks.invaded.contains(root);
+        let mut trace_claims = Claims::default();
+        for root in scored.filter(|&place| self.key.roots[place] == place) {
+            if let Some(confidence) = self.said[root].trace_confidence {
+                trace_claims.add(confidence, is_exact(&root));
+            }
+        }
         marks.totals.insert("traces marked complete", self.complete);
         marks.totals.insert("whole traces", marks.whole.values().copied().collect());
+        marks.totals.insert("exact traces", marks.whole.keys().map(is_exact).collect());
 
         let mut shares = named(marks.totals, |name| name.into());
         shares.extend(named(marks.tags, |(tag, busy)| {
             format!("inferred links: {}{tag}", if busy { "busy, " } else { "" })
         }));
-        let rated: u64 = marks.bands.iter().map(|(_, links)| links.of).sum();
-        let distance: f64 = marks.bands.iter().map(|(said, links)| (said - links.hits as f64).abs()).sum();
-        Report {
+        Tally {
             spans: self.said.len(),
             shares,
             busy_instances: named(marks.busy_instances, |it| format!("{}/{}", it.host(), it.name())),
             services: named(marks.services, |service| service.to_string()),
-            calibration_error_percent: (rated > 0).then(|| hundredths(100.0 * distance / rated as f64)),
-            faults: self.faults,
+            sure_links: named(marks.sure_links, |(it, second)| format!("{}/{} at {second}", it.host(), it.name())),
+            link_claims: marks.link_claims,
+            trace_claims,
+            faults: self.faults.into_iter().map(|(fault, count)| (fault.into(), count)).collect(),
         }
     }
 
@@ -157,9 +201,16 @@ impl<'a> Scorer<'a> {
         let needlessly_split = said.is_root && key.parents[place].is_some_and(|parent| fits(span, &key.spans[parent]));
         let right = said.link == truth.parent && !(needlessly_split && is_call);
         if let Some(confidence) = said.confidence.filter(|_| is_call) {
-            let (sum, links) = &mut marks.bands[((confidence * 10.0) as usize).min(9)];
-            *sum += confidence;
-            links.add(right);
+            marks.link_claims.add(confidence, right);
+            add(&mut marks.totals, "links rated sure", confidence >= SURE);
+            if confidence >= SURE {
+                let second = span.start_ns.div_euclid(WINDOW_S * SECOND_NS) * WINDOW_S;
+                add(&mut marks.sure_links, (span.instance, second), right);
+            }
+        }
+        if said.link != truth.parent {
+            let chosen_root = said.link.and_then(|id| key.place(id)).map(|chosen| key.roots[chosen]);
+            marks.invaded.extend(chosen_root.filter(|&chosen_root| chosen_root != root));
         }
         if truth.parent.is_none() && is_call {
             add(&mut marks.totals, "background calls left alone", right);

@@ -4,12 +4,13 @@ use reqpath_records::{SpanId, Trace};
 use serde::Deserialize;
 use serde_json::Value;
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub struct AnswerTrace {
     pub trace_id: String,
     pub state: String,
     pub reasons: Option<Vec<Value>>,
     pub sealed_ns: Option<i64>,
+    pub confidence: Option<f64>,
     pub first_failure: Option<SpanId>,
     pub caused_by: Option<SpanId>,
     pub spans: Vec<AnswerSpan>,
@@ -45,6 +46,7 @@ impl From<&Trace> for AnswerTrace {
             state: if trace.is_complete() { "complete" } else { "incomplete" }.into(),
             reasons: Some(trace.reasons.iter().map(|reason| reason.to_string().into()).collect()),
             sealed_ns: trace.sealed_ns,
+            confidence: None,
             first_failure: trace.first_failure.map(|failure| id_at(failure.span)),
             caused_by: trace.caused_by.map(|cause| cause.span),
             spans: spans.collect(),

@@ -8,6 +8,7 @@ mod answer;
 mod key;
 mod report;
 mod shape;
+mod tally;
 pub mod timing;
 
 use std::path::Path;
@@ -20,6 +21,7 @@ pub use accuracy::Scorer;
 pub use answer::{AnswerSpan, AnswerTrace};
 pub use key::{Key, KeyError, Truth};
 pub use report::{Report, Share};
+pub use tally::Tally;
 
 /// Scores a file of traces against `spans.jsonl` and `truth.jsonl` in `dir`.
 /// The first `after_s` seconds are left out of accuracy.
@@ -27,7 +29,7 @@ pub fn score_files(dir: &Path, traces: &Path, after_s: f64) -> Result<Report, Fi
     let (answers, key) = (LineReader::open(traces)?, Key::read(dir)?);
     let mut scorer = Scorer::new(&key);
     let check = |run: Vec<(u64, AnswerTrace)>| {
-        Ok(Vec::from_iter(run.into_iter().map(|(_, trace)| (Checked::new(&trace, &key), trace))))
+        Ok(Vec::from_iter(run.into_iter().map(|(_, trace)| (Checked::new(&trace, &key, false), trace))))
     };
     answers.read(check, |run| {
         run.into_iter().for_each(|(checked, trace)| scorer.add_checked(&trace, checked));

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::ser::SerializeStruct;
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Share {
     pub hits: u64,
     pub of: u64,
@@ -41,8 +41,9 @@ impl FromIterator<bool> for Share {
 
 impl Serialize for Share {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut fields = serializer.serialize_struct("Share", 2)?;
+        let mut fields = serializer.serialize_struct("Share", 3)?;
         fields.serialize_field("percent", &hundredths(self.percent()))?;
+        fields.serialize_field("hits", &self.hits)?;
         fields.serialize_field("of", &self.of)?;
         fields.end()
     }
@@ -64,6 +65,10 @@ pub struct Report {
     pub services: BTreeMap<String, Share>,
     /// The mean distance between confidence and accuracy, over ten bands of confidence.
     pub calibration_error_percent: Option<f64>,
+    /// The same for traces' confidence that they are exact.
+    pub trace_calibration_error_percent: Option<f64>,
+    /// The lowest percentage of right links among those rated sure, in any 5 s of any instance, and where that was.
+    pub sure_links_worst_window: Option<(f64, String)>,
     /// Broken promises, with how often each was broken.
     pub faults: BTreeMap<&'static str, u64>,
 }
@@ -84,9 +89,11 @@ impl fmt::Display for Report {
         for (name, share) in self.shares.iter().chain(&self.busy_instances) {
             writeln!(f, "{name:40} {:6.2}% of {}", share.percent(), share.of)?;
         }
-        match self.calibration_error_percent {
-            Some(percent) => writeln!(f, "calibration error, percent: {percent:?}")?,
-            None => writeln!(f, "calibration error, percent: None")?,
+        let points = |error: Option<f64>| error.map_or("None".into(), |percent| format!("{percent:?}"));
+        writeln!(f, "calibration error, percent: {}", points(self.calibration_error_percent))?;
+        writeln!(f, "the same for traces' confidence: {}", points(self.trace_calibration_error_percent))?;
+        if let Some((percent, window)) = &self.sure_links_worst_window {
+            writeln!(f, "sure links that are right, in an instance's worst 5 s: {percent:.2}% ({window})")?;
         }
         let faults: Vec<_> = self.faults.iter().map(|(fault, count)| format!("'{fault}': {count}")).collect();
         if faults.is_empty() { write!(f, "faults: none") } else { write!(f, "faults: {{{}}}", faults.join(", ")) }

@@ -29,20 +29,20 @@ pub fn fits(child: &Span, parent: &Span) -> bool {
     }
 }
 
-/// Calls `check` with each fault's name and whether it is present.
-pub fn check_trace(trace: &AnswerTrace, key: &Key, check: &mut impl FnMut(&'static str, bool)) {
+/// Calls `check` with each fault's name and whether it is present. A key that `is_share` lacks some real spans.
+pub fn check_trace(trace: &AnswerTrace, key: &Key, is_share: bool, check: &mut impl FnMut(&'static str, bool)) {
     let spans: Spans = trace.spans.iter().map(|span| (span.id, span)).collect();
     let incomplete = trace.state == "incomplete";
     check("unknown state", !incomplete && !trace.is_complete());
     check("incomplete without a reason", incomplete && trace.reasons.as_ref().is_none_or(Vec::is_empty));
     check("first failure outside the trace", trace.first_failure.is_some_and(|id| !spans.contains_key(&id)));
     let caller = trace.caused_by.and_then(|id| key.span(id));
-    let is_misnamed = |id| caller.is_none() || spans.contains_key(&id);
+    let is_misnamed = |id| (caller.is_none() && !is_share) || spans.contains_key(&id);
     check("caused_by names no span of another trace", trace.caused_by.is_some_and(is_misnamed));
     check("not a tree", !is_tree(&spans));
     for span in spans.values() {
         let record = key.span(span.id);
-        check("span that is not in the input", record.is_none());
+        check("span that is not in the input", record.is_none() && !is_share);
         check("duration altered", record.is_some_and(|record| has_altered_duration(span, record)));
         if let Some(parent) = span.parent.and_then(|id| spans.get(&id)) {
             check_link(span, record, parent, key, check);

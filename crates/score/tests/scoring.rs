@@ -1,6 +1,6 @@
 //! One failed request with a call to a second host, beside another request, answered rightly and in many wrong ways.
 
-use reqpath_score::{Report, Share, score_files};
+use reqpath_score::{Key, Report, Scorer, Share, Tally, score_files};
 use serde_json::{Value, json};
 
 /// Number, host, kind, start, end, whether it failed, and its true parent.
@@ -35,29 +35,35 @@ fn right_answer() -> Vec<Value> {
     traces
 }
 
-fn score(traces: Vec<Value>) -> Report {
+fn files(spans: &[Row], traces: &[Value]) -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
     let write = |name, lines: &[Value]| {
         std::fs::write(dir.path().join(name), lines.iter().map(|line| format!("{line}\n")).collect::<String>()).unwrap()
     };
-    let records = SPANS.map(|(number, host, kind, start, end, error, _)| {
+    let records = spans.iter().map(|&(number, host, kind, start, end, error, _)| {
         json!({"id": id(number), "host": host, "service": host, "instance": host, "kind": kind, "method": "GET /",
             "start_ns": start * 1_000_000, "end_ns": end * 1_000_000, "local": "10.0.0.1:1", "peer": "10.0.0.2:2",
             "seq": 0, "status": 0, "error": error})
     });
-    let truth = SPANS.map(|(number, .., parent)| {
+    let truth = spans.iter().map(|&(number, .., parent)| {
         json!({"id": id(number), "parent": parent.map(id), "cause": number == 3, "tags": ["busy", "incident"]})
     });
-    write("spans.jsonl", &records);
-    write("truth.jsonl", &truth);
-    write("traces.jsonl", &traces);
+    write("spans.jsonl", &Vec::from_iter(records));
+    write("truth.jsonl", &Vec::from_iter(truth));
+    write("traces.jsonl", traces);
+    dir
+}
+
+fn score(traces: Vec<Value>) -> Report {
+    let dir = files(&SPANS, &traces);
     score_files(dir.path(), &dir.path().join("traces.jsonl"), 0.0).unwrap()
 }
 
 #[test]
 fn the_right_answer_gets_full_marks() {
     let report = score(right_answer());
-    assert!(report.faults.is_empty() && report.shares.values().all(|share| share.hits == share.of), "{report}");
+    let mut marks = report.shares.iter().filter(|(name, _)| *name != "links rated sure");
+    assert!(report.faults.is_empty() && marks.all(|(_, share)| share.hits == share.of), "{report}");
     assert_eq!(report.share("inferred links: busy, incident"), Share { hits: 2, of: 2 });
     assert_eq!(report.share("first failure: call"), Share { hits: 1, of: 1 });
     assert_eq!(report.calibration_error_percent, Some(25.0));
@@ -105,4 +111,41 @@ fn detaching_a_call_that_fits_is_a_fault_and_a_wrong_link() {
     let report = score(traces);
     assert_eq!(report.faults, [("detached from a parent that could hold it", 1)].into());
     assert_eq!(report.share("inferred links"), Share { hits: 1, of: 2 });
+}
+
+/// The first request is given the second's call.
+fn with_a_foreign_call() -> Vec<Value> {
+    let mut traces = vec![trace(&[(1, None), (2, Some(1)), (3, Some(2)), (5, Some(1))]), trace(&[(4, None)])];
+    (traces[0]["confidence"], traces[1]["confidence"]) = (0.75.into(), 0.25.into());
+    traces
+}
+
+#[test]
+fn a_trace_that_holds_a_foreign_call_is_whole_but_not_exact() {
+    let report = score(with_a_foreign_call());
+    assert_eq!(report.share("whole traces"), Share { hits: 1, of: 2 });
+    assert_eq!(report.share("exact traces"), Share { hits: 0, of: 2 });
+    assert_eq!(report.trace_calibration_error_percent, Some(50.0));
+}
+
+#[test]
+fn shares_that_are_scored_apart_add_up_to_the_whole() {
+    let mut sum = Tally::default();
+    for share in [&SPANS[..3], &SPANS[3..]] {
+        let key = Key::read(files(share, &[]).path()).unwrap();
+        let mut scorer = Scorer::of_share(&key);
+        for trace in with_a_foreign_call() {
+            scorer.add(&serde_json::from_value(trace).unwrap());
+        }
+        sum += serde_json::from_value(json!(scorer.tally(i64::MIN))).unwrap();
+    }
+    assert_eq!(sum.report(), score(with_a_foreign_call()));
+}
+
+#[test]
+fn the_worst_window_is_the_least_right_of_those_with_enough_sure_links() {
+    let mut tally = Tally::default();
+    let windows = [("few", 0, 199), ("bad", 100, 200), ("good", 900, 1000)];
+    tally.sure_links.extend(windows.map(|(name, hits, of)| (name.into(), Share { hits, of })));
+    assert_eq!(tally.report().sure_links_worst_window, Some((50.0, "bad".into())));
 }
