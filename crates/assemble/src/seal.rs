@@ -175,7 +175,7 @@ impl<'a> Layout<'a> {
         reasons.sort_unstable();
         reasons.dedup();
         let id = TraceId::new(self.fleet.now_ns, tag, spans[0].span.id);
-        Trace { id, sealed_ns: None, reasons, caused_by, first_failure: first_failure(&spans), spans }
+        Trace { id, sealed_ns: None, confidence: None, reasons, caused_by, first_failure: first_failure(&spans), spans }
     }
 }
 

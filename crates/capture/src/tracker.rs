@@ -267,6 +267,7 @@ fn spans_of(call: &Call, connection: &Connection, owners: Owners, first_id: u64)
         resp_bytes: call.resp_bytes,
         thread: 0,
         end_thread: 0,
+        shares: None,
     };
     let of_client = owners.client.filter(|_| call.for_client).map(|instance| span(instance, Kind::Client, client));
     let of_server =

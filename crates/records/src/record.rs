@@ -41,6 +41,8 @@ struct Line {
     #[serde(skip_serializing_if = "Option::is_none")]
     end_thread: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    shares: Option<SpanId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     shipped_ns: Option<i64>,
 }
 
@@ -73,6 +75,7 @@ impl TryFrom<Line> for Record {
             resp_bytes: size(line.resp_bytes),
             thread: thread(line.thread),
             end_thread: thread(line.end_thread),
+            shares: line.shares,
         };
         Ok(Record { span, shipped_ns: line.shipped_ns })
     }
@@ -100,6 +103,7 @@ impl From<Record> for Line {
             resp_bytes: known(span.resp_bytes),
             thread: known(span.thread),
             end_thread: known(span.end_thread),
+            shares: span.shares,
             shipped_ns,
         }
     }

@@ -35,6 +35,10 @@ pub struct Span {
     pub resp_bytes: u32,
     pub thread: u32,
     pub end_thread: u32,
+    /// On a call: the request, or the earlier call whose reply, held a rare value that this call holds too.
+    /// It is evidence for the matcher alone, so it travels in batches and call records, and is not stored with traces.
+    #[serde(skip)]
+    pub shares: Option<SpanId>,
 }
 
 impl Span {

@@ -13,6 +13,8 @@ pub struct Trace {
     pub id: TraceId,
     /// When the cluster made it final.
     pub sealed_ns: Option<i64>,
+    /// The probability that the tree is exact: every link right, no call missing and none foreign.
+    pub confidence: Option<f32>,
     /// Why it is incomplete; empty if it is complete.
     pub reasons: Vec<Reason>,
     pub caused_by: Option<Cause>,

@@ -19,6 +19,8 @@ pub struct TraceLine {
     #[serde(skip_serializing_if = "Option::is_none")]
     sealed_ns: Option<i64>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    confidence: Option<f32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     caused_by: Option<SpanId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     caused_at: Option<Place>,
@@ -95,6 +97,7 @@ impl From<&Trace> for TraceLine {
             state: if trace.is_complete() { State::Complete } else { State::Incomplete },
             reasons: trace.reasons.iter().map(Reason::to_string).collect(),
             sealed_ns: trace.sealed_ns,
+            confidence: trace.confidence,
             caused_by: trace.caused_by.map(|cause| cause.span),
             caused_at: trace.caused_by.map(|cause| place(cause.instance)),
             first_failure: trace.first_failure.map(|failure| id_at(failure.span)),
@@ -127,7 +130,8 @@ impl TryFrom<TraceLine> for Trace {
             (Some(_), None) => return Err("`caused_by` comes without `caused_at`".into()),
         };
         let reasons = line.reasons.iter().map(|text| Reason::from(text.as_str())).collect();
-        Ok(Trace { id: line.trace_id, sealed_ns: line.sealed_ns, reasons, caused_by, first_failure, spans })
+        let TraceLine { trace_id: id, sealed_ns, confidence, .. } = line;
+        Ok(Trace { id, sealed_ns, confidence, reasons, caused_by, first_failure, spans })
     }
 }
 
@@ -199,6 +203,7 @@ impl SpanLine {
             resp_bytes: self.resp_bytes,
             thread: self.thread,
             end_thread: self.end_thread,
+            shares: None,
         };
         PlacedSpan {
             span,
@@ -217,7 +222,8 @@ mod tests {
 
     const LINE: &str = concat!(
         r#"{"trace_id":"00000000000100020000000000000001","state":"incomplete","reasons":["agent_silent:h:2","late"],"#,
-        r#""sealed_ns":99,"caused_by":"00000000000000ff","caused_at":{"host":"h0","service":"web","instance":"web-1"},"#,
+        r#""sealed_ns":99,"confidence":0.5,"#,
+        r#""caused_by":"00000000000000ff","caused_at":{"host":"h0","service":"web","instance":"web-1"},"#,
         r#""first_failure":"0000000000000002","first_failure_reason":"timeout","first_failure_confidence":0.75,"#,
         r#""spans":[{"id":"0000000000000001","parent":null,"host":"h1","service":"cart","instance":"cart-1","#,
         r#""kind":"server","method":"GET /","start_ns":1,"end_ns":null,"raw_start_ns":11,"raw_end_ns":null,"#,

@@ -36,6 +36,7 @@ prop_compose! {
             kind: if client { Kind::Client } else { Kind::Server },
             method, start_ns, end_ns, local, peer, seq, status, error, opaque,
             req_bytes, resp_bytes, thread, end_thread,
+            shares: extras[0].map(|other| SpanId(u64::from(other) << (other % 33))),
         }
     }
 }

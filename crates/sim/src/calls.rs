@@ -134,6 +134,7 @@ impl Cell {
             resp_bytes: 0,
             thread: 0,
             end_thread: 0,
+            shares: None,
         };
         layout.machines[process.machine].agent.begin(span, self.now_ns, &mut self.rng)
     }

@@ -39,6 +39,7 @@ pub fn span(id: u64) -> Span {
         resp_bytes: 0,
         thread: 0,
         end_thread: 0,
+        shares: None,
     }
 }
 

@@ -131,6 +131,7 @@ pub(super) fn read_core(input: &mut Reader, glossary: &Glossary, twin: Option<&S
         resp_bytes: 0,
         thread: 0,
         end_thread: 0,
+        shares: None,
     };
     Ok((span, base))
 }

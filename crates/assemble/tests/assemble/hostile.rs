@@ -50,6 +50,7 @@ impl Generator {
             opaque: self.random.random(),
             req_bytes: self.random.random_range(0..2),
             end_thread: self.random.random_range(0..2),
+            shares: None,
             ..span
         }
     }

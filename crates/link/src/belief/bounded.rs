@@ -49,6 +49,7 @@ fn spans(shape: Shape) -> Vec<Span> {
             resp_bytes: 0,
             thread: 0,
             end_thread: 0,
+            shares: None,
         });
     };
     for _ in 0..shape.requests_per_second * ROUNDS * ROUND_NS / SECOND_NS {

@@ -63,6 +63,7 @@ impl Process {
             resp_bytes: 0,
             thread: 0,
             end_thread: 0,
+            shares: None,
         });
         self.spans.len() - 1
     }

@@ -61,6 +61,7 @@ impl Scene {
                 resp_bytes: 0,
                 thread: 0,
                 end_thread: 0,
+                shares: None,
             };
             self.records.extend((host < 100).then_some(Record { span, shipped_ns: None }));
         }

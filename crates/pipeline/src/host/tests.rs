@@ -27,6 +27,7 @@ fn call(ordinal: u64) -> Span {
         resp_bytes: 0,
         thread: 0,
         end_thread: 0,
+        shares: None,
     }
 }
 

@@ -156,12 +156,14 @@ fn one_call(random: u64, assembler: u16, now_ns: i64) -> Trace {
             resp_bytes: 0,
             thread: 0,
             end_thread: 0,
+            shares: None,
         };
         PlacedSpan { span, parent, start_ns, end_ns, inference: None, unobserved_beyond: false }
     };
     Trace {
         id: TraceId::new(now_ns, assembler, SpanId(random)),
         sealed_ns: None,
+        confidence: None,
         reasons: Vec::new(),
         caused_by: None,
         first_failure: failed.then(|| FirstFailure { span: 1, reason: "error".into(), confidence: 1.0 }),

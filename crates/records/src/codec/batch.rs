@@ -15,6 +15,8 @@ use super::{DecodeError, NAME_TABLE_BYTES_MAX, check_limit};
 use crate::{Batch, ClockAnchor, Endpoint, Instance, Kind, Name, Span, SpanId};
 
 const VERSION: u8 = 1;
+/// Adds [`Span::shares`]. A batch with none is written in the first version.
+const VERSION_WITH_SHARES: u8 = 2;
 
 /// Applies to `spans` and to `open`, each.
 pub const BATCH_SPANS_MAX: usize = 65_536;
@@ -32,7 +34,7 @@ impl Batch {
     pub fn encode(&self) -> Bytes {
         let rows = || self.spans.iter().chain(&self.open);
         let mut out = Writer(Vec::with_capacity(256 + ROW_BYTES_TYPICAL * (self.spans.len() + self.open.len())));
-        out.0.push(VERSION);
+        out.0.push(if rows().any(|span| span.shares.is_some()) { VERSION_WITH_SHARES } else { VERSION });
         out.text(self.host.as_str());
         out.signed(self.watermark_ns);
         out.flags([self.lossy, self.last, self.anchor.is_some()]);
@@ -69,7 +71,7 @@ impl Batch {
     fn decode_within(bytes: &[u8], table_bytes_max: usize) -> Result<Batch, DecodeError> {
         check_limit(bytes.len() as u64, BATCH_BYTES_MAX, "bytes in a batch")?;
         let mut input = Reader(bytes);
-        input.version(VERSION)?;
+        input.version(if bytes.first() == Some(&VERSION_WITH_SHARES) { VERSION_WITH_SHARES } else { VERSION })?;
         let host = input.name(table_bytes_max)?;
         let watermark_ns = checked_time(input.signed()?)?;
         let [lossy, last, anchored] = input.flags()?;
@@ -112,6 +114,7 @@ struct Shape {
     has_end: bool,
     has_sizes: bool,
     has_threads: bool,
+    has_shares: bool,
 }
 
 #[derive(Default)]
@@ -149,6 +152,7 @@ impl RowEncoder {
             has_end: span.end_ns.is_some(),
             has_sizes: span.req_bytes | span.resp_bytes != 0,
             has_threads: span.thread | span.end_thread != 0,
+            has_shares: span.shares.is_some(),
         };
         if write_index(&mut self.shapes, shape, out) {
             self.define(&shape, out);
@@ -171,10 +175,13 @@ impl RowEncoder {
             out.number(span.thread.into());
             out.number((span.thread ^ span.end_thread).into());
         }
+        if let Some(other) = span.shares {
+            out.signed(span.id.0.wrapping_sub(other.0) as i64);
+        }
     }
 
     fn define(&mut self, shape: &Shape, out: &mut Writer) {
-        let Shape { instance, client, error, opaque, has_end, has_sizes, has_threads, .. } = *shape;
+        let Shape { instance, client, error, opaque, has_end, has_sizes, has_threads, has_shares, .. } = *shape;
         for name in [instance.host(), instance.service(), instance.name(), shape.method] {
             if write_index(&mut self.names, name, out) {
                 out.text(name.as_str());
@@ -183,7 +190,7 @@ impl RowEncoder {
         out.address(shape.local_address.to_be_bytes());
         out.number(shape.server_port.into());
         out.number(shape.status.into());
-        out.flags([client, error.is_some(), error == Some(true), opaque, has_end, has_sizes, has_threads]);
+        out.flags([client, error.is_some(), error == Some(true), opaque, has_end, has_sizes, has_threads, has_shares]);
     }
 }
 
@@ -236,6 +243,7 @@ impl RowDecoder {
         let end_ns = if shape.has_end { Some(checked_time(start_ns.wrapping_add(input.signed()?))?) } else { None };
         let (req_bytes, resp_bytes) = if shape.has_sizes { (input.narrow()?, input.narrow()?) } else { (0, 0) };
         let (thread, change): (u32, u32) = if shape.has_threads { (input.narrow()?, input.narrow()?) } else { (0, 0) };
+        let shares = if shape.has_shares { Some(SpanId(id.0.wrapping_sub(input.signed()? as u64))) } else { None };
 
         let client_port = (port_and_seq >> 32) as u16;
         let (kind, local_port, peer_port) = match shape.client {
@@ -260,6 +268,7 @@ impl RowDecoder {
             resp_bytes,
             thread,
             end_thread: thread ^ change,
+            shares,
         })
     }
 }
@@ -275,7 +284,7 @@ fn read_shape(names: &mut Names, input: &mut Reader) -> Result<Shape, DecodeErro
     let instance = intern(existing, table_bytes_max, || Instance::new(host, service, process))?;
     let local_address = u128::from_be_bytes(input.address()?);
     let (server_port, status) = (input.narrow()?, input.narrow()?);
-    let [client, outcome_seen, failed, opaque, has_end, has_sizes, has_threads] = input.flags()?;
+    let [client, outcome_seen, failed, opaque, has_end, has_sizes, has_threads, has_shares] = input.flags()?;
     let error = outcome_seen.then_some(failed);
     Ok(Shape {
         instance,
@@ -289,5 +298,6 @@ fn read_shape(names: &mut Names, input: &mut Reader) -> Result<Shape, DecodeErro
         has_end,
         has_sizes,
         has_threads,
+        has_shares,
     })
 }

@@ -45,13 +45,22 @@ impl Traffic {
             resp_bytes: 1_000 * self.random.random_range(0..9),
             thread: 7,
             end_thread: 7,
+            shares: None,
         };
         PlacedSpan { span, parent: None, start_ns, end_ns: Some(end_ns), inference: None, unobserved_beyond: false }
     }
 
     pub fn of_spans(spans: Vec<PlacedSpan>, assembled_ns: i64) -> Trace {
         let id = TraceId::new(assembled_ns, (spans[0].span.id.0 % 3) as u16, spans[0].span.id);
-        Trace { id, sealed_ns: None, reasons: Vec::new(), caused_by: None, first_failure: None, spans }
+        Trace {
+            id,
+            sealed_ns: None,
+            confidence: None,
+            reasons: Vec::new(),
+            caused_by: None,
+            first_failure: None,
+            spans,
+        }
     }
 
     /// One that began up to twelve seconds before now.

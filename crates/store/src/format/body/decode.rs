@@ -38,7 +38,7 @@ impl Dictionary {
         });
         let decoder = Decoder { dictionary: self, values, spans: Vec::with_capacity(spans as usize) };
         let spans = decoder.tree(spans as usize, header.reordered)?;
-        Ok(Trace { id, sealed_ns, reasons: header.reasons.clone(), caused_by, first_failure, spans })
+        Ok(Trace { id, sealed_ns, confidence: None, reasons: header.reasons.clone(), caused_by, first_failure, spans })
     }
 }
 
@@ -160,6 +160,7 @@ impl Decoder<'_> {
             resp_bytes,
             thread,
             end_thread,
+            shares: None,
         })
     }
 
