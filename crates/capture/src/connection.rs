@@ -63,7 +63,7 @@ impl Connection {
         let connecting = Phase::Connecting { since_ns: first.time_ns, has_span: false };
         Connection {
             ends,
-            conversation: Conversation::new(client, ends.map(|end| end.port), first.syn),
+            conversation: Conversation::new(client, ends, first.syn),
             active_ns: first.time_ns,
             muted: [false; 2],
             phase: if first.opens() { connecting } else { Phase::Open },
@@ -144,7 +144,7 @@ impl Connection {
             }
         }
         if segment.reset {
-            return self.close(Ending::Reset, harvest);
+            return self.close(Ending::Reset(sender), harvest);
         }
         if segment.fin {
             self.directions[from].end_at(seq.wrapping_add(segment.wire_bytes()));

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use reqpath_records::{MILLISECOND_NS, Name};
 
 use crate::probation::Probation;
-use crate::{Names, Position, Role, WATERMARK_LAG_NS};
+use crate::{Names, Position, Role};
 
 /// Deep enough for a bulk pipeline. A connection that passes it is no longer read.
 const OPEN_CALLS_MAX: usize = 16_384;
@@ -32,12 +32,18 @@ pub struct Call {
     /// The protocol's own mark, such as a stream id.
     pub(crate) tag: u32,
     pub(crate) stage: Stage,
+    /// When the latest part of its response passed.
+    pub(crate) heard_ns: i64,
+    /// A stream has delivered data. gRPC gives its status only at the end, so this is its one sign of health.
+    pub(crate) has_streamed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Stage {
     Asked,
     Answering,
+    /// The response has not said how long it will be.
+    Streaming,
     AnsweringUntilClose,
     /// `end_ns` holds unless more of the response comes before this time.
     Settling {
@@ -54,6 +60,23 @@ impl Call {
     pub(crate) fn set_http_status(&mut self, status: u16) {
         self.status = status;
         self.error = Some(status >= 500);
+    }
+
+    /// The outcome if the connection or stream ends now. An opaque message may have been a goodbye that needs no answer.
+    pub(crate) fn outcome_if_cut(&self) -> Option<bool> {
+        (!self.opaque).then_some(true)
+    }
+
+    /// The outcome for one end if the client leaves now. To leave a response that is flowing is no failure, but a
+    /// client that has waited for the rest has given up, unless the response may never have been meant to end.
+    pub(crate) fn outcome_if_left(&self, role: Role, now_ns: i64) -> Option<bool> {
+        let has_waited = role == Role::Client && now_ns - self.heard_ns > QUIET_NS;
+        match (self.error.or(self.has_streamed.then_some(false)), self.stage) {
+            (None, _) => self.outcome_if_cut(),
+            (Some(false), Stage::Answering) if has_waited => Some(true),
+            (Some(false), _) if has_waited => None,
+            (outcome, _) => outcome,
+        }
     }
 
     pub(crate) fn settle(&mut self, now_ns: i64, quiet_ns: i64) {
@@ -81,6 +104,8 @@ pub struct Findings {
     pub names: Names,
     pub finished: Vec<Call>,
     pub losses: Losses,
+    /// Calls that began before this time may have been reported as open.
+    pub(crate) reported_ns: i64,
     begun: u64,
 }
 
@@ -94,6 +119,8 @@ impl Findings {
 pub(crate) enum Handover {
     /// Another protocol follows, as after a TLS request.
     Sniff,
+    /// HTTP/2 follows, and answers the open call on its first stream.
+    Http2,
     /// What follows holds no calls that can be read.
     Ignore,
 }
@@ -109,6 +136,8 @@ pub(crate) struct Calls<'a> {
     /// The chunk's acknowledgement number, if requests may have been missed.
     pub doubted_ack: Option<u32>,
     pub crossed: bool,
+    /// The connection was joined midway, and the end that sends requests seemed to be the listening one.
+    pub reversed: bool,
     pub handover: Option<Handover>,
 }
 
@@ -138,6 +167,8 @@ impl Calls<'_> {
             for_server: true,
             tag: 0,
             stage: Stage::Asked,
+            heard_ns: 0,
+            has_streamed: false,
         })
     }
 
@@ -178,6 +209,19 @@ impl Calls<'_> {
         self.findings.finished.extend(self.open.remove(index).map(|call| Call { end_ns, ..call }));
     }
 
+    /// Ends a call that its client has left.
+    pub fn leave(&mut self, index: usize) {
+        let Some(call) = self.open.get_mut(index) else { return };
+        let [of_client, of_server] = [Role::Client, Role::Server].map(|role| call.outcome_if_left(role, self.now_ns));
+        if call.for_client && of_client != of_server {
+            let end_ns = Some(self.now_ns);
+            self.findings.finished.push(Call { end_ns, error: of_client, for_server: false, ..*call });
+            call.for_client = false;
+        }
+        call.error = of_server;
+        self.finish(index);
+    }
+
     pub fn finish_settling(&mut self) {
         let finished = self.probation.as_mut().map_or(&mut self.findings.finished, |held| &mut held.finished);
         finished.extend(self.open.pop_front_if(|call| call.is_settling()));
@@ -207,7 +251,7 @@ impl Calls<'_> {
 
     /// Forgets what turned out to be no call, if it is too new to have been in a batch.
     pub fn take_back(&mut self, is_false: impl Fn(&Call) -> bool) {
-        self.open.retain(|call| !is_false(call) || self.now_ns - call.start_ns >= WATERMARK_LAG_NS);
+        self.open.retain(|call| !is_false(call) || call.start_ns < self.findings.reported_ns);
     }
 
     pub fn count_unparsed(&mut self, bytes: u64) {

@@ -2,14 +2,15 @@
 
 use std::collections::VecDeque;
 
-use reqpath_records::{MILLISECOND_NS, REQUEST_NS_MAX};
+use reqpath_records::{Endpoint, MILLISECOND_NS, REQUEST_NS_MAX};
 
 use crate::calls::{Calls, Handover, Stage};
 use crate::framer::{Framer, Protocol};
+use crate::http2::Http2;
 use crate::probation::Probation;
 use crate::sniff::{self, Sniffed};
 use crate::turns::UnknownProtocol;
-use crate::{Call, Chunk, Findings, Position, Role, Side};
+use crate::{Call, Chunk, Findings, Position, Role, Side, WATERMARK_LAG_NS};
 
 /// A client that closes this soon after asking has only shut its sending half, and still reads the answer.
 const HALF_CLOSE_NS: i64 = 5 * MILLISECOND_NS;
@@ -24,7 +25,7 @@ const PROTOCOL_BYTES: usize = 256;
 pub enum Ending {
     /// This side will send no more.
     Closed(Side),
-    Reset,
+    Reset(Side),
     /// The connection may go on, but it is no longer watched.
     Unwatched,
 }
@@ -51,11 +52,13 @@ impl State {
 
 pub struct Conversation {
     client: Side,
-    ports: [u16; 2],
+    ends: [Endpoint; 2],
     /// Every byte since the connection opened was seen.
     whole: bool,
     /// No byte has been passed over, so both directions stand at the start of a message.
     at_start: bool,
+    reversed: bool,
+    client_left: bool,
     last_speaker: Option<Side>,
     last_request_ns: i64,
     state: State,
@@ -65,14 +68,16 @@ pub struct Conversation {
 
 impl Conversation {
     /// Unless the connection is seen `from_start`, `client` is a guess that its content may correct.
-    pub fn new(client: Side, ports: [u16; 2], from_start: bool) -> Self {
+    pub fn new(client: Side, ends: [Endpoint; 2], from_start: bool) -> Self {
         let (state, open) = (State::sniffing(), VecDeque::new());
         let (whole, at_start) = (from_start, from_start);
         Conversation {
             client,
-            ports,
+            ends,
             whole,
             at_start,
+            reversed: false,
+            client_left: false,
             last_speaker: None,
             last_request_ns: 0,
             state,
@@ -164,8 +169,8 @@ impl Conversation {
     fn adopt(&mut self, protocol: Box<dyn Protocol>, from: Side, sender: Option<Role>, findings: &mut Findings) {
         let client = sender.map_or(self.client, |role| if role == Role::Client { from } else { from.other() });
         findings.finished.extend(self.open.drain(..));
-        self.client = client;
         self.whole &= self.at_start;
+        self.reversed = std::mem::replace(&mut self.client, client) != client && !self.whole;
         let framers = [client, client.other()].map(|side| Framer::new(self.at_start || side == from));
         self.state = State::Reading { protocol, framers };
     }
@@ -177,26 +182,41 @@ impl Conversation {
             self.last_request_ns = chunk.time_ns;
         }
         let mut calls = calls_at(&mut self.open, &mut self.probation, findings, chunk.time_ns);
-        calls.server_port = self.ports[self.client.other() as usize];
+        calls.server_port = self.ends[self.client.other() as usize].port;
         calls.doubted_ack = (!self.whole).then_some(chunk.ack);
-        calls.crossed = chunk.crossed;
+        (calls.crossed, calls.reversed) = (chunk.crossed, self.reversed);
+        let mut rest: &[u8] = &[];
         match &mut self.state {
             State::Sniffing { unknown, .. } => unknown.feed(role, chunk, self.at_start || turned, &mut calls),
             State::Reading { protocol, framers } => {
-                framers[role as usize].feed(protocol.as_mut(), role, chunk, turned, &mut calls);
+                rest = framers[role as usize].feed(protocol.as_mut(), role, chunk, turned, &mut calls);
             }
             State::Ignoring => calls.count_unparsed(chunk.wire_bytes()),
         }
         self.at_start = false;
-        if let Some(handover) = calls.handover {
-            calls.end_probation();
-            calls.abandon_from(0);
-            self.state = if handover == Handover::Sniff { State::sniffing() } else { State::Ignoring };
+        if let Some(call) = calls.answering().filter(|_| role == Role::Server) {
+            call.heard_ns = chunk.time_ns;
+        }
+        let Some(handover) = calls.handover else { return };
+        if handover == Handover::Http2 {
+            let protocol = Box::new(Http2::upgraded(&mut calls));
+            self.state = State::Reading { protocol, framers: [Framer::new(true), Framer::new(true)] };
+            let seq = chunk.seq.wrapping_add((chunk.bytes.len() - rest.len()) as u32);
+            return self.read(from, &Chunk { bytes: rest, seq, ..*chunk }, findings);
+        }
+        calls.count_unparsed(rest.len() as u64);
+        calls.end_probation();
+        calls.abandon_from(0);
+        match &mut self.state {
+            // On a connection that was joined midway, a later packet may yet show a protocol that can be read.
+            State::Sniffing { unknown, .. } if !self.whole => unknown.multiplexed = true,
+            state => *state = if handover == Handover::Sniff { State::sniffing() } else { State::Ignoring },
         }
     }
 
-    /// Ends what only the passing of time can end.
+    /// Ends what only the passing of time can end, before a report of all that began up to `now_ns`.
     pub fn tick(&mut self, now_ns: i64, findings: &mut Findings) {
+        findings.reported_ns = findings.reported_ns.max(now_ns);
         if self.probation.as_ref().is_some_and(|probation| !probation.is_over(now_ns)) {
             return;
         }
@@ -231,19 +251,24 @@ impl Conversation {
         calls.end_probation();
         calls.finish_settling();
         if ending != Ending::Unwatched {
-            calls.take_back(|call| call.opaque && call.req_bytes <= GOODBYE_BYTES_MAX);
+            let is_small = |call: &Call| call.opaque && call.req_bytes <= GOODBYE_BYTES_MAX;
+            calls.take_back(|call| is_small(call) && now_ns - call.start_ns < WATERMARK_LAG_NS);
         }
         if ending == Ending::Closed(self.client) {
-            if now_ns - self.last_request_ns > HALF_CLOSE_NS {
+            let has_waited = now_ns - self.last_request_ns > HALF_CLOSE_NS;
+            self.client_left = has_waited || calls.answering().is_some();
+            if has_waited {
                 self.give_up(now_ns, findings);
             }
             return;
         }
-        if ending != Ending::Unwatched {
+        if ending == Ending::Reset(self.client) || (self.client_left && ending != Ending::Unwatched) {
+            (0..calls.open.len()).for_each(|_| calls.leave(0));
+        } else if ending != Ending::Unwatched {
             for call in calls.open.iter_mut() {
                 call.end_ns = Some(now_ns);
-                if call.stage != Stage::AnsweringUntilClose || ending == Ending::Reset {
-                    call.error = failure_of_unanswered(call);
+                if call.stage != Stage::AnsweringUntilClose || matches!(ending, Ending::Reset(_)) {
+                    call.error = call.outcome_if_cut();
                 }
             }
         }
@@ -258,16 +283,11 @@ impl Conversation {
     /// The client's spans end now. The server's go on, as the server may still answer.
     fn give_up(&mut self, now_ns: i64, findings: &mut Findings) {
         for call in self.open.iter_mut().filter(|call| call.for_client) {
-            let error = failure_of_unanswered(call);
+            let error = call.outcome_if_left(Role::Client, now_ns);
             findings.finished.push(Call { end_ns: Some(now_ns), error, for_server: false, ..*call });
             call.for_client = false;
         }
     }
-}
-
-/// An opaque message that got no answer may have been a goodbye that needs none.
-fn failure_of_unanswered(call: &Call) -> Option<bool> {
-    (!call.opaque).then_some(true)
 }
 
 fn calls_at<'a>(
@@ -276,5 +296,15 @@ fn calls_at<'a>(
     findings: &'a mut Findings,
     now_ns: i64,
 ) -> Calls<'a> {
-    Calls { open, probation, findings, server_port: 0, now_ns, doubted_ack: None, crossed: false, handover: None }
+    Calls {
+        open,
+        probation,
+        findings,
+        server_port: 0,
+        now_ns,
+        doubted_ack: None,
+        crossed: false,
+        reversed: false,
+        handover: None,
+    }
 }

@@ -67,10 +67,19 @@ impl Framer {
         (!self.held.is_empty()).then_some(self.held_at.time_ns)
     }
 
-    pub fn feed(&mut self, protocol: &mut dyn Protocol, role: Role, chunk: &Chunk, turned: bool, calls: &mut Calls) {
+    /// Returns the bytes that follow a handover.
+    pub fn feed<'a>(
+        &mut self,
+        protocol: &mut dyn Protocol,
+        role: Role,
+        chunk: &Chunk<'a>,
+        turned: bool,
+        calls: &mut Calls,
+    ) -> &'a [u8] {
         self.in_step = self.in_step || protocol.resumes(role, chunk.bytes, turned);
         if !self.in_step {
-            return pass_unframed(protocol, role, chunk, calls);
+            pass_unframed(protocol, role, chunk, calls);
+            return &[];
         }
         let mut rest = chunk.bytes;
         while calls.handover.is_none() && (!rest.is_empty() || (chunk.missing > 0 && !self.held.is_empty())) {
@@ -79,14 +88,18 @@ impl Framer {
                 let head = Head { bytes: rest, cut: chunk.missing > 0, at: Position { seq, time_ns: chunk.time_ns } };
                 match self.read_head(protocol, role, head, calls) {
                     Step::Unit(remaining) => self.skip = remaining,
-                    Step::NeedMore => return,
+                    Step::NeedMore => return &[],
                     Step::Invalid => {
                         calls.count_unparsed(rest.len() as u64 + u64::from(chunk.missing));
-                        return self.lose(protocol, role, chunk, calls);
+                        self.lose(protocol, role, chunk, calls);
+                        return &[];
                     }
                 }
             }
             rest = &rest[self.pass(protocol, role, rest.len() as u64, calls) as usize..];
+        }
+        if calls.handover.is_some() {
+            return rest;
         }
         let mut unread = rest.len() as u64 + u64::from(chunk.missing);
         if unread > 0 && self.skip > 0 {
@@ -96,6 +109,7 @@ impl Framer {
             calls.count_unparsed(unread);
             self.lose(protocol, role, chunk, calls);
         }
+        &[]
     }
 
     /// A unit's length comes back less the bytes that were held from earlier chunks.

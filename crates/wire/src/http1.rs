@@ -20,6 +20,8 @@ const CONNECT: u32 = 2;
 enum Expect {
     #[default]
     Head,
+    /// The client waits for leave to send a body of this length, or in chunks. If refused, it may never send it.
+    OfferedBody(Option<u64>),
     ChunkSize,
     Trailer,
     /// The head was cut off before it gave the body's length.
@@ -70,6 +72,7 @@ struct Framing {
     head_bytes: u64,
     body_bytes: Option<u64>,
     chunked: bool,
+    awaits_continue: bool,
 }
 
 impl Framing {
@@ -94,11 +97,15 @@ impl Framing {
         let chunked =
             coding.and_then(<[u8]>::last_chunk::<7>).is_some_and(|last| last.eq_ignore_ascii_case(b"chunked"));
         let body_bytes = value_of(headers, "content-length").and_then(decimal).filter(|_| coding.is_none());
-        Ok(Some(Framing { head_bytes: head_bytes as u64, body_bytes, chunked }))
+        let awaits_continue = role == Role::Client && value_of(headers, "expect").is_some();
+        Ok(Some(Framing { head_bytes: head_bytes as u64, body_bytes, chunked, awaits_continue }))
     }
 
     /// The length of the message's first unit, and what comes after that.
     fn first_unit(&self) -> (u64, Expect) {
+        if self.awaits_continue && (self.chunked || self.body_bytes > Some(0)) {
+            return (self.head_bytes, Expect::OfferedBody(self.body_bytes));
+        }
         let length = self.head_bytes.saturating_add(self.body_bytes.unwrap_or(0));
         (length, if self.chunked { Expect::ChunkSize } else { Expect::Head })
     }
@@ -141,23 +148,31 @@ impl Http1 {
         if status < 200 && status != 101 {
             return Ok(bare);
         }
+        let upgrade = &head.bytes[..head.bytes.len().min(bare.0 as usize)];
+        if status == 101 && memchr::memmem::find(upgrade, b"h2c").is_some() {
+            (self.then, self.ends_response) = (Some(Handover::Http2), true);
+            return Ok(bare);
+        }
         let mut call = calls.begin_answer();
         let tag = call.as_mut().map_or(0, |call| {
             call.set_http_status(status);
             call.tag
         });
         if status == 101 {
-            let to_http2 = memchr::memmem::find(head.bytes, b"h2c").is_some();
-            self.then = Some(if to_http2 { Handover::Sniff } else { Handover::Ignore });
+            self.then = Some(Handover::Ignore);
         } else if tag == CONNECT && status < 300 {
             self.then = Some(Handover::Sniff);
         }
         let has_no_body = self.then.is_some() || tag == HEAD || status == 204 || status == 304;
         let unit = match framing {
             _ if has_no_body => bare,
-            Some(Framing { head_bytes, body_bytes: None, chunked: false }) if let Some(call) = call => {
+            Some(Framing { head_bytes, body_bytes: None, chunked: false, .. }) if let Some(call) = call => {
                 call.stage = Stage::AnsweringUntilClose;
                 (head_bytes, Expect::UntilClose)
+            }
+            Some(Framing { chunked: true, .. }) if let Some(call) = call => {
+                call.stage = Stage::Streaming;
+                unit
             }
             _ => unit,
         };
@@ -190,7 +205,11 @@ impl Protocol for Http1 {
     fn head(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Step {
         let unit = match self.expect[role as usize] {
             Expect::Head => self.message(role, head, calls),
-            Expect::ChunkSize => chunk(head.bytes),
+            Expect::OfferedBody(_) if calls.open.is_empty() && sniff(head.bytes) == Some(role) => {
+                self.message(role, head, calls)
+            }
+            Expect::OfferedBody(Some(length)) => Ok((length, Expect::Head)),
+            Expect::OfferedBody(None) | Expect::ChunkSize => chunk(head.bytes),
             Expect::Trailer => self.trailer(role, head.bytes),
             Expect::UntilClose => Ok((head.bytes.len() as u64, Expect::UntilClose)),
             Expect::Unknown if sniff(head.bytes) == Some(role) => self.message(role, head, calls),

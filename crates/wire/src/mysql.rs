@@ -62,6 +62,7 @@ enum Expect {
 
 #[derive(Default)]
 pub(crate) struct Mysql {
+    server_has_spoken: bool,
     /// The greeting was seen, and the client has not answered it.
     greeted: bool,
     compressed: bool,
@@ -79,6 +80,7 @@ pub(crate) fn sniff(bytes: &[u8], wire_bytes: usize) -> Option<Role> {
     let fits = little_endian(bytes, 0..3) as usize + HEADER_BYTES == wire_bytes;
     match bytes.get(3..)? {
         greeting if bytes[1..3] == [0, 0] && is_greeting(greeting) => Some(Role::Server),
+        [0, ERR, _, _, message @ ..] if fits && !message.is_empty() && message.is_ascii() => Some(Role::Server),
         [0, COM_QUERY | COM_STMT_PREPARE, text @ ..] if fits && sql::verb(statement(text)).is_some() => {
             Some(Role::Client)
         }
@@ -162,6 +164,11 @@ impl Mysql {
     fn server_packet(&mut self, head: &Head, payload: &[u8], length: usize, calls: &mut Calls) {
         let kind = payload.first().copied().unwrap_or_default();
         let is_old_eof = kind == EOF && length == EOF_BYTES;
+        // A server that takes no more connections, or none from this host, says so in place of its greeting.
+        let is_first = !std::mem::replace(&mut self.server_has_spoken, true) && calls.doubted_ack.is_none();
+        if is_first && kind == ERR && calls.open.is_empty() {
+            calls.begin(sql::LOGIN.into(), head.at);
+        }
         let oldest = calls.open.front().map(|call| (call.tag as u8, call.stage));
         if oldest.is_none_or(|(_, stage)| stage != Stage::Answering) {
             self.greeted = oldest.is_none() && is_greeting(&head.bytes[3..]);

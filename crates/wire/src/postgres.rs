@@ -1,5 +1,5 @@
 //! PostgreSQL's protocol, version 3. A call is a simple query, or all extended-query messages up to a Sync.
-//! The server ends either with ReadyForQuery.
+//! The server ends either with ReadyForQuery. Messages that end in a Flush get none, and end with their last answer.
 
 use crate::calls::{Calls, Handover, Stage};
 use crate::framer::{Head, Protocol, Step};
@@ -17,6 +17,10 @@ const SSL_REQUEST: u32 = 80_877_103;
 const GSS_REQUEST: u32 = 80_877_104;
 const VERSION_3: std::ops::Range<u32> = 0x3_0000..0x3_0100;
 
+/// The client's messages that are each answered, and the server's messages that complete such an answer.
+const ASKING_TYPES: &[u8] = b"PBDEC";
+const COMPLETING_TYPES: &[u8] = b"123TnCIs";
+
 /// A call's tag once a Bind has given it its name.
 const NAMED: u32 = 1;
 
@@ -26,9 +30,14 @@ pub(crate) struct Postgres {
     asked_to_encrypt: bool,
     /// The newest call still awaits its Sync.
     gathering: bool,
+    /// Its last message was a Flush.
+    flushed: bool,
+    /// How many of its messages await their answers.
+    unanswered: u32,
     /// Whether the newest call is a simple query.
     simple: bool,
-    passing_type: u8,
+    /// The passing message is the last of a response.
+    ends_call: bool,
     prepared: Prepared,
 }
 
@@ -76,18 +85,24 @@ impl Postgres {
     fn client_message(&mut self, kind: u8, body: &[u8], head: &Head, calls: &mut Calls) {
         let mut strings = body.split(|byte| *byte == 0);
         let (first, second) = (strings.next().unwrap_or_default(), strings.next().unwrap_or_default());
+        self.flushed = kind == b'H';
         match kind {
             b'Q' | b'F' => {
-                calls.begin(sql::name(first), head.at);
+                // Its ReadyForQuery also ends any messages that had no Sync.
+                match calls.open.back_mut().filter(|_| self.gathering) {
+                    Some(call) => call.method = sql::name(first),
+                    None => _ = calls.begin(sql::name(first), head.at),
+                }
                 (self.simple, self.gathering) = (true, false);
                 return;
             }
             b'P' | b'B' | b'E' | b'D' | b'C' | b'S' if !self.gathering || calls.open.is_empty() => {
                 calls.begin(if kind == b'E' { sql::EXECUTE } else { sql::OTHER }.into(), head.at);
-                (self.simple, self.gathering) = (false, true);
+                (self.simple, self.gathering, self.unanswered) = (false, true, 0);
             }
             _ => {}
         }
+        self.unanswered = self.unanswered.saturating_add(ASKING_TYPES.contains(&kind).into());
         let unnamed = calls.open.back_mut().filter(|call| call.tag != NAMED);
         match kind {
             b'P' => {
@@ -96,7 +111,10 @@ impl Postgres {
                 let method = if first.is_empty() { self.prepared.verb(first) } else { sql::PREPARE.into() };
                 unnamed.into_iter().for_each(|call| call.method = method);
             }
-            b'B' => unnamed.into_iter().for_each(|call| (call.method, call.tag) = (self.prepared.verb(second), NAMED)),
+            b'B' if let Some(call) = unnamed => {
+                call.method = self.prepared.verb(second);
+                call.tag = if sql::is_preamble(call.method.as_str()) { 0 } else { NAMED };
+            }
             b'C' => first.strip_prefix(b"S").into_iter().for_each(|statement| self.prepared.remove(statement)),
             b'S' => self.gathering = false,
             _ => {}
@@ -112,10 +130,16 @@ impl Postgres {
         if !begun && calls.open.is_empty() && kind != b'Z' {
             return;
         }
+        let is_newest = calls.open.len() == 1;
         let Some(call) = (if begun { calls.answering() } else { calls.begin_answer() }) else { return };
+        if is_newest && COMPLETING_TYPES.contains(&kind) {
+            self.unanswered = self.unanswered.saturating_sub(1);
+            self.ends_call = self.gathering && self.flushed && self.unanswered == 0;
+        }
+        self.ends_call |= kind == b'Z';
         match kind {
             b'E' => call.error = Some(true),
-            b'Z' => call.error = call.error.or(Some(false)),
+            _ if self.ends_call => call.error = call.error.or(Some(false)),
             // The server ignores a Sync while it takes in a COPY, so the client sends another.
             b'G' => self.gathering = !self.simple,
             // Replication streams both ways for ever.
@@ -149,7 +173,7 @@ impl Protocol for Postgres {
         let types = if role == Role::Client { CLIENT_TYPES } else { SERVER_TYPES };
         let Some(length) = message_bytes(head.bytes, types) else { return Step::Invalid };
         if role == Role::Server {
-            self.passing_type = kind;
+            self.ends_call = false;
             self.server_message(kind, calls);
         } else if head.cut || head.bytes.len() >= length.min(sql::STATEMENT_HEAD_BYTES) {
             self.client_message(kind, &head.bytes[HEADER_BYTES..length.min(head.bytes.len())], head, calls);
@@ -161,7 +185,7 @@ impl Protocol for Postgres {
     }
 
     fn tail(&mut self, role: Role, calls: &mut Calls) {
-        if role == Role::Server && self.passing_type == b'Z' {
+        if role == Role::Server && self.ends_call {
             calls.finish_answer();
         }
     }

@@ -32,8 +32,17 @@ pub(crate) fn verb(statement: &[u8]) -> Option<&'static str> {
     VERBS.split(' ').find(|verb| verb.as_bytes().eq_ignore_ascii_case(word))
 }
 
+/// Drivers send these in one call with the statement that does the work.
+pub(crate) fn is_preamble(verb: &str) -> bool {
+    matches!(verb, "BEGIN" | "START" | "SAVEPOINT" | "SET")
+}
+
 pub(crate) fn name(statement: &[u8]) -> Name {
-    verb(statement).unwrap_or(OTHER).into()
+    let first = verb(statement).unwrap_or(OTHER);
+    let head = &statement[..statement.len().min(STATEMENT_HEAD_BYTES)];
+    let mut later = head.split(|byte| *byte == b';').skip(1).filter_map(verb);
+    let work = is_preamble(first).then(|| later.find(|verb| !is_preamble(verb))).flatten();
+    work.unwrap_or(first).into()
 }
 
 /// The verbs of a connection's prepared statements, by a hash of the statement's name or id.

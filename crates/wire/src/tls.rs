@@ -1,11 +1,13 @@
 //! TLS, which is never decrypted. Its record headers tell the handshake and the goodbyes from the calls.
 
+use reqpath_records::MILLISECOND_NS;
+
 use crate::alpn::{Alpn, Http2};
 use crate::calls::{Calls, QUIET_NS, Stage};
 use crate::framer::{Head, Protocol, Step};
 use crate::probation::Probation;
-use crate::turns::{Turns, give_up_as_multiplexed};
-use crate::{Role, UNDECIDED_NS_MAX, big_endian};
+use crate::turns::{FULL_PACKET_BYTES, Turns, give_up_as_multiplexed};
+use crate::{Call, Role, UNDECIDED_NS_MAX, big_endian};
 
 const HEADER_BYTES: usize = 5;
 const RECORD_BYTES_MAX: usize = (1 << 14) + 2048;
@@ -19,14 +21,19 @@ const OVERHEAD_BYTES: usize = 17;
 const ALERT_BYTES: usize = 2 + OVERHEAD_BYTES;
 const FINISHED_BYTES: [usize; 2] = [4 + 32 + OVERHEAD_BYTES, 4 + 48 + OVERHEAD_BYTES];
 
+/// The parts of one request are written closer together than this, or differ in size by more.
+const PARTS_APART_NS: i64 = MILLISECOND_NS;
+const ALIKE_BYTES: u32 = 4;
+
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Phase {
     Hello,
     /// The client's next handshake record is the Finished of TLS 1.2.
     CipherChanged,
-    /// The client's last flight of TLS 1.3 began at this time.
+    /// The client is in its last flight of TLS 1.3, whose latest record ended at this time. The next one is part of
+    /// the flight if it begins in the same packet.
     Finishing {
-        since_ns: i64,
+        until_ns: i64,
     },
     /// The server of TLS 1.3 may send session tickets, which look like the first response.
     Tickets {
@@ -66,6 +73,12 @@ fn is_client_hello(bytes: &[u8]) -> bool {
     matches!(bytes, [HANDSHAKE, 3, _, _, _, 1, 0, ..])
 }
 
+/// Whether a record is a small one that comes well after an unanswered request, and is as long.
+fn is_second_request(first: &Call, length: usize, head: &Head) -> bool {
+    let is_alike = first.req_bytes.abs_diff(length as u32) <= ALIKE_BYTES && (length as u64) < FULL_PACKET_BYTES;
+    is_alike && head.at.time_ns - first.start_ns > PARTS_APART_NS
+}
+
 impl Tls {
     /// Whether a client's record belongs to a request.
     fn client_record(&mut self, record: &[u8], body_bytes: usize, now_ns: i64) -> bool {
@@ -74,11 +87,11 @@ impl Tls {
             (Phase::Hello, CHANGE_CIPHER_SPEC) => (Phase::CipherChanged, false),
             (_, HANDSHAKE) if is_client_hello(record) => (Phase::Hello, false),
             (Phase::CipherChanged, HANDSHAKE) => (Phase::Talking, false),
-            (Phase::Finishing { since_ns }, APPLICATION_DATA) if since_ns != now_ns => {
+            (Phase::Finishing { until_ns }, APPLICATION_DATA) if until_ns != now_ns => {
                 (Phase::Tickets { first_bytes: None }, !finished)
             }
             (Phase::Hello | Phase::CipherChanged | Phase::Finishing { .. }, APPLICATION_DATA) => (
-                if finished { Phase::Tickets { first_bytes: None } } else { Phase::Finishing { since_ns: now_ns } },
+                if finished { Phase::Tickets { first_bytes: None } } else { Phase::Finishing { until_ns: now_ns } },
                 false,
             ),
             (phase, kind) => (phase, kind == APPLICATION_DATA),
@@ -138,13 +151,15 @@ impl Protocol for Tls {
             let is_data = record[0] == APPLICATION_DATA && !is_alert;
             let quiet_ns = if is_data { self.server_record(body_bytes, calls) } else { None };
             self.passing = quiet_ns.map(|quiet_ns| (length as u64, quiet_ns));
-        } else if self.client_record(record, body_bytes, calls.now_ns) && !is_alert {
+        } else if self.client_record(record, body_bytes, head.at.time_ns) && !is_alert {
             let is_first = !std::mem::replace(&mut self.has_asked, true);
             if is_first && self.alpn.http2 == Http2::Possible {
                 *calls.probation = Some(Probation::begin(head.at.time_ns));
             }
-            if calls.open.front().is_some_and(|call| call.is_settling()) {
-                self.phase = Phase::Talking;
+            match calls.open.front() {
+                Some(call) if call.is_settling() => self.phase = Phase::Talking,
+                Some(call) if is_second_request(call, length, head) => self.turns.note_overlap(),
+                _ => {}
             }
             self.turns.request("TLS".into(), head.at, length as u64, calls);
         }
@@ -152,6 +167,9 @@ impl Protocol for Tls {
     }
 
     fn tail(&mut self, role: Role, calls: &mut Calls) {
+        if let (Role::Client, Phase::Finishing { until_ns }) = (role, &mut self.phase) {
+            *until_ns = calls.now_ns;
+        }
         if let Some((bytes, quiet_ns)) = self.passing.take_if(|_| role == Role::Server) {
             self.turns.response(bytes, quiet_ns, calls);
         }

@@ -8,6 +8,13 @@ use crate::{Chunk, Position, Role};
 /// Ends that take turns never talk over each other, but a TLS session ticket or a goodbye may cross a request.
 const CROSSINGS_MAX: u8 = 3;
 
+/// How much of two messages' beginnings is compared, and how much must agree for both to be requests. Headers differ
+/// in a length and an id, while the parts of one request, such as FastCGI's records, agree in half at most.
+const OPENING_BYTES: usize = 12;
+const ALIKE_BYTES_MIN: usize = 8;
+/// What follows a packet of this size is likely to be more of the same message.
+pub(crate) const FULL_PACKET_BYTES: u64 = 1200;
+
 #[derive(Default)]
 pub(crate) struct Turns {
     crossings: u8,
@@ -16,13 +23,18 @@ pub(crate) struct Turns {
 impl Turns {
     pub fn request(&mut self, method: Name, at: Position, bytes: u64, calls: &mut Calls) {
         if calls.open.front().is_none_or(|call| call.is_settling()) {
-            self.crossings += u8::from(calls.crossed);
+            self.crossings = self.crossings.saturating_add(calls.crossed.into());
             if self.crossings >= CROSSINGS_MAX {
                 return give_up_as_multiplexed(calls);
             }
             calls.begin(method, at).opaque = true;
         }
         calls.add_bytes(Role::Client, bytes);
+    }
+
+    /// Notes a sign that a second request was sent before the first was answered.
+    pub fn note_overlap(&mut self) {
+        self.crossings = self.crossings.saturating_add(1);
     }
 
     pub fn response(&mut self, bytes: u64, quiet_ns: i64, calls: &mut Calls) {
@@ -44,11 +56,16 @@ pub(crate) fn give_up_as_multiplexed(calls: &mut Calls) {
 /// Traffic that no parser knows. It gives calls only once it has been answered and is plainly not noise.
 #[derive(Default)]
 pub(crate) struct UnknownProtocol {
+    pub multiplexed: bool,
     sampled_bytes: u32,
     high_bytes: u32,
     trusted: bool,
+    /// A second request was sent before the first was answered.
+    overlapped: bool,
     /// A request that awaits that proof, and its size.
     unproven: Option<(Position, u64)>,
+    /// How the request that awaits its answer began, unless its last packet was full.
+    opening: Option<[u8; OPENING_BYTES]>,
     turns: Turns,
 }
 
@@ -59,8 +76,17 @@ impl UnknownProtocol {
 
     pub fn feed(&mut self, role: Role, chunk: &Chunk, begins_turn: bool, calls: &mut Calls) {
         let bytes = chunk.wire_bytes();
+        if self.multiplexed {
+            return calls.count_unparsed(bytes);
+        }
         if !self.trusted {
             self.sample(chunk.bytes);
+        }
+        if self.overlaps(role, chunk, begins_turn) {
+            self.unproven = None;
+            self.overlapped = true;
+        }
+        if !self.trusted {
             match (role, self.unproven.take()) {
                 (Role::Client, _) if begins_turn => self.unproven = Some((chunk.start(), bytes)),
                 (Role::Client, unproven) => self.unproven = unproven.map(|(at, earlier)| (at, earlier + bytes)),
@@ -72,10 +98,21 @@ impl UnknownProtocol {
             }
         }
         match role {
+            // Which answer is whose cannot be told. A stream that is never answered is not worth a warning.
+            Role::Server if self.overlapped && (self.trusted || self.is_structured()) => give_up_as_multiplexed(calls),
             _ if !self.trusted => calls.count_unparsed(bytes),
             Role::Client => self.turns.request("TCP".into(), chunk.start(), bytes, calls),
             Role::Server => self.turns.response(bytes, QUIET_NS, calls),
         }
+    }
+
+    fn overlaps(&mut self, role: Role, chunk: &Chunk, begins_turn: bool) -> bool {
+        let opening = chunk.bytes.first_chunk().copied().filter(|_| role == Role::Client);
+        let earlier = self.opening.filter(|_| !begins_turn);
+        let may_be_whole = role == Role::Client && chunk.wire_bytes() < FULL_PACKET_BYTES;
+        self.opening = if begins_turn { opening } else { earlier }.filter(|_| may_be_whole);
+        let alike = |(first, second): ([u8; _], [u8; _])| first.iter().zip(second).filter(|(a, b)| *a == b).count();
+        earlier.zip(opening).map_or(0, alike) >= ALIKE_BYTES_MIN
     }
 
     fn sample(&mut self, bytes: &[u8]) {

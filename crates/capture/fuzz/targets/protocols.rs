@@ -17,7 +17,7 @@ const OPENINGS: [(Side, &[u8]); 8] = [
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let [choice, rest @ ..] = input else { return };
     let (mut rest, mut findings) = (rest, Findings::default());
-    let mut conversation = Conversation::new(Side::First, [40_000, 80], choice & 0x80 == 0);
+    let mut conversation = Conversation::new(Side::First, ["10.0.0.1:40000", "10.0.0.2:80"].map(|end| end.parse().unwrap()), choice & 0x80 == 0);
     let (side, bytes) = OPENINGS[usize::from(*choice) % OPENINGS.len()];
     let mut chunk = Chunk { bytes, missing: 0, seen: true, seq: 0, ack: 1 << 20, crossed: false, time_ns: 0 };
     conversation.feed(side, &chunk, &mut findings);
@@ -29,8 +29,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         conversation.feed(if flags & 1 == 0 { Side::First } else { Side::Second }, &chunk, &mut findings);
         assert!(conversation.heap_bytes() < 4096 + 256 * input.len());
     }
-    conversation.end(Ending::Reset, chunk.time_ns, &mut findings);
+    conversation.end(Ending::Reset(Side::Second), chunk.time_ns, &mut findings);
 
+    findings.finished.retain(|call| call.for_server);
     findings.finished.sort_by_key(|call| call.number);
     assert!(findings.finished.is_sorted_by(|a, b| a.number < b.number), "a call ended twice");
     for name in findings.finished.iter().map(|call| call.method.as_str()) {

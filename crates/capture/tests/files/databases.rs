@@ -1,3 +1,5 @@
+use reqpath_records::Kind;
+
 use crate::recording::{CLIENT, Flag, Recording, SERVER, assert_calls_however_split};
 
 pub fn redis(words: &[&str]) -> String {
@@ -117,4 +119,86 @@ fn mysql_results_end_rightly_in_both_styles() {
     let expected = ["login 0 ok", "SELECT 0 ok", "SHOW 0 ok", "DELETE 1064 failed", "PREPARE 0 ok", "UPDATE 0 ok"];
     assert_calls_however_split(&messages, &expected);
     assert_eq!(Recording::midway().ask(messages[3].1).answer(messages[4].1).read().calls(), ["SELECT 0 ok"]);
+}
+
+#[test]
+fn redis_errors_that_clients_expect_are_no_failures() {
+    let cases = [
+        ("EVALSHA", "-NOSCRIPT No matching script", "ok"),
+        ("GET", "-MOVED 3999 10.0.0.2:6379", "ok"),
+        ("CLIENT", "-ERR unknown subcommand 'SETINFO'", "ok"),
+        ("HELLO", "-NOPROTO unsupported protocol version", "ok"),
+        ("CLIENT", "-ERR max number of clients reached", "failed"),
+        ("GET", "-ERR unknown command 'GET'", "failed"),
+    ];
+    for (command, reply, outcome) in cases {
+        let (asked, reply) = (redis(&[command, "a", "b"]), format!("{reply}\r\n"));
+        let messages = [(CLIENT, asked.as_bytes()), (SERVER, reply.as_bytes())];
+        assert_calls_however_split(&messages, &[&format!("{command} 0 {outcome}")]);
+    }
+}
+
+#[test]
+fn a_replicas_link_gives_no_calls_wherever_it_is_joined() {
+    for first in 0..10 {
+        let mut recording = Recording::midway();
+        for tick in first..40 {
+            match tick % 10 {
+                9 => recording.ask(redis(&["REPLCONF", "ACK", "7"])),
+                _ => recording.answer(redis(&["SET", "k", "v"])),
+            };
+            recording.wait_ms(100);
+        }
+        let found = recording.read();
+        assert!(found.calls().is_empty() && found.unseen("unparsed_bytes") > 0, "{:?}", found.calls());
+    }
+}
+
+#[test]
+fn redis_commands_that_get_no_reply_take_none() {
+    let (mode, count) = (|mode| redis(&["client", "reply", mode]), redis(&["INCR", "n"]));
+    let mut recording = Recording::connected();
+    recording.ask(redis(&["PING"])).answer("+PONG\r\n");
+    recording.ask(mode("skip") + &count).ask(redis(&["GET", "a"])).answer("$-1\r\n");
+    recording.ask(mode("OFF") + &count + &mode("skip") + &count + &count).ask(mode("on")).answer("+OK\r\n");
+    let found = recording.ask(redis(&["DEL", "a"])).answer("-ERR\r\n").read();
+    assert_eq!(found.calls(), ["PING 0 ok", "GET 0 ok", "CLIENT 0 ok", "DEL 0 failed"]);
+}
+
+#[test]
+fn a_call_that_opens_a_transaction_is_named_for_its_work() {
+    let run = |text: &str| {
+        [postgres(b'P', format!("\0{text}\0\0\0").as_bytes()), postgres(b'B', &[0; 8]), postgres(b'E', &[0; 5])]
+            .concat()
+    };
+    let (sync, ready) = (postgres(b'S', b""), postgres(b'Z', b"T"));
+    let mut recording = Recording::midway();
+    recording.ask([run("BEGIN"), run("UPDATE t SET n = 1"), run("COMMIT"), sync.clone()].concat()).answer(&ready);
+    recording.ask([run("BEGIN"), sync].concat()).answer(&ready);
+    recording.ask(postgres(b'Q', b"BEGIN; SET a = 1; DELETE FROM t\0")).answer(&ready);
+    assert_eq!(recording.read().calls(), ["UPDATE 0 ok", "BEGIN 0 ok", "DELETE 0 ok"]);
+}
+
+#[test]
+fn postgres_messages_that_end_in_a_flush_take_no_later_answer() {
+    let prepare = [postgres(b'P', b"s\0SELECT 1\0\0\0"), postgres(b'D', b"Ss\0"), postgres(b'H', b"")].concat();
+    let described = [postgres(b'1', b""), postgres(b't', &[0; 2]), postgres(b'n', b"")].concat();
+    let (query, done) = (postgres(b'Q', b"UPDATE t\0"), [postgres(b'C', b"UPDATE 1\0"), postgres(b'Z', b"I")].concat());
+    let mut recording = Recording::midway();
+    recording.ask(&prepare).answer(&described).wait_ms(100).ask(&query).answer(&done);
+    recording.ask([&prepare[..], &query].concat()).answer([&described[..], &done].concat());
+    let found = recording.wait_ms(100).ask(&query).answer(&done).read();
+    assert_eq!(found.calls(), ["PREPARE 0 ok", "UPDATE 0 ok", "UPDATE 0 ok", "UPDATE 0 ok"]);
+    assert_eq!(found.durations_ms(Kind::Client), [1; 4]);
+}
+
+#[test]
+fn a_mysql_refusal_in_place_of_the_greeting_is_a_failed_login() {
+    let refusal = mysql(0, b"\xff\x10\x04Too many connections");
+    assert_eq!(
+        Recording::connected().answer(&refusal).send(SERVER, Flag::Fin, b"").read().calls(),
+        ["login 1040 failed"]
+    );
+    // The same packet also tells an idle client that it has timed out.
+    assert_eq!(Recording::midway().answer(&refusal).read().calls(), [""; 0]);
 }

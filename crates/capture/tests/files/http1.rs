@@ -83,3 +83,45 @@ fn a_head_too_large_to_hold_still_gives_its_call() {
     request.as_bytes().chunks(9000).for_each(|piece| _ = recording.ask(piece));
     assert_eq!(recording.answer(OK).ask(get("/b")).answer(OK).read().calls(), ["GET /a 200 ok", "GET /b 200 ok"]);
 }
+
+fn outcomes(recording: &Recording) -> [(u16, Option<bool>); 2] {
+    let found = recording.read();
+    [Kind::Client, Kind::Server]
+        .map(|kind| found.spans(kind).iter().map(|span| (span.status, span.error)).next().unwrap())
+}
+
+#[test]
+fn a_client_that_leaves_a_response_fails_no_server() {
+    let stream = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n";
+    let (sized, until_close) = (&OK[..OK.len() - 1], "HTTP/1.0 200 OK\r\n\r\na");
+    let cases = [
+        (sized, 0, Some(false)),
+        (stream, 100, Some(false)),
+        (sized, 2000, Some(true)),
+        (stream, 2000, None),
+        (until_close, 2000, None),
+    ];
+    for (response, wait_ms, of_client) in cases {
+        for flag in [Flag::Fin, Flag::Reset] {
+            let mut recording = Recording::connected();
+            recording.ask(get("/a")).answer(response).wait_ms(wait_ms).send(CLIENT, flag, b"").send(
+                SERVER,
+                Flag::Fin,
+                b"",
+            );
+            assert_eq!(outcomes(&recording), [(200, of_client), (200, Some(false))], "{response:?} {wait_ms}");
+        }
+    }
+    let mut recording = Recording::connected();
+    assert_eq!(outcomes(recording.ask(get("/a")).answer(stream).send(SERVER, Flag::Fin, b"")), [(200, Some(true)); 2]);
+}
+
+#[test]
+fn a_refused_body_may_be_sent_or_not() {
+    let offer = "PUT /a HTTP/1.1\r\nContent-Length: 5000\r\nExpect: 100-continue\r\n\r\n";
+    for body in [String::new(), "x".repeat(5000)] {
+        let mut recording = Recording::connected();
+        recording.ask(offer).answer("HTTP/1.1 403 No\r\nContent-Length: 0\r\n\r\n").ask(body).ask(get("/b")).answer(OK);
+        assert_eq!(recording.read().calls(), ["PUT /a 403 ok", "GET /b 200 ok"]);
+    }
+}

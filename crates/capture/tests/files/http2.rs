@@ -1,10 +1,12 @@
+use reqpath_records::Kind;
+
 use crate::recording::{CLIENT, Recording, SERVER, assert_calls_however_split};
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const END_STREAM: u8 = 1;
 const END_HEADERS: u8 = 4;
 
-fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+pub fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
 }
 
@@ -45,7 +47,7 @@ impl Encoder {
         frame(1, END_HEADERS | flags, stream, &self.block(fields))
     }
 
-    fn call(&mut self, stream: u32, path: &str) -> Vec<u8> {
+    pub fn call(&mut self, stream: u32, path: &str) -> Vec<u8> {
         let fields = [(":method", "POST"), (":path", path), ("content-type", "application/grpc")];
         [self.headers(stream, 0, &fields), frame(0, END_STREAM, stream, &[0; 5])].concat()
     }
@@ -133,4 +135,78 @@ fn padding_priority_and_continuation_are_read() {
     let request = [PREFACE, &frame(1, END_STREAM | 0x28, 1, &padded), &frame(9, END_HEADERS, 1, rest)].concat();
     let response = Encoder::default().headers(1, END_STREAM, &[(":status", "204")]);
     assert_calls_however_split(&[(CLIENT, &request), (SERVER, &response)], &["PUT /files/report 204 ok"]);
+}
+
+#[test]
+fn only_some_grpc_codes_are_failures() {
+    let (mut client, mut server) = (Encoder::default(), Encoder::default());
+    let mut recording = Recording::connected();
+    recording.ask(PREFACE);
+    for code in 0..=16 {
+        recording.ask(client.call(2 * code + 1, "/a.B/Get")).answer(server.reply(2 * code + 1, &code.to_string()));
+    }
+    let spans = recording.read().spans(Kind::Server);
+    assert!(spans.iter().map(|span| span.status).eq(0..=16));
+    assert_eq!(
+        Vec::from_iter(spans.iter().filter(|span| span.failed()).map(|span| span.status)),
+        [2, 4, 12, 13, 14, 15]
+    );
+}
+
+#[test]
+fn a_proxys_answer_without_a_code_fails_a_grpc_call() {
+    for (status, code) in
+        [("200", 2), ("302", 2), ("400", 13), ("401", 16), ("403", 7), ("404", 12), ("429", 14), ("503", 14)]
+    {
+        let head = Encoder::default().headers(1, 0, &[(":status", status), ("content-type", "text/html")]);
+        let mut recording = Recording::connected();
+        recording.ask([PREFACE, &Encoder::default().call(1, "/a.B/Get")].concat());
+        recording.answer([head, frame(0, END_STREAM, 1, b"<html>")].concat());
+        assert_eq!(recording.read().calls(), [format!("/a.B/Get {code} failed")]);
+    }
+}
+
+#[test]
+fn cancelling_a_stream_fails_it_only_before_it_has_delivered() {
+    let (mut client, mut server) = (Encoder::default(), Encoder::default());
+    let mut recording = Recording::connected();
+    recording.ask(PREFACE).ask(client.call(1, "/a.B/Watch")).ask(client.call(3, "/a.B/Slow"));
+    let mut head = |stream| server.headers(stream, 0, &[(":status", "200"), ("content-type", "application/grpc")]);
+    recording.answer([head(1), head(3), frame(0, 0, 1, &[0; 5])].concat());
+    recording.ask([1, 3].map(|stream| frame(3, 0, stream, &[0, 0, 0, 8])).concat());
+    assert_eq!(recording.read().calls(), ["/a.B/Watch 0 ok", "/a.B/Slow 0 failed"]);
+}
+
+#[test]
+fn streams_above_a_goaways_last_end_with_it() {
+    let (mut client, mut server) = (Encoder::default(), Encoder::default());
+    let mut recording = Recording::connected();
+    recording.ask(PREFACE).ask(client.call(1, "/a.B/Long")).ask(client.call(3, "/a.B/Refused"));
+    recording.answer(frame(7, 0, 0, &[0, 0, 0, 1, 0, 0, 0, 0])).ask(client.call(5, "/a.B/Crossed"));
+    let found = recording.wait_ms(5000).answer(server.reply(1, "0")).read();
+    assert_eq!(found.calls(), ["/a.B/Long 0 ok", "/a.B/Refused 0 failed", "/a.B/Crossed 0 failed"]);
+    assert_eq!(found.durations_ms(Kind::Client), [5004, 1, 0]);
+}
+
+#[test]
+fn an_upgraded_request_is_answered_on_the_first_stream() {
+    let mut server = Encoder::default();
+    let switch = b"HTTP/1.1 101 Switching\r\nUpgrade: h2c\r\n\r\n";
+    let first = [switch, &frame(4, 0, 0, &[])[..], &server.headers(1, END_STREAM, &[(":status", "500")])].concat();
+    let second = [PREFACE, &Encoder::default().headers(3, END_STREAM, &[(":method", "GET"), (":path", "/b")])].concat();
+    let messages: [(usize, &[u8]); _] = [
+        (CLIENT, b"GET /a HTTP/1.1\r\nUpgrade: h2c\r\n\r\n"),
+        (SERVER, &first),
+        (CLIENT, &second),
+        (SERVER, &server.headers(3, END_STREAM, &[(":status", "200")])),
+    ];
+    assert_calls_however_split(&messages, &["GET /a 500 failed", "GET /b 200 ok"]);
+}
+
+#[test]
+fn a_channel_joined_amid_its_data_is_read_from_its_next_call() {
+    let (mut recording, data) = (Recording::midway(), frame(0, 0, 1, b"part of a long stream"));
+    recording.ask(&data).ask(&data).answer(&data);
+    recording.ask(Encoder::default().call(3, "/a.B/Get")).answer(Encoder::default().reply(3, "0"));
+    assert_eq!(recording.read().calls(), ["/a.B/Get 0 ok"]);
 }

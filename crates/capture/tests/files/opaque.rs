@@ -155,3 +155,51 @@ fn random_bytes_beside_real_http_invent_nothing_and_are_counted() {
     let found = recording.connect(Recording::midway().on).ask(get("/a")).answer(OK).read();
     assert_eq!((found.calls(), found.unseen("unparsed_bytes")), (vec!["GET /a 200 ok".to_owned()], noise_bytes));
 }
+
+#[test]
+fn a_clients_certificate_is_no_call_however_its_flight_is_cut() {
+    let flight = [record(20, &[1]), data(1600), data(281), data(69)].concat();
+    for cut in [700, 1448, 1700, 1900] {
+        let mut recording = hellos(&[], b"\0\x2b\0\x02\x03\x04");
+        recording.answer(data(1000)).ask(&flight[..cut]).ask(&flight[cut..]).answer(data(250).repeat(2)).wait_ms(300);
+        (0..3).for_each(|_| _ = recording.ask(data(86)).wait_ms(99).answer(data(141)));
+        assert_eq!(recording.read().durations_ms(Kind::Client), [100; 3], "cut at {cut}");
+    }
+}
+
+#[test]
+fn an_unknown_protocol_that_overlaps_its_calls_gives_only_true_ones() {
+    let message =
+        |kind: u8, id: u64| [&[0xda, 0xbb, kind, 0], &id.to_be_bytes()[..], b"com.shop.Catalog find an item"].concat();
+    for calm in [0, 5] {
+        let mut recording = Recording::connected();
+        (0..calm).for_each(|id| _ = recording.ask(message(0xc2, id)).wait_ms(9).answer(message(2, id)));
+        for id in (10..30).step_by(2) {
+            recording.ask(message(0xc2, id)).wait_ms(20).ask(message(0xc2, id + 1));
+            recording.wait_ms(20).answer(message(2, id + 1)).wait_ms(20).answer(message(2, id));
+        }
+        let found = recording.read();
+        assert_eq!(found.durations_ms(Kind::Client), vec![10; calm as usize]);
+        assert_eq!(found.unseen("multiplexed_connections"), 1);
+    }
+}
+
+#[test]
+fn a_request_in_several_parts_is_one_call() {
+    let begin = b"\x01\x01\0\x01\0\x08\0\0\0\x01\0\0\0\0\0\0\x01\x04\0\x01\0\x1a\0\0SCRIPT_NAME/shop/index.php";
+    let mut recording = Recording::connected();
+    recording
+        .ask(begin)
+        .wait_ms(5)
+        .ask(b"\x01\x05\0\x01\0\x08\0\0quantity")
+        .answer("\x01\x06\0\x01\0\x0b\0\0Status: 200");
+    assert_eq!(recording.read().durations_ms(Kind::Client), [7]);
+}
+
+#[test]
+fn requests_that_overlap_inside_tls_are_reported() {
+    let mut recording = Recording::midway();
+    (0..10).for_each(|_| _ = recording.ask(data(90)).wait_ms(5).ask(data(91)).answer(data(300)).answer(data(200)));
+    let found = recording.read();
+    assert!(found.calls().len() <= 3 && found.unseen("multiplexed_connections") == 1);
+}

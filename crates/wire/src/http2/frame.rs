@@ -11,7 +11,7 @@ pub(super) const RST_STREAM: u8 = 3;
 const SETTINGS: u8 = 4;
 pub(super) const PUSH_PROMISE: u8 = 5;
 const PING: u8 = 6;
-const GOAWAY: u8 = 7;
+pub(super) const GOAWAY: u8 = 7;
 const WINDOW_UPDATE: u8 = 8;
 pub(super) const CONTINUATION: u8 = 9;
 
@@ -61,6 +61,11 @@ impl Frame {
             PUSH_PROMISE | CONTINUATION => on_stream,
             _ => false,
         }
+    }
+
+    /// The newest stream that a GOAWAY's sender will still serve. `bytes` begin with the frame.
+    pub fn last_stream(bytes: &[u8]) -> Option<u32> {
+        bytes.get(HEADER_BYTES..HEADER_BYTES + 4).map(|id| big_endian(id) & 0x7fff_ffff)
     }
 
     /// As much of its header block as is in `bytes`, which begin with the frame.

@@ -1,11 +1,12 @@
 //! HTTP/2 without TLS, and gRPC on it. A call is a stream, and its tag is the stream's id.
 
 mod frame;
+mod grpc;
 mod hpack;
 
 use reqpath_records::Name;
 
-use self::frame::{CONTINUATION, DATA, END_HEADERS, END_STREAM, Frame, HEADERS, PUSH_PROMISE, RST_STREAM};
+use self::frame::{CONTINUATION, DATA, END_HEADERS, END_STREAM, Frame, GOAWAY, HEADERS, PUSH_PROMISE, RST_STREAM};
 use self::hpack::{Decoder, Fields};
 use crate::calls::{Calls, Stage};
 use crate::framer::{Head, Protocol, Step};
@@ -38,6 +39,8 @@ struct Direction {
 pub(crate) struct Http2 {
     directions: [Direction; 2],
     newest_stream: u32,
+    /// From the server's GOAWAY.
+    last_served_stream: Option<u32>,
 }
 
 pub(crate) fn sniff(bytes: &[u8]) -> Option<Option<Role>> {
@@ -83,6 +86,23 @@ fn name_of(fields: &Fields, calls: &mut Calls) -> Name {
 }
 
 impl Http2 {
+    /// Takes over from HTTP/1, whose request becomes stream 1 (RFC 7540, section 3.2).
+    pub fn upgraded(calls: &mut Calls) -> Self {
+        calls.abandon_from(1);
+        calls.open.iter_mut().for_each(|call| call.tag = 1);
+        Http2 { newest_stream: 1, ..Http2::default() }
+    }
+
+    /// The server will never answer streams above the last that it named (RFC 9113, section 6.8).
+    fn fail_unserved(&self, calls: &mut Calls) {
+        while let Some(call) =
+            calls.open.back_mut().filter(|call| self.last_served_stream.is_some_and(|last| call.tag > last))
+        {
+            call.error = Some(true);
+            calls.finish(calls.open.len() - 1);
+        }
+    }
+
     fn block_part(&mut self, role: Role, frame: Frame, head: &Head, calls: &mut Calls) {
         let direction = &mut self.directions[role as usize];
         let (part, whole) = (frame.block(head.bytes), head.bytes.len() >= frame.length);
@@ -113,6 +133,7 @@ impl Http2 {
             self.newest_stream = frame.stream;
             let method = name_of(fields, calls);
             calls.begin(method, at).tag = frame.stream;
+            self.fail_unserved(calls);
         }
     }
 
@@ -123,16 +144,19 @@ impl Http2 {
             return;
         };
         let call = &mut calls.open[index];
-        call.stage = Stage::Answering;
-        let may_be_rpc = call.method.as_str().starts_with('/') || call.method.as_str() == UNKNOWN;
+        call.stage = Stage::Streaming;
+        let may_be_rpc = grpc::is_rpc(call) || call.method.as_str() == UNKNOWN;
         let code = fields.grpc_status.or(fields.nameless_code.filter(|_| is_last && may_be_rpc));
         match (code, fields.status) {
-            (Some(code), _) => (call.status, call.error) = (code, Some(code != 0)),
+            (Some(code), _) => (call.status, call.error) = (code, Some(grpc::is_failure(code))),
             // A failed gRPC call is answered 200 too, so the outcome is in trailers that could not be read.
             (None, None | Some(200)) if is_last && may_be_rpc && fields.partial => {
                 (call.status, call.error) = (0, None)
             }
-            (None, Some(200)) if call.method.as_str().starts_with('/') => {}
+            (None, Some(200)) if grpc::is_rpc(call) && !is_last && fields.is_grpc != Some(false) => {}
+            (None, Some(status @ 200..)) if grpc::is_rpc(call) => {
+                (call.status, call.error) = (grpc::code_for_http(status), Some(true));
+            }
             (None, Some(status @ 200..)) => call.set_http_status(status),
             (None, _) => {}
         }
@@ -158,13 +182,28 @@ impl Protocol for Http2 {
             DATA if role == Role::Server && frame.has(END_STREAM) => {
                 self.directions[role as usize].ending = Some(frame.stream);
             }
-            RST_STREAM => self.directions[role as usize].ending = Some(frame.stream),
+            GOAWAY if role == Role::Server => {
+                let Some(last) = Frame::last_stream(head.bytes) else { return Step::NeedMore };
+                self.last_served_stream = Some(last);
+                self.fail_unserved(calls);
+            }
             _ => {}
         }
         if let Some(index) = index_of(frame.stream, calls) {
             let call = &mut calls.open[index];
-            call.error = if frame.kind == RST_STREAM { Some(true) } else { call.error };
             call.add_bytes(role, frame.length as u64);
+            match (frame.kind, role) {
+                (RST_STREAM, Role::Client) => calls.leave(index),
+                (RST_STREAM, Role::Server) => {
+                    call.error = Some(true);
+                    calls.finish(index);
+                }
+                (DATA | HEADERS, Role::Server) => {
+                    call.heard_ns = calls.now_ns;
+                    call.has_streamed |= frame.kind == DATA;
+                }
+                _ => {}
+            }
         }
         Step::Unit(frame.length as u64)
     }

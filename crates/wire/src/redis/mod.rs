@@ -13,7 +13,22 @@ const REPLY_TYPES: &[u8] = b"+-:$*_#,(!=%~|>";
 const COMMAND_BYTES_MAX: u64 = 64;
 
 /// After these, replies no longer answer commands one for one.
-const STREAMING_COMMANDS: [&str; 6] = ["SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE", "MONITOR", "PSYNC", "SYNC"];
+const STREAMING_COMMANDS: [&str; 7] = ["SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE", "MONITOR", "PSYNC", "SYNC", "REPLCONF"];
+
+/// Errors that only tell a client its next step: to send the script, ask another node, or use what exists.
+const SIGNALS: [&[u8]; 4] = [b"-NOSCRIPT", b"-MOVED", b"-ASK", b"-BUSYGROUP"];
+/// Clients try what a new connection can do, and go on without what the server lacks.
+const PROBING_COMMANDS: [&str; 2] = ["CLIENT", "HELLO"];
+const LACKS: [&[u8]; 5] = [b"-ERR unknown", b"-ERR Unknown", b"-ERR Syntax", b"-NOPROTO", b"-NOPERM"];
+
+/// As set by `CLIENT REPLY`.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Replies {
+    #[default]
+    On,
+    Off,
+    SkipNext,
+}
 
 #[derive(Default)]
 pub(crate) struct Redis {
@@ -21,6 +36,10 @@ pub(crate) struct Redis {
     remaining: [u64; 2],
     /// The passing reply is a push, which answers no command.
     pushing: bool,
+    replies: Replies,
+    has_replied: bool,
+    /// The passing command gets no reply, so it is no call.
+    unanswered: bool,
 }
 
 pub(crate) fn sniff(bytes: &[u8]) -> Option<Option<Role>> {
@@ -69,23 +88,49 @@ fn counted_line(bytes: &[u8]) -> Result<(Option<u64>, usize), Step> {
     }
 }
 
-/// A command's number of words, its first word, and its length up to the end of that word's line.
-fn command(bytes: &[u8]) -> Result<(u64, &[u8], usize), Step> {
-    let line = |offset: usize, kind: u8| match bytes.get(offset) {
+/// The count on the line of this kind that begins at `offset`, and where the line ends.
+fn line_at(bytes: &[u8], offset: usize, kind: u8) -> Result<(u64, usize), Step> {
+    match bytes.get(offset) {
         None => Err(Step::NeedMore),
         Some(first) if *first == kind => match counted_line(&bytes[offset..])? {
             (Some(count @ 1..), length) => Ok((count, offset + length)),
             _ => Err(Step::Invalid),
         },
         Some(_) => Err(Step::Invalid),
-    };
-    let (words, offset) = line(0, b'*')?;
-    let (length, offset) = line(offset, b'$')?;
+    }
+}
+
+/// The short word that begins at `offset`, and where its line ends.
+fn word_at(bytes: &[u8], offset: usize) -> Result<(&[u8], usize), Step> {
+    let (length, offset) = line_at(bytes, offset, b'$')?;
     if length > COMMAND_BYTES_MAX {
         return Err(Step::Invalid);
     }
     let end = offset + length as usize;
-    Ok((words, bytes.get(offset..end).ok_or(Step::NeedMore)?, end + 2))
+    Ok((bytes.get(offset..end).ok_or(Step::NeedMore)?, end + 2))
+}
+
+/// A command's number of words, its first word, and its length up to the end of that word's line.
+fn command(bytes: &[u8]) -> Result<(u64, &[u8], usize), Step> {
+    let (words, offset) = line_at(bytes, 0, b'*')?;
+    word_at(bytes, offset).map(|(word, end)| (words, word, end))
+}
+
+/// What a `CLIENT` command sets, if anything, given its two arguments from `offset` on, and where they end.
+fn reply_mode(bytes: &[u8], offset: usize) -> Result<(Option<Replies>, usize), Step> {
+    let (subcommand, offset) = word_at(bytes, offset)?;
+    if !subcommand.eq_ignore_ascii_case(b"REPLY") {
+        return line_at(bytes, offset, b'$').map(|(length, offset)| (None, offset + length as usize + 2));
+    }
+    let (word, end) = word_at(bytes, offset)?;
+    let modes = [("ON", Replies::On), ("OFF", Replies::Off), ("SKIP", Replies::SkipNext)];
+    Ok((modes.into_iter().find(|(text, _)| word.eq_ignore_ascii_case(text.as_bytes())).map(|(_, mode)| mode), end))
+}
+
+fn is_failure(method: Name, reply: &[u8]) -> bool {
+    let begins_with = |texts: &[&[u8]]| texts.iter().any(|text| reply.starts_with(text));
+    let is_expected = || begins_with(&SIGNALS) || (PROBING_COMMANDS.contains(&method.as_str()) && begins_with(&LACKS));
+    matches!(reply[0], b'-' | b'!') && !is_expected()
 }
 
 /// A value's own length, and how many values it holds.
@@ -116,27 +161,55 @@ impl Redis {
                 return Err(Step::Invalid);
             }
             if !line.is_empty() {
-                calls.begin(name(first_word(line)), head.at);
+                self.begin_call(name(first_word(line)), head, calls);
             }
             return Ok((end as u64 + 1, 0));
         }
         let (words, word, length) = command(head.bytes)?;
         let method = name(word);
+        let (mode, unit) = match (words == 3 && method.as_str() == "CLIENT").then(|| reply_mode(head.bytes, length)) {
+            Some(Ok((mode, end))) => (mode, (end as u64, 0)),
+            Some(Err(Step::NeedMore)) if !head.cut => return Err(Step::NeedMore),
+            _ => (None, (length as u64, words - 1)),
+        };
+        if self.replies != Replies::Off || mode == Some(Replies::On) {
+            self.replies = mode.unwrap_or(self.replies);
+        }
+        match mode {
+            Some(Replies::Off | Replies::SkipNext) => self.unanswered = true,
+            _ => self.begin_call(method, head, calls),
+        }
+        Ok(unit)
+    }
+
+    fn begin_call(&mut self, method: Name, head: &Head, calls: &mut Calls) {
+        self.unanswered = self.replies != Replies::On && method.as_str() != "RESET";
+        if self.replies == Replies::SkipNext || !self.unanswered {
+            self.replies = Replies::On;
+        }
         if STREAMING_COMMANDS.contains(&method.as_str()) {
             calls.handover = Some(Handover::Ignore);
-        } else {
-            calls.begin(method, head.at);
+        } else if !self.unanswered {
+            // Commands that come from the listening end, and get no reply, are a primary's stream to its replica.
+            let is_call = self.has_replied || !calls.reversed;
+            let call = calls.begin(method, head.at);
+            (call.for_client, call.for_server) = (is_call, is_call);
         }
-        Ok((length as u64, words - 1))
     }
 
     fn begin_reply(&mut self, head: &Head, calls: &mut Calls) -> Result<(u64, u64), Step> {
         let unit = value(head)?;
+        if !self.has_replied && command(head.bytes).is_ok_and(|(_, word, _)| word == b"REPLCONF") {
+            calls.take_back(|_| true);
+            calls.handover = Some(Handover::Ignore);
+            return Ok(unit);
+        }
+        self.has_replied = true;
         self.pushing = head.bytes[0] == b'>';
         if !self.pushing
             && let Some(call) = calls.begin_answer()
         {
-            call.error = Some(matches!(head.bytes[0], b'-' | b'!'));
+            call.error = Some(is_failure(call.method, head.bytes));
         }
         Ok(unit)
     }
@@ -161,7 +234,10 @@ impl Protocol for Redis {
             |step| step,
             |(length, nested)| {
                 self.remaining[role as usize] = remaining.saturating_sub(1).saturating_add(nested);
-                calls.add_bytes(role, length);
+                match role {
+                    Role::Client if self.unanswered => calls.count_unparsed(length),
+                    _ => calls.add_bytes(role, length),
+                }
                 Step::Unit(length)
             },
         )
