@@ -1,119 +1,120 @@
 #!/usr/bin/env python3
-"""Starts the shop in network namespaces, with an agent for each and a cluster, then loads it, breaks it and
-checks the traces. Needs root."""
+"""The shop's scoreboards. Staging needs root; judging a recording again does not."""
 
 import argparse
-import json
+import os
 import random
-import resource
-import signal
+import shutil
+import subprocess
 import sys
-import time
+import tempfile
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from itertools import repeat
 from pathlib import Path
 
-from harness import judge, sandbox, services
-from harness.sandbox import Host, Process, run, wait_for
-from harness.servers import psql
-from harness.truth import TLS_PORT, Truth
+from harness import incidents, recording, report, sandbox, stack
+from harness.recording import Run
+from harness.staging import stage_incident
 
-REQUESTS_AT_ONCE = 500
-SHARE_MIN = 0.9
-# A request waits for about this many of the back ends' median delays.
-DELAYS_PER_REQUEST = 1.95
-WARM_UP_SECONDS = 8
-BROKEN_SECONDS = 5
+DECLARATIONS = {"headlines": stack.SHOP / "incidents.toml", "links": stack.SHOP / "loads.toml"}
+CORES = len(os.sched_getaffinity(0))
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("--rate", type=float, default=800, help="requests a second; delays grow to keep 500 at once")
-    parser.add_argument("--seconds", type=float, default=30, help="of healthy load, after a warm-up")
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("board", choices=DECLARATIONS, help="judge the overview's headlines, or score links and trees")
+    parser.add_argument("names", nargs="*", help="which runs, with * for any text; all unless given")
+    parser.add_argument("--program", type=Path, default=stack.SHOP / "../../target/release/reqpath")
+    parser.add_argument("--file", type=Path, help="read the runs' declarations from here")
+    parser.add_argument("--keep", type=Path, metavar="DIR", help="keep each run's recording in a folder of its name")
+    parser.add_argument("--again", type=Path, metavar="DIR", help="stage nothing, and judge these recordings")
+    parser.add_argument("--jobs", type=int, help="runs side by side; by default as many as the cores allow")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the customers' requests")
-    parser.add_argument("--port", type=int, default=7700, help="the cluster's, on this machine's loopback")
-    parser.add_argument("--reqpath", type=Path, default=services.SHOP / "../../target/release/reqpath")
-    parser.add_argument("--dir", type=Path, help="a new folder in which to keep logs, traces and the recording")
-    parser.add_argument("--stay", action="store_true", help="leave the cluster up afterwards, to browse the traces")
-    return parser.parse_args()
+    parser.add_argument("--report-only", action="store_true", help="fail only if a run could not be staged")
+    parser.add_argument("--stage-into", type=Path, help=argparse.SUPPRESS)
+    options = parser.parse_intermixed_args()
+    options.program = options.program.resolve()
+    options.file = options.file or DECLARATIONS[options.board]
+    if not options.program.is_file():
+        parser.error(f"{options.program} is missing: run cargo build --release, or give --program")
+    if options.again and not options.again.is_dir():
+        parser.error(f"{options.again} is no folder")
+    return options
 
 
-def load(customers: Host, name: str, rate: float, seconds: float, seed: int) -> judge.Phase:
-    from_ns = time.time_ns()
-    answers = customers.run(sys.executable, services.SHOP / "harness/customers.py", rate, seconds, f"{seed} {name}")
-    print(f"{name}: {answers.strip()}")
-    return judge.Phase(name, from_ns, from_ns + int(seconds * 1e9))
+def stage_one(options: argparse.Namespace) -> None:
+    sandbox.enter(own_loopback=True)
+    (incident,) = (incident for incident in incidents.read(options.file) if [incident.name] == options.names)
+    score = options.board == "links"
+    stage_incident(incident, options.program, options.seed, options.stage_into, score or bool(options.keep), score)
 
 
-def drive(hosts: dict[str, Host], running: dict[str, Process], options: argparse.Namespace) -> list[judge.Phase]:
-    customers, rate, seed = hosts["customers"], options.rate, options.seed
-    load(customers, "warm-up", rate / 2, WARM_UP_SECONDS, seed)
-    healthy = load(customers, "healthy", rate, options.seconds, seed)
-    psql(hosts["database"], "--command", "ALTER TABLE products RENAME TO lost")
-    table_lost = load(customers, "a table is lost", rate, BROKEN_SECONDS, seed)
-    psql(hosts["database"], "--command", "ALTER TABLE lost RENAME TO products")
-    running["payments"].stop()
-    return [healthy, table_lost, load(customers, "payments is down", rate, BROKEN_SECONDS, seed)]
+def stage_all(options: argparse.Namespace, into: Path) -> Iterator[Path]:
+    """Gives each run's folder. Each has a sandbox of its own, so no two share a name, an address or a port."""
+    names = incidents.pick([incident.name for incident in incidents.read(options.file)], options.names)
+    if taken := [name for name in names if (into / name).exists()]:
+        sys.exit(f"{into / taken[0]} already exists")
+    stack.install()
+    print(f"Staging {len(names)} with seed {options.seed}, about a minute each.")
+    # A build that ends meanwhile must not change the program under the later runs.
+    with tempfile.TemporaryDirectory() as scratch:
+        program = shutil.copy(options.program, Path(scratch, "reqpath"))
+
+        def stage(name: str) -> Path:
+            (into / name).mkdir(parents=True)
+            command: list[str | Path] = [sys.executable, __file__, options.board, name, "--stage-into", into / name]
+            command += ["--program", program, "--file", options.file, "--seed", str(options.seed)]
+            subprocess.run([*command, *(["--keep", str(into)] if options.keep else [])], check=False)
+            return into / name
+
+        jobs = options.jobs or (max(1, CORES // 2) if options.board == "headlines" else 1)
+        with ThreadPoolExecutor(jobs) as pool:
+            yield from (folder for folder in pool.map(stage, names) if (folder / recording.SUMMARY).exists())
+    if broken := [name for name in names if not (into / name / recording.SUMMARY).exists()]:
+        sys.exit(f"could not stage {', '.join(broken)}")
 
 
-def report(folder: Path, phases: list[judge.Phase]) -> bool:
-    healthy, table_lost, payments_down = phases
-    traces = [json.loads(line) for line in (folder / "traces.jsonl").read_text().splitlines()]
-    spans = [span for trace in traces for span in trace["spans"]]
-    truth = Truth(folder / "bridge.pcap", folder / "payments.log")
-    at_edge = [span for span in spans if (span["host"], span["kind"]) == ("edge", "server") and healthy.holds(span)]
-    shares = judge.link_shares(spans, truth, set(truth.marks(at_edge).values()))
-    shares["lost table named"] = judge.blame_share(traces, table_lost, 5432)
-    shares["dead payments named"] = judge.blame_share(traces, payments_down, TLS_PORT)
-    at_once = judge.requests_at_once(spans, healthy)
-    complete = sum(trace["state"] == "complete" for trace in traces)
-    print(f"\n{len(spans)} spans in {len(traces)} traces, {complete} complete")
-    print(f"{at_once:.0f} requests at once in the storefront")
-    for name, share in shares.items():
-        print(f"  {name:32} {share}")
-    needed = ["calls from storefront", "lost table named", "dead payments named"]
-    return at_once >= REQUESTS_AT_ONCE and all(float(shares.get(name, 0)) >= SHARE_MIN for name in needed)
+def kept(options: argparse.Namespace) -> list[Path]:
+    names = sorted(spans.parent.name for spans in options.again.glob(f"*/{recording.SPANS}"))
+    if not names:
+        sys.exit(f"no folder in {options.again} holds a recording")
+    return [options.again / name for name in incidents.pick(names, options.names)]
 
 
-def run_shop(options: argparse.Namespace, folder: Path) -> bool:
-    reqpath, url = options.reqpath.resolve(), f"http://127.0.0.1:{options.port}"
+def judge_headlines(options: argparse.Namespace, into: Path) -> bool:
+    runs = []
+    with ProcessPoolExecutor(options.jobs or CORES) as pool:
+        if options.again:
+            coming = pool.map(recording.ask_again, kept(options), repeat(options.program))
+        else:
+            coming = map(Run.read, stage_all(options, into))
+        for run in coming:
+            print(report.headline_row(run), flush=True)
+            runs.append(run)
+    return report.sum_up_headlines(runs)
 
-    def ledger() -> dict[str, int]:
-        status = run(reqpath, "status", "--from", url, "--json", check=False)
-        return dict(json.loads(status)["ledger"]) if status else {}
 
-    cluster_options = ("--nodes", 3, "--dir", folder / "cluster", "--port", options.port)
-    cluster = Process(folder / "cluster.log", reqpath, "cluster", "up", *cluster_options)
-    hosts = sandbox.make_network(services.WATCHED + services.UNWATCHED, folder)
-    recorder = hosts[sandbox.SWITCH].start_tcpdump(folder / "bridge.pcap", "-i", "bridge0")
-    running = services.start(hosts, folder, 1.1 * REQUESTS_AT_ONCE / options.rate / DELAYS_PER_REQUEST)
-    cluster.wait_until(ledger)
-    agents = [hosts[name].start_agent(reqpath, "--to", url) for name in services.WATCHED]
-    print(f"The shop is up, with seed {options.seed}. Its traces are at {url}")
-
-    phases = drive(hosts, running, options)
-    time.sleep(1)
-    for agent in agents:
-        print(f"{agent.log.stem}: {agent.stop().splitlines()[-1]}")
-    if "\n0 packets dropped by kernel" not in recorder.stop():
-        sys.exit("the recording of the truth lost packets")
-    wait_for("the last traces", lambda: (counts := ledger()) and counts["in_traces"] == counts["captured"])
-    run(reqpath, "export", "--from", url, "--out", folder / "traces.jsonl")
-    passed = report(folder, phases)
-    if options.stay:
-        print(f"Browse {url}, and press Ctrl-C to end.")
-        while True:
-            signal.pause()
+def score_links(options: argparse.Namespace, into: Path) -> bool:
+    passed = True
+    with ProcessPoolExecutor(2) as pool:
+        for folder in kept(options) if options.again else stage_all(options, into):
+            run = Run.read(folder)
+            timing, evidence = pool.map(recording.score_again, repeat(folder), repeat(options.program), [False, True])
+            live = {} if options.again else {"live cluster": run.live_score}
+            passed &= report.print_links(run, {"timing alone": timing, "all evidence": evidence} | live)
     return passed
 
 
 def main() -> None:
     options = parse_arguments()
-    if not options.reqpath.is_file():
-        sys.exit(f"{options.reqpath} is missing: run cargo build --release")
-    sandbox.enter(before=services.install)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    passed = run_shop(options, sandbox.make_folder(options.dir))
-    print("1 passed, 0 failed" if passed else "0 passed, 1 failed")
-    sys.exit(not passed)
+    if options.stage_into:
+        return stage_one(options)
+    board = judge_headlines if options.board == "headlines" else score_links
+    with tempfile.TemporaryDirectory() as scratch:
+        passed = board(options, (options.keep or Path(scratch)).resolve())
+    print("The bar is met." if passed else "The bar is missed.")
+    sys.exit(not (passed or options.report_only))
 
 
 if __name__ == "__main__":

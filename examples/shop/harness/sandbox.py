@@ -14,21 +14,23 @@ SWITCH = "switch"
 SCRATCH = Path("/run/reqpath-sandbox")
 
 
-def enter(before: Callable[[], None] = lambda: None) -> None:
-    """Starts the script again as the first process of new PID and mount namespaces, after calling `before` once."""
+def enter(own_loopback: bool = False) -> None:
+    """Starts the script again as the first process of new PID, IPC and mount namespaces."""
     if os.environ.pop("IN_SANDBOX", None) and os.getpid() == 1:
         for private in (Path("/run/netns"), SCRATCH):
             private.mkdir(exist_ok=True)
             run("mount", "-t", "tmpfs", "sandbox", private)
         for ending in (signal.SIGINT, signal.SIGTERM):
             signal.signal(ending, lambda number, _: os._exit(128 + number))
+        if own_loopback:
+            run("ip", "link", "set", "lo", "up")
         return
     if os.geteuid() != 0:
         sys.exit("making network namespaces needs root")
-    before()
     # Nothing here may be sent through a proxy.
     environment = {name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")}
-    command = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", sys.executable, "-u", *sys.argv]
+    namespaces = ["--pid", "--ipc", *(["--net"] if own_loopback else [])]
+    command = ["unshare", *namespaces, "--fork", "--kill-child", "--mount-proc", sys.executable, "-u", *sys.argv]
     os.execvpe(command[0], command, {**environment, "IN_SANDBOX": "1"})
 
 
@@ -74,6 +76,14 @@ class Process:
     def wait_to_say(self, text: str) -> "Process":
         return self.wait_until(lambda: text in self.log.read_text())
 
+    def family(self) -> list[int]:
+        """Its id, then those of all that it started."""
+        pairs = [tuple(map(int, line.split())) for line in run("ps", "-e", "-o", "pid=,ppid=").splitlines()]
+        family = [self.child.pid]
+        for member in family:
+            family.extend(pid for pid, parent in pairs if parent == member)
+        return family
+
     def stop(self) -> str:
         self.child.terminate()
         self.child.wait()
@@ -100,10 +110,9 @@ class Host:
     def serve(self, log: str, port: int, *command: Word, **options: Any) -> Process:
         return self.start(log, *command, **options).wait_until(lambda: self.run("ss", "-Hltn", f"sport = {port}"))
 
-    def start_agent(self, reqpath: Path, *options: Word) -> Process:
-        log = self.folder / f"agent-{self.name}.log"
+    def start_agent(self, reqpath: Path, *options: Word, log: str = "agent") -> Process:
         command = (reqpath, "agent", "--netns", self.name, "--host", self.name, *options)
-        return Process(log, *command, cwd=self.folder).wait_to_say("capturing")
+        return Process(self.folder / f"{log}-{self.name}.log", *command, cwd=self.folder).wait_to_say("capturing")
 
     def start_tcpdump(self, file: Path, *options: Word) -> Process:
         command = ("tcpdump", "-Z", "root", "-B", 65536, "-w", file, *options, "tcp")

@@ -10,11 +10,12 @@ def start_postgres(host: Host, *settings: str) -> Process:
     """Trusts the user `shop`, as only the sandbox can reach it."""
     programs = max(Path("/usr/lib/postgresql").glob("*/bin"))
     data = host.folder / "postgres"
-    data.mkdir()
-    shutil.chown(data, "postgres")
     as_postgres = ("setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups")
-    run(*as_postgres, programs / "initdb", "--no-sync", "--auth=trust", "--username=shop", data, cwd=data)
-    (data / "pg_hba.conf").write_text("host all all all trust\n")
+    if not data.exists():
+        data.mkdir()
+        shutil.chown(data, "postgres")
+        run(*as_postgres, programs / "initdb", "--no-sync", "--auth=trust", "--username=shop", data, cwd=data)
+        (data / "pg_hba.conf").write_text("host all all all trust\n")
     settings = ("listen_addresses=*", "unix_socket_directories=", "fsync=off", *settings)
     options = [f"--{setting}" for setting in settings]
     server = host.serve("postgres", 5432, *as_postgres, programs / "postgres", "-D", data, *options, cwd=data)

@@ -1,0 +1,46 @@
+"""Scores the links and trees of traces against the truth, for each service."""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+from functools import cache
+
+from .records import Span, Trace, service_of, spans_of
+from .truth import BACKGROUND, Row
+
+# For each service: `links` and `trees`, and how many of each are `right_links` and `exact_trees`.
+Score = dict[str, Counter[str]]
+
+
+def score(traces: list[Trace], truth: list[Row], missed: Mapping[str, int], from_ns: int, until_ns: int) -> Score:
+    """A call with no span or no parent is wrong. A request's tree is exact if all that hangs below it is true."""
+    spans = {span["id"]: span for span in spans_of(traces)}
+    found = {id: span["parent"] for id, span in spans.items()}
+    found |= {trace["spans"][0]["id"]: trace["caused_by"] for trace in traces if "caused_by" in trace}
+    # Logins, connects and calls whose request gave no span may hang anywhere.
+    judged = [row for row in truth if row["parent"] or BACKGROUND in row.get("tags", [])]
+    true_below: dict[str, set[str]] = defaultdict(set)
+    found_below: dict[str, set[str]] = defaultdict(set)
+    for row in judged:
+        true_below[row["parent"]].add(row["id"])
+        found_below[found[row["id"]]].add(row["id"])
+
+    @cache
+    def is_exact(id: str) -> bool:
+        return true_below[id] == found_below[id] and all(map(is_exact, true_below[id]))
+
+    scores: Score = defaultdict(Counter, {service: Counter(links=count) for service, count in missed.items()})
+    for row in truth:
+        span = spans[row["id"]]
+        if not from_ns <= span["start_ns"] < until_ns:
+            continue
+        if span["kind"] == "client" and row["parent"]:
+            scores[service_of(span)].update(links=1, right_links=int(found[row["id"]] == row["parent"]))
+        elif span["kind"] == "server" and true_below[row["id"]]:
+            scores[service_of(span)].update(trees=1, exact_trees=int(is_exact(row["id"])))
+    return dict(scores)
+
+
+def requests_at_once(spans: list[Span], service: str, from_ns: int, until_ns: int) -> float:
+    served = [span for span in spans if span["kind"] == "server" and span["end_ns"] and service_of(span) == service]
+    overlaps = (min(span["end_ns"], until_ns) - max(span["start_ns"], from_ns) for span in served)
+    return float(sum(overlap for overlap in overlaps if overlap > 0) / (until_ns - from_ns))

@@ -1,0 +1,93 @@
+"""What is kept of a run, and how any build of reqpath is tried on it."""
+
+import json
+import re
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+
+from . import links, verdict
+from .records import read_lines, write_lines
+from .sandbox import Process, run
+
+SUMMARY, SPANS, TRUTH = "run.json", "spans.jsonl.gz", "truth.jsonl.gz"
+EVIDENCE = ("shares", "thread", "end_thread")
+
+
+@dataclass
+class Experience:
+    """What the customers saw."""
+
+    visits: int
+    failed_share: float
+    mean_ms: float
+
+    def __str__(self) -> str:
+        return f"{self.failed_share:.0%} failed, {self.mean_ms:.0f} ms"
+
+
+@dataclass
+class Run:
+    name: str
+    about: str
+    culprit: str
+    seed: int
+    onset_ns: int
+    asked_ns: int
+    before: Experience
+    during: Experience
+    # The live cluster's answers: for the time since the onset, and for its default period.
+    overview: verdict.Overview
+    default_overview: verdict.Overview
+    live_names: verdict.Names
+    # Why it proves nothing, if so.
+    void: str = ""
+    # The rest is there only if spans were recorded.
+    names: verdict.Names = field(default_factory=dict)
+    at_once: float = 0
+    missed: dict[str, int] = field(default_factory=dict)
+    live_score: links.Score = field(default_factory=dict)
+    shared_values: dict[str, tuple[float, float]] = field(default_factory=dict)
+
+    def write(self, folder: Path) -> None:
+        fields = vars(self) | {"before": asdict(self.before), "during": asdict(self.during)}
+        (folder / SUMMARY).write_text(json.dumps(fields))
+
+    @staticmethod
+    def read(folder: Path) -> "Run":
+        fields = json.loads((folder / SUMMARY).read_text())
+        return Run(**fields | {time: Experience(**fields[time]) for time in ("before", "during")})
+
+
+@contextmanager
+def reconstructed(folder: Path, program: Path, with_evidence: bool = True) -> Iterator[Path]:
+    with tempfile.TemporaryDirectory() as scratch:
+        spans, traces = folder / SPANS, Path(scratch, "traces.jsonl")
+        if not with_evidence:
+            bare = ({key: span[key] for key in span if key not in EVIDENCE} for span in read_lines(spans))
+            write_lines(spans := Path(scratch, "spans.jsonl"), bare)
+        run(program, "reconstruct", spans, "--live", "--out", traces)
+        yield traces
+
+
+def ask_again(folder: Path, program: Path) -> Run:
+    """The run, with the answers that this build gives on its records."""
+    again = Run.read(folder)
+    with reconstructed(folder, program) as traces:
+        viewer = Process(traces.with_suffix(".log"), program, "view", traces, "--port", 0)
+        try:
+            (url,) = re.findall(r"http://[0-9.:]+", viewer.wait_to_say("interrupted").log.read_text())
+            again.overview = verdict.ask(url, since=again.onset_ns, until=again.asked_ns)
+            again.default_overview = verdict.ask(url, until=again.asked_ns)
+        finally:
+            viewer.stop()
+    again.live_names = again.names
+    return again
+
+
+def score_again(folder: Path, program: Path, with_evidence: bool) -> links.Score:
+    kept = Run.read(folder)
+    with reconstructed(folder, program, with_evidence) as traces:
+        return links.score(read_lines(traces), read_lines(folder / TRUTH), kept.missed, kept.onset_ns, kept.asked_ns)

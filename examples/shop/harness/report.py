@@ -1,0 +1,63 @@
+"""Prints the two scoreboards, and says whether each is passed."""
+
+from collections import Counter
+from collections.abc import Mapping
+
+from .incidents import NOBODY
+from .links import Score
+from .recording import Run
+from .stack import PROGRAMS
+from .verdict import RIGHT, UNSURE, WRONG, Verdict, judge
+
+RIGHT_SHARE_MIN = 0.9
+LINKS_SHARE_MIN = 0.9
+
+
+def verdict_on(run: Run) -> Verdict:
+    return judge(run.overview, run.culprit, run.live_names)
+
+
+def headline_row(run: Run) -> str:
+    verdict = verdict_on(run)
+    grade = "void" if run.void else verdict.grade + "?" * verdict.is_hedged
+    return f"{grade:8}{run.name:30}{run.culprit:10}{run.during!s:22}{run.void or verdict.headline}"
+
+
+def tally(verdicts: list[Verdict]) -> str:
+    grades = Counter(verdict.grade for verdict in verdicts)
+    hedged = sum(verdict.is_hedged for verdict in verdicts if verdict.grade == RIGHT)
+    return f"{grades[RIGHT]} right ({hedged} of them hedged), {grades[UNSURE]} unsure, {grades[WRONG]} wrong"
+
+
+def sum_up_headlines(runs: list[Run]) -> bool:
+    valid = [run for run in runs if not run.void]
+    incidents = [run for run in valid if run.culprit != NOBODY]
+    print()
+    for title, group in [("Incidents", incidents), ("Healthy runs", [run for run in valid if run.culprit == NOBODY])]:
+        print(f"{title}: {tally([verdict_on(run) for run in group])}")
+        by_default = [judge(run.default_overview, run.culprit, run.live_names) for run in group]
+        print(f"  asked about the default period instead: {tally(by_default)}")
+    right = sum(verdict_on(run).grade == RIGHT for run in incidents)
+    is_any_wrong = any(verdict_on(run).grade == WRONG for run in valid)
+    return len(valid) == len(runs) and not is_any_wrong and right >= RIGHT_SHARE_MIN * len(incidents)
+
+
+def percent(counts: Mapping[str, int], part: str, whole: str) -> str:
+    return f"{counts.get(part, 0) / counts[whole]:.2%}" if counts.get(whole) else "-"
+
+
+def print_links(run: Run, scores: dict[str, Score]) -> bool:
+    print(f"\n{run.name}: {run.at_once:.0f} requests at once in web; {run.during}. {run.void}")
+    print(f"{'':18}" + "".join(f"{title:>22}" for title in scores) + f"{'ids passed on from':>22}")
+    print(f"{'':10}{'calls':>8}" + f"{'links':>13}{'trees':>9}" * len(scores) + f"{'request':>13}{'or reply':>9}")
+    first = next(iter(scores.values()))
+    for service in (service for service in PROGRAMS if service in first):
+        row = f"{service:10}{first[service].get('links', 0):8}"
+        for score in scores.values():
+            counts = score.get(service, Counter())
+            row += f"{percent(counts, 'right_links', 'links'):>13}{percent(counts, 'exact_trees', 'trees'):>9}"
+        if shared := run.shared_values.get(service):
+            row += f"{shared[0]:13.0%}{shared[1]:9.0%}"
+        print(row)
+    web = [score["web"] for score in scores.values()]
+    return not run.void and all(counts["right_links"] >= LINKS_SHARE_MIN * counts["links"] for counts in web)

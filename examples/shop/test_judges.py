@@ -1,0 +1,90 @@
+"""The judges must not be easy to please."""
+
+import tempfile
+import unittest
+from pathlib import Path
+
+from harness import incidents, links, verdict
+from harness.stack import SHOP
+
+NAMES = {
+    "bank": ["bank"],
+    "web": ["web"],
+    "gunicorn": ["catalog", "orders"],
+    "pod": ["search", "sidecar"],
+    "proxy": ["sidecar"],
+    "10.0.0.5": ["database"],
+}
+
+
+def grade(culprit, accused=None, mood="failing", sure=True, requests=100):
+    finding = {"mood": mood, "headline": "", "sure": sure, "place": accused and {"service": accused}}
+    return verdict.judge({"finding": finding, "totals": {"requests": {"calls": requests}}}, culprit, NAMES).grade
+
+
+class Headlines(unittest.TestCase):
+    def test_only_the_one_service_at_fault_is_right(self):
+        self.assertEqual(grade("bank", "bank"), "right")
+        self.assertEqual(grade("database", "10.0.0.5:5432"), "right")
+        self.assertEqual(grade("search", "pod"), "right")
+        self.assertEqual(grade("search", "proxy"), "wrong")
+        self.assertEqual(grade("bank", "web"), "wrong")
+        self.assertEqual(grade("bank", "stranger"), "wrong")
+
+    def test_doubt_and_shared_names_are_unsure(self):
+        self.assertEqual(grade("orders", "gunicorn"), "unsure")
+        self.assertEqual(grade("bank", "web", sure=False), "unsure")
+        self.assertEqual(grade("bank", mood="unknown"), "unsure")
+
+    def test_an_all_clear_needs_health_and_requests(self):
+        self.assertEqual(grade("nobody", mood="calm"), "right")
+        self.assertEqual(grade("nobody", mood="calm", requests=0), "wrong")
+        self.assertEqual(grade("bank", mood="calm"), "wrong")
+        self.assertEqual(grade("nobody", "web", sure=False), "wrong")
+
+
+class Links(unittest.TestCase):
+    TRUTH = (
+        {"id": "a", "parent": None},
+        {"id": "b", "parent": None},
+        {"id": "a1", "parent": "a", "tags": ["web"]},
+        {"id": "b1", "parent": "b", "tags": ["web"]},
+        {"id": "probe", "parent": None, "tags": ["web", "background"]},
+    )
+
+    def score(self, missed=0, **parents):
+        same = {"host": "web", "local": "w:1", "peer": "p:2", "raw_start_ns": 5, "raw_end_ns": 6}
+        spans = [
+            same | {"id": row["id"], "parent": parents.get(row["id"]), "kind": "client" if "tags" in row else "server"}
+            for row in self.TRUTH
+        ]
+        counts = links.score([{"spans": spans}], list(self.TRUTH), {"web": missed}, 0, 10)["web"]
+        return counts["right_links"], counts["links"], counts["exact_trees"], counts["trees"]
+
+    def test_right(self):
+        self.assertEqual(self.score(a1="a", b1="b"), (2, 2, 2, 2))
+
+    def test_one_wrong_link_spoils_two_trees(self):
+        self.assertEqual(self.score(a1="a", b1="a"), (1, 2, 0, 2))
+
+    def test_orphans_calls_without_spans_and_adopted_probes_count(self):
+        self.assertEqual(self.score(a1="a", missed=1), (1, 3, 1, 2))
+        self.assertEqual(self.score(a1="a", b1="b", probe="a"), (2, 2, 1, 2))
+
+
+class Declarations(unittest.TestCase):
+    def test_ours_are_valid(self):
+        ours = incidents.read(SHOP / "incidents.toml") + incidents.read(SHOP / "loads.toml")
+        self.assertGreaterEqual(sum(incident.culprit != "nobody" for incident in ours), 20)
+
+    def test_mistakes_are_named(self):
+        for step, named in [
+            ('do = "melt", on = "bank"', "`do`"),
+            ('do = "kill", on = "bnak"', "bnak"),
+            ('do = "fault", on = "bank", delay = 5', "delay"),
+            ('do = "fault", on = "redis"', "take a fault"),
+        ]:
+            with tempfile.NamedTemporaryFile("w") as file, self.assertRaisesRegex(SystemExit, f"mine: .*{named}"):
+                file.write(f'[mine]\nabout = ""\nculprit = "bank"\nsteps = [{{ {step} }}]')
+                file.flush()
+                incidents.read(Path(file.name))
