@@ -1,10 +1,12 @@
 //! The user's own names for services and routes, from a TOML file.
 
+use std::io::Read;
 use std::net::IpAddr;
 use std::path::Path;
 
-use reqpath_records::files::FileError;
+use reqpath_records::files::{self, FileError};
 use reqpath_records::{NAME_BYTES_MAX, Name};
+use reqpath_wire::RoutePattern;
 use serde::Deserialize;
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -18,16 +20,17 @@ pub struct Rules {
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(try_from = "String")]
-struct Route(String);
+struct Route(RoutePattern);
 
 impl TryFrom<String> for Route {
     type Error = String;
 
     fn try_from(route: String) -> Result<Self, String> {
-        let is_valid = route.starts_with('/') && route.len() <= NAME_BYTES_MAX / 2;
-        is_valid
-            .then_some(Route(route))
-            .ok_or(format!("a route must begin with / and fit in {} bytes", NAME_BYTES_MAX / 2))
+        // A lone `*` is shown four times as long.
+        match route.len() + 3 * route.matches('*').count() <= NAME_BYTES_MAX / 2 {
+            true => route.parse().map(Route),
+            false => Err(format!("a route must fit in {} bytes", NAME_BYTES_MAX / 2)),
+        }
     }
 }
 
@@ -53,7 +56,8 @@ pub(crate) struct Subject<'a> {
 
 impl Rules {
     pub fn read(path: &Path) -> Result<Rules, FileError> {
-        let text = std::fs::read_to_string(path).map_err(|cause| FileError::new(path, None, cause))?;
+        let mut text = String::new();
+        files::open(path)?.read_to_string(&mut text).map_err(|cause| FileError::new(path, None, cause))?;
         let line_at = |offset: usize| text.bytes().take(offset).filter(|byte| *byte == b'\n').count() as u64 + 1;
         let rules: Rules = toml::from_str(&text)
             .map_err(|cause| FileError::new(path, cause.span().map(|span| line_at(span.start)), cause.message()))?;
@@ -66,7 +70,7 @@ impl Rules {
         }
     }
 
-    pub(crate) fn routes(&self) -> Vec<String> {
+    pub(crate) fn routes(&self) -> Vec<RoutePattern> {
         self.routes.iter().map(|route| route.0.clone()).collect()
     }
 

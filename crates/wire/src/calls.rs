@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
-use reqpath_records::{MILLISECOND_NS, Name};
+use reqpath_records::{Endpoint, MILLISECOND_NS, Name};
 
 use crate::probation::Probation;
+use crate::routes::{Caller, Ticket, Visit};
 use crate::{Names, Position, Role};
 
 /// Deep enough for a bulk pipeline. A connection that passes it is no longer read.
@@ -36,6 +37,7 @@ pub struct Call {
     pub(crate) heard_ns: i64,
     /// A stream has delivered data. gRPC gives its status only at the end, so this is its one sign of health.
     pub(crate) has_streamed: bool,
+    pub(crate) ticket: Option<Ticket>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -113,6 +115,12 @@ impl Findings {
     pub fn new(names: Names) -> Self {
         Findings { names, ..Findings::default() }
     }
+
+    /// For [`Call::number`].
+    pub fn next_number(&mut self) -> u64 {
+        self.begun += 1;
+        self.begun
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,6 +131,8 @@ pub(crate) enum Handover {
     Http2,
     /// What follows holds no calls that can be read.
     Ignore,
+    /// What follows holds calls, but they cannot be told apart.
+    GiveUp,
 }
 
 /// A protocol's view of one connection while it reads one chunk.
@@ -131,7 +141,8 @@ pub(crate) struct Calls<'a> {
     pub open: &'a mut VecDeque<Call>,
     pub probation: &'a mut Option<Box<Probation>>,
     pub findings: &'a mut Findings,
-    pub server_port: u16,
+    /// The client's, then the server's.
+    pub ends: [Endpoint; 2],
     pub now_ns: i64,
     /// The chunk's acknowledgement number, if requests may have been missed.
     pub doubted_ack: Option<u32>,
@@ -144,16 +155,15 @@ pub(crate) struct Calls<'a> {
 impl Calls<'_> {
     pub fn begin(&mut self, method: Name, at: Position) -> &mut Call {
         self.finish_settling();
-        if self.open.len() >= OPEN_CALLS_MAX && self.handover.replace(Handover::Ignore).is_none() {
+        if self.open.len() >= OPEN_CALLS_MAX && self.handover.replace(Handover::GiveUp).is_none() {
             self.findings.losses.overfull_connections += 1;
         }
-        self.findings.begun += 1;
         if self.open.capacity() == 0 {
             // Most connections never have a second call open.
             self.open.reserve_exact(1);
         }
         self.open.push_back_mut(Call {
-            number: self.findings.begun,
+            number: self.findings.next_number(),
             method,
             seq: at.seq,
             start_ns: at.time_ns,
@@ -169,7 +179,26 @@ impl Calls<'_> {
             stage: Stage::Asked,
             heard_ns: 0,
             has_streamed: false,
+            ticket: None,
         })
+    }
+
+    /// `cut` says that the target may go on beyond what is in view. `header` looks one up by its name in lower case.
+    pub fn begin_http<'h>(
+        &mut self,
+        method: &[u8],
+        target: &[u8],
+        cut: bool,
+        header: impl Fn(&str) -> Option<&'h [u8]>,
+        at: Position,
+    ) -> &mut Call {
+        let [client, server] = self.ends;
+        let visit =
+            Visit { server_port: server.port, time_ns: self.now_ns, cut, caller: &|| Caller::new(client, &header) };
+        let (name, ticket) = self.findings.names.http(method, target, visit);
+        let call = self.begin(name, at);
+        call.ticket = ticket;
+        call
     }
 
     /// Gives the response that now begins to the oldest call. A server cannot answer what it has not acknowledged,
@@ -205,8 +234,11 @@ impl Calls<'_> {
     }
 
     pub fn finish(&mut self, index: usize) {
-        let end_ns = Some(self.now_ns);
-        self.findings.finished.extend(self.open.remove(index).map(|call| Call { end_ns, ..call }));
+        let Some(call) = self.open.remove(index) else { return };
+        if let Some(ticket) = call.ticket {
+            self.findings.names.routes.trials.conclude(ticket, call.status, self.now_ns);
+        }
+        self.findings.finished.push(Call { end_ns: Some(self.now_ns), ..call });
     }
 
     /// Ends a call that its client has left.

@@ -59,6 +59,7 @@ pub struct Conversation {
     at_start: bool,
     reversed: bool,
     client_left: bool,
+    unreadable: bool,
     last_speaker: Option<Side>,
     last_request_ns: i64,
     state: State,
@@ -78,6 +79,7 @@ impl Conversation {
             at_start,
             reversed: false,
             client_left: false,
+            unreadable: false,
             last_speaker: None,
             last_request_ns: 0,
             state,
@@ -88,6 +90,11 @@ impl Conversation {
 
     pub fn client(&self) -> Side {
         self.client
+    }
+
+    /// Whether it carries calls that give no spans, because they overlap or are too many.
+    pub fn is_unreadable(&self) -> bool {
+        self.unreadable
     }
 
     pub fn open_calls(&self) -> impl ExactSizeIterator<Item = &Call> {
@@ -170,6 +177,7 @@ impl Conversation {
         let client = sender.map_or(self.client, |role| if role == Role::Client { from } else { from.other() });
         findings.finished.extend(self.open.drain(..));
         self.whole &= self.at_start;
+        self.unreadable = false;
         self.reversed = std::mem::replace(&mut self.client, client) != client && !self.whole;
         let framers = [client, client.other()].map(|side| Framer::new(self.at_start || side == from));
         self.state = State::Reading { protocol, framers };
@@ -182,16 +190,18 @@ impl Conversation {
             self.last_request_ns = chunk.time_ns;
         }
         let mut calls = calls_at(&mut self.open, &mut self.probation, findings, chunk.time_ns);
-        calls.server_port = self.ends[self.client.other() as usize].port;
+        calls.ends = [self.client, self.client.other()].map(|side| self.ends[side as usize]);
         calls.doubted_ack = (!self.whole).then_some(chunk.ack);
         (calls.crossed, calls.reversed) = (chunk.crossed, self.reversed);
         let mut rest: &[u8] = &[];
         match &mut self.state {
-            State::Sniffing { unknown, .. } => unknown.feed(role, chunk, self.at_start || turned, &mut calls),
+            State::Sniffing { unknown, .. } if !self.unreadable => {
+                unknown.feed(role, chunk, self.at_start || turned, &mut calls)
+            }
             State::Reading { protocol, framers } => {
                 rest = framers[role as usize].feed(protocol.as_mut(), role, chunk, turned, &mut calls);
             }
-            State::Ignoring => calls.count_unparsed(chunk.wire_bytes()),
+            State::Sniffing { .. } | State::Ignoring => calls.count_unparsed(chunk.wire_bytes()),
         }
         self.at_start = false;
         if let Some(call) = calls.answering().filter(|_| role == Role::Server) {
@@ -204,12 +214,13 @@ impl Conversation {
             let seq = chunk.seq.wrapping_add((chunk.bytes.len() - rest.len()) as u32);
             return self.read(from, &Chunk { bytes: rest, seq, ..*chunk }, findings);
         }
+        self.unreadable = handover == Handover::GiveUp;
         calls.count_unparsed(rest.len() as u64);
         calls.end_probation();
         calls.abandon_from(0);
         match &mut self.state {
             // On a connection that was joined midway, a later packet may yet show a protocol that can be read.
-            State::Sniffing { unknown, .. } if !self.whole => unknown.multiplexed = true,
+            State::Sniffing { .. } if !self.whole => {}
             state => *state = if handover == Handover::Sniff { State::sniffing() } else { State::Ignoring },
         }
     }
@@ -300,7 +311,7 @@ fn calls_at<'a>(
         open,
         probation,
         findings,
-        server_port: 0,
+        ends: [Endpoint { octets: [0; 16], port: 0 }; 2],
         now_ns,
         doubted_ack: None,
         crossed: false,

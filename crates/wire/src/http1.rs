@@ -68,16 +68,20 @@ fn status_of(bytes: &[u8]) -> Option<u16> {
 }
 
 /// A head's length, and what its headers say of the body.
-struct Framing {
+struct Framing<'a> {
+    headers: &'a [Header<'a>],
     head_bytes: u64,
     body_bytes: Option<u64>,
     chunked: bool,
     awaits_continue: bool,
 }
 
-impl Framing {
-    fn read(role: Role, bytes: &[u8]) -> Result<Option<Framing>, httparse::Error> {
-        let mut room = [const { MaybeUninit::uninit() }; HEADERS_MAX];
+impl<'a> Framing<'a> {
+    fn read(
+        role: Role,
+        bytes: &'a [u8],
+        room: &'a mut [MaybeUninit<Header<'a>>],
+    ) -> Result<Option<Self>, httparse::Error> {
         let mut config = ParserConfig::default();
         config
             .ignore_invalid_headers_in_requests(true)
@@ -87,10 +91,10 @@ impl Framing {
             .allow_multiple_spaces_in_response_status_delimiters(true);
         let (status, headers) = if role == Role::Client {
             let mut request = httparse::Request::new(&mut []);
-            (config.parse_request_with_uninit_headers(&mut request, bytes, &mut room)?, request.headers)
+            (config.parse_request_with_uninit_headers(&mut request, bytes, room)?, request.headers)
         } else {
             let mut response = httparse::Response::new(&mut []);
-            (config.parse_response_with_uninit_headers(&mut response, bytes, &mut room)?, response.headers)
+            (config.parse_response_with_uninit_headers(&mut response, bytes, room)?, response.headers)
         };
         let Status::Complete(head_bytes) = status else { return Ok(None) };
         let coding = value_of(headers, "transfer-encoding");
@@ -98,7 +102,7 @@ impl Framing {
             coding.and_then(<[u8]>::last_chunk::<7>).is_some_and(|last| last.eq_ignore_ascii_case(b"chunked"));
         let body_bytes = value_of(headers, "content-length").and_then(decimal).filter(|_| coding.is_none());
         let awaits_continue = role == Role::Client && value_of(headers, "expect").is_some();
-        Ok(Some(Framing { head_bytes: head_bytes as u64, body_bytes, chunked, awaits_continue }))
+        Ok(Some(Framing { headers, head_bytes: head_bytes as u64, body_bytes, chunked, awaits_continue }))
     }
 
     /// The length of the message's first unit, and what comes after that.
@@ -122,7 +126,8 @@ impl Http1 {
         if matches!(head.bytes[0], b'\r' | b'\n') {
             return Ok((1, Expect::Head));
         }
-        let framing = match Framing::read(role, head.bytes) {
+        let mut room = [const { MaybeUninit::uninit() }; HEADERS_MAX];
+        let framing = match Framing::read(role, head.bytes, &mut room) {
             Ok(None) if !head.cut => return Err(Step::NeedMore),
             Ok(Some(framing)) => Some(framing),
             _ if sniff(head.bytes) == Some(role) => None,
@@ -133,8 +138,8 @@ impl Http1 {
             return self.response(head, framing, unit, calls);
         }
         let (method, target, rest) = split_request_line(head.bytes).unwrap_or((b"", b"", b" "));
-        let name = calls.findings.names.http(calls.server_port, method, target, rest.is_empty());
-        calls.begin(name, head.at).tag = match method {
+        let headers = framing.as_ref().map_or(&[][..], |framing| framing.headers);
+        calls.begin_http(method, target, rest.is_empty(), |name| value_of(headers, name), head.at).tag = match method {
             b"HEAD" => HEAD,
             b"CONNECT" => CONNECT,
             _ => 0,

@@ -22,6 +22,7 @@ mod turns;
 pub use calls::{Call, Findings, Losses};
 pub use conversation::{Conversation, Ending};
 pub use names::Names;
+pub use routes::RoutePattern;
 
 /// The longest that a call's start or end may stay undecided after it happened.
 pub const UNDECIDED_NS_MAX: i64 = reqpath_records::SECOND_NS;

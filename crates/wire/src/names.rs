@@ -3,7 +3,7 @@
 use reqpath_records::Name;
 use rustc_hash::FxHashMap;
 
-use crate::routes::Routes;
+use crate::routes::{RoutePattern, Routes, Ticket, Visit};
 
 pub(crate) const HTTP_METHODS: [&str; 10] =
     ["GET", "POST", "PUT", "DELETE", "HEAD", "PATCH", "OPTIONS", "CONNECT", "TRACE", "QUERY"];
@@ -42,7 +42,7 @@ impl Budget {
 }
 
 pub struct Names {
-    routes: Routes,
+    pub(crate) routes: Routes,
     http: Budget,
     rpcs: Budget,
     text: String,
@@ -56,14 +56,15 @@ impl Default for Names {
 
 impl Names {
     /// `patterns`, such as `/users/{name}`, are tried before any template that is learned.
-    pub fn new(patterns: &[String]) -> Self {
+    pub fn new(patterns: &[RoutePattern]) -> Self {
         let (http, rpcs) = (Budget::new(4096), Budget::new(2048));
         Names { routes: Routes::new(patterns), http, rpcs, text: String::new() }
     }
 
     /// Keeps what was learned of routes and learns no more, for a second reading of the same traffic.
-    pub fn frozen(self) -> Self {
-        Names { routes: self.routes.frozen(), ..Names::default() }
+    pub fn frozen(mut self) -> Self {
+        self.routes.trials.freeze();
+        Names { routes: self.routes, ..Names::default() }
     }
 
     /// How many calls got a general name since the last time, because a budget was spent.
@@ -71,18 +72,17 @@ impl Names {
         std::mem::take(&mut self.http.refused) + std::mem::take(&mut self.rpcs.refused)
     }
 
-    /// `cut` says that the target may go on beyond what is in view.
-    pub(crate) fn http(&mut self, server_port: u16, method: &[u8], target: &[u8], cut: bool) -> Name {
+    pub(crate) fn http(&mut self, method: &[u8], target: &[u8], visit: Visit) -> (Name, Option<Ticket>) {
         let mut methods = HTTP_METHODS.iter().chain(&EXTENSION_METHODS);
         let method = methods.find(|known| known.as_bytes() == method).unwrap_or(&"HTTP");
         self.text.clear();
         self.text.push_str(method);
         let end = target.iter().position(|byte| matches!(byte, b'?' | b'#' | b';'));
-        if let Some(path) = path_of(&target[..end.unwrap_or(target.len())]) {
+        let ticket = path_of(&target[..end.unwrap_or(target.len())]).and_then(|path| {
             self.text.push(' ');
-            self.routes.write_template(server_port, path, cut && end.is_none(), &mut self.text);
-        }
-        self.http.name(&self.text).unwrap_or_else(|| Name::new(method))
+            self.routes.write_template(path, &Visit { cut: visit.cut && end.is_none(), ..visit }, &mut self.text)
+        });
+        (self.http.name(&self.text).unwrap_or_else(|| Name::new(method)), ticket)
     }
 
     /// The name of a gRPC method, if the path has the shape `/package.Service/Method`.

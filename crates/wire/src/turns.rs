@@ -50,13 +50,12 @@ pub(crate) fn give_up_as_multiplexed(calls: &mut Calls) {
         None => calls.take_back(|_| true),
     }
     calls.findings.losses.multiplexed_connections += 1;
-    calls.handover = Some(Handover::Ignore);
+    calls.handover = Some(Handover::GiveUp);
 }
 
 /// Traffic that no parser knows. It gives calls only once it has been answered and is plainly not noise.
 #[derive(Default)]
 pub(crate) struct UnknownProtocol {
-    pub multiplexed: bool,
     sampled_bytes: u32,
     high_bytes: u32,
     trusted: bool,
@@ -76,9 +75,6 @@ impl UnknownProtocol {
 
     pub fn feed(&mut self, role: Role, chunk: &Chunk, begins_turn: bool, calls: &mut Calls) {
         let bytes = chunk.wire_bytes();
-        if self.multiplexed {
-            return calls.count_unparsed(bytes);
-        }
         if !self.trusted {
             self.sample(chunk.bytes);
         }

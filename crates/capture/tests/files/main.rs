@@ -8,4 +8,5 @@ mod limits;
 mod opaque;
 mod privacy;
 mod recording;
+mod routes;
 mod tcp;

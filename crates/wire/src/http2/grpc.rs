@@ -16,6 +16,14 @@ pub(super) fn is_rpc(call: &Call) -> bool {
     call.method.as_str().starts_with('/')
 }
 
+/// Whether a path is spelled as `/package.Service/Method` is, for when its content type is unknown.
+pub(super) fn looks_like_method(path: &[u8]) -> bool {
+    let parts = path.rsplitn(3, |byte| matches!(byte, b'/' | b'.'));
+    let is_capitalised = |part: &[u8]| part.first().is_some_and(u8::is_ascii_uppercase);
+    let has_dotted_service = path.split(|byte| *byte == b'/').map(|part| part.contains(&b'.')).eq([false, true, false]);
+    has_dotted_service && parts.take(2).all(is_capitalised)
+}
+
 /// The codes with which a server fails, by OpenTelemetry's conventions. The others are answers, as HTTP's 4xx are.
 pub(super) fn is_failure(code: u16) -> bool {
     matches!(code, UNKNOWN | DEADLINE_EXCEEDED | UNIMPLEMENTED | INTERNAL | UNAVAILABLE | DATA_LOSS)

@@ -17,6 +17,10 @@ const ENTRIES_MAX: usize = 2048;
 const DEFAULT_TABLE_BYTES: usize = 4096;
 const ENTRY_OVERHEAD_BYTES: usize = 32;
 const VALUE_BYTES_MAX: usize = 256;
+/// A longer value of a custom header is no id.
+const CUSTOM_BYTES_MAX: usize = 80;
+/// The first two are only compared, so they are not unpacked.
+const CALLER_HEADERS: [&str; 4] = ["authorization", "cookie", "x-forwarded-for", "x-real-ip"];
 const GRPC_STATUS_MAX: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +30,10 @@ enum Key {
     Status,
     ContentType,
     GrpcStatus,
+    /// One of [`CALLER_HEADERS`].
+    Caller(u8),
+    /// The application's own, which may hold an id.
+    Custom,
     Other,
     Unknown,
 }
@@ -40,7 +48,6 @@ struct Entry {
 #[derive(Debug, Default)]
 pub(super) struct Fields {
     pub method: Option<Arc<[u8]>>,
-    /// Up to and with the `?` of its query.
     pub path: Option<Arc<[u8]>>,
     pub status: Option<u16>,
     /// Whether the content type, if one was read, is gRPC's.
@@ -48,6 +55,8 @@ pub(super) struct Fields {
     pub grpc_status: Option<u16>,
     /// A small number whose name is in the unknown part of the table. At a response's end it is gRPC's status.
     pub nameless_code: Option<u16>,
+    of_caller: [Option<Arc<[u8]>>; CALLER_HEADERS.len()],
+    pub custom: Vec<Arc<[u8]>>,
     /// Some field was in the unknown part of the table.
     pub partial: bool,
 }
@@ -55,6 +64,10 @@ pub(super) struct Fields {
 impl Fields {
     pub fn path_is_cut(&self) -> bool {
         self.path.as_ref().is_some_and(|path| path.len() == VALUE_BYTES_MAX)
+    }
+
+    pub fn header(&self, name: &str) -> Option<&[u8]> {
+        self.of_caller[CALLER_HEADERS.iter().position(|known| *known == name)?].as_deref()
     }
 
     fn add(&mut self, Entry { key, value }: Entry) {
@@ -70,6 +83,8 @@ impl Fields {
                 let code = number().filter(|code| *code <= GRPC_STATUS_MAX).map(|code| code as u16);
                 self.nameless_code = self.nameless_code.or(code);
             }
+            Key::Caller(index) => self.of_caller[usize::from(index)] = value,
+            Key::Custom => self.custom.extend(value),
             Key::Other => {}
         }
     }
@@ -145,6 +160,8 @@ impl Decoder {
             2 | 3 => (Key::Method, ["GET", "POST"][index - 2]),
             4 | 5 => (Key::Path, ["/", "/index.html"][index - 4]),
             8..=14 => (Key::Status, ["200", "204", "206", "304", "400", "404", "500"][index - 8]),
+            23 => (Key::Caller(0), ""),
+            32 => (Key::Caller(1), ""),
             31 => (Key::ContentType, ""),
             _ if index <= STATIC_ENTRIES => return Some(Entry { key: Key::Other, value: None }),
             _ => {
@@ -163,17 +180,22 @@ impl Decoder {
                 b":status" => Key::Status,
                 b"content-type" => Key::ContentType,
                 b"grpc-status" => Key::GrpcStatus,
-                _ => Key::Other,
+                name if let Some(index) = CALLER_HEADERS.iter().position(|known| known.as_bytes() == name) => {
+                    Key::Caller(index as u8)
+                }
+                name if name.starts_with(b"grpc-") || name.starts_with(b":") => Key::Other,
+                _ => Key::Custom,
             },
             index => self.entry(index)?.key,
         };
         let text = Text::take(block)?;
-        if key == Key::Other || (key == Key::Unknown && text.bytes.len() > 2) {
-            return Some(Entry { key, value: None });
-        }
-        let value = text.decode()?;
-        let end = memchr::memchr(b'?', &value).map_or(value.len(), |mark| mark + 1).min(VALUE_BYTES_MAX);
-        Some(Entry { key, value: Some(value[..end].into()) })
+        let value = match (key, text.bytes.len()) {
+            (Key::Other, _) | (Key::Unknown, 3..) | (Key::Custom, CUSTOM_BYTES_MAX..) => None,
+            // Tokens differ most in their signatures.
+            (Key::Caller(0 | 1), length) => Some(text.bytes[length.saturating_sub(CUSTOM_BYTES_MAX)..].into()),
+            _ => Some(text.decode().map(|value| value[..value.len().min(VALUE_BYTES_MAX)].into())?),
+        };
+        Some(Entry { key, value })
     }
 }
 

@@ -4,14 +4,12 @@ mod frame;
 mod grpc;
 mod hpack;
 
-use reqpath_records::Name;
-
 use self::frame::{CONTINUATION, DATA, END_HEADERS, END_STREAM, Frame, GOAWAY, HEADERS, PUSH_PROMISE, RST_STREAM};
 use self::hpack::{Decoder, Fields};
 use crate::calls::{Calls, Stage};
 use crate::framer::{Head, Protocol, Step};
 use crate::names::UNKNOWN;
-use crate::{Position, Role};
+use crate::{Call, Position, Role};
 
 pub(crate) const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
@@ -69,20 +67,16 @@ fn index_of(stream: u32, calls: &Calls) -> Option<usize> {
     calls.open.binary_search_by_key(&stream, |call| call.tag).ok()
 }
 
-fn name_of(fields: &Fields, calls: &mut Calls) -> Name {
-    let names = &mut calls.findings.names;
+fn begin<'a>(fields: &Fields, at: Position, calls: &'a mut Calls) -> &'a mut Call {
     let (Some(method), Some(path)) = (&fields.method, &fields.path) else {
         let is_tunnel = fields.method.as_deref() == Some(b"CONNECT");
-        return if is_tunnel { "CONNECT" } else { UNKNOWN }.into();
+        return calls.begin(if is_tunnel { "CONNECT" } else { UNKNOWN }.into(), at);
     };
-    // Where the content type is unknown, a package's dot and a capital tell a gRPC method from a route.
-    let looks_like_rpc = || {
-        let capitalised =
-            path.rsplit(|byte| *byte == b'/').next().and_then(<[u8]>::first).is_some_and(u8::is_ascii_uppercase);
-        fields.partial && **method == *b"POST" && path.contains(&b'.') && capitalised
-    };
-    let rpc = if fields.is_grpc.unwrap_or_else(looks_like_rpc) { names.rpc(path) } else { None };
-    rpc.unwrap_or_else(|| names.http(calls.server_port, method, path, fields.path_is_cut()))
+    let looks_like_rpc = || fields.partial && **method == *b"POST" && grpc::looks_like_method(path);
+    match fields.is_grpc.unwrap_or_else(looks_like_rpc).then(|| calls.findings.names.rpc(path)).flatten() {
+        Some(name) => calls.begin(name, at),
+        None => calls.begin_http(method, path, fields.path_is_cut(), |name| fields.header(name), at),
+    }
 }
 
 impl Http2 {
@@ -131,8 +125,7 @@ impl Http2 {
         let may_be_trailers = fields.method.is_none() && fields.path.is_none() && frame.has(END_STREAM);
         if frame.stream > self.newest_stream && !(may_be_trailers && self.newest_stream == 0) {
             self.newest_stream = frame.stream;
-            let method = name_of(fields, calls);
-            calls.begin(method, at).tag = frame.stream;
+            begin(fields, at, calls).tag = frame.stream;
             self.fail_unserved(calls);
         }
     }
