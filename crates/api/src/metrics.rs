@@ -155,6 +155,8 @@ impl Page {
 
     fn instances(&mut self, mut reports: Vec<InstanceReport>) {
         self.one(Level, "instances", "Processes whose calls are being linked", reports.len() as f64);
+        let failures: u64 = reports.iter().map(|report| report.matcher_failures).sum();
+        self.one(Level, "matcher_failures", "Times that their matchers broke, leaving spans unlinked", failures as f64);
         reports.retain(|report| report.below_floor);
         self.one(
             Level,

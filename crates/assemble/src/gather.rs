@@ -1,7 +1,9 @@
 //! Holds fragments at their home, and moves each to the root of its tree.
 
 use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{Cause, Fragment, HostProgress, Linked, REQUEST_NS_MAX, Reason, SECOND_NS};
+use reqpath_records::{
+    Cause, Fragment, HostProgress, Inference, Kind, Linked, Parentless, REQUEST_NS_MAX, Reason, SECOND_NS,
+};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -55,8 +57,17 @@ fn known_place(fragment: &Fragment) -> (Marks, Option<Gap>, Option<Cause>) {
         Fragment::Request { ref request, .. } => {
             (Marks::HAS_REQUEST, request.end_ns.is_none().then(|| Gap::EndNotSeen(instance.host())), None)
         }
-        Fragment::Lone { parent_lost, .. } => {
-            (Marks::ROOT, parent_lost.then(|| Gap::ParentMissing(instance.host())), None)
+        Fragment::Lone { why, .. } => {
+            let gap = match why {
+                Parentless::Background => None,
+                Parentless::NotFound => Some(Gap::ParentNotFound(instance.host())),
+                Parentless::NotRecorded => Some(Gap::ParentMissing(instance.host())),
+            };
+            (Marks::ROOT, gap, None)
+        }
+        Fragment::Unmatched { ref span } => {
+            let marks = if span.kind == Kind::Server { Marks::HAS_REQUEST } else { Marks::ROOT };
+            (marks, Some(Gap::MatcherFailed(instance.host())), None)
         }
         Fragment::Detached { cause, late, .. } => {
             (Marks::ROOT, late.then_some(Gap::SealedApart), Some(Cause { span: cause, instance }))
@@ -79,7 +90,7 @@ impl Gatherer {
                 warm(&calls[..calls.len().min(FRAGMENTS_AHEAD)]);
             }
             let home = self.hold(fragment, offset_ns, post);
-            let Fragment::Request { request, calls } = fragment else { continue };
+            let Fragment::Request { request, calls, .. } = fragment else { continue };
             if has_losses && self.losses.may_have_lost_call(request, calls.len(), &self.habits) {
                 self.note(home, request.end_ns.map(|_| Gap::AgentDropped(host).into()), None);
             } else if has_hush && self.hushes.hold(home, request, calls, &self.habits, to_cluster_ns) {
@@ -106,11 +117,15 @@ impl Gatherer {
 
     fn hold(&mut self, fragment: &Fragment, offset_ns: i64, post: &mut Post) -> Home {
         let (marks, gap, cause) = known_place(fragment);
+        // A request has no link to be inferred, so its confidence travels in that place.
+        let doubted = |confidence| (confidence < 1.0).then(|| Inference { confidence, runners_up: Box::default() });
         let (head, inference, calls) = match fragment {
-            Fragment::Request { request, calls } => (request, None, &calls[..]),
+            Fragment::Request { request, calls, confidence } => (request, doubted(*confidence), &calls[..]),
             Fragment::Lone { call, .. } => (call, None, &[][..]),
-            Fragment::Detached { call, .. } => (&call.span, Some(&call.inference), &[][..]),
+            Fragment::Detached { call, .. } => (&call.span, Some(call.inference.clone()), &[][..]),
+            Fragment::Unmatched { span } => (span, None, &[][..]),
         };
+        let inference = inference.as_ref();
         let has_request = marks.contains(Marks::HAS_REQUEST);
         let home = Home { place: post.place, serial: self.shelf.next_serial() };
         let (end_ns, head_number) = (head.last_ns().saturating_sub(offset_ns), u32::from(!has_request));

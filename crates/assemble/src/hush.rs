@@ -134,7 +134,7 @@ impl Hushes {
             // Most requests are served by processes that never make a call.
             if is_new || !lull.is_first {
                 for fragment in fragments {
-                    if let Fragment::Request { request, calls } = fragment {
+                    if let Fragment::Request { request, calls, .. } = fragment {
                         watch.weigh(request, calls, habits, is_leaf);
                     }
                 }

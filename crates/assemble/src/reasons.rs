@@ -12,6 +12,8 @@ pub(crate) enum Gap {
     CallerMissing(Option<Name>),
     CallsMissing(Name),
     ParentMissing(Name),
+    ParentNotFound(Name),
+    MatcherFailed(Name),
     EndNotSeen(Name),
     /// The trace that this one belongs with had been sealed.
     SealedApart,
@@ -29,6 +31,8 @@ impl From<Gap> for Reason {
             Gap::CallerMissing(host) => ("caller_missing", host),
             Gap::CallsMissing(host) => ("calls_missing", Some(host)),
             Gap::ParentMissing(host) => ("parent_missing", Some(host)),
+            Gap::ParentNotFound(host) => ("parent_not_found", Some(host)),
+            Gap::MatcherFailed(host) => ("matcher_failed", Some(host)),
             Gap::EndNotSeen(host) => ("end_not_seen", Some(host)),
             Gap::SealedApart => ("sealed_apart", None),
             Gap::AmbiguousJoin => ("ambiguous_join", None),
@@ -36,6 +40,11 @@ impl From<Gap> for Reason {
         };
         Reason { code: code.into(), subject }
     }
+}
+
+/// Whether it says that the matcher left out a link.
+pub(crate) fn lacks_links(reason: &Reason) -> bool {
+    matches!(reason.code.as_str(), "parent_missing" | "parent_not_found" | "matcher_failed")
 }
 
 /// A sentence for the reader of an incomplete trace. A code that is not known here is returned as it is.
@@ -49,6 +58,8 @@ pub fn explain_reason(reason: Reason) -> String {
         "caller_missing" => format!("This request was served, but {host} has no record of making it."),
         "calls_missing" => format!("A request may lack calls, at a time when calls from {host} went unrecorded."),
         "parent_missing" => format!("The request that made this call on {host} was not recorded."),
+        "parent_not_found" => format!("A request on {host} probably made this call, but it could not be told which."),
+        "matcher_failed" => format!("Matching failed for a process on {host}, so its calls were left unlinked."),
         "end_not_seen" => format!("The agent on {host} never saw a request end."),
         "sealed_apart" => "Part of this call tree could not be joined in time, and is a trace of its own.".into(),
         "ambiguous_join" => "Several calls looked alike, so their two sides were not joined.".into(),

@@ -6,7 +6,7 @@ use crate::failure::first_failure;
 use crate::fleet::Fleet;
 use crate::mail::Beyond;
 use crate::placement::Placement;
-use crate::reasons::Gap;
+use crate::reasons::{Gap, lacks_links};
 use crate::tree::{PackedTree, Tree};
 use crate::wire::{Glossaries, Piece};
 
@@ -168,15 +168,25 @@ impl<'a> Layout<'a> {
         if !self.fleet.unreported.is_empty() {
             self.doubt_requests_without_calls();
         }
-        let (spans, mut reasons) = (std::mem::take(&mut self.spans), std::mem::take(&mut self.reasons));
+        let (mut spans, mut reasons) = (std::mem::take(&mut self.spans), std::mem::take(&mut self.reasons));
         if caused_by.take_if(|cause| spans.iter().any(|placed| placed.span.id == cause.span)).is_some() {
             reasons.push(Gap::NeverClaimed.into());
         }
         reasons.sort_unstable();
         reasons.dedup();
         let id = TraceId::new(self.fleet.now_ns, tag, spans[0].span.id);
-        Trace { id, sealed_ns: None, confidence: None, reasons, caused_by, first_failure: first_failure(&spans), spans }
+        let confidence = Some(take_confidence(&mut spans, &reasons));
+        Trace { id, sealed_ns: None, confidence, reasons, caused_by, first_failure: first_failure(&spans), spans }
     }
+}
+
+/// The probability that the tree is exact. Processes are matched apart, so their requests' confidences multiply.
+/// Each arrives in its request's `inference`, and is taken out.
+fn take_confidence(spans: &mut [PlacedSpan], reasons: &[Reason]) -> f32 {
+    let requests = spans.iter_mut().filter(|placed| placed.span.kind == Kind::Server);
+    let of_requests: f32 = requests.filter_map(|placed| placed.inference.take()).map(|it| it.confidence).product();
+    let of_root = spans[0].inference.as_ref().map_or(1.0, |link| link.confidence);
+    if reasons.iter().any(lacks_links) { 0.0 } else { of_requests * of_root }
 }
 
 fn is_inside((start_ns, end_ns): (i64, Option<i64>), request: &PlacedSpan) -> bool {

@@ -26,7 +26,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        std::process::exit(101);
+        if !reqpath_link::is_panic_contained() {
+            std::process::exit(101);
+        }
     }));
     if args.until_input_closes {
         std::thread::spawn(|| {

@@ -1,6 +1,6 @@
 //! The baseline matcher: among the requests that could hold a call, take the one with the latest event.
 
-use reqpath_records::{Inference, Kind, REQUEST_NS_MAX};
+use reqpath_records::{Inference, Kind, Parentless, REQUEST_NS_MAX};
 
 use crate::instance::Horizon;
 use crate::window::{Changes, Phase, Slot, Window, clamp_time};
@@ -71,7 +71,7 @@ impl Greedy {
                 let inference = Inference { confidence: 1.0 / candidates as f32, runners_up: Box::default() };
                 window.link(call, request.slot, inference);
             }
-            None => window.leave_unlinked(call, false),
+            None => window.leave_unlinked(call, Parentless::Background),
         }
         window.forget(call);
     }

@@ -1,6 +1,6 @@
 //! One host: routes its batches to its instances, and keeps the promise about progress.
 
-use reqpath_records::{Batch, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, Span};
+use reqpath_records::{Batch, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS, Span};
 use rustc_hash::FxHashMap;
 
 use crate::instance::{Horizon, InstanceLinker};
@@ -26,6 +26,8 @@ const BUSY_REQUESTS_MIN: usize = 400;
 const ANNOUNCE_AFTER_NS: i64 = 700 * MILLISECOND_NS;
 /// A watermark that goes back by more than this has left the spans in custody in its future.
 const CLOCK_STEP_NS: i64 = 500 * MILLISECOND_NS;
+/// An instance that has had no span for this long is taken to have gone. Its service's model outlives it in the library.
+const FORGOTTEN_AFTER_NS: i64 = 900 * SECOND_NS;
 
 /// Links the calls of every process on one host.
 pub struct HostLinker {
@@ -72,16 +74,18 @@ impl HostLinker {
     /// Starts from the models that [`save`](Self::save) wrote, with no spans in custody.
     pub fn restore(host: Name, options: Options, bytes: &[u8]) -> Result<Self, RestoreError> {
         let mut linker = Self::new(host, options);
-        for (instance, model) in saved::decode(bytes)? {
+        for (instance, model, idle_ns) in saved::decode(bytes)? {
             linker.places.insert(instance, linker.instances.len());
-            linker.instances.push(InstanceLinker::new(instance, options.matcher, model));
+            let mut restored = InstanceLinker::new(instance, options.matcher, model);
+            restored.idle_ns = idle_ns;
+            linker.instances.push(restored);
         }
         Ok(linker)
     }
 
     /// The learned models, without any span.
     pub fn save(&self) -> Vec<u8> {
-        saved::encode(self.models())
+        saved::encode(self.instances.iter().filter_map(|it| Some((it.instance, it.model()?, it.idle_ns))))
     }
 
     pub(crate) fn models(&self) -> impl Iterator<Item = (Instance, &Model)> {
@@ -168,7 +172,10 @@ impl HostLinker {
             self.arrivals_of(span.instance, &mut arrivals).open.push(span);
         }
         let horizon = self.horizon(newest.watermark_ns, is_final);
+        let moved_ns = if self.rounds == 0 { 0 } else { horizon.watermark_ns - clamp_time(self.progress.watermark_ns) };
         for (linker, arrivals) in self.instances.iter_mut().zip(&arrivals) {
+            let is_idle = arrivals.finished.is_empty() && arrivals.open.is_empty();
+            linker.idle_ns = if is_idle { linker.idle_ns.saturating_add(moved_ns.max(0)) } else { 0 };
             linker.consult(library);
             linker.advance(&arrivals.finished, &arrivals.open, horizon);
         }
@@ -201,6 +208,18 @@ impl HostLinker {
                 fragments.append(&mut window.fragments);
             }
         }
+        self.forget_gone_instances();
         Linked { fragments, unfinished, sealed_calls: Vec::new(), progress: self.progress.clone() }
+    }
+
+    fn forget_gone_instances(&mut self) {
+        self.instances.retain(|linker| linker.idle_ns < FORGOTTEN_AFTER_NS || linker.window.len() > 0);
+        if self.instances.len() < self.places.len() {
+            self.places = self.instances.iter().enumerate().map(|(place, linker)| (linker.instance, place)).collect();
+        }
+    }
+
+    pub(crate) fn watermark_ns(&self) -> i64 {
+        clamp_time(self.progress.watermark_ns)
     }
 }

@@ -3,6 +3,7 @@
 use reqpath_records::{Instance, Kind, MILLISECOND_NS, SECOND_NS, Span};
 
 use crate::belief::Belief;
+use crate::containment::{contain, unmatch};
 use crate::greedy::Greedy;
 use crate::model::Model;
 use crate::orphans::Orphans;
@@ -48,6 +49,29 @@ enum Engine {
     Greedy(Greedy),
 }
 
+impl Engine {
+    fn advance(&mut self, window: &mut Window, changes: &Changes, spans: [&[&Span]; 2], horizon: Horizon) {
+        match self {
+            Engine::Belief(belief) => {
+                let earlier_fragments = window.fragments.len();
+                belief.advance(window, changes, horizon);
+                belief.check_self(&window.fragments[earlier_fragments..], horizon);
+                belief.relearn(spans[0], spans[1], window, horizon);
+            }
+            Engine::Greedy(greedy) => greedy.advance(window, changes, horizon),
+        }
+    }
+
+    /// Forgets every span, and unless `keeps_model` all that was learned.
+    fn restart(&mut self, keeps_model: bool) {
+        match self {
+            Engine::Belief(belief) if keeps_model => **belief = Belief::with_model(std::mem::take(&mut belief.model)),
+            Engine::Belief(belief) => **belief = Belief::default(),
+            Engine::Greedy(greedy) => *greedy = Greedy::default(),
+        }
+    }
+}
+
 pub struct InstanceLinker {
     pub instance: Instance,
     pub window: Window,
@@ -55,6 +79,11 @@ pub struct InstanceLinker {
     orphans: Orphans,
     concurrency: f32,
     overflowed: bool,
+    /// How far the watermark has moved since it last had a span.
+    pub idle_ns: i64,
+    failures: u64,
+    /// The watermark when its matcher last panicked.
+    failed_ns: Option<i64>,
 }
 
 impl InstanceLinker {
@@ -63,8 +92,8 @@ impl InstanceLinker {
             Matcher::Belief => Engine::Belief(Box::new(Belief::with_model(model))),
             Matcher::Greedy => Engine::Greedy(Greedy::default()),
         };
-        let (window, orphans) = Default::default();
-        InstanceLinker { instance, window, engine, orphans, concurrency: 0.0, overflowed: false }
+        let (window, orphans, concurrency, overflowed, idle_ns, failures, failed_ns) = Default::default();
+        InstanceLinker { instance, window, engine, orphans, concurrency, overflowed, idle_ns, failures, failed_ns }
     }
 
     /// Takes the service's model if it is much better informed, and no span in custody depends on the present one.
@@ -77,30 +106,36 @@ impl InstanceLinker {
         }
     }
 
-    pub fn advance(&mut self, finished: &[&Span], open: &[&Span], mut horizon: Horizon) {
-        let mut changes = Changes::default();
+    pub fn advance(&mut self, finished: &[&Span], open: &[&Span], horizon: Horizon) {
+        self.advance_by(Engine::advance, finished, open, horizon);
+    }
+
+    fn advance_by(
+        &mut self,
+        advance: impl FnOnce(&mut Engine, &mut Window, &Changes, [&[&Span]; 2], Horizon),
+        finished: &[&Span],
+        open: &[&Span],
+        mut horizon: Horizon,
+    ) {
+        let (mut changes, earlier_fragments) = (Changes::default(), self.window.fragments.len());
         self.window.admit(finished, open, &mut changes);
         let open_requests = open.iter().filter(|span| span.kind == Kind::Server).count();
         self.concurrency += 0.2 * (open_requests as f32 - self.concurrency);
         self.overflowed = self.window.len() > HELD_SPANS_MAX;
         horizon.is_final |= self.overflowed;
-        match &mut self.engine {
-            Engine::Belief(belief) => {
-                let earlier_fragments = self.window.fragments.len();
-                belief.advance(&mut self.window, &changes, horizon);
-                belief.check_self(&self.window.fragments[earlier_fragments..], horizon);
-                belief.relearn(finished, open, &self.window, horizon);
-            }
-            Engine::Greedy(greedy) => greedy.advance(&mut self.window, &changes, horizon),
+        let has_survived = contain(|| advance(&mut self.engine, &mut self.window, &changes, [finished, open], horizon));
+        if !has_survived {
+            (self.failures, self.failed_ns) = (self.failures + 1, Some(horizon.watermark_ns));
         }
         let finished_requests = finished.iter().filter(|span| span.kind == Kind::Server).count();
         self.orphans.observe(&self.window.tally, finished_requests, open_requests);
-        if horizon.is_final {
+        if horizon.is_final || !has_survived {
             self.window.clear();
-            match &mut self.engine {
-                Engine::Belief(belief) => **belief = Belief::with_model(std::mem::take(&mut belief.model)),
-                Engine::Greedy(greedy) => *greedy = Greedy::default(),
-            }
+            self.engine.restart(has_survived);
+        }
+        // A request that was open then has lost its earlier calls.
+        if let Some(failed_ns) = self.failed_ns.filter(|&failed_ns| failed_ns <= horizon.watermark_ns) {
+            unmatch(&mut self.window.fragments, earlier_fragments, failed_ns);
         }
     }
 
@@ -132,7 +167,52 @@ impl InstanceLinker {
             cut_short: self.overflowed || matches!(&self.engine, Engine::Belief(belief) if belief.is_cut_short()),
             linked_calls: tally.linked_calls,
             lone_calls: tally.lone_calls,
+            matcher_failures: self.failures,
             plans: self.model().filter(|_| with_plans).map_or_else(Vec::new, describe_plans),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reqpath_records::{Fragment, SpanId};
+
+    use super::*;
+    use crate::testing::span;
+
+    #[test]
+    fn a_panic_leaves_the_spans_in_hand_unmatched_and_later_ones_are_linked() {
+        const ROUND_NS: i64 = 250 * MILLISECOND_NS;
+        let request = |number: i64| {
+            let at_ns = number * 100 * MILLISECOND_NS;
+            [span(Kind::Server, at_ns, at_ns + 80_400_000), span(Kind::Client, at_ns + 200_000, at_ns + 80_200_000)]
+        };
+        let spans: Vec<Span> = (0..100).flat_map(request).collect();
+        let mut linker = InstanceLinker::new(spans[0].instance, Matcher::Belief, Model::default());
+        for round in 1..=44 {
+            let horizon = Horizon { watermark_ns: round * ROUND_NS, is_final: round == 44, effort: 1.0 };
+            let finished: Vec<&Span> = spans.iter().filter(|span| span.last_ns() / ROUND_NS == round - 1).collect();
+            let is_open = |span: &&Span| (span.start_ns..=span.last_ns()).contains(&horizon.watermark_ns);
+            let open: Vec<Span> = spans.iter().filter(is_open).map(|span| Span { end_ns: None, ..*span }).collect();
+            let advance =
+                |engine: &mut Engine, window: &mut Window, changes: &Changes, spans: [&[&Span]; 2], horizon| {
+                    assert!(round != 21, "a broken invariant");
+                    engine.advance(window, changes, spans, horizon);
+                };
+            linker.advance_by(advance, &finished, &Vec::from_iter(&open), horizon);
+        }
+        let (mut left, mut unmatched) = (Vec::<SpanId>::new(), Vec::new());
+        for fragment in &linker.window.fragments {
+            left.push(fragment.head().id);
+            match fragment {
+                Fragment::Request { calls, .. } => left.push(calls[0].span.id),
+                Fragment::Unmatched { span } => unmatched.push(span.start_ns / (100 * MILLISECOND_NS)),
+                other => panic!("{other:?}"),
+            }
+        }
+        left.sort_unstable();
+        assert_eq!(left, Vec::from_iter(spans.iter().map(|span| span.id)));
+        assert!(unmatched.iter().all(|number| (45..=52).contains(number)) && unmatched.contains(&52), "{unmatched:?}");
+        assert_eq!(linker.report(false).matcher_failures, 1);
     }
 }

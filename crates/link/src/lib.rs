@@ -3,6 +3,7 @@
 //! It reads no clock, socket or disk, and the same batches always give the same fragments.
 
 mod belief;
+mod containment;
 mod greedy;
 mod host;
 mod instance;
@@ -11,8 +12,11 @@ mod model;
 mod orphans;
 mod report;
 mod saved;
+#[cfg(test)]
+mod testing;
 mod window;
 
+pub use containment::is_panic_contained;
 pub use host::{HostLinker, STEP_NS};
 pub use instance::ACCURACY_FLOOR;
 pub use library::Library;

@@ -1,6 +1,6 @@
 //! What is known of each service, for its other instances to start from.
 
-use reqpath_records::Name;
+use reqpath_records::{Name, SECOND_NS};
 use rustc_hash::FxHashMap;
 
 use crate::HostLinker;
@@ -12,6 +12,8 @@ const MATURE_REQUESTS: f32 = 2000.0;
 /// A model that has seen fewer requests is not worth lending.
 const LENT_REQUESTS_MIN: f32 = 100.0;
 const KNOWN_SHARE_MIN: f32 = 0.9;
+/// A service that has had no instance for this long makes room for new ones.
+const KEPT_NS: i64 = 24 * 3600 * SECOND_NS;
 
 /// The best-informed model of each service. One whose plans have been learned afresh beats one that may be outdated.
 #[derive(Default)]
@@ -22,20 +24,25 @@ pub struct Library {
 struct Entry {
     model: Model,
     offers: u32,
+    offered_ns: i64,
 }
 
 impl Library {
     /// Cheap unless it finds a much better model, so it can be called for every host every few seconds.
     pub fn learn_from(&mut self, linker: &HostLinker) {
+        let now_ns = linker.watermark_ns();
         for (instance, model) in linker.models().filter(|(_, model)| model.evidence.seen >= LENT_REQUESTS_MIN) {
             let is_better = self.services.get_mut(&instance.service()).is_none_or(|known| {
-                known.offers += 1;
+                (known.offers, known.offered_ns) = (known.offers + 1, now_ns);
                 let (seen, known_seen) = (model.evidence.seen, known.model.evidence.seen);
                 let is_wiser = (model.revisions, seen) > (known.model.revisions, 2.0 * known_seen);
                 is_wiser || known.offers > OFFERS_MAX && seen >= known_seen.min(MATURE_REQUESTS)
             });
             if is_better {
-                self.services.insert(instance.service(), Entry { model: model.clone(), offers: 0 });
+                let entry = Entry { model: model.clone(), offers: 0, offered_ns: now_ns };
+                if self.services.insert(instance.service(), entry).is_none() {
+                    self.services.retain(|_, known| now_ns - known.offered_ns < KEPT_NS);
+                }
             }
         }
     }

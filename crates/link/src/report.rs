@@ -22,6 +22,8 @@ pub struct InstanceReport {
     pub cut_short: bool,
     pub linked_calls: u64,
     pub lone_calls: u64,
+    /// How often its matcher has panicked, and been replaced.
+    pub matcher_failures: u64,
     /// Empty unless plans were asked for.
     pub plans: Vec<PlanReport>,
 }

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use reqpath_records::{Call, Fragment, Inference, Kind, Span, SpanId};
+use reqpath_records::{Call, Fragment, Inference, Kind, Parentless, Span, SpanId};
 use rustc_hash::FxHashMap;
 
 /// A span's place in the window. It is reused once the span has left and the matcher has forgotten it.
@@ -33,7 +33,7 @@ enum Fate {
 }
 
 enum Solo {
-    Lone { parent_lost: bool },
+    Lone(Parentless),
     Detached { cause: Box<Span>, inference: Inference },
 }
 
@@ -123,7 +123,9 @@ impl Window {
         for &span in finished {
             match self.take_open(span) {
                 Some(slot) => self.close(slot, Some(span), changes),
-                None if no_calls => self.fragments.push(Fragment::Request { request: *span, calls: Vec::new() }),
+                None if no_calls => {
+                    self.fragments.push(Fragment::Request { request: *span, calls: Vec::new(), confidence: 1.0 })
+                }
                 None => changes.admitted.push(self.hold(span, Phase::Finished)),
             }
         }
@@ -188,16 +190,17 @@ impl Window {
         calls.push((call, inference));
     }
 
-    pub fn leave_unlinked(&mut self, call: Slot, parent_lost: bool) {
+    pub fn leave_unlinked(&mut self, call: Slot, why: Parentless) {
         self.tally.lone_calls += 1;
-        self.tally.lost_calls += u64::from(parent_lost);
-        self.send_alone(call, Solo::Lone { parent_lost });
+        self.tally.lost_calls += u64::from(why != Parentless::Background);
+        self.send_alone(call, Solo::Lone(why));
     }
 
     /// Gives up the calls linked to a request that cannot be waited for.
     pub fn abandon_calls(&mut self, request: Slot) {
+        let why = if self.phase(request) == Phase::Vanished { Parentless::NotRecorded } else { Parentless::NotFound };
         for (call, _) in mem::take(&mut self.held[request as usize].calls) {
-            self.send_alone(call, Solo::Lone { parent_lost: true });
+            self.send_alone(call, Solo::Lone(why));
         }
     }
 
@@ -219,7 +222,8 @@ impl Window {
                 self.spare_calls = linked;
             }
             calls.sort_by_key(|call| call.span.start_ns);
-            self.fragments.push(Fragment::Request { request, calls });
+            let confidence = calls.iter().map(|call| call.inference.confidence).product();
+            self.fragments.push(Fragment::Request { request, calls, confidence });
         } else {
             self.abandon_calls(slot);
         }
@@ -232,8 +236,8 @@ impl Window {
         match (held.phase, solo) {
             (Phase::Open, solo) => return held.fate = Fate::Alone(solo),
             (Phase::Vanished, _) => {}
-            (Phase::Finished, Solo::Lone { parent_lost }) => {
-                self.fragments.push(Fragment::Lone { call: span, parent_lost });
+            (Phase::Finished, Solo::Lone(why)) => {
+                self.fragments.push(Fragment::Lone { call: span, why });
             }
             (Phase::Finished, Solo::Detached { cause, inference }) => {
                 let late = contains(&cause, &span);
@@ -268,7 +272,7 @@ impl Window {
                 match &self.held[slot as usize] {
                     Held { fate: Fate::Undecided, span, .. } if span.kind != kind => {}
                     Held { fate: Fate::Undecided, .. } if kind == Kind::Server => self.release(slot),
-                    Held { fate: Fate::Undecided, .. } => self.leave_unlinked(slot, true),
+                    Held { fate: Fate::Undecided, .. } => self.leave_unlinked(slot, Parentless::NotFound),
                     _ => {}
                 }
             }

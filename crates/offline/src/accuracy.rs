@@ -63,6 +63,7 @@ mod tests {
                 cut_short,
                 linked_calls,
                 lone_calls,
+                matcher_failures: 0,
                 plans,
             });
         }

@@ -21,13 +21,24 @@ pub struct Linked {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Fragment {
     /// A server span and the calls that it made, in order of start. Each call lies inside the request.
-    Request { request: Span, calls: Vec<Call> },
-    /// A call with no parent: background work, or one whose request was never recorded.
-    /// `parent_lost` says that the second is the likelier.
-    Lone { call: Span, parent_lost: bool },
+    /// `confidence` is the probability that these are exactly its calls.
+    Request { request: Span, calls: Vec<Call>, confidence: f32 },
+    /// A call that was given no parent.
+    Lone { call: Span, why: Parentless },
     /// A call that `cause` made but cannot hold: it outlived the request, or came after the request had left.
     /// `late` says that its times lie inside the request's.
     Detached { call: Call, cause: SpanId, late: bool },
+    /// A request or a call that was in the hands of a matcher when it failed.
+    Unmatched { span: Span },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Parentless {
+    Background,
+    /// Some request probably made it. Nothing says that the request's record is missing.
+    NotFound,
+    /// Its request was listed as open, and no record of it followed.
+    NotRecorded,
 }
 
 impl Fragment {
@@ -36,6 +47,7 @@ impl Fragment {
             Fragment::Request { request, .. } => request,
             Fragment::Lone { call, .. } => call,
             Fragment::Detached { call, .. } => &call.span,
+            Fragment::Unmatched { span } => span,
         }
     }
 }

@@ -35,6 +35,9 @@ pub struct InstanceHealth {
     pub linked_calls: u64,
     /// Calls that were given no parent.
     pub lone_calls: u64,
+    /// How often its matcher broke and started afresh. The spans that it held are marked `matcher_failed`.
+    #[serde(default)]
+    pub matcher_failures: u64,
     /// Empty unless a host was asked for.
     pub plan_steps: Vec<PlanStep>,
 }
@@ -77,6 +80,7 @@ impl From<InstanceReport> for InstanceHealth {
             cut_short: report.cut_short,
             linked_calls: report.linked_calls,
             lone_calls: report.lone_calls,
+            matcher_failures: report.matcher_failures,
             plan_steps: plan_steps.collect(),
         }
     }

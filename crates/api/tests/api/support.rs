@@ -94,6 +94,7 @@ impl Health for Cluster {
             below_floor: true,
             concurrency: 500.0,
             cut_short: false,
+            matcher_failures: 0,
             linked_calls: 7,
             lone_calls: 1,
             plans: vec![PlanReport { method: "GET /".into(), steps: vec![step] }],

@@ -5,7 +5,9 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use reqpath_assemble::Assembler;
-use reqpath_records::{ClockAnchor, Endpoint, Fragment, MILLISECOND_NS, RunnerUp, SECOND_NS, Span, SpanId, Trace};
+use reqpath_records::{
+    ClockAnchor, Endpoint, Fragment, MILLISECOND_NS, Parentless, RunnerUp, SECOND_NS, Span, SpanId, Trace,
+};
 
 use crate::cluster::{Cluster, Input};
 use crate::scenes::{START_NS, batch, call, inferred};
@@ -64,7 +66,10 @@ impl Generator {
     fn fragment(&mut self, host: u8) -> Fragment {
         let first = self.spans.len();
         let fragment = match self.random.random_range(0..6) {
-            0 => Fragment::Lone { call: self.counted(host, 0), parent_lost: self.random.random() },
+            0 => Fragment::Lone {
+                call: self.counted(host, 0),
+                why: if self.random.random() { Parentless::NotFound } else { Parentless::Background },
+            },
             1 => {
                 Fragment::Detached { call: inferred(self.counted(host, 0)), cause: self.span(host, 1).id, late: false }
             }
@@ -77,7 +82,7 @@ impl Generator {
                     (call.span.start_ns, call.span.end_ns) = (request.start_ns, request.end_ns);
                     self.spans[first + 1] = call.span;
                 }
-                Fragment::Request { request, calls }
+                Fragment::Request { request, calls, confidence: 1.0 }
             }
         };
         self.fragments.push(first..self.spans.len());

@@ -1,8 +1,8 @@
 //! A simulated fleet whose links inside hosts are all true, so that every error that remains is the assembler's.
 
 use reqpath_records::{
-    Batch, Call, ClockAnchor, Fragment, HostProgress, Inference, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS,
-    Span, SpanId, Trace,
+    Batch, Call, ClockAnchor, Fragment, HostProgress, Inference, Kind, Linked, Lull, MILLISECOND_NS, Name, Parentless,
+    SECOND_NS, Span, SpanId, Trace,
 };
 use reqpath_score::{AnswerTrace, Key, Report, Scorer};
 use reqpath_sim::{Concurrency, Host, Mesh, Options, TrueTrace, Workload};
@@ -93,7 +93,10 @@ impl Oracle {
             let call = Call { span, inference: Inference { confidence: 1.0, runners_up: Box::default() } };
             let parent = self.shipped[&span.id].1;
             match parent.and_then(|parent| self.shipped.get(&parent)) {
-                None => fragments.push(Fragment::Lone { call: span, parent_lost: parent.is_some() }),
+                None => fragments.push(Fragment::Lone {
+                    call: span,
+                    why: parent.map_or(Parentless::Background, |_| Parentless::NotRecorded),
+                }),
                 Some((request, _)) if span.last_ns() > request.last_ns() => {
                     fragments.push(Fragment::Detached { call, cause: request.id, late: false });
                 }
@@ -103,7 +106,7 @@ impl Oracle {
         for &request in spans.iter().filter(|span| span.kind == Kind::Server) {
             let mut calls = waiting.remove(&request.id).unwrap_or_default();
             calls.sort_by_key(|call| call.span.start_ns);
-            fragments.push(Fragment::Request { request, calls });
+            fragments.push(Fragment::Request { request, calls, confidence: 1.0 });
         }
         let linked_ns = watermark_ns - ANNOUNCE_AFTER_NS;
         let held = waiting.values().flatten().map(|call| call.span).chain(open);

@@ -3,8 +3,8 @@
 use std::net::IpAddr;
 
 use reqpath_records::{
-    Call, Endpoint, Fragment, HostProgress, Inference, Instance, Kind, Linked, MILLISECOND_NS, Name, SECOND_NS, Span,
-    SpanId, Trace,
+    Call, Endpoint, Fragment, HostProgress, Inference, Instance, Kind, Linked, MILLISECOND_NS, Name, Parentless,
+    SECOND_NS, Span, SpanId, Trace,
 };
 
 use crate::cluster::{Cluster, Input};
@@ -50,11 +50,11 @@ pub fn inferred(span: Span) -> Call {
 }
 
 pub fn request(request: Span, calls: &[Span]) -> Fragment {
-    Fragment::Request { request, calls: calls.iter().copied().map(inferred).collect() }
+    Fragment::Request { request, calls: calls.iter().copied().map(inferred).collect(), confidence: 1.0 }
 }
 
 fn lone(call: Span) -> Fragment {
-    Fragment::Lone { call, parent_lost: false }
+    Fragment::Lone { call, why: Parentless::Background }
 }
 
 /// A batch of a host whose agent is prompt, and that holds each span for a second before it announces it.
@@ -218,4 +218,30 @@ fn a_trace_of_40_000_spans_names_its_deep_failure() {
     assert_eq!((trace.spans.len(), trace.is_complete()), (40_001, true));
     assert_eq!((trace.spans[failure.span as usize].span.id, failure.confidence), (calls[19_999][1].id, 0.5));
     assert!(trace.sealed_ns.unwrap() - trace.root().last_ns() < 3 * SECOND_NS);
+}
+
+#[test]
+fn a_trace_is_as_sure_as_all_its_requests_together() {
+    let ([_, front], [to_back, back]) = (call(1, 250, 1, 0, 10), call(2, 1, 2, 1, 9));
+    let traces = assemble(vec![
+        Fragment::Request { request: front, calls: vec![inferred(to_back)], confidence: 0.5 },
+        Fragment::Request { request: back, calls: Vec::new(), confidence: 0.75 },
+    ]);
+    assert_eq!((outline(&traces), traces[0].confidence), (vec!["3 4 5".into()], Some(0.375)));
+    assert!(traces[0].spans.iter().all(|placed| placed.inference.is_some() == (placed.span.kind == Kind::Client)));
+}
+
+#[test]
+fn a_call_without_a_parent_says_why() {
+    let to_database = |number| call(number, 1, 200, 0, 10)[0];
+    let traces = assemble(vec![
+        lone(to_database(1)),
+        Fragment::Lone { call: to_database(2), why: Parentless::NotFound },
+        Fragment::Lone { call: to_database(3), why: Parentless::NotRecorded },
+        Fragment::Unmatched { span: to_database(4) },
+        Fragment::Unmatched { span: call(5, 250, 1, 0, 10)[1] },
+    ]);
+    let expected = ["2", "4 parent_not_found:h1", "6 parent_missing:h1", "8 matcher_failed:h1", "11 matcher_failed:h1"];
+    assert_eq!(outline(&traces), expected);
+    assert_eq!(Vec::from_iter(traces.iter().filter_map(|trace| trace.confidence)), [1.0, 0.0, 0.0, 0.0, 0.0]);
 }

@@ -2,10 +2,11 @@
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use reqpath_records::{Endpoint, Instance, Kind, MILLISECOND_NS, SECOND_NS, Span, SpanId};
+use reqpath_records::{Kind, MILLISECOND_NS, SECOND_NS, Span, SpanId};
 
 use super::Belief;
 use crate::instance::Horizon;
+use crate::testing::span;
 use crate::window::{Changes, Window};
 
 const EPOCH_NS: i64 = 1000 * SECOND_NS;
@@ -28,28 +29,14 @@ const CROWDED: Shape = Shape { requests_per_second: 10_000, methods: 1, gap_ms_m
 /// Requests of one or two calls, with gaps in no order.
 fn spans(shape: Shape) -> Vec<Span> {
     let (mut rng, mut spans) = (StdRng::seed_from_u64(7), Vec::new());
-    let (instance, endpoint) = (Instance::named("host", "shop", "shop-1"), Endpoint::new([192, 0, 2, 1].into(), 80));
     let mut add = |kind, method: u32, start_ns: i64, end_ns: i64| {
         let ordinal = spans.len() as u64;
         spans.push(Span {
             id: SpanId(ordinal),
             ordinal,
-            instance,
-            kind,
             method: format!("GET /{method}").as_str().into(),
-            start_ns: start_ns - start_ns % shape.tick_ns,
-            end_ns: Some(end_ns - end_ns % shape.tick_ns),
-            local: endpoint,
-            peer: endpoint,
             seq: ordinal as u32,
-            status: 200,
-            error: Some(false),
-            opaque: false,
-            req_bytes: 0,
-            resp_bytes: 0,
-            thread: 0,
-            end_thread: 0,
-            shares: None,
+            ..span(kind, start_ns - start_ns % shape.tick_ns, end_ns - end_ns % shape.tick_ns)
         });
     };
     for _ in 0..shape.requests_per_second * ROUNDS * ROUND_NS / SECOND_NS {

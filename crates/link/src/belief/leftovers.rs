@@ -1,6 +1,6 @@
 //! What becomes of the calls that no request takes.
 
-use reqpath_records::{Inference, MILLISECOND_NS, SECOND_NS};
+use reqpath_records::{Inference, MILLISECOND_NS, Parentless, SECOND_NS};
 
 use super::Belief;
 use super::decide::UNDECIDED_NS_MAX;
@@ -63,7 +63,8 @@ impl Belief {
             let is_overdue = !(0..2 * UNDECIDED_NS_MAX).contains(&(horizon.watermark_ns - start_ns));
             if is_unwanted || is_overdue || earliest_ns.is_none_or(|earliest_ns| start_ns < earliest_ns) {
                 call.decided = true;
-                window.leave_unlinked(slot, !(is_tick || had_no_claim && callee.may_be_background()));
+                let is_background = is_tick || had_no_claim && callee.may_be_background();
+                window.leave_unlinked(slot, if is_background { Parentless::Background } else { Parentless::NotFound });
                 // In a haze, a call that nobody takes has more likely been lost by its request.
                 if !self.board.haze.is_thick || callee.is_background() {
                     callee.observe(had_no_claim);

@@ -64,7 +64,7 @@ struct Correlation {
 impl Correlation {
     fn observe(&mut self, fragments: &[Fragment]) {
         let first_gap = |fragment: &Fragment| {
-            let Fragment::Request { request, calls } = fragment else { return None };
+            let Fragment::Request { request, calls, .. } = fragment else { return None };
             Some((request.start_ns, calls.first()?.span.start_ns.saturating_sub(request.start_ns)))
         };
         let mut gaps: Vec<(i64, i64)> = fragments.iter().filter_map(first_gap).collect();
@@ -108,9 +108,9 @@ impl Mock {
         self.matcher.advance(&mut self.window, &changes, horizon);
         for fragment in self.window.fragments.drain(..) {
             let (parent, calls) = match &fragment {
-                Fragment::Request { request, calls } => (request.id, &calls[..]),
+                Fragment::Request { request, calls, .. } => (request.id, &calls[..]),
                 Fragment::Detached { call, cause, .. } => (*cause, std::slice::from_ref(call)),
-                Fragment::Lone { .. } => continue,
+                Fragment::Lone { .. } | Fragment::Unmatched { .. } => continue,
             };
             for call in calls.iter().filter(|call| call.span.start_ns > self.from_ns + WARM_UP_NS) {
                 correction.observe(call.inference.confidence, self.parents.remove(&call.span.id) == Some(parent));

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use reqpath_link::{HostLinker, Library, Matcher, Options};
-use reqpath_records::{Fragment, Kind, SECOND_NS, Span};
+use reqpath_records::{Fragment, Kind, Parentless, SECOND_NS, Span};
 
 use crate::process::{EPOCH_NS, Handler, Process, assert_at_least, ms, serve_shop};
 
@@ -204,10 +204,9 @@ fn timer_calls_stay_alone_with_and_without_requests_in_flight() {
         (0..100).for_each(|tick| process.background("heartbeat", EPOCH_NS + tick * ms(100.0)));
         let outcome = process.link();
         assert_at_least(outcome.percent_right(is("heartbeat")), 95.0);
-        let lost = outcome
-            .fragments
-            .iter()
-            .filter(|fragment| matches!(fragment, Fragment::Lone { call, parent_lost: true } if is("heartbeat")(call)));
+        let lost = outcome.fragments.iter().filter(
+            |fragment| matches!(fragment, Fragment::Lone { call, why: Parentless::NotFound } if is("heartbeat")(call)),
+        );
         assert!(lost.count() <= 5);
     }
 }

@@ -3,7 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use reqpath_link::{HostLinker, Library, Matcher, Options};
-use reqpath_records::{Batch, Fragment, Kind, Linked, REQUEST_NS_MAX, SECOND_NS, Span};
+use reqpath_records::{Batch, Fragment, Kind, Linked, Parentless, REQUEST_NS_MAX, SECOND_NS, Span};
 
 use crate::process::{BATCH_NS, EPOCH_NS, Process, ms, serve_shop};
 
@@ -15,7 +15,7 @@ fn spans_of(linked: &Linked) -> Vec<Span> {
     let mut spans = Vec::new();
     for fragment in &linked.fragments {
         spans.push(*fragment.head());
-        if let Fragment::Request { request, calls } = fragment {
+        if let Fragment::Request { request, calls, .. } = fragment {
             assert_eq!(request.kind, Kind::Server);
             assert!(calls.is_sorted_by_key(|call| call.span.start_ns));
             for call in calls {
@@ -131,7 +131,7 @@ fn a_request_that_never_ends_gives_up_its_calls() {
             batch.spans.extend(Some(process.spans[call]).filter(|_| round == 1));
             fragments.extend(linker.step(&[batch], &Library::default()).fragments);
         }
-        assert_eq!(fragments, [Fragment::Lone { call: process.spans[call], parent_lost: true }]);
+        assert_eq!(fragments, [Fragment::Lone { call: process.spans[call], why: Parentless::NotFound }]);
     }
 }
 
@@ -144,4 +144,39 @@ fn a_call_is_never_the_child_of_its_own_server_side() {
         handler.process.spans[served].seq = call.seq;
     });
     assert!(process.link().percent() > 99.0);
+}
+
+#[test]
+fn a_parent_is_said_to_be_unrecorded_only_if_it_is() {
+    let mut process = Process::new(6);
+    process.gap_ms = 8.0;
+    serve_shop(&mut process, 500.0, 0.0..6.0);
+    let is_lost = |span: &Span| span.kind == Kind::Server && span.ordinal.is_multiple_of(50);
+    let mut batches = process.batches();
+    batches.iter_mut().for_each(|batch| batch.spans.retain(|span| !is_lost(span)));
+    let [mut linker, _] = linkers();
+    let fragments = linker.step(&batches, &Library::default()).fragments;
+    let count =
+        |wanted| fragments.iter().filter(|it| matches!(it, Fragment::Lone { why, .. } if *why == wanted)).count();
+    assert!(count(Parentless::NotRecorded) > 0);
+    let is_unrecorded = |fragment: &Fragment| matches!(fragment, Fragment::Lone { why: Parentless::NotRecorded, .. });
+    let whole = process.link().fragments;
+    assert!(whole.iter().any(|fragment| matches!(fragment, Fragment::Lone { why: Parentless::NotFound, .. })));
+    assert!(!whole.iter().any(is_unrecorded));
+}
+
+#[test]
+fn instances_that_have_gone_are_forgotten_across_restarts() {
+    let mut linker = HostLinker::new("host".into(), Options::default());
+    for pod in 0..100 {
+        let mut process = Process::new(pod);
+        serve_shop(&mut process, 20.0, 0.0..1.0);
+        let mut batches = process.batches();
+        batches.push(Batch::empty("host".into(), EPOCH_NS + 300 * SECOND_NS));
+        batches.iter_mut().for_each(|batch| batch.last = false);
+        linker.step(&batches, &Library::default());
+        linker = HostLinker::restore("host".into(), Options::default(), &linker.save()).unwrap();
+    }
+    let names: Vec<_> = linker.reports().iter().map(|report| report.instance.name().as_str()).collect();
+    assert_eq!(names, ["shop-97", "shop-98", "shop-99"]);
 }

@@ -49,7 +49,7 @@ fn a_starved_process_keeps_most_links_and_recovers() {
 
     let failed = process.spans.iter().filter(|span| span.kind == Kind::Server && span.failed()).count();
     let is_explained = |fragment: &&Fragment| match fragment {
-        Fragment::Request { request, calls } => request.failed() && calls.iter().any(|call| call.span.failed()),
+        Fragment::Request { request, calls, .. } => request.failed() && calls.iter().any(|call| call.span.failed()),
         _ => false,
     };
     let explained = outcome.fragments.iter().filter(is_explained).count();

@@ -16,7 +16,7 @@ fn percent_right(process: &Process, batches_per_step: usize, effort: f32) -> f64
     let (mut spans, mut right) = (0, 0);
     for fragment in fragments(process, batches_per_step, effort) {
         spans += 1;
-        if let Fragment::Request { request, calls } = fragment {
+        if let Fragment::Request { request, calls, .. } = fragment {
             spans += calls.len();
             right += calls.iter().filter(|call| process.truth[&call.span.id] == Some(request.id)).count();
         }

@@ -123,13 +123,13 @@ impl Process {
         let mut links = BTreeMap::new();
         for fragment in &fragments {
             match fragment {
-                Fragment::Request { request, calls } => {
+                Fragment::Request { request, calls, .. } => {
                     links.extend(calls.iter().map(|call| (call.span.id, (request.id, call.inference.clone()))));
                 }
                 Fragment::Detached { call, cause, .. } => {
                     drop(links.insert(call.span.id, (*cause, call.inference.clone())))
                 }
-                Fragment::Lone { .. } => {}
+                Fragment::Lone { .. } | Fragment::Unmatched { .. } => {}
             }
         }
         Outcome { process: self, linker, fragments, links }

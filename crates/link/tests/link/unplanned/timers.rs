@@ -1,7 +1,7 @@
 //! Background calls that come on a timer, to a callee that requests call too.
 
 use reqpath_link::{HostLinker, Library, Options};
-use reqpath_records::{Fragment, Instance, Kind, SECOND_NS, Span};
+use reqpath_records::{Fragment, Instance, Kind, Parentless, SECOND_NS, Span};
 
 use crate::process::{EPOCH_NS, Outcome, Process, assert_at_least, ms};
 
@@ -63,7 +63,7 @@ fn a_restored_model_knows_the_first_ticks_and_a_borrowed_one_expects_none() {
     let mut rehearsal = HostLinker::new("host".into(), Options::default());
     process.batches().chunks(1).take(24).for_each(|batch| _ = rehearsal.step(batch, &Library::default()));
     let ticks_known = |outcome: Outcome| {
-        let is_early_tick = |it: &&Fragment| matches!(it, Fragment::Lone { call, parent_lost: false } if call.start_ns < EPOCH_NS + SECOND_NS);
+        let is_early_tick = |it: &&Fragment| matches!(it, Fragment::Lone { call, why: Parentless::Background } if call.start_ns < EPOCH_NS + SECOND_NS);
         outcome.fragments.iter().filter(is_early_tick).count()
     };
     // The file is the same rehearsal as an earlier build saved it.
@@ -111,8 +111,7 @@ fn a_timer_that_shares_its_callee_with_requests_is_told_by_its_rhythm() {
         let outcome = process.link();
         let is_later_tick = |call: &Span| call.ordinal >= first_tick + 10;
         assert_at_least(outcome.percent_right(is_later_tick), 95.0);
-        let is_called_lost =
-            |fragment: &Fragment| matches!(fragment, Fragment::Lone { call, parent_lost: true } if is_later_tick(call));
+        let is_called_lost = |fragment: &Fragment| matches!(fragment, Fragment::Lone { call, why: Parentless::NotFound } if is_later_tick(call));
         assert!(!outcome.fragments.iter().any(is_called_lost));
     }
 }
@@ -122,10 +121,11 @@ fn calls_whose_requests_were_not_recorded_are_not_taken_for_a_timer() {
     let mut process = Process::new(22);
     process.serve("GET /item", 100.0, 0.0..20.0, |handler| _ = handler.call("query", 5.0));
     process.spans.retain(|span| span.kind == Kind::Client || span.id.0 % 40 > 0);
-    let lost: Vec<bool> = (process.link().fragments.iter())
-        .filter_map(
-            |fragment| if let Fragment::Lone { parent_lost, .. } = fragment { Some(*parent_lost) } else { None },
-        )
-        .collect();
+    let lost: Vec<bool> =
+        (process.link().fragments.iter())
+            .filter_map(|fragment| {
+                if let Fragment::Lone { why, .. } = fragment { Some(*why != Parentless::Background) } else { None }
+            })
+            .collect();
     assert_at_least(100.0 * lost.iter().filter(|&&is_lost| is_lost).count() as f64 / lost.len() as f64, 90.0);
 }
