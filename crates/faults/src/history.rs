@@ -78,7 +78,8 @@ pub(crate) struct Page {
 impl History {
     /// `clock` gives the true Unix time, by which the mesh runs too.
     pub fn new(clock: HostClock, mesh: &Mesh) -> Self {
-        let agents = mesh.hosts().map(|host| (host.name, Agent { host, captured: 0, uncountable: 0 })).collect();
+        let agent = |host| Agent { host, captured: 0, uncountable: 0 };
+        let agents = mesh.hosts().map(|host| (host.name, agent(host))).collect();
         History { clock, record: Arc::new(Mutex::new(Record { agents, ..Record::default() })) }
     }
 
@@ -128,6 +129,13 @@ impl History {
         self.record().statuses.iter().map(|read| read.answer.clone()).collect()
     }
 
+    /// The spans in traces that readers have seen, and the captured ones that are not.
+    pub fn progress(&self) -> (u64, u64) {
+        let record = self.record();
+        let sealed = record.seen().map(|seen| seen.trace.spans.len() as u64).sum();
+        (sealed, record.agents.values().map(|agent| agent.captured).sum::<u64>().saturating_sub(sealed))
+    }
+
     pub(crate) fn record(&self) -> MutexGuard<'_, Record> {
         self.record.lock()
     }
@@ -165,6 +173,15 @@ impl Record {
                 self.traces.insert(trace.id, Seen { trace, first_ns: now_ns, changed_to: None });
             }
         }
+    }
+
+    /// By the checker's clock, whatever the cluster made of the host's.
+    pub fn true_end_ns(&self, span: &Span) -> i64 {
+        let to_true = |host_ns, guess_ns| match self.agents.get(&span.instance.host()) {
+            Some(agent) => host_ns - (agent.host.clock.at(guess_ns) - guess_ns),
+            None => host_ns,
+        };
+        to_true(span.last_ns(), to_true(span.last_ns(), span.last_ns()))
     }
 
     pub fn seen(&self) -> impl Iterator<Item = &Seen> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use reqpath_platform::simulation::run;
 use reqpath_platform::{Disk, Handler, Service, spawn};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -107,4 +107,44 @@ fn the_seed_decides_the_run() {
     };
     assert_eq!(history(1), history(1));
     assert_ne!(history(1), history(2));
+}
+
+#[test]
+fn a_narrow_link_is_shared_by_its_connections_and_skips_calls_that_were_given_up() {
+    run(1, |world| async move {
+        let (a, b) = (world.host("a"), world.host("b"));
+        let (network, server) = (a.boot().1.network, b.boot().1.network);
+        for service in [Service::Blobs, Service::Consensus] {
+            server.serve(service, Arc::new(Counter::default()));
+        }
+        b.capacity.limit_bandwidth(Some(1e6));
+        let began = Instant::now();
+        let call = async |service, bytes, limit| {
+            let answer = network.call("b", service, vec![vec![0; bytes].into()], limit).await;
+            answer.ok().map(|_| began.elapsed().as_millis())
+        };
+        let times = tokio::join!(
+            biased;
+            call(Service::Blobs, 2_000_000, 9 * SECOND),
+            call(Service::Blobs, 5_000_000, SECOND),
+            call(Service::Blobs, 1, 9 * SECOND),
+            call(Service::Consensus, 1, 9 * SECOND),
+        );
+        assert!(matches!(times, (Some(2000..2020), None, Some(2000..2020), Some(15..30))), "{times:?}");
+    });
+}
+
+#[test]
+fn jobs_take_time_for_the_bytes_that_came_in_and_short_ones_go_first() {
+    run(1, |world| async move {
+        let host = world.host("a");
+        let (_, platform) = host.boot();
+        host.capacity.limit_processor(Some(1e3));
+        host.disk.write("batches", vec![vec![0; 3000].into()]).await.unwrap();
+        let began = Instant::now();
+        host.disk.read("batches").await.unwrap();
+        world.network.upload("agent", "a", 1000).await;
+        let seconds = move || began.elapsed().as_secs();
+        assert_eq!(tokio::join!(platform.compute_bulk(seconds), platform.compute(seconds)), (4, 1));
+    });
 }

@@ -53,21 +53,11 @@ fn check_export(record: &Record, export: &Export, may_be_gone: MayBeGone, breach
     for seen @ Seen { trace, .. } in record.seen() {
         let Some(page) = last_without.get(&trace.id).copied().unwrap_or(last_caught_up) else { continue };
         breaches.require(!is_owed(seen, page, may_be_gone), Final, "an export misses a trace", || trace.id.to_string());
-        let absent_ns = page.asked_ns - true_end_ns(record, trace);
+        let absent_ns = page.asked_ns - record.true_end_ns(&trace.root().span);
         let is_excused = !trace.is_complete() || may_be_gone(trace, page.answered_ns);
         let example = || format!("{} was absent {absent_ns} ns after its root ended", trace.id);
         breaches.require(absent_ns <= FINAL_WITHIN_NS || is_excused, Final, "a complete trace came late", example);
     }
-}
-
-/// By the checker's clock, whatever the cluster made of the host's.
-fn true_end_ns(record: &Record, trace: &Trace) -> i64 {
-    let root = trace.root().span;
-    let to_true = |host_ns, guess_ns| match record.agents.get(&root.instance.host()) {
-        Some(agent) => host_ns - (agent.host.clock.at(guess_ns) - guess_ns),
-        None => host_ns,
-    };
-    to_true(root.last_ns(), to_true(root.last_ns(), root.last_ns()))
 }
 
 fn check_searches(record: &Record, may_be_gone: MayBeGone, breaches: &mut Breaches) {

@@ -63,6 +63,10 @@ impl Cluster {
             was_removed: AtomicBool::new(false),
         };
         let servers: Vec<_> = addresses.iter().map(server).collect();
+        for server in &servers {
+            server.host.capacity.limit_bandwidth(scenario.limits.bandwidth);
+            server.host.capacity.limit_processor(scenario.limits.processor);
+        }
         servers[..scenario.nodes].iter().for_each(Server::release);
         for server in &servers[..scenario.nodes] {
             server.wait_until_ready().await?;

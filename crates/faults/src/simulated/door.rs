@@ -68,6 +68,7 @@ impl Server {
 
     async fn ingest(&self, shipment: &Shipment) -> Result<Ack> {
         let request = shipment.encode();
+        self.world.network.upload(shipment.host.as_str(), &self.host.address, request.len()).await;
         self.ask(async move |node| node.ingest.receive(request).await).await
     }
 }

@@ -94,7 +94,7 @@ impl Fleet {
     pub(super) fn check_finished(&self) -> Result<()> {
         let shipping = self.agents.iter().filter(|(_, mishaps)| !mishaps.is_closed());
         let names = Vec::from_iter(shipping.map(|(machine, _)| &machine.address));
-        ensure!(names.is_empty(), "{names:?} still ship");
+        ensure!(names.is_empty(), "{} agents still ship, such as {}", names.len(), names[0]);
         Ok(())
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use reqpath_platform::{Disk, Handler, Machine, NetError, Network, Platform, Service, Uptime};
 use tokio::sync::oneshot;
@@ -53,13 +54,11 @@ impl Machine for Hardware {
     }
 
     fn spawn_compute(&self, work: Box<dyn FnOnce() + Send>) {
-        let delay = self.dials.lock().compute_delay;
-        reqpath_platform::spawn(async move {
-            if !delay.is_zero() {
-                sleep(delay).await;
-            }
-            work();
-        });
+        self.inner.machine.spawn_compute(self.slowed(work));
+    }
+
+    fn spawn_bulk(&self, work: Box<dyn FnOnce() + Send>) {
+        self.inner.machine.spawn_bulk(self.slowed(work));
     }
 }
 
@@ -81,6 +80,14 @@ impl Network for Hardware {
 }
 
 impl Hardware {
+    fn slowed(&self, work: Box<dyn FnOnce() + Send>) -> Box<dyn FnOnce() + Send> {
+        let delay = self.dials.lock().compute_delay;
+        if delay.is_zero() {
+            return work;
+        }
+        Box::new(move || drop(reqpath_platform::spawn(sleep(delay).map(|()| work()))))
+    }
+
     /// When a throttled disk will have written these bytes, after all that it was given before.
     fn queue_write(&self, bytes: usize) -> Option<Instant> {
         let dials = &mut *self.dials.lock();

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub use cluster::{Cluster, Server};
 pub use faults::{Aim, Fault, Strike};
 pub use fleet::{Fleet, Mishap};
-pub use scenario::Scenario;
+pub use scenario::{Limits, Scenario};
 pub use seeds::{Failure, run_seeds};
 
 use crate::{History, Verdict, audit, judge, watch};

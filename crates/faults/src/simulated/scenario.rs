@@ -41,10 +41,18 @@ const RESTARTS: [Fault; 4] = [Kill, PowerLoss, RestartAll, RollingRestart];
 const SINGULAR: [Fault; 10] =
     [CorruptBlobs, TruncatedBlobs, EmptyDisk, OldDisk, Lost, LostAndReplaced, ClockJump, AddNode, Drain, Replace];
 
+/// What each node can take, in bytes a second. [`Capacity`](reqpath_platform::simulation::Capacity) has the model.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Limits {
+    pub bandwidth: Option<f64>,
+    pub processor: Option<f64>,
+}
+
 #[derive(Clone)]
 pub struct Scenario {
     pub seed: u64,
     pub nodes: usize,
+    pub limits: Limits,
     pub workload: Workload,
     pub options: Options,
     pub retention: Retention,
@@ -55,9 +63,18 @@ pub struct Scenario {
 impl Scenario {
     /// Three nodes, default settings and no fault.
     pub fn calm(seed: u64) -> Self {
-        let workload = Workload::parse(include_str!("mesh.toml"), "mesh.toml".as_ref()).expect("the mesh is valid");
+        let (workload, limits) = (mesh(0.2, 5), Limits::default());
         let (options, retention) = (Options::seeded(seed), Retention::default());
-        Scenario { seed, nodes: 3, workload, options, retention, spool_bytes_max: 256 << 20, strikes: Vec::new() }
+        Scenario {
+            seed,
+            nodes: 3,
+            limits,
+            workload,
+            options,
+            retention,
+            spool_bytes_max: 256 << 20,
+            strikes: Vec::new(),
+        }
     }
 
     /// The first fault goes by the seed's remainder, so that each 128 seeds in a row have every fault at the leader and
@@ -99,6 +116,17 @@ impl Scenario {
             2 => self.spool_bytes_max = 16 << 10,
             _ => {}
         }
+        // What nodes know of agents that say nothing, or nothing yet, must outlast the nodes.
+        if self.strikes.iter().any(|strike| RESTARTS.contains(&strike.fault)) && random.random_bool(0.6) {
+            self.options.dead_agents = random.random_range(0..=3);
+            self.options.prompt_agents = self.options.dead_agents > 0 && random.random();
+            self.set_agents_far_behind();
+        }
+    }
+
+    /// A quarter of the agents are up to 30 s late from their start, unless all are prompt.
+    pub fn set_agents_far_behind(&mut self) {
+        self.workload = mesh(0.25, 30);
     }
 
     pub(super) fn spares(&self) -> usize {
@@ -111,6 +139,11 @@ impl Scenario {
             None => Kept { all: self.retention.all, failed: self.retention.failed },
         }
     }
+}
+
+fn mesh(late_share: f64, late_s: u32) -> Workload {
+    let text = format!("{}late_share = {late_share}\nlate_s = {late_s}\n", include_str!("mesh.toml"));
+    Workload::parse(&text, "mesh.toml".as_ref()).expect("the mesh is valid")
 }
 
 fn go_together(one: Fault, other: Fault) -> bool {

@@ -1,5 +1,6 @@
 mod clocks;
 mod operations;
+mod overload;
 mod recovery;
 mod regressions;
 mod seeds;

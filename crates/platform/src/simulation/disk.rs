@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -10,13 +11,15 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::Dice;
+use super::{Capacity, Dice};
 use crate::Disk;
 
 const CAPACITY_BYTES: u64 = 100 << 30;
 
 pub struct SimDisk {
     dice: Dice,
+    /// Is charged for the work on what is read.
+    capacity: Arc<Capacity>,
     state: Mutex<State>,
 }
 
@@ -42,7 +45,7 @@ struct File {
 }
 
 impl SimDisk {
-    pub(super) fn new(dice: Dice) -> Self {
+    pub(super) fn new(dice: Dice, capacity: Arc<Capacity>) -> Self {
         let state = State {
             image: DiskImage::default(),
             ghosts: BTreeMap::new(),
@@ -51,7 +54,7 @@ impl SimDisk {
             full: false,
             failing: false,
         };
-        Self { dice, state: Mutex::new(state) }
+        Self { dice, capacity, state: Mutex::new(state) }
     }
 
     /// How long each operation takes; up to 2 ms until set.
@@ -178,10 +181,12 @@ impl Disk for SimDisk {
     }
 
     async fn read(&self, path: &str) -> io::Result<Bytes> {
-        self.operate(|state| Ok(Bytes::copy_from_slice(&state.file(path)?.bytes))).await
+        let bytes = self.operate(|state| Ok(Bytes::copy_from_slice(&state.file(path)?.bytes))).await;
+        bytes.inspect(|bytes| self.capacity.fetched(bytes.len()))
     }
 
     async fn read_range(&self, path: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.capacity.fetched(range.end.saturating_sub(range.start) as usize);
         self.operate(|state| {
             let part = state.file(path)?.bytes.get(range.start as usize..range.end as usize);
             part.map(Bytes::copy_from_slice).ok_or(ErrorKind::UnexpectedEof.into())

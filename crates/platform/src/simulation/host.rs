@@ -2,20 +2,23 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 
-use super::{Process, SimDisk, World};
+use super::{Capacity, Process, SimDisk, World};
 use crate::{Machine, Platform, Uptime};
 
 /// A machine. Its disk and its clock outlast its processes.
 pub struct Host {
     pub address: String,
     pub disk: Arc<SimDisk>,
+    pub capacity: Arc<Capacity>,
     machine: Arc<SimMachine>,
     process: Mutex<Process>,
 }
 
 struct SimMachine {
     world: World,
+    capacity: Arc<Capacity>,
     clock_error_ns: AtomicI64,
     boots: AtomicU64,
 }
@@ -24,10 +27,12 @@ impl Host {
     pub(super) fn new(world: World, address: &str) -> Self {
         let process = Process::default();
         process.kill();
+        let (capacity, (clock_error_ns, boots)) = (world.network.links.of(address), Default::default());
         Self {
             address: address.to_owned(),
-            disk: Arc::new(SimDisk::new(world.dice.clone())),
-            machine: Arc::new(SimMachine { world, clock_error_ns: AtomicI64::new(0), boots: AtomicU64::new(0) }),
+            disk: Arc::new(SimDisk::new(world.dice.clone(), capacity.clone())),
+            capacity: capacity.clone(),
+            machine: Arc::new(SimMachine { world, capacity, clock_error_ns, boots }),
             process: Mutex::new(process),
         }
     }
@@ -76,6 +81,19 @@ impl Machine for SimMachine {
     }
 
     fn spawn_compute(&self, work: Box<dyn FnOnce() + Send>) {
-        crate::spawn(async move { work() });
+        run_at(self.capacity.job_ends(false), work);
     }
+
+    fn spawn_bulk(&self, work: Box<dyn FnOnce() + Send>) {
+        run_at(self.capacity.job_ends(true), work);
+    }
+}
+
+fn run_at(time: Option<Instant>, work: Box<dyn FnOnce() + Send>) {
+    crate::spawn(async move {
+        if let Some(time) = time {
+            sleep_until(time).await;
+        }
+        work();
+    });
 }

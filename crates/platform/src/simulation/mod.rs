@@ -6,6 +6,7 @@
 #[cfg(not(tokio_unstable))]
 compile_error!("the simulation needs `--cfg tokio_unstable`; RUSTFLAGS replaces the one in .cargo/config.toml");
 
+mod capacity;
 mod disk;
 mod host;
 mod network;
@@ -22,6 +23,7 @@ use rand::{Rng, SeedableRng};
 use tokio::runtime::{Builder, RngSeed};
 use tokio::time::Instant;
 
+pub use capacity::{Capacity, Usage};
 pub use disk::{DiskImage, SimDisk};
 pub use host::Host;
 pub use network::SimNetwork;

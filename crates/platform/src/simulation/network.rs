@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::capacity::{Flow, Links};
 use super::{Dice, Process};
 use crate::network::{check_size, dispatch};
 use crate::{Handler, NetError, Network, Service};
@@ -23,6 +24,7 @@ pub struct SimNetwork {
     wires: Process,
     endpoints: Mutex<BTreeMap<String, Arc<Endpoint>>>,
     faults: Mutex<Faults>,
+    pub(super) links: Links,
 }
 
 #[derive(Default)]
@@ -49,7 +51,8 @@ struct Endpoint {
 
 impl SimNetwork {
     pub(super) fn new(dice: Dice) -> Self {
-        Self { dice, wires: Process::default(), endpoints: Mutex::default(), faults: Mutex::default() }
+        let (wires, endpoints, faults, links) = Default::default();
+        Self { dice, wires, endpoints, faults, links }
     }
 
     /// The one-way delay of every message; up to 2 ms until set.
@@ -91,6 +94,13 @@ impl SimNetwork {
         *self.faults.lock() = Faults::default();
     }
 
+    /// Waits for a request from a client that is not a node to pass the node's link, and charges the node for it.
+    pub async fn upload(&self, client: &str, to: &str, bytes: usize) {
+        let flow = Flow { from: client.to_owned(), to: to.to_owned(), service: None, is_answer: false };
+        self.links.carry(flow, bytes, || true).await;
+        self.links.of(to).was_sent(bytes);
+    }
+
     pub(super) fn attach(self: &Arc<Self>, address: &str, process: Process) -> Arc<dyn Network> {
         self.detach(address);
         let address = address.to_owned();
@@ -125,9 +135,19 @@ impl SimNetwork {
         to: &str,
         service: Service,
         request: Bytes,
+        caller: Weak<()>,
     ) -> Option<Result<Bytes, NetError>> {
-        sleep(self.transit(from, to)?).await;
+        let flow = |from: &str, to: &str, is_answer| Flow {
+            from: from.to_owned(),
+            to: to.to_owned(),
+            service: Some(service),
+            is_answer,
+        };
+        let there = self.transit(from, to)?;
+        self.links.carry(flow(from, to, false), request.len(), || caller.strong_count() > 0).await?;
+        sleep(there).await;
         let endpoint = self.endpoints.lock().get(to).cloned()?;
+        self.links.of(to).was_sent(request.len());
         let handler = endpoint.handlers.lock().get(&service).cloned();
         let (done, handled) = oneshot::channel();
         endpoint.process.spawn(async move { drop(done.send(dispatch(handler, request).await)) });
@@ -136,7 +156,10 @@ impl SimNetwork {
             Err(_) if self.endpoints.lock().contains_key(to) => Err(NetError::NoAnswer(format!("{to} is not running"))),
             Err(_) => return None,
         };
-        sleep(self.transit(to, from)?).await;
+        let (back, bytes) = (self.transit(to, from)?, answer.as_ref().map_or(0, Bytes::len));
+        self.links.carry(flow(to, from, true), bytes, || true).await;
+        sleep(back).await;
+        self.links.of(from).fetched(bytes);
         Some(answer)
     }
 }
@@ -152,7 +175,9 @@ impl Network for Endpoint {
     ) -> Result<Bytes, NetError> {
         check_size(&request).map_err(NetError::Refused)?;
         let (network, from, to) = (self.network.clone(), self.address.clone(), address.to_owned());
-        let trip = async move { network.round_trip(&from, &to, service, request.concat().into()).await };
+        let waiting = Arc::new(());
+        let caller = Arc::downgrade(&waiting);
+        let trip = async move { network.round_trip(&from, &to, service, request.concat().into(), caller).await };
         let trip = self.process.is_alive().then(|| self.network.wires.spawn(trip));
         let answer = async {
             match async { trip?.await.ok()? }.await {
