@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 
-use reqpath_records::{Endpoint, MILLISECOND_NS, Name};
+use reqpath_records::{Endpoint, Instance, MILLISECOND_NS, Name};
 
 use crate::probation::Probation;
 use crate::routes::{Caller, Ticket, Visit};
+use crate::values::{Scanner, Searched, Shared, Values};
 use crate::{Names, Position, Role};
 
 /// Deep enough for a bulk pipeline. A connection that passes it is no longer read.
@@ -30,6 +31,9 @@ pub struct Call {
     /// Whose span this is. The two part when a caller gives up and its callee works on.
     pub for_client: bool,
     pub for_server: bool,
+    /// For the client's span.
+    pub shares: Option<Shared>,
+    pub(crate) searched: Searched,
     /// The protocol's own mark, such as a stream id.
     pub(crate) tag: u32,
     pub(crate) stage: Stage,
@@ -108,12 +112,18 @@ pub struct Findings {
     pub losses: Losses,
     /// Calls that began before this time may have been reported as open.
     pub(crate) reported_ns: i64,
+    values: Values,
     begun: u64,
 }
 
 impl Findings {
     pub fn new(names: Names) -> Self {
         Findings { names, ..Findings::default() }
+    }
+
+    pub fn take_finished(&mut self) -> impl Iterator<Item = Call> {
+        self.finished.iter().filter(|call| call.for_server).for_each(|call| self.values.release(call));
+        self.finished.drain(..)
     }
 
     /// For [`Call::number`].
@@ -143,6 +153,7 @@ pub(crate) struct Calls<'a> {
     pub findings: &'a mut Findings,
     /// The client's, then the server's.
     pub ends: [Endpoint; 2],
+    pub owners: [Option<Instance>; 2],
     pub now_ns: i64,
     /// The chunk's acknowledgement number, if requests may have been missed.
     pub doubted_ack: Option<u32>,
@@ -175,6 +186,8 @@ impl Calls<'_> {
             resp_bytes: 0,
             for_client: true,
             for_server: true,
+            shares: None,
+            searched: Searched::default(),
             tag: 0,
             stage: Stage::Asked,
             heard_ns: 0,
@@ -225,6 +238,18 @@ impl Calls<'_> {
         if let Some(call) = call {
             call.add_bytes(role, bytes);
         }
+    }
+
+    /// Looks for values in a part of the newest request or of the passing response.
+    pub fn search(&mut self, role: Role, scan: impl FnOnce(&mut Scanner)) {
+        let index = if role == Role::Client { self.open.len().checked_sub(1) } else { self.answering().map(|_| 0) };
+        if let Some(index) = index {
+            self.search_in(index, role, scan);
+        }
+    }
+
+    pub fn search_in(&mut self, index: usize, role: Role, scan: impl FnOnce(&mut Scanner)) {
+        self.findings.values.search(&mut self.open[index], role, self.owners, self.now_ns, scan);
     }
 
     pub fn finish_answer(&mut self) {

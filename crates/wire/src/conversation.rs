@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use reqpath_records::{Endpoint, MILLISECOND_NS, REQUEST_NS_MAX};
+use reqpath_records::{Endpoint, Instance, MILLISECOND_NS, REQUEST_NS_MAX};
 
 use crate::calls::{Calls, Handover, Stage};
 use crate::framer::{Framer, Protocol};
@@ -53,6 +53,8 @@ impl State {
 pub struct Conversation {
     client: Side,
     ends: [Endpoint; 2],
+    /// By side.
+    owners: [Option<Instance>; 2],
     /// Every byte since the connection opened was seen.
     whole: bool,
     /// No byte has been passed over, so both directions stand at the start of a message.
@@ -75,6 +77,7 @@ impl Conversation {
         Conversation {
             client,
             ends,
+            owners: [None; 2],
             whole,
             at_start,
             reversed: false,
@@ -86,6 +89,11 @@ impl Conversation {
             open,
             probation: None,
         }
+    }
+
+    /// Values are compared among the calls of one owner.
+    pub fn set_owners(&mut self, client: Option<Instance>, server: Option<Instance>) {
+        self.owners = if self.client == Side::First { [client, server] } else { [server, client] };
     }
 
     pub fn client(&self) -> Side {
@@ -192,6 +200,7 @@ impl Conversation {
         let mut calls = calls_at(&mut self.open, &mut self.probation, findings, chunk.time_ns);
         calls.ends = [self.client, self.client.other()].map(|side| self.ends[side as usize]);
         calls.doubted_ack = (!self.whole).then_some(chunk.ack);
+        calls.owners = [self.client, self.client.other()].map(|side| self.owners[side as usize]);
         (calls.crossed, calls.reversed) = (chunk.crossed, self.reversed);
         let mut rest: &[u8] = &[];
         match &mut self.state {
@@ -312,6 +321,7 @@ fn calls_at<'a>(
         probation,
         findings,
         ends: [Endpoint { octets: [0; 16], port: 0 }; 2],
+        owners: [None; 2],
         now_ns,
         doubted_ack: None,
         crossed: false,

@@ -22,11 +22,21 @@ pub(crate) struct Head<'a> {
     pub at: Position,
 }
 
+impl<'a> Head<'a> {
+    /// As much of a unit of this length as is in view.
+    pub fn up_to(&self, length: u64) -> &'a [u8] {
+        &self.bytes[..length.min(self.bytes.len() as u64) as usize]
+    }
+}
+
 pub(crate) trait Protocol: Send {
     /// Whether a packet's bytes look like the start of a message. `turned` says that the other end spoke last.
     fn resumes(&self, role: Role, bytes: &[u8], turned: bool) -> bool;
 
     fn head(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Step;
+
+    /// More of the unit, from a later packet than its head.
+    fn body(&mut self, _role: Role, _bytes: &[u8], _calls: &mut Calls) {}
 
     /// The unit's last byte has passed.
     fn tail(&mut self, role: Role, calls: &mut Calls);
@@ -95,6 +105,8 @@ impl Framer {
                         return &[];
                     }
                 }
+            } else {
+                protocol.body(role, &rest[..self.skip.min(rest.len() as u64) as usize], calls);
             }
             rest = &rest[self.pass(protocol, role, rest.len() as u64, calls) as usize..];
         }

@@ -134,16 +134,28 @@ impl Http1 {
             _ => return Err(Step::Invalid),
         };
         let unit = framing.as_ref().map_or((head.bytes.len() as u64, Expect::Unknown), Framing::first_unit);
+        let (headers, head_bytes) = framing
+            .as_ref()
+            .map_or((&[][..], head.bytes.len()), |framing| (framing.headers, framing.head_bytes as usize));
         if role == Role::Server {
-            return self.response(head, framing, unit, calls);
+            let unit = self.response(head, framing, unit, calls)?;
+            calls.search(role, |scanner| {
+                scanner.text(value_of(headers, "location").unwrap_or_default());
+                scanner.body(&head.up_to(unit.0)[head_bytes..]);
+            });
+            return Ok(unit);
         }
         let (method, target, rest) = split_request_line(head.bytes).unwrap_or((b"", b"", b" "));
-        let headers = framing.as_ref().map_or(&[][..], |framing| framing.headers);
         calls.begin_http(method, target, rest.is_empty(), |name| value_of(headers, name), head.at).tag = match method {
             b"HEAD" => HEAD,
             b"CONNECT" => CONNECT,
             _ => 0,
         };
+        calls.search(role, |scanner| {
+            scanner.text(target);
+            headers.iter().for_each(|header| scanner.header(header.name.as_bytes(), header.value));
+            scanner.body(&head.up_to(unit.0)[head_bytes..]);
+        });
         Ok(unit)
     }
 
@@ -153,8 +165,7 @@ impl Http1 {
         if status < 200 && status != 101 {
             return Ok(bare);
         }
-        let upgrade = &head.bytes[..head.bytes.len().min(bare.0 as usize)];
-        if status == 101 && memchr::memmem::find(upgrade, b"h2c").is_some() {
+        if status == 101 && memchr::memmem::find(head.up_to(bare.0), b"h2c").is_some() {
             (self.then, self.ends_response) = (Some(Handover::Http2), true);
             return Ok(bare);
         }
@@ -193,10 +204,14 @@ impl Http1 {
     }
 }
 
-fn chunk(bytes: &[u8]) -> Unit {
-    match httparse::parse_chunk_size(bytes) {
+fn chunk(role: Role, head: &Head, calls: &mut Calls) -> Unit {
+    match httparse::parse_chunk_size(head.bytes) {
         Ok(Status::Complete((line, 0))) => Ok((line as u64, Expect::Trailer)),
-        Ok(Status::Complete((line, size))) => Ok((size.saturating_add(line as u64 + 2), Expect::ChunkSize)),
+        Ok(Status::Complete((line, size))) => {
+            let length = size.saturating_add(line as u64 + 2);
+            calls.search(role, |scanner| scanner.body(&head.up_to(length)[line..]));
+            Ok((length, Expect::ChunkSize))
+        }
         Ok(Status::Partial) => Err(Step::NeedMore),
         Err(_) => Err(Step::Invalid),
     }
@@ -214,9 +229,12 @@ impl Protocol for Http1 {
                 self.message(role, head, calls)
             }
             Expect::OfferedBody(Some(length)) => Ok((length, Expect::Head)),
-            Expect::OfferedBody(None) | Expect::ChunkSize => chunk(head.bytes),
+            Expect::OfferedBody(None) | Expect::ChunkSize => chunk(role, head, calls),
             Expect::Trailer => self.trailer(role, head.bytes),
-            Expect::UntilClose => Ok((head.bytes.len() as u64, Expect::UntilClose)),
+            Expect::UntilClose => {
+                self.body(role, head.bytes, calls);
+                Ok((head.bytes.len() as u64, Expect::UntilClose))
+            }
             Expect::Unknown if sniff(head.bytes) == Some(role) => self.message(role, head, calls),
             Expect::Unknown => Err(Step::Invalid),
         };
@@ -228,6 +246,10 @@ impl Protocol for Http1 {
                 Step::Unit(length)
             },
         )
+    }
+
+    fn body(&mut self, role: Role, bytes: &[u8], calls: &mut Calls) {
+        calls.search(role, |scanner| scanner.body(bytes));
     }
 
     fn tail(&mut self, role: Role, calls: &mut Calls) {

@@ -1,6 +1,7 @@
 //! Finds the calls in the two byte streams of a TCP connection. It reads no clock and touches no socket.
 //!
-//! Payload goes in, and only a [`Call`] comes out: a bounded name, times, a status and sizes.
+//! Payload goes in, and only a [`Call`] comes out: a bounded name, times, a status, sizes, and which
+//! other call it shares a value with.
 
 mod alpn;
 mod calls;
@@ -18,11 +19,13 @@ mod sniff;
 mod sql;
 mod tls;
 mod turns;
+mod values;
 
 pub use calls::{Call, Findings, Losses};
 pub use conversation::{Conversation, Ending};
 pub use names::Names;
 pub use routes::RoutePattern;
+pub use values::Shared;
 
 /// The longest that a call's start or end may stay undecided after it happened.
 pub const UNDECIDED_NS_MAX: i64 = reqpath_records::SECOND_NS;

@@ -4,6 +4,7 @@
 use crate::calls::{Calls, Handover, Stage};
 use crate::framer::{Head, Protocol, Step};
 use crate::sql::{self, Prepared};
+use crate::values::Scanner;
 use crate::{Role, big_endian};
 
 const HEADER_BYTES: usize = 5;
@@ -20,6 +21,9 @@ const VERSION_3: std::ops::Range<u32> = 0x3_0000..0x3_0100;
 /// The client's messages that are each answered, and the server's messages that complete such an answer.
 const ASKING_TYPES: &[u8] = b"PBDEC";
 const COMPLETING_TYPES: &[u8] = b"123TnCIs";
+
+/// The client's and the server's messages that hold values.
+const SEARCHED_TYPES: [&[u8]; 2] = [b"QPB", b"D"];
 
 /// A call's tag once a Bind has given it its name.
 const NAMED: u32 = 1;
@@ -68,6 +72,32 @@ fn is_message_chain(bytes: &[u8], wire_bytes: usize, types: &[u8]) -> bool {
 fn message_bytes(header: &[u8], types: &[u8]) -> Option<usize> {
     let length = big_endian(header.get(1..HEADER_BYTES)?);
     (types.contains(&header[0]) && (4..MESSAGE_BYTES_MAX).contains(&length)).then_some(length as usize + 1)
+}
+
+/// A statement's literals, a Bind's parameters or a row's columns.
+fn scan(kind: u8, mut body: &[u8], scanner: &mut Scanner) -> Option<()> {
+    let names = match kind {
+        b'P' => 1,
+        b'B' => 2,
+        _ => 0,
+    };
+    for _ in 0..names {
+        body = &body[memchr::memchr(0, body)? + 1..];
+    }
+    match kind {
+        b'Q' | b'P' => return body.split(|byte| *byte == 0).next().map(|statement| scanner.sql(statement)),
+        b'B' => {
+            let formats = big_endian(body.split_off(..2)?) as usize;
+            body.split_off(..2 * formats)?;
+        }
+        _ => {}
+    }
+    for _ in 0..big_endian(body.split_off(..2)?) {
+        // A null's length is -1.
+        let length = (big_endian(body.split_off(..4)?) as i32).max(0) as usize;
+        scanner.field(body.split_off(..length.min(body.len()))?);
+    }
+    Some(())
 }
 
 impl Postgres {
@@ -179,6 +209,9 @@ impl Protocol for Postgres {
             self.client_message(kind, &head.bytes[HEADER_BYTES..length.min(head.bytes.len())], head, calls);
         } else {
             return Step::NeedMore;
+        }
+        if SEARCHED_TYPES[role as usize].contains(&kind) {
+            calls.search(role, |scanner| _ = scan(kind, &head.up_to(length as u64)[HEADER_BYTES..], scanner));
         }
         calls.add_bytes(role, length as u64);
         Step::Unit(length as u64)

@@ -100,6 +100,7 @@ impl UnknownProtocol {
             Role::Client => self.turns.request("TCP".into(), chunk.start(), bytes, calls),
             Role::Server => self.turns.response(bytes, QUIET_NS, calls),
         }
+        calls.search(role, |scanner| scanner.text(chunk.bytes));
     }
 
     fn overlaps(&mut self, role: Role, chunk: &Chunk, begins_turn: bool) -> bool {

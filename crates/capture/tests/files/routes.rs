@@ -143,3 +143,10 @@ fn rules_may_be_saved_as_utf16_or_with_a_byte_order_mark() {
         assert_eq!(named_by(&bytes, "/zz/alice"), "/zz/{name}");
     }
 }
+
+#[test]
+fn a_word_that_one_program_follows_with_many_ids_is_a_route() {
+    for (header, expected) in [("Host: a", "/wibble/{id}"), ("Cookie: a", "/{id}/{id}")] {
+        assert_eq!(behind_proxy((0..50).map(|index| (format!("/wibble/{index}"), header.into()))), [expected]);
+    }
+}

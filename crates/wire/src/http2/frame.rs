@@ -68,7 +68,7 @@ impl Frame {
         bytes.get(HEADER_BYTES..HEADER_BYTES + 4).map(|id| big_endian(id) & 0x7fff_ffff)
     }
 
-    /// As much of its header block as is in `bytes`, which begin with the frame.
+    /// As much of its header block or data as is in `bytes`, which begin with the frame.
     pub fn block(self, bytes: &[u8]) -> &[u8] {
         let padded = self.kind != CONTINUATION && self.has(PADDED);
         let padding = bytes.get(HEADER_BYTES).filter(|_| padded).map_or(0, |length| usize::from(*length));

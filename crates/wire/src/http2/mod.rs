@@ -126,6 +126,11 @@ impl Http2 {
         if frame.stream > self.newest_stream && !(may_be_trailers && self.newest_stream == 0) {
             self.newest_stream = frame.stream;
             begin(fields, at, calls).tag = frame.stream;
+            calls.search(Role::Client, |scanner| {
+                // A method's name is no value.
+                scanner.text(fields.path.as_deref().filter(|_| fields.is_grpc != Some(true)).unwrap_or_default());
+                fields.custom.iter().for_each(|value| scanner.header(b"", value));
+            });
             self.fail_unserved(calls);
         }
     }
@@ -183,8 +188,11 @@ impl Protocol for Http2 {
             _ => {}
         }
         if let Some(index) = index_of(frame.stream, calls) {
+            calls.open[index].add_bytes(role, frame.length as u64);
+            if frame.kind == DATA {
+                calls.search_in(index, role, |scanner| scanner.body(frame.block(head.bytes)));
+            }
             let call = &mut calls.open[index];
-            call.add_bytes(role, frame.length as u64);
             match (frame.kind, role) {
                 (RST_STREAM, Role::Client) => calls.leave(index),
                 (RST_STREAM, Role::Server) => {

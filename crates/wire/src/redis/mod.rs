@@ -1,4 +1,4 @@
-//! Redis's protocol, RESP 2 and 3. A call is one command and its reply; only the command's first word is read.
+//! Redis's protocol, RESP 2 and 3. A call is one command and its reply; only the command's first word names it.
 
 mod commands;
 
@@ -127,6 +127,15 @@ fn reply_mode(bytes: &[u8], offset: usize) -> Result<(Option<Replies>, usize), S
     Ok((modes.into_iter().find(|(text, _)| word.eq_ignore_ascii_case(text.as_bytes())).map(|(_, mode)| mode), end))
 }
 
+/// A string's or an integer's text.
+fn content(value: &[u8]) -> &[u8] {
+    match value[0] {
+        b'$' => memchr::memchr(b'\n', value).map_or(&[], |end| &value[end..]),
+        b':' => value,
+        _ => &[],
+    }
+}
+
 fn is_failure(method: Name, reply: &[u8]) -> bool {
     let begins_with = |texts: &[&[u8]]| texts.iter().any(|text| reply.starts_with(text));
     let is_expected = || begins_with(&SIGNALS) || (PROBING_COMMANDS.contains(&method.as_str()) && begins_with(&LACKS));
@@ -236,7 +245,11 @@ impl Protocol for Redis {
                 self.remaining[role as usize] = remaining.saturating_sub(1).saturating_add(nested);
                 match role {
                     Role::Client if self.unanswered => calls.count_unparsed(length),
-                    _ => calls.add_bytes(role, length),
+                    Role::Server if self.pushing => {}
+                    _ => {
+                        calls.add_bytes(role, length);
+                        calls.search(role, |scanner| scanner.text(content(head.up_to(length))));
+                    }
                 }
                 Step::Unit(length)
             },

@@ -28,6 +28,11 @@ impl Caller {
         let credential = ["authorization", "cookie"].into_iter().find_map(&header).map(hash);
         Caller { address: hash(forwarded.unwrap_or(&peer.octets)), forwarded: forwarded.is_some(), credential }
     }
+
+    /// Nothing says that a person is behind it.
+    pub(super) fn is_anonymous(self) -> bool {
+        !self.forwarded && self.credential.is_none()
+    }
 }
 
 /// Each with whether it is known to differ from the others.

@@ -16,7 +16,7 @@ use rustc_hash::FxBuildHasher;
 pub(crate) use self::caller::Caller;
 pub use self::pattern::RoutePattern;
 pub(crate) use self::trials::Ticket;
-use self::trials::{Terms, Trials};
+use self::trials::{Terms, Trials, Word};
 use self::vocabulary::{Class, Follows};
 
 const VARIABLE: &str = "{id}";
@@ -74,7 +74,11 @@ impl Routes {
                 (Class::Unknown, _) => {
                     let is_ruled_out = self.patterns.iter().any(|pattern| pattern.has_variable_at(depth, path));
                     let terms = Terms::after(if is_ruled_out { Follows::Collection } else { follows });
-                    let tried = self.trials.hear(place, word_key, terms, visit, &mut ticket);
+                    let next = segments.peek().map(|(_, next)| *next);
+                    let value = next
+                        .filter(|next| vocabulary::classify(next) == Class::Value)
+                        .map(|value| FxBuildHasher.hash_one(value) as u32);
+                    let tried = self.trials.hear(place, Word { key: word_key, value }, terms, visit, &mut ticket);
                     (tried == Some(true), tried.is_some())
                 }
             };

@@ -1,5 +1,5 @@
-//! How a word that is in no list shows itself to be a fixed route: it is served, several callers use it, and its place
-//! has stopped bringing new words. Words and places are held only as hashes.
+//! How a word that is in no list shows itself to be a fixed route: it is served, several callers use it (or a
+//! program does, with many different ids after it), and its place has stopped bringing new words. Words and places are held only as hashes.
 
 use reqpath_records::SECOND_NS;
 use rustc_hash::FxHashMap;
@@ -16,6 +16,8 @@ const CALLERS_MIN: usize = 4;
 /// Over a longer time, one person's addresses add up.
 const CALLERS_WITHIN_NS: i64 = 600 * SECOND_NS;
 
+const VALUES_MIN: usize = 8;
+
 const ENTRIES_MAX: usize = 8192;
 const SWEEPS_APART_NS: i64 = 60 * SECOND_NS;
 const NOT_FOUND: u16 = 404;
@@ -24,10 +26,17 @@ const NOT_FOUND: u16 = 404;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Ticket(u64);
 
+pub(super) struct Word {
+    pub key: u64,
+    /// The hash of the id that follows it.
+    pub value: Option<u32>,
+}
+
 /// What a word must show, which depends on what it follows.
 #[derive(Clone, Copy)]
 pub(super) struct Terms {
-    callers_min: usize,
+    /// `None` where no evidence is enough.
+    callers_min: Option<usize>,
     /// With more unknown words than this, a place holds values.
     words_max: u8,
 }
@@ -35,10 +44,10 @@ pub(super) struct Terms {
 impl Terms {
     pub fn after(follows: Follows) -> Terms {
         let (callers_min, words_max) = match follows {
-            Follows::Prefix => (1, 64),
-            Follows::Nothing => (CALLERS_MIN, 64),
-            Follows::Other => (CALLERS_MIN, 16),
-            Follows::Collection | Follows::Owner => (usize::MAX, 16),
+            Follows::Prefix => (Some(1), 64),
+            Follows::Nothing => (Some(CALLERS_MIN), 64),
+            Follows::Other => (Some(CALLERS_MIN), 16),
+            Follows::Collection | Follows::Owner => (None, 16),
         };
         Terms { callers_min, words_max }
     }
@@ -63,6 +72,7 @@ struct Trial {
     requests: u8,
     callers: Callers,
     callers_since_ns: i64,
+    values: Vec<u32>,
     proved: bool,
 }
 
@@ -94,7 +104,7 @@ impl Trials {
     pub(super) fn hear(
         &mut self,
         place: u64,
-        word: u64,
+        Word { key: word, value }: Word,
         terms: Terms,
         visit: &Visit,
         ticket: &mut Option<Ticket>,
@@ -111,10 +121,11 @@ impl Trials {
             requests: 0,
             callers: Callers::default(),
             callers_since_ns: visit.time_ns,
+            values: Vec::new(),
             proved: false,
         });
         if !self.frozen && !trial.proved {
-            trial.note(visit);
+            trial.note(visit, value);
             *ticket = Some(Ticket(word));
         }
         let has_settled = self.frozen || visit.time_ns - newest_ns >= SETTLING_NS;
@@ -152,17 +163,20 @@ impl Trials {
 
 impl Trial {
     fn has_enough(&self, terms: Terms) -> bool {
-        self.requests >= REQUESTS_MIN && self.callers.count() >= terms.callers_min
+        let is_wide = |min| self.callers.count() >= min || self.values.len() >= VALUES_MIN;
+        self.requests >= REQUESTS_MIN && terms.callers_min.is_some_and(is_wide)
     }
 
-    fn note(&mut self, visit: &Visit) {
-        if self.has_enough(self.terms) {
+    fn note(&mut self, visit: &Visit, value: Option<u32>) {
+        if self.terms.callers_min.is_none() || self.has_enough(self.terms) {
             return;
         }
         if visit.time_ns - self.callers_since_ns > CALLERS_WITHIN_NS {
             (self.callers, self.callers_since_ns) = (Callers::default(), visit.time_ns);
         }
         self.requests = self.requests.saturating_add(1);
-        self.callers.note((visit.caller)());
+        let caller = (visit.caller)();
+        self.values.extend(value.filter(|value| caller.is_anonymous() && !self.values.contains(value)));
+        self.callers.note(caller);
     }
 }

@@ -3,6 +3,8 @@
 //! What the handshake agreed is unknown on a connection that was joined midway, so the end of a result set is told by
 //! the packets alone: an old-style EOF is 5 bytes long and comes twice, and the OK that replaced it is longer.
 
+mod parameters;
+
 use reqpath_records::Name;
 
 use crate::Role;
@@ -131,6 +133,10 @@ impl Mysql {
             && let Some(method) = self.command(*command, argument, calls)
         {
             calls.begin(method, head.at).tag = (*command).into();
+            calls.search(Role::Client, |scanner| match *command {
+                COM_STMT_EXECUTE => parameters::scan(argument.get(9..).unwrap_or_default(), scanner),
+                _ => scanner.sql(argument),
+            });
         }
     }
 
@@ -187,7 +193,17 @@ impl Mysql {
             (call.status, call.error, self.expect) = (status, Some(true), Expect::Nothing);
         } else if kind != ERR {
             call.error = Some(false);
-            self.expect = self.after(call.tag as u8, payload, length);
+            let command = call.tag as u8;
+            let is_row = matches!(self.expect, Expect::Columns | Expect::Rows)
+                && kind != EOF
+                && !payload.starts_with(b"\x03def");
+            if is_row && command == COM_QUERY {
+                let mut row = payload;
+                calls.search(Role::Server, |scanner| {
+                    std::iter::from_fn(|| parameters::take_counted(&mut row)).for_each(|column| scanner.field(column));
+                });
+            }
+            self.expect = self.after(command, payload, length);
         }
     }
 

@@ -1,0 +1,292 @@
+//! Which request a call works for, from a rare value that both hold: an id in a path, a key, a parameter.
+//!
+//! The parsers pass the first bytes of each message to a `Scanner`, which reduces them to hashes. A request *holds* its
+//! values while it is open, and a reply holds its values for the request that its call belongs to, or else for a short
+//! time. A request and those replies are a *family*. A call shares with the one family that holds clearly more of its
+//! values than any other.
+//!
+//! Two kinds of value prove nothing, and are found out as they pass. A *hot* one is in many of a process's requests or
+//! replies, like a constant header. A *stray* one turns up in calls while nobody holds it, like the 10 of `LIMIT 10`.
+//!
+//! Both tables have a fixed size and forget the oldest. Hashes never leave this module.
+
+mod protobuf;
+mod scanner;
+
+use reqpath_records::{Instance, Kind, MILLISECOND_NS};
+use rustc_hash::FxHashMap;
+
+pub(crate) use self::scanner::Scanner;
+use self::scanner::{Room, Value};
+use crate::{Call, Role};
+
+/// 8 MiB, or several seconds of values at 10,000 calls a second.
+const BUCKETS: usize = 1 << 17;
+const HOLDERS: usize = 1 << 17;
+const PROCESSES_MAX: usize = 4096;
+
+/// How long a reply of no known request holds its values, from when it came or was last of use.
+const RECENT_MS: u32 = 2000;
+/// A process that has made no calls for this long, or served no requests, is not searched.
+const ACTIVE_MS: u32 = 60_000;
+/// A request's values outlast others that are this much newer, when room is short.
+const REQUEST_FAVOUR_MS: u32 = 5000;
+
+/// A value warms when it comes again within this many requests, and cools when it takes longer.
+const HOT_GAP_REQUESTS: u16 = 8;
+const HOT: u8 = 3;
+const HEAT_MAX: u8 = 15;
+/// Each use with no holder adds one, and each such time takes one away.
+const STRAY: u8 = 2;
+const STRAYS_MAX: u8 = 30;
+const STRAY_MS: u32 = 4000;
+/// By how much one family must lead: a number of two digits, or a word of four letters.
+const LEAD_MIN: u16 = 2;
+
+/// The span that a call shares a value with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shared {
+    /// Of that span's [`Call`].
+    pub number: u64,
+    pub kind: Kind,
+}
+
+/// What the search keeps in each call.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Searched {
+    /// The serial numbers of the client's and the server's holder, or zero.
+    holders: [u32; 2],
+    /// In the request and in the response.
+    used: [Room; 2],
+    /// The weight of the evidence for `Call::shares`.
+    weight: u16,
+}
+
+/// One side of a call.
+#[derive(Clone, Copy)]
+struct Holder {
+    serial: u32,
+    /// The serial number of the request that it works for, or of the first call in a chain of replies.
+    family: u32,
+    until_ms: u32,
+    kind: Kind,
+    number: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    tag: u32,
+    keep_until_ms: u32,
+    holders: [u32; 3],
+    /// The latest call that used it.
+    user: u32,
+    strayed_ms: u32,
+    /// How many requests its process had had when it was last held.
+    ordinal: u16,
+    heat: u8,
+    strays: u8,
+}
+
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Bucket([Entry; 2]);
+
+#[derive(Default)]
+struct Process {
+    /// Until when it counts as making calls, and as serving requests.
+    active_until_ms: [u32; 2],
+    requests: u16,
+}
+
+struct Vote {
+    holder: Holder,
+    weight: u16,
+}
+
+#[derive(Default)]
+pub(crate) struct Values {
+    buckets: Vec<Bucket>,
+    holders: Holders,
+    processes: FxHashMap<Instance, Process>,
+    first_ns: Option<i64>,
+    found: Vec<Value>,
+    /// For the call with this serial number, whose request may come in several parts.
+    votes: (u32, Vec<Vote>),
+}
+
+/// A ring, by serial number.
+#[derive(Default)]
+struct Holders {
+    ring: Vec<Holder>,
+    newest: u32,
+    now_ms: u32,
+}
+
+/// Milliseconds wrap after 49 days.
+fn is_after(a_ms: u32, b_ms: u32) -> bool {
+    a_ms.wrapping_sub(b_ms) as i32 > 0
+}
+
+impl Holders {
+    fn add(&mut self, call: &Call, kind: Kind) -> u32 {
+        self.newest = self.newest.checked_add(1).unwrap_or(1);
+        let holder = Holder { serial: self.newest, family: self.newest, until_ms: 0, kind, number: call.number };
+        let index = self.newest as usize % HOLDERS;
+        if index >= self.ring.len() {
+            self.ring.resize(index + 1, Holder { serial: 0, ..holder });
+        }
+        self.ring[index] = holder;
+        self.newest
+    }
+
+    fn get(&mut self, serial: u32) -> Option<&mut Holder> {
+        self.ring.get_mut(serial as usize % HOLDERS).filter(|holder| holder.serial == serial && serial != 0)
+    }
+
+    /// A holder lives as long as the head of its family. A request is taken out when it ends.
+    fn living(&mut self, serial: u32) -> Option<Holder> {
+        let (holder, now_ms) = (*self.get(serial)?, self.now_ms);
+        let head = self.get(holder.family)?;
+        (head.kind == Kind::Server || is_after(head.until_ms, now_ms)).then_some(holder)
+    }
+
+    fn prolong(&mut self, family: u32) {
+        let until_ms = self.now_ms.wrapping_add(RECENT_MS);
+        self.get(family).into_iter().for_each(|head| head.until_ms = until_ms);
+    }
+}
+
+impl Values {
+    /// Searches a part of a call's request or response. `owners` are the client's and the server's.
+    pub fn search(
+        &mut self,
+        call: &mut Call,
+        sender: Role,
+        owners: [Option<Instance>; 2],
+        now_ns: i64,
+        scan: impl FnOnce(&mut Scanner),
+    ) {
+        if call.searched.used[sender as usize].is_full() {
+            return;
+        }
+        self.holders.now_ms = ((now_ns - *self.first_ns.get_or_insert(now_ns)) / MILLISECOND_NS) as u32;
+        let [client, server] = [Role::Client, Role::Server].map(|role| {
+            let owner = owners[role as usize].filter(|_| role == Role::Client || sender == Role::Client)?;
+            Some((owner.stable_hash(), self.take_part(call, role, owner)?))
+        });
+        if client.is_none() && server.is_none() {
+            return;
+        }
+        self.buckets.resize(BUCKETS, Bucket::default());
+        self.found.clear();
+        scan(&mut Scanner::new(&mut self.found, &mut call.searched.used[sender as usize]));
+        let [as_client, as_server] = call.searched.holders;
+        match (sender, client) {
+            (Role::Client, Some((process, _))) => self.vote(call, process),
+            (Role::Server, Some((process, ordinal))) => self.hold(as_client, process, ordinal),
+            (_, None) => {}
+        }
+        if let Some((process, ordinal)) = server {
+            self.hold(as_server, process, ordinal);
+        }
+    }
+
+    /// The server's side of a call has ended.
+    pub fn release(&mut self, call: &Call) {
+        self.holders.get(call.searched.holders[Role::Server as usize]).into_iter().for_each(|holder| holder.serial = 0);
+    }
+
+    /// Gives the call's side a holder, and the process's count of requests, if that process both serves and calls.
+    fn take_part(&mut self, call: &mut Call, role: Role, owner: Instance) -> Option<u16> {
+        let now_ms = self.holders.now_ms;
+        if self.processes.len() >= PROCESSES_MAX {
+            self.processes.clear();
+        }
+        let process = self.processes.entry(owner).or_insert(Process { active_until_ms: [now_ms; 2], requests: 0 });
+        process.active_until_ms[role as usize] = now_ms.wrapping_add(ACTIVE_MS);
+        if !process.active_until_ms.iter().all(|until_ms| is_after(*until_ms, now_ms)) {
+            return None;
+        }
+        if call.searched.holders[role as usize] == 0 {
+            process.requests = process.requests.wrapping_add((role == Role::Server).into());
+            let kind = if role == Role::Client { Kind::Client } else { Kind::Server };
+            call.searched.holders[role as usize] = self.holders.add(call, kind);
+        }
+        Some(process.requests)
+    }
+
+    fn hold(&mut self, serial: u32, process: u64, ordinal: u16) {
+        let Some(holder) = self.holders.get(serial).copied() else { return };
+        self.holders.prolong(holder.family);
+        let keep_until_ms =
+            self.holders.now_ms.wrapping_add(if holder.kind == Kind::Server { REQUEST_FAVOUR_MS } else { 0 });
+        for value in &self.found {
+            let entry = entry(&mut self.buckets, process, value, keep_until_ms);
+            let living = entry.holders.map(|serial| self.holders.living(serial));
+            // A reply that repeats its call's value is not where that value came from.
+            if entry.user == serial || living.iter().flatten().any(|other| other.family == holder.family) {
+                continue;
+            }
+            let is_again = entry.holders != [0; 3] && ordinal.wrapping_sub(entry.ordinal) <= HOT_GAP_REQUESTS;
+            entry.heat = if is_again { HEAT_MAX.min(entry.heat + 1) } else { entry.heat / 2 };
+            entry.ordinal = ordinal;
+            match living.iter().position(Option::is_none) {
+                Some(free) => entry.holders[free] = serial,
+                None => entry.heat = HEAT_MAX,
+            }
+        }
+    }
+
+    fn vote(&mut self, call: &mut Call, process: u64) {
+        let (serial, now_ms) = (call.searched.holders[Role::Client as usize], self.holders.now_ms);
+        let (voting, votes) = &mut self.votes;
+        if std::mem::replace(voting, serial) != serial {
+            votes.clear();
+        }
+        for value in &self.found {
+            let entry = entry(&mut self.buckets, process, value, now_ms);
+            if std::mem::replace(&mut entry.user, serial) == serial || entry.heat >= HOT {
+                continue;
+            }
+            let living =
+                entry.holders.map(|serial| self.holders.living(serial).filter(|holder| holder.number != call.number));
+            let forgiven = now_ms.wrapping_sub(entry.strayed_ms) / STRAY_MS;
+            let strays = u32::from(entry.strays).saturating_sub(forgiven) as u8;
+            if living.iter().all(Option::is_none) {
+                (entry.strays, entry.strayed_ms) = (STRAYS_MAX.min(strays + 1), now_ms);
+            }
+            for holder in living.into_iter().flatten().filter(|_| strays < STRAY) {
+                match votes.iter_mut().find(|vote| vote.holder.family == holder.family) {
+                    Some(vote) => {
+                        vote.weight += value.weight;
+                        vote.holder = if holder.kind == Kind::Server { holder } else { vote.holder };
+                    }
+                    None => votes.push(Vote { holder, weight: value.weight }),
+                }
+            }
+        }
+        votes.sort_unstable_by_key(|vote| std::cmp::Reverse(vote.weight));
+        let Some(best) = votes.first().filter(|best| best.weight >= call.searched.weight) else { return };
+        let winner = Some(best.holder).filter(|_| best.weight >= votes.get(1).map_or(0, |next| next.weight) + LEAD_MIN);
+        call.searched.weight = best.weight;
+        call.shares = winner.map(|holder| Shared { number: holder.number, kind: holder.kind });
+        let family = winner.map_or(serial, |holder| holder.family);
+        self.holders.get(serial).into_iter().for_each(|own| own.family = family);
+        self.holders.prolong(family);
+    }
+}
+
+fn entry<'a>(buckets: &'a mut [Bucket], process: u64, value: &Value, keep_until_ms: u32) -> &'a mut Entry {
+    let key = value.hash ^ process;
+    let (tag, Bucket(entries)) = ((key >> 32) as u32, &mut buckets[key as usize % BUCKETS]);
+    let index = entries.iter().position(|entry| entry.tag == tag).unwrap_or_else(|| {
+        let oldest = usize::from(entries[1].tag == 0 || is_after(entries[0].keep_until_ms, entries[1].keep_until_ms));
+        entries[oldest] = Entry { tag, keep_until_ms, ..Entry::default() };
+        oldest
+    });
+    let entry = &mut entries[index];
+    if is_after(keep_until_ms, entry.keep_until_ms) {
+        entry.keep_until_ms = keep_until_ms;
+    }
+    entry
+}
