@@ -13,7 +13,7 @@ use crate::terminal::{print, print_line};
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("output").required(true).args(["out", "print", "to"]))]
 pub struct Args {
-    /// busy, incident, marrowgate, shop, tiny, or a TOML file
+    /// busy, incident, marrowgate, production, shop, tiny, or a TOML file
     workload: String,
     /// Write spans.jsonl and truth.jsonl into this folder
     #[arg(long, value_name = "DIR")]
@@ -71,10 +71,13 @@ pub struct MeshArgs {
     #[arg(long)]
     prompt_agents: bool,
     /// Multiply user traffic, and above 1 each instance's capacity too
-    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, group = "more_users")]
     load: f64,
-    /// Apply --load only between these seconds
-    #[arg(long, value_name = "FROM..UNTIL", requires = "load")]
+    /// Multiply user traffic, and add no capacity
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, group = "more_users")]
+    burst: f64,
+    /// Apply --load or --burst only between these seconds
+    #[arg(long, value_name = "FROM..UNTIL", requires = "more_users")]
     load_during: Option<Window>,
     /// Leave this share of the hosts without an agent
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
@@ -85,6 +88,9 @@ pub struct MeshArgs {
     /// Have the workload's incident between these seconds
     #[arg(long, value_name = "FROM..UNTIL")]
     incident: Option<Window>,
+    /// Give records worker ids and shared values, some of them misleading
+    #[arg(long)]
+    evidence: bool,
 }
 
 impl MeshArgs {
@@ -95,10 +101,12 @@ impl MeshArgs {
             part: self.part,
             prompt_agents: self.prompt_agents,
             load: self.load,
+            burst: self.burst,
             load_during: self.load_during,
             unmonitored: self.unmonitored,
             dead_agents: self.dead_agents,
             incident: self.incident,
+            evidence: self.evidence,
             ..Options::seeded(self.seed)
         }
     }

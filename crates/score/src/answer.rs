@@ -46,7 +46,7 @@ impl From<&Trace> for AnswerTrace {
             state: if trace.is_complete() { "complete" } else { "incomplete" }.into(),
             reasons: Some(trace.reasons.iter().map(|reason| reason.to_string().into()).collect()),
             sealed_ns: trace.sealed_ns,
-            confidence: None,
+            confidence: trace.confidence.map(f64::from),
             first_failure: trace.first_failure.map(|failure| id_at(failure.span)),
             caused_by: trace.caused_by.map(|cause| cause.span),
             spans: spans.collect(),

@@ -3,13 +3,14 @@
 use std::net::IpAddr;
 
 use rand::Rng as _;
+use rand::seq::SliceRandom;
 use rand_distr::Exp1;
 use reqpath_records::{Batch, MILLISECOND_NS, Name, Record, Span, SpanId};
 use slab::Slab;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::schema::{Agents, Loss};
-use crate::{Rng, nanoseconds};
+use crate::schema::{Agents, File, Loss};
+use crate::{Options, Rng, nanoseconds};
 
 /// How often an agent closes a batch.
 pub const BATCH_NS: i64 = 250 * MILLISECOND_NS;
@@ -66,7 +67,8 @@ impl Outcome {
 /// Times count from the start of the run.
 pub struct Agent {
     pub host: Name,
-    pub address: IpAddr,
+    /// Each with the time until which the host has it.
+    pub addresses: Vec<(IpAddr, i64)>,
     pub clock: HostClock,
     pub installed: bool,
     pub late_ns: i64,
@@ -82,7 +84,7 @@ pub struct Agent {
 }
 
 impl Agent {
-    pub fn new(host: Name, address: IpAddr, installed: bool, agents: &Agents, start_ns: i64, rng: &mut Rng) -> Self {
+    pub fn new(host: Name, installed: bool, agents: &Agents, start_ns: i64, rng: &mut Rng) -> Self {
         let offset_ms = agents.clock_offset_ms;
         let offset_ns = rng.random_range(f64::from(offset_ms.least)..=f64::from(offset_ms.most)) * 1e6;
         let clock = HostClock {
@@ -92,7 +94,7 @@ impl Agent {
         };
         Agent {
             host,
-            address,
+            addresses: Vec::new(),
             clock,
             installed,
             late_ns: 0,
@@ -106,6 +108,10 @@ impl Agent {
             loss_from_ns: agents.loss.map_or(i64::MAX, |loss| until_next(loss, rng)),
             missed: 0,
         }
+    }
+
+    pub fn addresses(&self) -> Vec<IpAddr> {
+        self.addresses.iter().map(|&(address, _)| address).collect()
     }
 
     pub fn is_reporting(&self) -> bool {
@@ -134,6 +140,13 @@ impl Agent {
         }
     }
 
+    pub fn name_worker(&mut self, begun: Begun, id: u32) {
+        if let Some(slot) = begun.slot {
+            let span = &mut self.open[slot as usize];
+            (span.thread, span.end_thread) = (id, id);
+        }
+    }
+
     /// Returns the record, if it will be shipped.
     pub fn end(&mut self, begun: Begun, outcome: Outcome, now_ns: i64) -> Option<Record> {
         let span = Span {
@@ -159,10 +172,11 @@ impl Agent {
         let mut open: Vec<Span> = self.open.iter().map(|(_, span)| *span).collect();
         // A reused slot would hint at which span had just ended when this one began.
         open.sort_unstable_by_key(|span| span.id);
+        self.addresses.retain(|&(_, until_ns)| self.next_cut_ns < until_ns);
         let batch = Batch {
             spans: std::mem::replace(&mut self.ended, room),
             open,
-            addresses: vec![self.address],
+            addresses: self.addresses(),
             lossy: missed > 0,
             last,
             ..Batch::empty(self.host, self.clock.after(self.next_cut_ns))
@@ -171,6 +185,30 @@ impl Agent {
         self.next_cut_ns += BATCH_NS;
         handover
     }
+}
+
+/// Picks the hosts of one cell that go without an agent, and those whose agent is late or dies.
+pub fn impair<'a>(
+    agents: impl Iterator<Item = &'a mut Agent>,
+    file: &File,
+    options: &Options,
+    cell: usize,
+    rng: &mut Rng,
+) {
+    let mut agents: Vec<_> = agents.filter(|it| it.installed).collect();
+    agents.shuffle(rng);
+    let kept = agents.len() - (agents.len() as f64 * options.unmonitored).round() as usize;
+    agents.drain(kept..).for_each(|agent| agent.installed = false);
+
+    // Spread evenly up to the limit, so that the worst case is in every run.
+    let late = if options.prompt_agents { 0 } else { (kept as f64 * file.agents.late_share.0).ceil() as i64 };
+    let latest_ns = (nanoseconds(file.agents.late_s.0) - BATCH_NS).max(0);
+    agents.iter_mut().zip(1..=late).for_each(|(agent, rank)| agent.late_ns = latest_ns * rank / late);
+
+    let cells = options.cells(file);
+    let dying = options.dead_agents / cells + usize::from(cell < options.dead_agents % cells);
+    let dies_ns = nanoseconds(options.seconds(file) / 3.0);
+    agents.iter_mut().rev().take(dying).for_each(|agent| agent.dies_ns = dies_ns);
 }
 
 fn until_next(loss: Loss, rng: &mut Rng) -> i64 {

@@ -65,6 +65,10 @@ impl LogNormal {
         LogNormal(Within(median), Within(sigma))
     }
 
+    pub fn mean(self) -> f64 {
+        self.0.0 * (self.1.0 * self.1.0 / 2.0).exp()
+    }
+
     pub fn draw(self, rng: &mut Rng) -> f64 {
         let LogNormal(Within(median), Within(sigma)) = self;
         if median == 0.0 { 0.0 } else { median * (sigma * rng.sample::<f64, _>(StandardNormal)).exp() }
@@ -91,9 +95,32 @@ impl Between {
     pub fn draw(self, rng: &mut Rng) -> u32 {
         if self.least == self.most { self.least } else { rng.random_range(self.least..=self.most) }
     }
+}
+
+/// How many rounds or parallel calls: uniform, or with a Pareto tail of that exponent which is cut off at the most.
+#[derive(Clone, Copy, Debug)]
+pub struct Repeats {
+    pub between: Between,
+    pub tail: Option<f64>,
+}
+
+impl Repeats {
+    pub fn new(between: Option<Between>, tail: Option<f64>) -> Self {
+        Repeats { between: between.unwrap_or(Between { least: 1, most: 1 }), tail }
+    }
+
+    pub fn draw(self, rng: &mut Rng) -> u32 {
+        let Between { least, most } = self.between;
+        match self.tail.filter(|_| least < most) {
+            Some(tail) => ((f64::from(least) * rng.random::<f64>().powf(-1.0 / tail)) as u32).min(most),
+            None => self.between.draw(rng),
+        }
+    }
 
     pub fn mean(self) -> f64 {
-        f64::from(self.least + self.most) / 2.0
+        let (least, most) = (f64::from(self.between.least), self.between.most);
+        let Some(tail) = self.tail else { return (least + f64::from(most)) / 2.0 };
+        least + (self.between.least + 1..=most).map(|count| (least / f64::from(count)).powf(tail)).sum::<f64>()
     }
 }
 

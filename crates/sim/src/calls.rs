@@ -1,4 +1,4 @@
-//! The caller's side of a call: connections, the wire, timeouts and retries.
+//! The caller's side of a call: the wire, timeouts and retries.
 
 use rand::Rng as _;
 use reqpath_records::{Endpoint, Kind, Span, SpanId};
@@ -6,10 +6,10 @@ use reqpath_records::{Endpoint, Kind, Span, SpanId};
 use crate::agent::{Begun, Outcome};
 use crate::bounded::LogNormal;
 use crate::cell::Cell;
+use crate::copies::shifted;
 use crate::events::{CallRef, Event, Task};
 use crate::journey::Call;
 use crate::plan::{Policy, Target};
-use crate::pool::{Connection, Pool};
 use crate::scheduler::Turn;
 use crate::schema::Route;
 
@@ -51,47 +51,12 @@ impl Cell {
         ONE_WAY_NS.draw(&mut self.rng) as i64
     }
 
-    pub fn connect(&mut self, at: CallRef) {
-        let Call { caller, service, .. } = *self.call(at);
-        let service = &self.layout.services[service as usize];
-        let callee = self.rng.random_range(service.processes.clone());
-        let dialled = if service.route == Route::Address { callee } else { service.processes.start };
-        let number = *self.pool_numbers.entry((caller, dialled)).or_insert_with(|| {
-            self.pools.push(Pool::default());
-            self.pools.len() as u32 - 1
-        });
-        let call = self.call(at);
-        (call.pool, call.connection.callee) = (number, callee);
-
-        let runtime = &self.layout.processes[caller as usize].scheduler.runtime;
-        let pool = &mut self.pools[number as usize];
-        if let Some(connection) = if runtime.reuse_oldest { pool.idle.pop_front() } else { pool.idle.pop_back() } {
-            self.call(at).connection = connection;
-            self.send(at);
-        } else if runtime.connections.is_some_and(|limit| pool.open >= limit.0) {
-            pool.waiting.push_back(at);
-        } else {
-            pool.open += 1;
-            self.dial(at);
-        }
-    }
-
-    fn dial(&mut self, at: CallRef) {
-        let caller = self.call(at).caller;
-        let port = self.layout.machines[self.layout.processes[caller as usize].machine].ports.take();
-        let next_seq = self.rng.random();
-        let connection = &mut self.call(at).connection;
-        (connection.port, connection.next_seq) = (port, next_seq);
-        let handshake_ns = self.one_way_ns() + self.one_way_ns();
-        self.events.add(self.now_ns + handshake_ns, Event::Send(at));
-    }
-
     pub fn send(&mut self, at: CallRef) {
         let (client, in_incident) = (self.begin_span(at, Kind::Client), self.in_incident());
         let call = self.call(at);
         (call.client, call.began_in_incident) = (Some(client), in_incident);
         let timeout_ms = call.policy.timeout_ms;
-        let arrives_ns = self.now_ns + self.one_way_ns();
+        let arrives_ns = self.arrival_ns(at, Kind::Server);
         self.events.add(arrives_ns, Event::Arrive(at));
         let journey = &mut self.journeys[at.journey as usize];
         journey.unfinished += 1;
@@ -102,11 +67,12 @@ impl Cell {
     }
 
     pub fn begin_span(&mut self, at: CallRef, kind: Kind) -> Begun {
+        let (thread, shares) = if kind == Kind::Client { self.evidence_of_call(at) } else { (0, None) };
         let Call { caller, service, endpoint, connection, req_bytes, .. } = *self.call(at);
         let layout = &mut self.layout;
         let (caller, callee) = (&layout.processes[caller as usize], &layout.processes[connection.callee as usize]);
-        let from = Endpoint::new(layout.machines[caller.machine].agent.address, connection.port);
-        let to = Endpoint::new(layout.machines[callee.machine].agent.address, callee.port);
+        let from = Endpoint::new(caller.address, connection.port);
+        let to = Endpoint::new(callee.address, callee.port);
         let service = &layout.services[service as usize];
         let translated =
             Endpoint { port: from.port.wrapping_add(caller.machine as u16 * 13) ^ 0x8000 | 0x400, ..service.front };
@@ -125,16 +91,16 @@ impl Cell {
             start_ns: 0,
             end_ns: None,
             local,
-            peer,
+            peer: shifted(peer, connection.shift),
             seq: connection.next_seq,
             status: 0,
             error: None,
             opaque: false,
             req_bytes,
             resp_bytes: 0,
-            thread: 0,
-            end_thread: 0,
-            shares: None,
+            thread,
+            end_thread: thread,
+            shares,
         };
         layout.machines[process.machine].agent.begin(span, self.now_ns, &mut self.rng)
     }
@@ -147,9 +113,12 @@ impl Cell {
         self.finish_side(at);
     }
 
+    pub fn is_under_way(&self, at: CallRef, serial: u32) -> bool {
+        self.journeys.get(at.journey as usize).is_some_and(|journey| journey.serial == serial)
+    }
+
     pub fn time_out(&mut self, at: CallRef, serial: u32) {
-        let is_current = self.journeys.get(at.journey as usize).is_some_and(|journey| journey.serial == serial);
-        if is_current && self.call(at).result.is_none() {
+        if self.is_under_way(at, serial) && self.call(at).result.is_none() {
             self.call(at).timed_out = true;
             self.conclude(at, Outcome::TIMED_OUT);
         }
@@ -174,32 +143,13 @@ impl Cell {
         if failed && call.attempt < call.policy.retries {
             self.retry(at.journey, &call, turn);
         } else if let Some(parent) = call.parent.filter(|_| !call.policy.detached) {
-            let fatal = (failed && !call.policy.optional).then_some(CallRef { call: call.first_attempt, ..at });
-            self.resume(CallRef { call: parent, ..at }, fatal, turn);
-        }
-    }
-
-    /// A caller that gave up closes its connection, since the response may still come.
-    pub fn release(&mut self, at: CallRef) {
-        let call = *self.call(at);
-        let pool = &mut self.pools[call.pool as usize];
-        let next_seq = call.connection.next_seq.wrapping_add(call.req_bytes);
-        let connection = Connection { next_seq, ..call.connection };
-        if call.timed_out {
-            self.layout.machines[self.layout.processes[call.caller as usize].machine].ports.close(connection.port);
-        }
-        match (pool.waiting.pop_front(), call.timed_out) {
-            (None, true) => pool.open -= 1,
-            (None, false) => pool.idle.push_back(connection),
-            (Some(waiter), true) => self.dial(waiter),
-            (Some(waiter), false) => {
-                self.call(waiter).connection = connection;
-                let caller = &mut self.layout.processes[call.caller as usize];
-                let woken_ns = caller.scheduler.runtime.work_us.draw(&mut self.rng) * 1e3;
-                self.events.add(self.now_ns + woken_ns as i64, Event::Send(waiter));
+            let parent = CallRef { call: parent, ..at };
+            if !failed {
+                self.call(parent).handler.last_reply = call.client.map(|client| client.id);
             }
+            let fatal = (failed && !call.policy.optional).then_some(CallRef { call: call.first_attempt, ..at });
+            self.resume(parent, fatal, turn);
         }
-        self.finish_side(at);
     }
 
     /// The back-off doubles with each attempt, and has jitter.

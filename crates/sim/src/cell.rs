@@ -1,23 +1,24 @@
-//! The event loop of one cell. `calls` has the caller's side of its work, and `handlers` the callee's.
+//! The event loop of one cell. `calls` and `connections` have the caller's side of its work, and `handlers` the callee's.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use rand::{Rng as _, SeedableRng};
 use rand_distr::Exp1;
-use reqpath_records::Instance;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::agent::{Begun, Outcome};
+use crate::connections::PoolKey;
 use crate::events::{CallRef, Event, Events, Task};
 use crate::journey::{Call, Journey};
-use crate::layout::{Layout, Trouble};
+use crate::layout::{Layout, Source, Trouble};
 use crate::plan::{Plans, Policy};
 use crate::pool::Pool;
 use crate::scheduler::{Pace, Turn};
-use crate::{Options, Rng, Step, TrueTrace, Window, Workload, nanoseconds};
+use crate::schema::Bursts;
+use crate::{Handover, Options, Rng, Window, Workload, nanoseconds};
 
 /// New work is turned away beyond this, which bounds the memory of an overloaded cell.
 const JOURNEYS_MAX: usize = 200_000;
@@ -27,17 +28,24 @@ pub struct Cell {
     pub plans: Arc<Plans>,
     pub layout: Layout,
     pub rng: Rng,
+    pub evidence_rng: Option<Rng>,
     pub now_ns: i64,
     pub events: Events,
     pub journeys: Slab<Journey>,
     pub pools: Vec<Pool>,
-    /// By caller and the process that it dials, or the first one of a service behind a virtual IP.
-    pub pool_numbers: FxHashMap<(u32, u32), u32>,
+    pub pool_numbers: FxHashMap<PoolKey, u32>,
     /// Arrivals refused because too many were under way.
     pub turned_away: u64,
     journeys_begun: u32,
     schedule: Schedule,
-    output: Step,
+    output: Output,
+}
+
+#[derive(Default)]
+pub struct Output {
+    /// Each with its machine, as they are cut, so a late agent's are not yet due.
+    pub handovers: Vec<(usize, Handover)>,
+    pub journeys: Vec<Journey>,
 }
 
 struct Schedule {
@@ -46,7 +54,9 @@ struct Schedule {
     incident: Range<i64>,
     incident_every_ns: i64,
     load: f64,
+    burst: f64,
     load_during: Range<i64>,
+    bursts: Option<Bursts>,
 }
 
 impl Cell {
@@ -60,6 +70,8 @@ impl Cell {
             incident: options.incident.or(planned).map_or(0..0, Window::elapsed_ns),
             incident_every_ns: incident.every_s.map_or(i64::MAX, |every| nanoseconds(every.0)),
             load: options.load,
+            burst: options.burst,
+            bursts: workload.file.bursts,
             load_during: options.load_during.map_or(0..i64::MAX, Window::elapsed_ns),
         };
         let layout = Layout::new(workload, options, number, &mut rng);
@@ -74,9 +86,10 @@ impl Cell {
         let (journeys, pools, pool_numbers, output) = Default::default();
         let plans = workload.plans.clone();
         let (now_ns, turned_away, journeys_begun) = (0, 0, 0);
-        Cell {
+        let mut cell = Cell {
             plans,
             layout,
+            evidence_rng: options.evidence.then(|| Rng::from_rng(&mut rng.clone())),
             rng,
             now_ns,
             events,
@@ -87,11 +100,13 @@ impl Cell {
             journeys_begun,
             schedule,
             output,
-        }
+        };
+        (0..cell.layout.processes.len() as u32).for_each(|process| cell.plan_replacement(process));
+        cell
     }
 
-    /// Runs up to a true Unix time. Returns the batches as they are cut, so a late agent's are not yet due.
-    pub fn advance(&mut self, until_ns: i64) -> Step {
+    /// Runs up to a true Unix time.
+    pub fn advance(&mut self, until_ns: i64) -> Output {
         while let Some((at_ns, event)) = self.events.next_until(until_ns.saturating_sub(self.schedule.start_ns)) {
             self.now_ns = at_ns;
             self.handle(event);
@@ -103,9 +118,21 @@ impl Cell {
         self.events.is_empty()
     }
 
-    pub fn concurrency(&self) -> impl Iterator<Item = (Instance, f64)> {
-        let elapsed_ns = self.now_ns.min(self.schedule.traffic_until_ns).max(1) as f64;
-        self.layout.processes.iter().map(move |process| (process.instance, process.served_ns / elapsed_ns))
+    /// Each process's mean number of requests at once, over its life so far.
+    pub fn concurrency(&self) -> impl Iterator<Item = f64> {
+        let now_ns = self.now_ns.min(self.schedule.traffic_until_ns);
+        self.layout.processes.iter().map(move |process| {
+            process.served_ns / (now_ns.min(process.life_ns.end) - process.life_ns.start).max(1) as f64
+        })
+    }
+
+    fn plan_replacement(&mut self, process: u32) {
+        let service = self.layout.services.get(self.layout.processes[process as usize].service);
+        let Some(life_ns) = service.and_then(|service| service.pod_life_ns) else { return };
+        let at_ns = self.now_ns.saturating_add((life_ns * self.rng.sample::<f64, _>(Exp1)) as i64);
+        if at_ns < self.schedule.traffic_until_ns {
+            self.events.add(at_ns, Event::Replace(process));
+        }
     }
 
     fn handle(&mut self, event: Event) {
@@ -120,6 +147,11 @@ impl Cell {
             Event::Return(call) => self.receive(call),
             Event::Release(call) => self.release(call),
             Event::Timeout(call, serial) => self.time_out(call, serial),
+            Event::GiveUp(call, serial) => self.give_up(call, serial),
+            Event::Replace(process) => {
+                let new = self.layout.replace(process, self.now_ns, &mut self.rng);
+                self.plan_replacement(new);
+            }
             Event::Cut(machine) => self.cut(machine),
         }
     }
@@ -131,6 +163,18 @@ impl Cell {
 
     fn load(&self) -> f64 {
         if self.schedule.load_during.contains(&self.now_ns) { self.schedule.load } else { 1.0 }
+    }
+
+    /// Multiplies a source's rate just now, with no capacity to match.
+    fn burst(&mut self, source: u32) -> f64 {
+        let asked = if self.schedule.load_during.contains(&self.now_ns) { self.schedule.burst } else { 1.0 };
+        let Some(Bursts { every_s, length_s, factor }) = self.schedule.bursts else { return asked };
+        let burst_ns = &mut self.layout.sources[source as usize].burst_ns;
+        while self.now_ns >= *burst_ns + nanoseconds(length_s.0) {
+            *burst_ns += nanoseconds(every_s.0 * self.rng.random_range(0.5..1.5));
+        }
+        let mean = 1.0 + (factor.0 - 1.0) * (length_s.0 / every_s.0).min(1.0);
+        asked * if self.now_ns >= *burst_ns { factor.0 } else { 1.0 } / mean
     }
 
     pub fn trouble(&self, process: u32) -> Trouble {
@@ -145,19 +189,17 @@ impl Cell {
         if self.now_ns >= self.schedule.traffic_until_ns {
             return;
         }
-        let source = &self.layout.sources[index as usize];
-        let (caller, target, from_user) = (source.caller, source.target.clone(), source.from_user);
-        let intervals = if from_user { self.rng.sample::<f64, _>(Exp1) / self.load() } else { 1.0 };
-        let next_ns = self.now_ns.saturating_add((source.interval_ns * intervals) as i64);
+        let Source { caller, target, interval_ns, from_user, .. } = self.layout.sources[index as usize].clone();
+        let intervals =
+            if from_user { self.rng.sample::<f64, _>(Exp1) / (self.load() * self.burst(index)) } else { 1.0 };
+        let next_ns = self.now_ns.saturating_add((interval_ns * intervals) as i64);
         self.events.add(next_ns.min(self.schedule.traffic_until_ns), Event::Source(index));
         if self.journeys.len() >= JOURNEYS_MAX {
             self.turned_away += 1;
             return;
         }
         self.journeys_begun = self.journeys_begun.wrapping_add(1);
-        let (calls, records, unfinished, lost_records, root_end_ns) = Default::default();
-        let journey =
-            Journey { serial: self.journeys_begun, calls, records, unfinished, lost_records, from_user, root_end_ns };
+        let journey = Journey { serial: self.journeys_begun, from_user, began_ns: self.now_ns, ..Journey::default() };
         let journey = self.journeys.insert(journey) as u32;
         let root = self.new_call(journey, None, caller, &target, Policy::default());
         self.submit(Task::Issue(root));
@@ -221,14 +263,15 @@ impl Cell {
         let journey = &mut self.journeys[at.journey as usize];
         journey.unfinished -= 1;
         if journey.unfinished == 0 {
-            self.output.truth.push(TrueTrace::of(&self.journeys.remove(at.journey as usize), self.schedule.start_ns));
+            let journey = self.journeys.remove(at.journey as usize);
+            self.output.journeys.push(Journey { ended_ns: self.now_ns, ..journey });
         }
     }
 
     fn cut(&mut self, machine: u32) {
         let last = self.now_ns >= self.schedule.traffic_until_ns && self.journeys.is_empty();
         let agent = &mut self.layout.machines[machine as usize].agent;
-        self.output.handovers.push(agent.cut(last));
+        self.output.handovers.push((machine as usize, agent.cut(last)));
         if !last && agent.is_reporting() {
             self.events.add(agent.next_cut_ns, Event::Cut(machine));
         }

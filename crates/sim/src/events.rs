@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct CallRef {
     pub journey: u32,
     pub call: u32,
@@ -37,6 +37,10 @@ pub enum Event {
     Release(CallRef),
     /// With the journey's serial number, since the journey may be long over.
     Timeout(CallRef, u32),
+    /// The caller stops waiting for a connection. With the serial number too.
+    GiveUp(CallRef, u32),
+    /// A new pod takes this one's place.
+    Replace(u32),
     /// This host's agent closes a batch.
     Cut(u32),
 }

@@ -24,18 +24,19 @@ pub struct Written {
 }
 
 /// `pilot` must be a twin of `mesh`. It runs first, because the truth's tags need each instance's mean concurrency.
-pub fn write_files(mut mesh: Mesh, pilot: Mesh, dir: &Path) -> Result<Written, FileError> {
+pub fn write_files(mesh: Mesh, pilot: Mesh, dir: &Path) -> Result<Written, FileError> {
     std::fs::create_dir_all(dir).map_err(|cause| FileError::new(dir, None, cause))?;
     let paths = [dir.join("spans.jsonl"), dir.join("truth.jsonl")];
     let mut outputs = [files::create(&paths[0])?, files::create(&paths[1])?];
-    let mut pilots = pilot.split();
+    let mut pilots = pilot.without_batches().keep_truth(|_| false).split();
     pilots.par_iter_mut().for_each(|cell| cell.steps().for_each(drop));
     let concurrency = Concurrency(pilots.iter().flat_map(|cell| cell.concurrency().0).collect());
     let turned_away = pilots.into_iter().map(|cell| cell.turned_away()).sum();
     let mut written = Written { hosts: mesh.hosts().count(), turned_away, ..Written::default() };
     let mut services = FxHashSet::default();
-    for until_ns in (mesh.start_ns()..).step_by(BATCH_NS as usize) {
-        let steps = mesh.cells.par_iter_mut().map(|cell| cell.advance(until_ns));
+    let (start_ns, mut meshes) = (mesh.start_ns(), mesh.split());
+    for until_ns in (start_ns..).step_by(BATCH_NS as usize) {
+        let steps = meshes.par_iter_mut().map(|mesh| mesh.pieces[0].advance(until_ns));
         let steps: Vec<_> = steps.map(|step| (encode(&step, &concurrency), step)).collect();
         for (texts, step) in &steps {
             written.count(step, &concurrency, &mut services);
@@ -43,7 +44,7 @@ pub fn write_files(mut mesh: Mesh, pilot: Mesh, dir: &Path) -> Result<Written, F
                 output.write_all(text).map_err(|cause| FileError::new(path, None, cause))?;
             }
         }
-        if mesh.is_finished() {
+        if meshes.iter().all(Mesh::is_finished) {
             break;
         }
     }

@@ -10,8 +10,6 @@ use crate::journey::Call;
 use crate::plan::{EndpointPlan, StepPlan};
 use crate::scheduler::Turn;
 
-/// An instance sheds requests beyond this.
-const OPEN_REQUESTS_MAX: u32 = 20_000;
 const SHED_NS: i64 = 20_000;
 const ERROR_RESP_BYTES: u32 = 180;
 
@@ -23,7 +21,8 @@ impl Cell {
         let callee = call.connection.callee;
         let process = &mut self.layout.processes[callee as usize];
         process.open_requests += 1;
-        if process.open_requests > OPEN_REQUESTS_MAX {
+        process.newest_request = Some(server.id);
+        if process.open_requests > self.layout.services[process.service].sheds_at {
             self.call(at).handler.response = Some(Outcome { status: 503, resp_bytes: ERROR_RESP_BYTES });
             self.events.add(now_ns + SHED_NS, Event::Respond(at));
         } else if process.scheduler.runtime.threads.is_some_and(|threads| process.busy_threads >= threads.0) {
@@ -35,19 +34,27 @@ impl Cell {
     }
 
     fn start_handler(&mut self, at: CallRef) {
-        let Call { endpoint, connection, .. } = *self.call(at);
+        let Call { endpoint, connection, server, .. } = *self.call(at);
         let (plan, trouble) = (&self.plans.endpoints[endpoint as usize], self.trouble(connection.callee));
         let fails = plan.error_chance.happens(&mut self.rng) || trouble.error_chance.happens(&mut self.rng);
         let fails_at_step = fails.then(|| self.rng.random_range(0..=plan.steps.len() as u32));
+        let process = &mut self.layout.processes[connection.callee as usize];
+        let (worker, machine) = (process.idle_workers.pop_front().unwrap_or(0), process.machine);
         let handler = &mut self.call(at).handler;
-        (handler.has_thread, handler.fails_at_step) = (true, fails_at_step);
+        (handler.has_thread, handler.worker, handler.fails_at_step) = (true, worker, fails_at_step);
+        let id = self.worker_id(at);
+        self.layout.machines[machine].agent.name_worker(server.expect("the request has arrived"), id);
         self.submit(Task::Handle(at));
     }
 
     /// Follows the plan until the handler must wait or has responded.
     pub fn proceed(&mut self, at: CallRef, turn: &mut Turn) {
         let plans = self.plans.clone();
-        let plan = &plans.endpoints[self.call(at).endpoint as usize];
+        let call = self.call(at);
+        let (plan, process) = (&plans.endpoints[call.endpoint as usize], call.connection.callee);
+        if !std::mem::replace(&mut call.handler.has_begun, true) {
+            turn.spend(self.layout.processes[process as usize].scheduler.runtime.request_us, &mut self.rng);
+        }
         loop {
             let handler = self.call(at).handler;
             if handler.rounds_left > 0 {
@@ -77,10 +84,11 @@ impl Cell {
             self.events.add(turn.at_ns + (wait_ms * 1e6) as i64, Event::Ready(Task::Handle(at)));
             return true;
         }
-        let awaited = if step.policy.detached { 0 } else { step.targets.len() as u32 };
+        let calls = step.targets.len() * step.width.draw(&mut self.rng) as usize;
+        let (awaited, handler) = (if step.policy.detached { 0 } else { calls as u32 }, &mut self.call(at).handler);
         (handler.waited, handler.rounds_left, handler.awaited_calls) = (false, handler.rounds_left - 1, awaited);
         let yield_chance = self.layout.processes[process as usize].scheduler.runtime.yield_chance;
-        for (place, target) in step.targets.iter().enumerate() {
+        for (place, target) in step.targets.iter().cycle().take(calls).enumerate() {
             let child = self.new_call(at.journey, Some(at.call), process, target, step.policy);
             if place > 0 && yield_chance.happens(&mut self.rng) {
                 self.events.add(turn.at_ns, Event::Ready(Task::Issue(child)));
@@ -101,8 +109,9 @@ impl Cell {
         handler.awaited_calls -= 1;
         handler.callee_failed |= fatal.is_some();
         let (all_back, failed) = (handler.awaited_calls == 0, handler.callee_failed);
-        if let Some(fatal) = fatal {
-            self.call(fatal).fatal = true;
+        if let Some(fatal) = fatal.map(|fatal| self.call(fatal)) {
+            // A call that never got a connection has no span, so the failure begins at its request.
+            fatal.fatal = fatal.client.is_some();
         }
         if failed && (all_back || self.layout.processes[process as usize].scheduler.runtime.fail_fast) {
             self.finish(at, None, turn);
@@ -120,6 +129,7 @@ impl Cell {
         let call = self.call(at);
         call.handler.response = Some(response);
         let process = call.connection.callee;
+        turn.spend(self.layout.processes[process as usize].scheduler.runtime.response_us, &mut self.rng);
         self.emit(process, turn, Event::Respond(at));
     }
 
@@ -130,13 +140,15 @@ impl Cell {
         if at.call == 0 {
             journey.root_end_ns = self.now_ns;
         }
-        let returns_ns = self.now_ns + self.one_way_ns();
+        let returns_ns = self.arrival_ns(at, Kind::Client);
         self.events.add(returns_ns, Event::Return(at));
 
         let process = &mut self.layout.processes[connection.callee as usize];
         process.open_requests -= 1;
         process.served_ns += (self.now_ns - handler.arrived_ns) as f64;
+        process.newest_request.take_if(|newest| server.is_some_and(|server| server.id == *newest));
         if handler.has_thread {
+            process.idle_workers.extend((handler.worker > 0).then_some(handler.worker));
             match process.backlog.pop_front() {
                 Some(next) => self.start_handler(next),
                 None => process.busy_threads -= 1,

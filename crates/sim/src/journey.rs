@@ -1,11 +1,12 @@
 //! All the calls that follow from one user request or one tick of a timer, while they are under way.
 
-use reqpath_records::Record;
+use reqpath_records::{Record, SpanId};
 
 use crate::agent::{Begun, Outcome};
 use crate::plan::Policy;
 use crate::pool::Connection;
 
+#[derive(Default)]
 pub struct Journey {
     pub serial: u32,
     /// The root first, and every parent before its children.
@@ -17,7 +18,10 @@ pub struct Journey {
     /// Some span was missed by an agent, or ran on a host that should have had one.
     pub lost_records: bool,
     pub from_user: bool,
+    pub began_ns: i64,
     pub root_end_ns: i64,
+    /// When its last span ended.
+    pub ended_ns: i64,
 }
 
 /// One attempt at a call, with both its sides.
@@ -34,6 +38,8 @@ pub struct Call {
     pub first_attempt: u32,
     pub pool: u32,
     pub connection: Connection,
+    /// The connection carries other calls meanwhile.
+    pub shares_connection: bool,
     pub client: Option<Begun>,
     pub server: Option<Begun>,
     pub began_in_incident: bool,
@@ -50,6 +56,12 @@ pub struct Call {
 pub struct Handler {
     pub arrived_ns: i64,
     pub has_thread: bool,
+    /// Which worker has it, from one, or else zero.
+    pub worker: u32,
+    /// It has had its first turn on a core.
+    pub has_begun: bool,
+    /// The latest of its calls that was answered.
+    pub last_reply: Option<SpanId>,
     /// The next step to enter. The one before it has `rounds_left` rounds to go.
     pub next_step: u32,
     pub rounds_left: u32,

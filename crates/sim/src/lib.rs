@@ -1,7 +1,8 @@
 //! A seeded discrete-event model of a service mesh. It emits what each host's agent would, and keeps the truth apart.
 //!
-//! A fleet is made of cells: groups of hosts that call only each other, so that each can run on its own thread or
-//! machine. A cell's output depends on the workload, the options and its number, and on nothing else.
+//! A fleet is made of cells: groups of hosts that can each run on their own thread or machine. Either they call only
+//! each other, or the fleet is connected and they are copies of one cell (`copies`). A cell's output depends on the
+//! workload, the options and its number, and on nothing else.
 //!
 //! ```
 //! use reqpath_sim::{Mesh, Options, Workload};
@@ -23,7 +24,10 @@ mod agent;
 mod bounded;
 mod calls;
 mod cell;
+mod connections;
+mod copies;
 mod events;
+mod evidence;
 mod files;
 mod handlers;
 mod journey;
@@ -32,6 +36,7 @@ mod mesh;
 mod options;
 mod plan;
 mod pool;
+mod production;
 mod scheduler;
 mod schema;
 mod truth;

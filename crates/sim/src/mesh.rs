@@ -2,10 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::ops::Range;
+use std::sync::Arc;
 
-use reqpath_records::Name;
+use reqpath_records::{Instance, Name};
+use rustc_hash::FxHashMap;
 
+use crate::agent::Agent;
 use crate::cell::Cell;
+use crate::copies::Copies;
 use crate::layout::Layout;
 use crate::{Concurrency, Handover, HostClock, Options, OptionsError, TrueTrace, Workload};
 
@@ -15,11 +20,15 @@ const FLEET_ADDRESSES_MAX: usize = 1_000_000;
 /// Short enough that a step's output is still in the processor's cache when it is read.
 const QUICK_STEP_NS: usize = 20_000_000;
 
+/// Each thread simulates a connected fleet's one cell anew, and can then still ship this many copies in real time.
+const COPIES_PER_THREAD: usize = 5;
+
 #[derive(Debug, Default)]
 pub struct Step {
     /// In order of time.
     pub handovers: Vec<Handover>,
-    /// The traces whose last span has ended. Their records may not all be handed over yet.
+    /// The traces that began on this mesh's hosts and whose last span has ended, each with all its records, on any host.
+    /// Those may not all be handed over yet.
     pub truth: Vec<TrueTrace>,
 }
 
@@ -27,17 +36,91 @@ pub struct Step {
 #[derive(Clone, Copy, Debug)]
 pub struct Host {
     pub name: Name,
-    pub address: IpAddr,
     pub clock: HostClock,
     /// How long its agent holds each batch back.
     pub late_ns: i64,
     pub dies: bool,
 }
 
-pub struct Mesh {
-    pub(crate) cells: Vec<Cell>,
+impl Host {
+    pub(crate) fn of(agent: &Agent) -> Option<Host> {
+        let Agent { host: name, clock, late_ns, dies_ns, .. } = *agent;
+        agent.installed.then_some(Host { name, clock, late_ns, dies: dies_ns != i64::MAX })
+    }
+}
+
+/// What runs on one thread: a cell, or in a connected fleet the one cell and some of its copies.
+pub(crate) struct Piece {
+    cell: Cell,
+    copies: Option<Copies>,
     start_ns: i64,
-    seconds: f64,
+    keeps_batches: bool,
+    keeps_truth: Arc<dyn Fn(Range<i64>) -> bool + Send + Sync>,
+}
+
+impl Piece {
+    /// Returns the batches as they are cut, so a late agent's are not yet due.
+    pub fn advance(&mut self, until_ns: i64) -> Step {
+        let (output, mut step) = (self.cell.advance(until_ns), Step::default());
+        for (machine, handover) in output.handovers.into_iter().filter(|_| self.keeps_batches) {
+            match &mut self.copies {
+                Some(copies) => copies.hand_over(&self.cell.layout, machine, &handover, &mut step.handovers),
+                None => step.handovers.push(handover),
+            }
+        }
+        for journey in output.journeys {
+            match &mut self.copies {
+                _ if !(self.keeps_truth)(self.start_ns + journey.began_ns..self.start_ns + journey.ended_ns) => {}
+                Some(copies) => copies.truth(&self.cell.layout, &journey, &mut step.truth),
+                None => step.truth.push(TrueTrace::of(&journey, self.start_ns)),
+            }
+        }
+        step
+    }
+
+    fn hosts(&self) -> Vec<Host> {
+        match &self.copies {
+            Some(copies) => copies.hosts().collect(),
+            None => self.cell.layout.machines.iter().filter_map(|machine| Host::of(&machine.agent)).collect(),
+        }
+    }
+
+    fn addresses(&self) -> Vec<(Name, Vec<IpAddr>)> {
+        let agents = self.cell.layout.machines.iter().map(|it| &it.agent).enumerate().filter(|(_, it)| it.installed);
+        match &self.copies {
+            Some(copies) => agents.flat_map(|(machine, agent)| copies.addresses(machine, agent.addresses())).collect(),
+            None => agents.map(|(_, agent)| (agent.host, agent.addresses())).collect(),
+        }
+    }
+
+    fn instances(&self, process: u32) -> Vec<Instance> {
+        match &self.copies {
+            Some(copies) => copies.instances(&self.cell.layout, process).collect(),
+            None => vec![self.cell.layout.processes[process as usize].instance],
+        }
+    }
+
+    fn concurrency(&self) -> impl Iterator<Item = (Instance, f64)> {
+        let means = self.cell.concurrency().zip(0..);
+        means.flat_map(|(mean, process)| self.instances(process).into_iter().map(move |instance| (instance, mean)))
+    }
+
+    fn split(self, workload: &Workload, options: &Options) -> Vec<Piece> {
+        let Some(copies) = &self.copies else { return vec![self] };
+        let with_cells_from = |first: usize| {
+            let mut copies = copies.clone();
+            copies.own = first..copies.own.end.min(first + COPIES_PER_THREAD);
+            let (cell, keeps_truth) = (Cell::new(workload, options, 0), self.keeps_truth.clone());
+            Piece { cell, copies: Some(copies), keeps_truth, ..self }
+        };
+        copies.own.clone().step_by(COPIES_PER_THREAD).map(with_cells_from).collect()
+    }
+}
+
+pub struct Mesh {
+    pub(crate) pieces: Vec<Piece>,
+    workload: Workload,
+    options: Options,
     /// Batches that late agents hold, by the time at which they let go.
     held: BTreeMap<(i64, Name), Handover>,
 }
@@ -49,42 +132,64 @@ impl Mesh {
         if cells * Layout::addresses_per_cell(&workload.file) > FLEET_ADDRESSES_MAX {
             return Err(OptionsError(format!("a fleet may have at most {FLEET_ADDRESSES_MAX} addresses")));
         }
-        let cells = options.part.cells(cells).map(|number| Cell::new(workload, options, number)).collect();
-        Ok(Mesh { cells, start_ns: options.start_ns, seconds: options.seconds(&workload.file), held: BTreeMap::new() })
+        let piece = |number| {
+            let cell = Cell::new(workload, options, number);
+            let copies = workload.file.connected.map(|_| Copies::new(&workload.file, options, &cell.layout));
+            Piece { cell, copies, start_ns: options.start_ns, keeps_batches: true, keeps_truth: Arc::new(|_| true) }
+        };
+        let simulated = if workload.file.connected.is_some() { 0..1 } else { options.part.cells(cells) };
+        let pieces = simulated.map(piece).collect();
+        Ok(Mesh { pieces, workload: workload.clone(), options: options.clone(), held: BTreeMap::new() })
+    }
+
+    /// Leaves out the truth of a trace unless its true Unix times, from its start to its last end, are wanted.
+    pub fn keep_truth(mut self, is_wanted: impl Fn(Range<i64>) -> bool + Send + Sync + 'static) -> Self {
+        let is_wanted = Arc::new(is_wanted);
+        self.pieces.iter_mut().for_each(|piece| piece.keeps_truth = is_wanted.clone());
+        self
+    }
+
+    pub fn without_batches(mut self) -> Self {
+        self.pieces.iter_mut().for_each(|piece| piece.keeps_batches = false);
+        self
     }
 
     pub fn start_ns(&self) -> i64 {
-        self.start_ns
+        self.options.start_ns
     }
 
     /// How long new requests arrive.
     pub fn seconds(&self) -> f64 {
-        self.seconds
+        self.options.seconds(&self.workload.file)
     }
 
-    /// One mesh for each cell, to run on threads of their own. Call it before the first step.
+    /// Meshes to run on threads of their own, with no host in common. Call it before the first step.
     pub fn split(self) -> Vec<Mesh> {
         assert!(self.held.is_empty(), "a mesh is split before it runs");
-        let Mesh { cells, start_ns, seconds, .. } = self;
-        cells.into_iter().map(|cell| Mesh { cells: vec![cell], start_ns, seconds, held: BTreeMap::new() }).collect()
+        let Mesh { pieces, workload, options, .. } = self;
+        let alone = |piece| Mesh {
+            pieces: vec![piece],
+            workload: workload.clone(),
+            options: options.clone(),
+            held: BTreeMap::new(),
+        };
+        pieces.into_iter().flat_map(|piece| piece.split(&workload, &options)).map(alone).collect()
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = Host> {
-        let agents = self.cells.iter().flat_map(|cell| &cell.layout.machines).map(|machine| &machine.agent);
-        agents.filter(|agent| agent.installed).map(|agent| Host {
-            name: agent.host,
-            address: agent.address,
-            clock: agent.clock,
-            late_ns: agent.late_ns,
-            dies: agent.dies_ns != i64::MAX,
-        })
+        self.pieces.iter().flat_map(Piece::hosts)
+    }
+
+    /// The addresses that each host has now, for an agent's first word to the cluster.
+    pub fn addresses(&self) -> FxHashMap<Name, Vec<IpAddr>> {
+        self.pieces.iter().flat_map(Piece::addresses).collect()
     }
 
     /// Runs up to a true Unix time, on the calling thread. The size of the steps makes no difference to the result.
     pub fn advance(&mut self, until_ns: i64) -> Step {
         let mut step = Step::default();
-        for cell in &mut self.cells {
-            let Step { handovers, truth } = cell.advance(until_ns);
+        for piece in &mut self.pieces {
+            let Step { handovers, truth } = piece.advance(until_ns);
             self.held.extend(handovers.into_iter().map(|it| ((it.at_ns, it.batch.host), it)));
             step.truth.extend(truth);
         }
@@ -96,22 +201,23 @@ impl Mesh {
 
     /// Runs to the end, as fast as the steps are taken.
     pub fn steps(&mut self) -> impl Iterator<Item = Step> {
-        let ticks = (self.start_ns..).step_by(QUICK_STEP_NS);
+        let ticks = (self.start_ns()..).step_by(QUICK_STEP_NS);
         ticks.map_while(|until_ns| (!self.is_finished()).then(|| self.advance(until_ns)))
     }
 
     /// Every request has ended, and every living agent has handed over its last batch.
     pub fn is_finished(&self) -> bool {
-        self.held.is_empty() && self.cells.iter().all(Cell::is_finished)
+        self.held.is_empty() && self.pieces.iter().all(|piece| piece.cell.is_finished())
     }
 
-    /// Over the run so far.
+    /// Over the run so far, for every instance that this mesh's traces can pass through.
     pub fn concurrency(&self) -> Concurrency {
-        Concurrency(self.cells.iter().flat_map(Cell::concurrency).collect())
+        Concurrency(self.pieces.iter().flat_map(Piece::concurrency).collect())
     }
 
     /// Arrivals that an overloaded cell refused, to bound its memory.
     pub fn turned_away(&self) -> u64 {
-        self.cells.iter().map(|cell| cell.turned_away).sum()
+        let cells = |piece: &Piece| piece.copies.as_ref().map_or(1, |copies| copies.own.len() as u64);
+        self.pieces.iter().map(|piece| piece.cell.turned_away * cells(piece)).sum()
     }
 }

@@ -30,7 +30,9 @@ pub struct Options {
     pub prompt_agents: bool,
     /// Multiplies user traffic. Above one, instances get that much more capacity, so that the fleet carries it.
     pub load: f64,
-    /// When `load` applies, if not all the time.
+    /// Multiplies user traffic, and adds no capacity.
+    pub burst: f64,
+    /// When `load` and `burst` apply, if not all the time.
     pub load_during: Option<Window>,
     /// The share of each cell's hosts that have no agent, besides those that the workload names.
     pub unmonitored: f64,
@@ -38,6 +40,8 @@ pub struct Options {
     pub dead_agents: usize,
     /// When the workload's incident happens, if not as it says.
     pub incident: Option<Window>,
+    /// Records carry worker ids and shared values, where the workload has them. The traffic stays the same.
+    pub evidence: bool,
 }
 
 impl Options {
@@ -50,10 +54,12 @@ impl Options {
             part: Part::WHOLE,
             prompt_agents: false,
             load: 1.0,
+            burst: 1.0,
             load_during: None,
             unmonitored: 0.0,
             dead_agents: 0,
             incident: None,
+            evidence: false,
         }
     }
 
@@ -66,6 +72,7 @@ impl Options {
         within("seconds", self.seconds(file), 0.001..=SECONDS_MAX)?;
         within("this workload's scale", self.scale, cell_share..=CELLS_MAX as f64 * cell_share)?;
         within("load", self.load, 0.001..=20.0)?;
+        within("a burst", self.burst, 0.001..=20.0)?;
         within("the unmonitored share", self.unmonitored, 0.0..=1.0)?;
         within("the number of parts, at this scale,", self.part.of as f64, 1.0..=self.cells(file) as f64)?;
         if self.incident.is_some() && file.incident.effects.is_empty() {

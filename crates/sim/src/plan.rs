@@ -6,13 +6,14 @@ use rand::Rng as _;
 use reqpath_records::NAME_BYTES_MAX;
 
 use crate::Rng;
-use crate::bounded::{Between, LogNormal, Share};
-use crate::schema::{self, File, Reference};
+use crate::bounded::{Between, LogNormal, Repeats, Share};
+use crate::schema::{self, File, Reference, Value, Workers};
 
 /// These keep a cell's memory and the work of one step bounded.
 const CALLS_PER_REQUEST_MAX: f64 = 100_000.0;
 const INSTANCES_PER_CELL_MAX: u32 = 5000;
 const LOOP_TIMES_MAX: u32 = 100_000;
+const WIDTH_MAX: u32 = 1000;
 const DEPTH_MAX: usize = 500;
 /// Leaves room for a domain's name and a replica's number.
 const NAME_PART_BYTES_MAX: usize = NAME_BYTES_MAX / 4;
@@ -51,7 +52,8 @@ pub struct StepPlan {
     pub wait_ms: Option<LogNormal>,
     pub targets: Vec<Target>,
     pub chance: Option<Share>,
-    pub times: Between,
+    pub times: Repeats,
+    pub width: Repeats,
     pub policy: Policy,
 }
 
@@ -62,6 +64,7 @@ pub struct Policy {
     pub backoff_ms: f64,
     pub optional: bool,
     pub detached: bool,
+    pub shares: Option<Value>,
 }
 
 /// Some endpoints of one service, the first being the most popular.
@@ -72,6 +75,10 @@ pub struct Target {
 }
 
 impl Target {
+    pub fn each_endpoint(&self) -> impl Iterator<Item = Target> {
+        self.endpoints.clone().map(|endpoint| Target { service: self.service, endpoints: endpoint..endpoint + 1 })
+    }
+
     /// Zipf's law: the second endpoint gets half the traffic of the first, the third a third, and so on.
     fn shares(&self) -> impl Iterator<Item = (usize, f64)> {
         let total: f64 = (1..=self.endpoints.len()).map(|rank| 1.0 / rank as f64).sum();
@@ -118,6 +125,9 @@ impl Plans {
         if endpoint.plan.iter().filter_map(|step| step.times).any(|times| times.most > LOOP_TIMES_MAX) {
             return Err(flaw(&endpoint.method, format!("a step may repeat at most {LOOP_TIMES_MAX} times")));
         }
+        if endpoint.plan.iter().filter_map(|step| step.width).any(|width| width.most > WIDTH_MAX) {
+            return Err(flaw(&endpoint.method, format!("a step's width may be at most {WIDTH_MAX}")));
+        }
         let head_bytes = 110 + endpoint.method.get_ref().len() as u32;
         Ok(EndpointPlan {
             steps: endpoint.plan.iter().map(|step| self.step(file, step)).collect::<Result<_, _>>()?,
@@ -129,17 +139,20 @@ impl Plans {
     }
 
     fn step(&self, file: &File, step: &schema::Step) -> Result<StepPlan, Flaw> {
+        let tail = step.tail.map(|tail| tail.0);
         Ok(StepPlan {
             wait_ms: step.wait_ms,
             targets: step.call.iter().map(|call| self.target(file, call)).collect::<Result<_, _>>()?,
             chance: step.chance,
-            times: step.times.unwrap_or(Between { least: 1, most: 1 }),
+            times: Repeats::new(step.times, tail),
+            width: Repeats::new(step.width, tail),
             policy: Policy {
                 timeout_ms: step.timeout_ms.map(|timeout| timeout.0),
                 retries: step.retries.0,
                 backoff_ms: step.backoff_ms.0,
                 optional: step.optional,
                 detached: step.detached,
+                shares: step.shares,
             },
         })
     }
@@ -173,7 +186,7 @@ impl Plans {
         }
         let mut calls = 0.0;
         for step in &plan.steps {
-            let rounds = step.times.mean() * step.chance.map_or(1.0, |chance| chance.0);
+            let rounds = step.times.mean() * step.width.mean() * step.chance.map_or(1.0, |chance| chance.0);
             for (callee, share) in step.targets.iter().flat_map(Target::shares) {
                 calls += rounds * share * (1.0 + self.expected_calls(callee, depth + 1, known)?);
             }
@@ -197,7 +210,7 @@ fn host_giver(file: &File, service: usize, other: &Reference) -> Result<usize, F
 }
 
 fn check_names(file: &File) -> Result<(), Flaw> {
-    if file.service.iter().all(|service| service.users_per_s.0 == 0.0 && service.timers.is_empty()) {
+    if file.service.iter().all(|service| !service.has_users() && service.timers.is_empty()) {
         return Err(Flaw {
             place: None,
             cause: "no service has users_per_s or timers, so nothing would happen".into(),
@@ -216,6 +229,17 @@ fn check_names(file: &File) -> Result<(), Flaw> {
         if !file.runtime.contains_key(runtime.get_ref()) {
             return Err(flaw(runtime, format!("there is no runtime {:?}", runtime.get_ref())));
         }
+    }
+    if let Some(domain) = file.domains.first().filter(|_| file.connected.is_some()) {
+        return Err(flaw(&domain.name, "the cells of a [connected] fleet are alike, so it has no domains"));
+    }
+    if let Some((name, _)) =
+        file.runtime.iter().find(|(_, it)| it.workers == Some(Workers::Prefork) && it.threads.is_none())
+    {
+        return Err(Flaw {
+            place: None,
+            cause: format!("the prefork runtime {name:?} needs threads, its number of workers"),
+        });
     }
     file.domains.iter().try_for_each(|domain| check_length(&domain.name))?;
     for effect in &file.incident.effects {
@@ -241,6 +265,10 @@ fn check_service(file: &File, index: usize, service: &schema::Service) -> Result
         Err(flaw(name, "this service needs a runtime, unless every domain gives one"))
     } else if service.users_per_s.0 > 0.0 && service.endpoint.is_empty() {
         Err(flaw(name, "this service has users but no endpoint"))
+    } else if service.pod_life_s.is_some() && file.connected.is_none() {
+        Err(flaw(name, "pod_life_s needs a [connected] fleet, where each process is a pod"))
+    } else if service.hosts_of.is_some() && file.connected.is_some() {
+        Err(flaw(name, "a [connected] fleet places its pods itself, so it has no hosts_of"))
     } else {
         Ok(())
     }

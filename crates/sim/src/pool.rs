@@ -1,11 +1,11 @@
-//! Keep-alive connections that carry one call at a time, and the ports that they take.
+//! Connections, their pools, and the ports that they take.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use crate::events::CallRef;
 
-const EPHEMERAL_PORTS: Range<u16> = 32768..61000;
+pub const EPHEMERAL_PORTS: Range<u16> = 32768..61000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Connection {
@@ -13,6 +13,8 @@ pub struct Connection {
     pub callee: u32,
     /// The sequence number of the next byte that the caller sends.
     pub next_seq: u32,
+    /// In a connected fleet, how many cells further on its callee is.
+    pub shift: u32,
 }
 
 /// From one process to one address.
@@ -22,6 +24,9 @@ pub struct Pool {
     pub open: u32,
     /// Calls that found the pool at its limit.
     pub waiting: VecDeque<CallRef>,
+    /// The one connection, where calls share it, and when its latest request and reply arrive.
+    pub shared: Option<Connection>,
+    pub last_arrivals_ns: [i64; 2],
 }
 
 /// One host's ephemeral ports. A closed port is used again only after all the others.

@@ -6,6 +6,7 @@ use rand::Rng as _;
 use rand::seq::SliceRandom;
 
 use crate::Rng;
+use crate::bounded::LogNormal;
 use crate::events::Task;
 use crate::schema::{Collector, Runtime};
 
@@ -38,6 +39,12 @@ pub struct Turn {
     /// How far the task has got.
     pub at_ns: i64,
     messages: u32,
+}
+
+impl Turn {
+    pub fn spend(&mut self, work_us: LogNormal, rng: &mut Rng) {
+        self.at_ns += (work_us.draw(rng) * 1e3 / self.pace.capacity) as i64;
+    }
 }
 
 impl Scheduler {
@@ -104,7 +111,7 @@ impl Scheduler {
     /// When the task's next message reaches the wire.
     pub fn message_ns(&mut self, turn: &mut Turn, rng: &mut Rng) -> i64 {
         if turn.messages > 0 {
-            turn.at_ns += (self.runtime.send_us.draw(rng) * 1e3 / turn.pace.capacity) as i64;
+            turn.spend(self.runtime.send_us, rng);
         }
         turn.messages += 1;
         let own_ns = (turn.at_ns - turn.began_ns) as f64 + self.runtime.handoff_us.draw(rng) * 1e3;

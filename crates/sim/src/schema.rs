@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
 use crate::bounded::{Amount, Between, Count, Factor, LogNormal, Share, Within};
@@ -15,11 +15,30 @@ pub type Reference = Spanned<String>;
 pub struct File {
     pub seconds: Option<Amount>,
     pub cells: Count<1, 10_000>,
+    pub connected: Option<Connected>,
+    pub bursts: Option<Bursts>,
     pub agents: Agents,
     pub runtime: BTreeMap<String, Runtime>,
     pub domains: Vec<Domain>,
     pub service: Vec<Service>,
     pub incident: Incident,
+}
+
+/// Makes the cells copies of one another that call each other, and each process a pod with an address of its own.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Connected {
+    /// Those of one cell.
+    pub hosts: Count<1, 5000>,
+}
+
+/// Now and then, each kind of user request comes more often. The mean rate stays as stated.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bursts {
+    pub every_s: Within<1, 1_000_000>,
+    pub length_s: Amount,
+    pub factor: Within<1, 100>,
 }
 
 #[derive(Debug, Default, Deserialize)]
@@ -46,6 +65,8 @@ pub struct Runtime {
     pub cores: Count<1, 256>,
     pub wake_us: LogNormal,
     pub work_us: LogNormal,
+    pub request_us: LogNormal,
+    pub response_us: LogNormal,
     pub send_us: LogNormal,
     pub handoff_us: LogNormal,
     pub reverse: Share,
@@ -56,6 +77,20 @@ pub struct Runtime {
     pub connections: Option<Count<1, 1_000_000>>,
     pub reuse_oldest: bool,
     pub fail_fast: bool,
+    pub pipelines: bool,
+    pub workers: Option<Workers>,
+}
+
+/// What an agent's worker ids would mean for a process.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Workers {
+    /// Each of its `threads` is a process that serves one request at a time, over connections of its own.
+    Prefork,
+    /// Each of its `cores` is a process that serves all the requests of its connections.
+    EventLoops,
+    /// Any of its `threads` handles any message, so the ids mislead.
+    Unrelated,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -99,6 +134,14 @@ pub struct Service {
     pub reached_by: Route,
     pub port: Option<u16>,
     #[serde(default)]
+    pub connections: Connections,
+    pub pool: Option<Count<1, 1_000_000>>,
+    pub pool_wait_ms: Option<Within<1, 1_000_000>>,
+    #[serde(default)]
+    pub spread: Count<1, 1000>,
+    pub sheds_at: Option<Count<1, 20_000>>,
+    pub pod_life_s: Option<Within<1, 100_000_000>>,
+    #[serde(default)]
     pub users_per_s: Amount,
     #[serde(default)]
     pub endpoint: Vec<Endpoint>,
@@ -106,7 +149,7 @@ pub struct Service {
     pub timers: Vec<Timer>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Route {
     #[default]
@@ -117,12 +160,45 @@ pub enum Route {
     Nat,
 }
 
+/// How callers use their connections to a service.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Connections {
+    /// Each carries one call at a time, and is kept.
+    #[default]
+    Pooled,
+    SingleUse,
+    /// One carries all of a caller's calls at once.
+    Multiplexed,
+    /// The same for callers whose runtime `pipelines`. Others pool.
+    Pipelined,
+}
+
+/// What a step's calls have in common with their request, for an agent that compares values.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Value {
+    Request,
+    /// The latest reply to the request held it.
+    Reply,
+    /// It is in many requests, so it names the newest of them.
+    HotKey,
+}
+
+impl Service {
+    pub fn has_users(&self) -> bool {
+        self.users_per_s.0 > 0.0 || self.endpoint.iter().any(|endpoint| endpoint.users_per_s.0 > 0.0)
+    }
+}
+
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Endpoint {
     pub method: Reference,
     #[serde(default)]
     pub plan: Vec<Step>,
+    #[serde(default)]
+    pub users_per_s: Amount,
     #[serde(default)]
     pub error_chance: Share,
     pub req_bytes: Option<Between>,
@@ -137,6 +213,9 @@ pub struct Step {
     pub call: Vec<Reference>,
     pub chance: Option<Share>,
     pub times: Option<Between>,
+    pub width: Option<Between>,
+    pub tail: Option<Within<0, 10>>,
+    pub shares: Option<Value>,
     pub timeout_ms: Option<Within<1, 1_000_000>>,
     pub retries: Count<0, 10>,
     pub backoff_ms: Amount,

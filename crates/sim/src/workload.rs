@@ -1,5 +1,6 @@
 //! Reads a workload and checks it, so that nothing later can fail.
 
+use std::collections::BTreeMap;
 use std::io::Read;
 use std::ops::Range;
 use std::path::Path;
@@ -8,9 +9,9 @@ use std::sync::Arc;
 use reqpath_records::files::{self, FileError};
 
 use crate::plan::{Flaw, Plans};
-use crate::schema::File;
+use crate::production;
+use crate::schema::{File, Runtime};
 
-const RUNTIMES: &str = include_str!("../workloads/runtimes.toml");
 const FILE_BYTES_MAX: u64 = 4 << 20;
 
 macro_rules! joined {
@@ -19,14 +20,26 @@ macro_rules! joined {
     };
 }
 
-/// The name and whole text of each workload in the binary.
-pub const BUILT_IN: [(&str, &str); 5] = [
-    ("busy", joined!("busy", "runtimes")),
-    ("incident", joined!("busy", "incident", "runtimes")),
-    ("marrowgate", joined!("marrowgate", "runtimes")),
-    ("shop", joined!("shop", "runtimes")),
-    ("tiny", joined!("tiny", "runtimes")),
-];
+const RUNTIMES: &str = joined!("runtimes", "frameworks");
+
+/// The names of the workloads in the binary.
+pub const BUILT_IN: [&str; 6] = ["busy", "incident", "marrowgate", "production", "shop", "tiny"];
+
+fn built_in(name: &str) -> Option<String> {
+    Some(match name {
+        "busy" => joined!("busy", "runtimes").into(),
+        "incident" => joined!("busy", "incident", "runtimes").into(),
+        "marrowgate" => joined!("marrowgate", "runtimes").into(),
+        "production" => [joined!("production"), &production::services(&runtimes()), RUNTIMES].join("\n"),
+        "shop" => joined!("shop", "runtimes").into(),
+        "tiny" => joined!("tiny", "runtimes").into(),
+        _ => return None,
+    })
+}
+
+fn runtimes() -> BTreeMap<String, Runtime> {
+    toml::from_str::<File>(RUNTIMES).expect("the built-in runtimes are valid").runtime
+}
 
 #[derive(Clone, Debug)]
 pub struct Workload {
@@ -39,11 +52,11 @@ impl Workload {
     /// A built-in workload, or else the file at that path.
     pub fn named(name: &str) -> Result<Self, FileError> {
         let path = Path::new(name);
-        if let Some((_, text)) = BUILT_IN.iter().find(|(built_in, _)| *built_in == name) {
-            return Self::parse(text, path);
+        if let Some(text) = built_in(name) {
+            return Self::parse(&text, path);
         }
         if !path.exists() {
-            let names = BUILT_IN.map(|(name, _)| name).join(", ");
+            let names = BUILT_IN.join(", ");
             return Err(FileError::new(path, None, format!("no such file, and not a built-in workload ({names})")));
         }
         let mut text = String::new();
@@ -61,8 +74,7 @@ impl Workload {
             FileError::new(path, line, cause)
         };
         let mut file: File = toml::from_str(text).map_err(|error| refuse(error.span(), error.message()))?;
-        let built_in: File = toml::from_str(RUNTIMES).expect("the built-in runtimes are valid");
-        for (name, runtime) in built_in.runtime {
+        for (name, runtime) in runtimes() {
             file.runtime.entry(name).or_insert(runtime);
         }
         let plans = Plans::resolve(&file).map_err(|Flaw { place, cause }| refuse(place, &cause))?;

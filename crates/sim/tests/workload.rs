@@ -70,7 +70,9 @@ fn options_out_of_range_are_refused() {
 
 #[test]
 fn every_built_in_workload_has_hosts() {
-    assert!(BUILT_IN.iter().all(|(_, text)| mesh(&parse(text).unwrap()).hosts().count() >= 5));
+    assert!(
+        BUILT_IN.iter().all(|name| mesh(&parse(Workload::named(name).unwrap().text()).unwrap()).hosts().count() >= 5)
+    );
 }
 
 #[test]
@@ -86,4 +88,24 @@ fn files_have_a_truth_for_each_record_and_are_in_about_time_order() {
         newest_ns = end_ns.max(newest_ns);
         assert!(newest_ns - end_ns < 600_000_000);
     }
+}
+
+/// Figures of different versions are compared on these, so a seed must go on giving the same bytes.
+#[test]
+fn the_benchmark_workloads_do_not_change() {
+    let usual = Options { seconds: Some(2.0), ..Options::seeded(3) };
+    let (incident, dead_agents) = ("0.5..1.5".parse().ok(), 2);
+    let hashes = [
+        ("busy", usual.clone()),
+        ("incident", Options { incident, load: 1.5, ..usual.clone() }),
+        ("marrowgate", Options { scale: 0.04, incident, dead_agents, unmonitored: 0.1, ..usual.clone() }),
+    ]
+    .map(|(name, options)| {
+        let (dir, workload) = (tempfile::tempdir().unwrap(), Workload::named(name).unwrap());
+        let mesh = || Mesh::new(&workload, &options).unwrap();
+        write_files(mesh(), mesh(), dir.path()).unwrap();
+        let files = ["spans.jsonl", "truth.jsonl"].map(|file| std::fs::read(dir.path().join(file)).unwrap());
+        format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&files.concat()))
+    });
+    assert_eq!(hashes, ["7ac1a9392bc0b615", "cc03f0cb39178dfe", "0bf5e560b20cb755",]);
 }
