@@ -1,6 +1,6 @@
 //! One process: its spans in custody, and the matcher that decides them.
 
-use reqpath_records::{Instance, Kind, MILLISECOND_NS, SECOND_NS, Span};
+use reqpath_records::{Instance, Kind, MILLISECOND_NS, SECOND_NS, Span, Stuck};
 
 use crate::belief::Belief;
 use crate::containment::{contain, unmatch};
@@ -78,6 +78,7 @@ pub struct InstanceLinker {
     engine: Engine,
     orphans: Orphans,
     concurrency: f32,
+    stuck: Vec<Stuck>,
     overflowed: bool,
     /// How far the watermark has moved since it last had a span.
     pub idle_ns: i64,
@@ -92,8 +93,19 @@ impl InstanceLinker {
             Matcher::Belief => Engine::Belief(Box::new(Belief::with_model(model))),
             Matcher::Greedy => Engine::Greedy(Greedy::default()),
         };
-        let (window, orphans, concurrency, overflowed, idle_ns, failures, failed_ns) = Default::default();
-        InstanceLinker { instance, window, engine, orphans, concurrency, overflowed, idle_ns, failures, failed_ns }
+        let (window, orphans, concurrency, stuck, overflowed, idle_ns, failures, failed_ns) = Default::default();
+        InstanceLinker {
+            instance,
+            window,
+            engine,
+            orphans,
+            concurrency,
+            stuck,
+            overflowed,
+            idle_ns,
+            failures,
+            failed_ns,
+        }
     }
 
     /// Takes the service's model if it is much better informed, and no span in custody depends on the present one.
@@ -121,6 +133,7 @@ impl InstanceLinker {
         self.window.admit(finished, open, &mut changes);
         let open_requests = open.iter().filter(|span| span.kind == Kind::Server).count();
         self.concurrency += 0.2 * (open_requests as f32 - self.concurrency);
+        self.stuck = Stuck::among(open, horizon.watermark_ns);
         self.overflowed = self.window.len() > HELD_SPANS_MAX;
         horizon.is_final |= self.overflowed;
         let has_survived = contain(|| advance(&mut self.engine, &mut self.window, &changes, [finished, open], horizon));
@@ -164,6 +177,7 @@ impl InstanceLinker {
             expected_accuracy,
             below_floor: expected_accuracy.is_some_and(|accuracy| accuracy < ACCURACY_FLOOR),
             concurrency: self.concurrency,
+            stuck: self.stuck.clone(),
             cut_short: self.overflowed || matches!(&self.engine, Engine::Belief(belief) if belief.is_cut_short()),
             linked_calls: tally.linked_calls,
             lone_calls: tally.lone_calls,

@@ -1,6 +1,6 @@
 //! What a matcher can say about itself without the truth.
 
-use reqpath_records::{Instance, Name};
+use reqpath_records::{Instance, Name, Stuck};
 use serde::{Deserialize, Serialize};
 
 use crate::model::plans::Trigger;
@@ -18,6 +18,7 @@ pub struct InstanceReport {
     pub below_floor: bool,
     /// Requests open at once.
     pub concurrency: f32,
+    pub stuck: Vec<Stuck>,
     /// The search has lately been narrowed to keep up, at some cost in accuracy.
     pub cut_short: bool,
     pub linked_calls: u64,

@@ -60,6 +60,7 @@ mod tests {
                 expected_accuracy,
                 below_floor,
                 concurrency,
+                stuck: Vec::new(),
                 cut_short,
                 linked_calls,
                 lone_calls,

@@ -1,6 +1,7 @@
 //! The data that every stage shares: a span, and the batch, fragment and trace that carry it in turn.
 
 mod batch;
+mod breakdown;
 mod codec;
 pub mod files;
 mod fragment;
@@ -13,11 +14,13 @@ mod record;
 mod shipment;
 mod span;
 pub mod status;
+mod stuck;
 mod text;
 mod trace;
 mod trace_line;
 
 pub use batch::{Batch, ClockAnchor};
+pub use breakdown::Breakdown;
 pub use codec::wire;
 pub use codec::{
     BATCH_ADDRESSES_MAX, BATCH_BYTES_MAX, BATCH_SPANS_MAX, DecodeError, NAME_TABLE_BYTES_MAX, REPORT_ITEMS_MAX,
@@ -29,6 +32,7 @@ pub use name::{Instance, NAME_BYTES_MAX, Name};
 pub use record::Record;
 pub use shipment::{Ack, CaptureGap, EncodedBatch, SHIPMENT_BYTES_MAX, Shipment, StreamId, StreamReport};
 pub use span::{Endpoint, Kind, Span, SpanId};
+pub use stuck::Stuck;
 pub use trace::{Cause, FirstFailure, PlacedSpan, Reason, Trace, TraceId};
 pub use trace_line::TraceLine;
 

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::text::{Text, parse_hex, serialize_as_text, with_hex};
-use crate::{Instance, Name};
+use crate::{Breakdown, Instance, Name};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
@@ -51,9 +51,15 @@ impl Span {
         self.error == Some(true)
     }
 
+    /// Whether it is no call, but an agent's sign that a connection is in use whose calls it cannot read.
+    pub fn is_blind_mark(&self) -> bool {
+        self.opaque && self.method.as_str() == "unreadable"
+    }
+
     /// Whether it is a call whose caller gave up or lost the connection.
     pub fn went_unanswered(&self) -> bool {
-        self.failed() && self.kind == Kind::Client && self.status == 0
+        let is_silent = (self.status == 0 && self.resp_bytes == 0) || Breakdown::of(self.status).is_some();
+        self.failed() && self.kind == Kind::Client && is_silent
     }
 }
 

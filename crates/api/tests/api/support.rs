@@ -93,6 +93,7 @@ impl Health for Cluster {
             expected_accuracy: Some(0.75),
             below_floor: true,
             concurrency: 500.0,
+            stuck: Vec::new(),
             cut_short: false,
             matcher_failures: 0,
             linked_calls: 7,
