@@ -82,7 +82,13 @@ async fn main() -> Outcome<()> {
 
 async fn start_node(id: NodeId, folder: &Path, catalog: &Catalog, config: BlobsConfig) -> Outcome<Blobs> {
     let network = TcpNetwork::bind("127.0.0.1:0").await?;
-    catalog.lock().1.push(Peer { id, address: network.local_address().to_string(), up: true, draining: false });
+    catalog.lock().1.push(Peer {
+        id,
+        address: network.local_address().to_string(),
+        zone: None,
+        up: true,
+        draining: false,
+    });
     let disk = Arc::new(LocalDisk::open(folder.join(id.to_string()))?);
     let platform = Platform { machine: Arc::new(LocalMachine), network: Arc::new(network), disk };
     Ok(Blobs::start(platform, Arc::new(Member(id, catalog.clone())), config).await?)

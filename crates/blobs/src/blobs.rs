@@ -104,6 +104,13 @@ impl Blobs {
         Ok(DiskSpace { total_bytes, available_bytes, blob_bytes })
     }
 
+    /// What the disk offers to blobs. At least a tenth of it, so that another program that fills it for a while
+    /// cannot wipe the store.
+    pub async fn capacity_bytes(&self) -> Option<u64> {
+        let space = self.space().await.ok()?;
+        Some(space.available_bytes.saturating_add(space.blob_bytes).max(space.total_bytes / 10))
+    }
+
     /// Running counts since this node started, such as `damaged_copies` and `repaired_bytes`.
     pub fn counters(&self) -> BTreeMap<&'static str, u64> {
         self.node.counters.lock().clone()

@@ -133,7 +133,7 @@ impl Bucket {
     }
 
     pub fn as_peer() -> Peer {
-        Peer { id: BUCKET, address: String::new(), up: true, draining: false }
+        Peer { id: BUCKET, address: String::new(), zone: None, up: true, draining: false }
     }
 
     pub fn folder(&self, cluster_name: u64) -> Folder<'_> {

@@ -2,6 +2,7 @@
 
 use async_trait::async_trait;
 use reqpath_platform::NodeId;
+use reqpath_records::Name;
 
 use crate::{BlobCommand, BlobTable};
 
@@ -11,6 +12,7 @@ pub struct Peer {
     pub id: NodeId,
     /// As `Network::call` takes it.
     pub address: String,
+    pub zone: Option<Name>,
     pub up: bool,
     pub draining: bool,
 }

@@ -117,6 +117,10 @@ impl BlobTable {
         self.blobs.get(id).map(|entry| entry.bytes)
     }
 
+    pub fn is_held_by(&self, id: BlobId, node: NodeId) -> bool {
+        self.blobs.get(id).is_some_and(|entry| entry.holders.contains(&node))
+    }
+
     /// No member, up or down, has a sound copy.
     pub fn is_lost(&self, id: BlobId) -> bool {
         self.blobs.get(id).is_some_and(|entry| entry.holders.is_empty())

@@ -1,4 +1,5 @@
-//! What nodes ask the catalog to record, and its answers. These are stored in the Raft log: only ever add variants.
+//! What nodes ask the catalog to record, and its answers. The Raft log holds them by their names, so never
+//! rename one, and give a new field a default.
 
 use std::ops::Range;
 
@@ -9,6 +10,7 @@ use reqpath_store::{SegmentCommand, SegmentSummary};
 use serde::{Deserialize, Serialize};
 
 use crate::cost::Cost;
+use crate::settings::SettingsCommand;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -27,6 +29,7 @@ pub enum Command {
     RetireHost(Name),
     /// Gives up whatever depends on a blob of which no member has a sound copy.
     WriteOff,
+    Settings(SettingsCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use reqpath_blobs::{BlobId, BlobTable, NewBlob};
 use reqpath_consensus::Applied;
+use reqpath_platform::tagged::Unreadable;
 use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, SECOND_NS};
 use reqpath_store::{SegmentCommand, SegmentTable};
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use crate::doubts::Doubts;
 use crate::feed::{Feed, FeedItem};
 use crate::hosts::Hosts;
 use crate::roster::{Moment, Roster, Worker};
+use crate::settings::Settings;
 use crate::withheld::Withheld;
 use crate::write_off::WrittenOff;
 
@@ -24,6 +26,7 @@ const REBALANCED_PAUSE_NS: i64 = 180 * SECOND_NS;
 const BEHIND_NS: i64 = 6 * SECOND_NS;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct State {
     pub roster: Roster,
     pub hosts: Hosts,
@@ -36,11 +39,9 @@ pub struct State {
     pub(crate) written_off: WrittenOff,
     checkpoint_blobs: Vec<BlobId>,
     due: Due,
-    // These two are stored as the appendix.
-    #[serde(skip)]
     pub doubts: Doubts,
-    #[serde(skip)]
     pub(crate) withheld: Withheld,
+    pub settings: Settings,
 }
 
 /// The uptime at which each periodic job runs next.
@@ -91,12 +92,12 @@ impl reqpath_consensus::State for State {
         self.open_view(self.roster.view().workers.clone());
     }
 
-    fn encode_appendix(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(&self.doubts, &self.withheld)).expect("the appendix serializes")
+    fn read_first_form_command(bytes: &[u8]) -> Result<Command, Unreadable> {
+        crate::first_form::read_command(bytes)
     }
 
-    fn decode_appendix(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        postcard::from_bytes(bytes).map(|appendix| (self.doubts, self.withheld) = appendix)
+    fn read_first_form(bytes: &[u8]) -> Result<(Self, i64), Unreadable> {
+        crate::first_form::read_state(bytes)
     }
 }
 
@@ -118,10 +119,12 @@ impl State {
             Command::Checkpoint(checkpoint) => self.checkpoint(checkpoint)?,
             Command::Blobs(command) => self.blobs.apply(command),
             Command::Segments(command) => self.change_segments(command)?,
+            Command::Settings(command) => self.settings.apply(command),
             Command::Drain(node, draining) => self.roster.drain(node, draining)?,
             Command::ForgetNode(node) => {
                 self.roster.forget(node);
                 self.blobs.forget_node(node);
+                self.settings.forget(node);
                 self.review_workers();
             }
             Command::RetireHost(host) => self.hosts.account_mut(host).ok_or(Rejection::UnknownHost)?.retired = true,

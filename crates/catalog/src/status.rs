@@ -38,6 +38,8 @@ impl State {
             agents,
             lag_ms: self.age_ms(self.roster.linked_ns()),
             ledger: self.ledger(),
+            retention: self.retention_status(members),
+            level: self.settings.level(),
             storage: StorageStatus {
                 trace_bytes: self.segments.totals().bytes,
                 all_kept_since_ns,
@@ -59,6 +61,8 @@ impl State {
         NodeStatus {
             id: member.id.0,
             url: node.map(|node| node.url.clone()).unwrap_or_default(),
+            zone: self.settings.zone(member.id).map(|zone| zone.to_string()),
+            level: self.settings.profile(member.id).map(|profile| profile.level),
             state,
             leader: leader == Some(member.id),
             voter: member.voter,
@@ -94,6 +98,7 @@ impl State {
         let peer = |member: &Member| Peer {
             id: member.id,
             address: member.address.clone(),
+            zone: self.settings.zone(member.id),
             up: self.roster.is_alive(member.id, self.now),
             draining: self.roster.nodes().get(&member.id).is_some_and(|node| node.draining),
         };

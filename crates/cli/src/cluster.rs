@@ -4,6 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use bytesize::ByteSize;
+use reqpath_catalog::{Budget, RetentionOrder};
 use reqpath_node::operator::{self, Order, Outcome};
 use reqpath_platform::NodeId;
 
@@ -45,6 +47,24 @@ enum Action {
         #[arg(long)]
         force: bool,
     },
+    /// Set how long the cluster keeps traces. From then on no node's file changes what is given here
+    #[command(group = clap::ArgGroup::new("setting").required(true).multiple(true))]
+    Retention {
+        /// For every trace, such as 6h
+        #[arg(long, group = "setting", value_name = "AGE", value_parser = humantime::parse_duration)]
+        all: Option<Duration>,
+        /// For failed traces and roll-ups, such as 14d
+        #[arg(long, group = "setting", value_name = "AGE", value_parser = humantime::parse_duration)]
+        failed: Option<Duration>,
+        /// For all copies together, such as 500GB, or `default` for half of the nodes' disks
+        #[arg(long, group = "setting", value_name = "SIZE", value_parser = parse_budget)]
+        disk_budget: Option<Budget>,
+        /// Confirm that a shorter setting deletes the traces beyond it at once
+        #[arg(long)]
+        accept_data_loss: bool,
+        #[command(flatten)]
+        remote: Remote,
+    },
     /// Count what a dead host's agent had not shipped as lost
     RetireHost {
         host: String,
@@ -77,6 +97,10 @@ struct OnNode {
     remote: Remote,
 }
 
+fn parse_budget(text: &str) -> Result<Budget, String> {
+    if text == "default" { Ok(Budget::Default) } else { text.parse().map(|size: ByteSize| Budget::Bytes(size.0)) }
+}
+
 #[tokio::main]
 pub async fn run(args: Args) -> Result<()> {
     let (remote, order) = match args.action {
@@ -84,6 +108,9 @@ pub async fn run(args: Args) -> Result<()> {
         Action::Drain(on) => (on.remote, Order::Drain { node: NodeId(on.node) }),
         Action::Resume(on) => (on.remote, Order::Resume { node: NodeId(on.node) }),
         Action::Remove { on, force } => (on.remote, Order::Remove { node: NodeId(on.node), force }),
+        Action::Retention { all, failed, disk_budget, accept_data_loss: may_shorten, remote } => {
+            (remote, Order::Retain { retention: RetentionOrder { all, failed, disk_budget }, may_shorten })
+        }
         Action::RetireHost { host, remote } => (remote, Order::RetireHost { host }),
         Action::AbandonMissing { remote, .. } => (remote, Order::AbandonMissing),
         Action::WriteOff { remote, .. } => (remote, Order::WriteOff),

@@ -1,10 +1,11 @@
 //! `reqpath status`: nodes, agents, lag and the ledger.
 
 use std::io::Write;
+use std::time::Duration;
 
 use reqpath_api::text::{count, counted, duration};
 use reqpath_records::MILLISECOND_NS;
-use reqpath_records::status::{AgentState, Ledger, Status};
+use reqpath_records::status::{AgentState, Ledger, RetentionStatus, Status};
 use tabwriter::TabWriter;
 
 use crate::remote::Remote;
@@ -28,6 +29,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         writeln!(out, "{}", serde_json::to_string(&status)?)?;
     } else {
         write_nodes(&mut out, &status)?;
+        write_retention(&mut out, &status.retention)?;
         write_agents(&mut out, &status)?;
         write_ledger(&mut out, &status.ledger)?;
     }
@@ -39,7 +41,9 @@ fn lag(milliseconds: u64) -> String {
 }
 
 fn write_nodes(out: &mut impl Write, status: &Status) -> std::io::Result<()> {
-    writeln!(out, "NODE\tADDRESS\tSTATE\tROLE\tHOSTS\tLAG\tDISK")?;
+    let has_zones = status.nodes.iter().any(|node| node.zone.is_some());
+    let zone_title = if has_zones { "ZONE\t" } else { "" };
+    writeln!(out, "NODE\tADDRESS\t{zone_title}STATE\tROLE\tHOSTS\tLAG\tDISK")?;
     for node in &status.nodes {
         let role = if node.leader {
             "leader"
@@ -49,7 +53,16 @@ fn write_nodes(out: &mut impl Write, status: &Status) -> std::io::Result<()> {
             "learner"
         };
         let (state, disk) = (format!("{:?}", node.state).to_lowercase(), indicatif::DecimalBytes(node.blob_bytes));
-        writeln!(out, "{}\t{}\t{state}\t{role}\t{}\t{}\t{disk}", node.id, node.url, node.hosts, lag(node.lag_ms))?;
+        let zone = node.zone.as_deref().unwrap_or("-").escape_debug();
+        let zone = if has_zones { format!("{zone}\t") } else { String::new() };
+        writeln!(
+            out,
+            "{}\t{}\t{zone}{state}\t{role}\t{}\t{}\t{disk}",
+            node.id,
+            node.url,
+            node.hosts,
+            lag(node.lag_ms)
+        )?;
     }
     let storage = &status.storage;
     let (blobs, short, unreachable) = (storage.blobs, storage.blobs_short_of_copies, storage.blobs_unreachable);
@@ -57,6 +70,26 @@ fn write_nodes(out: &mut impl Write, status: &Status) -> std::io::Result<()> {
     if storage.blobs_lost > 0 {
         let lost = counted(storage.blobs_lost, "blob");
         writeln!(out, "No node has {lost}, and linking may wait for them. To go on: reqpath cluster write-off")?;
+    }
+    Ok(())
+}
+
+fn write_retention(out: &mut impl Write, retention: &RetentionStatus) -> std::io::Result<()> {
+    let age = |seconds| humantime::format_duration(Duration::from_secs(seconds)).to_string();
+    let [all, failed] = [retention.all_seconds, retention.failed_seconds].map(|limit| limit.map_or("ever".into(), age));
+    let budget = retention.disk_budget_bytes.map(|bytes| format!(", within {}", indicatif::DecimalBytes(bytes)));
+    writeln!(out, "Traces are kept for {all}, and failed ones for {failed}{}", budget.unwrap_or_default())?;
+    for node in &retention.awaited_nodes {
+        writeln!(
+            out,
+            "  Node {node} has not yet said what it keeps. Start it, remove it, or run reqpath cluster retention"
+        )?;
+    }
+    for node in &retention.disagreeing_nodes {
+        writeln!(
+            out,
+            "  Node {node}'s file disagrees, to no effect. To change retention, run reqpath cluster retention"
+        )?;
     }
     Ok(())
 }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use reqpath_platform::{NodeId, Platform};
+use bytes::Bytes;
+use reqpath_platform::{NodeId, Platform, tagged};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -14,7 +15,6 @@ use crate::messages::Request;
 use crate::node::Node;
 use crate::proposals::ANSWER_LIMIT;
 use crate::state::{Applied, Kind, State};
-use crate::types::encode;
 
 const COMMAND_BYTES_MAX: usize = 8 << 20;
 const REMOVE_LIMIT: Duration = Duration::from_secs(5);
@@ -96,13 +96,13 @@ impl<S: State> Replica<S> {
 
     /// Commits a command, and returns once this replica has applied it. Gives up after a second.
     pub async fn propose(&self, command: S::Command) -> Result<S::Reply, Unavailable> {
-        let command = encode(&command);
+        let command = Bytes::from(tagged::encode_compressed(&command));
         let bytes = command.len();
         if bytes > COMMAND_BYTES_MAX {
             return Err(Unavailable(format!("a command of {bytes} bytes is over the limit of {COMMAND_BYTES_MAX}")));
         }
         let reply = self.once_applied(self.node.queues.commands.submit(command, bytes)).await?;
-        postcard::from_bytes(&reply).map_err(Unavailable::because)
+        tagged::decode(&reply).map_err(Unavailable::because)
     }
 
     /// Afterwards the local state includes all that was committed before the call. Gives up after a second.

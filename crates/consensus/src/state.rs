@@ -7,16 +7,18 @@ use std::io;
 use bytes::Bytes;
 use openraft::EntryPayload;
 use reqpath_platform::NodeId;
+use reqpath_platform::tagged::{self, Unreadable};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::CORRECTION_NS_MAX;
-use crate::types::{Entry, LogId, Membership, encode};
+use crate::types::{Entry, LogId, Membership};
 use crate::voters::settled_voters;
 
 const MILLISECOND_NS: i64 = 1_000_000;
 
 /// `apply` must be deterministic and touch nothing but `self`: it also runs on a second copy, to make snapshots.
+/// States, commands and replies are stored and sent in the [`tagged`] encoding.
 pub trait State: Default + Serialize + DeserializeOwned + Send + Sync + 'static {
     type Command: Serialize + DeserializeOwned + Send;
     type Reply: Serialize + DeserializeOwned + Send;
@@ -29,13 +31,14 @@ pub trait State: Default + Serialize + DeserializeOwned + Send + Sync + 'static 
     /// Called before the first command after an outage that may have been longer than the entries' times say.
     fn after_unmeasured_outage(&mut self, _at: Applied) {}
 
-    /// What the state has gained since its first stored form. A snapshot holds it last, and an older one lacks it.
-    fn encode_appendix(&self) -> Vec<u8> {
-        Vec::new()
+    /// Reads a command that the first release logged, before commands were tagged.
+    fn read_first_form_command(_bytes: &[u8]) -> Result<Self::Command, Unreadable> {
+        Err(Unreadable::because("it is not tagged"))
     }
 
-    fn decode_appendix(&mut self, _bytes: &[u8]) -> postcard::Result<()> {
-        Ok(())
+    /// The same for a snapshot, which also held [`Applied::ahead_ns`].
+    fn read_first_form(_bytes: &[u8]) -> Result<(Self, i64), Unreadable> {
+        Err(Unreadable::because("it is not tagged"))
     }
 }
 
@@ -46,7 +49,7 @@ pub struct Applied {
     /// Cluster time when the leader took the command. It never goes back.
     pub time_ns: i64,
     /// How far cluster time is ahead of the voters' clocks: zero unless most of them were once set back.
-    /// A snapshot holds it after the state, since the first format lacked it.
+    /// A snapshot holds it apart, since the first form lacked it.
     #[serde(skip)]
     pub ahead_ns: i64,
 }
@@ -60,15 +63,16 @@ impl Applied {
 
 /// A [`State`] seen through bytes, so that the rest of this crate is compiled once and has no type parameter.
 pub(crate) trait Opaque: Any + Send + Sync {
-    fn apply_encoded(&mut self, at: Applied, command: &[u8]) -> postcard::Result<Bytes>;
+    fn apply_encoded(&mut self, at: Applied, command: &[u8]) -> Result<Bytes, Unreadable>;
     fn before_clocks_change(&mut self, at: Applied);
     fn after_unmeasured_outage(&mut self, at: Applied);
-    fn encode_after(&self, prefix: Vec<u8>, ahead_ns: i64) -> postcard::Result<Vec<u8>>;
+    fn encode_with(&self, books: &Books) -> Vec<u8>;
 }
 
 impl<S: State> Opaque for S {
-    fn apply_encoded(&mut self, at: Applied, command: &[u8]) -> postcard::Result<Bytes> {
-        Ok(encode(&self.apply(at, postcard::from_bytes(command)?)))
+    fn apply_encoded(&mut self, at: Applied, command: &[u8]) -> Result<Bytes, Unreadable> {
+        let read = if tagged::is_tagged(command) { tagged::decode } else { S::read_first_form_command };
+        Ok(tagged::encode(&self.apply(at, read(command)?)).into())
     }
 
     fn before_clocks_change(&mut self, at: Applied) {
@@ -79,31 +83,28 @@ impl<S: State> Opaque for S {
         State::after_unmeasured_outage(self, at);
     }
 
-    fn encode_after(&self, prefix: Vec<u8>, ahead_ns: i64) -> postcard::Result<Vec<u8>> {
-        let mut bytes = postcard::to_extend(&(self, ahead_ns), prefix)?;
-        bytes.extend(self.encode_appendix());
-        Ok(bytes)
+    fn encode_with(&self, books: &Books) -> Vec<u8> {
+        tagged::encode_compressed(&(books, (self, books.applied.ahead_ns)))
     }
 }
 
-fn decode<S: State>(bytes: &[u8]) -> postcard::Result<Decoded> {
-    let (mut state, rest) = postcard::take_from_bytes::<S>(bytes)?;
-    let (ahead_ns, appendix) = if rest.is_empty() { (0, rest) } else { postcard::take_from_bytes(rest)? };
-    if !appendix.is_empty() {
-        state.decode_appendix(appendix)?;
-    }
-    Ok((Box::new(state), ahead_ns))
+fn decode<S: State>(bytes: &[u8]) -> Result<Image, Unreadable> {
+    let (mut books, (state, ahead_ns)): (Books, (S, i64)) = if tagged::is_tagged(bytes) {
+        tagged::decode(bytes)?
+    } else {
+        let (books, rest) = postcard::take_from_bytes(bytes).map_err(Unreadable::because)?;
+        (books, S::read_first_form(rest)?)
+    };
+    books.applied.ahead_ns = ahead_ns;
+    Ok(Image { books, state: Box::new(state) })
 }
 
 /// The constructors of one type of [`State`].
 #[derive(Clone, Copy)]
 pub(crate) struct Kind {
     new: fn() -> Box<dyn Opaque>,
-    decode: fn(&[u8]) -> postcard::Result<Decoded>,
+    decode: fn(&[u8]) -> Result<Image, Unreadable>,
 }
-
-/// A state, and [`Applied::ahead_ns`].
-type Decoded = (Box<dyn Opaque>, i64);
 
 impl Kind {
     pub fn of<S: State>() -> Self {
@@ -115,18 +116,12 @@ impl Kind {
     }
 
     pub fn decode(self, bytes: &[u8]) -> io::Result<Image> {
-        let (mut books, rest) = postcard::take_from_bytes::<Books>(bytes).map_err(unreadable)?;
-        let (state, ahead_ns) = (self.decode)(rest).map_err(unreadable)?;
-        books.applied.ahead_ns = ahead_ns;
-        Ok(Image { books, state })
+        (self.decode)(bytes).map_err(unreadable)
     }
 }
 
-fn unreadable(cause: postcard::Error) -> io::Error {
-    io::Error::new(
-        io::ErrorKind::InvalidData,
-        format!("the catalog is in a form that this version cannot read: {cause}"),
-    )
+fn unreadable(cause: Unreadable) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("the catalog: {cause}"))
 }
 
 /// All that a prefix of the log adds up to.
@@ -182,8 +177,7 @@ impl Image {
         Ok(replies)
     }
 
-    pub fn encode(&self) -> io::Result<Bytes> {
-        let bytes = self.state.encode_after(encode(&self.books).into(), self.books.applied.ahead_ns);
-        bytes.map(Bytes::from).map_err(io::Error::other)
+    pub fn encode(&self) -> Bytes {
+        self.state.encode_with(&self.books).into()
     }
 }

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use reqpath_blobs::BlobsConfig;
-use reqpath_query::Retention;
+use reqpath_catalog::Retention;
+use reqpath_records::Name;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,8 +26,9 @@ pub struct Config {
     pub founders: Vec<String>,
     /// The node's credentials, relative to the file. Without them it listens only on loopback.
     pub credentials: Option<PathBuf>,
-    #[serde(default)]
-    pub retention: Retention,
+    /// Nodes that can fail together, such as those in one rack or availability zone, give the same name.
+    pub zone: Option<Name>,
+    pub retention: Option<Retention>,
     #[serde(default)]
     pub blobs: BlobsConfig,
 }
@@ -43,7 +45,8 @@ impl Config {
             peer_address,
             founders,
             credentials: None,
-            retention: Retention::default(),
+            zone: None,
+            retention: None,
             blobs: BlobsConfig::default(),
         }
     }

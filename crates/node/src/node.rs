@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use reqpath_api::Health;
 use reqpath_blobs::Blobs;
-use reqpath_catalog::Catalog;
+use reqpath_catalog::{Catalog, LEVEL, Profile};
 use reqpath_consensus::Replica;
 use reqpath_ingest::Ingest;
 use reqpath_pipeline::Pipeline;
@@ -39,19 +39,14 @@ impl Node {
         let blobs = blobs.await.context("cannot open the blobs")?;
 
         let mut tasks = JoinSet::new();
+        tasks.spawn(owned(catalog.clone().keep_introduced(profile(&catalog, config), blobs.clone())));
         let addresses = (config.peer_address.clone(), config.url.clone());
         let pipeline =
             Arc::new(Pipeline::start(platform.clone(), catalog.clone(), blobs.clone(), addresses, &mut tasks));
         let (ingest, ingesting) = Ingest::new(platform.clone(), catalog.clone(), blobs.clone());
         tasks.spawn(owned(ingesting));
         tasks.spawn(owned(membership::forget_departed_nodes(catalog.clone())));
-        let traces = reqpath_query::start(
-            platform.clone(),
-            blobs.clone(),
-            catalog.clone(),
-            config.retention.clone(),
-            &mut tasks,
-        );
+        let traces = reqpath_query::start(platform.clone(), blobs.clone(), catalog.clone(), &mut tasks);
 
         platform.network.serve(Service::Reports, Arc::new(Reporter(pipeline.clone())));
         let health = Arc::new(NodeHealth {
@@ -70,4 +65,12 @@ impl Node {
         self.catalog.readiness()?;
         if self.pipeline.has_joined() { Ok(()) } else { Err("the node is asking for work".into()) }
     }
+}
+
+/// To be called before the node asks for work, while only an earlier run can have put it on the roster.
+fn profile(catalog: &Catalog, config: &Config) -> Profile {
+    let id = catalog.id();
+    let has_worked = catalog.read(|state| state.roster.nodes().contains_key(&id));
+    let is_original = has_worked || id.0 <= config.founders.len() as u64;
+    Profile { level: LEVEL, zone: config.zone, retention: config.retention.clone(), is_original, capacity_bytes: None }
 }

@@ -4,7 +4,9 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
-use reqpath_catalog::{Catalog, Command, ProposeError, Rejection, Reply};
+use reqpath_catalog::{
+    Catalog, Command, ProposeError, Rejection, Reply, RetentionOrder, SettingsCommand, State as Cluster,
+};
 use reqpath_platform::NodeId;
 use reqpath_records::Name;
 use serde::{Deserialize, Serialize};
@@ -36,6 +38,11 @@ pub enum Order {
     AbandonMissing,
     /// Goes on without the blobs that no member has.
     WriteOff,
+    /// Sets the cluster's retention, whatever the nodes' files say.
+    Retain {
+        retention: RetentionOrder,
+        may_shorten: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,6 +87,17 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
             commit(catalog, Command::RetireHost(host)).await
         }
         Order::WriteOff => commit(catalog, Command::WriteOff).await,
+        Order::Retain { retention, may_shorten } => {
+            catalog.barrier().await.map_err(unavailable)?;
+            let members = catalog.members();
+            let shortens =
+                |state: &Cluster| state.kept_after(retention, &members).is_shorter_than(state.kept(&members));
+            if !may_shorten && catalog.read(shortens) {
+                let refusal = "that keeps less than the cluster does now, so it needs --accept-data-loss";
+                return Err((StatusCode::CONFLICT, refusal.into()));
+            }
+            commit(catalog, Command::Settings(SettingsCommand::Retain(retention))).await
+        }
         Order::AbandonMissing => {
             catalog.abandon_missing().await.map(|nodes| Outcome::Abandoned { nodes }).map_err(unavailable)
         }

@@ -10,6 +10,7 @@ mod local;
 mod network;
 #[cfg(feature = "simulation")]
 pub mod simulation;
+pub mod tagged;
 mod task;
 
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use disk::Disk;
 pub use local::{LocalDisk, LocalMachine, PeerTls, TRAFFIC, TcpNetwork, listen};
-pub use network::{Handler, MESSAGE_BYTES_MAX, NetError, Network, Service};
+pub use network::{Class, Handler, MESSAGE_BYTES_MAX, NetError, Network, Service};
 pub use task::{owned, spawn};
 
 /// Given once, to a node that starts with an empty disk, and never used again.

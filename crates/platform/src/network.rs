@@ -21,6 +21,34 @@ pub enum Service {
     Reports,
 }
 
+/// How urgent a call and its answer are. When a link is full, the classes that have bytes waiting share it by their
+/// weights, so the urgent goes first and nothing starves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Class {
+    /// Consensus and liveness.
+    Control,
+    /// What an agent's acknowledgement waits for.
+    Acknowledgement,
+    /// Traces that can still be in time, and queries.
+    Live,
+    /// Backlog, compaction and repair.
+    Bulk,
+}
+
+impl Class {
+    pub const ALL: [Class; 4] = [Class::Control, Class::Acknowledgement, Class::Live, Class::Bulk];
+
+    pub fn weight(self) -> u32 {
+        [64, 16, 4, 1][self as usize]
+    }
+}
+
+impl Service {
+    pub fn usual_class(self) -> Class {
+        if self == Service::Consensus { Class::Control } else { Class::Live }
+    }
+}
+
 pub(crate) fn check_size(parts: &[Bytes]) -> Result<(), String> {
     match parts.iter().map(Bytes::len).sum::<usize>() {
         0..=MESSAGE_BYTES_MAX => Ok(()),
@@ -65,6 +93,17 @@ pub trait Network: Send + Sync + 'static {
         request: Vec<Bytes>,
         limit: Duration,
     ) -> Result<Bytes, NetError>;
+
+    async fn call_as(
+        &self,
+        _class: Class,
+        address: &str,
+        service: Service,
+        request: Vec<Bytes>,
+        limit: Duration,
+    ) -> Result<Bytes, NetError> {
+        self.call(address, service, request, limit).await
+    }
 
     /// Until a service has a handler, its calls are refused.
     fn serve(&self, service: Service, handler: Arc<dyn Handler>);

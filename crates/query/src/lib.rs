@@ -19,8 +19,8 @@ use reqpath_store::{Engine, Reader};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-pub use budget::Retention;
 pub use dispatch::Cluster;
+pub use reqpath_catalog::Retention;
 
 const CACHE_BYTES: usize = 512 << 20;
 /// A node refuses more tasks than this at once.
@@ -29,13 +29,7 @@ const TASKS_MAX: usize = 256;
 pub type ClusterTraces = Engine<Cluster>;
 
 /// Serves the other nodes' queries too. Compaction and retention run in `tasks`, and never end.
-pub fn start(
-    platform: Platform,
-    blobs: Blobs,
-    catalog: Catalog,
-    retention: Retention,
-    tasks: &mut JoinSet<()>,
-) -> Arc<ClusterTraces> {
+pub fn start(platform: Platform, blobs: Blobs, catalog: Catalog, tasks: &mut JoinSet<()>) -> Arc<ClusterTraces> {
     let node = Arc::new(Node {
         reader: Reader::new(Arc::new(worker::BlobSource(blobs.clone())), CACHE_BYTES),
         task_slots: Semaphore::new(TASKS_MAX),
@@ -46,7 +40,7 @@ pub fn start(
         catalog,
     });
     node.platform.network.serve(Service::Query, Arc::new(worker::Server(Arc::downgrade(&node))));
-    tasks.spawn(owned(upkeep::run(node.clone(), retention)));
+    tasks.spawn(owned(upkeep::run(node.clone())));
     tasks.spawn_on(owned(warm::run(node.clone())), &node.runtime());
     let (runtime, traces) = (node.runtime(), Arc::new(Engine::over(Cluster(node))));
     tasks.spawn_on(owned(warm::follow_names(traces.clone())), &runtime);

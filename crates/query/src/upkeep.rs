@@ -11,13 +11,12 @@ use reqpath_records::{Name, SECOND_NS};
 use reqpath_store::{Action, Corrupt, Job, Limits, Merger, ReadError, SegmentCommand, plan};
 use tokio::time::{Instant, sleep};
 
-use crate::budget::Capacities;
-use crate::{Node, Retention, pick};
+use crate::budget::limits;
+use crate::{Node, pick};
 
 const IDLE_PAUSE: Duration = Duration::from_millis(500);
 /// A plan looks at every segment while it holds the catalog.
 const IDLE_PAUSE_PER_SEGMENT: Duration = Duration::from_micros(25);
-const CAPACITY_INTERVAL: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// A job that is left undone for this long passes to the next node.
 const TURN: Duration = Duration::from_secs(30);
@@ -64,26 +63,21 @@ impl Agenda {
     }
 }
 
-pub(crate) async fn run(node: Arc<Node>, retention: Retention) {
-    let (mut agenda, mut capacities) = (Agenda::default(), Capacities::default());
-    let mut doubted_ns = 0;
+pub(crate) async fn run(node: Arc<Node>) {
+    let (mut agenda, mut doubted_ns) = (Agenda::default(), 0);
     loop {
         doubted_ns = node.warn_of_leap(doubted_ns);
-        capacities.refresh(&node).await;
-        let refreshed = Instant::now();
-        while refreshed.elapsed() < CAPACITY_INTERVAL {
-            let limits = capacities.limits(&retention, &node);
-            let jobs = node.catalog.read(|state| plan(&state.segments, state.segments.clock().now_ns(), &limits));
-            let Some(job) = agenda.next(&node, jobs) else {
-                let segments = node.catalog.read(|state| state.segments.totals().segments);
-                sleep(IDLE_PAUSE.max(IDLE_PAUSE_PER_SEGMENT * segments as u32)).await;
-                continue;
-            };
-            if let Err(cause) = node.carry_out(&job, &limits).await {
-                tracing::warn!(action = ?job.action, first = %job.inputs[0].blob, %cause, "a job on segments will be tried again");
-                node.count("segment_jobs_failed", 1);
-                agenda.put_off(&job);
-            }
+        let limits = limits(&node.catalog);
+        let jobs = node.catalog.read(|state| plan(&state.segments, state.segments.clock().now_ns(), &limits));
+        let Some(job) = agenda.next(&node, jobs) else {
+            let segments = node.catalog.read(|state| state.segments.totals().segments);
+            sleep(IDLE_PAUSE.max(IDLE_PAUSE_PER_SEGMENT * segments as u32)).await;
+            continue;
+        };
+        if let Err(cause) = node.carry_out(&job, &limits).await {
+            tracing::warn!(action = ?job.action, first = %job.inputs[0].blob, %cause, "a job on segments will be tried again");
+            node.count("segment_jobs_failed", 1);
+            agenda.put_off(&job);
         }
     }
 }
@@ -116,12 +110,22 @@ impl Node {
             (Some(blob), _) => (blob.bytes, "segments_merged"),
         };
         self.count("segment_bytes_rewritten", written_bytes);
+        if job.action != Action::Merge && self.is_outdated(limits).await? {
+            return Ok(());
+        }
         match self.catalog.propose(Command::Segments(command)).await {
             Ok(_) => self.count(counter, job.inputs.len() as u64),
             Err(ProposeError::Rejected(reqpath_catalog::Rejection::Conflict)) => self.count("segment_jobs_outrun", 1),
             Err(cause) => return Err(cause.into()),
         }
         Ok(())
+    }
+
+    /// Whether retention has been lengthened since a job was planned, or had been while this node lagged.
+    async fn is_outdated(&self, planned: &Limits) -> Result<bool, ProposeError> {
+        (*self.catalog).barrier().await?;
+        let now = limits(&self.catalog);
+        Ok(now.all_ns > planned.all_ns || now.failed_ns > planned.failed_ns || now.bytes > planned.bytes)
     }
 
     async fn rewrite(&self, job: &Job) -> Result<SegmentCommand, JobError> {

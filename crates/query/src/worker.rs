@@ -27,8 +27,6 @@ const LANE_SEGMENTS_MIN: usize = 8;
 pub(crate) enum Request {
     /// Answered with an `Outcome`.
     Run(Box<Task>, Listing),
-    /// Answered with the bytes that the node's disk offers to blobs.
-    Capacity,
 }
 
 pub(crate) struct Server(pub Weak<Node>);
@@ -58,7 +56,6 @@ impl Node {
             Request::Run(task, listing) => {
                 postcard::to_stdvec(&self.run(&task, &self.segments_of(&listing).await?).await?)
             }
-            Request::Capacity => postcard::to_stdvec(&self.capacity_bytes().await.ok_or("the disk does not answer")?),
         };
         Ok(answer.expect("answers serialize").into())
     }

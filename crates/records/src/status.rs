@@ -16,6 +16,24 @@ pub struct Status {
     pub lag_ms: u64,
     pub ledger: Ledger,
     pub storage: StorageStatus,
+    #[serde(default)]
+    pub retention: RetentionStatus,
+    /// The feature level in use, which rises once every node runs a release that has it.
+    #[serde(default)]
+    pub level: u32,
+}
+
+/// The settings in force. Null means no limit.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RetentionStatus {
+    pub all_seconds: Option<u64>,
+    pub failed_seconds: Option<u64>,
+    /// For all copies together.
+    pub disk_budget_bytes: Option<u64>,
+    /// Their files ask for something else, to no effect.
+    pub disagreeing_nodes: Vec<u64>,
+    /// They have not yet said what their files ask for. Until then a setting that was not ordered removes nothing.
+    pub awaited_nodes: Vec<u64>,
 }
 
 /// In spans: `captured = stored + in_flight + dropped + refused`, and `stored = in_traces + pending + expired`.
@@ -49,6 +67,9 @@ impl Ledger {
 pub struct NodeStatus {
     pub id: u64,
     pub url: String,
+    pub zone: Option<String>,
+    /// The feature level of its release.
+    pub level: Option<u32>,
     pub state: NodeState,
     pub leader: bool,
     pub voter: bool,

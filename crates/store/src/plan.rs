@@ -126,7 +126,7 @@ impl Segment {
 impl Limits {
     /// Whether these segments are together beyond one `share`th of what a segment may hold, in bytes or in time.
     fn is_reached(&self, segments: &[&Segment], share: u64) -> bool {
-        // Rounded, since nodes reckon the default budget a little differently.
+        // Rounded, so that the plan does not change with every change in the default budget.
         let bytes_max = SEGMENT_BYTES.min(1 << (self.bytes / SEGMENTS_MIN).max(1).ilog2());
         let kept_ns = if segments[0].thinned_at.is_some() { self.failed_ns } else { self.all_ns };
         let sealed_ns = segments.iter().fold(Bounds::default(), |all, segment| all.union(segment.sealed_ns));

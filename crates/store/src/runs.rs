@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{Coverage, Segment};
 
@@ -11,15 +11,19 @@ use crate::{Coverage, Segment};
 pub(crate) const RUN_SEQUENCES: u64 = 256;
 
 /// It is stored as its segments alone.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(from = "BTreeMap<u64, Segment>")]
 pub(crate) struct Runs {
     /// By first sequence number.
     segments: BTreeMap<u64, Segment>,
-    #[serde(skip)]
     coverages: BTreeMap<u64, Coverage>,
-    #[serde(skip)]
     thinned: BTreeSet<u64>,
+}
+
+impl Serialize for Runs {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.segments.serialize(serializer)
+    }
 }
 
 impl Segment {

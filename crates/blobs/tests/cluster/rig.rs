@@ -49,7 +49,13 @@ impl Cluster {
     pub async fn add_node(&mut self) {
         let (node, address) = (self.hosts.len(), format!("node-{}", self.hosts.len()));
         self.hosts.push(self.world.host(&address));
-        self.catalog.lock().peers.push(Peer { id: NodeId(node as u64), address, up: true, draining: false });
+        self.catalog.lock().peers.push(Peer {
+            id: NodeId(node as u64),
+            address,
+            zone: None,
+            up: true,
+            draining: false,
+        });
         self.nodes.push(self.boot(node).await);
     }
 

@@ -1,5 +1,6 @@
 use reqpath_catalog::{Arrival, State};
 use reqpath_consensus::State as _;
+use reqpath_platform::tagged;
 use reqpath_records::SECOND_NS;
 
 use crate::rig::{Rig, arrival};
@@ -25,8 +26,7 @@ fn doubt_lasts_until_an_agent_has_caught_up_and_been_answered() {
     rig.ingest(arrival("a", 1, 6..7));
     assert_eq!(doubted_spans(&rig.state), 70);
 
-    let mut restored = State::default();
-    restored.decode_appendix(&rig.state.encode_appendix()).unwrap();
+    let restored: State = tagged::decode(&tagged::encode(&rig.state)).unwrap();
     assert_eq!(doubted_spans(&restored), 70);
 }
 

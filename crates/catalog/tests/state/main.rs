@@ -3,5 +3,6 @@
 mod doubts;
 mod intake;
 mod rig;
+mod settings;
 mod views;
 mod write_off;

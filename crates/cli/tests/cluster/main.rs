@@ -3,6 +3,7 @@
 mod losses;
 mod mistakes;
 mod old_data;
+mod retention;
 mod secrets;
 mod secured;
 mod support;

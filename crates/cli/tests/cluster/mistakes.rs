@@ -25,7 +25,7 @@ fn a_node_refuses_a_bad_configuration() {
 
     assert_says(run(&dir, "node --config absent.toml"), &["absent.toml", "No such file"]);
     assert_says(start_with(format!("lisen = 1\n{good}")), &["bad.toml", "line 1", "lisen"]);
-    assert_says(start_with(good.replace("\"6h\"", "\"six\"")), &["bad.toml", "line", "six"]);
+    assert_says(start_with(format!("{good}[retention]\nall = \"six\"")), &["bad.toml", "line", "six"]);
     assert_says(start_with(good.replace("data = ", "# ")), &["bad.toml", "missing field `data`"]);
     assert_says(start_with(good.replace("\nlisten = \"127.0.0.1", "\nlisten = \"0.0.0.0")), &["credentials"]);
     assert_says(start_with(format!("credentials = \"absent\"\n{good}")), &["absent", "No such file"]);

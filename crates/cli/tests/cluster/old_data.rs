@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::process::Command;
 
+use reqpath_catalog::Retention;
 use reqpath_node::Config;
 use reqpath_records::files;
 use reqpath_records::status::Ledger;
@@ -14,14 +15,23 @@ const CENTURY: std::time::Duration = std::time::Duration::from_hours(100 * 365 *
 
 #[test]
 fn the_first_format_keeps_its_traces_and_links_its_pending_spans() {
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/cluster-1");
+    check("tests/data/cluster-1");
+}
+
+#[test]
+fn the_first_release_keeps_its_traces_and_links_its_pending_spans() {
+    check("tests/data/cluster-2");
+}
+
+fn check(fixture: &str) {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join(fixture);
     let read = |name| std::io::read_to_string(files::open(&fixture.join(name)).unwrap()).unwrap();
     let mut cluster = Cluster::new(1);
     let mut tar = Command::new("tar");
     assert!(tar.arg("-xzf").arg(fixture.join("data.tar.gz")).current_dir(cluster.dir()).status().unwrap().success());
     let peer = format!("127.0.0.1:{}", cluster.port + 50);
     let mut config = Config::local("node-1".into(), cluster.port, peer.clone(), vec![peer]);
-    (config.retention.all, config.retention.failed) = (CENTURY, CENTURY);
+    config.retention = Some(Retention { all: CENTURY, failed: CENTURY, disk_budget: None });
     config.save(&cluster.dir().join("node-1.toml")).unwrap();
     cluster.start();
 

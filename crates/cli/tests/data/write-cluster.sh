@@ -3,7 +3,7 @@
 # spans still pending, the traces that it had shown before, and its ledger. Add one whenever a stored format changes.
 set -euo pipefail
 reqpath=$(realpath "$1")
-port=9900
+port=${PORT:-9900}
 export REQPATH_FROM=http://127.0.0.1:$port
 mkdir "$2"
 fixture=$(realpath "$2")

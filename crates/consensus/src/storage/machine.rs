@@ -52,7 +52,7 @@ impl Recipe {
     fn cook(self, kind: Kind) -> io::Result<Snapshot> {
         let mut image = self.snapshot.map_or(Ok(kind.empty()), |snapshot| kind.decode(&snapshot.snapshot))?;
         self.since.iter().try_for_each(|entry| image.apply(entry).map(drop))?;
-        Ok(Snapshot { meta: meta_of(&image.books), snapshot: image.encode()? })
+        Ok(Snapshot { meta: meta_of(&image.books), snapshot: image.encode() })
     }
 }
 

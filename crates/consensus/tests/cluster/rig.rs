@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use reqpath_consensus::{Applied, Config, Replica, State};
 use reqpath_platform::simulation::{DiskImage, Host, World};
+use reqpath_platform::tagged::Unreadable;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -30,6 +31,20 @@ impl State for List {
         self.time_ns = at.time_ns;
         at
     }
+
+    fn read_first_form_command(bytes: &[u8]) -> Result<Self::Command, Unreadable> {
+        postcard::from_bytes(bytes).map_err(Unreadable::because)
+    }
+
+    fn read_first_form(bytes: &[u8]) -> Result<(Self, i64), Unreadable> {
+        Ok((postcard::from_bytes(bytes).map_err(Unreadable::because)?, 0))
+    }
+}
+
+/// Bytes that do not compress.
+pub fn noise(count: usize) -> bytes::Bytes {
+    let next = |word: &u64| Some(word.wrapping_mul(6364136223846793005).wrapping_add(1));
+    std::iter::successors(Some(1), next).map(|word| (word >> 56) as u8).take(count).collect()
 }
 
 /// The value at each position, as any client was ever told.
@@ -51,7 +66,7 @@ impl Checker {
 
     pub async fn write(&self, replica: &Replica<List>, value: u64) -> Option<Applied> {
         let before = self.length();
-        let at = replica.propose((value, vec![0; PADDING_BYTES].into())).await.ok()?;
+        let at = replica.propose((value, noise(PADDING_BYTES))).await.ok()?;
         assert!(at.index > before, "a command went to position {} after {before} was seen", at.index);
         assert!(replica.applied().borrow().index >= at.index);
         self.saw(at.index, value);

@@ -129,7 +129,7 @@ fn cluster_time_runs_on_when_the_clocks_are_set_back_and_after_a_restart_from_sn
             rig.settle().await;
             // Enough for several snapshots.
             for _ in 0..20 {
-                rig.replicas[&0].propose((rig.world.dice.random(), vec![0; 100_000].into())).await.unwrap();
+                rig.replicas[&0].propose((rig.world.dice.random(), crate::rig::noise(100_000))).await.unwrap();
                 sleep(SECOND / 4).await;
             }
             for replica in rig.replicas.values() {

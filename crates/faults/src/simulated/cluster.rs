@@ -52,7 +52,7 @@ impl Cluster {
             host: world.host(address),
             config: Config {
                 url: format!("http://{address}"),
-                retention: scenario.retention.clone(),
+                retention: Some(scenario.retention.clone()),
                 ..Config::local("data".into(), 0, address.clone(), addresses[..scenario.nodes].to_vec())
             },
             world: world.clone(),

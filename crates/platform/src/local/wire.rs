@@ -14,7 +14,7 @@ use crate::{MESSAGE_BYTES_MAX, Service};
 /// No HTTP request starts with these bytes, so a web page cannot make a browser pose as a node.
 const MAGIC: [u8; 8] = *b"\0reqpath";
 /// Changes with the format of any message between nodes.
-const PROTOCOL_VERSION: u8 = 1;
+const PROTOCOL_VERSION: u8 = 2;
 /// Small frames share a system call; parts larger than this go straight between their memory and the socket.
 const BUFFER_BYTES: usize = 32 << 10;
 /// Calls that one connection carries at once.

@@ -32,7 +32,7 @@ pub fn measure(sample: &SegmentTable) -> Result<()> {
         segments.publish(0, START_NS + commit as i64 * COMMIT_GAP_NS);
     }
     let limits = Limits { all_ns: 6 * 3_600 * SECOND_NS, failed_ns: i64::MAX, bytes: u64::MAX };
-    let peer = |node| Peer { id: NodeId(node), address: String::new(), up: true, draining: false };
+    let peer = |node| Peer { id: NodeId(node), address: String::new(), zone: None, up: true, draining: false };
     let peers: Vec<_> = (0..NODES).map(peer).collect();
     report("a plan", || plan(&segments, START_NS + limits.all_ns, &limits));
     report("the status of blobs", || (blobs.totals(&peers), blobs.bytes_by_node()));

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reqpath_blobs::{Blobs, BlobsConfig};
-use reqpath_catalog::{Arrival, BatchArrival, Catalog, Command, Ingest, Join, PULSE_INTERVAL, Pulse, Seal, Taken};
+use reqpath_catalog::{
+    Arrival, BatchArrival, Catalog, Command, Ingest, Join, LEVEL, PULSE_INTERVAL, Profile, Pulse, Seal, Taken,
+};
 use reqpath_consensus::{Config, Replica};
 use reqpath_platform::simulation::{Host, World};
 use reqpath_platform::{Platform, spawn};
@@ -48,7 +50,10 @@ async fn start_node(platform: Platform, address: String, retention: Retention) -
     }
     spawn(pulse(catalog.clone(), join));
     let mut tasks = JoinSet::new();
-    let traces = reqpath_query::start(platform, blobs.clone(), catalog.clone(), retention, &mut tasks);
+    let profile =
+        Profile { level: LEVEL, zone: None, retention: Some(retention), is_original: true, capacity_bytes: None };
+    spawn(catalog.clone().keep_introduced(profile, blobs.clone()));
+    let traces = reqpath_query::start(platform, blobs.clone(), catalog.clone(), &mut tasks);
     Arc::new(Node { catalog, traces, blobs, _tasks: tasks })
 }
 

@@ -1,0 +1,158 @@
+//! What each node says of itself, and the settings of the whole cluster that follow.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use reqpath_blobs::{BUCKET, Blobs};
+use reqpath_consensus::Member;
+use reqpath_platform::NodeId;
+use reqpath_records::Name;
+use reqpath_records::status::RetentionStatus;
+use serde::{Deserialize, Serialize};
+
+use crate::retention::{Kept, Policy, Retention, RetentionOrder, Room};
+use crate::{Catalog, Command, State};
+
+/// What this release can do. A release that adds a command or a message, or changes what one does, raises this, and
+/// uses the novelty only once [`Settings::level`] has risen too.
+pub const LEVEL: u32 = 1;
+
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+const REVIEWS_PER_MEASUREMENT: u32 = 30;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Settings {
+    profiles: BTreeMap<NodeId, Profile>,
+    retention: Policy,
+    level: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Profile {
+    pub level: u32,
+    pub zone: Option<Name>,
+    pub retention: Option<Retention>,
+    /// It founded the cluster, or ran the first release. Its file then asks for the defaults by saying nothing.
+    pub is_original: bool,
+    /// What its disk offers to blobs.
+    pub capacity_bytes: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SettingsCommand {
+    Introduce(NodeId, Profile),
+    Retain(RetentionOrder),
+    RaiseLevel(u32),
+}
+
+impl Settings {
+    /// Every member can do what this level brought.
+    pub fn level(&self) -> u32 {
+        self.level.max(1)
+    }
+
+    pub fn profile(&self, node: NodeId) -> Option<&Profile> {
+        self.profiles.get(&node)
+    }
+
+    pub fn zone(&self, node: NodeId) -> Option<Name> {
+        self.profile(node)?.zone
+    }
+
+    pub(crate) fn apply(&mut self, command: SettingsCommand) {
+        match command {
+            SettingsCommand::Introduce(node, profile) => {
+                let implies_defaults = self.profiles.is_empty() || profile.is_original && self.profile(node).is_none();
+                let asked = profile.retention.clone().or(implies_defaults.then(Retention::default));
+                asked.iter().for_each(|asked| self.retention.lengthen(asked));
+                self.profiles.insert(node, profile);
+            }
+            SettingsCommand::Retain(order) => self.retention.obey(order),
+            SettingsCommand::RaiseLevel(level) => self.level = self.level.max(level),
+        }
+    }
+
+    pub(crate) fn forget(&mut self, node: NodeId) {
+        self.profiles.remove(&node);
+    }
+
+    fn unheard<'a>(&'a self, members: &'a [Member]) -> impl Iterator<Item = NodeId> + 'a {
+        members.iter().map(|member| member.id).filter(|&id| self.profile(id).is_none())
+    }
+
+    fn level_of_all(&self, members: &[Member]) -> u32 {
+        members.iter().map(|member| self.profile(member.id).map_or(0, |profile| profile.level)).min().unwrap_or(0)
+    }
+}
+
+impl State {
+    pub fn kept(&self, members: &[Member]) -> Kept {
+        let has_heard_all = !members.is_empty() && self.settings.unheard(members).next().is_none();
+        self.settings.retention.kept(self.room(members), has_heard_all)
+    }
+
+    pub fn kept_after(&self, order: RetentionOrder, members: &[Member]) -> Kept {
+        self.kept(members).with(order, self.room(members))
+    }
+
+    pub fn is_in_bucket(&self) -> bool {
+        self.segments.visible().next_back().is_some_and(|newest| self.blobs.is_held_by(newest.blob, BUCKET))
+    }
+
+    /// A node that is down still counts, so that an outage deletes nothing. One never heard is taken to be average.
+    fn room(&self, members: &[Member]) -> Room {
+        let known = members.iter().filter_map(|member| self.settings.profile(member.id)?.capacity_bytes);
+        let mean_bytes = known.clone().fold(0, u64::saturating_add).checked_div(known.count() as u64);
+        Room(mean_bytes.filter(|_| !self.is_in_bucket()).map(|bytes| bytes.saturating_mul(members.len() as u64)))
+    }
+
+    pub(crate) fn retention_status(&self, members: &[Member]) -> RetentionStatus {
+        let (kept, settings) = (self.kept(members), &self.settings);
+        let awaited = settings.unheard(members).filter(|_| !settings.retention.is_all_ordered());
+        let awaited_nodes: Vec<u64> = awaited.map(|id| id.0).collect();
+        let disagrees = |id: &NodeId| {
+            let file = settings.profile(*id).and_then(|profile| profile.retention.as_ref());
+            awaited_nodes.is_empty() && file.is_some_and(|file| self.kept_after(file.into(), members) != kept)
+        };
+        let seconds = |time: Duration| (time < Duration::MAX).then_some(time.as_secs());
+        RetentionStatus {
+            all_seconds: seconds(kept.all),
+            failed_seconds: seconds(kept.failed),
+            disk_budget_bytes: (kept.bytes < u64::MAX).then_some(kept.bytes),
+            disagreeing_nodes: members.iter().map(|member| member.id).filter(disagrees).map(|id| id.0).collect(),
+            awaited_nodes,
+        }
+    }
+}
+
+impl Catalog {
+    pub fn kept(&self) -> Kept {
+        let members = self.members();
+        self.read(|state| state.kept(&members))
+    }
+
+    /// Keeps this node's profile in the catalog. The leader also raises the level once all members have reached it.
+    pub async fn keep_introduced(self, mut profile: Profile, blobs: Blobs) {
+        for review in (0..REVIEWS_PER_MEASUREMENT).cycle() {
+            if review == 0
+                && let Ok(Some(bytes)) = tokio::time::timeout(REVIEW_INTERVAL, blobs.capacity_bytes()).await
+                && profile.capacity_bytes.is_none_or(|known| known.abs_diff(bytes) > known / 20)
+            {
+                profile.capacity_bytes = Some(bytes);
+            }
+            let (id, members, leads) = (self.id(), self.members(), self.leader() == Some(self.id()));
+            let due = self.read(|State { settings, .. }| {
+                let level = settings.level_of_all(&members);
+                match settings.profile(id) == Some(&profile) {
+                    false => Some(SettingsCommand::Introduce(id, profile.clone())),
+                    true => (leads && level > settings.level()).then_some(SettingsCommand::RaiseLevel(level)),
+                }
+            });
+            if let Some(command) = due {
+                // The next review tries again if this fails.
+                let _ = self.propose(Command::Settings(command)).await;
+            }
+            tokio::time::sleep(REVIEW_INTERVAL).await;
+        }
+    }
+}

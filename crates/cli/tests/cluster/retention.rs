@@ -1,0 +1,28 @@
+//! Retention is the cluster's, whatever one node's file says.
+
+use std::io::Write;
+use std::time::Duration;
+
+use crate::support::Cluster;
+
+#[test]
+fn one_short_file_deletes_nothing_and_an_order_does() {
+    let mut cluster = Cluster::new(3);
+    cluster.start();
+    let (_replay, spans) = cluster.replay(5);
+    cluster.until(|status| status.ledger.in_traces == spans);
+    cluster.stop();
+    let mut file = std::fs::File::options().append(true).open(cluster.dir().join("node-2.toml")).unwrap();
+    writeln!(file, "[retention]\nall = \"1s\"\nfailed = \"1s\"").unwrap();
+    cluster.start();
+
+    cluster.until(|status| status.retention.disagreeing_nodes.len() == 1);
+    std::thread::sleep(Duration::from_secs(3));
+    let status = cluster.until(|_| true);
+    assert_eq!((status.ledger.expired, status.retention.all_seconds), (0, Some(6 * 3600)));
+    assert!(cluster.ask("status").unwrap().contains("file disagrees"));
+
+    assert!(cluster.ask("cluster retention --all 1s --failed 1s").unwrap_err().contains("--accept-data-loss"));
+    cluster.ask("cluster retention --all 1s --failed 1s --accept-data-loss").unwrap();
+    cluster.until(|status| status.ledger.expired == spans && status.retention.disagreeing_nodes.is_empty());
+}
