@@ -71,8 +71,8 @@ pub(crate) trait Opaque: Any + Send + Sync {
 
 impl<S: State> Opaque for S {
     fn apply_encoded(&mut self, at: Applied, command: &[u8]) -> Result<Bytes, Unreadable> {
-        let read = if tagged::is_tagged(command) { tagged::decode } else { S::read_first_form_command };
-        Ok(tagged::encode(&self.apply(at, read(command)?)).into())
+        let command = tagged::decode(command).or_else(|cause| S::read_first_form_command(command).or(Err(cause)))?;
+        Ok(tagged::encode(&self.apply(at, command)).into())
     }
 
     fn before_clocks_change(&mut self, at: Applied) {
