@@ -19,6 +19,7 @@ tests:
       - { series: 'reqpath_spans_dropped_total{job="well"}', values: 900x15 }
       - { series: 'reqpath_spans_refused_total{job="well"}', values: 7x15 }
       - { series: 'reqpath_unseen_total{job="well",reason="unparsed_bytes"}', values: 0+5x15 }
+      - { series: 'reqpath_unseen_total{job="well",reason="kernel_dropped_packets"}', values: 40x3 stale _x8 40x2 }
       - { series: 'reqpath_lag_seconds{job="well"}', values: 0x14 30 }
       - { series: 'reqpath_blobs_short_of_copies{job="well"}', values: 0x10 9x4 }
       - { series: 'reqpath_nodes{job="well",state="draining"}', values: 1x15 }
@@ -38,3 +39,13 @@ tests:
           - { labels: '{job="ill",alertname="ReqpathNodeNotWorking"}', value: 1 }
           - { labels: '{job="ill",alertname="ReqpathClusterUnreachable"}', value: 1 }
           - { labels: '{job="ill",alertname="ReqpathLedgerOff"}', value: 1 }
+
+  # A reason's first loss is also the first sample of its series.
+  - interval: 1m
+    input_series:
+      - { series: 'reqpath_unseen_total{job="ill",reason="kernel_dropped_packets"}', values: _x10 900x20 }
+      - { series: 'reqpath_unseen_total{job="ill",reason="evicted_connections"}', values: _x10 3x20 }
+      - { series: 'reqpath_unseen_total{job="ill",reason="spool_write_errors"}', values: _x10 1x20 }
+    promql_expr_test:
+      - { expr: count(ALERTS), eval_time: 12m, exp_samples: [{ labels: "{}", value: 3 }] }
+      - { expr: count(ALERTS), eval_time: 20m, exp_samples: [] }

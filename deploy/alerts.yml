@@ -10,8 +10,14 @@ groups:
         annotations:
           summary: Spans were dropped or refused in the last 5 minutes. `reqpath status` says where and why.
 
+      # A reason has no series until its first loss, and `increase` cannot see that step. The second part does.
       - alert: ReqpathCaptureLoss
-        expr: max by (job, reason) (increase(reqpath_unseen_total{reason=~".*dropped.*"}[5m])) > 0
+        expr: >-
+          max by (job, reason) (increase(reqpath_unseen_total{reason=~"kernel_dropped_packets|evicted_connections|spool_write_errors"}[5m])) > 0
+          or (
+            max by (job, reason) (reqpath_unseen_total{reason=~"kernel_dropped_packets|evicted_connections|spool_write_errors"}) > 0
+            unless max by (job, reason) (last_over_time(reqpath_unseen_total[1d] offset 5m))
+          )
         labels: { severity: warning }
         annotations:
           summary: Agents lost traffic before it became spans ({{ $labels.reason }}).
