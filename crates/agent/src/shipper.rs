@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use crate::clock::ClusterTime;
 use crate::sender::Sender;
 use crate::split::{self, Piece};
-use crate::spool::{Log, Place, Queued, Spool, Stream, recover};
+use crate::spool::{Entry, Log, Place, Queued, Spool, Stream, Tally, recover};
 use crate::{Transport, Urls};
 
 /// With a disk, a backlog beyond this is kept only there.
@@ -35,6 +35,8 @@ pub struct ShipperConfig {
     pub clock: HostClock,
     /// Where the spool lives, for this shipper alone. Without one it is in memory, and is lost in a crash.
     pub disk: Option<Arc<dyn Disk>>,
+    /// For a source whose spans take a while to reach `ship`, and cannot be made again after a crash.
+    pub tally: Option<Arc<Tally>>,
     /// An empty spool takes any one batch, however large.
     pub spool_bytes_max: u64,
     /// Names the stream, so it must differ at each start against the same cluster.
@@ -45,7 +47,7 @@ impl ShipperConfig {
     /// The system's clock, a spool of 256 MiB in memory, and a fresh seed.
     pub fn new(host: Name, urls: Urls) -> Self {
         let clock = Arc::new(reqpath_records::wall_ns);
-        ShipperConfig { host, urls, clock, disk: None, spool_bytes_max: 256 << 20, seed: rand::random() }
+        ShipperConfig { host, urls, clock, disk: None, tally: None, spool_bytes_max: 256 << 20, seed: rand::random() }
     }
 }
 
@@ -64,6 +66,7 @@ pub struct Shipper {
     host: Name,
     clock: HostClock,
     spool_bytes_max: u64,
+    tally: Option<Arc<Tally>>,
     /// The latest counts, which reach the spool with the next batch.
     counts: Mutex<StreamReport>,
     tail: tokio::sync::Mutex<Tail>,
@@ -90,6 +93,8 @@ struct Tail {
     serial: u64,
     place: Option<Place>,
     watermark_ns: Option<i64>,
+    /// Nothing has been captured since this time, which an earlier start reached.
+    blind_since_ns: Option<i64>,
     /// The count of dropped spans that an earlier batch has already owned up to.
     dropped_flagged: u64,
     /// A batch was dropped, perhaps one with no spans but word of a loss.
@@ -100,7 +105,7 @@ struct Tail {
 impl Shipper {
     /// Begins by sending what earlier starts left on the disk.
     pub async fn start(config: ShipperConfig, transport: Arc<dyn Transport>) -> io::Result<Shipper> {
-        let ShipperConfig { host, urls, clock, disk, spool_bytes_max, seed } = config;
+        let ShipperConfig { host, urls, clock, disk, tally, spool_bytes_max, seed } = config;
         if host.as_str().len() > NAME_BYTES_MAX {
             return Err(io::Error::other(format!("the host's name is longer than {NAME_BYTES_MAX} bytes")));
         }
@@ -109,20 +114,29 @@ impl Shipper {
             Some(log) => recover(log).await?,
             None => Default::default(),
         };
+        let entry = tally.as_ref().map_or_else(Entry::default, |tally| tally.entry());
+        let lost = earlier.lost_in_crash(entry);
+        let blind_since_ns = earlier.watermark_ns.max(Some(entry.watermark_ns).filter(|&ns| ns != 0));
         let mut random = SmallRng::seed_from_u64(seed ^ host.stable_hash());
         // The clock keeps this stream's files apart from any removed ones that a power loss may bring back.
-        let order = earlier.next_order.max((clock() / MILLISECOND_NS).max(0) as u64);
+        let order = earlier
+            .next_order
+            .max(entry.order.saturating_add(u64::from(tally.is_some())))
+            .max((clock() / MILLISECOND_NS).max(0) as u64);
         earlier.streams.push(Stream::new(order, host, StreamId(random.random())));
         let state = State { spool: Spool(earlier.streams.into()), cluster_time: None, error: None, finished: false };
         let shared = Arc::new(Shared { state: state.into(), log, spooled: Notify::new(), acknowledged: Notify::new() });
 
         let mut sender = JoinSet::new();
         sender.spawn(reqpath_platform::owned(Sender::new(shared.clone(), transport, &urls, random).run()));
-        let (counts, tail) = Default::default();
-        let shipper = Shipper { shared, host, clock, spool_bytes_max, counts, tail, _sender: sender };
-        if let Some(from_ns) = earlier.last_cut_ns {
-            shipper.note_gap(CaptureGap { from_ns, until_ns: (shipper.clock)().max(from_ns) });
+        let (counts, tail) = (Mutex::default(), Tail { blind_since_ns, ..Tail::default() }.into());
+        let shipper = Shipper { shared, host, clock, spool_bytes_max, tally, counts, tail, _sender: sender };
+        if lost > 0 {
+            shipper.count_dropped("agent_crashed", lost);
+            shipper.commit(&mut *shipper.tail.lock().await, None).await;
         }
+        let watermark_ns = blind_since_ns.unwrap_or(0);
+        shipper.change_tally(|entry| *entry = Entry { order, made: lost, accounted: lost, watermark_ns });
         Ok(shipper)
     }
 
@@ -167,6 +181,7 @@ impl Shipper {
     pub async fn finish(&self) -> StreamReport {
         let mut tail = self.tail.lock().await;
         if !std::mem::replace(&mut self.counts.lock().ended, true) {
+            self.end_blindness(&mut tail, (self.clock)());
             self.commit(&mut tail, None).await;
         }
         drop(tail);
@@ -187,6 +202,7 @@ impl Shipper {
         let cut_ns = (host_now_ns - batch.anchor.map_or(0, |anchor| anchor.offset_ns)).clamp(-TIME_NS_MAX, TIME_NS_MAX);
 
         let (watermark_ns, last) = (batch.watermark_ns, batch.last);
+        self.end_blindness(tail, watermark_ns);
         let mut pieces = Vec::new();
         split::encode(batch, tail.watermark_ns.replace(watermark_ns).unwrap_or(i64::MIN), &mut pieces);
         let mut pieces = pieces.into_iter().peekable();
@@ -207,6 +223,20 @@ impl Shipper {
             tail.lossy = true;
             let farewell = Batch { lossy: true, last, ..Batch::empty(self.host, watermark_ns) };
             self.commit(tail, last.then(|| (Piece { spans: 0, body: farewell.encode() }, cut_ns))).await;
+        }
+        self.change_tally(|entry| entry.watermark_ns = watermark_ns);
+    }
+
+    /// Only a batch shows that the source is at work again.
+    fn end_blindness(&self, tail: &mut Tail, until_ns: i64) {
+        if let Some(from_ns) = tail.blind_since_ns.take() {
+            self.note_gap(CaptureGap { from_ns, until_ns: until_ns.max(from_ns) });
+        }
+    }
+
+    fn change_tally(&self, change: impl FnOnce(&mut Entry)) {
+        if let Some(tally) = &self.tally {
+            tally.change(change);
         }
     }
 
@@ -231,6 +261,14 @@ impl Shipper {
                 false => log.append(order, &frame, tail.place.take()).await.map(|place| tail.place = Some(place)),
             };
             self.note_write(tail, written);
+        }
+        if let Some(tally) = &self.tally {
+            // Until the new stream takes the tally over, it must still tell of the old one.
+            tally
+                .change(|entry| entry.accounted = if entry.order == order { counts.captured } else { entry.accounted });
+            if counts.ended {
+                tally.sync();
+            }
         }
 
         let mut state = self.shared.state.lock();

@@ -4,12 +4,15 @@ mod frame;
 mod log;
 mod recover;
 mod stream;
+mod tally;
 
 use std::collections::VecDeque;
 
 pub(crate) use log::{Log, Place};
 pub(crate) use recover::recover;
 pub(crate) use stream::{Alias, Queued, Stream};
+pub(crate) use tally::Entry;
+pub use tally::Tally;
 
 /// Streams left by earlier starts, oldest first, and then the running one.
 pub(crate) struct Spool(pub VecDeque<Stream>);

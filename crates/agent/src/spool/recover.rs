@@ -5,18 +5,31 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use reqpath_records::{EncodedBatch, StreamReport};
+use reqpath_records::{Batch, EncodedBatch, StreamReport};
 
 use super::frame::Frame;
 use super::log::{ALIAS, FOLDER, VERSION};
-use super::{Alias, Log, Place, Queued, Stream};
+use super::{Alias, Entry, Log, Place, Queued, Stream};
 
 #[derive(Default)]
 pub(crate) struct Recovered {
     pub streams: Vec<Stream>,
     pub next_order: u64,
-    /// When the latest batch was cut.
-    pub last_cut_ns: Option<i64>,
+    /// Of the latest batch.
+    pub watermark_ns: Option<i64>,
+}
+
+impl Recovered {
+    /// Spans that the previous start made but neither spooled nor counted.
+    pub fn lost_in_crash(&self, tally: Entry) -> u64 {
+        let captured = match self.streams.last() {
+            // A later start has counted them, and crashed before it took the tally over.
+            Some(stream) if stream.order > tally.order => return 0,
+            Some(stream) if stream.order == tally.order => stream.counts.captured,
+            _ => 0,
+        };
+        tally.made.saturating_sub(tally.accounted.max(captured))
+    }
 }
 
 #[derive(Default)]
@@ -52,8 +65,10 @@ pub(crate) async fn recover(log: &Log) -> io::Result<Recovered> {
     let mut recovered = Recovered::default();
     for (order, mut found) in found {
         recovered.next_order = order.saturating_add(1);
-        let last_cut_ns = found.batches.values().next_back().map(|queued| queued.batch.cut_ns);
-        recovered.last_cut_ns = last_cut_ns.or(recovered.last_cut_ns);
+        if let Some(place) = found.batches.values().next_back().and_then(|queued| queued.place.clone()) {
+            let batch = Batch::decode(&log.read_body(order, place).await);
+            recovered.watermark_ns = batch.map(|batch| batch.watermark_ns).ok().or(recovered.watermark_ns);
+        }
         match found.latest.take() {
             Some(latest) => recovered.streams.push(found.into_stream(order, latest)),
             None => log.remove_stream(order, found.segments).await,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::MutexGuard;
-use reqpath_agent::{Shipper, ShipperConfig};
+use reqpath_agent::{Shipper, ShipperConfig, Tally};
 use reqpath_platform::simulation::{Host, World};
 use reqpath_records::{Batch, Instance, Kind, Span, SpanId, StreamReport};
 use tokio::time::{sleep, timeout};
@@ -63,12 +63,21 @@ impl Rig {
 
     /// Kills the agent that was running, if any.
     pub async fn try_boot(&self, spool_bytes_max: u64) -> std::io::Result<Arc<Shipper>> {
+        self.try_boot_with(spool_bytes_max, None).await
+    }
+
+    pub async fn try_boot_with(
+        &self,
+        spool_bytes_max: u64,
+        tally: Option<Arc<Tally>>,
+    ) -> std::io::Result<Arc<Shipper>> {
         let (process, platform) = self.host.boot();
         let config = ShipperConfig {
             seed: platform.machine.random(),
             clock: Arc::new(move || platform.machine.wall_ns()),
             disk: Some(platform.disk),
             spool_bytes_max,
+            tally,
             ..ShipperConfig::new("h1".into(), URLS.join(",").parse().unwrap())
         };
         process.spawn(Shipper::start(config, self.cluster.clone())).await.unwrap().map(Arc::new)

@@ -127,6 +127,7 @@ impl Agent {
             urls: self.urls.clone(),
             clock: Arc::new(move || host.clock.at(world.now_ns())),
             disk: Some(self.machine.disk.clone()),
+            tally: None,
             spool_bytes_max: self.spool_bytes_max,
             seed: self.world.dice.random(),
         };

@@ -1,0 +1,78 @@
+//! How many spans a source has made, so that those which a crash catches on their way to the spool are counted.
+//!
+//! It is one small record, overwritten in place and not synced. That is cheap enough to do for every few packets, and
+//! the kernel keeps it however the process ends. After a power loss it is merely old.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use bytes::{Buf, BufMut};
+use parking_lot::Mutex;
+
+const FILE_NAME: &str = "tally.v1";
+const FIELD_BYTES: usize = 32;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Entry {
+    /// Of the stream that the counts belong to.
+    pub order: u64,
+    pub made: u64,
+    /// Spans that the stream's own counts cover.
+    pub accounted: u64,
+    /// The latest watermark that was shipped, by this start or an earlier one. Zero if there is none.
+    pub watermark_ns: i64,
+}
+
+pub struct Tally {
+    file: File,
+    entry: Mutex<Entry>,
+}
+
+impl Tally {
+    /// In the spool's folder, which must be this agent's alone.
+    pub fn open(folder: &Path) -> io::Result<Tally> {
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(folder.join(FILE_NAME))?;
+        let entry = read(&file).unwrap_or_default().into();
+        Ok(Tally { file, entry })
+    }
+
+    /// Counts spans as they begin, once the shipper has started. One that turns out to be no call is taken off again.
+    pub fn add(&self, spans: i64) {
+        self.change(|entry| entry.made = entry.made.saturating_add_signed(spans));
+    }
+
+    pub(crate) fn entry(&self) -> Entry {
+        *self.entry.lock()
+    }
+
+    /// A write that fails is not reported, since the spool's writes to the same disk are.
+    pub(crate) fn change(&self, change: impl FnOnce(&mut Entry)) {
+        let mut entry = self.entry.lock();
+        let before = *entry;
+        change(&mut entry);
+        if *entry != before {
+            let mut bytes = Vec::with_capacity(FIELD_BYTES + 4);
+            for field in [entry.order, entry.made, entry.accounted, entry.watermark_ns as u64] {
+                bytes.put_u64_le(field);
+            }
+            bytes.put_u32_le(crc32fast::hash(&bytes));
+            drop(self.file.write_all_at(&bytes, 0));
+        }
+    }
+
+    /// Before a stream's files are removed, so that no power loss leaves an old entry with nothing to correct it.
+    pub(crate) fn sync(&self) {
+        drop(self.file.sync_data());
+    }
+}
+
+fn read(file: &File) -> Option<Entry> {
+    let mut bytes = [0; FIELD_BYTES + 4];
+    file.read_exact_at(&mut bytes, 0).ok()?;
+    let mut fields = &bytes[..];
+    let [order, made, accounted, watermark_ns] = [(); _].map(|()| fields.get_u64_le());
+    let entry = Entry { order, made, accounted, watermark_ns: watermark_ns as i64 };
+    (fields.get_u32_le() == crc32fast::hash(&bytes[..FIELD_BYTES])).then_some(entry)
+}

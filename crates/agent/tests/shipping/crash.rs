@@ -1,0 +1,67 @@
+//! What a crash catches between the capture and the spool.
+
+use std::sync::Arc;
+
+use reqpath_agent::{Shipper, Tally};
+use reqpath_platform::simulation::run;
+use reqpath_records::CaptureGap;
+use tempfile::TempDir;
+
+use crate::rig::{ROOMY, Rig, batch, wait_ms};
+
+async fn boot(rig: &Rig, folder: &TempDir) -> (Arc<Shipper>, Arc<Tally>) {
+    let tally = Arc::new(Tally::open(folder.path()).unwrap());
+    (rig.try_boot_with(ROOMY, Some(tally.clone())).await.unwrap(), tally)
+}
+
+#[test]
+fn spans_that_never_reached_the_spool_are_counted_once() {
+    for seed in 0..100 {
+        run(seed, |world| async move {
+            let (rig, folder, mut made) = (Rig::new(world.clone()), TempDir::new().unwrap(), 0);
+            for _ in 0..8 {
+                let (shipper, tally) = boot(&rig, &folder).await;
+                rig.ingest().pushing_back = world.dice.chance(0.3);
+                for _ in 0..world.dice.below(4) {
+                    let (first, spans) = (made, world.dice.below(50) as u64);
+                    tally.add(spans as i64);
+                    made += spans;
+                    let shipper = shipper.clone();
+                    // The kill may come before this is written, or before it is synced.
+                    rig.host.process().spawn(async move { shipper.ship(batch(first..first + spans)).await });
+                    wait_ms(world.dice.below(3).pow(8) as u64).await;
+                }
+                let in_hand = world.dice.below(3) as u64;
+                tally.add(in_hand as i64);
+                made += in_hand;
+                rig.host.process().kill();
+            }
+            rig.ingest().pushing_back = false;
+            rig.finish(&boot(&rig, &folder).await.0).await;
+            rig.finish(&boot(&rig, &folder).await.0).await;
+            assert_eq!(rig.ingest().ledger().captured, made, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_gap_runs_from_the_last_watermark_until_capture_resumes() {
+    for is_clean_stop in [false, true] {
+        run(1, |world| async move {
+            let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
+            let (shipper, _) = boot(&rig, &folder).await;
+            shipper.ship(batch(0..10)).await;
+            if is_clean_stop {
+                rig.finish(&shipper).await;
+            }
+            // This start ships what is left, and dies before it has captured anything.
+            boot(&rig, &folder).await;
+            wait_ms(5000).await;
+            let (shipper, _) = boot(&rig, &folder).await;
+            wait_ms(5000).await;
+            shipper.ship(batch(9000..9000)).await;
+            let gap = CaptureGap { from_ns: batch(0..10).watermark_ns, until_ns: batch(9000..9000).watermark_ns };
+            assert_eq!(rig.finish(&shipper).await.gaps, [gap]);
+        });
+    }
+}
