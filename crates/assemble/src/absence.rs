@@ -41,6 +41,10 @@ impl<'a> LoneSpan<'a> {
     }
 
     pub fn judge(&self, past_deadline: bool) -> Absence {
+        // Each end marks what it cannot read at moments of its own.
+        if self.span.is_blind_mark() {
+            return Absence::Elsewhere;
+        }
         if !past_deadline && !self.knows_who_could_answer() {
             let is_learning = self.route.is_none_or(|route| !route.is_mature());
             return Absence::Wait(if is_learning { RECHECK_NS } else { 4 * RECHECK_NS });
@@ -58,7 +62,7 @@ impl<'a> LoneSpan<'a> {
 
     /// The host that sent this request and has reported past it, with the cluster time. It may be asked many times.
     pub fn missing_call(&self) -> Option<(Name, i64)> {
-        let caller = self.owner.filter(|_| self.span.kind == Kind::Server)?;
+        let caller = self.owner.filter(|_| self.span.kind == Kind::Server && !self.span.is_blind_mark())?;
         let time_ns = || self.fleet.clocks.correct(self.span.instance.host(), self.span.start_ns);
         (self.should_have_been_seen() && self.furthest_behind().is_none()).then(|| (caller, time_ns()))
     }
@@ -67,6 +71,7 @@ impl<'a> LoneSpan<'a> {
     pub fn lesson(&self, absence: Absence, sampled: bool) -> Option<RouteLesson> {
         let says_nothing = matches!(absence, Absence::Gap(Gap::AgentLate(_) | Gap::AgentSilent(_)))
             || self.span.went_unanswered()
+            || self.span.is_blind_mark()
             || self.is_direct();
         let is_news = self.route.map_or(!self.fleet.routes.faces_outside(&self.key), |route| !route.is_mature());
         let outcome = Outcome::Missed { stranger: self.owner.is_none() };

@@ -13,11 +13,24 @@ from typing import Any
 
 from common import REQPATH, expect, read_spans, run_all, start_nginx
 from harness import sandbox
-from harness.sandbox import Host, Word, wait_for
+from harness.sandbox import Host, Process, Word, wait_for
 
 CLONE_NEWNET = 0x40000000
 SITE = 'server { listen 8000; location / { return 200 "ok"; } }'
 FETCH = "import sys, time, urllib.request as u; [(u.urlopen(sys.argv[1]).read(), time.sleep(0.3)) for _ in range(3)]"
+
+# Five calls stay open. Half a request then holds the watermark back, so that the next 50 wait inside the agent.
+CAUGHT_MIDWAY = """
+import signal, socket, urllib.request
+deaf = socket.create_server(("127.0.0.1", 0))
+lines = [socket.create_connection(deaf.getsockname()) for _ in range(6)]
+for line, text in zip(lines, [b"GET / HTTP/1.1\\r\\n\\r\\n"] * 5 + [b"GE"]):
+    line.sendall(text)
+for _ in range(50):
+    urllib.request.urlopen("http://127.0.0.1:8000/").read()
+print("sent", flush=True)
+signal.pause()
+"""
 
 
 def watch(host: Host, work: Callable[[], object], *options: Word) -> Counter[str]:
@@ -103,6 +116,29 @@ def ledger_is_honest(folder: Path) -> None:
     expect(len(status()["agents"][0]["gaps"]) > 0, True, "a gap")
 
 
+def a_killed_agent_loses_nothing_uncounted(folder: Path) -> None:
+    host = Host("killed", folder)
+    start_nginx(host, 8000, SITE)
+    host.start("node2", REQPATH, "cluster", "up", "--nodes", 1, "--dir", folder / "cluster2").wait_to_say("ready")
+
+    def start() -> Process:
+        command = (REQPATH, "agent", "--to", "127.0.0.1:7700", "--host", "killed")
+        return host.start("killed", *command, cwd=folder).wait_to_say("capturing")
+
+    for _ in range(3):
+        agent = start()
+        client = host.start("midway", sys.executable, "-c", CAUGHT_MIDWAY).wait_to_say("sent")
+        time.sleep(0.5)
+        agent.child.kill()
+        agent.child.wait()
+        client.stop()
+    start().stop()
+    status = json.loads(host.run(REQPATH, "status", "--json"))
+    ledger = status["ledger"]
+    expect((ledger["captured"], ledger["stored"] + ledger["dropped"]), (330, 330), f"spans in {ledger}")
+    expect((list(ledger["dropped_by_reason"]), len(status["agents"][0]["gaps"])), (["agent_crashed"], 3), "losses")
+
+
 def containers_behind_a_virtual_address(hosts: dict[str, Host]) -> None:
     """The switch becomes the sandbox's first namespace, which makes the other hosts its containers."""
     machine = hosts[sandbox.SWITCH]
@@ -117,10 +153,15 @@ def containers_behind_a_virtual_address(hosts: dict[str, Host]) -> None:
     }"""
     machine.run("nft", "--file", "-", input=translation)
 
+    sidecar = machine.folder / "envoy"
+    shutil.copy("/bin/sleep", sidecar)
+
     def work() -> None:
         # A new address is announced on the container's interface, before its program runs.
         hosts["client"].ip("address add fd00::1/64 dev eth0")
         time.sleep(0.5)
+        # A sidecar is older than its app.
+        hosts["client"].start("sidecar", sidecar, "infinity")
         hosts["client"].run("env", "OTEL_SERVICE_NAME=web", sys.executable, "-c", FETCH, "http://198.19.0.1/a")
 
     found = watch(machine, work)
@@ -139,6 +180,7 @@ def main() -> None:
         "containers and address translation": lambda: containers_behind_a_virtual_address(hosts),
         "programs that share a host": lambda: programs_share_a_host(folder),
         "ledger": lambda: ledger_is_honest(folder),
+        "killed agent": lambda: a_killed_agent_loses_nothing_uncounted(folder),
     })  # fmt: skip
 
 

@@ -1,9 +1,9 @@
 //! One TCP connection, from its opening or from wherever the capture joined it, to its close.
 
-use reqpath_records::{Endpoint, MILLISECOND_NS, SECOND_NS, Span};
-use reqpath_wire::{Chunk, Conversation, Ending, Findings, Side};
+use reqpath_records::{Breakdown, Endpoint, MILLISECOND_NS, SECOND_NS, Span};
+use reqpath_wire::{Chunk, Conversation, Ending, Findings, Side, UNDECIDED_NS_MAX};
 
-use crate::identity::{Identity, Owners};
+use crate::identity::{Identity, Owners, Pair};
 use crate::packet::Segment;
 use crate::reassembly::Reassembly;
 
@@ -40,6 +40,8 @@ pub(crate) struct Connection {
     pub muted: [bool; 2],
     phase: Phase,
     syn_seq: Option<u32>,
+    /// It has come further than an attempt to connect.
+    opened: bool,
     directions: [Reassembly; 2],
     told_ended: [bool; 2],
     /// With the client that they were found for, and when.
@@ -68,6 +70,7 @@ impl Connection {
             muted: [false; 2],
             phase: if first.opens() { connecting } else { Phase::Open },
             syn_seq: first.opens().then_some(first.seq),
+            opened: !first.opens(),
             directions: Default::default(),
             told_ended: [false; 2],
             owners: None,
@@ -82,6 +85,11 @@ impl Connection {
         segment.wire_bytes() > 0 && self.directions[sender as usize].is_foreign(segment.seq)
     }
 
+    /// Whether the segment asks for something that will give no span.
+    pub fn hides_a_call(&self, segment: &Segment, sender: Side) -> bool {
+        self.conversation.is_unreadable() && sender == self.conversation.client() && segment.wire_bytes() > 0
+    }
+
     pub fn is_closed(&self) -> bool {
         self.phase == Phase::Closed
     }
@@ -94,13 +102,38 @@ impl Connection {
         size_of::<Self>() + table_slot + held + listed + self.conversation.heap_bytes()
     }
 
+    /// At most, as a call may lack the span of one side.
+    pub fn open_spans(&self) -> usize {
+        let Some((owners, client, _)) = self.owners else { return 0 };
+        let sides = [(owners.client, client), (owners.server, client.other())];
+        let sides = sides.iter().filter(|(owner, side)| owner.is_some() && !self.muted[*side as usize]).count();
+        sides * self.conversation.open_calls().len()
+    }
+
+    fn pair(&self) -> Pair {
+        let client = self.conversation.client();
+        Pair { client: self.ends[client as usize], server: self.ends[client.other() as usize], syn_seq: self.syn_seq }
+    }
+
+    /// Also asks for the server's worker, which is not known before it has accepted the connection.
+    pub fn owners_with_workers(&mut self, identity: &mut dyn Identity, answered: bool) -> Owners {
+        if self.owners(identity).awaits_worker
+            && let Some((instance, worker)) = identity.acceptor(self.pair(), answered)
+            && let Some((owners, ..)) = &mut self.owners
+        {
+            owners.server = owners.server.map(|guess| instance.filter(|_| owners.awaits_instance).unwrap_or(guess));
+            (owners.server_worker, owners.awaits_worker, owners.awaits_instance) = (worker, false, false);
+        }
+        self.owners(identity)
+    }
+
     pub fn owners(&mut self, identity: &mut dyn Identity) -> Owners {
         let client = self.conversation.client();
         let (client_index, server_index) = (client as usize, client.other() as usize);
         let owners = match self.owners {
             Some((owners, found_for, _)) if found_for == client => owners,
             _ => {
-                let owners = identity.owners(self.ends[client_index], self.ends[server_index]);
+                let owners = identity.owners(self.pair(), self.opened);
                 self.owners.insert((owners, client, self.active_ns)).0
             }
         };
@@ -110,6 +143,7 @@ impl Connection {
 
     fn is_watched(&mut self, identity: &mut dyn Identity) -> bool {
         let owners = self.owners(identity);
+        self.conversation.set_owners(owners.client, owners.server);
         owners.client.or(owners.server).is_some()
     }
 
@@ -119,7 +153,14 @@ impl Connection {
         }
         self.active_ns = segment.time_ns;
         if !segment.opens() {
-            self.end_connecting(Some(segment.time_ns), segment.reset, &mut harvest.findings);
+            if !self.opened && !segment.reset {
+                (self.opened, self.owners) = (true, None);
+            }
+            self.end_connecting(
+                Some(segment.time_ns),
+                segment.reset.then_some(Breakdown::Refused),
+                &mut harvest.findings,
+            );
         }
         let seq = segment.seq.wrapping_add(segment.syn.into());
         let (from, to) = (sender as usize, sender.other() as usize);
@@ -166,13 +207,13 @@ impl Connection {
     }
 
     /// An attempt that was refused or slow gives a span.
-    fn end_connecting(&mut self, end_ns: Option<i64>, failed: bool, findings: &mut Findings) {
-        if failed {
+    fn end_connecting(&mut self, end_ns: Option<i64>, breakdown: Option<Breakdown>, findings: &mut Findings) {
+        if breakdown.is_some() {
             self.open_connect_span(findings);
         }
         if let Phase::Connecting { has_span, .. } = self.phase {
             if has_span {
-                self.conversation.end_connect(end_ns, failed, findings);
+                self.conversation.end_connect(end_ns, breakdown, findings);
             }
             self.phase = Phase::Open;
         }
@@ -204,7 +245,7 @@ impl Connection {
             Phase::Closed => return idle_ns < LINGER_NS,
             // A client that gives up sends nothing. The sign is that its next SYN, due at twice the wait, never comes.
             Phase::Connecting { since_ns, .. } if idle_ns > self.active_ns - since_ns + SECOND_NS + SLOW_CONNECT_NS => {
-                self.end_connecting(None, true, &mut harvest.findings);
+                self.end_connecting(None, Some(Breakdown::TimedOut), &mut harvest.findings);
                 return false;
             }
             Phase::Connecting { since_ns, .. } if now_ns - since_ns > SLOW_CONNECT_NS => {
@@ -229,6 +270,17 @@ impl Connection {
         if self.has_stale_owners(now_ns) && self.conversation.open_calls().next().is_none() {
             self.owners = None;
         }
+        if self.unplaced_since_ns().is_some_and(|since_ns| now_ns - since_ns > UNDECIDED_NS_MAX)
+            && let Some((owners, ..)) = &mut self.owners
+        {
+            owners.awaits_instance = false;
+        }
+    }
+
+    /// The start of a request whose instance is not known yet.
+    fn unplaced_since_ns(&self) -> Option<i64> {
+        self.owners.filter(|(owners, ..)| owners.awaits_instance)?;
+        self.conversation.open_calls().next().map(|call| call.start_ns)
     }
 
     pub fn undecided_since_ns(&self) -> Option<i64> {
@@ -237,7 +289,7 @@ impl Connection {
             _ => None,
         };
         let waiting = self.directions.iter().filter_map(Reassembly::waiting_since_ns);
-        waiting.chain(connecting).chain(self.conversation.undecided_since_ns()).min()
+        waiting.chain(connecting).chain(self.unplaced_since_ns()).chain(self.conversation.undecided_since_ns()).min()
     }
 }
 

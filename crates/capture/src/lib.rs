@@ -8,10 +8,12 @@ pub mod file;
 mod identity;
 #[cfg(target_os = "linux")]
 pub mod live;
+mod marks;
 mod packet;
 mod reassembly;
 mod rules;
 mod tracker;
+mod tunnel;
 
 use std::collections::BTreeMap;
 use std::fmt;

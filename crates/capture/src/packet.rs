@@ -3,7 +3,10 @@
 use etherparse::{IpNumber, LaxIpSlice, TcpSlice};
 use reqpath_records::Endpoint;
 
+use crate::tunnel;
+
 const IPV6_HEADER_BYTES: usize = 40;
+const NESTED_TUNNELS_MAX: usize = 3;
 
 /// What stands before the IP header (see tcpdump's list of link-layer header types).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,15 +58,23 @@ pub(crate) enum Skipped {
     NotTcp,
     /// A fragment, or a packet whose headers are malformed or cut off.
     Unreadable,
+    /// In a tunnel of IPsec or WireGuard.
+    Encrypted,
 }
 
 impl<'a> Packet<'a> {
     pub fn segment(&self) -> Result<Segment<'a>, Skipped> {
+        self.segment_within(NESTED_TUNNELS_MAX)
+    }
+
+    fn segment_within(&self, tunnels: usize) -> Result<Segment<'a>, Skipped> {
         let (ip_bytes, interface) = self.below_link().ok_or(Skipped::NotTcp)?;
         let (ip, _) = LaxIpSlice::from_slice(ip_bytes).map_err(|_| Skipped::Unreadable)?;
         let payload = ip.payload();
         if payload.ip_number != IpNumber::TCP {
-            return Err(Skipped::NotTcp);
+            let (link, bytes) = tunnel::inner(payload.ip_number, payload.payload)?;
+            let tunnels = tunnels.checked_sub(1).filter(|_| !payload.fragmented).ok_or(Skipped::Unreadable)?;
+            return Packet { link, bytes, ..*self }.segment_within(tunnels);
         }
         let tcp =
             TcpSlice::from_slice(payload.payload).ok().filter(|_| !payload.fragmented).ok_or(Skipped::Unreadable)?;

@@ -3,11 +3,12 @@
 use std::collections::hash_map::Entry;
 
 use foldhash::{HashMap, HashSet};
-use reqpath_records::{Batch, Endpoint, Kind, Name, Span, SpanId};
+use reqpath_records::{Batch, Breakdown, Endpoint, Kind, Name, Span, SpanId};
 use reqpath_wire::{Call, Ending, Findings, Losses, Names, Side, UNDECIDED_NS_MAX};
 
 use crate::connection::{Connection, Ends, Harvest, ends_and_sender};
 use crate::identity::{Identity, Owners};
+use crate::marks::Marks;
 use crate::packet::{Packet, Segment, Skipped};
 use crate::{Options, Report, Unseen};
 
@@ -29,8 +30,12 @@ pub(crate) struct Tracker<I> {
     /// The sequence and acknowledgement numbers that began recent connections, and on which interface.
     first_packets: HashMap<(u32, Option<u32>), (Ends, Side, u32)>,
     harvest: Harvest,
+    marks: Marks,
     /// Ended, but not yet behind the watermark.
     waiting: Vec<Span>,
+    /// Those in earlier reports, and those of calls that are open now.
+    reported_spans: usize,
+    open_spans: usize,
     watermark_ns: i64,
     unseen: Unseen,
     lossy: bool,
@@ -49,7 +54,10 @@ impl<I: Identity> Tracker<I> {
             memory_bytes: 0,
             first_packets: HashMap::default(),
             harvest: Harvest { findings: Findings::new(names), missed_bytes: 0 },
+            marks: Marks::default(),
             waiting: Vec::new(),
+            reported_spans: 0,
+            open_spans: 0,
             watermark_ns: 0,
             unseen: Unseen::new(),
             lossy: false,
@@ -83,11 +91,17 @@ impl<I: Identity> Tracker<I> {
         self.waiting.len() >= WAITING_SPANS_MAX
     }
 
+    #[cfg(target_os = "linux")]
+    pub fn begun_spans(&self) -> usize {
+        self.reported_spans + self.waiting.len() + self.open_spans
+    }
+
     pub fn handle(&mut self, packet: &Packet) {
         match packet.segment() {
             Ok(segment) if self.is_wanted(&segment) => self.handle_segment(&segment),
             Ok(_) | Err(Skipped::NotTcp) => {}
             Err(Skipped::Unreadable) => self.count("unreadable_packets", 1),
+            Err(Skipped::Encrypted) => self.count("encrypted_tunnel_packets", 1),
         }
         if self.memory_bytes > MEMORY_BYTES_MAX {
             self.evict();
@@ -110,9 +124,25 @@ impl<I: Identity> Tracker<I> {
         };
         let multiplexed = self.harvest.findings.losses.multiplexed_connections;
         self.memory_bytes -= connection.memory_bytes();
+        self.open_spans -= connection.open_spans();
         connection.handle(segment, sender, &mut self.identity, &mut self.harvest);
         self.memory_bytes += connection.memory_bytes();
+        let findings = &mut self.harvest.findings;
+        let mark = match findings.finished.last() {
+            Some(&(mut call)) if call.status == Breakdown::Refused.status() && !call.for_server => {
+                (call.for_client, call.for_server, call.start_ns) = (false, true, segment.time_ns);
+                Some(call)
+            }
+            _ if connection.hides_a_call(segment, sender) => Some(findings.blind_mark(segment.seq, segment.time_ns)),
+            _ => None,
+        };
+        if let Some(mark) = mark {
+            let owners = connection.owners(&mut self.identity);
+            self.waiting
+                .extend(spans_of(&mark, connection, owners, self.first_id).filter(|span| self.marks.admit(span)));
+        }
         collect(connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.waiting);
+        self.open_spans += connection.open_spans();
         if self.harvest.findings.losses.multiplexed_connections > multiplexed {
             let server = ends[connection.conversation.client().other() as usize];
             if self.warned_servers.len() < self.warnings_max && self.warned_servers.insert(server) {
@@ -135,7 +165,9 @@ impl<I: Identity> Tracker<I> {
         if let Some((twin_ends, twin_sender, _)) = earlier.filter(|(_, _, interface)| *interface != first.interface)
             && let Entry::Occupied(mut twin) = self.connections.entry(twin_ends)
         {
+            self.open_spans -= twin.get().open_spans();
             twin.get_mut().muted[twin_sender.other() as usize] = true;
+            self.open_spans += twin.get().open_spans();
             connection.muted[sender as usize] = true;
         }
         self.memory_bytes += connection.memory_bytes();
@@ -146,6 +178,7 @@ impl<I: Identity> Tracker<I> {
     fn remove(&mut self, ends: Ends) -> bool {
         let Some(mut connection) = self.connections.remove(&ends) else { return false };
         self.memory_bytes -= connection.memory_bytes();
+        self.open_spans -= connection.open_spans();
         let was_busy = connection.conversation.open_calls().next().is_some();
         connection.close(Ending::Unwatched, &mut self.harvest);
         collect(&mut connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.waiting);
@@ -187,13 +220,15 @@ impl<I: Identity> Tracker<I> {
             let since_ns = connection.undecided_since_ns().filter(|since_ns| now_ns - since_ns <= UNDECIDED_NS_MAX);
             undecided_ns = undecided_ns.min(since_ns.unwrap_or(now_ns));
             if connection.conversation.open_calls().next().is_some() {
-                let owners = connection.owners(&mut self.identity);
+                let owners = connection.owners_with_workers(&mut self.identity, false);
                 let calls = connection.conversation.open_calls();
                 open.extend(calls.flat_map(|call| spans_of(call, connection, owners, self.first_id)));
             }
         }
+        self.open_spans = self.connections.values().map(|connection| connection.open_spans()).sum();
         ended.into_iter().for_each(|ends| _ = self.remove(ends));
         self.first_packets.clear();
+        self.marks.forget_old(now_ns);
         let newest_ns = self.waiting.iter().map(|span| span.last_ns() + 1).max().filter(|_| self.is_full());
         self.report(newest_ns.unwrap_or(undecided_ns), open, false)
     }
@@ -210,6 +245,7 @@ impl<I: Identity> Tracker<I> {
         let watermark_ns = self.watermark_ns.max(watermark_ns);
         self.watermark_ns = watermark_ns;
         let mut spans: Vec<_> = self.waiting.extract_if(.., |span| span.last_ns() < watermark_ns).collect();
+        self.reported_spans += spans.len();
         spans.sort_unstable_by_key(|span| (span.last_ns(), span.id));
         open.extend(&self.waiting);
         open.retain(|span| span.start_ns < watermark_ns);
@@ -241,16 +277,17 @@ fn collect(
     spans: &mut Vec<Span>,
 ) {
     if !harvest.findings.finished.is_empty() {
-        let owners = connection.owners(identity);
-        spans
-            .extend(harvest.findings.finished.drain(..).flat_map(|call| spans_of(&call, connection, owners, first_id)));
+        let owners = connection.owners_with_workers(identity, true);
+        spans.extend(harvest.findings.take_finished().flat_map(|call| spans_of(&call, connection, owners, first_id)));
     }
 }
 
 fn spans_of(call: &Call, connection: &Connection, owners: Owners, first_id: u64) -> impl Iterator<Item = Span> + use<> {
     let client = connection.conversation.client();
+    let worker = |kind| if kind == Kind::Client { owners.client_worker } else { owners.server_worker };
+    let id = |number: u64, kind| SpanId(first_id.wrapping_add(2 * number + u64::from(kind == Kind::Server)));
     let span = |instance, kind, side: Side| Span {
-        id: SpanId(first_id.wrapping_add(2 * call.number + u64::from(kind == Kind::Server))),
+        id: id(call.number, kind),
         ordinal: 0,
         instance,
         kind,
@@ -265,9 +302,9 @@ fn spans_of(call: &Call, connection: &Connection, owners: Owners, first_id: u64)
         opaque: call.opaque,
         req_bytes: call.req_bytes,
         resp_bytes: call.resp_bytes,
-        thread: 0,
-        end_thread: 0,
-        shares: None,
+        thread: worker(kind),
+        end_thread: worker(kind),
+        shares: call.shares.filter(|_| kind == Kind::Client).map(|shared| id(shared.number, shared.kind)),
     };
     let of_client = owners.client.filter(|_| call.for_client).map(|instance| span(instance, Kind::Client, client));
     let of_server =

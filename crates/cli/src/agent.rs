@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use reqpath_agent::{HostClock, HttpTransport, Shipper, ShipperConfig, Urls};
+use reqpath_agent::{HostClock, HttpTransport, Shipper, ShipperConfig, Tally, Urls};
 use reqpath_capture::{Options, Report, Rules, Totals, file};
 use reqpath_offline::Recording;
 use reqpath_platform::LocalDisk;
@@ -66,7 +66,7 @@ pub struct Args {
 type Sink<'a> = &'a mut dyn FnMut(Report) -> Result<()>;
 
 /// Runs on a thread of its own until the flag is set or its input ends.
-type Source = Box<dyn FnOnce(&AtomicBool, Sink) -> Result<()> + Send>;
+type Source = Box<dyn FnOnce(&AtomicBool, Option<&Tally>, Sink) -> Result<()> + Send>;
 
 pub fn run(args: Args) -> Result<()> {
     let rules = args.rules.as_deref().map(Rules::read).transpose()?.unwrap_or_default();
@@ -77,12 +77,12 @@ pub fn run(args: Args) -> Result<()> {
         None => live_source(options, &args).map(|(source, clock)| (source, Some(clock)))?,
     };
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let mut reports = Reports::start(source)?;
         match (&args.out, args.to.clone()) {
-            (Some(path), _) => write(&mut reports, path, args.pcap.as_deref()).await,
+            (Some(path), _) => write(&mut Reports::start(source, None)?, path, args.pcap.as_deref()).await,
             (None, urls) => {
-                let shipper = start_shipper(&args, host, urls.expect("clap asks for one of the two"), clock).await?;
-                ship(&mut reports, &shipper, args.pcap.is_none()).await
+                let (shipper, tally) =
+                    start_shipper(&args, host, urls.expect("clap asks for one of the two"), clock).await?;
+                ship(&mut Reports::start(source, tally)?, &shipper, args.pcap.is_none()).await
             }
         }
     })
@@ -128,7 +128,7 @@ pub fn read_recording(path: &Path, rules: Option<&Path>) -> Result<Recording> {
 }
 
 fn file_source(path: PathBuf, options: Options, local: Vec<IpAddr>) -> Source {
-    Box::new(move |stop, sink| file::read(&path, &options, &local, stop, sink))
+    Box::new(move |stop, _, sink| file::read(&path, &options, &local, stop, sink))
 }
 
 #[cfg(target_os = "linux")]
@@ -136,10 +136,10 @@ fn live_source(options: Options, args: &Args) -> Result<(Source, HostClock)> {
     use reqpath_capture::live::{Capture, Scope, SteadyClock};
     let clock = SteadyClock::start();
     let scope = Scope { namespace: args.netns.clone(), interfaces: args.interfaces.clone() };
-    let source: Source = Box::new(move |stop, sink| {
+    let source: Source = Box::new(move |stop, tally, sink| {
         let capture = Capture::open(&options, &scope, clock)?;
         eprintln!("reqpath: capturing as host {}", options.host);
-        capture.run(stop, sink)
+        capture.run(stop, |spans| tally.into_iter().for_each(|tally| tally.add(spans)), sink)
     });
     Ok((source, Arc::new(move || clock.now_ns())))
 }
@@ -158,7 +158,7 @@ struct Reports {
 }
 
 impl Reports {
-    fn start(source: Source) -> Result<Self> {
+    fn start(source: Source, tally: Option<Arc<Tally>>) -> Result<Self> {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let (sender, received) = mpsc::channel(WAITING_REPORTS_MAX);
         let (tell, signalled) = tokio::sync::watch::channel(());
@@ -173,7 +173,7 @@ impl Reports {
         });
         std::thread::Builder::new().name("capture".into()).spawn(move || {
             let mut send = |report| sender.blocking_send(Ok(report)).map_err(|_| anyhow!("the agent is stopping"));
-            if let Err(cause) = source(&stopping, &mut send) {
+            if let Err(cause) = source(&stopping, tally.as_deref(), &mut send) {
                 drop(sender.blocking_send(Err(cause)));
             }
         })?;
@@ -207,18 +207,26 @@ async fn write(reports: &mut Reports, path: &Path, input: Option<&Path>) -> Resu
 }
 
 /// A live source brings its own clock, and needs a spool on disk as it cannot be read again.
-async fn start_shipper(args: &Args, host: Name, urls: Urls, live_clock: Option<HostClock>) -> Result<Shipper> {
+async fn start_shipper(
+    args: &Args,
+    host: Name,
+    urls: Urls,
+    live_clock: Option<HostClock>,
+) -> Result<(Shipper, Option<Arc<Tally>>)> {
     let http = args.credentials.client_for(&urls)?;
     let mut config =
         ShipperConfig { spool_bytes_max: u64::from(args.spool_mib) << 20, ..ShipperConfig::new(host, urls) };
     if let Some(clock) = live_clock {
         let default = || Path::new("reqpath-data").join(format!("agent-{host}").replace('/', "-"));
-        let disk = LocalDisk::open(args.spool.clone().unwrap_or_else(default));
+        let folder = args.spool.clone().unwrap_or_else(default);
+        let disk = LocalDisk::open(folder.clone());
         config.disk =
             Some(Arc::new(disk.context("cannot open the spool (each agent needs its own --host and --spool)")?));
+        config.tally = Some(Arc::new(Tally::open(&folder).context("cannot open the spool")?));
         config.clock = clock;
     }
-    Ok(Shipper::start(config, Arc::new(HttpTransport(http))).await?)
+    let tally = config.tally.clone();
+    Ok((Shipper::start(config, Arc::new(HttpTransport(http))).await?, tally))
 }
 
 async fn ship(reports: &mut Reports, shipper: &Shipper, is_live: bool) -> Result<()> {

@@ -126,10 +126,35 @@ impl Findings {
         self.finished.drain(..)
     }
 
-    /// For [`Call::number`].
-    pub fn next_number(&mut self) -> u64 {
+    /// Stands for whatever an unreadable connection's client asks at this moment.
+    pub fn blind_mark(&mut self, seq: u32, time_ns: i64) -> Call {
+        let call = self.new_call("unreadable".into(), Position { seq, time_ns });
+        Call { end_ns: Some(time_ns), opaque: true, ..call }
+    }
+
+    fn new_call(&mut self, method: Name, at: Position) -> Call {
         self.begun += 1;
-        self.begun
+        Call {
+            number: self.begun,
+            method,
+            seq: at.seq,
+            start_ns: at.time_ns,
+            end_ns: None,
+            status: 0,
+            error: None,
+            opaque: false,
+            req_bytes: 0,
+            resp_bytes: 0,
+            for_client: true,
+            for_server: true,
+            shares: None,
+            searched: Searched::default(),
+            tag: 0,
+            stage: Stage::Asked,
+            heard_ns: 0,
+            has_streamed: false,
+            ticket: None,
+        }
     }
 }
 
@@ -173,27 +198,7 @@ impl Calls<'_> {
             // Most connections never have a second call open.
             self.open.reserve_exact(1);
         }
-        self.open.push_back_mut(Call {
-            number: self.findings.next_number(),
-            method,
-            seq: at.seq,
-            start_ns: at.time_ns,
-            end_ns: None,
-            status: 0,
-            error: None,
-            opaque: false,
-            req_bytes: 0,
-            resp_bytes: 0,
-            for_client: true,
-            for_server: true,
-            shares: None,
-            searched: Searched::default(),
-            tag: 0,
-            stage: Stage::Asked,
-            heard_ns: 0,
-            has_streamed: false,
-            ticket: None,
-        })
+        self.open.push_back_mut(self.findings.new_call(method, at))
     }
 
     /// `cut` says that the target may go on beyond what is in view. `header` looks one up by its name in lower case.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use reqpath_records::{Endpoint, Instance, MILLISECOND_NS, REQUEST_NS_MAX};
+use reqpath_records::{Breakdown, Endpoint, Instance, MILLISECOND_NS, REQUEST_NS_MAX};
 
 use crate::calls::{Calls, Handover, Stage};
 use crate::framer::{Framer, Protocol};
@@ -262,8 +262,9 @@ impl Conversation {
             .for_server = false;
     }
 
-    pub fn end_connect(&mut self, end_ns: Option<i64>, failed: bool, findings: &mut Findings) {
-        findings.finished.extend(self.open.pop_front().map(|call| Call { end_ns, error: Some(failed), ..call }));
+    pub fn end_connect(&mut self, end_ns: Option<i64>, breakdown: Option<Breakdown>, findings: &mut Findings) {
+        let (status, error) = (breakdown.map_or(0, Breakdown::status), Some(breakdown.is_some()));
+        findings.finished.extend(self.open.pop_front().map(|call| Call { end_ns, status, error, ..call }));
     }
 
     pub fn end(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
@@ -285,9 +286,13 @@ impl Conversation {
         if ending == Ending::Reset(self.client) || (self.client_left && ending != Ending::Unwatched) {
             (0..calls.open.len()).for_each(|_| calls.leave(0));
         } else if ending != Ending::Unwatched {
+            let breakdown = if matches!(ending, Ending::Reset(_)) { Breakdown::Reset } else { Breakdown::Closed };
             for call in calls.open.iter_mut() {
                 call.end_ns = Some(now_ns);
                 if call.stage != Stage::AnsweringUntilClose || matches!(ending, Ending::Reset(_)) {
+                    if call.status == 0 && call.error != Some(true) {
+                        call.status = breakdown.status();
+                    }
                     call.error = call.outcome_if_cut();
                 }
             }

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use reqpath_records::{Endpoint, Instance, Name};
 
 use crate::Options;
-use crate::identity::{Identity, Owners};
+use crate::identity::{Identity, Owners, Pair};
 use crate::rules::Subject;
 
 /// Clients past this number share one instance, and so do servers past twice this number.
@@ -70,8 +70,12 @@ fn default_name(address: IpAddr, ports: &[u16]) -> Name {
 }
 
 impl Identity for Addresses {
-    fn owners(&mut self, client: Endpoint, server: Endpoint) -> Owners {
-        Owners { client: self.instance(client.ip()), server: self.instance(server.ip()), provisional: false }
+    fn owners(&mut self, Pair { client, server, .. }: Pair, opened: bool) -> Owners {
+        Owners {
+            client: self.instance(client.ip()),
+            server: self.instance(server.ip()).filter(|_| opened),
+            ..Owners::default()
+        }
     }
 
     fn listens(&mut self, endpoint: Endpoint) -> bool {

@@ -5,6 +5,7 @@
 
 mod addresses;
 mod packets;
+mod pcapng;
 
 use std::net::IpAddr;
 use std::path::Path;

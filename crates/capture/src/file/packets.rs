@@ -10,11 +10,10 @@ use std::time::Duration;
 use anyhow::Result;
 use pcap_file::DataLink;
 use pcap_file::pcap::{PcapReader, PcapTsResolution};
-use pcap_file::pcapng::blocks::interface_statistics::InterfaceStatisticsOption;
-use pcap_file::pcapng::{Block, PcapNgReader};
 use reqpath_records::files::{self, FileError};
 use reqpath_records::{MILLISECOND_NS, TIME_NS_MAX};
 
+use super::pcapng::{Block, Blocks};
 use crate::packet::{Link, Packet};
 
 /// One interface's packets are never this far out of order, so the clock must have been set back.
@@ -99,39 +98,19 @@ impl<Sink: FnMut(Item) -> Result<()>> Reader<'_, Sink> {
     }
 
     fn read_pcapng(&mut self, input: impl BufRead) -> Result<()> {
-        let mut reader = PcapNgReader::new(input).map_err(|cause| self.error(&cause))?;
-        let mut dropped = HashMap::new();
-        while let Some(block) = reader.next_block() {
-            let (block, state) = match block {
-                Ok(block) => block,
+        let mut blocks = Blocks::new(input);
+        loop {
+            match blocks.next() {
+                Ok(Some(Block::Packet { link, interface, time, bytes, wire_bytes })) => {
+                    self.packet(link, interface, time, bytes, wire_bytes)?
+                }
+                Ok(Some(Block::PacketWithoutTime)) => (self.sink)(Item::Note("unreadable_packets", 1))?,
+                Ok(Some(Block::Dropped(packets))) => (self.sink)(Item::Loss("kernel_dropped_packets", packets))?,
+                Ok(Some(Block::Other)) => {}
+                Ok(None) => return Ok(()),
                 Err(cause) => return self.stop(&cause),
-            };
-            let (interface, time, bytes, wire_bytes) = match &block {
-                Block::EnhancedPacket(block) => (block.interface_id, block.timestamp, &block.data, block.original_len),
-                Block::Packet(block) => (block.interface_id.into(), block.timestamp, &block.data, block.original_len),
-                Block::SimplePacket(_) => {
-                    (self.sink)(Item::Note("unreadable_packets", 1))?;
-                    continue;
-                }
-                Block::InterfaceStatistics(block) => {
-                    let total = block.options.iter().fold(0u64, |total, option| match option {
-                        InterfaceStatisticsOption::IsbIfDrop(count) | InterfaceStatisticsOption::IsbOsDrop(count) => {
-                            total.saturating_add(*count)
-                        }
-                        _ => total,
-                    });
-                    let earlier = dropped.insert(block.interface_id, total).unwrap_or(0);
-                    (self.sink)(Item::Loss("kernel_dropped_packets", total.saturating_sub(earlier)))?;
-                    continue;
-                }
-                _ => continue,
-            };
-            let link = state.interfaces().get(interface as usize).map(|interface| interface.linktype);
-            let link =
-                link.ok_or_else(|| self.error(&io::Error::other("it names an interface that is not described")))?;
-            self.packet(link, interface, time, bytes, wire_bytes)?;
+            }
         }
-        Ok(())
     }
 
     fn packet(&mut self, link: DataLink, interface: u32, time: Duration, bytes: &[u8], wire_bytes: u32) -> Result<()> {
@@ -165,7 +144,7 @@ impl<Sink: FnMut(Item) -> Result<()>> Reader<'_, Sink> {
 
     /// A recorder that is killed leaves half a packet, and all before it is good.
     fn stop(&mut self, cause: &(dyn Error + 'static)) -> Result<()> {
-        let source = cause.source().and_then(|source| source.downcast_ref::<io::Error>());
+        let source = anyhow::Chain::new(cause).find_map(|source| source.downcast_ref::<io::Error>());
         if source.is_some_and(|source| source.kind() == io::ErrorKind::UnexpectedEof) {
             return (self.sink)(Item::Loss("cut_off_files", 1));
         }

@@ -1,73 +1,81 @@
-//! Which process holds which socket, and which container has which address. Finding out means walking `/proc`,
+//! The processes of the watched namespace, and which container has which address. Finding out means walking `/proc`,
 //! so it is done only when something is not known, and within a budget.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::io;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
+use reqpath_records::Endpoint;
+
 use super::clock::thread_time;
+use super::holders::{Budget, Holders};
+use super::naming::is_sidecar;
 use super::processes;
-use super::programs::{Program, Programs};
+use super::programs::{Member, Program, Programs};
+use super::sockets::{Found, Sockets};
 use crate::Options;
 
-/// Of one core, with this much saved up for a burst of new connections.
-const BUDGET_SHARE: f64 = 0.01;
-const BUDGET_SECONDS_MAX: f64 = 0.5;
-const SOCKETS_MAX: usize = 100_000;
 const RECOUNT_PERIOD: Duration = Duration::from_secs(5);
 
 /// These hold a namespace open for the program that really uses it.
-const STAND_INS: [&str; 7] = ["systemd", "pause", "tini", "dumb-init", "docker-init", "sh", "bash"];
-
-pub(super) struct Budget {
-    seconds: f64,
-    counted_at: Instant,
-}
-
-impl Budget {
-    /// From 1 when nothing has been spent lately to 0 or less when all has.
-    pub fn share_left(&mut self) -> f64 {
-        let elapsed = std::mem::replace(&mut self.counted_at, Instant::now()).elapsed();
-        self.seconds = (self.seconds + elapsed.as_secs_f64() * BUDGET_SHARE).min(BUDGET_SECONDS_MAX);
-        self.seconds / BUDGET_SECONDS_MAX
-    }
-
-    pub fn spend(&mut self, time: Duration) {
-        self.seconds -= time.as_secs_f64();
-    }
-}
+const STAND_INS: [&str; 16] = [
+    "systemd",
+    "pause",
+    "tini",
+    "dumb-init",
+    "docker-init",
+    "sh",
+    "bash",
+    "dash",
+    "ash",
+    "sleep",
+    "supervisord",
+    "s6-svscan",
+    "s6-supervise",
+    "runsvdir",
+    "runsv",
+    "catatonit",
+];
 
 pub(super) struct Census {
-    pub budget: Budget,
+    pub sockets: Sockets,
     pub programs: Programs,
     /// Of the watched namespace itself, in order.
     pub addresses: Vec<IpAddr>,
     pub containers: BTreeMap<IpAddr, Program>,
+    /// The only program of the watched namespace, if it has but one.
+    pub sole_program: Option<Program>,
     network: Option<u64>,
     /// Only the agent of the machine's first namespace speaks for the others.
     pub adopts_containers: bool,
     /// The processes of the watched namespace. The last to be found holding a socket stands first.
     pids: Vec<i32>,
-    holders: HashMap<u64, i32>,
+    holders: Holders,
     counted_at: Instant,
 }
 
 impl Census {
-    pub fn new(options: &Options) -> Self {
+    pub fn new(options: &Options) -> io::Result<Self> {
         let network = processes::network_of("thread-self");
         let mut census = Census {
-            budget: Budget { seconds: BUDGET_SECONDS_MAX, counted_at: Instant::now() },
+            sockets: Sockets::open()?,
+            sole_program: None,
             programs: Programs::new(options),
             addresses: Vec::new(),
             containers: BTreeMap::new(),
             network,
             adopts_containers: network.is_some() && network == processes::network_of(1),
             pids: Vec::new(),
-            holders: HashMap::new(),
+            holders: Holders::default(),
             counted_at: Instant::now(),
         };
         census.recount();
-        census
+        Ok(census)
+    }
+
+    pub fn budget(&mut self) -> &mut Budget {
+        &mut self.holders.budget
     }
 
     pub fn is_own_address(&self, address: IpAddr) -> bool {
@@ -76,10 +84,10 @@ impl Census {
 
     /// `at_once` is for a sign of a new container or address.
     pub fn recount_if_due(&mut self, at_once: bool) {
-        if (at_once || self.counted_at.elapsed() > RECOUNT_PERIOD) && self.budget.share_left() > 0.0 {
+        if (at_once || self.counted_at.elapsed() > RECOUNT_PERIOD) && self.budget().share_left() > 0.0 {
             let started = thread_time();
             self.recount();
-            self.budget.spend(thread_time() - started);
+            self.budget().spend(thread_time() - started);
         }
     }
 
@@ -94,13 +102,16 @@ impl Census {
         let others = self.list_processes();
         self.containers.clear();
         for pids in others.into_values().filter(|_| self.adopts_containers) {
-            let is_stand_in = |pid: &i32| STAND_INS.contains(&processes::short_name(*pid).as_str());
-            let Some(pid) = pids.into_iter().find(|pid| !is_stand_in(pid)) else { continue };
+            let Some(pid) = main_process(&pids) else { continue };
             let addresses = processes::addresses_of(pid);
-            if let Some(program) = self.programs.of(pid, &addresses, true) {
-                self.containers.extend(addresses.into_iter().map(|address| (address, program)));
+            if let Some(member) = self.programs.of(pid, &addresses, true) {
+                self.containers.extend(addresses.into_iter().map(|address| (address, member.program)));
             }
         }
+        let members = self.pids.iter().filter(|&&pid| !STAND_INS.contains(&processes::short_name(pid).as_str()));
+        let members = members.filter_map(|&pid| self.programs.of(pid, &self.addresses, false));
+        let mut programs = members.map(|member| member.program).filter(|program| *program != Program::Tracer);
+        self.sole_program = programs.next().filter(|first| programs.all(|program| program == *first));
         self.counted_at = Instant::now();
     }
 
@@ -118,40 +129,56 @@ impl Census {
         by_network
     }
 
-    /// The program that holds a socket, if it can be found while more than `reserve` of the budget is left.
-    pub fn holder(&mut self, inode: u64, reserve: f64) -> Option<Program> {
-        if !self.holders.contains_key(&inode) && self.budget.share_left() > reserve {
-            let started = thread_time();
-            let searched: HashSet<_> = self.pids.iter().copied().collect();
-            if !self.search(inode, |_| true) {
-                self.list_processes();
-                self.search(inode, |pid| !searched.contains(&pid));
-            }
-            self.budget.spend(thread_time() - started);
-        }
-        self.programs.of(*self.holders.get(&inode)?, &self.addresses, false)
+    pub fn member(&mut self, pid: i32) -> Option<Member> {
+        self.programs.of(pid, &self.addresses, false)
     }
 
-    fn search(&mut self, inode: u64, is_wanted: impl Fn(i32) -> bool) -> bool {
-        if self.holders.len() > SOCKETS_MAX {
-            self.holders.clear();
-        }
-        for index in 0..self.pids.len() {
-            let pid = self.pids[index];
-            if !is_wanted(pid) {
-                continue;
-            }
-            let inodes: Vec<_> = processes::socket_inodes(pid).take(SOCKETS_MAX).collect();
-            // With socket activation, systemd keeps a copy of the service's socket.
-            if inodes.is_empty() || processes::short_name(pid) == "systemd" {
-                continue;
-            }
-            self.holders.extend(inodes.iter().map(|inode| (*inode, pid)));
-            if inodes.contains(&inode) {
-                self.pids[..=index].rotate_right(1);
-                return true;
-            }
-        }
-        false
+    /// The process at the local end of a connection, if it can be found while more than `reserve` of the budget is left.
+    pub fn holder(&mut self, local: Endpoint, remote: Endpoint, reserve: f64) -> Option<Member> {
+        let Found::Held(inode) = self.sockets.connection(local, remote) else { return None };
+        self.socket_holder(inode, reserve)
     }
+
+    pub fn socket_holder(&mut self, inode: u64, reserve: f64) -> Option<Member> {
+        if let Some(member) = self.holders.known(inode).and_then(|pid| self.member(pid)) {
+            return Some(member);
+        }
+        // A socket outlives the worker that it was found in.
+        self.holders.forget(inode);
+        if self.budget().share_left() <= reserve {
+            return None;
+        }
+        let pid = self.holders.search(inode, self.pids.iter().copied()).or_else(|| {
+            let (started, searched) = (thread_time(), self.pids.iter().copied().collect::<HashSet<_>>());
+            self.list_processes();
+            self.budget().spend(thread_time() - started);
+            self.holders.search(inode, self.pids.iter().copied().filter(|pid| !searched.contains(pid)))
+        })?;
+        let place = self.pids.iter().position(|&known| known == pid);
+        place.into_iter().for_each(|place| self.pids[..=place].rotate_right(1));
+        self.member(pid)
+    }
+
+    /// Whether a worker's master holds the connection too.
+    pub fn founder_holds(&mut self, member: Member, local: Endpoint, remote: Endpoint) -> bool {
+        member.worker() != 0 && {
+            let (started, socket) = (thread_time(), self.sockets.connection(local, remote));
+            let holds = processes::sockets(member.founder).any(|(_, inode)| socket == Found::Held(inode));
+            self.budget().spend(thread_time() - started);
+            holds
+        }
+    }
+}
+
+/// Of a container's processes, the oldest that is there for its own sake.
+fn main_process(pids: &[i32]) -> Option<i32> {
+    let named = pids.iter().map(|&pid| (pid, processes::short_name(pid)));
+    let mut sidecar = None;
+    for (pid, name) in named.filter(|(_, name)| !STAND_INS.contains(&name.as_str())) {
+        if !is_sidecar(&name) {
+            return Some(pid);
+        }
+        sidecar.get_or_insert(pid);
+    }
+    sidecar
 }

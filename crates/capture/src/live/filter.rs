@@ -66,8 +66,8 @@ pub(super) fn tcp(interfaces: &[u32]) -> Vec<SockFilter> {
     program
 }
 
-/// The first packet of each connection that leaves by an interface.
-pub(super) fn outgoing_syn(interfaces: &[u32]) -> Vec<SockFilter> {
+/// The first packet of each handshake that leaves by an interface, or the `answer` to it.
+pub(super) fn outgoing_syn(interfaces: &[u32], answer: bool) -> Vec<SockFilter> {
     let mut program = on_interfaces(interfaces);
     program.extend([
         load_fact(libc::SKF_AD_PKTTYPE),
@@ -84,7 +84,7 @@ pub(super) fn outgoing_syn(interfaces: &[u32]) -> Vec<SockFilter> {
         jump(BPF_JEQ, libc::IPPROTO_TCP as u32, 0, 4),
         load_byte(IPV6_HEADER_BYTES + TCP_FLAGS),
         statement(libc::BPF_ALU | libc::BPF_AND | BPF_K, SYN | ACK),
-        jump(BPF_JEQ, SYN, 0, 1),
+        jump(BPF_JEQ, if answer { SYN | ACK } else { SYN }, 0, 1),
         KEEP,
         DROP,
     ]);

@@ -1,13 +1,17 @@
 //! Spans from the packets of a running Linux host.
 
 mod census;
+mod clients;
 mod clock;
 mod filter;
+mod holders;
 mod naming;
 mod owners;
 mod processes;
 mod programs;
 mod ring;
+mod scripts;
+mod servers;
 mod sockets;
 
 use std::fs::File;
@@ -30,6 +34,8 @@ use crate::{BATCH_NS, Options, Report};
 
 /// A packet is in a block that is ready within two of the ring's time-outs.
 const RING_DELAY_NS: i64 = (2 * BLOCK_TIMEOUT_MS as i64 + 10) * MILLISECOND_NS;
+
+const REMEMBERED_MAX: usize = 16_384;
 
 /// Where to look. By default, at every interface of the agent's own network namespace.
 #[derive(Clone, Debug, Default)]
@@ -66,12 +72,13 @@ impl Capture {
         };
         let interfaces = scope.interfaces.iter().map(index_of).collect::<Result<Vec<_>>>()?;
         let refused = |cause| explain(cause, "capturing packets", "CAP_NET_RAW");
-        let syns = ring::packet_socket(&filter::outgoing_syn(&interfaces)).map_err(refused)?;
+        let handshakes = |answer| ring::packet_socket(&filter::outgoing_syn(&interfaces, answer)).map_err(refused);
+        let (syns, syn_acks) = (handshakes(false)?, handshakes(true)?);
         warn_of_hidden_processes();
-        let owners = HostOwners::start(options, syns).context("cannot look up sockets")?;
+        let owners = HostOwners::start(options, syns, syn_acks).context("cannot look up sockets")?;
         let tracker = Tracker::new(options, owners, Names::new(&options.rules.routes()), rand::random());
-        let now_ns = clock.now_ns();
         let ring = Ring::open(&filter::tcp(&interfaces)).map_err(refused)?;
+        let now_ns = clock.now_ns();
         Ok(Capture {
             ring,
             tracker,
@@ -82,21 +89,37 @@ impl Capture {
         })
     }
 
-    /// Reports four times a second until `stop` is set, and once more after that.
-    pub fn run(mut self, stop: &AtomicBool, mut sink: impl FnMut(Report) -> Result<()>) -> Result<()> {
-        let mut cut_ns = self.handled_ns;
+    /// Reports at once, then four times a second until `stop` is set, and once more after that. Ahead of the reports,
+    /// `tally` is told by how much the number of spans that have begun has changed.
+    pub fn run(
+        mut self,
+        stop: &AtomicBool,
+        tally: impl Fn(i64),
+        mut sink: impl FnMut(Report) -> Result<()>,
+    ) -> Result<()> {
+        let mut tallied = 0;
+        let mut tell = |tracker: &Tracker<HostOwners>| {
+            let begun = tracker.begun_spans() as i64;
+            tally(begun - std::mem::replace(&mut tallied, begun));
+        };
+        let mut cut_ns = None;
         while !stop.load(Ordering::Relaxed) {
-            self.read_block();
-            if self.handled_ns - cut_ns >= BATCH_NS || self.tracker.is_full() {
-                cut_ns = self.handled_ns;
-                sink(self.report(Tracker::cut)?)?;
+            if cut_ns.is_none_or(|cut_ns| self.handled_ns - cut_ns >= BATCH_NS) || self.tracker.is_full() {
+                cut_ns = Some(self.handled_ns);
+                let report = self.report(Tracker::cut)?;
+                tell(&self.tracker);
+                sink(report)?;
             }
+            self.read_block();
+            tell(&self.tracker);
         }
         let stopped_ns = self.clock.now_ns();
         while self.handled_ns < stopped_ns && !self.tracker.is_full() {
             self.read_block();
         }
-        sink(self.report(Tracker::finish)?)
+        let report = self.report(Tracker::finish)?;
+        tell(&self.tracker);
+        sink(report)
     }
 
     fn read_block(&mut self) {
@@ -128,6 +151,13 @@ impl Capture {
         report.gap = (dropped > 0).then_some(CaptureGap { from_ns, until_ns });
         Ok(report)
     }
+}
+
+fn remember<Key: Eq + std::hash::Hash, Value>(map: &mut foldhash::HashMap<Key, Value>, key: Key, value: Value) {
+    if map.len() >= REMEMBERED_MAX {
+        map.clear();
+    }
+    map.insert(key, value);
 }
 
 fn enter(namespace: &Path) -> Result<()> {

@@ -1,12 +1,32 @@
 //! A service's name from what the system says of its process.
 
-use std::path::Path;
+use super::scripts;
 
 const NAME_BYTES_MAX: usize = 100;
-const INTERPRETERS: [&str; 9] = ["python", "node", "java", "ruby", "php", "perl", "dotnet", "bun", "deno"];
-const SCRIPT_ENDINGS: [&str; 11] = ["py", "js", "mjs", "cjs", "ts", "jar", "java", "rb", "php", "pl", "dll"];
-/// These say nothing, so the folder above names the service.
-const VAGUE_NAMES: [&str; 10] = ["main", "index", "app", "server", "__main__", "src", "dist", "bin", "lib", "build"];
+/// Proxies and helpers that often run beside an app. A process's short name has at most 15 bytes.
+const SIDECARS: [&str; 17] = [
+    "envoy",
+    "pilot-agent",
+    "linkerd2-proxy",
+    "consul-dataplan",
+    "daprd",
+    "haproxy",
+    "nginx",
+    "caddy",
+    "traefik",
+    "stunnel",
+    "oauth2-proxy",
+    "kube-rbac-proxy",
+    "pgbouncer",
+    "cloud-sql-proxy",
+    "vault",
+    "fluent-bit",
+    "otelcol",
+];
+
+pub(super) fn is_sidecar(program: &str) -> bool {
+    SIDECARS.iter().any(|sidecar| program.starts_with(sidecar)) || program.ends_with("exporter")
+}
 
 #[derive(Default)]
 pub(super) struct Facts {
@@ -18,13 +38,15 @@ pub(super) struct Facts {
     /// `OTEL_SERVICE_NAME` and `HOSTNAME` from its environment.
     pub declared_name: Option<String>,
     pub hostname: Option<String>,
+    /// Its container's other processes get no names of their own.
+    pub stands_for_container: bool,
 }
 
 impl Facts {
     pub fn service(&self) -> String {
         let declared = self.declared_name.as_deref().filter(|name| !name.is_empty());
-        let name =
-            declared.or(self.pod().map(workload_of)).or(self.unit()).map(str::to_owned).or_else(|| self.script());
+        let name = declared.map(str::to_owned).or_else(|| self.workload()).or(self.unit().map(str::to_owned));
+        let name = name.or_else(|| self.script());
         let name = name.as_deref().unwrap_or(&self.executable_name);
         name[..name.floor_char_boundary(NAME_BYTES_MAX)].to_owned()
     }
@@ -39,39 +61,21 @@ impl Facts {
         self.hostname.as_deref().filter(|name| self.cgroup.contains("kubepods") && name.len() <= NAME_BYTES_MAX)
     }
 
+    fn workload(&self) -> Option<String> {
+        let workload = workload_of(self.pod()?);
+        let is_beside_app = is_sidecar(&self.executable_name) && !self.stands_for_container;
+        Some(if is_beside_app { format!("{workload}-{}", self.executable_name) } else { workload.to_owned() })
+    }
+
     /// Programs that a unit's own process started, as cron and sshd do, are not that service.
     fn unit(&self) -> Option<&str> {
         let unit = self.cgroup.lines().find_map(|path| path.rsplit('/').next()?.strip_suffix(".service"))?;
         unit.split('@').next().filter(|_| self.started_by_systemd)
     }
 
-    /// Only an argument that is plainly a script, a module or a class is used, as any other may be a secret.
-    fn script(&self) -> Option<String> {
-        INTERPRETERS.iter().find(|interpreter| self.executable_name.starts_with(*interpreter))?;
-        self.arguments.windows(2).find_map(|pair| {
-            let (before, argument) = (pair[0].as_str(), pair[1].as_str());
-            let is_plain = argument.chars().all(|letter| letter.is_alphanumeric() || "/._-@".contains(letter));
-            let last_part = argument.rsplit_once('.').map(|(_, last)| last);
-            match before {
-                _ if argument.starts_with('-') || !is_plain => None,
-                "-m" => Some(argument.to_owned()),
-                "-cp" | "-classpath" | "--class-path" | "-r" | "--require" | "--import" => None,
-                _ if last_part.is_some_and(|ending| SCRIPT_ENDINGS.contains(&ending)) => {
-                    telling_name(&self.working_folder.join(argument).with_extension(""))
-                }
-                _ if self.executable_name == "java" && !before.starts_with("--") => Some(last_part.unwrap_or(argument))
-                    .filter(|class| class.starts_with(char::is_uppercase))
-                    .map(str::to_owned),
-                _ => None,
-            }
-        })
+    pub fn script(&self) -> Option<String> {
+        scripts::name(&self.executable_name, &self.arguments, &self.working_folder)
     }
-}
-
-fn telling_name(script: &Path) -> Option<String> {
-    let mut names = script.ancestors().filter_map(|path| path.file_name()?.to_str());
-    let own = names.clone().next();
-    names.find(|name| !VAGUE_NAMES.contains(&name.to_lowercase().as_str())).or(own).map(str::to_owned)
 }
 
 /// Drops what Kubernetes adds to a workload's name: an ordinal, or up to two parts from its alphabet without vowels.
@@ -112,9 +116,44 @@ mod tests {
             ("node --token hunter2 dist/server.js", "cart"),
             ("java -Xmx1g -jar ledger.jar", "ledger"),
             ("java -cp lib.jar com.shop.Payments", "Payments"),
+            ("node /srv/search/bin/www", "search"),
+            ("node . --token hunter2", "cart"),
+            ("python3 -m app.main", "cart"),
+            ("python3 manage.py runserver", "cart"),
         ] {
             assert_eq!(command(line).service(), name);
         }
+    }
+
+    #[test]
+    fn an_app_is_named_for_itself_and_not_for_its_server() {
+        for (line, name) in [
+            ("gunicorn /venv/bin/gunicorn -w 8 -b unix:socket orders:app", "orders"),
+            ("python3 /venv/bin/gunicorn -c gunicorn.conf.py catalog.wsgi:application", "catalog"),
+            ("python3 -m gunicorn --bind localhost:8000 shop.orders:create_app()", "shop.orders"),
+            ("python3 -m gunicorn shop.orders", "shop.orders"),
+            ("python3 -m gunicorn --chdir /srv/stock app:app", "stock"),
+            ("python3 -m gunicorn --chdir=../stock app:app --env KEY=user:hunter2", "stock"),
+            ("python3 -m gunicorn apps:billing_app", "billing"),
+            ("gunicorn: master [orders:app]", "orders"),
+            ("python3.11 -m uvicorn --workers 2 checkout:app", "checkout"),
+            ("python3.11 /venv/bin/uvicorn app.main:app", "cart"),
+            ("python3 -m flask --app ledger run", "ledger"),
+            ("python3 /venv/bin/fastapi run fraud.py", "fraud"),
+            ("uwsgi --http :80 --module=reports.wsgi", "reports"),
+            ("python3 /venv/bin/celery -A orders worker", "orders-celery"),
+            ("puma 6.4.2 (tcp://0.0.0.0:3000) [cart]", "cart"),
+            ("node /srv/cart/node_modules/.bin/tsx src/search.ts", "search"),
+        ] {
+            assert_eq!(command(line).service(), name, "{line}");
+        }
+    }
+
+    #[test]
+    fn a_sidecar_is_told_from_its_app() {
+        let in_pod = |line| Facts { cgroup: "/kubepods/x".into(), hostname: Some("cart-0".into()), ..command(line) };
+        assert_eq!([in_pod("node").service(), in_pod("envoy").service()], ["cart", "cart-envoy"]);
+        assert_eq!(Facts { stands_for_container: true, ..in_pod("envoy") }.service(), "cart");
     }
 
     #[test]

@@ -1,44 +1,38 @@
 //! Whose the ends of a live connection are.
 //!
-//! A server is known by its listening socket, which stays. A client is known by the connection's own socket, which
-//! may be gone within a millisecond, long before the ring shows its packets. So a second thread wakes on each outgoing
-//! SYN and looks at once; and where even that is too late, the last program known to call that server is taken.
+//! A connection's socket may be gone long before the ring shows its packets. So two more threads wake on the packets of
+//! each handshake and look at once: one for the process that connects, and one for the worker that accepts.
 
 use std::io::{self, Read};
 use std::net::IpAddr;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use reqpath_records::Endpoint;
+use reqpath_records::{Endpoint, Instance};
 use socket2::Socket;
 
 use super::census::Census;
+use super::clients::Clients;
 use super::clock::thread_time;
+use super::holders::{LOOK_UP_TIME, RESERVE};
 use super::programs::Program;
-use super::ring;
-use super::sockets::Sockets;
+use super::servers::Servers;
+use super::{remember, ring};
 use crate::Options;
-use crate::identity::{Identity, Owners};
+use crate::identity::{Identity, Owners, Pair};
 use crate::packet::{Link, Packet};
 
-const REMEMBERED_MAX: usize = 16_384;
-/// A restarted server's first connections may go to its old instance for this long.
-const LISTENER_PERIOD: Duration = Duration::from_millis(250);
-/// The share of the budget that is kept for connections whose owner cannot be guessed.
-const RESERVE: f64 = 0.5;
-/// Of asking the kernel for one socket, roughly. Timing each would cost a good part of that.
-const LOOK_UP_TIME: Duration = Duration::from_micros(4);
 const SPENT_PAUSE: Duration = Duration::from_millis(100);
+/// Between looks at a connection that is not yet accepted. The pause grows with its wait.
+const ACCEPT_PAUSE_MIN: Duration = Duration::from_micros(150);
+const ACCEPT_PAUSE_MAX: Duration = Duration::from_millis(1);
 
 struct State {
     census: Census,
-    sockets: Sockets,
-    listeners: HashMap<Endpoint, (Program, Instant)>,
-    /// By client and server, as found at their SYN.
-    dialled: HashMap<(Endpoint, Endpoint), Program>,
-    last_callers: HashMap<Endpoint, Program>,
+    clients: Clients,
+    servers: Servers,
     guessed_connections: u64,
 }
 
@@ -54,23 +48,22 @@ enum Handshake {
     Answered,
 }
 
-fn remember<Key: Eq + std::hash::Hash, Value>(map: &mut HashMap<Key, Value>, key: Key, value: Value) {
-    if map.len() >= REMEMBERED_MAX {
-        map.clear();
-    }
-    map.insert(key, value);
-}
-
 impl HostOwners {
-    pub fn start(options: &Options, syns: Socket) -> io::Result<Self> {
-        let (listeners, dialled, last_callers) = Default::default();
-        let (census, sockets) = (Census::new(options), Sockets::open()?);
+    /// The sockets receive the first and the second packet of each handshake, as they leave.
+    pub fn start(options: &Options, syns: Socket, syn_acks: Socket) -> io::Result<Self> {
+        let mut census = Census::new(options)?;
+        let clients = Clients::new(&mut census);
         let state =
-            Arc::new(Mutex::new(State { census, sockets, listeners, dialled, last_callers, guessed_connections: 0 }));
-        let watched = Arc::downgrade(&state);
-        // A short queue, since a SYN that has waited is of no use.
-        syns.set_recv_buffer_size(32 << 10)?;
-        std::thread::Builder::new().name("connects".into()).spawn(move || watch_connects(&syns, &watched))?;
+            Arc::new(Mutex::new(State { census, clients, servers: Servers::default(), guessed_connections: 0 }));
+        type Watch = fn(&Socket, &Weak<Mutex<State>>);
+        for (name, socket, watch) in [("connects", syns, watch_connects as Watch), ("accepts", syn_acks, watch_accepts)]
+        {
+            // A short queue, since a packet that has waited is of no use.
+            socket.set_recv_buffer_size(32 << 10)?;
+            socket.set_nonblocking(true)?;
+            let state = Arc::downgrade(&state);
+            std::thread::Builder::new().name(name.into()).spawn(move || watch(&socket, &state))?;
+        }
         Ok(HostOwners { state, interfaces: HashMap::default() })
     }
 
@@ -100,92 +93,108 @@ impl HostOwners {
     }
 }
 
-fn watch_connects(mut syns: &Socket, state: &Weak<Mutex<State>>) {
+/// The connection of the next packet of a handshake, if one is waiting.
+fn next_handshake(mut socket: &Socket) -> Option<Pair> {
     let mut bytes = [0; 256];
+    let length = socket.read(&mut bytes).ok()?;
+    let packet = Packet { link: Link::Raw, bytes: &bytes[..length], cut_bytes: 0, interface: 0, time_ns: 0 };
+    let syn = packet.segment().ok()?;
+    Some(match syn.ack {
+        None => Pair { client: syn.source, server: syn.destination, syn_seq: Some(syn.seq) },
+        Some(ack) => Pair { client: syn.destination, server: syn.source, syn_seq: Some(ack.wrapping_sub(1)) },
+    })
+}
+
+fn watch_connects(syns: &Socket, state: &Weak<Mutex<State>>) {
+    let mut used = thread_time();
     while let Some(state) = state.upgrade() {
-        if !ring::wait(syns, 500) {
-            continue;
-        }
-        let started = thread_time();
-        let length = syns.read(&mut bytes).unwrap_or(0);
-        let packet = Packet { link: Link::Raw, bytes: &bytes[..length], cut_bytes: 0, interface: 0, time_ns: 0 };
-        let mut state = state.lock();
-        let syn = packet.segment().ok().filter(|syn| state.census.is_own_address(syn.source.ip()));
-        let inode = syn.and_then(|syn| state.sockets.connection(syn.source, syn.destination));
-        state.census.budget.spend(thread_time() - started);
-        if let Some((syn, inode)) = syn.zip(inode)
-            && let Some(program) = state.census.holder(inode, RESERVE)
-        {
-            remember(&mut state.dialled, (syn.source, syn.destination), program);
-            remember(&mut state.last_callers, syn.destination, program);
-        }
-        if state.census.budget.share_left() <= RESERVE {
-            drop(state);
+        let Some(pair) = ring::wait(syns, 500).then(|| next_handshake(syns)).flatten() else { continue };
+        let is_spent = {
+            let State { census, clients, .. } = &mut *state.lock();
+            census.budget().spend(thread_time() - used + LOOK_UP_TIME);
+            if census.is_own_address(pair.client.ip()) {
+                clients.see_syn(pair, census);
+            }
+            used = thread_time();
+            census.budget().share_left() <= RESERVE
+        };
+        if is_spent {
             std::thread::sleep(SPENT_PAUSE);
         }
     }
 }
 
-impl State {
-    /// The program at one end if that is on this host, and whether it is certain.
-    fn end(
-        &mut self,
-        end: Endpoint,
-        find: impl FnOnce(&mut Self) -> (Option<Program>, bool),
-    ) -> (Option<Program>, bool) {
-        if !self.census.is_own_address(end.ip()) {
-            return (self.census.containers.get(&end.ip()).copied(), true);
+fn watch_accepts(syn_acks: &Socket, state: &Weak<Mutex<State>>) {
+    let (mut used, mut pause) = (thread_time(), None);
+    while let Some(state) = state.upgrade() {
+        match pause {
+            Some(pause) => std::thread::sleep(pause),
+            None if ring::wait(syn_acks, 500) => {}
+            None => continue,
         }
-        let (program, certain) = find(self);
-        self.guessed_connections += u64::from(!certain);
-        (program.or(Some(Program::Service(self.census.programs.unknown()))), certain)
-    }
-
-    fn client(&mut self, client: Endpoint, server: Endpoint) -> (Option<Program>, bool) {
-        let guess = self.last_callers.get(&server).copied();
-        let is_worth_a_look = guess.is_none() || self.census.budget.share_left() > RESERVE;
-        let mut found = self.dialled.remove(&(client, server));
-        if found.is_none() && is_worth_a_look {
-            self.census.budget.spend(LOOK_UP_TIME);
-            found = self.holder(client, server);
+        let pairs: Vec<_> = std::iter::from_fn(|| next_handshake(syn_acks)).take(256).collect();
+        let State { census, servers, .. } = &mut *state.lock();
+        servers.holders.budget.spend(thread_time() - used);
+        for &pair in &pairs {
+            if census.is_own_address(pair.server.ip()) {
+                servers.expect(pair, census);
+            }
         }
-        found.into_iter().for_each(|program| remember(&mut self.last_callers, server, program));
-        (found.or(guess), found.is_some())
-    }
-
-    fn server(&mut self, client: Endpoint, server: Endpoint) -> (Option<Program>, bool) {
-        let known = self.listeners.get(&server).copied();
-        if let Some((program, _)) = known.filter(|(_, found_at)| found_at.elapsed() < LISTENER_PERIOD) {
-            return (Some(program), true);
+        pause = servers.poll(census).map(|waited| (waited / 2).clamp(ACCEPT_PAUSE_MIN, ACCEPT_PAUSE_MAX));
+        if servers.holders.budget.share_left() <= RESERVE
+            || (pause.is_none() && !pairs.is_empty() && !servers.have_workers())
+        {
+            servers.stop_waiting();
+            pause = Some(SPENT_PAUSE);
         }
-        let found = self.sockets.listener(server).and_then(|inode| self.census.holder(inode, 0.0));
-        found.into_iter().for_each(|program| remember(&mut self.listeners, server, (program, Instant::now())));
-        let program = found.or_else(|| self.holder(server, client)).or(known.map(|(program, _)| program));
-        (program, program.is_some())
-    }
-
-    fn holder(&mut self, local: Endpoint, remote: Endpoint) -> Option<Program> {
-        self.census.holder(self.sockets.connection(local, remote)?, 0.0)
+        used = thread_time();
     }
 }
 
 impl Identity for HostOwners {
-    fn owners(&mut self, client: Endpoint, server: Endpoint) -> Owners {
-        let state = &mut *self.state.lock();
-        let (caller, caller_is_certain) = state.end(client, |state| state.client(client, server));
-        let (callee, callee_is_certain) = state.end(server, |state| state.server(client, server));
+    fn owners(&mut self, pair: Pair, opened: bool) -> Owners {
+        let State { census, clients, servers, guessed_connections } = &mut *self.state.lock();
+        let unknown = Program::Service(census.programs.unknown());
+        let mut owners = Owners::default();
+        let mut note_certainty = |is_certain: bool| {
+            *guessed_connections += u64::from(!is_certain);
+            owners.provisional |= !is_certain;
+        };
+        let mut callee = census.containers.get(&pair.server.ip()).copied();
+        if opened && census.is_own_address(pair.server.ip()) {
+            let served = servers.find(pair, census);
+            note_certainty(served.is_some());
+            owners.awaits_instance = served.as_ref().is_some_and(|served| served.is_guess);
+            callee = Some(served.as_ref().map_or(unknown, |served| served.program));
+            let worker = served.map_or(Some(0), |served| served.worker);
+            (owners.server_worker, owners.awaits_worker) = (worker.unwrap_or(0), worker.is_none());
+        }
+        if !opened {
+            callee = callee.or(servers.former(pair.server));
+        }
+        let mut caller = census.containers.get(&pair.client.ip()).copied();
+        if census.is_own_address(pair.client.ip()) {
+            let found = clients.find(pair, opened, census);
+            note_certainty(found.as_ref().is_some_and(|found| found.is_certain));
+            caller = Some(found.as_ref().map_or(unknown, |found| found.program));
+            owners.client_worker = found.map_or(0, |found| found.worker);
+        }
         let is_tracing = [caller, callee].contains(&Some(Program::Tracer));
-        let [client, server] = [caller, callee].map(|program| match program {
-            Some(Program::Service(instance)) if !is_tracing => Some(instance),
-            _ => None,
-        });
+        let [client, server] = [caller, callee].map(|program| program?.instance().filter(|_| !is_tracing));
         // An address that is not known yet may be that of a container that has just started.
-        let is_new = caller.or(callee).is_none() || (state.census.adopts_containers && caller.and(callee).is_none());
-        Owners { client, server, provisional: !caller_is_certain || !callee_is_certain || is_new }
+        let is_new = caller.or(callee).is_none() || (census.adopts_containers && caller.and(callee).is_none());
+        Owners { client, server, provisional: owners.provisional || owners.awaits_instance || is_new, ..owners }
+    }
+
+    fn acceptor(&mut self, pair: Pair, answered: bool) -> Option<(Option<Instance>, u32)> {
+        let State { census, servers, guessed_connections, .. } = &mut *self.state.lock();
+        let member = servers.acceptor(pair, answered, census)?;
+        *guessed_connections += u64::from(member.is_none() && servers.is_mixed(pair.server));
+        Some(member.map_or((None, 0), |member| (member.program.instance(), member.worker())))
     }
 
     fn listens(&mut self, endpoint: Endpoint) -> bool {
-        let state = self.state.lock();
-        state.census.is_own_address(endpoint.ip()) && state.sockets.listener(endpoint).is_some()
+        let census = &self.state.lock().census;
+        census.is_own_address(endpoint.ip()) && census.sockets.listener(endpoint, 0).is_some()
     }
 }

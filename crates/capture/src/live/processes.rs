@@ -1,8 +1,13 @@
 //! The few things that are read from `/proc` often enough to be worth reading directly.
 
+use std::collections::{HashSet, VecDeque};
 use std::fs;
 use std::net::{IpAddr, Ipv6Addr};
 use std::path::Path;
+
+use procfs::FromReadSI;
+use procfs::net::{TcpNetEntries, TcpNetEntry, TcpState};
+use reqpath_records::Endpoint;
 
 /// The number in a link such as `socket:[1234]`.
 fn inode_in(link: &Path, kind: &str) -> Option<u64> {
@@ -18,11 +23,49 @@ pub(super) fn network_of(process: impl std::fmt::Display) -> Option<u64> {
     inode_in(Path::new(&format!("/proc/{process}/ns/net")), "net")
 }
 
-pub(super) fn socket_inodes(pid: i32) -> impl Iterator<Item = u64> {
-    fs::read_dir(format!("/proc/{pid}/fd"))
-        .into_iter()
-        .flatten()
-        .filter_map(|entry| inode_in(&entry.ok()?.path(), "socket"))
+pub(super) fn lives(pid: i32) -> bool {
+    Path::new(&format!("/proc/{pid}/exe")).exists()
+}
+
+/// Children before grandchildren, and the youngest first. Each generation is read only when it is reached.
+pub(super) fn descendants(pid: i32) -> impl Iterator<Item = i32> {
+    let (mut parents, mut children) = (VecDeque::from([pid]), Vec::<i32>::new());
+    std::iter::from_fn(move || {
+        while children.is_empty() {
+            let parent = parents.pop_front()?;
+            let listed = fs::read_to_string(format!("/proc/{parent}/task/{parent}/children")).unwrap_or_default();
+            children.extend(listed.split_whitespace().filter_map(|child| child.parse::<i32>().ok()));
+        }
+        children.pop().inspect(|&child| parents.push_back(child))
+    })
+}
+
+/// A process's sockets, each as its descriptor and inode.
+pub(super) fn sockets(pid: i32) -> impl Iterator<Item = (i32, u64)> {
+    fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().filter_map(|entry| {
+        let entry = entry.ok()?;
+        Some((entry.file_name().to_str()?.parse().ok()?, inode_in(&entry.path(), "socket")?))
+    })
+}
+
+pub(super) fn socket_at(pid: i32, descriptor: i32) -> Option<u64> {
+    inode_in(Path::new(&format!("/proc/{pid}/fd/{descriptor}")), "socket")
+}
+
+/// All TCP sockets of a process's network namespace. This is slow, as the kernel walks its whole table.
+pub(super) fn tcp_table(process: impl std::fmt::Display) -> Vec<TcpNetEntry> {
+    let read = |name| TcpNetEntries::from_file(format!("/proc/{process}/net/{name}"), procfs::current_system_info());
+    ["tcp", "tcp6"].into_iter().flat_map(read).flat_map(|entries| entries.0).collect()
+}
+
+/// The server and the inode of each connection that was made from a process's network namespace.
+pub(super) fn outgoing_connections(process: impl std::fmt::Display) -> impl Iterator<Item = (Endpoint, u64)> {
+    let (listeners, others): (Vec<_>, Vec<_>) =
+        tcp_table(process).into_iter().partition(|socket| socket.state == TcpState::Listen);
+    let ports: HashSet<_> = listeners.iter().map(|socket| socket.local_address.port()).collect();
+    let outgoing =
+        others.into_iter().filter(move |socket| socket.inode != 0 && !ports.contains(&socket.local_address.port()));
+    outgoing.map(|socket| (Endpoint::new(socket.remote_address.ip(), socket.remote_address.port()), socket.inode))
 }
 
 pub(super) fn short_name(pid: i32) -> String {

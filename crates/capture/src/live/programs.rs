@@ -1,12 +1,11 @@
 //! From a process to the instance that it is part of.
 //!
-//! A master and its workers share their listening socket, and nothing on the wire says which of them took a
-//! request. So the whole family is one instance.
+//! A master and its workers share their listening socket, and a connection may be gone before its worker is found.
+//! So the whole family is one instance, and the worker is a further mark.
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::net::IpAddr;
-use std::path::Path;
 
 use procfs::net::TcpState;
 use procfs::process::{Process, StatFlags};
@@ -28,9 +27,33 @@ pub(super) enum Program {
     Tracer,
 }
 
+impl Program {
+    pub fn instance(self) -> Option<Instance> {
+        match self {
+            Program::Service(instance) => Some(instance),
+            Program::Tracer => None,
+        }
+    }
+}
+
+/// A process's place in its family.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Member {
+    pub program: Program,
+    pub pid: i32,
+    pub founder: i32,
+}
+
+impl Member {
+    /// Zero for a master, or a program of one process.
+    pub fn worker(self) -> u32 {
+        if self.pid == self.founder { 0 } else { self.pid as u32 }
+    }
+}
+
 pub(super) struct Programs {
     options: Options,
-    by_pid: HashMap<i32, Program>,
+    by_pid: HashMap<i32, Member>,
     /// The first process of each numbered instance. A restarted service takes its old number again.
     slots: HashMap<Name, Vec<i32>>,
     names: HashSet<Name>,
@@ -50,34 +73,50 @@ impl Programs {
     }
 
     /// `addresses` are those of its network namespace. `None` if the process has gone.
-    pub fn of(&mut self, pid: i32, addresses: &[IpAddr], has_own_network: bool) -> Option<Program> {
-        if let Some(program) = self.by_pid.get(&pid) {
-            return Some(*program);
+    pub fn of(&mut self, pid: i32, addresses: &[IpAddr], has_own_network: bool) -> Option<Member> {
+        if let Some(member) = self.by_pid.get(&pid) {
+            return Some(*member);
         }
-        let founder = founder_of(Process::new(pid).ok()?);
-        let program = match self.by_pid.get(&founder.pid) {
-            Some(program) => *program,
-            None => self.identify(&founder, addresses, has_own_network)?,
+        let mut named = eldest_copy(Process::new(pid).ok()?);
+        let mut founder = named.pid;
+        if let Some(primary) = cluster_primary(&named).map(eldest_copy) {
+            founder = primary.pid;
+            // A manager such as PM2 runs no script of its own, and is the primary of several programs.
+            if facts_of(&primary)?.script().is_some() || facts_of(&named)?.script().is_none() {
+                named = primary;
+            }
+        }
+        let program = match self.by_pid.get(&named.pid) {
+            Some(member) => member.program,
+            None => self.identify(&named, founder, addresses, has_own_network)?,
         };
-        self.by_pid.extend([(founder.pid, program), (pid, program)]);
-        Some(program)
+        self.by_pid.extend([named.pid, pid].map(|pid| (pid, Member { program, pid, founder })));
+        Some(Member { program, pid, founder })
     }
 
-    fn identify(&mut self, process: &Process, addresses: &[IpAddr], has_own_network: bool) -> Option<Program> {
+    fn identify(
+        &mut self,
+        process: &Process,
+        founder: i32,
+        addresses: &[IpAddr],
+        has_own_network: bool,
+    ) -> Option<Program> {
         let mut facts = facts_of(process)?;
         if facts.executable_name == "reqpath" || process.pid as u32 == std::process::id() {
             return Some(Program::Tracer);
         }
         // A pod on the host's network has the host's name.
         facts.hostname = facts.hostname.filter(|name| name.as_str() != gethostname::gethostname());
-        let listening_ports = if self.options.rules.use_ports() { listening_ports(process) } else { Vec::new() };
+        facts.stands_for_container = has_own_network;
+        let listening_ports =
+            if self.options.rules.use_ports() { listening_ports(process.pid, has_own_network) } else { Vec::new() };
         let command = facts.arguments.join(" ");
         let subject =
             Subject { addresses, listening_ports: &listening_ports, command: &command, cgroup: &facts.cgroup };
         let service = self.options.rules.service(&subject).unwrap_or_else(|| self.name(&facts.service()));
         let name = match facts.container().filter(|_| has_own_network) {
             Some(container) => container.to_owned(),
-            None => format!("{service}-{}", self.slot(service, process.pid) + 1),
+            None => format!("{service}-{}", self.slot(service, founder) + 1),
         };
         Some(Program::Service(Instance::new(self.options.host, service, self.name(&name))))
     }
@@ -91,7 +130,7 @@ impl Programs {
 
     fn slot(&mut self, service: Name, pid: i32) -> usize {
         let slots = self.slots.entry(service).or_default();
-        let is_free = |holder: &i32| !Path::new(&format!("/proc/{holder}/exe")).exists();
+        let is_free = |holder: &i32| !processes::lives(*holder);
         let index = slots.iter().position(|holder| *holder == pid).or_else(|| slots.iter().position(is_free));
         let index = index.unwrap_or(slots.len());
         slots.resize(slots.len().max(index + 1), pid);
@@ -100,16 +139,19 @@ impl Programs {
     }
 }
 
-/// The oldest ancestor that runs the same program: one that only forked, or started its own command line again.
-fn founder_of(mut process: Process) -> Process {
+/// The oldest ancestor that runs the same program: one that only forked, started its own command line again, or
+/// started a worker of Python's `multiprocessing`.
+fn eldest_copy(mut process: Process) -> Process {
     let same_parent = |child: &Process| {
         let stat = child.stat().ok()?;
         let parent = Process::new(stat.ppid).ok()?;
         let only_forked = stat.flags & StatFlags::PF_FORKNOEXEC.bits() != 0;
         let arguments =
             |process: &Process| process.cmdline().ok().map(|line| line.into_iter().skip(1).collect::<Vec<_>>());
+        let own = arguments(child)?;
+        let is_spawned = own.windows(2).any(|pair| pair[0] == "-c" && pair[1].starts_with("from multiprocessing."));
         let is_same =
-            parent.exe().ok()? == child.exe().ok()? && (only_forked || arguments(&parent) == arguments(child));
+            parent.exe().ok()? == child.exe().ok()? && (only_forked || is_spawned || arguments(&parent)? == own);
         is_same.then_some(parent)
     };
     for _ in 0..GENERATIONS_MAX {
@@ -119,13 +161,20 @@ fn founder_of(mut process: Process) -> Process {
     process
 }
 
+/// The parent of a worker of Node's `cluster`, which has a command line of its own.
+fn cluster_primary(process: &Process) -> Option<Process> {
+    process.environ().ok()?.get(OsStr::new("NODE_UNIQUE_ID"))?;
+    let parent = Process::new(process.stat().ok()?.ppid).ok()?;
+    (parent.exe().ok()? == process.exe().ok()?).then_some(parent)
+}
+
 fn facts_of(process: &Process) -> Option<Facts> {
     let stat = process.stat().ok()?;
     let environment = process.environ().unwrap_or_default();
     let variable = |name: &str| environment.get(OsStr::new(name)).and_then(|value| value.to_str()).map(str::to_owned);
     let executable = process.exe().ok().and_then(|path| Some(path.file_name()?.to_str()?.replace(" (deleted)", "")));
     // A script that is run by its own name, or a link to a program with many uses, is better known by that name.
-    let is_abridged = |executable: &String| executable.starts_with(&stat.comm) || stat.comm == "MainThread";
+    let is_abridged = |executable: &String| executable.starts_with(&stat.comm) || stat.comm.ends_with("MainThread");
     let cgroups = process.cgroups().map(|groups| groups.0).unwrap_or_default();
     let parent = Process::new(stat.ppid).and_then(|parent| parent.stat());
     Some(Facts {
@@ -136,12 +185,13 @@ fn facts_of(process: &Process) -> Option<Facts> {
         started_by_systemd: parent.is_ok_and(|parent| parent.comm == "systemd"),
         declared_name: variable("OTEL_SERVICE_NAME"),
         hostname: variable("HOSTNAME"),
+        stands_for_container: false,
     })
 }
 
-fn listening_ports(process: &Process) -> Vec<u16> {
-    let own: HashSet<_> = processes::socket_inodes(process.pid).collect();
-    let sockets = process.tcp().into_iter().chain(process.tcp6()).flatten();
-    let listeners = sockets.filter(|socket| socket.state == TcpState::Listen && own.contains(&socket.inode));
+fn listening_ports(pid: i32, of_whole_container: bool) -> Vec<u16> {
+    let own: HashSet<_> = processes::sockets(pid).map(|(_, inode)| inode).collect();
+    let listeners = processes::tcp_table(pid).into_iter().filter(|socket| socket.state == TcpState::Listen);
+    let listeners = listeners.filter(|socket| of_whole_container || own.contains(&socket.inode));
     listeners.map(|socket| socket.local_address.port()).collect()
 }

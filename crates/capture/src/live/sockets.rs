@@ -10,12 +10,30 @@ use socket2::{Domain, Socket, Type};
 use super::ring::word;
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const TCP_ESTABLISHED: u8 = 1;
+const TCP_SYN_RECV: u8 = 3;
+const TCP_CLOSE_WAIT: u8 = 8;
 const TCP_LISTEN: u8 = 10;
+/// How many clients' ports are tried to learn whether several sockets share a port, and then to find them all.
+const FIRST_PROBES: u16 = 10;
+const PROBES_MAX: u16 = 200;
 const HEADER_BYTES: usize = 16;
 const REQUEST_BYTES: usize = HEADER_BYTES + 56;
 /// Offsets into an answer, a header and then `struct inet_diag_msg`.
 const ANSWER_STATE: usize = HEADER_BYTES + 1;
 const ANSWER_INODE: usize = HEADER_BYTES + 68;
+
+/// What has become of a connection's socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Found {
+    /// The listener has answered the SYN.
+    Opening,
+    /// It waits to be accepted.
+    Queued,
+    /// A process has it open, with this inode.
+    Held(u64),
+    Gone,
+}
 
 pub(super) struct Sockets(Socket);
 
@@ -25,16 +43,34 @@ impl Sockets {
         Socket::new(Domain::from(libc::AF_NETLINK), kind, Some(libc::NETLINK_SOCK_DIAG.into())).map(Sockets)
     }
 
-    /// The inode of the socket that takes connections to this endpoint.
-    pub fn listener(&self, local: Endpoint) -> Option<u64> {
+    /// The inode of the socket that would take a connection to this endpoint from a client's port.
+    pub fn listener(&self, local: Endpoint, client_port: u16) -> Option<u64> {
         let nobody =
             if local.ip().is_ipv4() { IpAddr::from(Ipv4Addr::UNSPECIFIED) } else { Ipv6Addr::UNSPECIFIED.into() };
-        self.find(local, Endpoint::new(nobody, 0)).map(|(_, inode)| inode)
+        self.find(local, Endpoint::new(nobody, client_port)).map(|(_, inode)| inode)
     }
 
-    /// The inode of a connection's socket, while a process still has it open.
-    pub fn connection(&self, local: Endpoint, remote: Endpoint) -> Option<u64> {
-        self.find(local, remote).filter(|(state, inode)| *state != TCP_LISTEN && *inode != 0).map(|(_, inode)| inode)
+    /// With `SO_REUSEPORT` there are several, and the kernel picks one by a hash of the client.
+    pub fn listeners(&self, local: Endpoint) -> Vec<u64> {
+        let mut inodes = Vec::new();
+        for port in 0..PROBES_MAX {
+            let Some(inode) = self.listener(local, port).filter(|_| port < FIRST_PROBES || inodes.len() > 1) else {
+                break;
+            };
+            if !inodes.contains(&inode) {
+                inodes.push(inode);
+            }
+        }
+        inodes
+    }
+
+    pub fn connection(&self, local: Endpoint, remote: Endpoint) -> Found {
+        match self.find(local, remote) {
+            Some((TCP_SYN_RECV, 0)) => Found::Opening,
+            Some((TCP_ESTABLISHED | TCP_CLOSE_WAIT, 0)) => Found::Queued,
+            None | Some((TCP_LISTEN, _) | (_, 0)) => Found::Gone,
+            Some((_, inode)) => Found::Held(inode),
+        }
     }
 
     fn find(&self, local: Endpoint, remote: Endpoint) -> Option<(u8, u64)> {

@@ -54,9 +54,9 @@ fn a_caller_that_gives_up_ends_only_its_own_span() {
 }
 
 #[test]
-fn a_server_that_dies_fails_the_call_and_no_status_is_invented() {
-    for flag in [Flag::Fin, Flag::Reset] {
-        assert_eq!(Recording::connected().ask(get("/a")).send(SERVER, flag, b"").read().calls(), ["GET /a 0 failed"]);
+fn a_server_that_dies_fails_the_call_with_a_status_of_no_protocol() {
+    for (flag, call) in [(Flag::Fin, "GET /a 65004 failed"), (Flag::Reset, "GET /a 65003 failed")] {
+        assert_eq!(Recording::connected().ask(get("/a")).send(SERVER, flag, b"").read().calls(), [call]);
     }
     assert_eq!(Recording::connected().ask(get("/a")).read().calls(), ["GET /a 0 endless"]);
 }

@@ -10,3 +10,4 @@ mod privacy;
 mod recording;
 mod routes;
 mod tcp;
+mod wrappings;

@@ -59,6 +59,16 @@ fn assert_multiplexed(recording: &mut Recording) {
 }
 
 #[test]
+fn an_unreadable_connection_is_marked_at_both_ends_once_a_second_while_it_is_used() {
+    let mut recording = tls12("h2");
+    (0..25).for_each(|_| _ = recording.ask(data(100)).answer(data(300)).wait_ms(98));
+    (0..25).for_each(|_| _ = recording.answer(data(300)).wait_ms(99));
+    let found = recording.read();
+    let marks = |kind| found.select(|span| span.is_blind_mark() && span.kind == kind).len();
+    assert_eq!(([Kind::Client, Kind::Server].map(marks), found.calls()), ([3, 3], vec![]));
+}
+
+#[test]
 fn tls_turns_are_calls_but_tickets_and_goodbyes_are_not() {
     let mut recording = tls13(&[]);
     recording.ask(data(100)).answer(data(250)).answer(data(250)).wait_ms(2000).answer(data(300)).answer(data(40));

@@ -181,8 +181,11 @@ impl Found {
 
     /// In order of start.
     pub fn spans(&self, kind: Kind) -> Vec<Span> {
-        let mut spans: Vec<_> =
-            self.batches.iter().flat_map(|batch| &batch.spans).filter(|span| span.kind == kind).copied().collect();
+        self.select(|span| span.kind == kind && !span.is_blind_mark())
+    }
+
+    pub fn select(&self, is_wanted: impl Fn(&Span) -> bool) -> Vec<Span> {
+        let mut spans: Vec<_> = self.batches.iter().flat_map(|batch| &batch.spans).copied().filter(is_wanted).collect();
         spans.sort_by_key(|span| (span.start_ns, span.seq));
         spans
     }

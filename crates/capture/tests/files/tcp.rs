@@ -94,12 +94,26 @@ fn ports_may_be_used_again() {
 #[test]
 fn a_refused_or_unanswered_connection_is_a_failed_call_of_the_client() {
     let refused = Recording::midway().send(CLIENT, Flag::Syn, b"").send(SERVER, Flag::Reset, b"").read();
-    assert_eq!((refused.calls(), refused.spans(Kind::Server)), (vec!["connect 0 failed".to_owned()], vec![]));
+    assert_eq!((refused.calls(), refused.spans(Kind::Server)), (vec!["connect 65001 failed".to_owned()], vec![]));
 
     let mut recording = Recording::midway();
     recording.send(CLIENT, Flag::Syn, b"").connect(Connection::new("198.18.0.1:40001", "198.18.0.3:80"));
     (0..40).for_each(|_| _ = recording.wait_ms(100).ask(""));
-    assert_eq!(recording.read().calls(), ["connect 0 failed"]);
+    assert_eq!(recording.read().calls(), ["connect 65002 failed"]);
+}
+
+#[test]
+fn the_status_says_which_end_broke_a_call_and_how() {
+    for (from, flag, call) in [
+        (SERVER, Flag::Reset, "GET / 65003 failed"),
+        (SERVER, Flag::Fin, "GET / 65004 failed"),
+        (CLIENT, Flag::Reset, "GET / 0 failed"),
+        (CLIENT, Flag::Fin, "GET / 0 failed"),
+    ] {
+        let found = Recording::connected().ask(get("/")).wait_ms(50).send(from, flag, b"").read();
+        assert_eq!(found.calls(), [call]);
+        assert!(found.spans(Kind::Client)[0].went_unanswered());
+    }
 }
 
 #[test]

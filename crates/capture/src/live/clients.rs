@@ -1,0 +1,82 @@
+//! Who made a connection. Only its own socket tells, and that may be gone within a millisecond, or within microseconds
+//! if it is refused. Where a look comes too late, a program that is known to call that server is taken.
+
+use foldhash::HashMap;
+use reqpath_records::Endpoint;
+
+use super::census::Census;
+use super::holders::{LOOK_UP_TIME, RESERVE};
+use super::programs::{Member, Program};
+use super::{processes, remember};
+use crate::identity::Pair;
+
+const CALLERS_MAX: usize = 4;
+
+pub(super) struct Caller {
+    pub program: Program,
+    pub worker: u32,
+    pub is_certain: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Clients {
+    /// As found at their SYN.
+    dialled: HashMap<Pair, Member>,
+    /// Of each server, one process of each program that has called it, the latest first.
+    callers: HashMap<Endpoint, Vec<Member>>,
+}
+
+impl Clients {
+    /// Pools that are older than the agent tell who calls whom, even if their server dies before they are used again.
+    pub fn new(census: &mut Census) -> Self {
+        let mut clients = Clients::default();
+        for (server, inode) in processes::outgoing_connections("thread-self") {
+            census.socket_holder(inode, RESERVE).into_iter().for_each(|member| clients.note_caller(server, member));
+        }
+        clients
+    }
+
+    pub fn see_syn(&mut self, pair: Pair, census: &mut Census) {
+        if let Some(member) = census.holder(pair.client, pair.server, RESERVE) {
+            remember(&mut self.dialled, pair, member);
+            self.note_caller(pair.server, member);
+        }
+    }
+
+    pub fn find(&mut self, pair: Pair, opened: bool, census: &mut Census) -> Option<Caller> {
+        let mut found = self.dialled.remove(&pair);
+        if found.is_none() && (!self.callers.contains_key(&pair.server) || census.budget().share_left() > RESERVE) {
+            census.budget().spend(LOOK_UP_TIME);
+            found = census.holder(pair.client, pair.server, 0.0);
+            found.into_iter().for_each(|member| self.note_caller(pair.server, member));
+        }
+        let Some(member) = found else {
+            // A program seldom calls itself, where a command that has gone since may well have.
+            let sole = census.sole_program.filter(|_| !opened || !census.is_own_address(pair.server.ip()));
+            let program = self.likely_caller(pair.server).or(sole)?;
+            return Some(Caller { program, worker: 0, is_certain: false });
+        };
+        // What a master opened before it forked, all its workers hold.
+        let is_inherited = pair.syn_seq.is_none() && census.founder_holds(member, pair.client, pair.server);
+        Some(Caller {
+            program: member.program,
+            worker: if is_inherited { 0 } else { member.worker() },
+            is_certain: true,
+        })
+    }
+
+    fn note_caller(&mut self, server: Endpoint, member: Member) {
+        let mut callers = self.callers.remove(&server).unwrap_or_default();
+        callers.retain(|caller| caller.program != member.program);
+        callers.truncate(CALLERS_MAX - 1);
+        callers.insert(0, member);
+        remember(&mut self.callers, server, callers);
+    }
+
+    /// A service that still runs is likelier than a command that has come and gone since.
+    fn likely_caller(&self, server: Endpoint) -> Option<Program> {
+        let callers = self.callers.get(&server)?;
+        let living = callers.iter().find(|caller| callers.len() > 1 && processes::lives(caller.founder));
+        living.or(callers.first()).map(|caller| caller.program)
+    }
+}
