@@ -26,7 +26,9 @@ const PADDING_BYTES: usize = 16;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Http2 {
+    /// The connection is older than the capture.
     #[default]
+    Unseen,
     NotOffered,
     Unlikely,
     Possible,
@@ -39,6 +41,7 @@ pub(crate) struct Alpn {
     finished_bytes: usize,
     client_padding_bytes: usize,
     has_spoken: [bool; 2],
+    has_sent_tiny: [bool; 2],
     speaker: Option<Role>,
     turns: u8,
 }
@@ -68,12 +71,16 @@ impl Alpn {
         }
         let bytes = bytes.saturating_sub(if role == Role::Client { self.client_padding_bytes } else { 0 });
         let is_choice = is_first && role == Role::Server;
+        let is_tiny = TINY_CONTROL_BYTES.contains(&bytes);
+        self.has_sent_tiny[role as usize] |= is_tiny;
         self.http2 = match self.http2 {
+            // A database's commands or its replies may be as short, but hardly both.
+            Http2::Unseen if begins_turn && is_tiny && self.has_sent_tiny == [true; 2] => Http2::Certain,
             Http2::Possible if is_choice && CHOSE_HTTP2_BYTES.contains(&bytes) => Http2::Certain,
             Http2::Possible if is_choice && CHOSE_OTHERWISE_BYTES.contains(&bytes) => Http2::Unlikely,
             Http2::Possible if CONTROL_BYTES.contains(&bytes) => Http2::Certain,
             Http2::Possible if self.turns > OPENING_TURNS => Http2::Unlikely,
-            Http2::Unlikely if begins_turn && TINY_CONTROL_BYTES.contains(&bytes) => Http2::Certain,
+            Http2::Unlikely if begins_turn && is_tiny => Http2::Certain,
             unchanged => unchanged,
         };
     }

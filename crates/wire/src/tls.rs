@@ -37,7 +37,8 @@ enum Phase {
     },
     /// The server of TLS 1.3 may send session tickets, which look like the first response.
     Tickets {
-        first_bytes: Option<usize>,
+        /// The size and time of what may have been the first.
+        first: Option<(usize, i64)>,
     },
     #[default]
     Talking,
@@ -88,12 +89,11 @@ impl Tls {
             (_, HANDSHAKE) if is_client_hello(record) => (Phase::Hello, false),
             (Phase::CipherChanged, HANDSHAKE) => (Phase::Talking, false),
             (Phase::Finishing { until_ns }, APPLICATION_DATA) if until_ns != now_ns => {
-                (Phase::Tickets { first_bytes: None }, !finished)
+                (Phase::Tickets { first: None }, !finished)
             }
-            (Phase::Hello | Phase::CipherChanged | Phase::Finishing { .. }, APPLICATION_DATA) => (
-                if finished { Phase::Tickets { first_bytes: None } } else { Phase::Finishing { until_ns: now_ns } },
-                false,
-            ),
+            (Phase::Hello | Phase::CipherChanged | Phase::Finishing { .. }, APPLICATION_DATA) => {
+                (if finished { Phase::Tickets { first: None } } else { Phase::Finishing { until_ns: now_ns } }, false)
+            }
             (phase, kind) => (phase, kind == APPLICATION_DATA),
         };
         self.phase = phase;
@@ -104,14 +104,14 @@ impl Tls {
     fn server_record(&mut self, body_bytes: usize, calls: &mut Calls) -> Option<i64> {
         match self.phase {
             Phase::Talking => Some(QUIET_NS),
-            Phase::Tickets { first_bytes: None } => {
-                self.phase = Phase::Tickets { first_bytes: Some(body_bytes) };
+            Phase::Tickets { first: None } => {
+                self.phase = Phase::Tickets { first: Some((body_bytes, calls.now_ns)) };
                 (!calls.open.is_empty()).then_some(UNDECIDED_NS_MAX)
             }
-            Phase::Tickets { first_bytes: Some(first_bytes) } => {
+            Phase::Tickets { first: Some((first_bytes, first_ns)) } => {
                 self.phase = Phase::Talking;
                 // OpenSSL sends two tickets of one size. The first was taken for a response, so that is undone.
-                if first_bytes != body_bytes || body_bytes > 2048 {
+                if first_bytes != body_bytes || body_bytes > 2048 || calls.now_ns - first_ns > QUIET_NS {
                     return Some(QUIET_NS);
                 }
                 let call = calls.open.front_mut()?;
@@ -153,7 +153,7 @@ impl Protocol for Tls {
             self.passing = quiet_ns.map(|quiet_ns| (length as u64, quiet_ns));
         } else if self.client_record(record, body_bytes, head.at.time_ns) && !is_alert {
             let is_first = !std::mem::replace(&mut self.has_asked, true);
-            if is_first && self.alpn.http2 == Http2::Possible {
+            if is_first && matches!(self.alpn.http2, Http2::Possible | Http2::Unseen) {
                 *calls.probation = Some(Probation::begin(head.at.time_ns));
             }
             match calls.open.front() {

@@ -213,3 +213,20 @@ fn requests_that_overlap_inside_tls_are_reported() {
     let found = recording.read();
     assert!(found.calls().len() <= 3 && found.unseen("multiplexed_connections") == 1);
 }
+
+#[test]
+fn two_responses_of_one_size_are_not_two_tickets() {
+    let mut recording = tls13(&[]);
+    (0..3).for_each(|_| _ = recording.ask(data(302)).wait_ms(9).answer(data(157)).wait_ms(2000));
+    assert_eq!(recording.read().durations_ms(Kind::Client), [10; 3]);
+}
+
+#[test]
+fn http2_inside_old_tls_shows_by_both_ends_control_frames() {
+    let mut recording = Recording::midway();
+    (0..5).for_each(|_| _ = recording.ask(data(80)).ask(data(44)).answer(data(30)).ask(data(26)).answer(data(90)));
+    assert_multiplexed(&mut recording);
+    let mut database = Recording::midway();
+    (0..5).for_each(|_| _ = database.ask(data(30)).answer(data(28)));
+    assert_eq!(database.read().calls().len(), 5);
+}
