@@ -61,8 +61,10 @@ def http_collector(inbox: Inbox) -> Iterator[list[str]]:
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self) -> None:
-            assert (self.path, self.headers["Content-Type"]) == ("/v1/traces", "application/x-protobuf")
+            assert self.headers["Content-Type"] == "application/x-protobuf"
             request = ExportTraceServiceRequest.FromString(self.rfile.read(int(self.headers["Content-Length"])))
+            if self.path != "/v1/traces":
+                return self.send_error(404)
             mood, answer = inbox.take(request, self.headers["Authorization"])
             self.send_response(HTTP_STATUS.get(mood, 200))
             self.end_headers()

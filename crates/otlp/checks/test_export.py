@@ -111,6 +111,12 @@ class ExportTest(unittest.TestCase):
                 self.assertEqual(json.loads(state.read_text())["accepted_spans"], len(everything))
                 self.assertLess(len(second.spans), len(everything) - 50_000)
 
+    def test_a_base_address_with_a_path_gets_advice(self) -> None:
+        with http_collector(Inbox()) as (option, address):
+            result = self.export(option, f"{address}/otlp")
+        self.assertEqual(result.returncode, 1)
+        self.assertIn("add /v1/traces", result.stderr)
+
     def test_a_sample_keeps_whole_traces_and_all_that_failed(self) -> None:
         inbox = Inbox()
         with http_collector(inbox) as target:

@@ -9,8 +9,14 @@ use opentelemetry_proto::tonic::resource::v1::Resource;
 use opentelemetry_proto::tonic::trace::v1::span::SpanKind;
 use opentelemetry_proto::tonic::trace::v1::status::StatusCode;
 use opentelemetry_proto::tonic::trace::v1::{self as otlp, ResourceSpans, ScopeSpans};
-use reqpath_records::{Instance, Kind, PlacedSpan, Span, SpanId, Trace};
+use reqpath_records::{Breakdown, Instance, Kind, PlacedSpan, Span, SpanId, Trace};
+use reqpath_wire::Family;
 use rustc_hash::FxHashMap;
+
+/// By number.
+const GRPC_CODES: &str = "OK CANCELLED UNKNOWN INVALID_ARGUMENT DEADLINE_EXCEEDED NOT_FOUND ALREADY_EXISTS \
+    PERMISSION_DENIED RESOURCE_EXHAUSTED FAILED_PRECONDITION ABORTED OUT_OF_RANGE UNIMPLEMENTED INTERNAL UNAVAILABLE \
+    DATA_LOSS UNAUTHENTICATED";
 
 /// Each span, as its trace and its index there.
 pub fn spans_of(traces: &[Trace]) -> impl Iterator<Item = (&Trace, usize)> {
@@ -52,7 +58,7 @@ pub fn span_id(id: SpanId) -> SpanId {
 pub fn span(trace: &Trace, index: usize) -> otlp::Span {
     let placed = &trace.spans[index];
     let id_bytes = |placed: &PlacedSpan| span_id(placed.span.id).0.to_be_bytes().to_vec();
-    let mut attributes = Vec::with_capacity(12);
+    let mut attributes = Vec::with_capacity(16);
     add_call(&mut attributes, &placed.span);
     add_placement(&mut attributes, placed);
     add_verdicts(&mut attributes, trace, index);
@@ -77,14 +83,41 @@ fn add_call(attributes: &mut Vec<KeyValue>, span: &Span) {
         text("network.peer.address", span.peer.ip()),
         integer("network.peer.port", span.peer.port),
     ]);
-    let http = span.method.as_str().split_once(' ').filter(|(_, path)| path.starts_with('/'));
-    if let Some((verb, path)) = http {
-        let path_key = if span.kind == Kind::Server { "http.route" } else { "url.template" };
-        attributes.extend([text("http.request.method", verb), text(path_key, path)]);
+    let server = if span.kind == Kind::Server { span.local } else { span.peer };
+    attributes.extend([text("server.address", server.ip()), integer("server.port", server.port)]);
+    let (family, name) = (Family::of(span), span.method);
+    let code = Some(span.status).filter(|status| *status != 0 && Breakdown::of(*status).is_none());
+    let mut code_text = code.map(|code| code.to_string());
+    let database = |system| [text("db.system.name", system), text("db.operation.name", name)];
+    match family {
+        Family::Http { method, route } => {
+            let route_key = if span.kind == Kind::Server { "http.route" } else { "url.template" };
+            attributes.push(text("http.request.method", method));
+            attributes.extend(route.map(|route| text(route_key, route)));
+            attributes.extend(code.map(|code| integer("http.response.status_code", code)));
+        }
+        Family::Grpc { method } => {
+            let code = code.or((span.error == Some(false)).then_some(0));
+            code_text = code.and_then(|code| GRPC_CODES.split(' ').nth(code.into())).map(String::from);
+            attributes.extend([text("rpc.system.name", "grpc"), text("rpc.method", method)]);
+            attributes.extend(code_text.as_ref().map(|code| text("rpc.response.status_code", code)));
+        }
+        Family::Redis => attributes.extend(database("redis")),
+        Family::Postgres => attributes.extend(database("postgresql")),
+        Family::Mysql | Family::Sql => {
+            attributes.extend(database(if family == Family::Mysql { "mysql" } else { "other_sql" }));
+            attributes.extend(code.map(|code| text("db.response.status_code", code)));
+        }
+        Family::Unknown => {}
     }
-    if span.status != 0 {
-        attributes
-            .push(integer(if http.is_some() { "http.response.status_code" } else { "reqpath.status" }, span.status));
+    if !matches!(family, Family::Http { .. }) {
+        attributes.extend(code.map(|code| integer("reqpath.status", code)));
+    }
+    if span.failed() {
+        attributes.push(text(
+            "error.type",
+            Breakdown::of(span.status).map(Breakdown::word).or(code_text.as_deref()).unwrap_or("_OTHER"),
+        ));
     }
 }
 
@@ -131,4 +164,51 @@ fn integer(key: &str, value: impl Into<i64>) -> KeyValue {
 
 fn list(key: &str, items: impl Iterator<Item = String>) -> Option<KeyValue> {
     items.reduce(|all, item| all + ", " + &item).map(|all| text(key, all))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What follows the addresses, as `key=value`.
+    fn described(method: &str, port: u16, status: u16, failed: bool) -> String {
+        let record = format!(
+            r#"{{"id":"0000000000000001","host":"h","service":"s","instance":"i","kind":"client","method":"{method}",
+            "start_ns":1,"end_ns":2,"local":"10.0.0.1:9","peer":"10.0.0.2:{port}","seq":1,"status":{status},"error":{failed}}}"#
+        );
+        let mut attributes = Vec::new();
+        add_call(&mut attributes, &serde_json::from_str::<reqpath_records::Record>(&record).unwrap().span);
+        assert_eq!(attributes[4..6], [text("server.address", "10.0.0.2"), integer("server.port", port)]);
+        let describe = |attribute: &KeyValue| match attribute.value.as_ref().and_then(|value| value.value.as_ref()) {
+            Some(Value::StringValue(text)) => format!("{}={text}", attribute.key),
+            Some(Value::IntValue(number)) => format!("{}={number}", attribute.key),
+            other => panic!("{other:?}"),
+        };
+        attributes[6..].iter().map(describe).collect::<Vec<_>>().join(" ")
+    }
+
+    #[test]
+    fn each_protocol_gets_its_conventional_attributes() {
+        let rpc = "rpc.system.name=grpc rpc.method=shop.Cart/Add";
+        let cases = [
+            (("/shop.Cart/Add", 9000, 0, false), format!("{rpc} rpc.response.status_code=OK")),
+            (("/shop.Cart/Add", 9000, 0, true), format!("{rpc} error.type=_OTHER")),
+            (
+                ("/shop.Cart/Add", 9000, 16, false),
+                format!("{rpc} rpc.response.status_code=UNAUTHENTICATED reqpath.status=16"),
+            ),
+            (("GET", 80, 503, true), "http.request.method=GET http.response.status_code=503 error.type=503".into()),
+            (("GET", 7000, 0, false), "db.system.name=redis db.operation.name=GET".into()),
+            (("SET", 5432, 0, false), "db.system.name=postgresql db.operation.name=SET".into()),
+            (("SELECT", 7000, 0, false), "db.system.name=other_sql db.operation.name=SELECT".into()),
+            (("TLS", 5432, 0, false), String::new()),
+        ];
+        for ((method, port, status, failed), expected) in cases {
+            assert_eq!(described(method, port, status, failed), expected);
+        }
+        assert!(
+            described("INSERT", 3306, 1062, true)
+                .contains("=mysql db.operation.name=INSERT db.response.status_code=1062")
+        );
+    }
 }

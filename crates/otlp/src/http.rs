@@ -9,6 +9,7 @@ use reqwest::{Client, Response, Url};
 
 use crate::collector::{ANSWER_WITHIN, Failure};
 
+const TRACES_PATH: &str = "/v1/traces";
 const ANSWER_BYTES_MAX: usize = 4 << 20;
 
 pub(crate) struct HttpTransport {
@@ -19,7 +20,7 @@ pub(crate) struct HttpTransport {
 impl HttpTransport {
     pub fn new(mut url: Url, headers: HeaderMap) -> Result<Self, String> {
         if url.path() == "/" {
-            url.set_path("/v1/traces");
+            url.set_path(TRACES_PATH);
         }
         // A redirect would turn the POST into a GET, or carry the credentials elsewhere.
         let builder = Client::builder().redirect(reqwest::redirect::Policy::none());
@@ -48,6 +49,10 @@ impl HttpTransport {
             200..300 if body.trim_ascii() == b"{}" => Ok(ExportTraceServiceResponse::default()),
             200..300 => Message::decode(&*body).map_err(|_| Failure::Unusable("its answer is not OTLP".into())),
             429 | 502 | 503 | 504 => Err(Failure::Passing { cause: cause(), asked_pause: retry_after(&response) }),
+            404 | 405 if !self.url.path().ends_with(TRACES_PATH) => Err(Failure::Unusable(format!(
+                "{}; an address with a path is used as it is, so add {TRACES_PATH} to a base address",
+                cause()
+            ))),
             300..=399 | 401 | 403 | 404 | 405 | 407 | 415 | 501 => Err(Failure::Unusable(cause())),
             _ => Err(Failure::Rejected(cause())),
         }

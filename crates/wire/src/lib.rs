@@ -6,6 +6,7 @@
 mod alpn;
 mod calls;
 mod conversation;
+mod family;
 mod framer;
 mod http1;
 mod http2;
@@ -23,6 +24,7 @@ mod values;
 
 pub use calls::{Call, Findings, Losses};
 pub use conversation::{Conversation, Ending};
+pub use family::Family;
 pub use names::Names;
 pub use routes::RoutePattern;
 pub use values::Shared;

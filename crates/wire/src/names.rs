@@ -73,8 +73,7 @@ impl Names {
     }
 
     pub(crate) fn http(&mut self, method: &[u8], target: &[u8], visit: Visit) -> (Name, Option<Ticket>) {
-        let mut methods = HTTP_METHODS.iter().chain(&EXTENSION_METHODS);
-        let method = methods.find(|known| known.as_bytes() == method).unwrap_or(&"HTTP");
+        let method = http_method(method).unwrap_or("HTTP");
         self.text.clear();
         self.text.push_str(method);
         let end = target.iter().position(|byte| matches!(byte, b'?' | b'#' | b';'));
@@ -91,6 +90,10 @@ impl Names {
         let (service, method) = text.strip_prefix('/')?.split_once('/')?;
         (is_identifier(service) && is_identifier(method)).then(|| self.rpcs.name(text).unwrap_or_else(|| "gRPC".into()))
     }
+}
+
+pub(crate) fn http_method(word: &[u8]) -> Option<&'static str> {
+    HTTP_METHODS.iter().chain(&EXTENSION_METHODS).find(|known| known.as_bytes() == word).copied()
 }
 
 fn is_identifier(text: &str) -> bool {

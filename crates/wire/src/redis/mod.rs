@@ -65,6 +65,10 @@ fn is_plain_reply(bytes: &[u8]) -> bool {
     }
 }
 
+pub(crate) fn is_command(text: &str) -> bool {
+    commands::name(text.as_bytes()).is_some_and(|name| name.as_str() == text)
+}
+
 pub(crate) fn may_begin(bytes: &[u8]) -> bool {
     bytes.len() < 2 * COMMAND_BYTES_MAX as usize && command(bytes) == Err(Step::NeedMore)
 }
