@@ -10,4 +10,5 @@ mod privacy;
 mod recording;
 mod routes;
 mod tcp;
+mod values;
 mod wrappings;
