@@ -19,11 +19,14 @@ from harness.staging import stage_incident
 
 DECLARATIONS = {"headlines": stack.SHOP / "incidents.toml", "links": stack.SHOP / "loads.toml"}
 CORES = len(os.sched_getaffinity(0))
+# A stack takes half a core and 2 GB.
+JOBS_MAX = 12
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("board", choices=DECLARATIONS, help="judge the overview's headlines, or score links and trees")
+    what = "judge the overview's headlines, score links and trees, or just install what both need"
+    parser.add_argument("board", choices=[*DECLARATIONS, "install"], help=what)
     parser.add_argument("names", nargs="*", help="which runs, with * for any text; all unless given")
     parser.add_argument("--program", type=Path, default=stack.SHOP / "../../target/release/reqpath")
     parser.add_argument("--file", type=Path, help="read the runs' declarations from here")
@@ -31,11 +34,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--again", type=Path, metavar="DIR", help="stage nothing, and judge these recordings")
     parser.add_argument("--jobs", type=int, help="runs side by side; by default as many as the cores allow")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the customers' requests")
+    parser.add_argument("--seconds", type=float, help="from the onset to the end, instead of each run's `during_s`")
     parser.add_argument("--report-only", action="store_true", help="fail only if a run could not be staged")
     parser.add_argument("--stage-into", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_intermixed_args()
     options.program = options.program.resolve()
-    options.file = options.file or DECLARATIONS[options.board]
+    options.file = options.file or DECLARATIONS.get(options.board)
     if not options.program.is_file():
         parser.error(f"{options.program} is missing: run cargo build --release, or give --program")
     if options.again and not options.again.is_dir():
@@ -46,6 +50,7 @@ def parse_arguments() -> argparse.Namespace:
 def stage_one(options: argparse.Namespace) -> None:
     sandbox.enter(own_loopback=True)
     (incident,) = (incident for incident in incidents.read(options.file) if [incident.name] == options.names)
+    incident.during_s = options.seconds or incident.during_s
     score = options.board == "links"
     stage_incident(incident, options.program, options.seed, options.stage_into, score or bool(options.keep), score)
 
@@ -65,10 +70,12 @@ def stage_all(options: argparse.Namespace, into: Path) -> Iterator[Path]:
             (into / name).mkdir(parents=True)
             command: list[str | Path] = [sys.executable, __file__, options.board, name, "--stage-into", into / name]
             command += ["--program", program, "--file", options.file, "--seed", str(options.seed)]
-            subprocess.run([*command, *(["--keep", str(into)] if options.keep else [])], check=False)
+            command += ["--keep", into] if options.keep else []
+            command += ["--seconds", str(options.seconds)] if options.seconds else []
+            subprocess.run(command, check=False)
             return into / name
 
-        jobs = options.jobs or (max(1, CORES // 2) if options.board == "headlines" else 1)
+        jobs = options.jobs or (min(CORES, JOBS_MAX) if options.board == "headlines" else 1)
         with ThreadPoolExecutor(jobs) as pool:
             yield from (folder for folder in pool.map(stage, names) if (folder / recording.SUMMARY).exists())
     if broken := [name for name in names if not (into / name / recording.SUMMARY).exists()]:
@@ -110,6 +117,8 @@ def main() -> None:
     options = parse_arguments()
     if options.stage_into:
         return stage_one(options)
+    if options.board == "install":
+        return stack.install()
     board = judge_headlines if options.board == "headlines" else score_links
     with tempfile.TemporaryDirectory() as scratch:
         passed = board(options, (options.keep or Path(scratch)).resolve())

@@ -4,10 +4,10 @@ import re
 from collections import Counter, defaultdict
 
 from .records import Span
-from .truth import Evidence, Row
+from .truth import MARK, Evidence, Row
 
-# A word with five digits in a row. Marks are among them, so one that leaked would show.
-VALUE = re.compile(rb"(?<![0-9A-Za-z])[0-9A-Za-z]*?[0-9]{5}[0-9A-Za-z]*")
+# All of the shop's ids are long numbers. Marks count too, so one that leaked would show.
+VALUE = re.compile(MARK.pattern + rb"|[0-9]{5,}")
 # A value in more of a service's calls than this is a constant.
 CONSTANT_SHARE = 0.05
 

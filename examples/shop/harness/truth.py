@@ -116,11 +116,12 @@ class Truth:
     def find_marks(self) -> dict[str, str]:
         found = ((span["id"], MARK.search(self.evidence.request(span))) for span in self.spans)
         marks = {id: mark[0].decode() for id, mark in found if mark}
-        for client, time_ns, mark in self.evidence.seen:
+        for client, time_ns, mark in sorted(self.evidence.seen):
             for kind in ("client", "server"):
                 span = last_begun(self.by_client[kind, client], time_ns)
                 if span and port_of(ends(span)[1]) in TLS_PORTS:
-                    marks[span["id"]] = mark
+                    # Where an agent has run two turns together, the second has no span.
+                    marks.setdefault(span["id"], mark)
         return marks
 
     def find_queries(self) -> Iterator[tuple[str, int]]:
