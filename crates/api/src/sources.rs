@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use reqpath_records::status::{AgentState, Status};
-use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS};
+use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, Name, Reason, Stuck};
 use reqpath_store::{Partial, Traces};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
@@ -14,11 +14,13 @@ use utoipa::ToSchema;
 
 use crate::metrics::RequestTimes;
 use crate::problem::Problem;
+use crate::text::counted;
 use crate::{Health, Period, wall_ns};
 
 /// The status of a large fleet is costly to gather, so questions share one for this long.
 const PULSE_LIFE: Duration = Duration::from_secs(1);
 const HEALTH_ANSWER_WITHIN: Duration = Duration::from_secs(4);
+const STUCK_ANSWER_WITHIN: Duration = Duration::from_millis(1500);
 /// Linking that is less far behind than this is keeping up.
 const USUAL_LAG_MS: u64 = 3_000;
 
@@ -27,13 +29,16 @@ pub(crate) type Shared = State<Arc<Sources>>;
 pub(crate) struct Sources {
     pub traces: Arc<dyn Traces>,
     pub request_times: RequestTimes,
+    /// As last found: the services whose calls stand in for their unreadable requests.
+    pub fronts: parking_lot::Mutex<Vec<String>>,
     health: Option<Arc<dyn Health>>,
     pulse: Mutex<Option<(Instant, Pulse)>>,
 }
 
 impl Sources {
     pub fn new(traces: Arc<dyn Traces>, health: Option<Arc<dyn Health>>) -> Self {
-        Sources { traces, health, request_times: RequestTimes::default(), pulse: Mutex::default() }
+        let (request_times, fronts, pulse) = Default::default();
+        Sources { traces, health, request_times, fronts, pulse }
     }
 
     pub fn health(&self) -> Result<&dyn Health, Problem> {
@@ -57,6 +62,12 @@ impl Sources {
         };
         *kept = Some((Instant::now(), pulse.clone()));
         Ok(pulse)
+    }
+
+    /// What has been open for long, by service. `None` if that cannot be had quickly.
+    pub async fn stuck(&self) -> Option<Vec<(Name, Stuck)>> {
+        let reports = timeout(STUCK_ANSWER_WITHIN, self.health.as_ref()?.instances()).await.ok()?.ok()?;
+        Some(reports.iter().flat_map(|it| it.stuck.iter().map(|&stuck| (it.instance.service(), stuck))).collect())
     }
 
     /// From the oldest trace to the newest.
@@ -110,7 +121,18 @@ impl Pulse {
         self.is_live.then(|| (self.now_ns - duration_ns) / MILLISECOND_NS - lag_ms)
     }
 
-    pub fn coverage(&self, period: Period, partial: Option<&Partial>) -> Coverage {
+    /// On a cluster, the time since the newest trace was watched too, and had nothing to show.
+    pub fn observed(&self, stored: Period) -> Period {
+        Period { until_ms: self.settled_until_ms(0).unwrap_or(0).max(stored.until_ms), ..stored }
+    }
+
+    /// Whether what is open now belongs to the period.
+    pub fn is_present(&self, period: Period) -> bool {
+        self.is_live && period.until_ns() >= self.now_ns - FINAL_WITHIN_NS
+    }
+
+    /// `gaps` counts the period's incomplete traces, which tell of agents that have since come back.
+    pub fn coverage(&self, period: Period, gaps: &[(Reason, u64)], partial: Option<&Partial>) -> Coverage {
         // A request that began in the period may still have been running a little after it.
         let age_ms = (self.now_ns - FINAL_WITHIN_NS) / MILLISECOND_NS - period.until_ms;
         let reaches_period = |lag_ms: u64| lag_ms as i64 > age_ms;
@@ -126,10 +148,24 @@ impl Pulse {
         let causes = [
             agents(&self.late_by_ms, "late by"),
             agents(&self.silent_for_ms, "silent for"),
+            silences(gaps),
             is_behind.then(|| format!("linking is {} s behind", self.lag_ms / 1000)),
             self.unknown.then(|| "the cluster's status is out of reach".to_owned()),
             partial.map(|partial| format!("some stored traces are out of reach ({})", partial.cause)),
         ];
         Coverage { partial_because: causes.into_iter().flatten().collect() }
     }
+}
+
+fn silences(gaps: &[(Reason, u64)]) -> Option<String> {
+    let silent: Vec<_> = gaps.iter().filter(|(reason, _)| reason.code.as_str() == "agent_silent").collect();
+    let (worst, traces) = silent.iter().max_by_key(|(_, traces)| traces)?;
+    let host = worst.subject.map_or("a host", Name::as_str);
+    let others = match silent.len() - 1 {
+        0 => String::new(),
+        others => {
+            format!(", as {} {} for some", counted(others as u64, "other"), if others == 1 { "was" } else { "were" })
+        }
+    };
+    Some(format!("the agent on {host} was silent for {} of this period{others}", counted(*traces, "trace")))
 }

@@ -11,7 +11,6 @@ mod addresses;
 mod assembler;
 mod clock_tree;
 mod clocks;
-mod failure;
 mod fleet;
 mod gather;
 mod habits;
@@ -38,7 +37,6 @@ use reqpath_records::MILLISECOND_NS;
 pub use assembler::{Assembler, Step};
 pub use clock_tree::ClockSample;
 pub use clocks::{ClockReport, Clocks};
-pub use failure::explain_first_failure;
 pub use reasons::explain_reason;
 pub use wire::MalformedMessage;
 

@@ -2,7 +2,6 @@
 
 use reqpath_records::{Cause, Kind, MILLISECOND_NS, PlacedSpan, Reason, Trace, TraceId};
 
-use crate::failure::first_failure;
 use crate::fleet::Fleet;
 use crate::mail::Beyond;
 use crate::placement::Placement;
@@ -176,7 +175,7 @@ impl<'a> Layout<'a> {
         reasons.dedup();
         let id = TraceId::new(self.fleet.now_ns, tag, spans[0].span.id);
         let confidence = Some(take_confidence(&mut spans, &reasons));
-        Trace { id, sealed_ns: None, confidence, reasons, caused_by, first_failure: first_failure(&spans), spans }
+        Trace { id, sealed_ns: None, confidence, reasons, caused_by, first_failure: None, spans }
     }
 }
 

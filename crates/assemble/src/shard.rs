@@ -1,5 +1,6 @@
 //! One thread's share of a member's work.
 
+use reqpath_blame::Walker;
 use reqpath_records::Trace;
 
 use crate::fleet::Fleet;
@@ -18,6 +19,7 @@ pub(crate) struct Shard {
     pub gatherer: Gatherer,
     pub post: Post,
     pub sealed: Vec<Trace>,
+    walker: Walker,
 }
 
 pub(crate) fn letters_in(bytes: usize) -> usize {
@@ -26,7 +28,13 @@ pub(crate) fn letters_in(bytes: usize) -> usize {
 
 impl Shard {
     pub fn new(post: Post) -> Self {
-        Shard { joiner: Joiner::default(), gatherer: Gatherer::default(), post, sealed: Vec::new() }
+        Shard {
+            joiner: Joiner::default(),
+            gatherer: Gatherer::default(),
+            post,
+            sealed: Vec::new(),
+            walker: Walker::default(),
+        }
     }
 
     /// In letters and alarms.
@@ -37,7 +45,7 @@ impl Shard {
     pub fn pass(&mut self, parcels: Vec<Parcel>, fleet: &Fleet, glossaries: &Glossaries, tag: u16) {
         self.joiner.expect(self.work(&parcels, fleet));
         let place = self.post.place;
-        let Shard { joiner, gatherer, post, sealed } = self;
+        let Shard { joiner, gatherer, post, sealed, walker } = self;
         let mut read = |mail: &mut Mail, is_last: bool| {
             joiner.warm_buckets(&mail.stubs);
             gatherer.warm(mail);
@@ -52,7 +60,11 @@ impl Shard {
                 gatherer.release_hushed(fleet, post);
                 gatherer.sweep(fleet.horizon_ns, post);
             }
-            gatherer.gathered.drain(..).for_each(|tree| seal(&tree, glossaries, fleet, tag, sealed));
+            for tree in gatherer.gathered.drain(..) {
+                let first = sealed.len();
+                seal(&tree, glossaries, fleet, tag, sealed);
+                sealed[first..].iter_mut().for_each(|trace| trace.first_failure = walker.first_failure(&trace.spans));
+            }
             mail.clear();
         };
         let mut mail = Mail::default();

@@ -50,9 +50,12 @@ fn failures(page: &mut Page, overview: &Overview, limit: usize) {
     page.line("");
     page.row(["FIRST FAILURE", "HOW", "SHARE", "REQUESTS", "RATE", "BEFORE", "EXAMPLE"]);
     for group in overview.failures.iter().take(limit) {
+        let address = group.address.as_ref().filter(|&address| *address != group.place.service);
+        let at = address.map_or(String::new(), |address| format!(" at {address}"));
+        let how = if group.place == group.named { &group.reason } else { &group.fault };
         page.row([
-            group.place.to_string(),
-            group.reason.clone(),
+            format!("{}{at}{}", group.place, if group.sure { "" } else { " (not sure)" }),
+            how.clone(),
             percent(group.share),
             count(group.requests.round() as u64),
             rate(group.per_second),

@@ -1,7 +1,7 @@
 //! `reqpath search`: traces by service, method, time, duration and outcome.
 
 use reqpath_api::text::{count, duration, period, time};
-use reqpath_api::v1::{Selection, TraceSummary};
+use reqpath_api::v1::{Order, Selection, TraceSummary};
 
 use crate::remote::Remote;
 use crate::terminal::{Page, print_json};
@@ -13,6 +13,9 @@ pub struct Args {
     /// How many traces to show, at most 2,000
     #[arg(long, default_value_t = 20)]
     limit: usize,
+    /// Show the slowest, and not the newest
+    #[arg(long)]
+    slowest: bool,
     /// Print the API's answer
     #[arg(long)]
     json: bool,
@@ -22,7 +25,11 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let found = args.remote.client()?.search(&Selection { limit: Some(args.limit), ..args.selection }).await?;
+    let found = args
+        .remote
+        .client()?
+        .search(&Selection { limit: Some(args.limit), order: args.slowest.then_some(Order::Slowest), ..args.selection })
+        .await?;
     if args.json {
         return print_json(&found);
     }
@@ -35,7 +42,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     for trace in &found.traces {
         let took = trace.duration_ns.map_or("-".into(), duration);
         page.row([
-            trace.id.to_string(),
+            trace.trace_id.to_string(),
             time(trace.start_ms),
             took,
             count(trace.spans.into()),

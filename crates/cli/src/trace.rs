@@ -2,7 +2,7 @@
 
 use reqpath_api::text::{counted, duration, percent, time};
 use reqpath_api::v1::{Link, SpanView, TraceView};
-use reqpath_records::{Kind, TraceId};
+use reqpath_records::{Breakdown, Kind, TraceId};
 
 use crate::remote::Remote;
 use crate::terminal::{Page, print_json};
@@ -36,12 +36,18 @@ fn page(trace: &TraceView) -> Page {
         time(trace.start_ms),
         counted(trace.spans.len() as u64, "span")
     ));
+    if let Some(confidence) = trace.confidence {
+        page.line(format!("It is {} sure to have exactly the right calls.", percent(confidence.into())));
+    }
     if let Some(first) = &trace.first_failure {
+        let callee = first.callee.as_ref().map_or(String::new(), |callee| format!("{callee} at "));
+        let to = first.address.as_ref().map_or(String::new(), |address| format!(" to {callee}{address}"));
         let sure = percent(first.confidence.into());
-        page.line(format!(
-            "First failure: {}. {} The links down to it are {sure} sure.",
-            first.place, first.explanation
-        ));
+        page.line(format!("First failure: {}{to}, {sure} sure. {}", first.place, first.explanation));
+        if let Some(culprit) = &first.culprit {
+            let lead_in = if culprit.sure { "Behind it" } else { "Perhaps behind it" };
+            page.line(format!("{lead_in}: {} {}.", culprit.place.service, culprit.explanation));
+        }
     }
     for reason in &trace.parts[0].reasons {
         page.line(format!("Incomplete: {}", reason.explanation));
@@ -58,7 +64,7 @@ fn page(trace: &TraceView) -> Page {
             format!("{branches}{name} {}", span.method),
             duration(span.offset_ns),
             span.duration_ns.map_or("no end".into(), duration),
-            if span.status == 0 { "-".into() } else { span.status.to_string() },
+            status(span.status),
             notes(span, is_first_failure),
         ]);
     }
@@ -86,13 +92,25 @@ fn branches(spans: &[SpanView]) -> Vec<String> {
     spans.iter().enumerate().map(branch).collect()
 }
 
+fn status(status: u16) -> String {
+    match Breakdown::of(status) {
+        Some(breakdown) => breakdown.word().into(),
+        None if status == 0 => "-".into(),
+        None => status.to_string(),
+    }
+}
+
 fn notes(span: &SpanView, is_first_failure: bool) -> String {
     let unsure = span.confidence.filter(|&confidence| confidence < UNSURE_BELOW);
+    let is_unanswered = span.kind == Kind::Client
+        && matches!(span.trouble.as_deref(), Some("refused" | "unreachable" | "dropped" | "gave_up"));
     let notes = [
         is_first_failure.then(|| "FIRST FAILURE".into()),
         (span.error == Some(true) && !is_first_failure).then(|| "failed".into()),
         unsure.map(|confidence| format!("link {} sure", percent(confidence.into()))),
         (span.link == Link::Caused).then(|| "detached".into()),
+        (span.error.is_none() && span.duration_ns.is_some()).then(|| "outcome hidden".into()),
+        (is_unanswered && !span.unobserved_beyond).then(|| format!("no answer from {}", span.peer)),
         span.unobserved_beyond.then(|| format!("not observed beyond {}", span.peer)),
     ];
     notes.into_iter().flatten().collect::<Vec<String>>().join(", ")

@@ -76,9 +76,7 @@ async fn dependencies(sources: &Sources, parameters: Parameters) -> Result<Vec<V
     };
     let edges = sources.traces.rollup(&query).await?.edges.into_iter();
     Ok(edges
-        .filter_map(|edge| {
-            Some(json!({ "parent": edge.caller, "child": edge.callee?, "callCount": edge.steps[0].count }))
-        })
+        .filter_map(|edge| Some(json!({ "parent": edge.caller, "child": edge.callee?, "callCount": edge.load.count })))
         .collect())
 }
 

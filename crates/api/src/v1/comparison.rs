@@ -1,34 +1,45 @@
 //! One period's roll-ups, set against another's.
 
-use reqpath_records::TraceId;
-use reqpath_store::{Operation, Rollup, Step};
+use std::collections::BTreeMap;
+
+use reqpath_blame::{Accusation, Culprit, Expense, Failed};
+use reqpath_records::{Kind, Name, TraceId};
+use reqpath_store::{Rollup, Step};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Place;
 use super::tally::Traffic;
+use super::{Place, wording};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Totals {
     pub requests: Traffic,
     pub mean_ns: i64,
-    /// Calls that are in no request's trace: background work, calls that outlived their request, and calls whose
-    /// request or caller was not found. They do not count as requests.
+    /// Requests whose own outcome cannot be read. One counts as failed if a failure below it was not got past.
+    pub hidden_requests: u64,
+    /// Calls that are in no request's trace: health checks, background work, calls that outlived their request, and
+    /// calls whose request or caller was not found. They do not count as requests.
     pub loose_calls: u64,
     pub loose_calls_failed: u64,
     /// Of all traces.
     pub incomplete_share: f64,
 }
 
-/// Failed requests by where their failure began. A timeout is followed into what the abandoned callee was doing.
+/// Failed requests by where their failure began. That may be beyond the first failure that their traces name.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct FailureGroup {
     pub place: Place,
-    /// The commonest reason, as a code.
+    /// The commonest reason that the traces give, and what the place is doing, as codes.
     pub reason: String,
+    pub fault: String,
+    /// Where the calls went that it did not answer.
+    pub address: Option<String>,
+    pub sure: bool,
+    /// The first failure that most of the traces name. A search for it finds them.
+    pub named: Place,
     pub requests: f64,
-    /// Those whose own trace names this place, and so those that a search by first failure finds.
+    /// Those whose traces name `named`.
     pub named_requests: f64,
     /// Of all failed requests, each counted by its first failure's confidence.
     pub share: f64,
@@ -40,7 +51,7 @@ pub struct FailureGroup {
     pub examples: Vec<TraceId>,
 }
 
-/// A place's own time on the critical path, averaged over all requests.
+/// A place's own time on the critical path, with the waiting that it caused, averaged over all requests.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Slowdown {
     pub place: Place,
@@ -56,25 +67,30 @@ pub struct Entry {
     pub traffic: Traffic,
 }
 
-/// The roll-ups of one period. Times are kept at a coarser grain than requests, so they come apart.
+/// The requests of one period, to the second.
 pub(super) struct Tally {
     pub requests: Rollup,
-    pub times: Rollup,
     pub seconds: f64,
 }
 
 impl Tally {
     pub fn totals(&self) -> Totals {
-        let Step { requests, traces, incomplete } = self.requests.steps[0];
+        let Step { requests, traces, incomplete, hidden, .. } = self.requests.steps[0];
         let incomplete_share = incomplete as f64 / traces.max(1) as f64;
         let loose = self.requests.loose.iter().map(|entry| entry.requests);
         Totals {
             requests: Traffic::of(requests, self.seconds),
             mean_ns: requests.mean_ns,
+            hidden_requests: hidden,
             loose_calls: loose.clone().map(|load| load.count).sum(),
             loose_calls_failed: loose.map(|load| load.failed).sum(),
             incomplete_share,
         }
+    }
+
+    pub fn failed(&self) -> Failed<'_> {
+        let requests = self.requests.steps[0].requests.count as f64;
+        Failed { accusations: &self.requests.failures, requests, seconds: self.seconds }
     }
 
     pub fn most_failed_first(&self, roots: &[reqpath_store::Entry]) -> Vec<Entry> {
@@ -86,58 +102,77 @@ impl Tally {
     }
 }
 
-fn by_operation(groups: &[reqpath_store::FailureGroup]) -> FxHashMap<Operation, &reqpath_store::FailureGroup> {
-    groups.iter().map(|group| (group.operation, group)).collect()
+type Key = (reqpath_blame::Site, Name);
+
+fn by_key(rollup: &Rollup) -> FxHashMap<Key, &Accusation> {
+    rollup.failures.iter().map(|it| ((it.site, it.reason), it)).collect()
 }
 
-pub(super) fn failure_groups(now: &Tally, before: Option<&Tally>, chart: &Rollup) -> Vec<FailureGroup> {
-    let weight: f64 = now.requests.culprits.iter().map(|group| group.weight).sum();
-    let earlier = before.map(|before| (by_operation(&before.requests.culprits), before.seconds));
-    let (named, charted) = (by_operation(&now.requests.failures), by_operation(&chart.culprits));
-    // Weights are scaled so that a step's groups add up to its failed requests.
-    let requests_per_weight: Vec<f64> = (chart.steps.iter().enumerate())
-        .map(|(at, step)| {
-            step.requests.failed as f64 / chart.culprits.iter().map(|group| group.steps[at]).sum::<f64>().max(1e-9)
-        })
-        .collect();
-    let groups = now.requests.culprits.iter().map(|group| FailureGroup {
-        place: group.operation.into(),
-        reason: group.reason.to_string(),
-        requests: group.requests,
-        named_requests: named.get(&group.operation).map_or(0.0, |group| group.requests),
-        share: group.weight / weight.max(1e-9),
-        per_second: group.requests / now.seconds,
-        baseline_per_second: (earlier.as_ref())
-            .map(|(groups, seconds)| groups.get(&group.operation).map_or(0.0, |group| group.requests / seconds)),
-        steps: (requests_per_weight.iter().enumerate())
-            .map(|(at, scale)| {
-                charted.get(&group.operation).map_or(0.0, |group| (group.steps[at] * scale * 1e3).round() / 1e3)
-            })
-            .collect(),
-        // A trace that names the place itself is a clearer example than one that timed out waiting for it.
-        examples: named.get(&group.operation).unwrap_or(&group).examples.clone(),
-    });
-    groups.collect()
+/// `culprits` has one for each of the period's accusations.
+pub(super) fn failure_groups(
+    now: &Tally,
+    culprits: &[Culprit],
+    before: Option<&Tally>,
+    chart: &Rollup,
+) -> Vec<FailureGroup> {
+    let weight: f64 = now.requests.failures.iter().map(|accusation| accusation.weight).sum();
+    let (earlier, charted) = (before.map(|before| (by_key(&before.requests), before.seconds)), by_key(chart));
+    let mut groups = BTreeMap::new();
+    for (accusation, culprit) in now.requests.failures.iter().zip(culprits) {
+        let (key, named) = ((accusation.site, accusation.reason), Place::from(accusation.site));
+        let group = groups.entry((culprit.party, culprit.method)).or_insert_with(|| FailureGroup {
+            place: Place::of_culprit(culprit),
+            reason: accusation.reason.to_string(),
+            fault: wording::fault(culprit.fault).0.into(),
+            address: culprit.address.map(|address| address.to_string()),
+            sure: culprit.is_sure(),
+            named: named.clone(),
+            requests: 0.0,
+            named_requests: 0.0,
+            share: 0.0,
+            per_second: 0.0,
+            baseline_per_second: earlier.as_ref().map(|_| 0.0),
+            steps: vec![0.0; chart.steps.len()],
+            examples: accusation.examples.clone(),
+        });
+        // A trace that names the place itself is a clearer example than one that only leads there.
+        if named == group.place {
+            group.examples.clone_from(&accusation.examples);
+        }
+        group.requests += accusation.requests;
+        group.named_requests += if group.named == named { accusation.requests } else { 0.0 };
+        group.share += accusation.weight / weight.max(1e-9);
+        group.per_second = group.requests / now.seconds;
+        if let (Some(per_second), Some((earlier, seconds))) = (&mut group.baseline_per_second, &earlier) {
+            *per_second += earlier.get(&key).map_or(0.0, |earlier| earlier.requests / seconds);
+        }
+        let steps = charted.get(&key).into_iter().flat_map(|charted| &charted.steps);
+        group.steps.iter_mut().zip(steps).for_each(|(sum, more)| *sum += more);
+    }
+    let mut groups: Vec<_> = groups.into_values().collect();
+    groups.sort_by(|a, b| b.share.total_cmp(&a.share));
+    groups
 }
 
-fn mean_times_ns(rollup: &Rollup) -> impl Iterator<Item = (Operation, i64)> {
-    let requests = rollup.steps[0].requests.count.max(1) as f64;
-    rollup.time.iter().map(move |time| (time.operation, (time.steps[0] / requests) as i64))
-}
-
-pub(super) fn slowdowns(now: &Rollup, before: &Rollup) -> Vec<Slowdown> {
-    let earlier_ns: FxHashMap<_, _> = mean_times_ns(before).collect();
-    let mut slower: Vec<_> = mean_times_ns(now)
-        .map(|(operation, mean_ns)| (operation, mean_ns, mean_ns - earlier_ns.get(&operation).unwrap_or(&0)))
-        .filter(|&(.., added_ns)| added_ns > 0)
-        .collect();
-    slower.sort_by_key(|&(.., added_ns)| -added_ns);
-    let all_added_ns: f64 = slower.iter().map(|&(.., added_ns)| added_ns as f64).sum();
-    let slowdown = |(operation, mean_ns, added_ns): (Operation, i64, i64)| Slowdown {
-        place: operation.into(),
-        mean_ns,
-        added_ns,
-        share: added_ns as f64 / all_added_ns,
+/// Time that is clearly added goes to its culprit. The rest stays where it was spent.
+pub(super) fn slowdowns(expenses: &[Expense], requests: f64) -> Vec<Slowdown> {
+    let mut places = BTreeMap::<Place, [f64; 2]>::new();
+    for expense in expenses {
+        let (service, method) = (expense.service.to_string(), expense.method.to_string());
+        let spent_in = Place { service, method, outgoing: expense.kind == Kind::Client };
+        let place = expense.slowdown.as_ref().map_or(spent_in.clone(), |it| Place::of_culprit(&it.culprit));
+        places.entry(spent_in).or_default()[0] += expense.all_ns - expense.added_ns;
+        places.entry(place).or_default()[1] += expense.added_ns;
+    }
+    let all_added_ns: f64 = places.values().map(|[_, added_ns]| added_ns).sum();
+    let each_ns = |ns: f64| (ns / requests.max(1.0)).round() as i64;
+    let slowdown = |(place, [usual_ns, added_ns]): (Place, [f64; 2])| Slowdown {
+        place,
+        mean_ns: each_ns(usual_ns + added_ns),
+        added_ns: each_ns(added_ns),
+        share: added_ns / all_added_ns,
     };
-    slower.into_iter().map(slowdown).collect()
+    let mut slowdowns: Vec<_> = places.into_iter().map(slowdown).filter(|slowdown| slowdown.added_ns > 0).collect();
+    slowdowns.sort_by_key(|slowdown| -slowdown.added_ns);
+    slowdowns
 }

@@ -2,6 +2,7 @@ use std::cmp::Reverse;
 
 use axum::Json;
 use axum::extract::State;
+use reqpath_blame::Party;
 use reqpath_records::Name;
 use reqpath_store::{OPERATION_GRAIN_NS, Rollup};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Coverage;
+use super::inquest::{Inquest, Scope};
 use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
 use crate::problem::{Answer, Problem, Query};
 use crate::sources::Shared;
@@ -59,25 +61,32 @@ pub(super) async fn map(State(sources): Shared, Query(query): Query<MapQuery>) -
     let (pulse, stored) = tokio::try_join!(sources.pulse(), sources.stored())?;
     let asked = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
     let period = stored.and_then(|stored| stored.overlap(asked)).unwrap_or(asked).widened(OPERATION_GRAIN_NS);
-    let rollup = sources.traces.rollup(&whole(period, true)).await?;
+    let mut scope = Scope::default();
+    let inquest = Inquest::hold(&sources, &mut scope, period, stored, &pulse).await?;
+    let rollup = scope.rollup(&sources, whole(period, true)).await?;
     let seconds = seconds_covered(&rollup, stored);
     let edges = rollup.edges.iter().map(|edge| MapEdge {
         caller: edge.caller.to_string(),
         callee: edge.callee.map(|callee| callee.to_string()),
-        traffic: Traffic::of(edge.steps[0], seconds),
+        traffic: Traffic::of(edge.load, seconds),
     });
-    let coverage = pulse.coverage(asked, rollup.partial.as_ref());
-    Ok(Json(ServiceMap { period, services: services(&rollup, seconds), edges: edges.collect(), coverage }))
+    let coverage = pulse.coverage(asked, &rollup.gaps, rollup.partial.as_ref());
+    Ok(Json(ServiceMap { period, services: services(&rollup, &inquest, seconds), edges: edges.collect(), coverage }))
 }
 
-fn services(rollup: &Rollup, seconds: f64) -> Vec<MapService> {
+fn services(rollup: &Rollup, inquest: &Inquest, seconds: f64) -> Vec<MapService> {
     let mut first_failures = FxHashMap::<Name, f64>::default();
-    for culprit in &rollup.culprits {
-        *first_failures.entry(culprit.operation.service).or_default() += culprit.requests;
+    for accusation in &rollup.failures {
+        let culprit = inquest.culprit(&accusation.site, accusation.reason);
+        let service = match culprit.party {
+            Party::Service(service) | Party::CalleeOf(service) => service,
+            Party::Address(_) => culprit.through.last().copied().unwrap_or(accusation.site.service),
+        };
+        *first_failures.entry(service).or_default() += accusation.requests;
     }
-    let served: FxHashMap<_, _> = rollup.services.iter().map(|load| (load.service, load.steps[0])).collect();
+    let served: FxHashMap<_, _> = rollup.services.iter().map(|load| (load.service, load.load)).collect();
     let in_edges = rollup.edges.iter().flat_map(|edge| edge.callee.into_iter().chain([edge.caller]));
-    let names: FxHashSet<Name> = served.keys().copied().chain(in_edges).collect();
+    let names: FxHashSet<Name> = served.keys().copied().chain(in_edges).chain(first_failures.keys().copied()).collect();
     let mut services: Vec<_> = (names.into_iter())
         .map(|name| MapService {
             name: name.to_string(),

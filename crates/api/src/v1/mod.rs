@@ -4,9 +4,11 @@
 //! milliseconds, as offsets, or as text. Only the status and the trace file format keep their 64-bit integers.
 
 mod comparison;
+mod example;
 mod export;
 mod finding;
 mod health;
+mod inquest;
 mod map;
 mod names;
 mod overview;
@@ -15,6 +17,7 @@ mod selection;
 mod tally;
 mod trace;
 mod tree;
+mod wording;
 
 use std::sync::Arc;
 
@@ -32,7 +35,7 @@ pub use health::{Clock, InstanceHealth, ProcessUse};
 pub use map::ServiceMap;
 pub use overview::{Overview, OverviewQuery};
 pub use search::{Found, TraceSummary};
-pub use selection::Selection;
+pub use selection::{Order, Selection};
 pub use tally::Place;
 pub use tree::{Link, SpanView, TraceView};
 

@@ -3,14 +3,18 @@
 use axum::Json;
 use axum::extract::State;
 use futures::future::OptionFuture;
-use reqpath_records::{Kind, MILLISECOND_NS, TraceId};
-use reqpath_store::{Filter, OPERATION_GRAIN_NS, REQUEST_GRAIN_NS, Rollup, RollupQuery, Search};
+use reqpath_blame::{Case, Symptom};
+use reqpath_records::{Kind, MILLISECOND_NS};
+use reqpath_store::{Filter, REQUEST_GRAIN_NS, Rollup, RollupQuery, Search};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::comparison::{Entry, FailureGroup, Slowdown, Tally, Totals, failure_groups, slowdowns};
+use super::example::slow_example;
+use super::finding::Grounds;
+use super::inquest::{Inquest, Scope};
 use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
-use super::{Coverage, Finding, Mood, Place};
+use super::{Coverage, Finding, Place};
 use crate::problem::{Answer, Problem, Query};
 use crate::sources::{Shared, Sources};
 use crate::{Moment, Period};
@@ -91,7 +95,7 @@ pub struct Baseline {
 
 /// What is failing or slow
 ///
-/// Failed requests grouped by where the failure began, and where time was added, against the time before.
+/// Who is to blame, failed requests by where the failure began, and where time was added, against the time before.
 #[utoipa::path(get, path = "/api/v1/overview", params(OverviewQuery),
     responses((status = OK, body = Overview), (status = "default", body = Problem)))]
 pub(super) async fn overview(State(sources): Shared, Query(query): Query<OverviewQuery>) -> Answer<Overview> {
@@ -100,28 +104,60 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
     let period = stored.and_then(|stored| stored.overlap(asked)).unwrap_or(asked).widened(REQUEST_GRAIN_NS);
     let baseline_period = stored.and_then(|stored| baseline_of(period, stored));
     let charted = Period { since_ms: baseline_period.unwrap_or(period).since_ms, ..period };
-    let earlier =
-        OptionFuture::from(baseline_period.map(|period| query.tally(&sources, period, without_spill(period), stored)));
+    let OverviewQuery { entry_service, entry_method, .. } = query.clone();
+    let mut scope = Scope { entry_service, entry_method, fronts: Vec::new() };
+    // Requests that hang are in no trace, so the time since the newest one is judged too.
+    let watched = stored.and_then(|stored| pulse.observed(stored).overlap(asked)).unwrap_or(asked);
+    let inquest = Inquest::hold(&sources, &mut scope, watched, stored, &pulse).await?;
+    let tally = async |period| {
+        let requests = scope.rollup(&sources, whole(period, false)).await?;
+        Ok::<_, Problem>(Tally { seconds: seconds_covered(&requests, stored), requests })
+    };
     let (now, before, chart) = tokio::try_join!(
-        query.tally(&sources, period, period, stored),
-        async { earlier.await.transpose() },
-        query.rollup(
+        tally(period),
+        async { OptionFuture::from(baseline_period.map(&tally)).await.transpose() },
+        scope.rollup(
             &sources,
             RollupQuery { step_ns: step_ns(charted), without_entries: true, ..whole(charted, false) }
         ),
     )?;
     let before = before.filter(|before| before.requests.steps[0].requests.count > 0);
+    let case = Case {
+        requests: inquest.requests(),
+        fleet: &inquest.fleet,
+        history: &inquest.history,
+        request_counts: &inquest.request_counts,
+        period: now.failed(),
+        baseline: before.as_ref().map(Tally::failed),
+    };
+    let verdict = case.decide();
 
     let totals = now.totals();
     let baseline =
         baseline_period.zip(before.as_ref()).map(|(period, before)| Baseline { period, totals: before.totals() });
-    let mut failures = failure_groups(&now, before.as_ref(), &chart);
-    let mut slowdowns = before.as_ref().map_or(Vec::new(), |before| slowdowns(&now.times, &before.times));
-    let mut finding = Finding::of(&totals, baseline.as_ref().map(|baseline| &baseline.totals), &failures, &slowdowns);
-    if let (Mood::Slow, Some(place)) = (finding.mood, &finding.place) {
-        finding.example = query.slow_example(&sources, period, place, now.requests.steps[0].requests.p90_ns).await?;
+    let mut failures = failure_groups(&now, &verdict.culprits, before.as_ref(), &chart);
+    let mut slowdowns = slowdowns(&verdict.expenses, inquest.timeline.period.sum(&inquest.request_counts));
+    let partial = [&chart, &now.requests, &inquest.recent].into_iter().find_map(|rollup| rollup.partial.as_ref());
+    let counts = &now.requests.steps[0];
+    let silenced = now.requests.gaps.iter().filter(|(reason, _)| reason.code.as_str() == "agent_silent");
+    let grounds = Grounds {
+        verdict: &verdict,
+        inquest: &inquest,
+        period: watched,
+        now: &totals,
+        before: baseline.as_ref().map(|baseline| &baseline.totals),
+        failures: &failures,
+        slowdowns: &slowdowns,
+        hidden_share: counts.wholly_hidden as f64 / counts.requests.count.max(1) as f64,
+        silenced_share: silenced.map(|&(_, traces)| traces).sum::<u64>() as f64 / counts.traces.max(1) as f64,
+        quiet_ms: last_request_ms(&chart).map_or(0, |last_ms| watched.until_ms - last_ms),
+        is_partial: partial.is_some(),
+    };
+    let mut finding = grounds.finding();
+    if let Some(charge) = verdict.headline.as_ref().filter(|charge| charge.symptom == Symptom::Slowness) {
+        finding.example = slow_example(&sources, &scope, period, &inquest, &verdict, charge.culprit.party).await?;
     }
-    let is_dead_end = totals.requests.calls == 0 && (query.entry_service.is_some() || query.entry_method.is_some());
+    let is_dead_end = totals.requests.calls == 0 && scope.is_narrowed();
     let reached_from = if is_dead_end { query.reached_from(&sources, period).await? } else { Vec::new() };
     let similar = match is_dead_end && reached_from.is_empty() {
         true => sources.similar_places(query.entry_service.as_deref(), query.entry_method.as_deref()).await?,
@@ -136,7 +172,6 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
     let [mut entries, mut loose] =
         [&now.requests.entries, &now.requests.loose].map(|roots| now.most_failed_first(roots));
     let step_ms = chart.step_ns / MILLISECOND_NS;
-    let partial = [&chart, &now.requests, &now.times].into_iter().find_map(|rollup| rollup.partial.as_ref());
     Ok(Json(Overview {
         finding,
         period,
@@ -157,8 +192,13 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
         reached_from,
         similar,
         stored,
-        coverage: pulse.coverage(asked, partial),
+        coverage: pulse.coverage(asked, &now.requests.gaps, partial),
     }))
+}
+
+fn last_request_ms(chart: &Rollup) -> Option<i64> {
+    let last = chart.steps.iter().rposition(|step| step.requests.count > 0)?;
+    Some((chart.from_ns + (last as i64 + 1) * chart.step_ns) / MILLISECOND_NS)
 }
 
 fn within(period: Period) -> Filter {
@@ -182,30 +222,7 @@ fn baseline_of(period: Period, stored: Period) -> Option<Period> {
     longer.filter(|found| found.length_ms() >= BASELINE_MS_MIN).map(|found| found.widened(REQUEST_GRAIN_NS))
 }
 
-/// Times are kept at a coarser grain. Rounded up, a baseline would take in the start of what it is compared with.
-fn without_spill(baseline: Period) -> Period {
-    let until_ms = baseline.until_ms - baseline.until_ms.rem_euclid(OPERATION_GRAIN_NS / MILLISECOND_NS);
-    if until_ms - baseline.since_ms >= BASELINE_MS_MIN { Period { until_ms, ..baseline } } else { baseline }
-}
-
 impl OverviewQuery {
-    async fn rollup(&self, sources: &Sources, query: RollupQuery) -> Result<Rollup, Problem> {
-        let OverviewQuery { entry_service, entry_method, .. } = self.clone();
-        Ok(sources.traces.rollup(&RollupQuery { entry_service, entry_method, ..query }).await?)
-    }
-
-    async fn tally(
-        &self,
-        sources: &Sources,
-        period: Period,
-        timed: Period,
-        stored: Option<Period>,
-    ) -> Result<Tally, Problem> {
-        let (requests, times) =
-            tokio::try_join!(self.rollup(sources, whole(period, false)), self.rollup(sources, whole(timed, true)))?;
-        Ok(Tally { seconds: seconds_covered(&requests, stored), requests, times })
-    }
-
     async fn reached_from(&self, sources: &Sources, period: Period) -> Result<Vec<Place>, Problem> {
         let mut entries = Vec::new();
         for failed in [true, false] {
@@ -220,24 +237,5 @@ impl OverviewQuery {
             }
         }
         Ok(entries)
-    }
-
-    async fn slow_example(
-        &self,
-        sources: &Sources,
-        period: Period,
-        place: &Place,
-        slow_ns: i64,
-    ) -> Result<Option<TraceId>, Problem> {
-        let filter = Filter {
-            service: Some(place.service.clone()),
-            method: Some(place.method.clone()),
-            entry_service: self.entry_service.clone(),
-            entry_method: self.entry_method.clone(),
-            duration_ns_min: Some(slow_ns),
-            ..within(period)
-        };
-        let found = sources.traces.search(&Search { filter, limit: 1, after: None }).await?;
-        Ok(found.traces.first().map(|trace| trace.id))
     }
 }

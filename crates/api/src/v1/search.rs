@@ -1,24 +1,26 @@
+use std::cmp::Reverse;
 use std::net::IpAddr;
 
 use axum::Json;
 use axum::extract::State;
 use reqpath_records::{MILLISECOND_NS, SECOND_NS, TraceId};
-use reqpath_store::{Filter, Search};
+use reqpath_store::{Filter, Partial, SEARCH_LIMIT_MAX, Search, SearchAnswer};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Coverage, Place, Selection};
+use super::{Coverage, Order, Place, Selection};
 use crate::problem::{Answer, Problem, Query};
 use crate::sources::{Shared, Sources};
 use crate::{Length, Period};
 
 const USUAL_PERIOD: Length = Length(15 * 60 * SECOND_NS);
 const USUAL_LIMIT: usize = 100;
+const SLOWEST_PAGES_MAX: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Found {
     pub period: Period,
-    /// Newest first.
+    /// Newest first, unless the slowest were asked for.
     pub traces: Vec<TraceSummary>,
     /// If more may match, the `after` of the next page.
     pub next: Option<String>,
@@ -27,6 +29,9 @@ pub struct Found {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TraceSummary {
+    #[schema(value_type = String)]
+    pub trace_id: TraceId,
+    /// The same, under its older name.
     #[schema(value_type = String)]
     pub id: TraceId,
     pub entry: Place,
@@ -54,6 +59,7 @@ pub struct FailureSummary {
 impl From<reqpath_store::TraceSummary> for TraceSummary {
     fn from(trace: reqpath_store::TraceSummary) -> Self {
         TraceSummary {
+            trace_id: trace.id,
             id: trace.id,
             entry: trace.entry.into(),
             start_ms: trace.start_ns.div_euclid(MILLISECOND_NS),
@@ -89,12 +95,40 @@ impl Sources {
         let asked = selection.filter(pulse.now_ns)?;
         let filter = Filter { from_ns: asked.from_ns.or(Some(period.since_ns())), ..asked };
         let search = Search { filter, limit: selection.limit.unwrap_or(USUAL_LIMIT), after: selection.cursor()? };
-        let answer = self.traces.search(&search).await?;
+        let answer = match selection.order {
+            Some(Order::Slowest) => self.slowest(search).await?,
+            Some(Order::Newest) | None => self.traces.search(&search).await?,
+        };
         Ok(Found {
             period,
             traces: answer.traces.into_iter().map(Into::into).collect(),
             next: answer.next.map(String::from),
-            coverage: pulse.coverage(period, answer.partial.as_ref()),
+            coverage: pulse.coverage(period, &[], answer.partial.as_ref()),
         })
+    }
+
+    /// Each page of the newest raises the duration that older ones must beat, so the pages soon run out.
+    async fn slowest(&self, Search { filter, limit, after }: Search) -> Result<SearchAnswer, Problem> {
+        if after.is_some() || !(1..=SEARCH_LIMIT_MAX).contains(&limit) {
+            return Err(Problem::invalid(format!(
+                "the slowest come in one page of 1 to {SEARCH_LIMIT_MAX}, with no `after`"
+            )));
+        }
+        let (mut search, mut slowest) = (Search { filter, limit: SEARCH_LIMIT_MAX, after }, SearchAnswer::default());
+        for _ in 0..SLOWEST_PAGES_MAX {
+            let page = self.traces.search(&search).await?;
+            slowest.partial = slowest.partial.or(page.partial);
+            slowest.traces.extend(page.traces);
+            slowest.traces.sort_by_key(|trace| Reverse(trace.duration_ns));
+            slowest.traces.truncate(limit);
+            if page.next.is_none() {
+                return Ok(slowest);
+            }
+            let to_beat_ns = slowest.traces.last().and_then(|least| least.duration_ns).unwrap_or(0);
+            (search.after, search.filter.duration_ns_min) = (page.next, Some(to_beat_ns.saturating_add(1)));
+        }
+        slowest.partial =
+            Some(Partial { segments_unread: 0, cause: "the oldest were not searched for slower ones".into() });
+        Ok(slowest)
     }
 }

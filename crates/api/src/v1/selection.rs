@@ -3,7 +3,7 @@ use std::str::FromStr;
 
 use reqpath_store::Filter;
 use serde::{Deserialize, Serialize};
-use utoipa::IntoParams;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::problem::Problem;
 use crate::{Length, Moment};
@@ -61,9 +61,20 @@ pub struct Selection {
     /// The size of a page: traces for a search (100, at most 2,000), spans for an export (50,000, at most 200,000)
     #[arg(skip)]
     pub limit: Option<usize>,
+    /// For a search. The slowest come in one page
+    #[arg(skip)]
+    #[param(inline)]
+    pub order: Option<Order>,
     /// The `next` of the previous page
     #[arg(skip)]
     pub after: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Order {
+    Newest,
+    Slowest,
 }
 
 impl Selection {

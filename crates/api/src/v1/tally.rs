@@ -1,5 +1,6 @@
 //! What the views that add up many traces have in common.
 
+use reqpath_blame::{Culprit, Party, Site};
 use reqpath_records::{Kind, SECOND_NS};
 use reqpath_store::{Load, Operation, Rollup, RollupQuery};
 use serde::{Deserialize, Serialize};
@@ -10,8 +11,9 @@ use crate::{Length, Period};
 pub(super) const USUAL_PERIOD: Length = Length(5 * 60 * SECOND_NS);
 
 /// A method of a service, or a call that the service makes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct Place {
+    /// Or the address of a callee that no agent has seen.
     pub service: String,
     pub method: String,
     /// The service is the caller. The place is then the network, or a callee that was not observed.
@@ -21,6 +23,22 @@ pub struct Place {
 impl From<Operation> for Place {
     fn from(Operation { service, method, kind }: Operation) -> Self {
         Place { service: service.to_string(), method: method.to_string(), outgoing: kind == Kind::Client }
+    }
+}
+
+impl From<Site> for Place {
+    fn from(Site { service, method, kind, .. }: Site) -> Self {
+        Operation { service, method, kind }.into()
+    }
+}
+
+impl Place {
+    pub(super) fn of_culprit(culprit: &Culprit) -> Self {
+        let (service, outgoing) = match culprit.party {
+            Party::CalleeOf(caller) => (caller.to_string(), true),
+            party => (party.to_string(), false),
+        };
+        Place { service, method: culprit.method.to_string(), outgoing }
     }
 }
 

@@ -4,11 +4,15 @@ use std::collections::VecDeque;
 
 use axum::Json;
 use axum::extract::State;
-use reqpath_records::{Inference, SpanId, Trace, TraceId, TraceLine};
+use reqpath_blame::{Culprit, Party, Site};
+use reqpath_records::{Inference, Kind, SpanId, Trace, TraceId, TraceLine};
 use reqpath_store::Traces;
 use rustc_hash::FxHashSet;
 
-use super::TraceView;
+use super::inquest::{Inquest, Scope};
+use super::tree::CulpritView;
+use super::{Place, TraceView, wording};
+use crate::Period;
 use crate::problem::{Answer, Path, Problem};
 use crate::sources::{Shared, Sources};
 
@@ -22,6 +26,33 @@ impl Sources {
         let missing =
             || Problem::not_found(format!("no trace {id} is stored: it may have expired, or be from another cluster"));
         self.traces.trace(id).await?.ok_or_else(missing)
+    }
+
+    async fn view(&self, asked: Trace) -> TraceView {
+        let (mut view, blame) = tokio::join!(view_with_linked(&*self.traces, asked.clone()), self.blame(&asked));
+        if let (Some(failure), Some((site, party, culprit))) = (&mut view.first_failure, blame) {
+            let is_named = site.kind == Kind::Client && matches!(party, Party::Service(_));
+            failure.callee = is_named.then(|| party.to_string());
+            let has_news = culprit.party != Party::Service(site.service) || !culprit.is_sure();
+            failure.culprit = has_news.then(|| CulpritView {
+                place: Place::of_culprit(&culprit),
+                fault: wording::fault(culprit.fault).0.into(),
+                sure: culprit.is_sure(),
+                explanation: wording::conduct(&culprit) + &wording::hedge(&culprit),
+            });
+        }
+        view
+    }
+
+    /// The first failure's site, who is there, and who is behind it. The trace is worth showing without them.
+    async fn blame(&self, trace: &Trace) -> Option<(Site, Party, Culprit)> {
+        let (failure, start_ns, mut sites) = (trace.first_failure?, trace.root().start_ns, Vec::new());
+        Site::load(&trace.spans, &mut sites);
+        let site = sites[failure.span as usize];
+        let (pulse, stored) = tokio::try_join!(self.pulse(), self.stored()).ok()?;
+        let moment = Period::around(start_ns, start_ns.saturating_add(1));
+        let inquest = Inquest::hold(self, &mut Scope::default(), moment, stored, &pulse).await.ok()?;
+        Some((site, inquest.fleet.party(&site), inquest.culprit(&site, failure.reason)))
     }
 }
 
@@ -40,7 +71,7 @@ pub(super) async fn trace(State(sources): Shared, Path(id): Path<TraceId>) -> An
 #[utoipa::path(get, path = "/api/v1/traces/{id}/tree", params(("id" = String, Path, description = "32 hex digits")),
     responses((status = OK, body = TraceView), (status = "default", body = Problem)))]
 pub(super) async fn tree(State(sources): Shared, Path(id): Path<TraceId>) -> Answer<TraceView> {
-    Ok(Json(view_with_linked(&*sources.traces, sources.trace(id).await?).await))
+    Ok(Json(sources.view(sources.trace(id).await?).await))
 }
 
 /// The tree of the trace that holds one of a trace's runner-up parents
@@ -55,7 +86,7 @@ pub(super) async fn runner_up(State(sources): Shared, Path((id, span)): Path<(Tr
     let holder = sources.traces.holder(span, call.span.instance.name(), call.start_ns).await?;
     let missing =
         || Problem::not_found(format!("no stored trace holds span {span}: it may still be open, or have expired"));
-    Ok(Json(view_with_linked(&*sources.traces, holder.ok_or_else(missing)?).await))
+    Ok(Json(sources.view(holder.ok_or_else(missing)?).await))
 }
 
 /// Follows `caused_by` both ways, the nearest traces first. What cannot be had is left out, and the view says so.

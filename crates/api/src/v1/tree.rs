@@ -1,6 +1,7 @@
 //! A trace and those linked to it, as one tree in reading order.
 
-use reqpath_assemble::{explain_first_failure, explain_reason};
+use reqpath_assemble::explain_reason;
+use reqpath_blame::{Trouble, explain_first_failure};
 use reqpath_records::{Kind, MILLISECOND_NS, PlacedSpan, SpanId, Trace, TraceId};
 use reqpath_store::{Operation, critical_path_ns};
 use rustc_hash::FxHashMap;
@@ -18,6 +19,8 @@ pub struct TraceView {
     /// When `spans[0]` began, in Unix nanoseconds as text. Offsets count from it.
     pub start_ns: String,
     pub start_ms: i64,
+    /// The probability that the trace has exactly the right spans and links, where that was estimated.
+    pub confidence: Option<f32>,
     pub first_failure: Option<FailureView>,
     /// Each before its descendants, and siblings in order of start.
     pub spans: Vec<SpanView>,
@@ -49,8 +52,22 @@ pub struct FailureView {
     pub reason: String,
     /// Why this span was chosen.
     pub explanation: String,
-    /// The probability that all links from the root down to it are right.
+    /// The probability that all links from the root down to it are right, and that no failed call is missing there.
     pub confidence: f32,
+    /// For a call: the address that it went to, and the service that is known to have been there.
+    pub address: Option<String>,
+    pub callee: Option<String>,
+    /// Who is behind it, if the traffic of that time points beyond this span.
+    pub culprit: Option<CulpritView>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CulpritView {
+    pub place: Place,
+    pub fault: String,
+    pub sure: bool,
+    /// Goes on from the culprit's name.
+    pub explanation: String,
 }
 
 /// How a span is tied to its parent.
@@ -102,6 +119,9 @@ pub struct SpanView {
     pub local: String,
     pub peer: String,
     pub status: u16,
+    /// What went wrong, if anything: `error`, `rejected`, `throttled`, `refused`, `unreachable`, `dropped`, `gave_up`
+    /// or `no_end`.
+    pub trouble: Option<String>,
     /// Null if the outcome was not seen.
     pub error: Option<bool>,
     /// A call to a peer with no agent.
@@ -143,6 +163,11 @@ impl TraceView {
             reason: failure.reason.to_string(),
             explanation: explain_first_failure(failure.reason).into(),
             confidence: failure.confidence,
+            address: Some(&asked.spans[failure.span as usize].span)
+                .filter(|it| it.kind == Kind::Client)
+                .map(|call| call.peer.to_string()),
+            callee: None,
+            culprit: None,
         });
         let all_spans: usize = family.iter().map(|trace| trace.spans.len()).sum();
         TraceView {
@@ -150,6 +175,7 @@ impl TraceView {
             root: index_of[&(0, 0)],
             start_ns: origin_ns.to_string(),
             start_ms: origin_ns.div_euclid(MILLISECOND_NS),
+            confidence: asked.confidence,
             first_failure,
             parts: family.iter().map(Part::of).collect(),
             parts_left_out: is_cut || family[top].caused_by.is_some() || spans.len() < all_spans,
@@ -252,6 +278,7 @@ impl SpanView {
             local: span.local.to_string(),
             peer: span.peer.to_string(),
             status: span.status,
+            trouble: Trouble::of(span).map(|trouble| trouble.code().into()),
             error: span.error,
             unobserved_beyond: placed.unobserved_beyond,
             opaque: span.opaque,

@@ -148,7 +148,7 @@ async fn time_added_just_after_the_baseline_is_not_counted_in_it() {
 #[tokio::test]
 async fn an_empty_cluster_has_an_empty_overview() {
     let overview = overview(&[]).await;
-    assert_eq!((verdict(&overview), overview.stored), ((Mood::Calm, None), None));
+    assert_eq!((verdict(&overview), overview.stored), ((Mood::Unknown, None), None));
 }
 
 #[tokio::test]

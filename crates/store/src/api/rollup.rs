@@ -1,4 +1,5 @@
-use reqpath_records::{Name, SECOND_NS, TraceId};
+use reqpath_blame::{Accusation, Sheet};
+use reqpath_records::{Name, Reason, SECOND_NS};
 use serde::{Deserialize, Serialize};
 
 use super::{Operation, Partial};
@@ -20,14 +21,16 @@ pub struct RollupQuery {
     /// Only traces whose root has this service and this method.
     pub entry_service: Option<String>,
     pub entry_method: Option<String>,
-    /// Also fill `time`, `services` and `edges`, at [`OPERATION_GRAIN_NS`] instead of [`REQUEST_GRAIN_NS`].
+    /// Also fill `sheet`, `services` and `edges`, at [`OPERATION_GRAIN_NS`] instead of [`REQUEST_GRAIN_NS`].
     pub operations: bool,
     /// Leave `entries` and `loose` empty, which makes many steps much cheaper.
     pub without_entries: bool,
+    /// Services whose own requests cannot be read, so that their calls count as requests.
+    pub fronts: Vec<String>,
 }
 
 /// Every list named `steps` has one item for each step. A request is a trace whose root was called from outside
-/// the monitored hosts.
+/// the monitored hosts, and is no health check.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Rollup {
     pub from_ns: i64,
@@ -35,18 +38,17 @@ pub struct Rollup {
     pub steps: Vec<Step>,
     /// Requests by their root, over the whole range, the busiest first.
     pub entries: Vec<Entry>,
-    /// The same for calls that are in no request's trace: background work, calls that outlived their request, and
-    /// calls whose request or caller was not found.
+    /// The same for calls that are in no request's trace: health checks, background work, calls that outlived
+    /// their request, and calls whose request or caller was not found.
     pub loose: Vec<Entry>,
     /// Failed requests by the first failure that they name, the heaviest first.
-    pub failures: Vec<FailureGroup>,
-    /// The same failed requests, after following each timeout into what the abandoned callees were doing.
-    pub culprits: Vec<FailureGroup>,
-    /// Where the requests' time went, the largest share first.
-    pub time: Vec<TimeSpent>,
-    /// Server spans by service, sorted by name.
+    pub failures: Vec<Accusation>,
+    /// How many traces lack something for each agent's sake, whatever their entry.
+    pub gaps: Vec<(Reason, u64)>,
+    pub sheet: Sheet,
+    /// Server spans by service, over the whole range and sorted by name.
     pub services: Vec<ServiceLoad>,
-    /// Client spans by caller and callee, sorted by name.
+    /// Client spans by caller and callee, likewise.
     pub edges: Vec<Edge>,
     pub partial: Option<Partial>,
 }
@@ -57,6 +59,9 @@ pub struct Step {
     /// Requests or not, like `incomplete`.
     pub traces: u64,
     pub incomplete: u64,
+    /// Requests whose own outcome is hidden, and those of them in whose trace no outcome at all was seen.
+    pub hidden: u64,
+    pub wholly_hidden: u64,
 }
 
 /// Latencies leave out spans with no end. Quantiles are within 12%.
@@ -77,34 +82,9 @@ pub struct Entry {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FailureGroup {
-    pub operation: Operation,
-    /// The commonest of the first failures' reasons.
-    pub reason: Name,
-    /// A fraction only among culprits, where one call's timeouts are shared out.
-    pub requests: f64,
-    /// Each request counts by its first failure's confidence.
-    pub weight: f64,
-    /// The weight in each step.
-    pub steps: Vec<f64>,
-    /// A few traces that show it, the surest and then the newest first. For a culprit behind a timeout they are
-    /// abandoned callees, whose `caused_by` leads up to a request.
-    pub examples: Vec<TraceId>,
-}
-
-/// An operation's own time on the critical paths of requests. For a client span that is the network, or the whole
-/// call if nothing was seen beyond it. The time of calls that timed out goes to what their callees were doing.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct TimeSpent {
-    pub operation: Operation,
-    /// In nanoseconds, over all requests of the step: divide by their count to compare two steps.
-    pub steps: Vec<f64>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ServiceLoad {
     pub service: Name,
-    pub steps: Vec<Load>,
+    pub load: Load,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,5 +92,5 @@ pub struct Edge {
     pub caller: Name,
     /// `None` gathers the caller's calls to peers with no agent, such as databases.
     pub callee: Option<Name>,
-    pub steps: Vec<Load>,
+    pub load: Load,
 }

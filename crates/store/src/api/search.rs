@@ -68,7 +68,7 @@ pub struct TraceSummary {
     pub duration_ns: Option<i64>,
     /// The root's status.
     pub status: u16,
-    /// The address that called the root, if the root is a server span.
+    /// The address that called the root, or made it if it is a call.
     pub client: Option<IpAddr>,
     pub spans: u32,
     pub error_spans: u32,

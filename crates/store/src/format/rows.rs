@@ -32,7 +32,7 @@ impl TraceSummary {
             start_ns: root.start_ns,
             duration_ns: root.end_ns.map(|end_ns| end_ns.saturating_sub(root.start_ns)),
             status: root.span.status,
-            client: (root.span.kind == Kind::Server).then(|| root.span.peer.ip()),
+            client: Some(if root.span.kind == Kind::Server { root.span.peer } else { root.span.local }.ip()),
             spans: trace.spans.len() as u32,
             error_spans: trace.spans.iter().filter(|placed| placed.span.failed()).count() as u32,
             complete: trace.is_complete(),

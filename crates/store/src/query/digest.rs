@@ -23,15 +23,16 @@ const SHORT_RUN_SEQUENCES: u64 = 16;
 const WARMING_SEQUENCES: u64 = 128;
 
 /// Seeds the checksum of saved digests. Raise it when their form or meaning changes, and older ones are made again.
-const SAVED_VERSION: u64 = 1;
+const SAVED_VERSION: u64 = 2;
 
 /// The digests that every long run gets ahead of any query.
-const WARMED: [(Detail, Grain); 5] = [
+const WARMED: [(Detail, Grain); 6] = [
     (Detail::Requests, Grain::Whole),
     (Detail::Requests, Grain::Total),
     (Detail::Requests, Grain::AnyEntry),
     (Detail::Operations, Grain::Whole),
     (Detail::Operations, Grain::Total),
+    (Detail::Operations, Grain::AnyEntry),
 ];
 
 type Digest = Vec<(Detail, Bounds, Vec<u8>)>;
@@ -76,7 +77,7 @@ fn usual_start_ns(run: &[Segment]) -> Bounds {
 #[derive(Clone, Copy, Hash)]
 enum Grain {
     Whole,
-    /// For a chart of all requests.
+    /// For the steps of all requests.
     AnyEntry,
     /// For a run that lies within one step.
     Total,
@@ -87,7 +88,7 @@ impl Grain {
     fn for_query(window: &Window, run: &[Segment], detail: Detail) -> Self {
         match (detail, window.is_narrowed(), window.is_one_step(usual_start_ns(run))) {
             (Detail::Requests, _, true) | (Detail::Operations, false, true) => Grain::Total,
-            (Detail::Requests, false, false) if window.query.without_entries => Grain::AnyEntry,
+            (_, false, false) if window.query.without_entries => Grain::AnyEntry,
             _ => Grain::Whole,
         }
     }

@@ -1,28 +1,26 @@
 //! Roll-ups: tallies of facts about traces, grouped by time and root, which add up across segments.
 
-mod follow;
+mod count;
 mod pages;
 mod sums;
 mod tally;
 mod window;
 
-use std::cmp::Reverse;
-
-use reqpath_records::{Kind, Name, SECOND_NS, Trace};
+use reqpath_blame::{Listener, Site, Trouble, is_probe, is_web};
+use reqpath_records::{Kind, Name, Reason, SECOND_NS};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::critical_path::Walker;
-use crate::format::doubt_per_mille;
 use crate::{Bounds, OPERATION_GRAIN_NS, Operation, TraceSummary};
-use tally::{Tally, microseconds};
+use count::Scratch;
+use tally::Tally;
 
 pub(crate) use window::Window;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Detail {
     Requests,
-    /// [`Fact::Spans`] alone.
+    /// Facts about spans, and not about whole traces.
     Operations,
 }
 
@@ -44,6 +42,11 @@ enum Origin {
     AbandonedBy(Name),
     /// A call that is in no request's trace: it outlived its request, had none, or was not linked to it.
     Loose,
+    /// A health check, or another sign of life or death that no user waits for.
+    Probe,
+    /// A loose call of this service, with whether it is HTTP or gRPC. It may have been made for a request that cannot
+    /// be read.
+    Relayed(Name, bool),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,54 +54,43 @@ enum Fact {
     Traces,
     Incomplete,
     Failure(Site, Name),
-    /// In an abandoned trace that did not fail, the span that took most of its time.
+    /// Only in older segments.
     Slowest(Site),
     Spans(Site),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-struct Site {
-    operation: Operation,
-    beyond: Beyond,
-}
-
-/// What lies on the other side of a client span.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-enum Beyond {
-    /// A server span, or a call to a peer with no agent.
-    Nothing,
-    Service(Name),
-    /// The callee's side is in another trace, or was lost.
-    Missing,
+    /// The amount is the calls whose request was seen to succeed.
+    Trouble(Site, Trouble),
+    /// Calls whose outcome is hidden. The histogram is of their answers' size classes.
+    Hidden(Site),
+    Listens(Listener),
+    Unreadable(Site),
+    /// Requests whose outcome is hidden. The amount is those in whose trace no outcome at all was seen.
+    HiddenRequests,
+    /// Traces that lack something for an agent's sake.
+    Gap(Reason),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Cells {
     groups: FxHashMap<Group, FxHashMap<Fact, Tally>>,
-    /// Kept between traces to save allocations.
     #[serde(skip)]
-    sites: Vec<Site>,
-    #[serde(skip)]
-    walker: Walker,
+    scratch: Scratch,
 }
 
 impl Origin {
-    fn of(trace: &Trace, sites: &[Site]) -> Self {
-        match (trace.root().span.kind, trace.caused_by) {
-            (Kind::Server, Some(cause)) => Origin::AbandonedBy(cause.instance.service()),
-            (Kind::Server, None) if !lacks_caller(trace, sites) => Origin::Request,
-            _ => Origin::Loose,
+    /// Done as groups are read, so that it costs nothing for each trace, and holds for older segments too.
+    fn refined(self, Operation { service, method, kind }: Operation) -> Self {
+        let is_unread = || matches!(method.as_str(), "connect" | "TCP" | "TLS");
+        match (self, kind) {
+            (Origin::Request | Origin::Loose, _) if is_probe(method) => Origin::Probe,
+            (Origin::Request | Origin::Loose, Kind::Server) if method.as_str() == "connect" => Origin::Probe,
+            // Older segments file every call with no parent as a request.
+            (Origin::Request | Origin::Loose, Kind::Client) => match is_web(method) {
+                false if !is_unread() => Origin::Loose,
+                is_web => Origin::Relayed(service, is_web),
+            },
+            _ => self,
         }
     }
-}
-
-/// Whether a monitored host called the root. Some reasons fit a gap on either side, and a missing callee explains them.
-fn lacks_caller(trace: &Trace, sites: &[Site]) -> bool {
-    trace.reasons.iter().any(|reason| match reason.code.as_str() {
-        "caller_missing" | "never_claimed" => true,
-        "agent_late" | "agent_silent" | "ambiguous_join" => sites.iter().all(|site| site.beyond != Beyond::Missing),
-        _ => false,
-    })
 }
 
 impl Group {
@@ -137,10 +129,7 @@ impl Scope<'_> {
     }
 
     fn regroup(&self, mut group: Group) -> Option<Group> {
-        // Older segments file every call with no parent as a request.
-        if group.origin == Origin::Request && group.entry.is_some_and(|entry| entry.kind == Kind::Client) {
-            group.origin = Origin::Loose;
-        }
+        group.origin = group.entry.map_or(group.origin, |entry| group.origin.refined(entry));
         match self {
             Scope::Everything => Some(group),
             Scope::AnyEntry => Some(group.for_any_entry(false)),
@@ -153,42 +142,6 @@ impl Scope<'_> {
 }
 
 impl Cells {
-    pub fn add(&mut self, trace: &Trace, summary: &TraceSummary) {
-        if !summary.complete {
-            self.add_incomplete(summary);
-        }
-        load_sites(trace, &mut self.sites);
-        let origin = Origin::of(trace, &self.sites);
-        let own_ns = self.walker.own_ns(trace);
-        let facts = self.groups.entry(Group::new(Detail::Operations, summary, origin)).or_default();
-        for ((placed, &site), &own_ns) in trace.spans.iter().zip(&self.sites).zip(own_ns) {
-            let tally = facts.entry(Fact::Spans(site)).or_default();
-            tally.count_one(placed.span.failed(), placed.end_ns.map(|end_ns| end_ns.saturating_sub(placed.start_ns)));
-            tally.amount = tally.amount.saturating_add(microseconds(own_ns));
-        }
-
-        let facts = self.groups.entry(Group::new(Detail::Requests, summary, origin)).or_default();
-        facts.entry(Fact::Traces).or_default().count_one(summary.failure.is_some(), summary.duration_ns);
-        if let Some(failure) = trace.first_failure {
-            let tally = facts.entry(Fact::Failure(self.sites[failure.span as usize], failure.reason)).or_default();
-            let doubt = doubt_per_mille(failure.confidence);
-            tally.count += 1;
-            tally.amount += u64::from(1000 - doubt);
-            tally.add_examples(&[(doubt, Reverse(trace.id))]);
-        } else if let Origin::AbandonedBy(_) = origin {
-            let slowest = (0..own_ns.len()).max_by_key(|&at| own_ns[at]).unwrap_or(0);
-            let tally = facts.entry(Fact::Slowest(self.sites[slowest])).or_default();
-            tally.count += 1;
-            tally.add_examples(&[(0, Reverse(trace.id))]);
-        }
-    }
-
-    /// Also for a trace that its stamp made late. Whatever its origin, it is counted with its entry's requests.
-    pub fn add_incomplete(&mut self, summary: &TraceSummary) {
-        let facts = self.groups.entry(Group::new(Detail::Requests, summary, Origin::Request)).or_default();
-        facts.entry(Fact::Incomplete).or_default().count += 1;
-    }
-
     pub fn merge(&mut self, other: Cells) {
         if self.groups.is_empty() { *self = other } else { self.add_cells(&other, &Scope::Everything) }
     }
@@ -198,19 +151,5 @@ impl Cells {
             let facts = self.groups.entry(group).or_default();
             more.iter().for_each(|(&fact, tally)| facts.entry(fact).or_default().merge(tally));
         }
-    }
-}
-
-fn load_sites(trace: &Trace, sites: &mut Vec<Site>) {
-    sites.clear();
-    for placed in &trace.spans {
-        let operation = Operation::of(&placed.span);
-        if let Some(parent) = placed.parent.and_then(|parent| sites.get_mut(parent as usize))
-            && parent.operation.kind == Kind::Client
-        {
-            parent.beyond = Beyond::Service(operation.service);
-        }
-        let missing = operation.kind == Kind::Client && !placed.unobserved_beyond;
-        sites.push(Site { operation, beyond: if missing { Beyond::Missing } else { Beyond::Nothing } });
     }
 }

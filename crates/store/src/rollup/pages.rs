@@ -2,15 +2,16 @@
 
 use std::cmp::Reverse;
 
+use reqpath_blame::{Beyond, Site};
 use reqpath_records::{Kind, Name, TraceId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Beyond, Cells, Detail, Fact, Group, Scope, Site, Tally};
+use super::{Cells, Detail, Fact, Group, Scope, Tally};
+use crate::Bounds;
 use crate::format::names::Names;
 use crate::format::packing::{Codes, Numbering, Packer, Unpacker};
 use crate::format::{Corrupt, read_page, write_page};
-use crate::{Bounds, Operation};
 
 /// A page ends with the group that reaches this many cells.
 const PAGE_CELLS: usize = 30_000;
@@ -88,10 +89,10 @@ impl Cells {
 
 impl StoredFact {
     fn new(fact: Fact, names: &mut Numbering<Name>) -> Self {
-        let Fact::Spans(Site { operation, beyond }) = fact else { return StoredFact::Other(fact) };
-        let (service, method) = (names.number(operation.service), names.number(operation.method));
+        let Fact::Spans(Site { service, method, kind, beyond }) = fact else { return StoredFact::Other(fact) };
+        let (service, method) = (names.number(service), names.number(method));
         let beyond = if let Beyond::Service(callee) = beyond { Ok(names.number(callee)) } else { Err(beyond) };
-        StoredFact::Spans { service, method, kind: operation.kind, beyond }
+        StoredFact::Spans { service, method, kind, beyond }
     }
 
     fn resolve(&self, names: &Names) -> Option<Fact> {
@@ -99,7 +100,9 @@ impl StoredFact {
         match *self {
             StoredFact::Other(fact) => Some(fact),
             StoredFact::Spans { service, method, kind, beyond } => Some(Fact::Spans(Site {
-                operation: Operation { service: name(service)?, method: name(method)?, kind },
+                service: name(service)?,
+                method: name(method)?,
+                kind,
                 beyond: beyond.map_or_else(Some, |callee| name(callee).map(Beyond::Service))?,
             })),
         }

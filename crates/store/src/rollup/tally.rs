@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use reqpath_blame::Durations;
 use reqpath_records::TraceId;
 use serde::{Deserialize, Serialize};
 
@@ -78,7 +79,11 @@ impl Histogram {
     #[inline]
     fn add(&mut self, duration_us: u64) {
         self.sum_us = self.sum_us.saturating_add(duration_us);
-        let bucket = (((duration_us.max(1) as i64 as f32).to_bits() - ONE_BITS) >> BUCKET_SHIFT) as u8;
+        self.add_to((((duration_us.max(1) as i64 as f32).to_bits() - ONE_BITS) >> BUCKET_SHIFT) as u8);
+    }
+
+    #[inline]
+    pub fn add_to(&mut self, bucket: u8) {
         match self.counts.get_mut(usize::from(bucket).wrapping_sub(self.first_bucket.into())) {
             Some(count) => *count += 1,
             None => self.window(bucket, 1)[0] += 1,
@@ -107,17 +112,34 @@ impl Histogram {
         &mut self.counts[start..start + buckets]
     }
 
-    /// The value of this rank, counted from one, as the point of its bucket that is least wrong.
+    /// With their numbers.
+    pub fn buckets(&self) -> impl Iterator<Item = (usize, f64)> {
+        (self.first_bucket.into()..).zip(self.counts.iter().map(|&count| count as f64))
+    }
+
+    pub fn durations(&self) -> Durations {
+        let mut sums = Durations { ns: self.sum_us as f64 * 1000.0, ..Durations::default() };
+        for (bucket, count) in self.buckets().filter(|&(_, count)| count > 0.0) {
+            let value_ns = middle_ns(bucket);
+            sums +=
+                Durations { count, ns: 0.0, squares: count * value_ns * value_ns, logarithms: count * value_ns.ln() };
+        }
+        sums
+    }
+
+    /// The value of this rank, counted from one.
     fn value_ns(&self, rank: u64) -> i64 {
         let mut below = 0;
         let reaches = |count: &u64| {
             below += count;
             below >= rank
         };
-        self.counts.iter().position(reaches).map_or(0, |place| {
-            let edge_us = |bucket: u32| f64::from(f32::from_bits(ONE_BITS + (bucket.min(255) << BUCKET_SHIFT)));
-            let bucket = u32::from(self.first_bucket) + place as u32;
-            (2000.0 / (1.0 / edge_us(bucket) + 1.0 / edge_us(bucket + 1))) as i64
-        })
+        self.counts.iter().position(reaches).map_or(0, |place| middle_ns(usize::from(self.first_bucket) + place) as i64)
     }
+}
+
+/// The point of a bucket that is least wrong.
+fn middle_ns(bucket: usize) -> f64 {
+    let edge_us = |bucket: usize| f64::from(f32::from_bits(ONE_BITS + ((bucket.min(255) as u32) << BUCKET_SHIFT)));
+    2000.0 / (1.0 / edge_us(bucket) + 1.0 / edge_us(bucket + 1))
 }

@@ -60,10 +60,9 @@ impl Window {
         self.start_ns().holds(min) && self.start_ns().holds(max) && self.step_at(min) == self.step_at(max)
     }
 
-    /// Moves a stored group to the start of its step. Abandoned callees are kept whatever the entry, to be followed.
+    /// Moves a stored group to the start of its step.
     pub(super) fn regroup(&self, group: Group) -> Option<Group> {
-        let abandoned = matches!(group.origin, Origin::AbandonedBy(_));
-        (self.start_ns().holds(group.start_ns()) && (abandoned || self.admits(&group))).then(|| Group {
+        (self.start_ns().holds(group.start_ns()) && self.admits(&group)).then(|| Group {
             second: (self.query.from_ns + self.step_of(&group) as i64 * self.query.step_ns) / SECOND_NS,
             ..group.for_any_entry(!self.query.without_entries)
         })
@@ -86,12 +85,11 @@ impl Window {
     pub fn answer(&self, cells: &Cells, partial: Option<Partial>) -> Rollup {
         let mut sums = Sums::new(self.steps);
         for (group, facts) in &cells.groups {
-            for (&fact, tally) in facts {
-                sums.add_abandoned(group, fact, tally);
-                if self.admits(group) {
-                    sums.add(group, self.step_of(group), fact, tally);
-                }
-            }
+            let is_request = match group.origin {
+                Origin::Relayed(service, _) => self.query.fronts.iter().any(|front| front == service.as_str()),
+                origin => origin == Origin::Request,
+            };
+            facts.iter().for_each(|(&fact, tally)| sums.add(group, is_request, self.step_of(group), fact, tally));
         }
         sums.answer(self.query.from_ns, self.query.step_ns, partial)
     }

@@ -35,7 +35,8 @@ fn segments_of_every_version_are_read_searched_summed_and_merged() {
         for _ in 0..2 {
             assert_same(&rig.export(&Filter::default()), &rig.published);
             assert!(queries::check_searches(&rig) > 50);
-            assert_eq!(block_on(rig.store.rollup(&rollups::query(None))).unwrap(), rollup);
+            let stored = block_on(rig.store.rollup(&rollups::query(None))).unwrap();
+            assert_eq!(rollups::lasting_part(stored), rollups::lasting_part(rollup.clone()));
             rig.merge_all();
         }
     }

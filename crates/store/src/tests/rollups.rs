@@ -1,4 +1,7 @@
-use reqpath_records::{Cause, FirstFailure, Kind, MILLISECOND_NS, PlacedSpan};
+use std::collections::BTreeMap;
+
+use reqpath_blame::{Figures, Site};
+use reqpath_records::{Kind, Name, PlacedSpan};
 
 use super::*;
 
@@ -10,7 +13,7 @@ pub fn query(entry_service: Option<&str>) -> RollupQuery {
         entry_service: entry_service.map(String::from),
         entry_method: None,
         operations: true,
-        without_entries: false,
+        ..RollupQuery::default()
     }
 }
 
@@ -45,22 +48,49 @@ fn check_step(rollup: &Rollup, step: usize, traces: &[&Trace]) {
         rollup.steps[step].requests,
         requests.clone().map(|trace| (trace.root(), trace.first_failure.is_some())),
     );
-    for group in &rollup.failures {
-        let failures = requests.clone().filter_map(|trace| TraceSummary::of(trace).failure);
-        let weight = failures
-            .filter(|failure| failure.operation == group.operation)
-            .map(|failure| f64::from(failure.confidence));
-        assert_near(group.steps[step], weight.sum(), 1e-6);
-    }
+    let named = requests.clone().filter_map(|trace| TraceSummary::of(trace).failure);
+    let expected = count_by(named.map(|failure| ((failure.operation, failure.reason), 1.0)));
+    assert_eq!(failures_in(rollup, step), expected);
     let waited_ns: i64 = requests.map(|trace| trace.root().last_ns() - trace.root().start_ns).sum();
-    assert_near(rollup.time.iter().map(|spent| spent.steps[step]).sum(), waited_ns as f64, 0.001);
+    assert_near(rollup.sheet.sites.iter().map(|(_, steps)| steps[step].own_ns).sum(), waited_ns as f64, 0.001);
+    let spans = traces.iter().flat_map(|trace| &trace.spans).map(|placed| (Operation::of(&placed.span), 1.0));
+    assert_eq!(figures_in(rollup, step, |figures| figures.spans), count_by(spans));
+}
 
+fn check_graph(rollup: &Rollup, traces: &[&Trace]) {
     let spans = traces.iter().flat_map(|trace| &trace.spans).map(|placed| (placed, placed.span.failed()));
     let served = spans.clone().filter(|(placed, _)| placed.span.kind == Kind::Server);
     let service = &rollup.services[1];
-    assert_load(service.steps[step], served.filter(|(placed, _)| placed.span.instance.service() == service.service));
+    assert_load(service.load, served.filter(|(placed, _)| placed.span.instance.service() == service.service));
     let calls = spans.filter(|(placed, _)| placed.span.kind == Kind::Client).count();
-    assert_eq!(rollup.edges.iter().map(|edge| edge.steps[step].count).sum::<u64>(), calls as u64);
+    assert_eq!(rollup.edges.iter().map(|edge| edge.load.count).sum::<u64>(), calls as u64);
+}
+
+fn count_by<Key: Ord>(counts: impl Iterator<Item = (Key, f64)>) -> BTreeMap<Key, f64> {
+    let mut sums = BTreeMap::new();
+    counts.filter(|&(_, count)| count > 0.0).for_each(|(key, count)| *sums.entry(key).or_default() += count);
+    sums
+}
+
+fn operation(Site { service, method, kind, .. }: Site) -> Operation {
+    Operation { service, method, kind }
+}
+
+fn failures_in(rollup: &Rollup, step: usize) -> BTreeMap<(Operation, Name), f64> {
+    count_by(rollup.failures.iter().map(|it| ((operation(it.site), it.reason), it.steps[step])))
+}
+
+fn figures_in(rollup: &Rollup, step: usize, figure: fn(&Figures) -> f64) -> BTreeMap<Operation, f64> {
+    count_by(rollup.sheet.sites.iter().map(|(site, steps)| (operation(*site), figure(&steps[step]))))
+}
+
+/// All that every version's roll-ups hold. The first kept no addresses, and no kinds of trouble.
+pub fn lasting_part(rollup: Rollup) -> impl PartialEq + std::fmt::Debug {
+    let figures: [fn(&Figures) -> f64; 3] = [|it| it.spans, |it| it.own_ns, |it| it.durations.ns];
+    let step = |step| (failures_in(&rollup, step), figures.map(|figure| figures_in(&rollup, step, figure)));
+    let steps: Vec<_> = (0..rollup.steps.len()).map(step).collect();
+    let counts: Vec<_> = rollup.steps.iter().map(|step| (step.requests, step.traces, step.incomplete)).collect();
+    (steps, counts, rollup.entries, rollup.loose, rollup.services, rollup.edges)
 }
 
 #[test]
@@ -76,13 +106,15 @@ fn rollups_agree_with_a_scan_also_about_late_traces() {
         assert_eq!(block_on(rig.store.rollup(&query(None))).unwrap(), first);
         for entry in [None, Some("s1")] {
             let rollup = block_on(rig.store.rollup(&query(entry))).unwrap();
-            for step in 0..2 {
-                let within = |trace: &&Trace| {
-                    (trace.root().start_ns - rollup.from_ns) / rollup.step_ns == step as i64
+            let within = |steps: std::ops::Range<usize>| {
+                let is_within = |trace: &&Trace| {
+                    steps.contains(&(((trace.root().start_ns - rollup.from_ns) / rollup.step_ns) as usize))
                         && entry.is_none_or(|entry| trace.root().span.instance.service().as_str() == entry)
                 };
-                check_step(&rollup, step, &rig.published.iter().filter(within).collect::<Vec<_>>());
-            }
+                rig.published.iter().filter(is_within).collect::<Vec<_>>()
+            };
+            (0..2).for_each(|step| check_step(&rollup, step, &within(step..step + 1)));
+            check_graph(&rollup, &within(0..3));
         }
     });
 }
@@ -96,51 +128,23 @@ fn digests_change_no_answer() {
         RollupQuery { from_ns: START_NS + 3 * SECOND_NS, step_ns: 7 * SECOND_NS, operations: false, ..query(None) };
     let one_step = |query: RollupQuery| RollupQuery { step_ns: 0, ..query };
     let chart = RollupQuery { without_entries: true, ..narrow.clone() };
-    let steps_of = |query| block_on(whole.rollup(query)).map(|rollup| (rollup.steps, rollup.culprits));
+    let steps_of = |query| block_on(whole.rollup(query)).map(|rollup| (rollup.steps, rollup.failures));
     assert_eq!(steps_of(&chart), steps_of(&narrow));
     let late_start = RollupQuery { from_ns: START_NS, ..one_step(query(None)) };
     rig.at_every_stage(|rig| {
         let stepped = [query(None), query(Some("s1")), narrow.clone(), chart.clone()];
         for query in stepped.clone().into_iter().chain(stepped.map(one_step)).chain([late_start.clone()]) {
-            assert_eq!(block_on(rig.store.rollup(&query)), block_on(whole.rollup(&query)));
+            // Each segment takes its own sample of addresses, so those are left out.
+            let [parted, whole] = [&rig.store, &whole].map(|store| {
+                let rollup = block_on(store.rollup(&query)).unwrap();
+                let troubles =
+                    figures_in(&rollup, 0, |it| it.troubles.iter().map(|(_, it)| it.spans + it.passed).sum());
+                let examples: Vec<_> =
+                    rollup.failures.iter().filter(|it| it.site.kind == Kind::Server).cloned().collect();
+                (troubles, examples, rollup.steps.clone(), rollup.gaps.clone(), lasting_part(rollup))
+            });
+            assert_eq!(parted, whole);
         }
-    });
-}
-
-/// A request to `service` that spends nearly all its time in one call.
-fn waiting(rig: &mut Rig, service: &str, callee: &str, duration_ms: i64, cause: Option<&Trace>) -> Trace {
-    let end_ns = START_NS + duration_ms * MILLISECOND_NS;
-    let request = rig.traffic.span(Kind::Server, service, service, START_NS, end_ns);
-    let call =
-        PlacedSpan { parent: Some(0), ..rig.traffic.span(Kind::Client, service, callee, START_NS, end_ns - 1_000) };
-    let caused_by = cause.map(|cause| Cause { span: cause.spans[1].span.id, instance: cause.spans[1].span.instance });
-    Trace { caused_by, ..Traffic::of_spans(vec![request, call], START_NS) }
-}
-
-#[test]
-fn nested_timeouts_lead_to_the_slow_dependency() {
-    let mut rig = Rig::new(21);
-    let timeout = Some(FirstFailure { span: 1, reason: "timeout".into(), confidence: 0.5 });
-    for _ in 0..10 {
-        let front = Trace { first_failure: timeout, ..waiting(&mut rig, "front", "cart", 100, None) };
-        let cart = Trace { first_failure: timeout, ..waiting(&mut rig, "cart", "stock", 200, Some(&front)) };
-        let mut stock = waiting(&mut rig, "stock", "SELECT", 900, Some(&cart));
-        stock.spans[1].unobserved_beyond = true;
-        [front, cart, stock].into_iter().for_each(|trace| rig.commit(vec![trace]));
-    }
-    rig.at_every_stage(|rig| {
-        let rollup = block_on(rig.store.rollup(&query(Some("front")))).unwrap();
-        let name = |operation: Operation| format!("{} {}", operation.service, operation.method);
-        let blame = |group: &FailureGroup| (name(group.operation), group.reason.as_str(), group.requests, group.weight);
-        assert_eq!(
-            rollup.failures.iter().map(blame).collect::<Vec<_>>(),
-            [("front cart".into(), "timeout", 10.0, 5.0)]
-        );
-        assert_eq!(rollup.culprits.iter().map(blame).collect::<Vec<_>>(), [("stock SELECT".into(), "slow", 10.0, 5.0)]);
-        let examples = block_on(rig.store.traces(&rollup.culprits[0].examples)).unwrap();
-        assert_eq!(examples.iter().map(|trace| trace.spans[1].span.method.as_str()).collect::<Vec<_>>(), ["SELECT"; 3]);
-        assert_eq!(name(rollup.time[0].operation), "stock SELECT");
-        assert_eq!(rollup.edges.iter().map(|edge| edge.callee).collect::<Vec<_>>(), [Some("cart".into())]);
     });
 }
 

@@ -60,7 +60,7 @@ function looseCard(overview) {
 
 /** @param {import("schema").Finding} finding */
 function findingBanner({ mood, place, headline, detail, example }) {
-  if (!place) return verdict("good", headline, detail);
+  if (!place) return verdict(mood === "calm" ? "good" : "warn", headline, detail);
   const open = `Open a ${mood === "slow" ? "slow" : "failed"} request`;
   return verdict(
     mood === "slow" ? "warn" : "bad",

@@ -1,0 +1,165 @@
+//! Gathers what the model of blame needs to judge a period: its steps, those before it, and what is open now.
+
+use std::collections::BTreeMap;
+
+use futures::future::{OptionFuture, try_join_all};
+use reqpath_blame::{Accusation, Culprit, Evidence, Site, Steps, Timeline};
+use reqpath_records::{MILLISECOND_NS, Name};
+use reqpath_store::{OPERATION_GRAIN_NS, Rollup, RollupQuery};
+
+use super::tally::whole;
+use crate::Period;
+use crate::problem::Problem;
+use crate::sources::{Pulse, Sources};
+
+const GRAIN_MS: i64 = OPERATION_GRAIN_NS / MILLISECOND_NS;
+const STEPS_MAX: i64 = 24;
+/// The steps before a period cover this many times its length, and at least this long.
+const EARLIER_LENGTHS: i64 = 2;
+const EARLIER_MS_MIN: i64 = 150_000;
+/// A minute is also taken from this long before those steps, so that a long slowdown does not become what is usual.
+const DISTANCES_MS: [i64; 3] = [24 * 3_600_000, 4 * 3_600_000, 30 * 60_000];
+const DISTANT_MS: i64 = 60_000;
+
+/// Which requests are asked about.
+#[derive(Clone, Default)]
+pub(super) struct Scope {
+    pub entry_service: Option<String>,
+    pub entry_method: Option<String>,
+    pub fronts: Vec<String>,
+}
+
+pub(super) struct Inquest {
+    /// Of all that ran, and of the requests that were asked about if those are fewer.
+    pub fleet: Evidence,
+    narrowed: Option<Evidence>,
+    /// Of the requests that were asked about, like `history` and `request_counts`.
+    pub recent: Rollup,
+    pub history: Vec<Accusation>,
+    pub request_counts: Vec<f64>,
+    pub timeline: Timeline,
+    steps: Vec<Period>,
+}
+
+impl Scope {
+    pub fn is_narrowed(&self) -> bool {
+        self.entry_service.is_some() || self.entry_method.is_some()
+    }
+
+    pub async fn rollup(&self, sources: &Sources, query: RollupQuery) -> Result<Rollup, Problem> {
+        let Scope { entry_service, entry_method, fronts } = self.clone();
+        Ok(sources.traces.rollup(&RollupQuery { entry_service, entry_method, fronts, ..query }).await?)
+    }
+
+    async fn rollups(&self, sources: &Sources, queries: &[RollupQuery]) -> Result<Vec<Rollup>, Problem> {
+        try_join_all(queries.iter().map(|query| self.rollup(sources, query.clone()))).await
+    }
+}
+
+/// The distant samples, and last the recent steps, of which one begins with the period.
+fn queries(period: Period, stored: Period) -> Vec<RollupQuery> {
+    let period = period.widened(OPERATION_GRAIN_NS);
+    let earlier_ms =
+        (EARLIER_LENGTHS * period.length_ms()).max(EARLIER_MS_MIN).min(period.since_ms - stored.since_ms).max(0);
+    let step_ms = ((period.length_ms() + earlier_ms - 1) / (STEPS_MAX * GRAIN_MS) + 1) * GRAIN_MS;
+    let since_ms = (period.since_ms - (earlier_ms + step_ms - 1) / step_ms * step_ms).max(0);
+    let distant = DISTANCES_MS.into_iter().map(|distance_ms| (since_ms - distance_ms).max(stored.since_ms));
+    let mut distant: Vec<_> = distant.filter(|&from_ms| from_ms < since_ms).collect();
+    distant.dedup();
+    let distant =
+        distant.into_iter().map(|from_ms| Period { since_ms: from_ms, until_ms: since_ms.min(from_ms + DISTANT_MS) });
+    let recent =
+        RollupQuery { step_ns: step_ms.saturating_mul(MILLISECOND_NS), ..whole(Period { since_ms, ..period }, true) };
+    distant.map(|sample| whole(sample, true)).chain([recent]).collect()
+}
+
+fn steps_of(rollup: &Rollup) -> impl Iterator<Item = Period> {
+    let at_ms = |step: usize| rollup.from_ns / MILLISECOND_NS + step as i64 * (rollup.step_ns / MILLISECOND_NS);
+    (0..rollup.steps.len()).map(move |step| Period { since_ms: at_ms(step), until_ms: at_ms(step + 1) })
+}
+
+/// A step that lies mostly outside the period may hold another incident, so it is left out if the others suffice.
+fn timeline(steps: &[Period], distant: usize, period: Period, stored: Period) -> Timeline {
+    let length_ms = |step: usize, within: Period| {
+        steps[step].overlap(stored).and_then(|kept| kept.overlap(within)).map_or(0, Period::length_ms)
+    };
+    let touched = (distant..steps.len()).filter(|&step| length_ms(step, period) > 0);
+    let inside = touched.clone().filter(|&step| 2 * length_ms(step, period) >= length_ms(step, stored));
+    let suffices = 3 * inside.clone().map(|step| length_ms(step, period)).sum::<i64>() >= 2 * period.length_ms();
+    Timeline {
+        seconds: (0..steps.len()).map(|step| length_ms(step, stored) as f64 / 1e3).collect(),
+        period: if suffices { inside.collect() } else { touched.collect() },
+        distant: (0..distant).collect(),
+    }
+}
+
+fn history(rollups: &[Rollup], steps: usize) -> Vec<Accusation> {
+    let (mut history, mut first_step) = (BTreeMap::new(), 0);
+    for rollup in rollups {
+        for more in &rollup.failures {
+            let all = history.entry((more.site, more.reason));
+            let all = all.or_insert_with(|| Accusation { steps: vec![0.0; steps], ..more.clone() });
+            all.steps[first_step..][..more.steps.len()].copy_from_slice(&more.steps);
+        }
+        first_step += rollup.steps.len();
+    }
+    history.into_values().collect()
+}
+
+impl Inquest {
+    /// Also sets the scope's fronts. They seldom change, so the last ones are tried first.
+    pub async fn hold(
+        sources: &Sources,
+        scope: &mut Scope,
+        period: Period,
+        stored: Option<Period>,
+        pulse: &Pulse,
+    ) -> Result<Self, Problem> {
+        let stored = pulse.observed(stored.unwrap_or(period));
+        let queries = queries(period, stored);
+        scope.fronts = sources.fronts.lock().clone();
+        let stuck = OptionFuture::from(pulse.is_present(period).then(|| sources.stuck()));
+        let mut everything = Scope { fronts: scope.fronts.clone(), ..Scope::default() };
+        let (rollups, stuck) = tokio::join!(everything.rollups(sources, &queries), stuck);
+        let (mut rollups, stuck) = (rollups?, stuck.flatten());
+        let steps: Vec<Period> = rollups.iter().flat_map(steps_of).collect();
+        let timeline = timeline(&steps, queries.len() - 1, period, stored);
+        let evidence = |rollups: &[Rollup], stuck| {
+            let sheets: Vec<_> = rollups.iter().map(|rollup| (&rollup.sheet, rollup.steps.len())).collect();
+            Evidence::new(timeline.clone(), &sheets, stuck)
+        };
+        let mut fleet = evidence(&rollups, stuck.as_deref());
+        let fronts: Vec<String> = fleet.fronts().iter().map(Name::to_string).collect();
+        if fronts != scope.fronts {
+            (everything.fronts, scope.fronts, *sources.fronts.lock()) = (fronts.clone(), fronts.clone(), fronts);
+            rollups = everything.rollups(sources, &queries).await?;
+            fleet = evidence(&rollups, stuck.as_deref());
+        }
+        let mut narrowed = None;
+        if scope.is_narrowed() {
+            rollups = scope.rollups(sources, &queries).await?;
+            narrowed = Some(evidence(&rollups, stuck.as_deref()));
+        }
+        let request_counts = rollups.iter().flat_map(|it| &it.steps).map(|step| step.requests.count as f64).collect();
+        let history = history(&rollups, steps.len());
+        let recent = rollups.pop().expect("the recent steps are always asked for");
+        Ok(Inquest { fleet, narrowed, recent, history, request_counts, timeline, steps })
+    }
+
+    pub fn requests(&self) -> &Evidence {
+        self.narrowed.as_ref().unwrap_or(&self.fleet)
+    }
+
+    pub fn culprit(&self, site: &Site, reason: Name) -> Culprit {
+        let known = self.history.iter().find(|it| it.site == *site && it.reason == reason);
+        self.fleet.culprit(site, reason, known.map_or(&[], |it| &it.steps))
+    }
+
+    pub fn last_of(&self, steps: Steps) -> Option<Period> {
+        steps.last().map(|step| self.steps[step])
+    }
+
+    pub fn each_of(&self, steps: Steps) -> impl DoubleEndedIterator<Item = Period> {
+        steps.iter().map(|step| self.steps[step])
+    }
+}

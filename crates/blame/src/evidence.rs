@@ -1,0 +1,331 @@
+//! A period's figures as a graph of services. Both ends of each call are known exactly, so none of it depends on
+//! which request a call was linked to.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use reqpath_records::{Endpoint, Kind, Name, SECOND_NS, Stuck};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::purpose::{is_blocking, is_probe, is_web, sounds_patient};
+use crate::{Beyond, Figures, Listener, Sheet, Site, Steps};
+
+/// What usually lasts this long waits on purpose, or is too long for anyone to wait for. So does what sounds like a
+/// poll and usually lasts the shorter time.
+const PATIENT_FROM_NS: f64 = 3.0 * SECOND_NS as f64;
+const POLL_FROM_NS: f64 = 0.1 * SECOND_NS as f64;
+
+/// Who can be blamed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum Party {
+    Service(Name),
+    /// No service was ever seen to answer there.
+    Address(Endpoint),
+    /// Some callee of this service, of which not even the address was kept.
+    CalleeOf(Name),
+}
+
+/// The steps of time that evidence is kept by.
+#[derive(Clone, Debug, Default)]
+pub struct Timeline {
+    /// How much of each step is stored.
+    pub seconds: Vec<f64>,
+    /// Those that were asked about.
+    pub period: Steps,
+    /// Samples from long before, which come first.
+    pub distant: Steps,
+}
+
+/// The spans of one method: served by one service, or sent along one edge.
+pub(crate) struct Series {
+    pub method: Name,
+    pub steps: Vec<Figures>,
+    /// Of calls, the part whose other side is not in their trace. Empty if there is none.
+    pub unjoined: Vec<Figures>,
+    /// A long poll or a stream, whose duration says nothing.
+    pub is_patient: bool,
+    /// How many are open now, and have been for far longer than is usual.
+    pub stuck: f64,
+}
+
+/// Some series and their sum.
+#[derive(Default)]
+pub(crate) struct Flow {
+    pub series: Vec<Series>,
+    pub steps: Vec<Figures>,
+}
+
+pub(crate) struct Edge {
+    pub caller: Name,
+    pub callee: Party,
+    pub flow: Flow,
+    /// Some of its connections give no calls.
+    pub is_unreadable: bool,
+    /// Where calls went that were not joined, with their numbers in each step.
+    pub addresses: BTreeMap<Endpoint, Vec<f64>>,
+}
+
+pub struct Evidence {
+    pub(crate) timeline: Timeline,
+    pub(crate) served: BTreeMap<Name, Flow>,
+    /// Sorted by caller and callee.
+    pub(crate) edges: Vec<Edge>,
+    /// By service: the signs, in each step, that its host has refused connections to it.
+    pub(crate) refusals: BTreeMap<Name, Flow>,
+    /// Whether it is known what is open now.
+    pub(crate) is_live: bool,
+    /// Indexes into `edges`.
+    inbound: BTreeMap<Party, Vec<usize>>,
+    directory: Directory,
+    fronts: Vec<Name>,
+}
+
+/// Who is behind a call whose other side is not in its trace.
+#[derive(Default)]
+struct Directory {
+    listeners: FxHashMap<Endpoint, Vec<(Listener, u64)>>,
+    /// By caller and method: the busiest callee, with its calls.
+    usual: FxHashMap<[Name; 2], (Name, f64)>,
+}
+
+impl fmt::Display for Party {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Party::Service(service) => service.fmt(f),
+            Party::Address(address) => address.fmt(f),
+            Party::CalleeOf(caller) => write!(f, "a callee of {caller}"),
+        }
+    }
+}
+
+impl Timeline {
+    /// Those for which anything is stored.
+    pub(crate) fn all(&self) -> Steps {
+        (0..self.seconds.len()).filter(|&step| self.seconds[step] > 0.0).collect()
+    }
+
+    pub(crate) fn recent(&self) -> Steps {
+        self.all() - self.distant
+    }
+}
+
+impl Directory {
+    fn learn(&mut self, sheet: &Sheet) {
+        for &(listener, count) in &sheet.listeners {
+            self.listeners.entry(listener.address).or_default().push((listener, count));
+        }
+        for (site, steps) in &sheet.sites {
+            if let Beyond::Service(callee) = site.beyond {
+                let calls = steps.iter().map(|figures| figures.spans).sum();
+                let usual = self.usual.entry([site.service, site.method]).or_insert((callee, calls));
+                *usual = if calls > usual.1 { (callee, calls) } else { *usual };
+            }
+        }
+    }
+
+    /// A loopback address means something else on each host.
+    fn listener(&self, caller: Name, address: Endpoint) -> Option<Name> {
+        let known = self.listeners.get(&address)?;
+        let (best, _) = known.iter().max_by_key(|(listener, count)| (listener.seen_by == caller, count))?;
+        let is_only = known.iter().all(|(other, _)| other.service == best.service);
+        (best.seen_by == caller || is_only || !address.ip().is_loopback()).then_some(best.service)
+    }
+
+    fn party(&self, site: &Site) -> Party {
+        let usual = || self.usual.get(&[site.service, site.method]).map(|&(callee, _)| Party::Service(callee));
+        match site.beyond {
+            _ if site.kind == Kind::Server => Party::Service(site.service),
+            Beyond::Service(callee) => Party::Service(callee),
+            Beyond::MissingAt(address) | Beyond::UnobservedAt(address) => {
+                self.listener(site.service, address).map_or(Party::Address(address), Party::Service)
+            }
+            Beyond::Missing => usual().unwrap_or(Party::CalleeOf(site.service)),
+            Beyond::Nothing => Party::CalleeOf(site.service),
+        }
+    }
+}
+
+impl Flow {
+    fn add(&mut self, site: &Site, first_step: usize, steps: &[Figures], length: usize) {
+        let add_to = |sums: &mut Vec<Figures>| {
+            sums.resize(length, Figures::default());
+            sums[first_step..].iter_mut().zip(steps).for_each(|(sum, more)| *sum += more);
+        };
+        add_to(&mut self.steps);
+        let series = self.series_mut(site.method, length);
+        add_to(&mut series.steps);
+        if site.kind == Kind::Client && !matches!(site.beyond, Beyond::Service(_)) {
+            add_to(&mut series.unjoined);
+        }
+    }
+
+    fn series_mut(&mut self, method: Name, length: usize) -> &mut Series {
+        self.steps.resize(length, Figures::default());
+        let at = self.series.binary_search_by_key(&method, |series| series.method).unwrap_or_else(|at| {
+            let steps = vec![Figures::default(); length];
+            self.series.insert(at, Series { method, steps, unjoined: Vec::new(), is_patient: false, stuck: 0.0 });
+            at
+        });
+        &mut self.series[at]
+    }
+
+    /// What has never been seen to end may be a stream, and so may what is older than the present trouble.
+    fn note_stuck(&mut self, stuck: &Stuck, length: usize) {
+        let series = self.series_mut(stuck.method, length);
+        let is_quick = series.quick_ns().is_some_and(|quick_ns| 4.0 * quick_ns < stuck.oldest_age_ns as f64);
+        if stuck.method.as_str() == "connect" || is_quick && !series.is_patient && !sounds_patient(stuck.method) {
+            series.stuck += f64::from(stuck.count);
+        }
+    }
+
+    pub fn stuck(&self) -> f64 {
+        self.series.iter().map(|series| series.stuck).sum()
+    }
+
+    pub fn over(&self, steps: Steps) -> Figures {
+        Figures::sum(steps.iter().filter_map(|step| self.steps.get(step)))
+    }
+}
+
+impl Series {
+    /// The mean duration in the quicker steps.
+    fn quick_ns(&self) -> Option<f64> {
+        let ended = self.steps.iter().filter(|figures| figures.durations.count > 0.0);
+        let mut means_ns: Vec<f64> = ended.map(|figures| figures.durations.mean_ns()).collect();
+        means_ns.sort_by(f64::total_cmp);
+        means_ns.get(means_ns.len() / 8).copied()
+    }
+
+    fn find_patience(&mut self) {
+        let from_ns = if sounds_patient(self.method) { POLL_FROM_NS } else { PATIENT_FROM_NS };
+        self.is_patient = is_blocking(self.method) || self.quick_ns().is_some_and(|quick_ns| quick_ns >= from_ns);
+    }
+}
+
+impl Evidence {
+    /// The sheets follow each other on the timeline, each with its number of steps. `stuck` is by service, and `None`
+    /// unless the period reaches the present.
+    pub fn new(timeline: Timeline, sheets: &[(&Sheet, usize)], stuck: Option<&[(Name, Stuck)]>) -> Self {
+        let (mut directory, length) = (Directory::default(), timeline.seconds.len());
+        sheets.iter().for_each(|(sheet, _)| directory.learn(sheet));
+        let (mut served, mut edges) = (BTreeMap::<Name, Flow>::new(), BTreeMap::new());
+        let (mut refusals, mut first_step) = (BTreeMap::<Name, Flow>::new(), 0);
+        for &(sheet, sheet_steps) in sheets {
+            for (site, steps) in &sheet.sites {
+                if site.kind == Kind::Server {
+                    let flows = if site.method.as_str() == "connect" { &mut refusals } else { &mut served };
+                    flows.entry(site.service).or_default().add(site, first_step, steps, length);
+                    continue;
+                }
+                let edge = edge_of(&mut edges, &directory, site, length);
+                edge.flow.add(site, first_step, steps, length);
+                if let Some(address) = site.address() {
+                    let calls = edge.addresses.entry(address).or_insert_with(|| vec![0.0; length]);
+                    calls[first_step..].iter_mut().zip(steps).for_each(|(calls, more)| *calls += more.spans);
+                }
+            }
+            first_step += sheet_steps;
+        }
+        let newest = sheets.last().map(|&(sheet, _)| sheet);
+        for site in newest.iter().flat_map(|sheet| &sheet.unreadable).filter(|site| site.kind == Kind::Client) {
+            edge_of(&mut edges, &directory, site, length).is_unreadable = true;
+        }
+        let flows = served.values_mut().chain(edges.values_mut().map(|edge| &mut edge.flow));
+        flows.flat_map(|flow| &mut flow.series).for_each(Series::find_patience);
+        for (service, stuck @ Stuck { kind, method, peer, .. }) in stuck.into_iter().flatten() {
+            let site = Site {
+                service: *service,
+                method: *method,
+                kind: *kind,
+                beyond: peer.map_or(Beyond::Nothing, Beyond::MissingAt),
+            };
+            match kind {
+                Kind::Server => served.entry(*service).or_default().note_stuck(stuck, length),
+                Kind::Client => edge_of(&mut edges, &directory, &site, length).flow.note_stuck(stuck, length),
+            }
+        }
+        let edges: Vec<Edge> = edges.into_values().collect();
+        let mut inbound = BTreeMap::<_, Vec<_>>::new();
+        edges.iter().enumerate().for_each(|(at, edge)| inbound.entry(edge.callee).or_default().push(at));
+        let mut evidence = Evidence {
+            timeline,
+            served,
+            edges,
+            inbound,
+            refusals,
+            is_live: stuck.is_some(),
+            directory,
+            fronts: Vec::new(),
+        };
+        evidence.fronts = newest.map_or_else(Vec::new, |sheet| evidence.find_fronts(sheet));
+        evidence
+    }
+
+    /// The services whose own requests cannot be read and come from outside, so that their calls stand in for those.
+    pub fn fronts(&self) -> &[Name] {
+        &self.fronts
+    }
+
+    fn find_fronts(&self, sheet: &Sheet) -> Vec<Name> {
+        let is_front = |&&(service, relays_web): &&(Name, bool)| {
+            let is_marked = sheet.unreadable.iter().any(|site| site.kind == Kind::Server && site.service == service);
+            let mut served = self.served.get(&service).into_iter().flat_map(|flow| &flow.series);
+            let is_inner = self.edges_to(Party::Service(service)).any(|edge| edge.is_unreadable);
+            !is_inner && (is_marked || relays_web && served.all(|series| is_probe(series.method)))
+        };
+        sheet.relays.iter().filter(is_front).map(|&(service, _)| service).collect()
+    }
+
+    /// Whether its answers are the first on a request's way that can be read.
+    pub(crate) fn is_first_readable(&self, service: Name) -> bool {
+        let is_read =
+            |caller| self.served.get(&caller).is_some_and(|flow| flow.series.iter().any(|it| is_web(it.method)));
+        let is_entry = |caller| self.edges_to(Party::Service(caller)).next().is_none();
+        self.edges_to(Party::Service(service)).all(|edge| !is_read(edge.caller) && is_entry(edge.caller))
+    }
+
+    /// The service itself for a request, and the callee for a call.
+    pub fn party(&self, site: &Site) -> Party {
+        self.directory.party(site)
+    }
+
+    pub(crate) fn edges_from(&self, caller: Name) -> &[Edge] {
+        let from = self.edges.partition_point(|edge| edge.caller < caller);
+        &self.edges[from..][..self.edges[from..].partition_point(|edge| edge.caller == caller)]
+    }
+
+    pub(crate) fn edges_to(&self, callee: Party) -> impl Iterator<Item = &Edge> {
+        self.inbound.get(&callee).into_iter().flatten().map(|&at| &self.edges[at])
+    }
+
+    /// Whether calls lead from one service to another, in any number of hops.
+    pub(crate) fn reaches(&self, from: Name, to: Name) -> bool {
+        let (mut seen, mut waiting) = (FxHashSet::from_iter([to]), vec![to]);
+        while let Some(callee) = waiting.pop() {
+            waiting.extend(self.edges_to(Party::Service(callee)).map(|edge| edge.caller).filter(|&it| seen.insert(it)));
+        }
+        seen.contains(&from)
+    }
+
+    pub(crate) fn edge(&self, caller: Name, callee: Party) -> Option<&Edge> {
+        self.edges_from(caller).iter().find(|edge| edge.callee == callee)
+    }
+
+    pub(crate) fn served_by(&self, party: Party) -> Option<&Flow> {
+        let Party::Service(service) = party else { return None };
+        self.served.get(&service)
+    }
+}
+
+fn edge_of<'a>(
+    edges: &'a mut BTreeMap<(Name, Party), Edge>,
+    directory: &Directory,
+    site: &Site,
+    length: usize,
+) -> &'a mut Edge {
+    let (caller, callee) = (site.service, directory.party(site));
+    edges.entry((caller, callee)).or_insert_with(|| {
+        let flow = Flow { series: Vec::new(), steps: vec![Figures::default(); length] };
+        Edge { caller, callee, flow, is_unreadable: false, addresses: BTreeMap::new() }
+    })
+}

@@ -1,0 +1,89 @@
+//! What earlier traces have taught about errors.
+
+use reqpath_records::{Name, Span};
+use rustc_hash::FxHashMap;
+
+const ENTRIES_MAX: usize = 1 << 14;
+/// An error is routine once requests have got past it this many times more often than they have not. The bounds say
+/// how long each verdict outlasts a change.
+const ROUTINE_FROM: i16 = 4;
+const BALANCE_MIN: i16 = -16;
+const BALANCE_MAX: i16 = 512;
+const TEACHING_CONFIDENCE_MIN: f32 = 0.9;
+/// In an incident even links that are called sure go astray this often.
+const STRAY_SHARE_MIN: f32 = 0.02;
+const FAILURES_REMEMBERED: f32 = 256.0;
+
+#[derive(Default)]
+pub(crate) struct Experience {
+    /// How many more requests succeeded after an error than failed.
+    balances: FxHashMap<Error, i16>,
+    /// By service and method.
+    failures: FxHashMap<[Name; 2], Failures>,
+}
+
+#[derive(PartialEq, Eq, Hash)]
+struct Error {
+    request: [Name; 2],
+    call: Name,
+    status: u16,
+    /// The request began no other call afterwards.
+    is_last: bool,
+}
+
+#[derive(Default)]
+struct Failures {
+    all: f32,
+    own: f32,
+    /// How many failed calls are expected to have been linked to the wrong request.
+    strays: f32,
+}
+
+fn operation(request: &Span) -> [Name; 2] {
+    [request.instance.service(), request.method]
+}
+
+impl Error {
+    fn new(request: &Span, call: &Span, is_last: bool) -> Self {
+        Error { request: operation(request), call: call.method, status: call.status, is_last }
+    }
+}
+
+impl Experience {
+    pub fn note_error(&mut self, request: &Span, call: &Span, is_last: bool, link_confidence: f32) {
+        if self.balances.len() >= ENTRIES_MAX {
+            self.balances.clear();
+        }
+        if link_confidence >= TEACHING_CONFIDENCE_MIN {
+            let balance = self.balances.entry(Error::new(request, call, is_last)).or_default();
+            *balance = (*balance + if request.failed() { -1 } else { 1 }).clamp(BALANCE_MIN, BALANCE_MAX);
+        }
+    }
+
+    pub fn is_routine(&self, request: &Span, call: &Span, is_last: bool) -> bool {
+        self.balances.get(&Error::new(request, call, is_last)).is_some_and(|&balance| balance >= ROUTINE_FROM)
+    }
+
+    pub fn note_passed_on(&mut self, request: &Span, link_confidence: f32) {
+        self.failures_of(request).strays += (1.0 - link_confidence).max(STRAY_SHARE_MIN);
+    }
+
+    /// Returns the chance that it really is one, and not a request whose failed call was linked to another.
+    pub fn note_own_error(&mut self, request: &Span) -> f32 {
+        let failures = self.failures_of(request);
+        failures.own += 1.0;
+        failures.own / (failures.own + failures.strays)
+    }
+
+    fn failures_of(&mut self, request: &Span) -> &mut Failures {
+        if self.failures.len() >= ENTRIES_MAX {
+            self.failures.clear();
+        }
+        let failures = self.failures.entry(operation(request)).or_default();
+        if failures.all >= FAILURES_REMEMBERED {
+            *failures = Failures { all: failures.all / 2.0, own: failures.own / 2.0, strays: failures.strays / 2.0 };
+        }
+        failures.all += 1.0;
+        failures
+    }
+}

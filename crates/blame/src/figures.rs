@@ -1,0 +1,198 @@
+//! What roll-ups say of each place, step by step: all that the verdict on a period rests on.
+
+use std::ops::AddAssign;
+
+use reqpath_records::{Endpoint, Kind, Name, PlacedSpan, TraceId};
+use serde::{Deserialize, Serialize};
+
+use crate::Trouble;
+
+/// Hidden answers are told apart by size, to this many bytes and in this many classes. Errors are short.
+const SIZE_GRAIN_BYTES: u32 = 8;
+const SIZE_CLASS_MAX: u32 = 200;
+
+/// Where spans ran. As in a span, `service` is the side that recorded them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Site {
+    pub service: Name,
+    pub method: Name,
+    pub kind: Kind,
+    pub beyond: Beyond,
+}
+
+/// What lies on the other side of a client span. Roll-ups store it by position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Beyond {
+    /// A server span, or a call to a peer with no agent whose address was not kept.
+    Nothing,
+    Service(Name),
+    /// The callee's side is in another trace, or was lost.
+    Missing,
+    /// Like `Missing` and `Nothing`, with the address.
+    MissingAt(Endpoint),
+    UnobservedAt(Endpoint),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Figures {
+    pub spans: f64,
+    pub durations: Durations,
+    /// Those in requests' traces, and their own time on the critical paths.
+    pub in_requests: f64,
+    pub own_ns: f64,
+    pub troubles: Vec<(Trouble, Troubled)>,
+    /// Calls whose outcome is hidden, by the [`size_class`] of their answers.
+    pub hidden: Vec<f64>,
+}
+
+/// Sums over the spans that ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Durations {
+    pub count: f64,
+    pub ns: f64,
+    pub squares: f64,
+    pub logarithms: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Troubled {
+    pub spans: f64,
+    /// Calls whose request was seen to succeed all the same.
+    pub passed: f64,
+    pub ns: f64,
+}
+
+/// Failed requests whose traces name one site for one reason.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Accusation {
+    pub site: Site,
+    pub reason: Name,
+    pub requests: f64,
+    /// Each request counts by its first failure's confidence.
+    pub weight: f64,
+    /// The requests in each step.
+    pub steps: Vec<f64>,
+    /// The surest and then the newest first.
+    pub examples: Vec<TraceId>,
+}
+
+/// A service that was seen to answer at an address, as `seen_by` knows that address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Listener {
+    pub address: Endpoint,
+    pub service: Name,
+    pub seen_by: Name,
+}
+
+/// One roll-up's figures.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sheet {
+    /// Sorted, with an item for each step.
+    pub sites: Vec<(Site, Vec<Figures>)>,
+    /// Each with how often it was in a sample.
+    pub listeners: Vec<(Listener, u64)>,
+    /// The sites of connections whose calls cannot be read.
+    pub unreadable: Vec<Site>,
+    /// The services that made calls for no request that was seen, each with whether any was HTTP or gRPC.
+    pub relays: Vec<(Name, bool)>,
+}
+
+/// Zero where the size is not known.
+pub fn size_class(bytes: u32) -> u8 {
+    bytes.div_ceil(SIZE_GRAIN_BYTES).min(SIZE_CLASS_MAX) as u8
+}
+
+impl Site {
+    /// As if it had no child.
+    #[inline]
+    pub fn alone(PlacedSpan { span, unobserved_beyond, .. }: &PlacedSpan) -> Self {
+        let beyond = match (span.kind, unobserved_beyond) {
+            (Kind::Server, _) => Beyond::Nothing,
+            (Kind::Client, true) => Beyond::UnobservedAt(span.peer),
+            (Kind::Client, false) => Beyond::MissingAt(span.peer),
+        };
+        Site { service: span.instance.service(), method: span.method, kind: span.kind, beyond }
+    }
+
+    /// Replaces `sites` with those of a trace's spans.
+    pub fn load(spans: &[PlacedSpan], sites: &mut Vec<Site>) {
+        sites.clear();
+        for placed in spans {
+            let site = Site::alone(placed);
+            if let Some(call) = placed.parent.and_then(|parent| sites.get_mut(parent as usize))
+                && call.kind == Kind::Client
+            {
+                call.beyond = Beyond::Service(site.service);
+            }
+            sites.push(site);
+        }
+    }
+
+    pub fn address(&self) -> Option<Endpoint> {
+        match self.beyond {
+            Beyond::MissingAt(address) | Beyond::UnobservedAt(address) => Some(address),
+            _ => None,
+        }
+    }
+}
+
+impl Durations {
+    pub fn mean_ns(&self) -> f64 {
+        self.ns / self.count.max(1.0)
+    }
+
+    pub(crate) fn variance(&self) -> f64 {
+        (self.squares / self.count.max(1.0) - self.mean_ns().powi(2)).max(0.0)
+    }
+
+    /// The geometric mean, which a few very slow spans barely move.
+    pub(crate) fn typical_ns(&self) -> f64 {
+        (self.logarithms / self.count.max(1.0)).exp()
+    }
+}
+
+impl Figures {
+    pub(crate) fn troubled(&self, kinds: &[Trouble]) -> Troubled {
+        let mut sum = Troubled::default();
+        self.troubles.iter().filter(|(kind, _)| kinds.contains(kind)).for_each(|&(_, more)| sum += more);
+        sum
+    }
+
+    pub fn add_trouble(&mut self, kind: Trouble, more: Troubled) {
+        match self.troubles.binary_search_by_key(&kind, |&(kind, _)| kind) {
+            Ok(at) => self.troubles[at].1 += more,
+            Err(at) => self.troubles.insert(at, (kind, more)),
+        }
+    }
+
+    pub(crate) fn sum<'a>(all: impl IntoIterator<Item = &'a Figures>) -> Figures {
+        let mut sum = Figures::default();
+        all.into_iter().for_each(|more| sum += more);
+        sum
+    }
+}
+
+impl AddAssign for Durations {
+    fn add_assign(&mut self, more: Durations) {
+        (self.count, self.ns) = (self.count + more.count, self.ns + more.ns);
+        (self.squares, self.logarithms) = (self.squares + more.squares, self.logarithms + more.logarithms);
+    }
+}
+
+impl AddAssign for Troubled {
+    fn add_assign(&mut self, more: Troubled) {
+        (self.spans, self.passed, self.ns) = (self.spans + more.spans, self.passed + more.passed, self.ns + more.ns);
+    }
+}
+
+impl AddAssign<&Figures> for Figures {
+    fn add_assign(&mut self, more: &Figures) {
+        self.spans += more.spans;
+        self.durations += more.durations;
+        self.in_requests += more.in_requests;
+        self.own_ns += more.own_ns;
+        more.troubles.iter().for_each(|&(kind, more)| self.add_trouble(kind, more));
+        self.hidden.resize(self.hidden.len().max(more.hidden.len()), 0.0);
+        self.hidden.iter_mut().zip(&more.hidden).for_each(|(sum, more)| *sum += more);
+    }
+}

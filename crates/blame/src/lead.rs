@@ -1,0 +1,192 @@
+//! Whether the calls along one edge have changed in a way that explains their caller's trouble.
+
+use crate::change::{BROKEN, Change};
+use crate::evidence::Edge;
+use crate::inquiry::{Inquiry, NEARLY, SURE_FROM, TOSS_UP};
+use crate::{Doubt, Fault, Party, Trouble};
+use reqpath_records::Name;
+
+/// One failed call may have served a batch, so it explains up to this many failures.
+const FAILURES_PER_CALL_MAX: f64 = 50.0;
+const BATCHES_MIN: f64 = 8.0;
+const BROKEN_CALLS_MIN: f64 = 3.0;
+/// Errors that requests get past this often are no cause of failures.
+const PASSED_SHARE_MAX: f64 = 0.8;
+/// Calls that have stopped, were turned down or look different explain failures if there are this many for each.
+const CALLS_PER_FAILURE_MIN: f64 = 0.25;
+/// Broken calls explain waiting, through retries and fall-backs, if they are this share of the edge.
+const BROKEN_SHARE_MIN: f64 = 0.05;
+/// Slower calls can fill a pool or a backlog only if they keep about one more connection or worker busy.
+const BUSY_ADDED_MIN: f64 = 0.4;
+const QUEUEING_FACTOR: f64 = 4.0;
+const SUSPICIOUS_FACTOR: f64 = 2.0;
+
+/// What a service is accused of, over the hot steps.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Complaint {
+    /// This many failed requests.
+    Errors(f64),
+    /// This much added time, in nanoseconds.
+    Waiting(f64),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Lead {
+    pub fault: Fault,
+    pub method: Option<Name>,
+    /// What the callee is accused of in turn.
+    pub complaint: Complaint,
+    /// The strongest lead is followed. Up to 1 it is the share of the complaint that is explained.
+    pub strength: f64,
+    pub doubt: Option<(Doubt, f64)>,
+}
+
+impl Lead {
+    pub fn new(fault: Fault, complaint: Complaint) -> Self {
+        Lead { fault, method: None, complaint, strength: 1.0, doubt: None }
+    }
+}
+
+impl Inquiry<'_> {
+    pub fn lead(&self, edge: &Edge, complaint: Complaint) -> Option<Lead> {
+        let change = self.change(edge);
+        let leads = [
+            self.hanging(edge, &change),
+            self.breaking(edge, &change, complaint),
+            self.slowing(edge, &change, complaint),
+            self.answering_oddly(edge, &change, complaint),
+        ];
+        leads.into_iter().flatten().max_by(|a, b| a.strength.total_cmp(&b.strength))
+    }
+
+    fn hanging(&self, edge: &Edge, change: &Change) -> Option<Lead> {
+        let stuck = edge.flow.stuck() + change.since_onset().excess(&[Trouble::NoEnd]);
+        let own = self.evidence.served.get(&edge.caller);
+        let own_stuck =
+            own.map_or(0.0, |flow| flow.stuck() + flow.over(self.contrast.hot).troubled(&[Trouble::NoEnd]).spans);
+        // One worker, or one connection, may hold up all the rest.
+        let counts = stuck >= BROKEN_CALLS_MIN || stuck > 0.0 && own_stuck >= BROKEN_CALLS_MIN;
+        let worst = edge.flow.series.iter().max_by_key(|series| series.stuck as u64)?;
+        let fault = if worst.method.as_str() == "connect" { Fault::Unreachable } else { Fault::Hangs };
+        let strength = 1.0 + stuck / (stuck + own_stuck + 1.0);
+        counts.then_some(Lead { strength, ..Lead::new(fault, Complaint::Waiting(0.0)) })
+    }
+
+    /// Calls that fail, or that have stopped after some failed: a closed channel, an open circuit breaker, or a
+    /// balancer whose health checks fail.
+    fn breaking(&self, edge: &Edge, change: &Change, complaint: Complaint) -> Option<Lead> {
+        use Trouble::*;
+        let faults = [(Refused, Fault::Refuses), (Unreachable, Fault::Unreachable), (Dropped, Fault::Drops)];
+        let faults =
+            faults.into_iter().chain([(Error, Fault::Errors), (Throttled, Fault::Throttles), (GaveUp, Fault::Hangs)]);
+        let faults: Vec<_> = faults.filter(|&(kind, _)| kind != GaveUp || !self.is_impatient(edge)).collect();
+        let kinds: Vec<_> = faults.iter().map(|&(kind, _)| kind).collect();
+        let (broken, lost) = (change.excess(&kinds), self.lost_calls(edge));
+        let onset = change.since_onset();
+        let refusals = onset.excess(&[Refused, Unreachable]);
+        let was_broken = refusals > 0.0 || onset.excess(&kinds) >= BROKEN_CALLS_MIN;
+        let troubled = change.now.troubled(&kinds);
+        let is_batched = |requests: f64| {
+            broken >= BATCHES_MIN.max(requests / FAILURES_PER_CALL_MAX) && troubled.passed < 0.2 * troubled.spans
+        };
+        let strength = match complaint {
+            Complaint::Errors(_) if broken >= 20.0 && troubled.passed >= PASSED_SHARE_MAX * troubled.spans => {
+                return None;
+            }
+            Complaint::Errors(requests) if was_broken && lost >= CALLS_PER_FAILURE_MIN * requests => lost / requests,
+            Complaint::Errors(requests) if broken >= BROKEN_CALLS_MIN.max(CALLS_PER_FAILURE_MIN * requests) => {
+                broken / requests
+            }
+            Complaint::Errors(requests) if is_batched(requests) => broken / requests,
+            // With nothing to compare with, it is enough that all calls are refused.
+            Complaint::Errors(_) if refusals > 0.0 && self.contrast.calm.is_empty() => 1.0,
+            Complaint::Errors(_) => return None,
+            Complaint::Waiting(_) => {
+                let share = (broken + lost) / (change.now.spans + lost).max(1.0);
+                Some(share).filter(|&share| was_broken && share >= BROKEN_SHARE_MIN && broken + lost >= 10.0)?
+            }
+        };
+        // A dead callee drops the calls that it had, and then refuses the few that are still tried.
+        let weight = |kind| onset.excess(&[kind]) * if kind == Refused { 20.0 } else { 1.0 };
+        let &(kind, fault) = faults.iter().max_by(|a, b| weight(a.0).total_cmp(&weight(b.0)))?;
+        let is_unconfirmed = self.contrast.calm.is_empty() && broken < BROKEN_CALLS_MIN * BROKEN_CALLS_MIN;
+        Some(Lead {
+            method: change.worst_method(&[kind]),
+            strength: 1.5 * strength.min(1.0),
+            doubt: is_unconfirmed.then_some((Doubt::OtherEnd(Party::Service(edge.caller)), TOSS_UP)),
+            ..Lead::new(fault, Complaint::Errors(broken.max(BROKEN_CALLS_MIN)))
+        })
+    }
+
+    /// Calls that are given up sooner than they usually end say nothing against their callee.
+    pub fn is_impatient(&self, edge: &Edge) -> bool {
+        let change = self.change(edge);
+        let (gave_up, usual) = (change.now.troubled(&[Trouble::GaveUp]), change.usual.durations);
+        // Older agents report a dropped connection as given up. Refusals or silence follow it.
+        let is_alive = self.lost_calls(edge) <= 2.0 * gave_up.spans && change.excess(&BROKEN[2..4]) == 0.0;
+        is_alive && gave_up.spans > 0.0 && gave_up.ns / gave_up.spans <= usual.mean_ns() + 2.0 * usual.variance().sqrt()
+    }
+
+    /// Calls that take the added time themselves, or are slow enough to make requests queue for them.
+    fn slowing(&self, edge: &Edge, change: &Change, complaint: Complaint) -> Option<Lead> {
+        let delays = [change.since_onset().delay(), change.delay()];
+        let delay = delays[usize::from(delays[0].added_ns < 2.0 * delays[1].added_ns)];
+        let (factor, is_busy) = (delay.factor(), self.could_fill_a_pool(delay.added_ns));
+        let covered = match complaint {
+            Complaint::Waiting(added_ns) if added_ns > 0.0 => (delay.added_ns / added_ns).min(1.0),
+            _ => 0.0,
+        };
+        let takes_it = covered >= 0.5 && factor >= 1.5;
+        let queues = is_busy && factor >= if covered >= 0.15 { SUSPICIOUS_FACTOR } else { QUEUEING_FACTOR };
+        // A caller that stalls sends its calls in bursts, which are slow only for itself.
+        let is_only_for_it = || {
+            let others = self.evidence.edges_to(edge.callee).filter(|other| other.caller != edge.caller);
+            let alike = others.filter(|other| other.flow.series.iter().any(|it| Some(it.method) == delay.method));
+            let others: Vec<_> = alike.map(|other| self.change(other)).filter(|it| it.now.spans >= 50.0).collect();
+            !others.is_empty() && others.iter().all(|other| other.delay().factor() < 1.5)
+        };
+        let confidence = || if is_only_for_it() && factor < 5.0 * QUEUEING_FACTOR { TOSS_UP } else { NEARLY };
+        (takes_it || queues).then(|| Lead {
+            method: delay.method,
+            strength: covered.max(0.8 * (1.0 - self.hot_ns() / (self.hot_ns() + delay.added_ns))),
+            doubt: (!takes_it)
+                .then(|| (Doubt::OtherEnd(Party::Service(edge.caller)), confidence()))
+                .filter(|it| it.1 < NEARLY),
+            ..Lead::new(Fault::Slow, Complaint::Waiting(delay.added_ns))
+        })
+    }
+
+    pub fn could_fill_a_pool(&self, busy_ns: f64) -> bool {
+        busy_ns >= BUSY_ADDED_MIN * self.hot_ns()
+    }
+
+    pub fn is_suspiciously_slow(&self, change: &Change) -> bool {
+        let delay = change.delay();
+        delay.factor() >= SUSPICIOUS_FACTOR && self.could_fill_a_pool(delay.added_ns)
+    }
+
+    /// Answers that are no errors on their face, but came with the failures: rejections, and hidden ones of a new size.
+    fn answering_oddly(&self, edge: &Edge, change: &Change, complaint: Complaint) -> Option<Lead> {
+        let Complaint::Errors(requests) = complaint else { return None };
+        let needed = BROKEN_CALLS_MIN.max(CALLS_PER_FAILURE_MIN * requests);
+        let (rejected, odd) = (change.excess(&[Trouble::Rejected]), change.new_sizes().unwrap_or(0.0));
+        let troubled = change.now.troubled(&[Trouble::Rejected]);
+        let (fault, count, doubt) = if odd >= needed {
+            (Fault::Errors, odd, (Doubt::JudgedBySize, SURE_FROM + 0.1))
+        } else if rejected >= needed && troubled.passed < PASSED_SHARE_MAX * troubled.spans {
+            // It is the caller's fault if it asks wrongly, but several callers do not begin to at once.
+            let callers =
+                self.evidence.edges_to(edge.callee).filter(|it| self.change(it).excess(&[Trouble::Rejected]) > 0.0);
+            let confidence = if callers.count() > 1 { NEARLY } else { TOSS_UP };
+            (Fault::Rejects, rejected, (Doubt::OtherEnd(Party::Service(edge.caller)), confidence))
+        } else {
+            return None;
+        };
+        Some(Lead {
+            method: change.worst_method(&[Trouble::Rejected]),
+            strength: (count / requests).min(1.0),
+            doubt: Some(doubt),
+            ..Lead::new(fault, Complaint::Errors(count))
+        })
+    }
+}

@@ -1,0 +1,162 @@
+//! Counts one trace into the cells. A span that went well costs one look-up.
+
+use std::cmp::Reverse;
+
+use reqpath_blame::{Beyond, Listener, Site, Trouble, is_hidden, size_class};
+use reqpath_records::{Endpoint, Kind, Name, PlacedSpan, Trace};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::tally::microseconds;
+use super::{Cells, Detail, Fact, Group, Origin};
+use crate::TraceSummary;
+use crate::critical_path::Walker;
+use crate::format::doubt_per_mille;
+
+/// A crawler calls endless addresses, so a segment keeps only this many of each service's.
+const ADDRESSES_MAX: usize = 32;
+/// Who listens where is learned from a segment's first traces, and then from one in this many.
+const LISTENER_STRIDE: u64 = 32;
+const LISTENERS_MAX: usize = 192;
+
+#[derive(Clone, Default)]
+pub(super) struct Scratch {
+    sites: Vec<Site>,
+    walker: Walker,
+    addresses: FxHashMap<Name, FxHashSet<Endpoint>>,
+    traces: u64,
+}
+
+impl Origin {
+    fn of(trace: &Trace, sites: &[Site]) -> Self {
+        match (trace.root().span.kind, trace.caused_by) {
+            (Kind::Server, Some(cause)) => Origin::AbandonedBy(cause.instance.service()),
+            (Kind::Server, None) if !lacks_caller(trace, sites) => Origin::Request,
+            _ => Origin::Loose,
+        }
+    }
+}
+
+/// Whether a monitored host called the root. Some reasons fit a gap on either side, and a missing callee explains them.
+fn lacks_caller(trace: &Trace, sites: &[Site]) -> bool {
+    trace.reasons.iter().any(|reason| match reason.code.as_str() {
+        "caller_missing" | "never_claimed" => true,
+        "agent_late" | "agent_silent" | "ambiguous_join" => {
+            !sites.iter().any(|it| matches!(it.beyond, Beyond::MissingAt(_)))
+        }
+        _ => false,
+    })
+}
+
+impl Cells {
+    pub fn add(&mut self, trace: &Trace, summary: &TraceSummary) {
+        self.add_listeners(trace, summary);
+        let root = &trace.root().span;
+        if root.is_blind_mark() {
+            for placed in &trace.spans {
+                self.count_for_all(Detail::Operations, summary, Fact::Unreadable(Site::alone(placed)));
+            }
+            return;
+        }
+        if !summary.complete {
+            self.add_incomplete(summary);
+            for &reason in trace.reasons.iter().filter(|reason| reason.code.as_str().starts_with("agent_")) {
+                self.count_for_all(Detail::Requests, summary, Fact::Gap(reason));
+            }
+        }
+        Site::load(&trace.spans, &mut self.scratch.sites);
+        let origin = Origin::of(trace, &self.scratch.sites);
+        self.add_spans(trace, Group::new(Detail::Operations, summary, origin));
+
+        let facts = self.groups.entry(Group::new(Detail::Requests, summary, origin)).or_default();
+        facts.entry(Fact::Traces).or_default().count_one(summary.failure.is_some(), summary.duration_ns);
+        if let Some(failure) = trace.first_failure {
+            let tally =
+                facts.entry(Fact::Failure(self.scratch.sites[failure.span as usize], failure.reason)).or_default();
+            let doubt = doubt_per_mille(failure.confidence);
+            tally.count += 1;
+            tally.amount += u64::from(1000 - doubt);
+            tally.add_examples(&[(doubt, Reverse(trace.id))]);
+        }
+        if is_hidden(root) {
+            let tally = facts.entry(Fact::HiddenRequests).or_default();
+            tally.count += 1;
+            tally.amount += u64::from(trace.spans.iter().all(|placed| placed.span.error.is_none()));
+        }
+    }
+
+    fn add_spans(&mut self, trace: &Trace, group: Group) {
+        let Scratch { sites, walker, addresses, .. } = &mut self.scratch;
+        let facts = self.groups.entry(group).or_default();
+        for ((placed, site), &own_ns) in trace.spans.iter().zip(sites).zip(walker.own_ns(trace)) {
+            let (span, duration_ns) =
+                (&placed.span, placed.end_ns.map(|end_ns| end_ns.saturating_sub(placed.start_ns)));
+            let tally = match facts.get_mut(&Fact::Spans(*site)) {
+                Some(tally) => tally,
+                None => {
+                    limit_addresses(site, addresses);
+                    facts.entry(Fact::Spans(*site)).or_default()
+                }
+            };
+            tally.count_one(span.failed(), duration_ns);
+            tally.amount = tally.amount.saturating_add(microseconds(own_ns));
+            if let Some(trouble) = Trouble::of(span) {
+                let tally = facts.entry(Fact::Trouble(*site, trouble)).or_default();
+                let request = placed.parent.map(|parent| &trace.spans[parent as usize].span);
+                tally.count_one(false, duration_ns);
+                tally.amount +=
+                    u64::from(request.is_some_and(|it| it.error == Some(false) && Trouble::of(it).is_none()));
+            } else if span.kind == Kind::Client && is_hidden(span) {
+                facts.entry(Fact::Hidden(*site)).or_default().latency.add_to(size_class(span.resp_bytes));
+            }
+        }
+    }
+
+    fn add_listeners(&mut self, trace: &Trace, summary: &TraceSummary) {
+        self.scratch.traces += 1;
+        let root = &trace.root().span;
+        let is_sampled = self.scratch.traces <= LISTENER_STRIDE || self.scratch.traces.is_multiple_of(LISTENER_STRIDE);
+        // These roots may be all that tells who is behind a call.
+        let is_telling = trace.caused_by.is_some() || root.is_blind_mark() || root.went_unanswered();
+        if !is_sampled && !is_telling {
+            return;
+        }
+        let facts = self.groups.entry(Group::for_all(Detail::Operations, summary)).or_default();
+        let requests = trace.spans.iter().take(if is_sampled { usize::MAX } else { 1 });
+        for PlacedSpan { span, parent, .. } in requests.filter(|placed| placed.span.kind == Kind::Server) {
+            let call = parent.map(|parent| &trace.spans[parent as usize].span);
+            let (address, seen_by) = call.map_or((span.local, span.instance), |call| (call.peer, call.instance));
+            let fact =
+                Fact::Listens(Listener { address, service: span.instance.service(), seen_by: seen_by.service() });
+            if facts.len() < LISTENERS_MAX || root.is_blind_mark() || facts.contains_key(&fact) {
+                facts.entry(fact).or_default().count += 1;
+            }
+        }
+    }
+
+    fn count_for_all(&mut self, detail: Detail, summary: &TraceSummary, fact: Fact) {
+        self.groups.entry(Group::for_all(detail, summary)).or_default().entry(fact).or_default().count += 1;
+    }
+
+    /// Also for a trace that its stamp made late. Whatever its origin, it is counted with its entry's requests.
+    pub fn add_incomplete(&mut self, summary: &TraceSummary) {
+        let facts = self.groups.entry(Group::new(Detail::Requests, summary, Origin::Request)).or_default();
+        facts.entry(Fact::Incomplete).or_default().count += 1;
+    }
+}
+
+impl Group {
+    /// For facts that hold whatever the entry.
+    fn for_all(detail: Detail, summary: &TraceSummary) -> Self {
+        Group { entry: None, ..Group::new(detail, summary, Origin::Loose) }
+    }
+}
+
+fn limit_addresses(site: &mut Site, addresses: &mut FxHashMap<Name, FxHashSet<Endpoint>>) {
+    let Some(address) = site.address() else { return };
+    let known = addresses.entry(site.service).or_default();
+    if known.len() < ADDRESSES_MAX {
+        known.insert(address);
+    } else if !known.contains(&address) {
+        site.beyond = if site.beyond == Beyond::MissingAt(address) { Beyond::Missing } else { Beyond::Nothing };
+    }
+}
