@@ -21,7 +21,7 @@ pub const NAME_BYTES_MAX: usize = 1024;
 const SHARDS: usize = 64;
 const RECENT_SLOTS: usize = 4096;
 /// What a table slot and the allocator add to each name, roughly.
-const ENTRY_OVERHEAD_BYTES: usize = 80;
+pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 80;
 
 type Table<K, V> = LazyLock<[RwLock<FxHashMap<K, V>>; SHARDS]>;
 

@@ -1,16 +1,29 @@
-//! Alone in its process, because it fills the table of names for good.
+//! Alone in its process, because it takes room in the table of names for good.
 
-use reqpath_records::{Batch, DecodeError, NAME_TABLE_BYTES_MAX, Name};
+use reqpath_records::{Batch, DecodeError, Instance, NAME_TABLE_BYTES_MAX, Name, Record, Span};
+
+const RECORD: &str = r#"{"id":"00000000000004d2","host":"h1","service":"cart","instance":"cart-3","kind":"client",
+    "method":"PUT /items","start_ns":1800000000123456789,"end_ns":1800000000131000000,"local":"10.0.0.1:51234",
+    "peer":"[fd00::9]:8080","seq":3000000001,"status":503,"error":true,"req_bytes":9,"resp_bytes":700,"thread":41}"#;
+
+/// A batch with a method that this process has never held.
+fn with_new_method(host: &str, number: usize) -> Vec<u8> {
+    let (template, filler) = (serde_json::from_str::<Record>(RECORD).unwrap().span, "#".repeat(1000));
+    let span = Span { instance: Instance::named(host, "s", "i"), method: filler.as_str().into(), ..template };
+    let mut bytes = Batch { spans: vec![span], ..Batch::empty(host.into(), 0) }.encode().to_vec();
+    let at = bytes.windows(filler.len()).position(|window| window == filler.as_bytes()).unwrap();
+    let unique = format!("{host}{number}");
+    bytes[at..at + unique.len()].copy_from_slice(unique.as_bytes());
+    bytes
+}
 
 #[test]
-fn a_full_table_refuses_only_new_names_and_never_a_stored_batch() {
-    let known = Batch::empty("host-a".into(), 0).encode();
-    let new: Vec<u8> = known.iter().map(|&byte| if byte == b'a' { b'b' } else { byte }).collect();
-    let filler = "x".repeat(1 << 20);
-    for number in 0..NAME_TABLE_BYTES_MAX >> 20 {
-        Name::new(&format!("{number}{filler}"));
-    }
-    assert!(Batch::decode(&known).is_ok());
-    assert_eq!((Batch::decode(&new), Name::existing("host-b")), (Err(DecodeError::NameTableFull), None));
-    assert_eq!(Batch::decode_stored(&new).unwrap().host.as_str(), "host-b");
+fn a_host_that_floods_names_is_refused_alone_and_a_stored_batch_never() {
+    let taken = (0..).take_while(|&number| Batch::decode(&with_new_method("greedy", number)).is_ok()).count();
+    assert!(taken > 20_000 && Name::table_bytes() < NAME_TABLE_BYTES_MAX / 16, "{taken}");
+    let refused = with_new_method("greedy", taken);
+    assert_eq!(Batch::decode(&refused), Err(DecodeError::NameTableFull));
+    assert!(Batch::decode(&with_new_method("greedy", 0)).is_ok());
+    assert!(Batch::decode(&with_new_method("modest", 0)).is_ok());
+    assert!(Batch::decode_stored(&refused).is_ok());
 }

@@ -10,8 +10,9 @@ use std::net::Ipv6Addr;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::wire::{Reader, Writer, intern, low_bytes_mask};
-use super::{DecodeError, NAME_TABLE_BYTES_MAX, check_limit};
+use super::allowance::Allowance;
+use super::wire::{Reader, Writer, low_bytes_mask};
+use super::{DecodeError, check_limit};
 use crate::{Batch, ClockAnchor, Endpoint, Instance, Kind, Name, Span, SpanId};
 
 const VERSION: u8 = 1;
@@ -60,19 +61,19 @@ impl Batch {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Batch, DecodeError> {
-        Self::decode_within(bytes, NAME_TABLE_BYTES_MAX)
+        Self::decode_within(bytes, Allowance::NewHost, Allowance::Spans)
     }
 
     /// For a batch that some node has accepted, which must not be refused because this one holds more names.
     pub fn decode_stored(bytes: &[u8]) -> Result<Batch, DecodeError> {
-        Self::decode_within(bytes, usize::MAX)
+        Self::decode_within(bytes, Allowance::Unlimited, |_| Allowance::Unlimited)
     }
 
-    fn decode_within(bytes: &[u8], table_bytes_max: usize) -> Result<Batch, DecodeError> {
+    fn decode_within(bytes: &[u8], for_host: Allowance, of_host: fn(Name) -> Allowance) -> Result<Batch, DecodeError> {
         check_limit(bytes.len() as u64, BATCH_BYTES_MAX, "bytes in a batch")?;
         let mut input = Reader(bytes);
         input.version(if bytes.first() == Some(&VERSION_WITH_SHARES) { VERSION_WITH_SHARES } else { VERSION })?;
-        let host = input.name(table_bytes_max)?;
+        let host = for_host.name(input.text()?)?;
         let watermark_ns = checked_time(input.signed()?)?;
         let [lossy, last, anchored] = input.flags()?;
         let anchor = anchored.then(|| read_anchor(&mut input)).transpose()?;
@@ -82,7 +83,7 @@ impl Batch {
         let id_bytes = check_limit(input.number()?, 8, "bytes in an id")?;
         let id_high = input.number()?;
 
-        let names = Names { host, table_bytes_max, known: Vec::new() };
+        let names = Names { host, allowance: of_host(host), known: Vec::new() };
         let (shapes, peers) = Default::default();
         let mut decoder = RowDecoder { id_bytes, id_high, previous_start_ns: watermark_ns, names, shapes, peers };
         let spans = decoder.rows(&mut input)?;
@@ -196,7 +197,7 @@ impl RowEncoder {
 
 struct Names {
     host: Name,
-    table_bytes_max: usize,
+    allowance: Allowance,
     known: Vec<Name>,
 }
 
@@ -274,14 +275,13 @@ impl RowDecoder {
 }
 
 fn read_shape(names: &mut Names, input: &mut Reader) -> Result<Shape, DecodeError> {
-    let Names { host, table_bytes_max, .. } = *names;
-    let mut name = || read_indexed(&mut names.known, input, |input| input.name(table_bytes_max)).copied();
+    let Names { host, allowance, .. } = *names;
+    let mut name = || read_indexed(&mut names.known, input, |input| allowance.name(input.text()?)).copied();
     if name()? != host {
         return Err(DecodeError::Malformed("a span belongs to another host"));
     }
     let (service, process, method) = (name()?, name()?, name()?);
-    let existing = Instance::existing(host, service, process);
-    let instance = intern(existing, table_bytes_max, || Instance::new(host, service, process))?;
+    let instance = allowance.instance(host, service, process)?;
     let local_address = u128::from_be_bytes(input.address()?);
     let (server_port, status) = (input.narrow()?, input.narrow()?);
     let [client, outcome_seen, failed, opaque, has_end, has_sizes, has_threads, has_shares] = input.flags()?;

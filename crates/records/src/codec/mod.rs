@@ -1,14 +1,13 @@
 //! The binary forms of what agents send. Any bytes decode to a value or an error, within bounded memory.
 
+mod allowance;
 mod batch;
 mod shipment;
 pub mod wire;
 
+pub use allowance::NAME_TABLE_BYTES_MAX;
 pub use batch::{BATCH_ADDRESSES_MAX, BATCH_BYTES_MAX, BATCH_SPANS_MAX, TIME_NS_MAX};
 pub use shipment::{REPORT_ITEMS_MAX, SHIPMENT_BATCHES_MAX};
-
-/// Names are never freed, so input may add no more once this process holds this much of them.
-pub const NAME_TABLE_BYTES_MAX: usize = 512 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -22,7 +21,7 @@ pub enum DecodeError {
     Malformed(&'static str),
     #[error("more than {limit} {what}")]
     OverLimit { what: &'static str, limit: u64 },
-    #[error("it brings a new name, and the table of names has passed {NAME_TABLE_BYTES_MAX} bytes")]
+    #[error("it brings a new name, and its host has used up its share of the table of names")]
     NameTableFull,
 }
 

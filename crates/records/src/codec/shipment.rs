@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+use super::allowance::Allowance;
 use super::batch::checked_time;
 use super::wire::{Reader, Writer};
-use super::{DecodeError, NAME_TABLE_BYTES_MAX, check_limit};
+use super::{DecodeError, check_limit};
 use crate::{Ack, CaptureGap, EncodedBatch, Name, SHIPMENT_BYTES_MAX, Shipment, StreamId, StreamReport};
 
 const VERSION: u8 = 1;
@@ -39,9 +40,9 @@ impl Shipment {
     pub fn decode(bytes: &Bytes) -> Result<Shipment, DecodeError> {
         check_limit(bytes.len() as u64, SHIPMENT_BYTES_MAX, "bytes in a shipment")?;
         let mut input = unseal(bytes)?;
-        let host = input.name(NAME_TABLE_BYTES_MAX)?;
+        let host = Allowance::NewHost.name(input.text()?)?;
         let stream = StreamId(input.fixed(8)?);
-        let report = read_report(&mut input)?;
+        let report = read_report(&mut input, host)?;
         let batches: Vec<_> = input.list(SHIPMENT_BATCHES_MAX, "batches in a shipment", |input| {
             let (number, spans, cut_ns) = (read_count(input)?, input.narrow()?, checked_time(input.signed()?)?);
             let length = input.narrow()?;
@@ -111,9 +112,9 @@ fn write_report(report: &StreamReport, out: &mut Writer) {
     out.flags([report.ended]);
 }
 
-fn read_report(input: &mut Reader) -> Result<StreamReport, DecodeError> {
+fn read_report(input: &mut Reader, host: Name) -> Result<StreamReport, DecodeError> {
     let (captured, acknowledged, in_flight) = (read_count(input)?, read_count(input)?, read_count(input)?);
-    let (dropped, unseen) = (read_reasons(input, read_count)?, read_reasons(input, Reader::number)?);
+    let (dropped, unseen) = (read_reasons(input, host, read_count)?, read_reasons(input, host, Reader::number)?);
     let gaps = input.list(REPORT_ITEMS_MAX, "gaps in a report", |input| {
         Ok(CaptureGap { from_ns: checked_time(input.signed()?)?, until_ns: checked_time(input.signed()?)? })
     })?;
@@ -123,9 +124,12 @@ fn read_report(input: &mut Reader) -> Result<StreamReport, DecodeError> {
 
 fn read_reasons<'a>(
     input: &mut Reader<'a>,
+    host: Name,
     count: impl Fn(&mut Reader<'a>) -> Result<u64, DecodeError>,
 ) -> Result<BTreeMap<Name, u64>, DecodeError> {
-    input.list(REPORT_ITEMS_MAX, "reasons in a report", |input| Ok((input.name(NAME_TABLE_BYTES_MAX)?, count(input)?)))
+    input.list(REPORT_ITEMS_MAX, "reasons in a report", |input| {
+        Ok((Allowance::Report(host).name(input.text()?)?, count(input)?))
+    })
 }
 
 fn read_count(input: &mut Reader) -> Result<u64, DecodeError> {

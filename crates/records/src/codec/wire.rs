@@ -6,7 +6,7 @@
 use std::net::Ipv6Addr;
 
 use super::{DecodeError, check_limit};
-use crate::{NAME_BYTES_MAX, Name};
+use crate::NAME_BYTES_MAX;
 
 #[derive(Default)]
 pub struct Writer(pub Vec<u8>);
@@ -123,11 +123,6 @@ impl<'a> Reader<'a> {
         str::from_utf8(self.take(length)?).map_err(|_| DecodeError::Malformed("a name is not UTF-8"))
     }
 
-    pub fn name(&mut self, table_bytes_max: usize) -> Result<Name, DecodeError> {
-        let text = self.text()?;
-        intern(Name::existing(text), table_bytes_max, || Name::new(text))
-    }
-
     #[inline(always)]
     pub fn address(&mut self) -> Result<[u8; 16], DecodeError> {
         let length = self.fixed(1)? as usize;
@@ -159,12 +154,4 @@ fn padded(last_bytes: &[u8]) -> [u8; 8] {
 #[inline(always)]
 pub(super) fn low_bytes_mask(width: usize) -> u64 {
     ((1u128 << (8 * width)) - 1) as u64
-}
-
-pub(super) fn intern<T>(
-    existing: Option<T>,
-    table_bytes_max: usize,
-    add: impl FnOnce() -> T,
-) -> Result<T, DecodeError> {
-    existing.or_else(|| (Name::table_bytes() <= table_bytes_max).then(add)).ok_or(DecodeError::NameTableFull)
 }
