@@ -24,6 +24,7 @@ use crate::{BlobId, Peer};
 /// Listed as the one holder of a blob that is in the store.
 pub const BUCKET: NodeId = NodeId(u64::MAX);
 
+const REMOVALS_AT_ONCE: usize = 64;
 const RETRIES: usize = 3;
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 
@@ -126,6 +127,8 @@ impl Bucket {
             .with_access_key_id(&config.access_key_id)
             .with_secret_access_key(&config.secret_access_key)
             .with_retry(RetryConfig { max_retries: RETRIES, ..RetryConfig::default() })
+            // Many stores lack the bulk request.
+            .with_disable_bulk_delete(true)
             .with_http_connector(Connector(config.client(&endpoint)?))
             .build()
             .map_err(|cause| cause.to_string())?;
@@ -166,12 +169,52 @@ impl Folder<'_> {
         Ok(ids.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
+    /// An object that cannot be removed does not keep the others.
     pub async fn remove(&self, ids: &[BlobId]) -> io::Result<()> {
-        let paths: Vec<_> = ids.iter().map(|&id| Ok(self.path(id))).collect();
-        Ok(self.store.delete_stream(futures::stream::iter(paths).boxed()).map_ok(drop).try_collect().await?)
+        let remove = |path| async move { self.store.delete(&path).await };
+        let removals: Vec<_> = ids.iter().map(|&id| remove(self.path(id))).collect();
+        let outcomes: Vec<_> = futures::stream::iter(removals).buffer_unordered(REMOVALS_AT_ONCE).collect().await;
+        Ok(outcomes.into_iter().collect::<Result<(), _>>()?)
     }
 
     fn path(&self, id: BlobId) -> Path {
         self.path.clone().join(format::file_name(id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Deletes single objects but for blob number 0, and refuses everything else.
+    async fn serve_deletes(listener: &TcpListener, deleted: &mut usize) {
+        loop {
+            let mut socket = BufReader::new(listener.accept().await.unwrap().0);
+            let mut head = String::new();
+            while socket.read_line(&mut head).await.unwrap() > 2 {}
+            let is_taken = head.starts_with("DELETE ") && !head.contains("-0.v1 ");
+            *deleted += usize::from(is_taken);
+            let status = if is_taken { "204 No Content" } else { "400 Bad Request" };
+            let answer = format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
+            socket.write_all(answer.as_bytes()).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_store_without_bulk_delete_is_cleaned_of_all_that_it_will_give_up() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let text = format!("endpoint = 'http://{address}'\nbucket = 'b'\naccess_key_id = 'a'\nsecret_access_key = 's'");
+        let bucket = Bucket::open(&toml::from_str(&text).unwrap()).unwrap();
+        let ids = Vec::from_iter((0..100).map(|number| BlobId { number, ..BlobId::default() }));
+        let (folder, mut deleted) = (bucket.folder(1), 0);
+        tokio::select! {
+            () = serve_deletes(&listener, &mut deleted) => {}
+            removed = folder.remove(&ids) => assert!(removed.is_err()),
+        }
+        assert_eq!(deleted, 99);
     }
 }
