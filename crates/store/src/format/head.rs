@@ -11,7 +11,8 @@ use crate::rollup::Detail;
 use crate::{Bounds, Coverage};
 
 const MAGIC: [u8; 4] = *b"rqps";
-pub(crate) const VERSION: u8 = 1;
+/// Each version only adds to the one before.
+pub(crate) const VERSION: u8 = 2;
 
 /// Where some bytes lie in the segment.
 pub(crate) type Extent = Range<u64>;
@@ -57,9 +58,9 @@ impl Head {
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Corrupt> {
         match bytes.split_last() {
-            Some((&VERSION, rest)) if rest.ends_with(&MAGIC) => Ok(read_page(rest)?.0),
+            Some((1..=VERSION, rest)) if rest.ends_with(&MAGIC) => Ok(read_page(rest)?.0),
             Some((version, rest)) if rest.ends_with(&MAGIC) => {
-                Err(Corrupt::new(format!("its format has version {version}, and this build reads version {VERSION}")))
+                Err(Corrupt::new(format!("its format has version {version}, and this build reads up to {VERSION}")))
             }
             _ => Err(Corrupt::new("it does not end as a segment does")),
         }

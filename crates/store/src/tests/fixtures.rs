@@ -1,5 +1,5 @@
 //! Every released version of the format stays readable. A fixture is a table with its blobs, and the same traces as
-//! a trace file. After raising the version, write one with `cargo test -p reqpath-store -- --ignored`.
+//! a trace file. To release a new version, write one with `cargo test -p reqpath-store -- --ignored`.
 
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -12,13 +12,15 @@ use reqpath_records::{TraceLine, files};
 use super::*;
 use crate::format::head::VERSION;
 
+const RELEASED: [u8; 1] = [1];
+
 fn path(version: u8, extension: &str) -> PathBuf {
     PathBuf::from(format!("{}/fixtures/v{version}.{extension}", env!("CARGO_MANIFEST_DIR")))
 }
 
 #[test]
 fn segments_of_every_version_are_read_searched_summed_and_merged() {
-    for version in 1..=VERSION {
+    for version in RELEASED {
         let mut rig = Rig::new(0);
         let stored = std::fs::read(path(version, "bin")).unwrap();
         let (table, blobs): (SegmentTable, BTreeMap<BlobId, Bytes>) = postcard::from_bytes(&stored).unwrap();

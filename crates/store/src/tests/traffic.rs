@@ -80,6 +80,7 @@ impl Traffic {
             trace.caused_by =
                 Some(Cause { span: SpanId(self.random.random()), instance: Instance::named("a", "b", "c") });
         }
+        trace.confidence = (!self.rarely()).then(|| self.confidence());
         let failed = trace.spans.iter().position(|placed| placed.span.failed()).filter(|_| self.random.random());
         trace.first_failure = failed.map(|span| FirstFailure {
             span: span as u32,

@@ -4,7 +4,7 @@ use reqpath_records::{
     Cause, Endpoint, FirstFailure, Inference, Instance, PlacedSpan, RunnerUp, Span, SpanId, Trace, TraceId,
 };
 
-use super::{CHILDREN_IN_SHAPE, Dictionary, Frame, OfInstance, OfOperation, OfPart, Shape, flag};
+use super::{CHILDREN_IN_SHAPE, Dictionary, Frame, Header, OfInstance, OfOperation, OfPart, Shape, flag};
 use crate::format::packing::{Unpacker, menu};
 use crate::format::{Corrupt, confidence_of, read_page};
 
@@ -34,11 +34,13 @@ impl Dictionary {
         let first_failure = header.failure_reason.map(|reason| FirstFailure {
             span: values.get(OfPart::FailureSpan as u32) as u32,
             reason,
-            confidence: confidence_of(values.get(OfPart::FailureDoubt as u32)),
+            confidence: confidence_of(values.get(OfPart::Doubt as u32)),
         });
+        let has = |flag| header.flags & flag != 0;
+        let confidence = has(Header::HAS_CONFIDENCE).then(|| confidence_of(values.get(OfPart::Doubt as u32)));
         let decoder = Decoder { dictionary: self, values, spans: Vec::with_capacity(spans as usize) };
-        let spans = decoder.tree(spans as usize, header.reordered)?;
-        Ok(Trace { id, sealed_ns, confidence: None, reasons: header.reasons.clone(), caused_by, first_failure, spans })
+        let spans = decoder.tree(spans as usize, has(Header::REORDERED))?;
+        Ok(Trace { id, sealed_ns, confidence, reasons: header.reasons.clone(), caused_by, first_failure, spans })
     }
 }
 

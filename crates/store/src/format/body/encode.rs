@@ -131,7 +131,8 @@ impl Encoder {
             cause_instance: trace.caused_by.map(|cause| cause.instance),
             failure_reason: trace.first_failure.map(|failure| failure.reason),
             sealed: trace.sealed_ns.is_some(),
-            reordered,
+            flags: if reordered { Header::REORDERED } else { 0 }
+                | trace.confidence.map_or(0, |_| Header::HAS_CONFIDENCE),
         };
         self.packer.put(OfPart::Header as u32, self.headers.number(header));
         if let Some(sealed_ns) = trace.sealed_ns {
@@ -142,7 +143,10 @@ impl Encoder {
         }
         if let Some(failure) = trace.first_failure {
             self.packer.put(OfPart::FailureSpan as u32, failure.span);
-            self.packer.put(OfPart::FailureDoubt as u32, doubt_per_mille(failure.confidence));
+            self.packer.put(OfPart::Doubt as u32, doubt_per_mille(failure.confidence));
+        }
+        if let Some(confidence) = trace.confidence {
+            self.packer.put(OfPart::Doubt as u32, doubt_per_mille(confidence));
         }
     }
 

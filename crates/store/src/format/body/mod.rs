@@ -45,8 +45,14 @@ struct Header {
     cause_instance: Option<Instance>,
     failure_reason: Option<Name>,
     sealed: bool,
+    /// Version 1 had only the first of these.
+    flags: u8,
+}
+
+impl Header {
     /// The spans are not listed depth first, so each is written with its place.
-    reordered: bool,
+    const REORDERED: u8 = 1 << 0;
+    const HAS_CONFIDENCE: u8 = 1 << 1;
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -92,7 +98,8 @@ enum OfPart {
     SealedNs,
     CauseSpan,
     FailureSpan,
-    FailureDoubt,
+    /// Of the whole tree, and of its first failure.
+    Doubt,
     RootShape,
     RootStart,
     Place,
