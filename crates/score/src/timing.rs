@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use rayon::prelude::*;
-use reqpath_records::{Instance, Kind, Span};
+use reqpath_records::{Instance, Kind, Name, Span};
 
 use crate::{Key, Share};
 
@@ -26,6 +26,8 @@ pub struct Timing {
     pub in_order: Share,
     /// The same for two successive triggers, when the second came before the first was acted on.
     pub pairs_in_order: Share,
+    /// The same, of those pairs whose triggers have the same method, as have their messages, and that share no packet.
+    pub like_pairs_in_order: Share,
     /// Rank correlation between the gaps of successive triggers.
     pub gap_correlation: f64,
     /// Back-to-back calls of one request to one peer that used the same connection.
@@ -63,6 +65,7 @@ fn measure_instance(instance: Instance, mut families: Vec<Family>) -> Timing {
     families.iter().for_each(|family| gaps.add(family));
     gaps.messages.sort_unstable();
     let overlapping = gaps.messages.windows(2).filter(|pair| pair[1].0 < pair[0].1);
+    let alike = overlapping.clone().filter(|it| it[0].2 == it[1].2 && it[0].0 != it[1].0 && it[0].1 != it[1].1);
     let served_ns: f64 = families.iter().map(|(request, _)| (request.last_ns() - request.start_ns) as f64).sum();
     Timing {
         instance,
@@ -70,6 +73,7 @@ fn measure_instance(instance: Instance, mut families: Vec<Family>) -> Timing {
         calls_per_s: families.iter().map(|(_, calls)| calls.len() as f64).sum::<f64>() * 1e9 / elapsed_ns,
         concurrency: served_ns / elapsed_ns,
         in_order: in_order(&gaps.messages),
+        like_pairs_in_order: alike.map(|pair| pair[0].1 < pair[1].1).collect(),
         pairs_in_order: overlapping.map(|pair| pair[0].1 < pair[1].1).collect(),
         gap_correlation: successive_rank_correlation(&gaps.messages),
         gaps_us: gaps.by_kind_ns.map(quantiles_us),
@@ -79,36 +83,39 @@ fn measure_instance(instance: Instance, mut families: Vec<Family>) -> Timing {
     }
 }
 
+/// The times of a trigger and its message, and the kind of gap with the two's methods.
+type Message = (i64, i64, (usize, Name, Name));
+
 #[derive(Default)]
 struct Gaps {
     by_kind_ns: [Vec<i64>; 4],
-    /// The times of each trigger and its message. Later siblings of a fan-out are left out.
-    messages: Vec<(i64, i64)>,
+    /// Later siblings of a fan-out are left out.
+    messages: Vec<Message>,
     same_connection: Share,
 }
 
 impl Gaps {
     fn add(&mut self, (request, calls): &Family) {
         let Some(first) = calls.first() else { return };
-        self.add_message(0, request.start_ns, first.start_ns);
+        self.add_message((request.start_ns, first.start_ns, (0, request.method, first.method)));
         let mut awaited = *first;
         for (previous, &call) in calls.iter().zip(&calls[1..]) {
             if call.start_ns < awaited.last_ns() {
                 self.by_kind_ns[2].push(call.start_ns - previous.start_ns);
             } else {
-                self.add_message(1, awaited.last_ns(), call.start_ns);
+                self.add_message((awaited.last_ns(), call.start_ns, (1, awaited.method, call.method)));
                 if call.peer == awaited.peer {
                     self.same_connection.add(call.local == awaited.local);
                 }
             }
             awaited = std::cmp::max_by_key(awaited, call, |span| span.last_ns());
         }
-        self.add_message(3, awaited.last_ns(), request.last_ns());
+        self.add_message((awaited.last_ns(), request.last_ns(), (3, awaited.method, request.method)));
     }
 
-    fn add_message(&mut self, kind: usize, trigger_ns: i64, sent_ns: i64) {
+    fn add_message(&mut self, message @ (trigger_ns, sent_ns, (kind, ..)): Message) {
         self.by_kind_ns[kind].push(sent_ns - trigger_ns);
-        self.messages.push((trigger_ns, sent_ns));
+        self.messages.push(message);
     }
 }
 
@@ -117,20 +124,20 @@ fn quantiles_us(mut gaps_ns: Vec<i64>) -> Quantiles {
     [10, 50, 90, 99].map(|percent| gaps_ns.get(gaps_ns.len() * percent / 100).map_or(f64::NAN, |&ns| ns as f64 / 1e3))
 }
 
-fn in_order(messages: &[(i64, i64)]) -> Share {
+fn in_order(messages: &[Message]) -> Share {
     let mut earliest_after = vec![i64::MAX; messages.len() + 1];
-    for (place, (_, sent_ns)) in messages.iter().enumerate().rev() {
+    for (place, (_, sent_ns, _)) in messages.iter().enumerate().rev() {
         earliest_after[place] = earliest_after[place + 1].min(*sent_ns);
     }
     let mut latest_before = i64::MIN;
-    let kept_its_place = messages.iter().zip(earliest_after).map(|(&(_, sent_ns), earliest_after)| {
+    let kept_its_place = messages.iter().zip(earliest_after).map(|(&(_, sent_ns, _), earliest_after)| {
         latest_before = latest_before.max(sent_ns);
         latest_before == sent_ns && earliest_after == sent_ns
     });
     kept_its_place.collect()
 }
 
-fn successive_rank_correlation(messages: &[(i64, i64)]) -> f64 {
+fn successive_rank_correlation(messages: &[Message]) -> f64 {
     let mut by_gap: Vec<usize> = (0..messages.len()).collect();
     by_gap.sort_by_key(|&place| messages[place].1 - messages[place].0);
     let mut centred = vec![0.0; messages.len()];
@@ -169,7 +176,11 @@ impl fmt::Display for Timing {
         write!(f, "{}/{}: ", instance.host(), instance.name())?;
         writeln!(f, "{requests_per_s:.0} requests/s, {calls_per_s:.0} calls/s, {concurrency:.0} at once")?;
         writeln!(f, "  greedy: newest parent {newest:.1}%, latest event {latest:.1}%")?;
-        write!(f, "  in order {in_order:.1}%, pairs in order {pairs:.1}%, ")?;
+        write!(
+            f,
+            "  in order {in_order:.1}%, pairs in order {pairs:.1}%, like pairs {:.1}%, ",
+            self.like_pairs_in_order.percent()
+        )?;
         write!(f, "gap correlation {gap_correlation:.2}, same connection {reuse:.0}%")?;
         let kinds = ["request to first call", "response to next call", "sibling to sibling", "last response to own"];
         for (kind, [p10, p50, p90, p99]) in kinds.iter().zip(self.gaps_us).filter(|(_, gaps)| !gaps[0].is_nan()) {

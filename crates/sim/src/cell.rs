@@ -206,14 +206,14 @@ impl Cell {
     }
 
     pub fn submit(&mut self, task: Task) {
-        let process = match task {
-            Task::Issue(call) | Task::Settle(call) => self.call(call).caller,
-            Task::Handle(call) => self.call(call).connection.callee,
+        let (process, kind) = match task {
+            Task::Issue(call) | Task::Settle(call) => (self.call(call).caller, self.call(call).endpoint),
+            Task::Handle(call) => (self.call(call).connection.callee, self.call(call).endpoint),
         };
         let scheduler = &mut self.layout.processes[process as usize].scheduler;
         if scheduler.is_idle(self.now_ns) {
             self.run(process, task, true);
-        } else if scheduler.enqueue(task) {
+        } else if scheduler.enqueue(task, kind) {
             self.plan_dispatch(process);
         }
     }

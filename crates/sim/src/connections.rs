@@ -5,9 +5,9 @@ use reqpath_records::Kind;
 
 use crate::agent::Outcome;
 use crate::cell::Cell;
-use crate::copies::mix;
 use crate::events::{CallRef, Event, Task};
 use crate::journey::Call;
+use crate::mix;
 use crate::pool::{Connection, Pool, Ports};
 use crate::schema::{Connections, Route, Workers};
 

@@ -17,7 +17,7 @@ use crate::journey::Journey;
 use crate::layout::Layout;
 use crate::pool::EPHEMERAL_PORTS;
 use crate::schema::File;
-use crate::{BATCH_NS, Handover, Host, Options, Rng, TrueSpan, TrueTrace, nanoseconds};
+use crate::{BATCH_NS, Handover, Host, Options, Rng, TrueSpan, TrueTrace, mix, nanoseconds};
 
 const POD_NETWORK: u8 = 10;
 const NUMBER_MASK: u32 = (1 << 24) - 1;
@@ -45,12 +45,6 @@ pub fn shifted(mut peer: Endpoint, shift: u32) -> Endpoint {
 
 fn shift_of(peer: Endpoint) -> u32 {
     u32::from_le_bytes(*peer.octets.first_chunk().expect("an address has 16 bytes"))
-}
-
-/// A cheap hash.
-pub fn mix(value: u64) -> u64 {
-    let product = u128::from(value ^ 0x2d35_8dcc_aa6c_78a5) * 0x9e37_79b9_7f4a_7c15;
-    ((product >> 64) as u64 ^ product as u64).wrapping_mul(0xd6e8_feb8_6659_fd93).rotate_left(32)
 }
 
 /// One copy of a host.

@@ -54,3 +54,9 @@ type Rng = rand::rngs::SmallRng;
 fn nanoseconds(seconds: f64) -> i64 {
     (seconds * 1e9) as i64
 }
+
+/// A cheap hash.
+fn mix(value: u64) -> u64 {
+    let product = u128::from(value ^ 0x2d35_8dcc_aa6c_78a5) * 0x9e37_79b9_7f4a_7c15;
+    ((product >> 64) as u64 ^ product as u64).wrapping_mul(0xd6e8_feb8_6659_fd93).rotate_left(32)
+}

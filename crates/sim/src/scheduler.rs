@@ -5,16 +5,17 @@ use std::collections::VecDeque;
 use rand::Rng as _;
 use rand::seq::SliceRandom;
 
-use crate::Rng;
 use crate::bounded::LogNormal;
 use crate::events::Task;
 use crate::schema::{Collector, Runtime};
+use crate::{Rng, mix};
 
 pub struct Scheduler {
     pub runtime: Runtime,
     /// When each core is next free.
     cores: Vec<i64>,
-    queue: VecDeque<Task>,
+    /// Each with its kind.
+    queue: VecDeque<(Task, u32)>,
     /// How many tasks at the front of the queue are left of the latest poll.
     polled: usize,
     tasks_until_collection: u32,
@@ -69,8 +70,8 @@ impl Scheduler {
     }
 
     /// Returns whether the queue was empty.
-    pub fn enqueue(&mut self, task: Task) -> bool {
-        self.queue.push_back(task);
+    pub fn enqueue(&mut self, task: Task, kind: u32) -> bool {
+        self.queue.push_back((task, kind));
         self.queue.len() == 1
     }
 
@@ -87,7 +88,7 @@ impl Scheduler {
             self.poll(rng);
         }
         self.polled -= 1;
-        self.queue.pop_front()
+        self.queue.pop_front().map(|(task, _)| task)
     }
 
     /// Takes up all that is waiting. The order within one poll is the runtime's own.
@@ -97,6 +98,9 @@ impl Scheduler {
             self.queue.make_contiguous().reverse();
         } else if self.runtime.shuffle.happens(rng) {
             self.queue.make_contiguous().shuffle(rng);
+        } else if self.runtime.group.happens(rng) {
+            let salt: u64 = rng.random();
+            self.queue.make_contiguous().sort_by_key(|&(_, kind)| mix(salt ^ u64::from(kind)));
         }
     }
 

@@ -71,6 +71,7 @@ pub struct Runtime {
     pub handoff_us: LogNormal,
     pub reverse: Share,
     pub shuffle: Share,
+    pub group: Share,
     pub yield_chance: Share,
     pub collector: Option<Collector>,
     pub threads: Option<Count<1, 1_000_000>>,

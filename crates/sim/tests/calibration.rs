@@ -1,4 +1,4 @@
-//! Holds `busy` to packet captures of real services at 500 requests at once.
+//! Holds `busy` to packet captures of real services at 500 requests at once, and the frameworks to a recording of them.
 
 use rayon::prelude::*;
 use reqpath_score::Key;
@@ -57,17 +57,21 @@ const PYTHON: Capture = Capture {
 fn busy_instance(capture: &Capture, seed: u64) -> Timing {
     let options =
         Options { part: capture.part.parse().unwrap(), seconds: Some(capture.seconds), ..Options::seeded(seed) };
-    let mut mesh = Mesh::new(&Workload::named("busy").unwrap(), &options).unwrap();
+    measure("busy", &options, |service| service.ends_with("-front")).remove(0)
+}
+
+fn measure(workload: &str, options: &Options, is_wanted: fn(&str) -> bool) -> Vec<Timing> {
+    let mut mesh = Mesh::new(&Workload::named(workload).unwrap(), options).unwrap();
     let (mut spans, mut truth, untagged) = (Vec::new(), Vec::new(), Default::default());
     for trace in mesh.steps().flat_map(|step| step.truth) {
         for (span, line) in trace.spans.iter().map(|it| it.record.span).zip(trace.truth(&untagged)) {
-            if span.instance.service().as_str().ends_with("-front") {
+            if is_wanted(span.instance.service().as_str()) {
                 spans.push(span);
                 truth.push(line);
             }
         }
     }
-    timing::measure(&Key::new(spans, truth).unwrap()).remove(0)
+    timing::measure(&Key::new(spans, truth).unwrap())
 }
 
 fn assert_as_hard_as(capture: Capture) {
@@ -104,4 +108,63 @@ fn java_is_as_hard_as_its_capture() {
 #[test]
 fn python_is_as_hard_as_its_capture() {
     assert_as_hard_as(PYTHON);
+}
+
+const NONE: Quantiles = [f64::NAN; 4];
+/// A recorded shop's services, each with what greedy matching gets, its messages in order, and its gaps.
+const STACK: [(&str, f64, f64, [Quantiles; 4]); 9] = [
+    (
+        "catalog",
+        81.7,
+        88.0,
+        [[1433., 1823., 3621., 7522.], [284., 517., 2056., 5494.], NONE, [614., 924., 2213., 4941.]],
+    ),
+    (
+        "checkout",
+        56.3,
+        86.6,
+        [[2159., 2928., 6452., 27886.], [162., 590., 4209., 13913.], NONE, [364., 581., 1445., 4350.]],
+    ),
+    ("edge", 87.2, 92.6, [[95., 146., 254., 1197.], NONE, NONE, [96., 144., 275., 2347.]]),
+    ("orders", 80.9, 88.1, [[881., 1110., 1466., 2724.], [165., 325., 616., 1376.], NONE, [588., 783., 1136., 2154.]]),
+    ("payments", 57.8, 47.0, [[16061., 23818., 35347., 46826.], NONE, NONE, [245., 317., 500., 1934.]]),
+    ("pgbouncer", 95.6, 99.5, [[39., 75., 161., 700.], NONE, NONE, [37., 72., 157., 684.]]),
+    ("pricing", 71.2, 73.9, [[1294., 2013., 4611., 9897.], NONE, NONE, [252., 436., 1180., 3551.]]),
+    (
+        "search",
+        89.4,
+        97.5,
+        [[618., 877., 1325., 3132.], [640., 942., 1465., 2978.], [7., 69., 295., 1246.], [624., 982., 1432., 3275.]],
+    ),
+    (
+        "web",
+        21.4,
+        65.7,
+        [
+            [521., 1628., 7281., 24458.],
+            [404., 1598., 6456., 24379.],
+            [22., 37., 273., 1477.],
+            [577., 1454., 5432., 16144.],
+        ],
+    ),
+];
+
+#[test]
+fn the_frameworks_have_the_gaps_and_own_work_of_their_recording() {
+    [11, 12].into_par_iter().for_each(|seed| {
+        let timings = measure("../../examples/workloads/stack.toml", &Options::seeded(seed), |_| true);
+        for (service, greedy, in_order, gaps_us) in STACK {
+            let timing = timings.iter().find(|it| it.instance.service().as_str() == service).unwrap();
+            for (simulated, real) in timing.gaps_us.iter().zip(gaps_us).filter(|(_, real)| !real[0].is_nan()) {
+                for ((simulated, real), factor) in simulated.iter().zip(real).zip([2.0, 1.6, 2.0, 4.0]) {
+                    assert!(
+                        (1.0 / factor..=factor).contains(&(simulated / real)),
+                        "{simulated} µs against {real}\n{timing}"
+                    );
+                }
+            }
+            assert!(timing.latest_event.percent() <= greedy + 10.0, "{timing}");
+            assert!(timing.in_order.percent() <= in_order + 6.0, "{timing}");
+        }
+    });
 }

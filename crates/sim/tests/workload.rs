@@ -99,6 +99,7 @@ fn the_benchmark_workloads_do_not_change() {
         ("busy", usual.clone()),
         ("incident", Options { incident, load: 1.5, ..usual.clone() }),
         ("marrowgate", Options { scale: 0.04, incident, dead_agents, unmonitored: 0.1, ..usual.clone() }),
+        ("production", Options { scale: 0.04, incident, evidence: true, ..usual.clone() }),
     ]
     .map(|(name, options)| {
         let (dir, workload) = (tempfile::tempdir().unwrap(), Workload::named(name).unwrap());
@@ -107,5 +108,5 @@ fn the_benchmark_workloads_do_not_change() {
         let files = ["spans.jsonl", "truth.jsonl"].map(|file| std::fs::read(dir.path().join(file)).unwrap());
         format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&files.concat()))
     });
-    assert_eq!(hashes, ["7ac1a9392bc0b615", "cc03f0cb39178dfe", "0bf5e560b20cb755",]);
+    assert_eq!(hashes, ["7ac1a9392bc0b615", "cc03f0cb39178dfe", "0bf5e560b20cb755", "48a4afff108e09b9"]);
 }

@@ -214,7 +214,9 @@ impl<'a> Graph<'a> {
         let tasks =
             |step: &Step| step.calls() * step.targets.len() as f64 + step.wait_ms.map_or(0.0, |_| step.rounds());
         let tasks = 1.0 + plan.iter().map(tasks).sum::<f64>();
+        let pause_ms = runtime.collector.map_or(0.0, |it| it.length_ms.mean() / f64::from(it.every_tasks.0));
         (runtime.request_us.mean() + runtime.response_us.mean() + tasks * runtime.work_us.mean()) / 1e3
+            + tasks * pause_ms
     }
 
     pub fn chance(&mut self, chance: f64) -> bool {

@@ -63,7 +63,7 @@ struct Layers<'a, 'b> {
     databases: Vec<usize>,
     /// The services of the storm.
     records: Vec<usize>,
-    /// Services that take hundreds of milliseconds.
+    /// Services that take seconds.
     slow: Vec<usize>,
     levels: Vec<Vec<usize>>,
 }
@@ -78,7 +78,8 @@ pub fn add(graph: &mut Graph) -> Backends {
     layers.add_slow();
     layers.add_records();
     LEVELS.into_iter().for_each(|count| layers.add_level(count));
-    let (mut fixed, scatter) = layers.add_busy();
+    let mut fixed = [layers.add_busy_front("express", 0, 210.0), layers.add_busy_front("java-json", 1, 260.0)].concat();
+    let scatter = layers.add_busy_backend();
     let giants = layers.add_aggregators(scatter);
     fixed.extend(layers.endpoints(&layers.records).into_iter().map(|at| (at, 4.0)));
     Backends { auth: (layers.hubs[LEAF_HUBS], 0), ordinary: layers.endpoints(&layers.levels.concat()), fixed, giants }
@@ -150,22 +151,22 @@ impl Layers<'_, '_> {
             let runtime = ["go-json", "java-json"][place % 2];
             let slow = self.add_service(runtime, if place % 3 == 1 { Protocol::Grpc } else { Protocol::Http });
             (self.service(slow).no_agent, self.service(slow).replicas) = (!is_ours, 3);
-            for _ in 0..2 {
+            for median_ms in [2300.0, 1100.0] {
                 let mut plan = Vec::from_iter(is_ours.then(|| Step { chance: Some(0.3), ..self.call(self.hubs[0]) }));
-                plan.push(Step::waiting(self.graph.spread(550.0, 750.0), 0.5));
+                plan.push(Step::waiting(median_ms * self.graph.spread(0.9, 1.15), 0.4));
                 self.graph.add_endpoint(slow, plan);
             }
             self.slow.push(slow);
         }
     }
 
-    /// Four services with a small pool each to one database. When calm, their pools are about a quarter full.
+    /// Four services with a small pool each to one database. When calm, their pools are about a fifth full.
     fn add_records(&mut self) {
         let ledger = self.add_database("ledger-db", 8.0);
         self.service(ledger).endpoint.iter_mut().for_each(|endpoint| endpoint.is_in_storm = true);
-        for runtime in ["java-json", "go-json", "express", "prefork"] {
+        for (runtime, replicas) in [("java-json", 1), ("go-json", 1), ("express", 1), ("prefork", 2)] {
             let service = self.add_service(runtime, Protocol::Http);
-            self.service(service).requests_max = 2.5;
+            self.service(service).replicas = replicas;
             self.service(service).sheds_at = Some(if runtime == "prefork" { 128 } else { 2000 });
             let (read, write) = (Step::calling((ledger, 0)), Step::calling((ledger, 2)));
             let [cache, kv] = [0, 1].map(|hub| self.call(self.hubs[hub]));
@@ -280,39 +281,41 @@ impl Layers<'_, '_> {
         }
     }
 
-    /// Three single processes that hold over 500 requests at once. Returns the endpoints that users call, and the one
-    /// that aggregators scatter to.
-    fn add_busy(&mut self) -> (Vec<(At, f64)>, At) {
-        let (mut fixed, mut slow) = (Vec::new(), self.slow.clone().into_iter().cycle());
-        let small = self.endpoints(&self.levels[0]).into_iter().filter(|&at| self.graph.at(at).calls < 2.0);
-        let small: Vec<At> = small.filter(|&at| !self.graph.at(at).is_in_storm).collect();
-        let mut scatter = None;
-        for (runtime, users_per_s, records) in
-            [("express", 250.0, [0, 3]), ("java-json", 260.0, [1, 2]), ("go-json", 0.0, [0, 1])]
-        {
-            let service = self.add_service(runtime, Protocol::Http);
-            (self.service(service).replicas, self.service(service).pod_life_s) = (1, None);
-            let [cache, kv] = [0, 1].map(|hub| self.call(self.hubs[hub]));
-            let [a, b, c, d] = [(); 4]
-                .map(|()| Step { timeout_ms: Some(4000), ..self.call(slow.next().expect("a cycle has no end")) });
-            let [first, second] = records.map(|place| self.call_records(self.records[place]));
-            let together =
-                Step { targets: [&c.targets[..], &d.targets, &[self.graph.any(&small)]].concat(), ..c.clone() };
-            let pages = Step { times: Some([3, 8]), tail: Some(1.5), ..d.clone() };
-            if users_per_s == 0.0 {
-                let first = Step { chance: Some(0.15), optional: true, ..first };
-                scatter = Some(self.graph.add_endpoint(service, vec![a, Step { chance: Some(0.5), ..kv }, first, b]));
-                continue;
-            }
-            let plans = [
-                (0.4, vec![cache.clone(), a.clone(), b.clone(), first, c.clone()]),
-                (0.25, vec![a.clone(), together, second, b]),
-                (0.2, vec![kv, pages]),
-                (0.15, vec![cache, c, Step { chance: Some(0.5), ..a }, d]),
-            ];
-            fixed.extend(plans.map(|(share, plan)| (self.graph.add_endpoint(service, plan), share * users_per_s)));
-        }
-        (fixed, scatter.expect("one of them has no users"))
+    /// A single process that holds over 500 requests at once, because each waits for a slow service.
+    fn add_busy(&mut self, runtime: &'static str) -> usize {
+        let service = self.add_service(runtime, Protocol::Http);
+        (self.service(service).replicas, self.service(service).pod_life_s) = (1, None);
+        service
+    }
+
+    fn call_slow(&self, place: usize, rank: usize) -> Step {
+        Step { timeout_ms: Some(8000), ..Step::calling((self.slow[place], rank)) }
+    }
+
+    /// Its routes are like those of a recorded web server: each reads the cache first, and one fans out to 20 or so.
+    /// Returns them with their user requests a second.
+    fn add_busy_front(&mut self, runtime: &'static str, place: usize, users_per_s: f64) -> [(At, f64); 4] {
+        let service = self.add_busy(runtime);
+        let [cache, kv, objects] = [0, 1, 3].map(|hub| self.call(self.hubs[hub]));
+        let [a, b, c] = [0, 1, 2].map(|it| self.call_slow(3 * place + it, 0));
+        let [first, second] = [place, 3 - place].map(|it| self.call_records(self.records[it]));
+        let together = Step { targets: [a.targets[0], objects.targets[0]].into(), ..a };
+        let plans = [
+            (0.4, vec![Step { times: Some([2, 2]), ..cache.clone() }, together, first]),
+            (0.35, vec![cache.clone(), b.clone(), kv]),
+            (0.19, vec![cache.clone(), c, second]),
+            (0.06, vec![cache, b, Step { width: Some([10, 30]), ..objects }]),
+        ];
+        plans.map(|(share, plan)| (self.graph.add_endpoint(service, plan), share * users_per_s))
+    }
+
+    /// Aggregators scatter to it, so its requests come dozens at a time.
+    fn add_busy_backend(&mut self) -> At {
+        let service = self.add_busy("go-json");
+        let [cache, kv] = [0, 1].map(|hub| self.call(self.hubs[hub]));
+        let slow = Step { targets: [6, 7].map(|place| (self.slow[place], 1)).into(), ..self.call_slow(6, 1) };
+        let records = Step { chance: Some(0.15), optional: true, ..self.call_records(self.records[0]) };
+        self.graph.add_endpoint(service, vec![cache, slow, Step { times: Some([1, 4]), ..kv }, records])
     }
 
     /// Reports and feeds, each of hundreds or thousands of calls: pages of wide fan-outs, or one long loop of queries.
@@ -333,10 +336,10 @@ impl Layers<'_, '_> {
                     plan.push(Step { times: Some([400, 3000]), tail: Some(2.5), ..Step::calling((database, 0)) });
                 } else {
                     let target = self.graph.any(&fit);
-                    let most = (220.0 / (1.0 + self.graph.at(target).calls)).min(50.0) as u32;
+                    let most = (180.0 / (1.0 + self.graph.at(target).calls)).min(50.0) as u32;
                     let wide = |target, width| Step { width: Some(width), optional: true, ..Step::calling(target) };
-                    plan.push(Step { times: Some([2, 25]), tail: Some(2.2), ..wide(target, [most * 2 / 3, most]) });
-                    plan.push(wide(scatter, [10, 50]));
+                    plan.push(Step { times: Some([2, 25]), tail: Some(2.2), ..wide(target, [most * 4 / 5, most]) });
+                    plan.push(wide(scatter, [18, 42]));
                 }
                 giants.push(self.graph.add_endpoint(service, plan));
             }

@@ -7,9 +7,9 @@ use super::layers::Backends;
 use super::names::Protocol;
 use crate::schema::Route;
 
-/// Of one cell.
+/// Of one cell. The calls are 2% more than its share of 1.5M, which makes the fleet's 3.1M spans.
 const USERS_PER_S: f64 = 1800.0;
-const CALLS_PER_S: f64 = 30_000.0;
+const CALLS_PER_S: f64 = 30_600.0;
 const GATEWAYS: [&str; 12] =
     ["web", "mobile", "partner", "driver", "depot", "staff", "public", "device", "edi", "kiosk", "portal", "tablet"];
 /// A gateway holds no more, so that its easy links are not counted as a busy instance's.
