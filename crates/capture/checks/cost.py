@@ -24,8 +24,8 @@ BROWSER_HEADERS = (
 HEADERS = [word for header in BROWSER_HEADERS for word in ("-H", header)]
 
 
-def kept_connections(client: Host, connections: int) -> int:
-    paths = [f"{URL}/api/{kind}/{number}" for kind in ("orders", "products", "users") for number in range(100)]
+def kept_connections(client: Host, connections: int, url: str = URL) -> int:
+    paths = [f"{url}/api/{kind}/{number}" for kind in ("orders", "products", "users") for number in range(100)]
     load = ("--clients", connections, "--rps", RATE // connections, "--duration", SECONDS)
     return int(re.findall(r"(\d+) succeeded", client.run("h2load", "--h1", *load, *HEADERS, *paths))[0])
 
@@ -34,6 +34,14 @@ def new_connections(client: Host) -> int:
     """As fast as one thread of wrk goes, since h2load cannot keep a rate across connections."""
     load = ("--threads", 1, "--connections", 16, "--duration", SECONDS, "-H", "Connection: close")
     return int(re.findall(r"(\d+) requests in", client.run("wrk", *load, *HEADERS, f"{URL}/api/orders/1"))[0])
+
+
+def start_proxy(proxy: Host) -> None:
+    """The most work for shared values: each request gets a new id, and each reply is a long list of new ids."""
+    upstream = "upstream lists { server server:8001; keepalive 200; keepalive_requests 1000000; }"
+    headers = 'proxy_set_header Connection ""; proxy_set_header X-Request-Id $request_id;'
+    location = f"location / {{ proxy_pass http://lists; proxy_http_version 1.1; {headers} }}"
+    start_nginx(proxy, 8000, f"{upstream} server {{ listen 8000; {location} }}", workers=2)
 
 
 def cpu_seconds(process: Process) -> float:
@@ -47,7 +55,7 @@ def flood(client: Host) -> int:
     return FLOOD_CALLS
 
 
-def measure(watched: Host, load: Callable[[], int], port: int) -> str:
+def measure(watched: Host, load: Callable[[], int], port: int, spans_each: int = 1) -> str:
     agent = watched.start_agent(REQPATH, "--to", f"127.0.0.1:{port}")
     began = time.monotonic()
     requests = load()
@@ -55,18 +63,21 @@ def measure(watched: Host, load: Callable[[], int], port: int) -> str:
     seconds = cpu_seconds(agent)
     peak_kib = int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{agent.child.pid}/status").read_text())[0])
     totals = agent.stop().splitlines()[-1]
-    cost = f"{1e6 * seconds / requests:.1f} µs a span, {peak_kib / 1024:.0f} MiB"
+    cost = f"{1e6 * seconds / requests / spans_each:.1f} µs a span, {peak_kib / 1024:.0f} MiB"
     return f"{cost} at {rate:.0f} requests/s ({requests} requests; {totals})"
 
 
 def main() -> None:
     sandbox.enter()
     folder, port = sandbox.make_folder(), int(sys.argv[1]) if sys.argv[1:] else 7700
-    hosts = sandbox.make_network(["client", "server"], folder)
+    hosts = sandbox.make_network(["client", "proxy", "server"], folder)
     for name in ("client", "server"):
         # Closed connections would use up the ports within seconds.
         hosts[name].run("sysctl", "net.ipv4.tcp_max_tw_buckets=0")
-    start_nginx(hosts["server"], 8000, f'server {{ listen 8000 backlog=4096; return 200 "{"x" * 1000}"; }}')
+    ids = ",".join(f'{{"sku":"{number}x$http_x_request_id"}}' for number in range(50))
+    plain = f'server {{ listen 8000 backlog=4096; return 200 "{"x" * 1000}"; }}'
+    start_nginx(hosts["server"], 8000, f"{plain} server {{ listen 8001; return 200 '[{ids}]'; }}")
+    start_proxy(hosts["proxy"])
     start_redis(hosts["server"])
     cluster = (REQPATH, "cluster", "up", "--nodes", 1, "--dir", folder / "cluster", "--port", port)
     Process(folder / "cluster.log", *cluster).wait_to_say("ready")
@@ -76,6 +87,8 @@ def main() -> None:
         "a new connection each": lambda: new_connections(hosts["client"]),
         "a flood of Redis calls": lambda: flood(hosts["client"]),
     }
+    proxied = measure(hosts["proxy"], lambda: kept_connections(hosts["client"], 100, "http://proxy:8000"), port, 2)
+    print(f"100 kept connections, on a proxy: {proxied}")
     for name, load in loads.items():
         for side in ("server", "client"):
             print(f"{name}, on the {side}: {measure(hosts[side], load, port)}")
