@@ -66,7 +66,9 @@ impl<I: Identity> Tracker<I> {
         }
     }
 
-    pub fn without_warnings(self) -> Self {
+    /// For a first reading, whose spans are not kept.
+    pub fn surveying(mut self) -> Self {
+        self.harvest.findings.skip_values();
         Tracker { warnings_max: 0, ..self }
     }
 

@@ -121,6 +121,11 @@ impl Findings {
         Findings { names, ..Findings::default() }
     }
 
+    /// For a reading whose calls are not kept.
+    pub fn skip_values(&mut self) {
+        self.values.is_off = true;
+    }
+
     pub fn take_finished(&mut self) -> impl Iterator<Item = Call> {
         self.finished.iter().filter(|call| call.for_server).for_each(|call| self.values.release(call));
         self.finished.drain(..)

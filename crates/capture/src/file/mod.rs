@@ -37,8 +37,7 @@ pub fn read(
         return Err(FileError::new(path, None, "a capture is read twice, so it must be a plain file").into());
     }
     let mut addresses = Addresses::new(options, local);
-    let mut survey =
-        Tracker::new(options, addresses.surveyor(), Names::new(&options.rules.routes()), 0).without_warnings();
+    let mut survey = Tracker::new(options, addresses.surveyor(), Names::new(&options.rules.routes()), 0).surveying();
     // Ids follow from the content, so that two readings of one file agree on them.
     let mut first_id = options.host.stable_hash();
     run(path, stop, &mut survey, |report| {

@@ -105,6 +105,7 @@ struct Vote {
 
 #[derive(Default)]
 pub(crate) struct Values {
+    pub is_off: bool,
     buckets: Vec<Bucket>,
     holders: Holders,
     processes: FxHashMap<Instance, Process>,
@@ -150,6 +151,10 @@ impl Holders {
         (head.kind == Kind::Server || is_after(head.until_ms, now_ms)).then_some(holder)
     }
 
+    fn living_of(&mut self, entry: &Entry) -> [Option<Holder>; 3] {
+        if entry.holders == [0; 3] { [None; 3] } else { entry.holders.map(|serial| self.living(serial)) }
+    }
+
     fn prolong(&mut self, family: u32) {
         let until_ms = self.now_ms.wrapping_add(RECENT_MS);
         self.get(family).into_iter().for_each(|head| head.until_ms = until_ms);
@@ -166,7 +171,7 @@ impl Values {
         now_ns: i64,
         scan: impl FnOnce(&mut Scanner),
     ) {
-        if call.searched.used[sender as usize].is_full() {
+        if self.is_off || call.searched.used[sender as usize].is_full() {
             return;
         }
         self.holders.now_ms = ((now_ns - *self.first_ns.get_or_insert(now_ns)) / MILLISECOND_NS) as u32;
@@ -180,6 +185,11 @@ impl Values {
         self.buckets.resize(BUCKETS, Bucket::default());
         self.found.clear();
         scan(&mut Scanner::new(&mut self.found, &mut call.searched.used[sender as usize]));
+        // A rare value's bucket is in no cache. Loads that depend on nothing wait for memory side by side.
+        for (process, _) in client.into_iter().chain(server) {
+            let tags = self.found.iter().map(|value| self.buckets[(value.hash ^ process) as usize % BUCKETS].0[0].tag);
+            std::hint::black_box(tags.fold(0, |all, tag| all | tag));
+        }
         let [as_client, as_server] = call.searched.holders;
         match (sender, client) {
             (Role::Client, Some((process, _))) => self.vote(call, process),
@@ -222,7 +232,7 @@ impl Values {
             self.holders.now_ms.wrapping_add(if holder.kind == Kind::Server { REQUEST_FAVOUR_MS } else { 0 });
         for value in &self.found {
             let entry = entry(&mut self.buckets, process, value, keep_until_ms);
-            let living = entry.holders.map(|serial| self.holders.living(serial));
+            let living = self.holders.living_of(entry);
             // A reply that repeats its call's value is not where that value came from.
             if entry.user == serial || living.iter().flatten().any(|other| other.family == holder.family) {
                 continue;
@@ -249,7 +259,7 @@ impl Values {
                 continue;
             }
             let living =
-                entry.holders.map(|serial| self.holders.living(serial).filter(|holder| holder.number != call.number));
+                self.holders.living_of(entry).map(|holder| holder.filter(|holder| holder.number != call.number));
             let forgiven = now_ms.wrapping_sub(entry.strayed_ms) / STRAY_MS;
             let strays = u32::from(entry.strays).saturating_sub(forgiven) as u8;
             if living.iter().all(Option::is_none) {

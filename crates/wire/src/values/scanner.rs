@@ -147,19 +147,19 @@ impl<'a> Scanner<'a> {
         let bytes = self.take(whole);
         let (mut at, mut quoted) = (0, false);
         while at < bytes.len() && self.used.values < VALUES_MAX {
-            let length = token_bytes(&bytes[at..]);
-            if length == 0 {
+            if CLASSES[usize::from(bytes[at])] == 0 {
                 quoted ^= bytes[at] == b'\'';
                 at += if bytes[at] == b'%' && words != Words::Quoted { 3 } else { 1 };
                 continue;
             }
-            let (token, after) = (&bytes[at..at + length], &whole[at + length..]);
+            let (length, classes) = measure_token(&bytes[at..]);
+            let (rest, after) = (&whole[at..], &whole[at + length..]);
             at += length;
             if at == bytes.len() && !after.is_empty() {
                 return;
             }
             let is_key = after.starts_with(b"\":") || after.starts_with(b"=");
-            self.token(token, !is_key && (words == Words::All || (words == Words::Quoted && quoted)));
+            self.token(rest, length, classes, !is_key && (words == Words::All || (words == Words::Quoted && quoted)));
             // A UUID's short middle groups would pass for numbers.
             if length == 8 && after.len() >= 28 && [0, 5, 10, 15].iter().all(|dash| after[*dash] == b'-') {
                 at += 16;
@@ -167,28 +167,44 @@ impl<'a> Scanner<'a> {
         }
     }
 
-    fn token(&mut self, token: &[u8], may_be_word: bool) {
-        let token = &token[..token.len().min(TOKEN_BYTES_MAX)];
-        let digits = token.iter().filter(|byte| byte.is_ascii_digit()).count();
-        if digits == token.len() && digits < 20 {
-            return self.number(token.iter().fold(0, |number, digit| 10 * number + u64::from(digit - b'0')));
+    /// `rest` begins with the token.
+    fn token(&mut self, rest: &[u8], length: usize, classes: u8, may_be_word: bool) {
+        let length = length.min(TOKEN_BYTES_MAX);
+        if classes == DIGIT && length < 20 {
+            return self.number(rest[..length].iter().fold(0, |number, digit| 10 * number + u64::from(digit - b'0')));
         }
-        if token.len() >= WORD_BYTES_MIN && (digits > 0 || may_be_word) {
-            let lower = &mut [0; TOKEN_BYTES_MAX][..token.len()];
-            lower.iter_mut().zip(token).for_each(|(lower, byte)| *lower = byte | 0x20);
-            self.add(xxh3_64(lower), if digits > 0 { token.len() } else { token.len().min(WEIGHT_MAX) / 2 });
+        let has_digits = classes & DIGIT != 0;
+        if length >= WORD_BYTES_MIN && (has_digits || may_be_word) {
+            // A fixed width is a few vector instructions.
+            let padded = || std::array::from_fn(|index| rest.get(index).copied().unwrap_or(0));
+            let lower = rest.first_chunk::<TOKEN_BYTES_MAX>().copied().unwrap_or_else(padded).map(|byte| byte | 0x20);
+            self.add(xxh3_64(&lower[..length]), if has_digits { length } else { length.min(WEIGHT_MAX) / 2 });
         }
     }
 }
 
-/// Letters and digits. A dot between digits joins them, so that a price or an address is one value and not several.
-fn token_bytes(bytes: &[u8]) -> usize {
-    let mut length = 0;
-    loop {
-        length += bytes[length..].iter().take_while(|byte| byte.is_ascii_alphanumeric()).count();
-        match bytes.get(length.wrapping_sub(1)..) {
-            Some([b'0'..=b'9', b'.', b'0'..=b'9', ..]) => length += 1,
-            _ => return length,
-        }
+const DIGIT: u8 = 1;
+const OTHER: u8 = 2;
+
+static CLASSES: [u8; 256] = {
+    let (mut classes, mut byte) = ([0; 256], 0u8);
+    while byte < 128 {
+        classes[byte as usize] = byte.is_ascii_digit() as u8 * DIGIT + byte.is_ascii_alphabetic() as u8 * OTHER;
+        byte += 1;
     }
+    classes
+};
+
+/// The length and the classes of the letters and digits with which `bytes` begin. A dot between digits joins them, so
+/// that a price or an address is one value and not several.
+fn measure_token(bytes: &[u8]) -> (usize, u8) {
+    let mut classes = 0;
+    for (length, byte) in bytes.iter().enumerate() {
+        classes |= match CLASSES[usize::from(*byte)] {
+            0 if matches!(bytes.get(length.wrapping_sub(1)..), Some([b'0'..=b'9', b'.', b'0'..=b'9', ..])) => OTHER,
+            0 => return (length, classes),
+            class => class,
+        };
+    }
+    (bytes.len(), classes)
 }
