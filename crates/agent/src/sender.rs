@@ -64,6 +64,7 @@ impl Sender {
 
     pub async fn run(mut self) {
         while !self.shared.state.lock().finished {
+            self.shared.state.lock().spool.begin_turn();
             self.wait_for_news().await;
             let (request, ack) = self.first_answer().await;
             if request.numbers.as_ref().is_some_and(|numbers| ack.next_number < numbers.start) {
@@ -118,7 +119,7 @@ impl Sender {
         loop {
             let unreported = {
                 let mut state = self.shared.state.lock();
-                let stream = state.spool.oldest();
+                let stream = state.spool.due();
                 let Some(confirmed) = stream.confirmed.as_ref().filter(|_| stream.is_empty() && !stream.counts.ended)
                 else {
                     return;
@@ -136,8 +137,9 @@ impl Sender {
     async fn next_shipment(&self) -> (Shipment, StreamReport) {
         let (order, report, (mut shipment, places)) = {
             let mut state = self.shared.state.lock();
-            let stream = state.spool.oldest();
-            (stream.order, stream.report(), stream.shipment(self.request_bytes))
+            let shipment = state.spool.shipment(self.request_bytes);
+            let stream = state.spool.due();
+            (stream.order, stream.report(), shipment)
         };
         for (batch, place) in shipment.batches.iter_mut().zip(places) {
             if let (Some(log), Some(place)) = (&self.shared.log, place) {
@@ -156,7 +158,7 @@ impl Sender {
             let mut state = self.shared.state.lock();
             state.error = None;
             state.cluster_time = Some(state.cluster_time.map_or(sample, |known| known.refine(sample)));
-            let stream = state.spool.oldest();
+            let stream = state.spool.due();
             stream.confirmed = Some(report);
             // An answer can vouch only for what was sent, whatever number it names.
             stream.acknowledge(numbers.as_ref().map_or(0, |numbers| ack.next_number.min(numbers.end)));
@@ -185,15 +187,12 @@ impl Sender {
     }
 
     async fn retire_stream(&self, order: u64) {
-        let segments = self.shared.state.lock().spool.oldest().segments.drain(..).map(|(segment, _)| segment).collect();
+        let segments = self.shared.state.lock().spool.due().segments.drain(..).map(|(segment, _)| segment).collect();
         if let Some(log) = &self.shared.log {
             log.remove_stream(order, segments).await;
         }
         let mut state = self.shared.state.lock();
-        state.finished = state.spool.0.len() == 1;
-        if !state.finished {
-            state.spool.0.pop_front();
-        }
+        state.finished = !state.spool.drop_oldest();
     }
 
     /// The cluster lacks batches that it once acknowledged: it is new, or was restored from a backup.
@@ -205,7 +204,7 @@ impl Sender {
         }
         let (order, host, alias) = {
             let mut state = self.shared.state.lock();
-            let stream = state.spool.oldest();
+            let stream = state.spool.due();
             (stream.order, stream.host, stream.next_alias(StreamId(self.random.random()), request.report.clone()))
         };
         if let Some(log) = &self.shared.log
@@ -216,7 +215,7 @@ impl Sender {
         }
         tracing::warn!(%host, "the cluster has lost batches that it acknowledged; going on under a new stream");
         self.denials_in_a_row = 0;
-        self.shared.state.lock().spool.oldest().alias = Some(alias);
+        self.shared.state.lock().spool.due().alias = Some(alias);
     }
 
     /// Returns how long to wait before the next request.

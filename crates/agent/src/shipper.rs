@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,8 +11,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use reqpath_platform::Disk;
 use reqpath_records::{
-    Batch, CaptureGap, EncodedBatch, MILLISECOND_NS, NAME_BYTES_MAX, Name, REPORT_ITEMS_MAX, StreamId, StreamReport,
-    TIME_NS_MAX,
+    BATCH_ADDRESSES_MAX, Batch, CaptureGap, EncodedBatch, MILLISECOND_NS, NAME_BYTES_MAX, Name, REPORT_ITEMS_MAX,
+    StreamId, StreamReport, TIME_NS_MAX,
 };
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -124,7 +125,7 @@ impl Shipper {
             .max(entry.order.saturating_add(u64::from(tally.is_some())))
             .max((clock() / MILLISECOND_NS).max(0) as u64);
         earlier.streams.push(Stream::new(order, host, StreamId(random.random())));
-        let state = State { spool: Spool(earlier.streams.into()), cluster_time: None, error: None, finished: false };
+        let state = State { spool: Spool::new(earlier.streams), cluster_time: None, error: None, finished: false };
         let shared = Arc::new(Shared { state: state.into(), log, spooled: Notify::new(), acknowledged: Notify::new() });
 
         let mut sender = JoinSet::new();
@@ -138,6 +139,15 @@ impl Shipper {
         let watermark_ns = blind_since_ns.unwrap_or(0);
         shipper.change_tally(|entry| *entry = Entry { order, made: lost, accounted: lost, watermark_ns });
         Ok(shipper)
+    }
+
+    /// Tells the cluster at once whose these addresses are, ahead of what earlier starts left. Call it before `ship`.
+    pub async fn greet(&self, mut addresses: Vec<IpAddr>) {
+        addresses.truncate(BATCH_ADDRESSES_MAX);
+        let piece = Piece { spans: 0, body: Batch::greeting(self.host, addresses).encode() };
+        let cut_ns = (self.clock)().clamp(-TIME_NS_MAX, TIME_NS_MAX);
+        self.commit(&mut *self.tail.lock().await, Some((piece, cut_ns))).await;
+        self.shared.state.lock().spool.owes_greeting = true;
     }
 
     /// Returns once the batch is in the spool, or is counted as dropped because that is full. It never waits for the

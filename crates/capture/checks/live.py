@@ -64,14 +64,14 @@ def programs_share_a_host(folder: Path) -> None:
 
 def scope_is_kept(hosts: dict[str, Host]) -> None:
     def work() -> None:
-        hosts["client"].run("curl", "--silent", "server:8000/far")
-        hosts["server"].run("curl", "--silent", "localhost:8000/near")
+        hosts["client"].run("curl", "--silent", "server:8000/")
+        hosts["server"].run("curl", "--silent", "--head", "localhost:8000/")
 
     def served(*options: Word) -> set[str]:
-        return {span.split()[-1] for span in watch(hosts["server"], work, *options) if " server " in span}
+        return {span.split()[-2] for span in watch(hosts["server"], work, *options) if " server " in span}
 
-    expect(served(), {"/far", "/near"}, "everything")
-    expect(served("--interface", "eth0"), {"/far"}, "one interface")
+    expect(served(), {"GET", "HEAD"}, "everything")
+    expect(served("--interface", "eth0"), {"GET"}, "one interface")
     expect(served("--port", "9,10"), set(), "other ports")
 
 

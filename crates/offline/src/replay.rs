@@ -50,8 +50,11 @@ pub async fn replay(recording: &Recording, urls: &Urls, transport: Arc<dyn Trans
             spool_bytes_max: SPOOL_BYTES / recording.hosts() as u64,
             ..ShipperConfig::new(feed.host.name, urls.clone())
         };
-        sleep_until(pace.instant(feed.host.first_heard_ns())).await;
-        play(feed, &Shipper::start(config, transport.clone()).await?, pace, &bar).await
+        let started_ns = feed.host.active.from_ns;
+        sleep_until(pace.instant(feed.host.to_timeline(started_ns))).await;
+        let shipper = Shipper::start(config, transport.clone()).await?;
+        shipper.greet(feed.host.addresses_during(Period { from_ns: started_ns, until_ns: started_ns })).await;
+        play(feed, &shipper, pace, &bar).await
     };
     let acknowledged: u64 = try_join_all(recording.feeds().map(play_host)).await?.iter().sum();
     let lost = recording.spans().saturating_sub(acknowledged);

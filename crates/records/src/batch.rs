@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Span};
+use crate::{Name, Span, TIME_NS_MAX};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Batch {
@@ -29,6 +29,15 @@ impl Batch {
     pub fn empty(host: Name, watermark_ns: i64) -> Self {
         let (spans, open, addresses) = Default::default();
         Batch { host, watermark_ns, spans, open, addresses, anchor: None, lossy: false, last: false }
+    }
+
+    /// An agent's first word, which makes its addresses known. It says nothing of time, so it may pass a backlog.
+    pub fn greeting(host: Name, addresses: Vec<IpAddr>) -> Self {
+        Batch { addresses, ..Batch::empty(host, -TIME_NS_MAX) }
+    }
+
+    pub fn is_greeting(&self) -> bool {
+        self.watermark_ns == -TIME_NS_MAX && self.spans.is_empty() && self.open.is_empty() && !self.last
     }
 }
 

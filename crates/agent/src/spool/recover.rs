@@ -67,7 +67,11 @@ pub(crate) async fn recover(log: &Log) -> io::Result<Recovered> {
         recovered.next_order = order.saturating_add(1);
         if let Some(place) = found.batches.values().next_back().and_then(|queued| queued.place.clone()) {
             let batch = Batch::decode(&log.read_body(order, place).await);
-            recovered.watermark_ns = batch.map(|batch| batch.watermark_ns).ok().or(recovered.watermark_ns);
+            recovered.watermark_ns = batch
+                .ok()
+                .filter(|batch| !batch.is_greeting())
+                .map(|batch| batch.watermark_ns)
+                .or(recovered.watermark_ns);
         }
         match found.latest.take() {
             Some(latest) => recovered.streams.push(found.into_stream(order, latest)),

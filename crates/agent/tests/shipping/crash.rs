@@ -1,6 +1,7 @@
-//! What a crash catches between the capture and the spool.
+//! What a crash catches between the capture and the spool, and how the next start begins.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use reqpath_agent::{Shipper, Tally};
 use reqpath_platform::simulation::run;
@@ -62,6 +63,31 @@ fn a_gap_runs_from_the_last_watermark_until_capture_resumes() {
             shipper.ship(batch(9000..9000)).await;
             let gap = CaptureGap { from_ns: batch(0..10).watermark_ns, until_ns: batch(9000..9000).watermark_ns };
             assert_eq!(rig.finish(&shipper).await.gaps, [gap]);
+        });
+    }
+}
+
+#[test]
+fn the_addresses_leave_at_once_and_nothing_else_passes_a_backlog() {
+    for backlog in [0, 50] {
+        run(1, |world| async move {
+            let (rig, addresses) = (Rig::new(world), vec!["10.0.0.7".parse().unwrap()]);
+            rig.ingest().unable_to_commit = true;
+            let shipper = rig.boot(ROOMY).await;
+            for first in (0..backlog * 1000).step_by(1000) {
+                shipper.ship(batch(first..first + 1000)).await;
+            }
+            rig.ingest().unable_to_commit = false;
+            rig.ingest().commit_time = Duration::from_millis(100);
+            let shipper = rig.boot(ROOMY).await;
+            shipper.greet(addresses.clone()).await;
+            if backlog > 0 {
+                shipper.ship(batch(90_000..90_001)).await;
+            }
+            wait_ms(290).await;
+            let greeting = rig.ingest().batches.iter().find(|batch| batch.is_greeting()).cloned();
+            assert_eq!(greeting.map(|batch| batch.addresses), Some(addresses), "with a backlog of {backlog}");
+            rig.finish(&shipper).await;
         });
     }
 }

@@ -61,6 +61,11 @@ impl Agents {
         let (urls, transport, spool_bytes_max) = (urls.clone(), history.witness(transport), spools.bytes_max);
         let agents = Agents { history: history.clone(), urls, transport, spool_bytes_max, hosts };
         agents.restart().await?;
+        for (host, addresses) in mesh.addresses() {
+            if let Some(shipper) = &*agents.hosts[&host].shipper.read().await {
+                shipper.greet(addresses).await;
+            }
+        }
         Ok(agents)
     }
 

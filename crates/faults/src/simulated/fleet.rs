@@ -1,7 +1,8 @@
 //! One shipper for each host of the mesh, with its spool on a simulated disk.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,6 +46,8 @@ struct Agent {
     spool_bytes_max: u64,
     /// Captured, and not yet in the spool.
     in_hand: Cell<u64>,
+    /// As of its latest batch.
+    addresses: RefCell<Vec<IpAddr>>,
 }
 
 impl Fleet {
@@ -57,7 +60,7 @@ impl Fleet {
     ) -> (Self, impl Future + use<>) {
         let urls = Vec::from_iter(cluster.servers.iter().map(|server| server.config.url.as_str())).join(",");
         let mut fleet = Fleet { history: history.clone(), batches: Mutex::default(), agents: Vec::new() };
-        let mut running = Vec::new();
+        let (mut running, mut addresses) = (Vec::new(), mesh.addresses());
         for host in mesh.hosts() {
             let agent = Agent {
                 host,
@@ -68,6 +71,7 @@ impl Fleet {
                 urls: urls.parse().expect("nodes have addresses"),
                 spool_bytes_max,
                 in_hand: Cell::new(0),
+                addresses: addresses.remove(&host.name).unwrap_or_default().into(),
             };
             let ((batches, to_ship), (mishaps, to_suffer)) = (unbounded_channel(), unbounded_channel());
             fleet.batches.get_mut().insert(host.name, batches);
@@ -132,7 +136,10 @@ impl Agent {
             seed: self.world.dice.random(),
         };
         let shipper = Shipper::start(config, self.transport.clone()).await.expect("the spool opens");
+        let addresses = self.addresses.borrow().clone();
+        shipper.greet(addresses).await;
         while let Some(Handover { mut batch, missed, .. }) = batches.recv().await {
+            self.addresses.borrow_mut().clone_from(&batch.addresses);
             self.in_hand.set(batch.spans.len() as u64 + missed);
             self.history.captured(host.name, self.in_hand.get());
             shipper.count_dropped("capture_overflow", missed);
