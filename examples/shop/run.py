@@ -2,6 +2,7 @@
 """The shop's scoreboards. Staging needs root; judging a recording again does not."""
 
 import argparse
+import multiprocessing
 import os
 import random
 import shutil
@@ -119,6 +120,8 @@ def main() -> None:
         return stage_one(options)
     if options.board == "install":
         return stack.install()
+    # A fork while another thread starts a run would hold that run's pipe open for ever.
+    multiprocessing.set_start_method("spawn")
     board = judge_headlines if options.board == "headlines" else score_links
     with tempfile.TemporaryDirectory() as scratch:
         passed = board(options, (options.keep or Path(scratch)).resolve())

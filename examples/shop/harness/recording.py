@@ -47,6 +47,8 @@ class Run:
     # The rest is there only if spans were recorded.
     names: verdict.Names = field(default_factory=dict)
     at_once: float = 0
+    # How long web waited for a core, over how long it ran. Timing says less the higher this is.
+    core_wait: float | None = None
     missed: dict[str, int] = field(default_factory=dict)
     live_score: links.Score = field(default_factory=dict)
     shared_values: dict[str, tuple[float, float]] = field(default_factory=dict)

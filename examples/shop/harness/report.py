@@ -48,6 +48,8 @@ def percent(counts: Mapping[str, int], part: str, whole: str) -> str:
 
 def print_links(run: Run, scores: dict[str, Score]) -> bool:
     print(f"\n{run.name}: {run.at_once:.0f} requests at once in web; {run.during}. {run.void}")
+    if run.core_wait is not None:
+        print(f"Web waited for a core {run.core_wait:.0%} as long as it ran.")
     print(f"{'':18}" + "".join(f"{title:>22}" for title in scores) + f"{'ids passed on from':>22}")
     print(f"{'':10}{'calls':>8}" + f"{'links':>13}{'trees':>9}" * len(scores) + f"{'request':>13}{'or reply':>9}")
     first = next(iter(scores.values()))

@@ -43,6 +43,12 @@ def why_void(incident: Incident, before: Experience, during: Experience) -> str:
     return "" if is_noticed else "customers did not notice the incident"
 
 
+def processor_ns(program: Process) -> list[int]:
+    """How long the main threads of its processes have run, and have waited for a core."""
+    counts = [Path(f"/proc/{pid}/schedstat").read_text().split() for pid in program.family()]
+    return [sum(int(count[place]) for count in counts) for place in (0, 1)]
+
+
 def perform(stage: Stage, step: Step) -> None:
     getattr(stage, step["do"])(**arguments_of(step))
 
@@ -112,6 +118,7 @@ class Staging:
         overviews = verdict.ask(CLUSTER, since=onset_ns), verdict.ask(CLUSTER)
         before = experience(customers.log, onset_ns - int(incident.before_s / 2 * 1e9), onset_ns)
         during = experience(customers.log, onset_ns, asked_ns)
+        running_ns, waiting_ns = processor_ns(self.stack.running["web"]) if score else (1, 0)
         if self.taps:
             stage.traffic(0, 0, 0, 0)
             time.sleep(min(incident.setup.timeout_s, 8) + 1)
@@ -125,6 +132,7 @@ class Staging:
         if self.taps:
             evidence = self.keep(result, out, score)
             if score:
+                result.core_wait = waiting_ns / running_ns
                 truth = Truth(evidence, spans_of(traces))
                 missed = truth.missed(onset_ns, asked_ns)
                 result.live_score = links.score(traces, truth.rows(), missed, onset_ns, asked_ns)
