@@ -193,9 +193,10 @@ impl Layout {
         number
     }
 
-    /// An upper bound on the addresses of one cell: a host for each instance, and a virtual one for each service.
+    /// An upper bound on the addresses of one cell: one for each instance and host, and a virtual one for each service.
     pub fn addresses_per_cell(file: &File) -> usize {
-        file.service.iter().map(|service| service.replicas.0 as usize + 1).sum()
+        let pod_hosts = file.connected.map_or(0, |connected| connected.hosts.0 as usize);
+        pod_hosts + file.service.iter().map(|service| service.replicas.0 as usize + 1).sum::<usize>()
     }
 }
 

@@ -128,6 +128,10 @@ impl Plans {
         if endpoint.plan.iter().filter_map(|step| step.width).any(|width| width.most > WIDTH_MAX) {
             return Err(flaw(&endpoint.method, format!("a step's width may be at most {WIDTH_MAX}")));
         }
+        let mut tailed = endpoint.plan.iter().filter(|step| step.tail.is_some()).flat_map(|it| [it.times, it.width]);
+        if tailed.any(|range| range.is_some_and(|range| range.least == 0)) {
+            return Err(flaw(&endpoint.method, "with a tail, times and width must begin at 1 or more; use chance"));
+        }
         let head_bytes = 110 + endpoint.method.get_ref().len() as u32;
         Ok(EndpointPlan {
             steps: endpoint.plan.iter().map(|step| self.step(file, step)).collect::<Result<_, _>>()?,

@@ -39,6 +39,9 @@ fn a_mistake_is_refused_with_its_line() {
         ("users_per_s = 5", "user_per_s = 5", "w.toml:4: unknown field `user_per_s`"),
         ("users_per_s = 5", "", "w.toml: no service has users_per_s or timers"),
         ("wait_ms = [2, 0.5]", "times = [3, 2]", "w.toml:10: 3 is more than 2"),
+        ("wait_ms = [2, 0.5]", "times = [0, 9], tail = 2", "w.toml:10: with a tail, times and width must begin at 1"),
+        ("wait_ms = [2, 0.5]", "width = [1, 2000]", "w.toml:10: a step's width may be at most 1000"),
+        ("users_per_s = 5", "users_per_s = 5\npod_life_s = 9", "w.toml:2: pod_life_s needs a [connected] fleet"),
         ("wait_ms = [2, 0.5]", r#"call = ["db"]"#, "w.toml:10: this method calls itself"),
         (r#"["db"]"#, r#"["db", "db"], times = [90000, 90000]"#, "w.toml:5: this method leads to over 100000 calls"),
     ] {
