@@ -15,7 +15,7 @@ const STALL_NS: f64 = 4.0 * SECOND_NS as f64;
 const PLAIN_SHARE_MIN: f64 = 0.5;
 /// A size of answer is new if it has become this many times as common, among enough earlier answers.
 const NEW_SIZE_FACTOR: f64 = 4.0;
-const SIZES_MIN: f64 = 20.0;
+const SIZES_MIN: f64 = 12.0;
 
 pub(crate) const BROKEN: [Trouble; 7] = {
     use Trouble::*;
@@ -69,7 +69,7 @@ impl<'a> Change<'a> {
         let mean_ns = |step: usize| flow.steps[step].durations.mean_ns();
         let broken = |step: usize| flow.steps[step].troubled(&BROKEN).spans;
         let typical_ns = lower_third(active.iter().map(mean_ns));
-        let broken_share = lower_third(active.iter().map(|step| broken(step) / flow.steps[step].spans));
+        let broken_share = lower_third(contrast.calm.iter().map(|step| broken(step) / flow.steps[step].spans.max(1.0)));
         let usual_steps = active.filter(|step| {
             mean_ns(step) <= 3.0 * typical_ns && !is_beyond(broken(step), 1.0 + broken_share * flow.steps[step].spans)
         });
@@ -98,12 +98,24 @@ impl<'a> Change<'a> {
         Change { flow: self.flow, contrast: Contrast { hot, ..self.contrast }, now, usual_steps, usual }
     }
 
+    /// Like the delay, whether or not it may be chance.
+    pub fn rise_ns(&self) -> f64 {
+        let known = self.durations().filter(|(_, _, usual)| usual.count > 0.0);
+        known.map(|(_, now, usual)| now.ns - now.count * usual.mean_ns()).sum()
+    }
+
+    /// Each method's, now and usually.
+    fn durations(&self) -> impl Iterator<Item = (Name, Durations, Durations)> {
+        self.flow.series.iter().filter(|series| !series.is_patient).map(|series| {
+            let sum = |steps: Steps| Figures::sum(steps.iter().map(|step| &series.steps[step])).durations;
+            (series.method, sum(self.contrast.hot), sum(self.usual_steps))
+        })
+    }
+
     /// Methods whose change may be chance count as unchanged.
     pub fn delay(&self) -> Delay {
         let (mut delay, mut largest_ns) = (Delay::default(), 0.0);
-        for series in self.flow.series.iter().filter(|series| !series.is_patient) {
-            let sum = |steps: Steps| Figures::sum(steps.iter().map(|step| &series.steps[step])).durations;
-            let (now, usual) = (sum(self.contrast.hot), sum(self.usual_steps));
+        for (method, now, usual) in self.durations() {
             let rise_ns = now.mean_ns() - usual.mean_ns();
             delay.usual_ns += now.count * usual.mean_ns();
             // A few spans that hold every connection for seconds are no chance, however they widen the spread.
@@ -113,7 +125,7 @@ impl<'a> Change<'a> {
             if usual.count > 0.0 && (is_stalled || deviations(rise_ns, now.mean_ns(), &now, &usual) >= DEVIATIONS) {
                 delay.added_ns += rise_ns * now.count;
                 if rise_ns * now.count > largest_ns {
-                    (largest_ns, delay.method) = (rise_ns * now.count, Some(series.method));
+                    (largest_ns, delay.method) = (rise_ns * now.count, Some(method));
                 }
             }
         }

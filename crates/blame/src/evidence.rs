@@ -8,12 +8,13 @@ use reqpath_records::{Endpoint, Kind, Name, SECOND_NS, Stuck};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::purpose::{is_blocking, is_probe, is_web, sounds_patient};
-use crate::{Beyond, Figures, Listener, Sheet, Site, Steps};
+use crate::{Beyond, Figures, Listener, Sheet, Site, Steps, Trouble};
 
 /// What usually lasts this long waits on purpose, or is too long for anyone to wait for. So does what sounds like a
 /// poll and usually lasts the shorter time.
 const PATIENT_FROM_NS: f64 = 3.0 * SECOND_NS as f64;
 const POLL_FROM_NS: f64 = 0.1 * SECOND_NS as f64;
+const UNENDED_SECONDS_MIN: f64 = 4.0;
 
 /// Who can be blamed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -59,8 +60,8 @@ pub(crate) struct Edge {
     pub caller: Name,
     pub callee: Party,
     pub flow: Flow,
-    /// Some of its connections give no calls.
-    pub is_unreadable: bool,
+    /// Samples of the waits and answers on those of its connections that give no calls.
+    pub marks: Flow,
     /// Where calls went that were not joined, with their numbers in each step.
     pub addresses: BTreeMap<Endpoint, Vec<f64>>,
 }
@@ -178,12 +179,25 @@ impl Flow {
         }
     }
 
+    /// The mean time that joined calls lost on their way.
+    pub fn transit_ns(&self, steps: Steps) -> f64 {
+        let unjoined = self.series.iter().flat_map(|series| steps.iter().filter_map(|step| series.unjoined.get(step)));
+        let (all, unjoined) = (self.over(steps), Figures::sum(unjoined));
+        (all.own_ns - unjoined.own_ns) / (all.in_requests - unjoined.in_requests).max(1.0)
+    }
+
     pub fn stuck(&self) -> f64 {
         self.series.iter().map(|series| series.stuck).sum()
     }
 
     pub fn over(&self, steps: Steps) -> Figures {
         Figures::sum(steps.iter().filter_map(|step| self.steps.get(step)))
+    }
+}
+
+impl Edge {
+    pub fn is_unreadable(&self) -> bool {
+        !self.marks.series.is_empty()
     }
 }
 
@@ -194,6 +208,20 @@ impl Series {
         let mut means_ns: Vec<f64> = ended.map(|figures| figures.durations.mean_ns()).collect();
         means_ns.sort_by(f64::total_cmp);
         means_ns.get(means_ns.len() / 8).copied()
+    }
+
+    /// The period's spans that never ended, which it also adds to `counts` by step. None count unless they are more
+    /// than the end of a recording, or of an agent, would leave.
+    pub fn unended(&self, timeline: &Timeline, counts: &mut [f64]) -> f64 {
+        let in_step = |step: usize| self.steps[step].troubled(&[Trouble::NoEnd]).spans;
+        let unended: f64 = timeline.period.iter().map(in_step).sum();
+        let rate = |step: usize| self.steps[step].spans / timeline.seconds[step].max(UNENDED_SECONDS_MIN);
+        let is_quick = || !sounds_patient(self.method) && !self.is_patient && self.quick_ns().is_some();
+        if unended < UNENDED_SECONDS_MIN * timeline.period.iter().map(rate).fold(1.0, f64::max) || !is_quick() {
+            return 0.0;
+        }
+        counts.iter_mut().enumerate().for_each(|(step, count)| *count += in_step(step));
+        unended
     }
 
     fn find_patience(&mut self) {
@@ -212,8 +240,14 @@ impl Evidence {
         let (mut refusals, mut first_step) = (BTreeMap::<Name, Flow>::new(), 0);
         for &(sheet, sheet_steps) in sheets {
             for (site, steps) in &sheet.sites {
+                if site.is_unreadable() {
+                    if site.kind == Kind::Client {
+                        edge_of(&mut edges, &directory, site, length).marks.add(site, first_step, steps, length);
+                    }
+                    continue;
+                }
                 if site.kind == Kind::Server {
-                    let flows = if site.method.as_str() == "connect" { &mut refusals } else { &mut served };
+                    let flows = if site.is_mark() { &mut refusals } else { &mut served };
                     flows.entry(site.service).or_default().add(site, first_step, steps, length);
                     continue;
                 }
@@ -227,9 +261,6 @@ impl Evidence {
             first_step += sheet_steps;
         }
         let newest = sheets.last().map(|&(sheet, _)| sheet);
-        for site in newest.iter().flat_map(|sheet| &sheet.unreadable).filter(|site| site.kind == Kind::Client) {
-            edge_of(&mut edges, &directory, site, length).is_unreadable = true;
-        }
         let flows = served.values_mut().chain(edges.values_mut().map(|edge| &mut edge.flow));
         flows.flat_map(|flow| &mut flow.series).for_each(Series::find_patience);
         for (service, stuck @ Stuck { kind, method, peer, .. }) in stuck.into_iter().flatten() {
@@ -268,9 +299,12 @@ impl Evidence {
 
     fn find_fronts(&self, sheet: &Sheet) -> Vec<Name> {
         let is_front = |&&(service, relays_web): &&(Name, bool)| {
-            let is_marked = sheet.unreadable.iter().any(|site| site.kind == Kind::Server && site.service == service);
+            let is_marked = sheet
+                .sites
+                .iter()
+                .any(|(it, _)| it.service == service && it.kind == Kind::Server && it.is_unreadable());
             let mut served = self.served.get(&service).into_iter().flat_map(|flow| &flow.series);
-            let is_inner = self.edges_to(Party::Service(service)).any(|edge| edge.is_unreadable);
+            let is_inner = self.edges_to(Party::Service(service)).any(Edge::is_unreadable);
             !is_inner && (is_marked || relays_web && served.all(|series| is_probe(series.method)))
         };
         sheet.relays.iter().filter(is_front).map(|&(service, _)| service).collect()
@@ -296,6 +330,12 @@ impl Evidence {
 
     pub(crate) fn edges_to(&self, callee: Party) -> impl Iterator<Item = &Edge> {
         self.inbound.get(&callee).into_iter().flatten().map(|&at| &self.edges[at])
+    }
+
+    /// Whether many of its requests come from callers that have no agent.
+    pub(crate) fn has_unseen_callers(&self, service: Name, steps: Steps) -> bool {
+        let calls: f64 = self.edges_to(Party::Service(service)).map(|edge| edge.flow.over(steps).spans).sum();
+        self.served.get(&service).is_some_and(|flow| flow.over(steps).spans > 1.1 * calls + 10.0)
     }
 
     /// Whether calls lead from one service to another, in any number of hops.
@@ -326,6 +366,6 @@ fn edge_of<'a>(
     let (caller, callee) = (site.service, directory.party(site));
     edges.entry((caller, callee)).or_insert_with(|| {
         let flow = Flow { series: Vec::new(), steps: vec![Figures::default(); length] };
-        Edge { caller, callee, flow, is_unreadable: false, addresses: BTreeMap::new() }
+        Edge { caller, callee, flow, marks: Flow::default(), addresses: BTreeMap::new() }
     })
 }

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Trouble;
 
-/// Hidden answers are told apart by size, to this many bytes and in this many classes. Errors are short.
+/// Hidden answers are told apart by size: short ones, as errors are, to the byte, and others more coarsely.
+const EXACT_BYTES_MAX: u32 = 128;
 const SIZE_GRAIN_BYTES: u32 = 8;
-const SIZE_CLASS_MAX: u32 = 200;
+const SIZE_CLASS_MAX: u32 = 240;
 
 /// Where spans ran. As in a span, `service` is the side that recorded them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -91,15 +92,14 @@ pub struct Sheet {
     pub sites: Vec<(Site, Vec<Figures>)>,
     /// Each with how often it was in a sample.
     pub listeners: Vec<(Listener, u64)>,
-    /// The sites of connections whose calls cannot be read.
-    pub unreadable: Vec<Site>,
     /// The services that made calls for no request that was seen, each with whether any was HTTP or gRPC.
     pub relays: Vec<(Name, bool)>,
 }
 
 /// Zero where the size is not known.
 pub fn size_class(bytes: u32) -> u8 {
-    bytes.div_ceil(SIZE_GRAIN_BYTES).min(SIZE_CLASS_MAX) as u8
+    let beyond = bytes.saturating_sub(EXACT_BYTES_MAX).div_ceil(SIZE_GRAIN_BYTES);
+    (bytes.min(EXACT_BYTES_MAX) + beyond).min(SIZE_CLASS_MAX) as u8
 }
 
 impl Site {
@@ -126,6 +126,15 @@ impl Site {
             }
             sites.push(site);
         }
+    }
+
+    /// Whether its spans are no calls, but an agent's signs of an unreadable connection or of a port that refuses.
+    pub fn is_mark(&self) -> bool {
+        self.is_unreadable() || self.kind == Kind::Server && self.method.as_str() == "connect"
+    }
+
+    pub(crate) fn is_unreadable(&self) -> bool {
+        self.method.as_str() == "unreadable"
     }
 
     pub fn address(&self) -> Option<Endpoint> {

@@ -6,7 +6,7 @@ use crate::change::{BROKEN, Change};
 use crate::evidence::{Edge, Evidence, Flow};
 use crate::lead::{Complaint, Lead};
 use crate::steps::Contrast;
-use crate::{Figures, Party, Site, Trouble, is_web};
+use crate::{Party, Site, Trouble, is_web};
 
 /// From this confidence on, a culprit is named without a hedge.
 pub const SURE_FROM: f64 = 0.7;
@@ -45,6 +45,8 @@ pub enum Doubt {
     Hidden(Party),
     /// Its own answers cannot be read, and are judged by their sizes.
     JudgedBySize,
+    /// The calls to it cannot be read, and are judged by a sample of their timing.
+    Sampled,
     /// Its agent did not report most of its requests.
     Unreported,
     /// It has no agent, so nothing is known of what it calls.
@@ -85,7 +87,7 @@ impl Doubt {
         match self {
             Unreadable(party) | Hidden(party) | AlsoSlow(party) | Uncalled(party) | Uncompared(party)
             | OtherEnd(party) | Shared(party) => Some(party),
-            JudgedBySize | Unreported | Unobserved | Proxied(_) | UnsureLinks | BadRequests => None,
+            JudgedBySize | Sampled | Unreported | Unobserved | Proxied(_) | UnsureLinks | BadRequests => None,
         }
     }
 }
@@ -120,9 +122,6 @@ impl Inquiry<'_> {
     /// From the first failure of this many requests of the hot steps.
     pub fn after_failure(&self, site: &Site, reason: Name, requests: f64) -> Culprit {
         let (party, complaint) = (self.evidence.party(site), Complaint::Errors(requests));
-        if site.kind == Kind::Server {
-            return self.question(Culprit::new(party, Fault::Errors, site.method), complaint);
-        }
         let fault = match reason.as_str() {
             "timeout" if site.method.as_str() == "connect" => Fault::Refuses,
             "timeout" => Fault::Hangs,
@@ -130,9 +129,13 @@ impl Inquiry<'_> {
             "unreachable" => Fault::Unreachable,
             "dropped" => Fault::Drops,
             "rejected" => Fault::Rejects,
+            "throttled" => Fault::Throttles,
             "failed_in_transit" => Fault::Network,
             _ => Fault::Errors,
         };
+        if site.kind == Kind::Server {
+            return self.question(Culprit::new(party, fault, site.method), complaint);
+        }
         let caller = Culprit::new(Party::Service(site.service), Fault::Errors, site.method);
         let Some(edge) = self.evidence.edge(site.service, party) else {
             return Culprit { party, fault, address: site.address(), through: vec![site.service], ..caller };
@@ -153,9 +156,10 @@ impl Inquiry<'_> {
     /// Asks whether a callee explains what the accused is doing.
     pub fn question(&self, mut accused: Culprit, complaint: Complaint) -> Culprit {
         let Party::Service(service) = accused.party else {
-            if let Some(behind) = self.behind_proxy(&accused) {
-                accused.doubt(Doubt::Proxied(accused.party), NEARLY);
-                return self.question(Culprit { party: Party::Service(behind), address: None, ..accused }, complaint);
+            if let Some((behind, method)) = self.behind_unobserved(&accused) {
+                accused.doubt(Doubt::Proxied(accused.party), SURE_FROM);
+                return self
+                    .question(Culprit { party: Party::Service(behind), method, address: None, ..accused }, complaint);
             }
             accused.doubt(Doubt::Unobserved, NEARLY);
             return accused;
@@ -166,26 +170,34 @@ impl Inquiry<'_> {
         }
     }
 
-    /// An address with no agent may be a proxy's. Behind it is a service that seems to be called from outside, and has
-    /// begun to have the same trouble with the same method.
-    fn behind_proxy(&self, accused: &Culprit) -> Option<Name> {
+    /// Behind an address with no agent may lie a service that seems to be called from outside, and has begun to have
+    /// the same trouble. One that serves the same method is likeliest, since proxies keep it.
+    fn behind_unobserved(&self, accused: &Culprit) -> Option<(Name, Name)> {
         let caller = *accused.through.last().filter(|_| is_web(accused.method))?;
-        let serves = |flow: &Flow| flow.series.iter().any(|series| series.method == accused.method);
         let has_trouble = |service: Name, flow| match accused.fault {
             Fault::Slow | Fault::Hangs => self.shows_strain(Party::Service(service)),
-            _ => Change::new(flow, self.contrast).excess(&BROKEN) >= 3.0,
+            Fault::Errors => Change::new(flow, self.contrast).excess(&BROKEN) >= 10.0,
+            _ => false,
         };
-        let mut services = self.evidence.served.iter().filter(|(_, flow)| serves(flow));
-        let found = services.find(|&(&service, flow)| {
-            !accused.through.contains(&service) && !self.evidence.reaches(service, caller) && has_trouble(service, flow)
+        let candidates = self.evidence.served.iter().filter(|&(&service, flow)| {
+            !self.contrast.calm.is_empty()
+                && self.evidence.has_unseen_callers(service, self.contrast.hot)
+                && !accused.through.contains(&service)
+                && has_trouble(service, flow)
+                && !self.evidence.reaches(service, caller)
         });
-        found.map(|(&service, _)| service)
+        let serves = |flow: &Flow| flow.series.iter().any(|series| series.method == accused.method);
+        let (&service, flow) = candidates.max_by_key(|(_, flow)| serves(flow))?;
+        let change = Change::new(flow, self.contrast);
+        let method =
+            if serves(flow) { accused.method } else { change.delay().method.or(change.worst_method(&BROKEN))? };
+        Some((service, method))
     }
 
     /// A callee whose calls cannot be read is judged by its own calls.
     fn best_lead(&self, accused: &Culprit, service: Name, complaint: Complaint) -> Option<(&Edge, Lead)> {
         let edges = self.evidence.edges_from(service).iter().filter(|edge| !accused.has_passed(edge.callee));
-        let behind = edges.clone().filter(|edge| edge.is_unreadable).flat_map(|edge| match edge.callee {
+        let behind = edges.clone().filter(|edge| edge.is_unreadable()).flat_map(|edge| match edge.callee {
             Party::Service(callee) => self.evidence.edges_from(callee),
             _ => &[],
         });
@@ -220,7 +232,7 @@ impl Inquiry<'_> {
             culprit.doubt(doubt, confidence);
         }
 
-        let (added_ns, callee_added_ns) = (change.delay().added_ns, self.added_in(edge.callee));
+        let (added_ns, callee_added_ns) = (change.since_onset().rise_ns(), self.added_in(edge.callee));
         let is_reported = self.is_reported(edge.callee);
         if lead.fault == Fault::Slow && is_reported && callee_added_ns < 0.3 * added_ns {
             culprit.fault = Fault::Network;
@@ -233,6 +245,8 @@ impl Inquiry<'_> {
                 culprit
             }
             Fault::Slow | Fault::Hangs | Fault::Unreachable => {
+                let hot_added_ns = change.delay().added_ns;
+                let added_ns = if hot_added_ns > 0.0 { hot_added_ns } else { added_ns };
                 self.question(culprit, Complaint::Waiting(added_ns.max(callee_added_ns)))
             }
             _ => self.question(culprit, lead.complaint),
@@ -256,7 +270,7 @@ impl Inquiry<'_> {
             .collect::<Vec<_>>()
         {
             let (change, callee) = (self.change(edge), edge.callee);
-            if edge.is_unreadable {
+            if edge.is_unreadable() {
                 culprit.doubt(Doubt::Unreadable(callee), TOSS_UP);
             } else if self.is_suspiciously_slow(&change) {
                 culprit.doubt(Doubt::AlsoSlow(callee), TOSS_UP);
@@ -286,7 +300,9 @@ impl Inquiry<'_> {
     fn between(&self, mut culprit: Culprit, edge: &Edge) -> Culprit {
         let caller = Party::Service(edge.caller);
         let (own_share, other_share) = (self.hurt_share(edge, caller), self.hurt_share(edge, edge.callee));
+        let mut other_callers = self.evidence.edges_to(edge.callee).filter(|other| other.caller != edge.caller);
         let is_callers = match (own_share, other_share) {
+            _ if other_callers.any(|other| self.is_hurt_like(other, edge)) && own_share < Some(0.9) => false,
             (Some(own), Some(other)) => own > other && own >= 0.5,
             (Some(_), None) => self.is_cut_off(edge),
             (None, other) => other.is_some_and(|other| other < 0.5),
@@ -318,11 +334,8 @@ impl Inquiry<'_> {
     }
 
     fn is_hurt_like(&self, other: &Edge, edge: &Edge) -> bool {
-        let added_transit_ns = |edge: &Edge| {
-            let Change { now, usual, .. } = self.change(edge);
-            let each_ns = |figures: &Figures| figures.own_ns / figures.in_requests.max(1.0);
-            each_ns(&now) - each_ns(&usual)
-        };
+        let added_transit_ns =
+            |edge: &Edge| edge.flow.transit_ns(self.contrast.hot) - edge.flow.transit_ns(self.change(edge).usual_steps);
         self.change(other).excess(&[Trouble::Unreachable]) > 0.0
             || added_transit_ns(other) >= (0.1 * added_transit_ns(edge)).max(1e6)
     }
@@ -335,7 +348,7 @@ impl Inquiry<'_> {
         self.evidence.edges_to(party).find(|edge| {
             let change = self.change(edge);
             let extra = change.now.spans - change.expected(&self.load_of(edge.caller));
-            let is_retrying = change.excess(&[Trouble::Error, Trouble::Dropped, Trouble::GaveUp]) > 0.2 * extra;
+            let is_retrying = change.excess(&BROKEN) > 0.2 * extra;
             expected > 0.0
                 && served.now.spans >= FLOOD_FACTOR * expected
                 && extra >= 0.5 * (served.now.spans - expected)
@@ -370,7 +383,7 @@ impl Inquiry<'_> {
     }
 
     fn added_in(&self, party: Party) -> f64 {
-        self.evidence.served_by(party).map_or(0.0, |flow| Change::new(flow, self.contrast).delay().added_ns)
+        self.evidence.served_by(party).map_or(0.0, |flow| Change::new(flow, self.contrast).since_onset().rise_ns())
     }
 
     /// Whether its agent has reported most of the calls that it answered.
@@ -414,6 +427,6 @@ impl Inquiry<'_> {
         !self.contrast.calm.is_empty()
             && matches!(edge.callee, Party::Address(_))
             && all.troubled(&[Trouble::Refused]).spans >= all.spans
-            && !edge.is_unreadable
+            && !edge.is_unreadable()
     }
 }

@@ -1,10 +1,11 @@
 //! Whether the calls along one edge have changed in a way that explains their caller's trouble.
 
+use reqpath_records::{MILLISECOND_NS, Name};
+
 use crate::change::{BROKEN, Change};
 use crate::evidence::Edge;
 use crate::inquiry::{Inquiry, NEARLY, SURE_FROM, TOSS_UP};
 use crate::{Doubt, Fault, Party, Trouble};
-use reqpath_records::Name;
 
 /// One failed call may have served a batch, so it explains up to this many failures.
 const FAILURES_PER_CALL_MAX: f64 = 50.0;
@@ -19,6 +20,8 @@ const BROKEN_SHARE_MIN: f64 = 0.05;
 /// Slower calls can fill a pool or a backlog only if they keep about one more connection or worker busy.
 const BUSY_ADDED_MIN: f64 = 0.4;
 const QUEUEING_FACTOR: f64 = 4.0;
+const SAMPLES_MIN: f64 = 5.0;
+const SAMPLED_RISE_NS_MIN: f64 = 20.0 * MILLISECOND_NS as f64;
 const SUSPICIOUS_FACTOR: f64 = 2.0;
 
 /// What a service is accused of, over the hot steps.
@@ -55,6 +58,7 @@ impl Inquiry<'_> {
             self.breaking(edge, &change, complaint),
             self.slowing(edge, &change, complaint),
             self.answering_oddly(edge, &change, complaint),
+            self.sampling(edge, complaint),
         ];
         leads.into_iter().flatten().max_by(|a, b| a.strength.total_cmp(&b.strength))
     }
@@ -163,6 +167,21 @@ impl Inquiry<'_> {
     pub fn is_suspiciously_slow(&self, change: &Change) -> bool {
         let delay = change.delay();
         delay.factor() >= SUSPICIOUS_FACTOR && self.could_fill_a_pool(delay.added_ns)
+    }
+
+    /// On connections that give no calls: a sample of the answers that come far later, or in a new size.
+    fn sampling(&self, edge: &Edge, complaint: Complaint) -> Option<Lead> {
+        let marks = edge.is_unreadable().then(|| Change::new(&edge.marks, self.contrast))?;
+        let [now_ns, usual_ns] = [&marks.now, &marks.usual].map(|figures| figures.durations.typical_ns());
+        let (fault, doubt) = match complaint {
+            _ if marks.now.spans.min(marks.usual.spans) < SAMPLES_MIN => return None,
+            _ if now_ns >= QUEUEING_FACTOR * usual_ns && now_ns - usual_ns >= SAMPLED_RISE_NS_MIN => {
+                (Fault::Slow, Doubt::Sampled)
+            }
+            Complaint::Errors(_) if marks.new_sizes()? >= 0.2 * marks.now.spans => (Fault::Errors, Doubt::JudgedBySize),
+            _ => return None,
+        };
+        Some(Lead { strength: 0.3, doubt: Some((doubt, SURE_FROM)), ..Lead::new(fault, complaint) })
     }
 
     /// Answers that are no errors on their face, but came with the failures: rejections, and hidden ones of a new size.

@@ -21,9 +21,15 @@ const RISEN_FACTOR: f64 = 2.0;
 const RISEN_SHARE_MIN: f64 = 0.1;
 /// Steady failures are still a finding if they are clearly above this share of requests.
 const STEADY_FAILED_SHARE_MIN: f64 = 0.01;
-/// A slowdown is a finding if it adds this share to the average request, and this much time.
-const SLOW_ADDED_SHARE_MIN: f64 = 0.1;
-const SLOW_ADDED_NS_MIN: f64 = MILLISECOND_NS as f64;
+/// A slowdown is a finding if it adds this share to the average request and this much time, and is this part of all
+/// that was added.
+const SLOW_SHARE_MIN: f64 = 0.5;
+const SLOW_NS_MIN: f64 = 2.0 * MILLISECOND_NS as f64;
+const SLOW_PART_MIN: f64 = 0.4;
+/// Or if it adds a smaller share all alone and for two steps, and this much to each span that it hits, in traffic that has not grown.
+const MILD_SHARE_MIN: f64 = 0.1;
+const MILD_PART_MIN: f64 = 0.7;
+const FELT_NS: f64 = 8.0 * MILLISECOND_NS as f64;
 /// Or if it adds this much to each span that it hits, and this many times the usual, however rare those are.
 const SEVERE_NS: f64 = 100.0 * MILLISECOND_NS as f64;
 const SEVERE_FACTOR: f64 = 2.0;
@@ -191,15 +197,24 @@ impl Case<'_> {
 
     fn hanging(&self) -> Vec<Charge> {
         let (timeline, mut charges) = (&self.fleet.timeline, Vec::new());
-        let hot: Steps = timeline.period.iter().rev().take(2).collect();
-        let inquiry = Inquiry { evidence: self.fleet, contrast: Contrast { hot, calm: timeline.recent() - hot } };
-        for (&service, flow) in self.requests.served.iter().filter(|(_, flow)| flow.stuck() >= STUCK_REQUESTS_MIN) {
-            let worst = flow.series.iter().max_by_key(|series| series.stuck as u64).expect("some are stuck");
+        let latest: Steps = timeline.period.iter().rev().take(2).collect();
+        for (&service, flow) in &self.requests.served {
+            let mut counts = vec![0.0; timeline.seconds.len()];
+            let open =
+                flow.series.iter().map(|series| (series.method, series.stuck + series.unended(timeline, &mut counts)));
+            let open: Vec<_> = open.collect();
+            let amount: f64 = open.iter().map(|(_, open)| open).sum();
             // Of a great many requests, some are always slow.
-            let per_second = flow.over(timeline.recent()).spans / timeline.recent().sum(&timeline.seconds).max(1.0);
-            if flow.stuck() >= 0.05 * per_second {
-                let accused = Culprit::new(Party::Service(service), Fault::Hangs, worst.method);
-                charges.push((inquiry.question(accused, Complaint::Waiting(0.0)), flow.stuck(), hot));
+            let per_second = || flow.over(timeline.recent()).spans / timeline.recent().sum(&timeline.seconds).max(1.0);
+            if amount >= STUCK_REQUESTS_MIN && amount >= 0.05 * per_second() {
+                let contrast = match flow.stuck() > 0.0 {
+                    true => Contrast { hot: latest, calm: timeline.recent() - latest },
+                    false => self.fleet.contrast_of(&counts),
+                };
+                let &(method, _) = open.iter().max_by_key(|(_, open)| *open as u64).expect("some are open");
+                let accused = Culprit::new(Party::Service(service), Fault::Hangs, method);
+                let culprit = Inquiry { evidence: self.fleet, contrast }.question(accused, Complaint::Waiting(0.0));
+                charges.push((culprit, amount, contrast.hot));
             }
         }
         // One request is open in every service on its way.
@@ -229,6 +244,7 @@ impl Case<'_> {
         let period = self.requests.timeline.period;
         let usual_ns: f64 = expenses.iter().map(|expense| expense.all_ns - expense.added_ns).sum();
         let usual_each_ns = usual_ns / period.sum(self.request_counts).max(1.0);
+        let all_added_ns: f64 = expenses.iter().map(|expense| expense.added_ns).sum();
         let matters = |charge: &Charge| {
             // A spell that has passed must matter to the whole period.
             let is_over = charge.hot.last().zip(period.last()).is_some_and(|(last, end)| last + 1 < end);
@@ -236,9 +252,20 @@ impl Case<'_> {
             let is_severe = slowed().any(|(_, it)| {
                 it.culprit.party == charge.culprit.party && it.rise_ns >= SEVERE_NS.max(SEVERE_FACTOR * it.usual_ns)
             });
-            is_severe || each_ns >= SLOW_ADDED_NS_MIN.max(SLOW_ADDED_SHARE_MIN * usual_each_ns)
+            // On a busy machine, or under more traffic, everything takes a little longer.
+            let (share, part) = (each_ns / usual_each_ns, charge.amount / all_added_ns);
+            let is_felt = slowed().any(|(_, it)| it.culprit.party == charge.culprit.party && it.rise_ns >= FELT_NS);
+            let is_mild = share >= MILD_SHARE_MIN && part >= MILD_PART_MIN && is_felt;
+            let is_mild = is_mild && charge.hot.has_neighbours() && !self.is_busier(charge.hot);
+            is_severe || is_mild || share >= SLOW_SHARE_MIN && part >= SLOW_PART_MIN && each_ns >= SLOW_NS_MIN
         };
         by_party(Symptom::Slowness, &parts).into_iter().filter(matters).collect()
+    }
+
+    fn is_busier(&self, hot: Steps) -> bool {
+        let timeline = &self.requests.timeline;
+        let rate = |steps: Steps| steps.sum(self.request_counts) / steps.sum(&timeline.seconds).max(1.0);
+        rate(hot) >= 1.5 * rate(timeline.recent() - hot)
     }
 
     /// Requests that are turned down have no first failure. They are news if they replace some that used to be served.

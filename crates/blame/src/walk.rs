@@ -29,6 +29,7 @@ pub fn explain_first_failure(reason: Name) -> &'static str {
         "unreachable" => "The attempt to connect was never answered.",
         "dropped" => "The callee dropped the connection without an answer.",
         "rejected" => "The callee turned this call down.",
+        "throttled" => "The callee answered that it is asked too much.",
         "peer_error" => "The peer answered this call with an error, and nothing beyond it was observed.",
         "failed_in_transit" => "The callee recorded no error, but the caller received one.",
         code => code,
@@ -70,6 +71,7 @@ impl Walker {
                     confidence *= AFTER_HIDDEN;
                     "hidden_outcome"
                 }
+                Err("own_error") if Trouble::of(span) == Some(Trouble::Throttled) => "throttled",
                 Err("own_error") => {
                     confidence *= self.experience.note_own_error(span);
                     "own_error"
@@ -168,7 +170,8 @@ impl<'a> Tree<'a> {
             (Some(Trouble::Refused), _) => Err("refused"),
             (Some(Trouble::Unreachable), _) => Err("unreachable"),
             (Some(Trouble::Dropped), _) => Err("dropped"),
-            (Some(Trouble::Rejected | Trouble::Throttled), _) => Err("rejected"),
+            (Some(Trouble::Rejected), _) => Err("rejected"),
+            (Some(Trouble::Throttled), _) => Err("throttled"),
             _ if callee.is_some() => Err("failed_in_transit"),
             _ => Err("peer_error"),
         }

@@ -1,9 +1,10 @@
 //! One TCP connection, from its opening or from wherever the capture joined it, to its close.
 
 use reqpath_records::{Breakdown, Endpoint, MILLISECOND_NS, SECOND_NS, Span};
-use reqpath_wire::{Chunk, Conversation, Ending, Findings, Side, UNDECIDED_NS_MAX};
+use reqpath_wire::{Call, Chunk, Conversation, Ending, Findings, Side, UNDECIDED_NS_MAX};
 
 use crate::identity::{Identity, Owners, Pair};
+use crate::marks::Exchange;
 use crate::packet::Segment;
 use crate::reassembly::Reassembly;
 
@@ -44,6 +45,7 @@ pub(crate) struct Connection {
     opened: bool,
     directions: [Reassembly; 2],
     told_ended: [bool; 2],
+    exchange: Exchange,
     /// With the client that they were found for, and when.
     owners: Option<(Owners, Side, i64)>,
 }
@@ -73,6 +75,7 @@ impl Connection {
             opened: !first.opens(),
             directions: Default::default(),
             told_ended: [false; 2],
+            exchange: Exchange::default(),
             owners: None,
         }
     }
@@ -85,9 +88,10 @@ impl Connection {
         segment.wire_bytes() > 0 && self.directions[sender as usize].is_foreign(segment.seq)
     }
 
-    /// Whether the segment asks for something that will give no span.
-    pub fn hides_a_call(&self, segment: &Segment, sender: Side) -> bool {
-        self.conversation.is_unreadable() && sender == self.conversation.client() && segment.wire_bytes() > 0
+    /// The mark that a segment of an unreadable connection gives, if any.
+    pub fn blind_mark(&mut self, segment: &Segment, sender: Side, findings: &mut Findings) -> Option<Call> {
+        let is_asking = sender == self.conversation.client();
+        self.conversation.is_unreadable().then(|| self.exchange.mark(segment, is_asking, findings)).flatten()
     }
 
     pub fn is_closed(&self) -> bool {

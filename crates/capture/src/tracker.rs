@@ -135,8 +135,7 @@ impl<I: Identity> Tracker<I> {
                 (call.for_client, call.for_server, call.start_ns) = (false, true, segment.time_ns);
                 Some(call)
             }
-            _ if connection.hides_a_call(segment, sender) => Some(findings.blind_mark(segment.seq, segment.time_ns)),
-            _ => None,
+            _ => connection.blind_mark(segment, sender, findings),
         };
         if let Some(mark) = mark {
             let owners = connection.owners(&mut self.identity);

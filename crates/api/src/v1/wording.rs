@@ -25,6 +25,7 @@ pub(super) fn doubt(doubt: Doubt) -> String {
         Doubt::Unreadable(callee) => format!("its calls to {callee} cannot be read"),
         Doubt::Hidden(callee) => format!("the answers that it gets from {callee} cannot be read"),
         Doubt::JudgedBySize => "its answers cannot be read, and are judged by their sizes".into(),
+        Doubt::Sampled => "the calls to it cannot be read, and are judged by a sample of their timing".into(),
         Doubt::Unreported => "its agent has not reported most of its requests".into(),
         Doubt::Unobserved => "no agent shows what lies behind it".into(),
         Doubt::Proxied(proxy) => format!("it is only taken to lie behind {proxy}, which has no agent"),

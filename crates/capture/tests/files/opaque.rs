@@ -61,11 +61,15 @@ fn assert_multiplexed(recording: &mut Recording) {
 #[test]
 fn an_unreadable_connection_is_marked_at_both_ends_once_a_second_while_it_is_used() {
     let mut recording = tls12("h2");
-    (0..25).for_each(|_| _ = recording.ask(data(100)).answer(data(300)).wait_ms(98));
+    let ping = || record(23, &[0; 17 + 24]);
+    (0..25).for_each(|_| _ = recording.ask(data(100)).answer(ping()).wait_ms(40).answer(data(300)).wait_ms(57));
     (0..25).for_each(|_| _ = recording.answer(data(300)).wait_ms(99));
     let found = recording.read();
     let marks = |kind| found.select(|span| span.is_blind_mark() && span.kind == kind).len();
     assert_eq!(([Kind::Client, Kind::Server].map(marks), found.calls()), ([3, 3], vec![]));
+    let waits_ms =
+        |kind| found.select(|span| span.kind == kind).iter().map(|it| (it.last_ns() - it.start_ns) / 1_000_000).max();
+    assert_eq!([Kind::Client, Kind::Server].map(waits_ms), [Some(42), Some(0)]);
 }
 
 #[test]

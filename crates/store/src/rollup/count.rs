@@ -50,12 +50,10 @@ fn lacks_caller(trace: &Trace, sites: &[Site]) -> bool {
 impl Cells {
     pub fn add(&mut self, trace: &Trace, summary: &TraceSummary) {
         self.add_listeners(trace, summary);
+        Site::load(&trace.spans, &mut self.scratch.sites);
         let root = &trace.root().span;
         if root.is_blind_mark() {
-            for placed in &trace.spans {
-                self.count_for_all(Detail::Operations, summary, Fact::Unreadable(Site::alone(placed)));
-            }
-            return;
+            return self.add_spans(trace, Group::for_all(Detail::Operations, summary));
         }
         if !summary.complete {
             self.add_incomplete(summary);
@@ -63,7 +61,6 @@ impl Cells {
                 self.count_for_all(Detail::Requests, summary, Fact::Gap(reason));
             }
         }
-        Site::load(&trace.spans, &mut self.scratch.sites);
         let origin = Origin::of(trace, &self.scratch.sites);
         self.add_spans(trace, Group::new(Detail::Operations, summary, origin));
 
@@ -120,7 +117,8 @@ impl Cells {
         if !is_sampled && !is_telling {
             return;
         }
-        let facts = self.groups.entry(Group::for_all(Detail::Operations, summary)).or_default();
+        let facts = self.groups.entry(Group { origin: Origin::Probe, ..Group::for_all(Detail::Operations, summary) });
+        let facts = facts.or_default();
         let requests = trace.spans.iter().take(if is_sampled { usize::MAX } else { 1 });
         for PlacedSpan { span, parent, .. } in requests.filter(|placed| placed.span.kind == Kind::Server) {
             let call = parent.map(|parent| &trace.spans[parent as usize].span);

@@ -62,7 +62,6 @@ enum Fact {
     /// Calls whose outcome is hidden. The histogram is of their answers' size classes.
     Hidden(Site),
     Listens(Listener),
-    Unreadable(Site),
     /// Requests whose outcome is hidden. The amount is those in whose trace no outcome at all was seen.
     HiddenRequests,
     /// Traces that lack something for an agent's sake.

@@ -1,6 +1,6 @@
 //! A query's cells, added up along each axis that its answer has.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use reqpath_blame::{Accusation, Beyond, Figures, Listener, Sheet, Site, Troubled};
 use reqpath_records::{Kind, Name, Reason};
@@ -22,7 +22,6 @@ pub(super) struct Sums {
     /// By caller and method, how often each service was seen to answer.
     callees: BTreeMap<[Name; 2], BTreeMap<Name, u64>>,
     listeners: BTreeMap<Listener, u64>,
-    unreadable: BTreeSet<Site>,
     relays: BTreeMap<Name, bool>,
     gaps: BTreeMap<Reason, u64>,
 }
@@ -73,7 +72,6 @@ impl Sums {
                 }
             }
             Fact::Listens(listener) => *self.listeners.entry(listener).or_default() += tally.count,
-            Fact::Unreadable(site) => _ = self.unreadable.insert(site),
             Fact::Gap(reason) => *self.gaps.entry(reason).or_default() += tally.count,
         }
     }
@@ -133,12 +131,7 @@ impl Sums {
             loose: busiest_first(&self.loose),
             failures,
             gaps: Vec::from_iter(self.gaps),
-            sheet: Sheet {
-                sites,
-                listeners: Vec::from_iter(self.listeners),
-                unreadable: Vec::from_iter(self.unreadable),
-                relays: Vec::from_iter(self.relays),
-            },
+            sheet: Sheet { sites, listeners: Vec::from_iter(self.listeners), relays: Vec::from_iter(self.relays) },
             services,
             edges,
             partial,
@@ -148,7 +141,7 @@ impl Sums {
     /// A call whose other side is missing goes to the service that most often answers that caller and method.
     fn graph(&self) -> (Vec<ServiceLoad>, Vec<Edge>) {
         let (mut services, mut edges) = (BTreeMap::<_, Tally>::new(), BTreeMap::<_, Tally>::new());
-        for (site, steps) in &self.sites {
+        for (site, steps) in self.sites.iter().filter(|(site, _)| !site.is_mark()) {
             let usual = || Some(*self.callees.get(&[site.service, site.method])?.iter().max_by_key(|it| *it.1)?.0);
             let sum = match site.beyond {
                 _ if site.kind == Kind::Server => services.entry(site.service).or_default(),
