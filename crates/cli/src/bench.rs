@@ -7,30 +7,51 @@ use anyhow::{Context, ensure};
 use reqpath_agent::Urls;
 use reqpath_api::Length;
 use reqpath_load::{Bench, Outcome};
-use reqpath_sim::{Options, Workload};
+use reqpath_sim::{Options, Window, Workload};
 
 use crate::scratch_cluster::{ScratchCluster, spare_port};
-use crate::sim::{LiveArgs, MeshArgs, feed};
+use crate::sim::{LiveArgs, MeshArgs};
 
 const USUAL_WORKLOAD: &str = "marrowgate";
+const WORST_DAY_WORKLOAD: &str = "production";
+const WORST_DAY_SECONDS: f64 = 120.0;
+const WORST_DAY_INCIDENT: Window = Window { from_s: 45.0, until_s: 80.0 };
+const WORST_DAY_LEADER_LOST_AT_S: f64 = 56.0;
+const WORST_DAY_AFTER_S: f64 = 20.0;
 /// One cell, which a laptop can generate and trace at once.
 const USUAL_LOCAL_SCALE: f64 = 0.02;
 
 #[derive(clap::Args)]
-#[command(after_help = "Without --to it starts a cluster on this machine, and marrowgate's scale is 0.02 unless given.
-With --part, the first part asks the queries and checks the whole fleet, and the others only ship.
-A secured cluster takes an operator's credentials.")]
+#[command(
+    after_help = "Without --to it starts a cluster on this machine, and the scale of marrowgate and production is 0.02 unless given.
+With --part, each part checks its own share, and --combine adds their --json files up.
+A secured cluster takes an operator's credentials."
+)]
 pub struct Args {
-    /// busy, incident, marrowgate, shop, tiny, or a TOML file
-    #[arg(default_value = USUAL_WORKLOAD)]
-    workload: String,
+    /// busy, incident, marrowgate, production, shop, tiny, or a TOML file [default: marrowgate]
+    workload: Option<String>,
+    /// 120 s of production, with an incident from second 45 to 80, judged from second 20. Cut the leader off at second 56
+    #[arg(long, requires = "to", conflicts_with_all = ["seconds", "incident", "after", "prompt_agents", "load"])]
+    worst_day: bool,
+    /// Give the matcher no evidence but timing. The fifth promise is then reported, not judged
+    #[arg(long, conflicts_with = "evidence")]
+    timing_alone: bool,
+    /// Run nothing, and judge a whole fleet from the --json files of its parts
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["workload", "to"])]
+    combine: Vec<PathBuf>,
     /// Also write every figure to this file
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
-    /// Leave the first S seconds out of accuracy and time to final
+    /// Leave the first S seconds out of accuracy, completeness and timeliness
     #[arg(long, value_name = "S", default_value_t = 0.0)]
     after: f64,
-    /// Look-ups a second [default: 200 for 3.1M spans a second, and fewer in proportion]
+    /// Check this share of the traces [default: 2%, but from 2M to 6M spans]
+    #[arg(long, value_name = "SHARE")]
+    sample: Option<f64>,
+    /// How long the cluster may take to seal everything once the load has ended
+    #[arg(long, value_name = "DURATION", default_value = "30s")]
+    drain: Length,
+    /// Look-ups a second in the whole fleet [default: 200 for 3.1M spans a second, and fewer in proportion]
     #[arg(long, value_name = "N")]
     lookups: Option<f64>,
     /// Searches a second [default: 20, likewise]
@@ -72,36 +93,60 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn measure_and_report(args: Args) -> anyhow::Result<()> {
-    let workload = Workload::named(&args.workload)?;
-    let is_usual = args.live.to.is_none() && args.workload == USUAL_WORKLOAD;
-    let options = args.mesh.options(if is_usual { USUAL_LOCAL_SCALE } else { 1.0 });
-    let outcome = match &args.live.to {
-        Some(urls) if !options.part.is_first() => return feed(&workload, options, urls, &args.live).await,
-        Some(urls) => args.measure(workload, options, urls).await?,
-        None => {
-            let port = args.local.port.map_or_else(spare_port, Ok)?;
-            let parent = args.local.dir.clone().unwrap_or_else(std::env::temp_dir);
-            let work = async |cluster: &ScratchCluster| args.measure_locally(workload, options, cluster).await;
-            ScratchCluster::with(args.local.nodes, port, &parent, work).await?.context("interrupted")?
-        }
-    };
+    let outcome = if args.combine.is_empty() { args.measure_anywhere().await? } else { combine(&args.combine)? };
     crate::terminal::print_line(&outcome)?;
     if let Some(path) = &args.json {
-        std::fs::write(path, serde_json::to_vec(&outcome)?)
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        let mut figures = serde_json::to_value(&outcome)?;
+        figures["score"] = serde_json::to_value(outcome.verdict.score.report())?;
+        figures["failures"] = outcome.failures().into();
+        std::fs::write(path, figures.to_string()).with_context(|| format!("cannot write {}", path.display()))?;
     }
     ensure!(outcome.failures().is_empty(), "the benchmark failed its checks");
     Ok(())
 }
 
+fn combine(paths: &[PathBuf]) -> anyhow::Result<Outcome> {
+    let parse = |path| anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+    let parts = paths.iter().map(|path| parse(path).with_context(|| format!("cannot read {}", path.display())));
+    Outcome::of_parts(parts.collect::<anyhow::Result<_>>()?)
+}
+
 impl Args {
+    async fn measure_anywhere(&self) -> anyhow::Result<Outcome> {
+        let name = self.workload.as_deref().unwrap_or(if self.worst_day { WORST_DAY_WORKLOAD } else { USUAL_WORKLOAD });
+        let is_scaled_down = self.live.to.is_none() && [USUAL_WORKLOAD, WORST_DAY_WORKLOAD].contains(&name);
+        let (workload, mut options) =
+            (Workload::named(name)?, self.mesh.options(if is_scaled_down { USUAL_LOCAL_SCALE } else { 1.0 }));
+        options.evidence = !self.timing_alone;
+        if self.worst_day {
+            (options.seconds, options.incident) = (Some(WORST_DAY_SECONDS), Some(WORST_DAY_INCIDENT));
+        }
+        if let Some(urls) = &self.live.to {
+            return self.measure(workload, options, urls).await;
+        }
+        let port = self.local.port.map_or_else(spare_port, Ok)?;
+        let parent = self.local.dir.clone().unwrap_or_else(std::env::temp_dir);
+        let work = async |cluster: &ScratchCluster| self.measure_locally(workload, options, cluster).await;
+        ScratchCluster::with(self.local.nodes, port, &parent, work).await?.context("interrupted")
+    }
+
     async fn measure(&self, workload: Workload, options: Options, urls: &Urls) -> anyhow::Result<Outcome> {
-        let (start_ns, urls, http) =
-            (self.live.start_ns(&options)?, urls.clone(), self.live.credentials.client_for(urls)?);
-        let Args { lookups: lookups_per_s, searches: searches_per_s, search_window, after: after_s, .. } = *self;
-        Bench { workload, options, start_ns, urls, http, lookups_per_s, searches_per_s, search_window, after_s }
-            .run()
-            .await
+        let bench = Bench {
+            start_ns: self.live.start_ns(&options)?,
+            workload,
+            options,
+            urls: urls.clone(),
+            http: self.live.credentials.client_for(urls)?,
+            lookups_per_s: self.lookups,
+            searches_per_s: self.searches,
+            search_window: self.search_window,
+            after_s: if self.worst_day { WORST_DAY_AFTER_S } else { self.after },
+            sample: self.sample,
+            drain: Duration::from_nanos(self.drain.0 as u64),
+            timing_alone: self.timing_alone,
+            leader_lost_at_s: self.worst_day.then_some(WORST_DAY_LEADER_LOST_AT_S),
+        };
+        bench.run().await
     }
 
     async fn measure_locally(

@@ -14,10 +14,10 @@ fn a_real_cluster_stores_every_simulated_span_once_and_leaves_nothing_behind() {
     let printed = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
 
     let figures: Value = serde_json::from_slice(&std::fs::read(figures).expect(&printed)).unwrap();
-    let (verdict, score) = (&figures["verdict"], &figures["verdict"]["score"]);
-    assert!(verdict["fleet_spans"].as_u64() > Some(500), "{printed}");
-    for count in [&figures["fed"]["acknowledged"], &figures["ledger"]["sealed"], &score["spans"]] {
-        assert_eq!(count, &verdict["fleet_spans"], "{printed}");
+    let (fed, score) = (&figures["fed"], &figures["score"]);
+    assert!(fed["spans"].as_u64() > Some(500), "{printed}");
+    for count in [&fed["acknowledged"], &figures["ledger"]["fleet"]["in_traces"], &score["spans"]] {
+        assert_eq!(count, &fed["spans"], "{printed}");
     }
     assert_eq!(score["faults"], serde_json::json!({}), "{printed}");
     assert!(score["shares"]["inferred links"]["percent"].as_f64() > Some(90.0), "{printed}");

@@ -8,10 +8,10 @@ use std::time::Duration;
 use anyhow::bail;
 use futures::future::{join_all, try_join_all};
 use reqpath_agent::{HttpTransport, Shipper, ShipperConfig, Urls};
-use reqpath_records::{Name, StreamReport};
+use reqpath_records::{Name, SECOND_NS, StreamReport};
 use reqpath_sim::{Host, Mesh, Options, Workload};
 use rustc_hash::FxHashMap;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -26,7 +26,7 @@ const STEP_NS_MAX: i64 = 100_000_000;
 const KEPT_UP_MS: f64 = 250.0;
 /// The feed gives up on a cluster that has acknowledged nothing for this long, once the mesh has ended.
 const PATIENCE: Duration = Duration::from_secs(60);
-const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(10);
+const FIRST_ANSWER_WITHIN_NS: i64 = 10 * SECOND_NS;
 const MISSED: &str = "capture_overflow";
 
 type Shippers = FxHashMap<Name, (Host, Shipper)>;
@@ -37,8 +37,21 @@ pub struct Feed {
     pub(crate) clock: TrueClock,
 }
 
+/// What the mesh gave the shippers, counted before either they or the cluster had it.
+#[derive(Default)]
+pub(crate) struct Handed {
+    turned_away: u64,
+    pub by_host: FxHashMap<Name, HostCounts>,
+}
+
+#[derive(Default)]
+pub(crate) struct HostCounts {
+    pub spans: u64,
+    pub missed: u64,
+}
+
 /// What a feed came to.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, derive_more::AddAssign)]
 pub struct Fed {
     pub hosts: usize,
     pub spans: u64,
@@ -63,7 +76,12 @@ impl Feed {
     ) -> anyhow::Result<Fed> {
         let clock = TrueClock::start();
         let mesh = Mesh::new(workload, &Options { start_ns: clock.agree_start(start_ns)?, ..options })?;
-        Feed::connect(&mesh, urls, http, clock).await?.run(mesh).await
+        let feed = Feed::connect(&mesh, urls, http, clock).await?;
+        let (_, handed) = tokio::try_join!(feed.meet_cluster(mesh.start_ns()), feed.generate(mesh))?;
+        tokio::select! {
+            () = feed.finish() => Ok(feed.fed(&handed)),
+            () = feed.until_stalled() => bail!("{} spans were not acknowledged: {}", feed.waiting_spans(), feed.trouble()),
+        }
     }
 
     pub(crate) async fn connect(
@@ -76,62 +94,92 @@ impl Feed {
         rlimit::increase_nofile_limit(u64::MAX)?;
         let meters = Arc::new(FeedMeters::default());
         let transport = Arc::new(MeteredTransport { inner: HttpTransport(http), meters: meters.clone(), clock });
-        let mut shippers = Shippers::default();
+        let (mut shippers, mut addresses) = (Shippers::default(), mesh.addresses());
         for host in mesh.hosts() {
             let clock = Arc::new(move || host.clock.at(clock.now_ns()));
             let config = ShipperConfig { clock, ..ShipperConfig::new(host.name, urls.clone()) };
-            shippers.insert(host.name, (host, Shipper::start(config, transport.clone()).await?));
+            let shipper = Shipper::start(config, transport.clone()).await?;
+            shipper.greet(addresses.remove(&host.name).unwrap_or_default()).await;
+            shippers.insert(host.name, (host, shipper));
         }
         Ok(Feed { shippers: Arc::new(shippers), meters, clock })
     }
 
-    /// Returns when the mesh has ended and the cluster has acknowledged everything. Dropping it stops the mesh.
-    pub(crate) async fn run(&self, mesh: Mesh) -> anyhow::Result<Fed> {
-        let start_ns = mesh.start_ns();
-        let cells = mesh.split().into_iter().map(|cell| self.spawn(cell)).collect::<std::io::Result<Vec<_>>>()?;
-        let turned_away = tokio::select! {
-            turned_away = try_join_all(cells) => turned_away?.into_iter().sum(),
-            () = self.unless_first_answer_comes(start_ns) => bail!("no node takes shipments: {}", self.trouble()),
-        };
-        let finishing = self.shippers.values().filter(|(host, _)| !host.dies).map(|(_, shipper)| shipper.finish());
-        tokio::select! {
-            _ = futures::future::join(join_all(finishing), self.until_spools_are_empty()) => {}
-            () = self.until_stalled() => bail!("{} spans were not acknowledged: {}", self.waiting_spans(), self.trouble()),
+    /// Returns just before the start, or at the first answer after it, with cluster time minus true time.
+    pub(crate) async fn meet_cluster(&self, start_ns: i64) -> anyhow::Result<i64> {
+        sleep(self.clock.until(start_ns - STEP_NS_MAX)).await;
+        loop {
+            match self.cluster_offset_ns() {
+                Some(offset_ns) => return Ok(offset_ns),
+                // Addresses that have never answered are more likely mistyped than recovering.
+                None if self.clock.now_ns() > start_ns + FIRST_ANSWER_WITHIN_NS => {
+                    bail!("no node takes shipments: {}", self.trouble())
+                }
+                None => sleep(STEP).await,
+            }
         }
+    }
+
+    pub(crate) fn cluster_offset_ns(&self) -> Option<i64> {
+        let measured = self.meters.cluster_offset.lock().map(|(_, offset_ns)| offset_ns);
+        measured.or(self.shippers.is_empty().then_some(0))
+    }
+
+    /// Returns when the mesh has ended. Dropping it stops the mesh.
+    pub(crate) async fn generate(&self, mesh: Mesh) -> anyhow::Result<Handed> {
+        let cells = mesh.keep_truth(|_| false).split().into_iter().map(|cell| self.spawn(cell));
+        let mut all = Handed::default();
+        for handed in try_join_all(cells.collect::<std::io::Result<Vec<_>>>()?).await? {
+            all.turned_away += handed.turned_away;
+            all.by_host.extend(handed.by_host);
+        }
+        Ok(all)
+    }
+
+    /// Returns when the cluster has acknowledged everything.
+    pub(crate) async fn finish(&self) {
+        let finishing = self.shippers.values().filter(|(host, _)| !host.dies).map(|(_, shipper)| shipper.finish());
+        futures::future::join(join_all(finishing), self.until_spools_are_empty()).await;
+    }
+
+    pub(crate) fn fed(&self, handed: &Handed) -> Fed {
         let missed = self.sum(|report| report.dropped.get(&Name::new(MISSED)).copied().unwrap_or(0));
-        Ok(Fed {
+        Fed {
             hosts: self.shippers.len(),
             spans: self.meters.spans.load(Relaxed),
             acknowledged: self.sum(|report| report.acknowledged),
             missed,
             dropped: self.sum(|report| report.dropped.values().sum()) - missed,
-            turned_away,
+            turned_away: handed.turned_away,
             generator_delay: self.meters.generator.total(),
             acknowledgement_delay: self.meters.acknowledgement.total(),
-        })
+        }
     }
 
     /// A thread for each cell simulates and encodes, which leaves the async threads free to send and to keep time.
-    fn spawn(&self, mut cell: Mesh) -> std::io::Result<oneshot::Receiver<u64>> {
+    fn spawn(&self, mut cell: Mesh) -> std::io::Result<oneshot::Receiver<Handed>> {
         let (shippers, meters, clock) = (self.shippers.clone(), self.meters.clone(), self.clock);
-        let (runtime, (done, turned_away)) = (Handle::current(), oneshot::channel());
+        let (runtime, (done, handed)) = (Handle::current(), oneshot::channel());
         std::thread::Builder::new().name("cell".into()).spawn(move || {
-            let mut reached_ns = cell.start_ns();
+            let (mut reached_ns, mut by_host) = (cell.start_ns(), FxHashMap::<Name, HostCounts>::default());
             while !cell.is_finished() && !done.is_closed() {
                 std::thread::sleep(clock.until(reached_ns + STEP.as_nanos() as i64).min(STEP));
                 reached_ns = clock.now_ns().min(reached_ns + STEP_NS_MAX);
                 for handover in cell.advance(reached_ns).handovers {
                     let (_, shipper) = &shippers[&handover.batch.host];
-                    meters.spans.fetch_add(handover.batch.spans.len() as u64, Relaxed);
+                    let (counts, spans) =
+                        (by_host.entry(handover.batch.host).or_default(), handover.batch.spans.len() as u64);
+                    (counts.spans, counts.missed) = (counts.spans + spans, counts.missed + handover.missed);
+                    meters.spans.fetch_add(spans, Relaxed);
                     shipper.count_dropped(MISSED, handover.missed);
                     runtime.block_on(shipper.ship(handover.batch));
                     meters.generator.add(clock.now_ns() - handover.at_ns);
                 }
             }
             // Nobody listens if the feed was dropped.
-            let _ = done.send(cell.turned_away());
+            let _ = done.send(Handed { turned_away: cell.turned_away(), by_host });
         })?;
-        Ok(turned_away)
+        Ok(handed)
     }
 
     fn sum(&self, count: impl Fn(&StreamReport) -> u64) -> u64 {
@@ -146,14 +194,6 @@ impl Feed {
     async fn until_spools_are_empty(&self) {
         while self.waiting_spans() > 0 {
             sleep(10 * STEP).await;
-        }
-    }
-
-    /// Addresses that have never answered are more likely mistyped than recovering.
-    async fn unless_first_answer_comes(&self, start_ns: i64) {
-        sleep(self.clock.until(start_ns) + FIRST_ANSWER_WITHIN).await;
-        if self.meters.cluster_offset.lock().is_some() || self.shippers.is_empty() {
-            std::future::pending().await
         }
     }
 

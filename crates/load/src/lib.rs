@@ -1,21 +1,27 @@
 //! Puts a real cluster under simulated load, and checks and times its answers.
 //!
-//! [`Feed`] runs a mesh in real time, with one shipper for each host. [`Bench`] adds queries and measurements, and
+//! [`Feed`] runs a mesh in real time, with one shipper for each host. [`Bench`] adds queries and a reader, and
 //! afterwards runs the same seed again to get the truth, so that no truth is held while the load is on.
 
 mod bench;
 mod clock;
 mod feed;
+mod ledger;
 mod meters;
+mod nodes;
 mod outcome;
 mod queries;
 mod sample;
+mod seen;
 mod survey;
 mod timeliness;
+mod truth;
+mod unseen;
 mod verdict;
 mod watch;
 
 pub use bench::Bench;
 pub use clock::TrueClock;
 pub use feed::{Fed, Feed};
+pub use ledger::Counts;
 pub use outcome::Outcome;

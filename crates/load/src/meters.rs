@@ -9,12 +9,12 @@ use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use reqpath_agent::{HttpTransport, Transport};
 use reqpath_records::{Ack, Shipment};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::TrueClock;
 
 /// In milliseconds, to three significant digits.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Quantiles {
     pub count: u64,
     pub p50_ms: f64,
@@ -28,6 +28,19 @@ impl Quantiles {
         let [p50_ms, p99_ms, p999_ms, max_ms] =
             [0.5, 0.99, 0.999, 1.0].map(|quantile| microseconds.value_at_quantile(quantile) as f64 / 1e3);
         Quantiles { count: microseconds.len(), p50_ms, p99_ms, p999_ms, max_ms }
+    }
+}
+
+/// Keeps the longer of each pair, which the quantile of both together cannot exceed.
+impl std::ops::AddAssign for Quantiles {
+    fn add_assign(&mut self, other: Self) {
+        *self = Quantiles {
+            count: self.count + other.count,
+            p50_ms: self.p50_ms.max(other.p50_ms),
+            p99_ms: self.p99_ms.max(other.p99_ms),
+            p999_ms: self.p999_ms.max(other.p999_ms),
+            max_ms: self.max_ms.max(other.max_ms),
+        }
     }
 }
 

@@ -1,98 +1,130 @@
-//! What a benchmark found.
+//! What a benchmark found, and whether that is a pass. The outcomes of a fleet's parts add up.
 
 use std::fmt;
 
-use reqpath_records::status::{Ledger, Status};
-use serde::Serialize;
+use reqpath_score::Share;
+use serde::{Deserialize, Serialize};
 
 use crate::Fed;
+use crate::ledger::LedgerCheck;
 use crate::queries::QueryTally;
 use crate::verdict::Verdict;
-use crate::watch::Row;
+use crate::watch::Usage;
 
-#[derive(Clone, Debug, Serialize)]
+const IN_TIME_PERCENT_MIN: f64 = 99.0;
+/// The fifth promise, held against all inferred links as well as the busy ones.
+const LINKS_PERCENT_MIN: f64 = 90.0;
+const JOINS_PERCENT_MIN: f64 = 99.0;
+/// For what is not promised: it must still be right more often than not.
+const MOSTLY_PERCENT: f64 = 50.0;
+/// How far the two ways of counting right links may differ by chance, given this many links. They differ only in their
+/// wrong links, which come in clumps, so half of those are allowed on top.
+const LINKS_GAP_POINTS_MAX: f64 = 3.0;
+const LINKS_GAP_LINKS_MIN: u64 = 20_000;
+/// Fewer say too little to fail a run.
+const JUDGED_MIN: u64 = 100;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outcome {
+    /// The run's true start, and the number of hosts, which are the same in all its parts.
+    pub start_ns: i64,
+    pub fleet_hosts: usize,
+    pub(crate) timing_alone: bool,
     pub fed: Fed,
     pub verdict: Verdict,
-    pub(crate) ledger: LedgerChange,
-    pub cpu_seconds: f64,
-    pub peak_resident_bytes: u64,
-    /// Of one copy of all that the cluster holds in final traces.
-    pub bytes_per_span: f64,
+    /// Absent if the cluster gave no status at the end.
+    pub(crate) ledger: Option<LedgerCheck>,
     pub(crate) lookups: QueryTally,
     pub(crate) searches: QueryTally,
-    pub(crate) timeline: Vec<Row>,
-}
-
-/// What the run added to the cluster's ledger, in spans.
-#[derive(Clone, Debug, Serialize)]
-pub(crate) struct LedgerChange {
-    adds_up: bool,
-    captured: i64,
-    stored: i64,
-    dropped: i64,
-    refused: i64,
-    /// In traces, or expired from them.
-    sealed: i64,
-}
-
-impl LedgerChange {
-    pub fn between(before: &Status, after: &Status) -> Self {
-        let change = |count: fn(&Ledger) -> u64| count(&after.ledger) as i64 - count(&before.ledger) as i64;
-        LedgerChange {
-            adds_up: after.ledger.adds_up(),
-            captured: change(|ledger| ledger.captured),
-            stored: change(|ledger| ledger.stored),
-            dropped: change(|ledger| ledger.dropped),
-            refused: change(|ledger| ledger.refused),
-            sealed: change(|ledger| ledger.in_traces + ledger.expired),
-        }
-    }
-
-    fn is_exact(&self, shipped: u64, missed: u64) -> bool {
-        let expected = [shipped + missed, shipped, missed, 0, shipped].map(|count| count as i64);
-        self.adds_up && [self.captured, self.stored, self.dropped, self.refused, self.sealed] == expected
-    }
+    /// Only the first part measures the nodes.
+    pub(crate) usage: Option<Usage>,
+    /// What went wrong with the run as a whole.
+    pub(crate) troubles: Vec<String>,
 }
 
 impl Outcome {
-    /// Why the run is wrong or its figures void. Accuracy and speed are reported, not judged.
+    /// The outcome of a whole fleet, from those of all its parts. Each delay is that of the part where it was longest.
+    pub fn of_parts(parts: Vec<Outcome>) -> anyhow::Result<Outcome> {
+        let mut parts = parts.into_iter();
+        let mut whole = parts.next().ok_or_else(|| anyhow::anyhow!("there is no part"))?;
+        for part in parts {
+            anyhow::ensure!(part.start_ns == whole.start_ns, "the parts are of different runs");
+            whole.fed += part.fed;
+            whole.verdict.score += part.verdict.score;
+            whole.verdict.calls_kept += part.verdict.calls_kept;
+            whole.verdict.timeliness += part.verdict.timeliness;
+            whole.ledger = whole.ledger.zip(part.ledger).map(|(one, other)| one.with(other));
+            whole.lookups += part.lookups;
+            whole.searches += part.searches;
+            whole.usage = whole.usage.or(part.usage);
+            whole.troubles.extend(part.troubles);
+        }
+        let (hosts, fleet_hosts) = (whole.fed.hosts, whole.fleet_hosts);
+        anyhow::ensure!(hosts == fleet_hosts, "the parts have {hosts} hosts, and their fleet {fleet_hosts}");
+        whole.troubles.sort();
+        whole.troubles.dedup();
+        Ok(whole)
+    }
+
+    /// Why the cluster fails, or the figures are void. Cost and the speed of queries are reported, not judged.
     pub fn failures(&self) -> Vec<String> {
-        let Verdict { fleet_spans, fleet_missed, score, .. } = &self.verdict;
-        let mut failures: Vec<_> =
-            score.faults.iter().map(|(fault, count)| format!("{fault} ({count} times)")).collect();
-        let others = [
-            (!self.ledger.is_exact(*fleet_spans, *fleet_missed), "the ledger differs from what the agents saw"),
-            (score.spans == 0, "no trace was checked"),
-            (!self.fed.kept_up(), "the generator did not keep up"),
-            (self.lookups.wrong + self.searches.wrong > 0, "a query got a wrong answer"),
+        let Verdict { score, calls_kept, timeliness } = &self.verdict;
+        let mut failures = self.troubles.clone();
+        failures.extend(score.faults.iter().map(|(fault, count)| format!("{fault} ({count} times)")));
+        let (owed, all) = (timeliness.in_time.owed, timeliness.in_time.all);
+        let gap = (calls_kept.from_calls.percent() - calls_kept.all.percent())
+            - (100.0 - calls_kept.from_calls.percent()) / 2.0;
+        let checks = [
+            (self.ledger.as_ref().is_some_and(LedgerCheck::is_exact), "the ledger differs from what the agents saw"),
+            (self.fed.kept_up(), "the generator did not keep up"),
+            (all.of > 0, "no request was checked"),
+            (2 * owed.of >= all.of, "most requests were left out, as their records were late or lost"),
+            (owed.of == 0 || owed.percent() >= IN_TIME_PERCENT_MIN, "under 99% of requests were in time"),
+            (calls_kept.all.of < LINKS_GAP_LINKS_MIN || gap <= LINKS_GAP_POINTS_MAX, "calls are in no trace"),
+            (self.lookups.wrong + self.searches.wrong == 0, "a query got a wrong answer"),
+            (self.lookups.unanswered + self.searches.unanswered == 0, "a query got no answer"),
         ];
-        failures.extend(others.into_iter().filter(|(failed, _)| *failed).map(|(_, why)| why.to_owned()));
+        failures.extend(checks.into_iter().filter(|(holds, _)| !holds).map(|(_, why)| why.to_owned()));
+
+        let share = |name: &str| score.shares.get(name).copied().unwrap_or_default();
+        let links_min = if self.timing_alone { MOSTLY_PERCENT } else { LINKS_PERCENT_MIN };
+        let floors: [(&str, &[Share], f64); 4] = [
+            ("inferred links", &[share("inferred links"), calls_kept.all], links_min),
+            ("links on busy instances", &[share("inferred links: busy"), calls_kept.busy], links_min),
+            ("joined links", &[share("joined links")], JOINS_PERCENT_MIN),
+            ("first failures' services", &[share("first failure: service")], MOSTLY_PERCENT),
+        ];
+        for (what, shares, least) in floors {
+            if shares.iter().any(|share| share.of >= JUDGED_MIN && share.percent() < least) {
+                failures.push(format!("under {least}% of {what} were right"));
+            }
+        }
         failures
     }
 
     fn write_details(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Verdict { fleet_spans, fleet_missed, score, timeliness } = &self.verdict;
-        let LedgerChange { captured, stored, dropped, refused, sealed, .. } = self.ledger;
-        writeln!(f, "{}\n{}", score.without_instances(), self.fed)?;
-        writeln!(
-            f,
-            "fleet:         {fleet_spans} spans shipped and {fleet_missed} missed, by the same seed run again"
-        )?;
-        let exact = if self.ledger.is_exact(*fleet_spans, *fleet_missed) { "exact" } else { "WRONG" };
-        write!(f, "ledger:        {exact}: {captured} captured, {stored} stored, {sealed} sealed, ")?;
-        writeln!(f, "{dropped} dropped, {refused} refused")?;
-        let checked_percent = 100.0 * score.spans as f64 / *fleet_spans as f64;
-        writeln!(f, "checked:       {} spans, {checked_percent:.2}% of the run\n{timeliness}", score.spans)?;
+        let Verdict { score, calls_kept, timeliness } = &self.verdict;
+        writeln!(f, "{}\n{}", score.report().without_instances(), self.fed)?;
+        match &self.ledger {
+            Some(ledger) => writeln!(f, "ledger:        {ledger}")?,
+            None => writeln!(f, "ledger:        not given")?,
+        }
+        let checked_percent = 100.0 * score.spans as f64 / self.fed.spans as f64;
+        write!(f, "checked:       {} spans, {checked_percent:.2}% of those shipped; ", score.spans)?;
+        writeln!(f, "their requests hold {:.2}% of their true calls\n{timeliness}", calls_kept.all.percent())?;
         writeln!(f, "look-ups:      {}\nsearches:      {}", self.lookups, self.searches)?;
-        let lag_ms = self.timeline.iter().filter_map(|row| row.lag_ms).max().unwrap_or(0);
+        let Some((usage, ledger)) = self.usage.as_ref().zip(self.ledger.as_ref()) else { return Ok(()) };
+        let lag_ms = usage.timeline.iter().filter_map(|row| row.lag_ms).max().unwrap_or(0);
         write!(
             f,
             "nodes:         {:.1} CPU seconds, {} MiB at most, ",
-            self.cpu_seconds,
-            self.peak_resident_bytes >> 20
+            usage.cpu_seconds,
+            usage.peak_resident_bytes >> 20
         )?;
-        writeln!(f, "lag {lag_ms} ms at most, {:.1} bytes per span and copy", self.bytes_per_span)
+        writeln!(f, "lag {lag_ms} ms at most, {:.1} bytes per span and copy", usage.disk_bytes_per_span)?;
+        let per_span = usage.peer_bytes / ledger.fleet.stored as f64;
+        writeln!(f, "between nodes: {:.0} MB, {per_span:.0} bytes per stored span", usage.peer_bytes / 1e6)?;
+        write!(f, "{:.0} spans per CPU second, ", ledger.fleet.sealed() as f64 / usage.cpu_seconds)
     }
 }
 
@@ -100,16 +132,17 @@ impl Outcome {
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.write_details(f)?;
-        let (score, time_to_final) = (&self.verdict.score, self.verdict.timeliness.time_to_final);
-        write!(f, "{:.0} spans per CPU second, ", self.ledger.sealed as f64 / self.cpu_seconds)?;
+        let (score, timeliness) = (self.verdict.score.report(), &self.verdict.timeliness);
         write!(f, "{:.2}% of links right", score.share("inferred links").percent())?;
         let busy = score.share("inferred links: busy");
         if busy.of > 0 {
             write!(f, " ({:.2}% on busy instances)", busy.percent())?;
         }
-        write!(f, ", {:.2}% of traces complete, ", score.share("traces marked complete").percent())?;
+        write!(f, "{}, ", if self.timing_alone { " from timing alone" } else { "" })?;
+        let (in_time, time_to_final) = (timeliness.in_time, timeliness.time_to_final);
+        write!(f, "{:.2}% of requests in time ({:.2}% of all), ", in_time.owed.percent(), in_time.all.percent())?;
         write!(f, "final in {:.2} s (p50) and {:.2} s (p99)", time_to_final.p50_ms / 1e3, time_to_final.p99_ms / 1e3)?;
         let failures = self.failures();
-        if failures.is_empty() { Ok(()) } else { write!(f, "; FAILED: {}", failures.join(", ")) }
+        if failures.is_empty() { Ok(()) } else { write!(f, "; FAILED: {}", failures.join("; ")) }
     }
 }

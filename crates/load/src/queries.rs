@@ -1,47 +1,64 @@
 //! Look-ups and searches at fixed rates, whatever their answers take. Each answer is checked and timed.
+//!
+//! A search's hits are checked by looking some of them up, and those traces' spans against the truth. What it left out
+//! is checked against the sample.
 
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use reqpath_api::v1::{Selection, TraceSummary};
-use reqpath_api::{Client, ClientError, Length, Moment};
-use reqpath_records::status::StorageStatus;
-use reqpath_records::{MILLISECOND_NS, Name};
-use serde::Serialize;
+use rayon::prelude::*;
+use reqpath_api::v1::Selection;
+use reqpath_api::{Length, Moment};
+use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS, Trace, TraceId};
+use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::TrueClock;
 use crate::meters::{Delays, Quantiles};
+use crate::nodes::{Hit, Nodes, Storage};
+use crate::sample::Sample;
+use crate::seen::{Claim, Outline, Seen, claims};
 
 /// Beyond this many unanswered queries of one kind, a new one is not sent.
 const UNANSWERED_MAX: usize = 500;
 const KNOWN_TRACES_MAX: usize = 200_000;
+const KNOWN_PER_ANSWER: usize = 5;
+const CLAIMS_MAX: usize = 2_000_000;
+const PAGE_HITS: usize = 100;
+/// More than the cluster's clock and the benchmark's differ.
+const CLOCK_MARGIN_NS: i64 = SECOND_NS;
 
 #[derive(Default)]
 pub struct QueryMeter {
     pub delays: Delays,
-    unanswered: AtomicU64,
-    wrong: AtomicU64,
-    expired: AtomicU64,
-    first_failure: Mutex<Option<String>>,
+    tally: Mutex<QueryTally>,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct QueryTally {
     pub latency: Quantiles,
     /// Refused, timed out, or said to be partial.
     pub unanswered: u64,
     pub wrong: u64,
-    /// Rightly not found, since retention had removed the trace after a search gave it.
+    /// Rightly not found, since retention had removed the trace after it was given.
     pub expired: u64,
     pub first_failure: Option<String>,
+}
+
+impl std::ops::AddAssign for QueryTally {
+    fn add_assign(&mut self, other: Self) {
+        self.latency += other.latency;
+        self.unanswered += other.unanswered;
+        self.wrong += other.wrong;
+        self.expired += other.expired;
+        self.first_failure = self.first_failure.take().or(other.first_failure);
+    }
 }
 
 impl fmt::Display for QueryTally {
@@ -59,70 +76,153 @@ enum Failure {
     Wrong(String),
 }
 
-impl From<ClientError> for Failure {
-    fn from(error: ClientError) -> Self {
-        Failure::Unanswered(error.to_string())
+impl From<anyhow::Error> for Failure {
+    fn from(error: anyhow::Error) -> Self {
+        Failure::Unanswered(format!("{error:#}"))
     }
 }
 
 impl QueryMeter {
     fn fail(&self, failure: Failure) {
+        let tally = &mut *self.tally.lock();
         let (count, why) = match failure {
-            Failure::Unanswered(why) => (&self.unanswered, why),
-            Failure::Wrong(why) => (&self.wrong, why),
+            Failure::Unanswered(why) => (&mut tally.unanswered, why),
+            Failure::Wrong(why) => (&mut tally.wrong, why),
         };
-        count.fetch_add(1, Relaxed);
-        self.first_failure.lock().get_or_insert(why);
+        *count += 1;
+        tally.first_failure.get_or_insert(why);
     }
 
     pub fn tally(&self) -> QueryTally {
-        let first_failure = self.first_failure.lock().clone();
-        let [unanswered, wrong, expired] =
-            [&self.unanswered, &self.wrong, &self.expired].map(|count| count.load(Relaxed));
-        QueryTally { latency: self.delays.total(), unanswered, wrong, expired, first_failure }
+        QueryTally { latency: self.delays.total(), ..self.tally.lock().clone() }
     }
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Question {
+    service: Option<Name>,
+    method: Option<Name>,
+    failed: bool,
+    duration_ns_min: Option<i64>,
+}
+
+impl Question {
+    fn is_met_by(self, trace: &Outline) -> bool {
+        let is = |wanted: Option<Name>, name| wanted.is_none_or(|wanted| wanted == name);
+        trace.duration_ns >= self.duration_ns_min
+            && (trace.failed || !self.failed)
+            && trace.operations.iter().any(|&(service, method)| is(self.service, service) && is(self.method, method))
+    }
+}
+
+/// A trace that the cluster has given.
+#[derive(Clone)]
+pub enum Known {
+    Sampled(Outline),
+    Found(Hit, Question),
+}
+
+impl Known {
+    /// Its id and start, and whether it failed.
+    fn key(&self) -> (TraceId, i64, bool) {
+        match self {
+            Known::Sampled(outline) => (outline.id, outline.start_ns, outline.failed),
+            Known::Found(hit, _) => (hit.id, hit.start_ms.saturating_mul(MILLISECOND_NS), hit.first_failure.is_some()),
+        }
+    }
+
+    fn agrees_with(&self, trace: &Trace) -> bool {
+        let now = Outline::of(trace);
+        match self {
+            Known::Sampled(before) => now == *before,
+            Known::Found(hit, question) => {
+                let start_ns = now.start_ns - now.start_ns.rem_euclid(MILLISECOND_NS);
+                (now.id, start_ns, now.failed) == self.key()
+                    && (now.duration_ns, trace.spans.len()) == (hit.duration_ns, hit.spans)
+                    && trace.is_complete() == hit.complete
+                    && question.is_met_by(&now)
+            }
+        }
+    }
+}
+
+struct Searched {
+    question: Question,
+    asked_ns: i64,
+    /// It owed every trace that began from then on.
+    owed_from_ns: i64,
+    ids: Vec<TraceId>,
+}
+
 pub struct Queries {
-    /// One that prefers each node.
-    clients: Vec<Client>,
+    nodes: Nodes,
     operations: Vec<(Name, Name)>,
     /// How far back searches and look-ups reach.
     window: Length,
     clock: TrueClock,
-    /// Traces that searches found. Look-ups draw from all of them, so most are of old, uncached traces.
-    known: Mutex<Vec<TraceSummary>>,
+    during_ns: Range<i64>,
+    /// Look-ups draw from all of them, so most are of old, uncached traces.
+    known: Mutex<Vec<Known>>,
+    searched: Mutex<Vec<Searched>>,
+    /// The spans of the hits that were looked up.
+    pub claims: Mutex<Vec<Claim>>,
     /// As of the last look-up that had to ask.
-    storage: Mutex<StorageStatus>,
+    storage: Mutex<Storage>,
     pub lookups: Arc<QueryMeter>,
     pub searches: Arc<QueryMeter>,
 }
 
 impl Queries {
-    pub fn new(clients: Vec<Client>, operations: Vec<(Name, Name)>, window: Length, clock: TrueClock) -> Arc<Self> {
-        let (known, storage, lookups, searches) = Default::default();
-        Arc::new(Queries { clients, operations, window, clock, known, storage, lookups, searches })
+    /// It will ask between two true times.
+    pub fn new(
+        nodes: Nodes,
+        operations: Vec<(Name, Name)>,
+        window: Length,
+        clock: TrueClock,
+        during_ns: Range<i64>,
+    ) -> Arc<Self> {
+        let (known, searched, claims, storage, lookups, searches) = Default::default();
+        Arc::new(Queries {
+            nodes,
+            operations,
+            window,
+            clock,
+            during_ns,
+            known,
+            searched,
+            claims,
+            storage,
+            lookups,
+            searches,
+        })
     }
 
-    /// Asks between two true times, and returns once the last queries are answered.
-    pub async fn run(self: &Arc<Self>, [lookups_per_s, searches_per_s]: [f64; 2], during_ns: Range<i64>) {
-        sleep(self.clock.until(during_ns.start)).await;
-        let until = Instant::now() + self.clock.until(during_ns.end);
+    /// Returns once the last queries are answered.
+    pub async fn run(self: &Arc<Self>, [lookups_per_s, searches_per_s]: [f64; 2]) {
+        sleep(self.clock.until(self.during_ns.start)).await;
+        let until = Instant::now() + self.clock.until(self.during_ns.end);
         tokio::join!(
             at_rate(lookups_per_s, until, &self.lookups, || Some(self.clone().look_up(self.draw_known()?))),
-            at_rate(searches_per_s, until, &self.searches, || Some(self.clone().search(self.draw_search()))),
+            at_rate(searches_per_s, until, &self.searches, || Some(self.clone().search(self.draw_question()))),
         );
     }
 
-    fn client(&self) -> &Client {
-        self.clients.choose(&mut rand::rng()).expect("there is a node")
+    /// Keeps a few traces of one answer, to look them up later.
+    pub fn learn<T>(&self, traces: &[T], describe: impl Fn(&T) -> Known) {
+        let mut known = self.known.lock();
+        for trace in traces.choose_multiple(&mut rand::rng(), KNOWN_PER_ANSWER) {
+            if known.len() >= KNOWN_TRACES_MAX {
+                known.swap_remove(rand::random_range(..KNOWN_TRACES_MAX));
+            }
+            known.push(describe(trace));
+        }
     }
 
-    fn draw_known(&self) -> Option<TraceSummary> {
-        let (mut known, oldest_ms) = (self.known.lock(), (self.clock.now_ns() - self.window.0) / MILLISECOND_NS);
+    fn draw_known(&self) -> Option<Known> {
+        let (mut known, oldest_ns) = (self.known.lock(), self.clock.now_ns() - self.window.0);
         while !known.is_empty() {
             let place = rand::random_range(..known.len());
-            if known[place].start_ms >= oldest_ms {
+            if known[place].key().1 >= oldest_ns {
                 return Some(known[place].clone());
             }
             known.swap_remove(place);
@@ -131,69 +231,91 @@ impl Queries {
     }
 
     /// Common and rare conditions alike: a rare one cannot stop at the newest traces.
-    fn draw_search(&self) -> Selection {
-        let mut rng = rand::rng();
-        let operation = self.operations.choose(&mut rng);
-        let (service, method) = operation.map(|(service, method)| (service.to_string(), method.to_string())).unzip();
-        let min_duration = Some(Length(rng.random_range(500..5000) * MILLISECOND_NS));
-        let any = Selection { since: Some(Moment::Ago(self.window)), ..Selection::default() };
+    fn draw_question(&self) -> Question {
+        let (mut rng, any) = (rand::rng(), Question::default());
+        let (service, method) = self.operations.choose(&mut rng).copied().unzip();
+        let duration_ns_min = Some(rng.random_range(500..5000) * MILLISECOND_NS);
         match rng.random_range(0..6) {
-            0 => Selection { service, ..any },
-            1 => Selection { service, method, ..any },
-            2 => Selection { failed: Some(true), ..any },
-            3 => Selection { service, failed: Some(true), ..any },
-            4 => Selection { min_duration, ..any },
-            _ => Selection { service, min_duration, ..any },
+            0 => Question { service, ..any },
+            1 => Question { service, method, ..any },
+            2 => Question { failed: true, ..any },
+            3 => Question { service, failed: true, ..any },
+            4 => Question { duration_ns_min, ..any },
+            _ => Question { service, duration_ns_min, ..any },
         }
     }
 
-    async fn look_up(self: Arc<Self>, found: TraceSummary) -> Result<(), Failure> {
-        let Some(trace) = self.client().trace(found.id).await? else { return self.explain_absence(&found).await };
-        if (trace.id, trace.spans.len(), trace.is_complete()) != (found.id, found.spans as usize, found.complete) {
-            return Err(Failure::Wrong(format!("trace {} is not as a search gave it", found.id)));
+    async fn look_up(self: Arc<Self>, known: Known) -> Result<(), Failure> {
+        let (id, start_ns, failed) = known.key();
+        let Some(trace) = self.nodes.trace(id).await? else { return self.explain_absence(id, failed).await };
+        if !known.agrees_with(&trace) {
+            return Err(Failure::Wrong(format!("trace {id} is not as it was given, or does not meet its search")));
+        }
+        // Older traces may be those of an earlier run.
+        if matches!(known, Known::Found(..))
+            && start_ns >= self.during_ns.start
+            && self.claims.lock().len() < CLAIMS_MAX
+        {
+            self.claims.lock().extend(claims(&trace));
         }
         Ok(())
     }
 
     /// An absence is right only if the cluster says that retention has reached such traces of that time.
-    async fn explain_absence(&self, found: &TraceSummary) -> Result<(), Failure> {
-        let is_expired = |storage: &StorageStatus| {
-            let kept_since_ns =
-                if found.first_failure.is_some() { storage.failed_kept_since_ns } else { storage.all_kept_since_ns };
-            Some(found.id.assembled_ns()) < kept_since_ns
-        };
-        if !is_expired(&self.storage.lock()) {
-            let storage = self.client().status().await?.storage;
-            if !is_expired(&storage) {
-                return Err(Failure::Wrong(format!("trace {} is gone, though retention has not reached it", found.id)));
+    async fn explain_absence(&self, id: TraceId, failed: bool) -> Result<(), Failure> {
+        if !self.storage.lock().may_have_expired(id, failed) {
+            let storage = self.nodes.status().await?.storage;
+            if !storage.may_have_expired(id, failed) {
+                return Err(Failure::Wrong(format!("trace {id} is gone, though retention has not reached it")));
             }
             *self.storage.lock() = storage;
         }
-        self.lookups.expired.fetch_add(1, Relaxed);
+        self.lookups.tally.lock().expired += 1;
         Ok(())
     }
 
-    async fn search(self: Arc<Self>, asked: Selection) -> Result<(), Failure> {
-        let found = self.client().search(&asked).await?;
-        // Late agents and lag make an answer partial too, but those are reported elsewhere.
-        if let Some(cause) = found.coverage.partial_because.iter().find(|cause| cause.contains("out of reach")) {
+    async fn search(self: Arc<Self>, question: Question) -> Result<(), Failure> {
+        let [service, method] = [question.service, question.method].map(|name| name.map(|name| name.to_string()));
+        let (failed, min_duration) = (question.failed.then_some(true), question.duration_ns_min.map(Length));
+        let (since, limit, asked_ns) = (Some(Moment::Ago(self.window)), Some(PAGE_HITS), self.clock.now_ns());
+        let selection = Selection { since, service, method, failed, min_duration, limit, ..Selection::default() };
+        let found = self.nodes.search(&selection).await?;
+        // Late agents and lag make an answer partial too, but those show in the share of requests that are in time.
+        if let Some(cause) = found.coverage.partial_because.iter().find(|it| it.contains("traces are out of reach")) {
             return Err(Failure::Unanswered(format!("partial: {cause}")));
         }
-        for trace in &found.traces {
-            let is_long = asked.min_duration.is_none_or(|least| trace.duration_ns >= Some(least.0));
-            let has_failed = asked.failed.is_none_or(|failed| failed == trace.first_failure.is_some());
-            if !(is_long && has_failed) {
-                return Err(Failure::Wrong(format!("a search found trace {}, which does not meet it", trace.id)));
-            }
+        let mut ids: Vec<_> = found.traces.iter().map(|hit| hit.id).collect();
+        ids.sort_unstable();
+        let fits = |hit: &Hit| {
+            hit.duration_ns >= question.duration_ns_min && (hit.first_failure.is_some() || !question.failed)
+        };
+        let is_in_order = found.traces.is_sorted_by(|newer, older| newer.start_ms >= older.start_ms);
+        if !(found.traces.iter().all(fits) && is_in_order && ids.is_sorted_by(|one, next| one < next)) {
+            return Err(Failure::Wrong(format!("hits repeat, are out of order, or do not meet {question:?}")));
         }
-        let mut known = self.known.lock();
-        for trace in found.traces.choose_multiple(&mut rand::rng(), 10) {
-            if known.len() >= KNOWN_TRACES_MAX {
-                known.swap_remove(rand::random_range(..KNOWN_TRACES_MAX));
-            }
-            known.push(trace.clone());
-        }
+        let owed_from_ns = match found.traces.get(PAGE_HITS - 1) {
+            Some(oldest) => oldest.start_ms.saturating_add(1).saturating_mul(MILLISECOND_NS),
+            None => self.clock.now_ns() - self.window.0 + CLOCK_MARGIN_NS,
+        };
+        self.searched.lock().push(Searched { question, asked_ns, owed_from_ns, ids });
+        self.learn(&found.traces, |&hit| Known::Found(hit, question));
         Ok(())
+    }
+
+    /// Fails each search that left out a trace which a reader had been given before.
+    pub fn check_omissions(&self, sample: &Sample, storage: Storage) {
+        let is_kept = |seen: &&Seen| !storage.may_have_expired(seen.outline.id, seen.outline.failed);
+        let mut by_start: Vec<&Seen> = sample.seen().filter(is_kept).collect();
+        by_start.sort_unstable_by_key(|seen| seen.outline.start_ns);
+        self.searched.lock().par_iter().for_each(|Searched { question, asked_ns, owed_from_ns, ids }| {
+            let owed = &by_start[by_start.partition_point(|seen| seen.outline.start_ns < *owed_from_ns)..];
+            let owed = owed.iter().filter(|seen| seen.times.answered_ns < *asked_ns).map(|seen| &seen.outline);
+            if let Some(left_out) =
+                owed.filter(|it| question.is_met_by(it)).find(|it| ids.binary_search(&it.id).is_err())
+            {
+                self.searches.fail(Failure::Wrong(format!("trace {} was left out of {question:?}", left_out.id)));
+            }
+        });
     }
 }
 

@@ -1,86 +1,167 @@
-//! Which traces a benchmark checks, and how it gets them.
+//! Which traces a benchmark checks, and when a reader could first see each.
+//!
+//! The sample is the traces whose roots began in some windows of time. Since every span is in one trace, wrongly linked
+//! or not, their spans are a fair sample of all spans. No seed decides the windows, and most are first asked for just
+//! before their deadline, so a cluster cannot favour them.
 
-use std::convert::Infallible;
 use std::ops::Range;
+use std::time::Duration;
 
+use anyhow::Result;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use rand::seq::IndexedRandom;
+use reqpath_api::Moment;
 use reqpath_api::v1::Selection;
-use reqpath_api::{Client, Moment};
-use reqpath_records::{REQUEST_NS_MAX, SECOND_NS};
-use reqpath_score::AnswerTrace;
-use tokio::time::sleep;
+use reqpath_records::{MILLISECOND_NS, REQUEST_NS_MAX, SECOND_NS};
+use rustc_hash::FxHashSet;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
 use crate::TrueClock;
+use crate::nodes::{Nodes, Storage};
+use crate::queries::{Known, Queries};
+use crate::seen::{Seen, Times};
 
-/// Checking takes about 400 bytes of memory for each.
-const CHECKED_SPANS_MAX: f64 = 5e6;
-/// Not a multiple of any period of the agents or the cluster.
-const WINDOW_EVERY_NS: i64 = 4_937_000_000;
-/// A window is exported this long after it passed: most of it is final by then, and retention has not taken it.
-const EXPORT_AFTER_NS: i64 = 20 * SECOND_NS;
 /// More than any simulated clock is off.
 const CLOCK_MARGIN_NS: i64 = SECOND_NS;
+/// One window in this many is followed from its start, for the time to a final trace.
+const WATCHED_ONE_IN: usize = 3;
+const FIRST_ASKED_AFTER_NS: i64 = 8 * SECOND_NS;
+/// The pause between two questions, up to each age of a window. Beyond 13 s only long requests can still be in time.
+const PAUSES_MS: [(i64, i64); 4] = [(3_000, 100), (13_000, PROMPT_PAUSE_MS), (40_000, 1_000), (i64::MAX, 5_000)];
+const PROMPT_PAUSE_MS: i64 = 250;
+/// Small pages, so that a trace does not wait long for the rest of its page.
+const PAGE_SPANS: usize = 20_000;
+const LAST_READ_WITHIN: Duration = Duration::from_secs(20);
+const READ_AGAIN_WINDOWS: usize = 8;
+const READS_AT_ONCE: usize = 8;
 
-/// The traces whose roots began in some windows of time. Since every span is in one trace, wrongly linked or not,
-/// their spans are a fair sample of all spans.
 pub struct Sample {
-    windows: Vec<Window>,
-    /// The run is small enough to check whole.
+    pub windows: Vec<Window>,
+    /// The windows leave no gap.
     pub is_everything: bool,
-    pub traces: Vec<AnswerTrace>,
 }
 
-struct Window {
-    times_ns: Range<i64>,
-    /// Where its export has got to.
+pub struct Window {
+    /// In cluster time.
+    pub times_ns: Range<i64>,
+    /// Its true start, if the clocks agree as they did when it was planned.
+    due_ns: i64,
+    is_watched: bool,
     cursor: Option<String>,
+    caught_up_ns: Option<i64>,
+    pub seen: Vec<Seen>,
+    /// Why a page could not be read, the last time that this happened.
+    pub unreadable: Option<String>,
+    /// It was read to its end once the run was over.
+    pub is_closed: bool,
 }
 
 impl Sample {
-    pub fn plan(start_ns: i64, seconds: f64, spans_per_s: f64) -> Self {
-        let share = CHECKED_SPANS_MAX / (seconds * spans_per_s);
-        let is_everything = share >= 1.0;
-        let window = |times_ns| Window { times_ns, cursor: None };
-        let windows = if is_everything {
-            vec![window(start_ns - CLOCK_MARGIN_NS..start_ns + (seconds as i64 * SECOND_NS) + REQUEST_NS_MAX)]
-        } else {
-            let count = (seconds * 1e9 / WINDOW_EVERY_NS as f64).ceil() as i64;
-            let every_ns = WINDOW_EVERY_NS.min((seconds * 1e9) as i64);
-            let length_ns = ((every_ns as f64 * share) as i64).max(1);
-            let from = |index| start_ns + index * every_ns + (every_ns - length_ns) / 2;
-            (0..count).map(|index| window(from(index)..from(index) + length_ns)).collect()
-        };
-        Sample { windows, is_everything, traces: Vec::new() }
-    }
-
-    /// Exports each window once it has settled. It may be dropped at any time.
-    pub async fn follow(&mut self, client: &Client, clock: TrueClock) -> Infallible {
-        for window in &mut self.windows {
-            sleep(clock.until(window.times_ns.end + EXPORT_AFTER_NS)).await;
-            if let Err(error) = window.export(client, &mut self.traces).await {
-                eprintln!("a sample's export will be tried again at the end: {error}");
+    /// One window in each `every_ns`, which together take up `share` of the time.
+    pub fn plan(during_ns: Range<i64>, every_ns: i64, share: f64, cluster_offset_ns: i64) -> Self {
+        let (is_everything, phase) = (share >= 1.0, rand::random_range(..WATCHED_ONE_IN));
+        let window = |(number, from_ns): (usize, i64)| {
+            let room_ns = every_ns.min(during_ns.end - from_ns);
+            let length_ns = ((room_ns as f64 * share) as i64).clamp(1, room_ns);
+            let due_ns = from_ns + rand::random_range(0..=room_ns - length_ns);
+            Window {
+                is_watched: number % WATCHED_ONE_IN == phase,
+                ..Window::new(due_ns + cluster_offset_ns..due_ns + cluster_offset_ns + length_ns, due_ns)
             }
+        };
+        let mut windows: Vec<_> = during_ns.clone().step_by(every_ns as usize).enumerate().map(window).collect();
+        if is_everything {
+            let last = windows.len() - 1;
+            windows[0].times_ns.start -= CLOCK_MARGIN_NS;
+            windows[last].times_ns.end += REQUEST_NS_MAX;
         }
-        std::future::pending().await
+        Sample { windows, is_everything }
     }
 
-    /// Exports what became final since, so that late traces count too.
-    pub async fn complete(&mut self, client: &Client) -> anyhow::Result<()> {
-        for window in &mut self.windows {
-            window.export(client, &mut self.traces).await?;
-        }
-        Ok(())
+    pub fn seen(&self) -> impl Iterator<Item = &Seen> + Clone {
+        self.windows.iter().flat_map(|window| &window.seen)
+    }
+
+    /// Follows every window until the run is over, and then reads each to its end.
+    pub async fn follow(&mut self, nodes: &Nodes, queries: &Queries, clock: TrueClock, is_over: watch::Receiver<bool>) {
+        let follow = async |window: &mut Window| {
+            let mut is_over = is_over.clone();
+            tokio::select! {
+                _ = is_over.wait_for(|&is_over| is_over) => {}
+                () = window.follow(nodes, queries, clock) => {}
+            }
+        };
+        join_all(self.windows.iter_mut().map(follow)).await;
+        let close = async |window: &mut Window| {
+            while window.catch_up(nodes, clock, 0).await.is_err() {
+                sleep(Duration::from_secs(1)).await;
+            }
+            window.is_closed = true;
+        };
+        let _ =
+            timeout(LAST_READ_WITHIN, stream::iter(&mut self.windows).for_each_concurrent(READS_AT_ONCE, close)).await;
+    }
+
+    /// Exports some windows once more, and counts their traces that have changed or gone.
+    pub async fn read_again(&self, nodes: &Nodes, clock: TrueClock, storage: Storage) -> Result<u64> {
+        let count_changes = async |window: &Window| {
+            let mut again = Window::new(window.times_ns.clone(), window.due_ns);
+            again.catch_up(nodes, clock, 0).await?;
+            let kept: FxHashSet<_> = again.seen.iter().map(|seen| &seen.outline).collect();
+            let gone = window.seen.iter().map(|seen| &seen.outline).filter(|&it| !kept.contains(it));
+            anyhow::Ok(gone.filter(|it| !storage.may_have_expired(it.id, it.failed)).count() as u64)
+        };
+        let chosen = Vec::from_iter(self.windows.choose_multiple(&mut rand::rng(), READ_AGAIN_WINDOWS));
+        timeout(LAST_READ_WITHIN, join_all(chosen.into_iter().map(count_changes))).await?.into_iter().sum()
     }
 }
 
 impl Window {
-    async fn export(&mut self, client: &Client, traces: &mut Vec<AnswerTrace>) -> anyhow::Result<()> {
-        let [since, until] = [self.times_ns.start, self.times_ns.end].map(|ns| Some(Moment::UnixNs(ns)));
-        let mut export = client.export(Selection { since, until, after: self.cursor.clone(), ..Selection::default() });
+    fn new(times_ns: Range<i64>, due_ns: i64) -> Self {
+        let (is_watched, cursor, caught_up_ns, seen, unreadable, is_closed) = Default::default();
+        Window { times_ns, due_ns, is_watched, cursor, caught_up_ns, seen, unreadable, is_closed }
+    }
+
+    async fn follow(&mut self, nodes: &Nodes, queries: &Queries, clock: TrueClock) {
+        sleep(clock.until(self.due_ns + if self.is_watched { 0 } else { FIRST_ASKED_AFTER_NS })).await;
+        let mut slept_ms = 0;
         loop {
-            let page = export.next_page().await?;
-            traces.extend(page.traces.iter().map(AnswerTrace::from));
-            self.cursor = Some(page.next.to_string());
+            let (known, asked_ns) = (self.seen.len(), clock.now_ns());
+            // A question that fails shows in the traces that it leaves unseen.
+            let _ = self.catch_up(nodes, clock, (slept_ms - PROMPT_PAUSE_MS).max(0) * MILLISECOND_NS).await;
+            queries.learn(&self.seen[known..], |seen| Known::Sampled(seen.outline.clone()));
+            let age_ms = (asked_ns - self.due_ns) / MILLISECOND_NS;
+            let (_, pause_ms) = PAUSES_MS.into_iter().find(|&(until_ms, _)| age_ms < until_ms).expect("one is endless");
+            let pause = clock.until(asked_ns + pause_ms * MILLISECOND_NS);
+            slept_ms = pause.as_millis() as i64;
+            sleep(pause).await;
+        }
+    }
+
+    /// It may be dropped at any time, and loses nothing.
+    async fn catch_up(&mut self, nodes: &Nodes, clock: TrueClock, overslept_ns: i64) -> Result<()> {
+        let [since, until] = [self.times_ns.start, self.times_ns.end].map(|ns| Some(Moment::UnixNs(ns)));
+        loop {
+            let (after, asked_ns) = (self.cursor.clone(), clock.now_ns());
+            let page = nodes
+                .export(&Selection { since, until, after, limit: Some(PAGE_SPANS), ..Selection::default() })
+                .await?;
+            let (absent_ns, answered_ns, was_watched) = (self.caught_up_ns, clock.now_ns(), self.is_watched);
+            let times = Times { absent_ns, answered_ns, visible_ns: answered_ns - overslept_ns, was_watched };
+            let read = move || (Vec::from_iter(page.traces().map(|trace| anyhow::Ok(Seen::new(&trace?, times)))), page);
+            let (traces, page) = spawn_blocking(read).await?;
+            for trace in traces {
+                match trace {
+                    Ok(seen) => self.seen.push(seen),
+                    Err(cause) => self.unreadable = Some(cause.to_string()),
+                }
+            }
+            self.cursor = Some(page.next);
             if page.caught_up {
+                self.caught_up_ns = Some(asked_ns);
                 return Ok(());
             }
         }

@@ -3,57 +3,116 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use reqpath_records::{FINAL_WITHIN_NS, SECOND_NS};
-use reqpath_score::{AnswerTrace, Share};
-use reqpath_sim::TrueTrace;
-use serde::Serialize;
+use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS, SpanId};
+use reqpath_score::Share;
+use serde::{Deserialize, Serialize};
 
 use crate::meters::{Delays, Quantiles};
+use crate::seen::Seen;
 
-/// The promise of a complete trace within 10 s is made for records that arrive this soon after its root ends.
-const TIMELY_NS: i64 = 5 * SECOND_NS;
+/// The promise of a complete trace within 10 s is made for records that are offered this soon after its root ends.
+const OFFERED_WITHIN_NS: i64 = 5 * SECOND_NS;
+const WORST_SECONDS: i64 = 5;
 
-#[derive(Clone, Debug, Default, Serialize)]
+/// A user's request as it really was, in true time.
+#[derive(Clone, Copy, Debug)]
+pub struct Request {
+    pub root: SpanId,
+    /// Its service and method.
+    pub entry: (Name, Name),
+    pub start_ns: i64,
+    pub end_ns: i64,
+    /// When its last record was offered to the cluster, if none was lost.
+    pub offered_ns: Option<i64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, derive_more::AddAssign)]
+pub struct InTime {
+    /// Of the requests whose records were all offered within 5 s.
+    pub owed: Share,
+    pub all: Share,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Timeliness {
-    /// From the true end of a user request until its trace was final.
-    pub time_to_final: Quantiles,
-    /// Requests whose trace was complete and final within 10 s, of those whose records all came within 5 s.
-    pub timely_complete: Share,
-    /// The others of those, by each reason that their traces give.
+    pub in_time: InTime,
+    /// By the second of the run in which the requests began.
+    pub by_second: BTreeMap<i64, InTime>,
+    /// The owed requests that were not in time, by each reason.
     pub misses: BTreeMap<String, u64>,
+    /// From the true end of a request until a reader who kept asking had its trace.
+    pub time_to_final: Quantiles,
+    /// The same until the time that the cluster stamped on it, which is not judged.
+    pub time_to_stamp: Quantiles,
 }
 
 impl Timeliness {
     /// Takes each request with the trace that has it as root. `cluster_offset_ns` is cluster time minus true time.
-    pub fn of<'a>(
-        requests: impl Iterator<Item = (&'a TrueTrace, Option<&'a AnswerTrace>)>,
-        cluster_offset_ns: i64,
-    ) -> Self {
-        let (delays, mut timeliness) = (Delays::default(), Timeliness::default());
-        for (truth, answer) in requests {
-            let took_ns = answer.and_then(|it| it.sealed_ns).map(|ns| ns - cluster_offset_ns - truth.root_end_ns);
-            took_ns.into_iter().for_each(|took_ns| delays.add(took_ns));
-            let arrived_ns = truth.spans.iter().filter_map(|span| span.record.shipped_ns).max();
-            if !truth.lost_records && arrived_ns <= Some(truth.root_end_ns + TIMELY_NS) {
-                let mut reasons = answer.map_or_else(|| ["not_a_root"].into(), reason_codes);
-                reasons.extend(took_ns.filter(|&took_ns| took_ns > FINAL_WITHIN_NS).map(|_| "late"));
-                timeliness.timely_complete.add(reasons.is_empty());
+    pub fn of(requests: &[(&Request, Option<&Seen>)], start_ns: i64, cluster_offset_ns: i64) -> Self {
+        let (to_final, to_stamp, mut timeliness) = (Delays::default(), Delays::default(), Timeliness::default());
+        for &(request, seen) in requests {
+            let mut reasons: BTreeSet<&str> = seen.map_or_else(|| ["never_seen"].into(), reason_codes);
+            if let Some(Seen { times, answer, .. }) = seen {
+                reasons.extend((times.visible_ns - request.end_ns > FINAL_WITHIN_NS).then_some("late"));
+                if times.was_watched {
+                    to_final.add(times.visible_ns - request.end_ns);
+                }
+                answer
+                    .sealed_ns
+                    .into_iter()
+                    .for_each(|ns| to_stamp.add(ns.saturating_sub(cluster_offset_ns + request.end_ns)));
+            }
+            let mut mark = InTime::default();
+            mark.all.add(reasons.is_empty());
+            if request.offered_ns.is_some_and(|ns| ns - request.end_ns <= OFFERED_WITHIN_NS) {
+                mark.owed.add(reasons.is_empty());
                 reasons.into_iter().for_each(|code| *timeliness.misses.entry(code.into()).or_default() += 1);
             }
+            timeliness.in_time += mark;
+            *timeliness.by_second.entry((request.start_ns - start_ns) / SECOND_NS).or_default() += mark;
         }
-        Timeliness { time_to_final: delays.total(), ..timeliness }
+        Timeliness { time_to_final: to_final.total(), time_to_stamp: to_stamp.total(), ..timeliness }
+    }
+
+    /// The lowest share over five seconds in a row, and the first of those seconds.
+    fn worst(&self, share: fn(&InTime) -> Share) -> (f64, i64) {
+        let (Some(&first), Some(&last)) = (self.by_second.keys().next(), self.by_second.keys().last()) else {
+            return (f64::NAN, 0);
+        };
+        let spells = (first..=first.max(last + 1 - WORST_SECONDS)).map(|from| {
+            let mut sum = Share::default();
+            self.by_second.range(from..from + WORST_SECONDS).for_each(|(_, marks)| sum += share(marks));
+            (sum.percent(), from)
+        });
+        spells.filter(|spell| !spell.0.is_nan()).min_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or((f64::NAN, first))
     }
 }
 
-fn reason_codes(trace: &AnswerTrace) -> BTreeSet<&str> {
-    trace.reasons.iter().flatten().filter_map(|reason| reason.as_str()?.split(':').next()).collect()
+fn reason_codes(seen: &Seen) -> BTreeSet<&str> {
+    seen.answer.reasons.iter().flatten().filter_map(|reason| reason.as_str()?.split(':').next()).collect()
+}
+
+impl std::ops::AddAssign for Timeliness {
+    fn add_assign(&mut self, other: Self) {
+        self.in_time += other.in_time;
+        other.by_second.into_iter().for_each(|(second, marks)| *self.by_second.entry(second).or_default() += marks);
+        other.misses.into_iter().for_each(|(reason, count)| *self.misses.entry(reason).or_default() += count);
+        self.time_to_final += other.time_to_final;
+        self.time_to_stamp += other.time_to_stamp;
+    }
 }
 
 impl fmt::Display for Timeliness {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "time to final: {}", self.time_to_final)?;
-        write!(f, "timely:        {:.3}% complete and final within 10 s, ", self.timely_complete.percent())?;
-        write!(f, "of {} user requests whose records all arrived within 5 s", self.timely_complete.of)?;
-        self.misses.iter().try_for_each(|(reason, count)| write!(f, "; {count} {reason}"))
+        let line = |f: &mut fmt::Formatter<'_>, heading: &str, which: &str, share: fn(&InTime) -> Share| {
+            let (whole, (worst, second)) = (share(&self.in_time), self.worst(share));
+            write!(f, "{heading:14} {:.3}% of {} {which}; ", whole.percent(), whole.of)?;
+            writeln!(f, "{worst:.2}% in the worst 5 s, from second {second}")
+        };
+        line(f, "in time:", "requests whose records were all offered within 5 s", |marks| marks.owed)?;
+        line(f, "", "requests in all", |marks| marks.all)?;
+        let misses = Vec::from_iter(self.misses.iter().map(|(reason, count)| format!("{count} {reason}")));
+        writeln!(f, "missed as:     {}", if misses.is_empty() { "none".into() } else { misses.join(", ") })?;
+        write!(f, "time to final: {}\ntime to stamp: {}", self.time_to_final, self.time_to_stamp)
     }
 }

@@ -1,156 +1,157 @@
-//! Runs the seed again for the truth, and marks the cluster's traces against it.
+//! Marks the sampled traces against the truth.
 
-use rayon::prelude::*;
-use reqpath_records::{Kind, SpanId};
-use reqpath_score::{AnswerTrace, Key, Report, Scorer};
-use reqpath_sim::{Concurrency, Mesh, TrueTrace};
+use std::collections::BTreeMap;
+
+use reqpath_records::{FINAL_WITHIN_NS, Kind, Name, Span, SpanId};
+use reqpath_score::{Key, Scorer, Share, Tally, Truth, fits};
 use rustc_hash::{FxHashMap, FxHashSet};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
 
-use crate::timeliness::Timeliness;
+use crate::nodes::Nodes;
+use crate::sample::Sample;
+use crate::seen::{Claim, Seen};
+use crate::timeliness::{Request, Timeliness};
+use crate::truth::{Facts, Given};
+use crate::unseen::{self, SHIFT_NS_MAX};
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Verdict {
-    /// What the whole fleet's agents shipped and missed.
-    pub fleet_spans: u64,
-    pub fleet_missed: u64,
-    pub score: Report,
-    #[serde(flatten)]
+    /// With the faults that only the benchmark can see.
+    pub score: Tally,
+    pub calls_kept: CallsKept,
     pub timeliness: Timeliness,
 }
 
-/// What a cluster gave for a run.
-pub struct Answers {
-    pub traces: Vec<AnswerTrace>,
-    /// Then a span that is in none of them is missing.
-    pub are_everything: bool,
+/// Of the calls that the sample's requests really made and could hold, those that they were given. The scorer marks the
+/// calls that are in the sample, and these two shares agree unless calls are left out of all traces.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, derive_more::AddAssign)]
+pub struct CallsKept {
+    pub all: Share,
+    pub busy: Share,
+    /// Of the calls in the sample that their true requests could hold, those that are with them.
+    pub from_calls: Share,
+}
+
+pub struct Judge<'a> {
+    pub sample: &'a Sample,
+    /// The spans of other traces that readers were given.
+    pub claims: Vec<Claim>,
+    pub nodes: &'a Nodes,
+    /// No other part made any of the spans.
+    pub is_whole_fleet: bool,
+    /// The cluster said that all was sealed, and the sample was read to its end.
+    pub is_settled: bool,
+    /// In true time. What began before is left out of accuracy, completeness and timeliness.
+    pub from_ns: i64,
     /// Cluster time minus true time.
     pub cluster_offset_ns: i64,
 }
 
 #[derive(Default)]
-struct Rerun {
-    spans: u64,
-    missed: u64,
-    concurrency: Concurrency,
-    truth: Vec<TrueTrace>,
+struct Faults(BTreeMap<Name, u64>);
+
+impl Faults {
+    fn count(&mut self, fault: &str, count: u64) {
+        if count > 0 {
+            *self.0.entry(fault.into()).or_default() += count;
+        }
+    }
+
+    fn check(&mut self, fault: &str, is_present: bool) {
+        self.count(fault, is_present.into());
+    }
 }
 
-/// The first `after_s` seconds are left out of accuracy and timeliness.
-pub fn judge(fleet: Mesh, answers: &Answers, after_s: f64) -> anyhow::Result<Verdict> {
-    let from_ns = fleet.start_ns().saturating_add((after_s * 1e9) as i64);
-    let stored: FxHashSet<SpanId> = answers.traces.iter().flat_map(|trace| &trace.spans).map(|span| span.id).collect();
-    let named: FxHashSet<SpanId> = answers.traces.iter().filter_map(|trace| trace.caused_by).collect();
-    let is_sampled = |id| answers.are_everything || stored.contains(&id);
-    let is_wanted = |id| is_sampled(id) || named.contains(&id);
-    let cells: Vec<Rerun> = fleet.split().into_par_iter().map(|cell| rerun(cell, is_wanted)).collect();
-    let traces = || cells.iter().flat_map(|cell| &cell.truth);
-
-    let spans = traces().flat_map(|trace| &trace.spans).map(|span| span.record.span).collect();
-    let truth = cells.iter().flat_map(|cell| cell.truth.iter().flat_map(|trace| trace.truth(&cell.concurrency)));
-    let key = Key::new(spans, truth)?;
-    let mut scorer = Scorer::new(&key);
-    answers.traces.iter().for_each(|trace| scorer.add(trace));
-
-    let by_root: FxHashMap<SpanId, &AnswerTrace> =
-        answers.traces.iter().filter_map(|trace| Some((trace.spans.first()?.id, trace))).collect();
-    let requests = traces().filter(|trace| trace.root_end_ns >= from_ns).filter_map(|trace| {
-        let root = trace.root()?.record.span;
-        (root.kind == Kind::Server && is_sampled(root.id)).then(|| (trace, by_root.get(&root.id).copied()))
-    });
-    Ok(Verdict {
-        fleet_spans: cells.iter().map(|cell| cell.spans).sum(),
-        fleet_missed: cells.iter().map(|cell| cell.missed).sum(),
-        score: if answers.are_everything { scorer.finish(after_s) } else { scorer.finish_sample(after_s) },
-        timeliness: Timeliness::of(requests, answers.cluster_offset_ns),
-    })
-}
-
-/// Keeps the true traces that have a wanted span.
-fn rerun(mut cell: Mesh, is_wanted: impl Fn(SpanId) -> bool) -> Rerun {
-    let mut rerun = Rerun::default();
-    for step in cell.steps() {
-        rerun.spans += step.handovers.iter().map(|handover| handover.batch.spans.len() as u64).sum::<u64>();
-        rerun.missed += step.handovers.iter().map(|handover| handover.missed).sum::<u64>();
-        let has_wanted_span = |trace: &TrueTrace| trace.spans.iter().any(|span| is_wanted(span.record.span.id));
-        rerun.truth.extend(step.truth.into_iter().filter(has_wanted_span));
-    }
-    Rerun { concurrency: cell.concurrency(), ..rerun }
-}
-
-#[cfg(test)]
-mod tests {
-    use reqpath_records::SECOND_NS;
-    use reqpath_score::{AnswerSpan, Share};
-    use reqpath_sim::{Options, Workload};
-
-    use super::*;
-
-    /// One process on a true clock, whose requests each make two calls to a database with no agent.
-    const WORKLOAD: &str = r#"
-        seconds = 2
-        [[service]]
-        name = "web"
-        runtime = "nginx"
-        users_per_s = 50
-        endpoint = [{ method = "GET /", plan = [{ call = ["db"], times = [2, 2] }] }]
-        [[service]]
-        name = "db"
-        runtime = "database"
-        no_agent = true
-        endpoint = [{ method = "SELECT" }]"#;
-
-    fn fleet() -> Mesh {
-        Mesh::new(&Workload::parse(WORKLOAD, "test".as_ref()).unwrap(), &Options::seeded(3)).unwrap()
+impl Judge<'_> {
+    /// `part` is the mesh that was fed, anew.
+    pub async fn run(self, part: reqpath_sim::Mesh) -> anyhow::Result<Verdict> {
+        let (start_ns, mut faults) = (part.start_ns(), Faults::default());
+        let Facts { spans, mut requests, .. } = block_in_place(|| self.check_records(part, &mut faults));
+        requests.retain(|request| request.start_ns >= self.from_ns);
+        let by_root: FxHashMap<SpanId, &Seen> = self.sample.seen().map(|seen| (seen.root(), seen)).collect();
+        let lost = unseen::lost(&requests, &by_root, self.sample, self.nodes, self.cluster_offset_ns).await;
+        faults.count("request that is the root of no trace", if self.is_settled { lost.len() as u64 } else { 0 });
+        let marked = requests.iter().map(|request| (request, by_root.get(&request.root).copied()));
+        let marked = Vec::from_iter(marked.filter(|(request, seen)| seen.is_some() || lost.contains(&request.root)));
+        for (request, seen) in marked.iter().filter_map(|&(request, seen)| Some((request, seen?))) {
+            self.check_request(request, seen, &mut faults);
+        }
+        let timeliness = Timeliness::of(&marked, start_ns, self.cluster_offset_ns);
+        block_in_place(|| {
+            let calls_kept = self.check_links(&spans, &mut faults);
+            let mut score = self.score(spans)?;
+            score.faults.extend(faults.0);
+            Ok(Verdict { score, calls_kept, timeliness })
+        })
     }
 
-    /// Each is sealed a second after its root ends, on a cluster whose clock is two seconds ahead.
-    fn right_traces() -> Vec<AnswerTrace> {
-        let answer = |truth: TrueTrace| {
-            let spans = truth.spans.iter().rev().map(|it| {
-                let span = it.record.span;
-                let (start_ns, end_ns) = (span.start_ns, span.end_ns);
-                AnswerSpan { id: span.id, parent: it.parent, start_ns, end_ns, confidence: Some(1.0) }
-            });
-            let (trace_id, state) = (truth.root_end_ns.to_string(), "complete".into());
-            let sealed_ns = Some(truth.root_end_ns + 3 * SECOND_NS);
-            AnswerTrace { trace_id, state, sealed_ns, spans: spans.collect(), ..AnswerTrace::default() }
-        };
-        fleet().advance(i64::MAX).truth.into_iter().map(answer).collect()
+    fn check_records(&self, part: reqpath_sim::Mesh, faults: &mut Faults) -> Facts {
+        let named = self.sample.seen().filter_map(|seen| seen.answer.caused_by);
+        let mut given: Given = named.map(|id| (id, None)).collect();
+        for &(id, hash) in self.sample.seen().flat_map(|seen| &seen.claims).chain(&self.claims) {
+            let earlier = given.insert(id, Some(hash)).flatten();
+            faults.check("span that is not as it was recorded", earlier.is_some_and(|earlier| earlier != hash));
+        }
+        let to_true = |ns| ns - self.cluster_offset_ns;
+        let windows = self.sample.windows.iter().map(|it| &it.times_ns);
+        let near_ns =
+            Vec::from_iter(windows.map(|it| to_true(it.start) - SHIFT_NS_MAX..to_true(it.end) + SHIFT_NS_MAX));
+        let facts = Facts::rerun(part, &given, &near_ns);
+        faults.count("span that is not as it was recorded", facts.altered);
+        if self.is_whole_fleet {
+            faults.count("span that no agent sent", given.values().flatten().count() as u64 - facts.recognised);
+        }
+        facts
     }
 
-    fn verdict(traces: Vec<AnswerTrace>, are_everything: bool) -> Verdict {
-        judge(fleet(), &Answers { traces, are_everything, cluster_offset_ns: 2 * SECOND_NS }, 0.0).unwrap()
+    fn check_request(&self, request: &Request, seen: &Seen, faults: &mut Faults) {
+        let was_overdue = seen.times.absent_ns.is_some_and(|ns| ns - request.end_ns > FINAL_WITHIN_NS);
+        faults.check("complete trace that was not visible within 10 s", was_overdue && seen.answer.is_complete());
+        let shift_ns = seen.outline.start_ns.saturating_sub(self.cluster_offset_ns + request.start_ns);
+        faults.check("request shown at the wrong time", shift_ns.saturating_abs() > SHIFT_NS_MAX);
     }
 
-    #[test]
-    fn a_sample_is_marked_on_its_own_spans_and_a_whole_export_on_all() {
-        let mut traces = right_traces();
-        let requests = traces.len() as u64;
-        traces.truncate(10);
-        let sampled = verdict(traces.clone(), false);
-        assert_eq!((sampled.fleet_spans, sampled.score.spans), (3 * requests, 30));
-        assert!(sampled.score.faults.is_empty());
-        assert_eq!(sampled.score.share("inferred links"), Share { hits: 20, of: 20 });
-        assert_eq!(sampled.timeliness.time_to_final.p50_ms.round(), 1000.0);
-
-        let whole = verdict(traces, true);
-        assert_eq!(whole.score.faults["span missing"], 3 * (requests - 10));
-        assert_eq!(whole.timeliness.timely_complete, Share { hits: 10, of: requests });
+    /// Goes through the true links that have an end in the sample.
+    fn check_links(&self, spans: &[(Span, Truth)], faults: &mut Faults) -> CallsKept {
+        let records: FxHashMap<SpanId, &Span> = spans.iter().map(|(span, _)| (span.id, span)).collect();
+        let placed: FxHashMap<SpanId, (Option<SpanId>, &Seen)> = (self.sample.seen())
+            .flat_map(|seen| seen.answer.spans.iter().map(move |span| (span.id, (span.parent, seen))))
+            .collect();
+        let (mut kept, busy, mut lacking) = (CallsKept::default(), Name::new("busy"), FxHashSet::default());
+        for (span, truth) in spans.iter().filter(|(span, _)| span.start_ns >= self.from_ns) {
+            let place = placed.get(&span.id);
+            if let Some((None, seen)) = place.filter(|_| span.failed() && truth.parent.is_none()) {
+                faults.check("failed request with no first failure", span.kind == Kind::Server && !seen.outline.failed);
+            }
+            let Some(parent) = truth.parent.and_then(|id| records.get(&id)) else { continue };
+            let (is_linked, could_be) = (place.is_some_and(|place| place.0 == truth.parent), fits(span, parent));
+            let parents_trace = placed.get(&parent.id).map(|place| place.1).filter(|_| could_be);
+            if span.kind == Kind::Server {
+                let is_stray = |it: &&Seen| it.root() == span.id && it.answer.caused_by.is_none();
+                let traces = [parents_trace.filter(|_| !is_linked), place.map(|place| place.1).filter(is_stray)];
+                lacking
+                    .extend(traces.into_iter().flatten().filter(|it| it.answer.is_complete()).map(|it| it.outline.id));
+                continue;
+            }
+            if parents_trace.is_some() {
+                kept.all.add(is_linked);
+                truth.tags.contains(&busy).then(|| kept.busy.add(is_linked));
+            }
+            if place.is_some() && could_be {
+                kept.from_calls.add(is_linked);
+            }
+        }
+        faults.count("complete trace that lacks a recorded side of a call", lacking.len() as u64);
+        kept
     }
 
-    #[test]
-    fn a_sample_shows_foreign_spans_and_slow_or_incomplete_traces() {
-        let mut traces = right_traces();
-        traces[0].spans[1].id = traces[50].spans[1].id;
-        traces[1].sealed_ns = traces[1].sealed_ns.map(|ns| ns + 10 * SECOND_NS);
-        (traces[2].state, traces[2].reasons) = ("incomplete".into(), Some(vec!["agent_late:h1".into()]));
-        traces[3].caused_by = Some(traces[60].spans[1].id);
-        traces.truncate(10);
-        let Verdict { score, timeliness, .. } = verdict(traces, false);
-        assert_eq!(score.share("inferred links"), Share { hits: 19, of: 20 });
-        assert!(!score.faults.contains_key("caused_by names no span of another trace"));
-        assert_eq!(timeliness.timely_complete, Share { hits: 8, of: 10 });
-        assert_eq!(timeliness.misses, [("agent_late".into(), 1), ("late".into(), 1)].into());
+    fn score(&self, spans: Vec<(Span, Truth)>) -> anyhow::Result<Tally> {
+        let (spans, truth): (_, Vec<_>) = spans.into_iter().unzip();
+        let key = Key::new(spans, truth)?;
+        let mut scorer = if self.is_whole_fleet { Scorer::new(&key) } else { Scorer::of_share(&key) };
+        self.sample.seen().for_each(|seen| scorer.add(&seen.answer));
+        let has_all = self.sample.is_everything && self.is_settled;
+        Ok(if has_all { scorer.tally(self.from_ns) } else { scorer.tally_sample(self.from_ns) })
     }
 }

@@ -134,13 +134,11 @@ impl<'a> Scorer<'a> {
         self.mark_all(from_ns, |_| true)
     }
 
-    /// For a sample of the traces, whose key must hold every true trace that shares a span with them.
-    /// Only their own spans are marked, so whole traces cannot be judged.
-    pub fn finish_sample(self, after_s: f64) -> Report {
-        let (spans, from_ns) = (self.said.iter().filter(|said| said.stored).count(), self.scored_from_ns(after_s));
-        let mut report = self.mark_all(from_ns, |said| said.stored).report();
-        report.shares.retain(|name, _| name != "whole traces" && name != "exact traces");
-        Report { spans, trace_calibration_error_percent: None, ..report }
+    /// For a sample of the traces, whose key must hold their spans' true ancestors and children. Only their own spans
+    /// are marked. A trace is judged whole or exact without its detached parts, unless those are in the sample too.
+    pub fn tally_sample(self, from_ns: i64) -> Tally {
+        let spans = self.said.iter().filter(|said| said.stored).count();
+        Tally { spans, ..self.mark_all(from_ns, |said| said.stored) }
     }
 
     fn mark_all(mut self, from_ns: i64, is_sampled: fn(Said) -> bool) -> Tally {
@@ -154,8 +152,11 @@ impl<'a> Scorer<'a> {
             }
             if is_sampled(self.said[place]) {
                 self.mark(place, busy, &mut marks);
+            } else if let Some(parent) = self.key.parents[place].filter(|&parent| self.said[parent].stored) {
+                *marks.whole.entry(root).or_insert(true) &= !fits(&self.key.spans[place], &self.key.spans[parent]);
             }
         }
+        marks.whole.retain(|&root, _| is_sampled(self.said[root]));
         self.mark_failures(&mut marks);
         let is_exact = |root: &usize| marks.whole.get(root) != Some(&false) && !marks.invaded.contains(root);
         let mut trace_claims = Claims::default();

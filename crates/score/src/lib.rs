@@ -21,6 +21,7 @@ pub use accuracy::Scorer;
 pub use answer::{AnswerSpan, AnswerTrace};
 pub use key::{Key, KeyError, Truth};
 pub use report::{Report, Share};
+pub use shape::fits;
 pub use tally::Tally;
 
 /// Scores a file of traces against `spans.jsonl` and `truth.jsonl` in `dir`.

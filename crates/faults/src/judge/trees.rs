@@ -25,7 +25,7 @@ pub(super) fn check(record: &Record, breaches: &mut Breaches) -> Report {
     let score = |traces: &mut dyn Iterator<Item = &Seen>| {
         let mut scorer = Scorer::new(&key);
         traces.for_each(|seen| scorer.add(&(&seen.trace).into()));
-        scorer.finish_sample(0.0)
+        scorer.tally_sample(i64::MIN).report()
     };
     let report = score(&mut record.seen());
     for (&fault, &count) in &report.faults {
