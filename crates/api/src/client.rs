@@ -1,11 +1,14 @@
-//! A typed client of the API, which moves on to another node when one fails.
+//! A typed client of the API, which moves on to another node when one fails or falls silent.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::body::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use reqpath_agent::Urls;
+use reqpath_platform::hedge::{Budget, Health, Hedge};
 use reqpath_records::status::Status;
 use reqpath_records::{Trace, TraceId, TraceLine};
 use reqpath_store::ExportPage;
@@ -21,6 +24,8 @@ use crate::wall_ns;
 
 const JSON: &str = "application/json";
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
+const PROBE_PAUSE: Duration = Duration::from_millis(150);
+const PROBE_LIMIT: Duration = Duration::from_millis(400);
 /// How long an export waits for the cluster to recover, and how often it asks meanwhile.
 const EXPORT_PATIENCE: Duration = Duration::from_secs(60);
 const EXPORT_RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -42,6 +47,7 @@ pub struct Client {
     http: reqwest::Client,
     urls: Urls,
     current: Arc<AtomicUsize>,
+    hedging: Arc<(Health<usize>, Budget)>,
 }
 
 enum Miss {
@@ -60,7 +66,7 @@ impl From<reqwest::Error> for Miss {
 
 impl Client {
     pub fn new(http: reqwest::Client, urls: Urls) -> Self {
-        Client { http, urls, current: Arc::default() }
+        Client { http, urls, current: Arc::default(), hedging: Arc::default() }
     }
 
     /// The address of the node that answered last.
@@ -108,37 +114,83 @@ impl Client {
         Export { client: self.clone(), selection: Selection { since, until, ..selection }, has_begun: false }
     }
 
-    async fn json<T: DeserializeOwned>(&self, route: &str, query: &impl Serialize) -> Result<T, ClientError> {
+    async fn json<T: DeserializeOwned + Send>(
+        &self,
+        route: &str,
+        query: &(impl Serialize + Sync),
+    ) -> Result<T, ClientError> {
         self.get(route, query, JSON, read_json).await
     }
 
-    /// Asks each node once, beginning with the one that answered last.
-    async fn get<T>(
+    /// Asks each node once, beginning with the one that answered last. A long query is left to a node for as long as
+    /// that shows signs of life, so that a busy cluster is not asked everything twice.
+    async fn get<T: Send>(
         &self,
         route: &str,
-        query: &impl Serialize,
+        query: &(impl Serialize + Sync),
         media_type: &str,
         read: fn(Bytes) -> Result<T, String>,
     ) -> Result<T, ClientError> {
-        let urls = self.urls.as_slice();
-        let (mut causes, mut any_listening) = (Vec::new(), false);
-        for (index, url) in urls.iter().enumerate().cycle().skip(self.current.load(Relaxed)).take(urls.len()) {
-            let request = self.http.get(format!("{url}/api/v1/{route}")).query(query);
-            let cause = match ask(request, media_type).await.and_then(|body| read(body).map_err(Miss::NoAnswer)) {
-                Ok(answer) => {
-                    self.current.store(index, Relaxed);
-                    return Ok(answer);
-                }
-                Err(Miss::Refused(status, message)) => return Err(ClientError::Refused { status, message }),
-                Err(Miss::NotListening(cause)) => cause,
-                Err(Miss::NoAnswer(cause)) => {
-                    any_listening = true;
-                    cause
+        let (urls, latest) = (self.urls.as_slice(), AtomicUsize::new(0));
+        let attempt = |index: usize| {
+            latest.store(index, Relaxed);
+            let request = self.http.get(format!("{}/api/v1/{route}", urls[index])).query(query);
+            let answer = async move {
+                match ask(request, media_type).await.and_then(|body| read(body).map_err(Miss::NoAnswer)) {
+                    Ok(answer) => Ok(Ok(answer)),
+                    Err(Miss::Refused(status, message)) => Ok(Err(ClientError::Refused { status, message })),
+                    Err(Miss::NotListening(cause)) => Err((cause, false)),
+                    Err(Miss::NoAnswer(cause)) => Err((cause, true)),
                 }
             };
-            causes.push(format!("{url}: {cause}"));
-        }
+            answer.boxed()
+        };
+        let in_turn = (0..urls.len()).cycle().skip(self.current.load(Relaxed)).take(urls.len());
+        let mut hedge = Hedge::new((&self.hedging.0, &self.hedging.1), in_turn, ANSWER_WITHIN, attempt);
+        let failures = loop {
+            let untried = Vec::from(hedge.untried.clone());
+            tokio::select! {
+                biased;
+                answer = hedge.next_success() => match answer {
+                    Ok((index, answer)) => {
+                        self.current.store(index, Relaxed);
+                        return answer;
+                    }
+                    Err(failures) => break failures,
+                },
+                Some(index) = self.find_stand_in(&latest, untried) => {
+                    if let Some(place) = hedge.untried.iter().position(|&other| other == index) {
+                        hedge.untried.rotate_left(place);
+                        hedge.lose_patience();
+                    }
+                }
+            }
+        };
+        let any_listening = failures.iter().any(|(_, (_, is_listening))| *is_listening);
+        let causes = failures.into_iter().map(|(index, (cause, _))| format!("{}: {cause}", urls[index])).collect();
         Err(ClientError::Unanswered { causes, any_listening })
+    }
+
+    /// Waits until the node that was asked last is not ready, and another is.
+    async fn find_stand_in(&self, latest: &AtomicUsize, others: Vec<usize>) -> Option<usize> {
+        while !others.is_empty() {
+            sleep(PROBE_PAUSE).await;
+            if self.first_ready([latest.load(Relaxed)]).await.is_none()
+                && let Some(index) = self.first_ready(others.iter().copied()).await
+            {
+                return Some(index);
+            }
+        }
+        None
+    }
+
+    /// Of these places in the list of addresses, the first whose node says promptly that it can serve.
+    pub async fn first_ready(&self, places: impl IntoIterator<Item = usize>) -> Option<usize> {
+        let probe = |index: usize| {
+            let answer = self.http.get(format!("{}/ready", self.urls.as_slice()[index])).timeout(PROBE_LIMIT).send();
+            answer.map(move |answer| answer.is_ok_and(|answer| !answer.status().is_server_error()).then_some(index))
+        };
+        FuturesUnordered::from_iter(places.into_iter().map(probe)).filter_map(std::future::ready).next().await
     }
 }
 

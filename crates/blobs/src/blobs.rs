@@ -7,7 +7,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use reqpath_platform::{NodeId, Platform, Service};
+use reqpath_platform::hedge::Health;
+use reqpath_platform::{Class, NodeId, Platform, Service};
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
@@ -68,6 +69,7 @@ pub struct DiskSpace {
 #[derive(Clone)]
 pub struct Blobs {
     node: Arc<Node>,
+    class: Class,
     _upkeep: Arc<JoinSet<()>>,
 }
 
@@ -76,18 +78,28 @@ impl Blobs {
     pub async fn start(platform: Platform, registry: Arc<dyn Registry>, config: BlobsConfig) -> io::Result<Blobs> {
         let node = Arc::new(Node::open(platform, registry, config).await?);
         node.platform.network.serve(Service::Blobs, Arc::new(Server(Arc::downgrade(&node))));
-        Ok(Blobs { _upkeep: Arc::new(upkeep::start(&node)), node })
+        Ok(Blobs { _upkeep: Arc::new(upkeep::start(&node)), node, class: Class::Live })
     }
 
-    /// Writes the parts as one blob to three nodes, and returns once two have synced it (one, in a cluster of one).
-    /// The catalog must then admit it within two minutes.
+    /// A handle whose reads and writes travel in this class. At first they are `Live`.
+    pub fn with_class(&self, class: Class) -> Blobs {
+        Blobs { class, ..self.clone() }
+    }
+
+    /// For all on this node who choose among its peers.
+    pub fn health(&self) -> &Health<NodeId> {
+        &self.node.health
+    }
+
+    /// Writes the parts as one blob to three nodes, and returns once two have synced it (one, in a cluster of one),
+    /// in different zones if there are any. The catalog must then admit it within two minutes.
     pub async fn put(&self, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
-        self.node.put(parts).await
+        self.node.put(self.class, parts).await
     }
 
     /// Never returns bytes that fail their checksum. Works from the moment that `put` returns, on any node.
     pub async fn read(&self, id: BlobId, range: Range<u64>) -> Result<Bytes, BlobError> {
-        self.node.read(id, range).await
+        self.node.read(self.class, id, range).await
     }
 
     /// The nodes with a sound copy, by this node's table, whether or not they are up.
@@ -113,6 +125,12 @@ impl Blobs {
 
     /// Running counts since this node started, such as `damaged_copies` and `repaired_bytes`.
     pub fn counters(&self) -> BTreeMap<&'static str, u64> {
-        self.node.counters.lock().clone()
+        let mut counters = self.node.counters.lock().clone();
+        let budgets = self.node.put_budgets.iter().chain(&self.node.read_budgets).chain([&self.node.last_copy_budget]);
+        for counts in budgets.map(|budget| budget.counts()) {
+            *counters.entry("slow_requests").or_default() += counts.made;
+            *counters.entry("hedges_withheld").or_default() += counts.withheld;
+        }
+        counters
     }
 }

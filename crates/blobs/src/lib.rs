@@ -3,14 +3,15 @@
 //! A blob is first written to its holders, and exists once the catalog has admitted it to the [`BlobTable`]. From
 //! then on each node compares the table with its own disk, and corrects whichever is wrong.
 
+mod ask;
 mod blobs;
 mod bucket;
 mod cache;
 mod entries;
 mod format;
-mod hedge;
 mod id;
 mod node;
+mod placement;
 mod protocol;
 mod put;
 mod read;

@@ -5,12 +5,12 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use reqpath_platform::hedge::{Budget, Health};
 use reqpath_platform::{NodeId, Platform};
 use tokio::sync::{Semaphore, watch};
 
 use crate::bucket::{Bucket, Folder};
 use crate::cache::Cache;
-use crate::hedge::Laggards;
 use crate::shelf::Shelf;
 use crate::{BlobId, BlobTable, BlobsConfig, Registry};
 
@@ -25,7 +25,11 @@ pub(crate) struct Node {
     pub shelf: Shelf,
     pub bucket: Option<Bucket>,
     pub cache: Mutex<Cache>,
-    pub laggards: Laggards,
+    pub health: Health<NodeId>,
+    pub last_copy_budget: Budget,
+    /// By class.
+    pub put_budgets: [Budget; 4],
+    pub read_budgets: [Budget; 4],
     pub pulls: Semaphore,
     /// The name of the next blob, once the catalog has granted a generation.
     pub next_id: watch::Sender<Option<BlobId>>,
@@ -37,9 +41,24 @@ impl Node {
         let bucket = config.s3.as_ref().map(Bucket::open).transpose();
         let bucket = bucket.map_err(|cause| io::Error::other(format!("[blobs.s3]: {cause}")))?;
         let shelf = Shelf::open(platform.disk.clone(), config.reserve_bytes).await?;
-        let (cache, laggards, next_id, counters) = Default::default();
+        let (cache, health, last_copy_budget, put_budgets, read_budgets, next_id, counters) = Default::default();
         let (id, pulls) = (registry.node_id(), Semaphore::new(PULLS_AT_ONCE));
-        Ok(Node { id, platform, registry, config, shelf, bucket, cache, laggards, pulls, next_id, counters })
+        Ok(Node {
+            id,
+            platform,
+            registry,
+            config,
+            shelf,
+            bucket,
+            cache,
+            health,
+            last_copy_budget,
+            put_budgets,
+            read_budgets,
+            pulls,
+            next_id,
+            counters,
+        })
     }
 
     pub fn table<T>(&self, read: impl FnOnce(&BlobTable) -> T) -> T {

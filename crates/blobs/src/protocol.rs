@@ -5,11 +5,11 @@ use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use reqpath_platform::{Handler, NodeId, Service};
+use reqpath_platform::{Class, Handler, NodeId, Service, tagged};
 use serde::{Deserialize, Serialize};
 
+use crate::ask::time_limit;
 use crate::format::BlobFile;
-use crate::hedge::time_limit;
 use crate::node::Node;
 use crate::{BlobId, Peer};
 
@@ -23,6 +23,7 @@ pub(crate) enum Request {
     Pull {
         id: BlobId,
         bytes: u64,
+        class: Class,
     },
     Read {
         id: BlobId,
@@ -32,10 +33,18 @@ pub(crate) enum Request {
 
 impl Request {
     /// `bytes` is how much data the request makes the peer move.
-    pub async fn send(self, node: &Node, peer: &Peer, payload: Vec<Bytes>, bytes: u64) -> Result<Bytes, String> {
-        let head = postcard::to_stdvec(&(peer.id, self)).expect("requests serialize");
+    pub async fn send(
+        self,
+        node: &Node,
+        class: Class,
+        peer: &Peer,
+        payload: Vec<Bytes>,
+        bytes: u64,
+    ) -> Result<Bytes, String> {
+        let head = tagged::encode(&(peer.id, self));
         let parts = [head.into()].into_iter().chain(payload).collect();
-        let answer = node.platform.network.call(&peer.address, Service::Blobs, parts, time_limit(bytes)).await;
+        let answer =
+            node.platform.network.call_as(class, &peer.address, Service::Blobs, parts, time_limit(bytes)).await;
         answer.map_err(|cause| cause.to_string())
     }
 }
@@ -48,7 +57,7 @@ impl Handler for Server {
     async fn handle(&self, message: Bytes) -> Result<Bytes, String> {
         let node: Arc<Node> = self.0.upgrade().ok_or("the node is stopping")?;
         let ((addressee, request), payload): ((NodeId, _), _) =
-            postcard::take_from_bytes(&message).map_err(|cause| format!("unreadable request: {cause}"))?;
+            tagged::take(&message).map_err(|cause| format!("unreadable request: {cause}"))?;
         // A node that replaced another at its address must not let one disk count as two copies.
         if addressee != node.id {
             return Err(format!("this is node {}, not {addressee}", node.id));
@@ -59,10 +68,10 @@ impl Handler for Server {
                 node.store_here(&file).await?;
                 node.cache.lock().add(id, file.data);
             }
-            Request::Pull { id, bytes } => {
+            Request::Pull { id, bytes, class } => {
                 let turn = tokio::time::timeout(time_limit(bytes), node.pulls.acquire()).await;
                 let _turn = turn.map_err(|_| "too many large blobs wait to be copied")?;
-                node.copy_here(id, bytes).await?;
+                node.copy_here(class, id, bytes).await?;
             }
             Request::Read { id, range } => return node.read_here(id, range).await,
         }

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use reqpath_platform::NodeId;
+use reqpath_platform::{Class, NodeId};
 use tokio::sync::oneshot;
 
+use crate::ask::describe;
 use crate::bucket::Bucket;
 use crate::format::BlobFile;
-use crate::hedge::Hedge;
 use crate::node::Node;
+use crate::placement::{Placement, count_zones};
 use crate::protocol::Request;
 use crate::table::{COPIES, NUMBERS_PER_GENERATION, QUORUM};
 use crate::{BLOB_BYTES_MAX, BUCKET, BlobError, BlobId, NewBlob, Peer};
@@ -26,7 +27,7 @@ const PUSH_BYTES_MAX: u64 = 16 << 20;
 type Outcome = Result<Vec<NodeId>, String>;
 
 impl Node {
-    pub async fn put(self: &Arc<Self>, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
+    pub async fn put(self: &Arc<Self>, class: Class, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
         let bytes = parts.iter().map(|part| part.len() as u64).sum();
         if bytes > BLOB_BYTES_MAX {
             return Err(BlobError::TooLarge(bytes));
@@ -34,7 +35,7 @@ impl Node {
         let id = self.take_id().await?;
         let file = self.seal(id, parts).await;
         let (quorum, reached) = oneshot::channel();
-        reqpath_platform::spawn(self.clone().replicate(file, quorum));
+        reqpath_platform::spawn(self.clone().replicate(class, file, quorum));
         let copies = reached.await.unwrap_or_else(|_| Err("the node is stopping".into())).map_err(|causes| {
             self.count("failed_puts", 1);
             BlobError::Unavailable(format!("cannot store a blob: {causes}"))
@@ -51,12 +52,12 @@ impl Node {
     }
 
     /// Reads a whole blob from wherever it is sound, and stores it on this node.
-    pub async fn copy_here(&self, id: BlobId, bytes: u64) -> Result<(), String> {
+    pub async fn copy_here(&self, class: Class, id: BlobId, bytes: u64) -> Result<(), String> {
         let (available, _) = self.shelf.space().await.map_err(|cause| cause.to_string())?;
         if available < bytes {
             return Err("the disk is full, but for its reserve".into());
         }
-        let data = self.read(id, 0..bytes).await.map_err(|cause| cause.to_string())?;
+        let data = self.read(class, id, 0..bytes).await.map_err(|cause| cause.to_string())?;
         self.store_here(&self.seal(id, vec![data]).await).await
     }
 
@@ -79,7 +80,7 @@ impl Node {
     }
 
     /// Reports once a quorum has the blob, and goes on until all copies are made. Their holders record those.
-    async fn replicate(self: Arc<Self>, file: BlobFile, quorum: oneshot::Sender<Outcome>) {
+    async fn replicate(self: Arc<Self>, class: Class, file: BlobFile, mut quorum: oneshot::Sender<Outcome>) {
         let is_pulled = file.bytes() > PUSH_BYTES_MAX;
         match is_pulled {
             true => self.cache.lock().pin(file.id, file.data.clone()),
@@ -88,21 +89,33 @@ impl Node {
         let peers = self.placement(file.id);
         let needed = peers.len().clamp(1, QUORUM);
         let wanted = peers.iter().filter(|peer| peer.takes_copies()).count().clamp(needed, COPIES);
-        let mut hedge = Hedge::new(&self, peers, PATIENCE, file.bytes(), |peer| self.store_on(peer, &file).boxed());
-        (0..wanted).for_each(|_| hedge.ask_another());
+        let zones_needed = count_zones(peers.iter().filter(|peer| peer.takes_copies())).min(needed);
+        let store = |peer| self.store_on(class, peer, &file).boxed();
+        let mut hedge = self.hedge(&self.put_budgets[class as usize], &peers, (PATIENCE, file.bytes()), store);
+        (0..wanted).for_each(|_| _ = hedge.ask_another());
 
-        let outcome = async {
-            let mut copies = Vec::new();
-            while copies.len() < needed {
-                copies.push(hedge.next_success().await?.0);
+        let mut copies = Vec::new();
+        let make_quorum = async {
+            let zones_of = |copies: &[NodeId]| count_zones(peers.iter().filter(|peer| copies.contains(&peer.id)));
+            while copies.len() < needed || zones_of(&copies) < zones_needed {
+                match hedge.next_success().await {
+                    Ok((holder, ())) => copies.push(holder),
+                    Err(_) if copies.len() >= needed => break,
+                    Err(failures) => return Err(describe(failures)),
+                }
             }
-            Ok(copies)
+            Ok(copies.clone())
         };
         // Nobody will commit a blob whose writer has stopped waiting.
-        if quorum.send(outcome.await).is_ok() {
-            hedge.untried.retain(Peer::takes_copies);
-            hedge.patience += LAST_COPY_PATIENCE;
-            for _ in needed..wanted {
+        let outcome = tokio::select! {
+            biased;
+            () = quorum.closed() => None,
+            outcome = make_quorum => Some(outcome),
+        };
+        if outcome.is_some_and(|outcome| quorum.send(outcome).is_ok()) {
+            hedge.untried.retain(|&id| peers.iter().any(|peer| peer.id == id && peer.takes_copies()));
+            (hedge.patience, hedge.budget) = (hedge.patience + LAST_COPY_PATIENCE, &self.last_copy_budget);
+            for _ in copies.len()..wanted {
                 let _ = hedge.next_success().await;
             }
         }
@@ -116,14 +129,12 @@ impl Node {
         if self.bucket.is_some() {
             return vec![Bucket::as_peer()];
         }
-        let mut peers = self.registry.peers();
-        peers.sort_by_cached_key(|peer| {
-            (!peer.up, peer.draining, self.laggards.contains(peer.id), peer.id != self.id, id.rank(peer.id))
-        });
-        peers
+        let peers = self.registry.peers();
+        let grade = |peer: &Peer| Some((!peer.up, peer.draining, self.health.is_suspect(peer.id)));
+        Placement::new(&peers).ranked(id, grade).into_iter().cloned().collect()
     }
 
-    async fn store_on(self: &Arc<Self>, peer: Peer, file: &BlobFile) -> Result<(), String> {
+    async fn store_on(self: &Arc<Self>, class: Class, peer: &Peer, file: &BlobFile) -> Result<(), String> {
         let (id, bytes) = (file.id, file.bytes());
         if peer.id == BUCKET {
             return async { self.bucket_folder()?.write(file).await }.await.map_err(|cause| cause.to_string());
@@ -134,9 +145,9 @@ impl Node {
             return stored.await.map_err(|cause| cause.to_string())?;
         }
         let (request, payload) = match bytes > PUSH_BYTES_MAX {
-            true => (Request::Pull { id, bytes }, Vec::new()),
+            true => (Request::Pull { id, bytes, class }, Vec::new()),
             false => (Request::Store { id }, file.parts()),
         };
-        request.send(self, &peer, payload, bytes).await.map(drop)
+        request.send(self, class, peer, payload, bytes).await.map(drop)
     }
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
-use reqpath_platform::NodeId;
+use reqpath_platform::{Class, NodeId};
 
+use crate::ask::describe;
 use crate::bucket::Bucket;
-use crate::hedge::Hedge;
 use crate::node::Node;
 use crate::protocol::Request;
 use crate::shelf::ReadError;
@@ -26,7 +26,7 @@ pub(crate) fn pieces(range: Range<u64>) -> impl Iterator<Item = Range<u64>> {
 }
 
 impl Node {
-    pub async fn read(&self, id: BlobId, range: Range<u64>) -> Result<Bytes, BlobError> {
+    pub async fn read(&self, class: Class, id: BlobId, range: Range<u64>) -> Result<Bytes, BlobError> {
         if let Some(data) = self.cache.lock().read(id, &range) {
             return Ok(data);
         }
@@ -35,10 +35,10 @@ impl Node {
             return Ok(Bytes::new());
         }
         if range.end - range.start <= PIECE_BYTES {
-            return self.read_piece(id, range).await;
+            return self.read_piece(class, id, range).await;
         }
         let mut data = Vec::with_capacity((range.end - range.start) as usize);
-        let reads = futures::stream::iter(pieces(range)).map(|piece| self.read_piece(id, piece));
+        let reads = futures::stream::iter(pieces(range)).map(|piece| self.read_piece(class, id, piece));
         let mut reads = std::pin::pin!(reads.buffered(PIECES_AT_ONCE));
         while let Some(piece) = reads.try_next().await? {
             data.extend_from_slice(&piece);
@@ -73,16 +73,16 @@ impl Node {
     }
 
     /// A failure may come of a stale table, so it is believed only after the table has caught up.
-    async fn read_piece(&self, id: BlobId, range: Range<u64>) -> Result<Bytes, BlobError> {
+    async fn read_piece(&self, class: Class, id: BlobId, range: Range<u64>) -> Result<Bytes, BlobError> {
         let sources = self.sources(id);
-        let mut outcome = self.read_from(sources.clone(), id, &range).await;
+        let mut outcome = self.read_from(class, &sources, id, &range).await;
         if outcome.is_err() && !self.is_gone(id) {
             let _ = tokio::time::timeout(BARRIER_LIMIT, self.registry.barrier()).await;
             self.check_range(id, &range)?;
             let mut untried = self.sources(id);
             untried.retain(|peer| !sources.contains(peer) || peer.id == BUCKET);
             if !untried.is_empty() {
-                outcome = self.read_from(untried, id, &range).await;
+                outcome = self.read_from(class, &untried, id, &range).await;
             }
         }
         outcome.map_err(|causes| match self.is_gone(id) {
@@ -107,7 +107,7 @@ impl Node {
         let mut peers = self.registry.peers();
         if entry.as_ref().map_or(self.bucket.is_some(), |entry| entry.has_copy_on(BUCKET)) {
             // The writer's cache is quicker and cheaper than the store, if it still has the blob.
-            peers.retain(|peer| peer.id == id.writer && peer.up && !self.laggards.contains(peer.id));
+            peers.retain(|peer| peer.id == id.writer && peer.up && !self.health.is_suspect(peer.id));
             peers.push(Bucket::as_peer());
             return peers;
         }
@@ -119,18 +119,19 @@ impl Node {
                 Some(entry) => entry.damaged.contains(&peer.id),
                 None => peer.id != id.writer && !is_unlisted_here(peer.id),
             };
-            (!peer.up, is_doubtful, self.laggards.contains(peer.id), peer.id != self.id, id.rank(peer.id))
+            (!peer.up, is_doubtful, self.health.is_suspect(peer.id), peer.id != self.id, id.rank(peer.id))
         });
         peers
     }
 
-    async fn read_from(&self, sources: Vec<Peer>, id: BlobId, range: &Range<u64>) -> Result<Bytes, String> {
-        let read = |source| self.read_source(source, id, range.clone()).boxed();
-        let (_, data) = Hedge::new(self, sources, PATIENCE, range.end - range.start, read).next_success().await?;
-        Ok(data)
+    async fn read_from(&self, class: Class, sources: &[Peer], id: BlobId, range: &Range<u64>) -> Result<Bytes, String> {
+        let read = |source| self.read_source(class, source, id, range.clone()).boxed();
+        let mut hedge =
+            self.hedge(&self.read_budgets[class as usize], sources, (PATIENCE, range.end - range.start), read);
+        Ok(hedge.next_success().await.map_err(describe)?.1)
     }
 
-    async fn read_source(&self, source: Peer, id: BlobId, range: Range<u64>) -> Result<Bytes, String> {
+    async fn read_source(&self, class: Class, source: &Peer, id: BlobId, range: Range<u64>) -> Result<Bytes, String> {
         if source.id == BUCKET {
             let read = async { self.bucket_folder()?.read(id, self.table(|table| table.size(id)), range).await };
             read.await.map_err(|cause| cause.to_string())
@@ -138,7 +139,7 @@ impl Node {
             self.read_here(id, range).await
         } else {
             let bytes = range.end - range.start;
-            Request::Read { id, range }.send(self, &source, Vec::new(), bytes).await
+            Request::Read { id, range }.send(self, class, source, Vec::new(), bytes).await
         }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use reqpath_blobs::{BUCKET, Blobs};
 use reqpath_consensus::Member;
 use reqpath_platform::NodeId;
+use reqpath_platform::tagged::Unreadable;
 use reqpath_records::Name;
 use reqpath_records::status::RetentionStatus;
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,12 @@ impl Settings {
     /// Every member can do what this level brought.
     pub fn level(&self) -> u32 {
         self.level.max(1)
+    }
+
+    pub fn check_level(&self) -> Result<(), Unreadable> {
+        let refusal =
+            || Unreadable::because(format!("the cluster is at level {}, and this node at {LEVEL}", self.level));
+        if self.level <= LEVEL { Ok(()) } else { Err(refusal()) }
     }
 
     pub fn profile(&self, node: NodeId) -> Option<&Profile> {

@@ -159,7 +159,8 @@ async fn up(nodes: u16, dir: PathBuf, port: u16) -> Result<()> {
 async fn give(remote: &Remote, order: &Order) -> Result<Outcome> {
     let (http, mut causes, urls) = (remote.http()?, Vec::new(), remote.from.as_slice());
     let rounds = if matches!(order, Order::AbandonMissing) { 1 } else { ORDER_ROUNDS };
-    for url in urls.iter().cycle().take(rounds * urls.len()) {
+    let first = remote.client()?.first_ready(0..urls.len()).await.unwrap_or(0);
+    for url in urls.iter().cycle().skip(first).take(rounds * urls.len()) {
         if causes.len() == urls.len() {
             causes.clear();
             tokio::time::sleep(POLL_INTERVAL).await;

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use reqpath_access::{Authority, Role};
 use reqpath_node::Config;
+use reqpath_records::Name;
 use reqwest::Url;
 
 use crate::local_cluster::{DEFAULT_PORT, NODES_MAX, node_file};
@@ -19,9 +20,10 @@ const PEER_PORT_OFFSET: u16 = NODES_MAX;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Each node's DNS name or IP address, with an optional HTTPS port (7700). Nodes reach each other 50 ports higher
-    #[arg(value_name = "HOSTS", required = true, value_delimiter = ',', value_parser = Address::parse)]
-    hosts: Vec<Address>,
+    /// Each node's DNS name or IP address, with an optional HTTPS port (7700) and zone, as in trace-1:7700/eu-west-1a.
+    /// Nodes reach each other 50 ports higher
+    #[arg(value_name = "HOSTS", required = true, value_delimiter = ',', value_parser = parse_host)]
+    hosts: Vec<(Address, Option<Name>)>,
     /// Where the files go. If it holds a cluster already, new hosts are added to that
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
@@ -30,17 +32,30 @@ pub struct Args {
     data: Option<PathBuf>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 struct Address {
     /// As in a URL, so an IPv6 address is in brackets.
     host: String,
     port: u16,
 }
 
+fn parse_host(text: &str) -> Result<(Address, Option<Name>), String> {
+    let is_zone = |zone: &str| {
+        (1..=63).contains(&zone.len())
+            && zone.chars().all(|it| it.is_ascii_alphanumeric() || "-_.".contains(it))
+            && !zone.chars().all(|it| it.is_ascii_digit())
+    };
+    match text.trim().split_once('/').filter(|(_, zone)| is_zone(zone)) {
+        Some((address, zone)) => Ok((Address::parse(address)?, Some(zone.into()))),
+        None => Ok((Address::parse(text)?, None)),
+    }
+}
+
 impl Address {
     fn parse(text: &str) -> Result<Self, String> {
         let text = text.trim();
-        let refuse = || format!("{text:?} is not a host, such as trace-1.example.com, 10.0.0.1:7700 or [fd00::1]");
+        let refuse =
+            || format!("{text:?} is not a host, such as trace-1.example.com/zone-a, 10.0.0.1:7700 or [fd00::1]");
         // Under a scheme with no default port, 80 and 443 are kept as given.
         let url = Url::parse(&format!("node://{}", text.to_lowercase())).map_err(|_| refuse())?;
         let address =
@@ -92,7 +107,7 @@ pub fn run(args: Args) -> Result<()> {
     );
     let mut authority = if is_new { Authority::new()? } else { Authority::load(&path)? };
     let known = authority.nodes.len();
-    for address in args.hosts.iter().map(|host| host.with_port_offset(0)) {
+    for address in args.hosts.iter().map(|(host, _)| host.with_port_offset(0)) {
         ensure!(!authority.nodes[known..].contains(&address), "{address} is given twice");
         if !authority.nodes.contains(&address) {
             authority.nodes.push(address);
@@ -111,8 +126,21 @@ pub fn run(args: Args) -> Result<()> {
         configure(number, node, &nodes[..authority.founders], args.data.as_deref())
             .save(&node_file(dir, number, "toml"))?;
     }
+    let mut rezoned = Vec::new();
+    for (number, node) in (1..).zip(&nodes) {
+        let zone = args.hosts.iter().find(|(host, _)| host == node).and_then(|(_, zone)| *zone);
+        if let Some(zone) = zone
+            && set_zone(&node_file(dir, number, "toml"), zone)?
+            && usize::from(number) <= known
+        {
+            rezoned.push(number);
+        }
+    }
     let has_new_witness = authority.founders == 1 && nodes.len() > 1 && add_witness(dir, &nodes[1])?;
     explain(dir, &nodes, known)?;
+    for number in rezoned {
+        print_line(format!("node-{number}.toml has a new zone. Copy it to its machine, and restart that node."))?;
+    }
     if has_new_witness {
         print_line(
             "\nnode-1.toml has changed too. Once node 2 has started, copy it to its machine again: with the old file,\n\
@@ -128,14 +156,32 @@ fn add_witness(dir: &Path, witness: &Address) -> Result<bool> {
     if Config::load(&path)?.founders.len() > 1 {
         return Ok(false);
     }
-    let edit = || -> Result<()> {
-        let mut config: toml_edit::DocumentMut = std::fs::read_to_string(&path)?.parse()?;
+    edit(&path, |config| {
         let founders = config["founders"].as_array_mut().context("`founders` is not a list")?;
         founders.push(witness.with_port_offset(PEER_PORT_OFFSET));
-        Ok(std::fs::write(&path, config.to_string())?)
+        Ok(())
+    })
+}
+
+fn set_zone(path: &Path, zone: Name) -> Result<bool> {
+    edit(path, |config| {
+        if config.get("zone").and_then(|known| known.as_str()) != Some(zone.as_str()) {
+            config["zone"] = toml_edit::value(zone.as_str());
+        }
+        Ok(())
+    })
+}
+
+/// Keeps the file's comments and order. Says if it changed.
+fn edit(path: &Path, change: impl FnOnce(&mut toml_edit::DocumentMut) -> Result<()>) -> Result<bool> {
+    let edit = || -> Result<bool> {
+        let text = std::fs::read_to_string(path)?;
+        let mut config: toml_edit::DocumentMut = text.parse()?;
+        change(&mut config)?;
+        std::fs::write(path, config.to_string())?;
+        Ok(config.to_string() != text)
     };
-    edit().with_context(|| format!("cannot change {}", path.display()))?;
-    Ok(true)
+    edit().with_context(|| format!("cannot change {}", path.display()))
 }
 
 fn addresses(authority: &Authority) -> Result<Vec<Address>> {

@@ -53,7 +53,9 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         let disk = Arc::new(LocalDisk::open(folder.path().join(node.to_string()))?);
         platforms.push(Platform { machine: Arc::new(LocalMachine), network: Arc::new(network), disk });
     }
-    let start = |(platform, address)| Replica::<Table>::start(platform, Config { address, founders: founders.clone() });
+    let start = |(platform, address)| {
+        Replica::<Table>::start(platform, Config { address, founders: founders.clone(), zone: None })
+    };
     let replicas = futures::future::join_all(platforms.into_iter().zip(founders.clone()).map(start)).await;
     while replicas[0].read(|table| table.next) < ROWS {
         drop(replicas[0].propose(vec![1; 1000 * ROW_BYTES].into()).await);

@@ -14,7 +14,7 @@ use crate::node::Node;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(90);
 const PROBE_LIMIT: Duration = Duration::from_millis(250);
-/// One lapse is a lost packet, or a stall of this process.
+/// One lapse is a lost packet.
 const LAPSES_MIN: usize = 2;
 const LAPSE_MEMORY: Duration = Duration::from_secs(2);
 
@@ -32,17 +32,23 @@ impl Node {
         loop {
             let probe = tokio::select! {
                 biased;
-                Some(probe) = probes.next() => probe,
-                _ = ticks.tick() => {
+                due = ticks.tick() => {
+                    // Answers that came while this thread was held up would look late.
+                    if due.elapsed() > PROBE_INTERVAL {
+                        probes.clear();
+                    }
                     probes.push(self.probe_voters());
                     continue;
                 }
+                Some(probe) = probes.next() => probe,
             };
             lapses.retain(|at: &Instant| at.elapsed() < LAPSE_MEMORY);
             match probe {
                 None => lapses.clear(),
                 Some(Probe::Lapse) => lapses.push(Instant::now()),
-                Some(Probe::Majority(Some(successor))) if lapses.len() >= LAPSES_MIN => {
+                Some(Probe::Majority(Some(successor)))
+                    if lapses.len() >= LAPSES_MIN && self.may_step_aside_for_speed() =>
+                {
                     lapses.clear();
                     if let Ok(session) = self.session() {
                         tracing::info!(%successor, "handing over the catalog's leadership, as links keep dropping");

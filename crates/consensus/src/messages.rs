@@ -1,11 +1,17 @@
-//! What replicas say to each other.
+//! What replicas say to each other. It is all [tagged](reqpath_platform::tagged).
+
+use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, AppendError, ConflictHint, TransferLeaderRequest, VoteRequest};
-use reqpath_platform::NodeId;
+use reqpath_platform::{NodeId, tagged};
 use serde::{Deserialize, Serialize};
 
 use crate::types::{Identity, LogId, Membership, Seat, SnapshotMeta, Types, Vote};
+
+pub(crate) fn encode(message: &impl Serialize) -> Bytes {
+    tagged::encode(message).into()
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope {
@@ -101,6 +107,7 @@ pub(crate) struct Standing {
     pub identity: Option<Identity>,
     /// It shows no sign of ever having belonged to a cluster.
     pub is_new: bool,
+    pub zone: Option<String>,
     pub is_leader: bool,
     /// It has recovered, and its disk works.
     pub is_fit: bool,
@@ -114,10 +121,11 @@ pub(crate) struct Standing {
 }
 
 /// How well a node could serve as the leader, going by its last survey.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Reach {
     pub answered: usize,
     pub answered_promptly: usize,
+    pub median_round_trip: Duration,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,27 +1,27 @@
 //! What all of a replica's tasks share, and the loop that runs its life.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reqpath_platform::{NodeId, Platform, Service};
+use reqpath_platform::{Class, NodeId, Platform, Service, tagged};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::clock::Stamp;
-use crate::messages::{Envelope, Request};
+use crate::messages::{Envelope, RaftRequest, Request, encode};
 use crate::proposals::Queues;
 use crate::runtime::Seeded;
 use crate::serve::Server;
 use crate::session::Session;
 use crate::state::Kind;
 use crate::storage::{self, Log, Machine};
-use crate::types::{Identity, encode};
+use crate::types::Identity;
 use crate::{Config, Unavailable};
 
 /// Between attempts at anything that has to wait for other nodes.
@@ -48,6 +48,10 @@ pub(crate) struct Node {
     pub addresses: Mutex<BTreeMap<NodeId, String>>,
     /// The members that answered the last survey, and how long each took.
     pub round_trips: Mutex<BTreeMap<NodeId, Duration>>,
+    /// As members last gave them.
+    pub zones: Mutex<BTreeMap<NodeId, String>>,
+    /// When the last few leaders took over.
+    pub successions: Mutex<VecDeque<Instant>>,
     /// An override that waits to be carried out.
     pub takeover: watch::Sender<Option<crate::takeover::Takeover>>,
     pub requests_failed: AtomicU64,
@@ -70,6 +74,8 @@ impl Node {
             has_served: AtomicBool::new(false),
             addresses: Mutex::default(),
             round_trips: Mutex::default(),
+            zones: Mutex::default(),
+            successions: Mutex::default(),
             takeover: Default::default(),
             requests_failed: AtomicU64::new(0),
             last_warning: Mutex::default(),
@@ -124,6 +130,11 @@ impl Node {
                     self.has_past.store(true, Relaxed);
                     return Some(cause.to_string());
                 }
+                Err(cause) if cause.kind() == ErrorKind::Unsupported => {
+                    sleep(QUIET_WAIT).await;
+                    self.wait_because(cause.to_string());
+                    return std::future::pending().await;
+                }
                 Err(cause) => self.wait_because(format!("its disk cannot be read: {cause}")),
             }
             sleep(RETRY_PAUSE).await;
@@ -162,6 +173,9 @@ impl Node {
         request: Request,
         limit: Duration,
     ) -> Result<Answer, Unavailable> {
+        // Heartbeats must not wait behind a snapshot.
+        let class =
+            if matches!(request, Request::Raft(RaftRequest::Snapshot(_))) { Class::Live } else { Class::Control };
         let envelope = Envelope { from: self.identity(), from_address: self.config.address.clone(), to, request };
         let answer = if address == self.config.address {
             let answer = timeout(limit, self.spawn(self.clone().answer(envelope))).await;
@@ -169,10 +183,11 @@ impl Node {
                 .map_err(|_| Unavailable::because("the cluster did not answer in time"))?
                 .map_err(Unavailable::because)??
         } else {
-            let call = self.platform.network.call(address, Service::Consensus, vec![encode(&envelope)], limit);
+            let call =
+                self.platform.network.call_as(class, address, Service::Consensus, vec![encode(&envelope)], limit);
             call.await.map_err(Unavailable::because)?
         };
-        postcard::from_bytes(&answer).map_err(Unavailable::because)
+        tagged::decode(&answer).map_err(Unavailable::because)
     }
 
     /// Gives up as soon as another node leads.

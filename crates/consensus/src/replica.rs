@@ -26,6 +26,8 @@ pub struct Config {
     /// The addresses of the nodes that the cluster starts with, in the same order on every node. They get the ids
     /// 1, 2, 3 and so on. A node that is not in the list joins through them.
     pub founders: Vec<String>,
+    /// Voters are spread over zones. A node that names none is taken to fail alone.
+    pub zone: Option<String>,
 }
 
 impl Config {

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use reqpath_platform::Handler;
+use reqpath_platform::{Handler, tagged};
 
 use crate::Unavailable;
-use crate::messages::{Envelope, Request};
+use crate::messages::{Envelope, Request, encode};
 use crate::node::Node;
 use crate::runtime::Seeded;
 use crate::takeover::Takeover;
-use crate::types::{Identity, encode};
+use crate::types::Identity;
 
 /// Bounds what callers from outside the cluster can make a node remember.
 const ADDRESSES_MAX: usize = 4096;
@@ -21,7 +21,7 @@ pub(crate) struct Server(pub Arc<Node>);
 #[async_trait::async_trait]
 impl Handler for Server {
     async fn handle(&self, request: Bytes) -> Result<Bytes, String> {
-        let envelope = postcard::from_bytes(&request).map_err(|cause| format!("unreadable request: {cause}"))?;
+        let envelope = tagged::decode(&request).map_err(|cause| format!("unreadable request: {cause}"))?;
         self.0.clone().answer(envelope).await.map_err(|refusal| refusal.0)
     }
 }
@@ -61,7 +61,7 @@ impl Node {
             (Request::Remove(id), _) => encode(&self.session()?.remove(&self, id).await?),
             (Request::TakeOver { seats, term }, _) => {
                 self.takeover.send_replace(Some(Takeover { seats, term }));
-                Bytes::new()
+                encode(&())
             }
             (Request::Raft(request), _) => self.session()?.answer(&self, request).await?,
         })

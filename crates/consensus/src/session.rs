@@ -14,12 +14,12 @@ use tokio::time::sleep;
 
 use crate::Unavailable;
 use crate::last_seen::LastSeen;
-use crate::messages::{Floor, RaftRequest, Rejection};
+use crate::messages::{Floor, RaftRequest, Rejection, encode};
 use crate::node::{End, Node, RETRY_PAUSE};
 use crate::steward::Steward;
 use crate::storage::Record;
 use crate::transport::{IncomingSnapshot, Peers};
-use crate::types::{Identity, LogId, Membership, Raft, Seat, Types, Vote, encode};
+use crate::types::{Identity, LogId, Membership, Raft, Seat, Types, Vote};
 use crate::voters::{settled_voters, voters_for};
 
 pub(crate) const SURVEY_PAUSE: Duration = Duration::from_millis(500);
@@ -175,6 +175,7 @@ impl Node {
             let has_changed = self.leader.send_if_modified(|known| std::mem::replace(known, leader) != leader);
             if let Some(leader) = leader.filter(|_| has_changed) {
                 tracing::info!(%leader, "the catalog has a leader");
+                self.note_succession();
             }
             if metrics.changed().await.is_err() {
                 return;

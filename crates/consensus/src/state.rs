@@ -31,6 +31,12 @@ pub trait State: Default + Serialize + DeserializeOwned + Send + Sync + 'static 
     /// Called before the first command after an outage that may have been longer than the entries' times say.
     fn after_unmeasured_outage(&mut self, _at: Applied) {}
 
+    /// Fails once the state has moved on to what only a later release understands. The replica then stops following,
+    /// says why, and leaves its disk as it is.
+    fn check_release(&self) -> Result<(), Unreadable> {
+        Ok(())
+    }
+
     /// Reads a command that the first release logged, before commands were tagged.
     fn read_first_form_command(_bytes: &[u8]) -> Result<Self::Command, Unreadable> {
         Err(Unreadable::because("it is not tagged"))
@@ -72,7 +78,8 @@ pub(crate) trait Opaque: Any + Send + Sync {
 impl<S: State> Opaque for S {
     fn apply_encoded(&mut self, at: Applied, command: &[u8]) -> Result<Bytes, Unreadable> {
         let command = tagged::decode(command).or_else(|cause| S::read_first_form_command(command).or(Err(cause)))?;
-        Ok(tagged::encode(&self.apply(at, command)).into())
+        let reply = self.apply(at, command);
+        self.check_release().map(|()| tagged::encode(&reply).into())
     }
 
     fn before_clocks_change(&mut self, at: Applied) {
@@ -96,6 +103,7 @@ fn decode<S: State>(bytes: &[u8]) -> Result<Image, Unreadable> {
         (books, S::read_first_form(rest)?)
     };
     books.applied.ahead_ns = ahead_ns;
+    state.check_release()?;
     Ok(Image { books, state: Box::new(state) })
 }
 
@@ -121,7 +129,7 @@ impl Kind {
 }
 
 fn unreadable(cause: Unreadable) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("the catalog: {cause}"))
+    io::Error::new(io::ErrorKind::Unsupported, format!("this node must be upgraded to follow the catalog: {cause}"))
 }
 
 /// All that a prefix of the log adds up to.

@@ -10,9 +10,10 @@ use reqpath_platform::NodeId;
 use tokio::time::{Instant, timeout};
 
 use crate::Unavailable;
+use crate::messages::Reach;
 use crate::node::Node;
 use crate::session::{SURVEY_PAUSE, Session};
-use crate::survey::Survey;
+use crate::survey::{PROMPT, Survey};
 use crate::types::Membership;
 use crate::voters::{Claim, choose_voters};
 
@@ -24,12 +25,32 @@ const STEP_ASIDE_AFTER: Duration = Duration::from_millis(1500);
 const CRIPPLING: Duration = Duration::from_millis(200);
 /// A member further behind than this would hold up commits as a voter.
 const LAG_ENTRIES_MAX: u64 = 1000;
+/// A successor's round trips must be this many times shorter.
+const QUICKER_FACTOR: u32 = 4;
+const SUCCESSIONS_MAX: usize = 4;
+const SUCCESSION_MEMORY: Duration = Duration::from_secs(300);
 const CHANGE_LIMIT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Steward {
     unfit_since: BTreeMap<NodeId, Instant>,
     outdone_since: Option<Instant>,
+    /// The members that have missed every survey since then.
+    missed: BTreeSet<NodeId>,
+}
+
+impl Node {
+    pub fn note_succession(&self) {
+        let mut successions = self.successions.lock();
+        successions.push_back(Instant::now());
+        let too_many = successions.len() > SUCCESSIONS_MAX;
+        successions.pop_front_if(|_| too_many);
+    }
+
+    /// When one leader after another is slow, the cause is the load, and each change only adds to it.
+    pub fn may_step_aside_for_speed(&self) -> bool {
+        self.successions.lock().iter().filter(|at| at.elapsed() < SUCCESSION_MEMORY).count() < SUCCESSIONS_MAX
+    }
 }
 
 impl Steward {
@@ -50,7 +71,7 @@ impl Steward {
         });
         let leaving = superseded.map(|(id, _)| *id).collect();
         if let Ok(_changing) = session.changing.try_lock() {
-            let outcome = timeout(CHANGE_LIMIT, session.reshape(membership, claims, leaving)).await;
+            let outcome = timeout(CHANGE_LIMIT, session.reshape(node, membership, claims, leaving)).await;
             tracing::trace!(?outcome, "tended the membership");
         }
     }
@@ -88,9 +109,19 @@ impl Steward {
         survey: &Survey,
     ) -> Option<NodeId> {
         let fit_voters = claims.iter().filter(|(claim, _)| *claim == Claim::FitVoter);
-        let best = fit_voters.filter_map(|(_, id)| Some((survey.of(*id)?.reach, *id))).max();
+        let best = fit_voters.filter_map(|(_, id)| Some((survey.of(*id)?.reach, *id)));
+        let best = best.max_by_key(|&(reach, id)| (reach.answered, reach.answered_promptly, id));
         let is_unfit = self.unfit_since.contains_key(&session.identity.id);
-        let better = best.filter(|(reach, _)| is_unfit || *reach > node.reach());
+        // Under load answers are late here and there, whereas a broken path stays the same one.
+        let missed = claims.iter().map(|&(_, id)| id).filter(|id| !survey.round_trips.contains_key(id));
+        self.missed = missed.filter(|id| self.outdone_since.is_none() || self.missed.contains(id)).collect();
+        let own = node.reach();
+        let is_better = |other: &Reach| {
+            let is_quicker = own.median_round_trip > PROMPT.max(QUICKER_FACTOR * other.median_round_trip);
+            other.answered + self.missed.len() > claims.len()
+                || other.answered >= own.answered && is_quicker && node.may_step_aside_for_speed()
+        };
+        let better = best.filter(|(reach, _)| is_unfit || is_better(reach));
         self.outdone_since = better.map(|_| self.outdone_since.unwrap_or_else(Instant::now));
         let mut others = survey.round_trips.iter().filter(|(id, _)| **id != session.identity.id);
         let wait = if others.all(|(_, taken)| *taken > CRIPPLING) { SURVEY_PAUSE } else { STEP_ASIDE_AFTER };
@@ -106,17 +137,19 @@ impl Session {
         let membership = self.membership();
         let addresses = membership.nodes().map(|(id, seat)| node.address_of(*id, seat)).collect();
         let claims = Steward::default().claims(node, self, &membership, &node.survey(addresses, false).await);
-        self.reshape(membership, claims, [id].into()).await
+        self.reshape(node, membership, claims, [id].into()).await
     }
 
     async fn reshape(
         &self,
+        node: &Node,
         mut membership: Membership,
         mut claims: Vec<(Claim, NodeId)>,
         mut leaving: BTreeSet<NodeId>,
     ) -> Result<(), Unavailable> {
         claims.retain(|(_, id)| !leaving.contains(id));
-        let voters = choose_voters(claims).ok_or_else(|| Unavailable::because("no working majority would be left"))?;
+        let voters = choose_voters(claims, &node.zones.lock());
+        let voters = voters.ok_or_else(|| Unavailable::because("no working majority would be left"))?;
         if *membership.get_joint_config() != [voters.clone()] {
             membership = self.change(&membership, ChangeMembers::ReplaceAllVoters(voters.clone())).await?;
             tracing::info!(voters = ?Vec::from_iter(voters.iter().map(|id| id.0)), "changed the catalog's voters");

@@ -16,7 +16,7 @@ use crate::voters::settled_voters;
 
 const ANSWER_LIMIT: Duration = Duration::from_millis(500);
 /// A command takes about three round trips, so a leader slower than this is felt by every node.
-const PROMPT: Duration = Duration::from_millis(50);
+pub(crate) const PROMPT: Duration = Duration::from_millis(50);
 
 pub(crate) struct Survey {
     cluster: Option<u64>,
@@ -96,6 +96,7 @@ impl Node {
                 Ok(standing) => {
                     if let Some(member) = standing.identity.filter(|identity| Some(identity.cluster) == cluster) {
                         self.note_address(member, &address);
+                        self.note_zone(member.id, standing.zone.clone());
                         survey.round_trips.insert(member.id, round_trip.end - round_trip.start);
                         self.machine.clock().sample(member.id, standing.wall_ns, standing.median_ns, round_trip);
                         standing.time_floor_ns.into_iter().for_each(|ns| self.machine.clock().note_floor(ns));
@@ -117,6 +118,12 @@ impl Node {
         self.survey(addresses, true).await
     }
 
+    fn note_zone(&self, id: NodeId, zone: Option<String>) {
+        let mut zones = self.zones.lock();
+        zones.remove(&id);
+        zones.extend(zone.map(|zone| (id, zone)));
+    }
+
     pub fn address_of(&self, id: NodeId, seat: &Seat) -> String {
         self.addresses.lock().get(&id).unwrap_or(&seat.address).clone()
     }
@@ -126,6 +133,7 @@ impl Node {
         Standing {
             identity,
             is_new: identity.is_none() && !self.has_past.load(Relaxed) && self.addresses.lock().is_empty(),
+            zone: self.config.zone.clone(),
             is_leader: session.as_ref().is_some_and(|session| session.raft.is_leader()),
             is_fit: session.is_some_and(|session| session.has_recovered.load(Relaxed)) && self.log.trouble().is_none(),
             last_index: self.log.read(|log| log.last().next_index()),
@@ -139,10 +147,12 @@ impl Node {
     }
 
     pub fn reach(&self) -> Reach {
-        let round_trips = self.round_trips.lock();
+        let mut round_trips = Vec::from_iter(self.round_trips.lock().values().copied());
+        round_trips.sort_unstable();
         Reach {
             answered: round_trips.len(),
-            answered_promptly: round_trips.values().filter(|taken| **taken < PROMPT).count(),
+            answered_promptly: round_trips.partition_point(|taken| *taken < PROMPT),
+            median_round_trip: round_trips.get(round_trips.len() / 2).copied().unwrap_or_default(),
         }
     }
 

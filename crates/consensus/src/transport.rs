@@ -20,7 +20,6 @@ use crate::node::Node;
 use crate::types::{Seat, Snapshot, Types, Vote};
 
 const ANSWER_LIMIT: Duration = Duration::from_millis(700);
-/// Small, because heartbeats share the connection.
 const PIECE_BYTES: usize = 1 << 20;
 /// The answer to a snapshot's last piece waits for it to be decoded and written.
 const INSTALL_LIMIT: Duration = Duration::from_secs(5);

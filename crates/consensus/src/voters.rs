@@ -1,6 +1,6 @@
 //! Which members should vote.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reqpath_platform::NodeId;
 
@@ -28,12 +28,22 @@ pub(crate) enum Claim {
     UnfitLearner,
 }
 
-/// The best voters among these members, unless no majority of them could vote now.
-pub(crate) fn choose_voters(mut members: Vec<(Claim, NodeId)>) -> Option<BTreeSet<NodeId>> {
+/// The best voters among these members, unless no majority of them could vote now. Among the living, each zone's first
+/// comes before any zone's second, so that no zone holds a majority if that can be helped.
+pub(crate) fn choose_voters(
+    mut members: Vec<(Claim, NodeId)>,
+    zones: &BTreeMap<NodeId, String>,
+) -> Option<BTreeSet<NodeId>> {
     let wanted = voters_for(members.len());
     members.retain(|(claim, _)| *claim != Claim::UnfitLearner);
     members.sort();
-    members.truncate(wanted);
+    let mut seated = BTreeMap::<&str, usize>::new();
+    let rank = |(claim, id): (Claim, NodeId)| {
+        let round = zones.get(&id).map_or(0, |zone| *seated.entry(zone).and_modify(|count| *count += 1).or_default());
+        (claim == Claim::DeadVoter, round, claim, id)
+    };
+    let ranked = BTreeSet::from_iter(members.into_iter().map(rank));
+    let members = Vec::from_iter(ranked.into_iter().take(wanted).map(|(.., claim, id)| (claim, id)));
     let fit = members.iter().filter(|(claim, _)| !matches!(claim, Claim::AilingVoter | Claim::DeadVoter)).count();
     (2 * fit > members.len()).then(|| members.into_iter().map(|(_, id)| id).collect())
 }

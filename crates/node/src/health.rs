@@ -15,7 +15,7 @@ use reqpath_catalog::{Catalog, Worker};
 use reqpath_ingest::Ingest;
 use reqpath_link::InstanceReport;
 use reqpath_pipeline::Pipeline;
-use reqpath_platform::{Handler, Network, Service, TRAFFIC};
+use reqpath_platform::{Handler, Network, Service, TRAFFIC, tagged};
 use reqpath_query::ClusterTraces;
 use reqpath_records::status::Status;
 use reqpath_records::{Name, SECOND_NS};
@@ -36,7 +36,7 @@ pub(crate) struct Reporter(pub Arc<Pipeline>);
 #[async_trait]
 impl Handler for Reporter {
     async fn handle(&self, request: Bytes) -> Result<Bytes, String> {
-        match postcard::from_bytes(&request).map_err(|cause| cause.to_string())? {
+        match tagged::decode(&request).map_err(|cause| cause.to_string())? {
             Question::Instances => encode(Some(self.0.instance_reports())),
             Question::Plans(host) => encode(self.0.plans(host).await),
             Question::Clocks => encode(self.0.clock_reports().await),
@@ -46,7 +46,7 @@ impl Handler for Reporter {
 
 fn encode(answer: Option<impl Serialize>) -> Result<Bytes, String> {
     let answer = answer.ok_or("too many reports are being asked for")?;
-    postcard::to_stdvec(&answer).map(Bytes::from).map_err(|cause| cause.to_string())
+    Ok(tagged::encode(&answer).into())
 }
 
 pub(crate) struct NodeHealth {

@@ -9,7 +9,7 @@ use reqpath_catalog::{Catalog, LEVEL, Profile};
 use reqpath_consensus::Replica;
 use reqpath_ingest::Ingest;
 use reqpath_pipeline::Pipeline;
-use reqpath_platform::{Platform, Service, owned};
+use reqpath_platform::{Class, Platform, Service, owned};
 use reqpath_store::Traces;
 use tokio::task::JoinSet;
 
@@ -27,8 +27,11 @@ pub struct Node {
 impl Node {
     /// Returns at once. The catalog then joins or recovers, and says meanwhile what it waits for.
     pub fn open_catalog(platform: &Platform, config: &Config) -> Catalog {
-        let config =
-            reqpath_consensus::Config { address: config.peer_address.clone(), founders: config.founders.clone() };
+        let config = reqpath_consensus::Config {
+            address: config.peer_address.clone(),
+            founders: config.founders.clone(),
+            zone: config.zone.map(|zone| zone.to_string()),
+        };
         Catalog::new(Replica::open(platform.clone(), config))
     }
 
@@ -43,7 +46,8 @@ impl Node {
         let addresses = (config.peer_address.clone(), config.url.clone());
         let pipeline =
             Arc::new(Pipeline::start(platform.clone(), catalog.clone(), blobs.clone(), addresses, &mut tasks));
-        let (ingest, ingesting) = Ingest::new(platform.clone(), catalog.clone(), blobs.clone());
+        let (ingest, ingesting) =
+            Ingest::new(platform.clone(), catalog.clone(), blobs.with_class(Class::Acknowledgement));
         tasks.spawn(owned(ingesting));
         tasks.spawn(owned(membership::forget_departed_nodes(catalog.clone())));
         let traces = reqpath_query::start(platform.clone(), blobs.clone(), catalog.clone(), &mut tasks);

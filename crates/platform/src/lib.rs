@@ -6,6 +6,7 @@
 //! iterates a randomly seeded map.
 
 mod disk;
+pub mod hedge;
 mod local;
 mod network;
 #[cfg(feature = "simulation")]

@@ -8,10 +8,12 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::tagged;
+
 /// The largest request or answer.
 pub const MESSAGE_BYTES_MAX: usize = 256 << 20;
 
-/// Each service has its own connections, so that bulk data never delays a heartbeat.
+/// Each service and class has its own connections, so that bulk data never delays a heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Service {
     Consensus,
@@ -79,30 +81,37 @@ impl NetError {
 
 #[async_trait]
 pub trait Handler: Send + Sync + 'static {
-    /// Runs to its end even if the caller gives up. Calls are handled at once, in any order.
+    /// Calls are handled at once, in any order.
     async fn handle(&self, request: Bytes) -> Result<Bytes, String>;
+
+    /// Otherwise a call runs to its end even if its caller gives up.
+    fn is_cancellable(&self) -> bool {
+        false
+    }
 }
 
 #[async_trait]
 pub trait Network: Send + Sync + 'static {
-    /// Sends the parts as one request to the node that listens at `address`.
-    async fn call(
+    /// Sends the parts as one request to the node that listens at `address`. Once the caller gives up, what is still
+    /// unsent of the request and of its answer is dropped.
+    async fn call_as(
         &self,
+        class: Class,
         address: &str,
         service: Service,
         request: Vec<Bytes>,
         limit: Duration,
     ) -> Result<Bytes, NetError>;
 
-    async fn call_as(
+    /// In the service's usual class.
+    async fn call(
         &self,
-        _class: Class,
         address: &str,
         service: Service,
         request: Vec<Bytes>,
         limit: Duration,
     ) -> Result<Bytes, NetError> {
-        self.call(address, service, request, limit).await
+        self.call_as(service.usual_class(), address, service, request, limit).await
     }
 
     /// Until a service has a handler, its calls are refused.
@@ -110,7 +119,7 @@ pub trait Network: Send + Sync + 'static {
 }
 
 impl dyn Network {
-    /// A call whose request and answer are in postcard's format.
+    /// A call whose request and answer are [`tagged`].
     pub async fn ask<Request: Serialize + Sync, Answer: DeserializeOwned>(
         &self,
         address: &str,
@@ -118,8 +127,8 @@ impl dyn Network {
         request: &Request,
         limit: Duration,
     ) -> Result<Answer, NetError> {
-        let request = postcard::to_stdvec(request).expect("requests serialize");
+        let request = tagged::encode(request);
         let answer = self.call(address, service, vec![request.into()], limit).await?;
-        postcard::from_bytes(&answer).map_err(|cause| NetError::Refused(format!("unreadable answer: {cause}")))
+        tagged::decode(&answer).map_err(|cause| NetError::Refused(format!("unreadable answer: {cause}")))
     }
 }

@@ -51,6 +51,44 @@ async fn calls_share_a_connection_and_each_gets_its_own_answer() {
     assert!(matches!(network.call(&address, Service::Query, vec![], PATIENCE).await, Err(NetError::Refused(_))));
 }
 
+/// Holds a clone while it works, which is for ever.
+struct Endless(Arc<()>);
+
+#[async_trait::async_trait]
+impl Handler for Endless {
+    async fn handle(&self, _: Bytes) -> Result<Bytes, String> {
+        let _working = self.0.clone();
+        std::future::pending().await
+    }
+
+    fn is_cancellable(&self) -> bool {
+        true
+    }
+}
+
+#[tokio::test]
+async fn giving_up_ends_the_peers_work_and_leaves_the_connection_usable() {
+    let ((network, address), work) = (echo_at("127.0.0.1:0").await, Arc::new(()));
+    network.serve(Service::Query, Arc::new(Endless(work.clone())));
+    let clones_reach = async |count| {
+        while Arc::strong_count(&work) != count {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        _ = network.call(&address, Service::Query, vec![], PATIENCE) => panic!("it never answers"),
+        () = clones_reach(3) => {}
+    }
+    tokio::time::timeout(PATIENCE, clones_reach(2)).await.unwrap();
+
+    let (large, call) =
+        (Bytes::from(vec![7; 50 << 20]), |part, limit| network.call(&address, Service::Blobs, vec![part], limit));
+    for milliseconds in [1, 5, 20, 60] {
+        let _mostly_cut_short = call(large.clone(), Duration::from_millis(milliseconds)).await;
+        assert_eq!(call("x".into(), PATIENCE).await.unwrap(), "x");
+    }
+}
+
 #[tokio::test]
 async fn a_restarted_peer_is_reached_again() {
     let (caller, _) = echo_at("127.0.0.1:0").await;

@@ -130,7 +130,7 @@ fn a_narrow_link_is_shared_by_its_connections_and_skips_calls_that_were_given_up
             call(Service::Blobs, 1, 9 * SECOND),
             call(Service::Consensus, 1, 9 * SECOND),
         );
-        assert!(matches!(times, (Some(2000..2020), None, Some(2000..2020), Some(15..30))), "{times:?}");
+        assert!(matches!(times, (Some(2000..2020), None, Some(2000..2020), Some(6..16))), "{times:?}");
     });
 }
 

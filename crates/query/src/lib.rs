@@ -14,6 +14,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use reqpath_blobs::{Blobs, Peer, Registry};
 use reqpath_catalog::Catalog;
+use reqpath_platform::hedge::Budget;
 use reqpath_platform::{Platform, Service, owned};
 use reqpath_store::{Engine, Reader};
 use tokio::sync::Semaphore;
@@ -34,6 +35,8 @@ pub fn start(platform: Platform, blobs: Blobs, catalog: Catalog, tasks: &mut Joi
         reader: Reader::new(Arc::new(worker::BlobSource(blobs.clone())), CACHE_BYTES),
         task_slots: Semaphore::new(TASKS_MAX),
         sum_slots: Semaphore::new(platform.machine.cores().div_ceil(2)),
+        look_up_budget: Budget::default(),
+        scan_budget: Budget::default(),
         counters: Mutex::default(),
         platform,
         blobs,
@@ -55,6 +58,8 @@ struct Node {
     task_slots: Semaphore,
     /// Keeps long sums from taking the cores that ingest needs.
     sum_slots: Semaphore,
+    look_up_budget: Budget,
+    scan_budget: Budget,
     counters: Mutex<BTreeMap<&'static str, u64>>,
 }
 

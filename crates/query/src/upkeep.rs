@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use reqpath_blobs::{BlobError, BlobId, Registry};
 use reqpath_catalog::{Command, ProposeError};
+use reqpath_platform::Class;
 use reqpath_records::{Name, SECOND_NS};
 use reqpath_store::{Action, Corrupt, Job, Limits, Merger, ReadError, SegmentCommand, plan};
 use tokio::time::{Instant, sleep};
@@ -129,13 +130,14 @@ impl Node {
     }
 
     async fn rewrite(&self, job: &Job) -> Result<SegmentCommand, JobError> {
-        let mut merger = Merger::new(&job.inputs, job.action == Action::Thin);
+        let (blobs, mut merger) =
+            (self.blobs.with_class(Class::Bulk), Merger::new(&job.inputs, job.action == Action::Thin));
         for &input in &job.inputs {
-            let bytes = self.blobs.read(input.blob, 0..input.summary.bytes).await?;
+            let bytes = blobs.read(input.blob, 0..input.summary.bytes).await?;
             merger = self.platform.compute_bulk(move || merger.add(&input, &bytes).map(|()| merger)).await?;
         }
         let (merged, expired) = self.platform.compute_bulk(move || merger.finish()).await;
-        let blob = self.blobs.put(vec![merged.bytes]).await?;
+        let blob = blobs.put(vec![merged.bytes]).await?;
         Ok(job.command(Some((blob, merged.summary)), expired))
     }
 

@@ -31,6 +31,13 @@ pub(crate) fn digester_of(run: &[Segment], peers: &[Peer]) -> Option<usize> {
     })
 }
 
+/// It keeps the run's digest too, which would take seconds to make just when a node is lost.
+fn deputy_of(run: &[Segment], peers: &[Peer]) -> Option<usize> {
+    let mut others = peers.to_vec();
+    others[digester_of(run, peers)?].up = false;
+    digester_of(run, &others)
+}
+
 pub(crate) async fn run(node: Arc<Node>) {
     let mut saved = SavedDigests::restore(&node).await;
     loop {
@@ -54,7 +61,7 @@ pub(crate) async fn run(node: Arc<Node>) {
         let oldest = node.catalog.read(|state| state.segments.visible().next().copied());
         let is_cut = recent.last() != oldest.as_ref();
         for run in runs.iter().take(runs.len().saturating_sub(is_cut.into())) {
-            if is_mine(digester_of(run, &peers)) {
+            if is_mine(digester_of(run, &peers)) || is_mine(deputy_of(run, &peers)) {
                 let slot = node.sum_slots.acquire().await;
                 let made = node.reader.warm(run).await;
                 drop(slot);

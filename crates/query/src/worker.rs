@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use reqpath_blobs::{BlobId, Blobs, Registry};
-use reqpath_platform::{Handler, owned};
+use reqpath_platform::{Handler, owned, tagged};
 use reqpath_store::{Effort, Outcome, Segment, Source, Task};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -27,6 +27,7 @@ const LANE_SEGMENTS_MIN: usize = 8;
 pub(crate) enum Request {
     /// Answered with an `Outcome`.
     Run(Box<Task>, Listing),
+    Ping,
 }
 
 pub(crate) struct Server(pub Weak<Node>);
@@ -35,9 +36,16 @@ pub(crate) struct Server(pub Weak<Node>);
 impl Handler for Server {
     async fn handle(&self, request: Bytes) -> Result<Bytes, String> {
         let node = self.0.upgrade().ok_or("the node is stopping")?;
+        let Request::Run(task, listing) = tagged::decode(&request).map_err(|cause| cause.to_string())? else {
+            return Ok(Bytes::new());
+        };
         let (mut answering, runtime) = (JoinSet::new(), node.runtime());
-        answering.spawn_on(owned(node.answer(request)), &runtime);
+        answering.spawn_on(owned(node.answer(task, listing)), &runtime);
         answering.join_all().await.remove(0)
+    }
+
+    fn is_cancellable(&self) -> bool {
+        true
     }
 }
 
@@ -51,13 +59,8 @@ impl Source for BlobSource {
 }
 
 impl Node {
-    async fn answer(self: Arc<Self>, request: Bytes) -> Result<Bytes, String> {
-        let answer = match postcard::from_bytes(&request).map_err(|cause| cause.to_string())? {
-            Request::Run(task, listing) => {
-                postcard::to_stdvec(&self.run(&task, &self.segments_of(&listing).await?).await?)
-            }
-        };
-        Ok(answer.expect("answers serialize").into())
+    async fn answer(self: Arc<Self>, task: Box<Task>, listing: Listing) -> Result<Bytes, String> {
+        Ok(tagged::encode_compressed(&self.run(&task, &self.segments_of(&listing).await?).await?).into())
     }
 
     async fn segments_of(&self, listing: &Listing) -> Result<Vec<Segment>, String> {

@@ -1,5 +1,6 @@
 //! The routes, over real sockets and a store in memory.
 
+mod client;
 mod description;
 mod export;
 mod jaeger;

@@ -11,9 +11,10 @@ use tokio::time::{Instant, sleep};
 use super::errands::Errands;
 use super::walk::{Ages, Step, Walk};
 use super::{REMOVAL_GRACE, TICK, catch_up, propose};
+use crate::ask::time_limit;
 use crate::entries::Entry;
-use crate::hedge::time_limit;
 use crate::node::Node;
+use crate::placement::Placement;
 use crate::shelf::{Copy, CopyState};
 use crate::table::{COPIES, Fate};
 use crate::{BlobCommand, BlobId, BlobTable, Peer, format};
@@ -66,7 +67,7 @@ pub(super) async fn run(node: Arc<Node>) {
 
 fn compare(node: &Node, table: &BlobTable, step: &Step, peers: &[Peer]) -> Differences {
     let mut found = Differences::default();
-    let mut copies = node.shelf.copies.lock();
+    let (placement, mut copies) = (Placement::new(peers), node.shelf.copies.lock());
     for ids in step.ranges() {
         for (&id, copy) in copies.range_mut(ids.clone()) {
             match table.fate(id) {
@@ -75,7 +76,7 @@ fn compare(node: &Node, table: &BlobTable, step: &Step, peers: &[Peer]) -> Diffe
                     found.damaged.extend((!entry.damaged.contains(&node.id)).then_some(id));
                 }
                 Fate::Live(entry) if !entry.holders.contains(&node.id) => found.added.push(id),
-                Fate::Live(entry) => found.surplus.extend(is_surplus(node, id, entry, peers).then_some(id)),
+                Fate::Live(entry) => found.surplus.extend(is_surplus(node, id, entry, &placement).then_some(id)),
                 Fate::Pending => {}
                 Fate::Gone => found.gone.push(id),
             }
@@ -92,9 +93,10 @@ fn is_damaged(node: &Node, copy: &Copy, entry: &Entry) -> bool {
         || copy.file_bytes != format::file_bytes(entry.bytes)
 }
 
-fn is_surplus(node: &Node, id: BlobId, entry: &Entry, peers: &[Peer]) -> bool {
-    let is_better = |peer: &Peer| peer.takes_copies() && id.rank(peer.id) < id.rank(node.id);
-    entry.holders.len() > COPIES && entry.count_holders(peers, is_better) >= COPIES
+fn is_surplus(node: &Node, id: BlobId, entry: &Entry, placement: &Placement) -> bool {
+    let counts =
+        |peer: &Peer| (peer.id == node.id || peer.takes_copies() && entry.holders.contains(&peer.id)).then_some(());
+    entry.holders.len() > COPIES && placement.ranked(id, counts).iter().skip(COPIES).any(|peer| peer.id == node.id)
 }
 
 /// Returns the copies that the catalog has agreed to do without.

@@ -1,5 +1,5 @@
 //! Copies to this node the blobs that are short of copies, replaces its own damaged ones, and takes over old blobs
-//! while it has far less than its share.
+//! while it has far less than its share, or if their copies are in too few zones.
 //!
 //! All nodes rank the candidates for a blob alike. The first acts when the repair is due, and each later one only
 //! after a further wait, in case those before it are full or cut off.
@@ -8,14 +8,16 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use reqpath_platform::Class;
 use tokio::time::{Instant, sleep};
 
 use super::errands::Errands;
 use super::walk::{Ages, Step, Walk};
 use super::{TICK, throttle};
+use crate::ask::time_limit;
 use crate::entries::Entry;
-use crate::hedge::time_limit;
 use crate::node::Node;
+use crate::placement::{Placement, count_zones};
 use crate::shelf::CopyState;
 use crate::table::{COPIES, copies_wanted};
 use crate::{BlobId, BlobTable, Peer};
@@ -78,12 +80,12 @@ async fn carry_out(node: &Node, errands: &Errands, job: &Job) -> Result<(), Stri
         if is_move && !node.shelf.space().await.is_ok_and(|(available, total)| available > total / 4) {
             return Ok(0);
         }
-        node.copy_here(id, bytes).await.map(|()| bytes)
+        node.copy_here(Class::Bulk, id, bytes).await.map(|()| bytes)
     };
     let copied_bytes = errands.run(2 * time_limit(bytes), copy).await?;
     node.count(if is_move { "moved_bytes" } else { "repaired_bytes" }, copied_bytes);
     throttle(began, bytes, node.config.repair_bytes_per_second).await;
-    let is_strained = node.registry.is_behind() || !node.laggards.is_empty();
+    let is_strained = node.registry.is_behind() || node.health.has_suspects();
     if is_move || is_strained && job.reachable_copies > 1 {
         sleep(REST_FACTOR * began.elapsed().min(TICK)).await;
     }
@@ -93,15 +95,26 @@ async fn carry_out(node: &Node, errands: &Errands, job: &Job) -> Result<(), Stri
 fn plan(node: &Node, table: &BlobTable, step: &Step, peers: &[Peer], is_filling: bool) -> Vec<Job> {
     let wanted = copies_wanted(peers);
     let is_candidate = peers.iter().any(|peer| peer.id == node.id && peer.takes_copies());
-    let copies = node.shelf.copies.lock();
+    let (placement, copies) = (Placement::new(peers), node.shelf.copies.lock());
+    let zones = count_zones(peers.iter().filter(|peer| peer.takes_copies())).min(COPIES);
+    let has_zones = peers.iter().any(|peer| peer.zone.is_some());
+    let place_in = |ranked: Vec<&Peer>| ranked.iter().position(|peer| peer.id == node.id).unwrap_or(usize::MAX);
     let job = |(id, entry): (BlobId, &Entry)| {
         let staying = entry.count_holders(peers, Peer::takes_copies);
-        // A node that ranks among the first three is never the one to give its copy up, so no blob moves back.
-        let is_move = is_filling
-            && is_candidate
+        let is_staying = |peer: &Peer| peer.takes_copies() && entry.holders.contains(&peer.id);
+        // Holders come first, and then the nodes of the zones that have none.
+        let rivals_ahead = || {
+            let is_rival = |peer: &Peer| peer.takes_copies() && !entry.has_copy_on(peer.id);
+            let grade = |peer: &Peer| (is_staying(peer) || is_rival(peer)).then(|| !is_staying(peer));
+            place_in(placement.ranked(id, grade)).saturating_sub(staying)
+        };
+        // A node that ranks among the first three, or is alone in its zone, never gives its copy up. So none moves back.
+        let is_due = || place_in(placement.ranked(id, |peer| peer.takes_copies().then_some(()))) < COPIES;
+        let is_bunched = || has_zones && count_zones(peers.iter().filter(|peer| is_staying(peer))) < zones;
+        let is_move = is_candidate
             && staying == COPIES
             && !entry.has_copy_on(node.id)
-            && ranked_ahead(node, id, peers.iter()) < COPIES;
+            && (is_filling && is_due() || is_bunched() && rivals_ahead() == 0);
         let state = (is_move || staying < wanted || !entry.damaged.is_empty())
             .then(|| copies.get(&id).map(|copy| copy.state))?;
         peers.iter().find(|peer| peer.up && entry.has_copy_on(peer.id))?;
@@ -111,8 +124,7 @@ fn plan(node: &Node, table: &BlobTable, step: &Step, peers: &[Peer], is_filling:
             None if is_move => PATIENT_WAIT,
             None if is_candidate && staying < wanted => {
                 let is_urgent = reachable_copies <= 1 || staying < reachable_copies;
-                let rivals = peers.iter().filter(|peer| !entry.has_copy_on(peer.id));
-                let turn = ranked_ahead(node, id, rivals).saturating_sub(wanted - staying - 1);
+                let turn = rivals_ahead().saturating_sub(wanted - staying - 1);
                 WAIT_PER_RANK * turn as u32 + if is_urgent { URGENT_WAIT } else { PATIENT_WAIT }
             }
             _ => return None,
@@ -126,9 +138,4 @@ fn holds_less_than(share_percent: u64, node: &Node, table: &BlobTable, peers: &[
     let nodes = peers.iter().filter(|peer| !peer.draining).count().max(COPIES);
     let fair_bytes = table.bytes_on_nodes() * COPIES as u64 / nodes as u64;
     table.bytes_by_node().get(&node.id).copied().unwrap_or(0) < fair_bytes / 100 * share_percent
-}
-
-fn ranked_ahead<'a>(node: &Node, id: BlobId, peers: impl Iterator<Item = &'a Peer>) -> usize {
-    let own_rank = id.rank(node.id);
-    peers.filter(|peer| peer.takes_copies() && id.rank(peer.id) < own_rank).count()
 }

@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 
 use super::errands::Errands;
 use super::throttle;
-use crate::hedge::time_limit;
+use crate::ask::time_limit;
 use crate::node::Node;
 use crate::read::pieces;
 

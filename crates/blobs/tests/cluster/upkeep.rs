@@ -143,7 +143,10 @@ fn a_new_node_takes_its_share_of_old_blobs_and_then_nothing_moves() {
         let moved_bytes = cluster.counter("moved_bytes");
         wait(180).await;
         assert_eq!(cluster.counter("moved_bytes"), moved_bytes);
-        assert!(cluster.hosts.iter().all(|host| (100..=140).contains(&host.disk.paths().len())));
+        // Writers keep their copies, and the other four nodes share the rest: 100 each.
+        let held = Vec::from_iter(cluster.hosts.iter().map(|host| host.disk.paths().len()));
+        assert!(held[..3].iter().all(|count| (130..=137).contains(count)), "{held:?}");
+        assert!(held[3..].iter().all(|count| (97..=103).contains(count)), "{held:?}");
         for (id, data) in &blobs {
             cluster.assert_three_sound_copies(*id, data).await;
         }
@@ -264,5 +267,39 @@ fn a_paused_writer_cannot_commit_a_blob_that_was_cleaned_away() {
         }
         assert!(cluster.files(blob.id).is_empty());
         assert_eq!(cluster.catalog.lock().table.admit(&blob), Err(AdmitError::GenerationClosed));
+    });
+}
+
+#[test]
+fn copies_spread_over_zones_once_there_are_any_and_again_after_one_was_lost() {
+    run(1, |world| async move {
+        let mut cluster = Cluster::start(world, 9).await;
+        let assert_spread = async |cluster: &Cluster, blobs: &[(BlobId, Bytes)]| {
+            for (id, data) in blobs {
+                cluster.assert_three_sound_copies(*id, data).await;
+                assert!(cluster.files(*id).iter().map(|node| node / 3).eq(0..3), "{:?}", cluster.files(*id));
+            }
+        };
+        let mut blobs = fill(&cluster, 72, 100).await;
+        (0..9).for_each(|node| cluster.change_peer(node, |peer| peer.zone = Some(["a", "b", "c"][node / 3].into())));
+        assert_spread(&cluster, &fill(&cluster, 72, 100).await).await;
+        wait(300).await;
+        assert_spread(&cluster, &blobs).await;
+
+        (6..9).for_each(|node| cluster.take_down(node));
+        for seed in 0..24 {
+            let (data, writer) = (content(seed as u64, 100), seed % 6);
+            let blob = cluster.put(writer, &data).await.unwrap();
+            assert!(blob.copies.iter().any(|node| node.0 as usize / 3 != writer / 3));
+            cluster.catalog.lock().table.admit(&blob).unwrap();
+            blobs.push((blob.id, data));
+        }
+        wait(100).await;
+        assert_eq!(cluster.short_of_copies(), 0);
+        for node in 6..9 {
+            cluster.restart(node).await;
+        }
+        wait(300).await;
+        assert_spread(&cluster, &blobs).await;
     });
 }

@@ -57,6 +57,18 @@ fn a_secured_cluster_grows_and_changes_its_credentials_without_losing_a_span() {
 }
 
 #[test]
+fn init_writes_zones_for_new_nodes_and_known_ones() {
+    let folder = tempfile::tempdir().unwrap();
+    let zones =
+        || [1, 2].map(|n| reqpath_node::Config::load(&folder.path().join(format!("node-{n}.toml"))).unwrap().zone);
+    run(folder.path(), "init a/east-1,b:7800 --dir .").unwrap();
+    assert_eq!(zones(), [Some("east-1".into()), None]);
+    let said = run(folder.path(), "init a/east-1,b:7800/west --dir .").unwrap();
+    assert!(said.contains("node-2.toml has a new zone") && !said.contains("node-1.toml"), "{said}");
+    assert_eq!(zones(), [Some("east-1".into()), Some("west".into())]);
+}
+
+#[test]
 fn init_refuses_what_could_not_work_and_writes_nothing() {
     let folder = tempfile::tempdir().unwrap();
     let cases = [

@@ -22,7 +22,8 @@ const SNAPSHOT_PATH: &str = "consensus/snapshot";
 /// A storage error would stop openraft for good, so failed writes are tried again until they succeed.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
-/// Fills the log and the machine from the disk, or leaves both empty. `InvalidData` means that the files are damaged.
+/// Fills the log and the machine from the disk, or leaves both empty. `InvalidData` means that the files are damaged,
+/// and `Unsupported` that they are sound but from a later release.
 pub(crate) async fn load(disk: &dyn Disk, log: &Log, machine: &Machine) -> io::Result<()> {
     let (log_file, snapshot_file) = (read(disk, LOG_PATH).await?, read(disk, SNAPSHOT_PATH).await?);
     let Some(log_file) = log_file else {
@@ -32,7 +33,7 @@ pub(crate) async fn load(disk: &dyn Disk, log: &Log, machine: &Machine) -> io::R
     let ticket = contents.identity.ok_or_else(|| damaged(LOG_PATH, "it names no node"))?.ticket;
     // A snapshot is only needed for the entries that the log no longer has.
     let snapshot = snapshot_file.and_then(|file| machine::snapshot_in(file, ticket));
-    let last = machine.restore(ticket, snapshot).await.map_err(|cause| damaged(SNAPSHOT_PATH, cause))?;
+    let last = machine.restore(ticket, snapshot).await?;
     if last < contents.purged {
         machine.reset(0).await;
         return Err(damaged(SNAPSHOT_PATH, "it is missing, fails its checksum or is older than the log"));

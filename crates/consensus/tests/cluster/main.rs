@@ -1,8 +1,10 @@
 //! Whole clusters in the simulation.
 
 mod coming_back;
+mod load;
 mod membership;
 mod random_faults;
+mod releases;
 mod rig;
 mod service;
 

@@ -95,3 +95,23 @@ fn a_removal_that_would_leave_no_working_majority_is_refused() {
         rig.settle().await;
     });
 }
+
+#[test]
+fn voters_are_spread_so_that_any_zone_can_be_lost() {
+    for nodes in [4, 6, 9] {
+        reqpath_platform::simulation::run(nodes as u64, async |world| {
+            let mut rig = crate::rig::Rig::stopped(world, nodes);
+            rig.zones = (0..nodes).map(|node| format!("zone-{}", node * 3 / nodes)).collect();
+            (0..nodes).for_each(|node| rig.start(node));
+            for zone in 0..3 {
+                rig.settle().await;
+                sleep(3 * SECOND).await;
+                let (lost, left): (Vec<_>, Vec<_>) = (0..nodes).partition(|node| node * 3 / nodes == zone);
+                lost.iter().for_each(|&node| rig.stop(node));
+                rig.wait_until("commit", 2 * SECOND, async |rig| rig.commits(left[0]).await).await;
+                sleep(15 * SECOND).await;
+                lost.iter().for_each(|&node| rig.start(node));
+            }
+        });
+    }
+}

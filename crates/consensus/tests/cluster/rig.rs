@@ -92,13 +92,15 @@ pub struct Rig {
     pub replicas: BTreeMap<usize, Replica<List>>,
     pub checker: Checker,
     pub founders: Vec<String>,
+    /// By node. Those beyond it have none.
+    pub zones: Vec<String>,
 }
 
 impl Rig {
     pub fn stopped(world: World, nodes: usize) -> Self {
         let founders: Vec<_> = (0..nodes).map(|node| format!("host-{node}")).collect();
         let hosts = founders.iter().map(|address| world.host(address)).collect();
-        Self { world, hosts, replicas: BTreeMap::new(), checker: Checker::default(), founders }
+        Self { world, hosts, replicas: BTreeMap::new(), checker: Checker::default(), founders, zones: Vec::new() }
     }
 
     pub async fn running(world: World, nodes: usize) -> Self {
@@ -111,7 +113,11 @@ impl Rig {
     /// Starts a node, with a writer and a reader that run as long as it does.
     pub fn start(&mut self, node: usize) {
         let (process, platform) = self.hosts[node].boot();
-        let config = Config { address: self.hosts[node].address.clone(), founders: self.founders.clone() };
+        let config = Config {
+            address: self.hosts[node].address.clone(),
+            founders: self.founders.clone(),
+            zone: self.zones.get(node).cloned(),
+        };
         let replica = process.enter(|| Replica::open(platform, config));
         for is_writer in [true, false] {
             let (replica, checker, dice) = (replica.clone(), self.checker.clone(), self.world.dice.clone());

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use reqpath_platform::{Disk, Handler, Machine, NetError, Network, Platform, Service, Uptime};
+use reqpath_platform::{Class, Disk, Handler, Machine, NetError, Network, Platform, Service, Uptime};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -64,9 +64,16 @@ impl Machine for Hardware {
 
 #[async_trait]
 impl Network for Hardware {
-    async fn call(&self, to: &str, service: Service, request: Vec<Bytes>, limit: Duration) -> Result<Bytes, NetError> {
+    async fn call_as(
+        &self,
+        class: Class,
+        to: &str,
+        service: Service,
+        request: Vec<Bytes>,
+        limit: Duration,
+    ) -> Result<Bytes, NetError> {
         let stores_a_blob = service == Service::Blobs && request.len() > 1;
-        let answer = self.inner.network.call(to, service, request, limit).await?;
+        let answer = self.inner.network.call_as(class, to, service, request, limit).await?;
         let tripwire = if stores_a_blob { self.dials.lock().tripwires.pop() } else { None };
         if tripwire.is_some_and(|tripwire| tripwire.send(()).is_ok()) {
             sleep(Duration::from_millis(1)).await;

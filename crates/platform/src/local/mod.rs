@@ -2,8 +2,10 @@
 
 mod client;
 mod disk;
+mod gate;
 mod machine;
 mod server;
+mod shares;
 mod tcp;
 mod tls;
 mod traffic;

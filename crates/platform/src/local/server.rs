@@ -1,24 +1,25 @@
 //! The answering side of connections.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::gate::{Gate, Pass};
 use super::tcp::runtime_for;
 use super::tls::Security;
-use super::wire::{self, CALLS_MAX, Frame, Stream};
+use super::wire::{self, CALLS_MAX, Frame, Kind, Stream};
 use crate::network::dispatch;
-use crate::{Handler, MESSAGE_BYTES_MAX, Service};
+use crate::{Class, Handler, MESSAGE_BYTES_MAX, Service};
 
 const GREETING_LIMIT: Duration = Duration::from_secs(2);
 /// Connections that have not yet shown that they are a node's.
@@ -28,7 +29,11 @@ pub(super) struct Server {
     pub handlers: RwLock<BTreeMap<Service, Arc<dyn Handler>>>,
     pub runtime: Handle,
     pub security: Security,
+    pub gate: Arc<Gate>,
 }
+
+/// The calls whose callers still wait, until their answers are written. Dropping the sender cancels one.
+type Wanted = Mutex<HashMap<u64, oneshot::Sender<()>>>;
 
 impl Server {
     /// Dropping this future closes every connection that it accepted.
@@ -55,28 +60,40 @@ impl Server {
     async fn greet_and_serve(self: Arc<Self>, mut socket: TcpStream, stranger: OwnedSemaphorePermit) -> io::Result<()> {
         wire::tune(&socket)?;
         // Greeting first tells a peer of another version why it is turned away.
-        wire::send_greeting(&mut socket, Service::Consensus).await?;
-        let service = timeout(GREETING_LIMIT, wire::read_greeting(&mut socket)).await??;
+        wire::send_greeting(&mut socket, (Service::Consensus, Class::Control)).await?;
+        let (service, class) = timeout(GREETING_LIMIT, wire::read_greeting(&mut socket)).await??;
         // A socket is polled by the runtime that it is registered with, so it has to move along with its task.
         let (socket, runtime, mut task) = (socket.into_std()?, runtime_for(service, &self.runtime), JoinSet::new());
         let served = async move {
             let mut security = self.security.clone();
-            let stream = timeout(GREETING_LIMIT, security.accept(TcpStream::from_std(socket)?)).await??;
+            let socket = TcpStream::from_std(socket)?;
+            let pass = self.gate.pass(&socket, class);
+            let stream = timeout(GREETING_LIMIT, security.accept(socket)).await??;
             drop(stranger);
-            self.serve(stream, service, security).await
+            self.serve((stream, pass), service, security).await
         };
         task.spawn_on(served, &runtime);
         task.join_next().await.expect("one task was started")?
     }
 
-    async fn serve(&self, stream: Box<dyn Stream>, service: Service, mut security: Security) -> io::Result<()> {
+    async fn serve(
+        &self,
+        (stream, pass): (Box<dyn Stream>, Pass),
+        service: Service,
+        mut security: Security,
+    ) -> io::Result<()> {
         let (reader, writer) = wire::split(stream);
         let (answers, mut ready) = mpsc::channel(CALLS_MAX);
+        let (wanted, mut written) = (Wanted::default(), None);
+        let prepare = |answer: Frame<_>| {
+            written.replace(answer.call).map(|call| wanted.lock().remove(&call));
+            answer
+        };
         tokio::select! {
             biased;
             cause = security.outdated() => Err(cause),
-            ended = wire::write_frames(writer, &mut ready, Some) => ended,
-            ended = self.read_requests(reader, service, answers) => ended,
+            ended = wire::write_frames((writer, &pass), &mut ready, prepare, |call| wanted.lock().contains_key(&call)) => ended,
+            ended = self.read_requests(reader, service, answers, &wanted) => ended,
         }
     }
 
@@ -86,15 +103,28 @@ impl Server {
         mut reader: impl AsyncRead + Unpin,
         service: Service,
         answers: mpsc::Sender<Frame<Vec<Bytes>>>,
+        wanted: &Wanted,
     ) -> io::Result<()> {
         let bytes_free = Arc::new(Semaphore::new(MESSAGE_BYTES_MAX));
         while let Ok(slot) = answers.clone().reserve_owned().await {
-            let Frame { call, body, .. } = wire::read_frame(&mut reader).await?;
+            let Frame { call, kind, body } = wire::read_frame(&mut reader).await?;
+            if kind == Kind::Cancel {
+                wanted.lock().remove(&call);
+                continue;
+            }
             let held = bytes_free.clone().acquire_many_owned(body.len() as u32).await;
             let handler = self.handlers.read().get(&service).cloned();
+            let (wish, given_up) = oneshot::channel();
+            wanted.lock().insert(call, wish);
             tokio::spawn(async move {
-                let answer = dispatch(handler, body).await;
-                slot.send(Frame { call, refused: answer.is_err(), body: vec![answer.unwrap_or_else(Bytes::from)] });
+                let is_cancellable = handler.as_ref().is_some_and(|handler| handler.is_cancellable());
+                let answer = tokio::select! {
+                    biased;
+                    _ = given_up, if is_cancellable => return,
+                    answer = dispatch(handler, body) => answer,
+                };
+                let kind = if answer.is_ok() { Kind::Message } else { Kind::Refusal };
+                slot.send(Frame { call, kind, body: vec![answer.unwrap_or_else(Bytes::from)] });
                 drop(held);
             });
         }

@@ -13,18 +13,20 @@ use tokio::sync::watch;
 use tokio::task::AbortHandle;
 
 use super::client::Connection;
+use super::gate::Gate;
 use super::server::Server;
 use super::tls::{PeerTls, Security};
 use super::traffic::TRAFFIC;
+use super::wire::Channel;
 use crate::network::check_size;
-use crate::{Handler, LocalMachine, Machine, NetError, Network, Service};
+use crate::{Class, Handler, LocalMachine, Machine, NetError, Network, Service};
 
-/// One TCP connection for each peer and service, shared by all calls to it and reopened on demand.
+/// One TCP connection for each peer, service and class, shared by all calls to it and reopened on demand.
 pub struct TcpNetwork {
     address: SocketAddr,
     server: Arc<Server>,
-    accepting: AbortHandle,
-    connections: Mutex<HashMap<(String, Service), Arc<Connection>>>,
+    tasks: [AbortHandle; 2],
+    connections: Mutex<HashMap<(String, Channel), Arc<Connection>>>,
 }
 
 impl TcpNetwork {
@@ -37,22 +39,27 @@ impl TcpNetwork {
     pub async fn bind_with(address: &str, tls: Option<watch::Receiver<PeerTls>>) -> io::Result<Self> {
         let listener = listen(address, tls.is_some()).await?.into_std()?;
         let address = listener.local_addr()?;
-        let server =
-            Arc::new(Server { handlers: Default::default(), runtime: Handle::current(), security: Security(tls) });
+        let server = Arc::new(Server {
+            handlers: Default::default(),
+            runtime: Handle::current(),
+            security: Security(tls),
+            gate: Gate::new(),
+        });
         let urgent = LocalMachine.urgent_runtime();
         let _entered = urgent.enter();
         let accepting = tokio::spawn(server.clone().accept(TcpListener::from_std(listener)?)).abort_handle();
-        Ok(Self { address, server, accepting, connections: Mutex::default() })
+        let tasks = [accepting, tokio::spawn(server.gate.clone().keep_dealing()).abort_handle()];
+        Ok(Self { address, server, tasks, connections: Mutex::default() })
     }
 
     pub fn local_address(&self) -> SocketAddr {
         self.address
     }
 
-    fn connection(&self, address: &str, service: Service) -> Arc<Connection> {
-        let open = || Arc::new(Connection::open(address.to_owned(), service, &self.server));
+    fn connection(&self, address: &str, channel: Channel) -> Arc<Connection> {
+        let open = || Arc::new(Connection::open(address.to_owned(), channel, &self.server));
         let mut connections = self.connections.lock();
-        let connection = connections.entry((address.to_owned(), service)).or_insert_with(open);
+        let connection = connections.entry((address.to_owned(), channel)).or_insert_with(open);
         if connection.has_failed() {
             *connection = open();
         }
@@ -79,14 +86,15 @@ pub(super) fn runtime_for(service: Service, usual: &Handle) -> Handle {
 
 impl Drop for TcpNetwork {
     fn drop(&mut self) {
-        self.accepting.abort();
+        self.tasks.iter().for_each(AbortHandle::abort);
     }
 }
 
 #[async_trait]
 impl Network for TcpNetwork {
-    async fn call(
+    async fn call_as(
         &self,
+        class: Class,
         address: &str,
         service: Service,
         request: Vec<Bytes>,
@@ -94,7 +102,7 @@ impl Network for TcpNetwork {
     ) -> Result<Bytes, NetError> {
         check_size(&request).map_err(NetError::Refused)?;
         let request_bytes = request.iter().map(Bytes::len).sum();
-        let answer = tokio::time::timeout(limit, self.connection(address, service).call(request)).await;
+        let answer = tokio::time::timeout(limit, self.connection(address, (service, class)).call(request)).await;
         let answer = answer.map_err(|_| NetError::timed_out(address, limit)).flatten();
         TRAFFIC.count(service, request_bytes, &answer);
         answer

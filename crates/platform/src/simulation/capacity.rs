@@ -7,13 +7,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::Service;
+use crate::{Class, Service};
 
 /// The frame's, TLS's and TCP's headers.
 const HEADER_BYTES: usize = 100;
 /// How much of a link's time one connection may have queued, with all other traffic waiting behind it: Linux's largest
 /// send buffer, 4 MiB, at 2 Gbit/s. As a time, it lets a small cluster on slow links stand for a large one.
 const WINDOW_S: f64 = 0.016;
+/// Between nodes the transport queues 40 ms in all, and shares that among the classes by their weights.
+const WINDOW_S_PER_WEIGHT: f64 = 0.002;
 const PIECES_PER_WINDOW: usize = 4;
 
 /// Works bytes off in the order in which they came.
@@ -31,7 +33,7 @@ impl Queue {
 
     /// When these bytes will be done, if there is a limit.
     fn push(&mut self, bytes: usize) -> Option<Instant> {
-        self.bytes += bytes as u64;
+        self.bytes = self.bytes.saturating_add(bytes as u64);
         let takes = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second?);
         self.free_at = self.free_at.max(Some(Instant::now())).map(|free_at| free_at + takes);
         self.free_at
@@ -99,7 +101,7 @@ impl Capacity {
 pub(super) struct Flow {
     pub from: String,
     pub to: String,
-    pub service: Option<Service>,
+    pub service: Option<(Service, Class)>,
     pub is_answer: bool,
 }
 
@@ -110,6 +112,8 @@ type Window = tokio::sync::Mutex<VecDeque<(Instant, usize)>>;
 pub(super) struct Links {
     machines: Mutex<BTreeMap<String, Arc<Capacity>>>,
     windows: Mutex<BTreeMap<Flow, Arc<Window>>>,
+    /// By sender and class. Each flow that is sending holds a clone.
+    sending: Mutex<BTreeMap<(String, Class), Arc<()>>>,
 }
 
 impl Links {
@@ -118,7 +122,7 @@ impl Links {
     }
 
     /// Waits until a message has passed both machines' links, after the flow's earlier ones. As on a real connection,
-    /// one that is no longer wanted when its turn comes is not sent.
+    /// the rest of one that is no longer wanted is not sent.
     pub async fn carry(&self, flow: Flow, bytes: usize, is_wanted: impl Fn() -> bool) -> Option<()> {
         if flow.from == flow.to {
             return Some(());
@@ -133,11 +137,16 @@ impl Links {
             push(left);
             return Some(());
         };
-        let window_bytes = ((bytes_per_second * WINDOW_S) as usize).max(PIECES_PER_WINDOW);
+        let class = flow.service.map(|(_, class)| (flow.from.clone(), class));
         let window = self.windows.lock().entry(flow).or_default().clone();
         let mut queued = window.lock().await;
-        is_wanted().then_some(())?;
+        let sending = class.map(|key| (key.1, self.sending.lock().entry(key).or_default().clone()));
         while left > 0 {
+            is_wanted().then_some(())?;
+            let window_s = sending.as_ref().map_or(WINDOW_S, |(class, flows)| {
+                WINDOW_S_PER_WEIGHT * f64::from(class.weight()) / (Arc::strong_count(flows) - 1) as f64
+            });
+            let window_bytes = ((bytes_per_second * window_s.max(WINDOW_S_PER_WEIGHT)) as usize).max(PIECES_PER_WINDOW);
             let piece = left.min(window_bytes / PIECES_PER_WINDOW);
             while queued.front().is_some_and(|&(at, _)| at <= Instant::now())
                 || queued.iter().map(|(_, bytes)| bytes).sum::<usize>() + piece > window_bytes
@@ -149,7 +158,7 @@ impl Links {
             left -= piece;
         }
         let (passed_at, _) = queued[queued.len() - 1];
-        drop(queued);
+        drop((queued, sending));
         sleep_until(passed_at).await;
         Some(())
     }

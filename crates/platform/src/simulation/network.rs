@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::capacity::{Flow, Links};
 use super::{Dice, Process};
 use crate::network::{check_size, dispatch};
-use crate::{Handler, NetError, Network, Service};
+use crate::{Class, Handler, NetError, Network, Service};
 
 const USUAL_DELAY: RangeInclusive<Duration> = Duration::ZERO..=Duration::from_millis(2);
 
@@ -133,14 +133,14 @@ impl SimNetwork {
         &self,
         from: &str,
         to: &str,
-        service: Service,
+        (service, class): (Service, Class),
         request: Bytes,
         caller: Weak<()>,
     ) -> Option<Result<Bytes, NetError>> {
         let flow = |from: &str, to: &str, is_answer| Flow {
             from: from.to_owned(),
             to: to.to_owned(),
-            service: Some(service),
+            service: Some((service, class)),
             is_answer,
         };
         let there = self.transit(from, to)?;
@@ -157,7 +157,7 @@ impl SimNetwork {
             Err(_) => return None,
         };
         let (back, bytes) = (self.transit(to, from)?, answer.as_ref().map_or(0, Bytes::len));
-        self.links.carry(flow(to, from, true), bytes, || true).await;
+        self.links.carry(flow(to, from, true), bytes, || caller.strong_count() > 0).await?;
         sleep(back).await;
         self.links.of(from).fetched(bytes);
         Some(answer)
@@ -166,8 +166,9 @@ impl SimNetwork {
 
 #[async_trait]
 impl Network for Endpoint {
-    async fn call(
+    async fn call_as(
         &self,
+        class: Class,
         address: &str,
         service: Service,
         request: Vec<Bytes>,
@@ -177,7 +178,8 @@ impl Network for Endpoint {
         let (network, from, to) = (self.network.clone(), self.address.clone(), address.to_owned());
         let waiting = Arc::new(());
         let caller = Arc::downgrade(&waiting);
-        let trip = async move { network.round_trip(&from, &to, service, request.concat().into(), caller).await };
+        let trip =
+            async move { network.round_trip(&from, &to, (service, class), request.concat().into(), caller).await };
         let trip = self.process.is_alive().then(|| self.network.wires.spawn(trip));
         let answer = async {
             match async { trip?.await.ok()? }.await {

@@ -71,7 +71,7 @@ async fn assert_sums_agree(cluster: &Cluster, node: usize, seen: &BTreeMap<Trace
     let search = Search { filter: Filter { failed: Some(true), ..Filter::default() }, limit: 2_000, after: None };
     let query = RollupQuery { until_ns: i64::MAX, operations: true, ..RollupQuery::default() };
     let ask =
-        |node: Arc<rig::Node>| async move { (node.traces.search(&search).await, node.traces.rollup(&query).await) };
+        |node: Arc<rig::Node>| async move { futures::join!(node.traces.search(&search), node.traces.rollup(&query)) };
     let (found, rollup) = cluster.on(node, ask).await.unwrap();
     let (mut found, rollup) = (found.unwrap(), rollup.unwrap());
     assert_eq!((found.partial, rollup.partial), (None, None));
@@ -173,7 +173,7 @@ fn digests_outlast_a_restart_of_all_nodes_unless_damaged_and_go_with_their_trace
             let paths = |(place, host): (usize, &Arc<Host>)| host.disk.paths().into_iter().map(move |at| (place, at));
             Vec::from_iter(cluster.hosts.iter().enumerate().flat_map(paths).filter(|(_, at)| at.starts_with("digests")))
         };
-        let [(digester, path)] = &saved(&cluster)[..] else { panic!("one run is closed") };
+        let [(digester, path), _deputy] = &saved(&cluster)[..] else { panic!("one run is closed") };
         for is_damaged in [false, true, false] {
             cluster.hosts.iter().for_each(|host| host.lose_power());
             if is_damaged {
@@ -208,6 +208,35 @@ fn a_paused_node_delays_look_ups_only_briefly() {
         }
         assert!(cluster.nodes[0].traces.backend().counters()["query_tasks_taken_back"] > 0);
     });
+}
+
+#[test]
+fn no_search_or_sum_fails_or_takes_two_seconds_when_a_node_is_lost() {
+    for (seed, loses_leader) in [(30, true), (31, true), (32, false)] {
+        run(seed, |world| async move {
+            let mut cluster = Cluster::start(world, Retention::default()).await;
+            cluster.padding_bytes = 1 << 20;
+            let is_leader =
+                |index: &usize| cluster.nodes[0].catalog.leader() == Some(cluster.nodes[*index].catalog.id());
+            let lost = (0..NODES).find(|index| is_leader(index) == loses_leader).unwrap();
+            for _ in 0..200 {
+                assert!(cluster.seal(lost).await.1);
+            }
+            sleep(10 * SECOND).await;
+            let mut follower = Follower::default();
+            follower.catch_up(&cluster, 0).await;
+            cluster.hosts[lost].lose_power();
+            let ask = async |turn: u32| {
+                sleep(turn * SECOND / 5).await;
+                let start = Instant::now();
+                assert_sums_agree(&cluster, (lost + 1 + turn as usize % (NODES - 1)) % NODES, &follower.seen).await;
+                start.elapsed()
+            };
+            let longest = futures::future::join_all((0..12).map(ask)).await.into_iter().max().unwrap();
+            println!("a search or a sum took at most {longest:?}");
+            assert!(longest < 2 * SECOND);
+        });
+    }
 }
 
 #[test]
