@@ -22,20 +22,21 @@ export function linkTo(path, parameters = {}) {
   return `#/${path}${queryString({ since, until, ...parameters })}`;
 }
 
-/** The address of this view with some parameters changed. @param {Parameters} changes */
+/** The address of this view with some parameters changed. A page's cursor does not outlive its question. @param {Parameters} changes */
 export function linkWith(changes) {
   const { section, item, query } = currentAddress();
-  return linkTo(item ? `${section}/${item}` : section, { ...query, ...changes });
+  return linkTo(item ? `${section}/${item}` : section, { ...query, after: null, ...changes });
 }
 
-/** @param {string} link */
+/** Going to the present address loads it again. @param {string} link */
 export function go(link) {
-  location.hash = link;
+  if (link === location.hash) dispatchEvent(new HashChangeEvent("hashchange"));
+  else location.hash = link;
 }
 
 /** Notes a change that the view has already drawn. @param {Parameters} changes */
 export function remember(changes) {
-  history.replaceState(null, "", linkWith(changes));
+  history.replaceState(history.state, "", linkWith(changes));
 }
 
 /** @param {number} sinceMs @param {number} untilMs */

@@ -3,19 +3,21 @@
 import { currentAddress, go, linkTo } from "./address.js";
 import { ApiError } from "./api.js";
 import { byId, h, isTyping } from "./dom.js";
+import { sayCatchingUp, sayLive, sayNothing, sayStale, sayStill } from "./freshness.js";
 import { healthView } from "./health/view.js";
 import { mapView } from "./map/view.js";
 import { overviewView } from "./overview/view.js";
 import { searchView } from "./search/view.js";
+import { main, reasonToPause, show, showAgain, showInPlace } from "./stage.js";
 import { runnerUpView, traceView } from "./trace/view.js";
-import { card, empty, notice } from "./widgets/blocks.js";
-import { periodPicker } from "./widgets/period.js";
+import { card, empty } from "./widgets/blocks.js";
+import { isOver, periodPicker } from "./widgets/period.js";
 
 /** @typedef {(address: import("./address.js").Address) => Promise<HTMLElement>} View */
 /** @type {Map<string, { title: string, view: View, defaultSince?: string, refreshes?: boolean }>} */
 const SECTIONS = new Map([
   ["", { title: "Overview", view: overviewView, defaultSince: "5m", refreshes: true }],
-  ["map", { title: "Map", view: mapView, defaultSince: "5m" }],
+  ["map", { title: "Map", view: mapView, defaultSince: "5m", refreshes: true }],
   ["search", { title: "Search", view: searchView, defaultSince: "15m" }],
   ["health", { title: "Health", view: healthView, refreshes: true }],
   ["trace", { title: "Trace", view: traceView }],
@@ -26,16 +28,18 @@ const REFRESH_MS = 3000;
 /** A view that is costly to answer is refreshed less often: after this many times as long as it took. */
 const REFRESH_PER_LOAD = 20;
 const REFRESH_MS_MAX = 30_000;
+/** An answer is overdue after this long, or after twice as long as the last one took. */
+const OVERDUE_MS_MIN = 3000;
 const FAILURE_TITLES = new Map([
   [404, "Not found"],
   [503, "This node cannot answer just now"],
 ]);
-const FOCUSABLE = "a[href], button, input, select, summary";
 
-const main = byId("view");
 /** Counts the loads begun, so that a slow answer never replaces a newer one. */
 let newestLoad = 0;
-let refreshTimer = 0;
+let lastLoadMs = 0;
+/** For the next refresh or, during a load, for saying that it is overdue. */
+let timer = 0;
 
 function navigate() {
   const { section, query } = currentAddress();
@@ -48,71 +52,76 @@ function navigate() {
   const pickerHadFocus = document.activeElement?.matches("#period > select");
   byId("period").replaceChildren(...(defaultSince ? periodPicker(query, defaultSince) : []));
   if (pickerHadFocus) byId("period").querySelector("select")?.focus();
-  main.ariaBusy = "true";
-  load(false);
+  const isBack = showAgain(section);
+  main.ariaBusy = String(!isBack);
+  if (!isBack) return load(false);
+  if (isLive() || main.querySelector("#failure")) return catchUp();
+  beginLoad();
+  sayAge();
+}
+
+/** Whether the view's answer can still change. One with no period is about the present. */
+function isLive() {
+  const { section, query } = currentAddress();
+  const { refreshes = false, defaultSince } = SECTIONS.get(section) ?? {};
+  return refreshes && !(defaultSince && isOver(query));
+}
+
+function sayAge() {
+  if (isLive()) sayLive();
+  else if (SECTIONS.get(currentAddress().section)?.defaultSince) sayStill(() => load(false));
+  else sayNothing();
+}
+
+/** Gives up any load or refresh that is under way. */
+function beginLoad() {
+  clearTimeout(timer);
+  return ++newestLoad;
 }
 
 /** @param {boolean} isRefresh */
 async function load(isRefresh) {
-  const thisLoad = ++newestLoad;
-  clearTimeout(refreshTimer);
-  const [address, beganMs] = [currentAddress(), performance.now()];
-  const section = SECTIONS.get(address.section);
-  const content = await (section?.view(address) ?? notFound()).catch((/** @type {Error} */ error) => error);
+  const [thisLoad, address, loadedMs] = [beginLoad(), currentAddress(), Date.now()];
+  const overdue = () =>
+    sayStale("warn", "Still waiting.", "This node is slow to answer. The others serve the same pages.");
+  timer = window.setTimeout(overdue, Math.max(OVERDUE_MS_MIN, 2 * lastLoadMs));
+  const view = SECTIONS.get(address.section)?.view ?? notFound;
+  const answer = await view(address).catch((/** @type {Error} */ error) => error);
   if (thisLoad !== newestLoad) return;
-  if (content instanceof Error) showFailure(content, isRefresh);
-  else if (!isRefresh) show(content);
-  else if (!isBeingUsed()) showInPlace(content);
+  clearTimeout(timer);
+  const hasFailed = answer instanceof Error;
+  if (hasFailed && !(answer instanceof ApiError)) reportError(answer);
+  lastLoadMs = hasFailed ? 0 : Math.min(Date.now() - loadedMs, REFRESH_MS_MAX / REFRESH_PER_LOAD);
+  const pause = isRefresh && reasonToPause();
+  if (hasFailed && isRefresh && !main.querySelector("#failure")) {
+    sayStale("bad", "Out of date.", `${answer.message} Trying again.`);
+  } else if (pause) {
+    sayStale("warn", "Paused", `while ${pause}.`);
+  } else {
+    const drawn = { content: hasFailed ? failure(answer) : answer, loadedMs };
+    if (isRefresh) showInPlace(drawn);
+    else show(drawn, address.section);
+    (hasFailed ? sayNothing : sayAge)();
+  }
   main.ariaBusy = "false";
-  const restMs = content instanceof Error ? 0 : (performance.now() - beganMs) * REFRESH_PER_LOAD;
-  if (section?.refreshes && !address.query.until) scheduleRefresh(Math.min(restMs, REFRESH_MS_MAX));
+  const restMs = Math.max(REFRESH_MS, lastLoadMs * REFRESH_PER_LOAD);
+  if (isLive()) timer = window.setTimeout(() => document.hidden || load(true), restMs);
 }
 
-function scheduleRefresh(restMs = 0) {
-  const refresh = () => (document.hidden ? scheduleRefresh() : load(true));
-  refreshTimer = window.setTimeout(refresh, Math.max(restMs, REFRESH_MS));
-}
-
-/** A refresh must not pull a field, a selection or a chart from under the reader. */
-function isBeingUsed() {
-  const hasSelection = getSelection()?.isCollapsed === false;
-  return hasSelection || main.querySelector("input:focus, select:focus, .plot:hover, :active") !== null;
-}
-
-/** @param {HTMLElement} content */
-function show(content) {
-  main.replaceChildren(content);
-  scrollTo(0, 0);
-  const start = /** @type {HTMLElement} */ (main.querySelector("[data-first-focus]") ?? main);
-  if (!document.activeElement?.matches("#period > select")) start.focus({ preventScroll: true });
-}
-
-/** @param {HTMLElement} content */
-function showInPlace(content) {
-  const focusables = () => /** @type {HTMLElement[]} */ ([...main.querySelectorAll(FOCUSABLE)]);
-  const focused = focusables().indexOf(/** @type {HTMLElement} */ (document.activeElement));
-  main.replaceChildren(content);
-  focusables()[focused]?.focus({ preventScroll: true });
+function catchUp() {
+  sayCatchingUp();
+  load(true);
 }
 
 async function notFound() {
   return card(null, null, empty("There is no such page", h("a", { href: "#/" }, "Go to the overview")));
 }
 
-/** @param {Error} error @param {boolean} isRefresh */
-function showFailure(error, isRefresh) {
-  if (!(error instanceof ApiError)) reportError(error);
-  if (isRefresh && !main.querySelector("#failure")) {
-    main.querySelector("#stale")?.remove();
-    const stale = notice("bad", "Out of date.", error.message, " Trying again.");
-    main.firstElementChild?.prepend(Object.assign(stale, { id: "stale" }));
-    return;
-  }
+/** @param {Error} error */
+function failure(error) {
   const title = (error instanceof ApiError && FAILURE_TITLES.get(error.status)) || "This view could not be loaded";
   const retry = h("button", { onclick: navigate }, "Try again");
-  main.replaceChildren(
-    h("div", { id: "failure", role: "alert" }, card(null, null, empty(title, error.message, retry))),
-  );
+  return h("div", { id: "failure", role: "alert" }, card(null, null, empty(title, error.message, retry)));
 }
 
 function switchTheme() {
@@ -141,9 +150,17 @@ byId("theme").addEventListener("click", switchTheme);
 byId("jump").addEventListener("submit", (event) => {
   event.preventDefault();
   const field = /** @type {HTMLInputElement} */ (byId("jump").firstElementChild);
-  go(linkTo(`trace/${encodeURIComponent(field.value.trim())}`));
+  // It may come with quotes, or in a whole address.
+  const id = field.value.match(/\b[0-9a-f]{32}\b/i)?.[0].toLowerCase() ?? field.value.trim();
+  go(linkTo(`trace/${encodeURIComponent(id)}`));
   field.value = "";
 });
 addEventListener("keydown", handleShortcut);
 addEventListener("hashchange", navigate);
+// A hidden tab is not refreshed.
+document.addEventListener(
+  "visibilitychange",
+  () => !document.hidden && isLive() && main.ariaBusy === "false" && catchUp(),
+);
+history.scrollRestoration = "manual";
 navigate();

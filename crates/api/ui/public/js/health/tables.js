@@ -1,6 +1,6 @@
 import { linkTo } from "../address.js";
 import { h } from "../dom.js";
-import { bytes, clock, count, duration, percent, period, signedDuration } from "../format.js";
+import { bytes, clock, count, counted, duration, percent, period, signedDuration } from "../format.js";
 import { chip, line, meter, toned } from "../widgets/blocks.js";
 import { figure, table } from "../widgets/table.js";
 
@@ -62,7 +62,14 @@ export function instancesTable(instances) {
     figure("Requests at once", ({ concurrency }) => concurrency, count),
     figure("Calls linked", ({ linked_calls }) => linked_calls, count),
     figure("With no parent", ({ lone_calls }) => lone_calls, count),
-    { title: "Notes", cell: ({ cut_short }) => cut_short && chip("warn", "search narrowed to keep up") },
+    {
+      title: "Notes",
+      cell: ({ cut_short, matcher_failures = 0 }) =>
+        line(
+          cut_short && chip("warn", "search narrowed to keep up"),
+          matcher_failures > 0 && chip("bad", counted(matcher_failures, "matcher failure")),
+        ),
+    },
   ]);
 }
 

@@ -3,15 +3,15 @@
 import { linkTo } from "../address.js";
 import { ApiError, get } from "../api.js";
 import { h } from "../dom.js";
-import { bytes, count, counted, duration, words } from "../format.js";
-import { card, empty, notice, stack, tiles, toned, verdict } from "../widgets/blocks.js";
+import { bytes, count, duration, words } from "../format.js";
+import { card, empty, notice, stack, tiles, toned } from "../widgets/blocks.js";
 import { filterForm, textField } from "../widgets/fields.js";
+import { didYouMean, nearNames } from "../widgets/suggestions.js";
 import { plansView } from "./plans.js";
 import { agentsTable, instancesTable, nodesTable } from "./tables.js";
+import { healthVerdict, unaccounted } from "./verdict.js";
 
 /** @typedef {import("schema").Status} Status */
-
-const LAG_MS_MAX = 10_000;
 
 /** @param {import("../address.js").Address} address */
 export async function healthView({ query }) {
@@ -41,19 +41,18 @@ const valueOr = (answer) => (answer.status === "fulfilled" ? answer.value : []);
  * @param {string | undefined} unanswered
  */
 function report(status, instances, clocks, query, unanswered) {
-  const troubles = troublesOf(status, instances, clocks);
   const working = status.nodes.filter(({ state }) => state === "working").length;
   const prompt = status.agents.filter(({ state }) => state === "prompt").length;
-  const named = (/** @type {string[]} */ ...names) => names.some((name) => name.includes(query.find ?? ""));
-  const agents = status.agents.filter(({ host }) => named(host));
+  const sought = (query.find ?? "").toLowerCase();
+  const isSought = (/** @type {string} */ name) => name.toLowerCase().includes(sought);
+  const namesOf = (/** @type {import("schema").InstanceHealth} */ it) => [it.service, it.instance, it.host];
+  const found = instances.filter((instance) => namesOf(instance).some(isSought));
+  const itsHosts = new Set(found.map(({ host }) => host));
+  const agents = status.agents.filter(({ host }) => isSought(host) || itsHosts.has(host));
+  const names = [...instances.flatMap(namesOf), ...status.agents.map(({ host }) => host)];
+  const near = found.length + agents.length > 0 ? [] : nearNames(sought, names);
   return stack(
-    troubles.length
-      ? verdict("warn", "Tracing needs attention", `${troubles.join("; ")}.`)
-      : verdict(
-          "good",
-          "Tracing is healthy",
-          "Every captured span is accounted for, and every node and agent is reporting.",
-        ),
+    healthVerdict(status, instances, clocks, unanswered !== undefined),
     unanswered && notice("warn", "Instances or clocks are missing:", unanswered),
     tiles([
       { label: "Nodes working", value: `${working} of ${status.nodes.length}` },
@@ -77,42 +76,10 @@ function report(status, instances, clocks, query, unanswered) {
       card("Nodes", null, nodesTable(status.nodes)),
     ),
     filterForm("Find", textField("Host, service or instance", "find", query, "part of a name")),
-    card(
-      "Instances",
-      "the least accurate first; open one to see what was learned",
-      instancesTable(instances.filter((it) => named(it.host, it.service, it.instance))),
-    ),
+    didYouMean(near.map((find) => [find, { find }])),
+    card("Instances", "the least accurate first; open one to see what was learned", instancesTable(found)),
     card("Agents", "the furthest behind first", agentsTable(agents, clocks, status.now_ns)),
   );
-}
-
-/** @param {Status} status @param {import("schema").InstanceHealth[]} instances @param {import("schema").Clock[]} clocks */
-function troublesOf({ nodes, agents, storage, ledger, lag_ms }, instances, clocks) {
-  /** @type {[number, string, string][]} */
-  const tallies = [
-    [nodes.filter(({ state }) => state === "down" || state === "benched").length, "node", "not working"],
-    [storage.blobs_unreachable, "file", "out of reach"],
-    [storage.blobs_short_of_copies, "file", "short of copies"],
-    [ledger.dropped + ledger.refused, "span", "dropped or refused so far"],
-    [Math.abs(unaccounted(ledger)), "span", "unaccounted for"],
-    [agents.filter(({ state }) => state === "silent").length, "agent", "silent"],
-    [agents.filter(({ state }) => state === "late").length, "agent", "late"],
-    [
-      instances.filter(({ below_floor }) => below_floor).length,
-      "instance",
-      "expected to have under 90% of links right",
-    ],
-    [clocks.filter(({ far_off }) => far_off).length, "clock", "far off"],
-  ];
-  const troubles = tallies
-    .filter(([found]) => found > 0)
-    .map(([found, noun, state]) => `${counted(found, noun)} ${state}`);
-  return lag_ms > LAG_MS_MAX ? [...troubles, `linking ${duration(lag_ms * 1e6)} behind`] : troubles;
-}
-
-/** @param {import("schema").Ledger} ledger */
-function unaccounted({ captured, in_flight, dropped, refused, in_traces, pending, expired }) {
-  return captured - in_flight - dropped - refused - in_traces - pending - expired;
 }
 
 /** @param {import("schema").Ledger} totals */

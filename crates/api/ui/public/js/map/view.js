@@ -4,6 +4,7 @@ import { h } from "../dom.js";
 import { count, counted, period } from "../format.js";
 import { card, coverageNotice, empty, line, stack, toned } from "../widgets/blocks.js";
 import { filterForm, serviceField } from "../widgets/fields.js";
+import { didYouMean, nearNames } from "../widgets/suggestions.js";
 import { figure, table } from "../widgets/table.js";
 import { TRAFFIC_COLUMNS } from "../widgets/traffic.js";
 import { byInterest, columnsAround, columnsOfFleet } from "./choice.js";
@@ -20,11 +21,21 @@ export async function mapView({ query }) {
   const map = await get("map", { since: query.since, until: query.until });
   const focus = query.service;
   const whole = focus && h("a", { class: "button", href: linkWith({ service: null }) }, "Whole fleet");
+  const traces = focus && h("a", { class: "button", href: linkTo("search", { service: focus }) }, "Its traces");
+  const finder = filterForm("Show", serviceField("Centre on service", "service", query));
   if (!map.services.some(({ name }) => !focus || name === focus)) {
-    const title = focus ? `No calls to or from ${focus}` : "No calls in this period";
+    const title = focus ? `No calls to or from ${focus} were seen` : "No calls were seen in this period";
+    const near = focus
+      ? nearNames(
+          focus,
+          map.services.map(({ name }) => name),
+        )
+      : [];
+    const offers = didYouMean(near.map((service) => [service, { service }]));
     return stack(
       coverageNotice(map.coverage),
-      card(null, null, empty(title, `Looked at ${period(map.period)}. Try a longer period.`, whole)),
+      line(finder, traces, whole),
+      card(null, null, empty(title, `Looked at ${period(map.period)}.`, offers || "Try a longer period.")),
     );
   }
   const columns = focus ? columnsAround(map, focus) : columnsOfFleet(map);
@@ -34,8 +45,6 @@ export async function mapView({ query }) {
     drawn < map.services.length
       ? `${count(drawn)} of ${counted(map.services.length, "service")}: ${choice}`
       : `all ${counted(drawn, "service")}`;
-  const traces = focus && h("a", { class: "button", href: linkTo("search", { service: focus }) }, "Its traces");
-  const finder = filterForm("Show", serviceField("Centre on service", "service", query));
   return stack(
     coverageNotice(map.coverage),
     line(finder, traces, whole),

@@ -1,7 +1,7 @@
 import { linkTo, linkWith } from "../address.js";
 import { h } from "../dom.js";
 import { count, counted, duration, percent, rate, signedDuration, words } from "../format.js";
-import { line, meter, placeName, swatch, toned } from "../widgets/blocks.js";
+import { chip, line, meter, placeName, swatch, toned } from "../widgets/blocks.js";
 import { sparkline } from "../widgets/series.js";
 import { figure, table } from "../widgets/table.js";
 import { TRAFFIC_COLUMNS } from "../widgets/traffic.js";
@@ -25,22 +25,24 @@ function cutNote(leftOut) {
 
 /** @param {Overview} overview @param {import("../address.js").Address["query"]} query */
 export function failuresTable({ failures, failures_left_out }, { entry_service, entry_method }) {
-  if (failures.length === 0) return toned("muted", "No request failed in this period.");
+  if (failures.length === 0) return toned("muted", "No request was seen to fail in this period.");
   const colour = (/** @type {import("schema").FailureGroup} */ row) => seriesColour(failures.indexOf(row));
-  /** A place that is reached only by following timeouts is no trace's first failure. @param {import("schema").FailureGroup} row */
-  const search = ({ place: { service, method }, named_requests }) =>
-    named_requests > 0
-      ? linkTo("search", { failure_service: service, failure_method: method, entry_service, entry_method })
-      : linkTo("search", { service, method });
+  /** The culprit may lie beyond the first failure that its traces name. @param {import("schema").FailureGroup} row */
+  const search = ({ named }) =>
+    linkTo("search", { failure_service: named.service, failure_method: named.method, entry_service, entry_method });
   const rows = table(
     "Failures",
     failures,
     [
       {
-        title: "First failure",
+        title: "Began in",
         cell: (row) => [swatch(colour(row)), h("a", { href: search(row) }, placeName(row.place))],
       },
-      { title: "How", cell: ({ reason }) => words(reason) },
+      {
+        title: "How",
+        cell: ({ fault, address, sure }) =>
+          line(words(fault), toned("muted", address), !sure && chip("warn", "not certain")),
+      },
       figure(
         "Share",
         ({ share }) => share,
@@ -64,10 +66,9 @@ export function failuresTable({ failures, failures_left_out }, { entry_service, 
 /** @param {Overview} overview @param {import("../address.js").Address["query"]} query */
 export function slowdownsTable({ slowdowns, slowdowns_left_out, baseline }, { entry_service, entry_method }) {
   if (!baseline) return toned("muted", "This needs some seconds of earlier traffic to compare with.");
-  if (slowdowns.length === 0) return toned("muted", "No part of a request takes longer than before.");
-  const min_duration = `${Math.round((baseline.totals.requests.p99_ns ?? 0) / 1e6)}ms`;
+  if (slowdowns.length === 0) return toned("muted", "No part of a request was seen to take longer than before.");
   const search = (/** @type {import("schema").Place} */ { service, method }) =>
-    linkTo("search", { service, method, entry_service, entry_method, min_duration });
+    linkTo("search", { service, method, entry_service, entry_method, order: "slowest" });
   const rows = table(
     "Slowdowns",
     slowdowns,

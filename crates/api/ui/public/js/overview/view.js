@@ -1,12 +1,14 @@
 // What is failing or slow now, against the time before.
 
-import { fixedPeriod, linkTo, linkWith } from "../address.js";
+import { fixedPeriod, linkWith } from "../address.js";
 import { get } from "../api.js";
 import { h } from "../dom.js";
-import { duration, percent, period, rate } from "../format.js";
-import { card, coverageNotice, empty, line, placeName, stack, tiles, verdict } from "../widgets/blocks.js";
+import { count, duration, percent, period, rate } from "../format.js";
+import { card, coverageNotice, empty, line, placeName, stack, tiles } from "../widgets/blocks.js";
 import { filterForm, operationFields } from "../widgets/fields.js";
 import { seriesChart } from "../widgets/series.js";
+import { didYouMean, operationOffers } from "../widgets/suggestions.js";
+import { findingBanner } from "./finding.js";
 import { entriesTable, failuresTable, looseTable, seriesColour, slowdownsTable } from "./tables.js";
 
 /** @typedef {import("schema").Overview} Overview */
@@ -22,10 +24,13 @@ export async function overviewView({ query }) {
   const isNarrowed = Boolean(entry_service || entry_method);
   const toolbar = line(filter, isNarrowed && h("a", { class: "button", href: all }, "All requests"));
   if (overview.totals.requests.calls === 0) {
+    const offers = await offersFor(overview, query);
     return stack(
       coverageNotice(overview.coverage),
       toolbar,
-      card(null, null, nothingHere(overview, isNarrowed)),
+      // Requests that hang, or that a dead service never got, leave no trace.
+      overview.finding.place && findingBanner(overview),
+      card(null, null, offers ? empty("No request enters there", null, offers) : nothingHere(overview, isNarrowed)),
       looseCard(overview),
     );
   }
@@ -33,7 +38,7 @@ export async function overviewView({ query }) {
   return stack(
     coverageNotice(overview.coverage),
     toolbar,
-    findingBanner(overview.finding),
+    findingBanner(overview),
     totalTiles(overview),
     h(
       "div",
@@ -58,32 +63,17 @@ function looseCard(overview) {
   return overview.loose.length > 0 && card("Calls outside requests", hint, looseTable(overview));
 }
 
-/** @param {import("schema").Finding} finding */
-function findingBanner({ mood, place, headline, detail, example }) {
-  if (!place) return verdict(mood === "calm" ? "good" : "warn", headline, detail);
-  const open = `Open a ${mood === "slow" ? "slow" : "failed"} request`;
-  return verdict(
-    mood === "slow" ? "warn" : "bad",
-    [h("strong", { id: "culprit" }, place.service), " ", headline],
-    detail,
-    example && h("a", { class: "button primary", href: linkTo(`trace/${example}`) }, open),
-    h("a", { class: "button", href: linkTo("map", { service: place.service }) }, "Show on the map"),
-  );
+/** @param {Overview} overview @param {import("../address.js").Address["query"]} query */
+async function offersFor({ reached_from, similar = [] }, query) {
+  /** @param {import("schema").Place} place @returns {[string, Record<string, string>]} */
+  const offer = ({ service, method }) => [`${service} ${method}`, { entry_service: service, entry_method: method }];
+  if (reached_from.length > 0)
+    return didYouMean(reached_from.map(offer), "Requests pass through it after entering at:");
+  return didYouMean(similar.length > 0 ? similar.map(offer) : await operationOffers(["entry_"], query));
 }
 
 /** @param {Overview} overview @param {boolean} isFiltered */
-function nothingHere({ stored, reached_from, similar = [] }, isFiltered) {
-  const offered = [...reached_from, ...similar];
-  if (offered.length > 0) {
-    const button = (/** @type {import("schema").Place} */ place) =>
-      h(
-        "a",
-        { class: "button", href: linkWith({ entry_service: place.service, entry_method: place.method }) },
-        placeName(place),
-      );
-    const hint = similar.length > 0 ? "Did you mean:" : "Requests pass through it after entering at:";
-    return empty("No request enters there", hint, ...offered.map(button));
-  }
+function nothingHere({ stored }, isFiltered) {
   if (!stored) {
     const command = h("code", {}, `reqpath agent --to ${location.origin}`);
     return empty("No traces yet", ["This page fills in a few seconds after the first agent reports: ", command]);
@@ -96,21 +86,27 @@ function nothingHere({ stored, reached_from, similar = [] }, isFiltered) {
   );
 }
 
+/** No failure among answers that cannot be read is not "0%". @param {import("schema").Totals} totals */
+function failedShare({ requests, hidden_requests }) {
+  return requests.failed === 0 && hidden_requests > 0 ? "none seen" : percent(requests.failed / requests.calls);
+}
+
 /** @param {Overview} overview */
 function totalTiles({ totals, baseline }) {
   /** @type {[string, (totals: import("schema").Totals) => string][]} */
   const figures = [
     ["Requests", ({ requests }) => rate(requests.per_second)],
-    ["Failed", ({ requests }) => percent(requests.failed / requests.calls)],
+    ["Failed", failedShare],
     ["Median latency", ({ requests }) => duration(requests.p50_ns)],
     ["99th percentile", ({ requests }) => duration(requests.p99_ns)],
     ["Incomplete traces", ({ incomplete_share }) => percent(incomplete_share)],
   ];
+  const hidden = totals.hidden_requests > 0 && `${count(totals.hidden_requests)} answers unreadable`;
   return tiles(
     figures.map(([label, show]) => ({
       label,
       value: show(totals),
-      note: baseline ? `${show(baseline.totals)} before` : false,
+      note: [baseline && `${show(baseline.totals)} before`, label === "Failed" && hidden].filter(Boolean).join("; "),
     })),
   );
 }

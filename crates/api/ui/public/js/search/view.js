@@ -1,11 +1,13 @@
 import { linkTo, linkWith } from "../address.js";
 import { ApiError, get } from "../api.js";
 import { h, percentOf } from "../dom.js";
-import { clock, count, counted, dateTime, duration, period, words } from "../format.js";
+import { clock, count, counted, dateTime, duration, percent, period, words } from "../format.js";
+import { SURE_FROM } from "../trace/calls.js";
 import { card, chip, coverageNotice, empty, notice, placeName, stack, toned } from "../widgets/blocks.js";
-import { choiceField, filterForm, operationFields, textField } from "../widgets/fields.js";
+import { applyFilters, choiceField, filterForm, operationFields, textField } from "../widgets/fields.js";
 import { logScale, plot, shareOfPeriod } from "../widgets/plot.js";
-import { figure, table } from "../widgets/table.js";
+import { didYouMean, operationOffers } from "../widgets/suggestions.js";
+import { table } from "../widgets/table.js";
 
 /** @typedef {import("schema").TraceSummary} Summary */
 /** @typedef {import("../address.js").Address["query"]} Query */
@@ -13,7 +15,7 @@ import { figure, table } from "../widgets/table.js";
 /** @param {import("../address.js").Address} address */
 export async function searchView({ query }) {
   const results = await get("traces", query).then(
-    (found) => resultCards(found),
+    (found) => resultCards(found, query),
     (error) => {
       // A mistyped filter is shown beside the form, where it can be put right.
       if (error instanceof ApiError && error.status === 400) return notice("bad", "Check the filters:", error.message);
@@ -48,22 +50,27 @@ function searchForm(query) {
       ["", "100 traces"],
       ["2000", "2,000 traces"],
     ]),
-    // A new search begins at the newest trace again.
-    h("input", { type: "hidden", name: "after" }),
+    choiceField("Order", "order", query, [
+      ["", "newest first"],
+      ["slowest", "slowest first"],
+    ]),
   );
 }
 
-/** @param {import("schema").Found} found */
-function resultCards({ traces, next, period: searched, coverage }) {
+/** @param {import("schema").Found} found @param {Query} query */
+async function resultCards({ traces, next, period: searched, coverage }, query) {
   if (traces.length === 0) {
     const advice = `Nothing from ${period(searched)} passes all the filters. Names must match exactly. Try a longer period.`;
     const clear = h("a", { class: "button", href: linkTo("search") }, "Clear the filters");
-    return [coverageNotice(coverage), card(null, null, empty("No traces found", advice, clear))];
+    const offers = didYouMean(await operationOffers(["", "entry_", "failure_"], query));
+    return [coverageNotice(coverage), card(null, null, empty("No traces found", advice, offers, clear))];
   }
   const title = counted(traces.length, "trace");
   const older = next && ["; more may match. ", h("a", { href: linkWith({ after: next }) }, "Show older ones")];
-  const hint = [`from ${period(searched)}, newest first`, older];
-  return [coverageNotice(coverage), card(title, hint, latencyPlot(traces), resultTable(traces))];
+  const newest = query.after && [". ", h("a", { href: linkWith({}) }, "Back to the newest")];
+  const bySlowness = query.order === "slowest";
+  const hint = h("span", {}, `from ${period(searched)}, ${bySlowness ? "slowest" : "newest"} first`, older, newest);
+  return [coverageNotice(coverage), card(title, hint, latencyPlot(traces), resultTable(traces, bySlowness))];
 }
 
 /** @param {Summary[]} traces */
@@ -93,27 +100,29 @@ function outcome({ first_failure: first, complete, detached }) {
     !complete && [chip("warn", "incomplete"), " "],
     detached && [chip("muted", "detached"), " "],
     first && [chip("bad", words(first.reason)), " ", placeName(first.place)],
+    first && first.confidence < SURE_FROM && [" ", chip("warn", `${percent(first.confidence)} sure`)],
   ];
 }
 
-/** @param {Summary[]} traces */
-function resultTable(traces) {
+/** Its headings order the whole period, of which it may hold only a page. @param {Summary[]} traces @param {boolean} bySlowness */
+function resultTable(traces, bySlowness) {
   return table(
     "Traces",
     traces,
     [
       {
         title: "Start",
-        sortBy: ({ start_ms }) => start_ms,
+        order: { isChosen: !bySlowness, choose: () => applyFilters({ order: null }) },
         cell: ({ start_ms }) => h("span", { title: dateTime(start_ms) }, clock(start_ms)),
       },
       { title: "Request", cell: (trace) => h("a", { href: linkTo(`trace/${trace.id}`) }, placeName(trace.entry)) },
-      figure(
-        "Duration",
-        ({ duration_ns }) => duration_ns ?? 0,
-        (_, { duration_ns }) => duration(duration_ns),
-      ),
-      figure("Spans", ({ spans }) => spans, count),
+      {
+        title: "Duration",
+        numeric: true,
+        order: { isChosen: bySlowness, choose: () => applyFilters({ order: "slowest" }) },
+        cell: ({ duration_ns }) => duration(duration_ns),
+      },
+      { title: "Spans", numeric: true, cell: ({ spans }) => count(spans) },
       { title: "Client", cell: ({ client }) => toned("muted", client) },
       { title: "Outcome and first failure", cell: outcome },
     ],

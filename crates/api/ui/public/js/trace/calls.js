@@ -11,9 +11,10 @@
  * @property {number} depth
  * @property {number} descendants
  * @property {boolean} folded
+ * @property {{ home: import("schema").TraceView, chance: number }} [dispute] If it is shown under a runner-up parent.
  */
 
-const UNSURE_BELOW = 0.9;
+export const SURE_FROM = 0.9;
 
 /** In the order of the spans: every call before its descendants. @param {Span[]} spans */
 export function callsOf(spans) {
@@ -49,8 +50,25 @@ export function unfolded(calls) {
 /** @param {Call} call */
 export const hasFailed = ({ first, last }) => first.error === true || last.error === true;
 
+/** Above the codes of every protocol, a status says how a connection broke. */
+const BROKEN_STATUS_MIN = 65_000;
+/** @type {Record<string, string | undefined>} */
+const UNANSWERED = {
+  gave_up: "no answer",
+  no_end: "no answer",
+  unreachable: "unreachable",
+  refused: "refused",
+  dropped: "dropped",
+};
+
+/** The status that it was answered with, if any. @param {Span} span */
+export const statusOf = ({ status }) => (status > 0 && status < BROKEN_STATUS_MIN ? status : undefined);
+
+/** How a span failed, in a word. @param {Span} span */
+export const failureOf = (span) => String(statusOf(span) ?? UNANSWERED[span.trouble ?? ""] ?? "error");
+
 /** @param {Call} call */
-export const isUnsure = ({ first }) => (first.confidence ?? 1) < UNSURE_BELOW;
+export const isUnsure = ({ first }) => (first.confidence ?? 1) < SURE_FROM;
 
 /** @param {Call} call */
 export const isDetached = ({ first, last }) => first.link === "caused" || last.link === "caused";

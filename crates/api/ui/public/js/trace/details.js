@@ -4,7 +4,7 @@ import { linkTo } from "../address.js";
 import { h } from "../dom.js";
 import { bytes, count, duration, percent, signedDuration } from "../format.js";
 import { facts, meter, placeName, stack, toned } from "../widgets/blocks.js";
-import { calleeOf, isUnsure } from "./calls.js";
+import { calleeOf, failureOf, isUnsure, statusOf } from "./calls.js";
 
 /** @typedef {import("./calls.js").Span} Span */
 /** @typedef {import("schema").TraceView} Trace */
@@ -12,8 +12,9 @@ import { calleeOf, isUnsure } from "./calls.js";
 /** Kept while the selection moves, so that raw times can be compared. */
 let showsRawTimes = false;
 
-/** @param {import("./calls.js").Call} call @param {Trace} trace */
-export function callDetails(call, trace) {
+/** @param {import("./calls.js").Call} call @param {Trace} shown */
+export function callDetails(call, shown) {
+  const trace = call.dispute?.home ?? shown;
   const criticalNs = [call.client, call.server]
     .flatMap((span) => span?.critical ?? [])
     .reduce((sum, [from, to]) => sum + to - from, 0);
@@ -21,7 +22,10 @@ export function callDetails(call, trace) {
     h("h2", {}, placeName({ service: calleeOf(call), method: call.last.method })),
     facts([
       ["Starts at", signedDuration(call.first.offset_ns)],
-      ["Critical path", criticalNs > 0 ? `${duration(criticalNs)} of its own` : "no time of its own"],
+      [
+        "Critical path",
+        !call.dispute && (criticalNs > 0 ? `${duration(criticalNs)} of its own` : "no time of its own"),
+      ],
       ["Depth", count(call.depth)],
     ]),
     call.first.confidence != null && parentage(call, trace),
@@ -40,30 +44,36 @@ function missingCallee({ unobserved_beyond, peer }) {
 
 /** @param {import("./calls.js").Call} call @param {Trace} trace */
 function parentage(call, trace) {
-  const { confidence, runners_up = [], part } = call.first;
+  const { id, confidence, runners_up = [], part } = call.first;
   /** @param {number} share @param {import("../dom.js").Child} name @param {import("../widgets/blocks.js").Tone} tone */
   const candidate = (share, name, tone) =>
     h("div", { class: "line spread" }, name, h("span", {}, percent(share), meter(tone, share)));
   const others = runners_up.map(({ parent, confidence }) =>
     candidate(
       confidence,
-      h(
-        "a",
-        { href: linkTo(`runner-up/${trace.parts[part].id}`, { span: parent }) },
-        "Runner-up ",
-        h("code", {}, parent),
-      ),
+      call.dispute && parent === call.parent?.last.id
+        ? "The request above"
+        : h(
+            "a",
+            { href: linkTo(`runner-up/${trace.parts[part].id}`, { span: parent, call: id }) },
+            "Runner-up ",
+            h("code", {}, parent),
+          ),
       "muted",
     ),
   );
-  const chosen = candidate(confidence ?? 0, "The request above", isUnsure(call) ? "warn" : "good");
+  const home =
+    call.dispute && h("a", { href: linkTo(`trace/${trace.id}`, { span: id }) }, "The request it is linked to");
+  const chosen = candidate(confidence ?? 0, home ?? "The request above", isUnsure(call) ? "warn" : "good");
   return h("section", {}, h("h3", {}, "Which request made this call?"), chosen, others);
 }
 
 /** @param {Span} span */
-function outcome({ error, status }) {
-  if (error == null) return toned("warn", "not seen");
-  return toned(error ? "bad" : "", error ? "failed" : "succeeded", status ? `, status ${status}` : "");
+function outcome(span) {
+  if (span.error == null) return toned("warn", "not seen");
+  const status = statusOf(span);
+  const how = status ? `, status ${status}` : span.error && `, ${failureOf(span)}`;
+  return toned(span.error ? "bad" : "", span.error ? "failed" : "succeeded", how);
 }
 
 /** @param {string} title @param {Span} span @param {Trace} trace */

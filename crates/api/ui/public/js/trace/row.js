@@ -1,9 +1,9 @@
 // One call in the waterfall.
 
 import { h, percentOf } from "../dom.js";
-import { count, duration, percent, serviceColour } from "../format.js";
+import { count, duration, percent, serviceColour, signedDuration } from "../format.js";
 import { chip, swatch, toned } from "../widgets/blocks.js";
-import { calleeOf, endOf, hasFailed, isDetached, isUnsure } from "./calls.js";
+import { calleeOf, endOf, failureOf, hasFailed, isDetached, isUnsure } from "./calls.js";
 
 /** @typedef {import("./calls.js").Call} Call */
 /** @typedef {{ fromNs: number, toNs: number }} Extent */
@@ -38,17 +38,19 @@ function timeline(call, extent) {
 
 /** @param {Call} call @param {boolean} isFirstFailure */
 function marks(call, isFirstFailure) {
-  const status = call.first.status || call.last.status;
+  const { first, last, dispute } = call;
   return [
     isFirstFailure && chip("bad", "first failure"),
-    hasFailed(call) &&
-      !isFirstFailure &&
-      chip("bad", call.first.error && !call.first.status ? "no answer" : String(status || "error")),
-    isUnsure(call) && chip("warn", `${percent(call.first.confidence)} sure`),
+    hasFailed(call) && !isFirstFailure && chip("bad", failureOf(first.error ? first : last)),
+    dispute && chip("warn", `disputed, ${percent(dispute.chance)}`),
+    !dispute && isUnsure(call) && chip("warn", `${percent(first.confidence)} sure`),
     isDetached(call) && chip("muted", "detached"),
     call.folded && chip("muted", `+${count(call.descendants)}`),
   ];
 }
+
+/** @param {Call} call */
+export const rowId = ({ first, dispute }) => `${dispute ? "disputed" : "span"}-${first.id}`;
 
 /**
  * @param {Call} call
@@ -63,16 +65,16 @@ export function callRow(call, { extent, indentPx, isSelected, isFirstFailure }) 
     swatch(call.server ? serviceColour(calleeOf(call)) : "var(--line)"),
     h(
       "span",
-      { class: "name" },
+      { class: "name", title: `${calleeOf(call)} ${call.last.method}` },
       call.server ? h("strong", {}, calleeOf(call)) : toned("muted", calleeOf(call)),
       " ",
       call.last.method,
     ),
-    marks(call, isFirstFailure),
+    h("span", { class: "marks" }, marks(call, isFirstFailure)),
   );
   const attributes = {
-    id: `span-${call.first.id}`,
-    class: `call ${isUnsure(call) ? "unsure" : ""} ${isFirstFailure ? "first-failure" : ""}`,
+    id: rowId(call),
+    class: `call ${isUnsure(call) || call.dispute ? "unsure" : ""} ${isFirstFailure ? "first-failure" : ""}`,
     role: "treeitem",
     "aria-level": call.depth + 1,
     "aria-selected": isSelected,
@@ -87,10 +89,11 @@ export function callRow(call, { extent, indentPx, isSelected, isFirstFailure }) 
   );
 }
 
-/** @param {Extent} extent */
+/** Zoomed in, ticks count from the first, since they would all round to the same time. @param {Extent} extent */
 export function axis({ fromNs, toNs }) {
-  const ticks = [0, 0.25, 0.5, 0.75, 1].map((share) =>
-    h("span", {}, duration(Math.round(fromNs + share * (toNs - fromNs)))),
+  const later = [0.25, 0.5, 0.75, 1].map((share) => Math.round(share * (toNs - fromNs)));
+  const ticks = [duration(fromNs), ...later.map(fromNs === 0 ? duration : signedDuration)].map((text) =>
+    h("span", {}, text),
   );
   return [
     h("div", { class: "label" }, "Call"),

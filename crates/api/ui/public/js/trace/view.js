@@ -3,8 +3,9 @@ import { get } from "../api.js";
 import { h } from "../dom.js";
 import { count, counted, dateTime, duration, percent } from "../format.js";
 import { card, chip, line, notice, placeName, stack, toned } from "../widgets/blocks.js";
-import { callsOf, hasFailed, isUnsure } from "./calls.js";
+import { callsOf, hasFailed, isUnsure, SURE_FROM } from "./calls.js";
 import { callDetails } from "./details.js";
+import { addDisputed } from "./dispute.js";
 import { Waterfall } from "./waterfall.js";
 
 /** @typedef {import("schema").TraceView} Trace */
@@ -16,22 +17,38 @@ const REASONS_SHOWN = 5;
 
 /** @param {import("../address.js").Address} address */
 export async function traceView({ item, query }) {
-  return drawTrace(await get("traces/{id}/tree", { id: item }), query.span);
+  const tree = (/** @type {string | undefined} */ id) => get("traces/{id}/tree", { id });
+  // A shared address is worth opening even if the disputed call's own trace has expired.
+  const [trace, home] = await Promise.all([
+    tree(item),
+    query.from ? tree(query.from).catch(() => undefined) : undefined,
+  ]);
+  return drawTrace(trace, query, home);
 }
 
 /** @param {import("../address.js").Address} address */
-export async function runnerUpView({ item, query: { span } }) {
-  const trace = await get("traces/{id}/runners-up/{span}", { id: item, span });
-  history.replaceState(null, "", linkTo(`trace/${trace.id}`, { span }));
-  return drawTrace(trace, span);
+export async function runnerUpView({ item, query: { span, call } }) {
+  const asked = location.hash;
+  const [trace, home] = await Promise.all([
+    get("traces/{id}/runners-up/{span}", { id: item, span }),
+    get("traces/{id}/tree", { id: item }),
+  ]);
+  const query = { from: item, call, under: span, span: call ?? span };
+  if (location.hash === asked) history.replaceState(history.state, "", linkTo(`trace/${trace.id}`, query));
+  return drawTrace(trace, query, home);
 }
 
-/** @param {Trace} trace @param {string | undefined} spanId */
-function drawTrace(trace, spanId) {
+/**
+ * @param {Trace} trace
+ * @param {import("../address.js").Address["query"]} query
+ * @param {Trace | undefined} home The trace of a disputed call, to be shown under its runner-up parent in this one.
+ */
+function drawTrace(trace, query, home) {
   const { calls, callOfSpan } = callsOf(trace.spans);
+  const disputed = home && addDisputed(calls, trace, home, query.call, query.under);
   const firstFailure = trace.first_failure ? callOfSpan[trace.first_failure.span] : undefined;
-  const named = callOfSpan[trace.spans.findIndex(({ id }) => id === spanId)];
-  const opening = named ?? firstFailure ?? callOfSpan[trace.root];
+  const named = callOfSpan[trace.spans.findIndex(({ id }) => id === query.span)];
+  const opening = (query.span === query.call ? disputed : undefined) ?? named ?? firstFailure ?? callOfSpan[trace.root];
   const details = h("aside", { class: "card details", "aria-label": "Selected call" }, callDetails(opening, trace));
   const waterfall = new Waterfall(calls, opening, firstFailure, (call) => {
     details.replaceChildren(callDetails(call, trace));
@@ -43,7 +60,12 @@ function drawTrace(trace, spanId) {
     "div",
     { class: "trace", onkeydown: (event) => event.key.length === 1 && waterfall.handleKey(event) },
     stack(
-      heading(trace, calls, waterfall),
+      heading(
+        trace,
+        calls.filter((call) => call !== disputed),
+        waterfall,
+      ),
+      disputed && disputeNotice(disputed),
       failureNotice(trace, () => waterfall.select(firstFailure)),
       gapNotices(trace),
     ),
@@ -71,12 +93,13 @@ function heading(trace, calls, waterfall) {
     {},
     line(
       h("h1", {}, placeName({ ...root, outgoing: root.kind === "client" })),
-      trace.parts[0].reasons.length === 0 ? chip("good", "complete") : chip("warn", "incomplete"),
+      trace.parts[0].reasons.length === 0 ? chip("muted", "complete") : chip("warn", "incomplete"),
+      exactness(trace),
     ),
     h(
       "p",
       { class: "muted" },
-      `${dateTime(trace.start_ms)} · ${duration(root.duration_ns)} · ${sizes} · `,
+      `${dateTime(Number((BigInt(trace.start_ns) + BigInt(root.offset_ns)) / 1_000_000n))} · ${duration(root.duration_ns)} · ${sizes} · `,
       h("code", {}, trace.id),
     ),
   );
@@ -89,16 +112,42 @@ function heading(trace, calls, waterfall) {
   return h("div", { class: "line spread" }, title, actions);
 }
 
+/** @param {Trace} trace */
+function exactness({ confidence }) {
+  if (confidence == null) return chip("muted", "exactness not rated");
+  const drawn = chip(confidence >= SURE_FROM ? "good" : "warn", `${percent(confidence)} likely exact`);
+  return Object.assign(drawn, {
+    title: "The probability that this trace has all its own calls, and none of another request's",
+  });
+}
+
+/** @param {Call} call */
+function disputeNotice({ first, dispute }) {
+  const home = h("a", { href: linkTo(`trace/${dispute?.home.id}`, { span: first.id }) }, "the likelier request");
+  const chances = `. It is ${percent(dispute?.chance)} likely to belong here, and ${percent(first.confidence)} there.`;
+  return notice("warn", "Disputed:", `the marked call, ${first.method}, is linked to `, home, chances);
+}
+
 /** @param {Trace} trace @param {() => void} show */
 function failureNotice({ first_failure: first }, show) {
   if (!first) return null;
-  const place = h("button", { class: "link", id: "culprit", onclick: show }, placeName(first.place));
+  const { place, callee, address, culprit, confidence } = first;
+  const isSure = confidence >= SURE_FROM;
   return notice(
-    "bad",
-    "First failure:",
-    place,
+    isSure ? "bad" : "warn",
+    isSure ? "First failure:" : "Possible first failure:",
+    h("button", { class: "link", id: "culprit", onclick: show }, placeName(place)),
+    address && `, to ${callee ? `${callee} at ` : ""}${address}`,
     `. ${first.explanation} `,
-    toned("muted", `The links down to it are ${percent(first.confidence)} sure.`),
+    culprit && [
+      `The traffic of that time ${culprit.sure ? "points" : "may point"} to `,
+      h("strong", {}, culprit.place.service),
+      `: it ${culprit.explanation}. `,
+    ],
+    toned(
+      isSure ? "muted" : "warn",
+      `${percent(confidence)} sure that the links down to it are right, and that no failed call is missing.`,
+    ),
   );
 }
 

@@ -2,14 +2,15 @@
 
 import { h, isTyping } from "../dom.js";
 import { endOf, hasFailed, isUnsure, unfolded } from "./calls.js";
-import { axis, callRow } from "./row.js";
+import { axis, callRow, rowId } from "./row.js";
 
 /** @typedef {import("./calls.js").Call} Call */
 
 const ROW_PX = 26;
 const SPARE_ROWS = 4;
 const INDENT_PX = 14;
-const INDENT_PX_MAX = 170;
+/** Of the waterfall's width. */
+const INDENT_SHARE_MAX = 0.12;
 
 export class Waterfall {
   #rows = h("div", { class: "rows" });
@@ -125,10 +126,13 @@ export class Waterfall {
   }
 
   #draw() {
-    const { scrollTop, clientHeight } = this.#scroller;
+    const { scrollTop, clientHeight, clientWidth } = this.#scroller;
     const first = Math.max(0, Math.floor(scrollTop / ROW_PX) - SPARE_ROWS);
     const inSight = this.#shown.slice(first, Math.ceil((scrollTop + clientHeight) / ROW_PX) + SPARE_ROWS);
-    const indentPx = indentation(inSight.map(({ depth }) => depth));
+    const indentPx = indentation(
+      inSight.map(({ depth }) => depth),
+      INDENT_SHARE_MAX * clientWidth,
+    );
     const rows = inSight.map((call) =>
       callRow(call, {
         extent: this.#extent,
@@ -140,15 +144,15 @@ export class Waterfall {
     this.#rows.style.paddingTop = `${first * ROW_PX}px`;
     this.#rows.replaceChildren(...rows);
     this.#axis.replaceChildren(...axis(this.#extent));
-    this.#scroller.setAttribute("aria-activedescendant", `span-${this.#selected.first.id}`);
+    this.#scroller.setAttribute("aria-activedescendant", rowId(this.#selected));
   }
 }
 
-/** A deep tree is indented from the shallowest row in sight, and more tightly, so names stay readable. @param {number[]} depths */
-function indentation(depths) {
+/** A deep tree is indented from the shallowest row in sight, and more tightly, so names stay readable. @param {number[]} depths @param {number} roomPx */
+function indentation(depths, roomPx) {
   const deepest = Math.max(...depths);
-  const base = deepest * INDENT_PX > INDENT_PX_MAX ? Math.min(...depths) : 0;
-  const stepPx = Math.min(INDENT_PX, INDENT_PX_MAX / (deepest - base));
+  const base = deepest * INDENT_PX > roomPx ? Math.min(...depths) : 0;
+  const stepPx = Math.min(INDENT_PX, roomPx / Math.max(1, deepest - base));
   return (/** @type {number} */ depth) => (depth - base) * stepPx;
 }
 

@@ -42,10 +42,14 @@ export function notice(tone, lead, ...children) {
   return h("div", { class: `notice ${tone}`, role: "note" }, h("strong", {}, lead), " ", h("span", {}, ...children));
 }
 
-/** A view's conclusion, in one sentence. @param {Tone} tone @param {Child} headline @param {Child} detail @param {Child[]} actions */
-export function verdict(tone, headline, detail, ...actions) {
-  const text = h("div", {}, h("h1", {}, headline), h("p", {}, detail));
-  return h("section", { class: `verdict ${tone}` }, text, ...actions);
+/**
+ * A view's conclusion, in one sentence.
+ * @param {{ tone: Tone, label: string, isSure?: boolean }} look The label says in words what the colour does.
+ * @param {Child} headline @param {Child} detail @param {Child[]} actions
+ */
+export function verdict({ tone, label, isSure = true }, headline, detail, ...actions) {
+  const text = h("div", {}, h("small", {}, label), h("h1", {}, headline), h("p", {}, detail));
+  return h("section", { class: `verdict ${tone} ${isSure ? "" : "unsure"}` }, text, ...actions);
 }
 
 /** @param {{ label: string, value: string, note?: string | false, tone?: Tone }[]} figures */

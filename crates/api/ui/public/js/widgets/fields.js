@@ -43,26 +43,40 @@ export function serviceField(label, name, query) {
  */
 export function operationFields([serviceLabel, methodLabel], prefix, query) {
   const service = serviceField(serviceLabel, `${prefix}service`, query);
-  const chosen = () => /** @type {HTMLInputElement} */ (service.control).value;
+  const chosen = () => /** @type {HTMLInputElement} */ (service.control).value.trim();
   return [
     service,
     suggesting(textField(methodLabel, `${prefix}method`, query), () => get("methods", { service: chosen() })),
   ];
 }
 
-/** Puts its fields into the address. @param {string} action @param {import("../dom.js").Child[]} fields */
+/** `203.0.113.7:443` and `[2001:db8::1]:443` without their ports. @param {string} text */
+function withoutPort(text) {
+  const [, v6, v4] = text.match(/^\[(.+)\](?::\d+)?$|^([\d.]+):\d+$/) ?? [];
+  return v6 ?? v4 ?? text;
+}
+
+/** Goes to this view with the filters as they are typed, and these changes. @param {import("../address.js").Parameters} changes */
+export function applyFilters(changes = {}) {
+  const form = /** @type {HTMLFormElement | null} */ (document.querySelector("main form"));
+  const typed = [...new FormData(form ?? undefined)].map(([name, value]) => {
+    const text = String(value).trim();
+    return [name, name === "client" ? withoutPort(text) : text];
+  });
+  go(linkWith({ ...Object.fromEntries(typed), ...changes }));
+}
+
+/** A view has at most one. @param {string} action @param {import("../dom.js").Child[]} fields */
 export function filterForm(action, ...fields) {
-  const form = h(
+  /** @param {Event} event */
+  function onsubmit(event) {
+    event.preventDefault();
+    applyFilters();
+  }
+  return h(
     "form",
-    { class: fields.flat().length > INLINE_FIELDS_MAX ? "fields" : "line inline" },
+    { class: fields.flat().length > INLINE_FIELDS_MAX ? "fields" : "line inline", onsubmit },
     ...fields,
     h("div", {}, h("button", { class: "primary" }, action)),
   );
-  form.addEventListener("submit", (event) => {
-    event.preventDefault();
-    const link = linkWith(Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value)])));
-    if (link === location.hash) dispatchEvent(new HashChangeEvent("hashchange"));
-    else go(link);
-  });
-  return form;
 }

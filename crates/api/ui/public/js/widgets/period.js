@@ -1,7 +1,8 @@
-import { fixedPeriod, go, linkWith } from "../address.js";
+import { fixedPeriod } from "../address.js";
 import { h } from "../dom.js";
 import { dateTime, period } from "../format.js";
 import { stack } from "./blocks.js";
+import { applyFilters } from "./fields.js";
 
 const RECENT = new Map([
   ["30s", "Last 30 seconds"],
@@ -13,10 +14,22 @@ const RECENT = new Map([
   ["24h", "Last 24 hours"],
 ]);
 const CHOOSE = "choose";
+/** Slow requests and late agents still add to a period for a while after its end. */
+const SETTLED_AFTER_MS = 120_000;
+
+/** Not a number for a time such as `15m`, which moves with the clock. @param {string | undefined} time */
+function fixedMs(time = "") {
+  // Unix time in any unit from seconds to nanoseconds.
+  if (/^\d{10,}$/.test(time)) return Number(time.padEnd(13, "0").slice(0, 13));
+  return /^\d{4}-/.test(time) ? Date.parse(time) : Number.NaN;
+}
+
+/** Whether nothing more will happen in the period. @param {import("../address.js").Address["query"]} query */
+export const isOver = ({ until }) => fixedMs(until) < Date.now() - SETTLED_AFTER_MS;
 
 /** @param {import("../address.js").Address["query"]} query @param {string} defaultSince */
 export function periodPicker({ since, until }, defaultSince) {
-  const [since_ms, until_ms] = [since, until].map((time) => (time?.includes("T") ? Date.parse(time) : Number.NaN));
+  const [since_ms, until_ms] = [fixedMs(since), fixedMs(until)];
   const chosen = since ?? defaultSince;
   const label = since_ms && until_ms ? period({ since_ms, until_ms }) : `${chosen} to ${until ?? "now"}`;
   const isRecent = !until && RECENT.has(chosen);
@@ -34,7 +47,7 @@ export function periodPicker({ since, until }, defaultSince) {
   );
   const shownIndex = select.selectedIndex;
   select.addEventListener("change", () => {
-    if (select.value !== CHOOSE) return go(linkWith({ since: select.value, until: null }));
+    if (select.value !== CHOOSE) return applyFilters({ since: select.value, until: null });
     select.selectedIndex = shownIndex;
     form.showPopover();
   });
@@ -55,7 +68,9 @@ function periodForm(sinceMs, untilMs) {
   /** @param {Event} event */
   const submit = (event) => {
     event.preventDefault();
-    go(linkWith(fixedPeriod(Date.parse(from.value), Date.parse(to.value))));
+    // Two times mean the period between them, in either order. One time means that second.
+    const [earlier, later] = [from, to].map(({ value }) => Date.parse(value)).sort((a, b) => a - b);
+    applyFilters(fixedPeriod(earlier, Math.max(later, earlier + 1000)));
   };
   const fields = stack(
     h("label", {}, "From", from),

@@ -1,8 +1,9 @@
 // The frame of every chart over time: axes, a read-out under the pointer, and dragging to choose a period.
 
-import { fixedPeriod, go, linkWith } from "../address.js";
+import { fixedPeriod } from "../address.js";
 import { h, percentOf } from "../dom.js";
 import { clock } from "../format.js";
+import { applyFilters } from "./fields.js";
 
 /** @typedef {import("schema").Period} Period */
 /** @typedef {{ ticks: number[], share: (value: number) => number }} Scale */
@@ -86,21 +87,25 @@ function followPointer(area, period, readOut) {
     dragStart = covered(event).at;
     area.setPointerCapture(event.pointerId);
   });
-  area.addEventListener("pointermove", (event) => {
+  /** @param {PointerEvent} event */
+  function point(event) {
     const { at, from, to } = covered(event);
     Object.assign(brush.style, { left: percentOf(from), width: percentOf(to - from) });
     Object.assign(tip.style, { left: percentOf(at), translate: at > 0.5 ? "calc(-100% - 10px)" : "10px" });
     tip.replaceChildren(...(readOut?.(at) ?? []));
     brush.hidden = false;
     tip.hidden = !readOut;
-  });
+  }
+  area.addEventListener("pointermove", point);
+  // A refreshed chart appears under a pointer that has not moved.
+  area.addEventListener("pointerenter", point);
   area.addEventListener("pointerup", (event) => {
     const { from, to } = covered(event);
     dragStart = null;
     const seconds = (/** @type {number} */ share) =>
       (period.since_ms + share * (period.until_ms - period.since_ms)) / 1000;
     if (to - from > DRAG_SHARE_MIN)
-      go(linkWith(fixedPeriod(Math.floor(seconds(from)) * 1000, Math.ceil(seconds(to)) * 1000)));
+      applyFilters(fixedPeriod(Math.floor(seconds(from)) * 1000, Math.ceil(seconds(to)) * 1000));
   });
   area.addEventListener("pointerleave", () => {
     brush.hidden = true;

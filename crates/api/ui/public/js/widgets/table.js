@@ -7,6 +7,7 @@ import { count } from "../format.js";
  * @property {string} title
  * @property {(row: Row) => import("../dom.js").Child} cell
  * @property {(row: Row) => number | string} [sortBy]
+ * @property {{ isChosen: boolean, choose: () => void }} [order] Instead of `sortBy`, if the server holds more rows.
  * @property {boolean} [numeric]
  * @property {string} [help]
  */
@@ -50,16 +51,18 @@ export function table(name, rows, columns, firstRows = 10) {
   }
 
   /** @param {Column<Row>} column @param {number} index */
-  function heading({ title, numeric = false, sortBy, help }, index) {
+  function heading({ title, numeric = false, sortBy, order, help }, index) {
     const isSorted = index === arrangement.column;
     const sort = () => {
       Object.assign(arrangement, { column: index, descending: isSorted ? !arrangement.descending : numeric });
       draw();
       frame.querySelectorAll("th")[index].querySelector("button")?.focus();
     };
-    const order = isSorted && (arrangement.descending ? "descending" : "ascending");
-    const label = sortBy ? h("button", { onclick: sort }, title) : title;
-    return h("th", { scope: "col", class: numeric && "number", title: help, "aria-sort": order }, label);
+    const direction = order?.isChosen
+      ? "descending"
+      : isSorted && (arrangement.descending ? "descending" : "ascending");
+    const label = sortBy || order ? h("button", { onclick: order?.choose ?? sort }, title) : title;
+    return h("th", { scope: "col", class: numeric && "number", title: help, "aria-sort": direction }, label);
   }
 
   function showMore() {

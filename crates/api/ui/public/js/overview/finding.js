@@ -1,0 +1,36 @@
+// The headline, which looks no surer than it is.
+
+import { linkTo } from "../address.js";
+import { h } from "../dom.js";
+import { verdict } from "../widgets/blocks.js";
+
+/** @param {import("schema").Overview} overview */
+export function findingBanner({ finding, coverage }) {
+  const { mood, place, headline, detail, sure, rivals, example } = finding;
+  if (mood === "unknown") return verdict({ tone: "warn", label: "No all-clear", isSure: false }, headline, detail);
+  if (!place) {
+    const isPartial = coverage.partial_because.length > 0;
+    return isPartial
+      ? verdict({ tone: "muted", label: "As far as can be seen", isSure: false }, headline, detail)
+      : verdict({ tone: "good", label: "All clear" }, headline, detail);
+  }
+  const onMap = linkTo("map", { service: nearestService(place, finding.through) });
+  const others = rivals.length > 0 && ` It may also be ${[...new Set(rivals)].join(" or ")}.`;
+  const trouble = mood === "slow" ? "Slow" : "Failing";
+  const open = `Open a ${mood === "slow" ? "slow" : "failed"} request`;
+  return verdict(
+    { tone: mood === "slow" ? "warn" : "bad", label: sure ? trouble : `${trouble}, cause not certain`, isSure: sure },
+    [h("strong", { id: "culprit" }, place.service), " ", headline],
+    [detail, others],
+    example && h("a", { class: "button primary", href: linkTo(`trace/${example}`) }, open),
+    h("a", { class: "button", href: onMap }, "Show on the map"),
+  );
+}
+
+/**
+ * A callee that no agent has seen is named by its address or its caller, and is not on the map. Its caller is.
+ * @param {import("schema").Place} place @param {string[]} through
+ */
+function nearestService({ service }, through) {
+  return /:\d+$|^a callee of /.test(service) ? (through.at(-1) ?? "") : service;
+}
