@@ -305,12 +305,18 @@ impl Conversation {
         }
     }
 
-    /// The client's spans end now. The server's go on, as the server may still answer.
+    /// The client's spans end now. The server's go on, as the server may still answer, but a stream is over once
+    /// nobody listens.
     fn give_up(&mut self, now_ns: i64, findings: &mut Findings) {
         for call in self.open.iter_mut().filter(|call| call.for_client) {
             let error = call.outcome_if_left(Role::Client, now_ns);
             findings.finished.push(Call { end_ns: Some(now_ns), error, for_server: false, ..*call });
             call.for_client = false;
+            if call.stage == Stage::Streaming && call.for_server {
+                let error = call.outcome_if_left(Role::Server, now_ns);
+                findings.finished.push(Call { end_ns: Some(now_ns), error, ..*call });
+                call.for_server = false;
+            }
         }
     }
 }

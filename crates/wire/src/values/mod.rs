@@ -13,6 +13,8 @@
 mod protobuf;
 mod scanner;
 
+use std::ops::RangeInclusive;
+
 use reqpath_records::{Instance, Kind, MILLISECOND_NS};
 use rustc_hash::FxHashMap;
 
@@ -25,8 +27,11 @@ const BUCKETS: usize = 1 << 17;
 const HOLDERS: usize = 1 << 17;
 const PROCESSES_MAX: usize = 4096;
 
-/// How long a reply of no known request holds its values, from when it came or was last of use.
-const RECENT_MS: u32 = 2000;
+/// A reply of no known request holds its values for twice as long as its process's requests take, within these limits,
+/// from when it came or was last of use.
+const RECENT_MS: RangeInclusive<f32> = 100.0..=2000.0;
+/// How many requests that time is averaged over.
+const AVERAGED_REQUESTS: f32 = 32.0;
 /// A process that has made no calls for this long, or served no requests, is not searched.
 const ACTIVE_MS: u32 = 60_000;
 /// A request's values outlast others that are this much newer, when room is short.
@@ -71,6 +76,7 @@ struct Holder {
     until_ms: u32,
     kind: Kind,
     number: u64,
+    owner: Instance,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -91,11 +97,19 @@ struct Entry {
 #[repr(align(64))]
 struct Bucket([Entry; 2]);
 
-#[derive(Default)]
 struct Process {
     /// Until when it counts as making calls, and as serving requests.
     active_until_ms: [u32; 2],
     requests: u16,
+    recent_ms: f32,
+}
+
+/// What a search needs to know of a process.
+#[derive(Clone, Copy)]
+struct Scope {
+    hash: u64,
+    requests: u16,
+    recent_ms: u32,
 }
 
 struct Vote {
@@ -129,9 +143,9 @@ fn is_after(a_ms: u32, b_ms: u32) -> bool {
 }
 
 impl Holders {
-    fn add(&mut self, call: &Call, kind: Kind) -> u32 {
+    fn add(&mut self, call: &Call, kind: Kind, owner: Instance) -> u32 {
         self.newest = self.newest.checked_add(1).unwrap_or(1);
-        let holder = Holder { serial: self.newest, family: self.newest, until_ms: 0, kind, number: call.number };
+        let holder = Holder { serial: self.newest, family: self.newest, until_ms: 0, kind, number: call.number, owner };
         let index = self.newest as usize % HOLDERS;
         if index >= self.ring.len() {
             self.ring.resize(index + 1, Holder { serial: 0, ..holder });
@@ -155,8 +169,8 @@ impl Holders {
         if entry.holders == [0; 3] { [None; 3] } else { entry.holders.map(|serial| self.living(serial)) }
     }
 
-    fn prolong(&mut self, family: u32) {
-        let until_ms = self.now_ms.wrapping_add(RECENT_MS);
+    fn prolong(&mut self, family: u32, by_ms: u32) {
+        let until_ms = self.now_ms.wrapping_add(by_ms);
         self.get(family).into_iter().for_each(|head| head.until_ms = until_ms);
     }
 }
@@ -177,7 +191,7 @@ impl Values {
         self.holders.now_ms = ((now_ns - *self.first_ns.get_or_insert(now_ns)) / MILLISECOND_NS) as u32;
         let [client, server] = [Role::Client, Role::Server].map(|role| {
             let owner = owners[role as usize].filter(|_| role == Role::Client || sender == Role::Client)?;
-            Some((owner.stable_hash(), self.take_part(call, role, owner)?))
+            self.take_part(call, role, owner)
         });
         if client.is_none() && server.is_none() {
             return;
@@ -186,33 +200,44 @@ impl Values {
         self.found.clear();
         scan(&mut Scanner::new(&mut self.found, &mut call.searched.used[sender as usize]));
         // A rare value's bucket is in no cache. Loads that depend on nothing wait for memory side by side.
-        for (process, _) in client.into_iter().chain(server) {
-            let tags = self.found.iter().map(|value| self.buckets[(value.hash ^ process) as usize % BUCKETS].0[0].tag);
+        for scope in client.into_iter().chain(server) {
+            let tags =
+                self.found.iter().map(|value| self.buckets[(value.hash ^ scope.hash) as usize % BUCKETS].0[0].tag);
             std::hint::black_box(tags.fold(0, |all, tag| all | tag));
         }
         let [as_client, as_server] = call.searched.holders;
         match (sender, client) {
-            (Role::Client, Some((process, _))) => self.vote(call, process),
-            (Role::Server, Some((process, ordinal))) => self.hold(as_client, process, ordinal),
+            (Role::Client, Some(scope)) => self.vote(call, scope),
+            (Role::Server, Some(scope)) => self.hold(as_client, scope),
             (_, None) => {}
         }
-        if let Some((process, ordinal)) = server {
-            self.hold(as_server, process, ordinal);
+        if let Some(scope) = server {
+            self.hold(as_server, scope);
         }
     }
 
     /// The server's side of a call has ended.
     pub fn release(&mut self, call: &Call) {
-        self.holders.get(call.searched.holders[Role::Server as usize]).into_iter().for_each(|holder| holder.serial = 0);
+        let Some(holder) = self.holders.get(call.searched.holders[Role::Server as usize]) else { return };
+        holder.serial = 0;
+        if let Some((process, end_ns)) = self.processes.get_mut(&holder.owner).zip(call.end_ns) {
+            let twice_ms = (2 * (end_ns - call.start_ns) / MILLISECOND_NS) as f32;
+            process.recent_ms +=
+                (twice_ms.clamp(*RECENT_MS.start(), *RECENT_MS.end()) - process.recent_ms) / AVERAGED_REQUESTS;
+        }
     }
 
-    /// Gives the call's side a holder, and the process's count of requests, if that process both serves and calls.
-    fn take_part(&mut self, call: &mut Call, role: Role, owner: Instance) -> Option<u16> {
+    /// Gives the call's side a holder, if its process both serves and calls.
+    fn take_part(&mut self, call: &mut Call, role: Role, owner: Instance) -> Option<Scope> {
         let now_ms = self.holders.now_ms;
         if self.processes.len() >= PROCESSES_MAX {
             self.processes.clear();
         }
-        let process = self.processes.entry(owner).or_insert(Process { active_until_ms: [now_ms; 2], requests: 0 });
+        let process = self.processes.entry(owner).or_insert(Process {
+            active_until_ms: [now_ms; 2],
+            requests: 0,
+            recent_ms: *RECENT_MS.end(),
+        });
         process.active_until_ms[role as usize] = now_ms.wrapping_add(ACTIVE_MS);
         if !process.active_until_ms.iter().all(|until_ms| is_after(*until_ms, now_ms)) {
             return None;
@@ -220,26 +245,26 @@ impl Values {
         if call.searched.holders[role as usize] == 0 {
             process.requests = process.requests.wrapping_add((role == Role::Server).into());
             let kind = if role == Role::Client { Kind::Client } else { Kind::Server };
-            call.searched.holders[role as usize] = self.holders.add(call, kind);
+            call.searched.holders[role as usize] = self.holders.add(call, kind, owner);
         }
-        Some(process.requests)
+        Some(Scope { hash: owner.stable_hash(), requests: process.requests, recent_ms: process.recent_ms as u32 })
     }
 
-    fn hold(&mut self, serial: u32, process: u64, ordinal: u16) {
+    fn hold(&mut self, serial: u32, scope: Scope) {
         let Some(holder) = self.holders.get(serial).copied() else { return };
-        self.holders.prolong(holder.family);
+        self.holders.prolong(holder.family, scope.recent_ms);
         let keep_until_ms =
             self.holders.now_ms.wrapping_add(if holder.kind == Kind::Server { REQUEST_FAVOUR_MS } else { 0 });
         for value in &self.found {
-            let entry = entry(&mut self.buckets, process, value, keep_until_ms);
+            let entry = entry(&mut self.buckets, scope.hash, value, keep_until_ms);
             let living = self.holders.living_of(entry);
             // A reply that repeats its call's value is not where that value came from.
             if entry.user == serial || living.iter().flatten().any(|other| other.family == holder.family) {
                 continue;
             }
-            let is_again = entry.holders != [0; 3] && ordinal.wrapping_sub(entry.ordinal) <= HOT_GAP_REQUESTS;
+            let is_again = entry.holders != [0; 3] && scope.requests.wrapping_sub(entry.ordinal) <= HOT_GAP_REQUESTS;
             entry.heat = if is_again { HEAT_MAX.min(entry.heat + 1) } else { entry.heat / 2 };
-            entry.ordinal = ordinal;
+            entry.ordinal = scope.requests;
             match living.iter().position(Option::is_none) {
                 Some(free) => entry.holders[free] = serial,
                 None => entry.heat = HEAT_MAX,
@@ -247,14 +272,14 @@ impl Values {
         }
     }
 
-    fn vote(&mut self, call: &mut Call, process: u64) {
+    fn vote(&mut self, call: &mut Call, scope: Scope) {
         let (serial, now_ms) = (call.searched.holders[Role::Client as usize], self.holders.now_ms);
         let (voting, votes) = &mut self.votes;
         if std::mem::replace(voting, serial) != serial {
             votes.clear();
         }
         for value in &self.found {
-            let entry = entry(&mut self.buckets, process, value, now_ms);
+            let entry = entry(&mut self.buckets, scope.hash, value, now_ms);
             if std::mem::replace(&mut entry.user, serial) == serial || entry.heat >= HOT {
                 continue;
             }
@@ -282,7 +307,7 @@ impl Values {
         call.shares = winner.map(|holder| Shared { number: holder.number, kind: holder.kind });
         let family = winner.map_or(serial, |holder| holder.family);
         self.holders.get(serial).into_iter().for_each(|own| own.family = family);
-        self.holders.prolong(family);
+        self.holders.prolong(family, scope.recent_ms);
     }
 }
 
