@@ -119,7 +119,9 @@ class Comparison:
         return f"{counts.total()} calls agree with Redis on command and outcome"
 
     def tls(self, log: str) -> str:
-        expect(self.verbs(traffic.TLS), Counter(TLS=traffic.TLS_CALLS), "turns")
+        verbs = self.verbs(traffic.TLS)
+        expect(verbs.pop("unreadable", 0) > 0, True, "a mark for HTTP/2")
+        expect(verbs, Counter(TLS=traffic.TLS_CALLS), "turns")
         expect("3 multiplexed_connections" in log and f":{traffic.TLS} is multiplexed" in log, True, log)
         return f"{traffic.TLS_CALLS} requests gave as many turns, and HTTP/2 inside TLS was reported"
 

@@ -41,6 +41,7 @@ pub struct Call {
     pub(crate) heard_ns: i64,
     /// A stream has delivered data. gRPC gives its status only at the end, so this is its one sign of health.
     pub(crate) has_streamed: bool,
+    pub(crate) is_behind_shifted: bool,
     pub(crate) ticket: Option<Ticket>,
 }
 
@@ -83,6 +84,10 @@ impl Call {
             (Some(false), _) if has_waited => None,
             (outcome, _) => outcome,
         }
+    }
+
+    fn was_received(&self, doubted_ack: Option<u32>) -> bool {
+        doubted_ack.is_none_or(|ack| ack.wrapping_sub(self.seq) as i32 > 0)
     }
 
     pub(crate) fn settle(&mut self, now_ns: i64, quiet_ns: i64) {
@@ -158,6 +163,7 @@ impl Findings {
             stage: Stage::Asked,
             heard_ns: 0,
             has_streamed: false,
+            is_behind_shifted: false,
             ticket: None,
         }
     }
@@ -187,6 +193,8 @@ pub(crate) struct Calls<'a> {
     pub now_ns: i64,
     /// The chunk's acknowledgement number, if requests may have been missed.
     pub doubted_ack: Option<u32>,
+    /// Unseen requests may be ahead in the line, so a response may be for an earlier request than it seems.
+    pub may_be_shifted: bool,
     pub crossed: bool,
     /// The connection was joined midway, and the end that sends requests seemed to be the listening one.
     pub reversed: bool,
@@ -228,7 +236,7 @@ impl Calls<'_> {
     /// which shows up a response to a request that the capture missed.
     pub fn begin_answer(&mut self) -> Option<&mut Call> {
         self.finish_settling();
-        let received = |call: &&mut Call| self.doubted_ack.is_none_or(|ack| ack.wrapping_sub(call.seq) as i32 > 0);
+        let received = |call: &&mut Call| call.was_received(self.doubted_ack);
         let Some(call) = self.open.front_mut().filter(received) else {
             self.findings.losses.stray_responses += 1;
             return None;
@@ -259,11 +267,25 @@ impl Calls<'_> {
     }
 
     pub fn search_in(&mut self, index: usize, role: Role, scan: impl FnOnce(&mut Scanner)) {
-        self.findings.values.search(&mut self.open[index], role, self.owners, self.now_ns, scan);
+        let (call, [client, server]) = (&mut self.open[index], self.owners);
+        let owners = [client.filter(|_| call.for_client), server.filter(|_| call.for_server)];
+        self.findings.values.search(call, role, owners, self.now_ns, scan);
     }
 
+    /// A shift ends when the server has answered all that it has received. Until then no call's response is known.
     pub fn finish_answer(&mut self) {
-        if self.answering().is_some() {
+        if self.answering().is_none() {
+            return;
+        }
+        if !self.may_be_shifted {
+            return self.finish(0);
+        }
+        self.may_be_shifted = self.open.get(1).is_some_and(|next| next.was_received(self.doubted_ack));
+        if self.may_be_shifted || self.open[0].is_behind_shifted {
+            self.open.get_mut(1).into_iter().for_each(|next| next.is_behind_shifted = self.may_be_shifted);
+            self.findings.losses.stray_responses += 1;
+            self.findings.finished.extend(self.open.pop_front().map(|call| Call { status: 0, error: None, ..call }));
+        } else {
             self.finish(0);
         }
     }
@@ -318,7 +340,13 @@ impl Calls<'_> {
 
     /// Forgets what turned out to be no call, if it is too new to have been in a batch.
     pub fn take_back(&mut self, is_false: impl Fn(&Call) -> bool) {
-        self.open.retain(|call| !is_false(call) || call.start_ns < self.findings.reported_ns);
+        self.open.retain(|call| {
+            let is_kept = !is_false(call) || call.start_ns < self.findings.reported_ns;
+            if !is_kept {
+                self.findings.values.release(call);
+            }
+            is_kept
+        });
     }
 
     pub fn count_unparsed(&mut self, bytes: u64) {

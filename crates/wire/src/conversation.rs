@@ -60,6 +60,7 @@ pub struct Conversation {
     /// No byte has been passed over, so both directions stand at the start of a message.
     at_start: bool,
     reversed: bool,
+    may_be_shifted: bool,
     client_left: bool,
     unreadable: bool,
     last_speaker: Option<Side>,
@@ -81,6 +82,7 @@ impl Conversation {
             whole,
             at_start,
             reversed: false,
+            may_be_shifted: false,
             client_left: false,
             unreadable: false,
             last_speaker: None,
@@ -186,6 +188,8 @@ impl Conversation {
         findings.finished.extend(self.open.drain(..));
         self.whole &= self.at_start;
         self.unreadable = false;
+        // One that has been silent since before the first report has no pipeline under way.
+        self.may_be_shifted = !self.whole && findings.reported_ns == 0;
         self.reversed = std::mem::replace(&mut self.client, client) != client && !self.whole;
         let framers = [client, client.other()].map(|side| Framer::new(self.at_start || side == from));
         self.state = State::Reading { protocol, framers };
@@ -202,6 +206,7 @@ impl Conversation {
         calls.doubted_ack = (!self.whole).then_some(chunk.ack);
         calls.owners = [self.client, self.client.other()].map(|side| self.owners[side as usize]);
         (calls.crossed, calls.reversed) = (chunk.crossed, self.reversed);
+        calls.may_be_shifted = self.may_be_shifted;
         let mut rest: &[u8] = &[];
         match &mut self.state {
             State::Sniffing { unknown, .. } if !self.unreadable => {
@@ -212,7 +217,7 @@ impl Conversation {
             }
             State::Sniffing { .. } | State::Ignoring => calls.count_unparsed(chunk.wire_bytes()),
         }
-        self.at_start = false;
+        (self.at_start, self.may_be_shifted) = (false, calls.may_be_shifted);
         if let Some(call) = calls.answering().filter(|_| role == Role::Server) {
             call.heard_ns = chunk.time_ns;
         }
@@ -335,6 +340,7 @@ fn calls_at<'a>(
         owners: [None; 2],
         now_ns,
         doubted_ack: None,
+        may_be_shifted: false,
         crossed: false,
         reversed: false,
         handover: None,

@@ -163,6 +163,7 @@ impl Framer {
 
     fn lose(&mut self, protocol: &mut dyn Protocol, role: Role, chunk: &Chunk, calls: &mut Calls) {
         *self = Framer::new(false);
+        calls.may_be_shifted |= !chunk.seen;
         protocol.lose(role, chunk.seen, calls);
     }
 }

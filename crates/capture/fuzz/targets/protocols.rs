@@ -18,6 +18,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let [choice, rest @ ..] = input else { return };
     let (mut rest, mut findings) = (rest, Findings::default());
     let mut conversation = Conversation::new(Side::First, ["10.0.0.1:40000", "10.0.0.2:80"].map(|end| end.parse().unwrap()), choice & 0x80 == 0);
+    let owner = Some(reqpath_records::Instance::named("host", "service", "instance"));
+    conversation.set_owners(owner, owner);
     let (side, bytes) = OPENINGS[usize::from(*choice) % OPENINGS.len()];
     let mut chunk = Chunk { bytes, missing: 0, seen: true, seq: 0, ack: 1 << 20, crossed: false, time_ns: 0 };
     conversation.feed(side, &chunk, &mut findings);
@@ -36,7 +38,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     assert!(findings.finished.is_sorted_by(|a, b| a.number < b.number), "a call ended twice");
     for name in findings.finished.iter().map(|call| call.method.as_str()) {
         assert!(
-            name.len() <= 300 && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b" /{}._-".contains(&byte))
+            name.len() <= 300 && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b" /{}._-:".contains(&byte))
         );
     }
 });

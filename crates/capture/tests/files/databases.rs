@@ -202,3 +202,13 @@ fn a_mysql_refusal_in_place_of_the_greeting_is_a_failed_login() {
     // The same packet also tells an idle client that it has timed out.
     assert_eq!(Recording::midway().answer(&refusal).read().calls(), [""; 0]);
 }
+
+#[test]
+fn a_pipeline_joined_midway_claims_no_reply_until_it_has_run_empty() {
+    let batch = [redis(&["GET", "a"]), redis(&["INCR", "a"])].concat();
+    let mut recording = Recording::midway();
+    recording.ask(&batch).answer("-ERR for an unseen command\r\n").answer("$-1\r\n").answer(":1\r\n");
+    let found = recording.ask(&batch).answer("$-1\r\n-ERR\r\n").read();
+    assert_eq!(found.calls(), ["GET 0 endless", "INCR 0 endless", "GET 0 ok", "INCR 0 failed"]);
+    assert_eq!(found.unseen("stray_responses"), 3);
+}

@@ -1,8 +1,10 @@
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use reqpath_records::Kind;
 
 use crate::databases::{mysql, postgres, redis};
 use crate::http2::{Encoder, PREFACE, frame};
-use crate::recording::{Connection, OK, Recording, get};
+use crate::recording::{Connection, Flag, OK, Recording, SERVER, get};
 
 /// One process that serves on port 80 and calls others.
 struct Process {
@@ -172,4 +174,19 @@ fn another_process_shares_nothing() {
     process.connect("198.18.0.1", "198.18.0.3:9000").ask(get("/items/4711"));
     process.call(get("/stock/4711"), OK);
     assert_eq!(process.shares(), ["-"]);
+}
+
+#[test]
+fn damaged_messages_point_only_to_spans_that_exist() {
+    let (mut process, mut random) = (Process::new(), SmallRng::seed_from_u64(5));
+    for message in spellings().iter().cycle().take(3000) {
+        let mut damaged = || {
+            Vec::from_iter(message.iter().map(|byte| if random.random_ratio(1, 25) { random.random() } else { *byte }))
+        };
+        let request = process.request(damaged());
+        process.call(damaged(), damaged());
+        process.finish(request);
+        process.recording.send(SERVER, Flag::Reset, b"").wait_ms(5000);
+    }
+    assert!(process.shares().len() > 1000);
 }
