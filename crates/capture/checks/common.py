@@ -1,5 +1,6 @@
 """What the agent's checks share. They run in the shop's sandbox, and capture only on its hosts."""
 
+import ctypes
 import json
 import os
 import sys
@@ -10,6 +11,7 @@ from typing import Any
 
 from harness.sandbox import Host, Process
 
+CLONE_NEWNET = 0x40000000
 Span = dict[str, Any]
 REQPATH = Path(os.environ.get("REQPATH", "target/release/reqpath")).resolve()
 
@@ -23,6 +25,12 @@ def start_nginx(host: Host, port: int, servers: str, workers: int = 1) -> Proces
     main = f"daemon off; pid {config}.pid; worker_processes {workers}; events {{ worker_connections 4096; }}"
     config.write_text(f"{main} http {{ access_log off; keepalive_requests 1000000; {servers} }}")
     return host.serve(f"nginx-{host.name}", port, "nginx", "-e", "stderr", "-c", config)
+
+
+def become_the_machine(host: Host) -> None:
+    """It becomes the sandbox's first namespace, which makes the other hosts its containers."""
+    with open(f"/run/netns/{host.name}") as namespace:
+        expect(ctypes.CDLL(None).setns(namespace.fileno(), CLONE_NEWNET), 0, "setns")
 
 
 def expect(found: object, wanted: object, what: str) -> None:

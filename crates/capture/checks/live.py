@@ -1,6 +1,5 @@
 """Checks what only a live agent does: finding processes and containers, its scope, and owning up to losses."""
 
-import ctypes
 import json
 import shutil
 import signal
@@ -11,11 +10,10 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from common import REQPATH, expect, read_spans, run_all, start_nginx
+from common import REQPATH, become_the_machine, expect, read_spans, run_all, start_nginx
 from harness import sandbox
 from harness.sandbox import Host, Process, Word, wait_for
 
-CLONE_NEWNET = 0x40000000
 SITE = 'server { listen 8000; location / { return 200 "ok"; } }'
 FETCH = "import sys, time, urllib.request as u; [(u.urlopen(sys.argv[1]).read(), time.sleep(0.3)) for _ in range(3)]"
 
@@ -140,10 +138,8 @@ def a_killed_agent_loses_nothing_uncounted(folder: Path) -> None:
 
 
 def containers_behind_a_virtual_address(hosts: dict[str, Host]) -> None:
-    """The switch becomes the sandbox's first namespace, which makes the other hosts its containers."""
     machine = hosts[sandbox.SWITCH]
-    with open(f"/run/netns/{machine.name}") as namespace:
-        expect(ctypes.CDLL(None).setns(namespace.fileno(), CLONE_NEWNET), 0, "setns")
+    become_the_machine(machine)
     machine.ip("address add 198.18.0.254/24 dev bridge0")
     machine.run("sysctl", "net.ipv4.ip_forward=1")
     hosts["client"].ip("route add 198.19.0.1 via 198.18.0.254")

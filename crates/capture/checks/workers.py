@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
-from common import REQPATH, Span, expect, read_spans, run_all, start_nginx
+from common import REQPATH, Span, become_the_machine, expect, read_spans, run_all, start_nginx
 from harness import sandbox
 from harness.sandbox import Host, Word
 
@@ -54,19 +54,19 @@ with futures.ThreadPoolExecutor(8) as pool:
 """
 
 
-def capture(hosts: dict[str, Host], *commands: Sequence[Word]) -> list[Span]:
+def capture(hosts: dict[str, Host], watched: str, *commands: Sequence[Word]) -> list[Span]:
     host, spans = hosts["app"], hosts["app"].folder / "spans.jsonl"
     servers = [host.serve("app", 8000, *command, cwd=host.folder) for command in commands]
     try:
         hosts["users"].run(sys.executable, "-c", USERS, 40)
-        agent = host.start_agent(REQPATH, "--out", spans)
+        agent = hosts[watched].start_agent(REQPATH, "--out", spans)
         hosts["users"].run(sys.executable, "-c", USERS, REQUESTS)
         agent.stop()
     finally:
         for server in servers:
             server.stop()
         sandbox.wait_for("the workers to end", lambda: not host.run("ss", "-Hltn"))
-    return read_spans(spans)
+    return [span for span in read_spans(spans) if span["local"].startswith("198.18.0.2:")]
 
 
 def body_bytes(span: Span) -> int:
@@ -74,8 +74,8 @@ def body_bytes(span: Span) -> int:
     return int(span["req_bytes" if span["kind"] == "client" else "resp_bytes"])
 
 
-def one_instance(hosts: dict[str, Host], name: str, *command: Word) -> str:
-    spans = capture(hosts, command)
+def one_instance(hosts: dict[str, Host], name: str, *command: Word, watched: str = "app") -> str:
+    spans = capture(hosts, watched, command)
     expected = Counter({f"{name}-1 {kind}": REQUESTS for kind in ("server", "client")})
     expect(Counter(f"{span['instance']} {span['kind']}" for span in spans), expected, "spans")
     marked = [span for span in spans if "thread" in span]
@@ -88,7 +88,7 @@ def one_instance(hosts: dict[str, Host], name: str, *command: Word) -> str:
 
 
 def processes_that_share_a_port(hosts: dict[str, Host]) -> None:
-    spans = capture(hosts, *[[sys.executable, "orders.py"] for _ in range(3)])
+    spans = capture(hosts, "app", *[[sys.executable, "orders.py"] for _ in range(3)])
     sizes = Counter((span["kind"], span["instance"], body_bytes(span)) for span in spans)
     expect(len(sizes), 6, f"three instances, each with one process's requests and calls, in {sizes}")
 
@@ -133,6 +133,11 @@ def a_dead_callee(hosts: dict[str, Host]) -> None:
     expect(found, Counter({"cart-1 client 65001": 5, "nginx-1 server 65001": 1}), json.dumps(found))
 
 
+def in_a_container(hosts: dict[str, Host], *command: Word) -> str:
+    become_the_machine(hosts[sandbox.SWITCH])
+    return one_instance(hosts, "orders", *command, watched=sandbox.SWITCH)
+
+
 def main() -> None:
     sandbox.enter()
     folder = sandbox.make_folder()
@@ -160,6 +165,7 @@ def main() -> None:
         "nginx": lambda: nginx_workers(hosts),
         "processes that share a port": lambda: processes_that_share_a_port(hosts),
         "a dead callee": lambda: a_dead_callee(hosts),
+        "gunicorn in a container": lambda: in_a_container(hosts, *gunicorn),
     })  # fmt: skip
 
 

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use reqpath_records::Endpoint;
@@ -38,17 +39,28 @@ const STAND_INS: [&str; 16] = [
     "catatonit",
 ];
 
+const CAP_SYS_ADMIN: u32 = 21;
+
+#[derive(Clone)]
+pub(super) struct Container {
+    pub program: Program,
+    pub founder: i32,
+    /// Only if it has workers to tell apart.
+    sockets: Option<Arc<Sockets>>,
+}
+
 pub(super) struct Census {
     pub sockets: Sockets,
     pub programs: Programs,
     /// Of the watched namespace itself, in order.
     pub addresses: Vec<IpAddr>,
-    pub containers: BTreeMap<IpAddr, Program>,
+    pub containers: BTreeMap<IpAddr, Container>,
     /// The only program of the watched namespace, if it has but one.
     pub sole_program: Option<Program>,
     network: Option<u64>,
     /// Only the agent of the machine's first namespace speaks for the others.
     pub adopts_containers: bool,
+    pub enters_containers: bool,
     /// The processes of the watched namespace. The last to be found holding a socket stands first.
     pids: Vec<i32>,
     holders: Holders,
@@ -58,6 +70,7 @@ pub(super) struct Census {
 impl Census {
     pub fn new(options: &Options) -> io::Result<Self> {
         let network = processes::network_of("thread-self");
+        let adopts_containers = network.is_some() && network == processes::network_of(1);
         let mut census = Census {
             sockets: Sockets::open()?,
             sole_program: None,
@@ -65,7 +78,8 @@ impl Census {
             addresses: Vec::new(),
             containers: BTreeMap::new(),
             network,
-            adopts_containers: network.is_some() && network == processes::network_of(1),
+            adopts_containers,
+            enters_containers: adopts_containers && processes::has_capability(CAP_SYS_ADMIN),
             pids: Vec::new(),
             holders: Holders::default(),
             counted_at: Instant::now(),
@@ -80,6 +94,21 @@ impl Census {
 
     pub fn is_own_address(&self, address: IpAddr) -> bool {
         address.is_loopback() || self.addresses.binary_search(&address).is_ok()
+    }
+
+    /// Whether the sockets at this address can be looked up.
+    pub fn can_see(&self, address: IpAddr) -> bool {
+        self.is_own_address(address)
+            || self.containers.get(&address).is_some_and(|container| container.sockets.is_some())
+    }
+
+    pub fn container(&self, end: Endpoint) -> Option<&Container> {
+        self.containers.get(&end.ip()).filter(|_| !self.is_own_address(end.ip()))
+    }
+
+    pub fn connection(&self, local: Endpoint, remote: Endpoint) -> Found {
+        let sockets = self.container(local).map_or(Some(&self.sockets), |container| container.sockets.as_deref());
+        sockets.map_or(Found::Gone, |sockets| sockets.connection(local, remote))
     }
 
     /// `at_once` is for a sign of a new container or address.
@@ -104,8 +133,11 @@ impl Census {
         for pids in others.into_values().filter(|_| self.adopts_containers) {
             let Some(pid) = main_process(&pids) else { continue };
             let addresses = processes::addresses_of(pid);
-            if let Some(member) = self.programs.of(pid, &addresses, true) {
-                self.containers.extend(addresses.into_iter().map(|address| (address, member.program)));
+            if let Some(Member { program, founder, .. }) = self.programs.of(pid, &addresses, true) {
+                let has_workers = self.enters_containers && processes::descendants(founder).next().is_some();
+                let sockets = has_workers.then(|| Sockets::open_beside(pid).ok()).flatten().map(Arc::new);
+                let container = Container { program, founder, sockets };
+                self.containers.extend(addresses.into_iter().map(|address| (address, container.clone())));
             }
         }
         let members = self.pids.iter().filter(|&&pid| !STAND_INS.contains(&processes::short_name(pid).as_str()));
@@ -129,14 +161,29 @@ impl Census {
         by_network
     }
 
-    pub fn member(&mut self, pid: i32) -> Option<Member> {
+    fn member(&mut self, pid: i32) -> Option<Member> {
         self.programs.of(pid, &self.addresses, false)
+    }
+
+    /// Of a process that holds a socket at this end. All of a container's are one program.
+    pub fn member_at(&mut self, end: Endpoint, pid: i32) -> Option<Member> {
+        match self.container(end) {
+            Some(&Container { program, founder, .. }) => Some(Member { program, pid, founder }),
+            None => self.member(pid),
+        }
     }
 
     /// The process at the local end of a connection, if it can be found while more than `reserve` of the budget is left.
     pub fn holder(&mut self, local: Endpoint, remote: Endpoint, reserve: f64) -> Option<Member> {
-        let Found::Held(inode) = self.sockets.connection(local, remote) else { return None };
-        self.socket_holder(inode, reserve)
+        let Found::Held(inode) = self.connection(local, remote) else { return None };
+        let Some(founder) = self.container(local).map(|container| container.founder) else {
+            return self.socket_holder(inode, reserve);
+        };
+        let may_search = self.budget().share_left() > reserve;
+        let pids = std::iter::once(founder).chain(processes::descendants(founder));
+        let pid =
+            self.holders.known(inode).or_else(|| may_search.then(|| self.holders.search(inode, pids)).flatten())?;
+        self.member_at(local, pid)
     }
 
     pub fn socket_holder(&mut self, inode: u64, reserve: f64) -> Option<Member> {
@@ -162,7 +209,7 @@ impl Census {
     /// Whether a worker's master holds the connection too.
     pub fn founder_holds(&mut self, member: Member, local: Endpoint, remote: Endpoint) -> bool {
         member.worker() != 0 && {
-            let (started, socket) = (thread_time(), self.sockets.connection(local, remote));
+            let (started, socket) = (thread_time(), self.connection(local, remote));
             let holds = processes::sockets(member.founder).any(|(_, inode)| socket == Found::Held(inode));
             self.budget().spend(thread_time() - started);
             holds

@@ -37,24 +37,30 @@ impl Clients {
     }
 
     pub fn see_syn(&mut self, pair: Pair, census: &mut Census) {
-        if let Some(member) = census.holder(pair.client, pair.server, RESERVE) {
+        if !self.dialled.contains_key(&pair)
+            && let Some(member) = census.holder(pair.client, pair.server, RESERVE)
+        {
             remember(&mut self.dialled, pair, member);
-            self.note_caller(pair.server, member);
+            if census.is_own_address(pair.client.ip()) {
+                self.note_caller(pair.server, member);
+            }
         }
     }
 
     pub fn find(&mut self, pair: Pair, opened: bool, census: &mut Census) -> Option<Caller> {
+        let container = census.container(pair.client).map(|container| container.program);
+        let has_guess = container.is_some() || self.callers.contains_key(&pair.server);
         let mut found = self.dialled.remove(&pair);
-        if found.is_none() && (!self.callers.contains_key(&pair.server) || census.budget().share_left() > RESERVE) {
+        if found.is_none() && (!has_guess || census.budget().share_left() > RESERVE) {
             census.budget().spend(LOOK_UP_TIME);
             found = census.holder(pair.client, pair.server, 0.0);
-            found.into_iter().for_each(|member| self.note_caller(pair.server, member));
+            found.into_iter().filter(|_| container.is_none()).for_each(|member| self.note_caller(pair.server, member));
         }
         let Some(member) = found else {
             // A program seldom calls itself, where a command that has gone since may well have.
             let sole = census.sole_program.filter(|_| !opened || !census.is_own_address(pair.server.ip()));
-            let program = self.likely_caller(pair.server).or(sole)?;
-            return Some(Caller { program, worker: 0, is_certain: false });
+            let program = container.or_else(|| self.likely_caller(pair.server)).or(sole)?;
+            return Some(Caller { program, worker: 0, is_certain: container.is_some() });
         };
         // What a master opened before it forked, all its workers hold.
         let is_inherited = pair.syn_seq.is_none() && census.founder_holds(member, pair.client, pair.server);

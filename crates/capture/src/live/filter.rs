@@ -66,12 +66,12 @@ pub(super) fn tcp(interfaces: &[u32]) -> Vec<SockFilter> {
     program
 }
 
-/// The first packet of each handshake that leaves by an interface, or the `answer` to it.
-pub(super) fn outgoing_syn(interfaces: &[u32], answer: bool) -> Vec<SockFilter> {
+/// The first packet of each handshake, or the `answer` to it, as it leaves by an interface.
+pub(super) fn handshake(interfaces: &[u32], answer: bool, incoming_too: bool) -> Vec<SockFilter> {
     let mut program = on_interfaces(interfaces);
     program.extend([
         load_fact(libc::SKF_AD_PKTTYPE),
-        jump(BPF_JEQ, libc::PACKET_OUTGOING as u32, 0, 14),
+        jump(BPF_JEQ, libc::PACKET_OUTGOING as u32, 0, if incoming_too { 0 } else { 14 }),
         load_fact(libc::SKF_AD_PROTOCOL),
         jump(BPF_JEQ, libc::ETH_P_IP as u32, 0, 5),
         load_byte(IPV4_PROTOCOL),

@@ -24,6 +24,7 @@ use nix::sched::{CloneFlags, setns};
 use reqpath_records::{CaptureGap, MILLISECOND_NS};
 use reqpath_wire::{Names, WATERMARK_LAG_NS};
 
+use self::census::Census;
 use self::clock::Restamper;
 pub use self::clock::SteadyClock;
 use self::owners::HostOwners;
@@ -72,10 +73,15 @@ impl Capture {
         };
         let interfaces = scope.interfaces.iter().map(index_of).collect::<Result<Vec<_>>>()?;
         let refused = |cause| explain(cause, "capturing packets", "CAP_NET_RAW");
-        let handshakes = |answer| ring::packet_socket(&filter::outgoing_syn(&interfaces, answer)).map_err(refused);
+        let census = Census::new(options).context("cannot look up sockets")?;
+        let handshakes = |answer| {
+            // A container's packets come in to its host.
+            let filter = filter::handshake(&interfaces, answer, census.enters_containers);
+            ring::packet_socket(&filter).map_err(refused)
+        };
         let (syns, syn_acks) = (handshakes(false)?, handshakes(true)?);
         warn_of_hidden_processes();
-        let owners = HostOwners::start(options, syns, syn_acks).context("cannot look up sockets")?;
+        let owners = HostOwners::start(census, syns, syn_acks).context("cannot watch handshakes")?;
         let tracker = Tracker::new(options, owners, Names::new(&options.rules.routes()), rand::random());
         let ring = Ring::open(&filter::tcp(&interfaces)).map_err(refused)?;
         let now_ns = clock.now_ns();
@@ -176,9 +182,8 @@ fn explain(cause: io::Error, action: &str, capability: &str) -> anyhow::Error {
 }
 
 fn warn_of_hidden_processes() {
-    let held = procfs::process::Process::myself().and_then(|agent| agent.status()).map_or(0, |status| status.capeff);
     for (capability, bit) in [("CAP_SYS_PTRACE", 19), ("CAP_DAC_READ_SEARCH", 2)] {
-        if held >> bit & 1 == 0 {
+        if !processes::has_capability(bit) {
             tracing::warn!("without the capability {capability}, other users' services are all named \"unknown\"");
         }
     }

@@ -20,7 +20,6 @@ use super::holders::{LOOK_UP_TIME, RESERVE};
 use super::programs::Program;
 use super::servers::Servers;
 use super::{remember, ring};
-use crate::Options;
 use crate::identity::{Identity, Owners, Pair};
 use crate::packet::{Link, Packet};
 
@@ -49,9 +48,8 @@ enum Handshake {
 }
 
 impl HostOwners {
-    /// The sockets receive the first and the second packet of each handshake, as they leave.
-    pub fn start(options: &Options, syns: Socket, syn_acks: Socket) -> io::Result<Self> {
-        let mut census = Census::new(options)?;
+    /// The sockets receive the first and the second packet of each handshake.
+    pub fn start(mut census: Census, syns: Socket, syn_acks: Socket) -> io::Result<Self> {
         let clients = Clients::new(&mut census);
         let state =
             Arc::new(Mutex::new(State { census, clients, servers: Servers::default(), guessed_connections: 0 }));
@@ -112,7 +110,7 @@ fn watch_connects(syns: &Socket, state: &Weak<Mutex<State>>) {
         let is_spent = {
             let State { census, clients, .. } = &mut *state.lock();
             census.budget().spend(thread_time() - used + LOOK_UP_TIME);
-            if census.is_own_address(pair.client.ip()) {
+            if census.can_see(pair.client.ip()) {
                 clients.see_syn(pair, census);
             }
             used = thread_time();
@@ -136,7 +134,7 @@ fn watch_accepts(syn_acks: &Socket, state: &Weak<Mutex<State>>) {
         let State { census, servers, .. } = &mut *state.lock();
         servers.holders.budget.spend(thread_time() - used);
         for &pair in &pairs {
-            if census.is_own_address(pair.server.ip()) {
+            if census.can_see(pair.server.ip()) {
                 servers.expect(pair, census);
             }
         }
@@ -160,8 +158,8 @@ impl Identity for HostOwners {
             *guessed_connections += u64::from(!is_certain);
             owners.provisional |= !is_certain;
         };
-        let mut callee = census.containers.get(&pair.server.ip()).copied();
-        if opened && census.is_own_address(pair.server.ip()) {
+        let mut callee = census.container(pair.server).map(|container| container.program);
+        if opened && census.can_see(pair.server.ip()) {
             let served = servers.find(pair, census);
             note_certainty(served.is_some());
             owners.awaits_instance = served.as_ref().is_some_and(|served| served.is_guess);
@@ -170,10 +168,10 @@ impl Identity for HostOwners {
             (owners.server_worker, owners.awaits_worker) = (worker.unwrap_or(0), worker.is_none());
         }
         if !opened {
-            callee = callee.or(servers.former(pair.server));
+            callee = callee.or(servers.former(pair.server).filter(|_| census.is_own_address(pair.server.ip())));
         }
-        let mut caller = census.containers.get(&pair.client.ip()).copied();
-        if census.is_own_address(pair.client.ip()) {
+        let mut caller = census.container(pair.client).map(|container| container.program);
+        if census.can_see(pair.client.ip()) {
             let found = clients.find(pair, opened, census);
             note_certainty(found.as_ref().is_some_and(|found| found.is_certain));
             caller = Some(found.as_ref().map_or(unknown, |found| found.program));

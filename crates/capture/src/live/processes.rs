@@ -23,6 +23,12 @@ pub(super) fn network_of(process: impl std::fmt::Display) -> Option<u64> {
     inode_in(Path::new(&format!("/proc/{process}/ns/net")), "net")
 }
 
+/// By its number in capabilities(7).
+pub(super) fn has_capability(number: u32) -> bool {
+    let status = procfs::process::Process::myself().and_then(|agent| agent.status());
+    status.is_ok_and(|status| status.capeff >> number & 1 == 1)
+}
+
 pub(super) fn lives(pid: i32) -> bool {
     Path::new(&format!("/proc/{pid}/exe")).exists()
 }

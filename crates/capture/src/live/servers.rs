@@ -99,7 +99,7 @@ impl Servers {
 
     fn socket(&mut self, pair: Pair, census: &Census) -> Found {
         self.holders.budget.spend(LOOK_UP_TIME);
-        census.sockets.connection(pair.server, pair.client)
+        census.connection(pair.server, pair.client)
     }
 
     /// A lone master is not searched, as it may hold the connection only to hand it on.
@@ -108,15 +108,19 @@ impl Servers {
         let founders = &listener.founders;
         let equals = founders.iter().copied().filter(|_| founders.len() > 1);
         let pids = equals.chain(founders.iter().flat_map(|&founder| processes::descendants(founder)));
-        let member = census.member(self.holders.known(inode).or_else(|| self.holders.search(inode, pids))?)?;
+        let member =
+            census.member_at(server, self.holders.known(inode).or_else(|| self.holders.search(inode, pids))?)?;
         listener.is_mixed |= std::mem::replace(&mut listener.program, member.program) != member.program;
         Some(member)
     }
 
     fn listener(&mut self, server: Endpoint, census: &mut Census) -> Option<&Listener> {
         if self.listeners.get(&server).is_none_or(|known| known.found_at.elapsed() >= LISTENER_PERIOD) {
-            let inodes = census.sockets.listeners(server);
-            let members: Vec<_> = inodes.iter().filter_map(|&inode| census.socket_holder(inode, 0.0)).collect();
+            let inodes = if census.is_own_address(server.ip()) { census.sockets.listeners(server) } else { Vec::new() };
+            let members: Vec<_> = match census.container(server).map(|container| container.founder) {
+                Some(founder) => census.member_at(server, founder).into_iter().collect(),
+                None => inodes.iter().filter_map(|&inode| census.socket_holder(inode, 0.0)).collect(),
+            };
             let mut founders: Vec<_> = members.iter().map(|member| member.founder).collect();
             founders.sort_unstable();
             founders.dedup();
@@ -140,7 +144,8 @@ impl Servers {
     pub fn expect(&mut self, pair: Pair, census: &mut Census) {
         if self.listener(pair.server, census).is_some_and(|listener| listener.has_workers) {
             let waiting = self.waiting.entry(pair.server).or_default();
-            if waiting.len() < WAITING_MAX {
+            // A packet may be seen on several interfaces.
+            if waiting.len() < WAITING_MAX && waiting.back().is_none_or(|last| last.pair != pair) {
                 waiting.push_back(Waiting { pair, since: Instant::now(), handover: None });
             }
         }
@@ -160,7 +165,7 @@ impl Servers {
         let mut queues = std::mem::take(&mut self.waiting);
         queues.retain(|server, queue| {
             // Connections are accepted in order, so a long backlog costs one look.
-            let has_one_queue = self.listeners.get(server).is_none_or(|listener| listener.inodes.len() == 1);
+            let has_one_queue = self.listeners.get(server).is_none_or(|listener| listener.inodes.len() <= 1);
             let (mut index, mut looks) = (0, if has_one_queue { 1 } else { SHARED_QUEUE_LOOKS });
             while let Some(waiting) = queue.get_mut(index).filter(|_| looks > 0) {
                 match self.follow(waiting, census) {

@@ -1,9 +1,11 @@
 //! Asks the kernel for one TCP socket by its endpoints (see sock_diag(7)). That is a hash look-up, where reading
 //! `/proc/net/tcp` walks the kernel's whole table.
 
+use std::fs::File;
 use std::io::{self, Read};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use nix::sched::{CloneFlags, setns};
 use reqpath_records::Endpoint;
 use socket2::{Domain, Socket, Type};
 
@@ -41,6 +43,14 @@ impl Sockets {
     pub fn open() -> io::Result<Self> {
         let kind = Type::DGRAM.nonblocking();
         Socket::new(Domain::from(libc::AF_NETLINK), kind, Some(libc::NETLINK_SOCK_DIAG.into())).map(Sockets)
+    }
+
+    /// For another process's network namespace, which lives at least as long as this. It needs `CAP_SYS_ADMIN`.
+    pub fn open_beside(pid: i32) -> io::Result<Self> {
+        let namespace = File::open(format!("/proc/{pid}/ns/net"))?;
+        let visit =
+            move || setns(namespace, CloneFlags::CLONE_NEWNET).map_err(io::Error::from).and_then(|()| Self::open());
+        std::thread::Builder::new().spawn(visit)?.join().expect("the visit does not panic")
     }
 
     /// The inode of the socket that would take a connection to this endpoint from a client's port.
