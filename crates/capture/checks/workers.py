@@ -47,6 +47,12 @@ if (cluster.isPrimary) [1, 2, 3].forEach(() => cluster.fork());
 else http.createServer((_, answer) => http.request("http://backend:9000/rows", { method: "POST", headers }, (rows) =>
   rows.resume().on("end", () => setTimeout(() => answer.writeHead(200, headers).end(body), 40))).end(body)).listen(8000);
 """
+# As PM2 does: a primary with a title and no script, whose workers run two apps.
+NODE_MANAGER = """
+const cluster = require("cluster");
+process.title = "manager";
+for (const exec of ["idle.js", "web.js", "web.js"]) cluster.setupPrimary({ exec, execArgv: [] }), cluster.fork();
+"""
 USERS = """
 import concurrent.futures as futures, sys, urllib.request as request
 with futures.ThreadPoolExecutor(8) as pool:
@@ -90,7 +96,8 @@ def one_instance(hosts: dict[str, Host], name: str, *command: Word, watched: str
 def processes_that_share_a_port(hosts: dict[str, Host]) -> None:
     spans = capture(hosts, "app", *[[sys.executable, "orders.py"] for _ in range(3)])
     sizes = Counter((span["kind"], span["instance"], body_bytes(span)) for span in spans)
-    expect(len(sizes), 6, f"three instances, each with one process's requests and calls, in {sizes}")
+    expected = [(kind, f"orders-{number}") for kind in ("client", "server") for number in (1, 2, 3)]
+    expect(sorted(key[:2] for key in sizes), expected, f"one process's requests and calls in each of {sizes}")
 
 
 def nginx_workers(hosts: dict[str, Host]) -> None:
@@ -145,6 +152,7 @@ def main() -> None:
     start_nginx(hosts["backend"], 9000, BACKEND)
     for name, text in [("orders.py", PYTHON_APP), ("checkout.py", PYTHON_APP), ("web.js", NODE_APP)]:
         (folder / name).write_text(text)
+    (folder / "idle.js").write_text("require('net').createServer().listen(8001)")
     gunicorn = (BIN / "gunicorn", "--workers", 4, "--bind", ":8000", "orders:wsgi")
     uvicorn = (
         sys.executable,
@@ -162,6 +170,7 @@ def main() -> None:
         "gunicorn with a backlog": lambda: one_instance(hosts, "orders", *gunicorn),
         "uvicorn": lambda: one_instance(hosts, "checkout", *uvicorn),
         "Node's cluster": lambda: one_instance(hosts, "web", "node", "web.js"),
+        "a manager of Node apps": lambda: one_instance(hosts, "web", "node", "--eval", NODE_MANAGER),
         "nginx": lambda: nginx_workers(hosts),
         "processes that share a port": lambda: processes_that_share_a_port(hosts),
         "a dead callee": lambda: a_dead_callee(hosts),

@@ -77,15 +77,17 @@ impl Programs {
         if let Some(member) = self.by_pid.get(&pid) {
             return Some(*member);
         }
-        let mut named = eldest_copy(Process::new(pid).ok()?);
-        let mut founder = named.pid;
-        if let Some(primary) = cluster_primary(&named).map(eldest_copy) {
-            founder = primary.pid;
+        let process = Process::new(pid).ok()?;
+        let (founder, named) = match cluster_primary(&process).map(eldest_copy) {
             // A manager such as PM2 runs no script of its own, and is the primary of several programs.
-            if facts_of(&primary)?.script().is_some() || facts_of(&named)?.script().is_none() {
-                named = primary;
+            Some(primary) if facts_of(&primary)?.script().is_none() && facts_of(&process)?.script().is_some() => {
+                (primary.pid, process)
             }
-        }
+            primary => {
+                let founder = primary.unwrap_or_else(|| eldest_copy(process));
+                (founder.pid, founder)
+            }
+        };
         let program = match self.by_pid.get(&named.pid) {
             Some(member) => member.program,
             None => self.identify(&named, founder, addresses, has_own_network)?,
@@ -102,7 +104,7 @@ impl Programs {
         has_own_network: bool,
     ) -> Option<Program> {
         let mut facts = facts_of(process)?;
-        if facts.executable_name == "reqpath" || process.pid as u32 == std::process::id() {
+        if facts.executable_name == "reqpath" || process.exe().ok() == std::env::current_exe().ok() {
             return Some(Program::Tracer);
         }
         // A pod on the host's network has the host's name.
