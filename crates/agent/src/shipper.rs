@@ -196,6 +196,7 @@ impl Shipper {
         }
         drop(tail);
         self.wait_until(|state| state.finished).await;
+        self.change_tally(|entry| entry.accounted = entry.made);
         self.status().report
     }
 
@@ -265,17 +266,21 @@ impl Shipper {
             let batch = piece.map(|(Piece { spans, body }, cut_ns)| EncodedBatch { number, spans, cut_ns, body });
             (stream.order, stream.frame(tail.serial, counts.clone(), batch))
         };
+        let mut safe_spans = counts.captured;
         if let Some(log) = &self.shared.log {
             let written = match frame.shipment.batches.is_empty() {
                 true => log.write_counts(order, &frame).await,
                 false => log.append(order, &frame, tail.place.take()).await.map(|place| tail.place = Some(place)),
             };
+            // What waits only in memory would go with a crash.
+            safe_spans -= if written.is_err() { frame.shipment.report.in_flight } else { 0 };
             self.note_write(tail, written);
         }
         if let Some(tally) = &self.tally {
             // Until the new stream takes the tally over, it must still tell of the old one.
-            tally
-                .change(|entry| entry.accounted = if entry.order == order { counts.captured } else { entry.accounted });
+            tally.change(|entry| {
+                entry.accounted = entry.accounted.max(if entry.order == order { safe_spans } else { 0 })
+            });
             if counts.ended {
                 tally.sync();
             }

@@ -91,3 +91,24 @@ fn the_addresses_leave_at_once_and_nothing_else_passes_a_backlog() {
         });
     }
 }
+
+#[test]
+fn spans_that_waited_in_memory_for_a_full_disk_are_counted_too() {
+    run(1, |world| async move {
+        let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
+        let (shipper, tally) = boot(&rig, &folder).await;
+        for round in 0..10 {
+            rig.host.disk.set_full(round >= 2);
+            rig.ingest().unable_to_commit = round >= 6;
+            tally.add(10);
+            shipper.ship(batch(round * 10..round * 10 + 10)).await;
+            wait_ms(250).await;
+        }
+        rig.host.process().kill();
+        rig.host.disk.set_full(false);
+        rig.ingest().unable_to_commit = false;
+        let (shipper, _) = boot(&rig, &folder).await;
+        let report = shipper.finish().await;
+        assert_eq!((rig.ingest().span_ids().len(), report.dropped[&"agent_crashed".into()]), (60, 40));
+    });
+}
