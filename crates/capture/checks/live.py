@@ -73,6 +73,15 @@ def scope_is_kept(hosts: dict[str, Host]) -> None:
     expect(served("--port", "9,10"), set(), "other ports")
 
 
+def a_rejection_is_a_refusal(folder: Path) -> None:
+    host = Host("rejecting", folder)
+    rule = "table inet wall { chain out { type filter hook output priority 0; tcp dport 81 reject; }; }"
+    host.run("nft", "--file", "-", input=rule)
+    watch(host, lambda: host.run("curl", "--silent", "--globoff", "127.0.0.1:81", "[::1]:81", check=False))
+    found = {(span["peer"], span["status"]) for span in read_spans(folder / "spans.jsonl")}
+    expect(found, {("127.0.0.1:81", 65001), ("[::1]:81", 65001)}, "refusals")
+
+
 def missing_capability_is_named(host: Host) -> None:
     agent = host.start("powerless", "setpriv", "--bounding-set=-net_raw", REQPATH, "agent", "--out", host.folder / "x")
     expect((agent.child.wait(), "CAP_NET_RAW" in agent.log.read_text()), (1, True), agent.log.read_text())
@@ -175,6 +184,7 @@ def main() -> None:
         "three capabilities": lambda: three_capabilities_suffice(hosts),
         "containers and address translation": lambda: containers_behind_a_virtual_address(hosts),
         "programs that share a host": lambda: programs_share_a_host(folder),
+        "rejection": lambda: a_rejection_is_a_refusal(folder),
         "ledger": lambda: ledger_is_honest(folder),
         "killed agent": lambda: a_killed_agent_loses_nothing_uncounted(folder),
     })  # fmt: skip

@@ -94,6 +94,10 @@ impl Connection {
         self.conversation.is_unreadable().then(|| self.exchange.mark(segment, is_asking, findings)).flatten()
     }
 
+    pub fn has_opened(&self) -> bool {
+        self.opened
+    }
+
     pub fn is_closed(&self) -> bool {
         self.phase == Phase::Closed
     }

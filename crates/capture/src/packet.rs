@@ -6,6 +6,7 @@ use reqpath_records::Endpoint;
 use crate::tunnel;
 
 const IPV6_HEADER_BYTES: usize = 40;
+const ICMP_HEADER_BYTES: usize = 8;
 const NESTED_TUNNELS_MAX: usize = 3;
 
 /// What stands before the IP header (see tcpdump's list of link-layer header types).
@@ -99,6 +100,20 @@ impl<'a> Packet<'a> {
             interface,
             time_ns: self.time_ns,
         })
+    }
+
+    /// The SYN that this ICMP message quotes, if it says that the port is closed or prohibited (RFC 792, 1812 and 4443).
+    /// Firewalls refuse so, and Kubernetes does for a service that has no pods.
+    pub fn rejected_syn(&self) -> Option<Segment<'a>> {
+        let (ip_bytes, interface) = self.below_link()?;
+        let (ip, _) = LaxIpSlice::from_slice(ip_bytes).ok()?;
+        let ((IpNumber::ICMP, [3, 2 | 3 | 9 | 10 | 13, ..]) | (IpNumber::IPV6_ICMP, [1, 1 | 4..=6, ..])) =
+            (ip.payload().ip_number, ip.payload().payload)
+        else {
+            return None;
+        };
+        let bytes = ip.payload().payload.get(ICMP_HEADER_BYTES..)?;
+        Packet { link: Link::Raw, bytes, interface, ..*self }.segment().ok().filter(Segment::opens)
     }
 
     /// The IP packet, and the best that the frame tells of its interface.

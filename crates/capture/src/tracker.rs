@@ -101,7 +101,8 @@ impl<I: Identity> Tracker<I> {
     pub fn handle(&mut self, packet: &Packet) {
         match packet.segment() {
             Ok(segment) if self.is_wanted(&segment) => self.handle_segment(&segment),
-            Ok(_) | Err(Skipped::NotTcp) => {}
+            Ok(_) => {}
+            Err(Skipped::NotTcp) => packet.rejected_syn().into_iter().for_each(|syn| self.reject(&syn)),
             Err(Skipped::Unreadable) => self.count("unreadable_packets", 1),
             Err(Skipped::Encrypted) => self.count("encrypted_tunnel_packets", 1),
         }
@@ -112,6 +113,18 @@ impl<I: Identity> Tracker<I> {
 
     fn is_wanted(&self, segment: &Segment) -> bool {
         self.ports.is_empty() || [segment.source, segment.destination].iter().any(|end| self.ports.contains(&end.port))
+    }
+
+    /// A SYN that its own host rejects is seen nowhere but in the rejection.
+    fn reject(&mut self, syn: &Segment) {
+        let (ends, _) = ends_and_sender(syn);
+        if self.is_wanted(syn) {
+            self.handle_segment(syn);
+            if self.connections.get(&ends).is_some_and(|connection| !connection.has_opened()) {
+                let (source, destination) = (syn.destination, syn.source);
+                self.handle_segment(&Segment { source, destination, syn: false, reset: true, ..*syn });
+            }
+        }
     }
 
     fn handle_segment(&mut self, segment: &Segment) {

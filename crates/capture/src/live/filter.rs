@@ -43,7 +43,7 @@ fn on_interfaces(interfaces: &[u32]) -> Vec<SockFilter> {
     [load_fact(libc::SKF_AD_IFINDEX)].into_iter().chain(tests).chain([DROP]).collect()
 }
 
-/// TCP, without loopback's second copy of each packet.
+/// TCP and ICMP, without loopback's second copy of each packet.
 pub(super) fn tcp(interfaces: &[u32]) -> Vec<SockFilter> {
     let mut program = on_interfaces(interfaces);
     program.extend([
@@ -52,14 +52,14 @@ pub(super) fn tcp(interfaces: &[u32]) -> Vec<SockFilter> {
         load_fact(libc::SKF_AD_PKTTYPE),
         jump(BPF_JEQ, libc::PACKET_OUTGOING as u32, 9, 0),
         load_fact(libc::SKF_AD_PROTOCOL),
-        jump(BPF_JEQ, libc::ETH_P_IP as u32, 0, 2),
+        jump(BPF_JEQ, libc::ETH_P_IP as u32, 0, 3),
         load_byte(IPV4_PROTOCOL),
-        jump(BPF_JEQ, libc::IPPROTO_TCP as u32, 4, 5),
-        jump(BPF_JEQ, libc::ETH_P_IPV6 as u32, 0, 4),
+        jump(BPF_JEQ, libc::IPPROTO_TCP as u32, 4, 0),
+        jump(BPF_JEQ, libc::IPPROTO_ICMP as u32, 3, 4),
+        jump(BPF_JEQ, libc::ETH_P_IPV6 as u32, 0, 3),
         // TCP may lie behind extension headers.
         load_byte(IPV6_NEXT_HEADER),
-        jump(BPF_JEQ, libc::IPPROTO_UDP as u32, 2, 0),
-        jump(BPF_JEQ, libc::IPPROTO_ICMPV6 as u32, 1, 0),
+        jump(BPF_JEQ, libc::IPPROTO_UDP as u32, 1, 0),
         KEEP,
         DROP,
     ]);

@@ -1,3 +1,4 @@
+use etherparse::{IpNumber, Ipv4Header};
 use pcap_file::DataLink;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -5,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use reqpath_capture::Options;
 use reqpath_records::{Kind, MILLISECOND_NS};
 
-use crate::recording::{CLIENT, Connection, Flag, Found, OK, Recording, SERVER, get, header};
+use crate::recording::{CLIENT, Connection, Flag, Found, OK, Packet, Recording, SERVER, get, header};
 
 #[test]
 fn reordered_repeated_and_overlapping_segments_change_nothing_even_across_a_wrap() {
@@ -100,6 +101,25 @@ fn a_refused_or_unanswered_connection_is_a_failed_call_of_the_client() {
     recording.send(CLIENT, Flag::Syn, b"").connect(Connection::new("198.18.0.1:40001", "198.18.0.3:80"));
     (0..40).for_each(|_| _ = recording.wait_ms(100).ask(""));
     assert_eq!(recording.read().calls(), ["connect 65002 failed"]);
+}
+
+#[test]
+fn a_firewall_that_rejects_a_connection_refuses_it() {
+    let rejected = |code: u8, is_syn_seen: bool| {
+        let mut recording = Recording::midway();
+        let syn = recording.send(CLIENT, Flag::Syn, b"").packets[0].clone();
+        let message = [&[3, code, 0, 0, 0, 0, 0, 0], &syn.ip[..]].concat();
+        let header =
+            Ipv4Header::new(message.len() as u16, 64, IpNumber::ICMP, [198, 18, 0, 9], [198, 18, 0, 1]).unwrap();
+        let ip = [&header.to_bytes()[..], &message].concat();
+        recording.packets.truncate(is_syn_seen.into());
+        recording.packets.extend([1, 2].map(|copy| Packet { time_ns: syn.time_ns + copy, ip: ip.clone() }));
+        recording.read().calls()
+    };
+    for (code, is_syn_seen) in [(3, true), (3, false), (13, true)] {
+        assert_eq!(rejected(code, is_syn_seen), ["connect 65001 failed"]);
+    }
+    assert!(rejected(4, true).is_empty(), "a packet that was too large is sent again");
 }
 
 #[test]
