@@ -31,6 +31,8 @@ that had already gone. Now a look-up is skipped when half the budget is spent an
 
 ## What an instance is
 
+[Workers](agent-workers.md) later came to be told apart within it, and the budget was doubled.
+
 - **A master with its workers,** not each worker. They share the listening socket, so the server side would say
   "master" while the client side said "worker", and nothing would link. Finding the accepting worker would take a search
   for every connection. The price is that the matcher sees the workers' traffic mixed.

@@ -29,3 +29,27 @@ passed after it. Two planted bugs, no sync before sending and an alias that is n
 
 **Still inexact.** If damage covers several batches and the cluster had taken only some of them, the refused count is too
 high by those it had, since only their sum survives.
+
+## What a crash catches on the way
+
+**Problem.** A span waits for the watermark and then for its batch, 50 ms to over a second. Four `kill -9` of `5aeb9ab`, each 50 ms after 7,500
+requests at 3,000 a second, left 28,425 of 30,000 spans in the ledger and no count of the rest. Its gap also began when the last batch was cut,
+which is after that batch's watermark, and ended when the spool was opened, before capture had resumed.
+
+| Option | Verdict |
+| --- | --- |
+| Cut batches more often | Shrinks the loss and does not end it. Not built |
+| Log each span as it ends, unsynced | Saves the spans, but needs a second format and a way to make a true batch of them, and open calls are lost all the same. Not built |
+| A second process that holds the ring | Would save the packets too, but a kill of the control group takes both. Not built |
+| **Count spans as they begin, in a file that is overwritten in place** | Chosen. One small write for each block of packets. The same run gives 30,000: 29,250 stored and 750 `agent_crashed` |
+
+The loss goes on the *new* stream's account. On the old one's it would have to be reconciled with whatever the cluster last heard, and
+files that a power loss brings back would count stored spans as dropped. Packets that the kernel had not handed over, the last 20 to 40 ms,
+were never spans, and only the gap covers them.
+
+## The greeting
+
+A host's addresses came with its first batch, so a late agent's host passed for one with no agent. Addresses in the shipment would have
+changed the wire format, which old nodes refuse. An empty batch with the lowest watermark is one that every release takes, and since it claims
+nothing about time it may pass a backlog. It gets one turn only: under push-back it would otherwise hold up older batches that the cluster
+would take. A replay to a node of `5aeb9ab` gave the same 472 traces, with the same reasons, with and without it.
