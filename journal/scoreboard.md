@@ -45,10 +45,33 @@ Links and exact trees in percent, on the live cluster. That agent gives no evide
 | checkout | 34.4, 29.4 | 63.6, 61.6 | 37.8, 34.5 |
 | lb, sidecar, payments, pgbouncer: the worst | 99.7 | 99.0 | 99.6 |
 
+That `busy` run barely held 500, so inventory's delay went from 1.9 to 2.15 s and the time before scoring from 27 to 18 s. On
+the final workload `5aeb9ab` gave web **53.0%** at 540 at once, and 1.3% of its trees. We have not separated the longer delay,
+the shorter start and the machine's load as causes. Each score now says how long web waited for a core: from 28% to 312% of
+the time that it ran, on this machine.
+
 We took web's 20% for a fault of the new truth, and it is not. `reqpath score` gives the same figure as the shop's scorer on
 the same traces (56.5% and 56.0% offline, over nearly the same seconds), and each of web's calls starts inside its true
 parent. The matcher runs at 85%, falls to 9% in seconds 15 to 20, and takes 20 s more to reach 93%, while web's mean
 latency stays between 100 and 150 ms. It does rate those links low. At 60 requests a second, web gets 94.7%.
+
+## What each change gained
+
+Live, with a new seed each time, on the same busy machine.
+
+| Build | Right | Unsure | Wrong | Healthy runs that accused someone |
+| --- | --- | --- | --- | --- |
+| `5aeb9ab` | 8 | 2 | 22 | 2 |
+| `1e3ba78`: the agent tells workers, apps and broken calls apart | 13 | 0 | 19 | 1 |
+| `76df1ac`: one model of blame, three runs | 32, 32, 30 | 0, 0, 1 | 0 | 0 |
+
+The model's author had recordings of these incidents, so the last row says nothing about unseen ones. Its last two runs
+went side by side at a load average of up to 240. In the third, `web-burns-cpu` was unsure and named the catalog, and
+`slow-behind-sidecar` was void, since customers already waited 109 ms before the onset instead of 30.
+
+The old shop's check in CI demanded 90% of links at 500 requests at once from a bare Node.js server. Its successor, `busy`,
+only reports, because Express gets 53 to 68%, and 6% in a run that other work pushed to 952 at once. It should fail the check
+again as soon as the matcher passes it.
 
 ## Choices
 
@@ -62,6 +85,7 @@ latency stays between 100 and 150 ms. It does rate those links low. At 60 reques
 | No marks: log each connection's holder | Cannot split pipelined Redis or gRPC. It is used for SQL |
 
 The measure of shared values counts marks as values, so a leak would show as 100%. It gives 0% for the catalog.
+The agent, which knows nothing of this measure, put `shares` on 85.5% of web's calls, 32% of checkout's and none of the catalog's.
 The handlers pass on no more ids than the trial's did:
 
 | | In the request: trial, shop | Or in an earlier reply: trial, shop |
