@@ -34,8 +34,8 @@ const server = await view(reconstruct(writeLines("large.jsonl", records)));
 after(server.stop);
 
 /** @param {import("node:test").TestContext} t @param {string} service */
-async function openTrace(t, service) {
-  const page = await open(t, `${server.url}/#/search?entry_service=${service}`);
+async function openTrace(t, service, width = 1440) {
+  const page = await open(t, `${server.url}/#/search?entry_service=${service}`, { viewport: { width, height: 900 } });
   await page.getByRole("table", { name: "Traces" }).getByRole("link").click();
   return page;
 }
@@ -49,8 +49,21 @@ test("a trace of 40,000 spans opens whole, and its last call is a key away", asy
   assert.equal(await page.getByText("Cut:").count(), 0);
 });
 
-test("a trace 200 calls deep opens, and its deepest name can be read", async (t) => {
-  const page = await openTrace(t, "deep");
+test("zoomed in on a late call, the ticks still differ", async (t) => {
+  const page = await openTrace(t, "broken");
+  await selectedCall(page);
+  await page.keyboard.press("z");
+  assert.deepEqual(await page.locator(".ticks > *").allInnerTexts(), [
+    "400 ms",
+    "+15 µs",
+    "+30 µs",
+    "+45 µs",
+    "+60 µs",
+  ]);
+});
+
+test("a trace 200 calls deep opens, and its deepest name can be read on a small screen", async (t) => {
+  const page = await openTrace(t, "deep", 1024);
   await see(page, "201 calls");
   await page.keyboard.press("End");
   assert.match(await selectedCall(page), /bottom GET \/floor/);

@@ -16,7 +16,7 @@ const unsure = asTrace(
     { ...call, confidence: 0.6, runners_up: [{ parent: rival.spans[0].id, confidence: 0.35 }] },
     ...below,
   ],
-  { state: "incomplete", reasons: ["agent_silent:db-7"] },
+  { state: "incomplete", reasons: ["agent_silent:db-7"], confidence: 0.55 },
 );
 
 const [waiter, gaveUp, slow, ...slowCalls] = recording.record({
@@ -38,19 +38,73 @@ const odd = asTrace(
   recording.record({ service: MARKUP, method: MARKUP, calls: [{ service: "__proto__", method: "constructor" }] }),
 );
 
-const server = await view(writeLines("traces.jsonl", [unsure, rival, timedOut, abandoned, odd]));
+const [sender, sent, receiver] = recording.record({ service: "web", method: "POST /mail", calls: [lookUp] });
+const LATER_NS = 7_000_000_000n;
+const mailed = asTrace([sender, sent]);
+const delivered = asTrace(
+  [{ ...receiver, parent: null, start_ns: receiver.start_ns + LATER_NS, end_ns: receiver.end_ns + LATER_NS }],
+  { caused_by: sent.id, caused_at: { host: sent.host, service: sent.service, instance: sent.instance } },
+);
+
+const ENDINGS = [
+  { method: "HGET", status: 0, resp_bytes: 68 },
+  { method: "BLPOP", status: 0 },
+  { method: "connect", status: 65_001 },
+  { method: "GET /cut", status: 200, resp_bytes: 900 },
+];
+const [asker, ...asked] = recording.record({
+  service: "web",
+  method: "GET /errors",
+  status: 500,
+  calls: ENDINGS.map(({ method }) => ({ service: "cache", method })),
+});
+const brokenCalls = asked.filter(({ kind }) => kind === "client");
+const errors = asTrace([asker, ...brokenCalls.map((span, index) => ({ ...span, ...ENDINGS[index], error: true }))], {
+  first_failure: asker.id,
+  first_failure_reason: "own_error",
+  first_failure_confidence: 0.3,
+});
+
+const traces = [unsure, rival, timedOut, abandoned, odd, mailed, delivered, errors];
+const server = await view(writeLines("traces.jsonl", traces));
 after(server.stop);
 const addressOf = (/** @type {{ trace_id: string }} */ trace) => `${server.url}/#/trace/${trace.trace_id}`;
 
-test("an unsure link looks unsure, and its runner-up opens", async (t) => {
+test("an unsure link looks unsure, and its runner-up opens with the call in place", async (t) => {
   const page = await open(t, addressOf(unsure));
   await selectedCall(page);
   await page.keyboard.press("u");
   assert.match(await selectedCall(page), /cart GET \/cart 60% sure/);
   await see(page, "35%");
+  await see(page, "55% likely exact");
   await page.getByRole("link", { name: "Runner-up" }).click();
   await page.getByRole("heading", { level: 1, name: "web GET /rival" }).waitFor();
   assert.ok(page.url().startsWith(addressOf(rival)));
+  assert.equal(await selectedCall(page), "cart GET /cart disputed, 35%");
+  await page.reload();
+  assert.equal(await selectedCall(page), "cart GET /cart disputed, 35%");
+  await page.getByRole("link", { name: "the likelier request" }).click();
+  await see(page, "60% sure");
+});
+
+test("a failed call says how it ended, and a doubtful first failure says so", async (t) => {
+  const page = await open(t, addressOf(errors));
+  await see(page, "Possible first failure:");
+  await see(page, "It is 30% sure");
+  const marks = await page.locator(".call .chip").allInnerTexts();
+  assert.deepEqual(marks, ["first failure", "error", "no answer", "refused", "error"]);
+});
+
+test("a detached trace's heading has its own start", async (t) => {
+  await see(await open(t, addressOf(mailed), { timezoneId: "UTC" }), "2027-01-05 11:53:20 ·");
+  await see(await open(t, addressOf(delivered), { timezoneId: "UTC" }), "2027-01-05 11:53:27 ·");
+});
+
+test("a trace opens from a pasted address", async (t) => {
+  const page = await open(t, server.url);
+  await page.getByLabel("Trace id").fill(` "${addressOf(rival)}?since=5m" `);
+  await page.keyboard.press("Enter");
+  await page.getByRole("heading", { level: 1, name: "web GET /rival" }).waitFor();
 });
 
 test("an incomplete trace says what is missing, and raw times are exact", async (t) => {

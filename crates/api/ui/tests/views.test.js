@@ -1,15 +1,13 @@
 // The overview, map and search, over simulated meshes.
 
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { after, test } from "node:test";
-import { open, see, selectedCall } from "./support/browser.js";
-import { reconstruct, run, scratch, view } from "./support/reqpath.js";
+import { arrive, open, see, selectedCall } from "./support/browser.js";
+import { viewSimulated } from "./support/reqpath.js";
 
 /** @param {string} workload @param {string[]} options */
 async function simulated(workload, ...options) {
-  run("sim", workload, "--seed", "11", "--out", join(scratch, workload), ...options);
-  const server = await view(reconstruct(join(scratch, workload, "spans.jsonl")));
+  const server = await viewSimulated(workload, "--seed", "11", ...options);
   after(server.stop);
   return server.url;
 }
@@ -52,7 +50,7 @@ test("a search is made by keyboard alone, and a mistyped filter is explained", a
   const page = await open(t, shop);
   await see(page, "Where failures began");
   await page.keyboard.press("3");
-  await see(page, "newest first");
+  await see(page, /, newest first/);
   await page.keyboard.press("/");
   await page.keyboard.type("fraud\n");
   await page.waitForURL(/service=fraud/);
@@ -108,14 +106,101 @@ test("empty views say what to try", async (t) => {
   await see(await open(t, `${shop}/#/nowhere`), "There is no such page");
 });
 
-test("when the node stops answering, the overview stays, says that it is old, and recovers", async (t) => {
+/** @param {import("playwright-core").Page} page @param {number} column */
+const cells = (page, column) => page.locator(`table[aria-label="Traces"] td:nth-child(${column})`).allInnerTexts();
+
+test("a failure's row leads to the failed requests of the chosen entry point", async (t) => {
+  const page = await open(t, `${shop}/#/?entry_method=POST+/checkout`);
+  const row = page.getByRole("table", { name: "Failures" }).getByRole("row").nth(1);
+  await row.getByRole("link", { name: "ledger POST /entries" }).click();
+  await arrive(page, /search/);
+  assert.deepEqual([...new Set(await cells(page, 2))], ["gateway POST /checkout"]);
+  assert.ok((await cells(page, 6)).every((outcome) => outcome.includes("POST /entries")));
+});
+
+test("a new period starts at its newest trace, and keeps what was typed", async (t) => {
+  const page = await open(t, `${shop}/#/search`);
+  const first = page.getByRole("table", { name: "Traces" }).getByRole("link").first();
+  const idOfFirst = async () => (await first.getAttribute("href"))?.split("?")[0];
+  const newest = await idOfFirst();
+  await page.getByRole("link", { name: "Show older ones" }).click();
+  await arrive(page, /after=/);
+  assert.notEqual(await idOfFirst(), newest);
+  await page.getByLabel("Takes at most").fill("1h");
+  await page.getByLabel("Period").selectOption("1m");
+  await arrive(page, /since=1m/);
+  assert.equal(await idOfFirst(), newest);
+  assert.equal(await page.getByLabel("Takes at most").inputValue(), "1h");
+});
+
+test("sorting by duration gives the slowest of the whole period", async (t) => {
+  const page = await open(t, `${shop}/#/search`);
+  await page.getByRole("button", { name: "Duration" }).click();
+  await see(page, /, slowest first/);
+  /** @type {import("schema").Found} */
+  const { traces, next } = await (await fetch(`${shop}/api/v1/traces?min_duration=500ms&limit=2000`)).json();
+  assert.equal(next, null);
+  const [slowest] = traces.toSorted((a, b) => Number(b.duration_ns) - Number(a.duration_ns));
+  const first = page.getByRole("table", { name: "Traces" }).getByRole("link").first();
+  assert.equal(await first.getAttribute("href"), `#/trace/${slowest.id}`);
+});
+
+test("Back returns to the same place in a list, and to the filters that made it", async (t) => {
+  const page = await open(t, `${shop}/#/search`);
+  const link = page.getByRole("table", { name: "Traces" }).getByRole("link").nth(70);
+  await link.scrollIntoViewIfNeeded();
+  const before = await link.boundingBox();
+  await link.click();
+  await selectedCall(page);
+  await page.goBack();
+  await link.waitFor();
+  assert.deepEqual(await link.boundingBox(), before);
+  assert.ok(await link.evaluate((element) => element === document.activeElement));
+
+  await page.getByLabel("Passes through service").fill("fraud");
+  await page.keyboard.press("Enter");
+  await arrive(page, /service=fraud/);
+  await page.goBack();
+  await arrive(page, /search$/);
+  assert.equal(await page.getByLabel("Passes through service").inputValue(), "");
+});
+
+test("pasted text is trimmed, and an address may have its port", async (t) => {
+  const page = await open(t, `${shop}/#/search?entry_service=gateway`);
+  await arrive(page, /search/);
+  const [client] = await cells(page, 5);
+  await page.getByLabel("Passes through service").fill(" gateway\u00a0");
+  await page.getByLabel("Client address").fill(` ${client}:40312 `);
+  await page.keyboard.press("Enter");
+  await arrive(page, /client=/);
+  assert.deepEqual([...new Set(await cells(page, 5))], [client]);
+  await page.getByLabel("Client address").fill("[2001:db8::7]:443");
+  await page.keyboard.press("Enter");
+  await see(page, "No traces found");
+});
+
+test("a name that is mistyped, in the wrong field or pasted whole is offered rightly", async (t) => {
   const page = await open(t, shop);
-  await see(page, "Where failures began");
-  await page.route("**/api/**", (request) => request.abort());
-  await see(page, "Out of date.");
-  await see(page, "Where failures began");
-  await page.unrouteAll();
-  await page.getByText("Out of date.").waitFor({ state: "detached" });
+  for (const [address, offer, found] of [
+    ["?entry_service=POST+/checkout", "POST /checkout", "Where failures began"],
+    ["?entry_service=gateway+POST+/checkout", "gateway POST /checkout", "Where failures began"],
+    ["map?service=Paymnets", "payments", "Around payments"],
+    ["map?service=ledger-1", "ledger", "Around ledger"],
+    ["search?failure_service=leger", "ledger", "Outcome and first failure"],
+  ]) {
+    await page.goto(`${shop}/#/${address}`);
+    await page.locator(".empty").getByRole("link", { name: offer, exact: true }).click();
+    await see(page, found);
+  }
+});
+
+test("times chosen in reverse mean the period between them", async (t) => {
+  const page = await open(t, `${shop}/#/map`, { timezoneId: "UTC" });
+  await page.getByLabel("Period").selectOption("choose");
+  await page.getByLabel("From").fill("2020-01-02T00:00");
+  await page.getByLabel("To", { exact: true }).fill("2020-01-01T00:00");
+  await page.keyboard.press("Enter");
+  await see(page, "Looked at 2020-01-01 00:00:00 to 2020-01-02 00:00:00");
 });
 
 test("the theme follows the system until it is switched, and then stays", async (t) => {

@@ -16,7 +16,7 @@ const loadedAt = () => clock(loadedMs() ?? Date.now());
 
 export const sayNothing = () => say(null);
 
-export const sayLive = () => say(toned("muted", `Live, ${loadedAt()}`));
+export const sayLive = () => say(toned("muted", `Updated ${loadedAt()}`));
 
 /** @param {() => void} reload */
 export function sayStill(reload) {

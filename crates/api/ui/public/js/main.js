@@ -40,6 +40,7 @@ let newestLoad = 0;
 let lastLoadMs = 0;
 /** For the next refresh or, during a load, for saying that it is overdue. */
 let timer = 0;
+let isPaused = false;
 
 function navigate() {
   const { section, query } = currentAddress();
@@ -76,6 +77,7 @@ function sayAge() {
 /** Gives up any load or refresh that is under way. */
 function beginLoad() {
   clearTimeout(timer);
+  isPaused = false;
   return ++newestLoad;
 }
 
@@ -96,6 +98,7 @@ async function load(isRefresh) {
   if (hasFailed && isRefresh && !main.querySelector("#failure")) {
     sayStale("bad", "Out of date.", `${answer.message} Trying again.`);
   } else if (pause) {
+    isPaused = true;
     sayStale("warn", "Paused", `while ${pause}.`);
   } else {
     const drawn = { content: hasFailed ? failure(answer) : answer, loadedMs };
@@ -162,5 +165,7 @@ document.addEventListener(
   "visibilitychange",
   () => !document.hidden && isLive() && main.ariaBusy === "false" && catchUp(),
 );
+addEventListener("pointerup", () => isPaused && load(true));
+document.addEventListener("selectionchange", () => isPaused && !reasonToPause() && load(true));
 history.scrollRestoration = "manual";
 navigate();

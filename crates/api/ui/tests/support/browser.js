@@ -3,6 +3,8 @@ import { execFileSync } from "node:child_process";
 import { after } from "node:test";
 import { chromium } from "playwright-core";
 
+/** @typedef {import("playwright-core").Page} Page */
+
 const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
 const browser = await chromium.launch({ executablePath });
 after(() => browser.close());
@@ -11,9 +13,9 @@ after(() => browser.close());
  * A page that fails its test if a script throws or breaks the content security policy.
  * @param {import("node:test").TestContext} test
  * @param {string} url
- * @param {import("playwright-core").BrowserContextOptions} options
+ * @param {import("playwright-core").BrowserContextOptions & { prepare?: (page: Page) => Promise<unknown> }} options
  */
-export async function open(test, url, options = {}) {
+export async function open(test, url, { prepare, ...options } = {}) {
   const page = await browser.newPage({ viewport: { width: 1440, height: 900 }, ...options });
   /** @type {string[]} */
   const errors = [];
@@ -26,8 +28,29 @@ export async function open(test, url, options = {}) {
     await page.close();
     assert.deepEqual(errors, []);
   });
+  await prepare?.(page);
   await page.goto(url);
   return page;
+}
+
+/**
+ * Changes a route's answers from now on, for states that a trace file cannot have.
+ * @param {Page} page @param {string} route @param {(answer: any) => void} change
+ */
+export function alter(page, route, change) {
+  return page.route(new RegExp(`/api/v1/${route}(\\?|$)`), async (request) => {
+    const json = await (await fetch(request.request().url())).json();
+    change(json);
+    await request.fulfill({ json });
+  });
+}
+
+/** Waits until the view of the present address is drawn. @param {Page} page @param {RegExp} address */
+export async function arrive(page, address) {
+  await page.waitForURL(address);
+  // The address changes a moment before the page hears of it.
+  await page.evaluate(() => new Promise(requestAnimationFrame));
+  await page.locator('main[aria-busy="false"]').waitFor();
 }
 
 /** Waits until the text is on the page. @param {import("playwright-core").Page} page @param {string | RegExp} text */

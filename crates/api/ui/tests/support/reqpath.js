@@ -37,6 +37,13 @@ export async function serve(...args) {
 /** @param {string} path */
 export const view = (path) => serve("view", path, "--port", "0");
 
+/** Simulates a workload, links it and serves it. @param {string} workload A name or a file. @param {string[]} options */
+export function viewSimulated(workload, ...options) {
+  const out = mkdtempSync(join(scratch, "sim-"));
+  run("sim", workload, "--out", out, ...options);
+  return view(reconstruct(join(out, "spans.jsonl")));
+}
+
 /** JSON Lines, with big integers written as numbers. @param {string} name @param {object[]} values */
 export function writeLines(name, values) {
   const line = (/** @type {object} */ value) =>

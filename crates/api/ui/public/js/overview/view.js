@@ -3,7 +3,7 @@
 import { fixedPeriod, linkWith } from "../address.js";
 import { get } from "../api.js";
 import { h } from "../dom.js";
-import { count, duration, percent, period, rate } from "../format.js";
+import { clock, count, duration, percent, period, rate } from "../format.js";
 import { card, coverageNotice, empty, line, placeName, stack, tiles } from "../widgets/blocks.js";
 import { filterForm, operationFields } from "../widgets/fields.js";
 import { seriesChart } from "../widgets/series.js";
@@ -14,6 +14,7 @@ import { entriesTable, failuresTable, looseTable, seriesColour, slowdownsTable }
 /** @typedef {import("schema").Overview} Overview */
 
 const CHARTED_FAILURES = 4;
+const QUIET_MS_MIN = 15_000;
 
 /** @param {import("../address.js").Address} address */
 export async function overviewView({ query }) {
@@ -92,10 +93,16 @@ function failedShare({ requests, hidden_requests }) {
 }
 
 /** @param {Overview} overview */
-function totalTiles({ totals, baseline }) {
+function totalTiles({ totals, baseline, period: covered, stored, settled_until_ms }) {
+  // The figures end with the newest trace, which on a cluster may be long ago.
+  const hasCeased =
+    stored && covered.until_ms >= stored.until_ms && (settled_until_ms ?? 0) > covered.until_ms + QUIET_MS_MIN;
   /** @type {[string, (totals: import("schema").Totals) => string][]} */
   const figures = [
-    ["Requests", ({ requests }) => rate(requests.per_second)],
+    [
+      hasCeased ? `Requests, until ${clock(covered.until_ms)}` : "Requests",
+      ({ requests }) => rate(requests.per_second),
+    ],
     ["Failed", failedShare],
     ["Median latency", ({ requests }) => duration(requests.p50_ns)],
     ["99th percentile", ({ requests }) => duration(requests.p99_ns)],

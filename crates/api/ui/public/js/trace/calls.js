@@ -64,8 +64,12 @@ const UNANSWERED = {
 /** The status that it was answered with, if any. @param {Span} span */
 export const statusOf = ({ status }) => (status > 0 && status < BROKEN_STATUS_MIN ? status : undefined);
 
-/** How a span failed, in a word. @param {Span} span */
-export const failureOf = (span) => String(statusOf(span) ?? UNANSWERED[span.trouble ?? ""] ?? "error");
+/** How a span failed, in a word. An answer may break off after a good status. @param {Span} span */
+export function failureOf(span) {
+  const status = statusOf(span);
+  const isTelling = status !== undefined && (status < 100 || status >= 400);
+  return isTelling ? String(status) : (UNANSWERED[span.trouble ?? ""] ?? "error");
+}
 
 /** @param {Call} call */
 export const isUnsure = ({ first }) => (first.confidence ?? 1) < SURE_FROM;

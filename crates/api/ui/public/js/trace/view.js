@@ -146,7 +146,7 @@ function failureNotice({ first_failure: first }, show) {
     ],
     toned(
       isSure ? "muted" : "warn",
-      `${percent(confidence)} sure that the links down to it are right, and that no failed call is missing.`,
+      `It is ${percent(confidence)} sure that the links down to it are right and no failed call is missing.`,
     ),
   );
 }

@@ -1,0 +1,78 @@
+// The health page, over a made-up cluster's answers. The demo's test shows it a real one.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { arrive, open, see } from "./support/browser.js";
+import { asTrace, Recording } from "./support/recording.js";
+import { view, writeLines } from "./support/reqpath.js";
+
+const trace = asTrace(new Recording().record({ service: "web", method: "GET /" }));
+const server = await view(writeLines("one.jsonl", [trace]));
+after(server.stop);
+
+const NOW_NS = 1.8e18;
+
+function healthyCluster() {
+  const spans = { captured: 0, stored: 0, in_flight: 0, dropped: 0, refused: 0, in_traces: 0, pending: 0, expired: 0 };
+  const ledger = { ...spans, dropped_by_reason: {}, refused_by_reason: {}, unseen: {} };
+  const files = { blobs: 0, bytes: 0, trace_bytes: 0, blobs_short_of_copies: 0, blobs_unreachable: 0, blobs_lost: 0 };
+  const node = { id: 1, url: "http://n1", leader: true, voter: true, hosts: 2, lag_ms: 0, blob_bytes: 0 };
+  /** @type {import("schema").Status} */
+  const status = {
+    now_ns: NOW_NS,
+    nodes: [{ ...node, state: "working" }],
+    agents: ["h1", "h2"].map((host) => ({ host, state: "prompt", heard_ns: NOW_NS, lag_ms: 0, ledger, gaps: [] })),
+    lag_ms: 0,
+    ledger,
+    storage: files,
+  };
+  const figures = { below_floor: false, concurrency: 1, cut_short: false, linked_calls: 9, lone_calls: 0 };
+  /** @type {import("schema").InstanceHealth[]} */
+  const instances = [
+    { host: "h1", service: "payments", instance: "payments-1", plan_steps: [], ...figures },
+    { host: "h2", service: "cart", instance: "cart-1", plan_steps: [], ...figures },
+  ];
+  return { status, instances, clocks: [] };
+}
+
+/** @param {import("node:test").TestContext} t @param {ReturnType<typeof healthyCluster>} cluster */
+function openHealth(t, cluster, query = "") {
+  /** @param {import("playwright-core").Page} page */
+  async function prepare(page) {
+    await page.clock.install();
+    for (const [route, json] of Object.entries(cluster)) {
+      await page.route(`**/api/v1/${route}`, (request) => request.fulfill({ json }));
+    }
+  }
+  return open(t, `${server.url}/#/health${query}`, { prepare });
+}
+
+test("a node's death shows, although the reader came from a fixed period", async (t) => {
+  const cluster = healthyCluster();
+  const page = await openHealth(t, cluster, "?since=2020-01-01T00:00:00Z&until=2020-01-02T00:00:00Z");
+  await page.locator(".verdict.good").waitFor();
+  cluster.status.nodes[0].state = "down";
+  await page.clock.fastForward(30_000);
+  await see(page, "1 node not working");
+});
+
+test("with every agent stopped, or none, there is no all-clear", async (t) => {
+  const cluster = healthyCluster();
+  for (const agent of cluster.status.agents) Object.assign(agent, { state: "stopped", heard_ns: NOW_NS - 120e9 });
+  const page = await openHealth(t, cluster);
+  await page.locator(".verdict.warn", { hasText: "Nothing has arrived for 2 min" }).waitFor();
+  cluster.status.agents = [];
+  await page.reload();
+  await page.locator(".verdict.warn", { hasText: "No agent has reported yet" }).waitFor();
+});
+
+test("a service's name finds its instances and their agents, in any case and after a slip", async (t) => {
+  const page = await openHealth(t, healthyCluster(), "?find=paymnets");
+  await page.getByRole("link", { name: "payments", exact: true }).click();
+  await arrive(page, /find=payments/);
+  await page.getByLabel("Host, service or instance").fill(" Cart ");
+  await page.keyboard.press("Enter");
+  await arrive(page, /find=Cart$/);
+  const listed = (/** @type {string} */ name) => page.getByRole("table", { name }).getByRole("link").allInnerTexts();
+  assert.deepEqual([await listed("Instances"), await listed("Agents")], [["cart-1"], ["h2"]]);
+});

@@ -1,0 +1,77 @@
+// The headline names what is wrong, and is green only with the data for it.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { alter, open, see } from "./support/browser.js";
+import { run, scratch, viewSimulated } from "./support/reqpath.js";
+
+/** When simulated time begins. */
+const START_S = 1_799_150_000;
+
+/** The shop, with fewer users and another incident. @param {number} usersPerS @param {string} incident @param {string[]} options */
+async function shopWith(usersPerS, incident, ...options) {
+  const workload = run("sim", "shop", "--print")
+    .replace(/^users_per_s = .*/m, `users_per_s = ${usersPerS}`)
+    .replace(/^\[incident\]\n(.+\n)+/m, incident && `[incident]\n${incident}\n`);
+  const path = join(scratch, "shop.toml");
+  writeFileSync(path, workload);
+  const server = await viewSimulated(path, ...options);
+  after(server.stop);
+  return server.url;
+}
+
+const slowed = (/** @type {string} */ service) => `effects = [{ service = "${service}", waits = 10 }]`;
+const spells = await shopWith(15, `during_s = [15, 35]\nevery_s = 60\n${slowed("fraud")}`, "--seconds", "220");
+const quiet = await shopWith(1, `during_s = [120, 240]\n${slowed("shipping")}`, "--seconds", "240");
+
+/** @param {number} fromS @param {number} toS */
+const during = (fromS, toS) => `since=${START_S + fromS}&until=${START_S + toS}`;
+
+test("a slowdown is named in its first spell and its fourth, with a request that shows it", async (t) => {
+  for (const period of [during(0, 60), during(160, 220)]) {
+    const page = await open(t, `${spells}/#/?${period}`);
+    assert.equal(await page.locator(".verdict.warn #culprit").innerText(), "fraud");
+    await page.getByRole("link", { name: "Open a slow request" }).click();
+    const took = await page.getByRole("treeitem", { name: "fraud" }).locator(".number").innerText();
+    assert.ok(Number.parseFloat(took) > 100 && took.endsWith(" ms"), `fraud usually takes 20 ms, and took ${took}`);
+  }
+});
+
+test("a rare endpoint's slowdown is named, and a few requests earn no all-clear", async (t) => {
+  const page = await open(t, `${quiet}/#/?entry_method=POST+/checkout`);
+  assert.equal(await page.locator("#culprit").innerText(), "shipping");
+  await page.goto(`${quiet}/#/?entry_method=POST+/checkout&${during(40, 80)}`);
+  await page.locator(".verdict.unsure", { hasText: "Too few requests to tell" }).waitFor();
+});
+
+/** @param {import("node:test").TestContext} t @param {(overview: import("schema").Overview) => void} change */
+const openAltered = (t, change) =>
+  open(t, `${spells}/#/?${during(40, 70)}`, { prepare: (page) => alter(page, "overview", change) });
+
+test("calm is green only if nothing may be missing", async (t) => {
+  await (await openAltered(t, () => {})).locator(".verdict.good").waitFor();
+  const page = await openAltered(t, ({ coverage }) => coverage.partial_because.push("1 agent is late by 9 s"));
+  await page.locator(".verdict.unsure:not(.good)", { hasText: "As far as can be seen" }).waitFor();
+});
+
+test("a guess looks like one and names its rivals, even if no request was finished", async (t) => {
+  const page = await openAltered(t, ({ finding, totals }) => {
+    const place = { service: "10.0.0.9:5432", method: "SELECT" };
+    Object.assign(finding, { mood: "failing", place, sure: false, through: ["gateway", "cart"], rivals: ["cart"] });
+    totals.requests.calls = 0;
+  });
+  await page.locator(".verdict.bad.unsure", { hasText: "cause not certain" }).waitFor();
+  await see(page, "It may also be cart.");
+  await page.getByRole("link", { name: "Show on the map" }).click();
+  await see(page, "Around cart");
+});
+
+test("unreadable answers are not counted as successes", async (t) => {
+  const page = await openAltered(t, ({ totals }) => {
+    totals.requests.failed = 0;
+    totals.hidden_requests = 400;
+  });
+  await page.locator(".tiles .card", { hasText: /^Failednone seen.*400 answers unreadable/ }).waitFor();
+});
