@@ -74,3 +74,49 @@ that offered `h2` in vain, are all still found.
 
 Reading the code showed the opposite fault too: a 13-byte HTTP/1 body at any time made such a connection count as
 multiplexed. Once the handshake or the first turns speak against HTTP/2, only a tiny record that begins a turn counts.
+
+## What is a failure
+
+At 5aeb9ab every gRPC code but 0, every Redis error and every response that its client left was a failure. A cache's
+`NOT_FOUND` was then the first failure of 10 in 10 requests that failed for another reason, and each closed event stream
+was a failed request.
+
+OpenTelemetry fails a gRPC server span for six codes but a client span for all. Following both would fail every caller
+of a routine `NOT_FOUND`, so both sides take the server's rule, as they do for HTTP's 404. For Redis only replies that
+the protocol itself uses as signals are exempt. Whether a duplicate key or a `WRONGTYPE` is routine depends on the
+application, and is left to the choice of the first failure.
+
+A client that leaves is never the server's failure. For the client it depends on whether it was waiting: silence over
+250 ms in a body of known length is a time-out, and in an open-ended stream it is unknown.
+
+## Calls that overlap in an unknown protocol
+
+Turns are false once a protocol such as Dubbo has two calls open. The only sign used to be packets that crossed on the
+wire, which hardly happens on a fast network. Now a second small packet from the client that agrees with an unanswered
+one in 8 of its first 12 bytes ends the reading. At 2, 10, 50 and 500 calls a second, that left 4, 1, 0 and 0 spans
+and none false. Pairing by an echoed id would keep those calls, but needs a guess at each protocol's framing, and was not
+built. A pause alone is no sign, since a busy Python client pauses between a head and its body.
+
+The overlapped call has to vanish, and only calls under 10 ms old could be taken back. Now any can that no report has
+listed yet.
+
+## Replies in a pipeline that is joined midway
+
+The acknowledgement check cannot see commands that the server has received but not answered. Such a shift lasts until
+the server has answered all that it has acknowledged, so until then calls get no end and no outcome. Waiting for the whole
+pipeline to run empty was dropped on paper: at a busy client some commands are always in flight.
+
+## Checked against real programs
+
+One recording, read by both versions:
+
+| Program | 5aeb9ab | now |
+| --- | --- | --- |
+| asyncpg, COPY and a cursor | queries of over 200 ms, one failed | all under 1 ms, none failed |
+| redis-py, on connecting and with a new script | 4 failures | none |
+| A Redis replica | 7 false calls, of up to 1.5 s | none |
+| `curl --http2` and Hypercorn | 101, 5 ms | 500, 313 ms |
+
+The example shop then showed two more. Go sends no ticket after the handshake, so two responses of one size passed for
+OpenSSL's two tickets and merged two calls; tickets must now be under 250 ms apart. And HTTP/2 in TLS that was older than
+the agent gave 261 false turns; tiny records from both ends now give it away.
