@@ -2,7 +2,7 @@
 
 **No build step.** `cargo install` must work with no JavaScript tool, so the choice was a committed bundle or plain
 modules. A bundle cannot be reviewed and drifts from its source. Plain modules cost a framework's diffing: a view is
-drawn afresh on each refresh, which waits while a field, a selection or a chart is in use. No framework was tried.
+drawn afresh on each refresh ([how that keeps out of the reader's way](ui-honesty.md)). No framework was tried.
 
 **One source of types.** Routes and their OpenAPI description come from the same Rust definitions. A test holds real
 answers against the description, and the UI is type-checked against types made from it. Sentences such as the finding

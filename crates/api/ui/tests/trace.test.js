@@ -39,8 +39,8 @@ const odd = asTrace(
 );
 
 const [sender, sent, receiver] = recording.record({ service: "web", method: "POST /mail", calls: [lookUp] });
-const LATER_NS = 7_000_000_000n;
-const mailed = asTrace([sender, sent]);
+const LATER_NS = 1_000_000_000n;
+const mailed = asTrace([sender, sent].map((span) => ({ ...span, end_ns: span.end_ns + LATER_NS })));
 const delivered = asTrace(
   [{ ...receiver, parent: null, start_ns: receiver.start_ns + LATER_NS, end_ns: receiver.end_ns + LATER_NS }],
   { caused_by: sent.id, caused_at: { host: sent.host, service: sent.service, instance: sent.instance } },
@@ -97,7 +97,9 @@ test("a failed call says how it ended, and a doubtful first failure says so", as
 
 test("a detached trace's heading has its own start", async (t) => {
   await see(await open(t, addressOf(mailed), { timezoneId: "UTC" }), "2027-01-05 11:53:20 ·");
-  await see(await open(t, addressOf(delivered), { timezoneId: "UTC" }), "2027-01-05 11:53:27 ·");
+  const page = await open(t, addressOf(delivered), { timezoneId: "UTC" });
+  await see(page, "inside the request that caused it");
+  assert.match(await page.getByText(delivered.trace_id).locator("..").innerText(), /^2027-01-05 11:53:21 ·/);
 });
 
 test("a trace opens from a pasted address", async (t) => {
