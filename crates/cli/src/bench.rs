@@ -45,7 +45,7 @@ pub struct Args {
     /// Leave the first S seconds out of accuracy, completeness and timeliness
     #[arg(long, value_name = "S", default_value_t = 0.0)]
     after: f64,
-    /// Check this share of the traces [default: 2%, but from 2M to 6M spans]
+    /// Check this share of the traces [default: 40,000 spans a second, and 6M in all]
     #[arg(long, value_name = "SHARE")]
     sample: Option<f64>,
     /// How long the cluster may take to seal everything once the load has ended

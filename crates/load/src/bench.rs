@@ -26,12 +26,12 @@ const PEAK_QUERIES_PER_S: [f64; 2] = [200.0, 20.0];
 /// Even the smallest fleet has its queries checked.
 const QUERIES_PER_S_MIN: f64 = 2.0;
 const QUERIES_PER_S_MAX: f64 = 100_000.0;
-/// Exporting costs the nodes CPU, and checking takes about 600 bytes of memory a span.
-const SAMPLE_SHARE: f64 = 0.02;
-const SAMPLE_SPANS_MIN: f64 = 2e6;
+/// Exporting costs the nodes CPU, and the time that a reader takes over a window counts against them.
+const WINDOW_SPANS_MAX: f64 = 40_000.0;
+/// Checking takes about 600 bytes of memory for each.
 const SAMPLE_SPANS_MAX: f64 = 6e6;
 /// Each part has a window a second, until all together would have more than this.
-const WINDOWS_PER_S_MAX: f64 = 4.0;
+const WINDOWS_PER_S_MAX: f64 = 3.0;
 const LEDGER_POLL: Duration = Duration::from_secs(1);
 
 pub struct Bench {
@@ -72,14 +72,14 @@ impl Bench {
         let part = || Mesh::new(&self.workload, &Options { start_ns, ..self.options.clone() });
         let mesh = part()?;
         ensure!((0.0..mesh.seconds()).contains(&self.after_s), "the time left out must be shorter than the run");
-        let share = self.sample_share(survey.spans_per_s * parts * mesh.seconds())?;
+        let every_s = (parts / WINDOWS_PER_S_MAX).round().max(1.0);
+        let share = self.sample_share(survey.spans_per_s * parts, mesh.seconds(), every_s)?;
         let during_ns = start_ns..start_ns + (mesh.seconds() * 1e9) as i64;
 
         let feed = Feed::connect(&mesh, &self.urls, self.http.clone(), clock).await?;
         let cluster_offset_ns = feed.meet_cluster(start_ns).await?;
         let queries = Queries::new(nodes.clone(), survey.operations, self.search_window, clock, during_ns.clone());
-        let every_ns = (parts / WINDOWS_PER_S_MAX).round().max(1.0) as i64 * SECOND_NS;
-        let mut sample = Sample::plan(during_ns, every_ns, share, cluster_offset_ns);
+        let mut sample = Sample::plan(during_ns, every_s as i64 * SECOND_NS, share, cluster_offset_ns);
         let mut watch = Watch::new(&feed, &queries, &nodes, start_ns, self.options.part.is_first());
         let (end_run, is_over) = tokio::sync::watch::channel(false);
         let loading = async {
@@ -135,6 +135,7 @@ impl Bench {
             ledger: after.as_ref().map(|after| LedgerCheck::between(&before, after, &handed.by_host)),
             lookups: queries.lookups.tally(),
             searches: queries.searches.tally(),
+            exports: queries.exports.total(),
             usage: watch.usage(after.as_ref()),
             troubles,
         })
@@ -150,8 +151,8 @@ impl Bench {
         Ok(rates)
     }
 
-    fn sample_share(&self, spans: f64) -> anyhow::Result<f64> {
-        let usual = (SAMPLE_SHARE * spans).clamp(SAMPLE_SPANS_MIN, SAMPLE_SPANS_MAX) / spans;
+    fn sample_share(&self, spans_per_s: f64, seconds: f64, every_s: f64) -> anyhow::Result<f64> {
+        let usual = (SAMPLE_SPANS_MAX / seconds).min(WINDOW_SPANS_MAX / every_s) / spans_per_s;
         let share = self.sample.unwrap_or(usual.min(1.0));
         ensure!(share > 0.0 && share <= 1.0, "the sample must be a share above 0 and up to 1");
         Ok(share)

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Fed;
 use crate::ledger::LedgerCheck;
+use crate::meters::Quantiles;
 use crate::queries::QueryTally;
 use crate::verdict::Verdict;
 use crate::watch::Usage;
@@ -23,6 +24,8 @@ const LINKS_GAP_POINTS_MAX: f64 = 3.0;
 const LINKS_GAP_LINKS_MIN: u64 = 20_000;
 /// Fewer say too little to fail a run.
 const JUDGED_MIN: u64 = 100;
+/// The scorer asks for 200, which at full load hardly an instance has in the sample.
+const SAMPLED_WINDOW_LINKS_MIN: u64 = 30;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outcome {
@@ -36,6 +39,7 @@ pub struct Outcome {
     pub(crate) ledger: Option<LedgerCheck>,
     pub(crate) lookups: QueryTally,
     pub(crate) searches: QueryTally,
+    pub(crate) exports: Quantiles,
     /// Only the first part measures the nodes.
     pub(crate) usage: Option<Usage>,
     /// What went wrong with the run as a whole.
@@ -56,6 +60,7 @@ impl Outcome {
             whole.ledger = whole.ledger.zip(part.ledger).map(|(one, other)| one.with(other));
             whole.lookups += part.lookups;
             whole.searches += part.searches;
+            whole.exports += part.exports;
             whole.usage = whole.usage.or(part.usage);
             whole.troubles.extend(part.troubles);
         }
@@ -104,7 +109,13 @@ impl Outcome {
 
     fn write_details(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Verdict { score, calls_kept, timeliness } = &self.verdict;
-        writeln!(f, "{}\n{}", score.report().without_instances(), self.fed)?;
+        writeln!(f, "{}", score.report().without_instances())?;
+        let windows = score.sure_links.iter().filter(|(_, share)| share.of >= SAMPLED_WINDOW_LINKS_MIN);
+        if let Some((name, worst)) = windows.min_by(|a, b| a.1.percent().total_cmp(&b.1.percent())) {
+            write!(f, "worst 5 s:     {} of {} sure links are right ({name}), ", worst.hits, worst.of)?;
+            writeln!(f, "among instances with {SAMPLED_WINDOW_LINKS_MIN} or more in the sample")?;
+        }
+        writeln!(f, "{}", self.fed)?;
         match &self.ledger {
             Some(ledger) => writeln!(f, "ledger:        {ledger}")?,
             None => writeln!(f, "ledger:        not given")?,
@@ -112,7 +123,11 @@ impl Outcome {
         let checked_percent = 100.0 * score.spans as f64 / self.fed.spans as f64;
         write!(f, "checked:       {} spans, {checked_percent:.2}% of those shipped; ", score.spans)?;
         writeln!(f, "their requests hold {:.2}% of their true calls\n{timeliness}", calls_kept.all.percent())?;
-        writeln!(f, "look-ups:      {}\nsearches:      {}", self.lookups, self.searches)?;
+        writeln!(
+            f,
+            "look-ups:      {}\nsearches:      {}\nexports:       {}",
+            self.lookups, self.searches, self.exports
+        )?;
         let Some((usage, ledger)) = self.usage.as_ref().zip(self.ledger.as_ref()) else { return Ok(()) };
         let lag_ms = usage.timeline.iter().filter_map(|row| row.lag_ms).max().unwrap_or(0);
         write!(

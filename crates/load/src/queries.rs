@@ -170,6 +170,8 @@ pub struct Queries {
     storage: Mutex<Storage>,
     pub lookups: Arc<QueryMeter>,
     pub searches: Arc<QueryMeter>,
+    /// How long the sample's reader took to catch up, each time.
+    pub exports: Delays,
 }
 
 impl Queries {
@@ -181,7 +183,7 @@ impl Queries {
         clock: TrueClock,
         during_ns: Range<i64>,
     ) -> Arc<Self> {
-        let (known, searched, claims, storage, lookups, searches) = Default::default();
+        let (known, searched, claims, storage, lookups, searches, exports) = Default::default();
         Arc::new(Queries {
             nodes,
             operations,
@@ -194,6 +196,7 @@ impl Queries {
             storage,
             lookups,
             searches,
+            exports,
         })
     }
 

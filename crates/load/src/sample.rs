@@ -11,8 +11,8 @@ use anyhow::Result;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rand::seq::IndexedRandom;
-use reqpath_api::Moment;
 use reqpath_api::v1::Selection;
+use reqpath_api::{Length, Moment};
 use reqpath_records::{MILLISECOND_NS, REQUEST_NS_MAX, SECOND_NS};
 use rustc_hash::FxHashSet;
 use tokio::sync::watch;
@@ -132,6 +132,7 @@ impl Window {
             let (known, asked_ns) = (self.seen.len(), clock.now_ns());
             // A question that fails shows in the traces that it leaves unseen.
             let _ = self.catch_up(nodes, clock, (slept_ms - PROMPT_PAUSE_MS).max(0) * MILLISECOND_NS).await;
+            queries.exports.add(clock.now_ns() - asked_ns);
             queries.learn(&self.seen[known..], |seen| Known::Sampled(seen.outline.clone()));
             let age_ms = (asked_ns - self.due_ns) / MILLISECOND_NS;
             let (_, pause_ms) = PAUSES_MS.into_iter().find(|&(until_ms, _)| age_ms < until_ms).expect("one is endless");
@@ -144,10 +145,19 @@ impl Window {
     /// It may be dropped at any time, and loses nothing.
     async fn catch_up(&mut self, nodes: &Nodes, clock: TrueClock, overslept_ns: i64) -> Result<()> {
         let [since, until] = [self.times_ns.start, self.times_ns.end].map(|ns| Some(Moment::UnixNs(ns)));
+        // Every simulated root meets this. With no condition, a node fetches whole segments to pick these few from.
+        let min_duration = Some(Length(0));
         loop {
             let (after, asked_ns) = (self.cursor.clone(), clock.now_ns());
             let page = nodes
-                .export(&Selection { since, until, after, limit: Some(PAGE_SPANS), ..Selection::default() })
+                .export(&Selection {
+                    since,
+                    until,
+                    min_duration,
+                    after,
+                    limit: Some(PAGE_SPANS),
+                    ..Selection::default()
+                })
                 .await?;
             let (absent_ns, answered_ns, was_watched) = (self.caught_up_ns, clock.now_ns(), self.is_watched);
             let times = Times { absent_ns, answered_ns, visible_ns: answered_ns - overslept_ns, was_watched };

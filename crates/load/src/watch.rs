@@ -127,7 +127,7 @@ impl<'a> Watch<'a> {
     async fn add_row(&mut self) {
         let (meters, now_ns, cpu_before) = (&self.feed.meters, self.clock.now_ns(), self.usage.cpu_seconds);
         let spans = meters.spans.load(Relaxed);
-        let (then_ns, spans_then) = std::mem::replace(&mut self.previous, (now_ns, spans));
+        let (then_ns, spans_then) = self.previous;
         let (elapsed_s, nodes) = ((now_ns - then_ns).max(1) as f64 / 1e9, self.nodes);
         let status = OptionFuture::from(self.is_first_part.then(|| timeout(ANSWER_WITHIN, nodes.status())));
         let (status, answering) = tokio::join!(status, self.probe_nodes());
@@ -150,6 +150,7 @@ impl<'a> Watch<'a> {
         };
         eprintln!("{row}");
         self.usage.timeline.push(row);
+        self.previous = (now_ns, spans);
     }
 
     /// Returns the address and the resident bytes of each node that answered.
