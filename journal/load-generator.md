@@ -25,6 +25,8 @@ they would only queue, and the cluster would never see twice the spans.
 
 ## Checking
 
+[benchmark-verdict.md](benchmark-verdict.md) has what was built on this later.
+
 | option | why not, or why |
 | --- | --- |
 | export everything | over a terabyte of JSON. It is still done up to 5M spans |
