@@ -11,11 +11,12 @@ use crate::steps::Contrast;
 use crate::{Culprit, Durations, Fault, Figures, Party, Steps};
 
 const SLOW_FACTOR: f64 = 1.5;
-/// Hours ago the load was another, so against those samples it takes more.
-const DISTANT_SLOW_FACTOR: f64 = 3.0;
 /// The quickest steps that hold this share of the spans, and this many, are the first guess at what is usual.
 const QUICK_SHARE: f64 = 0.1;
 const QUICK_SPANS_MIN: f64 = 10.0;
+/// A slowdown that has lasted leaves few quick spans, perhaps from hours ago under another load. So it takes more.
+const LASTING_SPANS_MIN: f64 = 30.0;
+const LASTING_SLOW_FACTOR: f64 = 3.0;
 const STEP_DEVIATIONS: f64 = 2.0;
 /// A lone step is slow only if its typical span is, since one pause of a process moves a mean.
 const LONE_STEP_FACTOR: f64 = 1.3;
@@ -93,19 +94,16 @@ impl Measure {
 
     /// The slow steps of the period, and those that are usual. There are none of the first unless the rise is clear.
     fn contrast(&self, timeline: &Timeline) -> Contrast {
-        let recent = self.contrast_among(timeline.recent(), timeline.period, SLOW_FACTOR);
-        if !recent.hot.is_empty() || timeline.distant.is_empty() {
-            return recent;
-        }
-        let distant = self.contrast_among(timeline.all(), timeline.period, DISTANT_SLOW_FACTOR);
-        if distant.hot.is_empty() { recent } else { distant }
+        let recent_spans = (QUICK_SHARE * self.over(timeline.recent()).spans).max(QUICK_SPANS_MIN);
+        let recent = self.contrast_among(timeline.recent(), timeline.period, recent_spans, SLOW_FACTOR);
+        let lasting = || self.contrast_among(timeline.all(), timeline.period, LASTING_SPANS_MIN, LASTING_SLOW_FACTOR);
+        recent.hot.is_empty().then(lasting).filter(|lasting| !lasting.hot.is_empty()).unwrap_or(recent)
     }
 
-    fn contrast_among(&self, steps: Steps, period: Steps, factor: f64) -> Contrast {
+    fn contrast_among(&self, steps: Steps, period: Steps, mut wanted: f64, factor: f64) -> Contrast {
         let active = steps.filter(|step| self.0[step].spans > 0.0);
         let mut quickest: Vec<usize> = active.iter().collect();
         quickest.sort_by(|&a, &b| self.0[a].mean_ns().total_cmp(&self.0[b].mean_ns()));
-        let mut wanted = (QUICK_SHARE * self.over(active).spans).max(QUICK_SPANS_MIN);
         let is_needed = |&step: &usize| (wanted > 0.0, wanted -= self.0[step].spans).0;
         let mut calm: Steps = quickest.into_iter().take_while(is_needed).collect();
         for _ in 0..2 {

@@ -147,7 +147,9 @@ impl Case<'_> {
         );
         let tolerated = self.period.requests * STEADY_FAILED_SHARE_MIN;
         let failed: f64 = self.period.accusations.iter().map(|accusation| accusation.requests).sum();
-        steady.retain(|_| failed > tolerated + DEVIATIONS * tolerated.sqrt());
+        steady.retain(|charge| {
+            charge.amount >= RISEN_SHARE_MIN * worst && failed > tolerated + DEVIATIONS * tolerated.sqrt()
+        });
 
         let tiers =
             [risen, [self.hanging(), self.dead_entries()].concat(), self.slow(&expenses), self.turned_down(), steady];
