@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::extract::State;
 use reqpath_records::status::{AgentState, Status};
 use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, Name, Reason, Stuck};
-use reqpath_store::{Partial, Traces};
+use reqpath_store::{Partial, Rollup, Traces};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
@@ -21,6 +21,8 @@ use crate::{Health, Period, wall_ns};
 const PULSE_LIFE: Duration = Duration::from_secs(1);
 const HEALTH_ANSWER_WITHIN: Duration = Duration::from_secs(4);
 const STUCK_ANSWER_WITHIN: Duration = Duration::from_millis(1500);
+/// Fewer traces with a missing side are stray losses, and no sign of a silent agent.
+const UNREPORTED_SHARE_MIN: f64 = 0.02;
 /// Linking that is less far behind than this is keeping up.
 const USUAL_LAG_MS: u64 = 3_000;
 
@@ -131,8 +133,8 @@ impl Pulse {
         self.is_live && period.until_ns() >= self.now_ns - FINAL_WITHIN_NS
     }
 
-    /// `gaps` counts the period's incomplete traces, which tell of agents that have since come back.
-    pub fn coverage(&self, period: Period, gaps: &[(Reason, u64)], partial: Option<&Partial>) -> Coverage {
+    /// The period's roll-up tells of agents that have since come back.
+    pub fn coverage(&self, period: Period, rollup: Option<&Rollup>, partial: Option<&Partial>) -> Coverage {
         // A request that began in the period may still have been running a little after it.
         let age_ms = (self.now_ns - FINAL_WITHIN_NS) / MILLISECOND_NS - period.until_ms;
         let reaches_period = |lag_ms: u64| lag_ms as i64 > age_ms;
@@ -148,7 +150,7 @@ impl Pulse {
         let causes = [
             agents(&self.late_by_ms, "late by"),
             agents(&self.silent_for_ms, "silent for"),
-            silences(gaps),
+            rollup.and_then(silences),
             is_behind.then(|| format!("linking is {} s behind", self.lag_ms / 1000)),
             self.unknown.then(|| "the cluster's status is out of reach".to_owned()),
             partial.map(|partial| format!("some stored traces are out of reach ({})", partial.cause)),
@@ -157,15 +159,17 @@ impl Pulse {
     }
 }
 
-fn silences(gaps: &[(Reason, u64)]) -> Option<String> {
-    let silent: Vec<_> = gaps.iter().filter(|(reason, _)| reason.code.as_str() == "agent_silent").collect();
-    let (worst, traces) = silent.iter().max_by_key(|(_, traces)| traces)?;
-    let host = worst.subject.map_or("a host", Name::as_str);
-    let others = match silent.len() - 1 {
-        0 => String::new(),
-        others => {
-            format!(", as {} {} for some", counted(others as u64, "other"), if others == 1 { "was" } else { "were" })
-        }
-    };
-    Some(format!("the agent on {host} was silent for {} of this period{others}", counted(*traces, "trace")))
+/// Of all traces, those that lack the spans of the worst host.
+pub(crate) fn unreported_share(rollup: &Rollup) -> f64 {
+    let traces: u64 = rollup.steps.iter().map(|step| step.traces).sum();
+    rollup.gaps.iter().map(|&(_, lacking)| lacking).max().unwrap_or(0) as f64 / traces.max(1) as f64
+}
+
+fn silences(rollup: &Rollup) -> Option<String> {
+    let is_silence = |reason: &Reason| reason.code.as_str() == "agent_silent";
+    let counts = |(reason, _): &&(Reason, u64)| is_silence(reason) || unreported_share(rollup) >= UNREPORTED_SHARE_MIN;
+    let (worst, traces) =
+        rollup.gaps.iter().filter(counts).max_by_key(|(reason, traces)| (traces, is_silence(reason)))?;
+    let (host, traces) = (worst.subject?, counted(*traces, "trace"));
+    Some(format!("the agent on {host} did not report its part of {traces} in this period"))
 }

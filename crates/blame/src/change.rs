@@ -2,7 +2,7 @@
 
 use reqpath_records::{Name, SECOND_NS};
 
-use crate::evidence::Flow;
+use crate::flow::Flow;
 use crate::steps::Contrast;
 use crate::{Durations, Figures, Steps, Trouble};
 
@@ -130,6 +130,12 @@ impl<'a> Change<'a> {
             }
         }
         delay
+    }
+
+    /// The usual steps' spans of some methods.
+    pub fn usual_of(&self, is_wanted: fn(Name) -> bool) -> f64 {
+        let wanted = self.flow.series.iter().filter(|series| is_wanted(series.method));
+        wanted.flat_map(|series| self.usual_steps.iter().map(|step| series.steps[step].spans)).sum()
     }
 
     /// The spans to be expected in the hot steps, if they kept in proportion to something else.

@@ -4,17 +4,13 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use reqpath_records::{Endpoint, Kind, Name, SECOND_NS, Stuck};
-use rustc_hash::{FxHashMap, FxHashSet};
+use reqpath_records::{Endpoint, Kind, Name, Stuck};
+use rustc_hash::FxHashSet;
 
-use crate::purpose::{is_blocking, is_probe, is_web, sounds_patient};
-use crate::{Beyond, Figures, Listener, Sheet, Site, Steps, Trouble};
-
-/// What usually lasts this long waits on purpose, or is too long for anyone to wait for. So does what sounds like a
-/// poll and usually lasts the shorter time.
-const PATIENT_FROM_NS: f64 = 3.0 * SECOND_NS as f64;
-const POLL_FROM_NS: f64 = 0.1 * SECOND_NS as f64;
-const UNENDED_SECONDS_MIN: f64 = 4.0;
+use crate::directory::Directory;
+use crate::flow::{Flow, Series};
+use crate::purpose::{is_probe, is_web};
+use crate::{Beyond, Figures, Sheet, Site, Steps};
 
 /// Who can be blamed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -35,25 +31,6 @@ pub struct Timeline {
     pub period: Steps,
     /// Samples from long before, which come first.
     pub distant: Steps,
-}
-
-/// The spans of one method: served by one service, or sent along one edge.
-pub(crate) struct Series {
-    pub method: Name,
-    pub steps: Vec<Figures>,
-    /// Of calls, the part whose other side is not in their trace. Empty if there is none.
-    pub unjoined: Vec<Figures>,
-    /// A long poll or a stream, whose duration says nothing.
-    pub is_patient: bool,
-    /// How many are open now, and have been for far longer than is usual.
-    pub stuck: f64,
-}
-
-/// Some series and their sum.
-#[derive(Default)]
-pub(crate) struct Flow {
-    pub series: Vec<Series>,
-    pub steps: Vec<Figures>,
 }
 
 pub(crate) struct Edge {
@@ -81,14 +58,6 @@ pub struct Evidence {
     fronts: Vec<Name>,
 }
 
-/// Who is behind a call whose other side is not in its trace.
-#[derive(Default)]
-struct Directory {
-    listeners: FxHashMap<Endpoint, Vec<(Listener, u64)>>,
-    /// By caller and method: the busiest callee, with its calls.
-    usual: FxHashMap<[Name; 2], (Name, f64)>,
-}
-
 impl fmt::Display for Party {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -110,123 +79,9 @@ impl Timeline {
     }
 }
 
-impl Directory {
-    fn learn(&mut self, sheet: &Sheet) {
-        for &(listener, count) in &sheet.listeners {
-            self.listeners.entry(listener.address).or_default().push((listener, count));
-        }
-        for (site, steps) in &sheet.sites {
-            if let Beyond::Service(callee) = site.beyond {
-                let calls = steps.iter().map(|figures| figures.spans).sum();
-                let usual = self.usual.entry([site.service, site.method]).or_insert((callee, calls));
-                *usual = if calls > usual.1 { (callee, calls) } else { *usual };
-            }
-        }
-    }
-
-    /// A loopback address means something else on each host.
-    fn listener(&self, caller: Name, address: Endpoint) -> Option<Name> {
-        let known = self.listeners.get(&address)?;
-        let (best, _) = known.iter().max_by_key(|(listener, count)| (listener.seen_by == caller, count))?;
-        let is_only = known.iter().all(|(other, _)| other.service == best.service);
-        (best.seen_by == caller || is_only || !address.ip().is_loopback()).then_some(best.service)
-    }
-
-    fn party(&self, site: &Site) -> Party {
-        let usual = || self.usual.get(&[site.service, site.method]).map(|&(callee, _)| Party::Service(callee));
-        match site.beyond {
-            _ if site.kind == Kind::Server => Party::Service(site.service),
-            Beyond::Service(callee) => Party::Service(callee),
-            Beyond::MissingAt(address) | Beyond::UnobservedAt(address) => {
-                self.listener(site.service, address).map_or(Party::Address(address), Party::Service)
-            }
-            Beyond::Missing => usual().unwrap_or(Party::CalleeOf(site.service)),
-            Beyond::Nothing => Party::CalleeOf(site.service),
-        }
-    }
-}
-
-impl Flow {
-    fn add(&mut self, site: &Site, first_step: usize, steps: &[Figures], length: usize) {
-        let add_to = |sums: &mut Vec<Figures>| {
-            sums.resize(length, Figures::default());
-            sums[first_step..].iter_mut().zip(steps).for_each(|(sum, more)| *sum += more);
-        };
-        add_to(&mut self.steps);
-        let series = self.series_mut(site.method, length);
-        add_to(&mut series.steps);
-        if site.kind == Kind::Client && !matches!(site.beyond, Beyond::Service(_)) {
-            add_to(&mut series.unjoined);
-        }
-    }
-
-    fn series_mut(&mut self, method: Name, length: usize) -> &mut Series {
-        self.steps.resize(length, Figures::default());
-        let at = self.series.binary_search_by_key(&method, |series| series.method).unwrap_or_else(|at| {
-            let steps = vec![Figures::default(); length];
-            self.series.insert(at, Series { method, steps, unjoined: Vec::new(), is_patient: false, stuck: 0.0 });
-            at
-        });
-        &mut self.series[at]
-    }
-
-    /// What has never been seen to end may be a stream, and so may what is older than the present trouble.
-    fn note_stuck(&mut self, stuck: &Stuck, length: usize) {
-        let series = self.series_mut(stuck.method, length);
-        let is_quick = series.quick_ns().is_some_and(|quick_ns| 4.0 * quick_ns < stuck.oldest_age_ns as f64);
-        if stuck.method.as_str() == "connect" || is_quick && !series.is_patient && !sounds_patient(stuck.method) {
-            series.stuck += f64::from(stuck.count);
-        }
-    }
-
-    /// The mean time that joined calls lost on their way.
-    pub fn transit_ns(&self, steps: Steps) -> f64 {
-        let unjoined = self.series.iter().flat_map(|series| steps.iter().filter_map(|step| series.unjoined.get(step)));
-        let (all, unjoined) = (self.over(steps), Figures::sum(unjoined));
-        (all.own_ns - unjoined.own_ns) / (all.in_requests - unjoined.in_requests).max(1.0)
-    }
-
-    pub fn stuck(&self) -> f64 {
-        self.series.iter().map(|series| series.stuck).sum()
-    }
-
-    pub fn over(&self, steps: Steps) -> Figures {
-        Figures::sum(steps.iter().filter_map(|step| self.steps.get(step)))
-    }
-}
-
 impl Edge {
     pub fn is_unreadable(&self) -> bool {
         !self.marks.series.is_empty()
-    }
-}
-
-impl Series {
-    /// The mean duration in the quicker steps.
-    fn quick_ns(&self) -> Option<f64> {
-        let ended = self.steps.iter().filter(|figures| figures.durations.count > 0.0);
-        let mut means_ns: Vec<f64> = ended.map(|figures| figures.durations.mean_ns()).collect();
-        means_ns.sort_by(f64::total_cmp);
-        means_ns.get(means_ns.len() / 8).copied()
-    }
-
-    /// The period's spans that never ended, which it also adds to `counts` by step. None count unless they are more
-    /// than the end of a recording, or of an agent, would leave.
-    pub fn unended(&self, timeline: &Timeline, counts: &mut [f64]) -> f64 {
-        let in_step = |step: usize| self.steps[step].troubled(&[Trouble::NoEnd]).spans;
-        let unended: f64 = timeline.period.iter().map(in_step).sum();
-        let rate = |step: usize| self.steps[step].spans / timeline.seconds[step].max(UNENDED_SECONDS_MIN);
-        let is_quick = || !sounds_patient(self.method) && !self.is_patient && self.quick_ns().is_some();
-        if unended < UNENDED_SECONDS_MIN * timeline.period.iter().map(rate).fold(1.0, f64::max) || !is_quick() {
-            return 0.0;
-        }
-        counts.iter_mut().enumerate().for_each(|(step, count)| *count += in_step(step));
-        unended
-    }
-
-    fn find_patience(&mut self) {
-        let from_ns = if sounds_patient(self.method) { POLL_FROM_NS } else { PATIENT_FROM_NS };
-        self.is_patient = is_blocking(self.method) || self.quick_ns().is_some_and(|quick_ns| quick_ns >= from_ns);
     }
 }
 
@@ -330,6 +185,12 @@ impl Evidence {
 
     pub(crate) fn edges_to(&self, callee: Party) -> impl Iterator<Item = &Edge> {
         self.inbound.get(&callee).into_iter().flatten().map(|&at| &self.edges[at])
+    }
+
+    /// The services that make calls, though none of their requests is seen and nothing is known to call them.
+    pub(crate) fn headless(&self) -> impl Iterator<Item = Name> {
+        let callers = self.edges.chunk_by(|edge, next| edge.caller == next.caller).map(|edges| edges[0].caller);
+        callers.filter(|&it| !self.served.contains_key(&it) && !self.inbound.contains_key(&Party::Service(it)))
     }
 
     /// Whether many of its requests come from callers that have no agent.

@@ -42,7 +42,7 @@ pub struct Figures {
     pub in_requests: f64,
     pub own_ns: f64,
     pub troubles: Vec<(Trouble, Troubled)>,
-    /// Calls whose outcome is hidden, by the [`size_class`] of their answers.
+    /// Calls and roots whose outcome is hidden, by the [`size_class`] of their answers.
     pub hidden: Vec<f64>,
 }
 

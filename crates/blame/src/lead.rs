@@ -3,9 +3,10 @@
 use reqpath_records::{MILLISECOND_NS, Name};
 
 use crate::change::{BROKEN, Change};
+use crate::culprit::{NEARLY, SURE_FROM, TOSS_UP};
 use crate::evidence::Edge;
-use crate::inquiry::{Inquiry, NEARLY, SURE_FROM, TOSS_UP};
-use crate::{Doubt, Fault, Party, Trouble};
+use crate::inquiry::Inquiry;
+use crate::{Doubt, Fault, Party, Trouble, is_probe};
 
 /// One failed call may have served a batch, so it explains up to this many failures.
 const FAILURES_PER_CALL_MAX: f64 = 50.0;
@@ -22,6 +23,7 @@ const BUSY_ADDED_MIN: f64 = 0.4;
 const QUEUEING_FACTOR: f64 = 4.0;
 const SAMPLES_MIN: f64 = 5.0;
 const SAMPLED_RISE_NS_MIN: f64 = 20.0 * MILLISECOND_NS as f64;
+const BURST_FACTOR_MAX: f64 = 20.0;
 const SUSPICIOUS_FACTOR: f64 = 2.0;
 
 /// What a service is accused of, over the hot steps.
@@ -59,6 +61,7 @@ impl Inquiry<'_> {
             self.slowing(edge, &change, complaint),
             self.answering_oddly(edge, &change, complaint),
             self.sampling(edge, complaint),
+            self.vanishing(edge, complaint),
         ];
         leads.into_iter().flatten().max_by(|a, b| a.strength.total_cmp(&b.strength))
     }
@@ -89,6 +92,7 @@ impl Inquiry<'_> {
         let onset = change.since_onset();
         let refusals = onset.excess(&[Refused, Unreachable]);
         let was_broken = refusals > 0.0 || onset.excess(&kinds) >= BROKEN_CALLS_MIN;
+        let was_broken = was_broken || lost > 0.0 && onset.excess(&[Dropped]) > 0.0 && self.has_stopped(edge);
         let troubled = change.now.troubled(&kinds);
         let is_batched = |requests: f64| {
             broken >= BATCHES_MIN.max(requests / FAILURES_PER_CALL_MAX) && troubled.passed < 0.2 * troubled.spans
@@ -122,6 +126,21 @@ impl Inquiry<'_> {
         })
     }
 
+    /// A callee whose name no longer resolves refuses nothing. A caller that fails early also stops calling, but that
+    /// does not stop the callee's health checks, nor its other callers.
+    fn vanishing(&self, edge: &Edge, complaint: Complaint) -> Option<Lead> {
+        let Complaint::Errors(requests) = complaint else { return None };
+        let lost = Some(self.lost_calls(edge)).filter(|&lost| lost >= 0.5 * requests && self.has_stopped(edge))?;
+        let served = Change::new(self.evidence.served_by(edge.callee)?, self.contrast);
+        let mut others = self.evidence.edges_to(edge.callee).filter(|other| other.caller != edge.caller);
+        let had_probes = served.usual_of(is_probe) >= BROKEN_CALLS_MIN && self.change(edge).usual_of(is_probe) == 0.0;
+        (had_probes || others.any(|other| self.lost_calls(other) > 0.0)).then_some(Lead {
+            strength: (lost / requests).min(0.9),
+            doubt: Some((Doubt::OtherEnd(Party::Service(edge.caller)), SURE_FROM)),
+            ..Lead::new(Fault::Gone, complaint)
+        })
+    }
+
     /// Calls that are given up sooner than they usually end say nothing against their callee.
     pub fn is_impatient(&self, edge: &Edge) -> bool {
         let change = self.change(edge);
@@ -141,15 +160,23 @@ impl Inquiry<'_> {
             _ => 0.0,
         };
         let takes_it = covered >= 0.5 && factor >= 1.5;
-        let queues = is_busy && factor >= if covered >= 0.15 { SUSPICIOUS_FACTOR } else { QUEUEING_FACTOR };
-        // A caller that stalls sends its calls in bursts, which are slow only for itself.
+        let queues = is_busy
+            && !self.is_bursting(edge, factor)
+            && factor >= if covered >= 0.15 { SUSPICIOUS_FACTOR } else { QUEUEING_FACTOR };
+        // Bursts are slow only for their sender.
         let is_only_for_it = || {
             let others = self.evidence.edges_to(edge.callee).filter(|other| other.caller != edge.caller);
             let alike = others.filter(|other| other.flow.series.iter().any(|it| Some(it.method) == delay.method));
             let others: Vec<_> = alike.map(|other| self.change(other)).filter(|it| it.now.spans >= 50.0).collect();
             !others.is_empty() && others.iter().all(|other| other.delay().factor() < 1.5)
         };
-        let confidence = || if is_only_for_it() && factor < 5.0 * QUEUEING_FACTOR { TOSS_UP } else { NEARLY };
+        let confidence = || {
+            if is_only_for_it() && factor < BURST_FACTOR_MAX || covered < 0.05 && factor < 2.0 * QUEUEING_FACTOR {
+                TOSS_UP
+            } else {
+                NEARLY
+            }
+        };
         (takes_it || queues).then(|| Lead {
             method: delay.method,
             strength: covered.max(0.8 * (1.0 - self.hot_ns() / (self.hot_ns() + delay.added_ns))),
@@ -164,9 +191,23 @@ impl Inquiry<'_> {
         busy_ns >= BUSY_ADDED_MIN * self.hot_ns()
     }
 
-    pub fn is_suspiciously_slow(&self, change: &Change) -> bool {
-        let delay = change.delay();
-        delay.factor() >= SUSPICIOUS_FACTOR && self.could_fill_a_pool(delay.added_ns)
+    pub fn is_suspiciously_slow(&self, edge: &Edge) -> bool {
+        let delay = self.change(edge).delay();
+        delay.factor() >= SUSPICIOUS_FACTOR
+            && self.could_fill_a_pool(delay.added_ns)
+            && !self.is_bursting(edge, delay.factor())
+    }
+
+    /// A caller that stalls sends its calls in bursts, so most of its callees are somewhat slower at once.
+    fn is_bursting(&self, edge: &Edge, factor: f64) -> bool {
+        let others = self.evidence.edges_from(edge.caller).iter().filter(|other| other.callee != edge.callee);
+        let busy = others.map(|other| self.change(other)).filter(|change| change.now.spans >= 50.0);
+        let is_alike = |change: Change| {
+            let other = change.now.durations.mean_ns() / change.usual.durations.mean_ns().max(1.0);
+            other >= (factor / QUEUEING_FACTOR).max(1.3)
+        };
+        let alike = || busy.map(is_alike).fold((0, 0), |(alike, all), is| (alike + usize::from(is), all + 1));
+        factor < BURST_FACTOR_MAX && matches!(alike(), (alike @ 1.., all) if 2 * alike >= all)
     }
 
     /// On connections that give no calls: a sample of the answers that come far later, or in a new size.

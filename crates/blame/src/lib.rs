@@ -5,21 +5,27 @@
 //! has changed in a way that explains it (`lead`), and `verdict` says which of the culprits is the news.
 
 mod change;
+mod conviction;
+mod culprit;
+mod directory;
 mod evidence;
 mod experience;
 mod figures;
+mod flow;
 mod inquiry;
 mod lead;
+mod network;
 mod purpose;
 mod slowness;
 mod steps;
+mod symptoms;
 mod trouble;
 mod verdict;
 mod walk;
 
+pub use culprit::{Culprit, Doubt, Fault};
 pub use evidence::{Evidence, Party, Timeline};
 pub use figures::{Accusation, Beyond, Durations, Figures, Listener, Sheet, Site, Troubled, size_class};
-pub use inquiry::{Culprit, Doubt, Fault};
 pub use purpose::{is_probe, is_web};
 pub use slowness::{Expense, Slowdown};
 pub use steps::Steps;

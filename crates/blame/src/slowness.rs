@@ -3,12 +3,14 @@
 use reqpath_records::{Kind, Name};
 
 use crate::change::{Change, DEVIATIONS, deviations};
-use crate::evidence::{Evidence, Series, Timeline};
+use crate::culprit::TOSS_UP;
+use crate::evidence::{Evidence, Timeline};
+use crate::flow::Series;
 use crate::inquiry::Inquiry;
 use crate::lead::{Complaint, Lead};
 use crate::purpose::is_probe;
 use crate::steps::Contrast;
-use crate::{Culprit, Durations, Fault, Figures, Party, Steps};
+use crate::{Culprit, Doubt, Durations, Fault, Figures, Party, Steps};
 
 const SLOW_FACTOR: f64 = 1.5;
 /// The quickest steps that hold this share of the spans, and this many, are the first guess at what is usual.
@@ -38,6 +40,9 @@ pub struct Expense {
 pub struct Slowdown {
     pub culprit: Culprit,
     pub hot: Steps,
+    /// How many steps were slow, in the period or before it, and how many were not.
+    pub slow_steps: usize,
+    pub calm_steps: usize,
     /// For each span of the hot steps.
     pub usual_ns: f64,
     pub rise_ns: f64,
@@ -84,6 +89,13 @@ impl Measure {
             sum.durations += more.durations;
             Sample { spans: sum.spans + more.spans, ns: sum.ns + more.ns, ..sum }
         })
+    }
+
+    fn slowdown(&self, Contrast { hot, calm }: Contrast, culprit: Culprit, added_ns: f64) -> Slowdown {
+        let slow_steps =
+            (calm.first().unwrap_or(0)..self.0.len()).filter(|&it| self.0[it].spans > 0.0 && !calm.holds(it)).count();
+        let (usual_ns, rise_ns) = (self.over(calm).mean_ns(), added_ns / self.over(hot).spans);
+        Slowdown { culprit, hot, slow_steps, calm_steps: calm.len(), usual_ns, rise_ns }
     }
 
     /// What each of these steps took beyond the usual.
@@ -180,12 +192,19 @@ fn extra_calls(requests: &Evidence, fleet: &Evidence, service: Name, series: &Se
     let left_ns = added_ns - own.added_ns(hot, calm, |_| 1.0) - in_calls_ns;
     let load = inquiry.load_of(service);
     let extra_ns = |change: &Change| (change.now.spans - 1.3 * change.expected(&load)) * change.now.durations.mean_ns();
-    let (now, usual) = (whole.over(hot), whole.over(calm));
+    let now = whole.over(hot);
     let left_ns = left_ns * (own.over(hot).spans / now.spans).min(1.0);
     (left_ns >= 0.4 * added_ns && changes.iter().any(|change| extra_ns(change) >= 0.3 * left_ns)).then(|| {
         let accused = Culprit::new(Party::Service(service), Fault::Floods, series.method);
-        let culprit = inquiry.question(accused, Complaint::Waiting(left_ns));
-        let slowdown = Some(Slowdown { culprit, hot, usual_ns: usual.mean_ns(), rise_ns: left_ns / now.spans });
+        let mut culprit = inquiry.question(accused, Complaint::Waiting(left_ns));
+        // A cache that has lost its contents is filled again, so its calls grow as well.
+        let mut grown: Vec<_> =
+            fleet.edges_from(service).iter().zip(&changes).filter(|(_, it)| extra_ns(it) > 0.0).collect();
+        grown.sort_by(|a, b| extra_ns(a.1).total_cmp(&extra_ns(b.1)));
+        if let ([(cache, _), _, ..], Fault::Floods) = (&grown[..], culprit.fault) {
+            culprit.doubt(Doubt::OtherEnd(cache.callee), TOSS_UP);
+        }
+        let slowdown = Some(whole.slowdown(contrast, culprit, left_ns));
         let place = Expense::new(service, series.method, Kind::Server, Party::Service(service));
         Expense { all_ns: left_ns, added_ns: left_ns, slowdown, ..place }
     })
@@ -216,9 +235,8 @@ impl Expense {
         let own_added_ns = measure.added_ns(steps, usual, share);
         let added_ns = own_added_ns.min(whole.added_ns(steps, usual, |_| 1.0)).max(0.0);
         let slowdown = (!hot.is_empty() && added_ns > 0.0 && added_ns >= 0.3 * own_added_ns).then(|| {
-            let usual_ns = measure.over(calm).mean_ns();
             let culprit = blame(&Inquiry { evidence: fleet, contrast }, added_ns);
-            Slowdown { culprit, hot, usual_ns, rise_ns: added_ns / measure.over(hot).spans }
+            measure.slowdown(contrast, culprit, added_ns)
         });
         Expense { all_ns, added_ns, slowdown, ..*self }
     }

@@ -6,14 +6,14 @@
 
 use std::collections::BTreeMap;
 
-use reqpath_records::{MILLISECOND_NS, Name};
+use reqpath_records::Name;
 
-use crate::change::{BROKEN, Change, DEVIATIONS, is_beyond};
-use crate::inquiry::{Inquiry, SURE_FROM, TOSS_UP};
-use crate::lead::Complaint;
+use crate::change::{DEVIATIONS, is_beyond};
+use crate::culprit::{SURE_FROM, TOSS_UP};
+use crate::inquiry::Inquiry;
 use crate::slowness::{Expense, expenses};
 use crate::steps::Contrast;
-use crate::{Accusation, Culprit, Doubt, Evidence, Fault, Party, Site, Steps, Trouble};
+use crate::{Accusation, Culprit, Doubt, Evidence, Fault, Party, Site, Steps};
 
 /// Failures have risen at this many times the earlier rate, if chance cannot explain it.
 const RISEN_FACTOR: f64 = 2.0;
@@ -21,25 +21,8 @@ const RISEN_FACTOR: f64 = 2.0;
 const RISEN_SHARE_MIN: f64 = 0.1;
 /// Steady failures are still a finding if they are clearly above this share of requests.
 const STEADY_FAILED_SHARE_MIN: f64 = 0.01;
-/// A slowdown is a finding if it adds this share to the average request and this much time, and is this part of all
-/// that was added.
-const SLOW_SHARE_MIN: f64 = 0.5;
-const SLOW_NS_MIN: f64 = 2.0 * MILLISECOND_NS as f64;
-const SLOW_PART_MIN: f64 = 0.4;
-/// Or if it adds a smaller share all alone and for two steps, and this much to each span that it hits, in traffic that has not grown.
-const MILD_SHARE_MIN: f64 = 0.1;
-const MILD_PART_MIN: f64 = 0.7;
-const FELT_NS: f64 = 8.0 * MILLISECOND_NS as f64;
-/// Or if it adds this much to each span that it hits, and this many times the usual, however rare those are.
-const SEVERE_NS: f64 = 100.0 * MILLISECOND_NS as f64;
-const SEVERE_FACTOR: f64 = 2.0;
-const REFUSALS_MIN: f64 = 3.0;
-const TURNED_DOWN_MIN: f64 = 20.0;
-const STUCK_REQUESTS_MIN: f64 = 5.0;
 /// Another party with this much of the first's part is its rival.
 const RIVAL_SHARE_MIN: f64 = 0.5;
-/// Calls that harm no request are worth a mention if this share of an edge's have begun to fail.
-const NOTABLE_SHARE_MIN: f64 = 0.2;
 
 /// The failed requests of a stretch of time, to the second.
 #[derive(Clone, Copy)]
@@ -69,6 +52,18 @@ pub enum Symptom {
     Outage,
     Slowness,
     Rejections,
+    /// Answers that cannot be read, in sizes that are new.
+    OddAnswers,
+}
+
+/// The order in which symptoms are news.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Tier {
+    Risen,
+    Unserved,
+    Slow,
+    TurnedDown,
+    Steady,
 }
 
 /// One party's part in one symptom.
@@ -89,6 +84,10 @@ pub struct Verdict {
     pub headline: Option<Charge>,
     /// The largest other trouble of the period.
     pub besides: Option<Charge>,
+    /// The largest slowdown that is too small to be a finding.
+    pub slight: Option<Charge>,
+    /// All that is clearly added to the period's requests, against their usual time.
+    pub added_share: f64,
     /// A caller, and a callee that has begun to fail many of its calls, with their share.
     pub harmless: Option<(Name, Party, f64)>,
 }
@@ -100,7 +99,7 @@ impl Evidence {
         Inquiry { evidence: self, contrast }.after_failure(site, reason, contrast.hot.sum(history).max(1.0))
     }
 
-    fn contrast_of(&self, counts: &[f64]) -> Contrast {
+    pub(crate) fn contrast_of(&self, counts: &[f64]) -> Contrast {
         let timeline = &self.timeline;
         // A sliver of a step would make a high rate of one failure.
         let longest_s = timeline.period.iter().map(|step| timeline.seconds[step]).fold(1.0, f64::max);
@@ -151,24 +150,38 @@ impl Case<'_> {
             charge.amount >= RISEN_SHARE_MIN * worst && failed > tolerated + DEVIATIONS * tolerated.sqrt()
         });
 
-        let tiers =
-            [risen, [self.hanging(), self.dead_entries()].concat(), self.slow(&expenses), self.turned_down(), steady];
-        let mut charges =
-            tiers.into_iter().enumerate().filter_map(|(tier, all)| Some((tier, foremost(all)?))).collect::<Vec<_>>();
+        let (slow, slight, added_share) = self.slow(&expenses);
+        let tiers = [
+            (Tier::Risen, risen),
+            (Tier::Unserved, [self.hanging(), self.dead_entries()].concat()),
+            (Tier::Slow, slow),
+            (Tier::TurnedDown, [self.turned_down(), self.odd_answers()].concat()),
+            (Tier::Steady, steady),
+        ];
+        let mut charges = tiers.into_iter().filter_map(|(tier, all)| Some((tier, foremost(all)?))).collect::<Vec<_>>();
         // What has ended gives way to what has gone on since.
-        let is_overtaken =
-            |(_, charge): &(usize, Charge)| charges.iter().any(|(tier, other)| *tier < 4 && other.follows(charge));
+        let is_overtaken = |(_, charge): &(Tier, Charge)| {
+            charges.iter().any(|(tier, other)| *tier <= Tier::Slow && other.follows(charge))
+        };
         let first = charges.iter().position(|charge| !is_overtaken(charge));
         let mut headline = first.map(|at| charges.remove(at).1);
         // A party that is both slow and failing is reported as failing.
         if let Some(slow) = headline.as_mut().filter(|charge| charge.symptom == Symptom::Slowness)
-            && let Some(at) = charges.iter().position(|(tier, it)| *tier == 4 && it.culprit.party == slow.culprit.party)
+            && let Some(at) =
+                charges.iter().position(|(tier, it)| *tier == Tier::Steady && it.culprit.party == slow.culprit.party)
         {
             *slow = charges.remove(at).1;
         }
+        // Requests that time out in one place, while another below it is slow, may be waiting for that.
+        if let Some(Charge { culprit, .. }) = headline.as_mut().filter(|charge| charge.culprit.fault == Fault::Hangs)
+            && let Some((_, slow)) = charges.iter().find(|(_, charge)| charge.symptom == Symptom::Slowness)
+            && matches!(culprit.party, Party::Service(service) if slow.culprit.through.contains(&service))
+        {
+            culprit.doubt(Doubt::AlsoSlow(slow.culprit.party), TOSS_UP);
+        }
         let named = headline.as_ref().map(|charge| charge.culprit.party);
         let besides = charges.into_iter().map(|(_, charge)| charge).find(|charge| Some(charge.culprit.party) != named);
-        Verdict { culprits, expenses, headline, besides, harmless: self.harmless() }
+        Verdict { culprits, expenses, headline, besides, harmless: self.harmless(), slight, added_share }
     }
 
     /// The baseline's count is a matter of chance too. If nothing changed, each failure of both periods fell into this
@@ -196,128 +209,6 @@ impl Case<'_> {
         let hot_s = charge.hot.sum(&self.fleet.timeline.seconds).max(1.0);
         charge.amount / hot_s >= 0.5 * worst / self.period.seconds
     }
-
-    fn hanging(&self) -> Vec<Charge> {
-        let (timeline, mut charges) = (&self.fleet.timeline, Vec::new());
-        let latest: Steps = timeline.period.iter().rev().take(2).collect();
-        for (&service, flow) in &self.requests.served {
-            let mut counts = vec![0.0; timeline.seconds.len()];
-            let open =
-                flow.series.iter().map(|series| (series.method, series.stuck + series.unended(timeline, &mut counts)));
-            let open: Vec<_> = open.collect();
-            let amount: f64 = open.iter().map(|(_, open)| open).sum();
-            // Of a great many requests, some are always slow.
-            let per_second = || flow.over(timeline.recent()).spans / timeline.recent().sum(&timeline.seconds).max(1.0);
-            if amount >= STUCK_REQUESTS_MIN && amount >= 0.05 * per_second() {
-                let contrast = match flow.stuck() > 0.0 {
-                    true => Contrast { hot: latest, calm: timeline.recent() - latest },
-                    false => self.fleet.contrast_of(&counts),
-                };
-                let &(method, _) = open.iter().max_by_key(|(_, open)| *open as u64).expect("some are open");
-                let accused = Culprit::new(Party::Service(service), Fault::Hangs, method);
-                let culprit = Inquiry { evidence: self.fleet, contrast }.question(accused, Complaint::Waiting(0.0));
-                charges.push((culprit, amount, contrast.hot));
-            }
-        }
-        // One request is open in every service on its way.
-        let largest = |party| charges.iter().filter(|it| it.0.party == party).map(|it| it.1).fold(0.0, f64::max);
-        let charges = by_party(Symptom::Hanging, &charges).into_iter();
-        charges.map(|charge| Charge { amount: largest(charge.culprit.party), ..charge }).collect()
-    }
-
-    fn dead_entries(&self) -> Vec<Charge> {
-        let timeline = &self.fleet.timeline;
-        let dead = self.fleet.refusals.iter().filter_map(|(&service, signs)| {
-            let counts: Vec<f64> = signs.steps.iter().map(|figures| figures.spans).collect();
-            let (party, contrast) = (Party::Service(service), self.fleet.contrast_of(&counts));
-            let served = Change::new(self.requests.served.get(&service)?, contrast);
-            let (amount, method) = (served.lost(&timeline.seconds), served.worst_method(&[])?);
-            let is_dead =
-                contrast.hot.sum(&counts) >= REFUSALS_MIN && amount >= 0.2 * served.expected(&timeline.seconds);
-            (is_dead && amount > 0.0 && self.fleet.edges_to(party).next().is_none())
-                .then(|| (Culprit::new(party, Fault::Refuses, method), amount, contrast.hot))
-        });
-        by_party(Symptom::Outage, &dead.collect::<Vec<_>>())
-    }
-
-    fn slow(&self, expenses: &[Expense]) -> Vec<Charge> {
-        let slowed = || expenses.iter().filter_map(|expense| Some((expense, expense.slowdown.as_ref()?)));
-        let parts: Vec<_> = slowed().map(|(expense, it)| (it.culprit.clone(), expense.added_ns, it.hot)).collect();
-        let period = self.requests.timeline.period;
-        let usual_ns: f64 = expenses.iter().map(|expense| expense.all_ns - expense.added_ns).sum();
-        let usual_each_ns = usual_ns / period.sum(self.request_counts).max(1.0);
-        let all_added_ns: f64 = expenses.iter().map(|expense| expense.added_ns).sum();
-        let matters = |charge: &Charge| {
-            // A spell that has passed must matter to the whole period.
-            let is_over = charge.hot.last().zip(period.last()).is_some_and(|(last, end)| last + 1 < end);
-            let each_ns = charge.amount / if is_over { period } else { charge.hot }.sum(self.request_counts).max(1.0);
-            let is_severe = slowed().any(|(_, it)| {
-                it.culprit.party == charge.culprit.party && it.rise_ns >= SEVERE_NS.max(SEVERE_FACTOR * it.usual_ns)
-            });
-            // On a busy machine, or under more traffic, everything takes a little longer.
-            let (share, part) = (each_ns / usual_each_ns, charge.amount / all_added_ns);
-            let is_felt = slowed().any(|(_, it)| it.culprit.party == charge.culprit.party && it.rise_ns >= FELT_NS);
-            let is_mild = share >= MILD_SHARE_MIN && part >= MILD_PART_MIN && is_felt;
-            let is_mild = is_mild && charge.hot.has_neighbours() && !self.is_busier(charge.hot);
-            is_severe || is_mild || share >= SLOW_SHARE_MIN && part >= SLOW_PART_MIN && each_ns >= SLOW_NS_MIN
-        };
-        by_party(Symptom::Slowness, &parts).into_iter().filter(matters).collect()
-    }
-
-    fn is_busier(&self, hot: Steps) -> bool {
-        let timeline = &self.requests.timeline;
-        let rate = |steps: Steps| steps.sum(self.request_counts) / steps.sum(&timeline.seconds).max(1.0);
-        rate(hot) >= 1.5 * rate(timeline.recent() - hot)
-    }
-
-    /// Requests that are turned down have no first failure. They are news if they replace some that used to be served.
-    fn turned_down(&self) -> Vec<Charge> {
-        let (kinds, mut parts) = ([Trouble::Throttled, Trouble::Rejected], Vec::new());
-        for (&service, flow) in &self.requests.served {
-            let counts: Vec<f64> = flow.steps.iter().map(|it| it.troubled(&kinds).spans).collect();
-            let timeline = &self.fleet.timeline;
-            if timeline.period.sum(&counts) < TURNED_DOWN_MIN || !self.fleet.is_first_readable(service) {
-                continue;
-            }
-            // Some are always turned down, so the calm steps are found by what exceeds the least share.
-            let share = |step: usize| counts[step] / flow.steps[step].spans.max(1.0);
-            let least =
-                timeline.recent().iter().filter(|&step| flow.steps[step].spans >= 20.0).map(share).fold(1.0, f64::min);
-            let extra: Vec<f64> =
-                counts.iter().zip(&flow.steps).map(|(count, all)| (count - least * all.spans).max(0.0)).collect();
-            let contrast = self.fleet.contrast_of(&extra);
-            let change = Change::new(flow, contrast);
-            let (count, expected) = (change.excess(&kinds), change.expected(&timeline.seconds));
-            let is_displacing = change.now.spans - count <= expected - 0.5 * count;
-            if count >= TURNED_DOWN_MIN.max(0.05 * expected) && is_displacing {
-                let is_throttled = change.excess(&kinds[..1]) >= 0.5 * count;
-                let fault = if is_throttled { Fault::Throttles } else { Fault::Rejects };
-                let mut accused =
-                    Culprit::new(Party::Service(service), fault, change.worst_method(&kinds).expect("it has spans"));
-                if !is_throttled {
-                    accused.doubt(Doubt::BadRequests, TOSS_UP);
-                }
-                let culprit = Inquiry { evidence: self.fleet, contrast }.question(accused, Complaint::Errors(count));
-                parts.push((culprit, count, contrast.hot));
-            }
-        }
-        by_party(Symptom::Rejections, &parts)
-    }
-
-    fn harmless(&self) -> Option<(Name, Party, f64)> {
-        let timeline = &self.fleet.timeline;
-        let failing = self.requests.edges.iter().filter_map(|edge| {
-            let counts: Vec<f64> = edge.flow.steps.iter().map(|it| it.troubled(&BROKEN).spans).collect();
-            let contrast = (timeline.period.sum(&counts) >= 5.0).then(|| self.fleet.contrast_of(&counts))?;
-            let change = Change::new(&edge.flow, contrast);
-            Some((
-                edge.caller,
-                edge.callee,
-                change.excess(&BROKEN).min(change.now.troubled(&BROKEN).passed) / change.now.spans.max(1.0),
-            ))
-        });
-        failing.filter(|&(.., share)| share >= NOTABLE_SHARE_MIN).max_by(|a, b| a.2.total_cmp(&b.2))
-    }
 }
 
 impl Charge {
@@ -338,7 +229,7 @@ impl Charge {
     }
 }
 
-fn by_party(symptom: Symptom, parts: &[(Culprit, f64, Steps)]) -> Vec<Charge> {
+pub(crate) fn by_party(symptom: Symptom, parts: &[(Culprit, f64, Steps)]) -> Vec<Charge> {
     let mut parties = BTreeMap::<Party, Vec<_>>::new();
     parts.iter().for_each(|part| parties.entry(part.0.party).or_default().push(part));
     let charge = |parts: Vec<&(Culprit, f64, Steps)>| {

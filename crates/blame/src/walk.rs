@@ -24,6 +24,7 @@ pub fn explain_first_failure(reason: Name) -> &'static str {
     match reason.as_str() {
         "own_error" => "This request failed, and no failed call of its own explains that.",
         "hidden_outcome" => "This request failed after a call whose answer cannot be read, and may have been an error.",
+        "bad_gateway" => "This request says that an upstream failed it, but none of its calls was seen to fail.",
         "timeout" => "The caller stopped waiting for this call.",
         "refused" => "Nothing was listening at the address.",
         "unreachable" => "The attempt to connect was never answered.",
@@ -70,6 +71,10 @@ impl Walker {
                 Err("own_error") if tree.last_calls(at).any(|call| is_hidden(tree.span(call))) => {
                     confidence *= AFTER_HIDDEN;
                     "hidden_outcome"
+                }
+                Err("own_error") if matches!(span.status, 502 | 504) => {
+                    confidence *= AFTER_HIDDEN;
+                    "bad_gateway"
                 }
                 Err("own_error") if Trouble::of(span) == Some(Trouble::Throttled) => "throttled",
                 Err("own_error") => {

@@ -14,7 +14,7 @@ use crate::sources::Sources;
 const CANDIDATES: usize = 24;
 const STEPS_TRIED: usize = 3;
 
-/// Of some requests from the slow steps, the one that spent most time in the place where most was added.
+/// Of the slowest requests of the slow steps, the one that spent most time in the place where most was added.
 pub(super) async fn slow_example(
     sources: &Sources,
     scope: &Scope,
@@ -38,7 +38,7 @@ pub(super) async fn slow_example(
             duration_ns_min: Some((usual_ns + 0.9 * rise_ns) as i64),
             ..Filter::default()
         };
-        let found = sources.traces.search(&Search { filter, limit: CANDIDATES, after: None }).await?;
+        let found = sources.slowest(Search { filter, limit: CANDIDATES, after: None }).await?;
         let ids: Vec<_> = found.traces.iter().filter(|trace| !trace.caused).map(|trace| trace.id).collect();
         // Traces too large to fetch together are no reason to fail the overview.
         let traces = sources.traces.traces(&ids).await.unwrap_or_default();

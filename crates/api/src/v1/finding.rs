@@ -13,13 +13,14 @@ use crate::text::{count, counted, duration, percent, rate};
 
 /// An all-clear needs this many requests in the period, and a third as many to compare them with.
 const REQUESTS_MIN: u64 = 30;
-/// Nor is one given if this share of the requests show no outcome at all, or of the traces lack a silent agent's spans.
+/// Nor is one given if this share of the requests show no outcome, or of the traces lack a silent agent's spans.
 const HIDDEN_SHARE_MAX: f64 = 0.8;
 const SILENCED_SHARE_MAX: f64 = 0.05;
 /// Or if no request has come for this long, when this many were to be expected.
 const QUIET_MS_MIN: i64 = 15_000;
 const MISSED_REQUESTS_MIN: f64 = 20.0;
-/// Or if the median has doubled and grown by this much.
+/// Or if many places together add this share to the average request, or the median has doubled and grown by this much.
+const ADDED_SHARE_MAX: f64 = 0.5;
 const MEDIAN_RISE_NS_MIN: i64 = 20 * MILLISECOND_NS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -67,7 +68,7 @@ pub(super) struct Grounds<'a> {
     pub before: Option<&'a Totals>,
     pub failures: &'a [FailureGroup],
     pub slowdowns: &'a [Slowdown],
-    /// Requests in whose traces no outcome at all was seen, and traces that lack a silent agent's spans.
+    /// Requests in whose traces no outcome was seen, and traces that lack a silent agent's spans.
     pub hidden_share: f64,
     pub silenced_share: f64,
     /// From the last request to the end of what was asked about.
@@ -113,6 +114,12 @@ impl Grounds<'_> {
             Symptom::Hanging => (
                 format!("{} {requests} open", if sure { "holds" } else { "may hold" }),
                 Some(format!("Most wait for {}. They are in no trace until they end.", place.method)),
+            ),
+            Symptom::OddAnswers => (
+                format!("may be why {requests} got a new sort of answer"),
+                Some(
+                    "Those answers cannot be read, but have sizes that used to be rare, and replace usual ones.".into(),
+                ),
             ),
             Symptom::Outage => (format!("has missed about {requests}"), None),
             Symptom::Rejections => (
@@ -183,7 +190,9 @@ impl Grounds<'_> {
             _ if before.is_none_or(|before| 3 * before.calls < REQUESTS_MIN) => {
                 "Too few earlier requests to tell whether these are slow"
             }
-            _ if medians_ns.is_some_and(|(now, before)| now >= 2 * before && now - before >= MEDIAN_RISE_NS_MIN) => {
+            _ if self.verdict.added_share >= ADDED_SHARE_MAX
+                || medians_ns.is_some_and(|(now, before)| now >= 2 * before && now - before >= MEDIAN_RISE_NS_MIN) =>
+            {
                 "Requests take longer than before, but no service is clearly at fault"
             }
             _ => return None,
@@ -210,12 +219,16 @@ impl Grounds<'_> {
                     percent(share)
                 )
             }),
+            self.verdict
+                .slight
+                .as_ref()
+                .map(|slight| format!("{} is a little slower than it was.", slight.culprit.party)),
             (loose_calls_failed > 0).then(|| {
                 format!("Outside requests, {} of {} failed.", count(loose_calls_failed), counted(loose_calls, "call"))
             }),
         ]);
         let blindness = self.blindness();
-        let all_clear = if requests.failed == 0 {
+        let all_clear = if requests.failed == 0 && self.verdict.slight.is_none() {
             "No request is failing or slower than before"
         } else {
             "Nothing new is failing or slow"

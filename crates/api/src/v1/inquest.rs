@@ -17,9 +17,9 @@ const STEPS_MAX: i64 = 24;
 /// The steps before a period cover this many times its length, and at least this long.
 const EARLIER_LENGTHS: i64 = 2;
 const EARLIER_MS_MIN: i64 = 150_000;
-/// A minute is also taken from this long before those steps, so that a long slowdown does not become what is usual.
+/// A sample is also taken from this long before those steps, so that a long slowdown does not become what is usual.
 const DISTANCES_MS: [i64; 3] = [24 * 3_600_000, 4 * 3_600_000, 30 * 60_000];
-const DISTANT_MS: i64 = 60_000;
+const DISTANT_MS: i64 = 40_000;
 
 /// Which requests are asked about.
 #[derive(Clone, Default)]
@@ -70,7 +70,10 @@ fn queries(period: Period, stored: Period) -> Vec<RollupQuery> {
         distant.into_iter().map(|from_ms| Period { since_ms: from_ms, until_ms: since_ms.min(from_ms + DISTANT_MS) });
     let recent =
         RollupQuery { step_ns: step_ms.saturating_mul(MILLISECOND_NS), ..whole(Period { since_ms, ..period }, true) };
-    distant.map(|sample| whole(sample, true)).chain([recent]).collect()
+    distant
+        .map(|sample| RollupQuery { step_ns: 2 * OPERATION_GRAIN_NS, ..whole(sample, true) })
+        .chain([recent])
+        .collect()
 }
 
 fn steps_of(rollup: &Rollup) -> impl Iterator<Item = Period> {
@@ -123,7 +126,7 @@ impl Inquest {
         let (rollups, stuck) = tokio::join!(everything.rollups(sources, &queries), stuck);
         let (mut rollups, stuck) = (rollups?, stuck.flatten());
         let steps: Vec<Period> = rollups.iter().flat_map(steps_of).collect();
-        let timeline = timeline(&steps, queries.len() - 1, period, stored);
+        let timeline = timeline(&steps, steps.len() - rollups[queries.len() - 1].steps.len(), period, stored);
         let evidence = |rollups: &[Rollup], stuck| {
             let sheets: Vec<_> = rollups.iter().map(|rollup| (&rollup.sheet, rollup.steps.len())).collect();
             Evidence::new(timeline.clone(), &sheets, stuck)

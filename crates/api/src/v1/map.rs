@@ -70,7 +70,7 @@ pub(super) async fn map(State(sources): Shared, Query(query): Query<MapQuery>) -
         callee: edge.callee.map(|callee| callee.to_string()),
         traffic: Traffic::of(edge.load, seconds),
     });
-    let coverage = pulse.coverage(asked, &rollup.gaps, rollup.partial.as_ref());
+    let coverage = pulse.coverage(asked, Some(&rollup), rollup.partial.as_ref());
     Ok(Json(ServiceMap { period, services: services(&rollup, &inquest, seconds), edges: edges.collect(), coverage }))
 }
 

@@ -16,7 +16,7 @@ use super::inquest::{Inquest, Scope};
 use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
 use super::{Coverage, Finding, Place};
 use crate::problem::{Answer, Problem, Query};
-use crate::sources::{Shared, Sources};
+use crate::sources::{Shared, Sources, unreported_share};
 use crate::{Moment, Period};
 
 const CHART_STEPS_MAX: i64 = 120;
@@ -139,7 +139,6 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
     let mut slowdowns = slowdowns(&verdict.expenses, inquest.timeline.period.sum(&inquest.request_counts));
     let partial = [&chart, &now.requests, &inquest.recent].into_iter().find_map(|rollup| rollup.partial.as_ref());
     let counts = &now.requests.steps[0];
-    let silenced = now.requests.gaps.iter().filter(|(reason, _)| reason.code.as_str() == "agent_silent");
     let grounds = Grounds {
         verdict: &verdict,
         inquest: &inquest,
@@ -149,7 +148,7 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
         failures: &failures,
         slowdowns: &slowdowns,
         hidden_share: counts.wholly_hidden as f64 / counts.requests.count.max(1) as f64,
-        silenced_share: silenced.map(|&(_, traces)| traces).sum::<u64>() as f64 / counts.traces.max(1) as f64,
+        silenced_share: unreported_share(&now.requests),
         quiet_ms: last_request_ms(&chart).map_or(0, |last_ms| watched.until_ms - last_ms),
         is_partial: partial.is_some(),
     };
@@ -192,7 +191,7 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
         reached_from,
         similar,
         stored,
-        coverage: pulse.coverage(asked, &now.requests.gaps, partial),
+        coverage: pulse.coverage(asked, Some(&now.requests), partial),
     }))
 }
 

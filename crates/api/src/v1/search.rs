@@ -3,11 +3,13 @@ use std::net::IpAddr;
 
 use axum::Json;
 use axum::extract::State;
+use futures::future::OptionFuture;
 use reqpath_records::{MILLISECOND_NS, SECOND_NS, TraceId};
 use reqpath_store::{Filter, Partial, SEARCH_LIMIT_MAX, Search, SearchAnswer};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::tally::whole;
 use super::{Coverage, Order, Place, Selection};
 use crate::problem::{Answer, Problem, Query};
 use crate::sources::{Shared, Sources};
@@ -99,16 +101,21 @@ impl Sources {
             Some(Order::Slowest) => self.slowest(search).await?,
             Some(Order::Newest) | None => self.traces.search(&search).await?,
         };
+        // Only an empty answer about the past is worth the cost of asking who was silent then.
+        let is_puzzling = answer.traces.is_empty() && !pulse.is_present(period) && selection.until.is_some();
+        let rollup =
+            OptionFuture::from(is_puzzling.then_some(async { self.traces.rollup(&whole(period, false)).await.ok() }));
+        let rollup = rollup.await.flatten();
         Ok(Found {
             period,
             traces: answer.traces.into_iter().map(Into::into).collect(),
             next: answer.next.map(String::from),
-            coverage: pulse.coverage(period, &[], answer.partial.as_ref()),
+            coverage: pulse.coverage(period, rollup.as_ref(), answer.partial.as_ref()),
         })
     }
 
     /// Each page of the newest raises the duration that older ones must beat, so the pages soon run out.
-    async fn slowest(&self, Search { filter, limit, after }: Search) -> Result<SearchAnswer, Problem> {
+    pub(super) async fn slowest(&self, Search { filter, limit, after }: Search) -> Result<SearchAnswer, Problem> {
         if after.is_some() || !(1..=SEARCH_LIMIT_MAX).contains(&limit) {
             return Err(Problem::invalid(format!(
                 "the slowest come in one page of 1 to {SEARCH_LIMIT_MAX}, with no `after`"

@@ -11,6 +11,7 @@ pub(super) fn fault(fault: Fault) -> (&'static str, &'static str) {
         Fault::Refuses => ("refuses", "refuses connections"),
         Fault::Unreachable => ("unreachable", "cannot be reached"),
         Fault::Drops => ("drops", "drops connections"),
+        Fault::Gone => ("gone", "has stopped serving"),
         Fault::Hangs => ("hangs", "does not answer in time"),
         Fault::Slow => ("slow", "is slow"),
         Fault::Network => ("network", "has trouble on its network"),
@@ -26,6 +27,11 @@ pub(super) fn doubt(doubt: Doubt) -> String {
         Doubt::Hidden(callee) => format!("the answers that it gets from {callee} cannot be read"),
         Doubt::JudgedBySize => "its answers cannot be read, and are judged by their sizes".into(),
         Doubt::Sampled => "the calls to it cannot be read, and are judged by a sample of their timing".into(),
+        Doubt::Gateway => "its answers blame an upstream whose calls were not seen to fail".into(),
+        Doubt::Unconnected(service) => {
+            format!("it is only taken to lie behind {service}, whose own requests are not seen")
+        }
+        Doubt::MaybeBehind(service) => format!("{service}, whose own requests are not seen, may lie behind it"),
         Doubt::Unreported => "its agent has not reported most of its requests".into(),
         Doubt::Unobserved => "no agent shows what lies behind it".into(),
         Doubt::Proxied(proxy) => format!("it is only taken to lie behind {proxy}, which has no agent"),

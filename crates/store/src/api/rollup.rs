@@ -43,7 +43,7 @@ pub struct Rollup {
     pub loose: Vec<Entry>,
     /// Failed requests by the first failure that they name, the heaviest first.
     pub failures: Vec<Accusation>,
-    /// How many traces lack something for each agent's sake, whatever their entry.
+    /// How many traces lack each host's spans, whatever their entry.
     pub gaps: Vec<(Reason, u64)>,
     pub sheet: Sheet,
     /// Server spans by service, over the whole range and sorted by name.
@@ -59,7 +59,7 @@ pub struct Step {
     /// Requests or not, like `incomplete`.
     pub traces: u64,
     pub incomplete: u64,
-    /// Requests whose own outcome is hidden, and those of them in whose trace no outcome at all was seen.
+    /// Requests whose own outcome is hidden, and those of them in whose trace no HTTP or gRPC outcome was seen.
     pub hidden: u64,
     pub wholly_hidden: u64,
 }

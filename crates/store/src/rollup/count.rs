@@ -2,8 +2,8 @@
 
 use std::cmp::Reverse;
 
-use reqpath_blame::{Beyond, Listener, Site, Trouble, is_hidden, size_class};
-use reqpath_records::{Endpoint, Kind, Name, PlacedSpan, Trace};
+use reqpath_blame::{Beyond, Listener, Site, Trouble, is_hidden, is_web, size_class};
+use reqpath_records::{Endpoint, Kind, Name, PlacedSpan, Reason, Trace};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::tally::microseconds;
@@ -47,6 +47,11 @@ fn lacks_caller(trace: &Trace, sites: &[Site]) -> bool {
     })
 }
 
+/// A file cannot show that an agent was silent, only that a host's spans are missing.
+fn is_unreported(reason: &Reason) -> bool {
+    reason.subject.is_some() && matches!(reason.code.as_str(), "agent_silent" | "callee_missing" | "caller_missing")
+}
+
 impl Cells {
     pub fn add(&mut self, trace: &Trace, summary: &TraceSummary) {
         self.add_listeners(trace, summary);
@@ -57,7 +62,7 @@ impl Cells {
         }
         if !summary.complete {
             self.add_incomplete(summary);
-            for &reason in trace.reasons.iter().filter(|reason| reason.code.as_str().starts_with("agent_")) {
+            for &reason in trace.reasons.iter().filter(|reason| is_unreported(reason)) {
                 self.count_for_all(Detail::Requests, summary, Fact::Gap(reason));
             }
         }
@@ -77,7 +82,7 @@ impl Cells {
         if is_hidden(root) {
             let tally = facts.entry(Fact::HiddenRequests).or_default();
             tally.count += 1;
-            tally.amount += u64::from(trace.spans.iter().all(|placed| placed.span.error.is_none()));
+            tally.amount += u64::from(trace.spans.iter().all(|it| it.span.error.is_none() || !is_web(it.span.method)));
         }
     }
 
@@ -102,7 +107,7 @@ impl Cells {
                 tally.count_one(false, duration_ns);
                 tally.amount +=
                     u64::from(request.is_some_and(|it| it.error == Some(false) && Trouble::of(it).is_none()));
-            } else if span.kind == Kind::Client && is_hidden(span) {
+            } else if is_hidden(span) && (span.kind == Kind::Client || placed.parent.is_none()) {
                 facts.entry(Fact::Hidden(*site)).or_default().latency.add_to(size_class(span.resp_bytes));
             }
         }

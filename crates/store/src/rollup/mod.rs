@@ -59,12 +59,12 @@ enum Fact {
     Spans(Site),
     /// The amount is the calls whose request was seen to succeed.
     Trouble(Site, Trouble),
-    /// Calls whose outcome is hidden. The histogram is of their answers' size classes.
+    /// Calls and roots whose outcome is hidden. The histogram is of their answers' size classes.
     Hidden(Site),
     Listens(Listener),
-    /// Requests whose outcome is hidden. The amount is those in whose trace no outcome at all was seen.
+    /// Requests whose outcome is hidden. The amount is those in whose trace no HTTP or gRPC outcome was seen.
     HiddenRequests,
-    /// Traces that lack something for an agent's sake.
+    /// Traces that lack a host's spans.
     Gap(Reason),
 }
 

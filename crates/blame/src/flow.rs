@@ -1,0 +1,120 @@
+//! The spans that one service served, or that went along one edge, by method and step.
+
+use reqpath_records::{Kind, Name, SECOND_NS, Stuck};
+
+use crate::purpose::{is_blocking, sounds_patient};
+use crate::{Beyond, Figures, Site, Steps, Timeline, Trouble};
+
+/// What usually lasts this long waits on purpose, or is too long for anyone to wait for. So does what sounds like a
+/// poll and usually lasts the shorter time.
+const PATIENT_FROM_NS: f64 = 3.0 * SECOND_NS as f64;
+const POLL_FROM_NS: f64 = 0.1 * SECOND_NS as f64;
+const UNENDED_SECONDS_MIN: f64 = 4.0;
+
+/// The spans of one method: served by one service, or sent along one edge.
+pub(crate) struct Series {
+    pub method: Name,
+    pub steps: Vec<Figures>,
+    /// Of calls, the part whose other side is not in their trace. Empty if there is none.
+    pub unjoined: Vec<Figures>,
+    /// A long poll or a stream, whose duration says nothing.
+    pub is_patient: bool,
+    /// How many are open now, and have been for far longer than is usual.
+    pub stuck: f64,
+}
+
+/// Some series and their sum.
+#[derive(Default)]
+pub(crate) struct Flow {
+    pub series: Vec<Series>,
+    pub steps: Vec<Figures>,
+}
+
+impl Flow {
+    pub fn add(&mut self, site: &Site, first_step: usize, steps: &[Figures], length: usize) {
+        let add_to = |sums: &mut Vec<Figures>| {
+            sums.resize(length, Figures::default());
+            sums[first_step..].iter_mut().zip(steps).for_each(|(sum, more)| *sum += more);
+        };
+        add_to(&mut self.steps);
+        let series = self.series_mut(site.method, length);
+        add_to(&mut series.steps);
+        if site.kind == Kind::Client && !matches!(site.beyond, Beyond::Service(_)) {
+            add_to(&mut series.unjoined);
+        }
+    }
+
+    fn series_mut(&mut self, method: Name, length: usize) -> &mut Series {
+        self.steps.resize(length, Figures::default());
+        let at = self.series.binary_search_by_key(&method, |series| series.method).unwrap_or_else(|at| {
+            let steps = vec![Figures::default(); length];
+            self.series.insert(at, Series { method, steps, unjoined: Vec::new(), is_patient: false, stuck: 0.0 });
+            at
+        });
+        &mut self.series[at]
+    }
+
+    /// Only what usually ends quickly is stuck. What has never been seen to end may be a stream.
+    pub fn note_stuck(&mut self, stuck: &Stuck, length: usize) {
+        let series = self.series_mut(stuck.method, length);
+        let is_quick = series.quick_ns().is_some_and(|quick_ns| 4.0 * quick_ns < Stuck::AFTER_NS as f64);
+        if stuck.method.as_str() == "connect" || is_quick && !series.is_patient && !sounds_patient(stuck.method) {
+            series.stuck += f64::from(stuck.count);
+        }
+    }
+
+    /// The mean time that joined calls lost on their way.
+    pub fn transit_ns(&self, steps: Steps) -> f64 {
+        let unjoined = self.series.iter().flat_map(|series| steps.iter().filter_map(|step| series.unjoined.get(step)));
+        let (all, unjoined) = (self.over(steps), Figures::sum(unjoined));
+        (all.own_ns - unjoined.own_ns) / (all.in_requests - unjoined.in_requests).max(1.0)
+    }
+
+    pub fn stuck(&self) -> f64 {
+        self.series.iter().map(|series| series.stuck).sum()
+    }
+
+    pub fn over(&self, steps: Steps) -> Figures {
+        Figures::sum(steps.iter().filter_map(|step| self.steps.get(step)))
+    }
+}
+
+impl Series {
+    /// The mean duration in the quicker steps.
+    fn quick_ns(&self) -> Option<f64> {
+        let ended = self.steps.iter().filter(|figures| figures.durations.count > 0.0);
+        let mut means_ns: Vec<f64> = ended.map(|figures| figures.durations.mean_ns()).collect();
+        means_ns.sort_by(f64::total_cmp);
+        means_ns.get(means_ns.len() / 8).copied()
+    }
+
+    /// Those that are stuck, if fewer end than used to. Long polls that begin beside quick requests hold nothing up.
+    pub fn held_up(&self, timeline: &Timeline, latest: Steps) -> f64 {
+        let rate = |steps: Steps| {
+            steps.iter().map(|step| self.steps[step].durations.count).sum::<f64>()
+                / steps.sum(&timeline.seconds).max(1.0)
+        };
+        let earlier = (timeline.recent() - latest).filter(|step| self.steps[step].spans > 0.0);
+        let newest = latest.filter(|step| Some(step) == latest.last() || timeline.seconds[step + 1] < 5.0);
+        if self.stuck > 0.0 && rate(newest) <= 0.7 * rate(earlier) { self.stuck } else { 0.0 }
+    }
+
+    /// The period's spans that never ended, which it also adds to `counts` by step. None count unless they are more
+    /// than the end of a recording, or of an agent, would leave.
+    pub fn unended(&self, timeline: &Timeline, counts: &mut [f64]) -> f64 {
+        let in_step = |step: usize| self.steps[step].troubled(&[Trouble::NoEnd]).spans;
+        let unended: f64 = timeline.period.iter().map(in_step).sum();
+        let rate = |step: usize| self.steps[step].spans / timeline.seconds[step].max(UNENDED_SECONDS_MIN);
+        let is_quick = || !sounds_patient(self.method) && !self.is_patient && self.quick_ns().is_some();
+        if unended < UNENDED_SECONDS_MIN * timeline.period.iter().map(rate).fold(1.0, f64::max) || !is_quick() {
+            return 0.0;
+        }
+        counts.iter_mut().enumerate().for_each(|(step, count)| *count += in_step(step));
+        unended
+    }
+
+    pub fn find_patience(&mut self) {
+        let from_ns = if sounds_patient(self.method) { POLL_FROM_NS } else { PATIENT_FROM_NS };
+        self.is_patient = is_blocking(self.method) || self.quick_ns().is_some_and(|quick_ns| quick_ns >= from_ns);
+    }
+}
