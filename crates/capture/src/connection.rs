@@ -43,6 +43,8 @@ pub(crate) struct Connection {
     syn_seq: Option<u32>,
     /// It has come further than an attempt to connect.
     opened: bool,
+    /// How often calls have ended on it, up to a point.
+    answers: u8,
     directions: [Reassembly; 2],
     told_ended: [bool; 2],
     exchange: Exchange,
@@ -73,6 +75,7 @@ impl Connection {
             phase: if first.opens() { connecting } else { Phase::Open },
             syn_seq: first.opens().then_some(first.seq),
             opened: !first.opens(),
+            answers: 0,
             directions: Default::default(),
             told_ended: [false; 2],
             exchange: Exchange::default(),
@@ -125,8 +128,9 @@ impl Connection {
 
     /// Also asks for the server's worker, which is not known before it has accepted the connection.
     pub fn owners_with_workers(&mut self, identity: &mut dyn Identity, answered: bool) -> Owners {
+        self.answers = self.answers.saturating_add(answered.into());
         if self.owners(identity).awaits_worker
-            && let Some((instance, worker)) = identity.acceptor(self.pair(), answered)
+            && let Some((instance, worker)) = identity.acceptor(self.pair(), self.answers)
             && let Some((owners, ..)) = &mut self.owners
         {
             owners.server = owners.server.map(|guess| instance.filter(|_| owners.awaits_instance).unwrap_or(guess));

@@ -30,9 +30,9 @@ pub(crate) trait Identity {
     /// `opened` is false for a mere attempt to connect.
     fn owners(&mut self, pair: Pair, opened: bool) -> Owners;
 
-    /// The server's instance, if it was found, and its worker, once those are settled. A connection that has been
-    /// `answered` has been accepted.
-    fn acceptor(&mut self, _pair: Pair, _answered: bool) -> Option<(Option<Instance>, u32)> {
+    /// The server's instance, if it was found, and its worker, once those are settled. A connection with any
+    /// `answers` has been accepted.
+    fn acceptor(&mut self, _pair: Pair, _answers: u8) -> Option<(Option<Instance>, u32)> {
         None
     }
 

@@ -23,6 +23,7 @@ use super::{remember, ring};
 use crate::identity::{Identity, Owners, Pair};
 use crate::packet::{Link, Packet};
 
+const FIRST_ANSWER_RESERVE: f64 = 0.9;
 const SPENT_PAUSE: Duration = Duration::from_millis(100);
 /// Between looks at a connection that is not yet accepted. The pause grows with its wait.
 const ACCEPT_PAUSE_MIN: Duration = Duration::from_micros(150);
@@ -184,10 +185,18 @@ impl Identity for HostOwners {
         Owners { client, server, provisional: owners.provisional || owners.awaits_instance || is_new, ..owners }
     }
 
-    fn acceptor(&mut self, pair: Pair, answered: bool) -> Option<(Option<Instance>, u32)> {
+    fn acceptor(&mut self, pair: Pair, answers: u8) -> Option<(Option<Instance>, u32)> {
         let State { census, servers, guessed_connections, .. } = &mut *self.state.lock();
-        let member = servers.acceptor(pair, answered, census)?;
-        *guessed_connections += u64::from(member.is_none() && servers.is_mixed(pair.server));
+        // A connection that has served one call has most often closed by now, so that look is the first to be saved.
+        let reserve = match answers {
+            0 => None,
+            1 => Some(FIRST_ANSWER_RESERVE),
+            _ => Some(0.0),
+        };
+        let member = servers.acceptor(pair, reserve, census);
+        let is_guess = answers == 1 && member.flatten().is_none() && servers.is_mixed(pair.server);
+        *guessed_connections += u64::from(is_guess);
+        let member = member?;
         Some(member.map_or((None, 0), |member| (member.program.instance(), member.worker())))
     }
 

@@ -69,7 +69,7 @@ impl Servers {
         if !has_workers {
             return Some(Served { program, worker: Some(0), is_guess: false });
         }
-        let member = self.acceptor(pair, pair.syn_seq.is_none(), census).flatten();
+        let member = self.acceptor(pair, pair.syn_seq.is_none().then_some(0.0), census).flatten();
         Some(Served {
             program: member.map_or(program, |member| member.program),
             worker: member.map(Member::worker),
@@ -86,12 +86,12 @@ impl Servers {
         self.listeners.get(&server).is_some_and(|listener| listener.is_mixed)
     }
 
-    /// `None` if it is not known yet, and no look is wanted or the budget allows none.
-    pub fn acceptor(&mut self, pair: Pair, look: bool, census: &mut Census) -> Option<Option<Member>> {
+    /// `None` if it is not known yet, and no look is wanted or no more than `reserve` of the budget is left.
+    pub fn acceptor(&mut self, pair: Pair, reserve: Option<f64>, census: &mut Census) -> Option<Option<Member>> {
         if let Some(member) = self.accepted.remove(&pair) {
             return Some(Some(member));
         }
-        (look && self.holders.budget.share_left() > 0.0).then(|| match self.socket(pair, census) {
+        (self.holders.budget.share_left() > reserve?).then(|| match self.socket(pair, census) {
             Found::Held(inode) => self.holder(inode, pair.server, census),
             _ => None,
         })
