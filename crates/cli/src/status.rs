@@ -1,5 +1,6 @@
 //! `reqpath status`: nodes, agents, lag and the ledger.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::time::Duration;
 
@@ -63,6 +64,12 @@ fn write_nodes(out: &mut impl Write, status: &Status) -> std::io::Result<()> {
             node.hosts,
             lag(node.lag_ms)
         )?;
+    }
+    let voters = || status.nodes.iter().filter(|node| node.voter);
+    let is_vital =
+        |zone: &&str| 2 * voters().filter(|node| node.zone.as_deref() == Some(zone)).count() >= voters().count();
+    for zone in BTreeSet::from_iter(voters().filter_map(|node| node.zone.as_deref()).filter(is_vital)) {
+        writeln!(out, "Losing zone {} would stop the cluster. Use three zones of equal size.", zone.escape_debug())?;
     }
     let storage = &status.storage;
     let (blobs, short, unreachable) = (storage.blobs, storage.blobs_short_of_copies, storage.blobs_unreachable);

@@ -10,14 +10,14 @@ use reqpath_catalog::{Command, ProposeError};
 use reqpath_platform::Class;
 use reqpath_records::{Name, SECOND_NS};
 use reqpath_store::{Action, Corrupt, Job, Limits, Merger, ReadError, SegmentCommand, plan};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::budget::limits;
 use crate::{Node, pick};
 
-const IDLE_PAUSE: Duration = Duration::from_millis(500);
-/// A plan looks at every segment while it holds the catalog.
-const IDLE_PAUSE_PER_SEGMENT: Duration = Duration::from_micros(25);
+const PLAN_PAUSE: Duration = Duration::from_millis(500);
+/// A plan looks at every segment while it holds the catalog, so it serves for many jobs.
+const PLAN_PAUSE_PER_SEGMENT: Duration = Duration::from_micros(25);
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// A job that is left undone for this long passes to the next node.
 const TURN: Duration = Duration::from_secs(30);
@@ -45,18 +45,19 @@ struct Due {
 }
 
 impl Agenda {
-    /// The oldest job that is this node's to do now.
-    fn next(&mut self, node: &Node, jobs: Vec<Job>) -> Option<Job> {
+    /// The jobs that are this node's to do now, oldest first.
+    fn own(&mut self, node: &Node, jobs: Vec<Job>) -> Vec<Job> {
         let now = Instant::now();
         let due = |first: BlobId| (first, self.0.get(&first).copied().unwrap_or(Due { since: now, retry_at: now }));
         self.0 = jobs.iter().map(|job| due(job.inputs[0].blob)).collect();
         let mut peers = node.peers_up();
         peers.retain(|peer| !peer.draining);
-        jobs.into_iter().find(|job| {
+        let is_own = |job: &Job| {
             let due = self.0[&job.inputs[0].blob];
             let owner = pick(job.inputs[0].first_sequence, (now - due.since).as_secs() / TURN.as_secs(), peers.len());
             due.retry_at <= now && owner.is_some_and(|owner| peers[owner].id == node.catalog.node_id())
-        })
+        };
+        jobs.into_iter().filter(is_own).collect()
     }
 
     fn put_off(&mut self, job: &Job) {
@@ -70,16 +71,16 @@ pub(crate) async fn run(node: Arc<Node>) {
         doubted_ns = node.warn_of_leap(doubted_ns);
         let limits = limits(&node.catalog);
         let jobs = node.catalog.read(|state| plan(&state.segments, state.segments.clock().now_ns(), &limits));
-        let Some(job) = agenda.next(&node, jobs) else {
-            let segments = node.catalog.read(|state| state.segments.totals().segments);
-            sleep(IDLE_PAUSE.max(IDLE_PAUSE_PER_SEGMENT * segments as u32)).await;
-            continue;
-        };
-        if let Err(cause) = node.carry_out(&job, &limits).await {
-            tracing::warn!(action = ?job.action, first = %job.inputs[0].blob, %cause, "a job on segments will be tried again");
-            node.count("segment_jobs_failed", 1);
-            agenda.put_off(&job);
+        let segments = node.catalog.read(|state| state.segments.totals().segments);
+        let (planned, pause) = (Instant::now(), PLAN_PAUSE.max(PLAN_PAUSE_PER_SEGMENT * segments as u32));
+        for job in agenda.own(&node, jobs).into_iter().take_while(|_| planned.elapsed() < pause) {
+            if let Err(cause) = node.carry_out(&job, &limits).await {
+                tracing::warn!(action = ?job.action, first = %job.inputs[0].blob, %cause, "a job on segments will be tried again");
+                node.count("segment_jobs_failed", 1);
+                agenda.put_off(&job);
+            }
         }
+        sleep_until(planned + pause).await;
     }
 }
 

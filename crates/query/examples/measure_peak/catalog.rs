@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use cpu_time::ThreadTime;
 use reqpath_blobs::{BlobCommand, BlobId, BlobTable, NewBlob, Peer};
-use reqpath_platform::NodeId;
+use reqpath_platform::{NodeId, tagged};
 use reqpath_records::SECOND_NS;
 use reqpath_store::{Limits, SegmentTable, plan};
 
@@ -36,8 +36,8 @@ pub fn measure(sample: &SegmentTable) -> Result<()> {
     let peers: Vec<_> = (0..NODES).map(peer).collect();
     report("a plan", || plan(&segments, START_NS + limits.all_ns, &limits));
     report("the status of blobs", || (blobs.totals(&peers), blobs.bytes_by_node()));
-    let snapshot = report("writing a snapshot", || postcard::to_stdvec(&(&segments, &blobs)))?;
-    report("reading it", || postcard::from_bytes::<(SegmentTable, BlobTable)>(&snapshot))?;
+    let snapshot = report("writing a snapshot", || tagged::encode_compressed(&(&segments, &blobs)));
+    report("reading it", || tagged::decode::<(SegmentTable, BlobTable)>(&snapshot))?;
     println!("six hours are {COMMITS} segments, and {} MB in a snapshot", snapshot.len() >> 20);
     Ok(())
 }
