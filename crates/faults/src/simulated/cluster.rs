@@ -11,6 +11,7 @@ use reqpath_catalog::Catalog;
 use reqpath_node::operator::{Order, Outcome, obey};
 use reqpath_node::{Config, Node};
 use reqpath_platform::simulation::{Host, SimNetwork, World};
+use reqpath_records::Name;
 
 use super::door::Door;
 use super::hardware::{self, Dials};
@@ -48,10 +49,13 @@ pub(super) struct Running {
 impl Cluster {
     pub(super) async fn found(world: World, scenario: &Scenario) -> Result<Arc<Self>> {
         let addresses: Vec<_> = (1..=scenario.nodes + scenario.spares()).map(|it| format!("node-{it}")).collect();
-        let server = |address: &String| Server {
+        let server = |(place, address): (usize, &String)| Server {
             host: world.host(address),
             config: Config {
                 url: format!("http://{address}"),
+                zone: scenario
+                    .zones
+                    .map(|zones| Name::new(&format!("zone-{}", place * zones / scenario.nodes % zones))),
                 retention: Some(scenario.retention.clone()),
                 ..Config::local("data".into(), 0, address.clone(), addresses[..scenario.nodes].to_vec())
             },
@@ -62,7 +66,7 @@ impl Cluster {
             held_down: Mutex::new(1),
             was_removed: AtomicBool::new(false),
         };
-        let servers: Vec<_> = addresses.iter().map(server).collect();
+        let servers: Vec<_> = addresses.iter().enumerate().map(server).collect();
         for server in &servers {
             server.host.capacity.limit_bandwidth(scenario.limits.bandwidth);
             server.host.capacity.limit_processor(scenario.limits.processor);
@@ -129,6 +133,10 @@ impl Drop for Server {
 impl Server {
     pub fn is_in_service(&self) -> bool {
         *self.held_down.lock() == 0
+    }
+
+    pub fn zone(&self) -> Option<Name> {
+        self.config.zone
     }
 
     pub fn catalog(&self) -> Option<Catalog> {

@@ -52,6 +52,8 @@ pub struct Limits {
 pub struct Scenario {
     pub seed: u64,
     pub nodes: usize,
+    /// The nodes fill this many, one after another.
+    pub zones: Option<usize>,
     pub limits: Limits,
     pub workload: Workload,
     pub options: Options,
@@ -68,6 +70,7 @@ impl Scenario {
         Scenario {
             seed,
             nodes: 3,
+            zones: None,
             limits,
             workload,
             options,

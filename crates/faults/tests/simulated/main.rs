@@ -5,6 +5,7 @@ mod recovery;
 mod regressions;
 mod seeds;
 mod traps;
+mod zones;
 
 use std::time::Duration;
 
