@@ -50,6 +50,13 @@ A short slice (`sched_setattr`, set from outside for the trial) should let the t
 Sixteen forked workers with 1 to 30 like queries a request, at 50, 100 and 140 requests a second, then had 94.3, 98.5 and 100.0% of their
 links right, with a matcher that took `thread` only as a learned hint.
 
+## What it costs
+
+With a new connection for each of 6,000 to 7,500 requests a second for 20 s, nginx's agent took 15.8 to 18.4 µs a span, where `5aeb9ab` took 7.6
+to 9.6. The search's whole budget goes, which is 0.9 s in such a run; the rest came with other changes to the parsers, or was not traced. At
+first over half of the budget went on last looks at sockets that had closed. Giving the look at a first answer the lowest priority moved that
+time to the polling thread (415 to 744 ms), and saved nothing in total.
+
 ## What went wrong on the way
 
 - Polling only the head of the queue put 49 of 120 requests in the wrong process when three shared a port: each socket has a queue of its own.
