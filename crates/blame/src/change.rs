@@ -150,6 +150,12 @@ impl<'a> Change<'a> {
         if lost >= DEVIATIONS * expected.sqrt() { lost } else { 0.0 }
     }
 
+    /// Whether this many odd spans have taken the place of usual ones, and have not come on top of them.
+    pub fn are_displaced_by(&self, odd: f64, expected: f64) -> bool {
+        let missing = expected - (self.now.spans - odd);
+        missing >= (0.7 * odd).max(3.0 * expected.sqrt())
+    }
+
     /// The hidden answers whose size used to be rare. `None` if too few sizes are known.
     pub fn new_sizes(&self) -> Option<f64> {
         let [now, usual] = [&self.now, &self.usual].map(|figures| figures.hidden.iter().skip(1).sum::<f64>());

@@ -42,6 +42,10 @@ impl Inquiry<'_> {
                 }
             }
         }
+        let mut callers = self.evidence.edges_to(culprit.party).filter(|_| culprit.fault == Fault::Slow);
+        if let Some(edge) = callers.find(|edge| self.may_be_resending(edge)) {
+            culprit.doubt(Doubt::OtherEnd(Party::Service(edge.caller)), TOSS_UP);
+        }
         // An entry that seems to call nothing may be a proxy in front of a Unix socket.
         let is_alone = edges.is_empty() && self.evidence.edges_to(culprit.party).next().is_none();
         if let Some(other) = self.evidence.headless().find(|_| is_alone) {

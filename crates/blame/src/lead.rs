@@ -18,13 +18,10 @@ const PASSED_SHARE_MAX: f64 = 0.8;
 const CALLS_PER_FAILURE_MIN: f64 = 0.25;
 /// Broken calls explain waiting, through retries and fall-backs, if they are this share of the edge.
 const BROKEN_SHARE_MIN: f64 = 0.05;
-/// Slower calls can fill a pool or a backlog only if they keep about one more connection or worker busy.
-const BUSY_ADDED_MIN: f64 = 0.4;
-const QUEUEING_FACTOR: f64 = 4.0;
+/// A sample of an unreadable connection's waits must have this many, and have grown by this factor and this much.
 const SAMPLES_MIN: f64 = 5.0;
+const SAMPLED_FACTOR: f64 = 4.0;
 const SAMPLED_RISE_NS_MIN: f64 = 20.0 * MILLISECOND_NS as f64;
-const BURST_FACTOR_MAX: f64 = 20.0;
-const SUSPICIOUS_FACTOR: f64 = 2.0;
 
 /// What a service is accused of, over the hot steps.
 #[derive(Clone, Copy, Debug)]
@@ -150,73 +147,13 @@ impl Inquiry<'_> {
         is_alive && gave_up.spans > 0.0 && gave_up.ns / gave_up.spans <= usual.mean_ns() + 2.0 * usual.variance().sqrt()
     }
 
-    /// Calls that take the added time themselves, or are slow enough to make requests queue for them.
-    fn slowing(&self, edge: &Edge, change: &Change, complaint: Complaint) -> Option<Lead> {
-        let delays = [change.since_onset().delay(), change.delay()];
-        let delay = delays[usize::from(delays[0].added_ns < 2.0 * delays[1].added_ns)];
-        let (factor, is_busy) = (delay.factor(), self.could_fill_a_pool(delay.added_ns));
-        let covered = match complaint {
-            Complaint::Waiting(added_ns) if added_ns > 0.0 => (delay.added_ns / added_ns).min(1.0),
-            _ => 0.0,
-        };
-        let takes_it = covered >= 0.5 && factor >= 1.5;
-        let queues = is_busy
-            && !self.is_bursting(edge, factor)
-            && factor >= if covered >= 0.15 { SUSPICIOUS_FACTOR } else { QUEUEING_FACTOR };
-        // Bursts are slow only for their sender.
-        let is_only_for_it = || {
-            let others = self.evidence.edges_to(edge.callee).filter(|other| other.caller != edge.caller);
-            let alike = others.filter(|other| other.flow.series.iter().any(|it| Some(it.method) == delay.method));
-            let others: Vec<_> = alike.map(|other| self.change(other)).filter(|it| it.now.spans >= 50.0).collect();
-            !others.is_empty() && others.iter().all(|other| other.delay().factor() < 1.5)
-        };
-        let confidence = || {
-            if is_only_for_it() && factor < BURST_FACTOR_MAX || covered < 0.05 && factor < 2.0 * QUEUEING_FACTOR {
-                TOSS_UP
-            } else {
-                NEARLY
-            }
-        };
-        (takes_it || queues).then(|| Lead {
-            method: delay.method,
-            strength: covered.max(0.8 * (1.0 - self.hot_ns() / (self.hot_ns() + delay.added_ns))),
-            doubt: (!takes_it)
-                .then(|| (Doubt::OtherEnd(Party::Service(edge.caller)), confidence()))
-                .filter(|it| it.1 < NEARLY),
-            ..Lead::new(Fault::Slow, Complaint::Waiting(delay.added_ns))
-        })
-    }
-
-    pub fn could_fill_a_pool(&self, busy_ns: f64) -> bool {
-        busy_ns >= BUSY_ADDED_MIN * self.hot_ns()
-    }
-
-    pub fn is_suspiciously_slow(&self, edge: &Edge) -> bool {
-        let delay = self.change(edge).delay();
-        delay.factor() >= SUSPICIOUS_FACTOR
-            && self.could_fill_a_pool(delay.added_ns)
-            && !self.is_bursting(edge, delay.factor())
-    }
-
-    /// A caller that stalls sends its calls in bursts, so most of its callees are somewhat slower at once.
-    fn is_bursting(&self, edge: &Edge, factor: f64) -> bool {
-        let others = self.evidence.edges_from(edge.caller).iter().filter(|other| other.callee != edge.callee);
-        let busy = others.map(|other| self.change(other)).filter(|change| change.now.spans >= 50.0);
-        let is_alike = |change: Change| {
-            let other = change.now.durations.mean_ns() / change.usual.durations.mean_ns().max(1.0);
-            other >= (factor / QUEUEING_FACTOR).max(1.3)
-        };
-        let alike = || busy.map(is_alike).fold((0, 0), |(alike, all), is| (alike + usize::from(is), all + 1));
-        factor < BURST_FACTOR_MAX && matches!(alike(), (alike @ 1.., all) if 2 * alike >= all)
-    }
-
     /// On connections that give no calls: a sample of the answers that come far later, or in a new size.
     fn sampling(&self, edge: &Edge, complaint: Complaint) -> Option<Lead> {
         let marks = edge.is_unreadable().then(|| Change::new(&edge.marks, self.contrast))?;
         let [now_ns, usual_ns] = [&marks.now, &marks.usual].map(|figures| figures.durations.typical_ns());
         let (fault, doubt) = match complaint {
             _ if marks.now.spans.min(marks.usual.spans) < SAMPLES_MIN => return None,
-            _ if now_ns >= QUEUEING_FACTOR * usual_ns && now_ns - usual_ns >= SAMPLED_RISE_NS_MIN => {
+            _ if now_ns >= SAMPLED_FACTOR * usual_ns && now_ns - usual_ns >= SAMPLED_RISE_NS_MIN => {
                 (Fault::Slow, Doubt::Sampled)
             }
             Complaint::Errors(_) if marks.new_sizes()? >= 0.2 * marks.now.spans => (Fault::Errors, Doubt::JudgedBySize),

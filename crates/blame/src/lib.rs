@@ -16,6 +16,7 @@ mod inquiry;
 mod lead;
 mod network;
 mod purpose;
+mod queueing;
 mod slowness;
 mod steps;
 mod symptoms;

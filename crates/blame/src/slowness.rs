@@ -19,6 +19,8 @@ const QUICK_SPANS_MIN: f64 = 10.0;
 /// A slowdown that has lasted leaves few quick spans, perhaps from hours ago under another load. So it takes more.
 const LASTING_SPANS_MIN: f64 = 30.0;
 const LASTING_SLOW_FACTOR: f64 = 3.0;
+/// Roll-ups keep times to this.
+const RESOLUTION_NS: f64 = 1_000.0;
 const STEP_DEVIATIONS: f64 = 2.0;
 /// A lone step is slow only if its typical span is, since one pause of a process moves a mean.
 const LONE_STEP_FACTOR: f64 = 1.3;
@@ -124,7 +126,7 @@ impl Measure {
                 it.mean_ns() >= factor * usual.mean_ns() && it.deviations_above(&usual) >= STEP_DEVIATIONS
             };
             // A step of a few very slow spans proves nothing, but is not usual either.
-            let is_wild = |it: &Sample| it.mean_ns() >= 3.0 * factor * usual.mean_ns();
+            let is_wild = |it: &Sample| it.mean_ns() >= 3.0 * factor * usual.mean_ns().max(RESOLUTION_NS);
             calm = active.filter(|step| !is_slow(&self.0[step]) && !is_wild(&self.0[step]));
         }
         // What began slow and became quick was warming up.

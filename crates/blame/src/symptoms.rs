@@ -137,8 +137,7 @@ impl Case<'_> {
             let contrast = self.fleet.contrast_of(&extra);
             let change = Change::new(flow, contrast);
             let (count, expected) = (change.excess(&kinds), change.expected(&timeline.seconds));
-            let is_displacing = change.now.spans - count <= expected - 0.5 * count;
-            if count >= TURNED_DOWN_MIN.max(0.05 * expected) && is_displacing {
+            if count >= TURNED_DOWN_MIN.max(0.05 * expected) && change.are_displaced_by(count, expected) {
                 let is_throttled = change.excess(&kinds[..1]) >= 0.5 * count;
                 let fault = if is_throttled { Fault::Throttles } else { Fault::Rejects };
                 let mut accused =
@@ -161,8 +160,7 @@ impl Case<'_> {
         let odd = self.requests.served.iter().filter_map(|(&service, flow)| {
             let change = flow.steps.iter().any(|it| !it.hidden.is_empty()).then(|| Change::new(flow, contrast))?;
             let (count, expected) = (change.new_sizes()?, change.expected(&timeline.seconds));
-            let is_displacing = change.now.spans - count <= expected - 0.5 * count;
-            (count >= TURNED_DOWN_MIN.max(0.05 * expected) && is_displacing).then(|| {
+            (count >= TURNED_DOWN_MIN.max(0.05 * expected) && change.are_displaced_by(count, expected)).then(|| {
                 let mut accused = Culprit::new(Party::Service(service), Fault::Errors, change.worst_method(&[])?);
                 accused.doubt(Doubt::JudgedBySize, TOSS_UP);
                 Some((

@@ -6,7 +6,7 @@ use reqpath_api::{Client, Health, Measure, MeasureKind};
 use reqpath_assemble::ClockReport;
 use reqpath_link::{GapQuantiles, InstanceReport, PlanReport, StepReport};
 use reqpath_records::status::{AgentState, AgentStatus, Status};
-use reqpath_records::{Instance, MILLISECOND_NS, Name, SECOND_NS, Trace, TraceLine};
+use reqpath_records::{Instance, MILLISECOND_NS, Name, SECOND_NS, Stuck, Trace, TraceLine};
 use reqpath_store::MemoryTraces;
 use serde_json::{Value, json};
 
@@ -59,6 +59,8 @@ pub fn traffic(seconds: std::ops::Range<i64>, change: impl Fn(i64, Request) -> R
 pub struct Cluster {
     pub late_agent: bool,
     pub out_of_reach: bool,
+    /// By service.
+    pub stuck: Vec<(&'static str, Stuck)>,
 }
 
 #[async_trait]
@@ -88,7 +90,7 @@ impl Health for Cluster {
             per_request: 1.0,
             gap,
         };
-        Ok(vec![InstanceReport {
+        let report = InstanceReport {
             instance: Instance::named("web-host", "web", "a \"quoted\"\nname"),
             expected_accuracy: Some(0.75),
             below_floor: true,
@@ -99,7 +101,13 @@ impl Health for Cluster {
             linked_calls: 7,
             lone_calls: 1,
             plans: vec![PlanReport { method: "GET /".into(), steps: vec![step] }],
-        }])
+        };
+        let stuck = self.stuck.iter().map(|&(service, stuck)| InstanceReport {
+            instance: Instance::named(service, service, service),
+            stuck: vec![stuck],
+            ..report.clone()
+        });
+        Ok(stuck.chain([report.clone()]).collect())
     }
 
     async fn plans(&self, _host: Name) -> Result<Vec<InstanceReport>, String> {

@@ -1,0 +1,309 @@
+//! One incident of each kind, from the traces to the headline.
+
+use reqpath_api::v1::{Finding, Mood, OverviewQuery};
+use reqpath_records::{Kind, SECOND_NS, Stuck, Trace};
+
+use crate::scene::{Hop, address_of, hop, play};
+use crate::support::{Cluster, Server, client};
+
+/// Incidents begin at this tick, 40 s before the present.
+const ONSET: i64 = 9_600;
+
+async fn finding_in(traces: &[Trace], cluster: Cluster) -> Finding {
+    let server = Server::with(traces, cluster).await;
+    client(&[&server.url]).overview(&OverviewQuery::default()).await.unwrap().finding
+}
+
+/// `roots` is given whether the incident has begun, and the tick.
+fn incident<Roots: IntoIterator<Item = Hop>>(roots: impl Fn(bool, i64) -> Roots) -> Vec<Trace> {
+    play(880..1000, |tick| roots(tick >= ONSET, tick))
+}
+
+/// The culprit and its fault, with a question mark if that is not sure.
+fn outline(finding: &Finding) -> String {
+    let Some(place) = &finding.place else { return format!("{:?}", finding.mood) };
+    format!("{} {}{}", place.service, finding.fault.as_ref().unwrap(), if finding.sure { "" } else { "?" })
+}
+
+async fn verdict<Roots: IntoIterator<Item = Hop>>(roots: impl Fn(bool, i64) -> Roots) -> String {
+    outline(&finding_in(&incident(roots), Cluster::default()).await)
+}
+
+fn web(calls: impl IntoIterator<Item = Hop>) -> Hop {
+    hop("web", "GET /", 2).calling(calls)
+}
+
+fn cart(own_ms: i64) -> Hop {
+    hop("cart", "GET /carts", own_ms)
+}
+
+fn database(own_ms: i64) -> Hop {
+    hop("database", "SELECT", own_ms)
+}
+
+#[tokio::test]
+async fn a_failure_is_followed_through_hidden_outcomes() {
+    let bank = |broken| hop("bank", "POST /charges", 5).failing_if(broken);
+    let inner = |broken, _| [web([hop("payments", "", 1).hidden(160).calling([bank(broken)])]).failing_if(broken)];
+    assert_eq!(verdict(inner).await, "bank errors");
+    let at_the_edge = |broken, _| [hop("edge", "", 1).hidden(160).calling([bank(broken)])];
+    assert_eq!(verdict(at_the_edge).await, "bank errors");
+    let retried = |broken, _| [hop("edge", "", 1).hidden(160).calling([bank(broken), bank(false)])];
+    assert_eq!(verdict(retried).await, "Calm");
+}
+
+#[tokio::test]
+async fn a_hidden_answer_is_judged_by_its_size() {
+    let with_bytes = |bytes| {
+        move |broken, _| [web([hop("payments", "", 5).hidden(if broken { bytes } else { 300 })]).failing_if(broken)]
+    };
+    assert_eq!(verdict(with_bytes(90)).await, "payments errors");
+    let unchanged = finding_in(&incident(with_bytes(300)), Cluster::default()).await;
+    assert_eq!(outline(&unchanged), "web errors");
+    assert!(unchanged.headline.ends_with("the answers that it gets from payments cannot be read"), "{unchanged:?}");
+}
+
+#[tokio::test]
+async fn nothing_readable_gives_no_all_clear() {
+    assert_eq!(verdict(|_, _| [hop("app", "", 5).hidden(300).calling([database(1)])]).await, "Unknown");
+    let odd = |broken, tick| [hop("app", "", 5).hidden(if broken && tick % 2 == 0 { 90 } else { 300 })];
+    assert_eq!(verdict(odd).await, "app errors?");
+}
+
+#[tokio::test]
+async fn behind_an_unreadable_edge_the_first_readable_hop_is_the_entry() {
+    assert_eq!(verdict(|broken, _| [cart(5).failing_if(broken).called_by("edge")]).await, "cart errors");
+}
+
+#[tokio::test]
+async fn an_unreadable_callee_is_a_rival_unless_its_calls_or_samples_accuse_it() {
+    let scene = |wait_ms, deep: bool| {
+        move |broken, tick| {
+            let mark = hop("fraud", "unreadable", if broken { wait_ms } else { 10 }).without_callee().called_by("web");
+            let marks = [mark, hop("fraud", "unreadable", 0)].into_iter().filter(move |_| tick % 10 == 0);
+            marks.chain([web([]).failing_if(broken), database(1).failing_if(broken && deep).called_by("fraud")])
+        }
+    };
+    let blind = finding_in(&incident(scene(10, false)), Cluster::default()).await;
+    assert_eq!((outline(&blind), blind.rivals), ("web errors?".into(), vec!["fraud".into()]));
+    assert_eq!(verdict(scene(10, true)).await, "database errors");
+    assert_eq!(verdict(scene(800, false)).await, "fraud slow");
+}
+
+#[tokio::test]
+async fn a_dead_callee_is_named_though_its_callers_have_stopped_calling() {
+    let traces = incident(|broken, tick| match broken {
+        true => [web((tick == ONSET).then(|| cart(0).refused())).status(500)],
+        false => [web([cart(5)])],
+    });
+    let finding = finding_in(&traces, Cluster::default()).await;
+    assert_eq!((outline(&finding), finding.address), ("cart refuses".into(), Some(address_of("cart"))));
+
+    let server = Server::with(&traces, Cluster::default()).await;
+    let failure = async |at: usize| {
+        server.json(&format!("/api/v1/traces/{}/tree", traces[at].id), 200).await["first_failure"].clone()
+    };
+    let (refused, fast) = (failure(800).await, failure(900).await);
+    assert_eq!([&refused["reason"], &refused["callee"], &refused["address"]], ["refused", "cart", &address_of("cart")]);
+    assert_eq!([&fast["reason"], &fast["culprit"]["place"]["service"]], ["own_error", "cart"]);
+}
+
+#[tokio::test]
+async fn a_callee_that_no_agent_has_seen_is_named_by_its_address() {
+    let scene = |broken, _| {
+        [web([if broken { database(0).refused() } else { database(1).without_callee() }]).failing_if(broken)]
+    };
+    assert_eq!(verdict(scene).await, format!("{} refuses", address_of("database")));
+}
+
+#[tokio::test]
+async fn calls_that_only_stop_accuse_the_callee_if_its_health_checks_stop_too() {
+    let scene = |probed: fn(bool) -> bool| {
+        move |broken: bool, _| {
+            let probe = probed(broken).then(|| hop("cart", "GET /healthz", 0));
+            probe.into_iter().chain([web((!broken).then(|| cart(5))).failing_if(broken)])
+        }
+    };
+    assert_eq!(verdict(scene(|broken| !broken)).await, "cart gone");
+    assert_eq!(verdict(scene(|_| true)).await, "web errors");
+    assert_eq!(verdict(scene(|_| false)).await, "web errors?");
+}
+
+#[tokio::test]
+async fn a_queue_is_blamed_on_what_it_waits_for() {
+    let queued = |query_ms| {
+        move |broken, _| {
+            [web([cart(if broken { 3000 } else { 2 }).calling([database(if broken { query_ms } else { 1 })])])]
+        }
+    };
+    assert_eq!(verdict(queued(200)).await, "database slow");
+    // Three times as slow, but far too quick to fill any pool.
+    assert_eq!(verdict(queued(3)).await, "cart slow");
+}
+
+#[tokio::test]
+async fn a_stalling_callers_bursts_do_not_accuse_its_callees() {
+    let scene = |cart_ms| {
+        move |broken: bool, _| {
+            let ms = |usual, now| if broken { now } else { usual };
+            let calls = [cart(ms(30, cart_ms)), database(ms(2, 5)), hop("search", "GET /find", ms(10, 20))];
+            [hop("web", "GET /", ms(2, 4000)).calling(calls)]
+        }
+    };
+    assert_eq!(verdict(scene(130)).await, "web slow");
+    assert_eq!(verdict(scene(450)).await, "web slow?");
+}
+
+#[tokio::test]
+async fn nested_timeouts_lead_to_the_slow_dependency() {
+    let scene = |broken, _| match broken {
+        true => vec![web([cart(100).timed_out()]).status(504), database(900).called_by("cart")],
+        false => vec![web([cart(2).calling([database(1)])])],
+    };
+    assert_eq!(verdict(scene).await, "database slow");
+}
+
+#[tokio::test]
+async fn what_is_open_tells_a_frozen_service_from_a_locked_database() {
+    let traces = incident(|broken, _| {
+        [if broken { web([cart(2000).timed_out()]).status(504) } else { web([cart(2).calling([database(1)])]) }]
+    });
+    let stuck = |kind, method: &str, callee: Option<&str>| Stuck {
+        kind,
+        method: method.into(),
+        peer: callee.map(|callee| address_of(callee).parse().unwrap()),
+        count: 8,
+        oldest_age_ns: 40 * SECOND_NS,
+    };
+    let frozen = vec![("cart", stuck(Kind::Server, "GET /carts", None))];
+    let waiting =
+        [("cart", stuck(Kind::Client, "SELECT", Some("database"))), ("database", stuck(Kind::Server, "SELECT", None))];
+    let locked = [&frozen[..], &waiting].concat();
+    for (stuck, culprit) in [(frozen, "cart hangs"), (locked, "database hangs")] {
+        assert_eq!(
+            outline(&finding_in(&traces, Cluster { stuck: stuck.clone(), ..Cluster::default() }).await),
+            culprit
+        );
+        // With no timeout anywhere, no request ever fails.
+        assert_eq!(outline(&finding_in(&traces[..800], Cluster { stuck, ..Cluster::default() }).await), culprit);
+    }
+}
+
+#[tokio::test]
+async fn time_lost_on_the_way_belongs_to_the_end_that_all_slow_edges_share() {
+    let scene = |broken, _| {
+        let far = |hop: Hop| hop.far(if broken { 50 } else { 0 });
+        [web([far(cart(2).calling([far(database(1))])), database(1)])]
+    };
+    assert_eq!(verdict(scene).await, "cart network");
+}
+
+#[tokio::test]
+async fn more_calls_are_the_callers_fault() {
+    assert_eq!(verdict(|broken, _| [web(vec![database(2); if broken { 40 } else { 2 }])]).await, "web floods");
+}
+
+#[tokio::test]
+async fn an_error_that_requests_get_past_is_no_cause() {
+    let scene =
+        |broken, tick| [web([cart(1).failing_if(tick % 2 == 0), database(1)]).failing_if(broken && tick % 5 == 0)];
+    let traces = incident(scene);
+    assert!(traces.iter().filter_map(|trace| trace.first_failure).all(|failure| failure.span == 0));
+    assert_eq!(outline(&finding_in(&traces, Cluster::default()).await), "web errors");
+    assert_eq!(verdict(|broken, _| [web([cart(1).failing_if(broken), database(1)])]).await, "Calm");
+}
+
+#[tokio::test]
+async fn a_failed_call_explains_its_whole_batch() {
+    let scene = |broken, tick| {
+        let fails = broken && tick % 10 == 0;
+        (0..8).map(move |member| web((member == 0).then(|| cart(5).failing_if(fails))).failing_if(fails))
+    };
+    let finding = finding_in(&incident(scene), Cluster::default()).await;
+    assert_eq!(
+        (outline(&finding), finding.headline),
+        ("cart errors".into(), "is where 100% of 320 failures began".into())
+    );
+}
+
+#[tokio::test]
+async fn a_lone_own_error_among_passed_on_failures_is_doubted() {
+    let traces = incident(|broken, tick| [web((tick != 9_990).then(|| cart(5).failing_if(broken))).failing_if(broken)]);
+    assert!(traces[1_190].first_failure.is_some_and(|failure| failure.span == 0 && failure.confidence < 0.5));
+}
+
+#[tokio::test]
+async fn rejections_matter_if_they_replace_answers() {
+    let throttled = |broken, _| [web([cart(5).status(if broken { 429 } else { 200 })]).failing_if(broken)];
+    assert_eq!(verdict(throttled).await, "cart throttles");
+    assert_eq!(verdict(|broken, _| [web([]).status(if broken { 403 } else { 200 })]).await, "web rejects?");
+    assert_eq!(
+        verdict(|broken: bool, _| broken.then(|| web([]).status(404)).into_iter().chain([web([])])).await,
+        "Calm"
+    );
+}
+
+#[tokio::test]
+async fn probes_and_polls_neither_hide_nor_invent_trouble() {
+    let scene = |cart_ms| {
+        move |broken, _| {
+            let poll = hop("queue", "GET /next", if broken { 30_000 } else { 5_000 });
+            [web([cart(if broken { cart_ms } else { 5 })]), poll, hop("reports", "GET /ready", 1).failing_if(broken)]
+        }
+    };
+    assert_eq!(verdict(scene(5)).await, "Calm");
+    assert_eq!(verdict(scene(50)).await, "cart slow");
+}
+
+#[tokio::test]
+async fn a_slowdown_is_named_for_as_long_as_it_lasts() {
+    let traces = play(-1000..1000, |tick| (tick % 5 == 0).then(|| web([cart(if tick >= -9_700 { 100 } else { 10 })])));
+    assert_eq!(outline(&finding_in(&traces, Cluster::default()).await), "cart slow");
+}
+
+#[tokio::test]
+async fn an_incident_that_has_ended_gives_way_to_the_present_one() {
+    let scene = |broken, tick| {
+        let failed = (9_100..9_300).contains(&tick);
+        [web([cart(5).failing_if(failed), database(if broken { 200 } else { 1 })]).failing_if(failed)]
+    };
+    assert_eq!(verdict(scene).await, "database slow");
+}
+
+#[tokio::test]
+async fn two_equal_troubles_are_rivals() {
+    let scene = |broken, _| [cart(5).failing_if(broken), hop("search", "GET /find", 5).failing_if(broken)];
+    assert!(verdict(scene).await.ends_with("errors?"));
+}
+
+#[tokio::test]
+async fn no_all_clear_is_given_without_the_data_for_it() {
+    let headline = async |traces: Vec<Trace>| {
+        let finding = finding_in(&traces, Cluster::default()).await;
+        assert_eq!((finding.mood, finding.sure), (Mood::Unknown, false), "{finding:?}");
+        finding.headline
+    };
+    assert!(headline(play(760..880, |_| [web([])])).await.starts_with("No request has arrived for 1.9"));
+    assert_eq!(headline(play(900..1000, |tick| (tick % 50 == 0).then(|| web([])))).await, "Too few requests to tell");
+
+    // A callee whose agent is silent takes no longer than it did.
+    let mut silent = incident(|broken, _| [web([if broken { cart(50).without_callee() } else { cart(50) }])]);
+    silent[800..].iter_mut().for_each(|trace| trace.reasons.push("agent_silent:cart".into()));
+    let map = Server::with(&silent, Cluster::default()).await.json("/api/v1/map?since=30s&until=20s", 200).await;
+    assert_eq!(
+        map["coverage"]["partial_because"][0],
+        "the agent on cart did not report its part of 100 traces in this period"
+    );
+    assert_eq!(headline(silent).await, "Nothing is seen to be wrong, but an agent was silent");
+}
+
+#[tokio::test]
+async fn the_slowest_are_found_beyond_the_newest_page() {
+    let traces = play(700..1000, |tick| [web([cart(1 + (tick * 7_919) % 3_001)])]);
+    let found =
+        Server::with(&traces, Cluster::default()).await.json("/api/v1/traces?order=slowest&limit=20", 200).await;
+    let mut slowest: Vec<_> = traces.iter().collect();
+    slowest.sort_by_key(|trace| trace.root().start_ns - trace.root().last_ns());
+    let ids: Vec<_> = found["traces"].as_array().unwrap().iter().map(|it| it["trace_id"].as_str().unwrap()).collect();
+    assert_eq!(ids, slowest[..20].iter().map(|trace| trace.id.to_string()).collect::<Vec<_>>());
+}
