@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::extract::State;
 use reqpath_records::status::{AgentState, Status};
 use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, Name, Reason, Stuck};
-use reqpath_store::{Partial, Rollup, Traces};
+use reqpath_store::{Filter, Partial, Rollup, Traces};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
@@ -92,6 +92,8 @@ pub(crate) struct Pulse {
     late_by_ms: Vec<u64>,
     silent_for_ms: Vec<u64>,
     lag_ms: u64,
+    /// Since when retention has removed no trace, and no failed one.
+    kept_since_ns: [Option<i64>; 2],
     is_live: bool,
     unknown: bool,
 }
@@ -112,6 +114,7 @@ impl Pulse {
             late_by_ms: lags_ms(AgentState::Late),
             silent_for_ms: lags_ms(AgentState::Silent),
             lag_ms: status.lag_ms,
+            kept_since_ns: [status.storage.all_kept_since_ns, status.storage.failed_kept_since_ns],
             is_live: true,
             unknown: false,
         }
@@ -126,6 +129,19 @@ impl Pulse {
     /// On a cluster, the time since the newest trace was watched too, and had nothing to show.
     pub fn observed(&self, stored: Period) -> Period {
         Period { until_ms: self.settled_until_ms(0).unwrap_or(0).max(stored.until_ms), ..stored }
+    }
+
+    /// Says so if a search that went back to this time passed traces that retention has removed.
+    pub fn removals(&self, from_ns: i64, filter: &Filter) -> Option<String> {
+        let [all, failed] = self.kept_since_ns.map(|since_ns| since_ns.filter(|&since_ns| since_ns > from_ns));
+        let (since_ns, which) = match (all.filter(|_| filter.failed != Some(true)), failed) {
+            (Some(since_ns), None) => (since_ns, " that did not fail"),
+            (all, failed) => (all.or(failed)?, ""),
+        };
+        Some(format!(
+            "retention has removed traces{which} from over {} ago",
+            crate::text::duration(self.now_ns - since_ns)
+        ))
     }
 
     /// Whether what is open now belongs to the period.
@@ -172,4 +188,21 @@ fn silences(rollup: &Rollup) -> Option<String> {
         rollup.gaps.iter().filter(counts).max_by_key(|(reason, traces)| (traces, is_silence(reason)))?;
     let (host, traces) = (worst.subject?, counted(*traces, "trace"));
     Some(format!("the agent on {host} did not report its part of {traces} in this period"))
+}
+
+#[cfg(test)]
+mod tests {
+    use reqpath_records::SECOND_NS;
+
+    use super::*;
+
+    #[test]
+    fn a_search_is_told_only_of_removals_that_it_could_have_met() {
+        let pulse =
+            Pulse { now_ns: 100 * SECOND_NS, kept_since_ns: [70, 40].map(|s| Some(s * SECOND_NS)), ..Pulse::default() };
+        let removals = |from_s, failed| pulse.removals(from_s * SECOND_NS, &Filter { failed, ..Filter::default() });
+        assert_eq!([removals(80, None), removals(50, Some(true))], [None, None]);
+        assert!(removals(50, None).unwrap().contains("that did not fail from over 30"));
+        assert!(removals(10, Some(true)).unwrap().contains("traces from over"));
+    }
 }

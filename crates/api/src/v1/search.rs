@@ -96,7 +96,11 @@ impl Sources {
         let period = Period::asked(selection.since, selection.until, USUAL_PERIOD, pulse.now_ns)?;
         let asked = selection.filter(pulse.now_ns)?;
         let filter = Filter { from_ns: asked.from_ns.or(Some(period.since_ns())), ..asked };
-        let search = Search { filter, limit: selection.limit.unwrap_or(USUAL_LIMIT), after: selection.cursor()? };
+        let search = Search {
+            filter: filter.clone(),
+            limit: selection.limit.unwrap_or(USUAL_LIMIT),
+            after: selection.cursor()?,
+        };
         let answer = match selection.order {
             Some(Order::Slowest) => self.slowest(search).await?,
             Some(Order::Newest) | None => self.traces.search(&search).await?,
@@ -106,11 +110,14 @@ impl Sources {
         let rollup =
             OptionFuture::from(is_puzzling.then_some(async { self.traces.rollup(&whole(period, false)).await.ok() }));
         let rollup = rollup.await.flatten();
+        let mut coverage = pulse.coverage(period, rollup.as_ref(), answer.partial.as_ref());
+        let oldest_ns = answer.next.and(answer.traces.last()).map_or(period.since_ns(), |oldest| oldest.start_ns);
+        coverage.partial_because.extend(pulse.removals(oldest_ns, &filter));
         Ok(Found {
             period,
             traces: answer.traces.into_iter().map(Into::into).collect(),
             next: answer.next.map(String::from),
-            coverage: pulse.coverage(period, rollup.as_ref(), answer.partial.as_ref()),
+            coverage,
         })
     }
 
