@@ -89,6 +89,9 @@ application, and is left to the choice of the first failure.
 A client that leaves is never the server's failure. For the client it depends on whether it was waiting: silence over
 250 ms in a body of known length is a time-out, and in an open-ended stream it is unknown.
 
+Ending a stream's server span when its client leaves was tried, and taken out again. The origin's span then fits its
+caller's, but a proxy's call outlasts the proxy's request, and a join that was exact becomes a guess.
+
 ## Calls that overlap in an unknown protocol
 
 Turns are false once a protocol such as Dubbo has two calls open. The only sign used to be packets that crossed on the
@@ -96,6 +99,10 @@ wire, which hardly happens on a fast network. Now a second small packet from the
 one in 8 of its first 12 bytes ends the reading. At 2, 10, 50 and 500 calls a second, that left 4, 1, 0 and 0 spans
 and none false. Pairing by an echoed id would keep those calls, but needs a guess at each protocol's framing, and was not
 built. A pause alone is no sign, since a busy Python client pauses between a head and its body.
+
+The marks of an unreadable connection are client spans too, and a reader of call records that compares them with the
+true calls finds 95 to 100% false. So a file gets only the server's marks for such a protocol. A cluster gets both, since
+its verdict on the caller needs them.
 
 The overlapped call has to vanish, and only calls under 10 ms old could be taken back. Now any can that no report has
 listed yet.

@@ -45,7 +45,7 @@ after another has been seen, which a replaced token never does.
 
 Routes named whole from a single request, before any trial:
 
-| Routes | First list, 1,400 words | Now, 1,800 |
+| Routes | First list, 1,500 words | Now, 1,800 |
 | --- | --- | --- |
 | Recordings of real frameworks, 24 | 23 | not held out any more |
 | AWS's REST APIs (botocore), 6,398 | 55% | 60%, partly tuned on them |

@@ -30,11 +30,14 @@ pub struct Options {
     /// Only connections with one of these ports at either end are read. Empty means all.
     pub ports: Vec<u16>,
     pub rules: Rules,
+    /// Whether the caller in an unknown protocol that overlaps its calls gets marks. It is off for a file of call
+    /// records, whose other readers would take them for that protocol's calls (`journal/agent-parsers.md`).
+    pub marks_unknown_callers: bool,
 }
 
 impl Options {
     pub fn new(host: Name) -> Self {
-        Options { host, ports: Vec::new(), rules: Rules::default() }
+        Options { host, ports: Vec::new(), rules: Rules::default(), marks_unknown_callers: true }
     }
 }
 

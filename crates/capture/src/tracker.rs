@@ -23,6 +23,7 @@ pub(crate) struct Tracker<I> {
     pub identity: I,
     host: Name,
     ports: Vec<u16>,
+    marks_unknown_callers: bool,
     first_id: u64,
     /// Remote peers choose the keys, so the hash is seeded.
     connections: HashMap<Ends, Box<Connection>>,
@@ -49,6 +50,7 @@ impl<I: Identity> Tracker<I> {
             identity,
             host: options.host,
             ports: options.ports.clone(),
+            marks_unknown_callers: options.marks_unknown_callers,
             first_id,
             connections: HashMap::default(),
             memory_bytes: 0,
@@ -148,7 +150,9 @@ impl<I: Identity> Tracker<I> {
                 (call.for_client, call.for_server, call.start_ns) = (false, true, segment.time_ns);
                 Some(call)
             }
-            _ => connection.blind_mark(segment, sender, findings),
+            _ => connection.blind_mark(segment, sender, findings).filter(|mark| {
+                mark.for_server || self.marks_unknown_callers || connection.conversation.is_recognised()
+            }),
         };
         if let Some(mark) = mark {
             let owners = connection.owners(&mut self.identity);

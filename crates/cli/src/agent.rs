@@ -70,7 +70,12 @@ type Source = Box<dyn FnOnce(&AtomicBool, Option<&Tally>, Sink) -> Result<()> + 
 
 pub fn run(args: Args) -> Result<()> {
     let rules = args.rules.as_deref().map(Rules::read).transpose()?.unwrap_or_default();
-    let options = Options { host: args.host_name()?, ports: args.ports.clone(), rules };
+    let options = Options {
+        host: args.host_name()?,
+        ports: args.ports.clone(),
+        rules,
+        marks_unknown_callers: args.out.is_none(),
+    };
     let host = options.host;
     let (source, clock) = match args.pcap.clone() {
         Some(path) => (file_source(path, options, args.local.clone()), None),

@@ -63,6 +63,7 @@ pub struct Conversation {
     may_be_shifted: bool,
     client_left: bool,
     unreadable: bool,
+    is_recognised: bool,
     last_speaker: Option<Side>,
     last_request_ns: i64,
     state: State,
@@ -85,6 +86,7 @@ impl Conversation {
             may_be_shifted: false,
             client_left: false,
             unreadable: false,
+            is_recognised: false,
             last_speaker: None,
             last_request_ns: 0,
             state,
@@ -105,6 +107,11 @@ impl Conversation {
     /// Whether it carries calls that give no spans, because they overlap or are too many.
     pub fn is_unreadable(&self) -> bool {
         self.unreadable
+    }
+
+    /// Whether its protocol is known, if only as TLS.
+    pub fn is_recognised(&self) -> bool {
+        self.is_recognised
     }
 
     pub fn open_calls(&self) -> impl ExactSizeIterator<Item = &Call> {
@@ -187,7 +194,7 @@ impl Conversation {
         let client = sender.map_or(self.client, |role| if role == Role::Client { from } else { from.other() });
         findings.finished.extend(self.open.drain(..));
         self.whole &= self.at_start;
-        self.unreadable = false;
+        (self.unreadable, self.is_recognised) = (false, true);
         // One that has been silent since before the first report has no pipeline under way.
         self.may_be_shifted = !self.whole && findings.reported_ns == 0;
         self.reversed = std::mem::replace(&mut self.client, client) != client && !self.whole;
@@ -310,18 +317,12 @@ impl Conversation {
         }
     }
 
-    /// The client's spans end now. The server's go on, as the server may still answer, but a stream is over once
-    /// nobody listens.
+    /// The client's spans end now. The server's go on, as the server may still answer.
     fn give_up(&mut self, now_ns: i64, findings: &mut Findings) {
         for call in self.open.iter_mut().filter(|call| call.for_client) {
             let error = call.outcome_if_left(Role::Client, now_ns);
             findings.finished.push(Call { end_ns: Some(now_ns), error, for_server: false, ..*call });
             call.for_client = false;
-            if call.stage == Stage::Streaming && call.for_server {
-                let error = call.outcome_if_left(Role::Server, now_ns);
-                findings.finished.push(Call { end_ns: Some(now_ns), error, ..*call });
-                call.for_server = false;
-            }
         }
     }
 }

@@ -125,11 +125,3 @@ fn a_refused_body_may_be_sent_or_not() {
         assert_eq!(recording.read().calls(), ["PUT /a 403 ok", "GET /b 200 ok"]);
     }
 }
-
-#[test]
-fn a_stream_ends_on_both_sides_when_its_client_leaves() {
-    let mut recording = Recording::connected();
-    recording.ask(get("/events")).answer("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n").wait_ms(98);
-    let found = recording.send(CLIENT, Flag::Fin, b"").wait_ms(700).send(SERVER, Flag::Fin, b"").read();
-    assert_eq!([Kind::Client, Kind::Server].map(|kind| found.durations_ms(kind)), [[100], [100]]);
-}

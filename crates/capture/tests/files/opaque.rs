@@ -1,8 +1,9 @@
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use reqpath_capture::Options;
 use reqpath_records::Kind;
 
-use crate::recording::{CLIENT, Connection, Flag, OK, Recording, SERVER, get};
+use crate::recording::{CLIENT, Connection, Flag, Found, OK, Recording, SERVER, get};
 
 fn record(kind: u8, body: &[u8]) -> Vec<u8> {
     [&[kind, 3, 3], &(body.len() as u16).to_be_bytes()[..], body].concat()
@@ -194,6 +195,12 @@ fn an_unknown_protocol_that_overlaps_its_calls_gives_only_true_ones() {
         }
         let found = recording.read();
         assert_eq!(found.durations_ms(Kind::Client), vec![10; calm as usize]);
+        for marks_unknown_callers in [false, true] {
+            let options = Options { marks_unknown_callers, ..Options::new("host".into()) };
+            let found = Found::in_file(&recording.raw_pcap(), &options).unwrap();
+            let is_marked = |kind| !found.select(|span| span.is_blind_mark() && span.kind == kind).is_empty();
+            assert_eq!([Kind::Client, Kind::Server].map(is_marked), [marks_unknown_callers, true]);
+        }
         assert_eq!(found.unseen("multiplexed_connections"), 1);
     }
 }

@@ -23,7 +23,9 @@ use self::scanner::{Room, Value};
 use crate::{Call, Role};
 
 /// 8 MiB, or several seconds of values at 10,000 calls a second.
-const BUCKETS: usize = 1 << 17;
+/// The fuzzer makes a table for each input.
+#[allow(unexpected_cfgs)]
+const BUCKETS: usize = if cfg!(fuzzing) { 16 } else { 1 << 17 };
 const HOLDERS: usize = 1 << 17;
 const PROCESSES_MAX: usize = 4096;
 
