@@ -1,7 +1,7 @@
 # A page that is never wrongly green, and keeps out of the way
 
 A walk through `5aeb9ab` in Chromium found 14 ways in which the UI said something untrue, and a dozen in which it hindered.
-Nine of the 14 were the server's, and went with the model of blame. This entry is about the page.
+Ten of the 14 were the server's, and went with the model of blame. This entry is about the page.
 
 The same script, on the simulated shop, on a busy machine:
 
@@ -48,14 +48,17 @@ Search lists do not show a trace's confidence: it is in a segment's bodies and n
 
 ## What the check in the browser found in the server
 
-Running each case again through the page, after the new model had landed, found five that were still untrue:
+Running each case again through the page, after the new model had landed, found five that were still untrue. Four were mended there:
 
-- With the gateway's agent silent, "Failed 65.2%". A timed-out call was taken to explain the silence, so of the traces without a
-  caller, just those with a timeout counted as requests.
 - From a file, a dead agent left 35% of traces incomplete under a green headline. Files give other reasons than a cluster does.
 - A slowdown that began 30 s into the stored time was calm 6 minutes later. One that began 90 s in was named.
 - A search inside a past silence had no banner, although the overview and the map had.
 - A period that held only a spell's last 5 s had no example.
+
+The fifth: with the gateway's agent silent, "Failed 65.2%" in the ledger's spell. `agent_silent` does not say which side of a call is
+missing, and a roll-up takes any call with no callee to explain it. So of the traces without a caller, just those with a timeout
+counted as requests. The first idea, to let no timed-out call explain it, would hide every request that fails because a callee's host
+has died: the two traces look alike. Only the assembler knows the side. Under partial coverage the tile reads "Failed, of those seen".
 
 ## Smaller choices
 

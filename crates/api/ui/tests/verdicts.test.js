@@ -25,6 +25,7 @@ async function shopWith(usersPerS, incident, ...options) {
 const slowed = (/** @type {string} */ service) => `effects = [{ service = "${service}", waits = 10 }]`;
 const spells = await shopWith(15, `during_s = [15, 35]\nevery_s = 60\n${slowed("fraud")}`, "--seconds", "220");
 const quiet = await shopWith(1, `during_s = [120, 240]\n${slowed("shipping")}`, "--seconds", "240");
+const blinded = await shopWith(15, "", "--seed", "18", "--seconds", "90", "--dead-agents", "1");
 
 /** @param {number} fromS @param {number} toS */
 const during = (fromS, toS) => `since=${START_S + fromS}&until=${START_S + toS}`;
@@ -44,6 +45,17 @@ test("a rare endpoint's slowdown is named, and a few requests earn no all-clear"
   assert.equal(await page.locator("#culprit").innerText(), "shipping");
   await page.goto(`${quiet}/#/?entry_method=POST+/checkout&${during(40, 80)}`);
   await page.locator(".verdict.unsure", { hasText: "Too few requests to tell" }).waitFor();
+});
+
+test("a dead agent gets nobody accused and no all-clear, and only its own time is marked", async (t) => {
+  const page = await open(t, `${blinded}/#/?${during(50, 80)}`);
+  await page.locator(".verdict.unsure", { hasText: "an agent was silent" }).waitFor();
+  assert.equal(await page.locator("#culprit").count(), 0);
+  for (const view of ["map", "search"]) {
+    await see(await open(t, `${blinded}/#/${view}?service=payments&${during(50, 80)}`), "May be partial:");
+  }
+  await page.goto(`${blinded}/#/?${during(10, 20)}`);
+  await page.locator(".verdict.good").waitFor();
 });
 
 /** @param {import("node:test").TestContext} t @param {(overview: import("schema").Overview) => void} change */

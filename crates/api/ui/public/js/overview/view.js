@@ -93,17 +93,18 @@ function failedShare({ requests, hidden_requests }) {
 }
 
 /** @param {Overview} overview */
-function totalTiles({ totals, baseline, period: covered, stored, settled_until_ms }) {
+function totalTiles({ totals, baseline, period: covered, stored, settled_until_ms, coverage }) {
   // The figures end with the newest trace, which on a cluster may be long ago.
   const hasCeased =
     stored && covered.until_ms >= stored.until_ms && (settled_until_ms ?? 0) > covered.until_ms + QUIET_MS_MIN;
+  const failed = coverage.partial_because.length > 0 ? "Failed, of those seen" : "Failed";
   /** @type {[string, (totals: import("schema").Totals) => string][]} */
   const figures = [
     [
       hasCeased ? `Requests, until ${clock(covered.until_ms)}` : "Requests",
       ({ requests }) => rate(requests.per_second),
     ],
-    ["Failed", failedShare],
+    [failed, failedShare],
     ["Median latency", ({ requests }) => duration(requests.p50_ns)],
     ["99th percentile", ({ requests }) => duration(requests.p99_ns)],
     ["Incomplete traces", ({ incomplete_share }) => percent(incomplete_share)],
@@ -113,7 +114,7 @@ function totalTiles({ totals, baseline, period: covered, stored, settled_until_m
     figures.map(([label, show]) => ({
       label,
       value: show(totals),
-      note: [baseline && `${show(baseline.totals)} before`, label === "Failed" && hidden].filter(Boolean).join("; "),
+      note: [baseline && `${show(baseline.totals)} before`, label === failed && hidden].filter(Boolean).join("; "),
     })),
   );
 }
