@@ -1,5 +1,7 @@
 # The sentence at the top of the overview
 
+[blame.md](blame.md) has since replaced the rule for slowness, and mended the known weaknesses below.
+
 **Problem.** Someone on call reads one line first. It must name the service that broke, stay quiet otherwise, and not
 be drowned by a service that always fails a little. A table sorted by count does none of these.
 

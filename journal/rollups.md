@@ -5,6 +5,8 @@ traces at peak. It refreshes every 3 s.
 
 ## Following timeouts
 
+[blame.md](blame.md) has since replaced this.
+
 A failed request's first failure is often "the call to X timed out", while the slow dependency is two calls deeper, in
 a trace of its own that is sealed later and elsewhere. Pairing the traces would take a look-up for each failed request.
 Instead each abandoned callee is tallied under its caller and method, with what it failed on or spent most time in. A

@@ -34,6 +34,7 @@ impl Inquiry<'_> {
         let takes_it = part >= 0.5 && factor >= 1.5;
         let queues = || {
             self.could_fill_a_pool(delay.added_ns)
+                && !self.is_background(edge, change)
                 && factor >= if is_fair { SUSPICIOUS_FACTOR } else { QUEUEING_FACTOR }
                 && !self.is_one_of_a_burst(edge, factor)
                 && !(factor < 5.0 * BURST_FACTOR_MAX && self.slower_siblings(edge, SLOWER_FACTOR..10.0) >= 2)
@@ -57,8 +58,10 @@ impl Inquiry<'_> {
     }
 
     pub fn is_suspiciously_slow(&self, edge: &Edge) -> bool {
-        let delay = self.change(edge).delay();
+        let change = self.change(edge);
+        let delay = change.delay();
         delay.factor() >= SUSPICIOUS_FACTOR
+            && !self.is_background(edge, &change)
             && self.could_fill_a_pool(delay.added_ns)
             && !self.is_one_of_a_burst(edge, delay.factor())
     }
@@ -73,6 +76,12 @@ impl Inquiry<'_> {
         };
         self.is_only_for_caller(edge, self.change(edge).delay())
             && self.siblings(edge).any(|other| is_slower(other) && has_no_reason(other))
+    }
+
+    /// No request queues for calls that none makes, such as a consumer's fetches, which last longer when work dries up.
+    fn is_background(&self, edge: &Edge, change: &Change) -> bool {
+        let is_linked = |edge: &Edge| self.change(edge).usual.in_requests > 0.0;
+        change.usual.in_requests < 0.05 * change.usual.spans && self.siblings(edge).any(is_linked)
     }
 
     /// Whether most of the caller's other callees are slower in like measure.

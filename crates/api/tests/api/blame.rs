@@ -155,6 +155,12 @@ async fn a_stalling_callers_bursts_do_not_accuse_its_callees() {
 }
 
 #[tokio::test]
+async fn background_calls_that_wait_for_work_explain_nothing() {
+    let fetch = |broken| hop("broker", "FETCH", if broken { 500 } else { 10 }).called_by("web");
+    assert_eq!(verdict(|broken, _| [web([database(1)]).failing_if(broken), fetch(broken)]).await, "web errors");
+}
+
+#[tokio::test]
 async fn nested_timeouts_lead_to_the_slow_dependency() {
     let scene = |broken, _| match broken {
         true => vec![web([cart(100).timed_out()]).status(504), database(900).called_by("cart")],
