@@ -87,7 +87,9 @@ impl Inquiry<'_> {
         let kinds: Vec<_> = faults.iter().map(|&(kind, _)| kind).collect();
         let (broken, lost) = (change.excess(&kinds), self.lost_calls(edge));
         let onset = change.since_onset();
-        let refusals = onset.excess(&[Refused, Unreachable]);
+        // A pool or a channel tries again only now and then, but the callee's host also tells of whom else it refused.
+        let refusals = onset.excess(&[Refused, Unreachable])
+            + if self.has_stopped(edge) { self.refusals_by(edge.callee) } else { 0.0 };
         let was_broken = refusals > 0.0 || onset.excess(&kinds) >= BROKEN_CALLS_MIN;
         let was_broken = was_broken || lost > 0.0 && onset.excess(&[Dropped]) > 0.0 && self.has_stopped(edge);
         let troubled = change.now.troubled(&kinds);
@@ -107,12 +109,16 @@ impl Inquiry<'_> {
             Complaint::Errors(_) if refusals > 0.0 && self.contrast.calm.is_empty() => 1.0,
             Complaint::Errors(_) => return None,
             Complaint::Waiting(_) => {
+                // Requests that wait for a connection have not ended, so the calls that they would make are missed by time.
+                let lost = if refusals > 0.0 { lost.max(change.lost(&self.evidence.timeline.seconds)) } else { lost };
                 let share = (broken + lost) / (change.now.spans + lost).max(1.0);
                 Some(share).filter(|&share| was_broken && share >= BROKEN_SHARE_MIN && broken + lost >= 10.0)?
             }
         };
         // A dead callee drops the calls that it had, and then refuses the few that are still tried.
-        let weight = |kind| onset.excess(&[kind]) * if kind == Refused { 20.0 } else { 1.0 };
+        let weight = |kind| {
+            if kind == Refused { 20.0 * (refusals - onset.excess(&[Unreachable])) } else { onset.excess(&[kind]) }
+        };
         let &(kind, fault) = faults.iter().max_by(|a, b| weight(a.0).total_cmp(&weight(b.0)))?;
         let is_unconfirmed = self.contrast.calm.is_empty() && broken < BROKEN_CALLS_MIN * BROKEN_CALLS_MIN;
         Some(Lead {
@@ -121,6 +127,11 @@ impl Inquiry<'_> {
             doubt: is_unconfirmed.then_some((Doubt::OtherEnd(Party::Service(edge.caller)), TOSS_UP)),
             ..Lead::new(fault, Complaint::Errors(broken.max(BROKEN_CALLS_MIN)))
         })
+    }
+
+    fn refusals_by(&self, callee: Party) -> f64 {
+        let Party::Service(service) = callee else { return 0.0 };
+        self.evidence.refusals.get(&service).map_or(0.0, |signs| signs.over(self.contrast.since_onset()).spans)
     }
 
     /// A callee whose name no longer resolves refuses nothing. A caller that fails early also stops calling, but that

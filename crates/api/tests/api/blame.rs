@@ -109,6 +109,18 @@ async fn a_dead_callee_is_named_though_its_callers_have_stopped_calling() {
 }
 
 #[tokio::test]
+async fn requests_that_wait_for_a_dead_callees_connection_accuse_it() {
+    let traces = incident(|broken, tick| match broken {
+        true => {
+            let retry = (tick % 150 == 0).then(|| database(0).refused().called_by("cart"));
+            retry.into_iter().chain([web([cart(2000).timed_out()]).status(504)]).collect()
+        }
+        false => vec![web([cart(2).calling([database(1)])])],
+    });
+    assert_eq!(outline(&finding_in(&traces, Cluster::default()).await), "database refuses");
+}
+
+#[tokio::test]
 async fn a_callee_that_no_agent_has_seen_is_named_by_its_address() {
     let scene = |broken, _| {
         [web([if broken { database(0).refused() } else { database(1).without_callee() }]).failing_if(broken)]
