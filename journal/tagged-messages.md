@@ -33,3 +33,7 @@ its id and its log. It now waits and leaves the disk alone.
 **Failed.** Telling the two forms of a command apart by the first byte alone broke a test whose commands begin with a number.
 A command is now read in the first form whenever it is not a tagged one. And compression made the tests' padding of zeros vanish, so
 that they no longer reached a snapshot; two of them noticed.
+
+**Tried with two real builds.** The second had a new field and a new first variant in consensus's messages, a new field in the catalog, a new
+command and level 2. Three nodes were upgraded in turn under load: none ended, all 69,566 spans were in traces, none was late, and the level rose
+to 2. A node that was then put back stayed up and said that it must be upgraded. The assemblers' exchange was the same in both builds.
