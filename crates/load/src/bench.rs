@@ -8,6 +8,7 @@ use reqpath_agent::Urls;
 use reqpath_api::Length;
 use reqpath_records::SECOND_NS;
 use reqpath_sim::{Mesh, Options, Part, Workload};
+use rustc_hash::FxHashSet;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
@@ -62,8 +63,12 @@ impl Bench {
     /// Needs a runtime with several threads. The cluster must have no other traffic.
     pub async fn run(self) -> anyhow::Result<Outcome> {
         let survey = block_in_place(|| Survey::of(&self.workload, &self.options))?;
-        let fleet_hosts =
-            Mesh::new(&self.workload, &Options { part: Part::WHOLE, ..self.options.clone() })?.hosts().count();
+        let hosts_of = |part| {
+            let mesh = Mesh::new(&self.workload, &Options { part, ..self.options.clone() })?;
+            anyhow::Ok(FxHashSet::from_iter(mesh.hosts().map(|host| host.name)))
+        };
+        let all_hosts = hosts_of(Part::WHOLE)?;
+        let (fleet_hosts, other_hosts) = (all_hosts.len(), &all_hosts - &hosts_of(self.options.part)?);
         let parts = fleet_hosts as f64 / survey.hosts.max(1) as f64;
         let rates = self.query_rates(survey.spans_per_s * parts)?.map(|rate| rate / parts);
         let (nodes, clock) = (Nodes::new(self.http.clone(), &self.urls), TrueClock::start());
@@ -79,7 +84,14 @@ impl Bench {
         let feed = Feed::connect(&mesh, &self.urls, self.http.clone(), clock).await?;
         let cluster_offset_ns = feed.meet_cluster(start_ns).await?;
         let queries = Queries::new(nodes.clone(), survey.operations, self.search_window, clock, during_ns.clone());
-        let mut sample = Sample::plan(during_ns, every_s as i64 * SECOND_NS, share, cluster_offset_ns);
+        let mut sample = Sample::plan(
+            during_ns,
+            every_s as i64 * SECOND_NS,
+            share,
+            cluster_offset_ns,
+            self.search_window,
+            self.drain,
+        );
         let mut watch = Watch::new(&feed, &queries, &nodes, start_ns, self.options.part.is_first());
         let (end_run, is_over) = tokio::sync::watch::channel(false);
         let loading = async {
@@ -102,30 +114,31 @@ impl Bench {
             Vec::from_iter(self.leader_lost_at_s.and_then(|second| watch.why_no_leader_was_lost(second)));
         let has_drained = settled.is_some();
         let after = if has_drained { settled } else { nodes.status().await.ok() };
-        let storage = after.as_ref().map(|after| after.storage).unwrap_or_default();
         let was_read = sample.windows.iter().all(|window| window.is_closed);
         troubles.extend((!has_drained).then(|| format!("not all was sealed {:?} after the load", self.drain)));
-        troubles.extend((!was_read).then(|| "an export got no answer".into()));
+        let was_refused = !was_read || sample.windows.iter().any(|window| window.was_refused);
+        troubles.extend(was_refused.then(|| "an export got no answer".into()));
         let unreadable = sample.windows.iter().find_map(|window| window.unreadable.as_ref());
         troubles.extend(unreadable.map(|cause| format!("a trace cannot be read: {cause}")));
 
         eprintln!("Running the seed again to check {} traces.", sample.seen().count());
-        match sample.read_again(&nodes, clock, storage).await {
+        let judge = Judge {
+            sample: &sample,
+            queries: &queries,
+            nodes: &nodes,
+            other_hosts,
+            are_losses_known: self.options.unmonitored == 0.0,
+            is_settled: has_drained && was_read,
+            from_ns: if self.after_s > 0.0 { start_ns + (self.after_s * 1e9) as i64 } else { i64::MIN },
+            cluster_offset_ns: feed.cluster_offset_ns().unwrap_or(cluster_offset_ns),
+        };
+        match sample.read_again(&nodes, clock, self.search_window).await {
             Ok(0) => {}
             Ok(count) => troubles.push(format!("{count} final traces changed or went")),
             Err(_) => troubles.push("an export got no answer".into()),
         }
         troubles.dedup();
-        block_in_place(|| queries.check_omissions(&sample, storage));
-        let judge = Judge {
-            sample: &sample,
-            claims: std::mem::take(&mut queries.claims.lock()),
-            nodes: &nodes,
-            is_whole_fleet: self.options.part == Part::WHOLE,
-            is_settled: has_drained && was_read,
-            from_ns: if self.after_s > 0.0 { start_ns + (self.after_s * 1e9) as i64 } else { i64::MIN },
-            cluster_offset_ns: feed.cluster_offset_ns().unwrap_or(cluster_offset_ns),
-        };
+        block_in_place(|| queries.check_omissions(&sample));
         Ok(Outcome {
             start_ns,
             fleet_hosts,

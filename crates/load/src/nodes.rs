@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use reqpath_agent::Urls;
 use reqpath_api::v1::Selection;
-use reqpath_records::{Name, Trace, TraceId, TraceLine};
+use reqpath_records::{Name, SpanId, Trace, TraceId, TraceLine};
 use reqwest::StatusCode;
 use reqwest::header::HeaderMap;
 use serde::de::IgnoredAny;
@@ -68,14 +68,6 @@ pub struct AgentStatus {
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
 pub struct Storage {
     pub trace_bytes: u64,
-    all_kept_since_ns: Option<i64>,
-    failed_kept_since_ns: Option<i64>,
-}
-
-impl Storage {
-    pub fn may_have_expired(self, id: TraceId, failed: bool) -> bool {
-        Some(id.assembled_ns()) < if failed { self.failed_kept_since_ns } else { self.all_kept_since_ns }
-    }
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -118,6 +110,11 @@ impl Page {
     pub fn traces(&self) -> impl Iterator<Item = Result<Trace>> {
         self.lines.split(|&byte| byte == b'\n').filter(|line| !line.is_empty()).map(read_trace)
     }
+}
+
+/// A trace's id ends in its root's.
+pub fn root_of(id: TraceId) -> SpanId {
+    SpanId(id.0 as u64)
 }
 
 fn read_trace(json: &[u8]) -> Result<Trace> {

@@ -9,11 +9,12 @@ use crate::Fed;
 use crate::ledger::LedgerCheck;
 use crate::meters::Quantiles;
 use crate::queries::QueryTally;
+use crate::unseen::Crossings;
 use crate::verdict::Verdict;
 use crate::watch::Usage;
 
 const IN_TIME_PERCENT_MIN: f64 = 99.0;
-/// The fifth promise, held against all inferred links as well as the busy ones.
+/// The fifth promise. It is also the least that a link rated sure claims for itself.
 const LINKS_PERCENT_MIN: f64 = 90.0;
 const JOINS_PERCENT_MIN: f64 = 99.0;
 /// For what is not promised: it must still be right more often than not.
@@ -24,6 +25,11 @@ const LINKS_GAP_POINTS_MAX: f64 = 3.0;
 const LINKS_GAP_LINKS_MIN: u64 = 20_000;
 /// Fewer say too little to fail a run.
 const JUDGED_MIN: u64 = 100;
+/// The same for what is rare, and has a floor far below what a working tracer gets.
+const RARE_JUDGED_MIN: u64 = 20;
+/// Few traces are checked unannounced, and late ones come in clumps, so these two are looser than the sample's limits.
+const UNWATCHED_PERCENT_MIN: f64 = 90.0;
+const UNANNOUNCED_POINTS_MAX: f64 = 10.0;
 /// The scorer asks for 200, which at full load hardly an instance has in the sample.
 const SAMPLED_WINDOW_LINKS_MIN: u64 = 30;
 
@@ -57,6 +63,8 @@ impl Outcome {
             whole.verdict.score += part.verdict.score;
             whole.verdict.calls_kept += part.verdict.calls_kept;
             whole.verdict.timeliness += part.verdict.timeliness;
+            whole.verdict.candour += part.verdict.candour;
+            whole.verdict.copies = whole.verdict.copies.max(part.verdict.copies);
             whole.ledger = whole.ledger.zip(part.ledger).map(|(one, other)| one.with(other));
             whole.lookups += part.lookups;
             whole.searches += part.searches;
@@ -73,7 +81,8 @@ impl Outcome {
 
     /// Why the cluster fails, or the figures are void. Cost and the speed of queries are reported, not judged.
     pub fn failures(&self) -> Vec<String> {
-        let Verdict { score, calls_kept, timeliness } = &self.verdict;
+        let Verdict { score, calls_kept, timeliness, candour, copies } = &self.verdict;
+        let Crossings { inward, outward } = candour.crossings;
         let mut failures = self.troubles.clone();
         failures.extend(score.faults.iter().map(|(fault, count)| format!("{fault} ({count} times)")));
         let (owed, all) = (timeliness.in_time.owed, timeliness.in_time.all);
@@ -86,29 +95,47 @@ impl Outcome {
             (2 * owed.of >= all.of, "most requests were left out, as their records were late or lost"),
             (owed.of == 0 || owed.percent() >= IN_TIME_PERCENT_MIN, "under 99% of requests were in time"),
             (calls_kept.all.of < LINKS_GAP_LINKS_MIN || gap <= LINKS_GAP_POINTS_MAX, "calls are in no trace"),
+            (outward <= 2 * inward + RARE_JUDGED_MIN * copies, "requests were shown just outside the sample's windows"),
             (self.lookups.wrong + self.searches.wrong == 0, "a query got a wrong answer"),
             (self.lookups.unanswered + self.searches.unanswered == 0, "a query got no answer"),
         ];
         failures.extend(checks.into_iter().filter(|(holds, _)| !holds).map(|(_, why)| why.to_owned()));
 
         let share = |name: &str| score.shares.get(name).copied().unwrap_or_default();
-        let links_min = if self.timing_alone { MOSTLY_PERCENT } else { LINKS_PERCENT_MIN };
-        let floors: [(&str, &[Share], f64); 4] = [
-            ("inferred links", &[share("inferred links"), calls_kept.all], links_min),
-            ("links on busy instances", &[share("inferred links: busy"), calls_kept.busy], links_min),
-            ("joined links", &[share("joined links")], JOINS_PERCENT_MIN),
-            ("first failures' services", &[share("first failure: service")], MOSTLY_PERCENT),
+        let (links, busy) =
+            ([share("inferred links"), calls_kept.all], [share("inferred links: busy"), calls_kept.busy]);
+        let promised = if self.timing_alone { MOSTLY_PERCENT } else { LINKS_PERCENT_MIN };
+        // The promise is for busy instances. In a run with none, all instances stand in for them.
+        let links_min = if busy[0].of < JUDGED_MIN { promised } else { MOSTLY_PERCENT };
+        let mut sure = Share::default();
+        score.sure_links.values().for_each(|&window| sure += window);
+        let as_announced = calls_kept.all.percent() - UNANNOUNCED_POINTS_MAX;
+        // Copies of a request fare alike, so together they say no more than one.
+        let (few, many) = (RARE_JUDGED_MIN * copies, JUDGED_MIN * copies);
+        let floors: [(&str, &[Share], u64, f64); 12] = [
+            ("inferred links were right", &links, JUDGED_MIN, links_min),
+            ("links on busy instances were right", &busy, JUDGED_MIN, promised),
+            ("links rated sure were right", &[sure], JUDGED_MIN, promised),
+            ("links in unannounced windows were right", &[calls_kept.unannounced], many, as_announced.floor()),
+            ("joined links were right", &[share("joined links")], JUDGED_MIN, JOINS_PERCENT_MIN),
+            ("first failures' services were right", &[share("first failure: service")], few, MOSTLY_PERCENT),
+            ("requests in unannounced windows were complete", &[timeliness.unannounced], many, UNWATCHED_PERCENT_MIN),
+            ("requests that a search owed were in it", &[candour.found], few, UNWATCHED_PERCENT_MIN),
+            ("requests that lost records were marked", &[candour.losses_shown], RARE_JUDGED_MIN, MOSTLY_PERCENT),
+            ("background calls were stored", &[candour.loose.background], many, MOSTLY_PERCENT),
+            ("failed calls' callees were stored", &[candour.loose.failed_callees], many, MOSTLY_PERCENT),
+            ("detached parts were stored", &[candour.loose.detached], many, MOSTLY_PERCENT),
         ];
-        for (what, shares, least) in floors {
-            if shares.iter().any(|share| share.of >= JUDGED_MIN && share.percent() < least) {
-                failures.push(format!("under {least}% of {what} were right"));
+        for (what, shares, judged_min, least) in floors {
+            if shares.iter().any(|share| share.of >= judged_min && share.percent() < least) {
+                failures.push(format!("under {least}% of {what}"));
             }
         }
         failures
     }
 
     fn write_details(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Verdict { score, calls_kept, timeliness } = &self.verdict;
+        let Verdict { score, calls_kept, timeliness, candour, .. } = &self.verdict;
         writeln!(f, "{}", score.report().without_instances())?;
         let windows = score.sure_links.iter().filter(|(_, share)| share.of >= SAMPLED_WINDOW_LINKS_MIN);
         if let Some((name, worst)) = windows.min_by(|a, b| a.1.percent().total_cmp(&b.1.percent())) {
@@ -123,6 +150,14 @@ impl Outcome {
         let checked_percent = 100.0 * score.spans as f64 / self.fed.spans as f64;
         write!(f, "checked:       {} spans, {checked_percent:.2}% of those shipped; ", score.spans)?;
         writeln!(f, "their requests hold {:.2}% of their true calls\n{timeliness}", calls_kept.all.percent())?;
+        let [complete, links, found, marked] =
+            [timeliness.unannounced, calls_kept.unannounced, candour.found, candour.losses_shown]
+                .map(|share| format!("{} of {}", share.hits, share.of));
+        writeln!(
+            f,
+            "unannounced:   {complete} requests complete, {links} calls kept, {found} requests found by searches"
+        )?;
+        writeln!(f, "lost records:  {marked} such requests are marked incomplete")?;
         writeln!(
             f,
             "look-ups:      {}\nsearches:      {}\nexports:       {}",

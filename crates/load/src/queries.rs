@@ -1,7 +1,7 @@
 //! Look-ups and searches at fixed rates, whatever their answers take. Each answer is checked and timed.
 //!
 //! A search's hits are checked by looking some of them up, and those traces' spans against the truth. What it left out
-//! is checked against the sample.
+//! is checked against the sample, and against true requests drawn from the whole run.
 
 use std::fmt;
 use std::ops::Range;
@@ -14,16 +14,19 @@ use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 use reqpath_api::v1::Selection;
 use reqpath_api::{Length, Moment};
-use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS, Trace, TraceId};
+use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, Name, SECOND_NS, SpanId, Trace, TraceId};
+use reqpath_score::Share;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::TrueClock;
 use crate::meters::{Delays, Quantiles};
-use crate::nodes::{Hit, Nodes, Storage};
+use crate::nodes::{Hit, Nodes, root_of};
 use crate::sample::Sample;
 use crate::seen::{Claim, Outline, Seen, claims};
+use crate::timeliness::Request;
+use crate::unseen::SHIFT_NS_MAX;
 
 /// Beyond this many unanswered queries of one kind, a new one is not sent.
 const UNANSWERED_MAX: usize = 500;
@@ -46,7 +49,7 @@ pub struct QueryTally {
     /// Refused, timed out, or said to be partial.
     pub unanswered: u64,
     pub wrong: u64,
-    /// Rightly not found, since retention had removed the trace after it was given.
+    /// Not found, and older than the search window by the time of the answer.
     pub expired: u64,
     pub first_failure: Option<String>,
 }
@@ -113,6 +116,15 @@ impl Question {
             && (trace.failed || !self.failed)
             && trace.operations.iter().any(|&(service, method)| is(self.service, service) && is(self.method, method))
     }
+
+    /// By its root alone, so however its calls were linked.
+    fn is_surely_met_by(self, request: &Request) -> bool {
+        let ((service, method), duration_ns) = (request.entry, request.end_ns - request.start_ns);
+        self.service.is_none_or(|it| it == service)
+            && self.method.is_none_or(|it| it == method)
+            && (request.failed || !self.failed)
+            && Some(duration_ns - request.slack_ns()) >= self.duration_ns_min
+    }
 }
 
 /// A trace that the cluster has given.
@@ -151,7 +163,8 @@ struct Searched {
     asked_ns: i64,
     /// It owed every trace that began from then on.
     owed_from_ns: i64,
-    ids: Vec<TraceId>,
+    /// In order.
+    roots: Vec<SpanId>,
 }
 
 pub struct Queries {
@@ -166,8 +179,6 @@ pub struct Queries {
     searched: Mutex<Vec<Searched>>,
     /// The spans of the hits that were looked up.
     pub claims: Mutex<Vec<Claim>>,
-    /// As of the last look-up that had to ask.
-    storage: Mutex<Storage>,
     pub lookups: Arc<QueryMeter>,
     pub searches: Arc<QueryMeter>,
     /// How long the sample's reader took to catch up, each time.
@@ -183,7 +194,7 @@ impl Queries {
         clock: TrueClock,
         during_ns: Range<i64>,
     ) -> Arc<Self> {
-        let (known, searched, claims, storage, lookups, searches, exports) = Default::default();
+        let (known, searched, claims, lookups, searches, exports) = Default::default();
         Arc::new(Queries {
             nodes,
             operations,
@@ -193,7 +204,6 @@ impl Queries {
             known,
             searched,
             claims,
-            storage,
             lookups,
             searches,
             exports,
@@ -249,8 +259,8 @@ impl Queries {
     }
 
     async fn look_up(self: Arc<Self>, known: Known) -> Result<(), Failure> {
-        let (id, start_ns, failed) = known.key();
-        let Some(trace) = self.nodes.trace(id).await? else { return self.explain_absence(id, failed).await };
+        let (id, start_ns, _) = known.key();
+        let Some(trace) = self.nodes.trace(id).await? else { return self.explain_absence(id, start_ns) };
         if !known.agrees_with(&trace) {
             return Err(Failure::Wrong(format!("trace {id} is not as it was given, or does not meet its search")));
         }
@@ -264,14 +274,10 @@ impl Queries {
         Ok(())
     }
 
-    /// An absence is right only if the cluster says that retention has reached such traces of that time.
-    async fn explain_absence(&self, id: TraceId, failed: bool) -> Result<(), Failure> {
-        if !self.storage.lock().may_have_expired(id, failed) {
-            let storage = self.nodes.status().await?.storage;
-            if !storage.may_have_expired(id, failed) {
-                return Err(Failure::Wrong(format!("trace {id} is gone, though retention has not reached it")));
-            }
-            *self.storage.lock() = storage;
+    /// What the cluster says of its retention is no excuse, or it could excuse every silence.
+    fn explain_absence(&self, id: TraceId, start_ns: i64) -> Result<(), Failure> {
+        if start_ns >= self.clock.now_ns() - self.window.0 + CLOCK_MARGIN_NS {
+            return Err(Failure::Wrong(format!("trace {id} is gone, though it is inside the search window")));
         }
         self.lookups.tally.lock().expired += 1;
         Ok(())
@@ -287,38 +293,52 @@ impl Queries {
         if let Some(cause) = found.coverage.partial_because.iter().find(|it| it.contains("traces are out of reach")) {
             return Err(Failure::Unanswered(format!("partial: {cause}")));
         }
-        let mut ids: Vec<_> = found.traces.iter().map(|hit| hit.id).collect();
-        ids.sort_unstable();
+        let mut roots: Vec<_> = found.traces.iter().map(|hit| root_of(hit.id)).collect();
+        roots.sort_unstable();
         let fits = |hit: &Hit| {
             hit.duration_ns >= question.duration_ns_min && (hit.first_failure.is_some() || !question.failed)
         };
         let is_in_order = found.traces.is_sorted_by(|newer, older| newer.start_ms >= older.start_ms);
-        if !(found.traces.iter().all(fits) && is_in_order && ids.is_sorted_by(|one, next| one < next)) {
+        if !(found.traces.iter().all(fits) && is_in_order && roots.is_sorted_by(|one, next| one < next)) {
             return Err(Failure::Wrong(format!("hits repeat, are out of order, or do not meet {question:?}")));
         }
         let owed_from_ns = match found.traces.get(PAGE_HITS - 1) {
             Some(oldest) => oldest.start_ms.saturating_add(1).saturating_mul(MILLISECOND_NS),
             None => self.clock.now_ns() - self.window.0 + CLOCK_MARGIN_NS,
         };
-        self.searched.lock().push(Searched { question, asked_ns, owed_from_ns, ids });
+        self.searched.lock().push(Searched { question, asked_ns, owed_from_ns, roots });
         self.learn(&found.traces, |&hit| Known::Found(hit, question));
         Ok(())
     }
 
     /// Fails each search that left out a trace which a reader had been given before.
-    pub fn check_omissions(&self, sample: &Sample, storage: Storage) {
-        let is_kept = |seen: &&Seen| !storage.may_have_expired(seen.outline.id, seen.outline.failed);
-        let mut by_start: Vec<&Seen> = sample.seen().filter(is_kept).collect();
+    pub fn check_omissions(&self, sample: &Sample) {
+        let mut by_start: Vec<&Seen> = sample.seen().collect();
         by_start.sort_unstable_by_key(|seen| seen.outline.start_ns);
-        self.searched.lock().par_iter().for_each(|Searched { question, asked_ns, owed_from_ns, ids }| {
+        self.searched.lock().par_iter().for_each(|Searched { question, asked_ns, owed_from_ns, roots }| {
             let owed = &by_start[by_start.partition_point(|seen| seen.outline.start_ns < *owed_from_ns)..];
             let owed = owed.iter().filter(|seen| seen.times.answered_ns < *asked_ns).map(|seen| &seen.outline);
             if let Some(left_out) =
-                owed.filter(|it| question.is_met_by(it)).find(|it| ids.binary_search(&it.id).is_err())
+                owed.filter(|it| question.is_met_by(it)).find(|it| roots.binary_search(&root_of(it.id)).is_err())
             {
                 self.searches.fail(Failure::Wrong(format!("trace {} was left out of {question:?}", left_out.id)));
             }
         });
+    }
+
+    /// Of the requests that searches owed since their deadline had passed, those that all these searches had. No search
+    /// names a time, so this also speaks for the traces that the cluster knows to be outside the sample.
+    pub fn found_when_owed(&self, requests: &[Request], cluster_offset_ns: i64) -> Share {
+        let searched = &*self.searched.lock();
+        let was_found = |request: &Request| {
+            let owing = searched.iter().filter(|it| {
+                request.end_ns + FINAL_WITHIN_NS < it.asked_ns
+                    && request.start_ns + cluster_offset_ns - SHIFT_NS_MAX >= it.owed_from_ns
+                    && it.question.is_surely_met_by(request)
+            });
+            owing.map(|it| it.roots.binary_search(&request.root).is_ok()).reduce(|all, this| all && this)
+        };
+        requests.par_iter().filter(|it| it.is_owed()).filter_map(was_found).collect::<Vec<_>>().into_iter().collect()
     }
 }
 

@@ -25,8 +25,13 @@ pub struct Seen {
     pub times: Times,
 }
 
-/// A span's id, and a hash of what the cluster says was recorded.
-pub type Claim = (SpanId, u64);
+/// What the cluster says was recorded.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub struct Claim {
+    pub id: SpanId,
+    pub host: Name,
+    hash: u64,
+}
 
 /// By the benchmark's own clock.
 #[derive(Clone, Copy, Debug)]
@@ -36,15 +41,25 @@ pub struct Times {
     pub answered_ns: i64,
     /// The same, less what the reader slept beyond its shortest pause, which is no fault of the cluster's.
     pub visible_ns: i64,
-    /// It was asked for often, and from its start.
-    pub was_watched: bool,
+    pub asking: Asking,
+}
+
+/// When a window is first asked for, which is when the cluster learns that it is sampled.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Asking {
+    FromItsStart,
+    BeforeItsDeadline,
+    /// It says nothing of time, and shows what becomes of traces that nobody watches.
+    AfterTheRun,
 }
 
 /// Threads are left out: they are evidence for the matcher, which a reader is not owed.
 pub fn claim(span: &Span) -> Claim {
     let Span { id, instance, kind, method, start_ns, end_ns, local, peer, seq, status, error, .. } = *span;
-    let sizes = (span.req_bytes, span.resp_bytes);
-    (id, FxBuildHasher.hash_one((instance, kind, method, start_ns, end_ns, local, peer, seq, status, error, sizes)))
+    let rest = (span.req_bytes, span.resp_bytes, span.opaque);
+    let hash =
+        FxBuildHasher.hash_one((instance, kind, method, start_ns, end_ns, local, peer, seq, status, error, rest));
+    Claim { id, host: instance.host(), hash }
 }
 
 pub fn claims(trace: &Trace) -> Vec<Claim> {
@@ -59,17 +74,28 @@ impl Outline {
         operations.shrink_to_fit();
         let spans = Vec::from_iter(trace.spans.iter().map(|placed| {
             let confidence = placed.inference.as_ref().map(|it| it.confidence.to_bits());
-            (claim(&placed.span), placed.parent, placed.start_ns, placed.end_ns, confidence)
+            let others = placed.inference.iter().flat_map(|it| &it.runners_up);
+            let others = Vec::from_iter(others.map(|it| (it.parent, it.confidence.to_bits())));
+            let link = (placed.parent, confidence, others, placed.unobserved_beyond);
+            FxBuildHasher.hash_one((claim(&placed.span), placed.start_ns, placed.end_ns, link))
         }));
-        let (root, failure) = (trace.root(), trace.first_failure.map(|failure| failure.span));
-        let caused_by = trace.caused_by.map(|cause| cause.span);
+        let failure = trace.first_failure.map(|it| (it.span, it.reason, it.confidence.to_bits()));
+        let caused_by = trace.caused_by.map(|cause| (cause.span, cause.instance));
+        let (root, confidence) = (trace.root(), trace.confidence.map(f32::to_bits));
         Outline {
             id: trace.id,
             start_ns: root.start_ns,
             duration_ns: root.end_ns.map(|end_ns| end_ns.saturating_sub(root.start_ns)),
             failed: failure.is_some(),
             operations,
-            fingerprint: FxBuildHasher.hash_one((trace.sealed_ns, &trace.reasons, caused_by, failure, spans)),
+            fingerprint: FxBuildHasher.hash_one((
+                trace.sealed_ns,
+                &trace.reasons,
+                confidence,
+                caused_by,
+                failure,
+                spans,
+            )),
         }
     }
 }
@@ -80,6 +106,6 @@ impl Seen {
     }
 
     pub fn root(&self) -> SpanId {
-        self.claims[0].0
+        self.claims[0].id
     }
 }

@@ -8,7 +8,7 @@ use reqpath_score::Share;
 use serde::{Deserialize, Serialize};
 
 use crate::meters::{Delays, Quantiles};
-use crate::seen::Seen;
+use crate::seen::{Asking, Seen};
 
 /// The promise of a complete trace within 10 s is made for records that are offered this soon after its root ends.
 const OFFERED_WITHIN_NS: i64 = 5 * SECOND_NS;
@@ -24,6 +24,19 @@ pub struct Request {
     pub end_ns: i64,
     /// When its last record was offered to the cluster, if none was lost.
     pub offered_ns: Option<i64>,
+    pub failed: bool,
+}
+
+impl Request {
+    /// It is owed a complete trace within 10 s.
+    pub fn is_owed(&self) -> bool {
+        self.offered_ns.is_some_and(|ns| ns - self.end_ns <= OFFERED_WITHIN_NS)
+    }
+
+    /// Correcting a clock's rate may change a duration by a thousandth.
+    pub fn slack_ns(&self) -> i64 {
+        1000 + (self.end_ns - self.start_ns) / 1000
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, derive_more::AddAssign)]
@@ -36,6 +49,8 @@ pub struct InTime {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Timeliness {
     pub in_time: InTime,
+    /// Of the owed requests in unannounced windows, those whose traces are complete.
+    pub unannounced: Share,
     /// By the second of the run in which the requests began.
     pub by_second: BTreeMap<i64, InTime>,
     /// The owed requests that were not in time, by each reason.
@@ -53,8 +68,13 @@ impl Timeliness {
         for &(request, seen) in requests {
             let mut reasons: BTreeSet<&str> = seen.map_or_else(|| ["never_seen"].into(), reason_codes);
             if let Some(Seen { times, answer, .. }) = seen {
+                // Nobody saw when these came, so they must not raise the share.
+                if times.asking == Asking::AfterTheRun {
+                    request.is_owed().then(|| timeliness.unannounced.add(reasons.is_empty()));
+                    continue;
+                }
                 reasons.extend((times.visible_ns - request.end_ns > FINAL_WITHIN_NS).then_some("late"));
-                if times.was_watched {
+                if times.asking == Asking::FromItsStart {
                     to_final.add(times.visible_ns - request.end_ns);
                 }
                 answer
@@ -64,7 +84,7 @@ impl Timeliness {
             }
             let mut mark = InTime::default();
             mark.all.add(reasons.is_empty());
-            if request.offered_ns.is_some_and(|ns| ns - request.end_ns <= OFFERED_WITHIN_NS) {
+            if request.is_owed() {
                 mark.owed.add(reasons.is_empty());
                 reasons.into_iter().for_each(|code| *timeliness.misses.entry(code.into()).or_default() += 1);
             }
@@ -95,6 +115,7 @@ fn reason_codes(seen: &Seen) -> BTreeSet<&str> {
 impl std::ops::AddAssign for Timeliness {
     fn add_assign(&mut self, other: Self) {
         self.in_time += other.in_time;
+        self.unannounced += other.unannounced;
         other.by_second.into_iter().for_each(|(second, marks)| *self.by_second.entry(second).or_default() += marks);
         other.misses.into_iter().for_each(|(reason, count)| *self.misses.entry(reason).or_default() += count);
         self.time_to_final += other.time_to_final;

@@ -12,9 +12,10 @@ use reqpath_api::v1::Selection;
 use reqpath_api::{Length, Moment};
 use reqpath_records::{MILLISECOND_NS, SpanId};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::nodes::Nodes;
+use crate::nodes::{Nodes, root_of};
 use crate::sample::Sample;
 use crate::seen::Seen;
 use crate::timeliness::Request;
@@ -25,37 +26,55 @@ pub const SHIFT_NS_MAX: i64 = 250 * MILLISECOND_NS;
 const EDGE_NS: i64 = 2 * MILLISECOND_NS;
 const SEARCHES_AT_ONCE: usize = 16;
 const SEARCH_FOR: Duration = Duration::from_secs(10);
+/// A cluster whose searches are too slow for this many cannot have the rest excused.
+const SEARCHES_MIN: usize = 200;
 
-/// The roots of the requests that should have been in the sample, and are not found beside it.
-pub async fn lost(
+/// How the sample differs from the requests that really began in its windows.
+#[derive(Default)]
+pub struct Unseen {
+    /// The roots of those that are not found beside their window either.
+    pub lost: FxHashSet<SpanId>,
+    pub crossings: Crossings,
+}
+
+/// Requests shown on the other side of a window's edge. Errors of clocks move as many in as out.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, derive_more::AddAssign)]
+pub struct Crossings {
+    pub inward: u64,
+    pub outward: u64,
+}
+
+pub async fn find(
     requests: &[Request],
     by_root: &FxHashMap<SpanId, &Seen>,
     sample: &Sample,
     nodes: &Nodes,
     cluster_offset_ns: i64,
-) -> FxHashSet<SpanId> {
-    let unseen = requests.iter().filter(|request| !by_root.contains_key(&request.root));
+) -> Unseen {
+    let (seen, unseen): (Vec<&Request>, Vec<&Request>) =
+        requests.iter().partition(|request| by_root.contains_key(&request.root));
     if sample.is_everything {
-        return unseen.map(|request| request.root).collect();
+        return Unseen { lost: unseen.iter().map(|request| request.root).collect(), ..Unseen::default() };
     }
     let shift_ns = usual_shift_ns(requests, by_root).filter(|ns| (ns - cluster_offset_ns).abs() < SHIFT_NS_MAX / 2);
     let shift_ns = shift_ns.unwrap_or(cluster_offset_ns);
-    let window_of = |request: &Request| {
-        let shown_ns = request.start_ns + shift_ns;
-        let times_ns = &sample.windows.get(sample.windows.partition_point(|it| it.times_ns.end <= shown_ns))?.times_ns;
+    let window_of = |request: &Request| Some(&sample.window_at(request.start_ns + shift_ns)?.times_ns);
+    let mut wanted = Vec::from_iter(unseen.into_iter().filter_map(|request| Some((request, window_of(request)?))));
+    let inward = seen.into_iter().filter(|request| window_of(request).is_none()).count() as u64;
+    let absent = wanted.len();
+    wanted.retain(|(request, times_ns)| {
         let edge_ns = EDGE_NS.min((times_ns.end - times_ns.start) / 8);
-        (times_ns.start + edge_ns..times_ns.end - edge_ns).contains(&shown_ns).then_some(times_ns)
-    };
-    let mut wanted = Vec::from_iter(unseen.filter_map(|request| Some((request, window_of(request)?))));
+        (times_ns.start + edge_ns..times_ns.end - edge_ns).contains(&(request.start_ns + shift_ns))
+    });
     wanted.shuffle(&mut rand::rng());
-    let mut lost: FxHashSet<_> = wanted.iter().map(|(request, _)| request.root).collect();
-    let search =
-        async |(request, window): (&Request, _)| is_beside(request, window, nodes).await.then_some(request.root);
-    let found = stream::iter(wanted).map(search).buffer_unordered(SEARCHES_AT_ONCE).take_until(sleep(SEARCH_FOR));
-    for root in found.collect::<Vec<_>>().await.into_iter().flatten() {
-        lost.remove(&root);
-    }
-    lost
+    let search = async |&(request, window): &(&Request, _)| is_beside(request, window, nodes).await;
+    let searches = stream::iter(&wanted).take_until(sleep(SEARCH_FOR)).map(search).buffered(SEARCHES_AT_ONCE);
+    let mut were_found: Vec<bool> = searches.collect().await;
+    // Those that were asked after are a fair sample of all.
+    were_found.resize(wanted.len(), were_found.len() >= SEARCHES_MIN);
+    let missing = wanted.iter().zip(were_found).filter(|(_, was_found)| !was_found);
+    let lost: FxHashSet<_> = missing.map(|((request, _), _)| request.root).collect();
+    Unseen { crossings: Crossings { inward, outward: (absent - lost.len()) as u64 }, lost }
 }
 
 /// The median of shown start minus true start. Parts whose machines' clocks differ each have their own.
@@ -68,8 +87,7 @@ fn usual_shift_ns(requests: &[Request], by_root: &FxHashMap<SpanId, &Seen>) -> O
 
 async fn is_beside(request: &Request, window: &Range<i64>, nodes: &Nodes) -> bool {
     let (duration_ns, (service, method)) = (request.end_ns - request.start_ns, request.entry);
-    // Correcting a clock's rate may change a duration by a thousandth.
-    let slack_ns = 1000 + duration_ns / 1000;
+    let slack_ns = request.slack_ns();
     let selection = Selection {
         since: Some(Moment::UnixNs(window.start - SHIFT_NS_MAX)),
         until: Some(Moment::UnixNs(window.end + SHIFT_NS_MAX)),
@@ -80,8 +98,7 @@ async fn is_beside(request: &Request, window: &Range<i64>, nodes: &Nodes) -> boo
         ..Selection::default()
     };
     for hit in nodes.search(&selection).await.into_iter().flat_map(|found| found.traces) {
-        // A trace's id ends in its root's.
-        if hit.id.0 as u64 == request.root.0 {
+        if root_of(hit.id) == request.root {
             let root = nodes.trace(hit.id).await.ok().flatten().map(|trace| trace.root().clone());
             return root.is_some_and(|root| root.span.id == request.root && !window.contains(&root.start_ns));
         }

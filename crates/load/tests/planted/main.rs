@@ -1,5 +1,6 @@
 //! The benchmark against tracers that are late, wrong or silent. Each must fail, and for its own reason.
 
+mod right;
 mod tracer;
 
 use std::time::Duration;
@@ -7,13 +8,13 @@ use std::time::Duration;
 use reqpath_agent::http_client;
 use reqpath_load::{Bench, Outcome};
 use reqpath_records::{SECOND_NS, wall_ns};
+use reqpath_score::Share;
 use reqpath_sim::{Mesh, Options, Workload};
 use tokio::net::TcpListener;
 
 use crate::tracer::{Flaw, Tracer};
 
 const WORKLOAD: &str = r#"
-    seconds = 4
     cells = 2
     [[service]]
     name = "web"
@@ -39,14 +40,40 @@ const WORKLOAD: &str = r#"
     [agents]
 "#;
 
+/// Agents that lose records, calls that outlive their request, and calls that no request made.
+const UNTIDY: &str = r#"
+    loss = { every_s = 1, length_ms = 100 }
+    [[service]]
+    name = "mail"
+    runtime = "go"
+    users_per_s = 40
+    endpoint = [{ method = "POST /send", plan = [{ call = ["orders"], detached = true }] }]
+    timers = [{ every_ms = 20, call = "db" }]
+"#;
+
+#[derive(Clone, Copy, Debug)]
+struct Run {
+    flaw: Flaw,
+    sample: f64,
+    parts: usize,
+    seconds: f64,
+    /// Goes at the end of the workload.
+    more: &'static str,
+    leader_lost_at_s: Option<f64>,
+}
+
+const USUAL: Run = Run { flaw: Flaw::None, sample: 0.7, parts: 1, seconds: 4.0, more: "", leader_lost_at_s: None };
+/// With a small sample, and searches that come after some deadlines.
+const LONG: Run = Run { sample: 0.2, seconds: 14.0, ..USUAL };
+
 /// Runs each part against one tracer, and adds them up.
-async fn run(flaw: Flaw, sample: f64, parts: usize, agents: &str, leader_lost_at_s: Option<f64>) -> Outcome {
-    let workload = Workload::parse(&format!("{WORKLOAD}{agents}"), "test".as_ref()).unwrap();
-    let options = Options { start_ns: wall_ns() + 5 * SECOND_NS, ..Options::seeded(3) };
+async fn run(Run { flaw, sample, parts, seconds, more, leader_lost_at_s }: Run) -> Outcome {
+    let workload = Workload::parse(&format!("{WORKLOAD}{more}"), "test".as_ref()).unwrap();
+    let options = Options { start_ns: wall_ns() + 5 * SECOND_NS, seconds: Some(seconds), ..Options::seeded(3) };
     let truth = Mesh::new(&workload, &options).unwrap().advance(i64::MAX).truth;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = listener.local_addr().unwrap().to_string();
-    tokio::spawn(axum::serve(listener, Tracer::new(&truth, flaw).routes()).into_future());
+    tokio::spawn(axum::serve(listener, Tracer::new(&truth, options.start_ns, flaw).routes()).into_future());
     let bench = |part| {
         let bench = Bench {
             workload: workload.clone(),
@@ -83,12 +110,21 @@ fn side_by_side<T: Sync>(cases: &[T], check: impl AsyncFn(&T) + Sync) {
 
 #[test]
 fn a_right_tracer_passes_whole_or_sampled_and_in_parts() {
-    side_by_side(&[(1.0, 1), (0.3, 1), (1.0, 2), (0.3, 2)], async |&(sample, parts)| {
-        let outcome = run(Flaw::None, sample, parts, "", None).await;
+    let runs = [(1.0, 1), (0.3, 1), (1.0, 2), (0.3, 2)].map(|(sample, parts)| Run { sample, parts, ..USUAL });
+    side_by_side(&runs, async |&case| {
+        let outcome = run(case).await;
         assert!(failures(&outcome).is_empty(), "{outcome}");
         let (score, in_time) = (outcome.verdict.score.report(), outcome.verdict.timeliness.in_time.owed);
         assert!(in_time.of > 100 && in_time.hits == in_time.of && score.share("exact traces").percent() == 100.0);
-        assert_eq!(score.spans as u64 == outcome.fed.spans, sample == 1.0, "{outcome}");
+        assert_eq!(score.spans as u64 == outcome.fed.spans, case.sample == 1.0, "{outcome}");
+    });
+}
+
+#[test]
+fn a_right_tracer_passes_untidy_traffic_and_a_long_run() {
+    side_by_side(&[Run { more: UNTIDY, ..USUAL }, Run { more: UNTIDY, parts: 2, ..LONG }], async |&case| {
+        let outcome = run(case).await;
+        assert!(failures(&outcome).is_empty(), "{outcome}");
     });
 }
 
@@ -115,20 +151,68 @@ fn each_planted_flaw_fails_a_sampled_run() {
         (Flaw::Miscounts, "the ledger differs"),
         (Flaw::NeverSeals, "not all was sealed"),
     ];
-    side_by_side(&flaws, async |&(flaw, reason)| {
-        let outcome = run(flaw, 0.7, 1, "", None).await;
-        assert!(failures(&outcome).iter().any(|why| why.contains(reason)), "{flaw:?}: {outcome}");
+    each_fails(&flaws.map(|(flaw, reason)| (Run { flaw, ..USUAL }, reason)));
+}
+
+#[test]
+fn so_does_a_tracer_that_leaves_out_or_misstates_what_no_link_shows() {
+    let untidy = Run { more: UNTIDY, ..USUAL };
+    each_fails(&[
+        (Run { flaw: Flaw::ChangesConfidence, ..USUAL }, "final traces changed or went"),
+        (Run { flaw: Flaw::CriesWolf, ..USUAL }, "first failure in a request that went well"),
+        (Run { flaw: Flaw::BlamesTheEntry, sample: 0.3, ..USUAL }, "first failures' services"),
+        (Run { flaw: Flaw::InventsSpans, parts: 2, ..USUAL }, "span that no agent sent"),
+        (Run { flaw: Flaw::PleadsRetention, ..USUAL }, "a query got a wrong answer"),
+        (Run { flaw: Flaw::RefusesExportsAtFirst, ..USUAL }, "an export got no answer"),
+        (Run { flaw: Flaw::DropsFailedCallees, seconds: 6.0, ..USUAL }, "failed calls' callees"),
+        (Run { flaw: Flaw::HidesLosses, ..untidy }, "requests that lost records"),
+        (Run { flaw: Flaw::DropsBackgroundCalls, ..untidy }, "background calls"),
+        (Run { flaw: Flaw::DropsDetachedParts, ..untidy }, "detached parts"),
+    ]);
+}
+
+#[test]
+fn so_does_a_tracer_that_plays_to_the_sample() {
+    each_fails(&[
+        (Run { flaw: Flaw::PadsExports, sample: 0.1, ..USUAL }, "trace outside the times that were asked for"),
+        (Run { flaw: Flaw::DropsTheUnwatched, ..LONG }, "request that is the root of no trace"),
+        (Run { flaw: Flaw::AdmitsDelayingTheUnwatched, ..LONG }, "requests in unannounced windows"),
+        (Run { flaw: Flaw::DelaysTheUnwatched, ..LONG }, "requests that a search owed"),
+        (Run { flaw: Flaw::GuessesTheUnwatched, ..LONG }, "links in unannounced windows"),
+        (Run { flaw: Flaw::MovesLateTracesAside, ..LONG }, "shown just outside"),
+    ]);
+}
+
+fn each_fails(cases: &[(Run, &str)]) {
+    side_by_side(cases, async |&(case, reason)| {
+        let outcome = run(case).await;
+        assert!(failures(&outcome).iter().any(|why| why.contains(reason)), "{:?}: {outcome}", case.flaw);
     });
 }
 
 #[test]
 fn a_run_that_shows_too_little_is_void() {
-    let cases = [
-        ("late_share = 1\nlate_s = 12", None, "most requests were left out"),
-        ("", Some(1.0), "no leader was seen to go silent"),
-    ];
-    side_by_side(&cases, async |&(agents, leader_lost_at_s, reason)| {
-        let outcome = run(Flaw::None, 1.0, 1, agents, leader_lost_at_s).await;
-        assert!(failures(&outcome).iter().any(|why| why.contains(reason)), "{outcome}");
+    each_fails(&[
+        (Run { sample: 1.0, more: "late_share = 1\nlate_s = 12", ..USUAL }, "most requests were left out"),
+        (Run { sample: 1.0, leader_lost_at_s: Some(1.0), ..USUAL }, "no leader was seen to go silent"),
+    ]);
+}
+
+#[test]
+fn doubt_on_calm_instances_passes_and_false_certainty_does_not() {
+    side_by_side(&[USUAL], async |&case| {
+        let mut outcome = run(case).await;
+        let mut failures_with = |all, busy, sure| {
+            let (score, percent) = (&mut outcome.verdict.score, |hits| Share { hits, of: 100 });
+            score
+                .shares
+                .extend([("inferred links".into(), percent(all)), ("inferred links: busy".into(), percent(busy))]);
+            score.sure_links = [("h1/web at 0".into(), percent(sure))].into();
+            failures(&outcome).join("; ")
+        };
+        assert_eq!(failures_with(80, 90, 90), "");
+        assert_eq!(failures_with(80, 90, 89), "under 90% of links rated sure were right");
+        assert_eq!(failures_with(95, 89, 99), "under 90% of links on busy instances were right");
+        assert_eq!(failures_with(49, 90, 99), "under 50% of inferred links were right");
     });
 }
