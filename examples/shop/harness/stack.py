@@ -131,7 +131,7 @@ class Stack:
         }
         return commands[program]
 
-    def start(self, program: str) -> None:
+    def start(self, program: str, *options: Word) -> None:
         host = self.hosts[HOST_OF[program]]
         if program == "database":
             is_new = program not in self.running
@@ -146,7 +146,7 @@ class Stack:
             self.starts += 1
             home = SERVICES / program if (SERVICES / program).is_dir() else self.folder
             log = f"{program}.{self.starts}"
-            self.running[program] = host.serve(log, port, *command, cwd=home, env=self.environment(program))
+            self.running[program] = host.serve(log, port, *command, *options, cwd=home, env=self.environment(program))
 
     def start_all(self) -> None:
         stores = ["database", "redis", "pgbouncer"]

@@ -3,14 +3,17 @@
 import contextlib
 import os
 import signal
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .sandbox import Process
-from .servers import psql
+from .servers import make_certificate, psql
 from .stack import HOSTS, Stack, hosts_of, programs_of
 
 CLUSTER = "http://127.0.0.1:7700"
+CONFIGURATIONS = {"edge": "nginx.conf", "lb": "lb.cfg", "sidecar": "sidecar.cfg", "pgbouncer": "pgbouncer.ini"}
 USUAL_TRAFFIC = {"visits": 60.0, "probes": 5.0}
 
 
@@ -66,8 +69,28 @@ class Stage:
         for program in programs_of(on):
             self._stack.order(program, fault)
 
+    def repeat_queries(self, on: str, times: int) -> None:
+        self._stack.order(on, {"repeat_queries": times})
+
+    def reconfigure(self, on: str, old: str, new: str) -> None:
+        file = self._stack.folder / CONFIGURATIONS[on]
+        if old not in file.read_text():
+            raise ValueError(f"{old!r} is not in {file.name}")
+        file.write_text(file.read_text().replace(old, new))
+        server = self._stack.running[on].child
+        if file.suffix == ".cfg":
+            # HAProxy reloads by starting a successor, which tells it to finish its requests.
+            self._stack.start(on, "-sf", server.pid)
+        else:
+            server.send_signal(signal.SIGHUP)
+
+    def new_certificate(self, on: str) -> None:
+        make_certificate(on, self._stack.folder)
+        self.kill(on)
+        self.start(on)
+
     def kill(self, on: str) -> None:
-        self._signal(on, signal.SIGKILL)
+        send(self._pids(on), signal.SIGKILL)
         for program in programs_of(on):
             self._stack.running[program].child.wait()
 
@@ -76,19 +99,33 @@ class Stage:
             self._stack.start(program)
 
     def freeze(self, on: str) -> None:
-        self._signal(on, signal.SIGSTOP)
+        send(self._pids(on), signal.SIGSTOP)
 
     def thaw(self, on: str) -> None:
-        self._signal(on, signal.SIGCONT)
+        send(self._pids(on), signal.SIGCONT)
+
+    def throttle(self, on: str, running_ms: float, stopped_ms: float) -> None:
+        pids = self._pids(on)
+
+        def alternate() -> None:
+            while True:
+                for number, ms in ((signal.SIGSTOP, stopped_ms), (signal.SIGCONT, running_ms)):
+                    send(pids, number)
+                    time.sleep(ms / 1000)
+
+        threading.Thread(target=alternate, daemon=True).start()
 
     def cut(self, on: str) -> None:
         for way in ("input", "output"):
             chain = f"add chain inet cut {way} {{ type filter hook {way} priority 0; policy drop; }}"
             self.shell(on, f"nft 'add table inet cut; {chain}'")
 
-    def shell(self, on: str, command: str) -> None:
+    def shell(self, on: str, command: str, wait: bool = True) -> None:
         for host in hosts_of(on):
-            self._stack.hosts[host].run("sh", "-c", command)
+            if wait:
+                self._stack.hosts[host].run("sh", "-c", command)
+            else:
+                self._stack.hosts[host].start(f"shell-{host}", "sh", "-c", command)
 
     def sql(self, statement: str, wait: bool = True) -> None:
         database = self._stack.hosts["database"]
@@ -115,8 +152,11 @@ class Stage:
         self.stop_agent(on)
         self._agents.start(hosts_of(on))
 
-    def _signal(self, on: str, number: int) -> None:
-        for program in programs_of(on):
-            for pid in self._stack.running[program].family():
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(pid, number)
+    def _pids(self, on: str) -> list[int]:
+        return [pid for program in programs_of(on) for pid in self._stack.running[program].family()]
+
+
+def send(pids: list[int], number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)

@@ -6,7 +6,7 @@ from typing import Any, LiteralString
 
 from flask import Flask, request
 from psycopg_pool import ConnectionPool
-from staging import TIMEOUT_S, StagedError, log
+from staging import TIMEOUT_S, StagedError, log, orders
 
 
 def make_app(name: str) -> Flask:
@@ -29,6 +29,8 @@ def query(pool: ConnectionPool, statement: LiteralString, *values: object) -> li
             address, port = copy.getsockname()
         began = time.time_ns()
         try:
+            for _ in range(orders().get("repeat_queries", 0)):
+                connection.execute(statement, values)
             return connection.execute(statement, values).fetchall()
         finally:
             log("held", request.headers["X-Mark"], f"{address}:{port}", began, time.time_ns())
