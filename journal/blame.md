@@ -43,12 +43,16 @@ No recording has the last case, since a killed process is always refused. It is 
 ## First tries
 
 These are the better guide to incidents that nobody has thought of. Each set was written before it was run, live, on the
-model as it then stood, by the model's author.
+model as it then stood. The first two were written with knowledge of the model, and the third without.
 
 | set | right | unsure | wrong | healthy runs that accused someone |
 | --- | --- | --- | --- | --- |
 | the first 28 of `harder.toml`, on 5a9ea44 | 25 | 3 | 0 | 1 of 2 |
 | the next 15, on f6cbd36 | 11 | 2 | 2 | 0 of 1 |
+| ten more, on b46092c | 8 | 2 | 0 | |
+
+The last two unsure ones were an untrusted certificate, which now names its service with a hedge, and a balancer that shares
+its name with a sidecar.
 
 ## What was wrong on the way
 
@@ -66,6 +70,9 @@ model as it then stood, by the model's author.
 - **Calls that stop are ambiguous.** A service that fails before its first call looks just like one whose only callee has
   vanished. Naming the callee would have been wrong on `orders-all-errors`. It takes a refusal, a dropped connection, or the
   callee's health checks or other callers stopping too. Otherwise the caller is named, with a hedge.
+- **Calls were missed only against requests that had ended.** In one live run of `database-killed` of five, the catalog was
+  named with confidence. The likely cause: its requests were all still waiting for a connection, so no calls seemed to be
+  missing. Recordings hide this, since there every request has a record. After a refusal, calls are now missed by time too.
 - **Hidden answers by 8 bytes** could not tell an HTTP/2 error of 61 bytes from a success of 60. Short ones are now kept to the byte.
 - **A tenth of the average request** was too low a bar. It accused `orders` when traffic grew 2.5 times, and on a machine
   with a load average of 240 it accused someone in 11 of 38 healthy stretches. Such a mild slowdown must now stand alone for

@@ -76,8 +76,8 @@ pub struct Culprit {
     pub method: Name,
     /// Where the calls went that it did not answer.
     pub address: Option<Endpoint>,
-    pub confidence: f64,
-    pub doubts: Vec<Doubt>,
+    /// Each with the confidence that it leaves, the gravest first.
+    pub(crate) doubts: Vec<(Doubt, f64)>,
     /// The services that passed its trouble on, the outermost first.
     pub through: Vec<Name>,
 }
@@ -97,18 +97,26 @@ impl Doubt {
 
 impl Culprit {
     pub(crate) fn new(party: Party, fault: Fault, method: Name) -> Self {
-        Culprit { party, fault, method, address: None, confidence: 1.0, doubts: Vec::new(), through: Vec::new() }
+        Culprit { party, fault, method, address: None, doubts: Vec::new(), through: Vec::new() }
     }
 
     pub fn is_sure(&self) -> bool {
-        self.confidence >= SURE_FROM
+        self.confidence() >= SURE_FROM
     }
 
-    /// Doubts do not multiply: the gravest decides, and comes first.
+    /// Doubts do not multiply: the gravest decides.
+    pub fn confidence(&self) -> f64 {
+        self.doubts.first().map_or(1.0, |&(_, confidence)| confidence)
+    }
+
+    /// The gravest first.
+    pub fn doubts(&self) -> impl Iterator<Item = Doubt> {
+        self.doubts.iter().map(|&(doubt, _)| doubt)
+    }
+
     pub(crate) fn doubt(&mut self, doubt: Doubt, confidence: f64) {
-        self.doubts.retain(|&known| known != doubt);
-        self.doubts.insert(if confidence < self.confidence { 0 } else { self.doubts.len() }, doubt);
-        self.confidence = self.confidence.min(confidence);
+        self.doubts.retain(|&(known, _)| known != doubt);
+        self.doubts.insert(self.doubts.partition_point(|&(_, known)| known <= confidence), (doubt, confidence));
     }
 
     pub(crate) fn has_passed(&self, party: Party) -> bool {

@@ -33,6 +33,12 @@ impl Inquiry<'_> {
         if site.kind == Kind::Server {
             let mut culprit = self.question(Culprit::new(party, fault, site.method), complaint);
             if culprit.party == party && reason.as_str() == "bad_gateway" {
+                // It says that an upstream failed it, as one does whose certificate has become invalid.
+                if let Some(edge) = self.only_stopped_edge(site.service, requests) {
+                    let doubt = Some((Doubt::OtherEnd(party), TOSS_UP));
+                    let caller = Culprit::new(party, fault, site.method);
+                    return self.cross(caller, edge, Lead { doubt, ..Lead::new(Fault::Gone, complaint) });
+                }
                 culprit.doubt(Doubt::Gateway, TOSS_UP);
             }
             return culprit;
@@ -52,6 +58,15 @@ impl Inquiry<'_> {
             _ => named,
         };
         self.cross(caller, edge, lead)
+    }
+
+    /// The one edge whose calls have stopped, about once for each failure, while another's go on.
+    fn only_stopped_edge(&self, service: Name, requests: f64) -> Option<&Edge> {
+        let edges = self.evidence.edges_from(service);
+        let mut stopped = edges.iter().filter(|edge| self.lost_calls(edge) >= 0.5 * requests);
+        let goes_on =
+            edges.iter().any(|edge| self.change(edge).now.spans >= 0.5 * requests && self.lost_calls(edge) == 0.0);
+        stopped.next().filter(|edge| goes_on && stopped.next().is_none() && self.has_stopped(edge))
     }
 
     /// Asks whether a callee explains what the accused is doing.
@@ -140,6 +155,8 @@ impl Inquiry<'_> {
         });
         accused.through.extend(passed.into_iter().flatten());
         accused.through.dedup();
+        // What was only guessed of the caller is borne out by its callee's trouble.
+        accused.doubts.retain(|(doubt, _)| !matches!(doubt, Doubt::JudgedBySize | Doubt::Sampled));
         let mut culprit = Culprit { party: edge.callee, fault: lead.fault, method, ..accused };
         let is_unanswered = matches!(lead.fault, Fault::Refuses | Fault::Unreachable | Fault::Drops | Fault::Hangs);
         let calls = |calls: &[f64]| self.contrast.since_onset().sum(calls) as u64;

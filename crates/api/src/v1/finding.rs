@@ -133,7 +133,7 @@ impl Grounds<'_> {
         );
         let conduct = if is_plain { String::new() } else { format!(": it {conduct}") };
         let through: Vec<String> = culprit.through.iter().map(ToString::to_string).collect();
-        let unsaid = culprit.doubts.iter().map(|&doubt| wording::doubt(doubt));
+        let unsaid = culprit.doubts().map(wording::doubt);
         let hedge = wording::hedge(culprit);
         let unsaid: Vec<_> = unsaid.filter(|doubt| !hedge.contains(doubt)).take(3).collect();
         let ended = self.inquest.last_of(charge.hot).map(|last| self.period.until_ms - last.until_ms);
@@ -150,13 +150,13 @@ impl Grounds<'_> {
                 .map(|it| format!("Besides, {} {}.", it.culprit.party, wording::conduct(&it.culprit))),
             self.quiet().map(|quiet| format!("{quiet}.")),
         ]);
-        let rivals = culprit.doubts.iter().filter(|_| !sure).filter_map(|doubt| doubt.rival());
+        let rivals = culprit.doubts().filter(|_| !sure).filter_map(|doubt| doubt.rival());
         Finding {
             mood: if charge.symptom == Symptom::Slowness { Mood::Slow } else { Mood::Failing },
             headline: format!("{claim}{conduct}{hedge}"),
             detail,
             sure,
-            confidence: culprit.confidence,
+            confidence: culprit.confidence(),
             fault: Some(wording::fault(culprit.fault).0.into()),
             address: culprit.address.map(|address| address.to_string()),
             through,

@@ -54,10 +54,10 @@ pub(super) fn conduct(culprit: &Culprit) -> String {
 
 /// What must be said with a culprit's name: the doubt that makes it unsure, or else any blindness.
 pub(super) fn hedge(culprit: &Culprit) -> String {
-    let is_blindness = |doubt: &&Doubt| !matches!(doubt, Doubt::OtherEnd(_) | Doubt::Uncalled(_));
+    let is_blindness = |doubt: &Doubt| !matches!(doubt, Doubt::OtherEnd(_) | Doubt::Uncalled(_));
     match culprit.is_sure() {
-        true => culprit.doubts.iter().find(is_blindness).map(|&it| format!(", though {}", doubt(it))),
-        false => culprit.doubts.first().map(|&it| format!(", but {}", doubt(it))),
+        true => culprit.doubts().find(is_blindness).map(|it| format!(", though {}", doubt(it))),
+        false => culprit.doubts().next().map(|it| format!(", but {}", doubt(it))),
     }
     .unwrap_or_default()
 }

@@ -142,6 +142,14 @@ async fn calls_that_only_stop_accuse_the_callee_if_its_health_checks_stop_too() 
 }
 
 #[tokio::test]
+async fn a_gateway_error_points_at_the_one_callee_that_is_no_longer_called() {
+    let scene = |broken: bool, _| {
+        [web([database(1)].into_iter().chain((!broken).then(|| cart(5)))).status(if broken { 502 } else { 200 })]
+    };
+    assert_eq!(verdict(scene).await, "cart gone?");
+}
+
+#[tokio::test]
 async fn a_queue_is_blamed_on_what_it_waits_for() {
     let queued = |query_ms| {
         move |broken, _| {
