@@ -73,6 +73,9 @@ its name with a sidecar.
 - **Calls were missed only against requests that had ended.** In one live run of `database-killed` of five, the catalog was
   named with confidence. The likely cause: its requests were all still waiting for a connection, so no calls seemed to be
   missing. Recordings hide this, since there every request has a record. After a refusal, calls are now missed by time too.
+- **A short outage drowned in the calls after it.** pgbouncer was down for 7 s, and its 24 refusals were under 5% of the
+  queries of those steps, so `orders` was named for its backlog, with confidence. Refusals that the callee's host confirms
+  now explain waiting whatever their share, and any other new failures below a slow service are a doubt.
 - **Hidden answers by 8 bytes** could not tell an HTTP/2 error of 61 bytes from a success of 60. Short ones are now kept to the byte.
 - **A tenth of the average request** was too low a bar. It accused `orders` when traffic grew 2.5 times, and on a machine
   with a load average of 240 it accused someone in 11 of 38 healthy stretches. Such a mild slowdown must now stand alone for

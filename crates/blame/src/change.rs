@@ -156,6 +156,12 @@ impl<'a> Change<'a> {
         missing >= (0.7 * odd).max(3.0 * expected.sqrt())
     }
 
+    /// Whether calls were given up, and no later than some usually end.
+    pub fn gave_up_early(&self) -> bool {
+        let (gave_up, usual) = (self.now.troubled(&[Trouble::GaveUp]), self.usual.durations);
+        gave_up.spans > 0.0 && gave_up.ns / gave_up.spans <= usual.mean_ns() + 2.0 * usual.variance().sqrt()
+    }
+
     /// The hidden answers whose size used to be rare. `None` if too few sizes are known.
     pub fn new_sizes(&self) -> Option<f64> {
         let [now, usual] = [&self.now, &self.usual].map(|figures| figures.hidden.iter().skip(1).sum::<f64>());

@@ -6,7 +6,7 @@ use crate::change::{BROKEN, Change};
 use crate::culprit::{NEARLY, TOSS_UP};
 use crate::evidence::Edge;
 use crate::inquiry::Inquiry;
-use crate::lead::Complaint;
+use crate::lead::{BROKEN_CALLS_MIN, Complaint};
 use crate::{Culprit, Doubt, Fault, Party};
 
 /// A caller floods a callee that serves this many times its usual rate, if it sends most of the rise.
@@ -30,6 +30,8 @@ impl Inquiry<'_> {
                 culprit.doubt(Doubt::Unreadable(callee), TOSS_UP);
             } else if self.is_suspiciously_slow(edge) {
                 culprit.doubt(Doubt::AlsoSlow(callee), TOSS_UP);
+            } else if is_waiting && change.since_onset().excess(&BROKEN) >= BROKEN_CALLS_MIN {
+                culprit.doubt(Doubt::AlsoFailing(callee), TOSS_UP);
             } else if is_waiting && change.usual.spans == 0.0 && self.could_fill_a_pool(change.now.durations.ns) {
                 culprit.doubt(Doubt::Uncompared(callee), TOSS_UP);
             } else if is_frozen && change.lost(&self.evidence.timeline.seconds) > 0.0 && self.is_idle(callee) {

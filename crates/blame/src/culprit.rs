@@ -49,8 +49,9 @@ pub enum Doubt {
     Unobserved,
     /// It is taken to lie behind this address, which has no agent.
     Proxied(Party),
-    /// This callee has become slower too, or has stopped being called.
+    /// This callee has become slower too, has begun to fail some calls, or has stopped being called.
     AlsoSlow(Party),
+    AlsoFailing(Party),
     Uncalled(Party),
     /// It waits for this callee, and nothing earlier shows how long that should take.
     Uncompared(Party),
@@ -87,8 +88,8 @@ impl Doubt {
     pub fn rival(self) -> Option<Party> {
         use Doubt::*;
         match self {
-            Unreadable(party) | Hidden(party) | AlsoSlow(party) | Uncalled(party) | MaybeBehind(party)
-            | Uncompared(party) | OtherEnd(party) | Shared(party) => Some(party),
+            Unreadable(party) | Hidden(party) | AlsoSlow(party) | AlsoFailing(party) | Uncalled(party)
+            | MaybeBehind(party) | Uncompared(party) | OtherEnd(party) | Shared(party) => Some(party),
             JudgedBySize | Sampled | Unreported | Unobserved | Proxied(_) | UnsureLinks | Gateway | Unconnected(_)
             | BadRequests => None,
         }

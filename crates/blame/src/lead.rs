@@ -11,7 +11,7 @@ use crate::{Doubt, Fault, Party, Trouble, is_probe};
 /// One failed call may have served a batch, so it explains up to this many failures.
 const FAILURES_PER_CALL_MAX: f64 = 50.0;
 const BATCHES_MIN: f64 = 8.0;
-const BROKEN_CALLS_MIN: f64 = 3.0;
+pub(crate) const BROKEN_CALLS_MIN: f64 = 3.0;
 /// Errors that requests get past this often are no cause of failures.
 const PASSED_SHARE_MAX: f64 = 0.8;
 /// Calls that have stopped, were turned down or look different explain failures if there are this many for each.
@@ -91,7 +91,9 @@ impl Inquiry<'_> {
         let refusals = onset.excess(&[Refused, Unreachable])
             + if self.has_stopped(edge) { self.refusals_by(edge.callee) } else { 0.0 };
         let was_broken = refusals > 0.0 || onset.excess(&kinds) >= BROKEN_CALLS_MIN;
-        let was_broken = was_broken || lost > 0.0 && onset.excess(&[Dropped]) > 0.0 && self.has_stopped(edge);
+        // The last calls before silence may be all there is, since a TLS handshake that hangs leaves no span.
+        let ended_badly = || onset.excess(&[Dropped]) > 0.0 || onset.excess(&[GaveUp]) > 0.0 && !onset.gave_up_early();
+        let was_broken = was_broken || lost > 0.0 && ended_badly() && self.has_stopped(edge);
         let troubled = change.now.troubled(&kinds);
         let is_batched = |requests: f64| {
             broken >= BATCHES_MIN.max(requests / FAILURES_PER_CALL_MAX) && troubled.passed < 0.2 * troubled.spans
@@ -108,6 +110,8 @@ impl Inquiry<'_> {
             // With nothing to compare with, it is enough that all calls are refused.
             Complaint::Errors(_) if refusals > 0.0 && self.contrast.calm.is_empty() => 1.0,
             Complaint::Errors(_) => return None,
+            // However briefly it was down, requests that wait for a connection leave a queue behind.
+            Complaint::Waiting(_) if refusals >= BROKEN_CALLS_MIN && self.refusals_by(edge.callee) > 0.0 => 0.5,
             Complaint::Waiting(_) => {
                 // Requests that wait for a connection have not ended, so the calls that they would make are missed by time.
                 let lost = if refusals > 0.0 { lost.max(change.lost(&self.evidence.timeline.seconds)) } else { lost };
@@ -152,10 +156,10 @@ impl Inquiry<'_> {
     /// Calls that are given up sooner than they usually end say nothing against their callee.
     pub fn is_impatient(&self, edge: &Edge) -> bool {
         let change = self.change(edge);
-        let (gave_up, usual) = (change.now.troubled(&[Trouble::GaveUp]), change.usual.durations);
+        let gave_up = change.now.troubled(&[Trouble::GaveUp]);
         // Older agents report a dropped connection as given up. Refusals or silence follow it.
         let is_alive = self.lost_calls(edge) <= 2.0 * gave_up.spans && change.excess(&BROKEN[2..4]) == 0.0;
-        is_alive && gave_up.spans > 0.0 && gave_up.ns / gave_up.spans <= usual.mean_ns() + 2.0 * usual.variance().sqrt()
+        is_alive && change.gave_up_early()
     }
 
     /// On connections that give no calls: a sample of the answers that come far later, or in a new size.

@@ -36,6 +36,7 @@ pub(super) fn doubt(doubt: Doubt) -> String {
         Doubt::Unobserved => "no agent shows what lies behind it".into(),
         Doubt::Proxied(proxy) => format!("it is only taken to lie behind {proxy}, which has no agent"),
         Doubt::AlsoSlow(callee) => format!("{callee}, which it calls, is slower too"),
+        Doubt::AlsoFailing(callee) => format!("some of its calls to {callee} have begun to fail too"),
         Doubt::Uncalled(callee) => format!("its calls to {callee} have stopped"),
         Doubt::Uncompared(callee) => format!("nothing earlier shows whether {callee}, which it waits for, is slow"),
         Doubt::OtherEnd(other) => format!("{other}, at the other end of those calls, may be at fault"),

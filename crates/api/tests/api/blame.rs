@@ -1,7 +1,7 @@
 //! One incident of each kind, from the traces to the headline.
 
 use reqpath_api::v1::{Finding, Mood, OverviewQuery};
-use reqpath_records::{Kind, SECOND_NS, Stuck, Trace};
+use reqpath_records::{Breakdown, Kind, SECOND_NS, Stuck, Trace};
 
 use crate::scene::{Hop, address_of, hop, play};
 use crate::support::{Cluster, Server, client};
@@ -118,6 +118,17 @@ async fn requests_that_wait_for_a_dead_callees_connection_accuse_it() {
         false => vec![web([cart(2).calling([database(1)])])],
     });
     assert_eq!(outline(&finding_in(&traces, Cluster::default()).await), "database refuses");
+}
+
+#[tokio::test]
+async fn a_short_outage_explains_the_queue_that_it_leaves() {
+    let scene = |broken, tick| {
+        let is_down = (ONSET..ONSET + 5).contains(&tick);
+        let refusal = hop("database", "connect", 0).status(Breakdown::Refused.status());
+        let refusals = [refusal, database(0).refused().called_by("cart")].into_iter().filter(move |_| is_down);
+        refusals.chain([web([cart(if broken { 1000 } else { 2 }).calling(vec![database(1); 10])])])
+    };
+    assert_eq!(verdict(scene).await, "database refuses");
 }
 
 #[tokio::test]
