@@ -74,8 +74,12 @@ impl Inquiry<'_> {
             Party::Service(callee) => !self.evidence.edges_from(callee).iter().any(is_slower),
             _ => true,
         };
+        // Only a few answers are lost, so their mean may have doubled without being beyond chance.
+        let is_delayed = |Change { now, usual, .. }: Change| {
+            now.spans >= CALLS_TO_COMPARE && now.durations.mean_ns() >= SUSPICIOUS_FACTOR * usual.durations.mean_ns()
+        };
         self.is_only_for_caller(edge, self.change(edge).delay())
-            && self.siblings(edge).any(|other| is_slower(other) && has_no_reason(other))
+            && self.siblings(edge).any(|other| is_delayed(self.change(other)) && has_no_reason(other))
     }
 
     /// No request queues for calls that none makes, such as a consumer's fetches, which last longer when work dries up.

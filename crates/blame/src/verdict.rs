@@ -17,6 +17,8 @@ use crate::{Accusation, Culprit, Doubt, Evidence, Fault, Party, Site, Steps};
 
 /// Failures have risen at this many times the earlier rate, if chance cannot explain it.
 const RISEN_FACTOR: f64 = 2.0;
+/// Steps are picked for their failures, so among them it takes this many as well.
+const BURST_FAILURES_MIN: f64 = 15.0;
 /// A rise is not the news in a party with less than this part of the failures of the worst.
 const RISEN_SHARE_MIN: f64 = 0.1;
 /// Steady failures are still a finding if they are clearly above this share of requests.
@@ -184,24 +186,25 @@ impl Case<'_> {
         Verdict { culprits, expenses, headline, besides, harmless: self.harmless(), slight, added_share }
     }
 
-    /// The baseline's count is a matter of chance too. If nothing changed, each failure of both periods fell into this
-    /// one with a probability that only their lengths decide.
     fn has_risen(&self, parts: &[(&Accusation, &Culprit)], seen: f64) -> bool {
         let Some(baseline) = self.baseline else { return false };
         let is_among =
             |earlier: &&Accusation| parts.iter().any(|(it, _)| (it.site, it.reason) == (earlier.site, earlier.reason));
         let earlier: f64 = baseline.accusations.iter().filter(is_among).map(|earlier| earlier.requests).sum();
-        let (both, chance) = (seen + earlier, self.period.seconds / (self.period.seconds + baseline.seconds));
-        seen / self.period.seconds > earlier / baseline.seconds * RISEN_FACTOR
-            && seen > both * chance + DEVIATIONS * (both * chance * (1.0 - chance)).sqrt()
+        is_a_rise([seen, earlier], [self.period.seconds, baseline.seconds])
     }
 
-    /// A baseline may hold an earlier round of the same trouble, so its calm steps are asked too.
+    /// A baseline may hold an earlier round of the same trouble, or be short, so the calm steps are asked too, and all
+    /// those before the trouble.
     fn has_burst(&self, counts: &[f64], Contrast { hot, calm }: Contrast) -> bool {
         let seconds = &self.fleet.timeline.seconds;
         let before = calm.filter(|step| Some(step) < hot.last());
         let expected = (before.sum(counts) + 1.0) * hot.sum(seconds) / before.sum(seconds).max(1e-9);
+        let earlier = self.fleet.timeline.recent().filter(|step| Some(step) < hot.first());
+        let spell = self.fleet.timeline.recent().filter(|step| Some(step) >= hot.first() && Some(step) <= hot.last());
         is_beyond(hot.sum(counts), 2.0 * expected + 2.0 * hot.len() as f64)
+            || spell.sum(counts) >= BURST_FAILURES_MIN
+                && is_a_rise([spell, earlier].map(|it| it.sum(counts)), [spell, earlier].map(|it| it.sum(seconds)))
     }
 
     /// Whether it is small over the period only because it is young.
@@ -227,6 +230,14 @@ impl Charge {
         let lasts = self.hot.has_neighbours() || self.symptom == Symptom::Failures;
         lasts && self.hot.last().zip(other.hot.last()).is_some_and(|(last, other)| last > other + 1)
     }
+}
+
+/// The earlier count is a matter of chance too. If nothing changed, each failure of both times fell into the later one
+/// with a probability that only their lengths decide.
+fn is_a_rise([seen, earlier]: [f64; 2], [seconds, earlier_seconds]: [f64; 2]) -> bool {
+    let (both, chance) = (seen + earlier, seconds / (seconds + earlier_seconds));
+    seen / seconds > earlier / earlier_seconds * RISEN_FACTOR
+        && seen > both * chance + DEVIATIONS * (both * chance * (1.0 - chance)).sqrt()
 }
 
 pub(crate) fn by_party(symptom: Symptom, parts: &[(Culprit, f64, Steps)]) -> Vec<Charge> {
