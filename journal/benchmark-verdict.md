@@ -46,8 +46,5 @@ early stamps, honestly late, all too ready to say incomplete, hiding traces, cal
 inventing, repeating, shifting or changing traces, four ways to spoil queries, miscounting, and never sealing. Each fails for its own reason, and
 without a flaw it passes whole, sampled and in parts.
 
-Three floors go beyond the promises, since without them a tracer that is wrong everywhere but on busy instances would pass: 90% of all inferred links,
-99% of joins, and half of first failures.
-
-**Still open to a cheat.** Outside the sample only the cluster's own ledger speaks, so a loss of under about one request in 10,000 at the peak can hide, and
-so can a few points of calls. A request of over 3 s gets up to 0.75 s of grace, and one of over 30 s up to 4.75 s, since old windows are asked for less often. A confidence is reported, and not judged.
+Three floors went beyond the promises, since without them a tracer that is wrong everywhere but on busy instances would pass: 90% of all inferred links,
+99% of joins, and half of first failures. [A review](benchmark-review.md) changed the first, found sixteen more tracers that passed, and lists what is still open to a cheat.

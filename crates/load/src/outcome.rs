@@ -30,6 +30,8 @@ const RARE_JUDGED_MIN: u64 = 20;
 /// Few traces are checked unannounced, and late ones come in clumps, so these two are looser than the sample's limits.
 const UNWATCHED_PERCENT_MIN: f64 = 90.0;
 const UNANNOUNCED_POINTS_MAX: f64 = 10.0;
+/// A wrong link can take the branch that lost a record out of its trace.
+const LOSSES_PERCENT_MIN: f64 = 80.0;
 /// The scorer asks for 200, which at full load hardly an instance has in the sample.
 const SAMPLED_WINDOW_LINKS_MIN: u64 = 30;
 
@@ -121,7 +123,7 @@ impl Outcome {
             ("first failures' services were right", &[share("first failure: service")], few, MOSTLY_PERCENT),
             ("requests in unannounced windows were complete", &[timeliness.unannounced], many, UNWATCHED_PERCENT_MIN),
             ("requests that a search owed were in it", &[candour.found], few, UNWATCHED_PERCENT_MIN),
-            ("requests that lost records were marked", &[candour.losses_shown], RARE_JUDGED_MIN, MOSTLY_PERCENT),
+            ("requests that lost records were marked", &[candour.losses_shown], RARE_JUDGED_MIN, LOSSES_PERCENT_MIN),
             ("background calls were stored", &[candour.loose.background], many, MOSTLY_PERCENT),
             ("failed calls' callees were stored", &[candour.loose.failed_callees], many, MOSTLY_PERCENT),
             ("detached parts were stored", &[candour.loose.detached], many, MOSTLY_PERCENT),

@@ -146,7 +146,6 @@ fn each_planted_flaw_fails_a_sampled_run() {
         (Flaw::ChangesTraces, "final traces changed or went"),
         (Flaw::LosesLookUps, "a query got a wrong answer"),
         (Flaw::RefusesSearches, "a query got no answer"),
-        (Flaw::FindsNothing, "a query got a wrong answer"),
         (Flaw::IgnoresConditions, "a query got a wrong answer"),
         (Flaw::Miscounts, "the ledger differs"),
         (Flaw::NeverSeals, "not all was sealed"),
@@ -162,7 +161,9 @@ fn so_does_a_tracer_that_leaves_out_or_misstates_what_no_link_shows() {
         (Run { flaw: Flaw::CriesWolf, ..USUAL }, "first failure in a request that went well"),
         (Run { flaw: Flaw::BlamesTheEntry, sample: 0.3, ..USUAL }, "first failures' services"),
         (Run { flaw: Flaw::InventsSpans, parts: 2, ..USUAL }, "span that no agent sent"),
-        (Run { flaw: Flaw::PleadsRetention, ..USUAL }, "a query got a wrong answer"),
+        // With no hits, queries have nothing to go on until a watched window is final, which may be after 4 s.
+        (Run { flaw: Flaw::FindsNothing, seconds: 8.0, ..USUAL }, "a query got a wrong answer"),
+        (Run { flaw: Flaw::PleadsRetention, seconds: 8.0, ..USUAL }, "a query got a wrong answer"),
         (Run { flaw: Flaw::RefusesExportsAtFirst, ..USUAL }, "an export got no answer"),
         (Run { flaw: Flaw::DropsFailedCallees, seconds: 6.0, ..USUAL }, "failed calls' callees"),
         (Run { flaw: Flaw::HidesLosses, ..untidy }, "requests that lost records"),
