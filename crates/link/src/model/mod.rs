@@ -9,7 +9,7 @@ pub mod gaps;
 mod hedging;
 pub mod hints;
 pub mod lag;
-mod named;
+pub mod named;
 pub mod plans;
 mod shapes;
 pub mod spells;
