@@ -47,7 +47,6 @@ impl Horizon {
 enum Engine {
     Belief(Box<Belief>),
     Greedy(Greedy),
-    Flow(Box<crate::flow::Flow>),
 }
 
 impl Engine {
@@ -59,7 +58,6 @@ impl Engine {
                 belief.check_self(&window.fragments[earlier_fragments..], horizon);
                 belief.relearn(spans[0], spans[1], window, horizon);
             }
-            Engine::Flow(flow) => flow.advance(window, changes, horizon),
             Engine::Greedy(greedy) => greedy.advance(window, changes, horizon),
         }
     }
@@ -69,7 +67,6 @@ impl Engine {
         match self {
             Engine::Belief(belief) if keeps_model => **belief = Belief::with_model(std::mem::take(&mut belief.model)),
             Engine::Belief(belief) => **belief = Belief::default(),
-            Engine::Flow(flow) => flow.restart(),
             Engine::Greedy(greedy) => *greedy = Greedy::default(),
         }
     }
@@ -93,7 +90,6 @@ pub struct InstanceLinker {
 impl InstanceLinker {
     pub fn new(instance: Instance, matcher: Matcher, model: Model) -> Self {
         let engine = match matcher {
-            Matcher::Belief if crate::x!("OLD", 0.0) == 0.0 => Engine::Flow(Box::default()),
             Matcher::Belief => Engine::Belief(Box::new(Belief::with_model(model))),
             Matcher::Greedy => Engine::Greedy(Greedy::default()),
         };
@@ -166,7 +162,7 @@ impl InstanceLinker {
     pub fn model(&self) -> Option<&Model> {
         match &self.engine {
             Engine::Belief(belief) => Some(&belief.model),
-            _ => None,
+            Engine::Greedy(_) => None,
         }
     }
 

@@ -4,8 +4,6 @@
 
 mod belief;
 mod containment;
-#[allow(warnings)]
-mod flow;
 mod greedy;
 mod host;
 mod instance;
@@ -37,13 +35,4 @@ pub enum Matcher {
     Belief,
     /// The baseline: each call goes to the request with the latest event.
     Greedy,
-}
-
-#[macro_export]
-macro_rules! x {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::LazyLock<Option<f32>> =
-            std::sync::LazyLock::new(|| std::env::var($name).ok().map(|v| v.parse().unwrap()));
-        V.unwrap_or($default)
-    }};
 }

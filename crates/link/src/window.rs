@@ -206,11 +206,6 @@ impl Window {
 
     /// Sends off a request that is no longer open, with the calls linked to it.
     pub fn release(&mut self, slot: Slot) {
-        let confidence = self.held[slot as usize].calls.iter().map(|(_, link)| link.confidence).product();
-        self.release_with(slot, confidence);
-    }
-
-    pub fn release_with(&mut self, slot: Slot, confidence: f32) {
         if self.phase(slot) == Phase::Finished {
             let request = *self.span(slot);
             let mut linked = mem::take(&mut self.held[slot as usize].calls);
@@ -227,6 +222,7 @@ impl Window {
                 self.spare_calls = linked;
             }
             calls.sort_by_key(|call| call.span.start_ns);
+            let confidence = calls.iter().map(|call| call.inference.confidence).product();
             self.fragments.push(Fragment::Request { request, calls, confidence });
         } else {
             self.abandon_calls(slot);

@@ -9,7 +9,7 @@ mod board;
 #[cfg(test)]
 mod bounded;
 mod calibration;
-pub mod clock;
+mod clock;
 mod cursor;
 mod decide;
 mod drift;

@@ -9,7 +9,7 @@ pub mod gaps;
 mod hedging;
 pub mod hints;
 pub mod lag;
-pub mod named;
+mod named;
 pub mod plans;
 mod shapes;
 pub mod spells;
