@@ -49,7 +49,7 @@ impl Greedy {
         self.requests.retain(|request| {
             let leaves = window.phase(request.slot) != Phase::Open && horizon.is_due(clamp_time(request.end_ns));
             if leaves {
-                window.release(request.slot);
+                window.release(request.slot, window.least_confidence(request.slot));
                 window.forget(request.slot);
             } else if horizon.watermark_ns - clamp_time(request.start_ns) > REQUEST_NS_MAX {
                 window.abandon_calls(request.slot);

@@ -6,7 +6,6 @@ use crate::belief::Belief;
 use crate::containment::{contain, unmatch};
 use crate::greedy::Greedy;
 use crate::model::Model;
-use crate::orphans::Orphans;
 use crate::report::describe_plans;
 use crate::window::{Changes, Window};
 use crate::{InstanceReport, Library, Matcher};
@@ -65,7 +64,7 @@ impl Engine {
     /// Forgets every span, and unless `keeps_model` all that was learned.
     fn restart(&mut self, keeps_model: bool) {
         match self {
-            Engine::Belief(belief) if keeps_model => **belief = Belief::with_model(std::mem::take(&mut belief.model)),
+            Engine::Belief(belief) if keeps_model => belief.forget_spans(),
             Engine::Belief(belief) => **belief = Belief::default(),
             Engine::Greedy(greedy) => *greedy = Greedy::default(),
         }
@@ -76,7 +75,6 @@ pub struct InstanceLinker {
     pub instance: Instance,
     pub window: Window,
     engine: Engine,
-    orphans: Orphans,
     concurrency: f32,
     stuck: Vec<Stuck>,
     overflowed: bool,
@@ -93,19 +91,8 @@ impl InstanceLinker {
             Matcher::Belief => Engine::Belief(Box::new(Belief::with_model(model))),
             Matcher::Greedy => Engine::Greedy(Greedy::default()),
         };
-        let (window, orphans, concurrency, stuck, overflowed, idle_ns, failures, failed_ns) = Default::default();
-        InstanceLinker {
-            instance,
-            window,
-            engine,
-            orphans,
-            concurrency,
-            stuck,
-            overflowed,
-            idle_ns,
-            failures,
-            failed_ns,
-        }
+        let (window, concurrency, stuck, overflowed, idle_ns, failures, failed_ns) = Default::default();
+        InstanceLinker { instance, window, engine, concurrency, stuck, overflowed, idle_ns, failures, failed_ns }
     }
 
     /// Takes the service's model if it is much better informed, and no span in custody depends on the present one.
@@ -140,8 +127,6 @@ impl InstanceLinker {
         if !has_survived {
             (self.failures, self.failed_ns) = (self.failures + 1, Some(horizon.watermark_ns));
         }
-        let finished_requests = finished.iter().filter(|span| span.kind == Kind::Server).count();
-        self.orphans.observe(&self.window.tally, finished_requests, open_requests);
         if horizon.is_final || !has_survived {
             self.window.clear();
             self.engine.restart(has_survived);
@@ -168,9 +153,9 @@ impl InstanceLinker {
 
     pub fn report(&self, with_plans: bool) -> InstanceReport {
         let tally = &self.window.tally;
-        let expected_accuracy = match self.orphans.doubtful_linked_share() {
-            Some(share) => Some(share * tally.confidence),
-            None => (tally.linked_calls > 0).then_some(tally.confidence),
+        let expected_accuracy = match &self.engine {
+            Engine::Belief(belief) => Some(belief.expected_accuracy()).filter(|&it| tally.linked_calls > 0 || it < 1.0),
+            Engine::Greedy(_) => (tally.linked_calls > 0).then_some(tally.confidence),
         };
         InstanceReport {
             instance: self.instance,

@@ -9,7 +9,6 @@ mod host;
 mod instance;
 mod library;
 mod model;
-mod orphans;
 mod report;
 mod saved;
 #[cfg(test)]

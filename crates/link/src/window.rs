@@ -25,6 +25,8 @@ pub enum Phase {
 
 enum Fate {
     Undecided,
+    /// A call that goes wherever an earlier one does.
+    Attached,
     /// A call that waits in its request's list.
     Linked,
     /// A call that leaves on its own as soon as it finishes.
@@ -60,8 +62,6 @@ pub struct Changes {
 pub struct Tally {
     pub linked_calls: u64,
     pub lone_calls: u64,
-    /// The lone calls that are not taken for background work.
-    pub lost_calls: u64,
     /// A moving average over recent links.
     pub confidence: f32,
 }
@@ -82,6 +82,8 @@ pub struct Window {
     free: Vec<Slot>,
     open: FxHashMap<SpanId, Slot>,
     round: u32,
+    /// By call: those attached to it, each with the probability that the two have one parent.
+    followers: FxHashMap<Slot, Vec<(Slot, f32)>>,
     calls_held: usize,
     open_surplus: i64,
     /// An empty list for the next request that gets calls.
@@ -122,15 +124,19 @@ impl Window {
         let no_calls = self.calls_held == 0 && finished.iter().chain(open).all(|span| span.kind == Kind::Server);
         for &span in finished {
             match self.take_open(span) {
+                // It stands for calls that could not be read, and is none itself.
+                None if span.is_blind_mark() && span.kind == Kind::Client => {
+                    self.fragments.push(Fragment::Lone { call: *span, why: Parentless::Background });
+                }
                 Some(slot) => self.close(slot, Some(span), changes),
-                None if no_calls => {
+                None if no_calls || span.is_blind_mark() => {
                     self.fragments.push(Fragment::Request { request: *span, calls: Vec::new(), confidence: 1.0 })
                 }
                 None => changes.admitted.push(self.hold(span, Phase::Finished)),
             }
         }
         self.open_surplus = open.iter().map(|span| if span.kind == Kind::Server { 1 } else { -1 }).sum();
-        for &span in open {
+        for &span in open.iter().filter(|span| !span.is_blind_mark()) {
             if let Some(&slot) = self.open.get(&span.id) {
                 self.held[slot as usize].listed_round = self.round;
             } else {
@@ -178,7 +184,28 @@ impl Window {
         }
     }
 
+    pub fn is_undecided(&self, slot: Slot) -> bool {
+        matches!(self.held[slot as usize].fate, Fate::Undecided)
+    }
+
+    /// Gives a call the fate of an undecided one.
+    pub fn attach(&mut self, call: Slot, head: Slot, confidence: f32) {
+        self.held[call as usize].fate = Fate::Attached;
+        self.followers.entry(head).or_default().push((call, confidence));
+    }
+
+    fn take_followers(&mut self, head: Slot) -> Vec<(Slot, f32)> {
+        if self.followers.is_empty() { Vec::new() } else { self.followers.remove(&head).unwrap_or_default() }
+    }
+
     pub fn link(&mut self, call: Slot, request: Slot, inference: Inference) {
+        for (follower, confidence) in self.take_followers(call) {
+            self.link(
+                follower,
+                request,
+                Inference { confidence: confidence * inference.confidence, ..inference.clone() },
+            );
+        }
         self.tally.linked_calls += 1;
         let weight = 1.0 / self.tally.linked_calls.min(TALLY_LINKS) as f32;
         self.tally.confidence += weight * (inference.confidence - self.tally.confidence);
@@ -191,8 +218,8 @@ impl Window {
     }
 
     pub fn leave_unlinked(&mut self, call: Slot, why: Parentless) {
+        self.take_followers(call).into_iter().for_each(|(follower, _)| self.leave_unlinked(follower, why));
         self.tally.lone_calls += 1;
-        self.tally.lost_calls += u64::from(why != Parentless::Background);
         self.send_alone(call, Solo::Lone(why));
     }
 
@@ -204,8 +231,13 @@ impl Window {
         }
     }
 
+    /// Of the calls linked to a request so far.
+    pub fn least_confidence(&self, request: Slot) -> f32 {
+        self.held[request as usize].calls.iter().map(|(_, link)| link.confidence).fold(1.0, f32::min)
+    }
+
     /// Sends off a request that is no longer open, with the calls linked to it.
-    pub fn release(&mut self, slot: Slot) {
+    pub fn release(&mut self, slot: Slot, confidence: f32) {
         if self.phase(slot) == Phase::Finished {
             let request = *self.span(slot);
             let mut linked = mem::take(&mut self.held[slot as usize].calls);
@@ -222,7 +254,6 @@ impl Window {
                 self.spare_calls = linked;
             }
             calls.sort_by_key(|call| call.span.start_ns);
-            let confidence = calls.iter().map(|call| call.inference.confidence).product();
             self.fragments.push(Fragment::Request { request, calls, confidence });
         } else {
             self.abandon_calls(slot);
@@ -271,7 +302,7 @@ impl Window {
             for slot in 0..self.held.len() as Slot {
                 match &self.held[slot as usize] {
                     Held { fate: Fate::Undecided, span, .. } if span.kind != kind => {}
-                    Held { fate: Fate::Undecided, .. } if kind == Kind::Server => self.release(slot),
+                    Held { fate: Fate::Undecided, .. } if kind == Kind::Server => self.release(slot, 0.0),
                     Held { fate: Fate::Undecided, .. } => self.leave_unlinked(slot, Parentless::NotFound),
                     _ => {}
                 }

@@ -17,6 +17,10 @@ impl InputKind {
         InputKind(method.0 | 1 << 15)
     }
 
+    pub fn method(self) -> Method {
+        Method(self.0 & !(1 << 15))
+    }
+
     /// Arrivals share one queue, and so may the returns of one class of calls.
     pub fn is_kin_of(self, other: Self) -> bool {
         self == other || self.0 & other.0 & 1 << 15 != 0

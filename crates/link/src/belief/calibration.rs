@@ -14,6 +14,9 @@ const DISCOUNT_RATE: f32 = 0.5;
 /// seldom right, and are halved at this much.
 const HAZY_HALVING_DOUBT: f32 = 0.65;
 
+const DOUBT_LINKS_MIN: f32 = 100.0;
+const DOUBT_MEMORY_LINKS: f32 = 1000.0;
+
 const STEPS: usize = 8;
 const CORRECTION_MEMORY_LINKS: f32 = 1000.0;
 const CORRECTION_PRIOR_LINKS: f32 = 30.0;
@@ -22,6 +25,7 @@ const CORRECTION_PRIOR_LINKS: f32 = 30.0;
 pub struct Calibration {
     /// A moving average over the last thousand links or so.
     doubt: f32,
+    links: f32,
     pub correction: Correction,
 }
 
@@ -53,7 +57,8 @@ impl Correction {
 
 impl Calibration {
     pub fn observe(&mut self, belief: f32) {
-        self.doubt += 1e-3 * (1.0 - belief - self.doubt);
+        self.links = DOUBT_MEMORY_LINKS.min(self.links + 1.0);
+        self.doubt += (1.0 - belief - self.doubt) / self.links.max(DOUBT_LINKS_MIN);
     }
 
     pub fn doubt(&self) -> f32 {

@@ -1,6 +1,7 @@
 //! How far a request has got along one possible path, and the moves that take it further.
 
 use super::board::Board;
+use super::inputs::InputId;
 use crate::model::Class;
 use crate::model::plans::{BLANK, StateId, Step, Trigger};
 use crate::model::trouble::Reaction;
@@ -26,6 +27,10 @@ pub struct Cursor {
     /// The call sent last, and the awaited one that ends last; both are the request itself at its start.
     pub last: Slot,
     pub join: Slot,
+    /// The first call of the latest chain that it has joined, or else the request.
+    pub chain: Slot,
+    /// The input that set off its latest messages.
+    pub cause: Option<InputId>,
     /// Some pending call has failed, or may have.
     pub has_failure: bool,
     pending_len: u8,
@@ -49,6 +54,8 @@ pub struct Move {
     /// The failed call that it reacts to.
     pub trouble: Option<(Pending, Reaction)>,
     pub gap_ns: f32,
+    /// The input that set it off, or set off the call that it follows.
+    pub cause: Option<InputId>,
 }
 
 impl Move {
@@ -59,7 +66,7 @@ impl Move {
 
 impl Cursor {
     pub fn start(request: Slot) -> Self {
-        Cursor { state: BLANK, after: Class::START, last: request, join: request, ..Cursor::default() }
+        Cursor { state: BLANK, after: Class::START, last: request, join: request, chain: request, ..Cursor::default() }
     }
 
     pub fn is_at_start(&self) -> bool {
@@ -86,7 +93,7 @@ impl Cursor {
     }
 
     pub fn slots(&self) -> impl Iterator<Item = Slot> + Clone {
-        self.pending().map(|pending| pending.call).chain([self.last, self.join])
+        self.pending().map(|pending| pending.call).chain([self.last, self.join, self.chain])
     }
 
     /// Where a move that sends a call leads.
@@ -98,8 +105,10 @@ impl Cursor {
         let mut next = Cursor {
             state: taken.next,
             after: if taken.follows_plan() { taken.step.class } else { self.after },
+            cause: taken.cause,
             last: taken.message,
             join: self.join_after(taken, board),
+            chain: if board.chain(taken.message).is_empty() { self.chain } else { taken.message },
             ..Cursor::default()
         };
         let is_answered = |pending: &Pending| match taken.step.trigger {

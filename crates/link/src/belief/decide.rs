@@ -1,9 +1,11 @@
 //! Turns beliefs into links, once waiting would tell no more.
 
-use reqpath_records::{Inference, REQUEST_NS_MAX, RunnerUp, SECOND_NS};
+use reqpath_records::{REQUEST_NS_MAX, SECOND_NS};
 
 use super::Belief;
 use super::effort::Scope;
+use super::event::Event;
+use super::guess::GUESS_CONFIDENCE;
 use super::lattice::Claim;
 use super::search::DEPTH_MAX;
 use crate::instance::Horizon;
@@ -11,7 +13,6 @@ use crate::window::{Phase, Slot, Window};
 
 /// An open request's calls are decided when they are this old.
 pub const UNDECIDED_NS_MAX: i64 = 10 * SECOND_NS;
-const RUNNER_UP_MIN: f32 = 0.02;
 
 /// The requests that believe most in a call, best first. The call's own slot stands for the crowds of open requests.
 pub type Leaders = [(Slot, f32); 3];
@@ -23,6 +24,7 @@ impl Belief {
         }
         self.rank_claims();
         let searches = self.searches;
+        self.explain_strays();
         (0..self.tracks.len()).for_each(|place| self.shorten(place, window));
         self.guess_for_long_requests(window);
         if self.searches != searches {
@@ -63,8 +65,11 @@ impl Belief {
 
     fn rank_claims(&mut self) {
         self.leaders.resize(self.board.events.len(), Leaders::default());
+        for track in &self.tracks {
+            self.leaders[track.request as usize] = [(track.request, 0.0); 3];
+        }
         for &(_, call) in &self.board.offers {
-            self.leaders[call as usize] = Leaders::default();
+            self.leaders[call as usize] = [(call, 0.0); 3];
             let event = &self.board[call];
             if event.crowd_bid > 0.0 {
                 self.leaders[call as usize][0] = (call, event.share_of(event.crowd_bid));
@@ -86,13 +91,28 @@ impl Belief {
         let request = self.tracks[place].request;
         let is_unexplained = self.board[request].failed && self.tracks[place].lattice.surprise > 0.5;
         let mut lattice = std::mem::take(&mut self.tracks[place].lattice);
+        // With no plan to go by, a surprising path is as likely made of the calls of a request that does not bid yet.
+        if self.model.is_new(self.tracks[place].method) && lattice.surprise > 0.5 && self.tracks.len() > 1 {
+            self.board[request].confidence = GUESS_CONFIDENCE;
+        }
         self.yield_spare_failures(request, lattice.call_claims());
         let mut has_failed_call = false;
         for &claim in lattice.call_claims() {
-            if self.leaders[claim.call as usize][0].0 == request && self.outweighs_no_parent(claim) {
-                has_failed_call |= self.link(request, claim, window) && self.board[claim.call].failed;
+            let Event { decided, failed, name, .. } = self.board[claim.call];
+            if !decided && self.leaders[claim.call as usize][0].0 == request && self.outweighs_no_parent(claim, request)
+            {
+                if let Some(name) = name {
+                    let is_overruled = name.root != request && self.leaders[name.root as usize][0].0 != request;
+                    self.board.audit_name(claim.call, is_overruled, claim.confidence(&self.board));
+                }
+                has_failed_call |= self.link(request, claim, window) && failed;
             }
         }
+        for claim in lattice.call_claims() {
+            let Event { parent, confidence, .. } = self.board[claim.call];
+            has_failed_call |= parent == Some(request) && self.link_chain(claim.call, request, confidence, window);
+        }
+        has_failed_call |= self.link_chain(request, request, 1.0, window);
         if self.board[request].failed
             && !has_failed_call
             && !self.link_likely_failure(request, lattice.call_claims(), window)
@@ -101,7 +121,8 @@ impl Belief {
             self.adopt_last_failure(request, window);
         }
         self.board[request].decided = true;
-        window.release(request);
+        let confidence = self.confidence_in_calls(place, &lattice, window);
+        window.release(request, confidence);
         lattice.leave(&mut self.board);
         self.tracks[place].root.slots().chain([request]).for_each(|slot| self.board.unpin(slot));
         self.tracks[place].has_left = true;
@@ -131,9 +152,12 @@ impl Belief {
     }
 
     /// Soft bids overstate the belief in no parent, which is rare unless the step or the class is odd.
-    fn outweighs_no_parent(&self, claim: Claim) -> bool {
+    fn outweighs_no_parent(&self, claim: Claim, request: Slot) -> bool {
         let call = &self.board[claim.call];
-        let weight = if call.unusual || call.is_tick() {
+        if call.is_witnessed() && call.root().is_some_and(|root| self.belief_in_root(root, request) == 0.0) {
+            return claim.confidence(&self.board) > 0.5;
+        }
+        let weight = if call.unusual || call.is_tick() || call.follows_background() {
             1.0
         } else {
             (0.1 + 5.0 * self.board.lane(claim.call).lone_share).min(1.0)
@@ -148,32 +172,6 @@ impl Belief {
         let likeliest = failed().filter(is_free).max_by(|a, b| a.belief.total_cmp(&b.belief));
         let likeliest = likeliest.filter(|_| failed().map(|claim| claim.belief).sum::<f32>() > 0.5).copied();
         likeliest.is_some_and(|claim| self.link(request, claim, window))
-    }
-
-    /// Returns whether the call was still free.
-    fn link(&mut self, request: Slot, claim: Claim, window: &mut Window) -> bool {
-        let confidence = claim.confidence(&self.board);
-        let haze = self.board.haze;
-        let call = &mut self.board[claim.call];
-        if std::mem::replace(&mut call.decided, true) {
-            return false;
-        }
-        call.is_doubted = haze.doubts(confidence);
-        self.model.callee_mut(call.class).observe(false);
-        let rivals =
-            self.leaders[claim.call as usize].iter().map(|&(rival, belief)| (rival, belief.min(1.0 - confidence)));
-        let likely =
-            rivals.filter(|&(rival, belief)| ![request, claim.call].contains(&rival) && belief >= RUNNER_UP_MIN);
-        self.calibration.observe(confidence);
-        let calibrated = |belief: f32| self.queue.discount(self.calibration.confidence(belief, haze), request, window);
-        let runner_up = |(rival, belief)| RunnerUp {
-            parent: window.span(rival).id,
-            confidence: calibrated(belief).min(1.0 - calibrated(confidence)),
-        };
-        let runners_up =
-            if 1.0 - confidence < RUNNER_UP_MIN { Box::default() } else { likely.map(runner_up).collect() };
-        window.link(claim.call, request, Inference { confidence: calibrated(confidence), runners_up });
-        true
     }
 
     /// Decides the early calls of a request that is too old or too long to keep in one lattice.

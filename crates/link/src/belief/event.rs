@@ -1,8 +1,11 @@
 //! A span as the matcher sees it, and the bidding for a call.
 
 use super::affinity::InputKind;
+use super::board::{Name, Witness};
 use super::inputs::InputId;
+use super::order::TurnId;
 use crate::model::Class;
+use crate::window::Slot;
 
 /// The end of a span that has none yet, or never will.
 pub const NEVER_NS: i64 = i64::MAX;
@@ -29,6 +32,13 @@ pub struct Event {
     pub crowd_bid: f32,
     /// A call's return, or a request's arrival.
     pub input: Option<InputId>,
+    /// A call's start, or a request's response.
+    pub turn: Option<TurnId>,
+    pub name: Option<Name>,
+    /// The request that a call was linked to.
+    pub parent: Option<Slot>,
+    /// Of that link. For a request, the most that its links may be believed on their timing.
+    pub confidence: f32,
     /// The lists and lattices that mention it.
     pub pins: u32,
     pub seq: u32,
@@ -36,6 +46,14 @@ pub struct Event {
     /// It was sent in the same instant as the call before it.
     pub is_tied: bool,
     pub class: Class,
+    /// Some request was open when it began.
+    pub is_within_request: bool,
+    /// The part of the reserve that an earlier call of background work bids.
+    pub job_bid: f32,
+    /// It has been a stray: at all, and when every request that could have made it had closed.
+    pub was_looked_at: bool,
+    pub was_stray: bool,
+    pub has_taught_jobs: bool,
     pub failed: bool,
     pub decided: bool,
     /// It was linked in doubt, and paths may still pass through it.
@@ -49,6 +67,24 @@ pub struct Event {
 impl Event {
     pub fn is_open(&self) -> bool {
         self.end_ns == NEVER_NS
+    }
+
+    /// The request or the earlier call that its evidence is trusted to name.
+    pub fn root(&self) -> Option<Slot> {
+        self.name.filter(|name| name.error.is_some()).map(|name| name.root)
+    }
+
+    /// Whether more than its timing names its request.
+    pub fn is_witnessed(&self) -> bool {
+        self.name.is_some_and(|name| name.error.is_some() && name.witness != Witness::Timing)
+    }
+
+    pub fn is_witnessed_for(&self, request: Slot) -> bool {
+        self.is_witnessed() && self.root() == Some(request)
+    }
+
+    pub fn follows_background(&self) -> bool {
+        self.job_bid > 0.5 * self.reserve
     }
 
     pub fn is_gone(&self) -> bool {

@@ -41,7 +41,8 @@ impl Belief {
         let places: Vec<usize> = (0..tracks.len()).filter(|&place| is_lost(&tracks[place])).collect();
         for offer in 0..if places.is_empty() { 0 } else { old_calls } {
             let call = self.board.offers[offer].1;
-            let is_unwanted = !self.board[call].decided && self.board[call].unclaimed() > 0.5;
+            let is_unwanted =
+                !self.board[call].decided && self.board[call].unclaimed() > 0.5 && self.board[call].root().is_none();
             if is_unwanted && !self.is_background(call) && self.effort.can_afford(self.board.work) {
                 self.board.work += places.len() as u64;
                 self.guess_parent(call, &places, window);
@@ -77,9 +78,7 @@ impl Belief {
             confidence: scale * guess.weight,
         };
         let inference = Inference { confidence: scale * best.weight, runners_up: rivals.map(runner_up).collect() };
-        self.board[call].decided = true;
-        self.model.callee_mut(self.board[call].class).observe(false);
-        window.link(call, self.tracks[best.place].request, inference);
+        self.commit(call, self.tracks[best.place].request, inference, window);
         self.move_on(best, call);
     }
 
@@ -116,8 +115,17 @@ impl Belief {
             lagged_share: 0.0,
             weight: 1.0,
         });
-        let taken =
-            Move { state, after: root.after, next, step, source: root.join, message: call, trouble: None, gap_ns };
+        let taken = Move {
+            state,
+            after: root.after,
+            next,
+            step,
+            source: root.join,
+            message: call,
+            trouble: None,
+            gap_ns,
+            cause: None,
+        };
         track.move_root(root.advanced(&taken, &self.board), &mut self.board);
         if track.searched_ns.is_some() {
             self.search(place, Scope::Narrow);

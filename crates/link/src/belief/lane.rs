@@ -1,8 +1,12 @@
 //! The undecided calls of one class, and how many of them to expect without a bidder.
 
 use super::affinity::Affinity;
+use super::board::{Bracket, Witness};
 use super::event::Event;
 use super::haze::Haze;
+use super::presence::Presence;
+use super::share::Share;
+use super::strays::Strays;
 use super::timer::Timers;
 use crate::model::{Callee, LONE_SHARE_MIN, sharpen};
 use crate::window::Slot;
@@ -14,6 +18,8 @@ pub type Offers = Vec<(i64, Slot)>;
 const YOUNG_SHARE_MIN: f32 = 0.05;
 /// While plans are unknown, this share of any class may go unexplained.
 const COLD_SHARE_MIN: f32 = 0.02;
+/// What stands for the request that a call names, whether or not its search finds the call.
+const NAMED_SHARE: f32 = 0.1;
 const LOST_DOUBT_MIN: f32 = 0.2;
 const BUCKETS_PER_OFFER: usize = 6;
 
@@ -38,9 +44,20 @@ pub struct Lane {
     has_lost_calls: bool,
     pub affinity: Affinity,
     pub timers: Timers,
+    pub presence: Presence,
+    pub strays: Strays,
+    /// Of its calls that are background work: those that another follows.
+    pub continued: Share,
+    pub bracket: Option<Bracket>,
+    /// By witness: of its named calls that a search claimed, those that it gave to another request.
+    pub overruled: [Share; Witness::Timing as usize],
 }
 
 impl Lane {
+    pub fn new(method: reqpath_records::Name) -> Self {
+        Lane { bracket: Bracket::of(method), presence: Presence::of(method), ..Lane::default() }
+    }
+
     /// Lets `place_from` do without a binary search, until the offers next change.
     pub fn index(&mut self) {
         self.buckets.clear();
@@ -81,12 +98,17 @@ impl Lane {
         self.lone_share = callee.lone_share().min(self.lone_share_max());
     }
 
+    /// The share of its strays that some request is taken to have made.
+    pub fn prompted_share(&self) -> f32 {
+        self.strays.prompted.leaning_on(0.05, 4.0).max(self.strays.led_share).max(self.presence.bound_share()).min(0.99)
+    }
+
     /// Calls that plainly follow inputs are not background work, however few of them are explained so far.
     fn lone_share_max(&self) -> f32 {
         if self.has_lost_calls {
             LONE_SHARE_MIN
         } else {
-            (1.0 - self.affinity.reactive_share).powi(4).max(LONE_SHARE_MIN)
+            (1.0 - self.affinity.reactive_share.max(self.strays.led_share)).powi(4).max(LONE_SHARE_MIN)
         }
     }
 
@@ -102,7 +124,11 @@ impl Lane {
             for &(_, slot) in offers {
                 let event = &mut events[slot as usize];
                 event.heat = if event.heat > 1e-3 { event.heat * heat_kept } else { 0.0 };
-                event.reserve = self.rate_per_ns * (self.lone_share.max(unbid_share) + event.heat) + event.timer_bid;
+                let unnamed = self.rate_per_ns * (self.lone_share.max(unbid_share) + event.heat);
+                event.reserve = match event.is_witnessed() {
+                    true => self.rate_per_ns * NAMED_SHARE,
+                    false => unnamed + event.timer_bid + event.job_bid,
+                };
                 event.is_hazy = haze.is_thick;
                 hottest = hottest.max(event.heat);
             }
@@ -113,7 +139,10 @@ impl Lane {
 }
 
 fn unclaimed_share(offers: &[(i64, Slot)], events: &[Event]) -> f32 {
-    let priced = offers.iter().map(|&(_, slot)| &events[slot as usize]).filter(|event| event.reserve > 0.0);
+    let priced = offers
+        .iter()
+        .map(|&(_, slot)| &events[slot as usize])
+        .filter(|event| event.reserve > 0.0 && event.root().is_none());
     sharpen(priced.map(Event::unclaimed).sum::<f32>() / (offers.len() as f32 + 10.0), 1.0)
 }
 

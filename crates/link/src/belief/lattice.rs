@@ -3,7 +3,9 @@
 use super::board::Board;
 use super::cursor::Move;
 use super::ending::Endings;
+use super::order::Place;
 use crate::model::Model;
+use crate::model::plans::Trigger;
 use crate::window::Slot;
 
 pub type NodeId = u16;
@@ -32,6 +34,8 @@ pub struct Arc {
     pub plain: f32,
     pub lagged: f32,
     pub weight: f32,
+    /// The share of that which it keeps for the outputs that it overtakes.
+    pub order: f32,
     pub belief: f32,
     /// The belief that the board was last told of.
     pub posted: f32,
@@ -45,12 +49,22 @@ impl Arc {
     /// One that follows no lag, and has yet to be given its nodes and its claim.
     pub fn new(taken: Move, weight: f32) -> Self {
         let (from, to, claim, lagged, belief, posted, is_unusual, is_slow) = Default::default();
-        Arc { from, to, claim, plain: weight, lagged, weight, belief, posted, is_unusual, is_slow, taken }
+        Arc { from, to, claim, plain: weight, lagged, weight, order: 1.0, belief, posted, is_unusual, is_slow, taken }
     }
 
     /// Whether its gap is the time that the process took to react to an input.
     pub fn is_reaction(&self) -> bool {
         self.lagged > 0.0 && !self.taken.step.is_aside && !self.is_slow
+    }
+
+    /// Unless its message waited on purpose, or is one of a burst of like calls.
+    pub fn place_in_order(&self, board: &Board) -> Option<Place> {
+        let (Move { step, source, cause, .. }, message) = (self.taken, &board[self.taken.message]);
+        let is_prompt = match step.trigger {
+            Trigger::Sibling => !self.is_slow && board[source].class != step.class,
+            _ => self.is_reaction(),
+        };
+        Some(Place { class: step.class, turn: message.turn.filter(|_| is_prompt)?, input: cause? })
     }
 
     /// For a reaction, how much likelier the neighbouring inputs make its gap, unless they say nothing.
@@ -101,6 +115,7 @@ pub struct Lattice {
 pub struct Sums {
     forward: Vec<f64>,
     backward: Vec<f64>,
+    reached: Vec<(f32, usize)>,
 }
 
 impl Lattice {
@@ -157,7 +172,7 @@ impl Lattice {
     }
 
     fn weigh_paths(&mut self, sums: &mut Sums) {
-        let Sums { forward, backward } = sums;
+        let Sums { forward, backward, .. } = sums;
         forward.clear();
         forward.resize(self.stops.len(), 0.0);
         forward[0] = 1.0;
@@ -165,7 +180,7 @@ impl Lattice {
         backward.extend(self.stops.iter().map(|&stop| f64::from(stop)));
         let claims = &mut self.claims;
         for arc in self.arcs.iter().rev() {
-            let weight = f64::from(arc.weight) * f64::from(claims[usize::from(arc.claim)].worth);
+            let weight = f64::from(arc.weight * arc.order) * f64::from(claims[usize::from(arc.claim)].worth);
             backward[usize::from(arc.from)] += weight * backward[usize::from(arc.to)];
         }
         // Scores of calls that nobody has priced yet are worth more together than a number holds.
@@ -178,7 +193,7 @@ impl Lattice {
         let mut surprise = 0.0;
         for arc in &mut self.arcs {
             let claim = &mut claims[usize::from(arc.claim)];
-            let reaching = forward[usize::from(arc.from)] * f64::from(arc.weight) * f64::from(claim.worth);
+            let reaching = forward[usize::from(arc.from)] * f64::from(arc.weight * arc.order) * f64::from(claim.worth);
             forward[usize::from(arc.to)] += reaching;
             arc.belief = (reaching * backward[usize::from(arc.to)] * scale).max(1e-12) as f32;
             claim.belief += arc.belief;
@@ -224,6 +239,9 @@ impl Lattice {
             if let Some(input) = board[arc.taken.source].input.filter(|_| arc.is_reaction()) {
                 board.inputs.believe(input, arc.taken.gap_ns, arc.belief - arc.posted);
             }
+            if let Some(place) = arc.place_in_order(board) {
+                board.order.believe(place, arc.belief - arc.posted);
+            }
             board[arc.taken.message].unusual |= arc.is_unusual;
             arc.posted = arc.belief;
         }
@@ -243,6 +261,18 @@ impl Lattice {
             }
             board.work += 3 + arcs.len() as u64;
         }
+    }
+
+    /// Brings the weights up to date with what is believed of the neighbouring outputs.
+    pub fn follow_order(&mut self, board: &mut Board) {
+        for arc in &mut self.arcs {
+            if let Some(place) = arc.place_in_order(board) {
+                let order = board.order.factor(place);
+                self.is_stale |= (order - arc.order).abs() > 0.1 * order;
+                arc.order = order;
+            }
+        }
+        board.work += self.arcs.len() as u64;
     }
 
     /// Takes back its bids and all that it told the board.
@@ -269,6 +299,31 @@ impl Lattice {
         let best_from =
             |node| self.arcs.iter().filter(|arc| arc.from == node).max_by(|a, b| a.belief.total_cmp(&b.belief));
         std::iter::successors(best_from(0), move |arc| best_from(arc.to))
+    }
+
+    /// The belief in the paths that take these calls and no others.
+    pub fn belief_in(&self, sums: &mut Sums, is_taken: impl Fn(&Claim) -> bool) -> f32 {
+        // By node: the belief in reaching it through those calls alone, and how many it has then taken.
+        let Sums { backward: visits, reached, .. } = sums;
+        reached.clear();
+        reached.resize(self.stops.len(), (0.0, 0));
+        visits.clear();
+        visits.resize(self.stops.len(), 0.0);
+        self.arcs.iter().for_each(|arc| visits[usize::from(arc.to)] += f64::from(arc.belief));
+        let Some(first) = reached.first_mut() else { return 0.0 };
+        (first.0, visits[0]) = (1.0, 1.0);
+        let (calls, mut belief) = (self.call_claims().iter().filter(|claim| is_taken(claim)).count(), 0.0);
+        for arc in &self.arcs {
+            let (from, depth) = reached[usize::from(arc.from)];
+            let through = from * (arc.belief / visits[usize::from(arc.from)].max(1e-12) as f32).min(1.0);
+            if arc.claim == 0 {
+                belief += if depth == calls { through } else { 0.0 };
+            } else if is_taken(&self.claims[usize::from(arc.claim)]) && through > 0.0 {
+                let to = &mut reached[usize::from(arc.to)];
+                *to = (to.0 + through, to.1.max(depth + 1));
+            }
+        }
+        belief
     }
 
     /// Like `doubt`, but also counts the calls that it insists on, for want of an alternative, against a rival.

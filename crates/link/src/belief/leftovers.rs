@@ -6,7 +6,7 @@ use super::Belief;
 use super::decide::UNDECIDED_NS_MAX;
 use super::event::Event;
 use super::guess::GUESS_CONFIDENCE;
-use super::lane::place_from;
+use super::lane::{Lane, place_from};
 use crate::instance::Horizon;
 use crate::window::{Slot, Window};
 
@@ -21,6 +21,10 @@ const FAILURES_TRIED_MAX: usize = 32;
 const RARE_SHARE_MAX: f32 = 0.05;
 const RARE_RATE_PER_NS_MAX: f32 = 1e-8;
 const RARE_UNCLAIMED: f32 = 0.6;
+
+fn is_rare(lane: &Lane) -> bool {
+    lane.share < RARE_SHARE_MAX && lane.rate_per_ns < RARE_RATE_PER_NS_MAX
+}
 
 impl Belief {
     /// Works back from the response of a failed request whose path was never found, to a call that failed just before.
@@ -38,32 +42,52 @@ impl Belief {
         let likeliest =
             free.map(|(gap_ns, call)| (reaction.density_at(gap_ns), call)).max_by(|a, b| a.0.total_cmp(&b.0));
         if let Some((density, call)) = likeliest {
-            self.board[call].decided = true;
-            window.link(
-                call,
-                request,
-                Inference { confidence: GUESS_CONFIDENCE * density / total, runners_up: Box::default() },
-            );
+            let confidence = GUESS_CONFIDENCE * density / total;
+            self.commit(call, request, Inference { confidence, runners_up: Box::default() }, window);
         }
+    }
+
+    /// Whether a call that nobody takes is background work, and not one whose request was not found.
+    fn is_background_work(&self, call: Slot) -> bool {
+        let (event, lane) = (&self.board[call], self.board.lane(call));
+        let is_waiting = self.is_queued() || self.board.handovers.is_common();
+        let is_searched_well =
+            self.health.is_well_explained(self.calibration.doubt()) && !self.effort.is_cut_short() && !is_waiting;
+        let may_be_background = self.model.callee(event.class).may_be_background();
+        let is_apart = may_be_background && lane.prompted_share() < 0.5;
+        let is_plain = event.is_tick() || is_apart && is_rare(lane) || !event.is_within_request && may_be_background;
+        is_plain || is_searched_well && (is_apart || event.follows_background())
     }
 
     pub(super) fn release_lone_calls(&mut self, window: &mut Window, horizon: Horizon) {
         self.learn_timers(window, horizon);
         let earliest_ns = self.earliest_undecided_ns();
-        for &(start_ns, slot) in &self.board.offers {
-            let call = &mut self.board.events[slot as usize];
-            if call.decided || !horizon.is_due(start_ns) {
+        for place in 0..self.board.offers.len() {
+            let (start_ns, slot) = self.board.offers[place];
+            if self.board[slot].decided || !horizon.is_due(start_ns) {
                 continue;
             }
+            if let Some(root) = self.board[slot].root().filter(|&root| !self.board[root].decided) {
+                if self.board[root].class.is_response() && horizon.watermark_ns - start_ns > 2 * UNDECIDED_NS_MAX {
+                    self.link_by_name(slot, root, 1.0, window);
+                }
+                continue;
+            }
+            let is_background = self.is_background_work(slot);
+            let call = &mut self.board.events[slot as usize];
             let callee = self.model.callee_mut(call.class);
             let (had_no_claim, is_tick) = (call.unclaimed() > 0.5, call.is_tick());
-            let patience_ns = if is_tick || callee.is_background() { BACKGROUND_PATIENCE_NS } else { PATIENCE_NS };
+            let is_bound = self.board.lanes[usize::from(call.class.0)].presence.bound_share() > 0.5;
+            let is_likely_lone = is_tick || !call.is_within_request || callee.is_background() && !is_bound;
+            let patience_ns = if is_likely_lone { BACKGROUND_PATIENCE_NS } else { PATIENCE_NS };
             let is_unwanted =
                 self.leaders[slot as usize][0].1 < 0.1 && horizon.watermark_ns - call.end_ns > patience_ns;
             let is_overdue = !(0..2 * UNDECIDED_NS_MAX).contains(&(horizon.watermark_ns - start_ns));
             if is_unwanted || is_overdue || earliest_ns.is_none_or(|earliest_ns| start_ns < earliest_ns) {
                 call.decided = true;
-                let is_background = is_tick || had_no_claim && callee.may_be_background();
+                if !is_background {
+                    self.health.note_lost_call();
+                }
                 window.leave_unlinked(slot, if is_background { Parentless::Background } else { Parentless::NotFound });
                 // In a haze, a call that nobody takes has more likely been lost by its request.
                 if !self.board.haze.is_thick || callee.is_background() {
@@ -79,7 +103,7 @@ impl Belief {
         let due_ns = horizon.watermark_ns - TICK_SETTLED_NS;
         for (lane, (_, callee)) in self.board.lanes.iter_mut().zip(&mut self.model.callees.entries) {
             // A request that adopts a rare call may leave with it at once.
-            let is_rare = lane.share < RARE_SHARE_MAX && lane.rate_per_ns < RARE_RATE_PER_NS_MAX;
+            let is_rare = is_rare(lane);
             let (until_ns, unclaimed_min) =
                 if is_rare { (horizon.watermark_ns, RARE_UNCLAIMED) } else { (due_ns, 0.0) };
             let offers = &lane.offers[..lane.place_from(until_ns.min(unguessed_ns))];

@@ -1,7 +1,14 @@
-//! The belief-propagation matcher: each request weighs the paths that it may have taken, and bids for their calls.
+//! The matcher: finds each call's request in one process, by the cheapest sure evidence first.
 //!
-//! A round admits spans to the `board`, gives requests a `lattice` of paths by `search`, lets them bid against each
-//! other as `schedule` directs, and then `decide`s those that are due, learning from them as it goes.
+//! 1. **Restore prompt timing.** Very long loops and wide fan-outs become one call each (`runs`). Where the process
+//!    waited, for a pooled connection (`handover`) or behind a backlog (`queue`), times are moved to where it would not have.
+//! 2. **Read exact evidence.** Spans go on the `board`, where shared values, workers and transactions name requests.
+//! 3. **Search.** Each request gets a `lattice` of the paths that its plan, its gaps and its named calls allow (`search`).
+//! 4. **Bid.** Requests, timers and `jobs` bid for calls by belief propagation, as `schedule` directs. The neighbouring
+//!    `inputs`, and the `order` of like outputs, break the ties that gaps leave.
+//! 5. **Explain what is left.** One ordered pass names a request for each of the `strays`.
+//! 6. **Decide.** Requests that are due leave with their calls (`decide`, `links`), at confidences that the process's
+//!    `health` limits, and `teach` the model.
 
 mod affinity;
 mod audit;
@@ -18,20 +25,29 @@ mod ending;
 mod event;
 mod fan_outs;
 mod guess;
+mod handover;
 mod haze;
+mod health;
 mod hedges;
 mod inputs;
+mod jobs;
 mod lane;
 mod lattice;
 mod leftovers;
+mod links;
 mod mock;
+mod order;
 mod pairs;
+mod presence;
 mod queue;
 mod relearn;
 mod review;
 mod rhythm;
+mod runs;
 mod schedule;
 mod search;
+mod share;
+mod strays;
 mod teach;
 mod timer;
 mod track;
@@ -40,7 +56,7 @@ mod trial;
 
 use std::cell::Cell;
 
-use reqpath_records::{Kind, MILLISECOND_NS};
+use reqpath_records::Kind;
 
 use crate::instance::Horizon;
 use crate::model::Model;
@@ -50,18 +66,18 @@ use calibration::Calibration;
 use decide::Leaders;
 use effort::{Effort, Load};
 use event::NEVER_NS;
+use health::Health;
 use hedges::Hedges;
 use lattice::Sums;
 use mock::SelfCheck;
 use queue::Queue;
 use relearn::Relearning;
-use schedule::{Payoffs, looks_far};
+use runs::Runs;
+use schedule::{Payoffs, YOUNG_NS, looks_far};
 use search::Graph;
 use teach::Teacher;
 use track::Track;
 
-/// An open request is searched once it is this old. Most close before then, and are searched only once.
-const YOUNG_NS: i64 = 120 * MILLISECOND_NS;
 /// After the first search of a round, how often badly explained requests are searched again.
 const PASSES: usize = 3;
 /// After a round's first searches, and after later ones.
@@ -70,6 +86,8 @@ const FAR_SWEEPS: (usize, usize) = (2, 2);
 const HURRIED_SWEEPS: (usize, usize) = (2, 1);
 /// In a haze a sweep is dear, and requests stay for several rounds.
 const HAZY_SWEEPS: usize = 1;
+/// After those, where background work bids too.
+const JOB_SWEEPS: usize = 2;
 
 thread_local! {
     /// Lent to each instance for its round, so that a search works in memory that is already in the cache.
@@ -81,16 +99,20 @@ pub struct Belief {
     pub model: Model,
     board: Board,
     tracks: Vec<Track>,
+    runs: Runs,
     queue: Queue,
     effort: Effort,
     teacher: Teacher,
     calibration: Calibration,
+    health: Health,
     self_check: SelfCheck,
     relearning: Relearning,
     hedges: Hedges,
     /// By method.
     payoffs: Vec<Payoffs>,
     searches: usize,
+    /// A moving average of the share of time in which no request is open.
+    idle_share: f32,
     // The rest are buffers.
     graph: Graph,
     sums: Sums,
@@ -108,8 +130,18 @@ impl Belief {
         belief
     }
 
+    pub fn forget_spans(&mut self) {
+        let (model, health) = (std::mem::take(&mut self.model), std::mem::take(&mut self.health));
+        *self = Belief { health, ..Belief::with_model(model) };
+    }
+
     pub fn is_cut_short(&self) -> bool {
         self.effort.is_cut_short()
+    }
+
+    /// The share of recent calls that are expected to have their true parent.
+    pub fn expected_accuracy(&self) -> f32 {
+        self.health.expected_accuracy()
     }
 
     pub fn is_hazy(&self) -> bool {
@@ -122,6 +154,10 @@ impl Belief {
 
     pub fn advance(&mut self, window: &mut Window, changes: &Changes, horizon: Horizon) {
         let elapsed_ns = (horizon.watermark_ns - self.board.watermark_ns) as f32;
+        let round_ns = self.board.round_ns(horizon.watermark_ns);
+        let folded = self.runs.fold(window, changes, &mut self.model, round_ns, horizon.watermark_ns);
+        let changes = folded.as_ref().unwrap_or(changes);
+        self.board.handovers.follow(window, changes, self.model.shapes.typical_ns, horizon.watermark_ns);
         let retimed = self.follow_queue(window, changes, horizon);
         let changes = retimed.as_ref().unwrap_or(changes);
         self.admit(window, changes, horizon);
@@ -133,6 +169,8 @@ impl Belief {
             self.infer(horizon, window.tally.doubt());
             self.hedges.watch(changes, &self.board, &mut self.model);
         }
+        let is_followed = self.is_queued() || self.board.handovers.is_common();
+        self.health.pass(round_ns, window.open_surplus(), is_followed, self.effort.is_exhausted(self.board.work));
         self.decide(window, horizon);
         GRAPH.set(std::mem::take(&mut self.graph));
         // If spare work counted, it would narrow the first searches to make room for itself.
@@ -144,14 +182,18 @@ impl Belief {
     }
 
     fn admit(&mut self, window: &Window, changes: &Changes, horizon: Horizon) {
+        let from_ns = self.board.watermark_ns;
         self.board.admit(window, changes, &self.queue.waiting, &mut self.model, horizon.watermark_ns);
+        self.runs.extend_heads(window, &mut self.board);
         for &slot in changes.admitted.iter().filter(|&&slot| window.span(slot).kind == Kind::Server) {
             self.tracks.push(Track::new(slot, self.model.method_of(window.span(slot)), &mut self.board));
         }
+        self.note_presence(window, changes, from_ns);
         self.board.open_requests = self.tracks.iter().filter(|track| self.board[track.request].is_open()).count();
         if self.board.haze.is_thick {
             self.prepare_hazy_round(window, changes);
         }
+        self.teacher.is_blurred = self.model.is_blurred(self.board.calls_per_ns());
         self.teacher.set_doubt(1.0 - window.tally.confidence, self.board.tracks_inputs);
     }
 
@@ -175,11 +217,17 @@ impl Belief {
             (false, false) => SWEEPS,
         };
         self.sweep(if self.board.haze.is_thick { HAZY_SWEEPS } else { first_sweeps });
+        for _ in 0..JOB_SWEEPS {
+            if self.bid_for_jobs() {
+                self.sweep(1);
+            }
+        }
         self.teacher.watch_for_shift(&self.tracks, &mut self.model, &self.board);
         for pass in 0..PASSES {
             if self.effort.is_exhausted(self.board.work) {
                 break;
             }
+            self.bid_for_jobs();
             self.teacher.teach_early(&self.tracks, &mut self.model, &mut self.board, pass > 0);
             // A cold model's gaps show only now.
             self.model.set_strictness(self.board.calls_per_ns(), doubt);

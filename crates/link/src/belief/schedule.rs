@@ -1,11 +1,15 @@
 //! Decides which requests to search, and how widely: most are explained by one narrow search.
 
+use reqpath_records::MILLISECOND_NS;
+
 use super::Belief;
 use super::board::Board;
 use super::effort::Scope;
 use super::search::Search;
 use crate::model::{Method, Model};
 
+/// An open request is searched once it is this old. Most close before then, and are searched only once.
+pub const YOUNG_NS: i64 = 120 * MILLISECOND_NS;
 const CLOSED_SEARCHES_MAX: u8 = 5;
 /// A request is badly explained if it expects this many surprising moves.
 const SURPRISE_MAX: f32 = 0.3;
@@ -227,6 +231,10 @@ impl Belief {
                     && !(self.board.haze.is_thick && lattice.is_lost())
                 {
                     lattice.follow_lag(&mut self.board, &self.model);
+                }
+                let is_contested = sweep == 0 && lattice.unease(&self.board) > LAG_DOUBT_MIN;
+                if self.board.tracks_inputs && (lattice.doubt > LAG_DOUBT_MIN || is_contested) {
+                    lattice.follow_order(&mut self.board);
                 }
                 is_moving |= lattice.update(&mut self.board, &mut self.sums);
             }

@@ -25,6 +25,8 @@ const FAN_OUT_SAMPLE: usize = 4;
 const SLOW_GAP_WEIGHT: f32 = 0.02;
 /// A call that ends before its request can nearly always be read as not awaited, which fits as well and links worse.
 const INNER_ASIDE_WEIGHT: f32 = 0.4;
+/// Where several calls start within a gap, any request can pass off another's as not awaited.
+const BLURRED_ASIDE_WEIGHT: f32 = 0.3;
 /// What a strict model learns from a step after this many typical gaps.
 const STRICT_WAIT_GAPS: f32 = 10.0;
 const STRICT_WAIT_WEIGHT: f32 = 0.02;
@@ -49,6 +51,7 @@ pub struct Teacher {
     /// Earlier calls may bear out a hint that has since turned false.
     pub hints_from_ns: i64,
     wants_hints: bool,
+    pub is_blurred: bool,
     /// The usual share of requests that one narrow search explains badly.
     surprised_share: f32,
     shifted_rounds: u8,
@@ -148,6 +151,7 @@ impl Teacher {
         }
         let outlived = board[taken.message].end_ns > board[track.request].end_ns;
         let weight = if taken.step.is_aside && !outlived { INNER_ASIDE_WEIGHT * weight } else { weight };
+        let weight = if taken.step.is_aside && self.is_blurred { BLURRED_ASIDE_WEIGHT * weight } else { weight };
         let has_waited = taken.step.trigger.is_input() && taken.gap_ns > STRICT_WAIT_GAPS * model.shapes.typical_ns;
         let weight = if has_waited && model.is_strict() { STRICT_WAIT_WEIGHT * weight } else { weight };
         let source = &board[taken.source];
@@ -206,6 +210,9 @@ fn teach_gap(arc: &Arc, model: &mut Model, board: &mut Board, weight: f32) {
         model.shapes.reaction.observe(taken.gap_ns, weight);
         if let (Some(lag), Some(input)) = (&mut model.lag, board[taken.source].input) {
             board.inputs.teach(input, lag, taken.gap_ns, weight * (1.0 - arc.plain / arc.weight));
+            if let Some(place) = arc.place_in_order(board) {
+                board.order.observe(place, board[taken.source].input_ns(), weight);
+            }
         }
     }
 }

@@ -68,6 +68,13 @@ impl Process {
         self.spans.len() - 1
     }
 
+    /// `request` is a place among the spans.
+    pub fn add_call(&mut self, request: usize, method: &str, start_ns: i64, end_ns: i64) -> &mut Span {
+        let call = self.add(Kind::Client, method, start_ns, end_ns);
+        self.truth.insert(self.spans[call].id, Some(self.spans[request].id));
+        &mut self.spans[call]
+    }
+
     pub fn background(&mut self, method: &str, start_ns: i64) {
         let end_ns = start_ns + self.about_ns(5.0);
         let call = self.add(Kind::Client, method, start_ns, end_ns);
@@ -148,9 +155,7 @@ impl Handler<'_> {
     /// Sends a call at this time, and does not wait for it.
     pub fn send_at(&mut self, start_ns: i64, method: &str, median_ms: f64) -> &mut Span {
         let end_ns = start_ns + self.process.about_ns(median_ms);
-        let (call, parent) = (self.process.add(Kind::Client, method, start_ns, end_ns), self.request().id);
-        self.process.truth.insert(self.process.spans[call].id, Some(parent));
-        &mut self.process.spans[call]
+        self.process.add_call(self.request, method, start_ns, end_ns)
     }
 
     pub fn call(&mut self, method: &str, median_ms: f64) -> &mut Span {

@@ -15,7 +15,7 @@ use crate::model::{Class, Model};
 use crate::window::{Changes, Phase, Slot, Window, clamp_time};
 
 /// Calls that start together, as in one packet, are moved this far apart, so that their order shows in their gaps.
-const TIE_STEP_NS: i64 = 2500;
+pub const TIE_STEP_NS: i64 = 2500;
 pub const TIE_SPREAD_NS_MAX: i64 = 100_000;
 /// Rates remember this long, or this many calls if that is longer.
 const RATE_MEMORY_NS: f32 = 3e9;
@@ -68,7 +68,7 @@ impl Board {
             match span.kind {
                 // On a coarse clock, a call that took no time comes before one that it may have set off.
                 Kind::Client => calls.push(Message::new(
-                    self[slot].start_ns,
+                    self.handovers.asked_ns.get(&slot).copied().unwrap_or(self[slot].start_ns),
                     i64::from(span.end_ns != Some(span.start_ns)),
                     span,
                     slot,
@@ -79,7 +79,8 @@ impl Board {
                 }
             }
         }
-        self.lanes.resize_with(model.callees.entries.len(), Lane::default);
+        let new_classes = model.callees.entries.iter().skip(self.lanes.len());
+        self.lanes.extend(new_classes.map(|&(method, _)| Lane::new(method)));
         let known_offers = self.offers.len();
         self.offer(calls, window, model);
         self.measure_rates(watermark_ns, window.tally.doubt(), model);
@@ -93,9 +94,11 @@ impl Board {
                 inputs.push(Message::new(self[slot].end_ns, span.start_ns, span, slot));
             }
         }
+        self.read_evidence(window, changes, known_offers);
         if self.tracks_inputs {
-            self.add_inputs(inputs, model);
+            self.add_responses(window, changes);
             self.follow_connections(known_offers);
+            self.add_inputs(inputs, model);
         }
     }
 
@@ -110,6 +113,7 @@ impl Board {
             (event.start_ns, event.is_tied, previous_ns) = (start_ns, at_ns == previous_ns, at_ns);
             let lane = &mut self.lanes[usize::from(event.class.0)];
             lane.timers.begin(&model.callee(event.class).beats, || window.span(slot).instance, start_ns);
+            event.turn = self.tracks_inputs.then(|| self.order.push(event.class, start_ns, window.span(slot).thread));
             lane.count += 1.0;
             lane.offers.push((start_ns, slot));
             self.offers.push((start_ns, slot));
@@ -121,9 +125,17 @@ impl Board {
         self.lanes.iter_mut().for_each(Lane::index);
     }
 
+    /// How long the round that ends at this watermark is taken to last.
+    pub fn round_ns(&self, watermark_ns: i64) -> f32 {
+        if self.counted_ns > 0.0 {
+            ((watermark_ns - self.watermark_ns) as f32).clamp(1e6, 1e10)
+        } else {
+            FIRST_ROUND_NS
+        }
+    }
+
     fn measure_rates(&mut self, watermark_ns: i64, doubt: Option<f32>, model: &mut Model) {
-        let elapsed_ns = ((watermark_ns - self.watermark_ns) as f32).clamp(1e6, 1e10);
-        self.counted_ns += if self.counted_ns > 0.0 { elapsed_ns } else { FIRST_ROUND_NS };
+        self.counted_ns += self.round_ns(watermark_ns);
         self.watermark_ns = watermark_ns;
         let total: f32 = self.lanes.iter().map(|lane| lane.count).sum();
         self.tracks_inputs = model.follow_lag_if_needed(total / self.counted_ns, doubt);
@@ -133,6 +145,17 @@ impl Board {
             lane.count = (lane.count * kept).max(1e-3);
         }
         self.counted_ns *= kept;
+    }
+
+    fn add_responses(&mut self, window: &Window, changes: &Changes) {
+        let has_responded = |slot: &&Slot| self[**slot].class.is_response() && !self[**slot].is_open();
+        let requests = changes.admitted.iter().chain(&changes.closed).filter(has_responded);
+        let message = |&slot: &Slot| Message::new(self[slot].end_ns, self[slot].start_ns, window.span(slot), slot);
+        let mut responses: Vec<Message> = requests.map(message).collect();
+        sort(&mut responses);
+        for Message { at_ns, slot, .. } in responses {
+            self[slot].turn = Some(self.order.push(Class::SUCCESS, at_ns, window.span(slot).thread));
+        }
     }
 
     fn add_inputs(&mut self, mut inputs: Vec<Message>, model: &Model) {
@@ -158,7 +181,17 @@ fn open_event(span: &Span, model: &mut Model) -> Event {
     };
     let delay_ns = if span.kind == Kind::Server { model.delays.reaction_ns } else { 0 };
     let (start_ns, kind) = (clamp_time(span.start_ns) + delay_ns, kind.unwrap_or(InputKind::return_of(class)));
-    Event { start_ns, end_ns: NEVER_NS, pins: 1, heat: 1.0, seq: span.seq, class, kind, ..Event::default() }
+    Event {
+        start_ns,
+        end_ns: NEVER_NS,
+        pins: 1,
+        heat: 1.0,
+        confidence: 1.0,
+        seq: span.seq,
+        class,
+        kind,
+        ..Event::default()
+    }
 }
 
 fn close_event(event: &mut Event, span: &Span, taken_ns: Option<i64>, delay_ns: i64) {

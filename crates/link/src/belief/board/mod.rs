@@ -3,20 +3,25 @@
 mod admission;
 mod connections;
 mod delay;
+mod evidence;
 mod reuse;
 mod sequels;
 
 use super::clock::Clock;
 use super::event::{Event, NEVER_NS};
+use super::handover::Handovers;
 use super::haze::Haze;
 use super::inputs::Inputs;
 use super::lane::{Lane, Offers, place_from};
+use super::order::Order;
 use super::pairs::Pairs;
 use crate::model::hints::{Marks, Trio};
 use crate::window::{Slot, Window};
-pub use admission::TIE_SPREAD_NS_MAX;
+pub use admission::{TIE_SPREAD_NS_MAX, TIE_STEP_NS};
 use connections::Connections;
 use delay::DelayWatch;
+use evidence::Evidence;
+pub use evidence::{Bracket, Name, Witness};
 pub use reuse::{Release, Reuse};
 use sequels::Sequels;
 
@@ -41,7 +46,10 @@ pub struct Board {
     /// By class.
     pub lanes: Vec<Lane>,
     pub inputs: Inputs,
+    pub order: Order,
     connections: Connections,
+    evidence: Evidence,
+    pub handovers: Handovers,
     pub reuse: Reuse,
     pub sequels: Sequels,
     pub pairs: Pairs,
@@ -125,6 +133,10 @@ impl Board {
         near.map(|&(_, slot)| slot).filter(|&slot| self[slot].unclaimed() > 0.3)
     }
 
+    pub fn share_a_connection(&self, one: Slot, other: Slot) -> bool {
+        self.marks[one as usize].connection == self.marks[other as usize].connection
+    }
+
     pub fn trio(&self, request: Slot, source: Slot, call: Slot) -> Trio<'_> {
         let [request, source, call] = [request, source, call].map(|slot| &self.marks[slot as usize]);
         Trio { request, source, call }
@@ -157,7 +169,12 @@ impl Board {
             !is_gone
         });
         self.offers = offers;
-        self.unpinned.drain(..).for_each(|slot| window.forget(slot));
+        while let Some(slot) = self.unpinned.pop() {
+            self.forget_evidence(slot, window);
+            window.forget(slot);
+        }
+        self.forget_idle_holders(window);
+        self.order.tidy(needed_ns.unwrap_or(self.watermark_ns), self.watermark_ns);
         self.inputs.trim(needed_ns.unwrap_or(self.watermark_ns), self.watermark_ns);
     }
 

@@ -16,6 +16,8 @@ use crate::window::Slot;
 /// How many usual steps of one opening are looked for among all calls; the rest are looked for among the strays.
 const LANES_MAX: usize = 12;
 const NOVEL_RETURNS_MAX: usize = 4;
+/// The least probability of a step to a call that names its request.
+const NAMED_NOVELTY: f32 = 0.1;
 const SEQUEL_PROBABILITY: f32 = 0.2;
 const FAN_OUT_PROBABILITY: f32 = 0.15;
 /// A method is known to make a call once it has been seen to this often.
@@ -36,6 +38,8 @@ pub(super) struct Opening<'a> {
     pub trouble: Option<(Pending, Reaction)>,
     /// The probability of getting past that trouble to the plan.
     pub factor: f32,
+    /// The next call of each chain that the path holds.
+    pub named: [Option<Slot>; 2],
     /// Set if the source's connection tells when its return was dealt with.
     pub release: Option<Release>,
 }
@@ -51,6 +55,9 @@ pub(super) struct Stranger {
 impl<'a> Search<'a> {
     pub(super) fn expand(&mut self, node: u32) {
         let cursor = &{ self.graph.nodes[node as usize].cursor };
+        let last_ns = self.board[cursor.last].start_ns - i64::from(cursor.is_at_start());
+        let chains = [Some(self.request), Some(cursor.chain).filter(|&chain| chain != self.request)];
+        let named = chains.map(|root| self.board.next_in_chain(root?, last_ns));
         let opening = |trigger, source, from_ns, until_ns| Opening {
             node,
             cursor,
@@ -60,6 +67,7 @@ impl<'a> Search<'a> {
             until_ns,
             trouble: None,
             factor: 1.0,
+            named,
             release: None,
         };
         let join_ns = cursor.join_ns(self.board);
@@ -69,7 +77,9 @@ impl<'a> Search<'a> {
         if cursor.is_at_start() {
             return;
         }
-        let may_branch = self.breadth.strays_max > 0 || self.model.plans.state(cursor.state).branches;
+        let is_named_sooner = named.iter().flatten().any(|&call| self.board[call].start_ns < join_ns);
+        let may_branch =
+            is_named_sooner || self.breadth.strays_max > 0 || self.model.plans.state(cursor.state).branches;
         if may_branch {
             let sent_ns = self.board[cursor.last].start_ns + self.model.delays.sibling_ns;
             self.follow_plan(opening(Trigger::Sibling, cursor.last, sent_ns, join_ns));
@@ -108,7 +118,9 @@ impl<'a> Search<'a> {
             trigger: opening.trigger,
             pace: self.model.spells.pace(opening.trigger, opening.from_ns),
         };
-        if opening.trigger == Trigger::Join || self.breadth.strays_max > 0 || menu.usual().next().is_some() {
+        let is_due =
+            opening.trigger == Trigger::Join || opening.trigger == Trigger::Sibling && opening.named != [None; 2];
+        if is_due || self.breadth.strays_max > 0 || menu.usual().next().is_some() {
             self.follow_menu(opening, &menu);
         }
     }
@@ -128,6 +140,10 @@ impl<'a> Search<'a> {
             let class = self.board[self.request].class;
             let share = if (opening.trigger, class) == (Trigger::Join, Class::SUCCESS) { 0.5 } else { 0.05 };
             self.respond(&opening, &forecast, menu.odds_or(class, self.novel(&opening, menu).times(share)));
+        }
+        for call in opening.named.into_iter().flatten() {
+            let novel = Odds::novel(NAMED_NOVELTY, opening.trigger, self.model);
+            self.try_named(&opening, &forecast, call, &menu.odds_or(self.board[call].class, novel));
         }
         let mut scanned_ns = [0; LANES_MAX];
         let usual = || menu.usual().filter(|choice| !choice.step.class.is_response());

@@ -12,13 +12,22 @@ use crate::belief::pairs::{Cause, Effect};
 use crate::model::forecast::Forecast;
 use crate::model::gaps;
 use crate::model::plans::{BLANK, StateKey, Step, Trigger};
+use crate::model::trouble::Reaction;
 use crate::model::{Class, Model};
 use crate::window::Slot;
 
 /// How long after its response a request may still send a call that it does not wait for.
-const TRAILING_NS: i64 = 2_000_000;
+pub const TRAILING_NS: i64 = 2_000_000;
 /// A step that waits on a timer must see all its candidates, or it would learn that its gaps are short.
 const SLOW_OFFERS_MAX: usize = 400;
+/// How many calls that name others a scan looks past.
+const PASSED_OVER_MAX: usize = 200;
+/// The share of gaps before a named call that are waits of any length.
+const NAMED_WAIT_SHARE: f32 = 0.1;
+/// Of a path that passes over a call which evidence gives it.
+const SKIPPED_WEIGHT: f32 = 0.1;
+/// A named stray is cheap enough to pay for the novel steps to it and from it.
+const STRAY_PRICE_SHARE: f32 = 0.02;
 const STRONG_HINT_RATIO: f32 = 30.0;
 /// How many calls are tried in case an input was served ahead of its queue.
 const QUEUE_JUMPERS: usize = 4;
@@ -104,9 +113,23 @@ impl<'a> Search<'a> {
         let scale = opening.factor * odds.probability * hint_max;
         let density_min = if odds.is_slow { 0.0 } else { self.likelihood_min / scale };
         let scale = self.graph.nodes[opening.node as usize].forward * f64::from(scale / lane.rate_per_ns);
-        for count in 0.. {
+        let (roots, mut count, mut passed_over) = ([self.request, opening.cursor.chain], usize::MAX, 0);
+        loop {
             let lane = &self.board.lanes[usize::from(class.0)];
             let Some(&(start_ns, call)) = lane.offers.get(place).filter(|offer| offer.0 < until_ns) else { break };
+            // Only a wider search doubts a name.
+            if self.breadth.strays_max == 0
+                && self.board[call].is_witnessed()
+                && self.board[call].root().is_some_and(|root| !roots.contains(&root))
+            {
+                place += 1;
+                passed_over += 1;
+                if passed_over > PASSED_OVER_MAX {
+                    return start_ns;
+                }
+                continue;
+            }
+            count = count.wrapping_add(1);
             let gap_ns = (start_ns - opening.from_ns) as f32;
             if count >= if gap_ns < far_ns { offers_max } else { self.breadth.near_max } {
                 return start_ns;
@@ -210,7 +233,11 @@ impl<'a> Search<'a> {
             density *= if self.model.is_cold() { COLD_UNANCHORED_WEIGHT } else { 1.0 };
             density *= if self.model.is_strict() { STRICT_UNANCHORED_WEIGHT } else { 1.0 };
         }
-        let likelihood = opening.factor * odds.probability * density * self.released(opening, gap_ns, &odds);
+        let likelihood = opening.factor
+            * odds.probability
+            * density
+            * self.released(opening, gap_ns, &odds)
+            * self.skipped(opening, self.end_ns);
         let bound = likelihood * forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
         if (bound >= self.likelihood_min || odds.is_slow)
             && self.graph.nodes[opening.node as usize].forward * f64::from(bound) >= self.graph.response_weight_min()
@@ -265,14 +292,36 @@ impl<'a> Search<'a> {
         }
     }
 
+    pub(super) fn try_named(&mut self, opening: &Opening, forecast: &Option<Forecast>, call: Slot, odds: &Odds) {
+        if (self.first_start_ns(opening)..self.until_ns(opening, false)).contains(&self.board[call].start_ns) {
+            self.try_move(opening, forecast, call, odds, true);
+        }
+    }
+
     #[inline(always)]
     fn try_call(&mut self, opening: &Opening, forecast: &Option<Forecast>, call: Slot, odds: &Odds) {
+        let is_retry = matches!(opening.trouble, Some((_, Reaction::Retry)));
+        if is_retry || odds.is_aside || !opening.named.contains(&Some(call)) {
+            self.try_move(opening, forecast, call, odds, false);
+        }
+    }
+
+    #[inline(always)]
+    fn try_move(&mut self, opening: &Opening, forecast: &Option<Forecast>, call: Slot, odds: &Odds, is_next: bool) {
         self.board.work += 1;
         let (event, request) = (&self.board[call], &self.board[self.request]);
         let gap_ns = self.board.clock.gap_ns(opening.from_ns, event.start_ns, [opening.source, call]);
-        let likelihood = self.likelihood(opening, call, gap_ns, odds);
+        let mut likelihood = self.likelihood(opening, call, gap_ns, odds);
+        if is_next {
+            likelihood += opening.factor * odds.probability * NAMED_WAIT_SHARE * Model::wide_density(gaps::bin(gap_ns));
+        }
+        let named =
+            self.board.name_ratio(call, [self.request, opening.cursor.chain]) * self.skipped(opening, event.start_ns);
+        let likelihood = likelihood * named;
         // At its true price an unclaimed call is worth so much that any path through it would push the right one out.
         let rivals = event.rivals(0.0).max(self.board.lane(call).rate_per_ns * self.board.haze.price_share_min());
+        let is_stray = is_next && !event.is_witnessed();
+        let rivals = if is_stray { event.rivals(0.0).max(STRAY_PRICE_SHARE * rivals) } else { rivals };
         let rivals = self.price_in_run(rivals, event.best_move);
         let bound = likelihood * forecast.as_ref().map_or(1.0, |forecast| forecast.ratio_max(gap_ns));
         let is_too_light = self.graph.nodes[opening.node as usize].forward * f64::from(bound)
@@ -280,7 +329,7 @@ impl<'a> Search<'a> {
         // A process that calls itself sees both sides of the call.
         let is_itself =
             event.seq == request.seq && event.end_ns >= request.end_ns && event.start_ns - opening.from_ns < 1000;
-        if is_too_light || bound < self.likelihood_min && !odds.is_slow || is_itself || event.is_gone() {
+        if is_too_light || bound < self.likelihood_min && !odds.is_slow && !is_next || is_itself || event.is_gone() {
             return;
         }
         self.board.work += 2;
@@ -290,9 +339,16 @@ impl<'a> Search<'a> {
             Some(next) => next,
             None => self.model.plans.find(StateKey::general(self.method, arc.taken.step.class)),
         };
-        self.board[call].best_move = larger(self.board[call].best_move, arc.weight);
-        let worth = 1.0 / self.price_in_run(rivals, arc.weight);
+        self.board[call].best_move = larger(self.board[call].best_move, arc.weight / named.max(1.0));
+        let worth = 1.0 / self.price_in_run(rivals, arc.weight / named.max(1.0));
         self.graph.add_call(opening.node, opening.cursor, arc, worth, self.board);
+    }
+
+    /// What a path keeps of its weight for passing over named calls, to send a message at this time.
+    #[inline(always)]
+    fn skipped(&self, opening: &Opening, at_ns: i64) -> f32 {
+        let is_skipped = |call: &&Slot| self.board[**call].start_ns < at_ns && self.board[**call].is_witnessed();
+        opening.named.iter().flatten().filter(is_skipped).map(|_| SKIPPED_WEIGHT).product()
     }
 
     /// A call that plainly follows another does so whoever owns the two, so it speaks for no path. If each such call
@@ -314,8 +370,9 @@ impl<'a> Search<'a> {
     ) -> Arc {
         let step = Step { trigger: opening.trigger, class: self.board[message].class, is_aside: odds.is_aside };
         let Opening { cursor, source, trouble, .. } = *opening;
-        let taken =
-            Move { state: cursor.state, after: cursor.after, next: BLANK, step, source, message, trouble, gap_ns };
+        let cause = if step.trigger.is_input() { self.board[source].input } else { cursor.cause };
+        let (state, after) = (cursor.state, cursor.after);
+        let taken = Move { state, after, next: BLANK, step, source, message, trouble, gap_ns, cause };
         let is_unaided = odds.pace.is_some() && forecast.as_ref().is_none_or(|it| it.is_doubted || it.is_unaided());
         let lag_share = odds.lag_share * if is_unaided { UNAIDED_LAG_FACTOR } else { 1.0 };
         let lagged = if opening.trigger.is_input() { likelihood * lag_share } else { 0.0 };
@@ -326,6 +383,19 @@ impl<'a> Search<'a> {
         let lagged = odds.pace.map_or(lagged, |pace| lagged * pooled.density_at(gap_ns) / pace.gaps.density_at(gap_ns));
         let weight = plain + lagged * ratio;
         let is_slow = odds.is_slow && odds.probability > 0.3 && odds.gaps.survival(gap_ns) > 0.02;
-        Arc { from: 0, to: 0, claim: 0, plain, lagged, weight, belief: 0.0, posted: 0.0, is_unusual, is_slow, taken }
+        Arc {
+            from: 0,
+            to: 0,
+            claim: 0,
+            plain,
+            lagged,
+            weight,
+            order: 1.0,
+            belief: 0.0,
+            posted: 0.0,
+            is_unusual,
+            is_slow,
+            taken,
+        }
     }
 }

@@ -200,6 +200,7 @@ impl Tracer {
                 later.map_or(0, |_| lattice.claim_on(target.call, worth, &mut self.marks[target.call as usize], board));
             let sent_ns = if later.is_some() { board[target.call].start_ns } else { board[request].end_ns };
             let taken = Move {
+                cause: None,
                 state: earlier.map_or(chain.start, |layer| layer.state),
                 after: earlier.map_or(Class::START, |_| board[source.call].class),
                 next: later.map_or(BLANK, |layer| layer.state),
@@ -238,6 +239,7 @@ fn without_calls(traced: Traced, model: &Model, board: &Board) -> Option<Arc> {
     let density = row.map_or(Model::wide_density(gaps::bin(gap_ns)), |row| row.gaps.density_at(gap_ns));
     let weight = responds(state, request.failed, model) * density;
     let (source, message) = (traced.request, traced.request);
-    let taken = Move { state, after: Class::START, next: BLANK, step, source, message, trouble: None, gap_ns };
+    let taken =
+        Move { state, after: Class::START, next: BLANK, step, source, message, trouble: None, gap_ns, cause: None };
     (weight > 0.0).then(|| Arc { from: ARRIVED, to: RESPONDED, ..Arc::new(taken, weight) })
 }

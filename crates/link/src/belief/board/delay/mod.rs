@@ -17,6 +17,9 @@ use echo::{Peak, Streams};
 const SAMPLE_MIN: usize = 600;
 const SAMPLE_MAX: usize = 16_000;
 const CALLS_MIN: usize = 75;
+/// A delay must show after this many arrivals too, by this many standard deviations.
+const ARRIVALS_MIN: usize = 40;
+const ARRIVAL_DEVIATIONS_MIN: f32 = 2.0;
 /// A process with no delay is watched for this many messages at first, and from time to time while it is in doubt.
 const WATCHED_MESSAGES: usize = 64_000;
 /// With less doubt the true gaps have been found, and a peak at another lag is a pause's, or chance.
@@ -44,6 +47,7 @@ const SURVEY_WORK: u64 = 30;
 #[derive(Default)]
 struct Sample {
     inputs: Vec<i64>,
+    arrivals: Vec<i64>,
     outputs: Vec<i64>,
     calls: Vec<i64>,
     /// Its size at the last look.
@@ -102,10 +106,13 @@ impl DelayWatch {
     }
 
     fn measure(&mut self, mut delays: Delays, surveys: &mut u64) -> Delays {
-        let Sample { inputs, outputs, calls, .. } = &self.sample;
+        let Sample { inputs, arrivals, outputs, calls, .. } = &self.sample;
         let reactions = Streams { causes: inputs, effects: outputs };
-        let prompt = reactions.peak_at(0.0, PROMPT_NS);
-        if prompt.share > PROMPT_SHARE_MIN && prompt.deviations() > PROMPT_DEVIATIONS_MIN {
+        let is_prompt = |within_ns: f32| {
+            let prompt = reactions.peak_at(0.0, within_ns);
+            prompt.share > PROMPT_SHARE_MIN && prompt.deviations() > PROMPT_DEVIATIONS_MIN
+        };
+        if is_prompt(PROMPT_NS) {
             (self.peak, self.watched) = (None, WATCHED_MESSAGES);
             return Delays::default();
         }
@@ -115,7 +122,19 @@ impl DelayWatch {
         if !self.peak.is_some_and(|peak| reactions.still_shows(&peak)) {
             *surveys += 1;
             let was_watched = self.peak.is_some();
-            self.peak = reactions.first_peak(REACTION_SHARE_MIN).filter(|peak| self.sample.is_worth_removing(peak));
+            // Messages that follow inputs sooner show that the peak is some call's latency.
+            let is_first = |peak: &Peak| {
+                let sooner = std::iter::successors(Some(2.0 * PROMPT_NS), |within_ns| Some(2.0 * within_ns));
+                !sooner.take_while(|within_ns| 4.0 * within_ns < peak.from_ns).any(is_prompt)
+            };
+            // The returns of wide fan-outs echo each other, and outnumber the arrivals.
+            let delays_arrivals = |peak: &Peak| {
+                let echo = Streams { causes: arrivals, effects: outputs }.peak_at(peak.from_ns, peak.until_ns);
+                echo.deviations() > ARRIVAL_DEVIATIONS_MIN && echo.share < 2.0 && arrivals.len() >= ARRIVALS_MIN
+            };
+            let peak = reactions.first_peak(REACTION_SHARE_MIN);
+            self.peak =
+                peak.filter(|peak| self.sample.is_worth_removing(peak) && is_first(peak) && delays_arrivals(peak));
             delays = match self.peak {
                 // A model that comes with its delay has learned its gaps from just that time.
                 Some(peak) if !was_watched && peak.follows_closely(delays.reaction_ns) => delays,
@@ -147,6 +166,7 @@ impl Sample {
         for span in changes.admitted.iter().map(|&slot| window.span(slot)) {
             if span.kind == Kind::Server {
                 self.inputs.push(clamp_time(span.start_ns));
+                self.arrivals.push(clamp_time(span.start_ns));
             } else {
                 self.outputs.push(clamp_time(span.start_ns));
                 self.calls.push(clamp_time(span.start_ns));
@@ -161,7 +181,7 @@ impl Sample {
     }
 
     fn sort(&mut self) {
-        for times in [&mut self.inputs, &mut self.outputs, &mut self.calls] {
+        for times in [&mut self.inputs, &mut self.arrivals, &mut self.outputs, &mut self.calls] {
             times.sort_unstable();
             times.truncate(SAMPLE_MAX);
         }

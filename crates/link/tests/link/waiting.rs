@@ -1,0 +1,71 @@
+//! Calls that wait for a pooled connection, or for the packet that an event loop writes.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use rand::Rng;
+use reqpath_records::Kind;
+
+use crate::process::{EPOCH_NS, Process, assert_at_least, ms};
+
+/// Ten connections, about nine of them busy, which `holds` says whether a request keeps after each of its calls.
+fn pooled(methods: &[&str], holds: bool) -> Process {
+    let (mut process, mut wants) = (Process::new(1), BinaryHeap::new());
+    let mut at_ns = EPOCH_NS;
+    while at_ns < EPOCH_NS + ms(20_000.0) {
+        at_ns -= ms(2.5 * methods.len() as f64 * process.rng.random::<f64>().ln());
+        wants.push(Reverse((at_ns, process.add(Kind::Server, "POST /order", at_ns, 0), 0)));
+    }
+    let mut freed_ns = [0; 10];
+    while let Some(Reverse((asked_ns, request, first))) = wants.pop() {
+        let idle = (0..freed_ns.len()).filter(|&port| freed_ns[port] <= asked_ns).max_by_key(|&port| freed_ns[port]);
+        let port = idle.or((0..freed_ns.len()).min_by_key(|&port| freed_ns[port])).unwrap();
+        let (mut now_ns, next) = (asked_ns.max(freed_ns[port]), if holds { methods.len() } else { first + 1 });
+        for method in &methods[first..next] {
+            let sent_ns = now_ns + process.about_ns(0.1);
+            now_ns = sent_ns + process.about_ns(20.0);
+            process.add_call(request, method, sent_ns, now_ns).local.port = port as u16;
+        }
+        freed_ns[port] = now_ns;
+        match next < methods.len() {
+            true => wants.push(Reverse((now_ns + 10_000, request, next))),
+            false => process.spans[request].end_ns = Some(now_ns + process.about_ns(0.2)),
+        }
+    }
+    process
+}
+
+#[test]
+fn a_call_that_waited_for_a_connection_belongs_to_the_request_that_waited() {
+    assert_at_least(pooled(&["SELECT", "SELECT", "UPDATE"], false).link().percent(), 95.0);
+}
+
+#[test]
+fn only_the_first_call_of_a_transaction_waits() {
+    assert_at_least(pooled(&["BEGIN", "UPDATE", "COMMIT"], true).link().percent(), 95.0);
+}
+
+#[test]
+fn calls_written_in_one_packet_go_to_their_requests_in_order() {
+    let mut process = Process::new(2);
+    let (mut seq, mut arrived_ns) = (0, EPOCH_NS);
+    while arrived_ns < EPOCH_NS + ms(10_000.0) {
+        let count = process.rng.random_range(1..=3);
+        let arrive = |_| {
+            arrived_ns += process.about_ns(0.1);
+            process.add(Kind::Server, "GET /page", arrived_ns, 0)
+        };
+        let requests: Vec<usize> = (0..count).map(arrive).collect();
+        let sent_ns = arrived_ns + process.about_ns(1.0);
+        let mut now_ns = sent_ns + process.about_ns(0.2);
+        let returned_ns = now_ns;
+        for request in requests {
+            let call = process.add_call(request, "MGET", sent_ns, returned_ns);
+            (call.local.port, call.seq, seq) = (1, seq, seq + 1);
+            now_ns += process.about_ns(0.3);
+            process.spans[request].end_ns = Some(now_ns);
+        }
+        arrived_ns = now_ns + process.about_ns(3.0);
+    }
+    assert_at_least(process.link().percent_right_during(2.0..10.0), 97.0);
+}
