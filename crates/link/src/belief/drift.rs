@@ -88,10 +88,6 @@ pub struct Collapse {
 }
 
 impl Collapse {
-    pub fn was_never_sure(&self) -> bool {
-        self.calm_gap_ns.is_none()
-    }
-
     /// Call it once a round. A model that comes warm is taken to have been sure.
     pub fn is_found(&mut self, window: &Window, model: &Model, now_ns: i64) -> bool {
         let (doubt, gap_ns) = (window.tally.doubt(), model.shapes.typical_ns);

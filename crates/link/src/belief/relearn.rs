@@ -9,7 +9,6 @@ use super::Belief;
 use super::drift::Collapse;
 use super::trial::{Fits, Trial, Verdict};
 use crate::instance::Horizon;
-use crate::model::Method;
 use crate::model::plans::StateKey;
 use crate::window::{Tally, Window};
 
@@ -23,12 +22,6 @@ const ACCEPTED_AFTER_NS: i64 = 10 * SECOND_NS;
 /// of the time, beyond a few in a row.
 const TIME_PARTS: i64 = 20;
 const BURST_NS: i64 = 6 * SECOND_NS;
-/// A backlog has eased when it has fallen to this share, less a few requests, while this much was in doubt.
-const EASED_SHARE: f32 = 0.5;
-const BACKLOG_HARMLESS: f32 = 5.0;
-const EASED_DOUBT_MIN: f32 = 0.25;
-const BACKLOG_RATE: f32 = 0.25;
-const LOST_DOUBT_MIN: f32 = 0.45;
 
 /// When a drift was found, and how many calls had been decided.
 #[derive(Clone, Copy)]
@@ -52,34 +45,12 @@ pub struct Relearning {
     trial: Option<Box<Trial>>,
     /// When the time taken by past trials will have been earned.
     repaid_ns: i64,
-    /// The requests that wait with no call out: lately, and at most since links were last sure or a backlog eased.
-    backlog: f32,
-    backlog_max: f32,
-}
-
-impl Relearning {
-    /// Call it once a round. Whatever was learned or tried behind a backlog says nothing of a start without it.
-    fn has_backlog_eased(&mut self, window: &Window) -> bool {
-        self.backlog += BACKLOG_RATE * (window.open_surplus().max(0) as f32 - self.backlog);
-        let is_in_doubt = window.tally.doubt().is_none_or(|doubt| doubt > EASED_DOUBT_MIN);
-        let has_eased = is_in_doubt && self.backlog + BACKLOG_HARMLESS < EASED_SHARE * self.backlog_max;
-        self.backlog_max = if is_in_doubt && !has_eased { self.backlog_max.max(self.backlog) } else { self.backlog };
-        has_eased
-    }
 }
 
 impl Belief {
     /// Call it after each round, with the round's spans.
     pub fn relearn(&mut self, finished: &[&Span], open: &[&Span], window: &Window, horizon: Horizon) {
         let now_ns = horizon.watermark_ns;
-        if self.relearning.has_backlog_eased(window) {
-            (self.relearning.trial, self.relearning.repaid_ns, self.teacher.fits) = (None, now_ns, None);
-            // All that it knows was learned in the overload, and a trial would only keep it for some seconds more.
-            if self.relearning.collapse.was_never_sure() && window.tally.doubt().is_some_and(|it| it > LOST_DOUBT_MIN) {
-                let methods: Vec<Method> = (0..self.model.methods.entries.len() as u16).map(Method).collect();
-                self.adopt(Belief::with_model(self.model.without_plans_of(&methods)));
-            }
-        }
         if let (Some(trial), Some(fits)) = (&mut self.relearning.trial, &mut self.teacher.fits) {
             trial.advance(finished, open, &self.model, horizon);
             if let Some(verdict) = trial.judge(fits, now_ns) {
