@@ -1,0 +1,28 @@
+# Calls that no plan explains
+
+**Problem.** A plan that lacks a step never finds it: the call is left over, its class is learned to be background work, and the search
+stops looking. On `production`, services with loops or fan-outs of hundreds of calls got 19.5% of their links, and their calls passed
+for complete background traces. The other way round, a queue's jobs inside a web process were given to its requests.
+
+Figures are from a cold start and from timing alone unless said, one run each.
+
+| change | where | before | after |
+| --- | --- | --- | --- |
+| one ordered pass names a request for each stray, by the event just before it | long loops and fan-outs | 19.5% | 50% |
+| the same | calm Express, with evidence | 96.5% | 99.8% |
+| fold a loop on one connection, or a burst, into its first call | long loops and fan-outs | 50% | 86% to 89% |
+| background work bids for the calls that follow its returns | `queue-worker`, jobs left alone | 68.8% | 95.9% |
+| all changes together | `production`, seed 11, 20 s with a storm | 71.5% | 84.7% |
+
+A class is believed to be background work only as far as its calls also start while no request is open. That needs no matching, so a
+matcher that has lost a class cannot talk itself into it.
+
+| tried | result |
+| --- | --- |
+| let every class bid as jobs | three branches at 500 lost 12 points: a class that had lost its requests lost more |
+| hold requests that end near a stray | hurt fire and forget, and adopted background work |
+| more weight for named strays in teaching; weights for calls not awaited; a bound from presence on a class's lone share | nothing |
+
+**The price.** Background calls left alone fell from 98.8% to 97.5% on `busy`, from 98.6% to 96.8% on `marrowgate`, and from 99.6% to
+98.8% on `incident`. Among the shapes at 500, branches lost 1.5 points, loops of 40 lost 3 and 20 like calls 1.6. The chain of 30 and the
+fixed delay lost 0.25 at 100. I did not find which change costs which.
