@@ -23,7 +23,7 @@ const BACKLOG_MIN: f32 = 10.0;
 const SURPLUS_MEMORY_NS: (f32, f32) = (1e9, 60e9);
 const YOUTH_NS: f32 = 1e9;
 const SUSPECT_NS: f32 = 1e9;
-const SUSPECT_RISK: f32 = 0.15;
+const SUSPECT_RISK: f32 = 0.11;
 const RISK_MAX: f32 = 0.8;
 /// With more doubt or surprise, a process cannot tell background work from calls that it has lost.
 const WELL_EXPLAINED_SHARE_MAX: f32 = 0.15;

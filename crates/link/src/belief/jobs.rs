@@ -10,7 +10,7 @@ use super::strays::CAUSES_MAX;
 /// Bids are revised until their calls are this old.
 const RECENT_NS: i64 = 1_000_000_000;
 /// A request's bid is raised by its need to land on its response. A job has no such anchor, so its bid is raised too.
-const BID_FACTOR: f32 = 3.5;
+const BID_FACTOR: f32 = 2.0;
 const BELIEF_MIN: f32 = 0.05;
 const MEMORY_CALLS: f32 = 100.0;
 
@@ -48,7 +48,8 @@ impl Belief {
                     * reaction.density_at((start_ns - at_ns) as f32)
             };
             if place >= first && !event.decided && !event.is_witnessed() {
-                let bid = BID_FACTOR * causes.clone().map(bid_of).sum::<f32>();
+                // A bid never falls, since its cause may have been decided and left the board.
+                let bid = (BID_FACTOR * causes.clone().map(bid_of).sum::<f32>()).max(event.job_bid);
                 (event.reserve, event.job_bid) = ((event.reserve - event.job_bid).max(1e-15) + bid, bid);
             }
             let (cause, of_job) =
