@@ -1,5 +1,6 @@
 //! Measures the assembler alone, on a simulated fleet with true links inside hosts, over several members.
 
+#[allow(dead_code)]
 #[path = "../tests/assemble/cluster.rs"]
 mod cluster;
 #[path = "../tests/assemble/oracle.rs"]
@@ -65,7 +66,7 @@ fn main() {
         let inputs = if name == "measured" { std::mem::take(&mut fleet.inputs) } else { fleet.inputs.clone() };
         let run = move || {
             let mut cluster = Cluster::new(&vec![shards; members], seed);
-            cluster.enter_view(inputs);
+            cluster.start(inputs);
             cluster.run_until(warm_ns);
             let cold = (cluster.cpu, cluster.message_bytes);
             cluster.run_until(end_ns);

@@ -45,6 +45,9 @@ impl<'a> LoneSpan<'a> {
         if self.span.is_blind_mark() {
             return Absence::Elsewhere;
         }
+        if !self.fleet.is_settled && !self.is_user() {
+            return Absence::Wait(0);
+        }
         if !past_deadline && !self.knows_who_could_answer() {
             let is_learning = self.route.is_none_or(|route| !route.is_mature());
             return Absence::Wait(if is_learning { RECHECK_NS } else { 4 * RECHECK_NS });
@@ -53,11 +56,38 @@ impl<'a> LoneSpan<'a> {
             Some((_, host)) if past_deadline => Absence::Gap(self.fleet.blame(host)),
             Some((behind_ns, _)) => Absence::Wait(behind_ns.min(6 * RECHECK_NS)),
             None if !past_deadline && self.may_be_met_by_unknown_host() => Absence::Wait(RECHECK_NS),
+            None if let Some(host) = self.unheard_candidate() => match past_deadline {
+                true => Absence::Gap(Gap::PeerUnproven(host)),
+                false => Absence::Wait(RECHECK_NS / 5),
+            },
+            None if self.could_not_be_joined() => Absence::Gap(Gap::AmbiguousJoin),
             None if !self.should_have_been_seen() => Absence::Unobserved,
             None if self.span.went_unanswered() => Absence::Elsewhere,
             None if self.span.kind == Kind::Client => Absence::Gap(Gap::CalleeMissing(self.owner)),
             None => Absence::Gap(Gap::CallerMissing(self.owner)),
         }
+    }
+
+    /// A host that has not reported far enough to rule it out as the other side, if the peer's address is no host's.
+    fn unheard_candidate(&self) -> Option<Name> {
+        if self.owner.is_some() || self.is_user() {
+            return None;
+        }
+        let (proof, time_ns) = (self.fleet.routes.proof(&self.key), self.began_by_ns());
+        // Some agents are behind this address, so a silent one may well be.
+        let is_mixed = self.route.is_some_and(Route::has_joined);
+        let silent_ns = if is_mixed { proof.late_until_ns(time_ns) } else { proof.silent_until_ns(time_ns) };
+        let needs = [(self.fleet.latest, proof.late_until_ns(time_ns)), (self.fleet.longest_silent, silent_ns)];
+        needs
+            .into_iter()
+            .find_map(|(laggard, needed_ns)| Some(laggard.filter(|it| it.0 < needed_ns.saturating_add(MARGIN_NS))?.1))
+    }
+
+    /// The cluster time by which the other side has begun, if there is one. A caller begins before its callee does,
+    /// and a callee before its caller ends.
+    fn began_by_ns(&self) -> i64 {
+        let began_by_ns = if self.span.kind == Kind::Client { self.span.last_ns() } else { self.span.start_ns };
+        self.fleet.clocks.correct(self.span.instance.host(), began_by_ns).min(self.fleet.now_ns)
     }
 
     /// The host that sent this request and has reported past it, with the cluster time. It may be asked many times.
@@ -69,12 +99,19 @@ impl<'a> LoneSpan<'a> {
 
     /// What the route should learn from this span's being let go.
     pub fn lesson(&self, absence: Absence, sampled: bool) -> Option<RouteLesson> {
+        if let Absence::Gap(Gap::PeerUnproven(_)) = absence {
+            let is_news = self.fleet.routes.proof(&self.key).is_gathering();
+            return is_news
+                .then(|| RouteLesson { key: self.key, outcome: Outcome::Unproven { time_ns: self.began_by_ns() } });
+        }
         let says_nothing = matches!(absence, Absence::Gap(Gap::AgentLate(_) | Gap::AgentSilent(_)))
             || self.span.went_unanswered()
             || self.span.is_blind_mark()
             || self.is_direct();
-        let is_news = self.route.map_or(!self.fleet.routes.faces_outside(&self.key), |route| !route.is_mature());
-        let outcome = Outcome::Missed { stranger: self.owner.is_none() };
+        let is_learning =
+            self.route.is_none_or(|route| !route.is_mature()) || self.fleet.routes.proof(&self.key).is_gathering();
+        let is_news = is_learning && (self.route.is_some() || !self.is_user());
+        let outcome = Outcome::Missed { stranger: self.owner.is_none(), time_ns: self.began_by_ns() };
         (!says_nothing && (sampled || is_news)).then_some(RouteLesson { key: self.key, outcome })
     }
 
@@ -83,13 +120,15 @@ impl<'a> LoneSpan<'a> {
         self.owner.is_some() && self.route.is_some_and(|route| route.has_joined() && !route.translated)
     }
 
+    fn is_user(&self) -> bool {
+        let is_stranger = self.owner.is_none() && !self.route.is_some_and(Route::has_joined);
+        is_stranger && self.fleet.routes.faces_outside(&self.key) && !self.fleet.routes.is_called(self.span.peer)
+    }
+
     fn knows_who_could_answer(&self) -> bool {
-        let is_user = || {
-            self.owner.is_none()
-                && !self.route.is_some_and(Route::has_joined)
-                && self.fleet.routes.faces_outside(&self.key)
-        };
-        self.is_direct() || self.route.is_some_and(|route| route.often_misses() && route.knows_all_hosts()) || is_user()
+        self.is_direct()
+            || self.route.is_some_and(|route| route.often_misses() && route.knows_all_hosts())
+            || self.is_user()
     }
 
     /// Of the hosts that could hold the other side, the one that is furthest from having reported it.
@@ -98,19 +137,31 @@ impl<'a> LoneSpan<'a> {
         let behind_route = self.route.filter(|route| route.translated || self.owner.is_none());
         let mut hosts = self.owner.into_iter().chain(behind_route.into_iter().flat_map(Route::hosts)).peekable();
         hosts.peek()?;
-        // A caller begins before its callee does, and a callee before its caller ends.
-        let began_by_ns = if span.kind == Kind::Client { span.last_ns() } else { span.start_ns };
-        let needed_ns = clocks.correct(span.instance.host(), began_by_ns).min(self.fleet.now_ns);
-        let needed_ns = needed_ns.saturating_add(clocks.uncertainty_ns(span.instance.host()).saturating_add(MARGIN_NS));
+        let needed_ns =
+            self.began_by_ns().saturating_add(clocks.uncertainty_ns(span.instance.host()).saturating_add(MARGIN_NS));
         let behind = hosts.map(|host| (needed_ns.saturating_sub(self.fleet.reported_until_ns(host)), host));
         behind.max_by_key(|&(behind_ns, _)| behind_ns).filter(|&(behind_ns, _)| behind_ns > 0)
     }
 
-    /// A young route may know of peers with no agent before it knows of those with one, so prompt agents get their time.
+    /// Behind an address that is no host's, any agent may turn up beside the peers with none, so prompt ones get time.
     fn may_be_met_by_unknown_host(&self) -> bool {
         let ended_ns = self.fleet.clocks.correct(self.span.instance.host(), self.span.last_ns());
-        self.route.is_some_and(|route| !route.is_mature() && route.often_misses())
-            && self.fleet.horizon_ns < ended_ns.saturating_add(YOUNG_ROUTE_WAIT_NS)
+        let is_open = match self.route {
+            Some(route) if !route.is_mature() => route.often_misses(),
+            Some(route) => route.often_misses() && self.owner.is_none() && (route.has_joined() || self.is_from_proxy()),
+            None => self.fleet.routes.is_behind_nat(&self.key),
+        };
+        is_open && self.fleet.horizon_ns < ended_ns.saturating_add(YOUNG_ROUTE_WAIT_NS)
+    }
+
+    fn is_from_proxy(&self) -> bool {
+        self.span.kind == Kind::Server && self.fleet.routes.is_called(self.span.peer)
+    }
+
+    /// Through a NAT only their times tell that two spans are one call, and this one's clock has just jumped.
+    fn could_not_be_joined(&self) -> bool {
+        self.route.is_some_and(|route| route.translated && route.often_misses())
+            && self.fleet.clocks.is_unsettled(self.span.instance.host(), self.fleet.now_ns)
     }
 
     fn should_have_been_seen(&self) -> bool {
@@ -119,7 +170,8 @@ impl<'a> LoneSpan<'a> {
             route => {
                 let first_miss_ns = route.and_then(|route| route.first_miss_ns).unwrap_or(self.fleet.horizon_ns);
                 let is_patient = self.fleet.horizon_ns.saturating_sub(first_miss_ns) < PATIENCE_NS;
-                is_patient && self.owner.is_some_and(|owner| owner != self.span.instance.host())
+                let is_expected = |owner| is_patient || self.fleet.has_stalled(owner);
+                self.owner.is_some_and(|owner| owner != self.span.instance.host() && is_expected(owner))
             }
         }
     }

@@ -1,151 +1,248 @@
-//! One member's share of assembling, in shards that run side by side.
+//! One seat's share of assembling, in shards that run side by side.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use reqpath_records::{HostProgress, Linked, Trace};
+use reqpath_records::{HostProgress, KnownHost, Linked, Name, Seat, Span, Trace, View};
+use rustc_hash::FxHashMap;
 
-use crate::ClockReport;
 use crate::fleet::Fleet;
-use crate::mail::{LANES, place};
+use crate::mail::{LANES, SeqHash, Standing, place, seat_at, shard_at};
 use crate::post::{Outbox, Post};
 use crate::shard::{Shard, letters_in};
 use crate::wire::letters::Parcel;
 use crate::wire::{Envelope, Glossaries, MalformedMessage, Section};
+use crate::{ClockReport, Origin};
 
 /// Less work than this, in letters, is done sooner than other threads wake.
 const PARALLEL_WORK_MIN: usize = 4096;
-/// More letters to its own shards than this wait for a member's next step, as those to other members must.
+/// More letters to its own shards than this wait for a seat's next step, as those to other seats must.
 const EXTRA_PASS_WORK_MAX: usize = 512;
 
 #[derive(Default)]
 pub struct Step {
-    /// At most one message for each other member.
-    pub outgoing: Vec<(usize, Bytes)>,
+    /// Each seat must get its messages in this order.
+    pub outgoing: Vec<(Seat, Bytes)>,
     pub sealed: Vec<Trace>,
+    /// One for each trace, once the assembler has a seat. The traces of one tree are next to each other.
+    pub origins: Vec<Origin>,
+    /// How many stubs and fragments were sent again.
+    pub resent: u64,
 }
 
 pub struct Assembler {
     tag: u16,
     fleet: Fleet,
     shards: Vec<Shard>,
-    view: View,
+    stay: Stay,
 }
 
-/// What lasts only as long as one view, besides the shards.
-struct View {
-    me: usize,
-    /// By member.
-    horizons_ns: Vec<i64>,
+/// What lasts only as long as one seat, besides the shards.
+struct Stay {
+    me: Seat,
+    view: Arc<View>,
+    /// Of the seats that have been heard in the present view.
+    horizons_ns: BTreeMap<Seat, i64>,
     glossaries: Glossaries,
     /// In order of arrival.
     received: Vec<Received>,
-    /// Each shard's letters to its own member, while they are read.
+    /// From seats that are in a later view than this one.
+    early: Vec<(Seat, Bytes)>,
+    /// Each shard's letters to its own seat, while they are read.
     own_letters: Vec<Outbox>,
-    /// Not yet known to the fleet: from this member's linkers, and from other members'.
+    /// Not yet known to the fleet: from this seat's linkers, and from other seats'.
     own_progress: Vec<HostProgress>,
     other_progress: Vec<HostProgress>,
+    /// For the next step to return.
+    done: Step,
 }
 
 struct Received {
     from: u32,
     lane: usize,
+    view: u64,
     letters: Bytes,
 }
 
-impl View {
-    fn new(me: usize, members: usize, shards: usize) -> Self {
-        let (horizons_ns, own_letters) = (vec![i64::MIN; members], (0..shards).map(|_| Outbox::default()).collect());
-        let (received, own_progress, other_progress) = Default::default();
-        View {
-            me,
-            horizons_ns,
-            glossaries: Glossaries::new(members),
-            received,
-            own_letters,
-            own_progress,
-            other_progress,
-        }
+impl Stay {
+    fn new(me: Seat, shards: usize) -> Self {
+        let (view, own_letters) = (Arc::new(View::alone(me)), (0..shards).map(|_| Outbox::default()).collect());
+        let (horizons_ns, mut glossaries, received, early, own_progress, other_progress, done) = Default::default();
+        Glossaries::of_seat(&mut glossaries, me, shards);
+        Stay { me, view, horizons_ns, glossaries, received, early, own_letters, own_progress, other_progress, done }
+    }
+
+    fn own_lanes(&self) -> impl Iterator<Item = (u32, usize, &[u8])> {
+        self.own_letters.iter().enumerate().flat_map(move |(shard, outbox)| {
+            outbox.0.iter().enumerate().map(move |(lane, letters)| (place(self.me, shard), lane, letters.bytes()))
+        })
     }
 
     /// By the shard that reads them.
     fn parcels(&self) -> Vec<Vec<Parcel<'_>>> {
         let shards = self.own_letters.len();
-        let own = self.own_letters.iter().enumerate().flat_map(|(shard, outbox)| {
-            outbox.0.iter().enumerate().map(move |(lane, letters)| (place(self.me, shard), lane, letters.bytes()))
-        });
-        let received = self.received.iter().map(|it| (it.from, it.lane, &it.letters[..]));
+        let own = self.own_lanes().map(|(from, lane, letters)| (from, lane, self.view.number, letters));
+        let received = self.received.iter().map(|it| (it.from, it.lane, it.view, &it.letters[..]));
         let mut parcels = Vec::from_iter((0..shards).map(|_| Vec::new()));
-        for (from, lane, letters) in own.chain(received).filter(|(.., letters)| !letters.is_empty()) {
-            parcels[lane % shards].push(Parcel::new(letters, from, self.glossaries.at(from)));
+        for (from, lane, view, letters) in received.chain(own).filter(|(.., letters)| !letters.is_empty()) {
+            parcels[lane % shards].push(Parcel::new(letters, from, self.glossaries.at(from), view));
         }
         parcels
     }
 }
 
 impl Assembler {
-    /// Starts as the only member of a view, with at most 16 shards. `tag` goes into its traces' ids.
+    /// Works alone, and keeps nothing that it has sealed. It has at most 16 shards. `tag` goes into its traces' ids.
     pub fn new(shards: usize, tag: u16) -> Self {
-        let shards: Vec<_> =
-            (0..shards.clamp(1, LANES)).map(|shard| Shard::new(Post::new(place(0, shard), 1))).collect();
-        Assembler { tag, fleet: Fleet::new(), view: View::new(0, 1, shards.len()), shards }
+        let stay = Stay::new(Seat::default(), shards.clamp(1, LANES));
+        let shard = |shard| Shard::new(Post::new(place(stay.me, shard), stay.view.clone()));
+        Assembler { tag, fleet: Fleet::new(), shards: (0..stay.own_letters.len()).map(shard).collect(), stay }
     }
 
-    /// Drops all fragments and progress, and keeps what was learned of clocks, addresses and routes.
-    pub fn enter_view(&mut self, me: usize, members: usize) {
+    /// Drops all fragments and progress, and keeps what it has learned. From now on it keeps each fragment until that
+    /// is [released](Self::release).
+    pub fn take_seat(&mut self, me: Seat) {
         let work = self.held_spans();
+        self.stay = Stay::new(me, self.shards.len());
         for_each(self.shards.iter_mut().enumerate().collect(), work, |(number, shard)| {
-            let old = std::mem::replace(shard, Shard::new(Post::new(place(me, number), members)));
-            (shard.gatherer.habits, shard.gatherer.losses) = (old.gatherer.habits, old.gatherer.losses);
+            shard.start_afresh(Post::new(place(me, number), self.stay.view.clone()));
         });
-        self.view = View::new(me, members, self.shards.len());
         self.fleet.forget_progress();
+        self.fleet.horizon_ns = i64::MIN;
     }
 
-    /// Takes the output of this member's linkers, each host's in order.
+    /// Repairs what the lost seats and the moved sectors touched. Exactly the fragments that were committed before the
+    /// view must have been released. No deadline passes until each seat has given a horizon in the new view, which it
+    /// does once its hosts have been [announced again](Self::announce_again).
+    pub fn enter_view(&mut self, view: Arc<View>) {
+        // What was written so far belongs to the old view.
+        self.stay.done =
+            self.step(self.fleet.now_ns, self.stay.horizons_ns.get(&self.stay.me).copied().unwrap_or(i64::MIN));
+        self.take_own_letters();
+        let Assembler { fleet, shards, stay, .. } = self;
+        let since_view = std::mem::replace(&mut stay.view, view.clone()).number;
+        let unread = stay.own_lanes().filter(|(.., letters)| !letters.is_empty());
+        let keep =
+            |(from, lane, letters)| Received { from, lane, view: since_view, letters: Bytes::copy_from_slice(letters) };
+        stay.received = unread.map(keep).collect();
+        stay.own_letters.iter_mut().for_each(Outbox::clear);
+        stay.horizons_ns.clear();
+        stay.glossaries.keep_only(&view.seats);
+        fleet.forget_progress();
+        for_each(shards.iter_mut().collect(), PARALLEL_WORK_MIN, |shard| {
+            shard.enter_view(view.clone(), since_view, &stay.glossaries, fleet);
+        });
+        for (from, message) in std::mem::take(&mut self.stay.early) {
+            self.receive(from, message).expect("it was opened before");
+        }
+    }
+
+    /// Replaces what was known of the host's addresses. No call to or from one of them is taken to be unobserved.
+    pub fn know(&mut self, host: KnownHost) {
+        self.fleet.know(host);
+    }
+
+    /// What it has learned of addresses that are no host's own, for [`take_lore`](Self::take_lore).
+    pub fn lore(&self) -> Vec<u8> {
+        postcard::to_stdvec(&self.fleet.routes.lore()).expect("routes serialize")
+    }
+
+    /// Lore that cannot be read is learned again.
+    pub fn take_lore(&mut self, lore: &[u8]) {
+        postcard::from_bytes(lore).into_iter().for_each(|lore| self.fleet.routes.take_lore(lore));
+    }
+
+    fn shard_of(&self, host: Name) -> usize {
+        (host.stable_hash() >> 32) as usize % self.shards.len()
+    }
+
+    /// Takes the output of this seat's linkers, each host's in order.
     pub fn accept(&mut self, linked: &[&Linked]) {
         let mut by_shard = vec![Vec::new(); self.shards.len()];
         for &linked in linked {
-            by_shard[(linked.progress.host.stable_hash() >> 32) as usize % self.shards.len()].push(linked);
-            self.view.own_progress.push(linked.progress.clone());
+            by_shard[self.shard_of(linked.progress.host)].push(linked);
+            self.stay.own_progress.push(linked.progress.clone());
         }
         let work = linked.iter().map(|linked| 2 * linked.fragments.len() + linked.unfinished.len()).sum();
         for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, linked)| {
             linked.iter().for_each(|linked| shard.gatherer.accept(linked, &self.fleet, &mut shard.post));
         });
-        let View { me, glossaries, .. } = &mut self.view;
-        for (glossary, shard) in glossaries.of_member(*me, self.shards.len()).iter_mut().zip(&mut self.shards) {
-            glossary.extend(shard.post.encoder.news_for(*me));
+    }
+
+    /// Of one host: the spans that are still open, and sealed calls whose callees may be yet to come. Only seats that
+    /// took over a sector after that view are told.
+    pub fn announce_again(&mut self, since_view: u64, unfinished: &[Span], sealed_calls: &[Span]) {
+        for (spans, standing) in [(unfinished, Standing::Open), (sealed_calls, Standing::Sealed)] {
+            let Some(shard) = spans.first().map(|span| self.shard_of(span.instance.host())) else { continue };
+            let has_moved = |span: &&Span| self.stay.view.joins_since[SeqHash::of(span.seq).sector()] > since_view;
+            self.shards[shard].post.stubs(spans.iter().filter(has_moved), standing);
         }
     }
 
-    /// Each member's messages must arrive once and in order. After an error only a new view can go on.
-    pub fn receive(&mut self, from: usize, message: Bytes) -> Result<(), MalformedMessage> {
-        let view = &mut self.view;
-        if from == view.me || from >= view.horizons_ns.len() {
-            return Err(MalformedMessage("its sender is not another member"));
+    /// Lets go of the fragments with these ordinals, which are in committed traces. Returns the hosts that have others.
+    pub fn release(&mut self, sealed: Vec<(Name, Vec<u64>)>) -> Vec<Name> {
+        let work = sealed.iter().map(|(_, ordinals)| ordinals.len()).sum::<usize>() / 8;
+        let mut by_shard = vec![FxHashMap::<Name, Vec<Vec<u64>>>::default(); self.shards.len()];
+        sealed
+            .into_iter()
+            .for_each(|(host, ordinals)| by_shard[self.shard_of(host)].entry(host).or_default().push(ordinals));
+        for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, sealed)| {
+            sealed.into_iter().for_each(|(host, sealed)| shard.gatherer.release(host, &sealed, shard.post.place));
+        });
+        let kept = self.shards.iter().flat_map(|shard| &shard.gatherer.kept).flatten();
+        kept.filter(|(_, fragments)| !fragments.is_empty()).map(|(&host, _)| host).collect()
+    }
+
+    /// For traces that will never be committed. None of their trees' other traces may be, either.
+    pub fn gather_again(&mut self, origins: &[Origin]) {
+        for &Origin { root, round, .. } in origins.iter().filter(|it| seat_at(it.root.place) == self.stay.me) {
+            let shard = &mut self.shards[shard_at(root.place)];
+            shard.gatherer.gather_again(root, round, &mut shard.post);
         }
-        let Envelope { horizon_ns, progress, missing_calls, sections } = Envelope::open(&message)?;
-        let glossaries = view.glossaries.of_member(from, sections.len());
+    }
+
+    /// Each seat's messages must arrive once and in order. After an error the assembler needs a new seat.
+    pub fn receive(&mut self, from: Seat, message: Bytes) -> Result<(), MalformedMessage> {
+        let stay = &mut self.stay;
+        let Envelope { view, horizon_ns, progress, missing_calls, sections } = Envelope::open(&message)?;
+        if view > stay.view.number {
+            stay.early.push((from, message.clone()));
+            return Ok(());
+        }
+        if from == stay.me || !stay.view.seats.contains(from) {
+            return Ok(());
+        }
+        let glossaries = stay.glossaries.of_seat(from, sections.len());
         for (shard, (glossary, section)) in glossaries.iter_mut().zip(sections).enumerate() {
             glossary.extend(section.news);
             for (lane, letters) in section.lanes.into_iter().enumerate().filter(|(_, letters)| !letters.is_empty()) {
-                view.received.push(Received { from: place(from, shard), lane, letters: message.slice_ref(letters) });
+                let (from, letters) = (place(from, shard), message.slice_ref(letters));
+                stay.received.push(Received { from, lane, view, letters });
             }
         }
-        view.horizons_ns[from] = view.horizons_ns[from].max(horizon_ns);
-        view.other_progress.extend(progress);
+        if view == stay.view.number {
+            stay.horizons_ns.insert(from, horizon_ns);
+            stay.other_progress.extend(progress);
+        }
         missing_calls.into_iter().for_each(|(host, time_ns)| self.fleet.unreported.note_missing_call(host, time_ns));
         Ok(())
     }
 
-    /// `horizon_ns` says that every batch that this member's hosts shipped up to then has been given to `accept`.
-    /// Deadlines follow the least horizon of all members, so a backlog delays traces but does not cut them short.
+    /// `horizon_ns` says that every batch that this seat's hosts shipped up to then has been given to `accept`. It
+    /// falls if the seat is to take over hosts that are further behind.
+    /// Deadlines follow the least horizon of all seats, so a backlog delays traces but does not cut them short.
     pub fn step(&mut self, now_ns: i64, horizon_ns: i64) -> Step {
-        let own = &mut self.view.horizons_ns[self.view.me];
-        let horizon_moved = horizon_ns > std::mem::replace(own, horizon_ns.max(*own));
-        (self.fleet.now_ns, self.fleet.horizon_ns) = (now_ns, self.least_horizon_ns());
-        let progress = std::mem::take(&mut self.view.own_progress);
-        self.view.other_progress.drain(..).chain(progress.iter().cloned()).for_each(|it| self.fleet.hear(it));
+        let before_ns = self.stay.horizons_ns.insert(self.stay.me, horizon_ns);
+        let are_all_heard = self.stay.horizons_ns.len() == self.stay.view.seats.iter().count();
+        let least_ns = self.stay.horizons_ns.values().copied().min().filter(|_| are_all_heard);
+        (self.fleet.now_ns, self.fleet.horizon_ns) = (now_ns, self.fleet.horizon_ns.max(least_ns.unwrap_or(i64::MIN)));
+        self.fleet.is_settled = are_all_heard;
+        let progress = std::mem::take(&mut self.stay.own_progress);
+        self.stay.other_progress.iter().chain(&progress).for_each(|progress| self.fleet.hear(progress));
+        self.stay.other_progress.clear();
+        self.fleet.find_laggards();
         if self.shards.iter().any(|shard| shard.gatherer.hushes.is_holding()) {
             self.fleet.find_all_reported();
         }
@@ -153,62 +250,80 @@ impl Assembler {
         while self.is_worth_another_pass() {
             self.pass();
         }
-        self.shards.iter_mut().for_each(|shard| self.fleet.learn(&mut shard.joiner.lessons));
+        let mut done = std::mem::take(&mut self.stay.done);
+        for shard in &mut self.shards {
+            self.fleet.learn(&mut shard.joiner.lessons);
+            done.sealed.append(&mut shard.sealed);
+            done.origins.append(&mut shard.origins);
+            done.resent += std::mem::take(&mut shard.post.resent);
+            if are_all_heard {
+                shard.gatherer.forget_repairs();
+            }
+        }
         self.fleet.clocks.solve(now_ns);
         self.fleet.tidy();
-        let sealed = self.shards.iter_mut().flat_map(|shard| std::mem::take(&mut shard.sealed)).collect();
-        Step { outgoing: self.messages(&progress, horizon_moved), sealed }
+        done.outgoing.extend(self.messages(&progress, before_ns != Some(horizon_ns)));
+        done
     }
 
-    fn bytes_for(&self, member: usize) -> usize {
-        self.shards.iter().map(|shard| shard.post.outboxes[member].bytes()).sum()
+    fn bytes_for(&self, seat: Seat) -> usize {
+        self.shards.iter().map(|shard| shard.post.outbox(seat).bytes()).sum()
+    }
+
+    fn peers(&self) -> impl Iterator<Item = Seat> {
+        self.stay.view.seats.iter().filter(|&seat| seat != self.stay.me)
     }
 
     fn is_worth_another_pass(&self) -> bool {
-        let bytes = self.bytes_for(self.view.me);
-        bytes > 0 && (self.view.horizons_ns.len() == 1 || letters_in(bytes) < EXTRA_PASS_WORK_MAX)
+        let bytes = self.bytes_for(self.stay.me);
+        bytes > 0 && (self.peers().next().is_none() || letters_in(bytes) < EXTRA_PASS_WORK_MAX)
+    }
+
+    fn take_own_letters(&mut self) {
+        let Stay { me, glossaries, own_letters, .. } = &mut self.stay;
+        let glossaries = glossaries.of_seat(*me, self.shards.len());
+        for ((shard, letters), glossary) in self.shards.iter_mut().zip(own_letters).zip(glossaries) {
+            std::mem::swap(shard.post.outbox_mut(*me), letters);
+            glossary.extend(shard.post.encoder.news_for(*me));
+        }
     }
 
     /// Has each shard read its letters and ring its alarms.
     fn pass(&mut self) {
-        let Assembler { tag, fleet, shards, view } = self;
-        for (shard, letters) in shards.iter_mut().zip(&mut view.own_letters) {
-            std::mem::swap(&mut shard.post.outboxes[view.me], letters);
-        }
-        let tasks: Vec<_> = shards.iter_mut().zip(view.parcels()).collect();
+        self.take_own_letters();
+        let Assembler { tag, fleet, shards, stay } = self;
+        let tasks: Vec<_> = shards.iter_mut().zip(stay.parcels()).collect();
         let work = tasks.iter().map(|(shard, parcels)| shard.work(parcels, fleet)).sum();
-        for_each(tasks, work, |(shard, parcels)| shard.pass(parcels, fleet, &view.glossaries, *tag));
-        view.received.clear();
-        view.own_letters.iter_mut().for_each(Outbox::clear);
+        for_each(tasks, work, |(shard, parcels)| shard.pass(parcels, fleet, &stay.glossaries, *tag));
+        stay.received.clear();
+        stay.own_letters.iter_mut().for_each(Outbox::clear);
     }
 
-    fn messages(&mut self, progress: &[HostProgress], horizon_moved: bool) -> Vec<(usize, Bytes)> {
-        let (me, horizon_ns) = (self.view.me, self.view.horizons_ns[self.view.me]);
+    fn messages(&mut self, progress: &[HostProgress], horizon_moved: bool) -> Vec<(Seat, Bytes)> {
+        let (view, horizon_ns) = (self.stay.view.number, self.stay.horizons_ns[&self.stay.me]);
         let missing_calls = self.fleet.unreported.take_news();
-        let has_news = |&member: &usize| {
-            horizon_moved || !progress.is_empty() || !missing_calls.is_empty() || self.bytes_for(member) > 0
+        let has_news = |&seat: &Seat| {
+            horizon_moved || !progress.is_empty() || !missing_calls.is_empty() || self.bytes_for(seat) > 0
         };
-        let peers: Vec<usize> =
-            (0..self.view.horizons_ns.len()).filter(|&member| member != me).filter(has_news).collect();
+        let peers: Vec<Seat> = self.peers().filter(has_news).collect();
         // Copying a letter costs far less than handling one.
         let work = letters_in(peers.iter().map(|&peer| self.bytes_for(peer)).sum()) / 16;
         let mut news_for = |peer| self.shards.iter_mut().map(|shard| shard.post.encoder.news_for(peer)).collect();
-        let tasks: Vec<(usize, Vec<_>)> = peers.iter().map(|&peer| (peer, news_for(peer))).collect();
+        let tasks: Vec<(Seat, Vec<_>)> = peers.iter().map(|&peer| (peer, news_for(peer))).collect();
         let messages = for_each(tasks, work, |(peer, news)| {
-            let lanes =
-                self.shards.iter().map(|shard| shard.post.outboxes[peer].0.each_ref().map(|lane| lane.bytes().into()));
+            let lanes = self.shards.iter().map(|it| it.post.outbox(peer).0.each_ref().map(|lane| lane.bytes().into()));
             let sections = news.into_iter().zip(lanes).map(|(news, lanes)| Section { news, lanes }).collect();
-            (peer, Envelope { horizon_ns, progress, missing_calls: missing_calls.clone(), sections }.close())
+            (peer, Envelope { view, horizon_ns, progress, missing_calls: missing_calls.clone(), sections }.close())
         });
         for shard in &mut self.shards {
-            peers.iter().for_each(|&peer| shard.post.outboxes[peer].clear());
+            peers.iter().for_each(|&peer| shard.post.outbox_mut(peer).clear());
         }
         messages
     }
 
-    /// `i64::MIN` until every member of the view has been heard.
+    /// The one that deadlines run on. `i64::MIN` until every seat has been heard.
     pub fn least_horizon_ns(&self) -> i64 {
-        self.view.horizons_ns.iter().copied().min().unwrap_or(i64::MIN)
+        self.fleet.horizon_ns
     }
 
     /// Accepted here or delivered to here, and not yet sealed or passed on.

@@ -118,6 +118,10 @@ impl Clocks {
         self.clocks.get(&host).map_or(UNKNOWN_UNCERTAINTY_NS, |clock| clock.uncertainty_ns)
     }
 
+    pub(crate) fn is_unsettled(&self, host: Name, now_ns: i64) -> bool {
+        self.clocks.get(&host).is_some_and(|clock| clock.is_unsettled(now_ns))
+    }
+
     pub(crate) fn has_stepped(&self, host: Name) -> bool {
         self.clocks.get(&host).is_some_and(|clock| clock.stepped_ns.is_some())
     }

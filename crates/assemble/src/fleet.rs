@@ -1,8 +1,6 @@
-//! What a member knows of all hosts. Shards only read it, and hand in lessons between passes.
+//! What a seat knows of all hosts. Shards only read it, and hand in lessons between passes.
 
-use std::net::IpAddr;
-
-use reqpath_records::{Endpoint, HostProgress, MILLISECOND_NS, Name, SECOND_NS, Span};
+use reqpath_records::{Endpoint, HostProgress, KnownHost, MILLISECOND_NS, Name, SECOND_NS, Span};
 use rustc_hash::FxHashMap;
 
 use crate::addresses::Addresses;
@@ -16,34 +14,64 @@ use crate::{ClockSample, Clocks, WAIT_NS};
 /// that has not been noticed yet.
 pub(crate) const MARGIN_NS: i64 = 250 * MILLISECOND_NS;
 const FORGET_AFTER_NS: i64 = 3600 * SECOND_NS;
+/// A host that is silent this long is not waited for to tell what is behind an address.
+const GIVEN_UP_AFTER_NS: i64 = 120 * SECOND_NS;
+/// A late agent still ships every quarter of a second.
+const QUIET_NS: i64 = SECOND_NS;
+const LAGGARD_EVERY_NS: i64 = 100 * MILLISECOND_NS;
+const STEP_NS_MAX: i64 = 2 * SECOND_NS;
 const TIDY_EVERY_NS: i64 = 30 * SECOND_NS;
 /// From each shard in each step. Only the first step after a start or a backlog has more.
 const ROUTE_LESSONS_MAX: usize = 4096;
 
 pub(crate) struct Fleet {
     pub now_ns: i64,
-    /// The least of all members' horizons.
+    /// The least of all seats' horizons. It stands still until each has been heard in a new view.
     pub horizon_ns: i64,
+    /// Every seat has been heard in the present view, so all stubs that are sent again have come.
+    pub is_settled: bool,
     /// How far every host that is still heard had reported, when last found.
     pub all_reported_ns: i64,
+    /// The host that has come least far, with how far: of those that report or have yet to, and of those that have
+    /// fallen silent.
+    pub latest: Option<(i64, Name)>,
+    pub longest_silent: Option<(i64, Name)>,
+    /// When those were found. Uptime is the same less any leap of the clocks, which makes no host silent.
+    laggard_found_ns: i64,
+    uptime_ns: i64,
     pub clocks: Clocks,
     pub routes: Routes,
     pub services: Services,
     pub unreported: Unreported,
     addresses: Addresses,
     hosts: FxHashMap<Name, Host>,
+    /// Known since the last look for laggards, each with its first contact.
+    newcomers: Vec<(Name, i64)>,
     tidy_ns: i64,
 }
 
 struct Host {
-    /// On the host's clock, like `watermark_ns`.
+    /// On the host's clock.
     linked_ns: i64,
-    watermark_ns: i64,
     heard_ns: i64,
+    /// The furthest that it has reported in any view, or else its first contact. In cluster time.
+    reached_ns: i64,
+    /// The uptime at its last sign of life.
+    seen_ns: i64,
     /// When it was last heard to have lost data.
     lossy_ns: i64,
-    addresses: Vec<IpAddr>,
     stopped: bool,
+}
+
+impl Host {
+    const UNHEARD: Host = Host {
+        linked_ns: i64::MIN,
+        heard_ns: i64::MIN,
+        reached_ns: i64::MIN,
+        seen_ns: i64::MIN,
+        lossy_ns: i64::MIN,
+        stopped: false,
+    };
 }
 
 #[derive(Default)]
@@ -63,50 +91,70 @@ impl Fleet {
         Fleet {
             now_ns: never,
             horizon_ns: never,
+            is_settled: false,
             all_reported_ns: never,
+            latest: None,
+            longest_silent: None,
+            laggard_found_ns: never,
+            uptime_ns: 0,
             clocks,
             routes,
             services,
             unreported,
             addresses,
             hosts,
+            newcomers: Vec::new(),
             tidy_ns: never,
         }
     }
 
-    /// Progress speaks of fragments, which a new view drops.
+    /// Progress says that stubs have been sent, and in a new view some must be sent again.
     pub fn forget_progress(&mut self) {
-        (self.horizon_ns, self.all_reported_ns) = (i64::MIN, i64::MIN);
+        self.all_reported_ns = i64::MIN;
         for host in self.hosts.values_mut() {
             (host.linked_ns, host.stopped) = (i64::MIN, false);
         }
     }
 
-    pub fn hear(&mut self, progress: HostProgress) {
-        let HostProgress { host: name, linked_ns, watermark_ns, addresses, anchor, lossy_ns, last, .. } = progress;
+    pub fn know(&mut self, KnownHost { name, since_ns, addresses }: KnownHost) {
+        self.addresses.know(name, &addresses);
+        let host = self.hosts.entry(name).or_insert(Host::UNHEARD);
+        host.reached_ns = host.reached_ns.max(since_ns);
+        self.newcomers.push((name, since_ns));
+    }
+
+    pub fn hear(&mut self, progress: &HostProgress) {
+        let &HostProgress { host: name, linked_ns, anchor, lossy_ns, last, .. } = progress;
         if let Some(anchor) = anchor {
             self.clocks.anchor(name, anchor, self.now_ns);
         }
-        let heard_ns = self.now_ns;
-        let lossy_ns = lossy_ns.map(|_| heard_ns).or_else(|| Some(self.hosts.get(&name)?.lossy_ns)).unwrap_or(i64::MIN);
-        let heard = Host { linked_ns, watermark_ns, heard_ns, lossy_ns, addresses: Vec::new(), stopped: last };
-        let before = self.hosts.insert(name, heard);
-        let (since_ns, had) = before.map_or((i64::MIN, Vec::new()), |host| (host.watermark_ns, host.addresses));
-        self.change_addresses(name, &had, &addresses, since_ns);
-        if last {
-            self.change_addresses(name, &addresses, &[], watermark_ns);
-        } else if let Some(host) = self.hosts.get_mut(&name) {
-            host.addresses = addresses;
-        }
+        let host = self.hosts.entry(name).or_insert(Host::UNHEARD);
+        (host.linked_ns, host.heard_ns, host.stopped) = (linked_ns, self.now_ns, last);
+        host.seen_ns = self.uptime_ns;
+        host.lossy_ns = lossy_ns.map_or(host.lossy_ns, |_| self.now_ns);
+        let linked_ns = linked_ns.saturating_sub(anchor.map_or(0, |anchor| anchor.offset_ns));
+        host.reached_ns = host.reached_ns.max(if last { self.now_ns } else { linked_ns.min(self.now_ns) });
     }
 
-    fn change_addresses(&mut self, host: Name, had: &[IpAddr], has: &[IpAddr], host_ns: i64) {
-        if had == has {
+    pub fn find_laggards(&mut self) {
+        let passed_ns = self.now_ns.saturating_sub(self.laggard_found_ns);
+        if passed_ns < LAGGARD_EVERY_NS {
             return;
         }
-        let time_ns = self.clocks.correct(host, host_ns);
-        had.iter().filter(|ip| !has.contains(ip)).for_each(|&ip| self.addresses.lose(host, ip, time_ns));
-        has.iter().filter(|ip| !had.contains(ip)).for_each(|&ip| self.addresses.gain(host, ip, time_ns));
+        (self.laggard_found_ns, self.uptime_ns) = (self.now_ns, self.uptime_ns + passed_ns.min(STEP_NS_MAX));
+        for (name, since_ns) in self.newcomers.drain(..) {
+            // The hosts of a file are known before they begin.
+            let seen_ns = self.uptime_ns.saturating_add(since_ns.saturating_sub(self.now_ns));
+            self.hosts.entry(name).and_modify(|host| host.seen_ns = host.seen_ns.max(seen_ns));
+        }
+        let expected =
+            self.hosts.iter().filter(|(_, it)| !it.stopped && it.seen_ns > self.uptime_ns - GIVEN_UP_AFTER_NS);
+        let (mut least, quiet_ns) = ([None, None], self.horizon_ns.saturating_sub(QUIET_NS));
+        for (&name, host) in expected {
+            let least = &mut least[usize::from((i64::MIN + 1..quiet_ns).contains(&host.heard_ns))];
+            *least = (*least).into_iter().chain([(host.reached_ns, name)]).min();
+        }
+        [self.latest, self.longest_silent] = least;
     }
 
     pub fn learn(&mut self, lessons: &mut Lessons) {
@@ -126,15 +174,20 @@ impl Fleet {
         if self.horizon_ns < self.tidy_ns {
             return;
         }
+        if self.horizon_ns.saturating_sub(self.tidy_ns) > GIVEN_UP_AFTER_NS {
+            self.routes.renew(self.horizon_ns);
+        }
         self.tidy_ns = self.horizon_ns.saturating_add(TIDY_EVERY_NS);
         let stale_ns = self.horizon_ns.saturating_sub(FORGET_AFTER_NS);
-        for (name, host) in self.hosts.extract_if(|_, host| host.heard_ns < stale_ns) {
-            host.addresses.iter().for_each(|&ip| self.addresses.lose(name, ip, host.heard_ns));
-            self.clocks.forget(name);
-        }
-        self.addresses.forget_before(stale_ns);
+        // A newcomer has no sign of life until the next look for laggards.
+        self.hosts
+            .extract_if(|_, host| (i64::MIN + 1..self.uptime_ns - FORGET_AFTER_NS).contains(&host.seen_ns))
+            .for_each(|(name, _)| self.clocks.forget(name));
+        self.addresses.tidy();
         self.services.forget_before(stale_ns);
-        self.routes.tidy(self.horizon_ns);
+        let silent_ns = self.horizon_ns.saturating_sub(WAIT_NS);
+        let is_silent = |name| self.hosts.get(&name).is_some_and(|host| !host.stopped && host.heard_ns < silent_ns);
+        self.routes.tidy(self.horizon_ns, is_silent);
         self.unreported.tidy(self.horizon_ns);
     }
 
@@ -148,7 +201,7 @@ impl Fleet {
         let offset_ns = self.clocks.offset_ns(host, span.start_ns);
         let from_ns = span.start_ns.saturating_sub(offset_ns).saturating_sub(MARGIN_NS);
         let until_ns = span.last_ns().saturating_sub(offset_ns).saturating_add(MARGIN_NS);
-        let owner = self.addresses.owner(span.peer, from_ns, until_ns);
+        let owner = self.addresses.owner(span.peer, from_ns, until_ns, |host| !self.has_stalled(host));
         owner.or_else(|| (span.peer.octets == span.local.octets).then_some(host))
     }
 

@@ -1,12 +1,15 @@
 //! Holds fragments at their home, and moves each to the root of its tree.
 
+mod repair;
+
 use reqpath_records::wire::{Reader, Writer};
 use reqpath_records::{
-    Cause, Fragment, HostProgress, Inference, Kind, Linked, Parentless, REQUEST_NS_MAX, Reason, SECOND_NS,
+    Cause, Fragment, HostProgress, Inference, Kind, Linked, Name, Parentless, REQUEST_NS_MAX, Reason, SECOND_NS,
 };
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use self::repair::Repairs;
 use crate::fleet::Fleet;
 use crate::habits::{Conduct, Habits};
 use crate::hush::Hushes;
@@ -14,7 +17,7 @@ use crate::losses::Losses;
 use crate::mail::{Beyond, Claim, Delivery, Home, Mail, Root, Spot, Standing, Verdict};
 use crate::post::Post;
 use crate::reasons::Gap;
-use crate::shelf::{Answer, Held, Marks, Shelf};
+use crate::shelf::{Answer, Held, Label, Marks, Shelf};
 use crate::tree::PackedTree;
 use crate::warm::warm;
 use crate::wire::{Core, PieceParts, read_delivery, write_details};
@@ -35,16 +38,19 @@ pub(crate) struct Gatherer {
     notes: FxHashMap<u32, Notes>,
     /// The trees whose roots have claimed their callees, and left the shelf.
     trees: Slab<PackedTree>,
-    /// Those on the shelf and in `trees`.
+    /// Those on the shelf that have not been sent, and those in `trees`.
     pub spans: usize,
     pub gathered: Vec<PackedTree>,
     pub habits: Habits,
     pub losses: Losses,
     pub hushes: Hushes,
     sweep_ns: Option<i64>,
+    /// In a cluster, fragments stay until a receipt covers them: by host, their heads' ordinals and serial numbers.
+    pub kept: Option<FxHashMap<Name, Vec<(u64, u32)>>>,
+    repairs: Repairs,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Notes {
     gaps: Vec<Reason>,
     cause: Option<Cause>,
@@ -84,12 +90,14 @@ impl Gatherer {
         // A span ends before it arrives, whatever its clock says.
         let to_cluster_ns = |ns: i64| ns.saturating_sub(offset_ns).min(fleet.now_ns.saturating_add(SECOND_NS));
         let stride = linked.fragments.len() / SAMPLED_FRAGMENTS + 1;
+        let mut kept = self.kept.as_mut().map(|kept| kept.remove(&host).unwrap_or_default());
         for (index, fragment) in linked.fragments.iter().enumerate() {
             linked.fragments.get(index + 2 * FRAGMENTS_AHEAD).into_iter().for_each(warm);
             if let Some(Fragment::Request { calls, .. }) = linked.fragments.get(index + FRAGMENTS_AHEAD) {
                 warm(&calls[..calls.len().min(FRAGMENTS_AHEAD)]);
             }
             let home = self.hold(fragment, offset_ns, post);
+            kept.iter_mut().for_each(|kept| kept.push((fragment.head().ordinal, home.serial)));
             let Fragment::Request { request, calls, .. } = fragment else { continue };
             if has_losses && self.losses.may_have_lost_call(request, calls.len(), &self.habits) {
                 self.note(home, request.end_ns.map(|_| Gap::AgentDropped(host).into()), None);
@@ -100,8 +108,39 @@ impl Gatherer {
                 self.habits.learn(Conduct::of(request, calls));
             }
         }
-        post.unheld_stubs(&linked.unfinished, Standing::Open);
-        post.unheld_stubs(&linked.sealed_calls, Standing::Sealed);
+        self.kept.iter_mut().for_each(|all| all.extend(kept.take().map(|kept| (host, kept))));
+        post.stubs(&linked.unfinished, Standing::Open);
+    }
+
+    /// Lets go of the host's fragments whose spans are in committed traces.
+    pub fn release(&mut self, host: Name, sealed: &[Vec<u64>], place: u32) {
+        let Some(mut kept) = self.kept.as_mut().and_then(|kept| kept.remove(&host)) else { return };
+        let mut words = FxHashMap::<u64, u64>::default();
+        for run in sealed.iter().flat_map(|ordinals| ordinals.chunk_by(|one, next| one / 64 == next / 64)) {
+            *words.entry(run[0] / 64).or_default() |= run.iter().fold(0, |bits, ordinal| bits | 1 << (ordinal % 64));
+        }
+        let is_sealed =
+            |&mut (ordinal, _): &mut _| words.get(&(ordinal / 64)).is_some_and(|it| it >> (ordinal % 64) & 1 == 1);
+        let homes: Vec<Home> = kept.extract_if(.., is_sealed).map(|(_, serial)| Home { place, serial }).collect();
+        for (index, &home) in homes.iter().enumerate() {
+            homes.get(index + 2 * FRAGMENTS_AHEAD).into_iter().for_each(|&later| self.shelf.warm(later, 1));
+            self.let_go(home);
+        }
+        if let Some(all) = self.kept.as_mut().filter(|_| !kept.is_empty()) {
+            all.insert(host, kept);
+        }
+    }
+
+    fn let_go(&mut self, home: Home) {
+        let Some(Held { label, .. }) = self.shelf.get(home) else { return };
+        label.marks |= Marks::GONE;
+        if !label.marks.contains(Marks::SENT) {
+            self.spans -= label.span_count();
+        }
+        if label.marks.contains(Marks::HAS_NOTES) {
+            self.notes.remove(&home.serial);
+        }
+        self.shelf.release(home.serial);
     }
 
     pub fn release_hushed(&mut self, fleet: &Fleet, post: &mut Post) {
@@ -109,9 +148,7 @@ impl Gatherer {
             self.note(home, lacking_host.map(|host| Gap::CallsMissing(host).into()), None);
             let Some(Held { label, .. }) = self.shelf.get(home) else { continue };
             label.unanswered -= 1;
-            if !label.is_unclaimed() {
-                self.advance(home, post);
-            }
+            self.advance(home, post);
         }
     }
 
@@ -174,26 +211,40 @@ impl Gatherer {
 
     fn take_verdict(&mut self, verdict: &Verdict, post: &mut Post) {
         let Some(Held { label, answers, .. }) = self.shelf.get(verdict.to.home) else { return };
-        if let Some(call) = verdict.to.span.checked_sub(1) {
-            answers[call as usize] = Answer { beyond: verdict.beyond.pack(), is_twin: verdict.is_twin.into() };
-            label.unanswered -= 1;
-        } else if label.is_unclaimed() {
-            label.marks |= Marks::ROOT;
-        } else {
-            return;
+        match (verdict.to.span.checked_sub(1), verdict.beyond) {
+            (Some(call), _) if answers[call as usize].has_come() => return,
+            (Some(call), _) => {
+                answers[call as usize] = Answer::of(verdict);
+                label.unanswered -= 1;
+            }
+            (None, _) if !label.is_unclaimed() => return,
+            (None, Beyond::Partner(caller)) => {
+                (label.marks, label.caller) = (label.marks | Marks::HAS_CALLER, [caller.place, 0]);
+                return;
+            }
+            (None, _) => label.marks = label.marks.difference(Marks::HAS_CALLER) | Marks::ROOT,
         }
-        let can_leave = label.unanswered == 0 && !label.is_unclaimed();
-        self.note(verdict.to.home, verdict.gap, verdict.cause.filter(|_| verdict.to.span == 0));
+        let (can_leave, is_root) = (label.is_ready_to_leave(), verdict.to.span == 0);
+        self.note(verdict.to.home, verdict.gap, verdict.cause.filter(|_| is_root));
+        self.note(verdict.to.home, verdict.gap.filter(|_| is_root).and_then(Gap::lacking_caller), None);
         if can_leave {
             self.advance(verdict.to.home, post);
         }
     }
 
-    fn take_claim(&mut self, Claim { fragment: home, root, is_twin }: Claim, post: &mut Post) {
+    fn take_claim(&mut self, Claim { fragment: home, caller, round, root, is_twin }: Claim, post: &mut Post) {
+        let by = [caller.place, caller.serial];
+        let is_renewed = |label: &Label| {
+            label.marks.contains(Marks::CLAIMED) && by == { label.caller } && round != label.callers_round
+        };
         match self.shelf.get(home) {
-            Some(Held { label, .. }) if label.is_unclaimed() => {
-                label.root = [root.place, root.slot];
-                label.marks |= if is_twin { Marks::CLAIMED | Marks::TWIN } else { Marks::CLAIMED };
+            Some(Held { label, .. }) if label.is_unclaimed() || is_renewed(label) => {
+                (label.root, label.caller, label.callers_round) = ([root.place, root.slot], by, round);
+                label.marks |= Marks::CLAIMED | Marks::HAS_CALLER;
+                label.marks.set(Marks::TWIN, is_twin);
+                if label.marks.contains(Marks::SENT) {
+                    self.unsend(home, post);
+                }
                 self.advance(home, post);
             }
             _ => {
@@ -204,7 +255,7 @@ impl Gatherer {
     }
 
     fn take_delivery(&mut self, slot: u32, delivery: &Delivery) {
-        let Some(tree) = self.trees.get_mut(slot as usize) else { return };
+        let Some(tree) = self.trees.get_mut(slot as usize).filter(|tree| !tree.is_abandoned) else { return };
         tree.add(delivery);
         self.spans += delivery.span_count;
         if tree.is_whole() {
@@ -216,21 +267,21 @@ impl Gatherer {
 
     /// Claims a fragment's callees and sends it on its way, once it has a role and all its verdicts.
     fn advance(&mut self, home: Home, post: &mut Post) {
-        let Some(Held { label, answers, spans }) = self.shelf.get(home).filter(|held| held.label.unanswered == 0)
+        let Some(Held { label, answers, spans }) = self.shelf.get(home).filter(|held| held.label.is_ready_to_leave())
         else {
             return;
         };
-        let (marks, [place, slot]) = (label.marks, label.root);
-        label.marks |= Marks::GONE;
-        let notes = marks.contains(Marks::HAS_NOTES).then(|| self.notes.remove(&home.serial)).flatten();
+        let (marks, [place, slot], round) = (label.marks, label.root, label.round);
+        label.marks |= Marks::SENT;
+        let notes = marks.contains(Marks::HAS_NOTES).then(|| self.notes.get(&home.serial).cloned()).flatten();
         let Notes { gaps, cause } = notes.unwrap_or_default();
         let root = match marks.contains(Marks::ROOT) {
-            true => Root { place: post.place, slot: self.trees.insert(PackedTree::new(home, cause)) as u32 },
+            true => Root { place: post.place, slot: self.trees.insert(PackedTree::new(home, round, cause)) as u32 },
             false => Root { place, slot },
         };
         for answer in &*answers {
-            if let Beyond::Callee(fragment) = Beyond::unpack(answer.beyond) {
-                post.claim(Claim { fragment, root, is_twin: answer.is_twin != 0 });
+            if let Some(fragment) = answer.callee() {
+                post.claim(Claim { fragment, caller: home, round, root, is_twin: answer.is_twin() });
             }
         }
         let spans = &spans[usize::from(label.shared_bytes) * usize::from(marks.contains(Marks::TWIN))..];
@@ -245,7 +296,9 @@ impl Gatherer {
         } else {
             post.deliver(root, &piece);
         }
-        self.shelf.release(home.serial);
+        if self.kept.is_none() {
+            self.let_go(home);
+        }
     }
 
     /// Makes roots of fragments that nothing will claim.
@@ -254,10 +307,11 @@ impl Gatherer {
             return;
         }
         self.sweep_ns = Some(horizon_ns.saturating_add(SWEEP_EVERY_NS));
+        self.forget_abandoned(horizon_ns);
         for serial in self.shelf.sweep(horizon_ns, UNCLAIMED_NS_MAX) {
             let home = Home { place: post.place, serial };
             if let Some(held) = self.shelf.get(home).filter(|held| held.label.is_unclaimed()) {
-                held.label.marks |= Marks::ROOT;
+                held.label.marks = held.label.marks.difference(Marks::HAS_CALLER) | Marks::ROOT;
                 self.note(home, Some(Gap::NeverClaimed.into()), None);
                 self.advance(home, post);
             }

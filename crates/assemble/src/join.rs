@@ -10,7 +10,7 @@ use self::search::{Search, search};
 use self::table::{Slot, Table};
 use crate::absence::{Absence, LoneSpan, RECHECK_NS};
 use crate::fleet::{Fleet, Lessons};
-use crate::mail::{Beyond, SeqHash, Stub, Verdict};
+use crate::mail::{Beyond, SeqHash, Stub, Verdict, seat_at};
 use crate::pairing::{Pair, route_lesson};
 use crate::post::Post;
 use crate::reasons::Gap;
@@ -85,15 +85,31 @@ impl Joining<'_> {
         }
     }
 
-    /// Keeps a call of an earlier view as if it had been answered in this one.
+    /// Keeps a span that has had its verdict, so that its partner can still name it.
     pub fn take_sealed(&mut self, stub: &Stub) {
         let table = &mut self.joiner.table;
         let sharing: Vec<Slot> = table.with_seq(stub.span.seq).map(|(slot, _)| slot).collect();
-        if sharing.len() < STUBS_PER_SEQ_MAX {
+        let is_known = sharing.iter().any(|&other| identity(&table[other].stub.span) == identity(&stub.span));
+        if sharing.len() < STUBS_PER_SEQ_MAX && !is_known {
             sharing.iter().for_each(|&other| table[other].has_company = true);
             let slot = table.insert(stub, self.fleet.now_ns.saturating_add(GAP_KEPT_NS), !sharing.is_empty());
             table[slot].answered = true;
             self.joiner.to_examine.push(slot);
+        }
+    }
+
+    /// Drops the stubs that will be sent again: those of sectors that moved after that view, and those from lost seats.
+    pub fn repair(&mut self, since_view: u64) {
+        let table = &mut self.joiner.table;
+        for slot in table.slots() {
+            let waiting = &mut table[slot];
+            let is_lost = waiting.stub.spot.is_some_and(|spot| self.post.is_lost(spot.home.place));
+            if self.post.has_moved(&waiting.stub.span, since_view) || is_lost && !waiting.answered {
+                self.joiner.to_examine.extend(waiting.partner);
+                table.remove(slot);
+            } else if is_lost {
+                waiting.stub.spot = None;
+            }
         }
     }
 
@@ -114,10 +130,11 @@ impl Joining<'_> {
 
     /// Returns the stub's slot, unless it could be dealt with at once.
     fn take(&mut self, stub: &Stub) -> Option<Slot> {
-        let identity = |span: &Span| (span.instance, span.kind, span.start_ns, span.local.port, span.peer.port);
         let (mut sharing, mut last, mut announced) = (0, None, None);
         for (slot, other) in self.joiner.table.with_seq(stub.span.seq) {
-            if other.is_open() && identity(&other.stub.span) == identity(&stub.span) {
+            if other.stub.spot.is_none_or(|spot| stub.spot == Some(spot))
+                && identity(&other.stub.span) == identity(&stub.span)
+            {
                 announced = Some(slot);
             }
             (sharing, last) = (sharing + 1, Some(slot));
@@ -125,7 +142,7 @@ impl Joining<'_> {
         if let Some(slot) = announced {
             let deadline_ns = self.deadline_ns(stub);
             let waiting = &mut self.joiner.table[slot];
-            (waiting.stub, waiting.deadline_ns) = (*stub, deadline_ns);
+            (waiting.stub, waiting.deadline_ns, waiting.answered) = (*stub, deadline_ns, false);
             return Some(slot);
         }
         match last {
@@ -258,7 +275,17 @@ impl Joining<'_> {
         match (client.stub.spot, server.stub.spot) {
             (Some(to), Some(callee)) if fits && !client.answered && !server.answered => {
                 let is_twin = pair.client_end_agrees() && pair.client.method == pair.server.method;
-                self.post.verdict(Verdict { to, beyond: Beyond::Callee(callee.home), is_twin, gap: None, cause: None });
+                let (gap, cause) = (None, None);
+                self.post.verdict(Verdict { to, beyond: Beyond::Partner(callee.home), is_twin, gap, cause });
+                if seat_at(to.home.place) != seat_at(callee.home.place) {
+                    self.post.verdict(Verdict {
+                        to: callee,
+                        beyond: Beyond::Partner(to.home),
+                        is_twin: false,
+                        gap,
+                        cause,
+                    });
+                }
             }
             _ => {
                 let gap = fits.then(|| Gap::SealedApart.into());
@@ -277,7 +304,15 @@ impl Joining<'_> {
             lessons.services.push([pair.client, pair.server].map(|span| span.instance.service()));
             lessons.clocks.extend(ClockSample::of(pair.client, pair.server));
         }
+        // The callee needs its cause once more if its seat is lost before it is committed.
+        let given_up = (!fits && pair.client.went_unanswered()).then_some(Stub { spot: None, ..*client.stub });
         self.joiner.table.remove(other);
+        if let Some(call) = given_up.filter(|_| self.post.view.number > 0 && self.joiner.stubs() < STUBS_KEPT_MAX) {
+            let deadline_ns = self.fleet.horizon_ns.saturating_add(WAIT_NS);
+            let slot = self.joiner.table.insert(&call, deadline_ns, true);
+            self.joiner.table[slot].answered = true;
+            self.sleep(slot);
+        }
     }
 
     fn let_go(&mut self, slot: Slot, absence: Absence, cause: Option<Cause>) {
@@ -313,6 +348,11 @@ impl Joining<'_> {
         let deadline_ns = self.joiner.table[slot].deadline_ns;
         self.joiner.table.alarms.set(slot, deadline_ns.max(self.fleet.horizon_ns));
     }
+}
+
+/// What tells a span from the others with its sequence number.
+fn identity(span: &Span) -> impl PartialEq + use<> {
+    (span.instance, span.kind, span.start_ns, span.local.port, span.peer.port)
 }
 
 fn cause_of(call: &Span) -> Cause {

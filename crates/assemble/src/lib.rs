@@ -5,6 +5,9 @@
 //! where the callee's fragment lives, or why the other side will not come (`absence`). A fragment that has no caller
 //! is a root. It *claims* its callees, each of which moves to the root and claims its own (`gather`), so a fragment
 //! crosses the network once. The root's home then corrects the clocks and seals the tree (`seal`).
+//!
+//! In a cluster a fragment stays at its home until its trace is committed, so that the loss of a seat undoes only what
+//! touched that seat (`gather::repair`).
 
 mod absence;
 mod addresses;
@@ -21,6 +24,7 @@ mod mail;
 mod pairing;
 mod placement;
 mod post;
+mod proof;
 mod reasons;
 mod routes;
 mod seal;
@@ -38,6 +42,7 @@ pub use assembler::{Assembler, Step};
 pub use clock_tree::ClockSample;
 pub use clocks::{ClockReport, Clocks};
 pub use reasons::explain_reason;
+pub use tree::Origin;
 pub use wire::MalformedMessage;
 
 /// How long after a fragment's end, in horizon time, the other sides of its spans are waited for. It covers an agent

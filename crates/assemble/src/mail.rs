@@ -1,21 +1,25 @@
 //! What shards send to each other.
 
-use reqpath_records::{Cause, Reason, Span};
+use reqpath_records::{Cause, Reason, SECTORS, Seat, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A member's letters are sorted into lanes by their sender, who does not know how many shards the recipient has.
-/// Lane `n` is read by shard `n % shards`, so a member has no use for more shards than this.
+/// A seat's letters are sorted into lanes by their sender, who does not know how many shards the recipient has.
+/// Lane `n` is read by shard `n % shards`, so a seat has no use for more shards than this.
 pub(crate) const LANES: usize = 16;
 /// Letters are decoded, warmed and handled this many at a time, so that they stay in the nearest cache.
 const MAIL_LETTERS: usize = 96;
 
-/// A member and one of its shards, as one number.
-pub(crate) fn place(member: usize, shard: usize) -> u32 {
-    (member * LANES + shard) as u32
+/// A seat and one of its shards, as one number.
+pub(crate) fn place(seat: Seat, shard: usize) -> u32 {
+    u32::from(seat.0) * LANES as u32 + shard as u32
 }
 
-pub(crate) fn member_and_shard(place: u32) -> (usize, usize) {
-    (place as usize / LANES, place as usize % LANES)
+pub(crate) fn seat_at(place: u32) -> Seat {
+    Seat((place / LANES as u32) as u16)
+}
+
+pub(crate) fn shard_at(place: u32) -> usize {
+    place as usize % LANES
 }
 
 /// Where a fragment is held.
@@ -64,11 +68,12 @@ pub(crate) enum Standing {
     Held(Spot, i64),
     /// In no fragment yet.
     Open,
-    /// In a trace of an earlier view.
+    /// It has had its verdict, from the seat that joined its sector before.
     Sealed,
 }
 
-/// Each call gets exactly one. A request gets one only if it is a root.
+/// The first that a span gets counts. A request is told that it is a root, or else where its caller is, unless that
+/// is on its own seat.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Verdict {
     pub to: Spot,
@@ -82,7 +87,8 @@ pub(crate) struct Verdict {
 /// What lies on the other side of a span's call.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Beyond {
-    Callee(Home),
+    /// Of a request's caller, only the place is given.
+    Partner(Home),
     /// A peer with no agent.
     Unobserved,
     /// Nothing that belongs in this trace.
@@ -91,17 +97,17 @@ pub(crate) enum Beyond {
 
 const NOTHING: u32 = 0;
 const UNOBSERVED: u32 = 1;
-/// Added to a callee's place.
-pub(crate) const CALLEE: u32 = 2;
+/// Added to a partner's place.
+pub(crate) const PARTNER: u32 = 2;
 
 impl Beyond {
-    /// A small code, and a callee's serial number.
+    /// A small code, and a partner's serial number.
     #[inline]
     pub fn pack(self) -> [u32; 2] {
         match self {
             Beyond::Nothing => [NOTHING, 0],
             Beyond::Unobserved => [UNOBSERVED, 0],
-            Beyond::Callee(home) => [CALLEE + home.place, home.serial],
+            Beyond::Partner(home) => [PARTNER + home.place, home.serial],
         }
     }
 
@@ -110,12 +116,12 @@ impl Beyond {
         match code {
             NOTHING => Beyond::Nothing,
             UNOBSERVED => Beyond::Unobserved,
-            code => Beyond::Callee(Home { place: code - CALLEE, serial }),
+            code => Beyond::Partner(Home { place: code - PARTNER, serial }),
         }
     }
 
-    pub fn callee(self) -> Option<Home> {
-        if let Beyond::Callee(home) = self { Some(home) } else { None }
+    pub fn partner(self) -> Option<Home> {
+        if let Beyond::Partner(home) = self { Some(home) } else { None }
     }
 }
 
@@ -123,7 +129,7 @@ impl Beyond {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Root {
     pub place: u32,
-    /// Used again once all the tree's claims have been answered.
+    /// Used again once all the tree's claims have been answered, or long after it was abandoned.
     pub slot: u32,
 }
 
@@ -131,6 +137,9 @@ pub(crate) struct Root {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Claim {
     pub fragment: Home,
+    /// Only the fragment that claimed it before may claim it again, and only when that is sent again itself.
+    pub caller: Home,
+    pub round: u8,
     pub root: Root,
     pub is_twin: bool,
 }
@@ -148,7 +157,7 @@ pub(crate) struct Delivery<'a> {
 #[derive(Default)]
 pub(crate) struct Mail<'a> {
     pub stubs: Vec<Stub>,
-    /// Calls that an earlier view sealed. They have no spot, and get no verdict.
+    /// Those that have had their verdicts. They have no spot.
     pub sealed_calls: Vec<Stub>,
     pub verdicts: Vec<Verdict>,
     pub claims: Vec<Claim>,
@@ -171,7 +180,7 @@ impl Mail<'_> {
     }
 }
 
-/// Spreads sequence numbers evenly, however regular they are. Separate bits choose the member, the lane and the sample.
+/// Spreads sequence numbers evenly, however regular they are. Separate bits choose the sector, the lane and the sample.
 #[derive(Clone, Copy)]
 pub(crate) struct SeqHash(u64);
 
@@ -181,8 +190,8 @@ impl SeqHash {
         SeqHash((mixed ^ (mixed >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93))
     }
 
-    pub fn member(self, members: usize) -> usize {
-        self.pick(48, members)
+    pub fn sector(self) -> usize {
+        self.pick(48, SECTORS)
     }
 
     pub fn lane(self) -> usize {

@@ -1,16 +1,18 @@
-//! A shard's outgoing mail, encoded and sorted by member and lane.
+//! A shard's outgoing mail, encoded and sorted by seat and lane.
 
-use reqpath_records::Span;
+use std::sync::Arc;
+
 use reqpath_records::wire::Writer;
+use reqpath_records::{Seat, Span, View};
 
-use crate::mail::{Claim, LANES, Root, SeqHash, Spot, Standing, Verdict, member_and_shard};
+use crate::mail::{Claim, LANES, Root, SeqHash, Spot, Standing, Verdict, seat_at, shard_at};
 use crate::wire::letters::Lane;
 use crate::wire::{Core, Encoder, PieceParts};
 
 /// What a backlog made a lane grow beyond this is given back.
 const LANE_BYTES_KEPT: usize = 64 << 10;
 
-/// One shard's letters to one member.
+/// One shard's letters to one seat.
 #[derive(Default)]
 pub(crate) struct Outbox(pub [Lane; LANES]);
 
@@ -26,14 +28,48 @@ impl Outbox {
 
 pub(crate) struct Post {
     pub place: u32,
-    /// By member, its own included.
-    pub outboxes: Vec<Outbox>,
+    pub view: Arc<View>,
+    /// By seat, its own included.
+    outboxes: Vec<Outbox>,
+    /// For letters to seats that are lost.
+    void: Lane,
     pub encoder: Encoder,
+    /// The stubs and fragments that it has sent again, since this was last taken.
+    pub resent: u64,
 }
 
 impl Post {
-    pub fn new(place: u32, members: usize) -> Self {
-        Post { place, outboxes: (0..members).map(|_| Outbox::default()).collect(), encoder: Encoder::new(members) }
+    pub fn new(place: u32, view: Arc<View>) -> Self {
+        let (outboxes, void, encoder) = Default::default();
+        let mut post = Post { place, view: view.clone(), outboxes, void, encoder, resent: 0 };
+        post.enter_view(view);
+        post
+    }
+
+    /// The outboxes must have been emptied.
+    pub fn enter_view(&mut self, view: Arc<View>) {
+        let seats = view.seats.iter().last().map_or(0, |seat| usize::from(seat.0) + 1);
+        self.outboxes.resize_with(seats, Outbox::default);
+        self.encoder.keep_only(&view.seats);
+        self.view = view;
+    }
+
+    pub fn outbox(&self, seat: Seat) -> &Outbox {
+        &self.outboxes[usize::from(seat.0)]
+    }
+
+    pub fn outbox_mut(&mut self, seat: Seat) -> &mut Outbox {
+        &mut self.outboxes[usize::from(seat.0)]
+    }
+
+    #[inline]
+    pub fn is_lost(&self, place: u32) -> bool {
+        !self.view.seats.contains(seat_at(place))
+    }
+
+    /// Whether the span's sector has changed hands after that view.
+    pub fn has_moved(&self, span: &Span, since_view: u64) -> bool {
+        self.view.joins_since[SeqHash::of(span.seq).sector()] > since_view
     }
 
     #[inline]
@@ -41,7 +77,8 @@ impl Post {
         self.lane_to_join(core.span).stub(core, Standing::Held(spot, fragment_end_ns));
     }
 
-    pub fn unheld_stubs(&mut self, spans: &[Span], standing: Standing) {
+    /// For a span whose core is not at hand.
+    pub fn stubs<'a>(&mut self, spans: impl IntoIterator<Item = &'a Span>, standing: Standing) {
         let mut core = Writer::default();
         for span in spans {
             core.0.clear();
@@ -65,13 +102,18 @@ impl Post {
         self.lane_to(root.place).delivery(root.slot, piece);
     }
 
+    #[inline]
     fn lane_to_join(&mut self, span: &Span) -> &mut Lane {
-        let (hash, members) = (SeqHash::of(span.seq), self.outboxes.len());
-        &mut self.outboxes[hash.member(members)].0[hash.lane()]
+        let hash = SeqHash::of(span.seq);
+        &mut self.outbox_mut(self.view.joiners[hash.sector()]).0[hash.lane()]
     }
 
+    #[inline]
     fn lane_to(&mut self, place: u32) -> &mut Lane {
-        let (member, shard) = member_and_shard(place);
-        &mut self.outboxes[member].0[shard]
+        if self.is_lost(place) {
+            self.void.clear(0);
+            return &mut self.void;
+        }
+        &mut self.outbox_mut(seat_at(place)).0[shard_at(place)]
     }
 }

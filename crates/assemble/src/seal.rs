@@ -19,7 +19,7 @@ pub(crate) fn seal(packed: &PackedTree, glossaries: &Glossaries, fleet: &Fleet, 
     let (split_off, reasons, moves) = Default::default();
     let mut layout =
         Layout { fleet, tree: packed.open(glossaries, &fleet.clocks), split_off, spans, reasons, moves, open };
-    layout.descend(Beyond::Callee(packed.root), None);
+    layout.descend(Beyond::Partner(packed.root), None);
     layout.lay_out();
     sealed.push(layout.finish(packed.cause, tag));
     while let Some(SplitOff { head, beyond, rest, cause }) = layout.split_off.pop() {
@@ -65,7 +65,7 @@ impl<'a> Layout<'a> {
     fn lay_out(&mut self) {
         while let Some(fragment) = self.open.last_mut() {
             let head = fragment.head;
-            if let Beyond::Callee(_) = fragment.beyond_head {
+            if let Beyond::Partner(_) = fragment.beyond_head {
                 let beyond = std::mem::replace(&mut fragment.beyond_head, Beyond::Nothing);
                 self.descend(beyond, Some(head));
             } else if fragment.calls.is_empty() {
@@ -87,7 +87,7 @@ impl<'a> Layout<'a> {
 
     #[inline(always)]
     fn descend(&mut self, beyond: Beyond, call: Option<usize>) {
-        let Some(mut piece) = beyond.callee().and_then(|home| self.tree.take(home)) else { return };
+        let Some(mut piece) = beyond.partner().and_then(|home| self.tree.take(home)) else { return };
         if piece.is_empty() {
             return self.reasons.append(&mut piece.gaps);
         }
@@ -115,7 +115,7 @@ impl<'a> Layout<'a> {
         if !calls.gaps.is_empty() {
             self.reasons.append(&mut calls.gaps);
         }
-        if !calls.is_empty() || beyond_head.callee().is_some() {
+        if !calls.is_empty() || beyond_head.partner().is_some() {
             self.open.push(OpenFragment { calls, head, placement, beyond_head });
         }
     }

@@ -1,8 +1,11 @@
-//! One thread's share of a member's work.
+//! One thread's share of a seat's work.
+
+use std::sync::Arc;
 
 use reqpath_blame::Walker;
-use reqpath_records::Trace;
+use reqpath_records::{Trace, View};
 
+use crate::Origin;
 use crate::fleet::Fleet;
 use crate::gather::Gatherer;
 use crate::join::{Joiner, Joining};
@@ -19,6 +22,7 @@ pub(crate) struct Shard {
     pub gatherer: Gatherer,
     pub post: Post,
     pub sealed: Vec<Trace>,
+    pub origins: Vec<Origin>,
     walker: Walker,
 }
 
@@ -33,8 +37,24 @@ impl Shard {
             gatherer: Gatherer::default(),
             post,
             sealed: Vec::new(),
+            origins: Vec::new(),
             walker: Walker::default(),
         }
+    }
+
+    /// For a new seat. Only what it has learned stays.
+    pub fn start_afresh(&mut self, post: Post) {
+        let old = std::mem::replace(self, Shard::new(post));
+        (self.gatherer.habits, self.gatherer.losses, self.walker) =
+            (old.gatherer.habits, old.gatherer.losses, old.walker);
+        self.gatherer.kept = Some(Default::default());
+    }
+
+    pub fn enter_view(&mut self, view: Arc<View>, since_view: u64, glossaries: &Glossaries, fleet: &Fleet) {
+        let Shard { joiner, gatherer, post, .. } = self;
+        post.enter_view(view);
+        Joining { joiner, fleet, post }.repair(since_view);
+        gatherer.repair(since_view, glossaries.at(post.place), fleet, post);
     }
 
     /// In letters and alarms.
@@ -44,9 +64,12 @@ impl Shard {
 
     pub fn pass(&mut self, parcels: Vec<Parcel>, fleet: &Fleet, glossaries: &Glossaries, tag: u16) {
         self.joiner.expect(self.work(&parcels, fleet));
-        let place = self.post.place;
-        let Shard { joiner, gatherer, post, sealed, walker } = self;
-        let mut read = |mail: &mut Mail, is_last: bool| {
+        let (place, present_view) = (self.post.place, self.post.view.number);
+        let Shard { joiner, gatherer, post, sealed, origins, walker } = self;
+        let mut read = |mail: &mut Mail, view: u64, is_last: bool| {
+            if view < present_view {
+                gatherer.mend(mail, view, glossaries.at(place), fleet, post);
+            }
             joiner.warm_buckets(&mail.stubs);
             gatherer.warm(mail);
             joiner.warm_partners(&mail.stubs);
@@ -63,19 +86,25 @@ impl Shard {
             for tree in gatherer.gathered.drain(..) {
                 let first = sealed.len();
                 seal(&tree, glossaries, fleet, tag, sealed);
+                if gatherer.kept.is_some() {
+                    origins.extend(std::iter::repeat_n(tree.origin(), sealed.len() - first));
+                }
                 sealed[first..].iter_mut().for_each(|trace| trace.first_failure = walker.first_failure(&trace.spans));
             }
             mail.clear();
         };
-        let mut mail = Mail::default();
+        let (mut mail, mut view) = (Mail::default(), present_view);
         for mut parcel in parcels {
+            if parcel.view != view {
+                read(&mut mail, std::mem::replace(&mut view, parcel.view), false);
+            }
             while parcel.unread_bytes() > 0 {
                 parcel.read(place, &mut mail).expect("their message's checksum was right");
                 if mail.is_full() {
-                    read(&mut mail, false);
+                    read(&mut mail, view, false);
                 }
             }
         }
-        read(&mut mail, true);
+        read(&mut mail, view, true);
     }
 }

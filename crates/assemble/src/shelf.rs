@@ -6,7 +6,7 @@
 use bytemuck::{Pod, Zeroable};
 use reqpath_records::wire::Writer;
 
-use crate::mail::Home;
+use crate::mail::{Beyond, Home, Verdict};
 use crate::warm::{warm_from, warm_room};
 
 const BLOCK_BYTES: usize = 4 << 10;
@@ -44,6 +44,11 @@ pub(crate) struct Label {
     pub unanswered: u32,
     /// The place and slot of the root that claimed it.
     pub root: [u32; 2],
+    /// The place of its caller, and once that has claimed it, the serial number.
+    pub caller: [u32; 2],
+    /// How many times it has been sent before, and the same of its caller when that last claimed it.
+    pub round: u8,
+    pub callers_round: u8,
     /// How many of the spans' first bytes say what a twin caller knows too.
     pub shared_bytes: u8,
     pub marks: Marks,
@@ -62,6 +67,9 @@ bitflags::bitflags! {
         const CLAIMED = 1 << 3;
         const TWIN = 1 << 4;
         const GONE = 1 << 5;
+        /// It has left for its root, and is kept in case that tree is never committed.
+        const SENT = 1 << 6;
+        const HAS_CALLER = 1 << 7;
     }
 }
 
@@ -70,7 +78,28 @@ bitflags::bitflags! {
 #[repr(C, packed)]
 pub(crate) struct Answer {
     pub beyond: [u32; 2],
-    pub is_twin: u8,
+    /// Zero until the verdict has come.
+    state: u8,
+}
+
+impl Answer {
+    pub const NONE: Answer = Answer { beyond: [0; 2], state: 0 };
+
+    pub fn of(verdict: &Verdict) -> Self {
+        Answer { beyond: verdict.beyond.pack(), state: 1 + u8::from(verdict.is_twin) }
+    }
+
+    pub fn has_come(&self) -> bool {
+        self.state != 0
+    }
+
+    pub fn is_twin(&self) -> bool {
+        self.state == 2
+    }
+
+    pub fn callee(&self) -> Option<Home> {
+        Beyond::unpack(self.beyond).partner()
+    }
 }
 
 pub(crate) struct Held<'a> {
@@ -80,8 +109,21 @@ pub(crate) struct Held<'a> {
 }
 
 impl Label {
+    /// Of a fragment that waits for its caller to claim it again.
+    pub const NO_ROOT: [u32; 2] = [u32::MAX; 2];
+
+    pub fn is_ready_to_leave(&self) -> bool {
+        let knows_where =
+            self.marks.contains(Marks::ROOT) || self.marks.contains(Marks::CLAIMED) && { self.root } != Self::NO_ROOT;
+        self.unanswered == 0 && knows_where && !self.marks.contains(Marks::SENT)
+    }
+
     pub fn is_unclaimed(&self) -> bool {
         !self.marks.intersects(Marks::ROOT | Marks::CLAIMED)
+    }
+
+    pub fn span_count(&self) -> usize {
+        usize::from(self.marks.contains(Marks::HAS_REQUEST)) + self.calls as usize
     }
 
     fn answer_bytes(&self) -> usize {
@@ -116,7 +158,17 @@ impl Shelf {
         bytes.0.resize(spans_start, 0);
         let shared_bytes = write(bytes);
         let (calls, span_bytes) = (calls as u32, (bytes.0.len() - spans_start) as u32);
-        let label = Label { calls, span_bytes, unanswered: calls, root: [0; 2], shared_bytes, marks };
+        let label = Label {
+            calls,
+            span_bytes,
+            unanswered: calls,
+            root: [0; 2],
+            caller: [0; 2],
+            round: 0,
+            callers_round: 0,
+            shared_bytes,
+            marks,
+        };
         bytes.0[start..][..size_of::<Label>()].copy_from_slice(bytemuck::bytes_of(&label));
         bytes.fixed(0, start + label.total_bytes() - bytes.0.len());
         warm_room(&bytes.0);

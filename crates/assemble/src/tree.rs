@@ -3,18 +3,31 @@
 use std::hint::black_box;
 
 use bytes::Buf;
-use reqpath_records::Cause;
+use reqpath_records::{Cause, Seats};
 use rustc_hash::FxHashMap;
 
 use crate::Clocks;
-use crate::mail::{Delivery, Home};
+use crate::mail::{Delivery, Home, seat_at};
 use crate::warm::{warm, warm_from, warm_room};
-use crate::wire::{Glossaries, Piece, Site};
+use crate::wire::{Glossaries, Piece, Site, partners_in};
 
 const TREE_BYTES_TYPICAL: usize = 2 << 10;
 
+/// Where a sealed trace came from. It may be committed only while none of its sources is lost.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Origin {
+    pub(crate) root: Home,
+    /// Which of its root's trees it was.
+    pub(crate) round: u8,
+    /// The seats that linked its spans.
+    pub sources: Seats,
+}
+
 pub(crate) struct PackedTree {
     pub root: Home,
+    pub round: u8,
+    /// It keeps its slot while fragments may still be sent to it, and takes none of them.
+    pub is_abandoned: bool,
     pub cause: Option<Cause>,
     pub spans: usize,
     /// Each after its home and its length. The root's is first, and the rest are in any order.
@@ -32,8 +45,34 @@ pub(crate) struct Tree<'a> {
 }
 
 impl PackedTree {
-    pub fn new(root: Home, cause: Option<Cause>) -> Self {
-        PackedTree { root, cause, spans: 0, pieces: Vec::new(), awaited: root.fingerprint() }
+    pub fn new(root: Home, round: u8, cause: Option<Cause>) -> Self {
+        let awaited = root.fingerprint();
+        PackedTree { root, round, is_abandoned: false, cause, spans: 0, pieces: Vec::new(), awaited }
+    }
+
+    pub fn abandon(&mut self) {
+        (self.is_abandoned, self.spans, self.pieces) = (true, 0, Vec::new());
+    }
+
+    pub fn origin(&self) -> Origin {
+        let sources = self.pieces().map(|(home, ..)| seat_at((home >> 32) as u32)).collect();
+        Origin { root: self.root, round: self.round, sources }
+    }
+
+    /// Every piece but the root's was claimed by another, so this covers those that have come and those that have not.
+    pub fn claims_any(&self, is_lost: impl Fn(Home) -> bool) -> bool {
+        let callees = |(_, piece, _)| partners_in(piece).expect("its message's checksum was right");
+        self.pieces().flat_map(callees).any(is_lost)
+    }
+
+    /// Each piece's home, its bytes, and those together with all that follow.
+    fn pieces(&self) -> impl Iterator<Item = (u64, &[u8], &[u8])> {
+        let mut rest = &self.pieces[..];
+        std::iter::from_fn(move || {
+            let (home, length) = (rest.try_get_u64_le().ok()?, rest.get_u32_le() as usize);
+            let all = rest;
+            Some((home, rest.split_off(..length)?, all))
+        })
     }
 
     /// Where the next piece will go.
@@ -65,18 +104,15 @@ impl PackedTree {
     pub fn open<'a>(&'a self, glossaries: &'a Glossaries, clocks: &Clocks) -> Tree<'a> {
         let capacity = self.spans / 2 + 2;
         let mut by_home = FxHashMap::with_capacity_and_hasher(capacity, Default::default());
-        let (mut pieces, mut sites, mut rest) =
-            (Vec::with_capacity(capacity), Vec::<&Site>::with_capacity(capacity), &self.pieces[..]);
-        while !rest.is_empty() {
-            let (home, length) = (rest.get_u64_le(), rest.get_u32_le() as usize);
+        let (mut pieces, mut sites) = (Vec::with_capacity(capacity), Vec::<&Site>::with_capacity(capacity));
+        for (home, _, onward) in self.pieces() {
             let piece =
-                Piece::open(rest, glossaries.at((home >> 32) as u32)).expect("its message's checksum was right");
+                Piece::open(onward, glossaries.at((home >> 32) as u32)).expect("its message's checksum was right");
             // The site of its calls was mostly numbered next.
             sites.extend(piece.head_site().inspect(|&site| warm_from(site, 2 * size_of_val(site))));
             // A root in a cycle also answers a claim on itself, with an empty piece, which comes second.
             by_home.entry(home).or_insert(pieces.len());
             pieces.push(Some(piece));
-            rest.advance(length);
         }
         black_box(sites.iter().fold(0, |all, site| all ^ site.instance.host().stable_hash()));
         sites.iter().for_each(|site| clocks.warm(site.instance.host()));

@@ -1,4 +1,4 @@
-//! Messages between members, and the encoding in which fragments are held.
+//! Messages between seats, and the encoding in which fragments are held.
 //!
 //! Between machines a byte costs more CPU than the arithmetic that saves it, so what is sent for each span is written
 //! by hand, mostly as small differences. The envelope around it, and whatever is rare, is postcard.
@@ -16,12 +16,12 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(crate) use self::glossary::{Encoder, Glossaries, Glossary, Site};
-pub(crate) use self::piece::{Piece, PieceParts, read_delivery};
-pub(crate) use self::span::{Core, write_details};
-use crate::mail::{Beyond, CALLEE, Home, LANES};
+pub(crate) use self::piece::{Piece, PieceParts, partners_in, read_delivery};
+pub(crate) use self::span::{Core, read_spans, write_details};
+use crate::mail::{Beyond, Home, LANES, PARTNER};
 
-/// Seeds the checksum, so that members whose formats differ refuse each other's messages.
-const VERSION: u64 = 6;
+/// Seeds the checksum, so that seats whose formats differ refuse each other's messages.
+const VERSION: u64 = 7;
 const ENVELOPE_ITEM_BYTES_TYPICAL: usize = 96;
 const SERIAL_BYTES: usize = 4;
 
@@ -33,6 +33,8 @@ type Result<T, Error = DecodeError> = std::result::Result<T, Error>;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Envelope<'a, Progress> {
+    /// The sender's, when it wrote this.
+    pub view: u64,
     /// Holds once the rest of the message has been taken in.
     pub horizon_ns: i64,
     pub progress: Progress,
@@ -75,13 +77,13 @@ impl<'a> Envelope<'a, Vec<HostProgress>> {
 fn write_beyond(beyond: Beyond, out: &mut Writer) {
     let [code, serial] = beyond.pack();
     out.number(code.into());
-    out.fixed(serial.into(), SERIAL_BYTES * usize::from(code >= CALLEE));
+    out.fixed(serial.into(), SERIAL_BYTES * usize::from(code >= PARTNER));
 }
 
 #[inline(always)]
 fn read_beyond(input: &mut Reader) -> Result<Beyond> {
     let code = input.number()? as u32;
-    Ok(Beyond::unpack([code, input.fixed(SERIAL_BYTES * usize::from(code >= CALLEE))? as u32]))
+    Ok(Beyond::unpack([code, input.fixed(SERIAL_BYTES * usize::from(code >= PARTNER))? as u32]))
 }
 
 #[inline(always)]

@@ -5,20 +5,39 @@ use std::ops::Range;
 
 use reqpath_blobs::{AdmitError, BlobCommand, NewBlob};
 use reqpath_platform::NodeId;
-use reqpath_records::{Name, StreamId, StreamReport};
+use reqpath_records::{Name, Seat};
 use reqpath_store::{SegmentCommand, SegmentSummary};
 use serde::{Deserialize, Serialize};
 
-use crate::cost::Cost;
 use crate::settings::SettingsCommand;
+use crate::{Bar, Cost, Group, HostNews, Worker, released};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     Join(Join),
     Pulse(Pulse),
-    Ingest(Ingest),
+    Decide(Decision),
+    /// A blob of batches. `readers` own its hosts in that epoch, and `head` lists the batches.
+    Pack {
+        epoch: u64,
+        blob: NewBlob,
+        head: Range<u32>,
+        readers: Vec<Seat>,
+        news: Vec<(Name, HostNews)>,
+    },
+    /// These seats' agents are shipping, and no pack can be written.
+    Stalled {
+        readers: Vec<Seat>,
+    },
     Seal(Seal),
-    Checkpoint(Checkpoint),
+    /// `keeps` are the groups that the seat has handed over, and of which it still keeps fragments.
+    Checkpoint {
+        seat: Seat,
+        number: u64,
+        blob: NewBlob,
+        progress: Progress,
+        keeps: Vec<Group>,
+    },
     Blobs(BlobCommand),
     Segments(SegmentCommand),
     /// Moves a node's work and copies to the others, or with `false` gives it work again.
@@ -30,14 +49,14 @@ pub enum Command {
     /// Gives up whatever depends on a blob of which no member has a sound copy.
     WriteOff,
     Settings(SettingsCommand),
+    /// Only ever read from a log that the first release wrote.
+    Released(released::Command),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
     Done,
-    /// For each arrival in order, the number of its stream's next batch.
-    Ingested(Vec<u64>),
-    /// In spans.
+    /// In spans of traces. Those that were pending are counted as their owners find them missing.
     WrittenOff(u64),
 }
 
@@ -47,13 +66,13 @@ pub enum Rejection {
     UnknownNode,
     #[error("the catalog does not know this host")]
     UnknownHost,
-    #[error("the work belongs to an earlier view")]
-    OldView,
+    #[error("the seat was lost")]
+    NoSeat,
+    #[error("a seat was lost or a group has moved in the meantime")]
+    OldEpoch,
     #[error(transparent)]
     Blob(#[from] AdmitError),
-    #[error("more spans were sealed than were stored")]
-    Unbalanced,
-    #[error("the segments changed in the meantime")]
+    #[error("what it would change has changed in the meantime")]
     Conflict,
     #[error("no other node could do its work")]
     LastNode,
@@ -64,8 +83,7 @@ pub enum Rejection {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Join {
     pub node: NodeId,
-    /// Random at each start. A process works only in views that name its incarnation, since it cannot know what an
-    /// earlier one sent.
+    /// Random at each start. A seat is one incarnation's, since the next cannot know what that has sent.
     pub incarnation: u64,
     pub address: String,
     pub url: String,
@@ -81,81 +99,72 @@ pub struct Pulse {
     /// one's time may stamp the traces sealed up to there.
     pub applied_index: u64,
     pub applied_ns: i64,
-    /// The view that the rest describes.
-    pub view: u64,
-    /// The feed's horizon as far as the node has linked.
+    pub cannot_reach: Vec<NodeId>,
+    /// If it has a seat.
+    pub work: Option<Standing>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Standing {
+    pub seat: Seat,
+    /// Its horizon, and the view in which it has reached that.
     pub linked_ns: i64,
+    pub view: u64,
+    pub shipped: Option<Shipped>,
     /// How much of the time its busiest stage computes.
     pub busy_percent: u8,
-    pub cannot_reach: Vec<NodeId>,
+    /// The hosts whose agents should keep their batches for now.
+    pub throttled: Vec<Name>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Ingest {
-    /// Holds the bodies of the batches, if there are any.
-    pub blob: Option<NewBlob>,
-    pub arrivals: Vec<Arrival>,
+/// How far the middle one of a seat's live agents has shipped.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shipped {
+    pub median_ns: i64,
+    pub agents: u32,
 }
 
-/// One shipment, less its bodies.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Arrival {
-    pub host: Name,
-    pub stream: StreamId,
-    pub report: StreamReport,
-    pub batches: Vec<BatchArrival>,
-    /// When the oldest batch that is left in the agent's spool was cut, if any is left.
-    pub backlog_since_ns: Option<i64>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct BatchArrival {
+/// All that changes who works on what. Every node applies it as it stands, whatever its own release would have chosen.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Decision {
+    /// How many came before it, so that one made from an old state is refused.
     pub number: u64,
-    pub spans: u32,
-    pub taken: Taken,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Taken {
-    Stored {
-        bytes: Range<u32>,
-        /// The batch's watermark in cluster time, as well as its agent knows it.
-        watermark_ns: i64,
-    },
-    Refused(Name),
+    pub unseated: Vec<Seat>,
+    pub seated: Vec<(Seat, Worker)>,
+    pub barred: Option<(NodeId, Bar)>,
+    pub sectors: Vec<(u16, Seat)>,
+    /// A group moves at once if its owner has no seat. Otherwise that hands it over.
+    pub groups: Vec<(Group, Seat)>,
 }
 
 /// "These inputs gave these traces."
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Seal {
-    pub node: NodeId,
-    pub view: u64,
-    /// Counts a node's seals in a view, so that one sent twice is taken once.
+    pub seat: Seat,
+    /// In which no seat that the traces draw on was lost, and the receipt's sections are addressed rightly.
+    pub epoch: u64,
+    /// Counts a seat's seals, so that one sent twice is taken once.
     pub number: u64,
     pub segments: Vec<(NewBlob, SegmentSummary)>,
     pub spans: u64,
-    /// The ordinals of the spans used up, in one section for each owner of their hosts.
+    /// The ordinals of the spans used up.
     pub receipt: NewBlob,
-    pub sections: Vec<(NodeId, Range<u32>)>,
+    pub head: Range<u32>,
 }
 
-/// Where another node would take up this node's hosts.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Checkpoint {
-    pub node: NodeId,
-    pub view: u64,
-    pub blob: NewBlob,
-    pub hosts: Vec<HostCheckpoint>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HostCheckpoint {
-    pub host: Name,
-    pub tenure: u64,
-    /// The blob's `bytes` stand for all of the feed before this position.
-    pub position: u64,
-    pub bytes: Range<u32>,
-    /// How many of the host's spans receipts have covered.
-    pub sealed: u64,
-    pub cost: Cost,
+/// What a checkpoint holds: where another seat would take up these groups.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub head: Range<u32>,
+    /// It stands for the feed's packs and receipts before these positions, and names no batch before the third.
+    pub packs_position: u64,
+    pub receipts_position: u64,
+    pub oldest_position: u64,
+    /// In order, each with its tenure.
+    pub groups: Vec<(Group, u64, Cost)>,
+    /// Those of them that go to their heirs now.
+    pub handed_over: Vec<Group>,
+    /// Hosts whose times are no longer in doubt, and hosts to forget.
+    pub trusted: Vec<Name>,
+    pub long_gone: Vec<Name>,
 }

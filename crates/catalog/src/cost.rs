@@ -1,4 +1,4 @@
-//! What it takes to link a host, and whether moving it would cost links too.
+//! What it takes to link a group of hosts, and whether moving it would cost links too.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,13 @@ pub struct Cost {
     pub millionths: u32,
     /// It stays with its owner for as long as that works.
     pub is_pinned: bool,
+}
+
+impl std::ops::AddAssign for Cost {
+    fn add_assign(&mut self, other: Cost) {
+        self.millionths = self.millionths.saturating_add(other.millionths);
+        self.is_pinned = self.is_pinned || other.is_pinned;
+    }
 }
 
 impl From<u32> for Cost {

@@ -1,84 +1,102 @@
-//! The ordered record of stored batches and of receipts, from which any node can work out what is left to link.
+//! The order of packs and receipts, from which any node can work out what is left to link. An entry names a blob and
+//! says nothing of the batches or traces in it, so its size does not grow with them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use reqpath_blobs::BlobId;
-use reqpath_platform::NodeId;
-use reqpath_records::Name;
+use reqpath_records::{Name, Seat};
 use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+use crate::Moment;
+
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Feed {
     first_position: u64,
     entries: VecDeque<Arc<FeedEntry>>,
-    horizon_ns: i64,
+    /// Each with the end of the feed at that time. Nothing needs the blob once the feed begins there.
+    written_off: BTreeMap<BlobId, u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FeedEntry {
     pub position: u64,
-    /// The feed's horizon just before this entry.
-    pub horizon_ns: i64,
-    pub blob: BlobId,
+    pub at: Moment,
     pub item: FeedItem,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FeedItem {
-    /// Only the batches that the catalog took: the blob may hold repeats too.
-    Batches(Vec<BatchRef>),
-    Receipt {
-        view: u64,
-        sections: Vec<(NodeId, Range<u32>)>,
+    Pack {
+        blob: BlobId,
+        head: Range<u32>,
+        readers: Vec<Seat>,
     },
+    Receipt {
+        blob: BlobId,
+        head: Range<u32>,
+    },
+    Stalled {
+        readers: Vec<Seat>,
+    },
+    /// One that no monotonic clock measured.
+    Outage,
+    Retired(Name),
+    Forgotten(Name),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct BatchRef {
-    pub host: Name,
-    pub first_ordinal: u64,
-    pub spans: u32,
-    pub bytes: Range<u32>,
+impl FeedItem {
+    pub fn head(&self) -> Option<(BlobId, Range<u32>)> {
+        match self {
+            FeedItem::Pack { blob, head, .. } | FeedItem::Receipt { blob, head } => Some((*blob, head.clone())),
+            _ => None,
+        }
+    }
 }
 
-impl BatchRef {
-    pub fn ordinals(&self) -> Range<u64> {
-        self.first_ordinal..self.first_ordinal + u64::from(self.spans)
+impl Default for Feed {
+    fn default() -> Self {
+        Feed { first_position: Feed::FIRST_POSITION, entries: VecDeque::new(), written_off: BTreeMap::new() }
     }
 }
 
 impl Feed {
+    /// Position 0 stands for all that the first release stored.
+    pub(crate) const FIRST_POSITION: u64 = 1;
+
     /// The position that the next entry gets.
     pub fn end(&self) -> u64 {
         self.first_position + self.entries.len() as u64
     }
 
-    /// The entries from `position` on that some host may still need.
-    pub fn since(&self, position: u64) -> impl Iterator<Item = &Arc<FeedEntry>> {
-        let skipped = (position.saturating_sub(self.first_position) as usize).min(self.entries.len());
-        self.entries.range(skipped..)
+    /// `None` if some of those entries have been dropped.
+    pub fn since(&self, position: u64) -> Option<Vec<Arc<FeedEntry>>> {
+        let skipped = (position.checked_sub(self.first_position)? as usize).min(self.entries.len());
+        Some(self.entries.range(skipped..).cloned().collect())
     }
 
-    /// The cluster time up to which the fleet's shipments are in the feed. Deadlines run on it, so that they stand
-    /// still while the cluster is down or pushes back.
-    pub fn horizon_ns(&self) -> i64 {
-        self.horizon_ns
+    pub fn is_written_off(&self, blob: BlobId) -> bool {
+        self.written_off.contains_key(&blob)
     }
 
-    pub(crate) fn advance_horizon(&mut self, horizon_ns: i64) {
-        self.horizon_ns = self.horizon_ns.max(horizon_ns);
+    pub(crate) fn blobs(&self) -> impl Iterator<Item = BlobId> {
+        self.entries.iter().filter_map(|entry| Some(entry.item.head()?.0))
     }
 
-    pub(crate) fn push(&mut self, blob: BlobId, item: FeedItem) {
-        self.entries.push_back(Arc::new(FeedEntry { position: self.end(), horizon_ns: self.horizon_ns, blob, item }));
+    pub(crate) fn write_off(&mut self, blob: BlobId) {
+        self.written_off.insert(blob, self.end());
+    }
+
+    pub(crate) fn push(&mut self, item: FeedItem, at: Moment) {
+        self.entries.push_back(Arc::new(FeedEntry { position: self.end(), at, item }));
     }
 
     /// Drops the entries before `position`, and returns their blobs.
     pub(crate) fn trim(&mut self, position: u64) -> Vec<BlobId> {
         let count = position.min(self.end()).saturating_sub(self.first_position);
         self.first_position += count;
-        self.entries.drain(..count as usize).map(|entry| entry.blob).collect()
+        self.written_off.retain(|_, end| *end >= position);
+        self.entries.drain(..count as usize).filter_map(|entry| Some(entry.item.head()?.0)).collect()
     }
 }

@@ -5,9 +5,8 @@ use reqpath_blobs::{BlobCommand, BlobTable, Peer, Registry};
 use reqpath_consensus::{Replica, Unavailable};
 use reqpath_platform::NodeId;
 use reqpath_records::SECOND_NS;
-use reqpath_records::status::Status;
 
-use crate::{Command, Rejection, Reply, State};
+use crate::{Command, DraftStatus, Rejection, Reply, State};
 
 /// Linking this far behind is close to making traces late.
 const BEHIND_NS: i64 = 2 * SECOND_NS;
@@ -34,10 +33,10 @@ impl Catalog {
         Ok(self.0.propose(command).await??)
     }
 
-    pub async fn status(&self) -> Result<Status, Unavailable> {
+    pub async fn draft_status(&self) -> Result<DraftStatus, Unavailable> {
         self.0.barrier().await?;
         let (members, leader, ahead_ns) = (self.members(), self.leader(), self.ahead_ns());
-        Ok(self.read(|state| state.status(&members, leader, ahead_ns)))
+        Ok(self.read(|state| state.draft_status(&members, leader, ahead_ns)))
     }
 }
 

@@ -1,82 +1,77 @@
-//! Every host whose agent has shipped: who links it, where linking would resume, and its account.
+//! What every node must know of each host whose agent has made contact. It changes only when the host does.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
+use std::net::IpAddr;
 
-use reqpath_blobs::BlobId;
-use reqpath_platform::NodeId;
 use reqpath_records::status::Ledger;
-use reqpath_records::{Name, SECOND_NS, StreamId};
+use reqpath_records::{BATCH_ADDRESSES_MAX, KnownHost, Name, SECOND_NS, StreamId, StreamReport};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::command::{Arrival, HostCheckpoint, Taken};
-use crate::cost::Cost;
-use crate::feed::BatchRef;
-use crate::ledger::{Account, add_intake};
-use crate::roster::{Moment, View};
+use crate::Account;
 
-/// An agent that is not heard for this much uptime no longer holds the horizon back.
-const HEARD_WITHIN_NS: i64 = 3 * SECOND_NS;
-/// How far an ordinary agent's shipments trail the clock.
-const SHIPPING_SLACK_NS: i64 = SECOND_NS;
-/// The most that a minority of agents may hold the horizon back.
-const STRAGGLER_HOLD_NS_MAX: i64 = 5 * SECOND_NS;
-/// A horizon this far behind the clock is catching up after an outage.
-const CATCHING_UP_NS: i64 = 4 * SECOND_NS;
-/// An agent this far behind the horizon has missed its traces' deadlines, so waiting for it gains nothing.
-const OUT_OF_REACH_NS: i64 = 7 * SECOND_NS;
-/// A host that is silent this long, with all its spans sealed, needs no owner and no checkpoints.
-const DORMANT_AFTER_NS: i64 = 600 * SECOND_NS;
-const FORGOTTEN_AFTER_NS: i64 = 30 * 24 * 3600 * SECOND_NS;
+/// An address that a host has lost is remembered for this long, and older batches tell nothing of addresses.
+const HISTORY_NS: i64 = 600 * SECOND_NS;
+/// An agent that said that it was stopping is expected back for this long. Then its host counts as having none.
+const RETURN_NS: i64 = 3600 * SECOND_NS;
+/// A host with more changes than this has the rest taken from its later batches.
+const CHANGES_MAX: usize = 512;
+/// How far agents can move cluster time past the end of an outage, which bounds the harm that a wrong one does.
+const HIDDEN_NS_MAX: i64 = 24 * 3600 * SECOND_NS;
 
 /// The map's order differs between nodes, so nothing that is applied may depend on it.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Hosts {
     by_name: FxHashMap<Name, Host>,
-    /// Counts changes of owner.
-    tenures: u64,
-    /// The intake of hosts that were forgotten.
-    forgotten: Ledger,
+    /// Counts changes of address.
+    changes: u64,
+    /// The end of the last outage that no monotonic clock measured.
+    pub(crate) resumed_ns: i64,
+    /// The intake of the hosts that the first release had forgotten.
+    pub(crate) forgotten: Ledger,
 }
 
+/// Times are cluster time.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Host {
-    pub owner: Option<NodeId>,
-    /// Changes with the owner. Work in memory is valid for one tenure.
-    pub tenure: u64,
-    /// `None` while the host is dormant.
-    pub resume: Option<Resume>,
-    pub(crate) cost: Cost,
-    pub(crate) account: Account,
-    pub(crate) heard: Moment,
-    pub(crate) watermark_ns: i64,
-    shipped_through_ns: i64,
+    since_ns: i64,
+    /// In order, each with when the host got it and lost it.
+    addresses: Vec<(IpAddr, i64, i64)>,
+    stopped_ns: Option<i64>,
+    change: u64,
+    /// The last reports of its streams that have ended, which no agent would send again if its books were lost.
+    pub ended: Account,
+    pub(crate) expired: u64,
+    /// It may still go by a time from before that outage.
+    pub(crate) is_doubted: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Resume {
-    pub position: u64,
-    pub start: Start,
-}
-
-/// What is known of a host at its resume position.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Start {
-    /// All spans before this ordinal are sealed, and nothing has been learned.
-    Fresh {
-        ordinal: u64,
-    },
-    Checkpoint {
-        blob: BlobId,
-        bytes: Range<u32>,
-    },
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum HostNews {
+    Addresses { time_ns: i64, gained: Vec<IpAddr>, lost: Vec<IpAddr>, is_stopping: bool },
+    Ended(StreamId, StreamReport),
 }
 
 impl Host {
-    /// The stream's batches below this number have been taken.
-    pub fn next_number(&self, stream: StreamId) -> u64 {
-        self.account.next_number(stream)
+    fn addresses_at(&self, time_ns: i64) -> impl Iterator<Item = IpAddr> {
+        self.addresses.iter().filter(move |it| (it.1..it.2).contains(&time_ns)).map(|&(address, ..)| address)
+    }
+
+    fn change_addresses(&mut self, time_ns: i64, gained: Vec<IpAddr>, lost: &[IpAddr], now_ns: i64) {
+        // Calls that were under way at its first contact were to this host too.
+        let from_ns = if self.change == 0 { i64::MIN } else { time_ns };
+        self.addresses.retain(|&(_, _, until_ns)| until_ns > now_ns - HISTORY_NS);
+        let held = self.addresses.iter_mut().filter(|it| (it.1..it.2).contains(&time_ns));
+        held.filter(|it| lost.binary_search(&it.0).is_ok()).for_each(|it| it.2 = time_ns);
+        for address in gained {
+            // The same news may come from two nodes, and a backlog's comes after the news of the agent's start.
+            let later = self.addresses.partition_point(|it| (it.0, it.2) <= (address, time_ns));
+            let has_room = self.addresses.len() < 2 * BATCH_ADDRESSES_MAX;
+            match self.addresses.get_mut(later).filter(|it| it.0 == address) {
+                Some(tenure) => tenure.1 = tenure.1.min(from_ns),
+                None if has_room => self.addresses.insert(later, (address, from_ns, i64::MAX)),
+                None => {}
+            }
+        }
     }
 }
 
@@ -85,150 +80,98 @@ impl Hosts {
         self.by_name.get(&name)
     }
 
-    pub fn tenures(&self) -> u64 {
-        self.tenures
-    }
-
     /// In no particular order.
     pub fn iter(&self) -> impl Iterator<Item = (Name, &Host)> {
         self.by_name.iter().map(|(&name, host)| (name, host))
     }
 
-    pub(crate) fn account_mut(&mut self, name: Name) -> Option<&mut Account> {
-        self.by_name.get_mut(&name).map(|host| &mut host.account)
-    }
-
-    pub(crate) fn intake(&self) -> Ledger {
-        let mut total = self.forgotten.clone();
-        self.by_name.values().for_each(|host| add_intake(&mut total, &host.account.ledger()));
-        total
-    }
-
-    /// Takes the batches that continue their stream, and returns the stream's next number.
-    pub(crate) fn receive(&mut self, arrival: Arrival, now: Moment, stored: &mut Vec<BatchRef>) -> u64 {
-        let host = self.by_name.entry(arrival.host).or_default();
-        host.heard = now;
-        host.shipped_through_ns = arrival.backlog_since_ns.unwrap_or(i64::MAX).min(now.time_ns);
-        let mut ordinal = host.account.stored;
-        let mut refusals = Vec::new();
-        let stream = host.account.hear(arrival.stream, arrival.report, now.time_ns);
-        stream.broken_off |= arrival.batches.first().is_some_and(|batch| batch.number > stream.next_number);
-        for batch in arrival.batches {
-            if batch.number != stream.next_number {
-                continue;
-            }
-            stream.next_number += 1;
-            stream.taken += u64::from(batch.spans);
-            match batch.taken {
-                Taken::Stored { bytes, watermark_ns } => {
-                    stored.push(BatchRef { host: arrival.host, first_ordinal: ordinal, spans: batch.spans, bytes });
-                    ordinal += u64::from(batch.spans);
-                    host.watermark_ns = watermark_ns;
-                }
-                Taken::Refused(reason) => refusals.push((reason, batch.spans)),
-            }
+    /// What is new in a batch of that time. `addresses` must be in order.
+    pub fn news(
+        &self,
+        name: Name,
+        time_ns: i64,
+        addresses: &[IpAddr],
+        is_stopping: bool,
+        now_ns: i64,
+    ) -> Option<HostNews> {
+        let host = self.get(name).filter(|host| host.change > 0);
+        let has_returned = host.is_none_or(|host| host.stopped_ns.is_some_and(|stopped_ns| stopped_ns < time_ns));
+        let known = host.into_iter().flat_map(|host| host.addresses_at(time_ns));
+        if !is_stopping && !has_returned && (time_ns < now_ns - HISTORY_NS || known.eq(addresses.iter().copied())) {
+            return None;
         }
-        let next_number = stream.next_number;
-        host.account.stored = ordinal;
-        refusals.into_iter().for_each(|(reason, spans)| host.account.refuse(reason, spans.into()));
-        next_number
-    }
-
-    /// Gives an owner to the host of a batch that is about to enter the feed at `position`, if it was dormant.
-    pub(crate) fn wake(&mut self, batch: &BatchRef, position: u64, view: &View) {
-        let Some(host) = self.by_name.get_mut(&batch.host).filter(|host| host.resume.is_none()) else { return };
-        host.resume = Some(Resume { position, start: Start::Fresh { ordinal: batch.first_ordinal } });
-        // A guess until the first checkpoint, good enough to spread hosts by.
-        host.cost = Cost { millionths: batch.spans.saturating_mul(20), is_pinned: false };
-        let in_turn = view.workers.get(self.tenures as usize % view.workers.len().max(1));
-        self.set_owner(batch.host, in_turn.map(|worker| worker.node));
-    }
-
-    pub(crate) fn set_owner(&mut self, name: Name, owner: Option<NodeId>) {
-        if let Some(host) = self.by_name.get_mut(&name) {
-            self.tenures += 1;
-            (host.owner, host.tenure) = (owner, self.tenures);
-        }
-    }
-
-    /// Every host resumes at `position` as if all that it stored were sealed, and its owner forgets what it holds.
-    pub(crate) fn start_afresh(&mut self, position: u64) {
-        self.tenures += 1;
-        for host in self.by_name.values_mut().filter(|host| host.resume.is_some()) {
-            host.account.sealed = host.account.stored;
-            host.resume = Some(Resume { position, start: Start::Fresh { ordinal: host.account.stored } });
-            host.tenure = self.tenures;
-        }
-    }
-
-    pub(crate) fn record_checkpoint(&mut self, checkpoint: HostCheckpoint, blob: BlobId, now: Moment) {
-        let Some(host) = self.by_name.get_mut(&checkpoint.host) else { return };
-        let is_newer = host.resume.as_ref().is_some_and(|resume| resume.position <= checkpoint.position);
-        if host.tenure != checkpoint.tenure || !is_newer {
-            return;
-        }
-        host.account.sealed = host.account.sealed.max(checkpoint.sealed);
-        host.cost = checkpoint.cost;
-        let start = Start::Checkpoint { blob, bytes: checkpoint.bytes };
-        host.resume = Some(Resume { position: checkpoint.position, start });
-        if host.account.sealed == host.account.stored && now.uptime_ns - host.heard.uptime_ns > DORMANT_AFTER_NS {
-            host.resume = None;
-            self.set_owner(checkpoint.host, None);
-        }
-    }
-
-    pub(crate) fn forget_the_long_gone(&mut self, now: Moment) {
-        self.by_name.retain(|_, host| {
-            let gone = host.resume.is_none() && now.uptime_ns - host.heard.uptime_ns > FORGOTTEN_AFTER_NS;
-            if gone {
-                host.account.retired = true;
-                add_intake(&mut self.forgotten, &host.account.ledger());
-            }
-            !gone
-        });
-    }
-
-    /// The earliest feed position that any host would resume from.
-    pub(crate) fn least_position(&self) -> Option<u64> {
-        self.resumes().map(|resume| resume.position).min()
-    }
-
-    pub(crate) fn checkpoint_blobs(&self) -> BTreeSet<BlobId> {
-        let blob = |resume: &Resume| match resume.start {
-            Start::Checkpoint { blob, .. } => Some(blob),
-            Start::Fresh { .. } => None,
+        let known = Vec::from_iter(host.into_iter().flat_map(|host| host.addresses_at(time_ns)));
+        let not_in = |these: &[IpAddr], those: &[IpAddr]| {
+            these.iter().copied().filter(|it| those.binary_search(it).is_err()).take(CHANGES_MAX).collect()
         };
-        self.resumes().filter_map(blob).collect()
+        // An agent's last batch may be an empty one.
+        let lost = if is_stopping { Vec::new() } else { not_in(&known, addresses) };
+        Some(HostNews::Addresses { time_ns, gained: not_in(addresses, &known), lost, is_stopping })
     }
 
-    fn resumes(&self) -> impl Iterator<Item = &Resume> {
-        self.by_name.values().filter_map(|host| host.resume.as_ref())
-    }
-
-    /// Where the horizon goes next, `step_ns` of uptime after it was set. When catching up it would leap over
-    /// deadlines in moments, so it then passes the slowest agent only a little faster than time does.
-    pub(crate) fn next_horizon_ns(&self, horizon_ns: i64, step_ns: i64, now: Moment) -> i64 {
-        let most_ns = self.shipped_by_most_ns(now);
-        if now.time_ns.saturating_sub(horizon_ns) < CATCHING_UP_NS {
-            return most_ns;
+    /// Those whose addresses have changed since `seen` was last passed to this.
+    pub fn changed_since(&self, seen: &mut u64) -> Vec<KnownHost> {
+        let seen = std::mem::replace(seen, self.changes);
+        let known = |(name, host): (Name, &Host)| {
+            let end_ns = host.stopped_ns.map_or(i64::MAX, |stopped_ns| stopped_ns + RETURN_NS);
+            let addresses =
+                host.addresses.iter().map(|&(address, from_ns, until_ns)| (address, from_ns, until_ns.min(end_ns)));
+            KnownHost { name, since_ns: host.since_ns, addresses: addresses.collect() }
+        };
+        if seen == self.changes {
+            Vec::new()
+        } else {
+            self.iter().filter(|(_, it)| it.change > seen).map(known).collect()
         }
-        let running = self.by_name.values().filter(|host| !host.account.is_closed());
-        let in_reach = running.map(|host| host.shipped_through_ns).filter(|&ns| ns > horizon_ns - OUT_OF_REACH_NS);
-        let slowest_ns = in_reach.min().unwrap_or(i64::MAX);
-        most_ns.min(slowest_ns.saturating_add(SHIPPING_SLACK_NS).max(horizon_ns + step_ns * 5 / 4))
     }
 
-    /// The time up to which 95% of the live agents have shipped.
-    fn shipped_by_most_ns(&self, now: Moment) -> i64 {
-        let live = |host: &&Host| now.uptime_ns - host.heard.uptime_ns < HEARD_WITHIN_NS && !host.account.is_closed();
-        let mut shipped: Vec<i64> = self.by_name.values().filter(live).map(|host| host.shipped_through_ns).collect();
-        if shipped.is_empty() {
-            return now.time_ns;
+    pub fn doubted(&self) -> Vec<Name> {
+        self.iter().filter(|(_, host)| host.is_doubted).map(|(name, _)| name).collect()
+    }
+
+    /// Whether the host may be believed that cluster time has come this far.
+    pub fn may_vouch(&self, name: Name, time_ns: i64) -> bool {
+        self.get(name).is_some_and(|host| host.is_doubted) && time_ns < self.resumed_ns + HIDDEN_NS_MAX
+    }
+
+    pub(crate) fn get_mut(&mut self, name: Name) -> Option<&mut Host> {
+        self.by_name.get_mut(&name)
+    }
+
+    pub(crate) fn add(&mut self, name: Name) -> &mut Host {
+        self.by_name.entry(name).or_default()
+    }
+
+    pub(crate) fn hear(&mut self, name: Name, news: HostNews, now_ns: i64) {
+        let host = self.by_name.entry(name).or_default();
+        match news {
+            HostNews::Ended(stream, report) => _ = host.ended.hear(stream, report, now_ns),
+            HostNews::Addresses { time_ns, gained, lost, is_stopping } => {
+                host.since_ns = if host.change == 0 { time_ns } else { host.since_ns };
+                host.change_addresses(time_ns, gained, &lost, now_ns);
+                host.stopped_ns = if is_stopping { Some(time_ns) } else { host.stopped_ns.filter(|&it| it >= time_ns) };
+                self.changes += 1;
+                host.change = self.changes;
+            }
         }
-        let count = shipped.len();
-        let slow_ns = *shipped.select_nth_unstable(count / 20).1;
-        let median_ns = *shipped.select_nth_unstable(count / 2).1;
-        let waiting_for_slow = slow_ns.saturating_add(SHIPPING_SLACK_NS);
-        waiting_for_slow.max(median_ns.saturating_sub(STRAGGLER_HOLD_NS_MAX)).min(now.time_ns)
+    }
+
+    /// Returns whether the host is known.
+    pub(crate) fn retire(&mut self, name: Name, now_ns: i64) -> bool {
+        let Some(host) = self.by_name.get_mut(&name) else { return false };
+        host.addresses.iter_mut().for_each(|tenure| tenure.2 = tenure.2.min(now_ns));
+        host.ended.retire();
+        self.changes += 1;
+        host.change = self.changes;
+        true
+    }
+
+    pub(crate) fn forget(&mut self, name: Name) {
+        self.by_name.remove(&name);
+    }
+
+    pub(crate) fn doubt_all(&mut self, resumed_ns: i64) {
+        self.resumed_ns = resumed_ns;
+        self.by_name.values_mut().for_each(|host| host.is_doubted = true);
     }
 }

@@ -6,33 +6,38 @@ use reqpath_records::status::Ledger;
 use reqpath_records::{CaptureGap, Name, SECOND_NS, StreamId, StreamReport};
 use serde::{Deserialize, Serialize};
 
+use crate::pack::{BatchArrival, Taken};
+
 /// Older streams are folded into one total. An agent ships its oldest stream first, so those cannot come again.
 const STREAMS_MAX: usize = 64;
 
 /// A stream left silent this long while another of its host ships has lost its spool.
 const ABANDONED_AFTER_NS: i64 = 60 * SECOND_NS;
 
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Account {
+pub(crate) const MISSING: &str = "missing_after_acknowledgement";
+pub(crate) const WRITTEN_OFF: &str = "written_off";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Account {
     streams: Vec<Stream>,
+    /// The counts of older streams, and what the cluster itself has lost.
     folded: StreamReport,
     refused: BTreeMap<Name, u64>,
-    /// Also the ordinal of the host's next span.
-    pub stored: u64,
-    /// As of the owner's last checkpoint.
-    pub sealed: u64,
-    pub expired: u64,
-    pub retired: bool,
+    pub(crate) stored: u64,
+    pub(crate) retired: bool,
+    /// Only the first release counted these two here.
+    pub(crate) sealed: u64,
+    pub(crate) expired: u64,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Stream {
     id: StreamId,
     pub next_number: u64,
-    /// Spans stored or refused.
+    /// Spans stored, refused or found to be missing.
     pub taken: u64,
-    /// The agent is past batches that this cluster, restored from a backup, does not have. It moves what it still
-    /// holds to a new stream, and counts it there.
+    /// The agent was past batches that the first release, restored from a backup, did not have. It moved what it
+    /// still held to a new stream, and counted it there.
     pub broken_off: bool,
     report: StreamReport,
     heard_ns: i64,
@@ -47,7 +52,7 @@ impl Stream {
     fn add_to(&self, total: &mut StreamReport, lost_as: Option<&str>) {
         let missing = self.report.acknowledged.saturating_sub(self.taken);
         let (moved, in_flight) = if self.broken_off { (self.in_flight(), 0) } else { (0, self.in_flight()) };
-        add_count(&mut total.dropped, "missing_after_acknowledgement".into(), missing);
+        add_count(&mut total.dropped, MISSING.into(), missing);
         total.captured = total.captured.saturating_add(self.report.captured.saturating_sub(moved));
         add_counts(&mut total.dropped, &self.report.dropped);
         add_counts(&mut total.unseen, &self.report.unseen);
@@ -59,8 +64,40 @@ impl Stream {
 }
 
 impl Account {
+    /// Returns how many spans the agent was told are taken, and this account lacks: the cluster was restored from a
+    /// backup, or a pack was lost. They are counted, and the stream goes on after them.
+    pub fn hear(&mut self, id: StreamId, report: StreamReport, now_ns: i64) -> u64 {
+        let stream = self.note_report(id, report, now_ns);
+        let missing = stream.report.acknowledged.saturating_sub(stream.taken);
+        (stream.taken, stream.broken_off) = (stream.taken + missing, false);
+        add_count(&mut self.folded.dropped, MISSING.into(), missing);
+        missing
+    }
+
+    /// For a stream that was just heard. Returns false if the batch is a repeat.
+    pub fn take(&mut self, id: StreamId, batch: &BatchArrival) -> bool {
+        let stream = self.streams.iter_mut().rfind(|stream| stream.id == id && batch.number >= stream.next_number);
+        let Some(stream) = stream else { return false };
+        (stream.next_number, stream.taken) = (batch.number.saturating_add(1), stream.taken + u64::from(batch.spans));
+        match batch.taken {
+            Taken::Stored { .. } | Taken::Greeting => self.stored += u64::from(batch.spans),
+            Taken::Refused(reason) => self.refuse(reason, batch.spans.into()),
+        }
+        true
+    }
+
+    pub fn write_off(&mut self, spans: u64) {
+        self.stored -= spans;
+        add_count(&mut self.folded.dropped, WRITTEN_OFF.into(), spans);
+    }
+
+    /// What its agent had not shipped is lost, unless that is heard again.
+    pub fn retire(&mut self) {
+        self.retired = true;
+    }
+
     /// Records a stream's report, unless a newer one overtook it.
-    pub fn hear(&mut self, id: StreamId, report: StreamReport, now_ns: i64) -> &mut Stream {
+    pub(crate) fn note_report(&mut self, id: StreamId, report: StreamReport, now_ns: i64) -> &mut Stream {
         self.retired = false;
         let index = self.streams.iter().rposition(|stream| stream.id == id).unwrap_or_else(|| {
             if self.streams.len() == STREAMS_MAX {
@@ -101,7 +138,7 @@ impl Account {
         self.streams.iter().rfind(|stream| stream.id == id)
     }
 
-    pub fn refuse(&mut self, reason: Name, spans: u64) {
+    pub(crate) fn refuse(&mut self, reason: Name, spans: u64) {
         add_count(&mut self.refused, reason, spans);
     }
 
@@ -114,23 +151,23 @@ impl Account {
         self.streams.iter().flat_map(|stream| stream.report.gaps.iter().copied()).collect()
     }
 
-    pub fn ledger(&self) -> Ledger {
+    /// Spans that have expired count as in traces, since the catalog keeps their number.
+    pub fn ledger(&self, pending: u64) -> Ledger {
         let heard_ns = self.streams.iter().map(|stream| stream.heard_ns).max().unwrap_or(0);
         let mut total = self.folded.clone();
         for stream in &self.streams {
             let abandoned = heard_ns - stream.heard_ns > ABANDONED_AFTER_NS;
             stream.add_to(&mut total, self.retired.then_some("host_retired").or(abandoned.then_some("spool_lost")));
         }
-        let sealed = self.sealed.max(self.expired);
         Ledger {
             captured: total.captured,
             stored: self.stored,
             in_flight: total.in_flight,
             dropped: sum(&total.dropped),
             refused: sum(&self.refused),
-            in_traces: sealed - self.expired,
-            pending: self.stored.saturating_sub(sealed),
-            expired: self.expired,
+            in_traces: self.stored - pending,
+            pending,
+            expired: 0,
             dropped_by_reason: total.dropped,
             refused_by_reason: self.refused.clone(),
             unseen: total.unseen,
@@ -139,7 +176,7 @@ impl Account {
 }
 
 /// Adds what agents report and what was stored. The cluster's totals for traces are counted apart, as a check.
-pub(crate) fn add_intake(total: &mut Ledger, host: &Ledger) {
+pub fn add_intake(total: &mut Ledger, host: &Ledger) {
     total.captured = total.captured.saturating_add(host.captured);
     total.in_flight = total.in_flight.saturating_add(host.in_flight);
     total.dropped = total.dropped.saturating_add(host.dropped);
@@ -150,7 +187,7 @@ pub(crate) fn add_intake(total: &mut Ledger, host: &Ledger) {
     add_counts(&mut total.unseen, &host.unseen);
 }
 
-fn add_count(counts: &mut BTreeMap<Name, u64>, reason: Name, count: u64) {
+pub(crate) fn add_count(counts: &mut BTreeMap<Name, u64>, reason: Name, count: u64) {
     if count > 0 {
         let total = counts.entry(reason).or_default();
         *total = total.saturating_add(count);

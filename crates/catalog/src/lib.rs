@@ -3,15 +3,16 @@
 //! Bulk data is in immutable blobs. A stage writes its blobs first and then commits one [`Command`] that names them,
 //! so no result is visible before its commit, and work that was not committed can always be redone.
 
-mod balance;
 mod command;
+mod controller;
 mod cost;
-mod doubts;
 mod feed;
-mod first_form;
+mod groups;
 mod handle;
 mod hosts;
 mod ledger;
+mod pack;
+pub mod released;
 mod retention;
 mod roster;
 mod settings;
@@ -20,15 +21,17 @@ mod status;
 mod withheld;
 mod write_off;
 
-pub use command::{
-    Arrival, BatchArrival, Checkpoint, Command, HostCheckpoint, Ingest, Join, Pulse, Rejection, Reply, Seal, Taken,
-};
+pub use command::{Command, Decision, Join, Progress, Pulse, Rejection, Reply, Seal, Shipped, Standing};
+pub use controller::Controller;
 pub use cost::Cost;
-pub use doubts::Doubts;
-pub use feed::{BatchRef, Feed, FeedEntry, FeedItem};
+pub use feed::{Feed, FeedEntry, FeedItem};
+pub use groups::{Group, Groups, Holding, Resume, Start};
 pub use handle::{Catalog, ProposeError};
-pub use hosts::{Host, Hosts, Resume, Start};
+pub use hosts::{Host, HostNews, Hosts};
+pub use ledger::{Account, add_intake};
+pub use pack::{Arrival, BatchArrival, Taken};
 pub use retention::{Budget, Kept, Retention, RetentionOrder};
-pub use roster::{Node, PULSE_INTERVAL, Roster, View, Worker};
+pub use roster::{Bar, Moment, Node, PULSE_INTERVAL, Roster, Seated, Worker};
 pub use settings::{LEVEL, Profile, Settings, SettingsCommand};
 pub use state::State;
+pub use status::{DraftStatus, HostAccount, Intake};

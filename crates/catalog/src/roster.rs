@@ -1,33 +1,24 @@
-//! Which nodes work, decided from their pulses alone, so that a change of leader needs no hand-over.
+//! The nodes, what each last said of itself, and which of them have seats. It only records: the controller decides.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use reqpath_platform::NodeId;
-use reqpath_records::{MILLISECOND_NS, SECOND_NS};
+use reqpath_records::{MILLISECOND_NS, Seat, Seats, View};
 use serde::{Deserialize, Serialize};
 
-use crate::command::{Join, Pulse, Rejection};
+use crate::command::{Decision, Join, Pulse, Rejection, Standing};
 
 pub const PULSE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Long enough to ride out a busy scheduler, short enough to leave a trace most of its 10 s.
 const SILENT_AFTER_NS: i64 = 1500 * MILLISECOND_NS;
-/// How long complaints must last, so that both ends of each broken path have been heard.
-const COMPLAINTS_SETTLE_NS: i64 = 600 * MILLISECOND_NS;
-/// A node trails when it is this far behind the median node. Nodes stop reading 4 s ahead of the slowest.
-const TRAILING_NS: i64 = 2 * SECOND_NS;
-const TRAILING_FOR_NS_MAX: i64 = 3 * SECOND_NS;
-/// Taking over hosts makes a node trail for a while, through no fault of its own.
-const SETTLING_IN_NS: i64 = 6 * SECOND_NS;
-const ROOMY_PERCENT_MAX: u8 = 50;
-const BAR_NS_MIN: i64 = 2 * SECOND_NS;
-const BAR_NS_MAX: i64 = 120 * SECOND_NS;
 
 /// Cluster time, and uptime: a clock that stands still while the catalog is down, so that an outage of the catalog
 /// makes nobody look silent.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Moment {
+pub struct Moment {
     pub time_ns: i64,
     pub uptime_ns: i64,
 }
@@ -35,17 +26,10 @@ pub(crate) struct Moment {
 impl Moment {
     const STEP_NS_MAX: i64 = 300 * MILLISECOND_NS;
 
-    pub fn advance_to(&mut self, time_ns: i64) {
+    pub(crate) fn advance_to(&mut self, time_ns: i64) {
         self.uptime_ns += time_ns.saturating_sub(self.time_ns).clamp(0, Self::STEP_NS_MAX);
         self.time_ns = time_ns;
     }
-}
-
-/// The nodes that link and assemble together. Each view starts assembly afresh.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct View {
-    pub number: u64,
-    pub workers: Vec<Worker>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,76 +39,112 @@ pub struct Worker {
     pub address: String,
 }
 
-impl View {
-    pub fn index_of(&self, node: NodeId) -> Option<usize> {
-        self.workers.iter().position(|worker| worker.node == node)
-    }
-}
-
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Roster {
     nodes: BTreeMap<NodeId, Node>,
-    view: View,
-    view_since_ns: i64,
-    /// The most that all workers had linked.
-    linked_ns: i64,
-    trailing: Option<Trailing>,
+    seated: BTreeMap<Seat, Seated>,
+    view: Arc<View>,
+    /// The end of the feed when the view began.
+    view_position: u64,
+    pub(crate) decisions: u64,
+    /// The one that was given last.
+    pub(crate) newest_seat: Seat,
+    /// The most that all seats had linked.
+    pub(crate) linked_ns: i64,
 }
 
-/// The worker that the others wait for, since this uptime, and how far it had linked then.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Trailing {
-    node: NodeId,
-    since_ns: i64,
-    linked_ns: i64,
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Seated {
+    pub worker: Worker,
+    pub standing: Standing,
+    pub(crate) next_seal: u64,
+    pub(crate) last_checkpoint: u64,
+    /// It has read the feed's receipts up to here.
+    pub(crate) position: u64,
 }
 
+/// Its times are uptime.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Node {
     pub address: String,
     pub url: String,
     pub draining: bool,
     pub(crate) cores: u32,
-    pub(crate) linked_ns: i64,
-    pub(crate) next_seal: u64,
-    incarnation: u64,
-    busy_percent: u8,
-    cannot_reach: Vec<NodeId>,
-    // The times below are uptime.
-    pulsed_ns: i64,
-    complaining_since_ns: Option<i64>,
-    barred_until_ns: i64,
-    bar_ns: i64,
+    pub(crate) incarnation: u64,
+    pub(crate) pulsed_ns: i64,
+    pub(crate) cannot_reach: Vec<NodeId>,
+    pub(crate) complaining_since_ns: Option<i64>,
+    pub(crate) bar: Bar,
+}
+
+/// A time in which a node that made trouble gets no seat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Bar {
+    pub until_ns: i64,
+    pub length_ns: i64,
 }
 
 impl Node {
-    fn is_alive(&self, now: Moment) -> bool {
+    pub(crate) fn is_alive(&self, now: Moment) -> bool {
         now.uptime_ns - self.pulsed_ns < SILENT_AFTER_NS
     }
+}
 
-    /// Keeps the node out for twice as long as last time, unless that is long past.
-    fn bar(&mut self, now: Moment) {
-        let repeated = now.uptime_ns - self.barred_until_ns < BAR_NS_MAX;
-        self.bar_ns = if repeated { self.bar_ns * 2 } else { 0 }.clamp(BAR_NS_MIN, BAR_NS_MAX);
-        self.barred_until_ns = now.uptime_ns + self.bar_ns;
+impl Default for Roster {
+    fn default() -> Self {
+        let view = Arc::new(View { seats: Seats::default(), ..View::alone(Seat::default()) });
+        let (nodes, seated, newest_seat) = Default::default();
+        Roster { nodes, seated, view, view_position: 0, decisions: 0, newest_seat, linked_ns: 0 }
     }
 }
 
 impl Roster {
-    pub fn view(&self) -> &View {
+    pub fn view(&self) -> &Arc<View> {
         &self.view
+    }
+
+    pub fn view_position(&self) -> u64 {
+        self.view_position
     }
 
     pub fn nodes(&self) -> &BTreeMap<NodeId, Node> {
         &self.nodes
     }
 
+    pub fn seated(&self) -> impl Iterator<Item = (Seat, &Seated)> + Clone {
+        self.seated.iter().map(|(&seat, seated)| (seat, seated))
+    }
+
+    pub fn workers(&self) -> impl Iterator<Item = (Seat, &Worker)> {
+        self.seated().map(|(seat, seated)| (seat, &seated.worker))
+    }
+
+    pub fn worker(&self, seat: Seat) -> Option<&Worker> {
+        Some(&self.seated.get(&seat)?.worker)
+    }
+
+    pub fn standing(&self, seat: Seat) -> Option<&Standing> {
+        Some(&self.seated.get(&seat)?.standing)
+    }
+
+    pub fn seat_of(&self, node: NodeId, incarnation: u64) -> Option<Seat> {
+        self.workers().find(|(_, it)| (it.node, it.incarnation) == (node, incarnation)).map(|(seat, _)| seat)
+    }
+
     pub fn linked_ns(&self) -> i64 {
         self.linked_ns
     }
 
-    pub(crate) fn view_age_ns(&self, now: Moment) -> i64 {
-        now.uptime_ns - self.view_since_ns
+    /// How far the middle one of the fleet's live agents has shipped, roughly.
+    pub fn shipped_median_ns(&self) -> Option<i64> {
+        let mut medians = Vec::from_iter(self.seated.values().filter_map(|seated| seated.standing.shipped));
+        medians.sort_unstable_by_key(|shipped| shipped.median_ns);
+        let mut left = medians.iter().map(|shipped| i64::from(shipped.agents)).sum::<i64>() / 2;
+        let is_middle = |agents: u32| {
+            left -= i64::from(agents);
+            left < 0
+        };
+        medians.iter().map(|it| it.agents).position(is_middle).map(|index| medians[index].median_ns)
     }
 
     pub fn knows(&self, node: NodeId, incarnation: u64) -> bool {
@@ -135,19 +155,21 @@ impl Roster {
         self.nodes.get(&node).is_some_and(|node| node.is_alive(now))
     }
 
-    /// The node, if `view` is the present one and has it working.
-    pub(crate) fn fence(&mut self, node: NodeId, view: u64) -> Result<&mut Node, Rejection> {
-        let works = view == self.view.number && self.view.index_of(node).is_some();
-        self.nodes.get_mut(&node).filter(|_| works).ok_or(Rejection::OldView)
+    pub(crate) fn fence(&mut self, seat: Seat) -> Result<&mut Seated, Rejection> {
+        self.seated.get_mut(&seat).ok_or(Rejection::NoSeat)
+    }
+
+    pub(crate) fn add(&mut self, node: NodeId) -> &mut Node {
+        self.nodes.entry(node).or_default()
     }
 
     pub(crate) fn join(&mut self, join: Join, now: Moment) {
         if self.linked_ns == 0 {
             self.linked_ns = now.time_ns;
         }
-        let node = self.nodes.entry(join.node).or_default();
+        let node = self.add(join.node);
         if node.incarnation != join.incarnation {
-            (node.barred_until_ns, node.cannot_reach, node.complaining_since_ns) = Default::default();
+            (node.bar.until_ns, node.cannot_reach, node.complaining_since_ns) = Default::default();
         }
         (node.incarnation, node.address, node.url) = (join.incarnation, join.address, join.url);
         (node.cores, node.pulsed_ns) = (join.cores.max(1), now.uptime_ns);
@@ -160,19 +182,22 @@ impl Roster {
         if now.time_ns.saturating_sub(pulse.applied_ns) < SILENT_AFTER_NS {
             node.pulsed_ns = now.uptime_ns;
         }
-        if pulse.view == self.view.number {
-            node.linked_ns = pulse.linked_ns;
-        }
         node.complaining_since_ns =
             node.complaining_since_ns.or(Some(now.uptime_ns)).filter(|_| !pulse.cannot_reach.is_empty());
-        (node.busy_percent, node.cannot_reach) = (pulse.busy_percent, pulse.cannot_reach);
-        let least_linked_ns = self.workers().map(|(_, node)| node.linked_ns).min();
-        self.linked_ns = self.linked_ns.max(least_linked_ns.unwrap_or(0));
+        node.cannot_reach = pulse.cannot_reach;
+        let Some((seated, standing)) = pulse.work.and_then(|it| Some((self.seated.get_mut(&it.seat)?, it))) else {
+            return Ok(());
+        };
+        let linked_ns = if standing.view == self.view.number { standing.linked_ns } else { i64::MIN };
+        seated.standing = Standing { linked_ns: linked_ns.max(seated.standing.linked_ns), ..standing };
+        let least_ns = self.seated.values().map(|seated| seated.standing.linked_ns).min();
+        self.linked_ns = self.linked_ns.max(least_ns.unwrap_or(0));
         Ok(())
     }
 
     pub(crate) fn drain(&mut self, id: NodeId, draining: bool) -> Result<(), Rejection> {
-        if draining && !self.workers().any(|(worker, _)| worker != id) {
+        let stays = |node| node != id && self.nodes.get(&node).is_some_and(|node| !node.draining);
+        if draining && !self.workers().any(|(_, worker)| stays(worker.node)) {
             return Err(Rejection::LastNode);
         }
         self.nodes.get_mut(&id).ok_or(Rejection::UnknownNode)?.draining = draining;
@@ -183,77 +208,27 @@ impl Roster {
         self.nodes.remove(&node);
     }
 
-    /// The workers that should be in the view now.
-    pub(crate) fn review(&mut self, now: Moment) -> Vec<Worker> {
-        let troublemaker = self.most_cut_off(now).or_else(|| self.too_slow(now));
-        if let Some(node) = troublemaker.and_then(|id| self.nodes.get_mut(&id)) {
-            node.bar(now);
+    pub(crate) fn decide(&mut self, decision: &Decision, position: u64) {
+        self.decisions += 1;
+        if let Some((node, bar)) = decision.barred {
+            self.nodes.entry(node).and_modify(|node| node.bar = bar);
         }
-        let stays = |id: NodeId| self.view.index_of(id).is_some() && self.is_alive(id, now);
-        let mut able: Vec<_> = self.nodes.iter().filter(|(_, node)| node.is_alive(now)).collect();
-        let welcome = |id: NodeId, node: &Node| {
-            let connected = stays(id) || !node.cannot_reach.iter().any(|&peer| stays(peer));
-            connected && !node.draining && now.uptime_ns >= node.barred_until_ns
-        };
-        if able.iter().any(|&(&id, node)| welcome(id, node)) {
-            able.retain(|&(&id, node)| welcome(id, node));
-        } else {
-            // Any one live node is better than none.
-            able.truncate(1);
+        if decision.unseated.is_empty() && decision.seated.is_empty() && decision.sectors.is_empty() {
+            return;
         }
-        let worker = |(&id, node): (&NodeId, &Node)| Worker {
-            node: id,
-            incarnation: node.incarnation,
-            address: node.address.clone(),
-        };
-        able.into_iter().map(worker).collect()
-    }
-
-    pub(crate) fn open_view(&mut self, workers: Vec<Worker>, now: Moment) {
-        self.view = View { number: self.view.number + 1, workers };
-        (self.view_since_ns, self.trailing) = (now.uptime_ns, None);
-        for node in self.nodes.values_mut() {
-            (node.next_seal, node.complaining_since_ns) = (0, None);
-            node.linked_ns = self.linked_ns;
+        self.seated.retain(|seat, _| !decision.unseated.contains(seat));
+        for (seat, worker) in decision.seated.iter().cloned() {
+            let standing = Standing { seat, linked_ns: self.linked_ns, ..Standing::default() };
+            self.seated.insert(seat, Seated { worker, standing, next_seal: 0, last_checkpoint: 0, position });
+            self.newest_seat = seat;
         }
-    }
-
-    fn workers(&self) -> impl Iterator<Item = (NodeId, &Node)> {
-        self.view.workers.iter().filter_map(|worker| Some((worker.node, self.nodes.get(&worker.node)?)))
-    }
-
-    /// The live worker at the end of the most broken paths between workers. One that has stopped pulsing comes
-    /// first, since a node that just died may so far have been missed by only one other.
-    fn most_cut_off(&self, now: Moment) -> Option<NodeId> {
-        let mut broken_paths = BTreeMap::<NodeId, u32>::new();
-        let mut settled = false;
-        for (id, node) in self.workers().filter(|(_, node)| node.is_alive(now)) {
-            let working = |peer: &&NodeId| self.view.index_of(**peer).is_some() && self.is_alive(**peer, now);
-            for &peer in node.cannot_reach.iter().filter(working) {
-                settled |= node.complaining_since_ns.is_some_and(|since| now.uptime_ns - since > COMPLAINTS_SETTLE_NS);
-                [id, peer].into_iter().for_each(|end| *broken_paths.entry(end).or_default() += 1);
-            }
+        // The others have yet to link what the lost seats had not.
+        if !decision.unseated.is_empty() {
+            self.seated.values_mut().for_each(|seated| seated.standing.linked_ns = self.linked_ns);
+            self.nodes.values_mut().for_each(|node| node.complaining_since_ns = None);
         }
-        let is_quiet = |id| now.uptime_ns - self.nodes[&id].pulsed_ns > COMPLAINTS_SETTLE_NS;
-        broken_paths.into_iter().max_by_key(|&(id, paths)| (is_quiet(id), paths)).map(|(id, _)| id).filter(|_| settled)
-    }
-
-    /// A worker that is behind and not catching up, while the others have time on their hands. Under plain overload
-    /// one node trails too, but the rest are nearly as busy, and would be worse off without it.
-    fn too_slow(&mut self, now: Moment) -> Option<NodeId> {
-        let mut linked: Vec<_> = self.workers().map(|(id, node)| (node.linked_ns, id)).collect();
-        linked.sort_unstable();
-        let &(least_ns, slowest) = linked.first()?;
-        if linked.len() < 3 || linked[linked.len() / 2].0.saturating_sub(least_ns) < TRAILING_NS {
-            self.trailing = None;
-            return None;
-        }
-        let others_busy = self.workers().any(|(id, node)| id != slowest && node.busy_percent > ROOMY_PERCENT_MAX);
-        let fresh = Trailing { node: slowest, since_ns: now.uptime_ns, linked_ns: least_ns };
-        let trailing = self.trailing.filter(|trailing| trailing.node == slowest && !others_busy).unwrap_or(fresh);
-        let waited_ns = now.uptime_ns - trailing.since_ns;
-        let judged = waited_ns > TRAILING_FOR_NS_MAX && self.view_age_ns(now) > SETTLING_IN_NS;
-        self.trailing = Some(if judged { fresh } else { trailing });
-        Some(slowest).filter(|_| judged && least_ns.saturating_sub(trailing.linked_ns) < waited_ns)
+        let moves = decision.sectors.iter().map(|&(sector, seat)| (sector.into(), seat));
+        (self.view, self.view_position) =
+            (self.view.next(self.seated.keys().copied().collect(), moves).into(), position);
     }
 }

@@ -1,63 +1,46 @@
 //! The catalog's state, and what each command does to it.
 
-use reqpath_blobs::{BlobId, BlobTable, NewBlob};
+use std::collections::BTreeSet;
+
+use reqpath_blobs::{AdmitError, BlobId, BlobTable, NewBlob};
 use reqpath_consensus::Applied;
+use reqpath_platform::NodeId;
 use reqpath_platform::tagged::Unreadable;
-use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, SECOND_NS};
+use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS, Seat};
 use reqpath_store::{SegmentCommand, SegmentTable};
 use serde::{Deserialize, Serialize};
 
-use crate::balance::Balance;
-use crate::command::{Checkpoint, Command, Ingest, Rejection, Reply, Seal};
-use crate::doubts::Doubts;
-use crate::feed::{Feed, FeedItem};
-use crate::hosts::Hosts;
-use crate::roster::{Moment, Roster, Worker};
+use crate::command::{Command, Decision, Progress, Rejection, Reply, Seal};
+use crate::released::{self, Released};
 use crate::settings::Settings;
 use crate::withheld::Withheld;
 use crate::write_off::WrittenOff;
+use crate::{Feed, FeedItem, Group, Groups, Hosts, Moment, PULSE_INTERVAL, Roster, Worker};
 
-/// These bound the scans over all hosts, which would otherwise grow with hosts times nodes.
-const HORIZON_INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
 const TRIM_INTERVAL_NS: i64 = SECOND_NS;
-const REBALANCE_INTERVAL_NS: i64 = 15 * SECOND_NS;
-/// A new view stalls assembly for a moment, and distorts the measured costs for a while.
-const REBALANCED_PAUSE_NS: i64 = 180 * SECOND_NS;
-const BEHIND_NS: i64 = 6 * SECOND_NS;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct State {
     pub roster: Roster,
+    pub groups: Groups,
     pub hosts: Hosts,
     pub feed: Feed,
     pub blobs: BlobTable,
     pub segments: SegmentTable,
+    pub settings: Settings,
+    /// What the first release left, until all of it is in checkpoints.
+    pub released: Option<Released>,
+    /// A command of a later release has been applied, so `released` changes no more.
+    pub(crate) has_moved_on: bool,
     pub(crate) now: Moment,
-    pub(crate) stored: u64,
+    /// In spans.
     pub(crate) sealed: u64,
     pub(crate) written_off: WrittenOff,
-    checkpoint_blobs: Vec<BlobId>,
-    due: Due,
-    pub doubts: Doubts,
     pub(crate) withheld: Withheld,
-    pub settings: Settings,
-}
-
-/// The uptime at which each periodic job runs next.
-#[derive(Debug, Default, Serialize, Deserialize)]
-struct Due {
-    horizon_ns: i64,
-    trim_ns: i64,
-    rebalance_ns: i64,
-}
-
-fn is_due(due_ns: &mut i64, interval_ns: i64, now: Moment) -> bool {
-    let due = now.uptime_ns >= *due_ns;
-    if due {
-        *due_ns = now.uptime_ns + interval_ns;
-    }
-    due
+    pub(crate) checkpoints: Vec<BlobId>,
+    /// In uptime.
+    pub(crate) trim_due_ns: i64,
 }
 
 impl reqpath_consensus::State for State {
@@ -67,11 +50,8 @@ impl reqpath_consensus::State for State {
     fn apply(&mut self, at: Applied, command: Command) -> Self::Reply {
         self.now.advance_to(at.time_ns);
         let reply = self.execute(at, command);
-        let step_ns = self.now.uptime_ns - self.due.horizon_ns + HORIZON_INTERVAL_NS;
-        if is_due(&mut self.due.horizon_ns, HORIZON_INTERVAL_NS, self.now) {
-            self.feed.advance_horizon(self.hosts.next_horizon_ns(self.feed.horizon_ns(), step_ns, self.now));
-        }
-        if is_due(&mut self.due.trim_ns, TRIM_INTERVAL_NS, self.now) {
+        if self.has_moved_on && self.now.uptime_ns >= self.trim_due_ns {
+            self.trim_due_ns = self.now.uptime_ns + TRIM_INTERVAL_NS;
             self.trim();
         }
         reply
@@ -81,133 +61,162 @@ impl reqpath_consensus::State for State {
     fn before_clocks_change(&mut self, at: Applied) {
         self.now.advance_to(at.time_ns);
         self.segments.publish(at.index, at.wall_ns());
-        self.open_view(self.roster.view().workers.clone());
+        self.groups.open_epoch();
+        self.with_released(|released, state| released.renew_view(state.now));
     }
 
     /// Traces that were made ready without these doubts are withheld if committed, and otherwise fenced off.
     fn after_unmeasured_outage(&mut self, at: Applied) {
         self.withheld.take_from(&mut self.segments, self.now.time_ns + FINAL_WITHIN_NS, at.ahead_ns);
         self.now.advance_to(at.time_ns);
-        self.doubts = Doubts::after_outage(&self.hosts, at.time_ns);
-        self.open_view(self.roster.view().workers.clone());
+        self.with_released(|released, state| released.doubt_all(state.now));
+        self.hosts.doubt_all(at.time_ns);
+        self.feed.push(FeedItem::Outage, self.now);
+        self.decide(Decision { unseated: self.roster.seated().map(|(seat, _)| seat).collect(), ..Decision::default() });
+    }
+
+    fn check_release(&self) -> Result<(), Unreadable> {
+        self.settings.check_level()
     }
 
     fn read_first_form_command(bytes: &[u8]) -> Result<Command, Unreadable> {
-        crate::first_form::read_command(bytes)
+        released::read_command(bytes)
     }
 
     fn read_first_form(bytes: &[u8]) -> Result<(Self, i64), Unreadable> {
-        crate::first_form::read_state(bytes)
+        released::read_state(bytes)
     }
 }
 
 impl State {
+    pub fn now(&self) -> Moment {
+        self.now
+    }
+
+    /// Whether it has missed no more than a pulse or two.
+    pub fn is_pulsing(&self, worker: &Worker) -> bool {
+        let node = self.roster.nodes().get(&worker.node).filter(|node| node.incarnation == worker.incarnation);
+        node.is_some_and(|node| self.now.uptime_ns - node.pulsed_ns < 3 * PULSE_INTERVAL.as_nanos() as i64)
+    }
+
+    /// Whether the node has worked in this cluster, under any release.
+    pub fn has_known(&self, node: NodeId) -> bool {
+        self.roster.nodes().contains_key(&node) || self.released.as_ref().is_some_and(|released| released.knows(node))
+    }
+
     fn execute(&mut self, at: Applied, command: Command) -> Result<Reply, Rejection> {
+        if !self.has_moved_on && !matches!(command, Command::Released(_)) {
+            self.move_on();
+        }
         match command {
-            Command::Join(join) => {
-                self.roster.join(join, self.now);
-                self.review_workers();
-            }
+            Command::Join(join) => self.roster.join(join, self.now),
             Command::Pulse(pulse) => {
-                self.withheld.publish_due(&mut self.segments, at.time_ns);
-                self.segments.publish(pulse.applied_index, at.wall_ns());
+                self.publish(pulse.applied_index, at);
                 self.roster.pulse(pulse, self.now)?;
-                self.review_workers();
             }
-            Command::Ingest(ingest) => return self.ingest(ingest).map(Reply::Ingested),
+            Command::Decide(decision) if decision.number == self.roster.decisions => self.decide(decision),
+            Command::Decide(_) => return Err(Rejection::Conflict),
+            Command::Pack { blob, .. } if self.blobs.check(&blob) == Err(AdmitError::SeenBefore) => {}
+            Command::Pack { epoch, blob, head, readers, news } => {
+                self.check_epoch(epoch)?;
+                self.blobs.admit(&blob)?;
+                self.feed.push(FeedItem::Pack { blob: blob.id, head, readers }, self.now);
+                news.into_iter().for_each(|(host, news)| self.hosts.hear(host, news, self.now.time_ns));
+            }
+            Command::Stalled { readers } => self.feed.push(FeedItem::Stalled { readers }, self.now),
             Command::Seal(seal) => self.seal(seal, at)?,
-            Command::Checkpoint(checkpoint) => self.checkpoint(checkpoint)?,
+            Command::Checkpoint { seat, number, blob, progress, keeps } => {
+                self.checkpoint(seat, number, blob, progress, &keeps)?;
+            }
             Command::Blobs(command) => self.blobs.apply(command),
-            Command::Segments(command) => self.change_segments(command)?,
+            Command::Segments(command) => {
+                for (host, spans) in self.change_segments(command)? {
+                    self.hosts.add(host).expired += spans;
+                }
+            }
             Command::Settings(command) => self.settings.apply(command),
             Command::Drain(node, draining) => self.roster.drain(node, draining)?,
             Command::ForgetNode(node) => {
                 self.roster.forget(node);
                 self.blobs.forget_node(node);
                 self.settings.forget(node);
-                self.review_workers();
             }
-            Command::RetireHost(host) => self.hosts.account_mut(host).ok_or(Rejection::UnknownHost)?.retired = true,
+            Command::RetireHost(host) if self.hosts.retire(host, self.now.time_ns) => {
+                self.feed.push(FeedItem::Retired(host), self.now);
+            }
+            Command::RetireHost(_) => return Err(Rejection::UnknownHost),
             Command::WriteOff => return self.write_off().map(Reply::WrittenOff),
+            Command::Released(command) => self.with_released(|released, state| released.apply(state, at, command)),
         }
         Ok(Reply::Done)
     }
 
-    fn review_workers(&mut self) {
-        let workers = self.roster.review(self.now);
-        let uneven = self.is_time_to_weigh() && Balance::of(&self.roster, &self.hosts).gains_enough();
-        if uneven || workers != self.roster.view().workers {
-            self.open_view(workers);
-            self.due.rebalance_ns =
-                self.now.uptime_ns + if uneven { REBALANCED_PAUSE_NS } else { REBALANCE_INTERVAL_NS };
-        }
+    pub(crate) fn publish(&mut self, applied_index: u64, at: Applied) {
+        self.withheld.publish_due(&mut self.segments, at.time_ns);
+        self.segments.publish(applied_index, at.wall_ns());
     }
 
-    /// The long pause after a rebalance is cut short if traces are being held up, since one node is then the limit.
-    /// The lag just after a change of view does not count, or each rebalance would bring on the next.
-    fn is_time_to_weigh(&mut self) -> bool {
-        let is_behind = self.now.time_ns.saturating_sub(self.roster.linked_ns()) > BEHIND_NS;
-        if is_behind && self.roster.view_age_ns(self.now) > REBALANCE_INTERVAL_NS {
-            self.due.rebalance_ns = self.due.rebalance_ns.min(self.now.uptime_ns + REBALANCE_INTERVAL_NS);
-        }
-        is_due(&mut self.due.rebalance_ns, REBALANCE_INTERVAL_NS, self.now)
+    fn check_epoch(&self, epoch: u64) -> Result<(), Rejection> {
+        if epoch == self.groups.epoch() { Ok(()) } else { Err(Rejection::OldEpoch) }
     }
 
-    pub(crate) fn open_view(&mut self, workers: Vec<Worker>) {
-        self.roster.open_view(workers, self.now);
-        for (host, owner) in Balance::of(&self.roster, &self.hosts).settle() {
-            self.hosts.set_owner(host, Some(owner));
+    fn decide(&mut self, decision: Decision) {
+        self.roster.decide(&decision, self.feed.end());
+        if !decision.unseated.is_empty() {
+            self.groups.open_epoch();
+            self.groups.forget_lenders(|seat| decision.unseated.contains(&seat));
         }
-    }
-
-    fn ingest(&mut self, ingest: Ingest) -> Result<Vec<u64>, Rejection> {
-        self.admit(ingest.blob.iter())?;
-        let mut stored = Vec::new();
-        let receive = |arrival| {
-            self.doubts.hear(&arrival, &self.hosts);
-            self.hosts.receive(arrival, self.now, &mut stored)
-        };
-        let next_numbers = ingest.arrivals.into_iter().map(receive).collect();
-        for batch in &stored {
-            self.hosts.wake(batch, self.feed.end(), self.roster.view());
-            self.stored += u64::from(batch.spans);
+        for (group, seat) in decision.groups {
+            match self.roster.worker(self.groups.get(group).owner) {
+                Some(_) => self.groups.name_heir(group, seat),
+                None => self.groups.give(group, seat, self.feed.end()),
+            }
         }
-        match ingest.blob {
-            Some(blob) if stored.is_empty() => self.blobs.release(blob.id),
-            Some(blob) => self.feed.push(blob.id, FeedItem::Batches(stored)),
-            None => {}
-        }
-        Ok(next_numbers)
     }
 
     fn seal(&mut self, seal: Seal, at: Applied) -> Result<(), Rejection> {
-        if seal.number < self.roster.fence(seal.node, seal.view)?.next_seal {
+        if seal.number < self.roster.fence(seal.seat)?.next_seal {
             return Ok(());
         }
-        if self.sealed + seal.spans > self.stored {
-            return Err(Rejection::Unbalanced);
-        }
+        self.check_epoch(seal.epoch)?;
         self.admit(seal.segments.iter().map(|(blob, _)| blob).chain([&seal.receipt]))?;
-        self.roster.fence(seal.node, seal.view)?.next_seal = seal.number + 1;
+        self.roster.fence(seal.seat)?.next_seal = seal.number + 1;
         self.sealed += seal.spans;
-        self.feed.push(seal.receipt.id, FeedItem::Receipt { view: seal.view, sections: seal.sections });
+        self.feed.push(FeedItem::Receipt { blob: seal.receipt.id, head: seal.head }, self.now);
         for (blob, summary) in seal.segments {
             self.segments.add(blob.id, summary, at.index);
         }
         Ok(())
     }
 
-    fn checkpoint(&mut self, checkpoint: Checkpoint) -> Result<(), Rejection> {
-        self.roster.fence(checkpoint.node, checkpoint.view)?;
-        self.admit([&checkpoint.blob].into_iter())?;
-        self.checkpoint_blobs.push(checkpoint.blob.id);
-        for host in checkpoint.hosts {
-            self.hosts.record_checkpoint(host, checkpoint.blob.id, self.now);
+    fn checkpoint(
+        &mut self,
+        seat: Seat,
+        number: u64,
+        blob: NewBlob,
+        progress: Progress,
+        keeps: &[Group],
+    ) -> Result<(), Rejection> {
+        let seated = self.roster.fence(seat)?;
+        if number <= seated.last_checkpoint {
+            return Err(Rejection::Conflict);
+        }
+        self.blobs.admit(&blob)?;
+        (seated.last_checkpoint, seated.position) = (number, progress.receipts_position);
+        self.checkpoints.push(blob.id);
+        self.groups.record(seat, blob.id, &progress, keeps, self.feed.end());
+        for host in progress.trusted {
+            self.hosts.get_mut(host).into_iter().for_each(|host| host.is_doubted = false);
+        }
+        for host in progress.long_gone {
+            self.hosts.forget(host);
+            self.feed.push(FeedItem::Forgotten(host), self.now);
         }
         Ok(())
     }
 
-    pub(crate) fn change_segments(&mut self, command: SegmentCommand) -> Result<(), Rejection> {
+    /// Returns how many spans of each host have expired.
+    pub(crate) fn change_segments(&mut self, command: SegmentCommand) -> Result<Vec<(Name, u64)>, Rejection> {
         command.new_blob().map_or(Ok(()), |blob| self.blobs.check(blob))?;
         let effects = self.segments.apply(command);
         if effects.release.is_empty() {
@@ -215,25 +224,23 @@ impl State {
         }
         self.admit(effects.admit.iter())?;
         effects.release.into_iter().for_each(|blob| self.blobs.release(blob));
-        for (host, spans) in effects.expired {
-            self.hosts.account_mut(host).into_iter().for_each(|account| account.expired += spans);
-        }
-        Ok(())
+        Ok(effects.expired)
     }
 
     /// Admits all of the blobs or none.
-    fn admit<'a>(&mut self, mut blobs: impl Iterator<Item = &'a NewBlob> + Clone) -> Result<(), Rejection> {
+    pub(crate) fn admit<'a>(&mut self, mut blobs: impl Iterator<Item = &'a NewBlob> + Clone) -> Result<(), Rejection> {
         blobs.clone().try_for_each(|blob| self.blobs.check(blob))?;
         Ok(blobs.try_for_each(|blob| self.blobs.admit(blob))?)
     }
 
-    /// Releases the feed entries and checkpoints that no host would resume from.
+    /// Releases the feed's entries and the checkpoints that nobody would read.
     pub(crate) fn trim(&mut self) {
-        self.hosts.forget_the_long_gone(self.now);
-        self.doubts.forget_all_but(&self.hosts);
-        let needed = self.hosts.checkpoint_blobs();
-        let replaced = self.checkpoint_blobs.extract_if(.., |blob| !needed.contains(blob));
-        let passed = self.feed.trim(self.hosts.least_position().unwrap_or(u64::MAX));
-        replaced.chain(passed).for_each(|blob| self.blobs.release(blob));
+        let oldest =
+            self.roster.seated().map(|(_, seated)| seated.position).fold(self.groups.oldest_position(), u64::min);
+        let needed = BTreeSet::from_iter(self.groups.needs());
+        let mut unneeded = Vec::from_iter(self.checkpoints.extract_if(.., |blob| !needed.contains(blob)));
+        unneeded.extend(self.feed.trim(oldest));
+        unneeded.extend(self.released.take_if(|_| oldest > 0).iter().flat_map(Released::blobs));
+        unneeded.into_iter().for_each(|blob| self.blobs.release(blob));
     }
 }

@@ -1,4 +1,4 @@
-//! The state as an operator reads it.
+//! The state as an operator reads it. Hosts' accounts are with their owners, and are added last.
 
 use std::collections::BTreeMap;
 
@@ -6,55 +6,134 @@ use reqpath_blobs::Peer;
 use reqpath_consensus::Member;
 use reqpath_platform::NodeId;
 use reqpath_records::status::{AgentState, AgentStatus, Ledger, NodeState, NodeStatus, Status, StorageStatus};
-use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS};
+use reqpath_records::{CaptureGap, MILLISECOND_NS, Name, SECOND_NS};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
-use crate::hosts::Host;
-use crate::state::State;
+use crate::ledger::add_intake;
+use crate::write_off::WrittenOff;
+use crate::{Group, State, Worker};
 
 const LATE_AFTER_NS: i64 = 2 * SECOND_NS;
 const SILENT_AFTER_NS: i64 = 10 * SECOND_NS;
 
-impl State {
-    /// The cluster's totals. Each comes from its own source, so that the sums are a real check.
-    pub fn ledger(&self) -> Ledger {
-        self.written_off.move_to_dropped(Ledger {
-            in_traces: self.segments.totals().spans,
-            pending: self.stored - self.sealed + self.withheld.spans(),
-            expired: self.segments.totals().spans_expired,
-            ..self.hosts.intake()
-        })
+/// A host as its owner knows it. Times are cluster time.
+#[derive(Serialize, Deserialize)]
+pub struct HostAccount {
+    pub host: Name,
+    pub heard_ns: i64,
+    pub watermark_ns: i64,
+    pub is_closed: bool,
+    pub ledger: Ledger,
+    pub gaps: Vec<CaptureGap>,
+}
+
+/// All hosts' accounts, as of the draft's position in the feed or later.
+#[derive(Default)]
+pub struct Intake {
+    pub hosts: Vec<HostAccount>,
+    pub forgotten: Ledger,
+    /// How many of their spans were pending at that position, and are not now.
+    pub sealed_since: u64,
+}
+
+pub struct DraftStatus {
+    /// It lists no agents, and its ledger has only what the catalog counts.
+    pub status: Status,
+    pub position: u64,
+    pub workers: Vec<Worker>,
+    time_ns: i64,
+    sealed: u64,
+    withheld: u64,
+    written_off: WrittenOff,
+    /// By group.
+    owners: Vec<Option<NodeId>>,
+    expired: FxHashMap<Name, u64>,
+}
+
+impl DraftStatus {
+    /// The totals come from the owners, the seals and the segments, so that their sums are a real check.
+    pub fn finish(self, intake: Intake, is_whole: bool) -> Status {
+        let (mut total, mut hosts_by_node) = (self.status.ledger.clone(), BTreeMap::new());
+        add_intake(&mut total, &intake.forgotten);
+        intake.hosts.iter().for_each(|host| add_intake(&mut total, &host.ledger));
+        if self.written_off.has_pending_spans || !is_whole {
+            let pending: u64 = intake.hosts.iter().map(|host| host.ledger.pending).sum();
+            WrittenOff::restore_sealed(&mut total, self.sealed + pending + intake.sealed_since);
+        }
+        total.pending = total.stored.saturating_sub(self.sealed) + self.withheld;
+        let mut agents: Vec<_> = intake.hosts.into_iter().map(|host| self.agent_status(host)).collect();
+        agents.sort_unstable_by_key(|agent| agent.host);
+        agents.iter().for_each(|agent| *hosts_by_node.entry(agent.node).or_default() += 1);
+        let mut status = Status { agents, ledger: self.written_off.move_to_dropped(total), ..self.status };
+        status.nodes.iter_mut().for_each(|node| node.hosts = hosts_by_node.get(&Some(node.id)).copied().unwrap_or(0));
+        status
     }
 
-    pub(crate) fn status(&self, members: &[Member], leader: Option<NodeId>, ahead_ns: i64) -> Status {
-        let mut agents: Vec<_> =
-            self.hosts.iter().map(|(name, host)| self.agent_status(name, host, ahead_ns)).collect();
-        agents.sort_unstable_by_key(|agent| agent.host);
-        let blob_bytes = self.blobs.bytes_by_node();
+    fn agent_status(&self, account: HostAccount) -> AgentStatus {
+        let HostAccount { host, heard_ns, watermark_ns, is_closed, mut ledger, gaps } = account;
+        let state = if is_closed {
+            AgentState::Stopped
+        } else if self.time_ns - heard_ns > SILENT_AFTER_NS {
+            AgentState::Silent
+        } else if self.time_ns.saturating_sub(watermark_ns) > LATE_AFTER_NS {
+            AgentState::Late
+        } else {
+            AgentState::Prompt
+        };
+        // The owner may not have read the receipts of all that has expired.
+        ledger.expired = self.expired.get(&host).map_or(0, |&expired| expired.min(ledger.stored));
+        let sealed = ledger.in_traces.max(ledger.expired);
+        (ledger.in_traces, ledger.pending) = (sealed - ledger.expired, ledger.stored - sealed);
+        let (node, ahead_ns) = (self.owners[Group::of(host).index()], self.time_ns - self.status.now_ns);
+        let (heard_ns, lag_ms) = (heard_ns - ahead_ns, age_ms(self.time_ns, watermark_ns));
+        AgentStatus { host, state, node: node.map(|node| node.0), heard_ns, lag_ms, ledger, gaps }
+    }
+}
+
+fn age_ms(now_ns: i64, time_ns: i64) -> u64 {
+    (now_ns.saturating_sub(time_ns).max(0) / MILLISECOND_NS) as u64
+}
+
+impl State {
+    pub fn draft_status(&self, members: &[Member], leader: Option<NodeId>, ahead_ns: i64) -> DraftStatus {
+        let (blob_bytes, totals) = (self.blobs.bytes_by_node(), self.segments.totals());
         let now_ns = self.now.time_ns - ahead_ns;
         let [all_kept_since_ns, failed_kept_since_ns] = self.segments.kept_since_ns(now_ns);
-        Status {
+        let status = Status {
             now_ns,
             nodes: members.iter().map(|member| self.node_status(member, leader, &blob_bytes)).collect(),
-            agents,
-            lag_ms: self.age_ms(self.roster.linked_ns()),
-            ledger: self.ledger(),
+            agents: Vec::new(),
+            lag_ms: age_ms(self.now.time_ns, self.roster.linked_ns()),
+            ledger: Ledger { in_traces: totals.spans, expired: totals.spans_expired, ..self.hosts.forgotten.clone() },
             retention: self.retention_status(members),
             level: self.settings.level(),
             storage: StorageStatus {
-                trace_bytes: self.segments.totals().bytes,
+                trace_bytes: totals.bytes,
                 all_kept_since_ns,
                 failed_kept_since_ns,
                 ..self.blobs.totals(&self.peers(members))
             },
+        };
+        DraftStatus {
+            status,
+            position: self.feed.end(),
+            workers: self.roster.workers().map(|(_, worker)| worker.clone()).collect(),
+            time_ns: self.now.time_ns,
+            sealed: self.sealed,
+            withheld: self.withheld.spans(),
+            written_off: self.written_off,
+            owners: self.groups.iter().map(|(_, it)| Some(self.roster.worker(it.owner)?.node)).collect(),
+            expired: self.hosts.iter().map(|(name, host)| (name, host.expired)).filter(|it| it.1 > 0).collect(),
         }
     }
 
     fn node_status(&self, member: &Member, leader: Option<NodeId>, blob_bytes: &BTreeMap<NodeId, u64>) -> NodeStatus {
         let node = self.roster.nodes().get(&member.id);
-        let working = self.roster.view().index_of(member.id).is_some();
+        let seated = self.roster.seated().find(|(_, seated)| seated.worker.node == member.id);
         let state = match node.filter(|_| self.roster.is_alive(member.id, self.now)) {
             None => NodeState::Down,
-            Some(_) if working => NodeState::Working,
+            Some(_) if seated.is_some() => NodeState::Working,
             Some(node) if node.draining => NodeState::Draining,
             Some(_) => NodeState::Benched,
         };
@@ -66,30 +145,9 @@ impl State {
             state,
             leader: leader == Some(member.id),
             voter: member.voter,
-            hosts: self.hosts.iter().filter(|(_, host)| host.owner == Some(member.id)).count() as u64,
-            lag_ms: node.filter(|_| working).map_or(0, |node| self.age_ms(node.linked_ns)),
+            hosts: 0,
+            lag_ms: seated.map_or(0, |(_, seated)| age_ms(self.now.time_ns, seated.standing.linked_ns)),
             blob_bytes: blob_bytes.get(&member.id).copied().unwrap_or(0),
-        }
-    }
-
-    fn agent_status(&self, name: Name, host: &Host, ahead_ns: i64) -> AgentStatus {
-        let state = if host.account.is_closed() {
-            AgentState::Stopped
-        } else if self.now.time_ns - host.heard.time_ns > SILENT_AFTER_NS {
-            AgentState::Silent
-        } else if self.now.time_ns.saturating_sub(host.watermark_ns) > LATE_AFTER_NS {
-            AgentState::Late
-        } else {
-            AgentState::Prompt
-        };
-        AgentStatus {
-            host: name,
-            state,
-            node: host.owner.map(|owner| owner.0),
-            heard_ns: host.heard.time_ns - ahead_ns,
-            lag_ms: self.age_ms(host.watermark_ns),
-            ledger: host.account.ledger(),
-            gaps: host.account.gaps(),
         }
     }
 
@@ -103,9 +161,5 @@ impl State {
             draining: self.roster.nodes().get(&member.id).is_some_and(|node| node.draining),
         };
         members.iter().map(peer).collect()
-    }
-
-    fn age_ms(&self, time_ns: i64) -> u64 {
-        (self.now.time_ns.saturating_sub(time_ns).max(0) / MILLISECOND_NS) as u64
     }
 }

@@ -1,64 +1,78 @@
-//! The operator's way on after every copy of a blob is lost.
+//! The operator's way on after every copy of a blob is lost. Only what that blob held is given up.
 
+use reqpath_blobs::BlobId;
 use reqpath_records::status::Ledger;
 use reqpath_store::{Segment, SegmentCommand};
 use serde::{Deserialize, Serialize};
 
+use crate::ledger::{MISSING, WRITTEN_OFF, add_count};
+use crate::released::Released;
 use crate::{Rejection, State};
 
 /// In spans. Which hosts they came from was known only to the lost blobs.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct WrittenOff {
-    pending: u64,
+    /// By the first release, which counted them as sealed.
+    pub pending: u64,
     /// The segment table counts these as expired.
-    in_traces: u64,
+    pub in_traces: u64,
+    /// Owners have had to give up spans, and count those themselves.
+    pub has_pending_spans: bool,
 }
 
 impl WrittenOff {
-    fn spans(self) -> u64 {
-        self.pending + self.in_traces
+    pub fn move_to_dropped(self, mut ledger: Ledger) -> Ledger {
+        let spans = self.pending + self.in_traces;
+        ledger.expired -= self.in_traces;
+        ledger.stored = ledger.stored.saturating_sub(spans);
+        ledger.dropped = ledger.dropped.saturating_add(spans);
+        add_count(&mut ledger.dropped_by_reason, WRITTEN_OFF.into(), spans);
+        ledger
     }
 
-    pub fn move_to_dropped(self, mut ledger: Ledger) -> Ledger {
-        if self.spans() > 0 {
-            ledger.expired -= self.in_traces;
-            ledger.stored -= self.spans();
-            ledger.dropped = ledger.dropped.saturating_add(self.spans());
-            ledger.dropped_by_reason.insert("written_off".into(), self.spans());
+    /// An owner gives up all that it cannot tell is sealed. The catalog knows how much is, and so how much is `stored`.
+    pub fn restore_sealed(total: &mut Ledger, stored: u64) {
+        let mut unexplained = stored.saturating_sub(total.stored);
+        total.stored += unexplained;
+        for reason in [WRITTEN_OFF, MISSING] {
+            let Some(given_up) = total.dropped_by_reason.remove(&reason.into()) else { continue };
+            let sealed = given_up.min(unexplained);
+            (total.dropped, unexplained) = (total.dropped - sealed, unexplained - sealed);
+            add_count(&mut total.dropped_by_reason, reason.into(), given_up - sealed);
         }
-        ledger
+        total.captured += unexplained;
     }
 }
 
 impl State {
-    /// Returns how many spans were given up.
+    /// Returns how many spans of traces were given up.
     pub(crate) fn write_off(&mut self) -> Result<u64, Rejection> {
         self.trim();
-        let is_lost = |blob| self.blobs.is_lost(blob);
-        let segments: Vec<Segment> = self.segments.visible().filter(|it| is_lost(it.blob)).copied().collect();
-        let feed_is_broken = self.feed.since(0).map(|it| it.blob).chain(self.hosts.checkpoint_blobs()).any(is_lost);
-        if segments.is_empty() && !feed_is_broken {
-            return Err(Rejection::NothingLost);
+        let needed = self.feed.blobs().chain(self.checkpoints.iter().copied());
+        let needed = needed.chain(self.released.iter().flat_map(Released::blobs));
+        let lost: Vec<BlobId> = needed.filter(|&blob| self.blobs.is_lost(blob)).collect();
+        let spans = self.write_off_segments();
+        for &blob in &lost {
+            self.feed.write_off(blob);
+            self.groups.write_off(blob, self.now);
+            self.blobs.release(blob);
+            self.written_off.has_pending_spans = true;
         }
-        let spans_before = self.written_off.spans();
-        for Segment { blob, first_sequence, summary, .. } in segments {
-            let (inputs, expired) = (vec![blob], Vec::new());
-            self.change_segments(SegmentCommand { first_sequence, inputs, output: None, thinned: false, expired })?;
-            self.written_off.in_traces += summary.spans;
-        }
-        if feed_is_broken {
-            self.skip_feed();
-        }
-        Ok(self.written_off.spans() - spans_before)
+        spans.or((!lost.is_empty()).then_some(0)).ok_or(Rejection::NothingLost)
     }
 
-    /// Without a receipt or a checkpoint nobody can tell which spans are in traces, and linking any again could store
-    /// it twice. So all pending spans go, and the new view fences off the work on them.
-    fn skip_feed(&mut self) {
-        self.written_off.pending += self.stored - self.sealed;
-        self.sealed = self.stored;
-        self.hosts.start_afresh(self.feed.end());
-        self.open_view(self.roster.view().workers.clone());
-        self.trim();
+    /// `None` if no segment is lost.
+    pub(crate) fn write_off_segments(&mut self) -> Option<u64> {
+        let lost: Vec<Segment> = self.segments.visible().filter(|it| self.blobs.is_lost(it.blob)).copied().collect();
+        let mut spans = None;
+        for Segment { blob, first_sequence, summary, .. } in lost {
+            let (inputs, expired) = (vec![blob], Vec::new());
+            self.change_segments(SegmentCommand { first_sequence, inputs, output: None, thinned: false, expired })
+                .ok()?;
+            self.written_off.in_traces += summary.spans;
+            *spans.get_or_insert(0) += summary.spans;
+        }
+        spans
     }
 }

@@ -1,6 +1,7 @@
 //! All that clients sent to a cluster and got back, timed by the checker's own clock.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -40,9 +41,12 @@ pub(crate) struct Record {
 
 pub(crate) struct Agent {
     pub host: Host,
+    pub addresses: Vec<IpAddr>,
     pub captured: u64,
     /// Captured spans that the agent may have lost before it could count them.
     pub uncountable: u64,
+    /// When a node first answered it.
+    pub contact_ns: Option<i64>,
 }
 
 pub(crate) struct SentBatch {
@@ -78,7 +82,14 @@ pub(crate) struct Page {
 impl History {
     /// `clock` gives the true Unix time, by which the mesh runs too.
     pub fn new(clock: HostClock, mesh: &Mesh) -> Self {
-        let agent = |host| Agent { host, captured: 0, uncountable: 0 };
+        let addresses = mesh.addresses();
+        let agent = |host: Host| Agent {
+            host,
+            addresses: addresses[&host.name].clone(),
+            captured: 0,
+            uncountable: 0,
+            contact_ns: None,
+        };
         let agents = mesh.hosts().map(|host| (host.name, agent(host))).collect();
         History { clock, record: Arc::new(Mutex::new(Record { agents, ..Record::default() })) }
     }
@@ -211,6 +222,7 @@ impl<T: Transport> Transport for Witness<T> {
         }
         let ack = self.transport.send(url, shipment).await?;
         let (now_ns, mut record) = (self.history.now_ns(), self.history.record());
+        record.agent(shipment.host).contact_ns.get_or_insert(now_ns);
         for batch in shipment.batches.iter().filter(|batch| batch.number < ack.next_number) {
             record.batches.entry(key(batch)).and_modify(|sent| _ = sent.acknowledged_ns.get_or_insert(now_ns));
         }

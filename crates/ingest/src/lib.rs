@@ -1,4 +1,5 @@
-//! Takes agents' shipments, and answers each only when its batches have two synced copies and are in the catalog.
+//! Takes agents' shipments, and answers each only when its batches have two synced copies in a pack that the catalog
+//! has taken. Any node takes any host's batches. The host's owner reads them there, and drops the repeats.
 //!
 //! A node that is behind or cannot write says so. It never takes a batch and then drops it.
 
@@ -10,10 +11,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use parking_lot::Mutex;
 use reqpath_blobs::{Blobs, NewBlob};
-use reqpath_catalog::{Catalog, Command, Reply, State};
+use reqpath_catalog::{Catalog, Command, ProposeError, Rejection, State};
 use reqpath_platform::Platform;
-use reqpath_records::{Ack, Batch, DecodeError, EncodedBatch, Name, SECOND_NS, Shipment};
+use reqpath_records::{Ack, Batch, DecodeError, EncodedBatch, Name, Shipment, StreamId};
+use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -31,10 +34,10 @@ const BYTES_PER_MILLISECOND_MIN: usize = 10_000;
 const WAITING_BYTES_MAX: usize = 128 << 20;
 /// What a shipment counts for against that limit besides its bytes, so that their number is bounded too.
 const SHIPMENT_OVERHEAD_BYTES: usize = 4096;
-
-/// Batches cut more than this after the time that linking has reached stay in their agents' spools. That bounds the
-/// cluster's memory, and makes all agents catch up together, so that the parts of a trace still arrive together.
-const AHEAD_OF_LINKING_NS_MAX: i64 = 12 * SECOND_NS;
+/// Long enough for an election, so that a pack that has been written is not sent again.
+const COMMIT_LIMIT: Duration = Duration::from_secs(3);
+const RETRY_AFTER: Duration = Duration::from_millis(20);
+const STREAMS_REMEMBERED: usize = 100_000;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum IngestError {
@@ -67,6 +70,8 @@ pub struct Ingest {
     blobs: Blobs,
     room: Arc<Semaphore>,
     waiting: mpsc::UnboundedSender<Waiting>,
+    /// Of the streams that this node has taken from: the number after their last batch here.
+    taken: Mutex<FxHashMap<(Name, StreamId), u64>>,
     pub counters: Counters,
 }
 
@@ -75,7 +80,7 @@ impl Ingest {
     pub fn new(platform: Platform, catalog: Catalog, blobs: Blobs) -> (Arc<Self>, impl Future<Output = ()> + Send) {
         let (waiting, queue) = mpsc::unbounded_channel();
         let (room, counters) = (Arc::new(Semaphore::new(WAITING_BYTES_MAX)), Counters::default());
-        let ingest = Arc::new(Ingest { platform, catalog, blobs, room, waiting, counters });
+        let ingest = Arc::new(Ingest { platform, catalog, blobs, room, waiting, taken: Mutex::default(), counters });
         (ingest.clone(), ingest.run(queue))
     }
 
@@ -113,7 +118,7 @@ impl Ingest {
     fn learn_time(&self, host: Name, batch: &EncodedBatch, received: Instant) {
         let time_ns = || batch.cut_ns.saturating_add(received.elapsed().as_nanos() as i64);
         if time_ns() > self.catalog.now_ns()
-            && self.catalog.read(|state| state.doubts.may_vouch(host, &state.hosts, time_ns()))
+            && self.catalog.read(|state| state.hosts.may_vouch(host, time_ns()))
             && let Ok(Batch { anchor: Some(anchor), .. }) = Batch::decode(&batch.body)
         {
             self.catalog.note_time_reached(time_ns().saturating_sub(anchor.uncertainty_ns.max(0)));
@@ -139,43 +144,74 @@ impl Ingest {
             group.into_iter().map(|waiting| (waiting.shipment, (waiting.answer, waiting.room))).unzip();
         let outcome = self.commit(shipments).await.map_err(IngestError::Unavailable);
         for (index, (answer, _room)) in answers.into_iter().enumerate() {
-            // An agent that gave up sends the same batches again, and the catalog drops them as repeats.
+            // An agent that gave up sends the same batches again, and their owner drops them as repeats.
             let _ = answer.send(outcome.as_ref().map(|next_numbers| next_numbers[index]).map_err(Clone::clone));
         }
     }
 
     async fn commit(&self, shipments: Vec<Shipment>) -> Result<Vec<u64>, String> {
         let now_ns = self.catalog.now_ns();
-        let (parcels, limit_ns) = self.catalog.read(|state| {
-            let parcel = |shipment: Shipment| Parcel::new(state.hosts.get(shipment.host), shipment);
-            (shipments.into_iter().map(parcel).collect(), state.roster.linked_ns() + AHEAD_OF_LINKING_NS_MAX)
+        let parcels = self.catalog.read(|state| {
+            let taken = self.taken.lock();
+            let next_number = |it: &Shipment| taken.get(&(it.host, it.stream)).copied().unwrap_or(0);
+            shipments
+                .into_iter()
+                .map(|it| (next_number(&it), it))
+                .map(|(next, it)| Parcel::new(it, next, state, now_ns))
+                .collect()
         });
-        let cut_ns_max = if limit_ns < now_ns { limit_ns } else { i64::MAX };
-        let mut pack = self.platform.compute(move || Pack::new(parcels, cut_ns_max)).await;
+        let mut pack = self.platform.compute(move || Pack::new(parcels, now_ns)).await;
         self.counters.pushed_back.fetch_add(pack.pushed_back, Relaxed);
-        let written = self.write(std::mem::take(&mut pack.bodies)).await;
-        // Even so the catalog hears who is waiting, and holds its deadlines for them.
-        let ingest = match &written {
-            Ok(blob) => pack.into_command(blob.clone()),
-            Err(_) => pack.into_reports(),
-        };
-        match self.catalog.propose(Command::Ingest(ingest)).await.map_err(|cause| cause.to_string())? {
-            Reply::Ingested(next_numbers) => written.map(|_| next_numbers),
-            _ => unreachable!("an ingest is answered with numbers"),
+        match self.write(std::mem::take(&mut pack.parts)).await {
+            Ok(blob) => self.propose(&pack, blob).await?,
+            Err(cause) => {
+                // The owners hear that their agents are waiting, and hold their deadlines for them.
+                let readers = self.catalog.read(|state| pack.readers(state));
+                let _ = self.catalog.propose(Command::Stalled { readers }).await;
+                return Err(cause);
+            }
         }
+        let mut taken = self.taken.lock();
+        if taken.len() > STREAMS_REMEMBERED {
+            taken.clear();
+        }
+        for (arrival, &next_number) in pack.arrivals().iter().zip(&pack.next_numbers) {
+            taken.insert((arrival.host, arrival.stream), next_number);
+        }
+        Ok(pack.next_numbers)
     }
 
-    async fn write(&self, bodies: Vec<Bytes>) -> Result<Option<NewBlob>, String> {
-        if bodies.is_empty() {
-            return Ok(None);
-        }
-        let bytes: usize = bodies.iter().map(Bytes::len).sum();
+    async fn write(&self, parts: Vec<Bytes>) -> Result<NewBlob, String> {
+        let bytes: usize = parts.iter().map(Bytes::len).sum();
         let limit = WRITE_LIMIT + Duration::from_millis((bytes / BYTES_PER_MILLISECOND_MIN) as u64);
-        let written = tokio::time::timeout(limit, self.blobs.put(bodies)).await;
-        written.map_err(|_| "storage is stalled".to_owned())?.map(Some).map_err(|cause| cause.to_string())
+        let written = tokio::time::timeout(limit, self.blobs.put(parts)).await;
+        written.map_err(|_| "storage is stalled".to_owned())?.map_err(|cause| cause.to_string())
+    }
+
+    /// The catalog takes a blob once, however often it is proposed.
+    async fn propose(&self, pack: &Pack, blob: NewBlob) -> Result<(), String> {
+        let began = Instant::now();
+        loop {
+            let now_ns = self.catalog.now_ns();
+            let (epoch, readers, news) =
+                self.catalog.read(|state| (state.groups.epoch(), pack.readers(state), pack.news(state, now_ns)));
+            let command = Command::Pack { epoch, blob: blob.clone(), head: pack.head.clone(), readers, news };
+            match self.catalog.propose(command).await {
+                Ok(_) => return Ok(()),
+                Err(ProposeError::Rejected(Rejection::OldEpoch)) if began.elapsed() < COMMIT_LIMIT => {}
+                // A node that is cut off says so at once, and its agents go to another.
+                Err(ProposeError::Unavailable(_))
+                    if began.elapsed() < COMMIT_LIMIT && self.catalog.readiness().is_ok() =>
+                {
+                    tokio::time::sleep(RETRY_AFTER).await;
+                }
+                Err(cause) => return Err(cause.to_string()),
+            }
+        }
     }
 }
 
 fn owner_url(state: &State, host: Name) -> Option<String> {
-    Some(state.roster.nodes().get(&state.hosts.get(host)?.owner?)?.url.clone())
+    let owner = state.roster.worker(state.groups.of_host(host).owner)?;
+    Some(state.roster.nodes().get(&owner.node)?.url.clone())
 }

@@ -16,11 +16,12 @@ const KNOWN_SHARE_MIN: f32 = 0.9;
 const KEPT_NS: i64 = 24 * 3600 * SECOND_NS;
 
 /// The best-informed model of each service. One whose plans have been learned afresh beats one that may be outdated.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Library {
     services: FxHashMap<Name, Entry>,
 }
 
+#[derive(Clone)]
 struct Entry {
     model: Model,
     offers: u32,

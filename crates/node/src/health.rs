@@ -29,6 +29,8 @@ enum Question {
     Instances,
     Plans(Name),
     Clocks,
+    /// As of at least this position in the feed.
+    Accounts(u64),
 }
 
 pub(crate) struct Reporter(pub Arc<Pipeline>);
@@ -37,15 +39,15 @@ pub(crate) struct Reporter(pub Arc<Pipeline>);
 impl Handler for Reporter {
     async fn handle(&self, request: Bytes) -> Result<Bytes, String> {
         match tagged::decode(&request).map_err(|cause| cause.to_string())? {
-            Question::Instances => encode(Some(self.0.instance_reports())),
+            Question::Instances => encode(self.0.instance_reports()),
             Question::Plans(host) => encode(self.0.plans(host).await),
             Question::Clocks => encode(self.0.clock_reports().await),
+            Question::Accounts(position) => encode(self.0.accounts(position).await),
         }
     }
 }
 
-fn encode(answer: Option<impl Serialize>) -> Result<Bytes, String> {
-    let answer = answer.ok_or("too many reports are being asked for")?;
+fn encode(answer: impl Serialize) -> Result<Bytes, String> {
     Ok(tagged::encode(&answer).into())
 }
 
@@ -60,7 +62,7 @@ pub(crate) struct NodeHealth {
 
 impl NodeHealth {
     fn workers(&self) -> Vec<Worker> {
-        self.catalog.read(|state| state.roster.view().workers.clone())
+        self.catalog.read(|state| state.roster.workers().map(|(_, worker)| worker.clone()).collect())
     }
 
     async fn ask<T: DeserializeOwned>(&self, workers: Vec<Worker>, question: Question) -> Result<Vec<T>, String> {
@@ -76,7 +78,10 @@ impl NodeHealth {
 #[async_trait]
 impl Health for NodeHealth {
     async fn status(&self) -> Result<Status, String> {
-        self.catalog.status().await.map_err(|cause| cause.to_string())
+        let ask = async |worker: Worker, position, limit| {
+            self.network.ask(&worker.address, Service::Reports, &Question::Accounts(position), limit).await.ok()
+        };
+        self.pipeline.status(ask).await
     }
 
     async fn instances(&self) -> Result<Vec<InstanceReport>, String> {
@@ -84,12 +89,8 @@ impl Health for NodeHealth {
     }
 
     async fn plans(&self, host: Name) -> Result<Vec<InstanceReport>, String> {
-        let owner = self.catalog.read(|state| state.hosts.get(host)?.owner);
-        self.ask(
-            self.workers().into_iter().filter(|worker| Some(worker.node) == owner).collect(),
-            Question::Plans(host),
-        )
-        .await
+        let owner = self.catalog.read(|state| state.roster.worker(state.groups.of_host(host).owner).cloned());
+        self.ask(owner.into_iter().collect(), Question::Plans(host)).await
     }
 
     /// Every assembler sees a sample of all calls, so any one will do.
@@ -120,8 +121,13 @@ impl Health for NodeHealth {
         let seconds =
             |name, help, time: Duration| Measure { name, help, kind: MeasureKind::Counter, value: time.as_secs_f64() };
         let [linking_time, assembling_time, encoding_time] = self.pipeline.busy_times();
+        let [taken_over, sent_again] = self.pipeline.redone();
         let mut measures = vec![
-            seconds("linking_seconds", "Wall time in which this node's link stage was computing", linking_time),
+            seconds(
+                "linking_seconds",
+                "Wall time in which this node was linking, as a mean over its cores",
+                linking_time,
+            ),
             seconds("assembling_seconds", "Wall time in which this node's assembler was computing", assembling_time),
             seconds("encoding_seconds", "Wall time in which this node was encoding new segments", encoding_time),
             counter(
@@ -149,9 +155,11 @@ impl Health for NodeHealth {
                 "Batches left with their agents while linking was behind",
                 &ingest.pushed_back,
             ),
+            counter("spans_taken_over", "Unsealed spans that this node took over to link", &taken_over.into()),
+            counter("letters_sent_again", "Stubs and fragments that this node sent again", &sent_again.into()),
             gauge("assembling_spans", "Spans in this node's assembler", assembling),
             gauge("sealing_spans", "Spans in traces that wait for this node's next commit", sealing),
-            gauge("view", "The number of the view, which rises whenever work moves between nodes", view),
+            gauge("view", "The number of the view, which rises whenever a node gets or loses a seat", view),
             gauge(
                 "catalog_entries_applied",
                 "The index of the catalog's newest entry on this node",

@@ -31,5 +31,7 @@ pub(crate) async fn forget_departed_nodes(catalog: Catalog) {
 /// Whether the node has no work, and all its blobs have their copies elsewhere.
 pub(crate) fn is_drained(catalog: &Catalog, node: NodeId) -> bool {
     let peers = catalog.peers();
-    catalog.read(|state| state.roster.view().index_of(node).is_none() && state.blobs.is_drained(node, &peers))
+    catalog.read(|state| {
+        state.roster.workers().all(|(_, worker)| worker.node != node) && state.blobs.is_drained(node, &peers)
+    })
 }

@@ -74,7 +74,7 @@ impl Node {
 /// To be called before the node asks for work, while only an earlier run can have put it on the roster.
 fn profile(catalog: &Catalog, config: &Config) -> Profile {
     let id = catalog.id();
-    let has_worked = catalog.read(|state| state.roster.nodes().contains_key(&id));
+    let has_worked = catalog.read(|state| state.has_known(id));
     let is_original = has_worked || id.0 <= config.founders.len() as u64;
     Profile { level: LEVEL, zone: config.zone, retention: config.retention.clone(), is_original, capacity_bytes: None }
 }

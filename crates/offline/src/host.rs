@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv6Addr};
 
 use anyhow::Result;
 use bytes::Bytes;
-use reqpath_records::{Batch, ClockAnchor, MILLISECOND_NS, Name, Record, SECOND_NS, TIME_NS_MAX};
+use reqpath_records::{Batch, ClockAnchor, KnownHost, MILLISECOND_NS, Name, Record, SECOND_NS, TIME_NS_MAX};
 
 use crate::spill::{Extent, Spill, SpillWriter};
 
@@ -16,6 +16,8 @@ const ADDRESSES_MAX: usize = 1024;
 const ANCHOR_UNCERTAINTY_NS: i64 = 50 * MILLISECOND_NS;
 /// An agent that seems to ship everything later than this has a clock that is behind.
 const LATENESS_NS_MAX: i64 = 120 * SECOND_NS;
+/// An address is the host's for this long around its records, which covers the clocks' errors.
+const ADDRESS_MARGIN_NS: i64 = SECOND_NS / 2;
 
 /// Times are on the host's clock, except for those of shipping.
 pub(crate) struct Host {
@@ -99,6 +101,23 @@ impl Host {
     pub fn first_heard_ns(&self) -> i64 {
         let lateness_ns = self.least_delay_ns.map_or(0, |delay_ns| delay_ns.saturating_add(self.offset_ns));
         self.to_timeline(self.active.from_ns) + lateness_ns.clamp(0, LATENESS_NS_MAX)
+    }
+
+    /// A file holds every host from the start, however late its agent was.
+    pub fn known(&self) -> KnownHost {
+        let time_ns = |ns: i64| ns.saturating_sub(self.offset_ns);
+        let tenure = |(&address, used): (&u128, &Period)| {
+            (
+                Ipv6Addr::from(address).to_canonical(),
+                time_ns(used.from_ns).saturating_sub(ADDRESS_MARGIN_NS),
+                time_ns(used.until_ns).saturating_add(ADDRESS_MARGIN_NS),
+            )
+        };
+        KnownHost {
+            name: self.name,
+            since_ns: self.to_timeline(self.active.from_ns),
+            addresses: self.addresses.iter().map(tenure).collect(),
+        }
     }
 
     pub fn addresses_during(&self, period: Period) -> Vec<IpAddr> {

@@ -80,6 +80,7 @@ pub fn reconstruct(recording: &Recording, options: Options, out: &Path) -> Resul
     let mut output = Output { path: out, file: files::create(out)?, summary: Summary::default() };
     let mut linking = Linking::new(recording, options)?;
     let mut assembler = Assembler::new(SHARDS, 0);
+    recording.feeds().for_each(|feed| assembler.know(feed.host.known()));
     let linkers = rayon::current_num_threads().min(recording.parallelism());
     let finishers = ThreadPoolBuilder::new().num_threads(linkers.div_ceil(LINKERS_PER_FINISHER)).build()?;
     let bar = progress::bar("reconstructing", recording.spans());

@@ -1,162 +1,160 @@
-//! Steps this node's assembler, between the link stage, its peers and the seal stage.
+//! Steps this node's assembler, between its linkers, its peers and the seal stage.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::join_all;
-use reqpath_assemble::Assembler;
-use reqpath_catalog::View;
-use reqpath_records::{Linked, MILLISECOND_NS};
-use tokio::sync::mpsc;
+use anyhow::Result;
+use reqpath_assemble::{Assembler, Origin};
+use reqpath_catalog::Worker;
+use reqpath_records::{KnownHost, Linked, MILLISECOND_NS, Name, Seat, Span, View};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Context, Progress, Questions};
+use crate::stay::Stay;
 
 /// A trace takes about one step for each level of its tree, but each step also costs a call to every peer.
 const STEP_INTERVAL_MIN: Duration = Duration::from_millis(20);
 const STEP_INTERVAL_MAX: Duration = Duration::from_millis(50);
-const STEP_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(2);
-
-/// Short steps let sending, receiving and sealing overlap with the flood of fragments that follows a change of view.
+const STEP_INTERVAL_PER_SEAT: Duration = Duration::from_millis(2);
+/// Short steps let sending, receiving and sealing overlap with the flood of fragments that follows a backlog.
 const STEP_FRAGMENTS_PER_CORE_MAX: usize = 10_000;
+/// Each release looks at every fragment that is kept, so receipts are gathered for this long.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(700);
 
 pub(crate) enum Input {
-    View(View),
-    Linked { linked: Vec<Arc<Linked>>, horizon_ns: i64 },
+    /// All receipts from before the view have come, and none from after it.
+    View(Arc<View>, Vec<(Seat, Worker)>),
+    Linked(Linked),
+    /// What seats that took over a sector after this view have not heard.
+    Again {
+        since_view: u64,
+        unfinished: Vec<Span>,
+        sealed_calls: Vec<Span>,
+    },
+    /// All that this seat's hosts shipped up to then has come.
+    Horizon(i64),
+    /// From receipts.
+    Sealed(Vec<(Name, Vec<u64>)>),
+    /// Trees that were not committed, because they drew on a seat that was lost.
+    GatherAgain(Vec<Origin>),
+    /// Answered once all that came before it has reached the other seats.
+    Flush(oneshot::Sender<()>),
 }
 
-pub(crate) async fn run(context: Arc<Context>, inputs: mpsc::Receiver<Input>, questions: Questions<Assembler>) {
-    let assembler = Assembler::new(context.platform.machine.cores(), context.node.0 as u16);
-    let mut stage = Stage { context, inputs, questions, assembler: Some(Box::new(assembler)) };
-    let mut view = Some(View::default());
-    while let Some(current) = view {
-        view = stage.serve(current).await;
-    }
-}
-
-/// Linked and not yet given to the assembler. The link stage stops 4 s ahead of the horizon, which bounds it.
-struct Waiting {
-    /// Each step of the link stage, with the horizon that holds once all of it is taken.
-    steps: VecDeque<(Vec<Arc<Linked>>, i64)>,
-    /// `i64::MIN` until the link stage has read the feed in this view.
-    horizon_ns: i64,
-}
-
-impl Waiting {
-    fn push(&mut self, linked: Vec<Arc<Linked>>, horizon_ns: i64) {
-        match self.steps.back_mut() {
-            Some((_, last_ns)) if linked.is_empty() => *last_ns = horizon_ns,
-            _ => self.steps.push_back((linked, horizon_ns)),
-        }
-    }
-
-    fn take(&mut self, fragments_max: usize) -> (Vec<Arc<Linked>>, i64) {
-        let (mut taken, mut fragments) = (Vec::new(), 0);
-        while let Some((step, horizon_ns)) = self.steps.front_mut().filter(|_| fragments < fragments_max) {
-            if let Some(linked) = step.pop() {
-                fragments += linked.fragments.len();
-                taken.push(linked);
-            } else {
-                self.horizon_ns = self.horizon_ns.max(*horizon_ns);
-                self.steps.pop_front();
-            }
-        }
-        (taken, self.horizon_ns)
-    }
+/// The inputs of one step.
+#[derive(Default)]
+struct Step {
+    view: Option<Arc<View>>,
+    linked: Vec<Linked>,
+    again: Vec<(u64, Vec<Span>, Vec<Span>)>,
+    origins: Vec<Origin>,
+    flushes: Vec<oneshot::Sender<()>>,
 }
 
 struct Stage {
-    context: Arc<Context>,
-    inputs: mpsc::Receiver<Input>,
-    questions: Questions<Assembler>,
-    /// Away during a step.
-    assembler: Option<Box<Assembler>>,
+    stay: Arc<Stay>,
+    waiting: VecDeque<Input>,
+    seats: usize,
+    /// `i64::MIN` until the linkers have given one in the present view.
+    horizon_ns: i64,
+    unreleased: Vec<(Name, Vec<u64>)>,
+    released: Instant,
+    /// The catalog's count of changes to hosts' addresses, as far as the assembler knows them.
+    address_changes: u64,
+}
+
+pub(crate) async fn run(stay: Arc<Stay>, mut inputs: mpsc::UnboundedReceiver<Input>) -> Result<()> {
+    let Some(first) = inputs.recv().await else { return Ok(()) };
+    let seat = stay.seat;
+    stay.context.with_assembler(move |assembler| assembler.take_seat(seat)).await;
+    let (waiting, unreleased, released) = ([first].into(), Vec::new(), Instant::now());
+    let mut stage = Stage { stay, waiting, seats: 0, horizon_ns: i64::MIN, unreleased, released, address_changes: 0 };
+    loop {
+        let began = Instant::now();
+        stage.waiting.extend(std::iter::from_fn(|| inputs.try_recv().ok()));
+        let step = stage.take_inputs();
+        stage.step(step).await?;
+        let interval = STEP_INTERVAL_PER_SEAT * stage.seats as u32;
+        sleep_until(began + interval.clamp(STEP_INTERVAL_MIN, STEP_INTERVAL_MAX)).await;
+    }
 }
 
 impl Stage {
-    /// Works in one view, and returns the next.
-    async fn serve(&mut self, view: View) -> Option<View> {
-        let context = self.context.clone();
-        let me = view.index_of(context.node).filter(|_| context.is_worker(&view));
-        context.exchange.enter_view(context.node, view.number, me.map_or(0, |_| view.workers.len()));
-        context.sealed.enter_view(view.number);
-        let (index, members) = me.map_or((0, 1), |me| (me, view.workers.len()));
-        self.with_assembler(move |assembler| assembler.enter_view(index, members)).await;
-        let Some(me) = me else { return self.next_view().await };
-
-        let (queues, senders): (Vec<_>, Vec<_>) = (view.workers.iter())
-            .map(|peer| {
-                let (queue, queued) = mpsc::unbounded_channel();
-                (
-                    queue,
-                    context.exchange.send(context.platform.network.clone(), (view.number, me), peer.clone(), queued),
-                )
-            })
-            .unzip();
-        tokio::select! {
-            biased;
-            next = self.assemble(view.number, &queues) => next,
-            _ = join_all(senders) => None,
-        }
-    }
-
-    async fn next_view(&mut self) -> Option<View> {
-        loop {
-            if let Input::View(view) = self.inputs.recv().await? {
-                return Some(view);
-            }
-        }
-    }
-
-    async fn assemble(&mut self, view: u64, queues: &[mpsc::UnboundedSender<Bytes>]) -> Option<View> {
-        let mut waiting = Waiting { steps: VecDeque::new(), horizon_ns: i64::MIN };
-        let interval = (STEP_INTERVAL_PER_MEMBER * queues.len() as u32).clamp(STEP_INTERVAL_MIN, STEP_INTERVAL_MAX);
-        loop {
-            let began = Instant::now();
-            while let Some(input) = self.inputs.recv().now_or_never() {
-                match input? {
-                    Input::View(next) => return Some(next),
-                    Input::Linked { linked, horizon_ns } => waiting.push(linked, horizon_ns),
+    /// A view does not wait for the fragments before it, since those may be waiting for a seat that it ends.
+    fn take_inputs(&mut self) -> Step {
+        let (context, mut step) = (&self.stay.context, Step::default());
+        let view_at = self.waiting.iter().position(|input| matches!(input, Input::View(..)));
+        let mut room = if context.exchange.is_backed_up() { 0 } else { STEP_FRAGMENTS_PER_CORE_MAX * context.cores() };
+        while let Some(input) = self.waiting.pop_front_if(|input| room > 0 || view_at.is_some() || !input.is_bulk()) {
+            match input {
+                Input::View(view, workers) => {
+                    context.exchange.enter_view(&context.platform.network, self.stay.seat, &workers);
+                    (self.seats, self.horizon_ns, step.view) = (workers.len(), i64::MIN, Some(view));
+                    break;
                 }
-            }
-            let cores = self.context.platform.machine.cores();
-            let room = if self.context.exchange.is_backed_up() { 0 } else { STEP_FRAGMENTS_PER_CORE_MAX * cores };
-            let (accepted, linked_ns) = waiting.take(room);
-            let (received, now_ns) = (self.context.exchange.take_received(), self.context.catalog.now_ns());
-            let step = move |assembler: &mut Assembler| {
-                for (from, message) in received {
-                    assembler.receive(from, message).expect("a peer of the same release sent this message");
+                Input::Linked(linked) => {
+                    room = room.saturating_sub(linked.fragments.len());
+                    self.stay.unaccepted_fragments.fetch_sub(linked.fragments.len(), Relaxed);
+                    step.linked.push(linked);
                 }
-                assembler.accept(&accepted.iter().map(Arc::as_ref).collect::<Vec<_>>());
-                (assembler.step(now_ns, linked_ns), assembler.least_horizon_ns(), assembler.held_spans())
-            };
-            let (step, slowest_ns, held_spans) = self.with_assembler(step).await;
-            let (took, lag_ms) = (began.elapsed(), now_ns.saturating_sub(slowest_ns) / MILLISECOND_NS);
-            let sent_bytes: usize = step.outgoing.iter().map(|(_, message)| message.len()).sum();
-            tracing::trace!(?took, lag_ms, sent_bytes, sealed = step.sealed.len(), "assembled");
-            for (peer, message) in step.outgoing {
-                self.context.exchange.post(&queues[peer], message);
+                Input::Again { since_view, unfinished, sealed_calls } => {
+                    step.again.push((since_view, unfinished, sealed_calls));
+                }
+                Input::Horizon(horizon_ns) => self.horizon_ns = horizon_ns,
+                Input::Sealed(sealed) => self.unreleased.extend(sealed),
+                Input::GatherAgain(origins) => step.origins.extend(origins),
+                Input::Flush(flushed) => step.flushes.push(flushed),
             }
-            self.context.sealed.push(step.sealed);
-            *self.context.progress.lock() = Progress { view, linked_ns, slowest_ns, held_spans: held_spans as u64 };
-            if let Ok(question) = self.questions.try_recv() {
-                self.with_assembler(question).await;
-            }
-            sleep_until(began + interval).await;
         }
+        step
     }
 
-    async fn with_assembler<T: Send + 'static>(
-        &mut self,
-        work: impl FnOnce(&mut Assembler) -> T + Send + 'static,
-    ) -> T {
-        let mut assembler = self.assembler.take().expect("steps do not overlap");
-        let working = self.context.platform.compute(move || (work(&mut assembler), assembler));
-        let (result, assembler) = self.context.busy.assembling.time(working).await;
-        self.assembler = Some(assembler);
-        result
+    async fn step(&mut self, Step { view, linked, again, origins, flushes }: Step) -> Result<()> {
+        let (stay, began) = (self.stay.clone(), Instant::now());
+        let (context, new_view) = (&stay.context, view.as_ref().map(|view| view.number));
+        let releases = view.is_some() || !flushes.is_empty() || self.released.elapsed() >= RELEASE_INTERVAL;
+        let sealed = releases.then(|| std::mem::take(&mut self.unreleased));
+        self.released = if releases { began } else { self.released };
+        let hosts: Vec<KnownHost> = context.catalog.read(|state| state.hosts.changed_since(&mut self.address_changes));
+        let (received, now_ns, linked_ns) =
+            (context.exchange.take_letters(), context.catalog.now_ns(), self.horizon_ns);
+        let work = move |assembler: &mut Assembler| {
+            hosts.into_iter().for_each(|host| assembler.know(host));
+            again.iter().for_each(|(since_view, open, sealed)| assembler.announce_again(*since_view, open, sealed));
+            assembler.accept(&Vec::from_iter(&linked));
+            let kept_hosts = sealed.map(|sealed| assembler.release(sealed));
+            view.into_iter().for_each(|view| assembler.enter_view(view));
+            assembler.gather_again(&origins);
+            received.into_iter().try_for_each(|(from, message)| assembler.receive(from, message))?;
+            let step = assembler.step(now_ns, linked_ns);
+            anyhow::Ok((step, kept_hosts, assembler.least_horizon_ns(), assembler.held_spans()))
+        };
+        let (step, kept_hosts, slowest_ns, held_spans) = context.with_assembler(work).await?;
+        let (took, lag_ms) = (began.elapsed(), now_ns.saturating_sub(slowest_ns) / MILLISECOND_NS);
+        let sent_bytes: usize = step.outgoing.iter().map(|(_, message)| message.len()).sum();
+        tracing::trace!(?took, lag_ms, sent_bytes, sealed = step.sealed.len(), "assembled");
+        step.outgoing.into_iter().for_each(|(peer, message)| context.exchange.post_letters(peer, message));
+        context.resent_letters.fetch_add(step.resent, Relaxed);
+        stay.sealing.push(step.sealed, step.origins);
+        let mut assembled = stay.assembled.lock();
+        (assembled.view, assembled.linked_ns) = (new_view.unwrap_or(assembled.view), linked_ns);
+        (assembled.slowest_ns, assembled.held_spans) = (assembled.slowest_ns.max(slowest_ns), held_spans as u64);
+        assembled.hosts = kept_hosts.unwrap_or(std::mem::take(&mut assembled.hosts));
+        if !flushes.is_empty() {
+            let flushed = context.exchange.flush();
+            reqpath_platform::spawn(async move {
+                flushed.await;
+                flushes.into_iter().for_each(|flush| _ = flush.send(()));
+            });
+        }
+        Ok(())
+    }
+}
+
+impl Input {
+    fn is_bulk(&self) -> bool {
+        matches!(self, Input::Linked(_))
     }
 }

@@ -1,30 +1,90 @@
-//! Commits checkpoints without holding linking up. One that fails costs nothing but a longer feed.
+//! Commits a seat's books, and with them hands over the groups that are to move. One that fails costs nothing but a
+//! longer feed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use reqpath_catalog::{Checkpoint, Command, HostCheckpoint};
-use tokio::sync::mpsc;
+use reqpath_catalog::{Command, Cost, Group, Progress};
+use reqpath_platform::Class;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
 
-use crate::Context;
+use crate::assemble_stage::Input;
+use crate::linking::ready_to_leave;
+use crate::stay::Stay;
 
-pub(crate) struct Draft {
-    pub view: u64,
-    pub parts: Vec<Bytes>,
-    pub hosts: Vec<HostCheckpoint>,
-}
+const INTERVAL: Duration = Duration::from_millis(2500);
+/// Even if hosts wait to be handed over.
+const PAUSE: Duration = Duration::from_millis(500);
+/// Hosts that stop at nearly the same time are handed over together.
+const GATHER_TIME: Duration = Duration::from_millis(30);
 
-pub(crate) async fn run(context: Arc<Context>, mut drafts: mpsc::Receiver<Draft>) {
-    while let Some(draft) = drafts.recv().await {
-        if let Err(cause) = commit(&context, draft).await {
+pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
+    // Uneven at first, so that the seats do not all write at once.
+    let mut interval = INTERVAL.mul_f64((stay.context.platform.machine.random() % 100) as f64 / 200.0 + 0.5);
+    for number in 1.. {
+        let _ = timeout(std::mem::replace(&mut interval, INTERVAL), stay.checkpoint_now.notified()).await;
+        sleep(GATHER_TIME).await;
+        if let Err(cause) = commit(&stay, number).await {
             tracing::debug!(%cause, "a checkpoint was not committed");
         }
+        sleep(PAUSE).await;
     }
+    Ok(())
 }
 
-async fn commit(context: &Context, Draft { view, parts, hosts }: Draft) -> Result<()> {
-    let blob = context.blobs.put(parts).await?;
-    context.catalog.propose(Command::Checkpoint(Checkpoint { node: context.node, view, blob, hosts })).await?;
+async fn commit(stay: &Arc<Stay>, number: u64) -> Result<()> {
+    let (context, shared) = (&stay.context, stay.clone());
+    let lore = context.with_assembler(|assembler| assembler.lore()).await;
+    let (bytes, progress) = context.platform.compute(move || draft(&shared, lore)).await;
+    // The next owner's progress must not overtake what this seat has linked.
+    let (sent, all_sent) = oneshot::channel();
+    if progress.handed_over.is_empty() {
+        let _ = sent.send(());
+    } else {
+        stay.tell_assembler(Input::Flush(sent));
+    }
+    tracing::trace!(bytes = bytes.len(), "checkpoint");
+    let class = if progress.handed_over.is_empty() { Class::Bulk } else { Class::Live };
+    let blob = context.blobs.with_class(class).put(vec![bytes]).await?;
+    all_sent.await?;
+    let mut keeps: Vec<Group> = stay.assembled.lock().hosts.iter().copied().map(Group::of).collect();
+    keeps.retain(|group| progress.groups.binary_search_by_key(group, |&(group, ..)| group).is_err());
+    context.catalog.propose(Command::Checkpoint { seat: stay.seat, number, blob, progress, keeps }).await?;
     Ok(())
+}
+
+fn draft(stay: &Stay, lore: Vec<u8>) -> (Bytes, Progress) {
+    let (now, doubted) = stay.context.catalog.read(|state| (state.now(), state.hosts.doubted()));
+    let horizon_ns = stay.horizon.lock().linked_ns;
+    let kept_hosts = stay.assembled.lock().hosts.clone();
+    let books = &mut *stay.books.lock();
+    books.lent_doubts.retain(|host, _| kept_hosts.contains(host));
+    let handed_over: Vec<Group> = ready_to_leave(books).collect();
+    let mut costs = BTreeMap::<Group, Cost>::new();
+    for (&host, book) in &mut books.hosts {
+        if handed_over.binary_search(&Group::of(host)).is_ok() {
+            book.lend(stay.seat);
+        }
+        book.forget_sealed(horizon_ns);
+        book.rest_if_dormant(horizon_ns);
+        *costs.entry(Group::of(host)).or_default() += book.work.cost(horizon_ns);
+    }
+    let (bytes, head) = books.encode(lore);
+    let oldest = books.hosts.values().filter_map(|book| book.batches().next()).map(|batch| batch.position);
+    let cost = |group| costs.get(group).copied().unwrap_or_default();
+    let progress = Progress {
+        head,
+        packs_position: books.packs_position,
+        receipts_position: books.receipts_position,
+        oldest_position: oldest.fold(books.receipts_position, u64::min),
+        groups: books.groups.iter().map(|(group, kept)| (*group, kept.tenure, cost(group))).collect(),
+        handed_over,
+        trusted: books.trusted(&doubted),
+        long_gone: books.long_gone(now),
+    };
+    (bytes, progress)
 }

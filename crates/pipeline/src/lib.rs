@@ -1,92 +1,82 @@
 //! One node's share of the work from stored batches to committed traces.
 //!
 //! ```text
-//! feed ─▶ link stage ─▶ assemble stage ◀─exchange─▶ peers
-//!              │               └─▶ seal stage ─▶ segments and a receipt ─▶ feed
-//!              └─▶ checkpoint stage
+//! feed ─▶ books ─▶ linking ─▶ assemble stage ◀─exchange─▶ peers
+//!           │                      └─▶ seal stage ─▶ segments and a receipt ─▶ feed
+//!           └─▶ checkpoint stage
 //! ```
 //!
-//! Fragments exist only in memory. Every span still ends in exactly one trace, for three reasons: within a view a
-//! fragment is in one place; a seal commits only in its own view; and a new view starts from the receipts of all
-//! earlier ones.
+//! Fragments exist only in memory. Every span still ends in exactly one trace, for three reasons: one seat at a time
+//! links it; a trace is not committed once a seat that it draws on is lost; and whoever redoes a lost seat's work first
+//! reads every receipt up to that loss.
 
 mod assemble_stage;
+mod books;
 mod checkpoint_stage;
+mod control;
 mod exchange;
 mod fetch;
-mod given_up;
-mod host;
-mod link_stage;
-mod owned;
-mod pace;
-mod pin;
+mod follow;
+mod horizon;
+mod linking;
+mod ordinals;
 mod pulse;
 mod receipt;
 mod seal_stage;
-mod sealed_set;
+mod status;
+mod stay;
 mod stopwatch;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use reqpath_assemble::{Assembler, ClockReport};
 use reqpath_blobs::Blobs;
-use reqpath_catalog::{Catalog, Join, View};
+use reqpath_catalog::Catalog;
 use reqpath_link::InstanceReport;
 use reqpath_platform::{NodeId, Platform, Service, owned};
 use reqpath_records::Name;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use crate::exchange::Exchange;
-use crate::link_stage::LinkStage;
-use crate::owned::OwnedHosts;
-use crate::seal_stage::SealQueue;
+use crate::linking::SharedLibrary;
+pub use crate::status::Accounts;
+use crate::stay::Stay;
 use crate::stopwatch::Stopwatch;
 
-const QUESTIONS_MAX: usize = 8;
+pub struct Pipeline(Arc<Context>);
 
-/// Run between a stage's steps, on the state that only it holds.
-type Question<State> = Box<dyn FnOnce(&mut State) + Send>;
-type Questions<State> = mpsc::Receiver<Question<State>>;
-
-pub struct Pipeline {
-    context: Arc<Context>,
-    link_questions: mpsc::Sender<Question<OwnedHosts>>,
-    assemble_questions: mpsc::Sender<Question<Assembler>>,
-}
-
-/// What the stages share.
+/// What lasts as long as the process.
 struct Context {
     platform: Platform,
     catalog: Catalog,
     blobs: Blobs,
     node: NodeId,
-    incarnation: u64,
+    /// Drawn again to give up a seat.
+    incarnation: AtomicU64,
     exchange: Arc<Exchange>,
-    sealed: SealQueue,
-    progress: Mutex<Progress>,
-    reports: Mutex<Vec<InstanceReport>>,
+    /// What it has learned of the fleet outlasts a stay.
+    assembler: Arc<tokio::sync::Mutex<Assembler>>,
+    library: SharedLibrary,
+    stay: Mutex<Option<Arc<Stay>>>,
     busy: Busy,
     /// Traces that were just committed become visible with the next pulse.
     pulse_now: Notify,
+    relinked_spans: AtomicU64,
+    resent_letters: AtomicU64,
 }
 
 #[derive(Default)]
 struct Busy {
+    /// Summed over threads.
     linking: Stopwatch,
     assembling: Stopwatch,
     encoding: Stopwatch,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Progress {
-    view: u64,
-    /// The horizon that this node's assembler has been given, and the least of all workers' horizons.
-    linked_ns: i64,
-    slowest_ns: i64,
-    held_spans: u64,
+    /// Mostly waiting for the disks and the network.
+    committing: Stopwatch,
 }
 
 impl Pipeline {
@@ -98,90 +88,86 @@ impl Pipeline {
         (address, url): (String, String),
         tasks: &mut JoinSet<()>,
     ) -> Self {
-        let (node, incarnation) = (catalog.id(), platform.machine.random());
-        let join = Join { node, incarnation, address, url, cores: platform.machine.cores() as u32 };
-        let exchange = Arc::new(Exchange::default());
-        platform.network.serve(Service::Assemble, exchange.clone());
-        let urgent = platform.machine.urgent_runtime();
-        let (sealed, progress, reports, busy, pulse_now) = Default::default();
+        let (node, urgent) = (catalog.id(), platform.machine.urgent_runtime());
         let context = Arc::new(Context {
+            node,
+            incarnation: platform.machine.random().into(),
+            exchange: Arc::default(),
+            assembler: Arc::new(Assembler::new(platform.machine.cores(), node.0 as u16).into()),
+            library: SharedLibrary::default(),
+            stay: Mutex::default(),
+            busy: Busy::default(),
+            pulse_now: Notify::new(),
+            relinked_spans: AtomicU64::default(),
+            resent_letters: AtomicU64::default(),
             platform,
             catalog,
             blobs,
-            node,
-            incarnation,
-            exchange,
-            sealed,
-            progress,
-            reports,
-            busy,
-            pulse_now,
         });
-
-        let (assembler, inputs) = mpsc::channel(4);
-        let (checkpoints, drafts) = mpsc::channel(1);
-        let (link_questions, for_link) = mpsc::channel(QUESTIONS_MAX);
-        let (assemble_questions, for_assemble) = mpsc::channel(QUESTIONS_MAX);
-        tasks.spawn(owned(LinkStage::new(context.clone(), assembler, checkpoints, for_link).run()));
-        tasks.spawn(owned(checkpoint_stage::run(context.clone(), drafts)));
-        tasks.spawn(owned(assemble_stage::run(context.clone(), inputs, for_assemble)));
-        tasks.spawn(owned(seal_stage::run(context.clone())));
-        tasks.spawn_on(owned(pulse::run(context.clone(), join)), &urgent);
-        Pipeline { context, link_questions, assemble_questions }
+        context.platform.network.serve(Service::Assemble, context.exchange.clone());
+        tasks.spawn(owned(stay::run(context.clone())));
+        tasks.spawn_on(owned(pulse::run(context.clone(), address, url)), &urgent);
+        tasks.spawn_on(owned(control::run(context.catalog.clone())), &urgent);
+        Pipeline(context)
     }
 
     /// Whether the catalog knows this process, so that it works or could.
     pub fn has_joined(&self) -> bool {
-        self.context.catalog.read(|state| state.roster.knows(self.context.node, self.context.incarnation))
+        self.0.catalog.read(|state| state.roster.knows(self.0.node, self.0.incarnation()))
     }
 
     /// Spans waiting in the assembler, and in traces that wait for their commit.
     pub fn held_spans(&self) -> (u64, u64) {
-        (self.context.progress.lock().held_spans, self.context.sealed.spans() as u64)
+        self.0.stay().map_or((0, 0), |stay| (stay.assembled.lock().held_spans, stay.sealing.spans() as u64))
     }
 
-    /// The wall time spent so far in linking, in assembling and in encoding segments.
+    /// Since the process began: the spans that it took over unsealed with their hosts, and the stubs and fragments
+    /// that it sent again.
+    pub fn redone(&self) -> [u64; 2] {
+        [&self.0.relinked_spans, &self.0.resent_letters].map(|count| count.load(Relaxed))
+    }
+
+    /// The wall time spent so far in linking, as a mean over the cores, in assembling and in encoding segments.
     pub fn busy_times(&self) -> [Duration; 3] {
-        self.context.busy_times()
+        self.0.busy_times()
     }
 
-    /// Of this node's instances, as of its last step.
+    /// Of this node's instances, as of their hosts' last steps.
     pub fn instance_reports(&self) -> Vec<InstanceReport> {
-        self.context.reports.lock().clone()
+        self.0.stay().map(|stay| linking::reports(&stay)).unwrap_or_default()
     }
 
-    /// Of one host's instances, with their plans. `None` if too many questions are waiting.
-    pub async fn plans(&self, host: Name) -> Option<Vec<InstanceReport>> {
-        let read = move |hosts: &OwnedHosts| hosts.by_name.get(&host).map(|host| host.linker.reports_with_plans());
-        ask(&self.link_questions, read).await.map(Option::unwrap_or_default)
+    /// Of one host's instances, with their plans.
+    pub async fn plans(&self, host: Name) -> Vec<InstanceReport> {
+        let Some(stay) = self.0.stay() else { return Vec::new() };
+        linking::plans(&stay, host).await
     }
 
-    /// Only a working node answers.
-    pub async fn clock_reports(&self) -> Option<Vec<ClockReport>> {
-        ask(&self.assemble_questions, |assembler| assembler.clock_reports()).await
+    pub async fn clock_reports(&self) -> Vec<ClockReport> {
+        self.0.with_assembler(|assembler| assembler.clock_reports()).await
     }
-}
-
-async fn ask<State, T: Send + 'static>(
-    stage: &mpsc::Sender<Question<State>>,
-    question: impl FnOnce(&State) -> T + Send + 'static,
-) -> Option<T> {
-    let (answer, answered) = oneshot::channel();
-    stage.try_send(Box::new(move |state| drop(answer.send(question(state))))).ok()?;
-    answered.await.ok()
 }
 
 impl Context {
+    fn incarnation(&self) -> u64 {
+        self.incarnation.load(Relaxed)
+    }
+
+    fn stay(&self) -> Option<Arc<Stay>> {
+        self.stay.lock().clone()
+    }
+
+    fn cores(&self) -> usize {
+        self.platform.machine.cores()
+    }
+
+    async fn with_assembler<T: Send + 'static>(&self, work: impl FnOnce(&mut Assembler) -> T + Send + 'static) -> T {
+        let mut assembler = self.assembler.clone().lock_owned().await;
+        self.busy.assembling.time(self.platform.compute(move || work(&mut assembler))).await
+    }
+
     fn busy_times(&self) -> [Duration; 3] {
-        [&self.busy.linking, &self.busy.assembling, &self.busy.encoding].map(Stopwatch::total)
-    }
-
-    fn is_worker(&self, view: &View) -> bool {
-        view.workers.iter().any(|worker| (worker.node, worker.incarnation) == (self.node, self.incarnation))
-    }
-
-    fn slowest_horizon_ns(&self, view: u64) -> i64 {
-        let progress = self.progress.lock();
-        if progress.view == view { progress.slowest_ns } else { i64::MIN }
+        let Busy { linking, assembling, encoding, .. } = &self.busy;
+        [linking.total() / self.cores() as u32, assembling.total(), encoding.total()]
     }
 }

@@ -4,26 +4,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use reqpath_catalog::{Command, Join, PULSE_INTERVAL, ProposeError, Pulse, Rejection};
+use reqpath_catalog::{Command, Join, PULSE_INTERVAL, ProposeError, Pulse, Rejection, Standing};
 use reqpath_platform::NodeId;
 use tokio::time::Instant;
 
 use crate::Context;
 use crate::exchange::Exchange;
+use crate::stay::Assembled;
 
 const PROBE_LIMIT: Duration = Duration::from_millis(400);
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
 
-/// The share of the last window in which the busiest stage was computing.
+/// The share of the last window in which the busiest stage was computing, or writing what it had sealed.
 struct Load {
     since: Instant,
-    busy_times: [Duration; 3],
+    busy_times: [Duration; 4],
     percent: u8,
 }
 
 impl Load {
     fn measure(&mut self, context: &Context) -> u8 {
-        let (window, busy_times) = (self.since.elapsed(), context.busy_times());
+        let (window, busy_times) = (self.since.elapsed(), busy_times(context));
         if window >= LOAD_WINDOW {
             let busiest = busy_times.iter().zip(self.busy_times).map(|(&now, before)| now - before).max();
             let percent = (100.0 * busiest.unwrap_or_default().div_duration_f64(window)) as u8;
@@ -33,37 +34,44 @@ impl Load {
     }
 }
 
-pub(crate) async fn run(context: Arc<Context>, join: Join) {
-    let mut load = Load { since: Instant::now(), busy_times: context.busy_times(), percent: 0 };
+fn busy_times(context: &Context) -> [Duration; 4] {
+    let [linking, assembling, encoding] = context.busy_times();
+    [linking, assembling, encoding, context.busy.committing.total()]
+}
+
+pub(crate) async fn run(context: Arc<Context>, address: String, url: String) {
+    let mut load = Load { since: Instant::now(), busy_times: busy_times(&context), percent: 0 };
     loop {
-        let cannot_reach = unreachable_workers(&context).await;
-        let (applied, progress) = (*context.catalog.applied().borrow(), *context.progress.lock());
+        let (node, incarnation, stay) = (context.node, context.incarnation(), context.stay());
+        let cannot_reach = if stay.is_some() { context.exchange.cannot_reach() } else { probe(&context).await };
+        let applied = *context.catalog.applied().borrow();
         let pulse = Pulse {
-            node: context.node,
-            incarnation: context.incarnation,
+            node,
+            incarnation,
             applied_index: applied.index,
             applied_ns: applied.time_ns,
-            view: progress.view,
-            linked_ns: progress.linked_ns,
-            busy_percent: load.measure(&context),
             cannot_reach,
+            work: stay.map(|stay| {
+                let Assembled { view, linked_ns, .. } = *stay.assembled.lock();
+                let shipped = stay.horizon.lock().median;
+                let throttled = stay.throttled.lock().clone();
+                Standing { seat: stay.seat, linked_ns, view, shipped, busy_percent: load.measure(&context), throttled }
+            }),
         };
         let outcome = context.catalog.propose(Command::Pulse(pulse)).await;
         if matches!(outcome, Err(ProposeError::Rejected(Rejection::UnknownNode))) {
+            let (address, url, cores) = (address.clone(), url.clone(), context.cores() as u32);
             // If this fails, the next pulse is turned away too.
-            let _ = context.catalog.propose(Command::Join(join.clone())).await;
+            let _ = context.catalog.propose(Command::Join(Join { node, incarnation, address, url, cores })).await;
         }
         let _ = tokio::time::timeout(PULSE_INTERVAL, context.pulse_now.notified()).await;
     }
 }
 
-/// A node outside the view tries each worker first, so that it does not stall them by rejoining too soon.
-async fn unreachable_workers(context: &Context) -> Vec<NodeId> {
-    let view = context.catalog.read(|state| state.roster.view().clone());
-    if context.is_worker(&view) {
-        return context.exchange.cannot_reach();
-    }
-    let probes = view.workers.iter().map(|peer| Exchange::probe(&*context.platform.network, peer, PROBE_LIMIT));
+/// A node with no seat tries each worker first, so that it does not stall them by rejoining too soon.
+async fn probe(context: &Context) -> Vec<NodeId> {
+    let workers: Vec<_> = context.catalog.read(|state| state.roster.workers().map(|(_, it)| it.clone()).collect());
+    let probes = workers.iter().map(|peer| Exchange::probe(&*context.platform.network, peer, PROBE_LIMIT));
     let answers = join_all(probes).await;
-    view.workers.iter().zip(answers).filter(|(_, answered)| !answered).map(|(peer, _)| peer.node).collect()
+    workers.iter().zip(answers).filter(|(_, answered)| !answered).map(|(peer, _)| peer.node).collect()
 }

@@ -1,35 +1,36 @@
 //! Commits assembled traces together with the receipt for their spans.
 //!
-//! Within a view no other node has these spans, so a commit is tried until it succeeds. Once the view has ended it
-//! is dropped instead: if it did not succeed, no receipt covers its spans, and their owners send them again.
+//! A commit is tried until it succeeds. If a seat is lost meanwhile, the traces that draw on it are taken out first:
+//! their spans on that seat are linked again, perhaps differently, and the rest are gathered again.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
-use bytes::Bytes;
-use futures::future::{join, try_join, try_join_all};
+use anyhow::{Result, bail};
+use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use reqpath_assemble::Origin;
 use reqpath_blobs::NewBlob;
 use reqpath_catalog::{Command, ProposeError, Rejection, Seal};
-use reqpath_records::{Span, Trace, TraceId};
+use reqpath_records::{Seats, Trace, TraceId};
 use reqpath_store::EncodedSegment;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::Context;
+use crate::assemble_stage::Input;
 use crate::receipt::Receipt;
+use crate::stay::Stay;
 
 /// Each commit makes a segment, so a shorter wait for a trace means more and smaller files.
 const SEAL_INTERVAL: Duration = Duration::from_millis(350);
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+const RETRY_AFTER: Duration = Duration::from_millis(50);
 const SEAL_SPANS_MAX: usize = 1_000_000;
 /// A larger lot becomes several segments, so that it is encoded on several cores.
 const TASK_SPANS_MAX: usize = 250_000;
-/// Past either of these the link stage stops feeding the assembler.
+/// Past either of these the linkers stop feeding the assembler.
 const QUEUED_SPANS_MAX: usize = 2 * SEAL_SPANS_MAX;
-const QUEUED_FOR_MAX: Duration = Duration::from_secs(2);
+const QUEUED_FOR_MAX: Duration = Duration::from_secs(3);
 
 /// Traces between the assembler and their commit.
 #[derive(Default)]
@@ -37,37 +38,33 @@ pub(crate) struct SealQueue(Mutex<Queued>);
 
 #[derive(Default)]
 struct Queued {
-    view: u64,
-    next_number: u64,
-    traces: Vec<Trace>,
+    lot: Lot,
     spans: usize,
     since: Option<Instant>,
 }
 
-/// The traces of one commit.
+/// The traces of one commit, each with its origin. Those of one tree are together.
+#[derive(Default)]
 struct Lot {
-    view: u64,
-    number: u64,
     traces: Vec<Trace>,
+    origins: Vec<Origin>,
+    /// How far their times have been moved back.
+    ahead_ns: i64,
 }
 
 struct EncodedLot {
-    view: u64,
-    number: u64,
+    lot: Lot,
     segments: Vec<EncodedSegment>,
     receipt: Receipt,
 }
 
 impl SealQueue {
-    pub fn enter_view(&self, view: u64) {
-        *self.0.lock() = Queued { view, ..Queued::default() };
-    }
-
-    pub fn push(&self, traces: Vec<Trace>) {
+    pub fn push(&self, traces: Vec<Trace>, origins: Vec<Origin>) {
         if !traces.is_empty() {
             let mut queued = self.0.lock();
             queued.spans += traces.iter().map(|trace| trace.spans.len()).sum::<usize>();
-            queued.traces.extend(traces);
+            queued.lot.traces.extend(traces);
+            queued.lot.origins.extend(origins);
             queued.since.get_or_insert_with(Instant::now);
         }
     }
@@ -84,59 +81,84 @@ impl SealQueue {
     fn take(&self) -> Option<Lot> {
         let queued = &mut *self.0.lock();
         queued.since.take()?;
-        let mut spans = 0;
-        let fits = |trace: &&Trace| (spans < SEAL_SPANS_MAX).then(|| spans += trace.spans.len()).is_some();
-        let count = queued.traces.iter().take_while(fits).count();
-        let rest = queued.traces.split_off(count);
+        let (Lot { traces, origins, .. }, mut spans, mut count) = (&mut queued.lot, 0, 0);
+        while count < traces.len() && (spans < SEAL_SPANS_MAX || origins[count] == origins[count - 1]) {
+            spans += traces[count].spans.len();
+            count += 1;
+        }
+        let rest = Lot { traces: traces.split_off(count), origins: origins.split_off(count), ahead_ns: 0 };
         queued.spans -= spans;
-        queued.since = (!rest.is_empty()).then(Instant::now);
-        queued.next_number += 1;
-        Some(Lot {
-            view: queued.view,
-            number: queued.next_number - 1,
-            traces: std::mem::replace(&mut queued.traces, rest),
-        })
+        queued.since = (!rest.traces.is_empty()).then(Instant::now);
+        Some(std::mem::replace(&mut queued.lot, rest))
     }
 }
 
 /// Encodes one lot while the one before is being written and committed.
-pub(crate) async fn run(context: Arc<Context>) {
+pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
     let (encoded, mut waiting) = mpsc::channel(1);
     let encoding = async {
         while let Ok(slot) = encoded.reserve().await {
             let next_seal = Instant::now() + SEAL_INTERVAL;
-            if let Some(mut lot) = context.sealed.take() {
-                context.catalog.read(|state| {
-                    let is_doubted = |root: &Span| state.doubts.covers(root.instance.host(), root.ordinal);
-                    let doubted = lot.traces.iter_mut().filter(|trace| is_doubted(&trace.root().span));
-                    doubted.for_each(Trace::mark_late);
-                });
-                // If this has changed since the lot's view began, the view has ended and the lot is never committed.
-                let ahead_ns = context.catalog.ahead_ns();
-                slot.send(context.busy.encoding.time(context.platform.compute(move || lot.encode(ahead_ns))).await);
+            if let Some(mut lot) = stay.sealing.take() {
+                lot.mark_doubted(&stay);
+                slot.send(encode(&stay, lot).await);
             }
             sleep_until(next_seal).await;
         }
+        Ok(())
     };
     let committing = async {
+        let mut number = 0;
         while let Some(lot) = waiting.recv().await {
-            commit(&context, lot).await;
+            number += u64::from(stay.context.busy.committing.time(commit(&stay, lot, number)).await?);
         }
+        Ok(())
     };
-    join(encoding, committing).await;
+    try_join(encoding, committing).await.map(drop)
+}
+
+/// For the seats and the clocks as they are now.
+async fn encode(stay: &Stay, mut lot: Lot) -> EncodedLot {
+    let context = &stay.context;
+    let (seats, ahead_ns) = (context.catalog.read(|state| state.roster.view().seats), context.catalog.ahead_ns());
+    if !lot.draws_only_on(&seats) {
+        let (kept, lost) = std::iter::zip(lot.traces, lot.origins).partition(|(_, it)| it.sources.is_within(&seats));
+        let (kept, lost): (Vec<_>, Vec<_>) = (kept, lost);
+        stay.tell_assembler(Input::GatherAgain(lost.into_iter().map(|(_, origin)| origin).collect()));
+        (lot.traces, lot.origins) = kept.into_iter().unzip();
+    }
+    context.busy.encoding.time(context.platform.compute(move || lot.encode(ahead_ns))).await
 }
 
 impl Lot {
-    fn encode(self, ahead_ns: i64) -> EncodedLot {
-        let Lot { view, number, mut traces } = self;
-        if ahead_ns != 0 {
-            traces.iter_mut().for_each(|trace| move_to_wall_time(trace, ahead_ns));
+    fn draws_only_on(&self, seats: &Seats) -> bool {
+        self.origins.iter().all(|origin| origin.sources.is_within(seats))
+    }
+
+    /// A part that was split off a tree goes by the tree's root, which is of a host that this seat links.
+    fn mark_doubted(&mut self, stay: &Stay) {
+        let (books, mut is_doubted) = (stay.books.lock(), false);
+        for (index, trace) in self.traces.iter_mut().enumerate() {
+            if index == 0 || self.origins[index] != self.origins[index - 1] {
+                is_doubted = books.doubts(&trace.root().span);
+            }
+            if is_doubted {
+                trace.mark_late();
+            }
         }
+    }
+
+    fn encode(mut self, ahead_ns: i64) -> EncodedLot {
+        let change_ns = ahead_ns - std::mem::replace(&mut self.ahead_ns, ahead_ns);
+        if change_ns != 0 {
+            self.traces.iter_mut().for_each(|trace| move_to_wall_time(trace, change_ns));
+        }
+        let traces = &self.traces;
         let spans: usize = traces.iter().map(|trace| trace.spans.len()).sum();
-        let traces_per_task = traces.len().div_ceil(spans.div_ceil(TASK_SPANS_MAX));
+        let traces_per_task = traces.len().div_ceil(spans.div_ceil(TASK_SPANS_MAX).max(1)).max(1);
         let segments = || traces.par_chunks(traces_per_task).flat_map_iter(reqpath_store::encode).collect();
-        let (segments, receipt) = rayon::join(segments, || Receipt::of(&traces));
-        EncodedLot { view, number, segments, receipt }
+        let (segments, receipt) = rayon::join(segments, || Receipt::of(traces));
+        EncodedLot { lot: self, segments, receipt }
     }
 }
 
@@ -149,56 +171,60 @@ fn move_to_wall_time(trace: &mut Trace, ahead_ns: i64) {
     }
 }
 
-async fn commit(context: &Context, EncodedLot { view, number, segments, receipt }: EncodedLot) {
-    let (began, spans) = (Instant::now(), receipt.spans);
-    // This node may have heard of a new host from a peer before hearing of its owner from the catalog.
-    let Some(()) = persist(context, view, || async { Ok(context.catalog.barrier().await?) }).await else { return };
-    let owners = context.catalog.read(|state| {
-        receipt.hosts().map(|host| state.hosts.get(host).and_then(|host| host.owner).unwrap_or_default()).collect()
-    });
-    let (receipt, sections) = receipt.encode(owners);
+/// Returns whether anything was left to commit. Only a definite refusal leads to another lot under the same number.
+async fn commit(stay: &Stay, mut encoded: EncodedLot, number: u64) -> Result<bool> {
+    let (context, began, mut written) = (&stay.context, Instant::now(), None);
     loop {
-        let Some((blobs, receipt)) = persist(context, view, || write(context, &segments, &receipt)).await else {
-            return;
+        let (epoch, seats, readers) = context
+            .catalog
+            .read(|state| (state.groups.epoch(), state.roster.view().seats, encoded.receipt.address(&state.groups)));
+        if !encoded.lot.draws_only_on(&seats) || encoded.lot.ahead_ns != context.catalog.ahead_ns() {
+            (encoded, written) = (encode(stay, encoded.lot).await, None);
+            continue;
+        }
+        if encoded.segments.is_empty() {
+            return Ok(false);
+        }
+        let receipt = encoded.receipt.encode(readers);
+        let write_segments = async || match &written {
+            Some(blobs) => Ok(Vec::<NewBlob>::clone(blobs)),
+            None => try_join_all(encoded.segments.iter().map(|it| context.blobs.put(vec![it.bytes.clone()]))).await,
         };
-        let segments = blobs.into_iter().zip(segments.iter().map(|segment| segment.summary)).collect();
-        let seal = Seal { node: context.node, view, number, segments, spans, receipt, sections: sections.clone() };
-        match persist(context, view, || propose(context, seal.clone())).await {
-            None | Some(Err(Rejection::OldView)) => return,
-            Some(Err(Rejection::Blob(_))) => {}
-            Some(Err(rejection)) => panic!("the catalog rejected a seal: {rejection}"),
-            Some(Ok(())) => {
+        let write = || try_join(write_segments(), context.blobs.put(vec![receipt.bytes.clone()]));
+        let (blobs, receipt_blob) = persist(write).await;
+        context.exchange.post_sections(receipt_blob.id, |seat| receipt.section(seat));
+        let segments = blobs.iter().cloned().zip(encoded.segments.iter().map(|segment| segment.summary)).collect();
+        let (seat, spans, head) = (stay.seat, encoded.receipt.spans, receipt.head);
+        let seal = Command::Seal(Seal { seat, epoch, number, segments, spans, receipt: receipt_blob, head });
+        let propose = async || match context.catalog.propose(seal.clone()).await {
+            Ok(_) => Ok(None),
+            Err(ProposeError::Rejected(rejection)) => Ok(Some(rejection)),
+            Err(unavailable) => Err(unavailable),
+        };
+        match persist(propose).await {
+            None => {
                 tracing::trace!(spans, took = ?began.elapsed(), "sealed");
-                return context.pulse_now.notify_one();
+                context.pulse_now.notify_one();
+                // Freeing the traces takes milliseconds.
+                context.platform.machine.spawn_compute(Box::new(move || drop(encoded)));
+                return Ok(true);
             }
+            Some(Rejection::OldEpoch) => written = Some(blobs),
+            Some(Rejection::Blob(_)) => written = None,
+            Some(Rejection::NoSeat) => return std::future::pending().await,
+            Some(rejection) => bail!("the catalog rejected a seal: {rejection}"),
         }
     }
 }
 
-async fn write(context: &Context, segments: &[EncodedSegment], receipt: &Bytes) -> Result<(Vec<NewBlob>, NewBlob)> {
-    let segments = try_join_all(segments.iter().map(|segment| context.blobs.put(vec![segment.bytes.clone()])));
-    Ok(try_join(segments, context.blobs.put(vec![receipt.clone()])).await?)
-}
-
-/// The catalog's verdict, or an error if there was none.
-async fn propose(context: &Context, seal: Seal) -> Result<Result<(), Rejection>> {
-    match context.catalog.propose(Command::Seal(seal)).await {
-        Ok(_) => Ok(Ok(())),
-        Err(ProposeError::Rejected(rejection)) => Ok(Err(rejection)),
-        Err(unavailable) => Err(unavailable.into()),
-    }
-}
-
-/// Tries until the attempt succeeds or the view ends.
-async fn persist<T, F: Future<Output = Result<T>>>(context: &Context, view: u64, attempt: impl Fn() -> F) -> Option<T> {
+async fn persist<T, E: std::fmt::Display, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F) -> T {
     let mut warned = false;
-    while context.catalog.read(|state| state.roster.view().number) == view {
+    loop {
         match attempt().await {
-            Ok(value) => return Some(value),
-            Err(cause) if !std::mem::replace(&mut warned, true) => tracing::warn!("sealing waits: {cause:#}"),
+            Ok(value) => return value,
+            Err(cause) if !std::mem::replace(&mut warned, true) => tracing::warn!("sealing waits: {cause}"),
             Err(_) => {}
         }
         sleep(RETRY_AFTER).await;
     }
-    None
 }

@@ -14,8 +14,12 @@ impl Stopwatch {
     pub async fn time<T>(&self, work: impl Future<Output = T>) -> T {
         let began = Instant::now();
         let result = work.await;
-        self.total_ns.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
+        self.add(began.elapsed());
         result
+    }
+
+    pub fn add(&self, time: Duration) {
+        self.total_ns.fetch_add(time.as_nanos() as u64, Relaxed);
     }
 
     pub fn total(&self) -> Duration {

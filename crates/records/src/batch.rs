@@ -26,6 +26,11 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// As well as its agent knows cluster time.
+    pub fn cluster_watermark_ns(&self) -> i64 {
+        self.watermark_ns.saturating_sub(self.anchor.map_or(0, |anchor| anchor.offset_ns))
+    }
+
     pub fn empty(host: Name, watermark_ns: i64) -> Self {
         let (spans, open, addresses) = Default::default();
         Batch { host, watermark_ns, spans, open, addresses, anchor: None, lossy: false, last: false }

@@ -42,6 +42,11 @@ pub enum Parentless {
 }
 
 impl Fragment {
+    pub fn spans(&self) -> impl Iterator<Item = &Span> {
+        let calls = if let Fragment::Request { calls, .. } = self { &calls[..] } else { &[] };
+        [self.head()].into_iter().chain(calls.iter().map(|call| &call.span))
+    }
+
     pub fn head(&self) -> &Span {
         match self {
             Fragment::Request { request, .. } => request,

@@ -18,6 +18,7 @@ mod stuck;
 mod text;
 mod trace;
 mod trace_line;
+mod view;
 
 pub use batch::{Batch, ClockAnchor};
 pub use breakdown::Breakdown;
@@ -35,6 +36,7 @@ pub use span::{Endpoint, Kind, Span, SpanId};
 pub use stuck::Stuck;
 pub use trace::{Cause, FirstFailure, PlacedSpan, Reason, Trace, TraceId};
 pub use trace_line::TraceLine;
+pub use view::{KnownHost, SEATS, SECTORS, Seat, Seats, View};
 
 pub const MILLISECOND_NS: i64 = 1_000_000;
 pub const SECOND_NS: i64 = 1_000_000_000;

@@ -2,9 +2,7 @@
 
 use std::cmp::Reverse;
 
-use reqpath_records::Span;
-
-use super::table::{Slot, Table};
+use super::table::{Slot, Table, Waiting};
 use crate::fleet::Fleet;
 use crate::pairing::{Evidence, Pair};
 
@@ -21,12 +19,13 @@ pub(super) fn search(table: &Table, slot: Slot, fleet: &Fleet) -> Search {
         return Search::Nobody;
     }
     let span = &waiting.stub.span;
-    let Some((best, evidence, is_unique)) = best_for(table, span, fleet) else { return Search::Nobody };
+    let Some((best, evidence, is_unique)) = best_for(table, waiting, fleet) else { return Search::Nobody };
     if evidence.client_end_agrees {
         return Search::Found(best);
     }
     let other = &table[best].stub.span;
-    let is_mutual = best_for(table, other, fleet).is_some_and(|(theirs, _, is_unique)| theirs == slot && is_unique);
+    let is_mutual =
+        best_for(table, &table[best], fleet).is_some_and(|(theirs, _, is_unique)| theirs == slot && is_unique);
     let must_decide = !waiting.is_open() && fleet.horizon_ns >= waiting.deadline_ns;
     if is_unique && is_mutual && (must_decide || Pair::of(span, other).is_convincing(evidence, fleet)) {
         Search::Found(best)
@@ -36,9 +35,12 @@ pub(super) fn search(table: &Table, slot: Slot, fleet: &Fleet) -> Search {
 }
 
 /// The likeliest partner, the evidence for it, and whether all others have less.
-fn best_for(table: &Table, span: &Span, fleet: &Fleet) -> Option<(Slot, Evidence, bool)> {
+fn best_for(table: &Table, waiting: &Waiting, fleet: &Fleet) -> Option<(Slot, Evidence, bool)> {
+    let span = &waiting.stub.span;
     let candidates = || {
-        let free = table.with_seq(span.seq).filter(|(_, other)| other.partner.is_none());
+        let free = table
+            .with_seq(span.seq)
+            .filter(|(_, other)| other.partner.is_none() && !(other.answered && waiting.answered));
         free.filter(|(_, other)| other.stub.span.kind != span.kind).filter_map(|(slot, other)| {
             let pair = Pair::of(span, &other.stub.span);
             Some((pair.evidence(fleet)?, Reverse(pair.apart_ns(fleet)), slot))

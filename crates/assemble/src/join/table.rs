@@ -133,6 +133,10 @@ impl Table {
         SeqHash::of(seq).bucket() & (self.buckets.len() - 1)
     }
 
+    pub fn slots(&self) -> Vec<Slot> {
+        (0..self.stubs.len() as Slot).filter(|&slot| self.holds(slot)).collect()
+    }
+
     pub fn holds(&self, slot: Slot) -> bool {
         self.links[slot as usize].next != FREE
     }

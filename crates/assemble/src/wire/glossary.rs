@@ -1,12 +1,12 @@
-//! What spans have in common, as numbers. Each shard numbers its own, and tells every member once in each view.
+//! What spans have in common, as numbers. Each shard numbers its own, and tells every seat once.
 
-use reqpath_records::{DecodeError, Instance, Kind, Name, Span};
+use reqpath_records::{DecodeError, Instance, Kind, Name, Seat, Seats, Span};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::Result;
 use super::span::{Base, ports};
-use crate::mail::member_and_shard;
+use crate::mail::{seat_at, shard_at};
 
 const UNDEFINED: DecodeError = DecodeError::Malformed("a span uses a number that was not defined");
 
@@ -45,37 +45,40 @@ impl Glossary {
     }
 }
 
-/// By member, then by shard.
+/// By seat, then by shard.
+#[derive(Default)]
 pub(crate) struct Glossaries(Vec<Vec<Glossary>>);
 
 impl Glossaries {
-    pub fn new(members: usize) -> Self {
-        Glossaries((0..members).map(|_| Vec::new()).collect())
+    pub fn of_seat(&mut self, Seat(seat): Seat, shards: usize) -> &mut [Glossary] {
+        let seat = usize::from(seat);
+        self.0.resize_with(self.0.len().max(seat + 1), Vec::new);
+        self.0[seat].resize_with(shards, Glossary::default);
+        &mut self.0[seat]
     }
 
-    pub fn of_member(&mut self, member: usize, shards: usize) -> &mut [Glossary] {
-        self.0[member].resize_with(shards, Glossary::default);
-        &mut self.0[member]
+    pub fn keep_only(&mut self, seats: &Seats) {
+        (0..).zip(&mut self.0).filter(|(seat, _)| !seats.contains(Seat(*seat))).for_each(|(_, lost)| lost.clear());
     }
 
+    #[inline]
     pub fn at(&self, place: u32) -> &Glossary {
-        let (member, shard) = member_and_shard(place);
-        &self.0[member][shard]
+        &self.0[usize::from(seat_at(place).0)][shard_at(place)]
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Encoder {
     glossary: Glossary,
     site_numbers: FxHashMap<(Instance, Kind), u32>,
     method_numbers: FxHashMap<Name, u32>,
-    /// How many sites and methods each member has been told.
-    told: Vec<(usize, usize)>,
+    /// How many sites and methods each seat has been told.
+    told: FxHashMap<Seat, (usize, usize)>,
 }
 
 impl Encoder {
-    pub fn new(members: usize) -> Self {
-        let (glossary, site_numbers, method_numbers) = Default::default();
-        Encoder { glossary, site_numbers, method_numbers, told: vec![(0, 0); members] }
+    pub fn keep_only(&mut self, seats: &Seats) {
+        self.told.retain(|&seat, _| seats.contains(seat));
     }
 
     #[inline]
@@ -93,10 +96,10 @@ impl Encoder {
         (number, &self.glossary.sites[number as usize])
     }
 
-    /// The entries that the member has not been told yet.
-    pub fn news_for(&mut self, member: usize) -> Glossary {
+    /// The entries that the seat has not been told yet.
+    pub fn news_for(&mut self, seat: Seat) -> Glossary {
         let Glossary { sites, methods } = &self.glossary;
-        let told = std::mem::replace(&mut self.told[member], (sites.len(), methods.len()));
+        let told = self.told.insert(seat, (sites.len(), methods.len())).unwrap_or_default();
         Glossary { sites: sites[told.0..].to_vec(), methods: methods[told.1..].to_vec() }
     }
 }

@@ -1,7 +1,7 @@
 //! One lane of mail, as a run of letters. Each opens with a number that holds its kind and one small field.
 
 use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{DecodeError, Kind, SpanId};
+use reqpath_records::{DecodeError, Kind, SEATS, SpanId};
 
 use super::piece::read_delivery;
 use super::span::{begin_at, read_core};
@@ -9,7 +9,7 @@ use super::{
     Core, Glossary, PieceParts, Result, read_beyond, read_change, read_rare, read_serial, write_beyond, write_change,
     write_rare, write_serial,
 };
-use crate::mail::{Claim, Home, Mail, Root, Spot, Standing, Stub, Verdict};
+use crate::mail::{Beyond, Claim, Home, LANES, Mail, Root, Spot, Standing, Stub, Verdict};
 use crate::warm::warm_room;
 
 const STUB: u64 = 0;
@@ -22,15 +22,17 @@ const DELIVERY: u64 = 5;
 const VERDICT_OF_TWIN: u64 = 6;
 const CLAIM_OF_TWIN: u64 = 7;
 const KIND_BITS: u32 = 3;
+const PLACE_BITS: u32 = (SEATS * LANES).ilog2();
 /// A fragment's end only sets a deadline, so it is sent in units of 17 ms.
 const FRAGMENT_END_SHIFT: u32 = 24;
 
-/// The lane's latest stub, from which the next differs little.
+/// The lane's latest stub and claim, from which the next differ little.
 #[derive(Default)]
 struct Latest {
     start_ns: i64,
     serial: i64,
     fragment_end: i64,
+    caller_serial: i64,
 }
 
 #[derive(Default)]
@@ -83,17 +85,21 @@ impl Lane {
         let plain_kind = if verdict.is_twin { VERDICT_OF_TWIN } else { VERDICT };
         self.open_letter(if has_notes { VERDICT_WITH_NOTES } else { plain_kind }, verdict.to.span);
         write_serial(verdict.to.home, &mut self.out);
-        write_beyond(verdict.beyond, &mut self.out);
+        match verdict.to.span {
+            0 => self.out.number(verdict.beyond.pack()[0].into()),
+            _ => write_beyond(verdict.beyond, &mut self.out),
+        }
         if has_notes {
             write_rare(&(verdict.gap, verdict.cause), &mut self.out);
         }
     }
 
     #[inline]
-    pub fn claim(&mut self, Claim { fragment, root, is_twin }: Claim) {
+    pub fn claim(&mut self, Claim { fragment, caller, round, root, is_twin }: Claim) {
         self.open_letter(if is_twin { CLAIM_OF_TWIN } else { CLAIM }, root.slot);
-        self.out.number(root.place.into());
+        self.out.number(u64::from(round) << PLACE_BITS | u64::from(root.place));
         write_serial(fragment, &mut self.out);
+        write_change(caller.serial.into(), &mut self.latest.caller_serial, &mut self.out);
     }
 
     #[inline]
@@ -110,11 +116,13 @@ pub(crate) struct Parcel<'a> {
     /// The sender's place and glossary.
     from: u32,
     glossary: &'a Glossary,
+    /// The sender's, when it wrote them.
+    pub view: u64,
 }
 
 impl<'a> Parcel<'a> {
-    pub fn new(letters: &'a [u8], from: u32, glossary: &'a Glossary) -> Self {
-        Parcel { input: Reader(letters), latest: Latest::default(), from, glossary }
+    pub fn new(letters: &'a [u8], from: u32, glossary: &'a Glossary, view: u64) -> Self {
+        Parcel { input: Reader(letters), latest: Latest::default(), from, glossary, view }
     }
 
     pub fn unread_bytes(&self) -> usize {
@@ -131,13 +139,19 @@ impl<'a> Parcel<'a> {
                 UNHELD_STUB if field == 1 => mail.sealed_calls.push(self.read_stub(input, None)?),
                 STUB | UNHELD_STUB => mail.stubs.push(self.read_stub(input, (kind == STUB).then_some(field))?),
                 VERDICT | VERDICT_OF_TWIN | VERDICT_WITH_NOTES => {
-                    let (to, beyond) = (Spot { home: read_serial(to, input)?, span: field }, read_beyond(input)?);
+                    let to = Spot { home: read_serial(to, input)?, span: field };
+                    let beyond = if field == 0 { Beyond::unpack([input.narrow()?, 0]) } else { read_beyond(input)? };
                     let (gap, cause) = if kind == VERDICT_WITH_NOTES { read_rare(input)? } else { (None, None) };
                     mail.verdicts.push(Verdict { to, beyond, is_twin: kind == VERDICT_OF_TWIN, gap, cause });
                 }
                 CLAIM | CLAIM_OF_TWIN => {
-                    let root = Root { place: input.narrow()?, slot: field };
-                    mail.claims.push(Claim { fragment: read_serial(to, input)?, root, is_twin: kind == CLAIM_OF_TWIN });
+                    let (round, place) =
+                        input.narrow().map(|it: u32| ((it >> PLACE_BITS) as u8, it % (1 << PLACE_BITS)))?;
+                    let root = Root { place, slot: field };
+                    let fragment = read_serial(to, input)?;
+                    let caller =
+                        Home { place: self.from, serial: read_change(&mut self.latest.caller_serial, input)? as u32 };
+                    mail.claims.push(Claim { fragment, caller, round, root, is_twin: kind == CLAIM_OF_TWIN });
                 }
                 DELIVERY => mail.deliveries.push((field, read_delivery(self.from, input)?)),
                 _ => return Err(DecodeError::Malformed("a letter is of an unknown kind")),

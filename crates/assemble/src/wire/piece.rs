@@ -74,10 +74,17 @@ pub(crate) fn read_delivery<'a>(from: u32, input: &mut Reader<'a>) -> Result<Del
     let Outline { flags, calls, .. } = Outline::read(input)?;
     let mut balance = home.fingerprint().wrapping_neg();
     for _ in 0..calls {
-        balance = balance.wrapping_add(read_beyond(input)?.callee().map_or(0, Home::fingerprint));
+        balance = balance.wrapping_add(read_beyond(input)?.partner().map_or(0, Home::fingerprint));
     }
     let (span_count, piece) = (usize::from(flags & HAS_REQUEST != 0) + calls, &all[..all.len() - input.0.len()]);
     Ok(Delivery { home, balance, span_count, piece })
+}
+
+/// Where the callees are that a delivered piece has claimed.
+pub(crate) fn partners_in(piece: &[u8]) -> Result<Vec<Home>> {
+    let input = &mut Reader(piece);
+    let beyonds = (0..Outline::read(input)?.calls).map(|_| read_beyond(input));
+    beyonds.filter_map(|beyond| beyond.map(Beyond::partner).transpose()).collect()
 }
 
 /// A delivered piece, which gives up its spans one at a time: the head, then its calls.

@@ -187,3 +187,14 @@ pub(super) fn read_details(input: &mut Reader, previous: &mut Base, span: &mut S
     let runners_up = if has_runners_up { read_rare(input)? } else { Box::default() };
     Ok(Some(Inference { confidence, runners_up }))
 }
+
+/// All the spans of a fragment, as it is held at its home.
+pub(crate) fn read_spans(bytes: &[u8], glossary: &Glossary) -> Result<Vec<Span>> {
+    let (input, mut previous, mut spans) = (&mut Reader(bytes), None, Vec::new());
+    while !input.0.is_empty() {
+        let (mut span, base) = read_core(input, glossary, None)?;
+        read_details(input, previous.get_or_insert(base), &mut span)?;
+        spans.push(span);
+    }
+    Ok(spans)
+}

@@ -1,6 +1,8 @@
 //! Simulated fleets, judged against their truth.
 
-use reqpath_records::{Kind, Linked, MILLISECOND_NS, SECOND_NS, Trace};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use reqpath_records::{Fragment, Kind, Linked, MILLISECOND_NS, Parentless, SECOND_NS, Trace};
 use reqpath_sim::{Options, TrueTrace, Window};
 use rustc_hash::FxHashSet;
 
@@ -13,7 +15,7 @@ fn one_cell(seed: u64, seconds: f64) -> Options {
 
 fn assemble(fleet: &Fleet, shards: &[usize], seed: u64) -> Cluster {
     let mut cluster = Cluster::new(shards, seed);
-    cluster.enter_view(fleet.inputs.clone());
+    cluster.start(fleet.inputs.clone());
     cluster.finish();
     assert_eq!(fleet.score(&cluster.sealed).faults, Default::default());
     cluster
@@ -81,7 +83,7 @@ fn no_request_whose_calls_went_unrecorded_is_complete_on_any_of_many_members() {
                 || !outage_ns.contains(&span.start_ns)
         });
         let mut cluster = Cluster::new(&[1; 12], 7);
-        cluster.enter_view(fleet.inputs.clone());
+        cluster.start(fleet.inputs.clone());
         cluster.finish();
         let holds = |trace: &&Trace| trace.spans.iter().any(|placed| fleet.lacking_calls.contains(&placed.span.id));
         assert_mostly(cluster.sealed.iter().filter(holds), 100, |trace| !trace.is_complete());
@@ -100,7 +102,7 @@ fn the_first_failure_is_named_during_an_incident() {
 fn a_backlog_on_one_member_makes_traces_late_but_keeps_them_whole() {
     let fleet = Fleet::simulate("tiny", &Options { seconds: Some(30.0), ..Options::seeded(5) });
     let mut cluster = Cluster::new(&[1, 1, 1], 5);
-    cluster.enter_view(fleet.inputs.clone());
+    cluster.start(fleet.inputs.clone());
     cluster.run_until(cluster.now_ns + 12 * SECOND_NS);
     let prompt_ns = std::mem::replace(&mut cluster.members[1].lag_ns, 60 * SECOND_NS);
     cluster.run_until(cluster.now_ns + 40 * SECOND_NS);
@@ -113,25 +115,69 @@ fn a_backlog_on_one_member_makes_traces_late_but_keeps_them_whole() {
 }
 
 #[test]
-fn after_a_change_of_view_what_was_not_sealed_is_sent_again_and_sealed_once() {
-    for seed in 0..8 {
+fn seats_come_and_go_and_each_trace_is_still_sealed_once_and_whole() {
+    for seed in 0..60 {
         let fleet = Fleet::simulate("tiny", &Options { seconds: Some(20.0), ..Options::seeded(seed) });
-        let mut cluster = Cluster::new(&[1, 2, 3], seed);
-        cluster.enter_view(fleet.inputs.clone());
-        cluster.run_until(cluster.now_ns + (5 + 2 * seed as i64) * SECOND_NS);
-        let sealed: FxHashSet<_> = cluster.sealed.iter().flat_map(|trace| &trace.spans).map(|it| it.span.id).collect();
-        let mut again = fleet.inputs.clone();
-        for (_, Linked { fragments, unfinished, .. }) in &mut again {
-            fragments.retain(|fragment| !sealed.contains(&fragment.head().id));
-            unfinished.retain(|span| !sealed.contains(&span.id));
+        let (mut cluster, random) = (Cluster::new(&[1, 2, 3, 1, 2], seed), &mut SmallRng::seed_from_u64(seed));
+        cluster.message_delay_ns_max = [2, 60, 400][seed as usize % 3] * MILLISECOND_NS;
+        cluster.start(fleet.inputs.clone());
+        cluster.run_until(cluster.now_ns + random.random_range(3..14) * SECOND_NS);
+        for _ in 0..3 {
+            match random.random_range(0..3) {
+                0 => cluster.grow(),
+                _ => {
+                    _ = cluster.lose(
+                        random.random_range(0..3),
+                        [0, 100, 1500][random.random_range(0..3)] * MILLISECOND_NS,
+                        |_| {},
+                    )
+                }
+            }
+            cluster.run_until(cluster.now_ns + [0, 40, 300, 2000][random.random_range(0..4)] * MILLISECOND_NS);
         }
-        cluster.members.remove(0);
-        cluster.enter_view(again);
         cluster.finish();
         let report = fleet.score(&cluster.sealed);
         assert_eq!(report.faults, Default::default(), "seed {seed}");
         assert!(report.share("joined links").percent() > 99.5, "seed {seed}");
     }
+}
+
+/// The next owner gives calls to other requests, so the trees that the lost seat's fragments were in are wrong.
+#[test]
+fn a_lost_seat_is_linked_differently_and_each_span_is_still_sealed_once() {
+    let relink = |linked: &mut Linked| {
+        let mut taken = Vec::new();
+        for fragment in &mut linked.fragments {
+            let Fragment::Request { calls, .. } = fragment else { continue };
+            taken.extend(calls.pop().map(|call| Fragment::Lone { call: call.span, why: Parentless::NotFound }));
+        }
+        linked.fragments.extend(taken);
+    };
+    for seed in 100..130 {
+        let fleet = Fleet::simulate("tiny", &Options { seconds: Some(14.0), ..Options::seeded(seed) });
+        let mut cluster = Cluster::new(&[1, 2, 3, 1], seed);
+        cluster.message_delay_ns_max = [2, 60, 400][seed as usize % 3] * MILLISECOND_NS;
+        cluster.start(fleet.inputs.clone());
+        cluster.run_until(cluster.now_ns + 10 * SECOND_NS);
+        (0..2).for_each(|index| _ = cluster.lose(index, seed as i64 % 5 * 100 * MILLISECOND_NS, relink));
+        cluster.finish();
+        assert_eq!(fleet.score(&cluster.sealed).faults, Default::default(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_loss_makes_the_others_send_again_in_proportion_to_what_it_held() {
+    let fleet = Fleet::simulate("marrowgate", &Options { prompt_agents: true, ..one_cell(8, 12.0) });
+    let (mut resent, mut lost_spans) = (0, 0);
+    for lost in 0..4 {
+        let mut cluster = Cluster::new(&[1; 24], 8);
+        cluster.start(fleet.inputs.clone());
+        cluster.run_until(cluster.now_ns + 10 * SECOND_NS);
+        lost_spans += cluster.lose(lost, 1500 * MILLISECOND_NS, |_| {});
+        cluster.run_until(cluster.now_ns + SECOND_NS);
+        resent += cluster.resent as usize;
+    }
+    assert!((1..5 * lost_spans).contains(&resent), "{resent} letters for {lost_spans} spans");
 }
 
 #[test]

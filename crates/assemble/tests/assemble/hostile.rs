@@ -6,7 +6,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use reqpath_assemble::Assembler;
 use reqpath_records::{
-    ClockAnchor, Endpoint, Fragment, MILLISECOND_NS, Parentless, RunnerUp, SECOND_NS, Span, SpanId, Trace,
+    ClockAnchor, Endpoint, Fragment, MILLISECOND_NS, Parentless, RunnerUp, SECOND_NS, SECTORS, Seat, Span, SpanId,
+    Trace, View,
 };
 
 use crate::cluster::{Cluster, Input};
@@ -126,7 +127,7 @@ fn every_span_leaves_once_and_unchanged_with_its_fragment() {
         let inputs = (0..100).map(|tick| generator.input(START_NS + tick * 150 * MILLISECOND_NS)).collect();
         let mut cluster = Cluster::new(&[2, 1, 3, 1][..1 + seed as usize % 4], seed);
         cluster.message_delay_ns_max = generator.random.random_range(1..300) * MILLISECOND_NS;
-        cluster.enter_view(inputs);
+        cluster.start(inputs);
         cluster.finish();
 
         let later_ns = cluster.now_ns + 3600 * SECOND_NS;
@@ -150,30 +151,32 @@ fn every_span_leaves_once_and_unchanged_with_its_fragment() {
     }
 }
 
+fn seated(me: u16, seats: u16) -> Assembler {
+    let mut assembler = Assembler::new(2, 0);
+    let sectors = (0..SECTORS).map(|sector| (sector, Seat(sector as u16 % seats)));
+    assembler.take_seat(Seat(me));
+    assembler.enter_view(View::alone(Seat(0)).next((0..seats).map(Seat).collect(), sectors).into());
+    assembler
+}
+
 #[test]
 fn a_damaged_message_is_refused() {
-    let member = |me| {
-        let mut assembler = Assembler::new(2, 0);
-        assembler.enter_view(me, 2);
-        assembler
-    };
-    let (mut generator, mut sender) = (Generator::new(1), member(0));
+    let (mut generator, mut sender) = (Generator::new(1), seated(0, 2));
     (0..20).for_each(|_| sender.accept(&[&generator.input(START_NS).1]));
     let (_, message) = sender.step(START_NS, START_NS).outgoing.remove(0);
-    assert!(member(1).receive(0, message.clone()).is_ok());
-    assert!(member(1).receive(1, message.clone()).is_err());
-    assert!((0..message.len()).all(|length| member(1).receive(0, message.slice(..length)).is_err()));
+    let mut recipient = seated(1, 2);
+    assert!(recipient.receive(Seat(0), message.clone()).is_ok());
+    assert!((0..message.len()).all(|length| recipient.receive(Seat(0), message.slice(..length)).is_err()));
     for at in 0..message.len() {
         let mut damaged = message.to_vec();
         damaged[at] ^= 1 << generator.random.random_range(0..8);
-        assert!(member(1).receive(0, Bytes::from(damaged)).is_err());
+        assert!(recipient.receive(Seat(0), Bytes::from(damaged)).is_err());
     }
 }
 
 #[test]
-fn an_idle_member_sends_nothing() {
-    let mut assembler = Assembler::new(2, 0);
-    assembler.enter_view(0, 3);
+fn an_idle_seat_sends_nothing() {
+    let mut assembler = seated(0, 3);
     assert_eq!(assembler.step(START_NS, START_NS).outgoing.len(), 2);
     assert_eq!(assembler.step(START_NS + 1, START_NS).outgoing.len(), 0);
 }

@@ -92,7 +92,7 @@ fn assemble_with_loss(mut fragments: Vec<Fragment>, lossy_ns: i64) -> Vec<Trace>
         }
     }
     let mut cluster = Cluster::new(&[1, 2, 2], 0);
-    cluster.enter_view(inputs);
+    cluster.start(inputs);
     cluster.finish();
     cluster.sealed.sort_by_key(|trace| trace.root().span.id);
     cluster.sealed

@@ -1,7 +1,6 @@
 //! The catalog as a state machine, with no Raft and no nodes.
 
-mod doubts;
-mod intake;
+mod hosts;
 mod rig;
 mod settings;
 mod views;

@@ -2,20 +2,26 @@ use reqpath_blobs::{BlobCommand, BlobId, NewBlob};
 use reqpath_catalog::*;
 use reqpath_consensus::{Applied, State as _};
 use reqpath_platform::NodeId;
-use reqpath_records::{MILLISECOND_NS, SECOND_NS, StreamId, StreamReport};
+use reqpath_records::{MILLISECOND_NS, SECOND_NS, Seat};
 
+/// A catalog with its controller, and nodes that do as they are told at once.
 pub struct Rig {
     pub state: State,
     pub at: Applied,
+    /// What the checkpoints say of these hosts' groups.
+    pub costs: Vec<(&'static str, Cost)>,
+    controller: Controller,
     blobs: u32,
 }
 
 impl Rig {
     pub fn with_nodes(count: u64) -> Self {
         let at = Applied { time_ns: 1000 * SECOND_NS, ..Applied::default() };
-        let mut rig = Rig { state: State::default(), at, blobs: 0 };
+        let mut rig =
+            Rig { state: State::default(), at, costs: Vec::new(), controller: Controller::default(), blobs: 0 };
         rig.apply(Command::Blobs(BlobCommand::OpenGeneration { writer: NodeId(1), generation: 1 })).unwrap();
         (1..=count).for_each(|node| rig.join(node, 0));
+        rig.decide();
         rig
     }
 
@@ -29,24 +35,33 @@ impl Rig {
         self.apply(Command::Join(join)).unwrap();
     }
 
-    /// Each node pulses every 200 ms, as `adjust` leaves its pulse.
+    pub fn decide(&mut self) -> Option<Decision> {
+        let decision = self.controller.decide(&self.state)?;
+        self.apply(Command::Decide(decision.clone())).unwrap();
+        Some(decision)
+    }
+
+    /// Each node pulses every 200 ms, as `adjust` leaves its pulse, and saves a checkpoint every second.
     pub fn run(&mut self, milliseconds: i64, nodes: &[u64], adjust: impl Fn(&mut Pulse)) {
         for _ in 0..milliseconds / 200 {
             self.at.time_ns += 200 * MILLISECOND_NS;
             for &node in nodes {
-                let mut pulse = Pulse {
-                    node: NodeId(node),
-                    incarnation: 0,
-                    applied_index: self.at.index,
-                    applied_ns: self.at.time_ns,
+                let Applied { index: applied_index, time_ns, .. } = self.at;
+                let work = self.seat(node).map(|seat| Standing {
+                    seat,
+                    linked_ns: time_ns,
                     view: self.view(),
-                    linked_ns: self.at.time_ns,
-                    busy_percent: 0,
-                    cannot_reach: Vec::new(),
-                };
+                    ..Standing::default()
+                });
+                let (node, applied_ns, cannot_reach) = (NodeId(node), time_ns, Vec::new());
+                let mut pulse = Pulse { node, incarnation: 0, applied_index, applied_ns, cannot_reach, work };
                 adjust(&mut pulse);
                 self.apply(Command::Pulse(pulse)).unwrap();
+                if time_ns % SECOND_NS == 0 && self.seat(node.0).is_some() {
+                    self.checkpoint(node.0, Vec::new());
+                }
             }
+            self.decide();
         }
     }
 
@@ -55,64 +70,55 @@ impl Rig {
     }
 
     pub fn workers(&self) -> Vec<u64> {
-        self.state.roster.view().workers.iter().map(|worker| worker.node.0).collect()
+        let mut nodes = Vec::from_iter(self.state.roster.workers().map(|(_, worker)| worker.node.0));
+        nodes.sort_unstable();
+        nodes
+    }
+
+    pub fn seat(&self, node: u64) -> Option<Seat> {
+        self.state.roster.workers().find(|(_, worker)| worker.node.0 == node).map(|(seat, _)| seat)
     }
 
     pub fn owner(&self, host: &str) -> Option<u64> {
-        self.state.hosts.get(host.into())?.owner.map(|owner| owner.0)
+        Some(self.state.roster.worker(self.state.groups.of_host(host.into()).owner)?.node.0)
+    }
+
+    /// Names of hosts that the node owns, each in a group of its own.
+    pub fn hosts_of<const COUNT: usize>(&self, node: u64) -> [&'static str; COUNT] {
+        let mut names = (0..).map(|number| &*format!("h{number}").leak()).filter(|host| self.owner(host) == Some(node));
+        [(); COUNT].map(|()| names.next().unwrap())
     }
 
     pub fn blob(&mut self) -> NewBlob {
         self.blobs += 1;
-        NewBlob {
-            id: BlobId { writer: NodeId(1), generation: 1, number: self.blobs },
-            bytes: 1,
-            copies: vec![NodeId(1)],
-        }
+        let id = BlobId { writer: NodeId(1), generation: 1, number: self.blobs };
+        NewBlob { id, bytes: 1, copies: vec![NodeId(1)] }
     }
 
-    /// Returns the stream's next number.
-    pub fn ingest(&mut self, arrival: Arrival) -> u64 {
-        let ingest = Ingest { blob: Some(self.blob()), arrivals: vec![arrival] };
-        let Ok(Reply::Ingested(next_numbers)) = self.apply(Command::Ingest(ingest)) else { panic!("not ingested") };
-        next_numbers[0]
+    pub fn pack(&mut self, news: Vec<(&str, HostNews)>) -> Command {
+        let (epoch, news) = (self.state.groups.epoch(), news.into_iter().map(|(host, it)| (host.into(), it)).collect());
+        Command::Pack { epoch, blob: self.blob(), head: 0..1, readers: Vec::new(), news }
     }
 
-    pub fn seal(&mut self, node: u64, view: u64, number: u64, spans: u64) -> Result<Reply, Rejection> {
-        let (segments, sections, receipt) = (Vec::new(), Vec::new(), self.blob());
-        self.apply(Command::Seal(Seal { node: NodeId(node), view, number, segments, spans, receipt, sections }))
+    pub fn seal(&mut self, seat: Seat, epoch: u64, number: u64) -> Result<Reply, Rejection> {
+        let (segments, receipt) = (Vec::new(), self.blob());
+        self.apply(Command::Seal(Seal { seat, epoch, number, segments, spans: 5, receipt, head: 0..1 }))
     }
 
-    pub fn checkpoint(&mut self, node: u64, hosts: &[(&str, u32)]) -> Result<Reply, Rejection> {
-        self.checkpoint_pinning(node, hosts, false)
-    }
-
-    pub fn checkpoint_pinning(
-        &mut self,
-        node: u64,
-        hosts: &[(&str, u32)],
-        is_pinned: bool,
-    ) -> Result<Reply, Rejection> {
-        let host = |&(name, millionths): &(&str, u32)| {
-            let cost = reqpath_catalog::Cost { millionths, is_pinned };
-            let tenure = self.state.hosts.get(name.into()).unwrap().tenure;
-            HostCheckpoint { host: name.into(), tenure, position: self.state.feed.end(), bytes: 0..1, sealed: 10, cost }
+    /// Hands over all that has an heir. Returns the blob.
+    pub fn checkpoint(&mut self, node: u64, keeps: Vec<Group>) -> BlobId {
+        let (seat, end, blob) = (self.seat(node).unwrap(), self.state.feed.end(), self.blob());
+        let owned = Vec::from_iter(self.state.groups.iter().filter(|(_, holding)| holding.owner == seat));
+        let cost = |group| self.costs.iter().find(|&&(host, _)| Group::of(host.into()) == group).map(|it| it.1);
+        let progress = Progress {
+            packs_position: end,
+            receipts_position: end,
+            oldest_position: end,
+            groups: owned.iter().map(|&(group, it)| (group, it.tenure, cost(group).unwrap_or_default())).collect(),
+            handed_over: owned.iter().filter(|(_, holding)| holding.heir.is_some()).map(|it| it.0).collect(),
+            ..Progress::default()
         };
-        let hosts = hosts.iter().map(host).collect();
-        let checkpoint = Checkpoint { node: NodeId(node), view: self.view(), blob: self.blob(), hosts };
-        self.apply(Command::Checkpoint(checkpoint))
-    }
-}
-
-/// Batches of ten spans, from an agent that has no others waiting.
-pub fn arrival(host: &str, stream: u64, numbers: std::ops::Range<u64>) -> Arrival {
-    let (captured, acknowledged) = (numbers.end * 10, numbers.start * 10);
-    let batch = |number| BatchArrival { number, spans: 10, taken: Taken::Stored { bytes: 0..1, watermark_ns: 0 } };
-    Arrival {
-        host: host.into(),
-        stream: StreamId(stream),
-        report: StreamReport { captured, acknowledged, in_flight: captured - acknowledged, ..Default::default() },
-        batches: numbers.map(batch).collect(),
-        backlog_since_ns: None,
+        self.apply(Command::Checkpoint { seat, number: self.at.index, blob: blob.clone(), progress, keeps }).unwrap();
+        blob.id
     }
 }

@@ -1,30 +1,69 @@
-use reqpath_catalog::{Command, Pulse, Rejection};
+use reqpath_catalog::{Command, Cost, Decision, Group, Pulse, Rejection};
 use reqpath_platform::NodeId;
 use reqpath_records::SECOND_NS;
 
-use crate::rig::{Rig, arrival};
+use crate::rig::Rig;
 
-#[test]
-fn a_silent_node_loses_its_hosts_and_cannot_seal() {
-    let mut rig = Rig::with_nodes(3);
-    ["a", "b", "c"].into_iter().for_each(|host| _ = rig.ingest(arrival(host, 1, 0..1)));
-    let view = rig.view();
-    assert_eq!(rig.owner("c"), Some(3));
-    rig.run(1600, &[1, 2], |_| {});
-    assert_eq!(rig.workers(), [1, 2]);
-    assert!(matches!((rig.owner("a"), rig.owner("b"), rig.owner("c")), (Some(1), Some(2), Some(1 | 2))));
-    for (node, view) in [(3, view), (3, rig.view()), (1, view)] {
-        assert_eq!(rig.seal(node, view, 0, 5), Err(Rejection::OldView));
-    }
+fn dear<const COUNT: usize>(
+    hosts: [&'static str; COUNT],
+    millionths: u32,
+    is_pinned: bool,
+) -> Vec<(&'static str, Cost)> {
+    hosts.map(|host| (host, Cost { millionths, is_pinned })).into()
 }
 
 #[test]
-fn a_seal_sent_twice_counts_once_and_cannot_exceed_what_was_stored() {
+fn a_silent_node_loses_its_seat_and_nothing_else_moves() {
+    let mut rig = Rig::with_nodes(6);
+    let owners = |rig: &Rig| Vec::from_iter(rig.state.groups.iter().map(|(_, it)| (it.owner, it.heir)));
+    let (view, before, lost) = (rig.state.roster.view().clone(), owners(&rig), rig.seat(3).unwrap());
+    let epoch = rig.state.groups.epoch();
+    rig.run(1600, &[1, 2, 4, 5, 6], |_| {});
+    assert_eq!(rig.workers(), [1, 2, 4, 5, 6]);
+    assert!(before.iter().zip(owners(&rig)).all(|(&before, after)| (before == after) != (before.0 == lost)));
+    let joiners = view.joiners.iter().zip(&rig.state.roster.view().joiners);
+    assert!(joiners.into_iter().all(|(before, after)| (before == after) != (*before == lost)));
+
+    let (survivor, present) = (rig.seat(1).unwrap(), rig.state.groups.epoch());
+    assert_eq!(rig.seal(lost, present, 0), Err(Rejection::NoSeat));
+    assert_eq!(rig.seal(survivor, epoch, 0), Err(Rejection::OldEpoch));
+    assert!(rig.seal(survivor, present, 0).is_ok());
+}
+
+#[test]
+fn a_seal_or_a_pack_sent_twice_counts_once() {
     let mut rig = Rig::with_nodes(1);
-    rig.ingest(arrival("h", 1, 0..1));
-    (0..2).for_each(|_| _ = rig.seal(1, rig.view(), 0, 6).unwrap());
-    assert_eq!(rig.state.ledger().pending, 4);
-    assert_eq!(rig.seal(1, rig.view(), 1, 6), Err(Rejection::Unbalanced));
+    let (pack, end) = (rig.pack(Vec::new()), rig.state.feed.end());
+    for _ in 0..2 {
+        rig.seal(rig.seat(1).unwrap(), rig.state.groups.epoch(), 0).unwrap();
+        rig.apply(pack.clone()).unwrap();
+    }
+    assert_eq!(rig.state.feed.end(), end + 2);
+}
+
+#[test]
+fn a_decision_made_from_an_old_state_is_refused() {
+    let mut rig = Rig::with_nodes(2);
+    let stale = Decision { unseated: vec![rig.seat(1).unwrap()], ..Decision::default() };
+    assert_eq!((rig.apply(Command::Decide(stale)), rig.workers()), (Err(Rejection::Conflict), vec![1, 2]));
+}
+
+#[test]
+fn a_group_moves_with_its_owners_checkpoint_and_the_owner_gets_receipts_until_it_keeps_nothing() {
+    let mut rig = Rig::with_nodes(1);
+    let old_pack = rig.pack(Vec::new());
+    rig.join(2, 0);
+    let (group, heir) = rig.decide().unwrap().groups[0];
+    let keepers = |rig: &Rig| Vec::from_iter(rig.state.groups.get(group).keepers());
+    let lender = rig.seat(1).unwrap();
+    assert_eq!(keepers(&rig), [lender]);
+    rig.checkpoint(1, Vec::new());
+    assert_eq!((keepers(&rig), &rig.state.groups.get(group).resume.readers), (vec![lender, heir], &vec![lender, heir]));
+    assert_eq!(rig.apply(old_pack), Err(Rejection::OldEpoch));
+    rig.checkpoint(1, Vec::<Group>::from([group]));
+    assert_eq!(keepers(&rig), [lender, heir]);
+    rig.checkpoint(1, Vec::new());
+    assert_eq!(keepers(&rig), [heir]);
 }
 
 #[test]
@@ -35,6 +74,7 @@ fn an_outage_of_the_catalog_evicts_nobody_but_a_restart_opens_a_view() {
     rig.run(2000, &[1, 2, 3], |_| {});
     assert_eq!(rig.view(), view);
     rig.join(2, 7);
+    rig.decide();
     assert_eq!((rig.view(), rig.workers()), (view + 1, vec![1, 2, 3]));
 }
 
@@ -56,10 +96,12 @@ fn a_trailing_node_is_benched_only_if_it_is_not_catching_up_and_the_others_have_
     let workers_after = |speed_percent: i64, busy_percent| {
         let mut rig = Rig::with_nodes(3);
         let began_ns = rig.at.time_ns;
+        rig.at.time_ns += 20 * SECOND_NS;
         rig.run(7000, &[1, 2, 3], |pulse| {
-            pulse.busy_percent = busy_percent;
+            let Some(standing) = &mut pulse.work else { return };
+            standing.busy_percent = busy_percent;
             if pulse.node == NodeId(2) {
-                pulse.linked_ns = began_ns - 20 * SECOND_NS + (pulse.linked_ns - began_ns) * speed_percent / 100;
+                standing.linked_ns = began_ns + (standing.linked_ns - began_ns - 20 * SECOND_NS) * speed_percent / 100;
             }
         });
         rig.workers()
@@ -70,68 +112,54 @@ fn a_trailing_node_is_benched_only_if_it_is_not_catching_up_and_the_others_have_
 }
 
 #[test]
-fn hosts_move_when_measured_costs_are_uneven() {
+fn hosts_move_when_measured_costs_are_uneven_and_then_stay() {
     let mut rig = Rig::with_nodes(2);
-    ["a", "b", "c", "d"].into_iter().for_each(|host| _ = rig.ingest(arrival(host, 1, 0..1)));
-    assert_eq!(rig.owner("a"), rig.owner("c"));
-    rig.checkpoint(1, &[("a", 400_000), ("c", 400_000)]).unwrap();
+    let (view, [one, other]) = (rig.view(), rig.hosts_of(1));
+    rig.costs = dear([one, other], 400_000, false);
     rig.run(16_000, &[1, 2], |_| {});
-    assert_ne!(rig.owner("a"), rig.owner("c"));
-    let view = rig.view();
+    assert_ne!(rig.owner(one), rig.owner(other));
+    let epoch = rig.state.groups.epoch();
     rig.run(60_000, &[1, 2], |_| {});
-    assert_eq!(rig.view(), view);
+    assert_eq!((rig.view(), rig.state.groups.epoch()), (view, epoch));
 }
 
 #[test]
 fn a_pinned_host_moves_only_when_it_is_let_go_or_its_owner_stops() {
     for is_let_go in [true, false] {
         let mut rig = Rig::with_nodes(2);
-        ["a", "b", "c", "d"].into_iter().for_each(|host| _ = rig.ingest(arrival(host, 1, 0..1)));
-        let (dear, owners) = ([("a", 400_000), ("c", 400_000)], |rig: &Rig| [rig.owner("a"), rig.owner("c")]);
-        rig.checkpoint_pinning(1, &dear, true).unwrap();
+        let hosts = rig.hosts_of::<2>(1);
+        rig.costs = dear(hosts, 400_000, true);
+        rig.checkpoint(1, Vec::new());
         rig.join(3, 0);
-        let view = rig.view();
         rig.run(40_000, &[1, 2, 3], |_| {});
-        assert_eq!((owners(&rig), rig.view()), ([Some(1); 2], view));
-        rig.checkpoint_pinning(1, &dear, !is_let_go).unwrap();
+        assert_eq!(hosts.map(|host| rig.owner(host)), [Some(1); 2]);
+        rig.costs = dear(hosts, 400_000, !is_let_go);
         rig.run(16_000, if is_let_go { &[1, 2, 3] } else { &[2, 3] }, |_| {});
-        assert_ne!(rig.owner("a"), rig.owner("c"));
-    }
-}
-
-#[test]
-fn hosts_move_again_soon_only_if_linking_stays_behind() {
-    for (behind_ms, moves) in [(0, false), (10_000, false), (20_000, true)] {
-        let mut rig = Rig::with_nodes(2);
-        ["a", "b", "c", "d"].into_iter().for_each(|host| _ = rig.ingest(arrival(host, 1, 0..1)));
-        rig.checkpoint(1, &[("a", 400_000), ("c", 400_000)]).unwrap();
-        rig.run(16_000, &[1, 2], |_| {});
-        let view = rig.view();
-        let on_second: Vec<_> = ["a", "b", "c", "d"].into_iter().filter(|host| rig.owner(host) == Some(2)).collect();
-        rig.checkpoint(2, &on_second.iter().map(|&host| (host, 900_000)).collect::<Vec<_>>()).unwrap();
-        rig.run(behind_ms, &[1, 2], |pulse| pulse.linked_ns -= 20 * SECOND_NS);
-        rig.run(20_000, &[1, 2], |_| {});
-        assert_eq!(rig.view() > view, moves);
+        assert_ne!(rig.owner(hosts[0]), rig.owner(hosts[1]));
     }
 }
 
 #[test]
 fn a_new_node_gets_hosts_even_when_one_host_outweighs_the_rest() {
     let mut rig = Rig::with_nodes(2);
-    ["a", "b", "c", "d"].into_iter().for_each(|host| _ = rig.ingest(arrival(host, 1, 0..1)));
-    rig.checkpoint(1, &[("a", 900_000), ("c", 1000)]).unwrap();
-    rig.checkpoint(2, &[("b", 100_000), ("d", 100_000)]).unwrap();
+    let [one, other] = rig.hosts_of(2);
+    rig.costs = [dear(rig.hosts_of::<1>(1), 900_000, false), dear([one, other], 100_000, false)].concat();
+    (1..=2).for_each(|node| _ = rig.checkpoint(node, Vec::new()));
     rig.join(3, 0);
-    assert_ne!(rig.owner("b"), rig.owner("d"));
+    rig.run(2000, &[1, 2, 3], |_| {});
+    assert_ne!(rig.owner(one), rig.owner(other));
 }
 
 #[test]
-fn the_last_worker_cannot_be_drained() {
+fn a_drained_node_hands_over_before_it_leaves_and_the_last_cannot_be_drained() {
     let mut rig = Rig::with_nodes(2);
+    let [host] = rig.hosts_of(1);
     rig.apply(Command::Drain(NodeId(1), true)).unwrap();
-    rig.run(200, &[1, 2], |_| {});
-    assert_eq!(rig.workers(), [2]);
     assert_eq!(rig.apply(Command::Drain(NodeId(2), true)), Err(Rejection::LastNode));
+    rig.run(1200, &[1, 2], |_| {});
+    assert_eq!((rig.workers(), rig.owner(host)), (vec![1, 2], Some(2)));
+    rig.run(1000, &[1, 2], |_| {});
+    assert_eq!(rig.workers(), [2]);
 }
 
 #[test]

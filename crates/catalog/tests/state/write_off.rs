@@ -1,32 +1,49 @@
-use reqpath_blobs::BlobCommand;
-use reqpath_catalog::{Command, Rejection, Reply, Resume, Start};
+use reqpath_blobs::{BlobCommand, BlobId};
+use reqpath_catalog::{Command, Rejection, Reply, Start};
 use reqpath_platform::NodeId;
 
-use crate::rig::{Rig, arrival};
+use crate::rig::Rig;
+
+impl Rig {
+    fn lose(&mut self, blob: BlobId) {
+        let (node, added, damaged) = (NodeId(1), Vec::new(), Vec::new());
+        self.apply(Command::Blobs(BlobCommand::Copies { node, added, damaged, lost: vec![blob] })).unwrap();
+    }
+}
 
 #[test]
-fn a_lost_feed_is_skipped_and_its_pending_spans_are_counted() {
+fn checkpoints_release_the_feed_and_each_other() {
+    let mut rig = Rig::with_nodes(1);
+    let pack = rig.pack(Vec::new());
+    rig.apply(pack).unwrap();
+    rig.run(3400, &[1], |_| {});
+    assert_eq!((rig.state.feed.since(1).is_none(), rig.state.blobs.totals(&[]).blobs <= 2), (true, true));
+}
+
+#[test]
+fn writing_off_a_pack_disturbs_no_seat_and_no_other_entry() {
     let mut rig = Rig::with_nodes(2);
-    rig.ingest(arrival("h", 1, 0..3));
-    let old_view = rig.view();
-    rig.seal(1, old_view, 0, 0).unwrap();
-    rig.run(3000, &[2], |_| {});
-    assert_eq!(rig.apply(Command::WriteOff), Err(Rejection::NothingLost), "the holder is only down");
-
-    let (view, tenure) = (rig.view(), rig.state.hosts.get("h".into()).unwrap().tenure);
-    let lost = vec![rig.state.feed.since(0).last().unwrap().blob];
-    rig.apply(Command::Blobs(BlobCommand::Copies { node: NodeId(1), added: vec![], damaged: vec![], lost })).unwrap();
-    assert_eq!(rig.apply(Command::WriteOff), Ok(Reply::WrittenOff(30)));
-    assert_eq!(rig.seal(2, view, 0, 10), Err(Rejection::OldView));
-    assert_eq!(rig.state.feed.since(0).count(), 0);
-    let host = rig.state.hosts.get("h".into()).unwrap();
-    assert!(matches!(host.resume, Some(Resume { position: 2, start: Start::Fresh { ordinal: 30 } })));
-    assert_ne!(host.tenure, tenure);
-
-    assert_eq!(rig.ingest(arrival("h", 1, 0..4)), 4);
-    let ledger = rig.state.ledger();
-    assert!(ledger.adds_up());
-    assert_eq!((ledger.captured, ledger.stored, ledger.pending), (40, 10, 10));
-    assert_eq!(ledger.dropped_by_reason, [("written_off".into(), 30)].into());
+    for pack in [rig.pack(Vec::new()), rig.pack(Vec::new())] {
+        rig.apply(pack).unwrap();
+    }
     assert_eq!(rig.apply(Command::WriteOff), Err(Rejection::NothingLost));
+    let blobs = |rig: &Rig| Vec::from_iter(rig.state.feed.since(1).unwrap().iter().map(|it| it.item.head().unwrap().0));
+    let (before, view, epoch) = (blobs(&rig), rig.view(), rig.state.groups.epoch());
+    rig.lose(before[0]);
+    assert_eq!(rig.apply(Command::WriteOff), Ok(Reply::WrittenOff(0)));
+    assert_eq!((blobs(&rig), rig.view(), rig.state.groups.epoch()), (before.clone(), view, epoch));
+    assert_eq!([before[0], before[1]].map(|blob| rig.state.feed.is_written_off(blob)), [true, false]);
+    assert_eq!(rig.apply(Command::WriteOff), Err(Rejection::NothingLost));
+}
+
+#[test]
+fn writing_off_a_checkpoint_touches_only_its_groups() {
+    let mut rig = Rig::with_nodes(2);
+    let [lost, _] = [1, 2].map(|node| rig.checkpoint(node, Vec::new()));
+    rig.lose(lost);
+    rig.apply(Command::WriteOff).unwrap();
+    let first = rig.seat(1).unwrap();
+    assert!(
+        rig.state.groups.iter().all(|(_, it)| matches!(it.resume.start, Start::Loss { .. }) == (it.owner == first))
+    );
 }

@@ -1,5 +1,6 @@
 //! Holds a finished history against the promises.
 
+mod completeness;
 mod durability;
 mod finality;
 mod ledger;
@@ -29,7 +30,7 @@ pub enum Promise {
     Counted,
     /// Every trace is a tree whose children fit inside their parents.
     Tree,
-    /// A complete trace is visible within 10 s, and every read of it agrees.
+    /// A complete trace lacks nothing and is visible within 10 s, and every read of it agrees.
     Final,
     /// At 500 requests at once, 90% of links are right.
     Accurate,
@@ -97,6 +98,7 @@ pub fn judge(history: &History, kept: Kept) -> Verdict {
     let written_off = durability::check(record, kept, &mut breaches);
     ledger::check(record, &mut breaches);
     finality::check(record, kept, &written_off, &mut breaches);
+    completeness::check(record, &mut breaches);
     let accuracy = trees::check(record, &mut breaches);
     let (prompt_complete, prompt_misses) = recovery::prompt_complete(record);
     let acknowledged = record.batches.values().filter(|batch| batch.acknowledged_ns.is_some());

@@ -75,19 +75,16 @@ fn limits_with_room_to_spare_cost_nothing() {
 }
 
 #[test]
-#[ignore = "the cluster livelocks"]
 fn a_burst_that_fills_the_links_leaves_a_backlog_that_drains() {
     keeps_working(&with_burst(4.0, crowded(Limits { bandwidth: Some(1e6), processor: None })));
 }
 
 #[test]
-#[ignore = "the cluster livelocks"]
 fn a_burst_that_fills_the_processors_leaves_a_backlog_that_drains() {
     keeps_working(&with_burst(3.0, crowded(Limits { bandwidth: None, processor: Some(0.8e6) })));
 }
 
 #[test]
-#[ignore = "the cluster livelocks"]
 fn a_leader_lost_while_links_are_half_full_costs_little() {
     let strikes = vec![Strike::at_worst(Fault::Lost, 25 * SECOND, SECOND)];
     let scenario = Scenario { strikes, ..crowded(Limits { bandwidth: Some(1.2e6), processor: None }) };

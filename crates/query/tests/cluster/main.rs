@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use reqpath_catalog::{HostAccount, Intake};
 use reqpath_platform::simulation::{Host, run};
 use reqpath_query::Retention;
+use reqpath_records::status::Ledger;
 use reqpath_records::{Trace, TraceId};
 use reqpath_store::*;
 use rig::{Cluster, NODES};
@@ -271,7 +273,11 @@ fn expiry_frees_the_disks_and_is_counted_for_each_host() {
             let mut follower = Follower::default();
             follower.catch_up(&cluster, 2).await;
             assert_eq!(follower.seen.len(), kept);
-            let status = cluster.on(3, |node| async move { node.catalog.status().await }).await.unwrap().unwrap();
+            let draft = cluster.on(3, |node| async move { node.catalog.draft_status().await }).await.unwrap().unwrap();
+            let stored = 2 * sealed.len() as u64;
+            let (ledger, gaps) = (Ledger { stored, in_traces: stored, ..Ledger::default() }, Vec::new());
+            let host = HostAccount { host: "host".into(), heard_ns: 0, watermark_ns: 0, is_closed: true, ledger, gaps };
+            let status = draft.finish(Intake { hosts: vec![host], ..Intake::default() }, true);
             let expired = 2 * (sealed.len() - kept) as u64;
             assert_eq!((status.ledger.expired, status.agents[0].ledger.expired), (expired, expired));
             assert_eq!((status.ledger.in_traces, status.storage.trace_bytes > 0), (2 * kept as u64, kept > 0));

@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reqpath_blobs::{Blobs, BlobsConfig};
-use reqpath_catalog::{
-    Arrival, BatchArrival, Catalog, Command, Ingest, Join, LEVEL, PULSE_INTERVAL, Profile, Pulse, Seal, Taken,
-};
+use reqpath_catalog::{Catalog, Command, Controller, Join, LEVEL, PULSE_INTERVAL, Profile, Pulse, Seal};
 use reqpath_consensus::{Config, Replica};
 use reqpath_platform::simulation::{Host, World};
 use reqpath_platform::{Platform, spawn};
@@ -58,20 +56,17 @@ async fn start_node(platform: Platform, address: String, retention: Retention) -
 }
 
 async fn pulse(catalog: Catalog, Join { node, incarnation, .. }: Join) {
+    let mut controller = Controller::default();
     loop {
-        let (applied, view) = (*catalog.applied().borrow(), catalog.read(|state| state.roster.view().number));
+        let applied = *catalog.applied().borrow();
         let (applied_index, applied_ns) = (applied.index, applied.time_ns);
-        let pulse = Pulse {
-            node,
-            incarnation,
-            applied_index,
-            applied_ns,
-            view,
-            linked_ns: 0,
-            busy_percent: 0,
-            cannot_reach: Vec::new(),
-        };
+        let pulse = Pulse { node, incarnation, applied_index, applied_ns, cannot_reach: Vec::new(), work: None };
         let _ = catalog.propose(Command::Pulse(pulse)).await;
+        if let Some(decision) =
+            catalog.read(|state| controller.decide(state)).filter(|_| catalog.leader() == Some(node))
+        {
+            let _ = catalog.propose(Command::Decide(decision)).await;
+        }
         sleep(PULSE_INTERVAL).await;
     }
 }
@@ -114,19 +109,12 @@ impl Cluster {
 impl Node {
     async fn commit(&self, batch: u64, segment: EncodedSegment) -> Option<()> {
         let spans = segment.summary.spans;
-        let taken = Taken::Stored { bytes: 0..1, watermark_ns: 0 };
-        let arrival = Arrival {
-            host: "host".into(),
-            stream: StreamId(batch),
-            report: StreamReport::default(),
-            batches: vec![BatchArrival { number: 0, spans: spans as u32, taken }],
-            backlog_since_ns: None,
-        };
-        self.catalog.propose(Command::Ingest(Ingest { blob: None, arrivals: vec![arrival] })).await.ok()?;
         let segments = vec![(self.blobs.put(vec![segment.bytes]).await.ok()?, segment.summary)];
         let receipt = self.blobs.put(vec!["receipt".into()]).await.ok()?;
-        let (node, view) = (self.catalog.id(), self.catalog.read(|state| state.roster.view().number));
-        let seal = Seal { node, view, number: batch, segments, spans, receipt, sections: Vec::new() };
+        let (node, epoch) = (self.catalog.id(), self.catalog.read(|state| state.groups.epoch()));
+        let seat =
+            self.catalog.read(|state| Some(state.roster.workers().find(|(_, worker)| worker.node == node)?.0))?;
+        let seal = Seal { seat, epoch, number: batch, segments, spans, receipt, head: 0..1 };
         self.catalog.propose(Command::Seal(seal)).await.ok().map(drop)
     }
 }

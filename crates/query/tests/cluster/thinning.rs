@@ -39,7 +39,13 @@ fn searches_stay_where_the_sieves_are_and_the_status_explains_each_absence() {
         sleep(SECOND).await;
         let mut follower = Follower::default();
         follower.catch_up(&cluster, 1).await;
-        let storage = cluster.on(2, |node| async move { node.catalog.status().await }).await.unwrap().unwrap().storage;
+        let storage = cluster
+            .on(2, |node| async move { node.catalog.draft_status().await })
+            .await
+            .unwrap()
+            .unwrap()
+            .status
+            .storage;
         assert!(follower.seen.len() < sealed.len() && storage.failed_kept_since_ns.is_none());
         let since_ns = storage.all_kept_since_ns.unwrap();
         for trace in sealed {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use reqpath_platform::NodeId;
 use reqpath_records::Name;
 
-use crate::hosts::Hosts;
-use crate::roster::Roster;
+use super::hosts::Hosts;
+use super::roster::Roster;
 
 /// Costs are in millionths of a core.
 const CORE: u64 = 1_000_000;
@@ -14,7 +14,7 @@ const CORE: u64 = 1_000_000;
 const GAIN_PERCENT_MIN: u64 = 10;
 const BUSY: u64 = CORE * 2 / 5;
 
-pub(crate) struct Balance {
+pub struct Balance {
     loads: Vec<Load>,
     unowned: Vec<(u64, Name)>,
 }

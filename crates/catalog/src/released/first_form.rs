@@ -1,7 +1,7 @@
 //! Reads the snapshots and commands that the first release stored, which are positional.
 //!
 //! The types here are frozen copies of that release's. A value is read into them and then passed on by its names, so
-//! the living types may gain fields that have a default, lose fields and change their order.
+//! the types that take it may gain fields that have a default, lose fields and change their order.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) fn read_command(bytes: &[u8]) -> Result<crate::Command, Unreadable> {
-    by_name(&take::<Command>(bytes)?.0)
+    by_name(&take::<Command>(bytes)?.0).map(crate::Command::Released)
 }
 
 /// Gives `ahead_ns` too, which that release stored between the state and what it added last. Either may be missing.
@@ -21,7 +21,10 @@ pub(crate) fn read_state(bytes: &[u8]) -> Result<(crate::State, i64), Unreadable
     if !appendix.is_empty() {
         (state.doubts, state.withheld) = take(appendix)?.0;
     }
-    Ok((by_name(&state)?, ahead_ns))
+    let shared = (&state.blobs, &state.segments, &state.now, state.sealed, &state.written_off, &state.withheld);
+    let mut living = crate::State { released: Some(by_name(&state)?), ..crate::State::default() };
+    (living.blobs, living.segments, living.now, living.sealed, living.written_off, living.withheld) = by_name(&shared)?;
+    Ok((living, ahead_ns))
 }
 
 fn take<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Unreadable> {

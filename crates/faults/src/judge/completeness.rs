@@ -1,0 +1,51 @@
+//! A trace that is called complete lacks no side of a call that was stored, and takes no known host for unmonitored.
+
+use std::net::IpAddr;
+
+use reqpath_records::{Kind, Name, Span, SpanId, Trace};
+use rustc_hash::FxHashMap;
+
+use super::Breaches;
+use super::Promise::Final;
+use crate::history::Record;
+
+pub(super) fn check(record: &Record, breaches: &mut Breaches) {
+    let traces = || record.seen().map(|seen| &seen.trace);
+    let stored: FxHashMap<SpanId, &Trace> =
+        traces().flat_map(|trace| trace.spans.iter().map(move |placed| (placed.span.id, trace))).collect();
+    // Nobody can know of an agent before its first word.
+    let is_known =
+        |host: Name, at: &Span| record.agents[&host].contact_ns.is_some_and(|ns| ns < record.true_end_ns(at));
+
+    for truth in &record.truth {
+        let span_of = |id| truth.spans.iter().map(|it| &it.record.span).find(|span| span.id == id);
+        for served in truth.spans.iter().filter(|it| it.record.span.kind == Kind::Server) {
+            let (callee, Some(call)) = (&served.record.span, served.parent.and_then(span_of)) else { continue };
+            let (Some(caller_trace), Some(callee_trace)) = (stored.get(&call.id), stored.get(&callee.id)) else {
+                continue;
+            };
+            let names_its_call =
+                callee_trace.root().span.id == callee.id && callee_trace.caused_by.is_some_and(|it| it.span == call.id);
+            let are_joined = caller_trace.id == callee_trace.id || names_its_call;
+            let example = || format!("{call:?} in {} and {callee:?} in {}", caller_trace.id, callee_trace.id);
+            // A call that its caller gave up is whole without its callee, which is a trace of its own.
+            let lacks_callee =
+                caller_trace.is_complete() && !call.went_unanswered() && is_known(callee.instance.host(), call);
+            breaches.require(are_joined || !lacks_callee, Final, "a complete trace lacks a stored callee", example);
+            let lacks_caller = callee_trace.is_complete() && is_known(call.instance.host(), callee);
+            breaches.require(are_joined || !lacks_caller, Final, "a complete trace lacks a stored caller", example);
+        }
+    }
+
+    let owned = record.agents.iter().flat_map(|(&host, agent)| agent.addresses.iter().map(move |&ip| (ip, host)));
+    let hosts: FxHashMap<IpAddr, Name> = owned.collect();
+    for trace in traces().filter(|trace| trace.is_complete()) {
+        let is_from_outside = trace.root().span.kind == Kind::Server && trace.caused_by.is_none();
+        let edges = trace.spans.iter().filter(|placed| placed.unobserved_beyond);
+        for span in edges.chain(is_from_outside.then(|| trace.root())).map(|placed| &placed.span) {
+            let is_monitored = hosts.get(&span.peer.ip()).is_some_and(|&host| is_known(host, span));
+            let fault = "a complete trace takes a host with an agent for unmonitored";
+            breaches.require(!is_monitored, Final, fault, || format!("{span:?} in {}", trace.id));
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! A host's recent calls whose callers gave up.
+//!
+//! Their callees run on, and are often sealed much later. A seat that takes over a sector knows none of the calls that
+//! are sealed, so it is told of these again, and their callees can still name them.
+
+use std::collections::VecDeque;
+
+use reqpath_records::{SECOND_NS, Span};
+use serde::{Deserialize, Serialize};
+
+/// Every checkpoint holds them all.
+const KEPT_NS: i64 = 30 * SECOND_NS;
+const CALLS_MAX: usize = 2_000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct GivenUp {
+    /// Calls before this ordinal have been taken.
+    next_ordinal: u64,
+    /// In order of arrival, each with the horizon then.
+    calls: VecDeque<(i64, Span)>,
+}
+
+impl GivenUp {
+    /// Returns those that are new, since a host that has moved meets some of its batches again.
+    pub fn take(&mut self, mut calls: Vec<Span>, horizon_ns: i64) -> Vec<Span> {
+        calls.retain(|call| call.ordinal >= self.next_ordinal);
+        self.next_ordinal = calls.last().map_or(self.next_ordinal, |last| last.ordinal + 1);
+        self.calls.extend(calls.iter().map(|&call| (horizon_ns, call)));
+        self.calls.drain(..self.calls.len().saturating_sub(CALLS_MAX));
+        calls
+    }
+
+    pub fn forget_old(&mut self, horizon_ns: i64) {
+        self.calls.drain(..self.calls.partition_point(|&(arrived_ns, _)| horizon_ns - arrived_ns > KEPT_NS));
+        self.calls.shrink_to_fit();
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Span> {
+        self.calls.iter().map(|&(_, call)| call)
+    }
+}

@@ -1,0 +1,141 @@
+//! What each host costs, and what follows for one that costs too much.
+//!
+//! A node that is behind is no reason to link less well: it catches up later. A host gives up work only if its one
+//! thread cannot keep up with it. If even that is not enough, or it would crowd out the others, it is left behind.
+
+use std::time::Duration;
+
+use reqpath_records::{Batch, MILLISECOND_NS, Name, SECOND_NS};
+use rustc_hash::FxHashMap;
+
+use crate::books::Book;
+
+/// A backlog up to this is one long step. It absorbs bursts, and still leaves traces on time.
+const HARMLESS_BACKLOG_NS: i64 = 1250 * MILLISECOND_NS;
+/// The share of its thread that a host which is behind aims at.
+const LOAD_AIM: f32 = 0.7;
+const EFFORT_MIN: f32 = 0.2;
+/// The most that one step changes a host's effort by.
+const CUT_FACTOR: f32 = 0.6;
+const RISE_FACTOR: f32 = 1.25;
+const BATCH_NS: i64 = 250 * MILLISECOND_NS;
+/// Costs are means over about this much of a host's traffic.
+const MEMORY_NS: f32 = 2e9;
+/// What a span costs the cluster besides its linking.
+const OTHER_COST_NS: f32 = 2_000.0;
+/// A host may be greedy if it costs nearly a whole thread, or this share of the node.
+const GREEDY_CORES_MIN: f32 = 0.9;
+const GREEDY_SHARE_MIN: f32 = 0.45;
+/// And is, if it costs more than all the node's other hosts or has fallen this far behind them.
+const GREEDY_BEHIND_NS: i64 = 3 * SECOND_NS;
+
+/// What one step took.
+#[derive(Default)]
+pub(super) struct Effort {
+    share: f32,
+    spans: usize,
+    covered_ns: i64,
+    /// Wall time, so that a core which is shared or slow counts as such.
+    pub took: Duration,
+}
+
+impl Effort {
+    pub fn over(batches: &[Batch], share: f32) -> Self {
+        let ends = batches.first().zip(batches.last());
+        let moved_ns = ends.map_or(0, |(first, last)| last.watermark_ns.saturating_sub(first.watermark_ns));
+        // The batches of a host that has split them cover less than the usual time each.
+        let first_ns = moved_ns.checked_div(batches.len() as i64 - 1).map_or(BATCH_NS, |each| each.clamp(1, BATCH_NS));
+        let spans = batches.iter().map(|batch| batch.spans.len() + batch.open.len()).sum();
+        Effort { share, spans, covered_ns: moved_ns.max(0).saturating_add(first_ns), took: Duration::ZERO }
+    }
+}
+
+pub(super) struct Pace {
+    /// The share of its usual work that its last step could do.
+    effort: f32,
+    /// Sums that fade.
+    took_ns: f32,
+    spans: f32,
+    covered_ns: f32,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Pace { effort: 1.0, took_ns: 0.0, spans: 0.0, covered_ns: 0.0 }
+    }
+}
+
+impl Pace {
+    pub fn note(&mut self, Effort { share, spans, covered_ns, took }: Effort) {
+        let kept = (-(covered_ns as f32) / MEMORY_NS).exp();
+        self.effort = share;
+        self.took_ns = self.took_ns * kept + took.as_nanos() as f32;
+        self.spans = self.spans * kept + spans as f32;
+        self.covered_ns = self.covered_ns * kept + covered_ns as f32;
+    }
+
+    /// How many cores the host's traffic keeps busy, in all stages.
+    pub fn cores(&self) -> f32 {
+        (self.took_ns + self.spans * OTHER_COST_NS) / self.covered_ns.max(BATCH_NS as f32)
+    }
+
+    /// For a step whose first batch is this far behind what has been shipped.
+    pub fn effort(&self, backlog_ns: i64) -> f32 {
+        let load = self.took_ns / self.covered_ns.max(BATCH_NS as f32);
+        let factor_min = if backlog_ns > HARMLESS_BACKLOG_NS { CUT_FACTOR } else { 1.0 };
+        (self.effort * (LOAD_AIM / load).clamp(factor_min, RISE_FACTOR)).clamp(EFFORT_MIN, 1.0)
+    }
+}
+
+pub(super) fn find_greedy(hosts: &mut FxHashMap<Name, Book>, cores: usize) {
+    let cores_min = GREEDY_CORES_MIN.min(GREEDY_SHARE_MIN * cores as f32);
+    let is_large = |book: &Book| book.work.pace.cores() > cores_min;
+    if !hosts.values().any(|book| book.work.is_greedy || is_large(book)) {
+        return;
+    }
+    let total: f32 = hosts.values().map(|book| book.work.pace.cores()).sum();
+    let others_ns = hosts.values().filter(|book| !is_large(book)).filter_map(Book::oldest_due_ns).min();
+    let newest_ns = hosts.values().map(|book| book.heard.time_ns).max();
+    let behind_ns = others_ns.or(newest_ns).unwrap_or(0) - GREEDY_BEHIND_NS;
+    for book in hosts.values_mut() {
+        let is_behind = book.oldest_due_ns().is_some_and(|due_ns| due_ns < behind_ns);
+        let goes_on = book.work.is_greedy && book.shipped_through_ns < behind_ns;
+        book.work.is_greedy = is_large(book) && (2.0 * book.work.pace.cores() > total || is_behind || goes_on);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Gives the least effort and the last backlog of a host whose load is in proportion to its effort.
+    fn run(pace: &mut Pace, full_load: f32, mut backlog_s: f32, steps: usize) -> (f32, f32) {
+        let mut least = 1f32;
+        for _ in 0..steps {
+            let (share, covered_s) = (pace.effort((backlog_s * 1e9) as i64), backlog_s.min(1.0));
+            let took = Duration::from_secs_f32(covered_s * full_load * share);
+            pace.note(Effort { share, spans: 0, covered_ns: (covered_s * 1e9) as i64, took });
+            (least, backlog_s) = (least.min(share), (backlog_s - covered_s + took.as_secs_f32()).max(0.5));
+        }
+        (least, backlog_s)
+    }
+
+    #[test]
+    fn a_host_with_time_to_spare_catches_up_at_full_effort() {
+        assert_eq!(run(&mut Pace::default(), 0.4, 4.0, 10), (1.0, 0.5));
+    }
+
+    #[test]
+    fn a_host_that_just_fits_its_thread_keeps_its_effort() {
+        assert_eq!(run(&mut Pace::default(), 0.95, 0.5, 50), (1.0, 0.5));
+    }
+
+    #[test]
+    fn a_host_that_overloads_its_thread_gives_up_work_until_that_is_over() {
+        let mut pace = Pace::default();
+        let (least, backlog_s) = run(&mut pace, 1.5, 0.5, 50);
+        assert!(least < 0.67 && backlog_s < 1.5, "{least} {backlog_s}");
+        run(&mut pace, 0.3, 0.5, 12);
+        assert_eq!(pace.effort, 1.0);
+    }
+}
