@@ -7,6 +7,7 @@ use reqpath_records::{Kind, MILLISECOND_NS, Name, SECOND_NS, Span};
 
 use crate::fleet::{Fleet, MARGIN_NS};
 use crate::reasons::Gap;
+use crate::renumbering::End;
 use crate::routes::{Outcome, Route, RouteKey, RouteLesson};
 
 /// A monitored host's agent should see all its traffic. Only after this long without one join is a peer there taken
@@ -61,6 +62,7 @@ impl<'a> LoneSpan<'a> {
                 false => Absence::Wait(RECHECK_NS / 5),
             },
             None if self.could_not_be_joined() => Absence::Gap(Gap::AmbiguousJoin),
+            None if let Some(host) = self.renumbered_peer() => Absence::Gap(Gap::Renumbered(host)),
             None if !self.should_have_been_seen() => Absence::Unobserved,
             None if self.span.went_unanswered() => Absence::Elsewhere,
             None if self.span.kind == Kind::Client => Absence::Gap(Gap::CalleeMissing(self.owner)),
@@ -94,7 +96,19 @@ impl<'a> LoneSpan<'a> {
     pub fn missing_call(&self) -> Option<(Name, i64)> {
         let caller = self.owner.filter(|_| self.span.kind == Kind::Server && !self.span.is_blind_mark())?;
         let time_ns = || self.fleet.clocks.correct(self.span.instance.host(), self.span.start_ns);
-        (self.should_have_been_seen() && self.furthest_behind().is_none()).then(|| (caller, time_ns()))
+        (self.should_have_been_seen() && self.furthest_behind().is_none() && self.renumbered_peer().is_none())
+            .then(|| (caller, time_ns()))
+    }
+
+    /// Its end of the connection, if the peer's agent has reported past it and no such call has ever joined.
+    pub fn unjoined_end(&self) -> Option<End> {
+        let is_call = !self.span.went_unanswered() && !self.span.is_blind_mark();
+        let has_never_joined = self.owner.is_some() && !self.route.is_some_and(Route::has_joined);
+        (has_never_joined && is_call && self.furthest_behind().is_none()).then(|| End::of(self.span))
+    }
+
+    fn renumbered_peer(&self) -> Option<Name> {
+        self.owner.filter(|_| self.unjoined_end().is_some_and(|end| self.fleet.renumbering.explains(end)))
     }
 
     /// What the route should learn from this span's being let go.

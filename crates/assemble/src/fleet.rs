@@ -5,6 +5,7 @@ use rustc_hash::FxHashMap;
 
 use crate::addresses::Addresses;
 use crate::reasons::Gap;
+use crate::renumbering::{End, Renumbering};
 use crate::routes::{RouteLesson, Routes};
 use crate::services::Services;
 use crate::unreported::Unreported;
@@ -43,6 +44,7 @@ pub(crate) struct Fleet {
     pub routes: Routes,
     pub services: Services,
     pub unreported: Unreported,
+    pub renumbering: Renumbering,
     addresses: Addresses,
     hosts: FxHashMap<Name, Host>,
     /// Known since the last look for laggards, each with its first contact.
@@ -82,6 +84,7 @@ pub(crate) struct Lessons {
     pub services: Vec<[Name; 2]>,
     /// Requests that a monitored host sent and did not record, with their cluster times.
     pub missing_calls: Vec<(Name, i64)>,
+    pub unjoined_ends: Vec<End>,
 }
 
 impl Fleet {
@@ -101,6 +104,7 @@ impl Fleet {
             routes,
             services,
             unreported,
+            renumbering: Renumbering::default(),
             addresses,
             hosts,
             newcomers: Vec::new(),
@@ -162,6 +166,7 @@ impl Fleet {
         let stride = lessons.routes.len() / ROUTE_LESSONS_MAX + 1;
         lessons.routes.drain(..).step_by(stride).for_each(|lesson| self.routes.learn(lesson, self.horizon_ns));
         lessons.services.drain(..).step_by(stride).for_each(|sides| self.services.learn(sides, self.now_ns));
+        lessons.unjoined_ends.drain(..).for_each(|end| self.renumbering.note_lone(end));
         for (name, time_ns) in lessons.missing_calls.drain(..) {
             // A loss that the agent owns up to is marked more exactly where its requests are held.
             if self.hosts.get(&name).is_some_and(|host| host.lossy_ns < time_ns.saturating_sub(WAIT_NS)) {

@@ -217,6 +217,7 @@ impl Joining<'_> {
         let lone = LoneSpan::new(span, self.fleet);
         let absence = lone.judge(is_past_deadline);
         self.joiner.lessons.missing_calls.extend(lone.missing_call());
+        self.joiner.lessons.unjoined_ends.extend(lone.unjoined_end());
         if let Absence::Wait(wait_ns) = absence {
             return self.wait(slot, wait_ns);
         }

@@ -26,6 +26,7 @@ mod placement;
 mod post;
 mod proof;
 mod reasons;
+mod renumbering;
 mod routes;
 mod seal;
 mod services;

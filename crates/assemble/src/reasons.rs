@@ -13,6 +13,8 @@ pub(crate) enum Gap {
     CalleeMissing(Option<Name>),
     CallerMissing(Option<Name>),
     CallsMissing(Name),
+    /// This host recorded the other side, under another sequence number.
+    Renumbered(Name),
     ParentMissing(Name),
     ParentNotFound(Name),
     MatcherFailed(Name),
@@ -39,6 +41,7 @@ impl From<Gap> for Reason {
             Gap::PeerUnproven(host) => ("peer_unproven", Some(host)),
             Gap::CalleeMissing(host) => ("callee_missing", host),
             Gap::CallerMissing(host) => ("caller_missing", host),
+            Gap::Renumbered(host) => ("renumbered", Some(host)),
             Gap::CallsMissing(host) => ("calls_missing", Some(host)),
             Gap::ParentMissing(host) => ("parent_missing", Some(host)),
             Gap::ParentNotFound(host) => ("parent_not_found", Some(host)),
@@ -67,6 +70,9 @@ pub fn explain_reason(reason: Reason) -> String {
         "peer_unproven" => format!("A call's other side may be on {host}, whose agent had not caught up."),
         "callee_missing" => format!("A call was made, but {host} has no record of serving it."),
         "caller_missing" => format!("This request was served, but {host} has no record of making it."),
+        "renumbered" => {
+            format!("Calls to or from {host} cannot be joined: something in between changes TCP sequence numbers.")
+        }
         "calls_missing" => format!("A request may lack calls, at a time when calls from {host} went unrecorded."),
         "parent_missing" => format!("The request that made this call on {host} was not recorded."),
         "parent_not_found" => format!("A request on {host} probably made this call, but it could not be told which."),

@@ -128,6 +128,21 @@ fn calls_that_share_a_seq_are_told_apart_by_address_then_time_then_method() {
 }
 
 #[test]
+fn a_middlebox_that_rewrites_sequence_numbers_is_named_for_as_long_as_it_does() {
+    let sides = |number: u32| {
+        let [client, server] = call(number, 1, 2, i64::from(number) * 500, i64::from(number) * 500 + 10);
+        [lone(client), request(Span { seq: server.seq + 0x5eed_0000, ..server }, &[])]
+    };
+    let mut fragments: Vec<_> = (1..=120).flat_map(sides).collect();
+    fragments.push(lone(call(200, 1, 3, 9000, 9010)[0]));
+    let found = outline(&assemble(fragments));
+    let reasons: Vec<_> = found.iter().map(|line| line.split_once(' ').expect("it is incomplete").1).collect();
+    // Each call has a connection of its own, so a node must wait for one whose two sides both fall to it.
+    assert_eq!(reasons[40..240], ["renumbered:h2", "renumbered:h1"].repeat(100));
+    assert_eq!(reasons[240], "callee_missing:h3");
+}
+
+#[test]
 fn an_ambiguous_join_is_left_open() {
     let traces = assemble(with_one_seq([call(1, 1, 2, 0, 10), call(2, 3, 4, 0, 10)].map(behind_nat)));
     assert_eq!(outline(&traces), ["2 ambiguous_join", "3 ambiguous_join", "4 ambiguous_join", "5 ambiguous_join"]);
