@@ -8,10 +8,11 @@ use std::time::Duration;
 use anyhow::Result;
 use reqpath_assemble::{Assembler, Origin};
 use reqpath_catalog::Worker;
-use reqpath_records::{KnownHost, Linked, MILLISECOND_NS, Name, Seat, Span, View};
+use reqpath_records::{KnownHost, Linked, MILLISECOND_NS, Seat, Span, View};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use crate::receipt::SealedOrdinals;
 use crate::stay::Stay;
 
 /// A trace takes about one step for each level of its tree, but each step also costs a call to every peer.
@@ -36,7 +37,7 @@ pub(crate) enum Input {
     /// All that this seat's hosts shipped up to then has come.
     Horizon(i64),
     /// From receipts.
-    Sealed(Vec<(Name, Vec<u64>)>),
+    Sealed(SealedOrdinals),
     /// Trees that were not committed, because they drew on a seat that was lost.
     GatherAgain(Vec<Origin>),
     /// Answered once all that came before it has reached the other seats.
@@ -59,7 +60,7 @@ struct Stage {
     seats: usize,
     /// `i64::MIN` until the linkers have given one in the present view.
     horizon_ns: i64,
-    unreleased: Vec<(Name, Vec<u64>)>,
+    unreleased: SealedOrdinals,
     released: Instant,
     /// The catalog's count of changes to hosts' addresses, as far as the assembler knows them.
     address_changes: u64,

@@ -27,10 +27,12 @@ const SECTION_WAIT_NS: i64 = 8 * SECOND_NS;
 const STUCK_AFTER: Duration = Duration::from_secs(5);
 const RESIGN_AFTER: Duration = Duration::from_secs(20);
 
+/// A view, its workers, and the position in the feed at which it began.
+type NewView = (Arc<View>, Vec<(Seat, Worker)>, u64);
+
 /// What one turn needs of the catalog, all from one moment.
 struct Reading {
-    /// If it is new: the view, its workers, and the position in the feed at which it began.
-    view: Option<(Arc<View>, Vec<(Seat, Worker)>, u64)>,
+    view: Option<NewView>,
     /// If they may have changed.
     owned: Option<Vec<(Group, Holding)>>,
     /// From the first receipt that is unread.

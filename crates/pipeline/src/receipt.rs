@@ -12,6 +12,9 @@ use reqpath_catalog::Groups;
 use reqpath_records::{Name, Seat, Trace};
 use rustc_hash::FxHashMap;
 
+/// Of each host, the ordinals of its spans that are in committed traces.
+pub(crate) type SealedOrdinals = Vec<(Name, Vec<u64>)>;
+
 const VERSION: u8 = 1;
 
 type Section<'a> = (u8, Vec<(Name, &'a [u8])>);
@@ -81,7 +84,7 @@ pub(crate) fn read_head(head: &[u8]) -> Result<Head> {
 }
 
 /// The section's hosts, each with its sealed ordinals in order.
-pub(crate) fn read_section(section: &[u8]) -> Result<Vec<(Name, Vec<u64>)>> {
+pub(crate) fn read_section(section: &[u8]) -> Result<SealedOrdinals> {
     let Some(&version) = section.first() else { return Ok(Vec::new()) };
     ensure!(version == VERSION, "a receipt is from a later release");
     let read = |(host, steps): (Name, &[u8])| {

@@ -182,7 +182,7 @@ fn the_incident_is_a_retry_storm_that_passes() {
         misses.check("the same afterwards", after / calm, 0.5..=2.0);
     }
     let all = |period: usize| served.values().map(|it| it[period]).sum::<f64>();
-    misses.check("times the requests at once in the whole fleet", all(1) / all(0), 1.2..=20.0);
+    misses.check("times the requests at once in the whole fleet", all(1) / all(0), 1.5..=20.0);
     misses.check("times the spans", spans[1] / spans[0], 0.85..=1.5);
     let [_, storm, after] = outcomes.map(|[well, failed]| percent(failed, well + failed));
     misses.check("% of requests that fail in the storm", storm, 5.0..=40.0);

@@ -24,6 +24,7 @@ use self::doubt::Doubt;
 pub(crate) use self::load::{load, load_accounts, resumes};
 pub(crate) use self::read::{Read, read_packs, read_receipts};
 use crate::fetch::Piece;
+use crate::receipt::SealedOrdinals;
 
 /// An agent that is not heard for this much uptime no longer holds the horizon back.
 const HEARD_WITHIN_NS: i64 = 3 * SECOND_NS;
@@ -113,7 +114,7 @@ impl Books {
     }
 
     /// Applies what [`read_receipts`] gave for the entries up to `end`.
-    pub fn take_receipts(&mut self, reads: &[Read<Vec<(Name, Vec<u64>)>>], end: u64) {
+    pub fn take_receipts(&mut self, reads: &[Read<SealedOrdinals>], end: u64) {
         for Read { entry, content } in reads {
             let Some(hosts) = content else {
                 self.hosts.values_mut().for_each(|book| book.write_off_before(entry.position));

@@ -6,9 +6,10 @@ use anyhow::Result;
 use bytes::Bytes;
 use reqpath_blobs::BlobId;
 use reqpath_catalog::{Arrival, FeedEntry, FeedItem};
-use reqpath_records::{Name, Seat};
+use reqpath_records::Seat;
 
 use crate::fetch::{Piece, fetch_all};
+use crate::receipt::SealedOrdinals;
 use crate::{Context, receipt};
 
 pub(crate) struct Read<T> {
@@ -43,7 +44,7 @@ pub(crate) async fn read_receipts(
     entries: &[Arc<FeedEntry>],
     seats: &[Seat],
     at_hand: impl Fn(BlobId) -> Option<Bytes>,
-) -> Result<Vec<Read<Vec<(Name, Vec<u64>)>>>> {
+) -> Result<Vec<Read<SealedOrdinals>>> {
     let receipts = entries.iter().filter(|entry| matches!(entry.item, FeedItem::Receipt { .. }));
     let (mut reads, mut unread) = (Vec::new(), Vec::new());
     for (entry, head) in receipts.filter_map(|entry| Some((entry.clone(), entry.item.head()?))) {
