@@ -33,6 +33,7 @@ def rows_of(trace: Row) -> Iterator[Row]:
             "failed": trace["first_failure"] is not None,
             "complete": trace["state"] == "complete",
             "reasons": trace.get("reasons", []),
+            "trace_confidence": trace.get("confidence"),
         }
 
 
