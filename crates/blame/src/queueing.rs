@@ -106,12 +106,12 @@ impl Inquiry<'_> {
         self.evidence.edges_from(edge.caller).iter().filter(|other| other.callee != edge.callee)
     }
 
-    /// Whether others call the same method there, and are served as quickly as ever.
+    /// Whether others call the same method there, and are served about as quickly as ever.
     fn is_only_for_caller(&self, edge: &Edge, delay: Delay) -> bool {
         let others = self.evidence.edges_to(edge.callee).filter(|other| other.caller != edge.caller);
         let alike = others.filter(|other| other.flow.series.iter().any(|it| Some(it.method) == delay.method));
         let busy: Vec<_> =
             alike.map(|other| self.change(other)).filter(|it| it.now.spans >= CALLS_TO_COMPARE).collect();
-        !busy.is_empty() && busy.iter().all(|other| other.delay().factor() < 1.5)
+        !busy.is_empty() && busy.iter().all(|other| other.delay().factor() < (delay.factor() / 10.0).max(1.5))
     }
 }
