@@ -34,7 +34,7 @@ time to final, since a new cluster seals little for 8 s.
 | Disk per span and copy | 25 bytes | 15.4 bytes |
 
 The start and the failover set those tails. **In this run the failover held acknowledgements for up to 6.2 s** and queries for 5 s, which
-[varies with the machines](../docs/guarantees.md#recovery-times). In a typical 5 s, the p99 of look-ups was 51 ms on six nodes and 62 ms on five, and that of searches 135 and 208 ms.
+[varies with the machines](fault-runs-before-the-release.md#recovery-times). In a typical 5 s, the p99 of look-ups was 51 ms on six nodes and 62 ms on five, and that of searches 135 and 208 ms.
 Near the end the disk budget was reached, and retention thinned the segments being searched. No search slowed, no answer was wrong, and 86 look-ups met a
 trace that had expired. A second ten-minute run also kept up, on 28 cores with a node down, but its traces were not checked.
 On an earlier build, the UI's first view over all ten minutes took 0.52 s, and then 0.23 s.
