@@ -30,4 +30,5 @@ Express at 500, where requests are rated 74% and 52% are exact. Twenty like call
 
 ## What is left
 
-Sure links still fall under 80% in some worst 5 s: 79% for loops of 40 at 100 at once, two services of `production`, and some cold starts.
+Sure links still fall under 80% in some worst 5 s: 79% for loops of 40 at 100 at once, and some cold starts.
+On `production`'s seed 201 the worst is 47%, in an instance's first seconds, against 23% before; with evidence it is 78%.

@@ -6,7 +6,7 @@ So I built a full one before deciding whether to rebuild or to evolve.
 
 It is a filter. Each open request holds a few weighted states of its plan. Each outgoing message, in order of time, is shared
 among the states that could have sent it, and a response settles its request's path. The code is in "Try matching all requests
-in one pass over a process's messages", and "Remove the one-pass filter" takes it out.
+in one pass over a process's messages" (`8ce19c9`), and `d182a54` takes it out.
 
 Links right from a cold start and from timing alone, one run each. Costs are from a machine at a load of over 100.
 

@@ -12,6 +12,7 @@ Figures are from a cold start and from timing alone unless said, one run each.
 | the same | calm Express, with evidence | 96.5% | 99.8% |
 | fold a loop on one connection, or a burst, into its first call | long loops and fan-outs | 50% | 86% to 89% |
 | background work bids for the calls that follow its returns | `queue-worker`, jobs left alone | 68.8% | 95.9% |
+| a job's bid never falls, since its cause may have left the board | the same, in rounds of 250 ms | 90.6% | 98.8% |
 | all changes together | `production`, seed 11, 20 s with a storm | 71.5% | 84.7% |
 
 A class is believed to be background work only as far as its calls also start while no request is open. That needs no matching, so a
@@ -19,10 +20,11 @@ matcher that has lost a class cannot talk itself into it.
 
 | tried | result |
 | --- | --- |
+| job bids two and four times stronger, before the bid was kept | 90% to 91%: the bids were lost, not weak |
 | let every class bid as jobs | three branches at 500 lost 12 points: a class that had lost its requests lost more |
 | hold requests that end near a stray | hurt fire and forget, and adopted background work |
 | more weight for named strays in teaching; weights for calls not awaited; a bound from presence on a class's lone share | nothing |
 
-**The price.** Background calls left alone fell from 98.8% to 97.5% on `busy`, from 98.6% to 96.8% on `marrowgate`, and from 99.6% to
-98.8% on `incident`. Among the shapes at 500, branches lost 1.5 points, loops of 40 lost 3 and 20 like calls 1.6. The chain of 30 and the
-fixed delay lost 0.25 at 100. I did not find which change costs which.
+**The price.** From a cold start, background calls left alone fell from 98.8% to 97.5% on `busy`, from 98.6% to 96.8% on `marrowgate`, and from 99.6% to
+98.8% on `incident`. Among the shapes at 500, branches lost 1 point, loops of 40 lost 3, the window 2 and the fan-out of 50 lost 5. The chain of 30 lost 0.2 at 100,
+the hedge 1 at 10, and the cancelled hedge 3.2 at 100, each on one seed of two. I did not find which change costs which.

@@ -26,6 +26,6 @@ wide fan-outs' returns for another. A delay must now show after arrivals too, an
 ## Overload at the start: not mended
 
 On `overload-at-start` the hot process stays at 15% to 19% long after the overload. I guessed that it kept a bad model, and made it
-start afresh when its backlog eased ("Link by evidence, order and waiting, and say honestly how sure"; taken out by "Remove the fresh
-start after a backlog"). That gained nothing. A cold start on the later traffic alone gets only 31%: its median gap is 6.7 ms throughout.
+start afresh when its backlog eased ("Link by evidence, order and waiting, and say honestly how sure", `78d3575`; taken
+out by `65b075c`). That gained nothing. A cold start on the later traffic alone gets only 31%: its median gap is 6.7 ms throughout.
 The 12 points or more between the two are unexplained.
