@@ -54,6 +54,9 @@ model as it then stood. The first two were written with knowledge of the model, 
 The last two unsure ones were an untrusted certificate, which now names its service with a hedge, and a balancer that shares
 its name with a sidecar.
 
+The last live run of all of `harder.toml`, on 3ba4bf4, gave 39 right (5 hedged), 3 unsure and 1 wrong. Unsure were `fraud-frozen`
+and two that share the name `haproxy`. Wrong was `web-loss`, whose recording now gives a hedge.
+
 ## What was wrong on the way
 
 - **Any new error explained any failure.** Three routine `CLIENT` errors, on a new Redis connection, were taken for a batch
@@ -65,8 +68,9 @@ its name with a sidecar.
   that made `orders` 15 times slower, and `orders` was named with confidence. What tells them apart is that bursts slow
   most callees a little (1.4 to 3.3 times), and a slow callee only itself. Below 20 times, with one callee, it hedges.
   That first hedged on `production`'s storm too (10 times), until a second slow caller was allowed to confirm it.
-- **Packet loss into Express named Redis,** whose replies queue behind those that it must send again. It now hedges, and is
-  still not right: records show no retransmissions.
+- **Packet loss into Express named Redis,** whose replies queue behind those that it must send again. Asking for a second
+  slower callee before hedging still left it wrong in one live run of two. It now hedges whenever a few calls of one caller
+  alone are slow, and is still not right: records show no retransmissions.
 - **Calls that stop are ambiguous.** A service that fails before its first call looks just like one whose only callee has
   vanished. Naming the callee would have been wrong on `orders-all-errors`. It takes a refusal, a dropped connection, or the
   callee's health checks or other callers stopping too. Otherwise the caller is named, with a hedge.

@@ -66,20 +66,13 @@ impl Inquiry<'_> {
             && !self.is_one_of_a_burst(edge, delay.factor())
     }
 
-    /// A callee that is slow for one caller alone, while another of that caller's callees is slower for no reason of
-    /// its own, may only be sending its answers again: to a host that loses packets.
+    /// A callee that is slow for one caller alone, and only in a few of its calls, may be sending its answers again to a
+    /// host that loses packets.
     pub fn may_be_resending(&self, edge: &Edge) -> bool {
-        let is_slower = |edge: &Edge| self.change(edge).delay().factor() >= SUSPICIOUS_FACTOR;
-        let has_no_reason = |edge: &Edge| match edge.callee {
-            Party::Service(callee) => !self.evidence.edges_from(callee).iter().any(is_slower),
-            _ => true,
-        };
-        // Only a few answers are lost, so their mean may have doubled without being beyond chance.
-        let is_delayed = |Change { now, usual, .. }: Change| {
-            now.spans >= CALLS_TO_COMPARE && now.durations.mean_ns() >= SUSPICIOUS_FACTOR * usual.durations.mean_ns()
-        };
-        self.is_only_for_caller(edge, self.change(edge).delay())
-            && self.siblings(edge).any(|other| is_delayed(self.change(other)) && has_no_reason(other))
+        let change = self.change(edge);
+        let (delay, typical_factor) =
+            (change.delay(), change.now.durations.typical_ns() / change.usual.durations.typical_ns());
+        self.is_only_for_caller(edge, delay) && typical_factor < delay.factor() / QUEUEING_FACTOR
     }
 
     /// No request queues for calls that none makes, such as a consumer's fetches, which last longer when work dries up.
