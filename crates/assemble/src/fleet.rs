@@ -148,7 +148,7 @@ impl Fleet {
         (self.laggard_found_ns, self.uptime_ns) = (self.now_ns, self.uptime_ns + passed_ns.min(STEP_NS_MAX));
         for (name, since_ns) in self.newcomers.drain(..) {
             // The hosts of a file are known before they begin.
-            let seen_ns = self.uptime_ns.saturating_add(since_ns.saturating_sub(self.now_ns));
+            let seen_ns = self.uptime_ns.saturating_add(since_ns.saturating_sub(self.now_ns).max(0));
             self.hosts.entry(name).and_modify(|host| host.seen_ns = host.seen_ns.max(seen_ns));
         }
         let expected =

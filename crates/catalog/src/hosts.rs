@@ -109,19 +109,20 @@ impl Hosts {
         Some(HostNews::Addresses { time_ns, gained: not_in(addresses, &known), lost, is_stopping })
     }
 
-    /// Those whose addresses have changed since `seen` was last passed to this.
-    pub fn changed_since(&self, seen: &mut u64) -> Vec<KnownHost> {
-        let seen = std::mem::replace(seen, self.changes);
+    /// Those whose addresses have changed since `seen` was last passed to this. The first call gives all, also the
+    /// hosts of the first release, which kept no addresses.
+    pub fn changed_since(&self, seen: &mut Option<u64>) -> Vec<KnownHost> {
+        let seen = seen.replace(self.changes);
         let known = |(name, host): (Name, &Host)| {
             let end_ns = host.stopped_ns.map_or(i64::MAX, |stopped_ns| stopped_ns + RETURN_NS);
             let addresses =
                 host.addresses.iter().map(|&(address, from_ns, until_ns)| (address, from_ns, until_ns.min(end_ns)));
             KnownHost { name, since_ns: host.since_ns, addresses: addresses.collect() }
         };
-        if seen == self.changes {
+        if seen == Some(self.changes) {
             Vec::new()
         } else {
-            self.iter().filter(|(_, it)| it.change > seen).map(known).collect()
+            self.iter().filter(|(_, it)| Some(it.change) > seen).map(known).collect()
         }
     }
 

@@ -63,7 +63,7 @@ struct Stage {
     unreleased: SealedOrdinals,
     released: Instant,
     /// The catalog's count of changes to hosts' addresses, as far as the assembler knows them.
-    address_changes: u64,
+    address_changes: Option<u64>,
 }
 
 pub(crate) async fn run(stay: Arc<Stay>, mut inputs: mpsc::UnboundedReceiver<Input>) -> Result<()> {
@@ -71,7 +71,8 @@ pub(crate) async fn run(stay: Arc<Stay>, mut inputs: mpsc::UnboundedReceiver<Inp
     let seat = stay.seat;
     stay.context.with_assembler(move |assembler| assembler.take_seat(seat)).await;
     let (waiting, unreleased, released) = ([first].into(), Vec::new(), Instant::now());
-    let mut stage = Stage { stay, waiting, seats: 0, horizon_ns: i64::MIN, unreleased, released, address_changes: 0 };
+    let mut stage =
+        Stage { stay, waiting, seats: 0, horizon_ns: i64::MIN, unreleased, released, address_changes: None };
     loop {
         let began = Instant::now();
         stage.waiting.extend(std::iter::from_fn(|| inputs.try_recv().ok()));

@@ -22,7 +22,7 @@ impl Rig {
     }
 
     fn has_had(&self, last: u8, ago_s: i64) -> bool {
-        let (known, time_ns) = (self.state.hosts.changed_since(&mut 0), self.at.time_ns - ago_s * SECOND_NS);
+        let (known, time_ns) = (self.state.hosts.changed_since(&mut None), self.at.time_ns - ago_s * SECOND_NS);
         known.iter().flat_map(|host| &host.addresses).any(|it| it.0 == address(last) && (it.1..it.2).contains(&time_ns))
     }
 }
