@@ -83,7 +83,7 @@ enum Action {
     WriteOff {
         #[command(flatten)]
         remote: Remote,
-        /// Confirm that their traces are lost, and perhaps all spans that are not yet in a trace
+        /// Confirm that their traces and spans are lost, and with a receipt or checkpoint the pending spans too
         #[arg(long, required = true)]
         accept_data_loss: bool,
     },
@@ -125,7 +125,10 @@ pub async fn run(args: Args) -> Result<()> {
     }
     match outcome {
         Outcome::Abandoned { nodes } => nodes.iter().for_each(|node| println!("Node {node} is no longer a member.")),
-        Outcome::WrittenOff { spans } => println!("Spans now counted as dropped: {spans}"),
+        Outcome::WrittenOff { spans } => {
+            println!("Spans of lost traces, now counted as dropped: {spans}");
+            println!("Lost spans that were not yet in a trace follow as linking goes on; see `reqpath status`.");
+        }
         Outcome::Done | Outcome::Draining => {}
     }
     println!("Done.");

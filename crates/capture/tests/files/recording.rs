@@ -228,6 +228,7 @@ pub fn assert_calls_however_split(messages: &[(usize, &[u8])], expected: &[&str]
         let found = recording.read();
         assert_eq!(found.calls(), expected, "cut after {first_bytes} bytes");
         assert_eq!(found.unseen("unparsed_bytes"), 0, "cut after {first_bytes} bytes");
+        assert_eq!(found.select(Span::is_blind_mark), [], "cut after {first_bytes} bytes");
     }
 }
 

@@ -37,6 +37,16 @@ fn writing_off_a_pack_disturbs_no_seat_and_no_other_entry() {
 }
 
 #[test]
+fn nothing_is_written_off_while_its_holder_is_only_down() {
+    let mut rig = Rig::with_nodes(2);
+    rig.checkpoint(1, Vec::new());
+    let pack = rig.pack(Vec::new());
+    rig.apply(pack).unwrap();
+    rig.run(1800, &[2], |_| {});
+    assert_eq!((rig.workers(), rig.apply(Command::WriteOff)), (vec![2], Err(Rejection::NothingLost)));
+}
+
+#[test]
 fn writing_off_a_checkpoint_touches_only_its_groups() {
     let mut rig = Rig::with_nodes(2);
     let [lost, _] = [1, 2].map(|node| rig.checkpoint(node, Vec::new()));

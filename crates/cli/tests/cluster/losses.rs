@@ -1,5 +1,6 @@
 //! A replayed file against clusters that lose a node, a majority's disks, or the time since a backup.
 
+use std::cell::RefCell;
 use std::process::Command;
 
 use crate::support::{Cluster, eventually, run, start_node};
@@ -42,15 +43,17 @@ fn when_every_copy_is_lost_the_cluster_says_so_and_an_operator_can_count_the_los
     assert!(eventually(|| cluster.ask("status")).contains("cluster write-off"));
     assert!(cluster.ask("cluster write-off").unwrap_err().contains("--accept-data-loss"));
     // Again and again, since the node may still be finding out what it lacks.
+    let said = RefCell::new(String::new());
     eventually(|| {
-        let _ = cluster.ask("cluster write-off --accept-data-loss");
+        said.borrow_mut().extend(cluster.ask("cluster write-off --accept-data-loss"));
         let lost = cluster.until(|_| true).storage.blobs_lost;
         if lost == 0 { Ok(()) } else { Err(format!("{lost} blobs are still lost")) }
     });
     assert!(replay.0.wait().unwrap().success());
 
     let ledger = cluster.until(|status| status.ledger.pending == 0).ledger;
-    assert!(ledger.dropped_by_reason[&"written_off".into()] > 0);
+    let counts = said.take().lines().filter_map(|line| line.rsplit_once(": ")?.1.parse::<u64>().ok()).sum();
+    assert!((1..=ledger.dropped_by_reason[&"written_off".into()]).contains(&counts), "{counts} of {ledger:?}");
     assert_eq!((ledger.captured, ledger.in_traces + ledger.dropped, ledger.expired), (spans, spans, 0));
     cluster.export(ledger.in_traces);
 

@@ -1,3 +1,4 @@
+mod absent_agents;
 mod clocks;
 mod operations;
 mod overload;
@@ -5,6 +6,7 @@ mod recovery;
 mod regressions;
 mod seeds;
 mod traps;
+mod write_off;
 mod zones;
 
 use std::time::Duration;

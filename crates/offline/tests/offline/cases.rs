@@ -71,6 +71,22 @@ fn calls_go_to_whoever_had_the_address_when_they_were_made() {
 }
 
 #[test]
+fn an_agent_that_is_far_behind_from_its_start_leaves_no_trace_falsely_complete() {
+    for late_host in ["h1", "h2"] {
+        let mut scene = Scene::traffic(40, &[2]);
+        scene.records.iter_mut().for_each(|record| ship_late(record, 0));
+        scene.on_host(late_host).for_each(|record| ship_late(record, 30 * SECOND_NS));
+        let traces = scene.reconstruct().traces;
+        let pieces = Vec::from_iter(traces.iter().filter(|trace| trace.spans.len() < 3));
+        let names_its_call = |piece: &Trace| piece.caused_by.is_some();
+        let falsely_whole = pieces.iter().filter(|piece| piece.is_complete() && !names_its_call(piece)).count();
+        assert_eq!((falsely_whole, pieces.is_empty()), (0, false), "{late_host} is late");
+        let first = pieces.iter().min_by_key(|piece| piece.id.assembled_ns()).unwrap();
+        assert!(reasons(first).iter().any(|reason| reason.ends_with(late_host)), "{first:?}");
+    }
+}
+
+#[test]
 fn a_callee_whose_clock_is_behind_fits_and_keeps_its_raw_times() {
     let mut scene = Scene::traffic(5, &[2]);
     scene.shift_clock("h2", 0, -40);

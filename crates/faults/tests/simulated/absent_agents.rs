@@ -1,0 +1,37 @@
+//! Agents that are dead, or far behind. The judge fails a complete trace that takes their hosts for unmonitored.
+
+use reqpath_faults::History;
+use reqpath_faults::simulated::{Fault, SECOND, Scenario, Strike};
+use reqpath_records::Trace;
+
+use crate::{WARM, prompt, survive};
+
+fn marked(history: &History, code: &str) -> Vec<Trace> {
+    let mut traces = history.traces();
+    traces.retain(|trace| trace.reasons.iter().any(|reason| reason.code.as_str() == code));
+    traces
+}
+
+#[test]
+fn the_hosts_of_dead_agents_are_still_known_after_the_nodes_restart() {
+    // The agents die in second 12, and the traffic ends in second 36.
+    for (seed, fault) in [(41, Fault::RestartAll), (42, Fault::RollingRestart)] {
+        let mut scenario = prompt(seed, &[Strike::at_worst(fault, 22 * SECOND, SECOND)]);
+        scenario.options.dead_agents = 3;
+        let history = survive(&scenario).1;
+        let began_ns = history.traces().iter().map(|trace| trace.root().start_ns).min().unwrap();
+        let restarted_ns = began_ns + (2 * WARM).as_nanos() as i64;
+        assert!(marked(&history, "agent_silent").iter().any(|trace| trace.root().start_ns > restarted_ns));
+    }
+}
+
+#[test]
+fn agents_that_are_far_behind_from_their_start_are_known_from_their_first_contact() {
+    let restart = Strike::at_worst(Fault::RestartAll, 5 * SECOND, SECOND);
+    for (seed, strikes) in [(43, vec![]), (44, vec![]), (45, vec![restart])] {
+        let mut scenario = Scenario { strikes, ..Scenario::calm(seed) };
+        scenario.set_agents_far_behind();
+        let history = survive(&scenario).1;
+        assert!(["agent_late", "agent_silent"].iter().any(|code| !marked(&history, code).is_empty()));
+    }
+}
