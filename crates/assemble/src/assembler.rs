@@ -144,14 +144,14 @@ impl Assembler {
         self.fleet.know(host);
     }
 
-    /// What it has learned of addresses that are no host's own, for [`take_lore`](Self::take_lore).
+    /// What it has learned of silent hosts, and of addresses that are no host's own, for [`take_lore`](Self::take_lore).
     pub fn lore(&self) -> Vec<u8> {
-        postcard::to_stdvec(&self.fleet.routes.lore()).expect("routes serialize")
+        postcard::to_stdvec(&self.fleet.lore()).expect("lore serializes")
     }
 
     /// Lore that cannot be read is learned again.
     pub fn take_lore(&mut self, lore: &[u8]) {
-        postcard::from_bytes(lore).into_iter().for_each(|lore| self.fleet.routes.take_lore(lore));
+        postcard::from_bytes(lore).into_iter().for_each(|lore| self.fleet.take_lore(lore));
     }
 
     fn shard_of(&self, host: Name) -> usize {

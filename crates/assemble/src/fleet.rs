@@ -2,6 +2,7 @@
 
 use reqpath_records::{Endpoint, HostProgress, KnownHost, MILLISECOND_NS, Name, SECOND_NS, Span};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::addresses::Addresses;
 use crate::reasons::Gap;
@@ -76,6 +77,14 @@ impl Host {
     };
 }
 
+/// What a new seat would not hear from anyone.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Lore {
+    routes: Routes,
+    /// Each with how far it had come.
+    silent_hosts: Vec<(Name, i64)>,
+}
+
 #[derive(Default)]
 pub(crate) struct Lessons {
     pub clocks: Vec<ClockSample>,
@@ -127,6 +136,24 @@ impl Fleet {
         self.newcomers.push((name, since_ns));
     }
 
+    pub fn lore(&self) -> Lore {
+        let silent = self.hosts.iter().filter(|(_, host)| self.is_quiet(host));
+        Lore { routes: self.routes.lore(), silent_hosts: silent.map(|(&name, host)| (name, host.reached_ns)).collect() }
+    }
+
+    pub fn take_lore(&mut self, Lore { routes, silent_hosts }: Lore) {
+        self.routes.take_lore(routes);
+        for (name, reached_ns) in silent_hosts {
+            let host = self.hosts.entry(name).or_insert(Host::UNHEARD);
+            (host.reached_ns, host.heard_ns) = (host.reached_ns.max(reached_ns), host.heard_ns.max(reached_ns));
+        }
+    }
+
+    /// It has been heard, but not just now.
+    fn is_quiet(&self, host: &Host) -> bool {
+        (i64::MIN + 1..self.horizon_ns.saturating_sub(QUIET_NS)).contains(&host.heard_ns)
+    }
+
     pub fn hear(&mut self, progress: &HostProgress) {
         let &HostProgress { host: name, linked_ns, anchor, lossy_ns, last, .. } = progress;
         if let Some(anchor) = anchor {
@@ -153,9 +180,9 @@ impl Fleet {
         }
         let expected =
             self.hosts.iter().filter(|(_, it)| !it.stopped && it.seen_ns > self.uptime_ns - GIVEN_UP_AFTER_NS);
-        let (mut least, quiet_ns) = ([None, None], self.horizon_ns.saturating_sub(QUIET_NS));
+        let mut least = [None, None];
         for (&name, host) in expected {
-            let least = &mut least[usize::from((i64::MIN + 1..quiet_ns).contains(&host.heard_ns))];
+            let least = &mut least[usize::from(self.is_quiet(host))];
             *least = (*least).into_iter().chain([(host.reached_ns, name)]).min();
         }
         [self.latest, self.longest_silent] = least;

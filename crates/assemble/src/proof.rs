@@ -14,9 +14,19 @@ pub(crate) struct Proof {
     misses: u32,
     first_ns: i64,
     last_ns: i64,
+    was_wrong: bool,
 }
 
 impl Proof {
+    pub const REFUTED: Proof = Proof { misses: 0, first_ns: 0, last_ns: 0, was_wrong: true };
+
+    /// Takes another seat's if that began sooner, since fewer hosts had fallen silent by then.
+    pub fn merge(&mut self, told: Proof) {
+        if !self.was_wrong && told.misses > 0 && (self.misses == 0 || told.first_ns < self.first_ns) {
+            *self = told;
+        }
+    }
+
     pub fn is_gathering(&self) -> bool {
         self.misses < MISSES_TO_PROVE
     }
@@ -24,7 +34,7 @@ impl Proof {
     pub fn note_miss(&mut self, time_ns: i64) {
         if self.is_gathering() {
             let (first_ns, last_ns) = if self.misses == 0 { (time_ns, time_ns) } else { (self.first_ns, self.last_ns) };
-            *self = Proof { misses: self.misses + 1, first_ns: first_ns.min(time_ns), last_ns: last_ns.max(time_ns) };
+            (self.misses, self.first_ns, self.last_ns) = (self.misses + 1, first_ns.min(time_ns), last_ns.max(time_ns));
         }
     }
 

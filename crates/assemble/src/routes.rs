@@ -71,7 +71,7 @@ pub(crate) enum Outcome {
 impl Outcome {
     fn teach(&self, proof: &mut Proof) {
         match *self {
-            Outcome::Joined { given_up: true, .. } => *proof = Proof::default(),
+            Outcome::Joined { given_up: true, .. } => *proof = Proof::REFUTED,
             Outcome::Joined { .. } => {}
             Outcome::Missed { time_ns, .. } | Outcome::Unproven { time_ns } => proof.note_miss(time_ns),
         }
@@ -205,11 +205,19 @@ impl Routes {
     }
 
     pub fn take_lore(&mut self, lore: Routes) {
-        lore.strangers.into_iter().for_each(|(service, told)| _ = self.strangers.entry(service).or_insert(told));
+        for (service, told) in lore.strangers {
+            let strangers = self.strangers.entry(service).or_insert_with(|| told.clone());
+            strangers.is_behind_nat |= told.is_behind_nat;
+            strangers.proof.merge(told.proof);
+        }
         for (key, told) in lore.routes {
             self.called.extend(key.callee_address());
             let route = self.routes.entry(key).or_insert_with(|| told.clone());
             route.translated |= told.translated;
+            route.proof.merge(told.proof);
+            if !route.is_mature() && told.is_mature() {
+                (route.joins, route.misses) = (route.joins + told.joins, route.misses + told.misses);
+            }
             let room = HOSTS_MAX.saturating_sub(route.hosts.len());
             told.hosts
                 .into_iter()

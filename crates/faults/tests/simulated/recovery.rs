@@ -84,3 +84,11 @@ fn a_leader_whose_links_flap_at_any_pace_costs_little() {
         assert!(verdict.prompt_complete.percent() >= 99.0);
     }
 }
+
+#[test]
+fn what_is_known_of_unmonitored_peers_outlasts_dead_agents_and_a_rolling_restart() {
+    let mut scenario = prompt(42, &[]);
+    scenario.strikes = vec![Strike::at_worst(Fault::RollingRestart, 70 * SECOND, SECOND)];
+    (scenario.options.dead_agents, scenario.options.seconds) = (3, Some(120.0));
+    assert!(survive(&scenario).0.prompt_complete.percent() >= 98.0);
+}

@@ -12,8 +12,9 @@ use crate::books::Book;
 
 /// A backlog up to this is one long step. It absorbs bursts, and still leaves traces on time.
 const HARMLESS_BACKLOG_NS: i64 = 1250 * MILLISECOND_NS;
-/// The share of its thread that a host which is behind aims at.
-const LOAD_AIM: f32 = 0.7;
+/// The share of its thread that a host which is behind aims at: less as its backlog grows, to work it off in this time.
+const LOAD_AIMS: (f32, f32) = (0.35, 0.7);
+const CATCH_UP_NS: f32 = 5e9;
 const EFFORT_MIN: f32 = 0.2;
 /// The most that one step changes a host's effort by.
 const CUT_FACTOR: f32 = 0.6;
@@ -26,7 +27,7 @@ const OTHER_COST_NS: f32 = 2_000.0;
 /// A host may be greedy if it costs nearly a whole thread, or this share of the node.
 const GREEDY_CORES_MIN: f32 = 0.9;
 const GREEDY_SHARE_MIN: f32 = 0.45;
-/// And is, if it costs more than all the node's other hosts or has fallen this far behind them.
+/// And is, if it costs more than all the node's other hosts or, at its least effort, is this far behind them.
 const GREEDY_BEHIND_NS: i64 = 3 * SECOND_NS;
 
 /// What one step took.
@@ -83,7 +84,8 @@ impl Pace {
     pub fn effort(&self, backlog_ns: i64) -> f32 {
         let load = self.took_ns / self.covered_ns.max(BATCH_NS as f32);
         let factor_min = if backlog_ns > HARMLESS_BACKLOG_NS { CUT_FACTOR } else { 1.0 };
-        (self.effort * (LOAD_AIM / load).clamp(factor_min, RISE_FACTOR)).clamp(EFFORT_MIN, 1.0)
+        let aim = (1.0 - backlog_ns as f32 / CATCH_UP_NS).clamp(LOAD_AIMS.0, LOAD_AIMS.1);
+        (self.effort * (aim / load).clamp(factor_min, RISE_FACTOR)).clamp(EFFORT_MIN, 1.0)
     }
 }
 
@@ -100,7 +102,8 @@ pub(super) fn find_greedy(hosts: &mut FxHashMap<Name, Book>, cores: usize) {
     for book in hosts.values_mut() {
         let is_behind = book.oldest_due_ns().is_some_and(|due_ns| due_ns < behind_ns);
         let goes_on = book.work.is_greedy && book.shipped_through_ns < behind_ns;
-        book.work.is_greedy = is_large(book) && (2.0 * book.work.pace.cores() > total || is_behind || goes_on);
+        let cannot_catch_up = is_behind && book.work.pace.effort <= EFFORT_MIN;
+        book.work.is_greedy = is_large(book) && (2.0 * book.work.pace.cores() > total || cannot_catch_up || goes_on);
     }
 }
 
