@@ -125,3 +125,12 @@ fn a_trace_held_up_between_its_commit_and_its_publication_is_not_shown_late_as_c
         });
     }
 }
+
+/// Slow blob writes hold the survivors' seals up until the lost seat's hosts have new owners.
+#[test]
+fn a_seal_prepared_before_a_node_was_lost_doubles_nothing() {
+    for seed in 60..63 {
+        let loss = Strike { aim: Aim::Follower, ..Strike::at_worst(Fault::Kill, WARM + 2 * SECOND, 20 * SECOND) };
+        survive(&Scenario { nodes: 4, ..prompt(seed, &[Strike::at_worst(Fault::Overload, WARM, 12 * SECOND), loss]) });
+    }
+}
