@@ -134,3 +134,12 @@ fn a_seal_prepared_before_a_node_was_lost_doubles_nothing() {
         survive(&Scenario { nodes: 4, ..prompt(seed, &[Strike::at_worst(Fault::Overload, WARM, 12 * SECOND), loss]) });
     }
 }
+
+/// A node is paused just before it proposes a seal, and wakes up without its seat.
+#[test]
+fn a_seal_from_a_node_that_has_lost_its_seat_doubles_nothing() {
+    for seed in 63..66 {
+        let pause = |at| Strike { aim: Aim::Follower, ..Strike::at_worst(Fault::Pause, at * SECOND, 3 * SECOND) };
+        survive(&Scenario { nodes: 4, ..prompt(seed, &[6, 12, 18, 24, 30].map(pause)) });
+    }
+}
