@@ -49,3 +49,25 @@ debug build: the cost is the cluster's ticking, not its spans.
   third of that.
 - The checker first judged busy links on any number of them. Two 10-minute requests that arrive in 1.5 s average "800 at
   once", so it now needs 500 such links.
+
+## Planted again, with seats
+
+All twelve plants were run against the design with seats, and each is caught. Those that changed, or are new:
+
+| Bug | Caught as | In |
+| --- | --- | --- |
+| Ingest acknowledges a pack whose write failed | spans in no trace | 9 of 32 seeds |
+| A host's book takes repeats | a span is stored twice | 8 of 32 |
+| A seal from an earlier epoch is taken | a span is stored twice | **0 of 32**; a test that slows blob writes while a node is lost |
+| A seal from a lost seat is taken | a span is stored twice | **0 of 32**; a test that pauses followers mid-commit |
+| Assemblers are not told the catalog's addresses | a complete trace lacks a stored side, or takes a host for unmonitored | the tests of absent agents |
+
+The old fence on views was hit by 4 of 32 seeds. Its two successors were hit by none, so random seeds alone say little about them.
+
+The tests of absent agents and of a write-off were also run, with the present judge, on the parent of "Give each node a seat, and repair only what
+a lost one held". There three dead agents and a restart gave 247 breaches, late agents 5, and `reconstruct` 148 falsely complete traces. A lost pack of
+1 span cost 107. Now packs of 7, 13, 1 and 8 spans cost just those.
+
+Honesty about absent agents has a price, measured at `63fe541` as traces marked `peer_unproven`. With a quarter of the agents up to 30 s late, 0.6% of
+prompt requests were complete in a cluster's first 36 s, against 100% before, and the marks ended after 60 s. With three dead agents 98.9% were complete
+in a run of 60 s, but 70.9% in one of 120 s with a rolling restart at second 70: from then on most traces were marked.
