@@ -61,6 +61,7 @@ impl<'a> LoneSpan<'a> {
                 true => Absence::Gap(Gap::PeerUnproven(host)),
                 false => Absence::Wait(RECHECK_NS / 5),
             },
+            None if let Some(host) = self.paused_candidate() => Absence::Gap(Gap::AgentSilent(host)),
             None if self.could_not_be_joined() => Absence::Gap(Gap::AmbiguousJoin),
             None if let Some(host) = self.renumbered_peer() => Absence::Gap(Gap::Renumbered(host)),
             None if !self.should_have_been_seen() => Absence::Unobserved,
@@ -83,6 +84,13 @@ impl<'a> LoneSpan<'a> {
         needs
             .into_iter()
             .find_map(|(laggard, needed_ns)| Some(laggard.filter(|it| it.0 < needed_ns.saturating_add(MARGIN_NS))?.1))
+    }
+
+    /// A host behind an address that is no host's, whose agent was not running during the span.
+    fn paused_candidate(&self) -> Option<Name> {
+        let mut hosts = self.route.filter(|_| self.owner.is_none() && !self.span.went_unanswered())?.hosts();
+        let time_ns = |ns| self.fleet.clocks.correct(self.span.instance.host(), ns);
+        hosts.find(|&host| self.fleet.was_paused(host, time_ns(self.span.start_ns), time_ns(self.span.last_ns())))
     }
 
     /// The cluster time by which the other side has begun, if there is one. A caller begins before its callee does,

@@ -63,6 +63,8 @@ struct Host {
     seen_ns: i64,
     /// When it was last heard to have lost data.
     lossy_ns: i64,
+    /// On the host's clock, the last time when its agent did not run.
+    paused_ns: Option<(i64, i64)>,
     stopped: bool,
 }
 
@@ -73,6 +75,7 @@ impl Host {
         reached_ns: i64::MIN,
         seen_ns: i64::MIN,
         lossy_ns: i64::MIN,
+        paused_ns: None,
         stopped: false,
     };
 }
@@ -155,13 +158,13 @@ impl Fleet {
     }
 
     pub fn hear(&mut self, progress: &HostProgress) {
-        let &HostProgress { host: name, linked_ns, anchor, lossy_ns, last, .. } = progress;
+        let &HostProgress { host: name, linked_ns, anchor, lossy_ns, paused_ns, last, .. } = progress;
         if let Some(anchor) = anchor {
             self.clocks.anchor(name, anchor, self.now_ns);
         }
         let host = self.hosts.entry(name).or_insert(Host::UNHEARD);
         (host.linked_ns, host.heard_ns, host.stopped) = (linked_ns, self.now_ns, last);
-        host.seen_ns = self.uptime_ns;
+        (host.seen_ns, host.paused_ns) = (self.uptime_ns, paused_ns.or(host.paused_ns));
         host.lossy_ns = lossy_ns.map_or(host.lossy_ns, |_| self.now_ns);
         let linked_ns = linked_ns.saturating_sub(anchor.map_or(0, |anchor| anchor.offset_ns));
         host.reached_ns = host.reached_ns.max(if last { self.now_ns } else { linked_ns.min(self.now_ns) });
@@ -254,6 +257,14 @@ impl Fleet {
     /// Like `reported_until_ns`, on the host's own clock.
     pub fn linked_ns(&self, name: Name) -> i64 {
         self.hosts.get(&name).map_or(i64::MIN, |host| host.linked_ns)
+    }
+
+    /// Whether the host's agent was not running at some moment between two cluster times.
+    pub fn was_paused(&self, name: Name, from_ns: i64, until_ns: i64) -> bool {
+        self.hosts.get(&name).and_then(|host| host.paused_ns).is_some_and(|(paused_ns, resumed_ns)| {
+            self.clocks.correct(name, paused_ns) - MARGIN_NS <= until_ns
+                && from_ns <= self.clocks.correct(name, resumed_ns).saturating_add(MARGIN_NS)
+        })
     }
 
     /// Whether it is pointless to wait for the host's unfinished spans.

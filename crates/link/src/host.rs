@@ -18,6 +18,8 @@ const CALM_ROUND_NS_MIN: i64 = 450 * MILLISECOND_NS;
 const HURRIED_ROUND_NS_MIN: i64 = 700 * MILLISECOND_NS;
 /// A calm host's round takes in the rest of the step if that is shorter than this.
 const REMNANT_NS_MAX: i64 = 350 * MILLISECOND_NS;
+/// A running agent cuts a batch several times in this.
+const PAUSE_NS_MIN: i64 = 900 * MILLISECOND_NS;
 /// A new linker learns from this many short rounds before it counts as calm.
 const SHORT_ROUNDS: u64 = 8;
 /// With this many requests open, a slowdown that is met in a long round spoils seconds of links.
@@ -53,6 +55,13 @@ fn lossy_period_ns(watermark_ns: i64, batches: &[Batch]) -> Option<(i64, i64)> {
     Some((from_ns.min(last.watermark_ns), last.watermark_ns))
 }
 
+/// The watermark is zero before the first batch.
+fn last_pause_ns(watermark_ns: i64, batches: &[Batch]) -> Option<(i64, i64)> {
+    let ends_ns = batches.iter().map(|batch| batch.watermark_ns);
+    let periods = std::iter::once(watermark_ns).chain(ends_ns.clone()).zip(ends_ns);
+    periods.filter(|&(from_ns, until_ns)| from_ns != 0 && until_ns.saturating_sub(from_ns) > PAUSE_NS_MIN).last()
+}
+
 /// Judged by the batch itself, since a linker that has just been restored knows nothing of its instances' load.
 fn has_busy_instance(batch: &Batch) -> bool {
     let mut counts = FxHashMap::<Instance, usize>::default();
@@ -66,8 +75,17 @@ fn has_busy_instance(batch: &Batch) -> bool {
 impl HostLinker {
     pub fn new(host: Name, options: Options) -> Self {
         let (addresses, anchor, lulls) = Default::default();
-        let progress =
-            HostProgress { host, linked_ns: 0, watermark_ns: 0, addresses, anchor, lossy_ns: None, lulls, last: false };
+        let progress = HostProgress {
+            host,
+            linked_ns: 0,
+            watermark_ns: 0,
+            addresses,
+            anchor,
+            lossy_ns: None,
+            paused_ns: None,
+            lulls,
+            last: false,
+        };
         HostLinker { options, effort: 1.0, rounds: 0, instances: Vec::new(), places: FxHashMap::default(), progress }
     }
 
@@ -103,6 +121,7 @@ impl HostLinker {
     /// busy or in doubt each batch is a round, and its links do not depend on how the steps were cut.
     pub fn step(&mut self, batches: &[Batch], library: &Library) -> Linked {
         self.progress.lossy_ns = lossy_period_ns(self.progress.watermark_ns, batches);
+        self.progress.paused_ns = last_pause_ns(self.progress.watermark_ns, batches);
         Lull::follow(&mut self.progress.lulls, batches);
         let mut first = 0;
         for (index, batch) in batches.iter().enumerate() {

@@ -88,6 +88,8 @@ pub struct HostProgress {
     pub anchor: Option<ClockAnchor>,
     /// On the host's clock, from the start of this step's first lossy batch to the end of its last.
     pub lossy_ns: Option<(i64, i64)>,
+    /// On the host's clock, the last time for which it has no batches, as when its agent was being restarted.
+    pub paused_ns: Option<(i64, i64)>,
     /// Only for the node that holds the fragments.
     #[serde(skip)]
     pub lulls: Vec<Lull>,

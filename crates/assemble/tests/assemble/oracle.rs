@@ -112,7 +112,8 @@ impl Oracle {
         let held = waiting.values().flatten().map(|call| call.span).chain(open);
         let unfinished = held.filter(|span| span.start_ns < linked_ns && self.announced.insert(span.id)).collect();
         let lossy_ns = lossy.then_some((watermark_ns - reqpath_sim::BATCH_NS, watermark_ns));
-        let progress = HostProgress { host, linked_ns, watermark_ns, addresses, anchor, lossy_ns, lulls, last };
+        let progress =
+            HostProgress { host, linked_ns, watermark_ns, addresses, anchor, lossy_ns, paused_ns: None, lulls, last };
         Linked { fragments, unfinished, sealed_calls: Vec::new(), progress }
     }
 }

@@ -67,6 +67,7 @@ pub fn batch(host: u8, now_ns: i64, fragments: Vec<Fragment>) -> Input {
         addresses,
         anchor: None,
         lossy_ns: None,
+        paused_ns: None,
         lulls: Vec::new(),
         last: false,
     };
@@ -79,7 +80,15 @@ fn assemble(fragments: Vec<Fragment>) -> Vec<Trace> {
 }
 
 /// The batches that are cut at `lossy_ns` say that their agents lost something.
-fn assemble_with_loss(mut fragments: Vec<Fragment>, lossy_ns: i64) -> Vec<Trace> {
+fn assemble_with_loss(fragments: Vec<Fragment>, lossy_ns: i64) -> Vec<Trace> {
+    assemble_edited(fragments, |progress| {
+        progress.lossy_ns = (progress.watermark_ns == lossy_ns).then(|| (lossy_ns - BATCH_NS, lossy_ns));
+        true
+    })
+}
+
+/// `edit` says whether a batch is shipped at all.
+fn assemble_edited(mut fragments: Vec<Fragment>, edit: impl Fn(&mut HostProgress) -> bool) -> Vec<Trace> {
     let until_ns = fragments.iter().map(|fragment| fragment.head().last_ns()).max().unwrap() + 10 * SECOND_NS;
     let mut inputs = Vec::new();
     for now_ns in (START_NS..until_ns).step_by(BATCH_NS as usize) {
@@ -87,8 +96,9 @@ fn assemble_with_loss(mut fragments: Vec<Fragment>, lossy_ns: i64) -> Vec<Trace>
             let is_due =
                 |it: &mut Fragment| it.head().instance.host() == host_name(host) && it.head().last_ns() < now_ns;
             let (_, mut linked) = batch(host, now_ns, fragments.extract_if(.., is_due).collect());
-            linked.progress.lossy_ns = (now_ns == lossy_ns).then_some((now_ns - BATCH_NS, now_ns));
-            inputs.push((now_ns, linked));
+            if edit(&mut linked.progress) {
+                inputs.push((now_ns, linked));
+            }
         }
     }
     let mut cluster = Cluster::new(&[1, 2, 2], 0);
@@ -140,6 +150,24 @@ fn a_middlebox_that_rewrites_sequence_numbers_is_named_for_as_long_as_it_does() 
     // Each call has a connection of its own, so a node must wait for one whose two sides both fall to it.
     assert_eq!(reasons[40..240], ["renumbered:h2", "renumbered:h1"].repeat(100));
     assert_eq!(reasons[240], "callee_missing:h3");
+}
+
+#[test]
+fn calls_to_a_virtual_ip_while_its_agent_restarts_are_not_complete() {
+    let pause_ns = START_NS + 10 * SECOND_NS..START_NS + 13 * SECOND_NS;
+    let sides = |number: u32| {
+        let [client, server] = behind_nat(call(number, 1, 2, i64::from(number) * 20, i64::from(number) * 20 + 5));
+        [Some(lone(client)), (!pause_ns.contains(&server.start_ns)).then(|| request(server, &[]))]
+    };
+    let traces = assemble_edited((1..800).flat_map(sides).flatten().collect(), |progress| {
+        let is_restarted = progress.host == host_name(2);
+        progress.paused_ns =
+            (is_restarted && progress.watermark_ns == pause_ns.end).then_some((pause_ns.start, pause_ns.end));
+        !is_restarted || !(pause_ns.start + 1..pause_ns.end).contains(&progress.watermark_ns)
+    });
+    let alone = Vec::from_iter(outline(&traces).into_iter().filter(|line| line.ends_with("agent_silent:h2")));
+    assert_eq!(alone.len(), 150);
+    assert!(traces.iter().all(|trace| trace.is_complete() == (trace.spans.len() == 2)));
 }
 
 #[test]
