@@ -11,7 +11,7 @@ scratch=$(mktemp -d)
 trap 'jobs -p | xargs -r kill; wait; rm -rf "$scratch"' EXIT
 cd "$scratch"
 
-"$reqpath" cluster up --nodes 1 --dir . --port $port &
+"$reqpath" cluster up --nodes 1 --dir . --port "$port" &
 until "$reqpath" status >/dev/null 2>&1; do sleep 0.2; done
 "$reqpath" sim tiny --seed 1 --seconds 600 --load 0.1 --to "$REQPATH_FROM" &
 agents=$!

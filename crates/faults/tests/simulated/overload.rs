@@ -75,6 +75,11 @@ fn limits_with_room_to_spare_cost_nothing() {
 }
 
 #[test]
+fn a_burst_that_fills_the_links_breaks_no_promise() {
+    crate::survive(&with_burst(4.0, crowded(Limits { bandwidth: Some(1e6), processor: None })));
+}
+
+#[test]
 #[ignore = "the backlog drains, but in one period of 10 s too slowly"]
 fn a_burst_that_fills_the_links_leaves_a_backlog_that_drains() {
     keeps_working(&with_burst(4.0, crowded(Limits { bandwidth: Some(1e6), processor: None })));
