@@ -72,10 +72,12 @@ impl Pipeline {
     {
         let began = Instant::now();
         loop {
+            let lists_hosts = self.0.catalog.read(|state| state.has_moved_on());
             let draft = self.0.catalog.draft_status().await.map_err(|cause| cause.to_string())?;
             let (intake, is_whole) = self.gather(&draft, &ask).await;
             // Only an operator can help if blobs are lost, and needs the status for that.
-            if is_whole || draft.status.storage.blobs_lost > 0 || draft.status.storage.blobs_unreachable > 0 {
+            let lacks_blobs = draft.status.storage.blobs_lost > 0 || draft.status.storage.blobs_unreachable > 0;
+            if lists_hosts && (is_whole || lacks_blobs) {
                 return Ok(draft.finish(intake, is_whole));
             }
             if began.elapsed() > ANSWER_LIMIT {

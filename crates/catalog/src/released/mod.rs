@@ -112,6 +112,11 @@ impl Released {
 }
 
 impl State {
+    /// False until the first command of this release, before which the hosts of an upgraded cluster are not listed.
+    pub fn has_moved_on(&self) -> bool {
+        self.has_moved_on
+    }
+
     /// Does nothing once a later release has taken over.
     pub(crate) fn with_released(&mut self, change: impl FnOnce(&mut Released, &mut State)) {
         if !self.has_moved_on {
