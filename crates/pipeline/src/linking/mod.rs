@@ -97,7 +97,7 @@ fn choose(stay: &Stay, books: &mut Books, now: Moment, room: usize) -> Vec<Vec<J
     if room == 0 || is_backed_up || stay.sealing.is_backed_up() {
         return Vec::new();
     }
-    pace::find_greedy(&mut books.hosts, cores);
+    pace::find_greedy(&mut books.hosts, cores, now);
     let Books { hosts, leaving, seats, .. } = books;
     let is_leaving = |host| !leaving.is_empty() && leaving.contains(&Group::of(host));
     let until_ns = now.slowest_ns + AHEAD_OF_SLOWEST_NS_MAX;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use reqpath_records::{Batch, MILLISECOND_NS, Name, SECOND_NS};
 use rustc_hash::FxHashMap;
 
+use super::work::Moment;
 use crate::books::Book;
 
 /// A backlog up to this is one long step. It absorbs bursts, and still leaves traces on time.
@@ -19,6 +20,9 @@ const EFFORT_MIN: f32 = 0.2;
 /// The most that one step changes a host's effort by.
 const CUT_FACTOR: f32 = 0.6;
 const RISE_FACTOR: f32 = 1.25;
+/// A first step cannot be cut short and its cost is unknown, so one of this many spans is taken with less effort.
+const FIRST_STEP_SPANS_MAX: u64 = 20_000;
+const FIRST_STEP_EFFORT: f32 = 0.4;
 const BATCH_NS: i64 = 250 * MILLISECOND_NS;
 /// Costs are means over about this much of a host's traffic.
 const MEMORY_NS: f32 = 2e9;
@@ -29,6 +33,8 @@ const GREEDY_CORES_MIN: f32 = 0.9;
 const GREEDY_SHARE_MIN: f32 = 0.45;
 /// And is, if it costs more than all the node's other hosts or, at its least effort, is this far behind them.
 const GREEDY_BEHIND_NS: i64 = 3 * SECOND_NS;
+/// So is one whose step has lasted this long while cores are idle. Its cost is known only when that ends.
+const GREEDY_STEP: Duration = Duration::from_secs(3);
 
 /// What one step took.
 #[derive(Default)]
@@ -80,6 +86,10 @@ impl Pace {
         (self.took_ns + self.spans * OTHER_COST_NS) / self.covered_ns.max(BATCH_NS as f32)
     }
 
+    pub fn effort_max(&self, spans: u64) -> f32 {
+        if self.covered_ns == 0.0 && spans > FIRST_STEP_SPANS_MAX { FIRST_STEP_EFFORT } else { 1.0 }
+    }
+
     /// For a step whose first batch is this far behind what has been shipped.
     pub fn effort(&self, backlog_ns: i64) -> f32 {
         let load = self.took_ns / self.covered_ns.max(BATCH_NS as f32);
@@ -89,10 +99,12 @@ impl Pace {
     }
 }
 
-pub(super) fn find_greedy(hosts: &mut FxHashMap<Name, Book>, cores: usize) {
+pub(super) fn find_greedy(hosts: &mut FxHashMap<Name, Book>, cores: usize, now: Moment) {
+    let has_idle_cores = hosts.values().filter(|book| book.work.is_running()).count() < cores;
+    let overruns = |book: &Book| has_idle_cores && book.work.is_running() && book.work.has_waited(now, GREEDY_STEP);
     let cores_min = GREEDY_CORES_MIN.min(GREEDY_SHARE_MIN * cores as f32);
     let is_large = |book: &Book| book.work.pace.cores() > cores_min;
-    if !hosts.values().any(|book| book.work.is_greedy || is_large(book)) {
+    if !hosts.values().any(|book| book.work.is_greedy || is_large(book) || overruns(book)) {
         return;
     }
     let total: f32 = hosts.values().map(|book| book.work.pace.cores()).sum();
@@ -103,7 +115,9 @@ pub(super) fn find_greedy(hosts: &mut FxHashMap<Name, Book>, cores: usize) {
         let is_behind = book.oldest_due_ns().is_some_and(|due_ns| due_ns < behind_ns);
         let goes_on = book.work.is_greedy && book.shipped_through_ns < behind_ns;
         let cannot_catch_up = is_behind && book.work.pace.effort <= EFFORT_MIN;
-        book.work.is_greedy = is_large(book) && (2.0 * book.work.pace.cores() > total || cannot_catch_up || goes_on);
+        let stays = book.work.is_greedy && book.work.is_running();
+        let takes_too_much = is_large(book) && (2.0 * book.work.pace.cores() > total || cannot_catch_up || goes_on);
+        book.work.is_greedy = stays || takes_too_much || overruns(book);
     }
 }
 

@@ -94,7 +94,7 @@ impl Work {
         (!self.running).then(|| plans.unwrap_or_default())
     }
 
-    fn has_waited(&self, now: Moment, time: Duration) -> bool {
+    pub(super) fn has_waited(&self, now: Moment, time: Duration) -> bool {
         self.began.is_none_or(|began| now.instant - began >= time)
     }
 
@@ -168,10 +168,11 @@ impl Book {
             Redo { lender: *lender, batches: self.batches().filter(has_some).cloned().collect(), ordinals }
         };
         let (redos, saves) = (lost.map(redo).collect::<Vec<_>>(), is_leaving || self.work.is_due_to_save(now));
+        let backlog_ns = batches.first().map_or(0, |first| now.shipped_ns - first.due_ns);
         let job = Job {
             host,
             flushes: !is_leaving && self.has_gone_silent(now),
-            effort: self.work.pace.effort(batches.first().map_or(0, |first| now.shipped_ns - first.due_ns)),
+            effort: self.work.pace.effort(backlog_ns).min(self.work.pace.effort_max(spans)),
             old_batches: self.old_batches(now).filter(|_| saves).cloned().collect(),
             survivors: if is_new || !redos.is_empty() { self.survivors.clone() } else { Vec::new() },
             models: self.models.clone(),
