@@ -34,5 +34,9 @@ The cost is at the start. In a simulated run of 30 s with an agent 25 s late, on
 - A mature route with both kinds of peer let a span go once its known hosts had reported, and then a new host turned up. The same second now applies.
 - A restarted node forgot a known but late host at once: the tidying ran before the host's first sign of life was set (seeds 96, 120 and 211).
 
+- After a rolling restart with three dead agents, 68% of prompt requests were complete. I guessed that the proof was lost, and merged proofs from lore: no gain. The new seats had never heard how far the dead hosts had come. With that in the lore, 99.3%.
+- Just after an upgrade, hosts of `5aeb9ab` had no addresses and were not waited for at all. An independent checker found one falsely complete trace.
+- The same checker killed agents behind a virtual IP. The calls in the gap met nobody and taught the route that it had unmonitored peers: 83 falsely complete traces, and 79 on `5aeb9ab`. A host's progress now tells its last pause.
+
 **What remains.** A host that gets under one in 32 of an address's calls, and is late the first time that it gets one, can be missed. So can a host behind a virtual IP that has been silent for
 over two minutes and had never answered there.

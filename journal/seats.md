@@ -47,6 +47,20 @@ The overload simulation, six nodes:
 | processor 800 kB/s, three times the load for 20 s | livelock, 44 views | drains, never under half the usual rate |
 | link 1,000 kB/s, four times the load for 20 s | livelock, 44 views, 7 terms | drains by second 130 in one term. **One period of 10 s seals 2,605 spans a second, of 3,350 required**, so its test is set aside |
 
+On separate 8-core machines:
+
+| run | `5aeb9ab` | seats |
+| --- | --- | --- |
+| 60 nodes, five times the peak, no fault | the leader changed ten times by itself | one leader and one view in 120 s; 1.85 billion spans, the ledger exact, 99.50% in time (the worst of 15 parts 98.89%), 64,000 spans per CPU second |
+| 60 nodes, more than they can take | livelock (ten times the peak on 8 cores) | five times the peak on 3 cores each, with the leader lost: one election, one new view, lag under 27 s, drained 28 s after the load. Answers were checked in one part of 15 |
+| 6 nodes, `marrowgate` at 0.6, no fault | not run | 99.70% in time, 70,000 spans per CPU second (before the matcher's last changes) |
+| 6 nodes, the worst day of `marrowgate` | 1.7% in time, 82,000 | 14.8% in time, 62,600 (the same). The processors are full either way |
+| the same at 0.3 | 99.25%, 61,000 | 99.73% and 99.56% on two seeds, 48,000 and 49,000 |
+
+A profile of one node at 0.6 gives the matcher about half of the time, with `scan_lane` at 12.6% and `follow_menu` at 6.9%, and the kernel 19%. No function outside
+the matcher has 2%. So the peak on six nodes waits for a cheaper matcher and not for this design. In the saturated `marrowgate` run, a seat was also lost and taken again twice
+after the load had ended. I did not find out why.
+
 ## What went wrong on the way
 
 - **The first version livelocked too.** Under full links it evicted node 1 again and again. A letter that timed out counted as a
@@ -56,6 +70,11 @@ The overload simulation, six nodes:
 - **A slot used again looked like a second claim.** After a tree was given up and gathered again, its fragments took the new claim for a rival's. Claims now carry a round.
 - **A tree that was sealed and then refused left a stale root** in its fragments, whose slot had gone to another tree.
 - **Dropping a greedy host's batches from the middle of its queue** shifted its ordinals. It is now throttled at the door and left behind, and nothing is dropped.
+
+- **Merges that yield to a backlog gained nothing.** In the full-links test 26 merges failed and were tried again, so I made them wait while linking trails. The slow period
+  stayed at 3,218 spans a second, since it falls in the burst itself, when acknowledgements take the link. I took it out again. The test also counts what one reader has exported, and that reader's own link is full: the
+  cluster had sealed everything before the reader saw it.
+- **Lost requests that were not lost.** Two runs at 0.3 failed with 100 to 580 requests that were the root of no trace. The benchmark of that hour counted as lost whatever it had not searched for within 10 s. With that mended, no later run had any.
 
 An independent reading of the protocol and the code found no way to seal a span twice or never. It made 15 findings, and 11 are mended. These remain:
 
