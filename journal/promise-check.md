@@ -1,0 +1,151 @@
+# An independent check of the promises under seats
+
+"Give each node a seat, and repair only what a lost one held" (`f4f3e7d`) replaced the pipeline. It had passed the seeded simulation, but had
+met few faults as real processes. This check was made by a model that wrote none of that code, with a recorder and a checker of its
+own, which are not distributed, and then with the project's tools.
+
+**In 132 runs of 28 million spans, no acknowledged span was lost, doubled or altered, except where disks were destroyed on purpose, and then
+the loss was counted exactly.** No tree was malformed, no node ended by itself, and every cluster drained. There were six findings. Two
+wrong answers remain, C in part and F, and are now stated as limits.
+
+## The promises
+
+| | Promise | What the record must show |
+| --- | --- | --- |
+| 1 | An acknowledged span survives any single crash or cut | It is in exactly one trace, with its fields as sent. No ledger shows less than was acknowledged before it was asked for |
+| 2 | Every captured span is stored or counted | Every ledger adds up at every read, in total and by agent, and never exceeds what was sent. At the end it equals the agents' reports and the export |
+| 3 | A trace is a tree, with children inside parents | One root, parents first, durations within 0.1%, each call under a request of its own process, no wrong join |
+| 4 | Final within 10 s or marked incomplete, and never changed | A complete trace is stamped in time, and no caught-up export lacks it later than that. Once shown, it is the same in every export and look-up, and searches find it. It lacks no side of a call on a monitored host |
+| 5 | 90% of links right at 500 requests at once | That share on `busy`, over a run with faults |
+| | A fault may cost time, never a right answer | All of the above, from every node, also one that returns with an empty or old disk |
+| | Acknowledgements within 3 s of one loss, and 99% of prompt requests in time | Reported and not judged, since the machine was shared |
+| | Adding, draining, removing and rolling restarts need no pause | The orders end, and all nodes return to `working` with no blob short of copies |
+| | Data of `5aeb9ab` opens whole, and its agents keep shipping | Promises 1 to 4 across the upgrade, with the old agents running throughout |
+| | A batch sent twice counts once; a restarted agent ships its spool | Promises 1 and 2 with lost acknowledgements and killed agents |
+| | What a restore or a write-off gives up is counted | Sent less exported equals the ledger's `dropped` |
+
+## Method
+
+Each run starts a new cluster, of three nodes unless its name says otherwise, without TLS, in a network namespace of its own, with data in
+memory. Each node has its own user id, so that nftables can silently drop its packets. A proxy in front of each node parses and times
+every shipment and acknowledgement. Readers follow the export on every node, and with one cursor that moves between nodes (only that one on `busy`). They
+ask every node for its status, for traces already seen and for searches, every 0.4 s. From `7315761` on they ask every 10 ms after a node starts.
+At the end every node's whole export is read, and judged against the simulator's files for the same seed.
+
+The load is `marrowgate --scale 0.02 --load 0.05` for 50 s: 48 hosts, some late or lossy, and 3,000 spans a second. `prod` is `production` with
+the same options, and `busy` is 56,000 spans a second for 30 s. Faults begin at second 13 to 15. The checker caught all ten errors planted in a record.
+
+| Scenario | Faults |
+| --- | --- |
+| kill, pause, cut | `kill -9`, `SIGSTOP` or a silent cut, for 12 to 14 s. `peers` cuts only the nodes' port |
+| restart, outage, split, rolling | All nodes are down for 3 s or 25 s; are cut from each other for 12 s; restart in turn |
+| empty, old, emptythen | A node returns with no data, or with a copy 10 s old; and another is killed once the cluster is whole |
+| add, addkill, gone | Add one, then drain and remove one; the leader is killed while one joins, and while one drains; a dead node is removed |
+| two, twodown, storm | Three leaders in a row are killed or cut off; two of five are down together; random kills, pauses and cuts, in turn, for 28 s |
+| late, held, dead | Some agents cannot ship for 13 to 15 s (`late` also loses a fifth of all acknowledgements, and the leader); two agents die for good |
+| agents | Three processes, each with a third of the shippers and spools in files, are killed in turn for 2 s, 13 s and no time. The leader is killed too |
+| upgrade | Nodes of `5aeb9ab` are all killed under load, and the new ones start 1 s later. `then` kills the leader afterwards |
+| restore, writeoff | All disks go back 10 s; three of six nodes are removed by force. Only the counting and the soundness of what is left are required |
+
+## Results
+
+| Column | Build |
+| --- | --- |
+| Early build | A release build from shortly before the redesign landed, of no commit |
+| Round 1 | `63fe541`, dev profile |
+| Between | `7315761`, `773c199` and `88a9194`, as fixes landed |
+| Round 2 | `bf29527`, release profile |
+
+Every run is listed, as the longest wait for an acknowledgement in seconds / the percentage of all user requests marked complete. That share
+includes requests through dead and held agents, which should be incomplete, and a killed agent's batch waits for its restart. A letter is a finding.
+
+| Scenario | Early build | Round 1 | Between | Round 2 |
+| --- | --- | --- | --- | --- |
+| add leader | 1.5/99.8 | 1.9/99.9 |  | 1.7/100.0 |
+| addkill |  | 1.9/99.8 |  | 1.8/100.0 |
+| addkill five |  |  | 1.6/99.9 |  |
+| agents |  | 13.8/58.7† **C** | 13.1/58.4† **C**, 13.2/60.8† **C**, 13.2/64.3† **C**, 13.3/58.3, 13.1/63.8, 13.3/58.9, 1.5/57.8, 1.8/62.1 | 13.1/60.0, 13.2/64.9, 14.7/40.3\*† **C**, 19.4/28.2\*† |
+| agents six |  |  |  | 1.7/60.8 |
+| agents, no node lost |  |  | 0.1/60.5, 0.1/59.7, 13.3/58.1, 1.2/59.4 |  |
+| calm six prod |  | 0.4/99.1 |  |  |
+| cut leader | 1.6/100.0 | 1.6/100.0 |  | 4.9/56.0\*, 1.6/99.7 |
+| cut peers follower |  | 1.6/100.0 |  | 5.0/88.9\* |
+| empty leader | 1.4/100.0 | 1.8/100.0 |  | 1.7/100.0 |
+| empty six leader |  |  | 1.5/100.0 |  |
+| emptythen follower |  | 0.6/99.2 |  | 1.7/99.8 |
+| emptythen leader | 1.7/99.9 |  |  |  |
+| gone leader |  | 1.8/99.7 |  | 1.9/99.9 |
+| heldrestart |  | 5.5/76.4 |  | 4.1/80.8 |
+| heldrestart six |  |  | 4.6/82.9 |  |
+| kill follower |  | 0.1/99.8 |  | 3.2/69.1\*, 0.2/100.0 |
+| kill leader | 2.1/98.3 | 1.6/100.0 |  | 6.3/58.3\*, 1.9/99.8 |
+| kill leader busy |  | 1.8/99.5 |  | 6.3/39.2\* |
+| kill six prod | 1.7/98.5 | 1.6/99.0 |  |  |
+| late dead | 2.3/61.1 | 3.2/60.6 |  | 2.8/69.6 |
+| old leader | 1.2/99.6 | 1.7/99.9 |  | 1.0/99.6 |
+| outage |  | 29.1/52.0 |  | 28.6/51.3 |
+| pause follower |  |  |  | 14.4/32.9\* |
+| pause leader | 1.6/99.9 | 1.6/100.0 |  | 15.0/39.1\*, 1.6/100.0 |
+| restart | 6.4/94.7 | 4.8/99.4 | 4.8/97.7 | 14.8/8.6\*, 4.4/99.8 |
+| restart six |  |  | 5.7/95.8 |  |
+| restore |  | 1.5/86.3 **E** |  | 1.5/93.4 **E** |
+| rolling | 2.1/99.9 | 2.0/99.8 |  | 2.1/100.0 |
+| split |  | 12.8/83.6 |  | 12.2/83.0 |
+| storm | 1.9/99.7 | 1.7/99.9 | 1.7/100.0 | 1.8/99.9 |
+| storm five busy |  | 1.6/98.6 |  | 1.6/100.0 |
+| storm five dead |  |  | 1.6/54.0 |  |
+| storm six |  |  | 1.6/99.9 |  |
+| storm six prod | 1.8/99.8 | 2.2/95.4 | 1.6/99.6 | 1.6/99.8 |
+| two | 2.0/99.9 | 1.9/99.4 |  | 1.9/99.5 |
+| twodown five | 2.1/99.7 | 1.7/100.0 |  | 1.8/99.8 |
+| upgrade | 3.1/99.0 **A** | 2.2/99.7, 2.7/100.0, 2.9/99.6, 2.4/100.0 | 2.7/99.4, 2.4/100.0 | 11.8/71.1\*, 2.2/100.0 |
+| upgrade busy |  | 2.4/98.0 |  |  |
+| upgrade dead |  | 2.4/72.2 |  |  |
+| upgrade five |  | 2.6/99.9 |  |  |
+| upgrade held |  | 2.6/78.8, 2.8/80.0 | 3.3/79.2 | 22.3/55.3\* |
+| upgrade six |  | 2.9/99.9, 2.5/99.8 | 2.7/100.0 **B**, 3.0/100.0 **B**, 2.8/99.6, 2.8/99.9 | 38.4/0.0\* **F**, 2.7/100.0 |
+| upgrade then six | 4.2/99.1 | 2.8/99.5 **B**, 2.6/99.6, 2.8/99.9 | 2.8/99.7 **B**, 2.7/99.9 | 29.8/0.0\*, 2.6/99.9 |
+| writeoff six |  | 0.2/90.8 |  | 0.1/92.4 |
+| Runs; million spans | 17; 2.8 | 42; 11.3 | 30; 4.5 | 43; 9.7 |
+
+The 32 cores were shared, mostly at a load average of 50 to 400. \* marks runs in which it rose to 800. Those were very late, two of them
+with no complete trace at all, and lost nothing. Eight of their scenarios were run again at a load of about 50, to tell the machine from the cluster,
+and are the second figure in their cells. † marks the faulty agent driver described below.
+
+On `busy`, 98.1 to 98.7% of links on busy instances were right, in five runs. On `production` at a twentieth of its load, by timing alone,
+seed 14 gave 83.7% of all links with no fault and 83.6% with the leader killed, against 84.6% from `reconstruct --live`.
+
+| The project's tools | Round 1 | Round 2 |
+| --- | --- | --- |
+| `process-faults` | 14 scenarios on `63fe541` and 19 others on `7315761`: all pass | All 36 pass |
+| `witness`, with a kill and a pause | Promises 1 to 4 kept (`7315761`, as below) | The same |
+| `bench busy`, one of three killed | Passes: 100.00% in time, 98.65% of busy links | Passes: 100.00%, 98.71% |
+| `bench-pinned 3 3 production --scale 0.02 --load 0.3`, leader cut off | Passes: 99.81% in time, 96.55% of links | Passes: 99.54%, 96.40% |
+
+## Findings
+
+| | What a client saw | Outcome |
+| --- | --- | --- |
+| A | Just after an upgrade, one trace was `complete` as a user's request, though its caller was a monitored host and the call was stored | Mended by "Wait for every known host after a start or an upgrade" (`7315761`). It was seen only once, on the early build, so its absence since proves little |
+| B | For 0.1 s after an upgrade of six nodes, the status listed no agents and 8,000 to 11,000 spans fewer than were acknowledged. Quick polling showed it in 3 runs of 3 | Mended by "Give no status until an upgraded cluster lists its hosts" (`88a9194`). It has not recurred in 7 such runs |
+| C | Calls to a virtual IP whose agents were being restarted passed as not observed, in `complete` traces: 83 in one run, and 79 on `5aeb9ab`. Their misses taught the route that it had unmonitored peers | Partly mended by "Mark calls to a virtual IP whose agent was being restarted" (`272d8dd`); see below |
+| D | `cluster write-off` said that 0 spans were dropped, and the ledger then counted 5,033 | The message now says that more follow |
+| E | After a restore, an export cursor from before it is accepted, and silently passes over about 600 new traces. In one run 11 trace ids came again with other contents | Outside the promises. The restore steps now cover the cursor |
+| F | With five of six nodes starved of CPU and shown as down, one status had 35 of 48 agents, and 56,988 spans stored of 67,029 acknowledged | Not mended. A status is given while blobs are out of reach, since the operator needs it then, and nothing but that count says that it is partial |
+
+The project's checker had no rule for C, since the other side was never stored and a virtual IP is no host's address.
+
+## The check's own mistakes
+
+- **The first agent driver lost more than it reported.** After a restart, a late host shipped batches from before it, emptied, so that its gap ended
+  too soon. Part of C is therefore the driver's, and the mended driver never ran on a build without the fix. With it, all 12 runs held. With the
+  first driver, 4 of 5 runs after the fix still had 4 to 27 such traces, some well inside a gap of 13 to 15 s that was correctly reported. We suppose that it takes a
+  route that already seems partly unmonitored, and a short pause or a seat that has just returned. That was not verified.
+- Span ids, and the clocks of `production`, depend on the start time, so the first verdicts called every span invented. Records are now matched by host, socket and
+  sequence number, and the same recordings were judged again. On `production`, raw times are compared only to 5 ms.
+- Ten runs meant for a fix had started before it was built. They are counted under round 1.
+
+## Not covered
+
+Power loss and real disks, separate machines, zones, an S3-compatible store, retention, clock jumps, live capture, runs over a minute and the fleet's peak.
+Only the project's tools used TLS. With three of five seeds of `shop`, `process-faults` and `witness` printed `NaN%` for prompt requests, presumably as every request touched a late agent.
