@@ -131,7 +131,7 @@ seed 14 gave 83.7% of all links with no fault and 83.6% with the leader killed, 
 | C | Calls to a virtual IP whose agents were being restarted passed as not observed, in `complete` traces: 83 in one run, and 79 on `5aeb9ab`. Their misses taught the route that it had unmonitored peers | Partly mended by "Mark calls to a virtual IP whose agent was being restarted" (`272d8dd`); see below |
 | D | `cluster write-off` said that 0 spans were dropped, and the ledger then counted 5,033 | The message now says that more follow |
 | E | After a restore, an export cursor from before it is accepted, and silently passes over about 600 new traces. In one run 11 trace ids came again with other contents | Outside the promises. The restore steps now cover the cursor |
-| F | With five of six nodes starved of CPU and shown as down, one status had 35 of 48 agents, and 56,988 spans stored of 67,029 acknowledged | Not mended. A status is given while blobs are out of reach, since the operator needs it then, and nothing but that count says that it is partial |
+| F | With five of six nodes starved of CPU and shown as down, one status had 35 of 48 agents, and 56,988 spans stored of 67,029 acknowledged | Not mended. By the code, a partial status is given while blobs are out of reach, since the operator needs it then. The record does not hold the count of such blobs |
 
 The project's checker had no rule for C, since the other side was never stored and a virtual IP is no host's address.
 
