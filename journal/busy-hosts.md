@@ -22,4 +22,6 @@ before and after have different seeds, so the gain is not exact.
 full effort, and its cost is learned only when the step ends. I had removed the old pipeline's low effort for moved hosts, to lose no accuracy in a failover. That was right for ordinary hosts and wrong for those
 in a storm. Links did not fall (95.5% before, 96.0% after). The two halves of this step were not measured apart.
 
+The runs had a least aim of 0.35 of a thread. That cut the effort of a host at 0.4, which has time to spare, and its test failed. It is now 0.45, which has not been run on separate machines.
+
 **Left.** Seed 333 still misses: 1,638 late and 918 `calls_missing` of 89,080. `agent_dropped` marks another 0.3% of requests that lost nothing, which alone rules out 99.9%. The real remedy for a hot host is to link its instances on several threads.

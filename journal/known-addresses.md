@@ -40,3 +40,6 @@ The cost is at the start. In a simulated run of 30 s with an agent 25 s late, on
 
 **What remains.** A host that gets under one in 32 of an address's calls, and is late the first time that it gets one, can be missed. So can a host behind a virtual IP that has been silent for
 over two minutes and had never answered there.
+
+The first of these is not rare enough. Of 813 new seeds (from 50000), three failed the checker, each with one to three falsely complete calls through a virtual IP or a NAT: 50152, 50446 and 50545. I have not traced them, so
+they may have another cause. None broke any other promise.

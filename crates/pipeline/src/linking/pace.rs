@@ -14,7 +14,7 @@ use crate::books::Book;
 /// A backlog up to this is one long step. It absorbs bursts, and still leaves traces on time.
 const HARMLESS_BACKLOG_NS: i64 = 1250 * MILLISECOND_NS;
 /// The share of its thread that a host which is behind aims at: less as its backlog grows, to work it off in this time.
-const LOAD_AIMS: (f32, f32) = (0.35, 0.7);
+const LOAD_AIMS: (f32, f32) = (0.45, 0.7);
 const CATCH_UP_NS: f32 = 5e9;
 const EFFORT_MIN: f32 = 0.2;
 /// The most that one step changes a host's effort by.
