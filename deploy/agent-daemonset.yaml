@@ -37,7 +37,7 @@ spec:
               # With SYS_ADMIN too, the agent tells a pod's workers apart, which makes the links of gunicorn and the like
               # nearly exact. It is left out as it is close to full root; add it if such pods' links are unsure.
               # See journal/agent-workers.md.
-              add: [NET_RAW, SYS_PTRACE, DAC_READ_SEARCH]
+              add: [NET_RAW, SYS_PTRACE, DAC_READ_SEARCH, BPF]
           resources:
             requests: { cpu: 100m, memory: 128Mi }
             limits: { memory: 256Mi }

@@ -48,7 +48,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: An instance of {{ $labels.service }} is expected to have under 90% of its links right.
+          summary: An instance of {{ $labels.service }} may have under 90% of its links right.
 
       - alert: ReqpathAgentsSilent
         expr: max by (job) (reqpath_agents{state="silent"}) > 0

@@ -14,7 +14,7 @@ header, which spares a second format.
 | What a full spool drops | the newest batch, before it has a number | The oldest keeps fresher data, but it may already be stored with its acknowledgement lost, and would leave a hole in the numbers |
 | A failing disk | ship from memory, and count the write errors | Dropping keeps the counts exact through a crash, but blinds the tracer to a host just when it is in trouble |
 | A damaged frame | send its number and span count with an empty body, for the cluster to count as refused | Counting it as dropped is wrong whenever the cluster already has it |
-| A cluster that has forgotten the stream | a durable alias: a new id, with numbers and counts offset | Rewriting the spool needs room, and is not atomic. An alias kept only in memory doubles spans after a crash |
+| A cluster that has forgotten the stream | the stream goes on, and the host's books count what is missing | `5aeb9ab` refused it, so its agent took a durable alias: a new id, with numbers and counts offset. No node refuses now, so aliases are only read from old spools |
 
 **What broke.** The seeded simulation kills the agent or cuts its power 12 times a run, at any point.
 

@@ -79,3 +79,36 @@ when the agent starts count as calls. A service that has never reached a server,
 A connection that cannot be read left only a count for its whole host, with no time and no service, so nothing could lower the confidence
 of one verdict. A list in each batch would have had to be carried through linking, assembly and the roll-ups. A span a second takes that
 way already. The price is that the matcher and the join must know to pass it by.
+
+## Threads
+
+Flask under gunicorn's threads got 84% to 94% of its links. Its queries hold no value of their request, it waits for a pool, and it sleeps
+after its last query, so no response anchors a path. But each request is served by one thread from start to end.
+
+| Option | Verdict |
+| --- | --- |
+| Poll `/proc/PID/task/*/syscall` for the thread that waits on a socket | Python waits in `poll`, whose descriptors are in the service's memory. A read for each thread and call. Not built |
+| A tracepoint on sends and receives | It would also tell when each input was read. But it runs in every process of the machine, and needs `CAP_PERFMON`. Not built |
+| **An eBPF filter on a packet socket of the agent's own** | Chosen: 28 instructions and a mapped table, with no library, no system call for a packet, and only `CAP_BPF` |
+
+The catalog then got 100.0% of 3,397 links in the shop's calm run, against 95.6% from timing alone. A process's first thread is left out: it
+says no more than the worker's id, and every span of Redis or Node would carry it. The agent does not try the call without the capability,
+since the systemd unit of `5aeb9ab` would end it for that. Only one kernel (7.3) was tried; the 6.10 in the docs is from memory of when socket
+filters were allowed to ask for the running thread, and a kernel that refuses costs only a warning.
+
+## A new connection for each request
+
+That load cost 15 µs a span. A closed connection was kept whole for 2 s, against late copies of its packets: 17,000 of them at a time,
+so each new one began on cold memory, every look-up missed the cache, and each batch walked them all. Now only their sequence numbers
+stay. The searches for owners spent their whole budget to find 2% of them, so above 4,000 connections a second they get a quarter of it.
+
+| µs a span at 8,100 to 8,700 requests/s, in one sitting | Server: capture thread, all | Client: capture thread, all |
+| --- | --- | --- |
+| `5aeb9ab`, which looks for no server's worker | 8.4, 9.0 | 9.9, 12.3 |
+| Before | 10.3, 15.4 | 13.0, 15.4 |
+| Both changes | 8.4, 11.6 | 9.1, 11.3 |
+
+On the server the first change is the capture thread's gain, and the second the rest. A later run at 9,600 a second gave 9.1 and 8.9.
+
+With it the agent takes 5.0 to 7.5 µs a span and 67 to 79 MiB at 10,000 requests a second on kept connections, on a busy machine; 4.6 to 7.4 µs before, not run side by
+side. The filter itself runs on the sender's time, and was not timed. A response's first packet is used, since one in 120 last packets was sent from an interrupt.

@@ -1,7 +1,7 @@
 # A review of the benchmark
 
 **Problem.** The benchmark is worth something only if no late, wrong or silent tracer passes it. This review was made by a model that had not written it.
-Each suspected way was planted in `crates/load/tests/planted`, and run against the benchmark before and after "Catch tracers that keep quiet or play to the
+Each suspected way was planted in `crates/rigs/load/tests/planted`, and run against the benchmark before and after "Catch tracers that keep quiet or play to the
 benchmark's sample" (`e5da7e9`). **All sixteen passed before, and each fails now.**
 
 ## What passed
@@ -27,9 +27,9 @@ Asking first at 10 s instead of 8 would not have helped: a tracer can hold any a
 too late to matter, tells what it does unwatched. My first unannounced windows were read as soon as the cluster had drained. That was before the last ones' deadlines,
 and the tracer that guesses still passed, so they now wait up to 11 s.
 
-## What is still open
+## What was still open
 
-None of these was planted; the sizes are worked out from the limits.
+None of these was planted then; the sizes were worked out from the limits. [The census](benchmark-census.md) says how each was closed or bounded.
 
 | way | how large |
 | --- | --- |
@@ -58,7 +58,7 @@ The share of right links at the peak is good to about two points, so a tracer at
 
 ## The time to judge
 
-Not mended. With a development build on a machine at three times its capacity, 1.85M spans of one cell took 9.6 CPU seconds and 11 s, a quarter of it in page faults, and no function
+[Mended later](benchmark-census.md#the-time-to-judge). With a development build on a machine at three times its capacity, 1.85M spans of one cell took 9.6 CPU seconds and 11 s, a quarter of it in page faults, and no function
 over 8%. A third of the peak costs about 1.1 CPU seconds for each second that is run again, on only four threads, so about 35 s for the worst day. Smaller pieces for the rerun, and reading
 windows again meanwhile, are the next steps. The marking and the count of calls now run side by side, and unannounced windows add a quarter to the sample.
 

@@ -41,7 +41,7 @@ The last two columns are the first part's.
 
 ## Planted tracers
 
-`crates/load/tests/planted` has a tracer that knows the truth, and 19 flaws for it, each hidden behind a clean ledger where that is possible: late with
+`crates/rigs/load/tests/planted` has a tracer that knows the truth, and 19 flaws for it, each hidden behind a clean ledger where that is possible: late with
 early stamps, honestly late, all too ready to say incomplete, hiding traces, calls, callees or errors, swapping calls, blaming the entry,
 inventing, repeating, shifting or changing traces, four ways to spoil queries, miscounting, and never sealing. Each fails for its own reason, and
 without a flaw it passes whole, sampled and in parts.

@@ -26,3 +26,21 @@ the last checkpoint. The status asks the owners, and works out the books of one 
 - The catalog of `5aeb9ab` is replayed by the old rules in `catalog/src/released`, and turned into books once.
 - Hosts are linked each by itself, with no barrier between them. The cut in effort that a whole node made when it trailed is gone, so links
   no longer depend on what else the node has to do. That has a price: saturated, `5aeb9ab` did 82,000 spans per CPU second on `marrowgate` with 97.8% of links right, and this does 62,600 with 98.1%.
+
+## A lost receipt or checkpoint
+
+**Problem.** Writing off a pack cost only its own spans, but writing off a receipt cost every pending span of every host whose owner had not read it, since
+nobody could tell which of them were in traces. A checkpoint cost all that its hosts had pending.
+
+| option | why not |
+| --- | --- |
+| Each receipt repeats the last | A writer's blobs share their holders, so the same two disks take both |
+| Put the receipt in its segment's blob | Merging releases that blob while the feed still needs it |
+| Keep two checkpoints | The same holders again |
+| **Look in the traces** (chosen) | It costs nothing until the day comes. The new owner reads the segments of that commit, and marks the pending spans whose ids it finds |
+
+After a lost checkpoint the feed still holds every batch that it named. They get new ordinals, and the traces again tell which are sealed.
+
+In the simulation, with every node killed and one such blob removed from all, six seeds lose no span. I expected none for a checkpoint at second 15 too, and two were lost: calls of a long
+request, which the checkpoint held itself. If the receipt's own traces are lost with it, their pending spans are linked again, and the ledger takes them off its losses. Where those traces have
+expired, or a lender still goes by the old ordinals, the spans before are given up as they were.

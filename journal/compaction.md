@@ -47,7 +47,7 @@ What merging had bought was then found in memory, and [searching.md](searching.m
 segments. A query had passed over them all while it held the catalog, so the table now keeps the coverage of each 256
 commits. A plan still passes over all, so nodes plan less often as the table grows. Beyond 400,000 segments merging
 starts again, which is what 60 nodes would meet after about 40 minutes: at that size this saving is gone. The 1 MiB is a
-judgement: a node that writes less has cores to spare.
+judgement: a node that writes less has cores to spare. Both limits [have since moved](long-retention.md).
 
 ## Stamps
 

@@ -32,3 +32,15 @@ segments overlap a narrow range, so such an export got a segment or two a page. 
 thinned segments. A page now goes on in up to four rounds, each eight times wider, and the scans use the table's summaries (`b848f8b`).
 Five seconds out of 1,000 such commits took 152 pages, and now take 5. Every overlapping segment is still opened. Fixed larger pages
 were not built, since a dense range would then decode many pages' worth in vain.
+
+**A cursor from before a restore.** A restored cluster uses sequence numbers again, so an older cursor skipped that many new commits, silently once the
+cluster had passed it. The docs only said to drop the cursor.
+
+| option | why not, or why |
+| --- | --- |
+| The restore takes a new cluster id, which cursors carry | a restore is unpacking a folder: no command runs, and the nodes cannot tell it from a restart |
+| A hash of the commits so far | tells that histories differ, but not where they part, and merging erases the commits |
+| Sequence numbers leap with the clock at each outage | nothing is skipped, but the follower is not told that what it has is gone |
+| The cursor is dated, and the table notes when it stood still (chosen) | a cursor dated within a standstill is from another history, and the standstill says where the two part |
+
+It needs clocks that are not set back across the restore. A cursor of release 0.1.0 has no date, and gains one with its next page.

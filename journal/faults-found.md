@@ -1,6 +1,6 @@
 # What the fault simulation found
 
-Each has a named test in `crates/faults/tests/simulated`. Shares are of a run's requests.
+Each has a named test in `crates/rigs/faults/tests/simulated`. Shares are of a run's requests.
 
 ## Broken promises and crashes
 

@@ -72,3 +72,36 @@ Of each span's letters, before a fifth stays on its own node, stubs were 26 byte
 deliveries 32. Two further savings were worked out and not built. Slim stubs, with the rest fetched when a stub stays alone, save
 13 bytes on the three quarters that meet plainly, and pay most of it back on the others, with two more hops. Leaving a
 call's random id out of its stub saves 4 bytes, but a late callee needs that id after its caller has been sealed.
+
+## Fewer threads, lanes and ticks
+
+A real node's profile put the assembler's own functions at about 0.6 µs a span, with none over 0.08, and the thread pool's waking and spinning at 6% of all CPU, or 0.85 µs. The
+floor is about 0.25, by estimate: five misses of memory when overlapped, and 120 bytes written and read. So the protocol stayed, and the work went into what surrounds it.
+
+| change | commit | gain |
+| --- | --- | --- |
+| A step stays on one thread under 40,000 letters, not 4,096, and a node has a shard for two cores | `d6309ae` | with the next four rows, below |
+| Stubs fill as many lanes as the recipient has shards, not 16, and empty lanes are not sent | the same | |
+| A host's progress is a number and a step in time, written once for all peers | the same | about 4 bytes, from about 35 |
+| Confidences in parts of 10,000; ids against ordinals; a stub's start in microseconds | the same | |
+| A span behind a virtual IP first waits for all hosts, where it used to ask after each; a receipt is a bitmap | the same | |
+| Ingest checks a batch without building its spans | `7d08145` | 29 to 20 ns in cache, and 136 bytes of fresh memory |
+| Steps begin on events, at least 2 ms a seat apart | `d6309ae` | at six seats a hop waits 12 ms at most, not 20, and an idle seat steps 5 times a second, not 50. Not measured by itself |
+
+| `measure`, once warm, six members, old with 8 shards and new with 4, side by side on a busy machine | ns a span | bytes a span |
+| --- | --- | --- |
+| `marrowgate` at 0.06, seed 904, `a1b6029` against `d6309ae` | 1,253, 1,016 | 53.8, 48.7 |
+| `production`, the same | 1,975, 1,133 | 52.4, 48.2 |
+| `marrowgate` at 0.04, seed 911, `a1b6029` against `7d08145` | 1,929, 798 | 56.0, 50.5 |
+| `production`, the same | 2,369, 1,354 | 58.2, 51.3 |
+
+The rows of `d6309ae` were not measured apart. Rounding a stub's start to 1,024 ns was tried first, and moved round offsets by 160 ns.
+
+Two redesigns were worked out and not built. A stub of only a key and an address would save about 11 bytes and 0.15 µs, which is 1% of today's span, but every judgement of a lone span
+would need two more hops. Sending a callee straight to its caller's seat halves the stubs, but ties the join to who owns a host, which is what changes in a failure.
+
+## Messages that can change
+
+The envelope was positional, and its checksum was seeded with a version, so two builds refused each other. Named fields, as in the other messages, would cost more than the letters
+themselves. Instead there are three places to add to, each with a length: parts of a message, a spare kind of letter, and a spare flag on a span. Unused they cost nothing, and the first was used an hour later for
+lost calls. Held fragments stay encoded, which is why a span's extra bytes have their own flag and do not follow the message's format.

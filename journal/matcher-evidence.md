@@ -37,8 +37,4 @@ from timing alone.
 Stronger exponents cost real Java 0.15 points. More candidates within one packet, and always using a connection's last user, gained
 nothing.
 
-## What is left
-
-- Express at 500 from timing alone is far below 90% on recordings made under load, where it waits for a core. **No bound has been measured**,
-  so it is not known whether the signal is there.
-- Flask's threads share one pid and a pool, and its queries carry no value of the request. It stays at 80% to 94%.
+What this left in Express is in [its own entry](matcher-counting.md), and Flask's threads are now [told apart by the agent](agent-workers.md#threads).

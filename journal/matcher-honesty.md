@@ -1,5 +1,7 @@
 # Knowing when a whole run is wrong
 
+These caps were replaced by [one fitted formula](matcher-rating.md).
+
 **Problem.** Beliefs weigh the rivals that the model can see. When the model is wrong, as when every link is shifted by one, nothing
 inside it objects: `orders` behind a slow database got 2% of its links and rated them 94% to 98%.
 

@@ -32,5 +32,4 @@ Its wins were where the search had a fault of its own: a false fixed delay in on
 **Decision.** Evolve. The tiers were put around the search: [exact evidence](matcher-evidence.md) before it, and
 [one ordered pass](matcher-strays.md) for what it leaves. That made the code longer and no cheaper.
 
-**Not done.** The saving that remains likeliest is to skip the search for a request whose calls are all named, or that has no rival
-for any call, while still teaching the model from a sample. No mechanism has been switched off in turn to see what it earns.
+**Since then,** one pass has come back as the first step of [a cheap matcher](matcher-routine.md), where it guides a search and decides nothing.

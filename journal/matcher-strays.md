@@ -28,3 +28,20 @@ matcher that has lost a class cannot talk itself into it.
 **The price.** From a cold start, background calls left alone fell from 98.8% to 97.5% on `busy`, from 98.6% to 96.8% on `marrowgate`, and from 99.6% to
 98.8% on `incident`. Among the shapes at 500, branches lost 1 point, loops of 40 lost 3, the window 2 and the fan-out of 50 lost 5. The chain of 30 lost 0.2 at 100,
 the hedge 1 at 10, and the cancelled hedge 3.2 at 100, each on one seed of two. I did not find which change costs which.
+
+## Where naming strays does harm
+
+Switching each change off in turn showed that the price among the shapes came from naming strays. Among hundreds of open requests a stray is a search's
+miss, and its name teaches a false step. Links right, from timing alone, one run each:
+
+| strays are named | loops of 40 at 100 | branches at 500 | retries at 500 | Express, calm shop | Express at 500 | `production`, 10 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| never, as released | 54.7% | 86.0% | 99.6% | | | |
+| always (kept) | 52.4% | 82.1% | 99.3% | 92.0% | 49.1% | 85.1% |
+| only for a class that is mostly unwanted | 57.1% | 86.2% | 99.5% | 91.4% | | 84.6% |
+| not where calls are crowded or links in doubt | 57.9% | 85.6% | 99.5% | 90.5% | | 85.0% |
+| the same, but for such a class | 55.4% | 86.2% | 99.5% | 91.4% | | 84.7% |
+| the same, and only among over 64 open requests | 55.2% | 86.2% | 99.5% | 92.0% | 55.6% | 84.8% |
+
+The last row was landed (`2615a38`) and taken out again. A crowded process then failed to learn that two calls had changed places, and got 64% in place of over
+91%; three more tests of recovery lost up to 2.5 points. Strays are how such a process follows a change, so a gate must tell a change from a crowd. The calm shop's column is of all its services. The hopeless shapes at 500 did not come back: the window, loops of 40 and the fan-out of 50 stay 1 to 11 points lower.

@@ -76,7 +76,7 @@ ticks of `busy`, and 100 of the 121 of `marrowgate`. On `incident` the margin is
 Of the 34 ticks that `reconstruct` gave a parent there, 17 are on the Java process.
 
 **Checkpoints.** Timers are appended after the models, under the same version number, and a checkpoint without them has none. A node that `11abb25` had filled was
-killed, and started again with `496134e`. It exported the same 1,682 traces, kept its ledger and its plans, and took new spans. A file of each form is now a fixture in `crates/link/tests`.
+killed, and started again with `496134e`. It exported the same 1,682 traces, kept its ledger and its plans, and took new spans. A file of each form is now a fixture in `crates/2-trace/link/tests`.
 
 ## The first long requests
 

@@ -2,7 +2,7 @@
 
 **Problem.** Every headline figure came from `marrowgate`: 50 islands, 20 services under 380 names, at most 36 calls and 6 levels
 in a trace, 3 parallel calls, 6% repeated edges, 10 callers and 4 methods at p99, one process on a host, almost no own work, and an
-incident that raises concurrency 2.7 times. `docs/simulator.md` has the published figures.
+incident that raises concurrency 2.7 times. `docs/realism.md` has the published figures.
 
 **How we knew.** A study put such shapes into small workloads and ran `5aeb9ab` on each (30 s, cold, four shared cores):
 
@@ -108,6 +108,16 @@ a benchmark needs a calm to return to, so those pools are now about a fifth full
 
 The first busy services had long chains of different slow calls, and `5aeb9ab` got 99.1% on them. That was nothing like the recorded web server,
 so they were given its kind of routes: the same cache read first, one slow call, and a fan-out of about 20.
+
+## Three doubts, and why it was not changed
+
+Looked at again while the matcher was being tuned on it. Its bytes for a seed stayed the same, so the starting figures above stand.
+
+| doubt | what was measured | decision |
+| --- | --- | --- |
+| The storm was to raise concurrency tenfold, and the fleet's rises 1.5 to 1.7 times | Seed 1, seconds 18 to 25 against 5 to 10: the database's four callers rise 94 to 320 times, and ten services above them 10 to 35 times. Those 14 make 4.5% of all calls. In `marrowgate`'s incident one service rises 10.0 times, one 4.6, and the fleet 2.4 | Kept. "Tenfold" came from Little's law for services whose latency is tenfold, and the study's storm was of one database's callers. Of 5,275 requests at once in a calm cell, about 4,900 wait for services that take two seconds, so ten times the fleet's figure needs those to take twenty, past their callers' timeout of 8 s. **Read as the whole fleet's figure, it is missed** |
+| p99 of a trace's size is 472 calls, against Meta's thousands | See "Trace sizes". About 1,000 could be had by giving 1% of requests 70% of all calls, with almost no traces between 60 and 1,000 calls | Kept. It would still not be thousands, and the middle of the tail would go. **Missed**; p99.9 is 1,265 |
+| FastAPI gets 95% under `5aeb9ab`, and 35% on the recording | By 5 s, the recording gives 88, 97, 4, 6, 5, 4, 3, 3, 54, 96 and 93%, at three requests at once. Three other recordings of the same process give 99%, 84% and 62%. The present matcher gets 98% on the first | Kept. The release took a callee's steady latency for a fixed delay and stayed wrong for 30 s ([the cause](matcher-waiting.md)). Outside such spells the recording is as easy as the model |
 
 ## The scorer
 

@@ -6,7 +6,7 @@ own, which are not distributed, and then with the project's tools.
 
 **In 132 runs of 28 million spans, no acknowledged span was lost, doubled or altered, except where disks were destroyed on purpose, and then
 the loss was counted exactly.** No tree was malformed, no node ended by itself, and every cluster drained. There were six findings. Two
-wrong answers remain, C in part and F, and are now stated as limits.
+wrong answers remained, C in part and F, and were stated as limits. [Round 3](#round-3) checked a later build, and found one more.
 
 ## The promises
 
@@ -149,3 +149,64 @@ The project's checker had no rule for C, since the other side was never stored a
 
 Power loss and real disks, separate machines, zones, an S3-compatible store, retention, clock jumps, live capture, runs over a minute and the fleet's peak.
 Only the project's tools used TLS. With three of five seeds of `shop`, `process-faults` and `witness` printed `NaN%` for prompt requests, presumably as every request touched a late agent.
+
+## Round 3
+
+Another model, which wrote none of the code, repeated the check on new seeds, with the nodes and clients of all runs sharing 10 cores, at a load average of 8 to 150. The build
+was from before "Move the hosts of a draining seat in the decision that ends it", so that change is not covered.
+
+**In 31 runs of 8 million spans, the promises held in 30. The other met finding G, which needs no fault.** No run was repeated unchanged.
+Cells are as above: the longest wait in seconds / the percentage complete.
+
+| Scenario | Seeds | Results |
+| --- | --- | --- |
+| kill leader, follower | 9101, 9102 | 1.6/99.7, 0.1/100.0 |
+| pause leader, follower | 9103, 9104 | 1.6/99.9, 1.6/99.7 |
+| cut leader, peers follower | 9105, 9106 | 1.6/99.9, 1.6/100.0 |
+| restart, rolling, heldrestart | 9107, 9108, 9312 | 4.2/99.8, 3.0/100.0, 4.5/82.1 |
+| empty leader, emptythen follower | 9109, 9306 | 1.8/100.0, 1.8/100.0 |
+| old leader, follower | 9110, 9307 | 1.0/99.9, 0.1/99.9 |
+| add leader, addkill | 9111, 9308 | 2.3/99.9, 1.8/100.0 |
+| two, twodown five, storm six prod | 9309 to 9311 | 1.8/100.0, 1.8/99.6, 1.6/100.0 |
+| zone: the leader's, two nodes of six, is killed or cut off for 16 s | 9202, 9301 | 1.8/99.9, 2.8/99.8 |
+| upgrade; six, then six, held | 9112; 9302 to 9304 | 3.2/99.6; 5.1/96.4, 4.5/97.5, 4.1/77.2 |
+| writeoff six | 9113, 9305 | 0.6/86.3, 0.1/88.5 |
+| late dead | 9114 | 2.8/60.2 |
+| live agents: calls within one thread, and between two processes | 9201, 9501 | 1.6/99.9 **G**, 1.8/99.6 |
+| kill leader busy, cut leader busy | 9401, 9402 | 1.5/99.7, 1.6/99.7 |
+
+- On `busy`, 98.56 and 97.98% of links on busy instances were right.
+- "Live agents" replaces the earlier driver. Three real agents capture loopback traffic beside the simulated hosts, and are killed in turn for 2 s,
+  13 s and no time, with the leader killed too. On seed 9501 each side of every call outside those pauses was stored once. This does not try finding C, as no call used a virtual IP.
+- Both write-offs were counted exactly. Seed 9113 was first judged by the rules for runs that destroy nothing, by mistake, and the same record was judged again.
+- **F is mended as far as seen.** On seed 9305, 15 statuses named 9 hosts as unaccounted, and showed all that was acknowledged for the other 39.
+
+### Finding G: a call becomes the child of its own server side
+
+When a thread other than a process's main one both makes a call over loopback and answers it, the two sides have the same times and the same thread.
+The matcher links the call under its own server side, at a confidence of about 0.92. That is a cycle, which a cluster
+[cuts only after about 17 minutes](../docs/assembly.md). On seed 9201, 10,980 acknowledged spans were still pending 66 s after the last call, and again
+after a restart of every node. The ledger showed them, and other hosts' traces were in time. We did not wait for the cut.
+
+One node and one agent show it with no fault: all 1,200 spans of 600 such calls stay pending, and none do on `5aeb9ab`. `reconstruct` gives 600 inverted traces
+marked `never_claimed`, and does so for a single call too. Calls between two threads or two processes were sealed as usual. It was not mended when this was written.
+
+### Changes to tests
+
+These were made since `5935a2f`, each by the author of the code that it tests. They were judged by reading, and only the write-off's tests were run.
+
+| Test | Verdict |
+| --- | --- |
+| The checker's ledger rule | Looser, together with the wording of promise 1. It holds each host that a partial status does not name to its own count. But the excuse is the node's own count of unreachable blobs, and nothing limits which hosts it names, or for how long. The closing audit is unchanged |
+| A burst that fills the links | Stricter: the test that remains includes the one that was removed, and is no longer ignored |
+| Write-offs | Stricter. The two new tests permit "the ledger lacks acknowledged spans", which none of their six seeds needs, so that permission should go |
+| The seat's fence | Stricter, with nine seeds for three. It still depends on a seed's timing, and only `scripts/plant-bugs` tells when none hits |
+| A foreign export cursor; sizes around 256 KiB; saved digests | Rightly replaced, with the behaviour |
+| Merging in a crowded table | Rightly replaced, though it no longer pins the shipped limit |
+| The first format of the blob and segment tables | Narrower: the fixtures are unchanged, but are read through the tests' own types. The four upgrades above ran the shipped reader |
+| The shop stages a void run once more | Sound: being void does not depend on the headline, and a second void run fails |
+| The shop's floors | Stricter, as they were only reported before. A starved run skips some and passes, also if the tracer's own use of CPU starved it |
+| The assembler's harness knows all hosts from the start | Looser: no test of that crate now has a host that first makes contact later. The simulation covers that, and has seeds for a bug there, mended by "Count a new host among the laggards at once" |
+
+The cycle was mended by "Never link a call under its own callee". Such a call now leaves as `parent_not_found`, which is safe but loses a true parent if it had one. The
+two new tests of write-offs no longer excuse a low ledger. The check was not repeated after that.

@@ -75,3 +75,25 @@ For 1.9M spans, in seconds. On 6,000 spans each took under 0.1 s.
 | `sim --out` | 8.1 | not changed | it simulates twice, since the truth's tags need each instance's mean load, and a cell has one thread |
 
 `replay` kept pace with 6.2M spans from 480 hosts at 620,000 a second, for 2.1 µs of CPU a span, reading included.
+
+## By hand after all
+
+The goal became twice the release's speed, so the short cut through serde was no longer enough. For `marrowgate` (seed 21, 1.9M spans, four threads, a busy machine), in ns a span by `perf`:
+
+| | before | after | floor, estimated |
+| --- | --- | --- | --- |
+| all functions of `records`, release build | 961 | 498 | 250 |
+| of which parsing a line, with its names | about 600 | about 280 | 120 |
+| of which writing a span | about 330 | 140 | 80 |
+| copying memory, for all crates | 529 | 286 | |
+
+The two profiles were taken 45 minutes apart, and the machine's load differed. Side by side without LTO, and before its last tuning, the change took 1.2 µs off 12.6, with the same bytes out.
+
+The parser does not fix the order of fields. It remembers the 16 bytes that followed each field, so another tool's order and spacing are as fast, and any line that it does not like goes to serde, errors included.
+The serde forms remain the definition, and property tests hold both hand-written ones to them.
+
+Rehearsing for 0, 2 and 4 s now links 99.11, 99.16 and 99.17% of that file, and costs 3.9, 4.2 and 4.3 µs in the matcher's functions. It stays at 4 s, since real recordings were not tried again.
+
+**The goal is missed.** Run alternately on three threads, `5aeb9ab` took 12.5 and 12.2 s of CPU for that file, and `a9d4376`, built without LTO, 9.7 and 10.2: 1.2 to 1.3 times as fast. On
+`production` (seed 22, 1.9M spans, one run each, half an hour apart) they took 89 and 73 s. All outside the matcher's functions is now under 3 µs a span, of which the matcher's own allocating and sorting are a part. That is over half
+of the 3.3 µs that twice the release's speed allows on `marrowgate`, and under a tenth of `production`'s 39. There the wall time is three quarters of the CPU time, probably since one host has one thread.

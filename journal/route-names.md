@@ -18,7 +18,7 @@ and hid nothing, and `/users/alice/` passed the rule `/users/{name}`.
 Only the first was built; the others fail on paper. A thousand requests for `/orders` on one connection and a thousand
 for `/alice` differ in nothing but the word. So something has to know words.
 
-## What was built
+## The first design
 
 A list of common route words names most routes at once, and can leak nothing, as with SQL verbs. The word before a
 segment says whether values usually stand there. Every other word goes on trial and needs all the weak evidence
@@ -27,7 +27,7 @@ guesses would crowd a site's first segment for good.
 
 People left in names, from a capture file:
 
-| Traffic | 5aeb9ab | now |
+| Traffic | 5aeb9ab | first design |
 | --- | --- | --- |
 | 1,000 people under `/users/`, ten requests each | 128 | 0 |
 | One heavy user at `/NAME` | 1 | 0 |
@@ -35,8 +35,7 @@ People left in names, from a capture file:
 | 1,000 people at `/NAME`, one with half of all visits | 1 | 0 |
 | Five people at `/NAME`, seen by 49 callers | 5 | **5** |
 
-The last is the same traffic as a site with five routes in another language. A list of given names would hide the
-usual examples and few real user names, so there is none.
+The last is the same traffic as a site with five routes in another language. The dictionary, below, closed it.
 
 A cookie that changes would make one user look like many. So a credential counts as a caller only when it comes back
 after another has been seen, which a replaced token never does.
@@ -45,7 +44,7 @@ after another has been seen, which a replaced token never does.
 
 Routes named whole from a single request, before any trial:
 
-| Routes | First list, 1,500 words | Now, 1,800 |
+| Routes | First list, 1,500 words | 1,800 |
 | --- | --- | --- |
 | Recordings of real frameworks, 24 | 23 | not held out any more |
 | AWS's REST APIs (botocore), 6,398 | 55% | 60%, partly tuned on them |
@@ -56,8 +55,38 @@ itself. That led to the second kind of proof: eight different ids after the word
 An unusual word with no id after it and one caller still stays `{id}` until a rule names it, and such routes then share
 one model in the matcher.
 
-A full English dictionary was not tried: it holds `mark`, `grace` and `smith`, and what people search for. The lists
-are model-written.
+These lists are model-written.
+
+## The dictionary
+
+Any word could still prove itself: five people at `/NAME`, one at `/api/NAME` with a single caller, or `/NAME/123`. No
+traffic tells those from routes, so only the word can.
+
+| Option | Why not |
+| --- | --- |
+| No trials: common words and rules only | Simplest, but `/warenkorb` and every other ordinary word outside the 1,800 would need a rule |
+| A list of names to hide | Hides `alice`, and no handle such as `xk_rider`. What is unknown must be hidden |
+| Siblings that answer alike, or a word that is echoed in the answer | One user alone at a place has no sibling, and answers may be compressed. Each is a hint, and "never" needs a proof |
+| Look for the word in the service's own code | Sound, but not for capture files, proxies or jars, and the agent would read services' files |
+| **Only words of a dictionary without names go on trial** | Built. The others were not |
+
+Each word alone at `/WORD`, with nine requests from nine callers, in a capture file. The lists were held out.
+
+| Words | Named before | With the dictionary | And without names that words spell by chance |
+| --- | --- | --- | --- |
+| Given names of all Faker's locales, 16,327 | all | 272 | 263 (1.6%) |
+| Family names, 14,598 | all | 351 | 334 (2.3%) |
+| Segments in GitHub's API client, 379 | all | 349 | 351 (93%) |
+| Segments of AWS's REST APIs, 4,088 | 4,047 | 3,615 | 3,638 (89%) |
+
+The last column also takes plurals of coined words, a change made after seeing GitHub's misses. The names that are left
+are nearly all plain words, such as `raven` and `butcher`; a few, such as `latesha`, are two route words run together. The routes
+that are lost are products (`dependabot`), words that are also names (`grant`) and long runs (`submitservicejob`).
+
+`dictionary/english.txt` is SCOWL's English, American and British words up to size 40, of four lower-case letters or more. Left out
+are its capitalised words and proper names up to size 80, the given names of Debian's `miscfiles`, regular inflections, and most
+words in -ly, -ness and -iest. `names.txt` is those of the names that the rules still spelled, such as `car` + `roll`, less
+products and words like `romanization`. `dictionary/other.txt` is model-written.
 
 ## Other protocols
 

@@ -48,7 +48,7 @@ On an earlier build, the UI's first view over all ten minutes took 0.52 s, and t
 | `--load 2 --load-during 30..330` | Two runs, one checked against the truth: 97.7% of links, at 131,500 spans per CPU second. Nothing was lost, and traces were marked late. Lag rose to 106 and 128 s, and memory to 7.2 GiB. Beside the peak the backlog then shrank by about 1.2M spans a second. It was gone 55 and 85 s after the load ended |
 | One process with 10,000 requests a second and 550 at once, on one node | Keeps up: final in 1.2 s at p99, 99.6% of links |
 
-A [saturated process](../docs/accuracy.md#saturated-and-crowded-processes) has been measured only with `reconstruct`.
+A [saturated process](accuracy-runs.md#saturated-and-crowded-processes) has been measured only with `reconstruct`.
 
 ## Scaling
 
@@ -93,5 +93,5 @@ time reqpath reconstruct mesh/spans.jsonl --out traces.jsonl
 | `reconstruct`, seconds for 1.8M spans | 4.2, 3.9, 4.7 | 2.4, 2.5, 2.5 |
 
 `reconstruct` took 0.6 GB for 30 s of this traffic and for 120 s. Ten times the hosts for 10 s took 2.5 GB, at 81,000
-to 86,000 spans per CPU second, since every matcher starts cold. [Accuracy](../docs/accuracy.md#cost) has the cost on real
+to 86,000 spans per CPU second, since every matcher starts cold. [Accuracy](accuracy-runs.md#cost) has the cost on real
 captures, and [storage](../docs/storage.md#cost) the cost of each query and the comparison with ClickHouse and Jaeger.

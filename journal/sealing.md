@@ -70,3 +70,25 @@ where most of its fragments' clocks put it.
 With true links the first version named the right call in 93.3% of `incident`'s failed requests. The misses were loops:
 looking for the first attempt, it walked back past a success into an earlier round. Stopping at a success gave 100%.
 What remains of the error with real links comes from the links.
+
+## Asking the callee about a lossy batch
+
+By then `agent_dropped` was the only miss on a calm day, and took a third of the 1% that the worst day may lose. Of the marked requests on `production`
+(seed 905, 40 s), 7% were in a trace that had lost a record, and 99% had made only calls to monitored hosts, or none.
+
+| option | result |
+| --- | --- |
+| Excuse a request that waited on one call all through the batch | 7% of the marks on `production`, and one true one among them. Not built |
+| Find the loss as a gap among the host's spans | A loss of 10 ms is hardly longer than a busy host's longest chance gap, and a scattered loss leaves none. Not built |
+| Let the agent cut its batch around the loss | The simulated agent knows the time. The real one learns of lost bytes only with each connection's next packet, so the gain would be the simulator's. Not built |
+| **Hold the request, and mark it only if a callee with no caller began from its address while it was open** | Below |
+
+| whole requests marked, 114,000 of each, agents up to 5 s late, seed 911 | before | after |
+| --- | --- | --- |
+| `marrowgate` | 603 | 244 |
+| `production` | 453 | 278 |
+| damaged traces called complete, of 77 and 65 | 3, 1 | 3, 1 |
+
+It applies only where 32 sampled requests in a row, of the method or of its service, made nothing but calls that would show, and none ever made another. So it does little in a seat's first seconds.
+I guessed that most of the rest had met their deadline before late agents could clear them. Holding them 0.7 s longer changed nothing, and prompt agents give the same count. Most of them are
+held and then marked, so they were open at the very moment of a lost call. On separate machines the share fell from 0.25-0.3% to 0.14-0.17%.

@@ -56,3 +56,12 @@ takes 20 s of CPU for each 15 minutes. Now only that node's runs move.
 
 A peer used to send decoded traces, some ten times their stored size. An export with no filter now reads the stored
 bytes itself.
+
+## The routes, timed again
+
+On a quiet cluster of 30 million spans, the overview took 102 to 121 ms in release 0.1.0 and takes 390 to 430 now; the map went from 125 to 435, and a failed trace's tree
+from 3 to 169. The builds and the machine's load differed, but all three now hold an inquest over minutes of every operation's roll-ups. In the overview's profile about a third was
+MessagePack for the cells between nodes, and each question read the merged segments' roll-ups again. Cells now travel as pages, and a merged segment's sums are cached. No equal runs
+were made before and after, so that gain is not known. Keeping an inquest for the next tree of the same ten seconds was not built.
+
+Release 0.1.0 served a trace of 40,000 spans as a tree in 0.1 s, and the UI opened it in 0.7 to 1.0 s. Those were not timed again.

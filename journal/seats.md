@@ -85,3 +85,9 @@ An independent reading of the protocol and the code found no way to seal a span 
 
 Also left: every host's progress still goes to every node; the log has no relay, so the leader sends to each node itself; the tables of names between
 seats never shrink; and a group whose checkpoint cannot be read pins the feed with no push-back.
+
+## A node that comes and goes
+
+With the leader's links flapping every 100 ms on six nodes, 97.5% of requests were in time where the test asks for 99%. The node lost its seat for silence, had a new one 0.8 s later at its next pulse, and
+then held a host that it could not serve. Only nodes that were complained of or too slow were barred. A node that falls silent now gets the same bar of 2 s, doubling, unless it has restarted. The test passes since then,
+though other changes landed in between.

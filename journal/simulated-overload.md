@@ -38,4 +38,4 @@ None of the limited runs had drained two minutes after its load ended. As on the
 is sealed and a view opens every two or three seconds: a view resends every unsealed fragment and moves hosts, that makes
 some node trail or miss its peers, and that node is benched, which opens the next view. With 1.4 times the needed bandwidth it takes no fault at all.
 
-`crates/faults/tests/simulated/overload.rs` keeps the third, fourth and fifth rows as tests of the right behaviour.
+`crates/rigs/faults/tests/simulated/overload.rs` keeps the third, fourth and fifth rows as tests of the right behaviour.

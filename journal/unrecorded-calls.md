@@ -38,3 +38,10 @@ likely. Its true cache hits during the outage are marked as well, 1,268 traces a
 
 **A new process** that has made no call is either a leaf or an outage. It is held unless sampled joins show that its service calls no monitored host, so
 the first seconds of a leaf service that the cluster has never seen are late by the same wait.
+
+## One lost call is not an outage
+
+On `production` (seed 22, 30 s, a fiftieth of its size) 1.5% of requests said `calls_missing`, nearly all for one host in the first 5 s. It had lost one call, and every held request of every new process there
+within 2 s was marked for it. One or two missing calls now mark only the held requests that were open when they began. A run of three still marks all around it.
+
+`parent_not_found` was checked too, and is true: of 381 and 3,834 such calls on `marrowgate` and `production`, all and 98.6% had a parent.

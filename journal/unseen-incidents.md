@@ -49,3 +49,29 @@ Healthy pages take about 28 ms.
 Ten is a small sample: eight right fits a true rate of 44% to 97% (95% interval). All ran on the stack that blame was
 developed on. These ten are now on the scoreboard, so the next such trial needs new ones. Kinds not yet tried: a 200 with
 a bad body, a leak of pooled connections, exhausted file descriptors, one stuck worker among several, and added network delay.
+
+## Another stack
+
+nginx, PHP-FPM by FastCGI, memcached, a Go reverse proxy, two Java services with HikariCP, MariaDB, and a Go service that batches its
+calls to a model. None of these but nginx had been tried. The incidents were chosen by a model that knew blame's code, so they test the
+stack more than the kinds. The harness was throwaway code on the shop's sandbox.
+
+At the first try all 19 headlines named the right process, one with a hedge, and two healthy runs accused nobody. The incidents were
+kills, freezes, errors and slowness at each tier, a table lock, a leak of pooled connections, pauses, exhausted file descriptors and packet loss.
+Three things were untrue, and were mended:
+
+- PHP-FPM was named `master`, for the word of its title that stood where a script would.
+- A frozen model had "trouble on its network". Its requests had not ended, so it seemed to add no time.
+- The JVMs' cold start, 3 s for a hundred requests, counted as usual time. So the default period gave an all-clear during the packet loss.
+
+Twenty more runs varied the stack: PHP-FPM behind a Unix socket, MariaDB asked for TLS or left with no agent, and virtual IPs. Of 18
+incidents 15 were right, one was unsure, and **two were wrong**. Reading the traces back from files then showed a third fault.
+
+| Fault | Mend |
+| --- | --- |
+| With PHP behind a Unix socket, nginx was named for its errors and its slowness, with confidence. Only an entry with no calls at all had been doubted | A well-known proxy that is not seen to pass the troubled method on is never sure. A service that makes calls and has no requests is named in its place, with a hedge |
+| A slow database filled PHP's backlog. The gateway between had about as large a part, since neither of its two callees took half the time | Callees that together take 70% lead on to the slowest |
+| From a file, a service with three calls open when the recording ended "did not answer in time". The shop's recordings stop their traffic first, which hid this | Spans with no end count only beyond the usual number open at once |
+
+On the stored traces of both sets, all 37 now name the right process, five with a hedge. The Java driver's calls stayed readable
+in the runs that asked for TLS, so those say nothing about an encrypted database.

@@ -10,39 +10,11 @@ import tempfile
 from pathlib import Path
 
 import matplotlib.pyplot as plt
+from measure_accuracy import gap_workload
 
 CONCURRENCIES = [1, 5, 20, 100, 500, 1000, 2000]
 MEDIAN_GAPS_US = [50, 150, 400, 1000, 2500, 6000]
-MEAN_REQUEST_S = 0.6
 MATCHERS = {"belief": "reqpath", "greedy": "greedy"}
-
-WORKLOAD = """
-seconds = {seconds}
-cells = 1
-domains = [{{ name = "plot", runtime = "{runtime}" }}]
-
-[runtime.spread]
-cores = 64
-work_us = [{gap_us}, 0.7]
-send_us = [40, 0.5]
-
-[[service]]
-name = "front"
-users_per_s = {rate}
-endpoint = [
-  {{ method = "GET /chain", plan = [{{ call = ["a"] }}, {{ call = ["b"] }}, {{ call = ["c"] }}] }},
-  {{ method = "GET /fan", plan = [{{ call = ["a", "b", "d"] }}, {{ call = ["c"] }}] }},
-  {{ method = "GET /cache", plan = [{{ call = ["d"] }}, {{ call = ["b"], chance = 0.3 }}] }},
-  {{ method = "GET /loop", plan = [{{ call = ["b"] }}, {{ call = ["c"], times = [1, 6] }}] }},
-]
-"""
-CALLEE = """
-[[service]]
-name = "{name}"
-runtime = "database"
-no_agent = true
-endpoint = [{{ method = "GET /{name}", plan = [{{ wait_ms = [185, 0.5] }}] }}]
-"""
 
 
 def percents_right(reqpath: str, runtime: str, concurrency: int, gap_us: int) -> dict[str, float]:
@@ -51,12 +23,10 @@ def percents_right(reqpath: str, runtime: str, concurrency: int, gap_us: int) ->
     def run(*arguments: str | Path) -> str:
         return subprocess.run([reqpath, *arguments], check=True, capture_output=True, text=True).stdout
 
-    rate = concurrency / MEAN_REQUEST_S
-    workload = WORKLOAD.format(seconds=max(20, round(2000 / rate)), runtime=runtime, gap_us=gap_us, rate=rate)
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         spans, traces = folder / "spans.jsonl", folder / "traces.jsonl"
-        (folder / "workload.toml").write_text(workload + "".join(CALLEE.format(name=name) for name in "abcd"))
+        (folder / "workload.toml").write_text(gap_workload(runtime, concurrency, gap_us))
         run("sim", folder / "workload.toml", "--seed", "301", "--out", folder)
         records = (json.loads(line) | {"req_bytes": 0, "resp_bytes": 0} for line in spans.read_text().splitlines())
         spans.write_text("".join(json.dumps(record) + "\n" for record in records))

@@ -20,7 +20,7 @@ from harness.staging import stage_incident
 
 DECLARATIONS = {"headlines": stack.SHOP / "incidents.toml", "links": stack.SHOP / "loads.toml"}
 CORES = len(os.sched_getaffinity(0))
-# A stack takes half a core and 2 GB.
+# A stack takes 2 GB, and up to a core where other work shares the machine.
 JOBS_MAX = 12
 
 
@@ -76,7 +76,7 @@ def stage_all(options: argparse.Namespace, into: Path) -> Iterator[Path]:
             subprocess.run(command, check=False)
             return into / name
 
-        jobs = options.jobs or (min(CORES, JOBS_MAX) if options.board == "headlines" else 1)
+        jobs = options.jobs or (min(CORES // 2 or 1, JOBS_MAX) if options.board == "headlines" else 1)
         with ThreadPoolExecutor(jobs) as pool:
             yield from (folder for folder in pool.map(stage, names) if (folder / recording.SUMMARY).exists())
     if broken := [name for name in names if not (into / name / recording.SUMMARY).exists()]:
@@ -100,6 +100,13 @@ def judge_headlines(options: argparse.Namespace, into: Path) -> bool:
         for run in coming:
             print(report.headline_row(run), flush=True)
             runs.append(run)
+    # A void run was not the one declared, whatever its headline, so it gets one more chance with the machine to itself.
+    if not options.again and (void := [run.name for run in runs if run.void]):
+        alone = argparse.Namespace(**vars(options) | {"names": void, "jobs": 1})
+        runs = [run for run in runs if not run.void]
+        for run in map(Run.read, stage_all(alone, into / "after-void")):
+            print(report.headline_row(run), flush=True)
+            runs.append(run)
     return report.sum_up_headlines(runs)
 
 
@@ -110,7 +117,7 @@ def score_links(options: argparse.Namespace, into: Path) -> bool:
             run = Run.read(folder)
             timing, evidence = pool.map(recording.score_again, repeat(folder), repeat(options.program), [False, True])
             live = {} if options.again else {"live cluster": run.live_score}
-            passed &= report.print_links(run, {"timing alone": timing, "all evidence": evidence} | live)
+            passed &= report.print_links(run, {report.TIMING_ALONE: timing, "all evidence": evidence} | live)
     return passed
 
 

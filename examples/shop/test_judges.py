@@ -4,7 +4,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from harness import incidents, links, verdict
+from harness import incidents, links, report, verdict
 from harness.stack import SHOP
 
 NAMES = {
@@ -70,6 +70,14 @@ class Links(unittest.TestCase):
     def test_orphans_calls_without_spans_and_adopted_probes_count(self):
         self.assertEqual(self.score(a1="a", missed=1), (1, 3, 1, 2))
         self.assertEqual(self.score(a1="a", b1="b", probe="a"), (2, 2, 1, 2))
+
+    def test_a_starved_machine_excuses_only_web_and_whole_traces(self):
+        poor = {"links": 100, "right_links": 89, "trees": 100, "exact_trees": 84}
+        score = {"edge": poor | {"right_links": 97}, "web": poor, "catalog": poor}
+        scores = {report.TIMING_ALONE: score, "live": score}
+        expected = ["web's links, timing alone", "web's links, live", "catalog's links, live", "edge's trees, live"]
+        self.assertEqual(report.missed_floors(scores, False), expected)
+        self.assertEqual(report.missed_floors(scores, True), ["catalog's links, live"])
 
 
 class Declarations(unittest.TestCase):

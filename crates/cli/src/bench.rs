@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use reqpath_agent::Urls;
 use reqpath_api::Length;
-use reqpath_load::{Bench, Outcome};
+use reqpath_load::{Bench, Outcome, Rogue};
 use reqpath_sim::{Options, Window, Workload};
 
 use crate::scratch_cluster::{ScratchCluster, spare_port};
@@ -36,6 +36,10 @@ pub struct Args {
     /// Give the matcher no evidence but timing. The fifth promise is then reported, not judged
     #[arg(long, conflicts_with = "evidence")]
     timing_alone: bool,
+    /// From --after on, one more host sends 1M spans a second (flood), sends 600,000 long names (names), or holds
+    /// 100,000 requests open (open). The figures are of the other hosts. Give it to every part
+    #[arg(long, value_name = "KIND")]
+    rogue: Option<Rogue>,
     /// Run nothing, and judge a whole fleet from the --json files of its parts
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["workload", "to"])]
     combine: Vec<PathBuf>,
@@ -45,7 +49,7 @@ pub struct Args {
     /// Leave the first S seconds out of accuracy, completeness and timeliness
     #[arg(long, value_name = "S", default_value_t = 0.0)]
     after: f64,
-    /// Check this share of the traces [default: 40,000 spans a second, and 6M in all]
+    /// Check this share of the traces [default: 20,000 spans a second during the run, and 5M after it]
     #[arg(long, value_name = "SHARE")]
     sample: Option<f64>,
     /// How long the cluster may take to seal everything once the load has ended
@@ -122,7 +126,7 @@ impl Args {
             (options.seconds, options.incident) = (Some(WORST_DAY_SECONDS), Some(WORST_DAY_INCIDENT));
         }
         if let Some(urls) = &self.live.to {
-            return self.measure(workload, options, urls).await;
+            return self.bench(workload, options, urls)?.run().await;
         }
         let port = self.local.port.map_or_else(spare_port, Ok)?;
         let parent = self.local.dir.clone().unwrap_or_else(std::env::temp_dir);
@@ -130,8 +134,8 @@ impl Args {
         ScratchCluster::with(self.local.nodes, port, &parent, work).await?.context("interrupted")
     }
 
-    async fn measure(&self, workload: Workload, options: Options, urls: &Urls) -> anyhow::Result<Outcome> {
-        let bench = Bench {
+    fn bench(&self, workload: Workload, options: Options, urls: &Urls) -> anyhow::Result<Bench> {
+        Ok(Bench {
             start_ns: self.live.start_ns(&options)?,
             workload,
             options,
@@ -143,10 +147,10 @@ impl Args {
             after_s: if self.worst_day { WORST_DAY_AFTER_S } else { self.after },
             sample: self.sample,
             drain: Duration::from_nanos(self.drain.0 as u64),
+            rogue: self.rogue,
             timing_alone: self.timing_alone,
             leader_lost_at_s: self.worst_day.then_some(WORST_DAY_LEADER_LOST_AT_S),
-        };
-        bench.run().await
+        })
     }
 
     async fn measure_locally(
@@ -161,7 +165,8 @@ impl Args {
             eprintln!("Killing node 1.");
             cluster.kill_node(1)
         };
-        let measured = tokio::try_join!(self.measure(workload, options, cluster.urls()), killing);
+        let measuring = self.bench(workload, options, cluster.urls())?.run_and_restart(Some(cluster.restart()));
+        let measured = tokio::try_join!(measuring, killing);
         if !measured.as_ref().is_ok_and(|(outcome, ())| outcome.failures().is_empty()) {
             cluster.print_log_ends();
         }

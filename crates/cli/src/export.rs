@@ -7,9 +7,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::bail;
-use reqpath_api::Export;
 use reqpath_api::v1::Selection;
-use reqpath_records::Trace;
+use reqpath_api::{Export, text};
+use reqpath_records::{MILLISECOND_NS, Trace};
 use reqpath_store::ExportPage;
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64;
@@ -75,6 +75,16 @@ impl Source {
     async fn fetch_pages(&self, mut export: Export, pages: &mpsc::Sender<ExportPage>) -> anyhow::Result<()> {
         loop {
             let mut page = export.next_page().await?;
+            if let Some(before_ns) = page.removed_before_ns {
+                let time = text::time(before_ns / MILLISECOND_NS);
+                eprintln!("This is partial: retention has removed traces from before {time}.");
+            }
+            if page.rewound {
+                eprintln!(
+                    "The cluster was restored from a backup, so the export goes on from there. \
+                     Traces that became final after the backup may come again, with other contents."
+                );
+            }
             page.traces.retain(|trace| self.keeps(trace));
             let caught_up = page.caught_up;
             if pages.send(page).await.is_err() || (caught_up && !self.follow) {

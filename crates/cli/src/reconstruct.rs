@@ -64,7 +64,7 @@ fn warn(summary: &Summary) {
         );
     }
     if low.len() > INSTANCES_NAMED_MAX {
-        eprintln!("warning: those are the worst of {} instances that are expected to be under 90%", low.len());
+        eprintln!("warning: those are the worst of {} instances that may be under 90%", low.len());
     }
     for clock in &summary.clocks {
         let host = clock.host.as_str();

@@ -1,5 +1,6 @@
 //! A cluster on this machine that leaves nothing behind, for `demo` and `bench`.
 
+use std::cell::RefCell;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
 
@@ -17,7 +18,10 @@ const SPARE_PORTS: std::ops::Range<u16> = 10_000..16_300;
 const LOG_LINES_QUOTED: usize = 5;
 
 pub struct ScratchCluster {
-    nodes: LocalCluster,
+    /// Absent while they restart.
+    nodes: RefCell<Option<LocalCluster>>,
+    urls: Urls,
+    port: u16,
     dir: TempDir,
 }
 
@@ -36,18 +40,32 @@ impl ScratchCluster {
             signal = &mut interrupted => return signal.map(|()| None),
             nodes = LocalCluster::start(dir.path(), nodes, port) => nodes?,
         };
-        let cluster = ScratchCluster { nodes, dir };
+        let cluster = ScratchCluster { urls: nodes.urls().clone(), nodes: Some(nodes).into(), port, dir };
         let result = tokio::select! {
             biased;
             signal = interrupted => signal.map(|()| None),
             result = work(&cluster) => result.map(Some),
         };
-        cluster.nodes.stop().await;
+        cluster.kill_all().await;
         result
     }
 
     pub fn urls(&self) -> &Urls {
-        self.nodes.urls()
+        &self.urls
+    }
+
+    /// Kills every node, and returns once all are ready again.
+    pub async fn restart(&self) -> Result<()> {
+        self.kill_all().await;
+        let nodes = LocalCluster::start(self.dir.path(), self.urls.as_slice().len() as u16, self.port).await?;
+        self.nodes.replace(Some(nodes));
+        Ok(())
+    }
+
+    async fn kill_all(&self) {
+        if let Some(nodes) = self.nodes.take() {
+            nodes.stop().await;
+        }
     }
 
     /// Nodes count from one. Its process is not reaped before the cluster stops, so the id is still its own.

@@ -2,6 +2,7 @@
 
 use reqpath_api::text::{count, duration, period, time};
 use reqpath_api::v1::{Order, Selection, TraceSummary};
+use reqpath_records::FirstFailure;
 
 use crate::remote::Remote;
 use crate::terminal::{Page, print_json};
@@ -58,8 +59,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn outcome(trace: &TraceSummary) -> String {
-    let failure =
-        trace.first_failure.as_ref().map(|failure| format!("failed in {} ({})", failure.place, failure.reason));
+    let failure = trace.first_failure.as_ref().map(|failure| match failure.reason.as_str() {
+        FirstFailure::SHARED_CALL => format!("failed with a call that {} shared with other requests", failure.place),
+        reason => format!("failed in {} ({reason})", failure.place),
+    });
     let notes = [failure, (!trace.complete).then(|| "incomplete".into()), trace.detached.then(|| "detached".into())];
     notes.into_iter().flatten().reduce(|all, note| format!("{all}, {note}")).unwrap_or("ok".into())
 }

@@ -108,6 +108,10 @@ fn write_agents(out: &mut impl Write, status: &Status) -> std::io::Result<()> {
             .map(|state| having(state).count());
     let agents = counted(status.agents.len() as u64, "agent");
     writeln!(out, "{agents}: {prompt} prompt, {late} late, {silent} silent, {stopped} stopped")?;
+    if !status.unaccounted_hosts.is_empty() {
+        let hosts = counted(status.unaccounted_hosts.len() as u64, "more host");
+        writeln!(out, "The counts of {hosts} are out of reach, and their linking waits")?;
+    }
     for agent in having(AgentState::Silent).chain(having(AgentState::Late)).take(TROUBLED_AGENTS_SHOWN) {
         writeln!(out, "  {}\t{} behind", agent.host.as_str().escape_debug(), lag(agent.lag_ms))?;
     }

@@ -43,7 +43,12 @@ fn page(trace: &TraceView) -> Page {
         let callee = first.callee.as_ref().map_or(String::new(), |callee| format!("{callee} at "));
         let to = first.address.as_ref().map_or(String::new(), |address| format!(" to {callee}{address}"));
         let sure = percent(first.confidence.into());
-        page.line(format!("First failure: {}{to}, {sure} sure. {}", first.place, first.explanation));
+        let lead_in = if first.shared_call.is_some() { "Failed with others" } else { "First failure" };
+        page.line(format!("{lead_in}: {}{to}, {sure} sure. {}", first.place, first.explanation));
+        if let Some((holder, place)) = first.shared_call.as_ref().and_then(|it| Some((it.trace?, &it.place))) {
+            let began = place.as_ref().map_or(String::new(), |place| format!(", whose failure began at {place}"));
+            page.line(format!("That call is in trace {holder}{began}."));
+        }
         if let Some(culprit) = &first.culprit {
             let lead_in = if culprit.sure { "Behind it" } else { "Perhaps behind it" };
             page.line(format!("{lead_in}: {} {}.", culprit.place.service, culprit.explanation));
@@ -58,7 +63,8 @@ fn page(trace: &TraceView) -> Page {
     page.line("");
     page.row(["SPAN", "START", "TOOK", "STATUS", "NOTES"]);
     for (index, (span, branches)) in trace.spans.iter().zip(branches(&trace.spans)).enumerate() {
-        let is_first_failure = trace.first_failure.as_ref().is_some_and(|first| first.span == index);
+        let is_first_failure =
+            trace.first_failure.as_ref().is_some_and(|first| first.span == index && first.shared_call.is_none());
         let name = if span.kind == Kind::Server { &span.service } else { "→" };
         page.row([
             format!("{branches}{name} {}", span.method),

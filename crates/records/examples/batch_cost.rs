@@ -29,6 +29,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let to_postcard = |batch: &Batch| postcard::to_stdvec(&batch.spans).expect("it encodes");
     let from_postcard = |bytes: &[u8]| postcard::from_bytes(bytes).expect("it decodes");
     measure("batch", &batches, |batch| batch.encode().into(), decode);
+    let encoded = Vec::from_iter(batches.iter().map(Batch::encode));
+    let checking = fastest(|| encoded.iter().for_each(|bytes| drop(std::hint::black_box(Batch::check(bytes)))));
+    let spans: usize = batches.iter().map(|batch| batch.spans.len()).sum();
+    println!("{:16} a span takes {} ns to check", "batch", checking.as_nanos() as usize / spans);
     measure("batch + zstd", &batches, |batch| pack(&batch.encode()), |bytes| decode(&unpack(bytes)));
     measure("postcard", &batches, to_postcard, from_postcard);
     measure("postcard + zstd", &batches, |batch| pack(&to_postcard(batch)), |bytes| from_postcard(&unpack(bytes)));

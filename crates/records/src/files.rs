@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::in_order::map_in_order;
-use crate::{Trace, TraceLine, json};
+use crate::{Trace, json};
 
 /// Text is made and written in chunks that stay in one core's cache.
 const CHUNK_SPANS: usize = 512;
@@ -99,7 +99,7 @@ impl Output {
         });
         let format = |(chunk, spans): (Vec<Trace>, usize)| {
             let mut text = Vec::with_capacity(spans * SPAN_BYTES_TYPICAL_MAX);
-            append_lines(chunk.into_iter().map(|trace| TraceLine::from(&trace)), &mut text);
+            chunk.into_iter().for_each(|trace| trace.write_line(&mut text));
             text
         };
         map_in_order(chunks, format, |text| self.write_all(&text))
@@ -146,15 +146,11 @@ impl Write for Packer {
 
 pub fn to_lines(values: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
     let mut text = Vec::new();
-    append_lines(values, &mut text);
-    text
-}
-
-fn append_lines(values: impl IntoIterator<Item = impl Serialize>, text: &mut Vec<u8>) {
     for value in values {
-        json::append(&value, text);
+        json::append(&value, &mut text);
         text.push(b'\n');
     }
+    text
 }
 
 /// `None` for a blank line.

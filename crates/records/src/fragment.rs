@@ -15,7 +15,20 @@ pub struct Linked {
     pub unfinished: Vec<Span>,
     /// Calls that were sealed in an earlier view, and whose callees may be yet to come.
     pub sealed_calls: Vec<Span>,
+    /// The failed calls of this step's batches. A request that waited for one may leave before that call does.
+    pub failed_calls: Vec<Span>,
     pub progress: HostProgress,
+}
+
+impl Linked {
+    /// Of a host that has not been linked at all.
+    pub fn empty(host: Name) -> Self {
+        let (linked_ns, watermark_ns, addresses, anchor, lossy_ns, paused_ns, lulls, last) = Default::default();
+        let progress =
+            HostProgress { host, linked_ns, watermark_ns, addresses, anchor, lossy_ns, paused_ns, lulls, last };
+        let (fragments, unfinished, sealed_calls, failed_calls) = Default::default();
+        Linked { fragments, unfinished, sealed_calls, failed_calls, progress }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -1,6 +1,6 @@
 //! A short cut through serde for the plain JSON that nearly every line of a file is.
 //!
-//! Formats are still defined by their serde derives alone. On anything unusual or wrong the short cut gives up, and
+//! Formats are defined by their serde derives alone. On anything unusual or wrong the short cut gives up, and
 //! `serde_json` does the whole value again, so results and messages are that library's.
 
 mod read;
@@ -40,13 +40,14 @@ pub fn append(value: &impl Serialize, text: &mut Vec<u8>) {
     }
 }
 
+#[inline]
 const fn in_each_byte(byte: u8) -> u64 {
     u64::from_le_bytes([byte; 8])
 }
 
 /// How many bytes come before the first that a JSON string cannot hold as it is: a quote, a backslash or a control.
 #[inline(always)]
-fn plain_length(bytes: &[u8]) -> usize {
+pub(crate) fn plain_length(bytes: &[u8]) -> usize {
     let below = |word: u64, byte: u8| word.wrapping_sub(in_each_byte(byte)) & !word & in_each_byte(0x80);
     let (words, rest) = bytes.as_chunks();
     for (index, &word) in words.iter().enumerate() {
@@ -57,6 +58,35 @@ fn plain_length(bytes: &[u8]) -> usize {
         }
     }
     8 * words.len() + rest.iter().take_while(|&&byte| byte >= b' ' && byte != b'"' && byte != b'\\').count()
+}
+
+/// Takes the digits that open the text, unless there are none, or too many, or a needless zero leads them.
+#[inline(always)]
+pub(crate) fn whole_number(text: &mut &[u8]) -> Option<u64> {
+    const POWERS: [u64; 9] = [1, 10, 100, 1000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000];
+    /// So many always fit in 64 bits.
+    const DIGITS_MAX: usize = 19;
+    let (all, mut value) = (*text, 0u64);
+    loop {
+        let word = text.first_chunk().copied().unwrap_or_else(|| crate::wire::padded(text));
+        let digits = u64::from_le_bytes(word) ^ in_each_byte(b'0');
+        let others = (digits | digits.wrapping_add(in_each_byte(6))) & in_each_byte(0xf0);
+        let count = others.trailing_zeros() / 8;
+        value = value.wrapping_mul(POWERS[count as usize]).wrapping_add(value_of(digits.unbounded_shl(64 - 8 * count)));
+        *text = &text[count as usize..];
+        if count < 8 {
+            let count = all.len() - text.len();
+            return (count == 1 || (2..=DIGITS_MAX).contains(&count) && all[0] != b'0').then_some(value);
+        }
+    }
+}
+
+/// Pairs of digits are combined side by side in one word, then pairs of pairs, then the halves.
+#[inline(always)]
+fn value_of(digits: u64) -> u64 {
+    let pairs = (digits * 10 + (digits >> 8)) & 0x00ff_00ff_00ff_00ff;
+    let fours = (pairs * 100 + (pairs >> 16)) & 0x0000_ffff_0000_ffff;
+    (fours & 0xffff) * 10_000 + (fours >> 32)
 }
 
 #[cfg(test)]

@@ -5,8 +5,10 @@ use std::path::Path;
 
 use serde::de::DeserializeOwned;
 
+use crate::Record;
 use crate::files::{self, FileError};
 use crate::in_order::map_in_order;
+use crate::record::parse::{PADDING_BYTES, Parser};
 
 /// A piece is read and parsed by one thread, and fits in its core's cache.
 const PIECE_BYTES: u64 = 1 << 18;
@@ -39,13 +41,35 @@ impl<'a> LineReader<'a> {
 
     /// `work` gets runs of lines side by side, and `take` gets its results in the file's order. The earliest error ends it.
     pub fn read<T: DeserializeOwned, R: Send, E: From<FileError> + Send>(
-        mut self,
+        self,
         work: impl Fn(Vec<Numbered<T>>) -> Result<R, E> + Sync,
-        mut take: impl FnMut(R) -> Result<(), E> + Send,
+        take: impl FnMut(R) -> Result<(), E> + Send,
     ) -> Result<(), E> {
         let path = self.path;
+        self.read_pieces(|piece| work(piece.parse(path, |_| None)?), take)
+    }
+
+    /// The same, and faster, for call records.
+    pub fn read_records<R: Send, E: From<FileError> + Send>(
+        self,
+        work: impl Fn(Vec<Numbered<Record>>) -> Result<R, E> + Sync,
+        take: impl FnMut(R) -> Result<(), E> + Send,
+    ) -> Result<(), E> {
+        let path = self.path;
+        let parse = |piece: Piece| {
+            let mut parser = Parser::new();
+            piece.parse(path, |text| parser.parse(text))
+        };
+        self.read_pieces(|piece| work(parse(piece)?), take)
+    }
+
+    fn read_pieces<R: Send, E: From<FileError> + Send>(
+        mut self,
+        work: impl Fn(Piece) -> Result<R, E> + Sync,
+        mut take: impl FnMut(R) -> Result<(), E> + Send,
+    ) -> Result<(), E> {
         let pieces = std::iter::from_fn(|| self.piece().transpose());
-        map_in_order(pieces, |piece| work(piece?.parse(path)?), |result| take(result?))
+        map_in_order(pieces, |piece| work(piece?), |result| take(result?))
     }
 
     fn piece(&mut self) -> Result<Option<Piece>, FileError> {
@@ -65,13 +89,24 @@ impl<'a> LineReader<'a> {
 }
 
 impl Piece {
-    fn parse<T: DeserializeOwned>(self, path: &Path) -> Result<Vec<Numbered<T>>, FileError> {
-        let ends = memchr::memchr_iter(b'\n', &self.text).chain([self.text.len()]);
-        let mut values = Vec::with_capacity(PIECE_BYTES as usize / LINE_BYTES_TYPICAL);
-        let mut start = 0;
-        for (number, end) in (self.first_line..).zip(ends) {
-            values.extend(files::parse_line(path, number, &self.text[start..end])?.map(|value| (number, value)));
-            start = end + 1;
+    /// `quickly` may read the line that opens a text, and give what follows it.
+    fn parse<T: DeserializeOwned>(
+        mut self,
+        path: &Path,
+        mut quickly: impl FnMut(&[u8]) -> Option<(T, &[u8])>,
+    ) -> Result<Vec<Numbered<T>>, FileError> {
+        self.text.extend([b'\n'; PADDING_BYTES]);
+        let (mut values, mut rest) = (Vec::with_capacity(PIECE_BYTES as usize / LINE_BYTES_TYPICAL), &self.text[..]);
+        for number in self.first_line.. {
+            if let Some((value, after)) = quickly(rest) {
+                values.push((number, value));
+                rest = after;
+            } else if let Some(end) = memchr::memchr(b'\n', rest) {
+                values.extend(files::parse_line(path, number, &rest[..end])?.map(|value| (number, value)));
+                rest = &rest[end + 1..];
+            } else {
+                break;
+            }
         }
         Ok(values)
     }

@@ -37,6 +37,7 @@ thread_local! {
     static RECENT_INSTANCES: Recent<Instance> = const { [const { Cell::new(None) }; RECENT_SLOTS] };
 }
 
+#[inline]
 fn recall<T: Copy>(
     recent: &'static LocalKey<Recent<T>>,
     hash: u64,
@@ -55,7 +56,9 @@ pub struct Name(&'static NameEntry);
 
 struct NameEntry {
     hash: u64,
-    text: Box<str>,
+    text: &'static str,
+    /// In quotes. The text is its inside, unless that has escapes.
+    json: &'static str,
 }
 
 impl Name {
@@ -65,7 +68,13 @@ impl Name {
             let mut shard = NAMES[hash as usize % SHARDS].write();
             shard.get(text).copied().unwrap_or_else(|| {
                 TABLE_BYTES.fetch_add(text.len() + ENTRY_OVERHEAD_BYTES, Relaxed);
-                let name = Name(Box::leak(Box::new(NameEntry { hash, text: text.into() })));
+                let json: &str = Box::leak(serde_json::to_string(text).expect("text serializes").into());
+                let text = if json.len() == text.len() + 2 {
+                    &json[1..=text.len()]
+                } else {
+                    Box::leak(Box::<str>::from(text))
+                };
+                let name = Name(Box::leak(Box::new(NameEntry { hash, text, json })));
                 shard.insert(name.as_str(), name);
                 name
             })
@@ -74,9 +83,21 @@ impl Name {
 
     /// Looks a name up without adding it, for text that must not grow the table.
     pub fn existing(text: &str) -> Option<Self> {
-        let hash = xxh3_64(text.as_bytes());
-        let is_it = |name: Name| name.stable_hash() == hash && name.as_str() == text;
-        recall(&RECENT_NAMES, hash, is_it, || NAMES[hash as usize % SHARDS].read().get(text).copied())
+        Self::find(text.as_bytes())
+    }
+
+    /// Checks only text that is new.
+    pub(crate) fn from_utf8(text: &[u8]) -> Option<Self> {
+        Self::find(text).or_else(|| str::from_utf8(text).ok().map(Self::new))
+    }
+
+    #[inline]
+    fn find(text: &[u8]) -> Option<Self> {
+        let hash = xxh3_64(text);
+        let is_it = |name: Name| name.stable_hash() == hash && name.as_str().as_bytes() == text;
+        recall(&RECENT_NAMES, hash, is_it, || {
+            NAMES[hash as usize % SHARDS].read().get(str::from_utf8(text).ok()?).copied()
+        })
     }
 
     /// Memory held by all names and instances of this process.
@@ -84,10 +105,17 @@ impl Name {
         TABLE_BYTES.load(Relaxed)
     }
 
+    #[inline]
     pub fn as_str(self) -> &'static str {
-        &self.0.text
+        self.0.text
     }
 
+    #[inline]
+    pub(crate) fn as_json(self) -> &'static [u8] {
+        self.0.json.as_bytes()
+    }
+
+    #[inline]
     pub fn stable_hash(self) -> u64 {
         self.0.hash
     }
@@ -130,18 +158,22 @@ impl Instance {
         Self::new(host.into(), service.into(), name.into())
     }
 
+    #[inline]
     pub fn host(self) -> Name {
         self.0.names[0]
     }
 
+    #[inline]
     pub fn service(self) -> Name {
         self.0.names[1]
     }
 
+    #[inline]
     pub fn name(self) -> Name {
         self.0.names[2]
     }
 
+    #[inline]
     pub fn stable_hash(self) -> u64 {
         self.0.hash
     }
@@ -150,12 +182,14 @@ impl Instance {
 macro_rules! compare_interned {
     ($type:ty, $content:ident) => {
         impl PartialEq for $type {
+            #[inline]
             fn eq(&self, other: &Self) -> bool {
                 std::ptr::eq(self.0, other.0)
             }
         }
         impl Eq for $type {}
         impl Hash for $type {
+            #[inline]
             fn hash<H: Hasher>(&self, state: &mut H) {
                 state.write_u64(self.0.hash);
             }

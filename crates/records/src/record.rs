@@ -1,5 +1,7 @@
 //! A span as one line of a call-record file.
 
+pub(crate) mod parse;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Endpoint, Instance, Kind, Name, Span, SpanId, TIME_NS_MAX};
@@ -49,6 +51,7 @@ struct Line {
 impl TryFrom<Line> for Record {
     type Error = String;
 
+    #[inline(always)]
     fn try_from(line: Line) -> Result<Self, String> {
         let mut times = [Some(line.start_ns), line.end_ns, line.shipped_ns].into_iter().flatten();
         if let Some(time_ns) = times.find(|time_ns| !(-TIME_NS_MAX..=TIME_NS_MAX).contains(time_ns)) {

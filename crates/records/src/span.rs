@@ -1,10 +1,11 @@
 //! One side of one call, as the agent on that host saw it.
 
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::json::whole_number;
 use crate::text::{Text, parse_hex, serialize_as_text, with_hex};
 use crate::{Breakdown, Instance, Name};
 
@@ -43,10 +44,12 @@ pub struct Span {
 
 impl Span {
     /// The end, or the start if there is no end or a clock step put it earlier.
+    #[inline]
     pub fn last_ns(&self) -> i64 {
         self.end_ns.map_or(self.start_ns, |end| end.max(self.start_ns))
     }
 
+    #[inline]
     pub fn failed(&self) -> bool {
         self.error == Some(true)
     }
@@ -99,6 +102,7 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
+    #[inline]
     pub fn new(ip: IpAddr, port: u16) -> Self {
         let ip = match ip {
             IpAddr::V4(ip) => ip.to_ipv6_mapped(),
@@ -107,6 +111,7 @@ impl Endpoint {
         Endpoint { octets: ip.octets(), port }
     }
 
+    #[inline]
     pub fn ip(self) -> IpAddr {
         Ipv6Addr::from(self.octets).to_canonical()
     }
@@ -138,27 +143,30 @@ impl FromStr for Endpoint {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let address = parse_ipv4(text.as_bytes()).or_else(|| text.parse().ok());
-        let address = address.ok_or_else(|| format!("{text:?} is not an address:port"))?;
-        Ok(Endpoint::new(address.ip(), address.port()))
+        let standard = || text.parse().ok().map(|address: SocketAddr| Endpoint::new(address.ip(), address.port()));
+        let rest = &mut text.as_bytes();
+        let usual = take_ipv4(rest).filter(|_| rest.is_empty());
+        usual.or_else(standard).ok_or_else(|| format!("{text:?} is not an address:port"))
     }
 }
 
 /// The usual case, several times as fast as the standard parser.
-#[inline]
-fn parse_ipv4(mut text: &[u8]) -> Option<SocketAddr> {
-    let mut number = |after: Option<&u8>| {
-        let (mut value, mut digits) = (0u32, 0);
-        while let Some(digit @ b'0'..=b'9') = text.get(digits).filter(|_| digits < 5) {
-            (value, digits) = (10 * value + u32::from(digit - b'0'), digits + 1);
-        }
-        let is_plain = text.get(digits) == after && (digits == 1 || digits > 1 && text[0] != b'0');
-        text = text.get(digits + 1..).unwrap_or_default();
-        is_plain.then_some(value)
-    };
-    let mut octet = |after| u8::try_from(number(Some(after))?).ok();
-    let ip = [octet(&b'.')?, octet(&b'.')?, octet(&b'.')?, octet(&b':')?];
-    Some((ip, u16::try_from(number(None)?).ok()?).into())
+#[inline(always)]
+pub(crate) fn take_ipv4(rest: &mut &[u8]) -> Option<Endpoint> {
+    let mut ip = 0;
+    for after in b"...:" {
+        let digit = |byte: u8| u32::from(byte.wrapping_sub(b'0'));
+        let (octet, length) = match **rest {
+            [ones @ b'0'..=b'9', next, ..] if next == *after => (digit(ones), 2),
+            [tens @ b'1'..=b'9', ones @ b'0'..=b'9', next, ..] if next == *after => (10 * digit(tens) + digit(ones), 3),
+            [first @ b'1'..=b'2', tens @ b'0'..=b'9', ones @ b'0'..=b'9', next, ..] if next == *after => {
+                (100 * digit(first) + 10 * digit(tens) + digit(ones), 4)
+            }
+            _ => return None,
+        };
+        (ip, *rest) = (ip << 8 | u32::from(u8::try_from(octet).ok()?), &rest[length..]);
+    }
+    Some(Endpoint::new(Ipv4Addr::from(ip).into(), whole_number(rest)?.try_into().ok()?))
 }
 
 serialize_as_text!(SpanId, u64, |id: SpanId| id.0, SpanId);

@@ -12,6 +12,10 @@ pub struct Status {
     pub now_ns: i64,
     pub nodes: Vec<NodeStatus>,
     pub agents: Vec<AgentStatus>,
+    /// Their accounts are in blobs that are out of reach, so `agents` lacks them, and `ledger` has only their traces.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub unaccounted_hosts: Vec<Name>,
     /// How far linking is behind what agents have shipped or are waiting to ship.
     pub lag_ms: u64,
     pub ledger: Ledger,

@@ -72,6 +72,7 @@ pub struct PlacedSpan {
 }
 
 impl PlacedSpan {
+    #[inline]
     pub fn last_ns(&self) -> i64 {
         self.end_ns.unwrap_or(self.start_ns)
     }
@@ -118,6 +119,12 @@ pub struct FirstFailure {
     pub reason: Name,
     /// The product of the inferred links' confidences from the root down to it.
     pub confidence: f32,
+    /// With [`Self::SHARED_CALL`] alone: the failed call of another trace that `span`, a request, waited for.
+    pub shared_call: Option<SpanId>,
+}
+
+impl FirstFailure {
+    pub const SHARED_CALL: &str = "shared_call";
 }
 
 /// The millisecond and the node that assembled the trace, then its root's id, so that a look-up touches few files.

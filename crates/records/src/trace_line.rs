@@ -1,5 +1,7 @@
 //! A trace as one line of a trace file, and as the API sends it. Nothing is lost in either direction.
 
+mod write;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +27,9 @@ pub struct TraceLine {
     #[serde(skip_serializing_if = "Option::is_none")]
     caused_at: Option<Place>,
     first_failure: Option<SpanId>,
+    /// In place of `first_failure`, if the failure began in another trace.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    failed_with: Option<FailedWith>,
     #[serde(skip_serializing_if = "Option::is_none")]
     first_failure_reason: Option<Name>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -44,6 +49,12 @@ struct Place {
     host: Name,
     service: Name,
     instance: Name,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct FailedWith {
+    request: SpanId,
+    call: SpanId,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,6 +101,14 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
 
 impl From<&Trace> for TraceLine {
     fn from(trace: &Trace) -> Self {
+        let line =
+            |placed: &PlacedSpan| SpanLine::new(placed, placed.parent.map(|it| trace.spans[it as usize].span.id));
+        TraceLine { spans: trace.spans.iter().map(line).collect(), ..TraceLine::without_spans(trace) }
+    }
+}
+
+impl TraceLine {
+    fn without_spans(trace: &Trace) -> Self {
         let id_at = |index: u32| trace.spans[index as usize].span.id;
         let place = |at: Instance| Place { host: at.host(), service: at.service(), instance: at.name() };
         TraceLine {
@@ -100,10 +119,13 @@ impl From<&Trace> for TraceLine {
             confidence: trace.confidence,
             caused_by: trace.caused_by.map(|cause| cause.span),
             caused_at: trace.caused_by.map(|cause| place(cause.instance)),
-            first_failure: trace.first_failure.map(|failure| id_at(failure.span)),
+            first_failure: trace.first_failure.filter(|it| it.shared_call.is_none()).map(|it| id_at(it.span)),
+            failed_with: trace
+                .first_failure
+                .and_then(|it| Some(FailedWith { request: id_at(it.span), call: it.shared_call? })),
             first_failure_reason: trace.first_failure.map(|failure| failure.reason),
             first_failure_confidence: trace.first_failure.map(|failure| failure.confidence),
-            spans: trace.spans.iter().map(|placed| SpanLine::new(placed, placed.parent.map(id_at))).collect(),
+            spans: Vec::new(),
         }
     }
 }
@@ -116,14 +138,19 @@ impl TryFrom<TraceLine> for Trace {
             return Err("a trace has reasons if, and only if, it is incomplete".into());
         }
         let (spans, indexes) = read_tree(line.spans)?;
-        let first_failure = match (line.first_failure, line.first_failure_reason, line.first_failure_confidence) {
-            (None, ..) => None,
-            (Some(id), Some(reason), Some(confidence)) => {
-                let span = *indexes.get(&id).ok_or(format!("the first failure {id} is not in the trace"))?;
-                Some(FirstFailure { span, reason, confidence })
-            }
-            _ => return Err("`first_failure` comes without its reason or confidence".into()),
-        };
+        let (named, shared_call) = (line.failed_with.map(|it| it.request), line.failed_with.map(|it| it.call));
+        let first_failure =
+            match (named.or(line.first_failure), line.first_failure_reason, line.first_failure_confidence) {
+                (None, ..) => None,
+                (Some(id), Some(reason), Some(confidence)) => {
+                    let span = *indexes.get(&id).ok_or(format!("the first failure {id} is not in the trace"))?;
+                    if shared_call.is_some() != (reason.as_str() == FirstFailure::SHARED_CALL) {
+                        return Err("`failed_with` and the reason `shared_call` come only together".into());
+                    }
+                    Some(FirstFailure { span, reason, confidence, shared_call })
+                }
+                _ => return Err("`first_failure` comes without its reason or confidence".into()),
+            };
         let caused_by = match (line.caused_by, line.caused_at) {
             (None, _) => None,
             (Some(span), Some(at)) => Some(Cause { span, instance: Instance::new(at.host, at.service, at.instance) }),
@@ -220,7 +247,7 @@ impl SpanLine {
 mod tests {
     use super::*;
 
-    const LINE: &str = concat!(
+    pub const LINE: &str = concat!(
         r#"{"trace_id":"00000000000100020000000000000001","state":"incomplete","reasons":["agent_silent:h:2","late"],"#,
         r#""sealed_ns":99,"confidence":0.5,"#,
         r#""caused_by":"00000000000000ff","caused_at":{"host":"h0","service":"web","instance":"web-1"},"#,
@@ -235,7 +262,7 @@ mod tests {
         r#""unobserved_beyond":true,"opaque":true,"req_bytes":1,"resp_bytes":2,"thread":3,"end_thread":4,"ordinal":5}]}"#
     );
 
-    fn read(text: &str) -> Result<Trace, String> {
+    pub fn read(text: &str) -> Result<Trace, String> {
         serde_json::from_str::<TraceLine>(text).unwrap().try_into()
     }
 
@@ -245,6 +272,17 @@ mod tests {
         assert_eq!(trace.reasons[0].subject, Some("h:2".into()));
         assert_eq!((trace.spans[1].parent, trace.first_failure.unwrap().span), (Some(0), 1));
         assert_eq!(serde_json::to_string(&TraceLine::from(&trace)).unwrap(), LINE);
+    }
+
+    #[test]
+    fn a_failure_that_began_in_another_trace_names_no_span_of_this_one() {
+        let line = LINE.replace("timeout", "shared_call").replace(
+            r#""first_failure":"0000000000000002""#,
+            r#""first_failure":null,"failed_with":{"request":"0000000000000001","call":"0000000000000008"}"#,
+        );
+        let trace = read(&line).unwrap();
+        assert_eq!(trace.first_failure.map(|it| (it.span, it.shared_call)), Some((0, Some(SpanId(8)))));
+        assert_eq!(serde_json::to_string(&TraceLine::from(&trace)).unwrap(), line);
     }
 
     #[test]

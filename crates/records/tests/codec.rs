@@ -107,7 +107,12 @@ proptest! {
     #[test]
     fn a_damaged_batch_is_refused_or_is_a_valid_batch(batch in batch(), attempts in vec(edits(), 50)) {
         let bytes = batch.encode();
-        for decoded in attempts.iter().flat_map(|edits| Batch::decode(&mutate(&bytes, edits))) {
+        for damaged in attempts.iter().map(|edits| mutate(&bytes, edits)) {
+            let (decoded, checked) = (Batch::decode(&damaged), Batch::check(&damaged));
+            let outline = |batch: &Batch, spans| (batch.is_greeting(), batch.watermark_ns, spans);
+            let expected = decoded.as_ref().map(|it| outline(it, it.spans.len()));
+            prop_assert_eq!(checked.as_ref().map(|(it, spans)| outline(it, *spans)), expected);
+            let Ok(decoded) = decoded else { continue };
             prop_assert_eq!(Batch::decode(&decoded.encode()), Ok(decoded));
         }
     }

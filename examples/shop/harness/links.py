@@ -1,5 +1,6 @@
 """Scores the links and trees of traces against the truth, for each service."""
 
+import statistics
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 from functools import cache
@@ -44,3 +45,14 @@ def requests_at_once(spans: list[Span], service: str, from_ns: int, until_ns: in
     served = [span for span in spans if span["kind"] == "server" and span["end_ns"] and service_of(span) == service]
     overlaps = (min(span["end_ns"], until_ns) - max(span["start_ns"], from_ns) for span in served)
     return float(sum(overlap for overlap in overlaps if overlap > 0) / (until_ns - from_ns))
+
+
+def slow_reaction_ms(spans: list[Span], truth: list[Row], service: str) -> float:
+    """The ninth decile of the time from a request to its first call."""
+    starts = {span["id"]: span["start_ns"] for span in spans}
+    first: dict[str, int] = {}
+    for row in truth:
+        if row["parent"] and row.get("tags", [""])[0] == service:
+            gap_ns = starts[row["id"]] - starts[row["parent"]]
+            first[row["parent"]] = min(gap_ns, first.get(row["parent"], gap_ns))
+    return statistics.quantiles(first.values(), n=10)[-1] / 1e6

@@ -49,6 +49,8 @@ class Run:
     at_once: float = 0
     # How long web waited for a core, over how long it ran. Timing says less the higher this is.
     core_wait: float | None = None
+    # A core that is shared or slow shows only in this.
+    slow_reaction_ms: float = 0
     missed: dict[str, int] = field(default_factory=dict)
     live_score: links.Score = field(default_factory=dict)
     shared_values: dict[str, tuple[float, float]] = field(default_factory=dict)

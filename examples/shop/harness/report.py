@@ -10,7 +10,11 @@ from .stack import PROGRAMS
 from .verdict import RIGHT, UNSURE, WRONG, Verdict, judge
 
 RIGHT_SHARE_MIN = 0.9
-LINKS_SHARE_MIN = 0.9
+TIMING_ALONE = "timing alone"
+# Web's links from timing alone; and with all evidence, each service's links and the exact whole traces.
+TIMED_LINKS_MIN, LINKS_MIN, TRACES_MIN = 0.9, 0.97, 0.85
+# If a tenth of web's requests wait this long for their first call, the machine had too little CPU for the declared run.
+STARVED_REACTION_MS = 10
 
 
 def verdict_on(run: Run) -> Verdict:
@@ -20,7 +24,10 @@ def verdict_on(run: Run) -> Verdict:
 def headline_row(run: Run) -> str:
     verdict = verdict_on(run)
     grade = "void" if run.void else verdict.grade + "?" * verdict.is_hedged
-    return f"{grade:8}{run.name:30}{run.culprit:10}{run.during!s:22}{run.void or verdict.headline}"
+    row = f"{grade:8}{run.name:30}{run.culprit:10}{run.during!s:22}{run.void or verdict.headline}"
+    by_default = judge(run.default_overview, run.culprit, run.live_names)
+    differs = by_default.grade != verdict.grade and not run.void
+    return row + differs * f"\n{'':8}{by_default.grade} for the default period: {by_default.headline}"
 
 
 def tally(verdicts: list[Verdict]) -> str:
@@ -50,6 +57,8 @@ def print_links(run: Run, scores: dict[str, Score]) -> bool:
     print(f"\n{run.name}: {run.at_once:.0f} requests at once in web; {run.during}. {run.void}")
     if run.core_wait is not None:
         print(f"Web waited for a core {run.core_wait:.0%} as long as it ran.")
+    if run.slow_reaction_ms:
+        print(f"A tenth of its requests took over {run.slow_reaction_ms:.1f} ms to make their first call.")
     print(f"{'':18}" + "".join(f"{title:>22}" for title in scores) + f"{'ids passed on from':>22}")
     print(f"{'':10}{'calls':>8}" + f"{'links':>13}{'trees':>9}" * len(scores) + f"{'request':>13}{'or reply':>9}")
     first = next(iter(scores.values()))
@@ -61,5 +70,24 @@ def print_links(run: Run, scores: dict[str, Score]) -> bool:
         if shared := run.shared_values.get(service):
             row += f"{shared[0]:13.0%}{shared[1]:9.0%}"
         print(row)
-    web = [score["web"] for score in scores.values()]
-    return not run.void and all(counts["right_links"] >= LINKS_SHARE_MIN * counts["links"] for counts in web)
+    is_starved = run.slow_reaction_ms > STARVED_REACTION_MS
+    if is_starved:
+        print("SKIPPED: the floors for web and for whole traces, as the machine was short of CPU")
+    missed = missed_floors(scores, is_starved)
+    print(*(f"Below its floor: {what}\n" for what in missed), sep="", end="")
+    return not run.void and not missed
+
+
+def missed_floors(scores: dict[str, Score], is_starved: bool) -> list[str]:
+    missed = []
+    for title, score in scores.items():
+        floors = [("web", "right_links", "links", TIMED_LINKS_MIN)]
+        if title != TIMING_ALONE:
+            floors = [(service, "right_links", "links", LINKS_MIN) for service in score]
+            floors.append(("edge", "exact_trees", "trees", TRACES_MIN))
+        for service, part, whole, least in floors:
+            counts = score[service]
+            is_excused = is_starved and (service == "web" or whole == "trees")
+            if counts.get(part, 0) < least * counts.get(whole, 0) and not is_excused:
+                missed.append(f"{service}'s {whole}, {title}")
+    return missed

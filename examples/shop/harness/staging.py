@@ -154,5 +154,6 @@ class Staging:
         if result.at_once < self.incident.at_once:
             result.void = f"web held fewer than {self.incident.at_once} requests at once"
         if score:
+            result.slow_reaction_ms = links.slow_reaction_ms(spans, rows, "web")
             result.shared_values = shared_values(evidence, spans, rows)
         return evidence

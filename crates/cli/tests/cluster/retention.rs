@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::time::Duration;
 
-use crate::support::Cluster;
+use crate::support::{Cluster, eventually, reqpath};
 
 #[test]
 fn one_short_file_deletes_nothing_and_an_order_does() {
@@ -25,4 +25,13 @@ fn one_short_file_deletes_nothing_and_an_order_does() {
     assert!(cluster.ask("cluster retention --all 1s --failed 1s").unwrap_err().contains("--accept-data-loss"));
     cluster.ask("cluster retention --all 1s --failed 1s --accept-data-loss").unwrap();
     cluster.until(|status| status.ledger.expired == spans && status.retention.disagreeing_nodes.is_empty());
+
+    let says_so = |command: &str| {
+        let output = reqpath(cluster.dir(), &format!("{command} --from {}", cluster.urls())).output().unwrap();
+        let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        if output.status.success() && text.contains("retention has removed traces") { Ok(()) } else { Err(text) }
+    };
+    for command in ["export --out traces.jsonl", "failures --since 1h", "search --since 1h"] {
+        eventually(|| says_so(command));
+    }
 }

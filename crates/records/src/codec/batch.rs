@@ -61,15 +61,25 @@ impl Batch {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Batch, DecodeError> {
-        Self::decode_within(bytes, Allowance::NewHost, Allowance::Spans)
+        Ok(Self::decode_within(bytes, Allowance::NewHost, Allowance::Spans, usize::MAX)?.0)
+    }
+
+    /// Fails as [`decode`](Self::decode) does, but keeps only the first of `spans` and of `open`. Also counts `spans`.
+    pub fn check(bytes: &[u8]) -> Result<(Batch, usize), DecodeError> {
+        Self::decode_within(bytes, Allowance::NewHost, Allowance::Spans, 1)
     }
 
     /// For a batch that some node has accepted, which must not be refused because this one holds more names.
     pub fn decode_stored(bytes: &[u8]) -> Result<Batch, DecodeError> {
-        Self::decode_within(bytes, Allowance::Unlimited, |_| Allowance::Unlimited)
+        Ok(Self::decode_within(bytes, Allowance::Unlimited, |_| Allowance::Unlimited, usize::MAX)?.0)
     }
 
-    fn decode_within(bytes: &[u8], for_host: Allowance, of_host: fn(Name) -> Allowance) -> Result<Batch, DecodeError> {
+    fn decode_within(
+        bytes: &[u8],
+        for_host: Allowance,
+        of_host: fn(Name) -> Allowance,
+        kept_max: usize,
+    ) -> Result<(Batch, usize), DecodeError> {
         check_limit(bytes.len() as u64, BATCH_BYTES_MAX, "bytes in a batch")?;
         let mut input = Reader(bytes);
         input.version(if bytes.first() == Some(&VERSION_WITH_SHARES) { VERSION_WITH_SHARES } else { VERSION })?;
@@ -86,10 +96,10 @@ impl Batch {
         let names = Names { host, allowance: of_host(host), known: Vec::new() };
         let (shapes, peers) = Default::default();
         let mut decoder = RowDecoder { id_bytes, id_high, previous_start_ns: watermark_ns, names, shapes, peers };
-        let spans = decoder.rows(&mut input)?;
-        let open = decoder.rows(&mut input)?;
+        let (spans, count) = decoder.rows(&mut input, kept_max)?;
+        let (open, _) = decoder.rows(&mut input, kept_max)?;
         input.finish()?;
-        Ok(Batch { host, watermark_ns, spans, open, addresses, anchor, lossy, last })
+        Ok((Batch { host, watermark_ns, spans, open, addresses, anchor, lossy, last }, count))
     }
 }
 
@@ -210,7 +220,7 @@ struct RowDecoder {
     peers: Vec<[u8; 16]>,
 }
 
-#[inline]
+#[inline(always)]
 fn read_indexed<'table, 'input, T>(
     table: &'table mut Vec<T>,
     input: &mut Reader<'input>,
@@ -218,22 +228,31 @@ fn read_indexed<'table, 'input, T>(
 ) -> Result<&'table T, DecodeError> {
     let index: usize = input.narrow()?;
     if index == table.len() {
-        table.push(define(input)?);
+        // A copy is lent, so that the caller can keep its own in registers.
+        let mut rest = Reader(input.0);
+        table.push(define(&mut rest)?);
+        *input = rest;
     }
     table.get(index).ok_or(DecodeError::Malformed("an index names nothing"))
 }
 
 impl RowDecoder {
-    fn rows(&mut self, input: &mut Reader) -> Result<Vec<Span>, DecodeError> {
-        let count = input.count(BATCH_SPANS_MAX, "spans in a batch")?;
-        let mut spans = Vec::with_capacity(count.min(input.0.len() / ROW_BYTES_MIN));
-        for _ in 0..count {
+    /// The first ones, and how many there were.
+    fn rows(&mut self, all: &mut Reader, kept_max: usize) -> Result<(Vec<Span>, usize), DecodeError> {
+        let count = all.count(BATCH_SPANS_MAX, "spans in a batch")?;
+        let (input, kept) = (&mut Reader(all.0), count.min(kept_max));
+        let mut spans = Vec::with_capacity(kept.min(input.0.len() / ROW_BYTES_MIN));
+        for _ in 0..kept {
             spans.push(self.row(input)?);
         }
-        Ok(spans)
+        for _ in kept..count {
+            self.row(input)?;
+        }
+        all.0 = input.0;
+        Ok((spans, count))
     }
 
-    #[inline]
+    #[inline(always)]
     fn row(&mut self, input: &mut Reader) -> Result<Span, DecodeError> {
         let shape = read_indexed(&mut self.shapes, input, |input| read_shape(&mut self.names, input))?;
         let peer_octets = *read_indexed(&mut self.peers, input, Reader::address)?;
@@ -274,6 +293,7 @@ impl RowDecoder {
     }
 }
 
+#[inline(never)]
 fn read_shape(names: &mut Names, input: &mut Reader) -> Result<Shape, DecodeError> {
     let Names { host, allowance, .. } = *names;
     let mut name = || read_indexed(&mut names.known, input, |input| allowance.name(input.text()?)).copied();

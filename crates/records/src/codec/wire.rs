@@ -145,7 +145,7 @@ impl<'a> Reader<'a> {
 }
 
 #[cold]
-fn padded(last_bytes: &[u8]) -> [u8; 8] {
+pub(crate) fn padded(last_bytes: &[u8]) -> [u8; 8] {
     let mut word = [0; 8];
     word[..last_bytes.len()].copy_from_slice(last_bytes);
     word

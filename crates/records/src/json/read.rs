@@ -3,13 +3,11 @@
 use serde::de::value::BorrowedStrDeserializer;
 use serde::de::{DeserializeOwned, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 
-use super::{Unusual, in_each_byte, plain_length};
+use super::{Unusual, plain_length, whole_number};
 
 type Result<T> = std::result::Result<T, Unusual>;
 
 const DEPTH_MAX: u8 = 8;
-/// So many always fit in 64 bits.
-const DIGITS_MAX: usize = 19;
 
 pub(super) fn from_str<T: DeserializeOwned>(text: &str) -> Result<T> {
     let mut reader = Reader { text, at: 0, depth: 0 };
@@ -68,19 +66,10 @@ impl<'a> Reader<'a> {
     fn number<V: Visitor<'a>>(&mut self, visitor: V) -> Result<V::Value> {
         let (is_negative, start) = (self.peek()? == b'-', self.at);
         self.at += usize::from(is_negative);
-        let (all, mut value) = (self.rest(), 0u64);
-        let mut rest = all;
-        while let Some(eight) = rest.first_chunk().copied().and_then(eight_digits) {
-            (value, rest) = (value.wrapping_mul(100_000_000).wrapping_add(eight), &rest[8..]);
-        }
-        while let [digit @ b'0'..=b'9', later @ ..] = rest {
-            (value, rest) = (value.wrapping_mul(10).wrapping_add(u64::from(digit - b'0')), later);
-        }
-        let digits = all.len() - rest.len();
-        self.at += digits;
-        if digits == 0 || digits > DIGITS_MAX || digits > 1 && all[0] == b'0' {
-            Err(Unusual)
-        } else if matches!(rest.first(), Some(b'.' | b'e' | b'E')) {
+        let mut rest = self.rest();
+        let value = whole_number(&mut rest).ok_or(Unusual)?;
+        self.at = self.text.len() - rest.len();
+        if matches!(rest.first(), Some(b'.' | b'e' | b'E')) {
             visitor.visit_f64(self.fraction(start)?)
         } else if is_negative {
             visitor.visit_i64(0i64.checked_sub_unsigned(value).filter(|&negated| negated < 0).ok_or(Unusual)?)
@@ -105,18 +94,6 @@ impl<'a> Reader<'a> {
         self.depth -= 1;
         self.expect(&[close]).map(|()| value)
     }
-}
-
-/// Pairs of digits are combined side by side in one word, then pairs of pairs, then the halves.
-#[inline(always)]
-fn eight_digits(bytes: [u8; 8]) -> Option<u64> {
-    let digits = u64::from_le_bytes(bytes) ^ in_each_byte(b'0');
-    if (digits | digits.wrapping_add(in_each_byte(6))) & in_each_byte(0xf0) != 0 {
-        return None;
-    }
-    let pairs = (digits * 10 + (digits >> 8)) & 0x00ff_00ff_00ff_00ff;
-    let fours = (pairs * 100 + (pairs >> 16)) & 0x0000_ffff_0000_ffff;
-    Some((fours & 0xffff) * 10_000 + (fours >> 32))
 }
 
 macro_rules! numbers {

@@ -1,0 +1,218 @@
+//! Empties the spool into the cluster, oldest stream first, with one request in flight while all is well.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use reqpath_records::{Ack, Shipment, StreamReport};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::Urls;
+use crate::clock::ClusterTime;
+use crate::nodes::{Nodes, Place};
+use crate::shipper::Shared;
+
+/// A request's size falls to this after a failure or push-back, and then to a quarter each time, down to one batch.
+/// Otherwise a fleet's vain attempts would take several times the network that its spans do. It doubles with each
+/// request that is taken whole.
+const REQUEST_BYTES_WARY: usize = 64 << 10;
+const REQUEST_BYTES_MIN: usize = 1 << 10;
+const REQUEST_BYTES_MAX: usize = 2 << 20;
+/// After push-back, or when every node has failed.
+const PAUSE: Duration = Duration::from_millis(400);
+/// How long news of acknowledgements waits for a batch to travel with.
+const REPORT_DELAY: Duration = Duration::from_millis(500);
+const WARNING_GAP: Duration = Duration::from_secs(30);
+
+#[async_trait]
+pub trait Transport: Send + Sync + 'static {
+    /// An error says nothing of whether the shipment was stored. The caller sets the time limit, by dropping the call.
+    async fn send(&self, url: &str, shipment: &Shipment) -> Result<Ack, String>;
+}
+
+struct Request {
+    node: Place,
+    /// Of its batches, if it has any.
+    numbers: Option<Range<u64>>,
+    /// The stream's own, which differs from the shipment's under an alias.
+    report: StreamReport,
+    sent: Instant,
+}
+
+pub(crate) struct Sender {
+    shared: Arc<Shared>,
+    transport: Arc<dyn Transport>,
+    nodes: Nodes,
+    random: SmallRng,
+    request_bytes: usize,
+}
+
+impl Sender {
+    pub fn new(shared: Arc<Shared>, transport: Arc<dyn Transport>, urls: &Urls, mut random: SmallRng) -> Self {
+        let nodes = Nodes::new(urls, &mut random);
+        Sender { shared, transport, nodes, random, request_bytes: REQUEST_BYTES_WARY }
+    }
+
+    pub async fn run(mut self) {
+        while !self.shared.state.lock().finished {
+            self.shared.state.lock().spool.begin_turn();
+            self.wait_for_news().await;
+            let (request, ack) = self.first_answer().await;
+            self.handle_ack(request, &ack).await;
+        }
+    }
+
+    /// Brings in another node whenever one fails or is silent. A silent one may be merely slow, so it can still win.
+    async fn first_answer(&mut self) -> (Request, Ack) {
+        let (mut under_way, mut next_at) = (FuturesUnordered::new(), Instant::now());
+        loop {
+            if next_at <= Instant::now() && self.nodes.can_ask_another() {
+                let (shipment, report) = self.next_shipment().await;
+                let bytes = shipment.batches.iter().map(|batch| batch.body.len()).sum();
+                under_way.push(self.send(shipment, report, bytes));
+                next_at = Instant::now() + self.nodes.head_start(bytes);
+            }
+            tokio::select! {
+                biased;
+                Some((request, answer)) = under_way.next() => match answer {
+                    Ok(ack) => return (request, ack),
+                    Err(cause) => next_at = Instant::now() + self.handle_failure(&request, cause),
+                },
+                () = sleep_until(next_at), if self.nodes.can_ask_another() => self.send_less(),
+            }
+        }
+    }
+
+    fn send(
+        &mut self,
+        shipment: Shipment,
+        report: StreamReport,
+        bytes: usize,
+    ) -> impl Future<Output = (Request, Result<Ack, String>)> + use<> {
+        let (node, batches) = (self.nodes.ask_another(&mut self.random), &shipment.batches);
+        let numbers = batches.first().zip(batches.last()).map(|(first, last)| first.number..last.number + 1);
+        let (transport, url, limit) =
+            (self.transport.clone(), self.nodes.url(node).to_owned(), self.nodes.time_limit(bytes));
+        async move {
+            let request = Request { node, numbers, report, sent: Instant::now() };
+            let answer = timeout(limit, transport.send(&url, &shipment)).await;
+            (request, answer.unwrap_or_else(|_| Err("no answer in time".into())))
+        }
+    }
+
+    /// A stream's first request leaves at once, even if empty, so that its first batch can carry an anchor.
+    async fn wait_for_news(&self) {
+        let report_due = Instant::now() + REPORT_DELAY;
+        loop {
+            let unreported = {
+                let mut state = self.shared.state.lock();
+                let stream = state.spool.due();
+                let Some(confirmed) = stream.confirmed.as_ref().filter(|_| stream.is_empty() && !stream.counts.ended)
+                else {
+                    return;
+                };
+                *confirmed != stream.report()
+            };
+            if !unreported {
+                self.shared.spooled.notified().await;
+            } else if tokio::time::timeout_at(report_due, self.shared.spooled.notified()).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn next_shipment(&self) -> (Shipment, StreamReport) {
+        let (order, report, (mut shipment, places)) = {
+            let mut state = self.shared.state.lock();
+            let shipment = state.spool.shipment(self.request_bytes);
+            let stream = state.spool.due();
+            (stream.order, stream.report(), shipment)
+        };
+        for (batch, place) in shipment.batches.iter_mut().zip(places) {
+            if let (Some(log), Some(place)) = (&self.shared.log, place) {
+                batch.body = log.read_body(order, place).await;
+            }
+        }
+        (shipment, report)
+    }
+
+    async fn handle_ack(&mut self, Request { node, numbers, report, sent }: Request, ack: &Ack) {
+        self.nodes.answered(node, sent.elapsed(), ack.owner_url.as_deref());
+        let sample = ClusterTime::from_round_trip(sent, Instant::now(), ack);
+        let stream_is_done = report.ended && numbers.is_none();
+        let (order, spent_segments) = {
+            let mut state = self.shared.state.lock();
+            state.error = None;
+            state.cluster_time = Some(state.cluster_time.map_or(sample, |known| known.refine(sample)));
+            let stream = state.spool.due();
+            stream.confirmed = Some(report);
+            // An answer can vouch only for what was sent, whatever number it names.
+            stream.acknowledge(numbers.as_ref().map_or(0, |numbers| ack.next_number.min(numbers.end)));
+            (stream.order, stream.take_spent_segments())
+        };
+        if let Some(log) = &self.shared.log {
+            for segment in spent_segments {
+                log.remove(order, segment).await;
+            }
+        }
+        if stream_is_done {
+            self.retire_stream(order).await;
+        }
+        self.shared.acknowledged.notify_waiters();
+
+        if numbers.is_some_and(|numbers| ack.next_number < numbers.end) {
+            self.send_less();
+            sleep(self.pause()).await;
+        } else {
+            self.request_bytes = (2 * self.request_bytes).clamp(REQUEST_BYTES_WARY / 8, REQUEST_BYTES_MAX);
+        }
+    }
+
+    fn send_less(&mut self) {
+        self.request_bytes = (self.request_bytes / 4).clamp(REQUEST_BYTES_MIN, REQUEST_BYTES_WARY);
+    }
+
+    async fn retire_stream(&self, order: u64) {
+        let segments = self.shared.state.lock().spool.due().segments.drain(..).map(|(segment, _)| segment).collect();
+        if let Some(log) = &self.shared.log {
+            log.remove_stream(order, segments).await;
+        }
+        let mut state = self.shared.state.lock();
+        state.finished = !state.spool.drop_oldest();
+    }
+
+    /// Returns how long to wait before the next request.
+    fn handle_failure(&mut self, request: &Request, cause: String) -> Duration {
+        let (error, took) = (format!("{}: {cause}", self.nodes.url(request.node)), request.sent.elapsed());
+        tracing::debug!(error, ?took, "a shipment failed");
+        self.nodes.failed(request.node, took);
+        self.send_less();
+        if self.nodes.all_are_failing() && warning_is_due() {
+            tracing::warn!(error, "no node takes shipments; still trying");
+        }
+        self.shared.state.lock().error = Some(error);
+        if self.nodes.all_are_failing() && took < PAUSE { self.pause() } else { Duration::ZERO }
+    }
+
+    /// Uneven, so that a fleet does not come back all at once.
+    fn pause(&mut self) -> Duration {
+        PAUSE.mul_f64(self.random.random_range(0.75..1.25))
+    }
+}
+
+/// Limited for the whole process, which may run thousands of shippers.
+fn warning_is_due() -> bool {
+    static LAST_WARNING: Mutex<Option<std::time::Instant>> = Mutex::new(None);
+    let mut last = LAST_WARNING.lock();
+    let is_due = last.is_none_or(|last| last.elapsed() >= WARNING_GAP);
+    if is_due {
+        *last = Some(std::time::Instant::now());
+    }
+    is_due
+}

@@ -1,0 +1,149 @@
+//! One start's batches and counts.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use reqpath_records::{EncodedBatch, Name, SHIPMENT_BATCHES_MAX, Shipment, StreamId, StreamReport};
+
+use super::Place;
+use super::frame::Frame;
+
+/// What a batch costs beyond its body, on disk or in memory, roughly.
+const BATCH_OVERHEAD_BYTES: u64 = 160;
+
+pub(crate) struct Stream {
+    /// Its place among the streams of this spool, which names its files.
+    pub order: u64,
+    pub host: Name,
+    pub id: StreamId,
+    /// As last written to disk, so that a crash never takes back a count that a node has heard.
+    pub counts: StreamReport,
+    /// The report that a node last answered.
+    pub confirmed: Option<StreamReport>,
+    pub alias: Option<Alias>,
+    /// The number of the first batch that is not acknowledged.
+    pub first_number: u64,
+    /// Its files of batches, oldest first, each with the number that follows its last batch.
+    pub segments: VecDeque<(u64, u64)>,
+    queue: VecDeque<Queued>,
+    bytes: u64,
+    in_flight: u64,
+}
+
+pub(crate) struct Queued {
+    /// The body is empty if it is only on disk.
+    pub batch: EncodedBatch,
+    pub body_bytes: usize,
+    pub place: Option<Place>,
+}
+
+/// The name that release 0.1.0 gave a stream which its cluster had forgotten. Numbers and counts start again from these.
+#[derive(Clone)]
+pub(crate) struct Alias {
+    pub id: StreamId,
+    pub first_number: u64,
+    pub counts: StreamReport,
+}
+
+impl Queued {
+    pub fn cost(body_bytes: usize) -> u64 {
+        body_bytes as u64 + BATCH_OVERHEAD_BYTES
+    }
+}
+
+impl Stream {
+    pub fn new(order: u64, host: Name, id: StreamId) -> Self {
+        let (counts, confirmed, alias, segments, queue) = Default::default();
+        Stream { order, host, id, counts, confirmed, alias, first_number: 0, segments, queue, bytes: 0, in_flight: 0 }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn next_number(&self) -> u64 {
+        self.first_number + self.queue.len() as u64
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn push(&mut self, queued: Queued) {
+        self.bytes += Queued::cost(queued.body_bytes);
+        self.in_flight += u64::from(queued.batch.spans);
+        if let Some(place) = &queued.place {
+            self.segments.pop_back_if(|&mut (segment, _)| segment == place.segment);
+            self.segments.push_back((place.segment, queued.batch.number + 1));
+        }
+        self.queue.push_back(queued);
+    }
+
+    pub fn report(&self) -> StreamReport {
+        balance(self.counts.clone(), self.in_flight)
+    }
+
+    /// What to write to disk before `counts`, and the batch if there is one, may be sent.
+    pub fn frame(&self, serial: u64, counts: StreamReport, batch: Option<EncodedBatch>) -> Frame {
+        let report = balance(counts, self.in_flight + batch.as_ref().map_or(0, |batch| batch.spans.into()));
+        let next_number = self.next_number() + u64::from(batch.is_some());
+        let shipment = Shipment { host: self.host, stream: self.id, report, batches: batch.into_iter().collect() };
+        Frame { serial, first_number: self.first_number, next_number, shipment }
+    }
+
+    /// The oldest batches within `bytes_max`, but at least one, with where to read each body that is not in memory.
+    pub fn shipment(&self, bytes_max: usize) -> (Shipment, Vec<Option<Place>>) {
+        let mut bytes = 0;
+        let chosen = self.queue.iter().take(SHIPMENT_BATCHES_MAX).enumerate().take_while(|(index, queued)| {
+            bytes += queued.body_bytes;
+            *index == 0 || bytes <= bytes_max
+        });
+        let on_the_wire = |(_, queued): (usize, &Queued)| {
+            let batch = EncodedBatch { number: queued.batch.number - self.number_base(), ..queued.batch.clone() };
+            (batch, queued.place.clone().filter(|_| queued.batch.body.is_empty()))
+        };
+        let (batches, places) = chosen.map(on_the_wire).unzip();
+        let (stream, report) = match &self.alias {
+            Some(alias) => (alias.id, since(self.report(), &alias.counts)),
+            None => (self.id, self.report()),
+        };
+        (Shipment { host: self.host, stream, report, batches }, places)
+    }
+
+    /// Takes a number as the cluster counts.
+    pub fn acknowledge(&mut self, next_number: u64) {
+        let next_number = next_number.saturating_add(self.number_base());
+        while let Some(queued) = self.queue.pop_front_if(|queued| queued.batch.number < next_number) {
+            self.first_number += 1;
+            self.bytes -= Queued::cost(queued.body_bytes);
+            self.in_flight -= u64::from(queued.batch.spans);
+        }
+    }
+
+    /// The last segment stays, because it holds the latest counts.
+    pub fn take_spent_segments(&mut self) -> Vec<u64> {
+        let spent = self.segments.iter().take_while(|&&(_, end)| end <= self.first_number).count();
+        self.segments.drain(..spent.min(self.segments.len().saturating_sub(1))).map(|(segment, _)| segment).collect()
+    }
+
+    fn number_base(&self) -> u64 {
+        self.alias.as_ref().map_or(0, |alias| alias.first_number)
+    }
+}
+
+fn balance(counts: StreamReport, in_flight: u64) -> StreamReport {
+    let acknowledged = counts.captured.saturating_sub(counts.dropped.values().sum::<u64>() + in_flight);
+    StreamReport { acknowledged, in_flight, ..counts }
+}
+
+fn since(report: StreamReport, base: &StreamReport) -> StreamReport {
+    let growth = |now: &BTreeMap<Name, u64>, then: &BTreeMap<Name, u64>| {
+        now.iter().map(|(&reason, count)| (reason, count.saturating_sub(*then.get(&reason).unwrap_or(&0)))).collect()
+    };
+    StreamReport {
+        captured: report.captured.saturating_sub(base.captured),
+        acknowledged: report.acknowledged.saturating_sub(base.acknowledged),
+        dropped: growth(&report.dropped, &base.dropped),
+        unseen: growth(&report.unseen, &base.unseen),
+        ..report
+    }
+}

@@ -1,0 +1,68 @@
+//! What is kept of closed connections, so that late copies of their packets are not taken for new ones.
+
+use std::hash::BuildHasher;
+
+use foldhash::HashMap;
+use foldhash::quality::RandomState;
+use reqpath_records::SECOND_NS;
+use reqpath_wire::Side;
+
+use crate::connection::Ends;
+use crate::packet::Segment;
+use crate::reassembly::is_foreign;
+
+/// Each is kept for one to two generations.
+const GENERATION_NS: i64 = 2 * SECOND_NS;
+const GENERATION_ENTRIES_MAX: usize = 50_000;
+
+/// A connection's sequence numbers.
+#[derive(Clone, Copy)]
+pub(crate) struct Numbers {
+    pub syn_seq: Option<u32>,
+    /// By side.
+    pub next: [Option<u32>; 2],
+}
+
+impl Numbers {
+    /// False if the segment belongs to a later connection between the same ports.
+    pub fn fit(self, segment: &Segment, sender: Side) -> bool {
+        if segment.opens() {
+            return self.syn_seq == Some(segment.seq);
+        }
+        segment.wire_bytes() == 0 || !is_foreign(segment.seq, self.next[sender as usize])
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Closed {
+    /// By the hash of their ends, the newer generation first.
+    generations: [HashMap<u64, Numbers>; 2],
+    hasher: RandomState,
+    turned_ns: i64,
+}
+
+impl Closed {
+    pub fn add(&mut self, ends: Ends, numbers: Numbers) {
+        if self.generations[0].len() >= GENERATION_ENTRIES_MAX {
+            self.turn();
+        }
+        self.generations[0].insert(self.hasher.hash_one(ends), numbers);
+    }
+
+    pub fn holds(&self, ends: Ends, segment: &Segment, sender: Side) -> bool {
+        let key = self.hasher.hash_one(ends);
+        self.generations.iter().find_map(|all| all.get(&key)).is_some_and(|numbers| numbers.fit(segment, sender))
+    }
+
+    pub fn forget_old(&mut self, now_ns: i64) {
+        if now_ns.saturating_sub(self.turned_ns) >= GENERATION_NS {
+            self.turned_ns = now_ns;
+            self.turn();
+        }
+    }
+
+    fn turn(&mut self) {
+        self.generations.swap(0, 1);
+        self.generations[0].clear();
+    }
+}

@@ -1,0 +1,305 @@
+//! One TCP connection, from its opening or from wherever the capture joined it, to its close.
+
+use reqpath_records::{Breakdown, Endpoint, MILLISECOND_NS, SECOND_NS, Span};
+use reqpath_wire::{Call, Chunk, Conversation, Ending, Findings, Side, UNDECIDED_NS_MAX};
+
+use crate::closed::Numbers;
+use crate::identity::{Identity, Owners, Pair};
+use crate::marks::Exchange;
+use crate::packet::Segment;
+use crate::reassembly::Reassembly;
+
+/// An attempt to connect that takes this long has lost its first SYN, and is worth a span.
+const SLOW_CONNECT_NS: i64 = 600 * MILLISECOND_NS;
+const UNOWNED_IDLE_NS_MAX: i64 = 2 * SECOND_NS;
+const IDLE_NS_MAX: i64 = 3 * 3600 * SECOND_NS;
+const PROVISIONAL_OWNERS_NS: i64 = SECOND_NS;
+
+/// The lower endpoint is [`Side::First`].
+pub(crate) type Ends = [Endpoint; 2];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Connecting { since_ns: i64, has_span: bool },
+    Open,
+    Closed,
+}
+
+/// What reading a segment adds to.
+#[derive(Default)]
+pub(crate) struct Harvest {
+    pub findings: Findings,
+    /// Sent, but in no captured packet.
+    pub missed_bytes: u64,
+}
+
+pub(crate) struct Connection {
+    pub ends: Ends,
+    pub conversation: Conversation,
+    pub active_ns: i64,
+    /// A translated connection is seen twice. Each copy speaks only for the end that it is nearer to.
+    pub muted: [bool; 2],
+    phase: Phase,
+    syn_seq: Option<u32>,
+    /// It has come further than an attempt to connect.
+    opened: bool,
+    /// How often calls have ended on it, up to a point.
+    answers: u8,
+    directions: [Reassembly; 2],
+    told_ended: [bool; 2],
+    exchange: Exchange,
+    /// With the client that they were found for, and when.
+    owners: Option<(Owners, Side, i64)>,
+}
+
+pub(crate) fn ends_and_sender(segment: &Segment) -> (Ends, Side) {
+    let (source, destination) = (segment.source, segment.destination);
+    if source <= destination { ([source, destination], Side::First) } else { ([destination, source], Side::Second) }
+}
+
+impl Connection {
+    pub fn new(first: &Segment, identity: &mut dyn Identity) -> Self {
+        let (ends, sender) = ends_and_sender(first);
+        let from_client = match first.syn {
+            true => first.opens(),
+            false if identity.listens(first.destination) => true,
+            false => !identity.listens(first.source) && first.source.port > first.destination.port,
+        };
+        let client = if from_client { sender } else { sender.other() };
+        let connecting = Phase::Connecting { since_ns: first.time_ns, has_span: false };
+        Connection {
+            ends,
+            conversation: Conversation::new(client, ends, first.syn),
+            active_ns: first.time_ns,
+            muted: [false; 2],
+            phase: if first.opens() { connecting } else { Phase::Open },
+            syn_seq: first.opens().then_some(first.seq),
+            opened: !first.opens(),
+            answers: 0,
+            directions: Default::default(),
+            told_ended: [false; 2],
+            exchange: Exchange::default(),
+            owners: None,
+        }
+    }
+
+    pub fn numbers(&self) -> Numbers {
+        Numbers { syn_seq: self.syn_seq, next: self.directions.each_ref().map(Reassembly::next) }
+    }
+
+    /// The mark that a segment of an unreadable connection gives, if any.
+    pub fn blind_mark(&mut self, segment: &Segment, sender: Side, findings: &mut Findings) -> Option<Call> {
+        let is_asking = sender == self.conversation.client();
+        self.conversation.is_unreadable().then(|| self.exchange.mark(segment, is_asking, findings)).flatten()
+    }
+
+    pub fn has_opened(&self) -> bool {
+        self.opened
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.phase == Phase::Closed
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let table_slot = 2 * size_of::<(Ends, Box<Self>)>();
+        let held: usize = self.directions.iter().map(Reassembly::heap_bytes).sum();
+        // Each batch lists every open call, and a few batches may be waiting.
+        let listed = self.conversation.open_calls().len() * 4 * size_of::<Span>();
+        size_of::<Self>() + table_slot + held + listed + self.conversation.heap_bytes()
+    }
+
+    /// At most, as a call may lack the span of one side.
+    pub fn open_spans(&self) -> usize {
+        let Some((owners, client, _)) = self.owners else { return 0 };
+        let sides = [(owners.client, client), (owners.server, client.other())];
+        let sides = sides.iter().filter(|(owner, side)| owner.is_some() && !self.muted[*side as usize]).count();
+        sides * self.conversation.open_calls().len()
+    }
+
+    fn pair(&self) -> Pair {
+        let client = self.conversation.client();
+        Pair { client: self.ends[client as usize], server: self.ends[client.other() as usize], syn_seq: self.syn_seq }
+    }
+
+    /// Also asks for the server's worker, which is not known before it has accepted the connection.
+    pub fn owners_with_workers(&mut self, identity: &mut dyn Identity, answered: bool) -> Owners {
+        self.answers = self.answers.saturating_add(answered.into());
+        if self.owners(identity).awaits_worker
+            && let Some((instance, worker)) = identity.acceptor(self.pair(), self.answers)
+            && let Some((owners, ..)) = &mut self.owners
+        {
+            owners.server = owners.server.map(|guess| instance.filter(|_| owners.awaits_instance).unwrap_or(guess));
+            (owners.server_worker, owners.awaits_worker, owners.awaits_instance) = (worker, false, false);
+        }
+        self.owners(identity)
+    }
+
+    pub fn owners(&mut self, identity: &mut dyn Identity) -> Owners {
+        let client = self.conversation.client();
+        let (client_index, server_index) = (client as usize, client.other() as usize);
+        let owners = match self.owners {
+            Some((owners, found_for, _)) if found_for == client => owners,
+            _ => {
+                let owners = identity.owners(self.pair(), self.opened);
+                self.owners.insert((owners, client, self.active_ns)).0
+            }
+        };
+        let client = owners.client.filter(|_| !self.muted[client_index]);
+        Owners { client, server: owners.server.filter(|_| !self.muted[server_index]), ..owners }
+    }
+
+    fn is_watched(&mut self, identity: &mut dyn Identity) -> bool {
+        let owners = self.owners(identity);
+        self.conversation.set_owners(owners.client, owners.server);
+        owners.client.or(owners.server).is_some()
+    }
+
+    pub fn handle(&mut self, segment: &Segment, sender: Side, identity: &mut dyn Identity, harvest: &mut Harvest) {
+        self.active_ns = segment.time_ns;
+        if !segment.opens() {
+            if !self.opened && !segment.reset {
+                (self.opened, self.owners) = (true, None);
+            }
+            self.end_connecting(
+                Some(segment.time_ns),
+                segment.reset.then_some(Breakdown::Refused),
+                &mut harvest.findings,
+            );
+        }
+        let seq = segment.seq.wrapping_add(segment.syn.into());
+        let (from, to) = (sender as usize, sender.other() as usize);
+        if segment.syn {
+            self.directions[from].start_at(seq);
+            segment.ack.into_iter().for_each(|ack| self.directions[to].start_at(ack));
+        }
+        // A bare acknowledgement may have overtaken its data on the way into a merged file, so it proves no loss.
+        let has_data = segment.wire_bytes() > 0 && !segment.reset;
+        let proves_loss = has_data || segment.fin || self.directions[to].waiting_since_ns().is_some();
+        if proves_loss && (self.owners.is_some() || has_data) && self.is_watched(identity) {
+            if let Some(ack) = segment.ack {
+                let deliver = &mut deliverer(&mut self.conversation, sender.other(), harvest);
+                self.directions[to].acknowledge(ack, segment.time_ns, deliver);
+            }
+            if has_data {
+                let (ack, time_ns) = (segment.ack.unwrap_or(0), segment.time_ns);
+                let crossed = self.directions[to].is_beyond(ack);
+                let (bytes, missing, thread) = (segment.payload, segment.missing, identity.sending_thread(segment.seq));
+                let chunk = Chunk { bytes, missing, seen: true, seq, ack, crossed, time_ns, thread };
+                self.directions[from].push(chunk, &mut deliverer(&mut self.conversation, sender, harvest));
+            }
+        }
+        if segment.reset {
+            return self.close(Ending::Reset(sender), harvest);
+        }
+        if segment.fin {
+            self.directions[from].end_at(seq.wrapping_add(segment.wire_bytes()));
+        }
+        self.tell_endings(&mut harvest.findings);
+    }
+
+    fn tell_endings(&mut self, findings: &mut Findings) {
+        for side in [Side::First, Side::Second] {
+            if self.directions[side as usize].has_ended()
+                && !std::mem::replace(&mut self.told_ended[side as usize], true)
+            {
+                self.conversation.end(Ending::Closed(side), self.active_ns, findings);
+            }
+        }
+        if self.told_ended == [true; 2] {
+            self.phase = Phase::Closed;
+        }
+    }
+
+    /// An attempt that was refused or slow gives a span.
+    fn end_connecting(&mut self, end_ns: Option<i64>, breakdown: Option<Breakdown>, findings: &mut Findings) {
+        if breakdown.is_some() {
+            self.open_connect_span(findings);
+        }
+        if let Phase::Connecting { has_span, .. } = self.phase {
+            if has_span {
+                self.conversation.end_connect(end_ns, breakdown, findings);
+            }
+            self.phase = Phase::Open;
+        }
+    }
+
+    fn open_connect_span(&mut self, findings: &mut Findings) {
+        if let Phase::Connecting { since_ns, has_span: has_span @ false } = &mut self.phase {
+            *has_span = true;
+            self.conversation.begin_connect(self.syn_seq.unwrap_or(0), *since_ns, findings);
+        }
+    }
+
+    pub fn close(&mut self, ending: Ending, harvest: &mut Harvest) {
+        self.expire_holes(i64::MAX, harvest);
+        self.conversation.end(ending, self.active_ns, &mut harvest.findings);
+        self.phase = Phase::Closed;
+    }
+
+    fn expire_holes(&mut self, now_ns: i64, harvest: &mut Harvest) {
+        for side in [Side::First, Side::Second] {
+            self.directions[side as usize].expire(now_ns, &mut deliverer(&mut self.conversation, side, harvest));
+        }
+    }
+
+    /// Does what the passing of time calls for, and says whether the connection is still worth keeping.
+    pub fn tick(&mut self, now_ns: i64, harvest: &mut Harvest) -> bool {
+        let idle_ns = now_ns - self.active_ns;
+        match self.phase {
+            // A client that gives up sends nothing. The sign is that its next SYN, due at twice the wait, never comes.
+            Phase::Connecting { since_ns, .. } if idle_ns > self.active_ns - since_ns + SECOND_NS + SLOW_CONNECT_NS => {
+                self.end_connecting(None, Some(Breakdown::TimedOut), &mut harvest.findings);
+                return false;
+            }
+            Phase::Connecting { since_ns, .. } if now_ns - since_ns > SLOW_CONNECT_NS => {
+                self.open_connect_span(&mut harvest.findings);
+            }
+            _ => {}
+        }
+        self.expire_holes(now_ns, harvest);
+        self.tell_endings(&mut harvest.findings);
+        self.conversation.tick(now_ns, &mut harvest.findings);
+        // One that is passed over is forgotten, so that it is joined afresh should it turn out to have an owner.
+        let unowned = self.owners.is_some_and(|(owners, ..)| owners.client.or(owners.server).is_none());
+        idle_ns < IDLE_NS_MAX && !(unowned && (idle_ns > UNOWNED_IDLE_NS_MAX || self.has_stale_owners(now_ns)))
+    }
+
+    fn has_stale_owners(&self, now_ns: i64) -> bool {
+        self.owners.is_some_and(|(owners, _, found_ns)| owners.provisional && now_ns - found_ns > PROVISIONAL_OWNERS_NS)
+    }
+
+    /// An open span must keep its instance, so a guess is dropped only between calls.
+    pub fn review_owners(&mut self, now_ns: i64) {
+        if self.has_stale_owners(now_ns) && self.conversation.open_calls().next().is_none() {
+            self.owners = None;
+        }
+        if self.unplaced_since_ns().is_some_and(|since_ns| now_ns - since_ns > UNDECIDED_NS_MAX)
+            && let Some((owners, ..)) = &mut self.owners
+        {
+            owners.awaits_instance = false;
+        }
+    }
+
+    /// The start of a request whose instance is not known yet.
+    fn unplaced_since_ns(&self) -> Option<i64> {
+        self.owners.filter(|(owners, ..)| owners.awaits_instance)?;
+        self.conversation.open_calls().next().map(|call| call.start_ns)
+    }
+
+    pub fn undecided_since_ns(&self) -> Option<i64> {
+        let connecting = match self.phase {
+            Phase::Connecting { since_ns, has_span: false } => Some(since_ns),
+            _ => None,
+        };
+        let waiting = self.directions.iter().filter_map(Reassembly::waiting_since_ns);
+        waiting.chain(connecting).chain(self.unplaced_since_ns()).chain(self.conversation.undecided_since_ns()).min()
+    }
+}
+
+fn deliverer<'a>(conversation: &'a mut Conversation, from: Side, harvest: &'a mut Harvest) -> impl FnMut(&Chunk) + 'a {
+    move |chunk| {
+        harvest.missed_bytes += if chunk.seen { 0 } else { chunk.missing.into() };
+        conversation.feed(from, chunk, &mut harvest.findings);
+    }
+}

@@ -1,0 +1,45 @@
+//! Whose a connection's ends are.
+
+use reqpath_records::{Endpoint, Instance};
+
+/// One connection. Its first sequence number, if that was seen, tells it from others between the same ports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Pair {
+    pub client: Endpoint,
+    pub server: Endpoint,
+    pub syn_seq: Option<u32>,
+}
+
+/// An end has no owner if it is out of view, or is to be left out.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Owners {
+    pub client: Option<Instance>,
+    pub server: Option<Instance>,
+    /// The process at that end, where it is one of an instance's workers. Otherwise zero.
+    pub client_worker: u32,
+    pub server_worker: u32,
+    /// One of the server's workers may yet accept the connection.
+    pub awaits_worker: bool,
+    /// Several instances share the server's port, so that one is only a guess until then.
+    pub awaits_instance: bool,
+    /// A later look may know better.
+    pub provisional: bool,
+}
+
+pub(crate) trait Identity {
+    /// `opened` is false for a mere attempt to connect.
+    fn owners(&mut self, pair: Pair, opened: bool) -> Owners;
+
+    /// The server's instance, if it was found, and its worker, once those are settled. A connection with any
+    /// `answers` has been accepted.
+    fn acceptor(&mut self, _pair: Pair, _answers: u8) -> Option<(Option<Instance>, u32)> {
+        None
+    }
+
+    /// Of the packet with this sequence number, if that came from this host. Zero if unknown.
+    fn sending_thread(&self, _seq: u32) -> u32 {
+        0
+    }
+
+    fn listens(&mut self, endpoint: Endpoint) -> bool;
+}

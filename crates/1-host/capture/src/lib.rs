@@ -1,0 +1,79 @@
+//! Turns packets, live or from a file, into batches of spans.
+//!
+//! A packet becomes a TCP segment (`packet`), joins its connection (`connection`, `reassembly`), and gives calls
+//! (the `reqpath-wire` crate). The `tracker` holds all connections and cuts the batches.
+
+mod closed;
+mod connection;
+pub mod file;
+mod identity;
+#[cfg(target_os = "linux")]
+pub mod live;
+mod marks;
+mod packet;
+mod reassembly;
+mod rules;
+mod tracker;
+mod tunnel;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use reqpath_records::{Batch, CaptureGap, MILLISECOND_NS, Name};
+
+pub use rules::Rules;
+
+const BATCH_NS: i64 = 250 * MILLISECOND_NS;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub host: Name,
+    /// Only connections with one of these ports at either end are read. Empty means all.
+    pub ports: Vec<u16>,
+    pub rules: Rules,
+    /// Whether the caller in an unknown protocol that overlaps its calls gets marks. It is off for a file of call
+    /// records, whose other readers would take them for that protocol's calls (`journal/agent-parsers.md`).
+    pub marks_unknown_callers: bool,
+}
+
+impl Options {
+    pub fn new(host: Name) -> Self {
+        Options { host, ports: Vec::new(), rules: Rules::default(), marks_unknown_callers: true }
+    }
+}
+
+/// Amounts by reason, such as `unparsed_bytes`. A reason's name gives its unit.
+pub type Unseen = BTreeMap<&'static str, u64>;
+
+#[derive(Clone, Debug)]
+pub struct Report {
+    pub batch: Batch,
+    /// What never became spans since the previous report.
+    pub unseen: Unseen,
+    /// A time in which packets were dropped.
+    pub gap: Option<CaptureGap>,
+}
+
+/// The sum of some reports, which prints as one line.
+#[derive(Clone, Debug, Default)]
+pub struct Totals {
+    pub spans: u64,
+    pub unseen: Unseen,
+}
+
+impl Totals {
+    pub fn add(&mut self, report: &Report) {
+        self.spans += report.batch.spans.len() as u64;
+        for (reason, amount) in &report.unseen {
+            let total = self.unseen.entry(reason).or_default();
+            *total = total.saturating_add(*amount);
+        }
+    }
+}
+
+impl fmt::Display for Totals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} spans captured", self.spans)?;
+        self.unseen.iter().try_for_each(|(reason, amount)| write!(f, ", {amount} {reason}"))
+    }
+}

@@ -1,0 +1,191 @@
+//! Spans from the packets of a running Linux host.
+
+mod census;
+mod clients;
+mod clock;
+mod filter;
+mod holders;
+mod naming;
+mod owners;
+mod processes;
+mod programs;
+mod ring;
+mod scripts;
+mod senders;
+mod servers;
+mod sockets;
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use nix::sched::{CloneFlags, setns};
+use reqpath_records::{CaptureGap, MILLISECOND_NS};
+use reqpath_wire::{Names, WATERMARK_LAG_NS};
+
+use self::census::Census;
+use self::clock::Restamper;
+pub use self::clock::SteadyClock;
+use self::owners::HostOwners;
+use self::ring::{BLOCK_TIMEOUT_MS, Ring};
+use crate::packet::Packet;
+use crate::tracker::Tracker;
+use crate::{BATCH_NS, Options, Report};
+
+/// A packet is in a block that is ready within two of the ring's time-outs.
+const RING_DELAY_NS: i64 = (2 * BLOCK_TIMEOUT_MS as i64 + 10) * MILLISECOND_NS;
+
+const REMEMBERED_MAX: usize = 16_384;
+
+/// Where to look. By default, at every interface of the agent's own network namespace.
+#[derive(Clone, Debug, Default)]
+pub struct Scope {
+    /// A name that `ip netns` knows, or a path such as `/proc/1234/ns/net`.
+    pub namespace: Option<PathBuf>,
+    pub interfaces: Vec<String>,
+}
+
+pub struct Capture {
+    ring: Ring,
+    tracker: Tracker<HostOwners>,
+    clock: SteadyClock,
+    restamper: Restamper,
+    /// Every packet before this time has been handled.
+    handled_ns: i64,
+    /// Packets have been dropped since this time, if at all.
+    drops_counted_ns: i64,
+}
+
+impl Capture {
+    /// The calling thread moves into the scope's namespace and stays there.
+    pub fn open(options: &Options, scope: &Scope, clock: SteadyClock) -> Result<Capture> {
+        if let Some(namespace) = &scope.namespace {
+            enter(&Path::new("/run/netns").join(namespace))?;
+        }
+        ensure!(
+            scope.interfaces.len() <= filter::INTERFACES_MAX,
+            "at most {} interfaces can be named",
+            filter::INTERFACES_MAX
+        );
+        let index_of = |name: &String| {
+            nix::net::if_::if_nametoindex(name.as_str()).map_err(|_| anyhow!("there is no interface {name:?}"))
+        };
+        let interfaces = scope.interfaces.iter().map(index_of).collect::<Result<Vec<_>>>()?;
+        let refused = |cause| explain(cause, "capturing packets", "CAP_NET_RAW");
+        let census = Census::new(options).context("cannot look up sockets")?;
+        let handshakes = |answer| {
+            // A container's packets come in to its host.
+            let filter = filter::handshake(&interfaces, answer, census.enters_containers);
+            ring::packet_socket(&filter).map_err(refused)
+        };
+        let (syns, syn_acks) = (handshakes(false)?, handshakes(true)?);
+        warn_of_hidden_processes();
+        let owners = HostOwners::start(census, syns, syn_acks).context("cannot watch handshakes")?;
+        let tracker = Tracker::new(options, owners, Names::new(&options.rules.routes()), rand::random());
+        let ring = Ring::open(&filter::tcp(&interfaces)).map_err(refused)?;
+        let now_ns = clock.now_ns();
+        Ok(Capture {
+            ring,
+            tracker,
+            clock,
+            restamper: Restamper::default(),
+            handled_ns: now_ns,
+            drops_counted_ns: now_ns,
+        })
+    }
+
+    /// Reports at once, then four times a second until `stop` is set, and once more after that. Ahead of the reports,
+    /// `tally` is told by how much the number of spans that have begun has changed.
+    pub fn run(
+        mut self,
+        stop: &AtomicBool,
+        tally: impl Fn(i64),
+        mut sink: impl FnMut(Report) -> Result<()>,
+    ) -> Result<()> {
+        let mut tallied = 0;
+        let mut tell = |tracker: &Tracker<HostOwners>| {
+            let begun = tracker.begun_spans() as i64;
+            tally(begun - std::mem::replace(&mut tallied, begun));
+        };
+        let mut cut_ns = None;
+        while !stop.load(Ordering::Relaxed) {
+            if cut_ns.is_none_or(|cut_ns| self.handled_ns - cut_ns >= BATCH_NS) || self.tracker.is_full() {
+                cut_ns = Some(self.handled_ns);
+                let report = self.report(Tracker::cut)?;
+                tell(&self.tracker);
+                sink(report)?;
+            }
+            self.read_block();
+            tell(&self.tracker);
+        }
+        let stopped_ns = self.clock.now_ns();
+        while self.handled_ns < stopped_ns && !self.tracker.is_full() {
+            self.read_block();
+        }
+        let report = self.report(Tracker::finish)?;
+        tell(&self.tracker);
+        sink(report)
+    }
+
+    fn read_block(&mut self) {
+        let before_ns = self.clock.now_ns();
+        if !self.ring.has_block() {
+            self.restamper.caught_up(before_ns - RING_DELAY_NS);
+            ring::wait(&self.ring.socket, 50);
+        }
+        if self.ring.has_block() {
+            let stepped = self.restamper.observe(self.clock.wall_lead_ns(), self.clock.now_ns());
+            self.tracker.count("clock_steps", stepped.into());
+            self.ring.read_block(|packet| {
+                self.tracker.identity.see_interface(&packet);
+                self.tracker.handle(&Packet { time_ns: self.restamper.restamp(packet.time_ns), ..packet });
+            });
+        }
+        // Cores stamp their packets a little before they queue them, so the newest time is not quite a bound.
+        self.handled_ns = self.handled_ns.max(self.restamper.latest_ns() - WATERMARK_LAG_NS);
+    }
+
+    fn report(&mut self, cut: fn(&mut Tracker<HostOwners>, i64) -> Report) -> Result<Report> {
+        let dropped = self.ring.take_dropped().context("cannot read the count of dropped packets")?;
+        let until_ns = self.clock.now_ns();
+        let from_ns = std::mem::replace(&mut self.drops_counted_ns, until_ns);
+        self.tracker.count_loss("kernel_dropped_packets", dropped);
+        self.tracker.count("connections_with_guessed_owner", self.tracker.identity.take_guessed());
+        let mut report = cut(&mut self.tracker, self.handled_ns);
+        report.batch.addresses = self.tracker.identity.addresses();
+        report.gap = (dropped > 0).then_some(CaptureGap { from_ns, until_ns });
+        Ok(report)
+    }
+}
+
+fn remember<Key: Eq + std::hash::Hash, Value>(map: &mut foldhash::HashMap<Key, Value>, key: Key, value: Value) {
+    if map.len() >= REMEMBERED_MAX {
+        map.clear();
+    }
+    map.insert(key, value);
+}
+
+fn enter(namespace: &Path) -> Result<()> {
+    let action = format!("entering the network namespace {}", namespace.display());
+    let file = File::open(namespace).map_err(|cause| explain(cause, &action, "CAP_SYS_PTRACE"))?;
+    setns(file, CloneFlags::CLONE_NEWNET).map_err(|cause| explain(cause.into(), &action, "CAP_SYS_ADMIN"))
+}
+
+fn explain(cause: io::Error, action: &str, capability: &str) -> anyhow::Error {
+    match cause.kind() {
+        io::ErrorKind::PermissionDenied => {
+            anyhow!("{action} needs the capability {capability}: grant it, or run as root")
+        }
+        _ => anyhow!("{action} failed: {cause}"),
+    }
+}
+
+fn warn_of_hidden_processes() {
+    for (capability, bit) in [("CAP_SYS_PTRACE", 19), ("CAP_DAC_READ_SEARCH", 2)] {
+        if !processes::has_capability(bit) {
+            tracing::warn!("without the capability {capability}, other users' services are all named \"unknown\"");
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Which thread sent each packet.
+//!
+//! The kernel shows a packet to its taps while the sender is still in its system call. So the eBPF filter of one more
+//! packet socket, which keeps no packet, can note the running thread under the packet's sequence number, in a table that
+//! the agent has mapped. A packet that TCP held back, as for its window, is noted under whichever thread ran then.
+#![allow(unsafe_code)]
+
+use std::io;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use memmap2::{MmapOptions, MmapRaw};
+use socket2::Socket;
+
+use super::{filter, processes, ring};
+
+/// 2 MiB. At 100,000 packets a second, one note in a hundred is overwritten before the ring shows its packet.
+const PLACE_BITS: u32 = 18;
+const SCATTER: u32 = 0x9e37_79b9;
+const CAP_BPF: u32 = 39;
+
+pub(super) struct Senders {
+    /// Each place holds a sequence number above a thread's id.
+    table: MmapRaw,
+    _socket: Socket,
+}
+
+impl Senders {
+    pub fn open() -> io::Result<Self> {
+        // A sandbox that does not expect the call may end the process for it.
+        if !processes::has_capability(CAP_BPF) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        // The numbers are those of linux/bpf.h.
+        let (create_map, array, mappable) = (0, 2, 1 << 10);
+        let map = bpf(create_map, &[array, 4, 8, 1 << PLACE_BITS, mappable])?;
+        let table = MmapOptions::new().len(8 << PLACE_BITS).map_raw(&map)?;
+
+        #[repr(C)]
+        struct Load(u32, u32, u64, u64);
+        let (load_program, socket_filter, code) = (5, 1, program(&map));
+        let load = Load(socket_filter, code.len() as u32, code.as_ptr() as u64, c"Apache-2.0".as_ptr() as u64);
+        let program = bpf(load_program, &load)?;
+        let socket = ring::packet_socket(&[filter::DROP])?;
+        ring::set_option(&socket, libc::SOL_SOCKET, libc::SO_ATTACH_BPF, &program.as_raw_fd())?;
+        Ok(Senders { table, _socket: socket })
+    }
+
+    /// Zero if it is not known, or was a process's first thread, which says no more than the process does.
+    pub fn thread_of(&self, seq: u32) -> u32 {
+        let place = seq.wrapping_mul(SCATTER) >> (32 - PLACE_BITS);
+        // SAFETY: the place is aligned and inside the mapping, and the kernel writes it in one store.
+        let note = unsafe { AtomicU64::from_ptr(self.table.as_mut_ptr().cast::<u64>().add(place as usize)) };
+        let note = note.load(Ordering::Relaxed);
+        if (note >> 32) as u32 == seq { note as u32 } else { 0 }
+    }
+}
+
+fn bpf<T>(command: libc::c_int, attributes: &T) -> io::Result<OwnedFd> {
+    // SAFETY: the pointer and the length describe `attributes`, and both commands give a new descriptor.
+    match unsafe { libc::syscall(libc::SYS_bpf, command, std::ptr::from_ref(attributes), size_of::<T>()) } {
+        ..0 => Err(io::Error::last_os_error()),
+        descriptor => Ok(unsafe { OwnedFd::from_raw_fd(descriptor as i32) }),
+    }
+}
+
+/// The code, the two registers, an offset and a constant (RFC 9669).
+#[repr(C)]
+struct Instruction(u8, u8, i16, i32);
+
+/// It sees a packet from its IP header on. Whatever is not TCP only wastes a place.
+fn program(map: &OwnedFd) -> Vec<Instruction> {
+    const COPY: u8 = 0xbf;
+    const COPY_WORD: u8 = 0xbc;
+    const SET: u8 = 0xb7;
+    const ADD: u8 = 0x07;
+    const AND: u8 = 0x57;
+    const JOIN: u8 = 0x4f;
+    const LEFT: u8 = 0x67;
+    const RIGHT: u8 = 0x77;
+    const TIMES_WORD: u8 = 0x24;
+    const SKIP_IF: u8 = 0x15;
+    const SKIP_IF_ABOVE: u8 = 0x25;
+    const SKIP_IF_WORDS_DIFFER: u8 = 0x5e;
+    const PACKET_BYTE: u8 = 0x30;
+    const PACKET_WORD_PAST: u8 = 0x40;
+    const STORE_WORD: u8 = 0x63;
+    const STORE: u8 = 0x7b;
+    const SET_WIDE: u8 = 0x18;
+    const CALL: u8 = 0x85;
+    const EXIT: u8 = 0x95;
+    let (look_up, current_pid_tgid, is_map) = (1, 14, 1);
+    let (context, header, note, stack) = (6, 7, 8, 10);
+    let op = |code, to: u8, from: u8, offset, constant| {
+        Instruction(
+            code,
+            if cfg!(target_endian = "little") { from << 4 | to } else { to << 4 | from },
+            offset,
+            constant,
+        )
+    };
+    vec![
+        op(COPY, context, 1, 0, 0),
+        // The length of an IPv6 header, or else of this IPv4 header.
+        op(SET, header, 0, 0, 40),
+        op(PACKET_BYTE, 0, 0, 0, 0),
+        op(SKIP_IF_ABOVE, 0, 0, 3, 0x4f),
+        op(AND, 0, 0, 0, 0xf),
+        op(LEFT, 0, 0, 0, 2),
+        op(COPY, header, 0, 0, 0),
+        // The sequence number, and its place.
+        op(PACKET_WORD_PAST, 0, header, 0, 4),
+        op(COPY, note, 0, 0, 0),
+        op(LEFT, note, 0, 0, 32),
+        op(TIMES_WORD, 0, 0, 0, SCATTER as i32),
+        op(RIGHT, 0, 0, 0, 32 - PLACE_BITS as i32),
+        op(STORE_WORD, stack, 0, -4, 0),
+        // The thread's id, unless it is the process's.
+        op(CALL, 0, 0, 0, current_pid_tgid),
+        op(COPY_WORD, 1, 0, 0, 0),
+        op(RIGHT, 0, 0, 0, 32),
+        op(SKIP_IF_WORDS_DIFFER, 0, 1, 1, 0),
+        op(SET, 1, 0, 0, 0),
+        op(JOIN, note, 1, 0, 0),
+        op(SET_WIDE, 1, is_map, 0, map.as_raw_fd()),
+        op(0, 0, 0, 0, 0),
+        op(COPY, 2, stack, 0, 0),
+        op(ADD, 2, 0, 0, -4),
+        op(CALL, 0, 0, 0, look_up),
+        op(SKIP_IF, 0, 0, 1, 0),
+        op(STORE, 0, note, 0, 0),
+        op(SET, 0, 0, 0, 0),
+        op(EXIT, 0, 0, 0, 0),
+    ]
+}

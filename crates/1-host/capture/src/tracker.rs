@@ -1,0 +1,345 @@
+//! All connections in view, within a fixed amount of memory, and the batches of their spans.
+
+use std::collections::hash_map::Entry;
+
+use foldhash::{HashMap, HashSet};
+use reqpath_records::{Batch, Breakdown, Endpoint, Kind, Name, Span, SpanId};
+use reqpath_wire::{Call, Ending, Findings, Losses, Names, Side, UNDECIDED_NS_MAX};
+
+use crate::closed::Closed;
+use crate::connection::{Connection, Ends, Harvest, ends_and_sender};
+use crate::identity::{Identity, Owners};
+use crate::marks::Marks;
+use crate::packet::{Packet, Segment, Skipped};
+use crate::{Options, Report, Unseen};
+
+/// For the connections and all that they hold: about 50,000 ordinary ones.
+const MEMORY_BYTES_MAX: usize = 40 << 20;
+/// A batch is cut early once this many spans wait.
+const WAITING_SPANS_MAX: usize = 50_000;
+const FIRST_PACKETS_MAX: usize = 16_384;
+const WARNED_SERVERS_MAX: usize = 100;
+
+pub(crate) struct Tracker<I> {
+    pub identity: I,
+    host: Name,
+    ports: Vec<u16>,
+    marks_unknown_callers: bool,
+    first_id: u64,
+    /// Remote peers choose the keys, so the hash is seeded.
+    connections: HashMap<Ends, Box<Connection>>,
+    closed: Closed,
+    memory_bytes: usize,
+    /// The sequence and acknowledgement numbers that began recent connections, and on which interface.
+    first_packets: HashMap<(u32, Option<u32>), (Ends, Side, u32)>,
+    harvest: Harvest,
+    marks: Marks,
+    /// Ended, but not yet behind the watermark.
+    waiting: Vec<Span>,
+    /// Those in earlier reports, and those of calls that are open now.
+    reported_spans: usize,
+    open_spans: usize,
+    watermark_ns: i64,
+    unseen: Unseen,
+    lossy: bool,
+    warned_servers: HashSet<Endpoint>,
+    warnings_max: usize,
+}
+
+impl<I: Identity> Tracker<I> {
+    pub fn new(options: &Options, identity: I, names: Names, first_id: u64) -> Self {
+        Tracker {
+            identity,
+            host: options.host,
+            ports: options.ports.clone(),
+            marks_unknown_callers: options.marks_unknown_callers,
+            first_id,
+            connections: HashMap::default(),
+            closed: Closed::default(),
+            memory_bytes: 0,
+            first_packets: HashMap::default(),
+            harvest: Harvest { findings: Findings::new(names), missed_bytes: 0 },
+            marks: Marks::default(),
+            waiting: Vec::new(),
+            reported_spans: 0,
+            open_spans: 0,
+            watermark_ns: 0,
+            unseen: Unseen::new(),
+            lossy: false,
+            warned_servers: HashSet::default(),
+            warnings_max: WARNED_SERVERS_MAX,
+        }
+    }
+
+    /// For a first reading, whose spans are not kept.
+    pub fn surveying(mut self) -> Self {
+        self.harvest.findings.skip_values();
+        Tracker { warnings_max: 0, ..self }
+    }
+
+    pub fn into_names(self) -> Names {
+        self.harvest.findings.names
+    }
+
+    pub fn count(&mut self, reason: &'static str, amount: u64) {
+        if amount > 0 {
+            let total = self.unseen.entry(reason).or_default();
+            *total = total.saturating_add(amount);
+        }
+    }
+
+    /// Counts something that may have held whole spans.
+    pub fn count_loss(&mut self, reason: &'static str, amount: u64) {
+        self.lossy |= amount > 0;
+        self.count(reason, amount);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.waiting.len() >= WAITING_SPANS_MAX
+    }
+
+    #[cfg(target_os = "linux")]
+    pub fn begun_spans(&self) -> usize {
+        self.reported_spans + self.waiting.len() + self.open_spans
+    }
+
+    pub fn handle(&mut self, packet: &Packet) {
+        match packet.segment() {
+            Ok(segment) if self.is_wanted(&segment) => self.handle_segment(&segment),
+            Ok(_) => {}
+            Err(Skipped::NotTcp) => packet.rejected_syn().into_iter().for_each(|syn| self.reject(&syn)),
+            Err(Skipped::Unreadable) => self.count("unreadable_packets", 1),
+            Err(Skipped::Encrypted) => self.count("encrypted_tunnel_packets", 1),
+        }
+        if self.memory_bytes > MEMORY_BYTES_MAX {
+            self.evict();
+        }
+    }
+
+    fn is_wanted(&self, segment: &Segment) -> bool {
+        self.ports.is_empty() || [segment.source, segment.destination].iter().any(|end| self.ports.contains(&end.port))
+    }
+
+    /// A SYN that its own host rejects is seen nowhere but in the rejection.
+    fn reject(&mut self, syn: &Segment) {
+        let (ends, _) = ends_and_sender(syn);
+        if self.is_wanted(syn) {
+            self.handle_segment(syn);
+            if self.connections.get(&ends).is_some_and(|connection| !connection.has_opened()) {
+                let (source, destination) = (syn.destination, syn.source);
+                self.handle_segment(&Segment { source, destination, syn: false, reset: true, ..*syn });
+            }
+        }
+    }
+
+    fn handle_segment(&mut self, segment: &Segment) {
+        let (ends, sender) = ends_and_sender(segment);
+        let connection = match self.connections.get_mut(&ends) {
+            Some(connection) if connection.numbers().fit(segment, sender) => connection,
+            _ if (segment.syn || (segment.wire_bytes() > 0 && !segment.reset))
+                && !self.closed.holds(ends, segment, sender) =>
+            {
+                self.open(segment);
+                self.connections.get_mut(&ends).expect("it was just opened")
+            }
+            _ => return,
+        };
+        let multiplexed = self.harvest.findings.losses.multiplexed_connections;
+        self.memory_bytes -= connection.memory_bytes();
+        self.open_spans -= connection.open_spans();
+        connection.handle(segment, sender, &mut self.identity, &mut self.harvest);
+        self.memory_bytes += connection.memory_bytes();
+        let findings = &mut self.harvest.findings;
+        let mark = match findings.finished.last() {
+            Some(&(mut call)) if call.status == Breakdown::Refused.status() && !call.for_server => {
+                (call.for_client, call.for_server, call.start_ns) = (false, true, segment.time_ns);
+                Some(call)
+            }
+            _ => connection.blind_mark(segment, sender, findings).filter(|mark| {
+                mark.for_server || self.marks_unknown_callers || connection.conversation.is_recognised()
+            }),
+        };
+        if let Some(mark) = mark {
+            let owners = connection.owners(&mut self.identity);
+            self.waiting
+                .extend(spans_of(&mark, connection, owners, self.first_id).filter(|span| self.marks.admit(span)));
+        }
+        collect(connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.waiting);
+        self.open_spans += connection.open_spans();
+        if self.harvest.findings.losses.multiplexed_connections > multiplexed {
+            let server = ends[connection.conversation.client().other() as usize];
+            if self.warned_servers.len() < self.warnings_max && self.warned_servers.insert(server) {
+                tracing::warn!(
+                    "a connection to {server} is multiplexed and cannot be read, so its calls give no spans"
+                );
+            }
+        }
+        if connection.is_closed() {
+            self.remove(ends);
+        }
+    }
+
+    fn open(&mut self, first: &Segment) {
+        let (ends, sender) = ends_and_sender(first);
+        self.remove(ends);
+        let mut connection = Box::new(Connection::new(first, &mut self.identity));
+        if self.first_packets.len() >= FIRST_PACKETS_MAX {
+            self.first_packets.clear();
+        }
+        // Address translation keeps a packet's numbers, and the copy that is seen first is the nearer to its sender.
+        let earlier = self.first_packets.insert((first.seq, first.ack), (ends, sender, first.interface));
+        if let Some((twin_ends, twin_sender, _)) = earlier.filter(|(_, _, interface)| *interface != first.interface)
+            && let Entry::Occupied(mut twin) = self.connections.entry(twin_ends)
+        {
+            self.open_spans -= twin.get().open_spans();
+            twin.get_mut().muted[twin_sender.other() as usize] = true;
+            self.open_spans += twin.get().open_spans();
+            connection.muted[sender as usize] = true;
+        }
+        self.memory_bytes += connection.memory_bytes();
+        self.connections.insert(ends, connection);
+    }
+
+    /// Says whether a call was open on it.
+    fn remove(&mut self, ends: Ends) -> bool {
+        let Some(mut connection) = self.connections.remove(&ends) else { return false };
+        self.memory_bytes -= connection.memory_bytes();
+        self.open_spans -= connection.open_spans();
+        if connection.is_closed() {
+            self.closed.add(ends, connection.numbers());
+        }
+        let was_busy = connection.conversation.open_calls().next().is_some();
+        connection.close(Ending::Unwatched, &mut self.harvest);
+        collect(&mut connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.waiting);
+        was_busy
+    }
+
+    /// Frees an eighth of the memory. Hoarders go first, then those with no call open.
+    fn evict(&mut self) {
+        let rank = |connection: &Connection| {
+            let is_modest = connection.memory_bytes() < MEMORY_BYTES_MAX / 32;
+            let is_busy = connection.conversation.open_calls().next().is_some();
+            (is_modest, is_busy, connection.active_ns, connection.ends)
+        };
+        let mut ranked: Vec<_> = self.connections.values().map(|connection| rank(connection)).collect();
+        ranked.sort_unstable();
+        for (.., ends) in ranked {
+            if self.memory_bytes <= MEMORY_BYTES_MAX / 8 * 7 {
+                break;
+            }
+            self.lossy |= self.remove(ends);
+            self.count("evicted_connections", 1);
+        }
+    }
+
+    /// Every packet before `now_ns` must have been handled.
+    pub fn cut(&mut self, now_ns: i64) -> Report {
+        let (mut open, mut undecided_ns, mut ended) = (Vec::new(), now_ns, Vec::new());
+        self.memory_bytes = 0;
+        for connection in self.connections.values_mut() {
+            let is_kept = connection.tick(now_ns, &mut self.harvest);
+            collect(connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.waiting);
+            self.memory_bytes += connection.memory_bytes();
+            if !is_kept || connection.is_closed() {
+                ended.push(connection.ends);
+                continue;
+            }
+            connection.review_owners(now_ns);
+            // What has been undecided for too long no longer holds up the rest, and will come late.
+            let since_ns = connection.undecided_since_ns().filter(|since_ns| now_ns - since_ns <= UNDECIDED_NS_MAX);
+            undecided_ns = undecided_ns.min(since_ns.unwrap_or(now_ns));
+            if connection.conversation.open_calls().next().is_some() {
+                let owners = connection.owners_with_workers(&mut self.identity, false);
+                let calls = connection.conversation.open_calls();
+                open.extend(calls.flat_map(|call| spans_of(call, connection, owners, self.first_id)));
+            }
+        }
+        self.open_spans = self.connections.values().map(|connection| connection.open_spans()).sum();
+        ended.into_iter().for_each(|ends| _ = self.remove(ends));
+        self.first_packets.clear();
+        self.marks.forget_old(now_ns);
+        self.closed.forget_old(now_ns);
+        let newest_ns = self.waiting.iter().map(|span| span.last_ns() + 1).max().filter(|_| self.is_full());
+        self.report(newest_ns.unwrap_or(undecided_ns), open, false)
+    }
+
+    /// The last report, in which calls that are still open have no end.
+    pub fn finish(&mut self, now_ns: i64) -> Report {
+        let all: Vec<_> = self.connections.keys().copied().collect();
+        all.into_iter().for_each(|ends| _ = self.remove(ends));
+        let newest_ns = self.waiting.iter().map(|span| span.last_ns() + 1).fold(now_ns, i64::max);
+        self.report(newest_ns, Vec::new(), true)
+    }
+
+    fn report(&mut self, watermark_ns: i64, mut open: Vec<Span>, last: bool) -> Report {
+        let watermark_ns = self.watermark_ns.max(watermark_ns);
+        self.watermark_ns = watermark_ns;
+        let mut spans: Vec<_> = self.waiting.extract_if(.., |span| span.last_ns() < watermark_ns).collect();
+        self.reported_spans += spans.len();
+        spans.sort_unstable_by_key(|span| (span.last_ns(), span.id));
+        open.extend(&self.waiting);
+        open.retain(|span| span.start_ns < watermark_ns);
+        open.iter_mut().for_each(|span| (span.end_ns, span.status, span.error, span.resp_bytes) = (None, 0, None, 0));
+        open.sort_unstable_by_key(|span| span.id);
+
+        let Losses { unparsed_bytes, stray_responses, multiplexed_connections, overfull_connections } =
+            std::mem::take(&mut self.harvest.findings.losses);
+        let missed_bytes = std::mem::take(&mut self.harvest.missed_bytes);
+        let unnamed_calls = self.harvest.findings.names.take_refused();
+        self.count("unparsed_bytes", unparsed_bytes);
+        self.count("stray_responses", stray_responses);
+        self.count("multiplexed_connections", multiplexed_connections);
+        self.count("calls_past_name_limit", unnamed_calls);
+        self.count_loss("evicted_connections", overfull_connections);
+        self.count_loss("missed_bytes", missed_bytes);
+        let lossy = std::mem::take(&mut self.lossy);
+        let batch = Batch { spans, open, lossy, last, ..Batch::empty(self.host, watermark_ns) };
+        Report { batch, unseen: std::mem::take(&mut self.unseen), gap: None }
+    }
+}
+
+/// Turns the calls that have just finished on this connection into spans.
+fn collect(
+    connection: &mut Connection,
+    harvest: &mut Harvest,
+    identity: &mut dyn Identity,
+    first_id: u64,
+    spans: &mut Vec<Span>,
+) {
+    if !harvest.findings.finished.is_empty() {
+        let owners = connection.owners_with_workers(identity, true);
+        spans.extend(harvest.findings.take_finished().flat_map(|call| spans_of(&call, connection, owners, first_id)));
+    }
+}
+
+fn spans_of(call: &Call, connection: &Connection, owners: Owners, first_id: u64) -> impl Iterator<Item = Span> + use<> {
+    let client = connection.conversation.client();
+    let worker = |kind| if kind == Kind::Client { owners.client_worker } else { owners.server_worker };
+    // Only a message's sender shows, so the receiver is taken to be the worker.
+    let sender = |kind, own, thread| if kind == own && thread != 0 { thread } else { worker(kind) };
+    let id = |number: u64, kind| SpanId(first_id.wrapping_add(2 * number + u64::from(kind == Kind::Server)));
+    let span = |instance, kind, side: Side| Span {
+        id: id(call.number, kind),
+        ordinal: 0,
+        instance,
+        kind,
+        method: call.method,
+        start_ns: call.start_ns,
+        end_ns: call.end_ns.map(|end_ns| end_ns.max(call.start_ns)),
+        local: connection.ends[side as usize],
+        peer: connection.ends[side.other() as usize],
+        seq: call.seq,
+        status: call.status,
+        error: call.error,
+        opaque: call.opaque,
+        req_bytes: call.req_bytes,
+        resp_bytes: call.resp_bytes,
+        thread: sender(kind, Kind::Client, call.asking_thread),
+        end_thread: sender(kind, Kind::Server, call.answering_thread),
+        shares: call.shares.filter(|_| kind == Kind::Client).map(|shared| id(shared.number, shared.kind)),
+    };
+    let of_client = owners.client.filter(|_| call.for_client).map(|instance| span(instance, Kind::Client, client));
+    let of_server =
+        owners.server.filter(|_| call.for_server).map(|instance| span(instance, Kind::Server, client.other()));
+    of_client.into_iter().chain(of_server)
+}

@@ -1,0 +1,352 @@
+//! One connection: learns its protocol from its content, then hands each direction to that protocol.
+
+use std::collections::VecDeque;
+
+use reqpath_records::{Breakdown, Endpoint, Instance, MILLISECOND_NS, REQUEST_NS_MAX};
+
+use crate::calls::{Calls, Handover, Stage};
+use crate::framer::{Framer, Protocol};
+use crate::http2::Http2;
+use crate::probation::Probation;
+use crate::sniff::{self, Sniffed};
+use crate::turns::UnknownProtocol;
+use crate::{Call, Chunk, Findings, Position, Role, Side, WATERMARK_LAG_NS};
+
+/// A client that closes this soon after asking has only shut its sending half, and still reads the answer.
+const HALF_CLOSE_NS: i64 = 5 * MILLISECOND_NS;
+
+/// A small opaque message just before a close is a goodbye, such as PostgreSQL's, or Java's two padded TLS alerts.
+const GOODBYE_BYTES_MAX: u32 = 80;
+
+/// A protocol's own state and its box, roughly.
+const PROTOCOL_BYTES: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// This side will send no more.
+    Closed(Side),
+    Reset(Side),
+    /// The connection may go on, but it is no longer watched.
+    Unwatched,
+}
+
+enum State {
+    /// The bytes are too few to tell their protocol, and come from the side that spoke last.
+    Sniffing {
+        prefix: Vec<u8>,
+        prefix_at: Position,
+        unknown: UnknownProtocol,
+    },
+    Reading {
+        protocol: Box<dyn Protocol>,
+        framers: [Framer; 2],
+    },
+    Ignoring,
+}
+
+impl State {
+    fn sniffing() -> Self {
+        State::Sniffing { prefix: Vec::new(), prefix_at: Position::default(), unknown: UnknownProtocol::default() }
+    }
+}
+
+pub struct Conversation {
+    client: Side,
+    ends: [Endpoint; 2],
+    /// By side.
+    owners: [Option<Instance>; 2],
+    /// Every byte since the connection opened was seen.
+    whole: bool,
+    /// No byte has been passed over, so both directions stand at the start of a message.
+    at_start: bool,
+    reversed: bool,
+    may_be_shifted: bool,
+    client_left: bool,
+    unreadable: bool,
+    is_recognised: bool,
+    last_speaker: Option<Side>,
+    last_request_ns: i64,
+    state: State,
+    open: VecDeque<Call>,
+    probation: Option<Box<Probation>>,
+}
+
+impl Conversation {
+    /// Unless the connection is seen `from_start`, `client` is a guess that its content may correct.
+    pub fn new(client: Side, ends: [Endpoint; 2], from_start: bool) -> Self {
+        let (state, open) = (State::sniffing(), VecDeque::new());
+        let (whole, at_start) = (from_start, from_start);
+        Conversation {
+            client,
+            ends,
+            owners: [None; 2],
+            whole,
+            at_start,
+            reversed: false,
+            may_be_shifted: false,
+            client_left: false,
+            unreadable: false,
+            is_recognised: false,
+            last_speaker: None,
+            last_request_ns: 0,
+            state,
+            open,
+            probation: None,
+        }
+    }
+
+    /// Values are compared among the calls of one owner.
+    pub fn set_owners(&mut self, client: Option<Instance>, server: Option<Instance>) {
+        self.owners = if self.client == Side::First { [client, server] } else { [server, client] };
+    }
+
+    pub fn client(&self) -> Side {
+        self.client
+    }
+
+    /// Whether it carries calls that give no spans, because they overlap or are too many.
+    pub fn is_unreadable(&self) -> bool {
+        self.unreadable
+    }
+
+    /// Whether its protocol is known, if only as TLS.
+    pub fn is_recognised(&self) -> bool {
+        self.is_recognised
+    }
+
+    pub fn open_calls(&self) -> impl ExactSizeIterator<Item = &Call> {
+        self.open.range(..if self.probation.is_some() { 0 } else { self.open.len() })
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let state = match &self.state {
+            State::Sniffing { prefix, .. } => prefix.capacity(),
+            State::Reading { protocol, framers: [client, server] } => {
+                PROTOCOL_BYTES + protocol.heap_bytes() + client.heap_bytes() + server.heap_bytes()
+            }
+            State::Ignoring => 0,
+        };
+        let held = self.probation.as_ref().map_or(0, |probation| probation.finished.capacity());
+        state + (self.open.capacity() + held) * size_of::<Call>()
+    }
+
+    /// The earliest time at which a call may yet turn out to have begun or ended.
+    pub fn undecided_since_ns(&self) -> Option<i64> {
+        let unread = match &self.state {
+            State::Sniffing { prefix, prefix_at, .. } if !prefix.is_empty() => Some(prefix_at.time_ns),
+            State::Sniffing { unknown, .. } => unknown.undecided_since_ns(),
+            State::Reading { framers, .. } => framers[Role::Client as usize].held_since_ns(),
+            State::Ignoring => None,
+        };
+        let doubted = self.probation.as_ref().map(|probation| probation.since_ns);
+        unread.into_iter().chain(doubted).chain(self.open.front().and_then(|call| call.end_ns)).min()
+    }
+
+    pub fn feed(&mut self, from: Side, chunk: &Chunk, findings: &mut Findings) {
+        self.whole &= chunk.missing == 0;
+        match self.state {
+            State::Sniffing { .. } => self.sniff(from, chunk, findings),
+            _ => self.read(from, chunk, findings),
+        }
+    }
+
+    fn sniff(&mut self, from: Side, chunk: &Chunk, findings: &mut Findings) {
+        let State::Sniffing { prefix, prefix_at, .. } = &mut self.state else { return };
+        let (earlier, earlier_at) = (std::mem::take(prefix), *prefix_at);
+        let earlier_chunk = Chunk {
+            bytes: &earlier,
+            missing: 0,
+            seen: true,
+            seq: earlier_at.seq,
+            time_ns: earlier_at.time_ns,
+            ..*chunk
+        };
+        if let Some(speaker) = self.last_speaker.filter(|&speaker| speaker != from && !earlier.is_empty()) {
+            self.read(speaker, &earlier_chunk, findings);
+            return self.feed(from, chunk, findings);
+        }
+        let joined = if earlier.is_empty() { Vec::new() } else { [&earlier, chunk.bytes].concat() };
+        let bytes = if earlier.is_empty() { chunk.bytes } else { &joined };
+        match sniff::sniff(bytes, chunk.missing) {
+            Sniffed::TooShort => {
+                if let State::Sniffing { prefix, prefix_at, .. } = &mut self.state {
+                    *prefix_at = if earlier.is_empty() { chunk.start() } else { earlier_at };
+                    *prefix = bytes.to_vec();
+                }
+                self.last_speaker = Some(from);
+                return;
+            }
+            Sniffed::Preamble(length) if earlier.is_empty() && self.last_speaker.is_none() => {
+                self.last_speaker = Some(from);
+                let rest = Chunk { bytes: &bytes[length..], seq: chunk.seq.wrapping_add(length as u32), ..*chunk };
+                return self.sniff(from, &rest, findings);
+            }
+            Sniffed::Found { protocol, sender } => self.adopt(protocol, from, sender, findings),
+            Sniffed::Preamble(_) | Sniffed::Unknown => {}
+        }
+        if !earlier.is_empty() {
+            self.read(from, &earlier_chunk, findings);
+        }
+        self.read(from, chunk, findings);
+    }
+
+    fn adopt(&mut self, protocol: Box<dyn Protocol>, from: Side, sender: Option<Role>, findings: &mut Findings) {
+        let client = sender.map_or(self.client, |role| if role == Role::Client { from } else { from.other() });
+        findings.finished.extend(self.open.drain(..));
+        self.whole &= self.at_start;
+        (self.unreadable, self.is_recognised) = (false, true);
+        // One that has been silent since before the first report has no pipeline under way.
+        self.may_be_shifted = !self.whole && findings.reported_ns == 0;
+        self.reversed = std::mem::replace(&mut self.client, client) != client && !self.whole;
+        let framers = [client, client.other()].map(|side| Framer::new(self.at_start || side == from));
+        self.state = State::Reading { protocol, framers };
+    }
+
+    fn read(&mut self, from: Side, chunk: &Chunk, findings: &mut Findings) {
+        let role = if from == self.client { Role::Client } else { Role::Server };
+        let turned = self.last_speaker.replace(from) == Some(from.other());
+        if role == Role::Client {
+            self.last_request_ns = chunk.time_ns;
+        }
+        let mut calls = calls_at(&mut self.open, &mut self.probation, findings, chunk.time_ns);
+        calls.ends = [self.client, self.client.other()].map(|side| self.ends[side as usize]);
+        calls.doubted_ack = (!self.whole).then_some(chunk.ack);
+        calls.owners = [self.client, self.client.other()].map(|side| self.owners[side as usize]);
+        (calls.crossed, calls.reversed) = (chunk.crossed, self.reversed);
+        calls.may_be_shifted = self.may_be_shifted;
+        calls.threads[role as usize] = chunk.thread;
+        let mut rest: &[u8] = &[];
+        match &mut self.state {
+            State::Sniffing { unknown, .. } if !self.unreadable => {
+                unknown.feed(role, chunk, self.at_start || turned, &mut calls)
+            }
+            State::Reading { protocol, framers } => {
+                rest = framers[role as usize].feed(protocol.as_mut(), role, chunk, turned, &mut calls);
+            }
+            State::Sniffing { .. } | State::Ignoring => calls.count_unparsed(chunk.wire_bytes()),
+        }
+        (self.at_start, self.may_be_shifted) = (false, calls.may_be_shifted);
+        if let Some(call) = calls.answering().filter(|_| role == Role::Server) {
+            call.heard_ns = chunk.time_ns;
+            call.hear_from(chunk.thread);
+        }
+        let Some(handover) = calls.handover else { return };
+        if handover == Handover::Http2 {
+            let protocol = Box::new(Http2::upgraded(&mut calls));
+            self.state = State::Reading { protocol, framers: [Framer::new(true), Framer::new(true)] };
+            let seq = chunk.seq.wrapping_add((chunk.bytes.len() - rest.len()) as u32);
+            return self.read(from, &Chunk { bytes: rest, seq, ..*chunk }, findings);
+        }
+        self.unreadable = handover == Handover::GiveUp;
+        calls.count_unparsed(rest.len() as u64);
+        calls.end_probation();
+        calls.abandon_from(0);
+        match &mut self.state {
+            // On a connection that was joined midway, a later packet may yet show a protocol that can be read.
+            State::Sniffing { .. } if !self.whole => {}
+            state => *state = if handover == Handover::Sniff { State::sniffing() } else { State::Ignoring },
+        }
+    }
+
+    /// Ends what only the passing of time can end, before a report of all that began up to `now_ns`.
+    pub fn tick(&mut self, now_ns: i64, findings: &mut Findings) {
+        findings.reported_ns = findings.reported_ns.max(now_ns);
+        if self.probation.as_ref().is_some_and(|probation| !probation.is_over(now_ns)) {
+            return;
+        }
+        calls_at(&mut self.open, &mut self.probation, findings, now_ns).end_probation();
+        let settled = |call: &mut Call| matches!(call.stage, Stage::Settling { until_ns } if until_ns <= now_ns);
+        findings.finished.extend(self.open.pop_front_if(settled));
+        for call in self.open.iter_mut().take_while(|call| now_ns - call.start_ns > REQUEST_NS_MAX) {
+            if call.for_client || call.for_server {
+                findings.finished.push(Call { end_ns: None, error: None, ..*call });
+            }
+            // It keeps its place in the line, so that its answer goes to no other call.
+            (call.for_client, call.for_server) = (false, false);
+        }
+        if self.open.is_empty() && self.open.capacity() > 1 {
+            self.open = VecDeque::new();
+        }
+    }
+
+    /// Opens a call that stands for an attempt to connect, which the server's program never sees.
+    pub fn begin_connect(&mut self, seq: u32, time_ns: i64, findings: &mut Findings) {
+        calls_at(&mut self.open, &mut self.probation, findings, time_ns)
+            .begin("connect".into(), Position { seq, time_ns })
+            .for_server = false;
+    }
+
+    pub fn end_connect(&mut self, end_ns: Option<i64>, breakdown: Option<Breakdown>, findings: &mut Findings) {
+        let (status, error) = (breakdown.map_or(0, Breakdown::status), Some(breakdown.is_some()));
+        findings.finished.extend(self.open.pop_front().map(|call| Call { end_ns, status, error, ..call }));
+    }
+
+    pub fn end(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
+        let mut calls = calls_at(&mut self.open, &mut self.probation, findings, now_ns);
+        calls.end_probation();
+        calls.finish_settling();
+        if ending != Ending::Unwatched {
+            let is_small = |call: &Call| call.opaque && call.req_bytes <= GOODBYE_BYTES_MAX;
+            calls.take_back(|call| is_small(call) && now_ns - call.start_ns < WATERMARK_LAG_NS);
+        }
+        if ending == Ending::Closed(self.client) {
+            let has_waited = now_ns - self.last_request_ns > HALF_CLOSE_NS;
+            self.client_left = has_waited || calls.answering().is_some();
+            if has_waited {
+                self.give_up(now_ns, findings);
+            }
+            return;
+        }
+        if ending == Ending::Reset(self.client) || (self.client_left && ending != Ending::Unwatched) {
+            (0..calls.open.len()).for_each(|_| calls.leave(0));
+        } else if ending != Ending::Unwatched {
+            let breakdown = if matches!(ending, Ending::Reset(_)) { Breakdown::Reset } else { Breakdown::Closed };
+            for call in calls.open.iter_mut() {
+                call.end_ns = Some(now_ns);
+                if call.stage != Stage::AnsweringUntilClose || matches!(ending, Ending::Reset(_)) {
+                    if call.status == 0 && call.error != Some(true) {
+                        call.status = breakdown.status();
+                    }
+                    call.error = call.outcome_if_cut();
+                }
+            }
+        }
+        calls.abandon_from(0);
+        match std::mem::replace(&mut self.state, State::Ignoring) {
+            State::Sniffing { prefix, .. } => calls.count_unparsed(prefix.len() as u64),
+            State::Reading { framers, .. } => calls.count_unparsed(framers.iter().map(Framer::held_bytes).sum()),
+            State::Ignoring => {}
+        }
+    }
+
+    /// The client's spans end now. The server's go on, as the server may still answer.
+    fn give_up(&mut self, now_ns: i64, findings: &mut Findings) {
+        for call in self.open.iter_mut().filter(|call| call.for_client) {
+            let error = call.outcome_if_left(Role::Client, now_ns);
+            findings.finished.push(Call { end_ns: Some(now_ns), error, for_server: false, ..*call });
+            call.for_client = false;
+        }
+    }
+}
+
+fn calls_at<'a>(
+    open: &'a mut VecDeque<Call>,
+    probation: &'a mut Option<Box<Probation>>,
+    findings: &'a mut Findings,
+    now_ns: i64,
+) -> Calls<'a> {
+    Calls {
+        open,
+        probation,
+        findings,
+        ends: [Endpoint { octets: [0; 16], port: 0 }; 2],
+        owners: [None; 2],
+        now_ns,
+        threads: [0; 2],
+        doubted_ack: None,
+        may_be_shifted: false,
+        crossed: false,
+        reversed: false,
+        handover: None,
+    }
+}

@@ -1,0 +1,101 @@
+//! Finds the calls in the two byte streams of a TCP connection. It reads no clock and touches no socket.
+//!
+//! Payload goes in, and only a [`Call`] comes out: a bounded name, times, a status, sizes, and which
+//! other call it shares a value with.
+
+mod alpn;
+mod calls;
+mod conversation;
+mod family;
+mod framer;
+mod http1;
+mod http2;
+mod mysql;
+mod names;
+mod postgres;
+mod probation;
+mod redis;
+mod routes;
+mod sniff;
+mod sql;
+mod tls;
+mod turns;
+mod values;
+
+pub use calls::{Call, Findings, Losses};
+pub use conversation::{Conversation, Ending};
+pub use family::Family;
+pub use names::Names;
+pub use routes::RoutePattern;
+pub use values::Shared;
+
+/// The longest that a call's start or end may stay undecided after it happened.
+pub const UNDECIDED_NS_MAX: i64 = reqpath_records::SECOND_NS;
+
+/// A call may be taken back while it is younger than this, so a watermark must trail the packets by as much.
+pub const WATERMARK_LAG_NS: i64 = 10 * reqpath_records::MILLISECOND_NS;
+
+/// One of a connection's two ends, before it is known which is the client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    First,
+    Second,
+}
+
+impl Side {
+    pub fn other(self) -> Side {
+        match self {
+            Side::First => Side::Second,
+            Side::Second => Side::First,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Role {
+    Client,
+    Server,
+}
+
+/// The next bytes of one direction.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Chunk<'a> {
+    pub bytes: &'a [u8],
+    /// How many bytes follow `bytes` that the capture lacks, because a packet was cut short or lost.
+    pub missing: u32,
+    /// Whether a packet was seen at all. If not, `time_ns` is only when the loss was noticed.
+    pub seen: bool,
+    pub seq: u32,
+    pub ack: u32,
+    /// It was sent before its sender had received all that the other end had sent.
+    pub crossed: bool,
+    pub time_ns: i64,
+    /// The thread that sent it, or zero.
+    pub thread: u32,
+}
+
+impl Chunk<'_> {
+    fn wire_bytes(&self) -> u64 {
+        self.bytes.len() as u64 + u64::from(self.missing)
+    }
+
+    fn start(&self) -> Position {
+        Position { seq: self.seq, time_ns: self.time_ns }
+    }
+}
+
+/// Where and when a message began.
+#[derive(Clone, Copy, Debug, Default)]
+struct Position {
+    seq: u32,
+    time_ns: i64,
+}
+
+/// The big-endian number in up to four bytes.
+fn big_endian(bytes: &[u8]) -> u32 {
+    bytes.iter().fold(0, |number, &byte| number << 8 | u32::from(byte))
+}
+
+fn decimal(digits: &[u8]) -> Option<u64> {
+    str::from_utf8(digits).ok()?.parse().ok()
+}

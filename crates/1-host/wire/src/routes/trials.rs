@@ -1,0 +1,184 @@
+//! How a word of the dictionary shows itself to be a fixed route: it is served, several callers use it (or a program
+//! does, with many different ids after it), and its place has stopped bringing new words. Any other word only counts
+//! against its place. Words and places are held only as hashes.
+
+use reqpath_records::SECOND_NS;
+use rustc_hash::FxHashMap;
+
+use super::caller::Callers;
+use super::vocabulary::Follows;
+use super::{Visit, dictionary};
+
+/// A place of values shows a new one within this time, if it is in use.
+const SETTLING_NS: i64 = 2 * SECOND_NS;
+const REQUESTS_MIN: u8 = 8;
+/// One person may have a phone, a laptop and a VPN.
+const CALLERS_MIN: usize = 4;
+/// Over a longer time, one person's addresses add up.
+const CALLERS_WITHIN_NS: i64 = 600 * SECOND_NS;
+
+const VALUES_MIN: usize = 8;
+
+const ENTRIES_MAX: usize = 8192;
+const SWEEPS_APART_NS: i64 = 60 * SECOND_NS;
+const NOT_FOUND: u16 = 404;
+
+/// Names the deepest word of a path that is on trial.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Ticket(u64);
+
+pub(super) struct Word<'a> {
+    pub text: &'a [u8],
+    pub key: u64,
+    /// The hash of the id that follows it.
+    pub value: Option<u32>,
+}
+
+/// What a word must show, which depends on what it follows.
+#[derive(Clone, Copy)]
+pub(super) struct Terms {
+    /// `None` where no evidence is enough.
+    callers_min: Option<usize>,
+    /// With more unknown words than this, a place holds values.
+    words_max: u8,
+}
+
+impl Terms {
+    pub fn after(follows: Follows) -> Terms {
+        let (callers_min, words_max) = match follows {
+            Follows::Prefix => (Some(1), 64),
+            Follows::Nothing => (Some(CALLERS_MIN), 64),
+            Follows::Other => (Some(CALLERS_MIN), 16),
+            Follows::Collection | Follows::Owner => (None, 16),
+        };
+        Terms { callers_min, words_max }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Place {
+    /// How many unknown words were served here, and when the latest first was.
+    words: u8,
+    newest_ns: i64,
+    crowded: bool,
+    /// A number or the like has stood here.
+    has_values: bool,
+}
+
+struct Trial {
+    place: u64,
+    terms: Terms,
+    /// The word on trial that it stands under.
+    above: Option<Ticket>,
+    served: bool,
+    requests: u8,
+    callers: Callers,
+    callers_since_ns: i64,
+    values: Vec<u32>,
+    proved: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Trials {
+    places: FxHashMap<u64, Place>,
+    trials: FxHashMap<u64, Trial>,
+    swept_ns: i64,
+    /// All the evidence is in.
+    frozen: bool,
+}
+
+impl Trials {
+    pub fn freeze(&mut self) {
+        self.frozen = true;
+    }
+
+    pub(super) fn is_crowded(&self, place: u64) -> bool {
+        self.places.get(&place).is_some_and(|place| place.crowded)
+    }
+
+    pub(super) fn note_value(&mut self, place: u64) {
+        if self.places.len() < ENTRIES_MAX {
+            self.places.entry(place).or_default().has_values = true;
+        }
+    }
+
+    /// Whether the word is a route, or `None` if it is not even tried.
+    pub(super) fn hear(
+        &mut self,
+        place: u64,
+        Word { text, key: word, value }: Word,
+        terms: Terms,
+        visit: &Visit,
+        ticket: &mut Option<Ticket>,
+    ) -> Option<bool> {
+        let Place { newest_ns, crowded, has_values, .. } = self.places.get(&place).copied().unwrap_or_default();
+        if crowded || (!self.trials.contains_key(&word) && (self.frozen || !self.make_room(visit.time_ns))) {
+            return None;
+        }
+        let trial = self.trials.entry(word).or_insert_with(|| Trial {
+            place,
+            terms: Terms { callers_min: terms.callers_min.filter(|_| dictionary::holds(text)), ..terms },
+            above: *ticket,
+            served: false,
+            requests: 0,
+            callers: Callers::default(),
+            callers_since_ns: visit.time_ns,
+            values: Vec::new(),
+            proved: false,
+        });
+        if !self.frozen && !trial.proved {
+            trial.note(visit, value);
+            *ticket = Some(Ticket(word));
+        }
+        let has_settled = self.frozen || visit.time_ns - newest_ns >= SETTLING_NS;
+        trial.proved |= has_settled && trial.served && trial.has_enough();
+        Some(trial.proved && !has_values)
+    }
+
+    /// A path that is not found, such as a scanner's guess, says nothing about its place.
+    pub fn conclude(&mut self, ticket: Ticket, status: u16, now_ns: i64) {
+        let mut next = Some(ticket);
+        while let Some(Ticket(word)) = next
+            && let Some(trial) = self.trials.get_mut(&word).filter(|trial| !trial.served)
+        {
+            next = trial.above;
+            if status == NOT_FOUND || (self.places.len() >= ENTRIES_MAX && !self.places.contains_key(&trial.place)) {
+                self.trials.remove(&word);
+                continue;
+            }
+            trial.served = true;
+            let place = self.places.entry(trial.place).or_default();
+            (place.words, place.newest_ns) = (place.words.saturating_add(1), now_ns);
+            place.crowded |= place.words > trial.terms.words_max;
+        }
+    }
+
+    fn make_room(&mut self, now_ns: i64) -> bool {
+        if self.trials.len() >= ENTRIES_MAX && now_ns - self.swept_ns > SWEEPS_APART_NS {
+            self.swept_ns = now_ns;
+            self.trials
+                .retain(|_, trial| trial.served && self.places.get(&trial.place).is_some_and(|place| !place.crowded));
+        }
+        self.trials.len() < ENTRIES_MAX
+    }
+}
+
+impl Trial {
+    fn has_enough(&self) -> bool {
+        let is_wide = |min| self.callers.count() >= min || self.values.len() >= VALUES_MIN;
+        self.requests >= REQUESTS_MIN && self.terms.callers_min.is_some_and(is_wide)
+    }
+
+    fn note(&mut self, visit: &Visit, value: Option<u32>) {
+        if self.terms.callers_min.is_none() || self.has_enough() {
+            return;
+        }
+        if visit.time_ns - self.callers_since_ns > CALLERS_WITHIN_NS {
+            (self.callers, self.callers_since_ns) = (Callers::default(), visit.time_ns);
+        }
+        self.requests = self.requests.saturating_add(1);
+        let caller = (visit.caller)();
+        self.values.extend(value.filter(|value| caller.is_anonymous() && !self.values.contains(value)));
+        self.callers.note(caller);
+    }
+}

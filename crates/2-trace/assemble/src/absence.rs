@@ -1,0 +1,256 @@
+//! Decides whether the other side of a lone span may still come and, if not, whether that is a gap in the trace.
+//!
+//! The safe answer is to wait out the deadline. A span is let go sooner only when it is known who could hold the other
+//! side, and all of them have reported past it.
+
+use reqpath_records::{Kind, MILLISECOND_NS, Name, SECOND_NS, Span};
+
+use crate::connections::Connection;
+use crate::fleet::{Fleet, MARGIN_NS};
+use crate::lost_calls::LostCall;
+use crate::proof::Proof;
+use crate::reasons::Gap;
+use crate::renumbering::End;
+use crate::routes::{Outcome, Route, RouteKey, RouteLesson};
+
+const WATCHED_NS_MIN: i64 = 3 * SECOND_NS;
+/// What is known of routes and hosts changes, so no wait is much longer than this.
+pub(crate) const RECHECK_NS: i64 = 500 * MILLISECOND_NS;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Absence {
+    /// Worth asking again after about this long.
+    Wait(i64),
+    Unobserved,
+    /// Nothing is missing: the other side cannot fit in this trace, or the call never reached one.
+    Elsewhere,
+    Gap(Gap),
+}
+
+pub(crate) struct LoneSpan<'a> {
+    span: &'a Span,
+    fleet: &'a Fleet,
+    key: RouteKey,
+    route: Option<&'a Route>,
+    proof: &'a Proof,
+    /// The monitored host that has its peer's address, or that is known to be at the far end of its connection.
+    owner: Option<Name>,
+    /// No other host can hold the other side.
+    is_direct: bool,
+}
+
+impl<'a> LoneSpan<'a> {
+    pub fn new(span: &'a Span, fleet: &'a Fleet) -> Self {
+        let key = RouteKey::of(span);
+        let route = fleet.routes.get(&key);
+        let proof = route.map_or_else(|| fleet.routes.strangers_proof(&key), |route| &route.proof);
+        let connected = route.filter(|route| route.translated).and_then(|_| fleet.routes.connections.peer(span));
+        let owner = connected.or_else(|| fleet.peer_owner(span));
+        let has_answered = owner.is_some() && route.is_some_and(|route| route.has_joined() && !route.translated);
+        LoneSpan { span, fleet, key, route, proof, owner, is_direct: connected.is_some() || has_answered }
+    }
+
+    pub fn judge(&self, past_deadline: bool) -> Absence {
+        // Each end marks what it cannot read at moments of its own.
+        if self.span.is_blind_mark() {
+            return Absence::Elsewhere;
+        }
+        if !self.fleet.is_settled && !self.is_user() {
+            return Absence::Wait(0);
+        }
+        let wait = |behind_ns: i64| Absence::Wait(behind_ns.min(6 * RECHECK_NS));
+        if !past_deadline
+            && self.may_be_met_by_any_host()
+            && let behind_ns @ 1.. = self.needed_ns().saturating_sub(self.fleet.all_reported_ns)
+        {
+            // What is being learned may end the wait sooner.
+            let is_learning =
+                self.route.is_none_or(|route| !route.has_joined()) || self.fleet.all_reported_ns == i64::MIN;
+            return wait(if is_learning { behind_ns.min(RECHECK_NS) } else { behind_ns });
+        }
+        match self.furthest_behind() {
+            Some((_, host)) if past_deadline => Absence::Gap(self.fleet.blame(host)),
+            Some((behind_ns, _)) => wait(behind_ns),
+            None if let Some(host) = self.unheard_candidate() => match past_deadline {
+                true => Absence::Gap(Gap::PeerUnproven(host)),
+                false => Absence::Wait(RECHECK_NS / 2),
+            },
+            None if let Some(gap) = self.blind_candidate() => Absence::Gap(gap),
+            None if self.could_not_be_joined() => Absence::Gap(Gap::AmbiguousJoin),
+            None if let Some(host) = self.renumbered_peer() => Absence::Gap(Gap::Renumbered(host)),
+            None if !self.should_have_been_seen() => Absence::Unobserved,
+            None if self.span.went_unanswered() => Absence::Elsewhere,
+            None if self.span.kind == Kind::Client => Absence::Gap(Gap::CalleeMissing(self.owner)),
+            None => Absence::Gap(Gap::CallerMissing(self.owner)),
+        }
+    }
+
+    /// Its peer's address is, or may be, a front for other hosts.
+    fn is_indirect(&self) -> bool {
+        !self.is_direct && (self.owner.is_none() || self.route.is_some_and(|route| route.translated))
+    }
+
+    /// Agents have been met behind its peer's address, or the fleet calls that too, so it may be a proxy's.
+    fn is_at_front(&self) -> bool {
+        let is_from_proxy = || self.span.kind == Kind::Server && self.fleet.routes.is_called(self.span.peer);
+        self.route.is_some_and(Route::has_joined) || self.owner.is_none() && is_from_proxy()
+    }
+
+    fn is_proven(&self) -> bool {
+        self.proof.covers(self.span) && !self.is_at_front()
+    }
+
+    /// Behind an address that has agents, or that is not proven to have none, any host may turn up.
+    fn may_be_met_by_any_host(&self) -> bool {
+        match self.route {
+            _ if self.is_direct => false,
+            None if self.is_user() => self.fleet.routes.is_behind_nat(&self.key),
+            Some(route) if route.often_misses() => !self.is_user() && !self.is_proven(),
+            _ => true,
+        }
+    }
+
+    /// A host that has not reported far enough to rule it out as the other side.
+    fn unheard_candidate(&self) -> Option<Name> {
+        if !self.is_indirect() || self.is_user() || self.is_proven() {
+            return None;
+        }
+        let (fleet, route) = (self.fleet, self.route.filter(|route| route.has_joined()));
+        let time_ns = self.began_by_ns();
+        let first_ns = self.proof.first_ns.map_or(time_ns, |first_ns| first_ns.min(time_ns));
+        // Any host may make its first call through a NAT that others use.
+        let can_rule_out = route.is_none() || self.span.kind == Kind::Client;
+        let mut behind = fleet.stragglers.iter().take_while(|it| it.reached_ns < time_ns.saturating_add(MARGIN_NS));
+        let candidate = behind.find(|it| {
+            // A silent host may never report again, so it is enough that it saw the address in use and did no such work.
+            let has_watched = it.is_silent && it.reached_ns.saturating_sub(first_ns) > WATCHED_NS_MIN;
+            let is_excused = has_watched && !fleet.roles.has_other_side(it.host, self.span)
+                || (can_rule_out || it.is_silent) && fleet.rules_out(it.host, self.span);
+            // A replica can get its first connection at any time.
+            !is_excused || route.is_some_and(|route| route.services.iter().any(|&of| fleet.roles.runs(it.host, of)))
+        });
+        candidate.map(|it| it.host)
+    }
+
+    /// How long until it shows that no agent is at its connection's end. `None` if it never will, or need not.
+    pub fn proof_due_ns(&self) -> Option<i64> {
+        let is_call = !self.span.went_unanswered() && !self.span.is_blind_mark();
+        if !is_call || self.is_direct || self.is_at_front() {
+            return None;
+        }
+        let (fleet, needed_ns) = (self.fleet, self.needed_ns());
+        let from_ns = fleet.clocks.correct(self.span.instance.host(), self.span.start_ns).saturating_sub(MARGIN_NS);
+        if let due_ns @ 1.. = needed_ns.saturating_sub(fleet.all_reported_ns) {
+            return Some(due_ns);
+        }
+        let mut behind = fleet.stragglers.iter().take_while(|it| it.reached_ns < needed_ns);
+        if let Some(it) = behind.find(|it| !fleet.rules_out(it.host, self.span)) {
+            return (!it.is_silent).then(|| needed_ns.saturating_sub(it.reached_ns));
+        }
+        let mut blind = fleet.blind.iter().filter(|(_, it)| it.from_ns <= needed_ns && from_ns <= it.until_ns);
+        blind.all(|&(host, _)| fleet.rules_out(host, self.span)).then_some(0)
+    }
+
+    /// Whether it is worth looking at again after its verdict, to prove its connection.
+    pub fn awaits_proof(&self) -> bool {
+        !self.is_user() && !self.proof.covers(self.span) && self.proof_due_ns().is_some_and(|due_ns| due_ns > 0)
+    }
+
+    /// From a host behind the address whose agent may have missed the other side.
+    fn blind_candidate(&self) -> Option<Gap> {
+        let mut hosts = self.route.filter(|_| self.is_indirect() && !self.span.went_unanswered())?.hosts();
+        let time_ns = |ns| self.fleet.clocks.correct(self.span.instance.host(), ns);
+        let (from_ns, until_ns) = (time_ns(self.span.start_ns), time_ns(self.span.last_ns()));
+        hosts.find_map(|host| self.fleet.blindness(host, from_ns, until_ns))
+    }
+
+    /// The cluster time by which the other side has begun, if there is one. A caller begins before its callee does,
+    /// and a callee before its caller ends.
+    fn began_by_ns(&self) -> i64 {
+        let began_by_ns = if self.span.kind == Kind::Client { self.span.last_ns() } else { self.span.start_ns };
+        self.fleet.clocks.correct(self.span.instance.host(), began_by_ns).min(self.fleet.now_ns)
+    }
+
+    /// How far a host must have reported to be ruled out.
+    fn needed_ns(&self) -> i64 {
+        let uncertainty_ns = self.fleet.clocks.uncertainty_ns(self.span.instance.host());
+        self.began_by_ns().saturating_add(uncertainty_ns.saturating_add(MARGIN_NS))
+    }
+
+    /// The host that sent this request and has reported past it. It may be asked many times.
+    pub fn missing_call(&self) -> Option<(Name, LostCall)> {
+        let caller = self.owner.filter(|_| self.span.kind == Kind::Server && !self.span.is_blind_mark())?;
+        let is_missing =
+            self.should_have_been_seen() && self.furthest_behind().is_none() && self.renumbered_peer().is_none();
+        is_missing.then(|| {
+            let (time_ns, error_ns) = (self.began_by_ns(), self.fleet.clocks.uncertainty_ns(self.span.instance.host()));
+            let (from_ns, until_ns) = (time_ns.saturating_sub(error_ns), time_ns.saturating_add(error_ns));
+            (caller, LostCall { address: self.span.peer.octets, from_ns, until_ns })
+        })
+    }
+
+    /// Its end of the connection, if the peer's agent has reported past it and no such call has ever joined.
+    pub fn unjoined_end(&self) -> Option<End> {
+        let is_call = !self.span.went_unanswered() && !self.span.is_blind_mark();
+        let has_never_joined = self.owner.is_some() && !self.route.is_some_and(Route::has_joined);
+        (has_never_joined && is_call && self.furthest_behind().is_none()).then(|| End::of(self.span))
+    }
+
+    fn renumbered_peer(&self) -> Option<Name> {
+        self.owner.filter(|_| self.unjoined_end().is_some_and(|end| self.fleet.renumbering.explains(end)))
+    }
+
+    /// What the route should learn from this span's being let go.
+    pub fn lesson(&self, absence: Absence, sampled: bool) -> Option<RouteLesson> {
+        let lesson = |outcome| RouteLesson { key: self.key, connection: Connection::of(self.span), outcome };
+        let is_unproven = || !self.proof.covers(self.span) && !self.is_at_front();
+        match absence {
+            Absence::Gap(Gap::PeerUnproven(_)) => {
+                self.proof.first_ns.is_none().then(|| lesson(Outcome::Unproven { time_ns: self.began_by_ns() }))
+            }
+            Absence::Gap(Gap::AgentLate(_) | Gap::AgentSilent(_) | Gap::AgentDropped(_)) => None,
+            _ if self.span.went_unanswered() || self.span.is_blind_mark() || self.is_direct => None,
+            _ => {
+                let is_news = || self.route.map_or_else(|| !self.is_user(), |it| !it.is_mature() || is_unproven());
+                (sampled || is_news()).then(|| {
+                    let (stranger, proven) = (self.owner.is_none(), self.proof_due_ns() == Some(0));
+                    lesson(Outcome::Missed { stranger, proven, time_ns: self.began_by_ns() })
+                })
+            }
+        }
+    }
+
+    fn is_user(&self) -> bool {
+        let is_stranger = self.owner.is_none() && !self.route.is_some_and(Route::has_joined);
+        is_stranger && self.fleet.routes.faces_outside(&self.key) && !self.fleet.routes.is_called(self.span.peer)
+    }
+
+    /// Of the hosts that are known to be able to hold the other side, the one that is furthest from having reported it.
+    fn furthest_behind(&self) -> Option<(i64, Name)> {
+        let behind_route = self.route.filter(|_| self.is_indirect());
+        let mut hosts = self.owner.into_iter().chain(behind_route.into_iter().flat_map(Route::hosts)).peekable();
+        hosts.peek()?;
+        let needed_ns = self.needed_ns();
+        let behind = hosts.map(|host| (needed_ns.saturating_sub(self.fleet.reported_until_ns(host)), host));
+        behind.max_by_key(|&(behind_ns, _)| behind_ns).filter(|&(behind_ns, _)| behind_ns > 0)
+    }
+
+    /// Through a NAT only their times tell that two spans are one call, and this one's clock has just jumped.
+    fn could_not_be_joined(&self) -> bool {
+        self.route.is_some_and(|route| route.translated && route.often_misses())
+            && self.fleet.clocks.is_unsettled(self.span.instance.host(), self.fleet.now_ns)
+    }
+
+    fn should_have_been_seen(&self) -> bool {
+        let is_patient = self.route.is_none_or(|route| route.is_patient(self.fleet.horizon_ns));
+        match self.route {
+            Some(route) if route.has_joined() => {
+                self.is_direct || !route.often_misses() || route.always_joined && is_patient
+            }
+            _ => {
+                let is_expected = |owner| is_patient || self.fleet.has_stalled(owner);
+                self.owner.is_some_and(|owner| owner != self.span.instance.host() && is_expected(owner))
+            }
+        }
+    }
+}

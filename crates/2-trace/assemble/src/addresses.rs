@@ -1,0 +1,81 @@
+//! Which monitored host had an address at which time.
+
+use std::collections::hash_map::Entry;
+use std::net::IpAddr;
+
+use reqpath_records::{Endpoint, Name};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// Past this many hosts, an address such as a container bridge's says nothing about who is behind it.
+const TENURES_MAX: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct Addresses {
+    tenures: FxHashMap<[u8; 16], Vec<Tenure>>,
+    by_host: FxHashMap<Name, Vec<[u8; 16]>>,
+    /// Of the same addresses. Every other stub asks, and this is small enough to stay in the cache.
+    digests: FxHashSet<u32>,
+}
+
+/// In cluster time.
+struct Tenure {
+    host: Name,
+    from_ns: i64,
+    until_ns: i64,
+}
+
+fn octets(ip: IpAddr) -> [u8; 16] {
+    Endpoint::new(ip, 0).octets
+}
+
+pub(crate) fn digest(octets: [u8; 16]) -> u32 {
+    octets.as_chunks().0.iter().fold(0, |digest, &word| digest.rotate_left(9) ^ u32::from_le_bytes(word))
+}
+
+impl Addresses {
+    /// Replaces all that was known of the host.
+    pub fn know(&mut self, host: Name, addresses: &[(IpAddr, i64, i64)]) {
+        let had = self.by_host.insert(host, addresses.iter().map(|&(ip, ..)| octets(ip)).collect());
+        for address in had.into_iter().flatten() {
+            let Entry::Occupied(mut tenures) = self.tenures.entry(address) else { continue };
+            tenures.get_mut().retain(|tenure| tenure.host != host);
+            if tenures.get().is_empty() {
+                tenures.remove();
+            }
+        }
+        for &(ip, from_ns, until_ns) in addresses {
+            self.digests.insert(digest(octets(ip)));
+            let tenures = self.tenures.entry(octets(ip)).or_default();
+            if tenures.len() == TENURES_MAX {
+                tenures.remove(0);
+            }
+            tenures.push(Tenure { host, from_ns, until_ns });
+        }
+    }
+
+    /// Exact for IPv4, and very seldom wrong for IPv6.
+    #[inline]
+    pub fn may_be_known(&self, endpoint: Endpoint) -> bool {
+        self.digests.contains(&digest(endpoint.octets))
+    }
+
+    /// The host that had the address all through a period. An address that several had belongs to none of them,
+    /// unless only the last to get it is still heard: a dead agent cannot say that its host has lost the address.
+    pub fn owner(&self, at: Endpoint, from_ns: i64, until_ns: i64, is_heard: impl Fn(Name) -> bool) -> Option<Name> {
+        let tenures = self.tenures.get(&at.octets)?.iter();
+        let overlapping = tenures.filter(|tenure| tenure.from_ns <= until_ns && from_ns <= tenure.until_ns);
+        let tenure = only(overlapping.clone()).or_else(|| {
+            only(overlapping.clone().filter(|tenure| is_heard(tenure.host)))
+                .filter(|heard| overlapping.clone().all(|other| other.from_ns <= heard.from_ns))
+        })?;
+        (tenure.from_ns <= from_ns && until_ns <= tenure.until_ns).then_some(tenure.host)
+    }
+
+    pub fn tidy(&mut self) {
+        self.digests = self.tenures.keys().copied().map(digest).collect();
+    }
+}
+
+fn only<T>(mut items: impl Iterator<Item = T>) -> Option<T> {
+    items.next().filter(|_| items.next().is_none())
+}

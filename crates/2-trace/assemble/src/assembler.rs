@@ -1,0 +1,407 @@
+//! One seat's share of assembling, in shards that run side by side.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rayon::prelude::*;
+use reqpath_records::wire::Writer;
+use reqpath_records::{KnownHost, Linked, Name, Seat, Span, Trace, View};
+use rustc_hash::FxHashMap;
+
+use crate::fleet::Fleet;
+use crate::mail::{LANES, SeqHash, Standing, place, seat_at, shard_at};
+use crate::post::{Outbox, Post};
+use crate::progress::Progress;
+use crate::shard::{Shard, letters_in};
+use crate::wire::envelope::{Envelope, LETTERS, LOST_CALLS, MISSING_CALLS, MalformedMessage, NEWS, PROGRESS, Part};
+use crate::wire::letters::Parcel;
+use crate::wire::{Glossaries, Glossary, Told};
+use crate::{ClockReport, Origin};
+
+/// Less work than this, in letters, takes one thread under 10 ms. Waking others costs more than it saves.
+const PARALLEL_WORK_MIN: usize = 40_000;
+/// More letters to its own shards than this wait for a seat's next step, as those to other seats must.
+const EXTRA_PASS_WORK_MAX: usize = 512;
+const LORE_VERSION: [u8; 2] = [0xff, 3];
+
+#[derive(Default)]
+pub struct Step {
+    /// Each seat must get its messages in this order.
+    pub outgoing: Vec<(Seat, Bytes)>,
+    pub sealed: Vec<Trace>,
+    /// One for each trace, once the assembler has a seat. The traces of one tree are next to each other.
+    pub origins: Vec<Origin>,
+    /// How many stubs and fragments were sent again.
+    pub resent: u64,
+    /// It has letters from itself to read, so the next step need not wait for any input.
+    pub has_more: bool,
+}
+
+pub struct Assembler {
+    tag: u16,
+    fleet: Fleet,
+    shards: Vec<Shard>,
+    stay: Stay,
+}
+
+/// What lasts only as long as one seat, besides the shards.
+struct Stay {
+    me: Seat,
+    view: Arc<View>,
+    /// Of the seats that have been heard in the present view.
+    horizons_ns: BTreeMap<Seat, i64>,
+    glossaries: Glossaries,
+    /// In order of arrival.
+    received: Vec<Received>,
+    /// From seats that are in a later view than this one.
+    early: Vec<(Seat, Bytes)>,
+    /// Each shard's letters to its own seat, while they are read.
+    own_letters: Vec<Outbox>,
+    /// Not yet known to the fleet: from this seat's linkers, and from other seats'.
+    own_progress: Vec<Progress>,
+    other_progress: Vec<Progress>,
+    /// The progress that each seat has told in the present view, this one included.
+    told: BTreeMap<Seat, Told>,
+    /// For the next step to return.
+    done: Step,
+}
+
+struct Received {
+    from: u32,
+    lane: usize,
+    view: u64,
+    letters: Bytes,
+}
+
+impl Stay {
+    fn new(me: Seat, shards: usize) -> Self {
+        let (view, own_letters) = (Arc::new(View::alone(me)), (0..shards).map(|_| Outbox::default()).collect());
+        let (horizons_ns, mut glossaries, received, early, own_progress, other_progress, told, done) =
+            Default::default();
+        Glossaries::of_seat(&mut glossaries, me, shards);
+        Stay {
+            me,
+            view,
+            horizons_ns,
+            glossaries,
+            received,
+            early,
+            own_letters,
+            own_progress,
+            other_progress,
+            told,
+            done,
+        }
+    }
+
+    fn own_lanes(&self) -> impl Iterator<Item = (u32, usize, &[u8])> {
+        self.own_letters.iter().enumerate().flat_map(move |(shard, outbox)| {
+            outbox.lanes().map(move |(lane, letters)| (place(self.me, shard), lane, letters))
+        })
+    }
+
+    fn clear_own_letters(&mut self) {
+        let shards = self.own_letters.len();
+        self.own_letters.iter_mut().for_each(|outbox| outbox.clear(shards));
+    }
+
+    /// By the shard that reads them.
+    fn parcels(&self) -> Vec<Vec<Parcel<'_>>> {
+        let shards = self.own_letters.len();
+        let own = self.own_lanes().map(|(from, lane, letters)| (from, lane, self.view.number, letters));
+        let received = self.received.iter().map(|it| (it.from, it.lane, it.view, &it.letters[..]));
+        let mut parcels = Vec::from_iter((0..shards).map(|_| Vec::new()));
+        for (from, lane, view, letters) in received.chain(own) {
+            parcels[lane % shards].push(Parcel::new(letters, from, self.glossaries.at(from), view));
+        }
+        parcels
+    }
+}
+
+impl Assembler {
+    /// Works alone, and keeps nothing that it has sealed. It has at most 16 shards. `tag` goes into its traces' ids.
+    pub fn new(shards: usize, tag: u16) -> Self {
+        let stay = Stay::new(Seat::default(), shards.clamp(1, LANES));
+        let shard = |shard| Shard::new(Post::new(place(stay.me, shard), stay.view.clone()));
+        Assembler { tag, fleet: Fleet::new(), shards: (0..stay.own_letters.len()).map(shard).collect(), stay }
+    }
+
+    /// Drops all fragments and progress, and keeps what it has learned. From now on it keeps each fragment until that
+    /// is [released](Self::release).
+    pub fn take_seat(&mut self, me: Seat) {
+        let work = self.held_spans();
+        self.stay = Stay::new(me, self.shards.len());
+        for_each(self.shards.iter_mut().enumerate().collect(), work, |(number, shard)| {
+            shard.start_afresh(Post::new(place(me, number), self.stay.view.clone()));
+        });
+        self.fleet.forget_progress();
+        (self.fleet.horizon_ns, self.fleet.seated_ns) = (i64::MIN, i64::MAX);
+    }
+
+    /// Repairs what the lost seats and the moved sectors touched. Exactly the fragments that were committed before the
+    /// view must have been released. No deadline passes until each seat has given a horizon in the new view, which it
+    /// does once its hosts have been [announced again](Self::announce_again).
+    pub fn enter_view(&mut self, view: Arc<View>) {
+        // What was written so far belongs to the old view.
+        self.stay.done =
+            self.step(self.fleet.now_ns, self.stay.horizons_ns.get(&self.stay.me).copied().unwrap_or(i64::MIN));
+        self.take_own_letters();
+        let Assembler { fleet, shards, stay, .. } = self;
+        let since_view = std::mem::replace(&mut stay.view, view.clone()).number;
+        let keep =
+            |(from, lane, letters)| Received { from, lane, view: since_view, letters: Bytes::copy_from_slice(letters) };
+        stay.received = stay.own_lanes().map(keep).collect();
+        stay.clear_own_letters();
+        stay.told.clear();
+        stay.horizons_ns.clear();
+        stay.glossaries.keep_only(&view.seats);
+        fleet.forget_progress();
+        for_each(shards.iter_mut().collect(), PARALLEL_WORK_MIN, |shard| {
+            shard.enter_view(view.clone(), since_view, &stay.glossaries, fleet);
+        });
+        for (from, message) in std::mem::take(&mut self.stay.early) {
+            self.receive(from, message).expect("it was opened before");
+        }
+    }
+
+    /// Replaces what was known of the host's addresses. No call to or from one of them is taken to be unobserved.
+    pub fn know(&mut self, host: KnownHost) {
+        self.fleet.know(host);
+    }
+
+    /// What it has learned of silent hosts, and of addresses that are no host's own, for [`take_lore`](Self::take_lore).
+    pub fn lore(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(LORE_VERSION, self.fleet.lore())).expect("lore serializes")
+    }
+
+    /// Lore that cannot be read is learned again.
+    pub fn take_lore(&mut self, lore: &[u8]) {
+        if let Some(Ok(lore)) = lore.strip_prefix(&LORE_VERSION).map(postcard::from_bytes) {
+            self.fleet.take_lore(lore);
+        }
+    }
+
+    fn shard_of(&self, host: Name) -> usize {
+        (host.stable_hash() >> 32) as usize % self.shards.len()
+    }
+
+    /// Takes the output of this seat's linkers, each host's in order.
+    pub fn accept(&mut self, linked: &[&Linked]) {
+        let mut by_shard = vec![Vec::new(); self.shards.len()];
+        for &linked in linked {
+            by_shard[self.shard_of(linked.progress.host)].push(linked);
+            self.stay.own_progress.push(Progress::of(&linked.progress));
+        }
+        let work = linked.iter().map(|linked| 2 * linked.fragments.len() + linked.unfinished.len()).sum();
+        for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, linked)| {
+            linked.iter().for_each(|linked| shard.gatherer.accept(linked, &self.fleet, &mut shard.post));
+        });
+    }
+
+    /// Of one host: the spans that are still open, and sealed calls whose callees may be yet to come. Only seats that
+    /// took over a sector after that view are told.
+    pub fn announce_again(&mut self, since_view: u64, unfinished: &[Span], sealed_calls: &[Span]) {
+        for (spans, standing) in [(unfinished, Standing::Open), (sealed_calls, Standing::Sealed)] {
+            let Some(shard) = spans.first().map(|span| self.shard_of(span.instance.host())) else { continue };
+            let has_moved = |span: &&Span| self.stay.view.joins_since[SeqHash::of(span.seq).sector()] > since_view;
+            self.shards[shard].post.stubs(spans.iter().filter(has_moved), standing);
+        }
+    }
+
+    /// Lets go of the fragments with these ordinals, which are in committed traces. Returns the hosts that have others.
+    pub fn release(&mut self, sealed: Vec<(Name, Vec<u64>)>) -> Vec<Name> {
+        let work = sealed.iter().map(|(_, ordinals)| ordinals.len()).sum::<usize>() / 8;
+        let mut by_shard = vec![FxHashMap::<Name, Vec<Vec<u64>>>::default(); self.shards.len()];
+        sealed
+            .into_iter()
+            .for_each(|(host, ordinals)| by_shard[self.shard_of(host)].entry(host).or_default().push(ordinals));
+        for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, sealed)| {
+            sealed.into_iter().for_each(|(host, sealed)| shard.gatherer.release(host, &sealed, shard.post.place));
+        });
+        let kept = self.shards.iter().flat_map(|shard| &shard.gatherer.kept).flatten();
+        kept.filter(|(_, fragments)| !fragments.is_empty()).map(|(&host, _)| host).collect()
+    }
+
+    /// For traces that will never be committed. None of their trees' other traces may be, either.
+    pub fn gather_again(&mut self, origins: &[Origin]) {
+        for &Origin { root, round, .. } in origins.iter().filter(|it| seat_at(it.root.place) == self.stay.me) {
+            let shard = &mut self.shards[shard_at(root.place)];
+            shard.gatherer.gather_again(root, round, &mut shard.post);
+        }
+    }
+
+    /// Each seat's messages must arrive once and in order. After an error the assembler needs a new seat.
+    pub fn receive(&mut self, from: Seat, message: Bytes) -> Result<(), MalformedMessage> {
+        let stay = &mut self.stay;
+        let Envelope { view, horizon_ns, shards, parts } = Envelope::open(&message)?;
+        if view > stay.view.number {
+            stay.early.push((from, message.clone()));
+            return Ok(());
+        }
+        if from == stay.me || !stay.view.seats.contains(from) {
+            return Ok(());
+        }
+        let (glossaries, is_present) = (stay.glossaries.of_seat(from, shards), view == stay.view.number);
+        for Part { kind, shard, lane, bytes } in parts {
+            match kind {
+                PROGRESS if is_present => {
+                    let told = stay.told.entry(from).or_default();
+                    told.read(bytes, &mut stay.other_progress).map_err(MalformedMessage::undecodable)?;
+                }
+                MISSING_CALLS => {
+                    let calls: Vec<_> = postcard::from_bytes(bytes).map_err(MalformedMessage::undecodable)?;
+                    calls.into_iter().for_each(|(host, ns)| self.fleet.unreported.note_missing_call(host, ns));
+                }
+                LOST_CALLS => {
+                    let calls: Vec<_> = postcard::from_bytes(bytes).map_err(MalformedMessage::undecodable)?;
+                    calls.into_iter().for_each(|call| _ = self.fleet.lost_calls.note(call));
+                }
+                NEWS => {
+                    let news: Glossary = postcard::from_bytes(bytes).map_err(MalformedMessage::undecodable)?;
+                    glossaries[shard].extend(news, &mut self.fleet.roles);
+                }
+                LETTERS => {
+                    let (from, letters) = (place(from, shard), message.slice_ref(bytes));
+                    stay.received.push(Received { from, lane, view, letters });
+                }
+                _ => {}
+            }
+        }
+        stay.horizons_ns.extend(is_present.then_some((from, horizon_ns)));
+        Ok(())
+    }
+
+    /// `horizon_ns` says that every batch that this seat's hosts shipped up to then has been given to `accept`. It
+    /// falls if the seat is to take over hosts that are further behind.
+    /// Deadlines follow the least horizon of all seats, so a backlog delays traces but does not cut them short.
+    pub fn step(&mut self, now_ns: i64, horizon_ns: i64) -> Step {
+        let before_ns = self.stay.horizons_ns.insert(self.stay.me, horizon_ns);
+        let are_all_heard = self.stay.horizons_ns.len() == self.stay.view.seats.iter().count();
+        let least_ns = self.stay.horizons_ns.values().copied().min().filter(|_| are_all_heard);
+        (self.fleet.now_ns, self.fleet.horizon_ns) = (now_ns, self.fleet.horizon_ns.max(least_ns.unwrap_or(i64::MIN)));
+        (self.fleet.is_settled, self.fleet.is_caught_up) = (are_all_heard, least_ns >= Some(self.fleet.horizon_ns));
+        self.fleet.seated_ns = self.fleet.seated_ns.min(if are_all_heard { now_ns } else { i64::MAX });
+        let mut progress = std::mem::take(&mut self.stay.own_progress);
+        self.stay.other_progress.iter_mut().chain(&mut progress).for_each(|progress| self.fleet.hear(progress));
+        self.stay.other_progress.clear();
+        self.fleet.find_laggards();
+        self.pass();
+        while self.is_worth_another_pass() {
+            self.pass();
+        }
+        let mut done = std::mem::take(&mut self.stay.done);
+        for shard in &mut self.shards {
+            self.fleet.learn(&mut shard.joiner.lessons);
+            done.sealed.append(&mut shard.sealed);
+            done.origins.append(&mut shard.origins);
+            done.resent += std::mem::take(&mut shard.post.resent);
+            if are_all_heard {
+                shard.gatherer.forget_repairs();
+            }
+        }
+        self.fleet.clocks.solve(now_ns);
+        self.fleet.tidy();
+        done.outgoing.extend(self.messages(&progress, before_ns != Some(horizon_ns)));
+        Step { has_more: self.bytes_for(self.stay.me) > 0, ..done }
+    }
+
+    fn bytes_for(&self, seat: Seat) -> usize {
+        self.shards.iter().map(|shard| shard.post.outbox(seat).bytes()).sum()
+    }
+
+    fn peers(&self) -> impl Iterator<Item = Seat> {
+        self.stay.view.seats.iter().filter(|&seat| seat != self.stay.me)
+    }
+
+    fn is_worth_another_pass(&self) -> bool {
+        let bytes = self.bytes_for(self.stay.me);
+        bytes > 0 && (self.peers().next().is_none() || letters_in(bytes) < EXTRA_PASS_WORK_MAX)
+    }
+
+    fn take_own_letters(&mut self) {
+        let Stay { me, glossaries, own_letters, .. } = &mut self.stay;
+        let glossaries = glossaries.of_seat(*me, self.shards.len());
+        for ((shard, letters), glossary) in self.shards.iter_mut().zip(own_letters).zip(glossaries) {
+            std::mem::swap(shard.post.outbox_mut(*me), letters);
+            glossary.extend(shard.post.encoder.news_for(*me), &mut self.fleet.roles);
+        }
+    }
+
+    /// Has each shard read its letters and ring its alarms.
+    fn pass(&mut self) {
+        self.take_own_letters();
+        let Assembler { tag, fleet, shards, stay } = self;
+        let tasks: Vec<_> = shards.iter_mut().zip(stay.parcels()).collect();
+        let work = tasks.iter().map(|(shard, parcels)| shard.work(parcels, fleet)).sum();
+        for_each(tasks, work, |(shard, parcels)| shard.pass(parcels, fleet, &stay.glossaries, *tag));
+        stay.received.clear();
+        stay.clear_own_letters();
+    }
+
+    fn messages(&mut self, progress: &[Progress], horizon_moved: bool) -> Vec<(Seat, Bytes)> {
+        let (view, horizon_ns) = (self.stay.view.number, self.stay.horizons_ns[&self.stay.me]);
+        let (told, mut hosts) = (self.stay.told.entry(self.stay.me).or_default(), Writer::default());
+        progress.iter().for_each(|progress| told.write(progress, &mut hosts));
+        let missing_calls = self.fleet.unreported.take_news();
+        let missing_calls = encode_unless(missing_calls.is_empty(), &missing_calls);
+        let lost_calls = std::mem::take(&mut self.fleet.lost_calls.news);
+        let lost_calls = encode_unless(lost_calls.is_empty(), &lost_calls);
+        let for_all =
+            [Part::of(PROGRESS, &hosts.0), Part::of(MISSING_CALLS, &missing_calls), Part::of(LOST_CALLS, &lost_calls)];
+        let is_for_all = horizon_moved || for_all.iter().any(|part| !part.bytes.is_empty());
+        let has_news = |&seat: &Seat| is_for_all || self.bytes_for(seat) > 0;
+        let peers: Vec<Seat> = self.peers().filter(has_news).collect();
+        let message_for = |peer| {
+            let news = self.shards.iter_mut().map(|shard| shard.post.encoder.news_for(peer));
+            let news = Vec::from_iter(news.map(|news| encode_unless(news.is_empty(), &news)));
+            let mut parts = for_all.to_vec();
+            for (shard, (it, news)) in self.shards.iter().zip(&news).enumerate() {
+                parts.push(Part { shard, ..Part::of(NEWS, news) });
+                parts.extend(it.post.outbox(peer).lanes().map(|(lane, bytes)| Part {
+                    kind: LETTERS,
+                    shard,
+                    lane,
+                    bytes,
+                }));
+            }
+            let message = Envelope { view, horizon_ns, shards: self.shards.len(), parts }.close();
+            let shards = self.stay.glossaries.shards_of(peer);
+            self.shards.iter_mut().for_each(|shard| shard.post.outbox_mut(peer).clear(shards));
+            (peer, message)
+        };
+        peers.into_iter().map(message_for).collect()
+    }
+
+    /// The one that deadlines run on. `i64::MIN` until every seat has been heard.
+    pub fn least_horizon_ns(&self) -> i64 {
+        self.fleet.horizon_ns
+    }
+
+    /// Accepted here or delivered to here, and not yet sealed or passed on.
+    pub fn held_spans(&self) -> usize {
+        self.shards.iter().map(|shard| shard.gatherer.spans).sum()
+    }
+
+    /// Sides of calls that wait here for their other side, or are kept in case it comes late.
+    pub fn waiting_stubs(&self) -> usize {
+        self.shards.iter().map(|shard| shard.joiner.stubs()).sum()
+    }
+
+    pub fn clock_reports(&self) -> Vec<ClockReport> {
+        self.fleet.clocks.reports()
+    }
+}
+
+fn encode_unless(is_empty: bool, value: &impl serde::Serialize) -> Vec<u8> {
+    if is_empty { Vec::new() } else { postcard::to_stdvec(value).expect("it serializes") }
+}
+
+/// Results come in the order of `items`, however the work was spread.
+fn for_each<T: Send, R: Send>(items: Vec<T>, work: usize, run: impl Fn(T) -> R + Send + Sync) -> Vec<R> {
+    if items.len() > 1 && work >= PARALLEL_WORK_MIN {
+        items.into_par_iter().map(run).collect()
+    } else {
+        items.into_iter().map(run).collect()
+    }
+}

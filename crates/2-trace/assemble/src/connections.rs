@@ -1,0 +1,57 @@
+//! Which host is at the far end of a connection through a virtual IP or a NAT, as its joined calls have shown.
+//!
+//! Such a connection keeps its peer, so a later call on it that meets nobody is a gap, whoever else is behind the address.
+
+use std::hash::BuildHasher;
+
+use reqpath_records::{Name, Span};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+/// Of each of two generations. What is forgotten is learned again from the next calls.
+const CONNECTIONS_MAX: usize = 1 << 17;
+/// A port is used again, but then begins at a random sequence number.
+const SEQ_DISTANCE_MAX: u32 = 1 << 22;
+
+/// One side's view of a connection, at one of its calls.
+#[derive(Clone, Copy)]
+pub(crate) struct Connection {
+    /// Hashed.
+    pub ends: u64,
+    seq: u32,
+}
+
+impl Connection {
+    #[inline]
+    pub fn of(span: &Span) -> Self {
+        Connection { ends: FxBuildHasher.hash_one((span.local, span.peer)), seq: span.seq }
+    }
+
+    pub fn goes_on_in(self, other: Connection) -> bool {
+        self.ends == other.ends && other.seq.wrapping_sub(self.seq).cast_signed().unsigned_abs() < SEQ_DISTANCE_MAX
+    }
+}
+
+/// The newer generation first. Each peer is with the sequence number of its latest call.
+#[derive(Default)]
+pub(crate) struct Connections([FxHashMap<u64, (Name, u32)>; 2]);
+
+impl Connections {
+    pub fn learn(&mut self, Connection { ends, seq }: Connection, host: Name) {
+        if self.0[0].len() >= CONNECTIONS_MAX {
+            self.age();
+        }
+        self.0[0].insert(ends, (host, seq));
+    }
+
+    /// Forgets those that have not been learned since it was last called.
+    pub fn age(&mut self) {
+        self.0.swap(0, 1);
+        self.0[0].clear();
+    }
+
+    pub fn peer(&self, span: &Span) -> Option<Name> {
+        let connection = Connection::of(span);
+        let &(host, seq) = self.0.iter().find_map(|generation| generation.get(&connection.ends))?;
+        Connection { seq, ..connection }.goes_on_in(connection).then_some(host)
+    }
+}

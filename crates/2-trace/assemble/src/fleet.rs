@@ -1,0 +1,403 @@
+//! What a seat knows of all hosts. Shards only read it, and hand in lessons between passes.
+
+use reqpath_records::{Endpoint, KnownHost, MILLISECOND_NS, Name, SECOND_NS, Span};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::addresses::Addresses;
+use crate::lost_calls::{LostCall, LostCalls};
+use crate::progress::{Blind, Progress};
+use crate::reasons::Gap;
+use crate::renumbering::{End, Renumbering};
+use crate::roles::Roles;
+use crate::routes::{RouteKey, RouteLesson, Routes};
+use crate::services::Services;
+use crate::unreported::Unreported;
+use crate::{ClockSample, Clocks, WAIT_NS};
+
+/// Added to the clocks' uncertainty wherever a time decides that something will not come. It covers a clock step
+/// that has not been noticed yet.
+pub(crate) const MARGIN_NS: i64 = 250 * MILLISECOND_NS;
+/// From a callee's report until every seat has heard that it has no caller.
+pub(crate) const NOTICE_NS: i64 = 1250 * MILLISECOND_NS;
+const FORGET_AFTER_NS: i64 = 3600 * SECOND_NS;
+/// A host that is silent this long is not waited for to tell what is behind an address.
+const GIVEN_UP_AFTER_NS: i64 = 120 * SECOND_NS;
+/// A late agent still ships every quarter of a second.
+const QUIET_NS: i64 = SECOND_NS;
+/// While agents keep making their first contact, more are taken to be about to.
+const NEWCOMERS_NS: i64 = 2 * SECOND_NS;
+/// Hearing a host for this long shows what its processes do.
+const WATCHED_NS_MIN: i64 = 10 * SECOND_NS;
+/// For each host. Older ones are merged.
+const BLIND_PERIODS_MAX: usize = 8;
+const LAGGARD_EVERY_NS: i64 = 100 * MILLISECOND_NS;
+const STEP_NS_MAX: i64 = 2 * SECOND_NS;
+const TIDY_EVERY_NS: i64 = 30 * SECOND_NS;
+/// From each shard in each step. Only the first step after a start or a backlog has more.
+const ROUTE_LESSONS_MAX: usize = 4096;
+
+pub(crate) struct Fleet {
+    pub now_ns: i64,
+    /// The least of all seats' horizons. It stands still until each has been heard in a new view.
+    pub horizon_ns: i64,
+    /// Its first step in its present seat.
+    pub seated_ns: i64,
+    /// Every seat has been heard in the present view, so all stubs that are sent again have come.
+    pub is_settled: bool,
+    /// And none is still linking again what it took over, so a host that is not heard is really quiet.
+    pub is_caught_up: bool,
+    /// How far all hosts had reported in this view when last found, but for those that are out of reach.
+    pub all_reported_ns: i64,
+    /// All that are seconds behind, the furthest first.
+    pub stragglers: Vec<Straggler>,
+    /// The times in which hosts may have missed spans, in cluster time.
+    pub blind: Vec<(Name, Blind)>,
+    /// When those were found. Uptime is the same less any leap of the clocks, which makes no host silent.
+    laggard_found_ns: i64,
+    laggard_horizon_ns: i64,
+    uptime_ns: i64,
+    pub clocks: Clocks,
+    pub routes: Routes,
+    pub services: Services,
+    pub roles: Roles,
+    pub unreported: Unreported,
+    pub lost_calls: LostCalls,
+    pub renumbering: Renumbering,
+    addresses: Addresses,
+    hosts: FxHashMap<Name, Host>,
+    /// Known since the last look for laggards, each with its first contact.
+    newcomers: Vec<(Name, i64)>,
+    /// The latest first contact that has passed.
+    grown_ns: i64,
+    tidy_ns: i64,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Straggler {
+    pub reached_ns: i64,
+    pub host: Name,
+    pub is_silent: bool,
+}
+
+struct Host {
+    /// On the host's clock: in this view, and in any.
+    linked_ns: i64,
+    earlier_linked_ns: i64,
+    /// See [`Fleet::reported_until_ns`].
+    reported_ns: i64,
+    heard_ns: i64,
+    /// The furthest that it has reported in any view, or else its first contact. In cluster time.
+    reached_ns: i64,
+    /// The uptime at its last sign of life.
+    seen_ns: i64,
+    first_heard_ns: Option<i64>,
+    /// Oldest first.
+    blind: Vec<Blind>,
+    stopped: bool,
+}
+
+impl Host {
+    const UNHEARD: Host = Host {
+        linked_ns: i64::MIN,
+        earlier_linked_ns: i64::MIN,
+        reported_ns: i64::MIN,
+        heard_ns: i64::MIN,
+        reached_ns: i64::MIN,
+        seen_ns: i64::MIN,
+        first_heard_ns: None,
+        blind: Vec::new(),
+        stopped: false,
+    };
+
+    fn blind_periods(&self) -> impl Iterator<Item = Blind> {
+        // An agent that has stopped is most likely being restarted.
+        let (from_ns, until_ns) = (self.linked_ns, self.linked_ns.saturating_add(GIVEN_UP_AFTER_NS));
+        self.blind.iter().copied().chain(self.stopped.then_some(Blind { from_ns, until_ns, is_pause: true }))
+    }
+
+    fn note_blind(&mut self, period: Blind) {
+        let goes_on = |known: &&mut Blind| {
+            known.is_pause == period.is_pause && (known.from_ns..=known.until_ns).contains(&period.from_ns)
+        };
+        match self.blind.iter_mut().rfind(goes_on) {
+            Some(known) => known.until_ns = known.until_ns.max(period.until_ns),
+            None => self.blind.push(period),
+        }
+        if self.blind.len() > BLIND_PERIODS_MAX {
+            let oldest_ns = self.blind.remove(0).from_ns;
+            self.blind[0].from_ns = self.blind[0].from_ns.min(oldest_ns);
+        }
+    }
+}
+
+/// What a new seat would not hear from anyone.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Lore {
+    routes: Routes,
+    /// Each with how far it had come.
+    silent_hosts: Vec<(Name, i64)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Lessons {
+    pub clocks: Vec<ClockSample>,
+    pub routes: Vec<RouteLesson>,
+    /// The services on the two sides of joined calls.
+    pub services: Vec<[Name; 2]>,
+    /// Requests that a monitored host sent and did not record.
+    pub missing_calls: Vec<(Name, LostCall)>,
+    pub unjoined_ends: Vec<End>,
+}
+
+impl Fleet {
+    pub fn new() -> Self {
+        let (clocks, routes, services, unreported, addresses, hosts) = Default::default();
+        let never = i64::MIN;
+        Fleet {
+            now_ns: never,
+            horizon_ns: never,
+            is_settled: false,
+            is_caught_up: false,
+            all_reported_ns: never,
+            blind: Vec::new(),
+            stragglers: Vec::new(),
+            laggard_found_ns: never,
+            laggard_horizon_ns: never,
+            uptime_ns: 0,
+            clocks,
+            routes,
+            services,
+            unreported,
+            lost_calls: LostCalls::default(),
+            seated_ns: never,
+            renumbering: Renumbering::default(),
+            addresses,
+            hosts,
+            newcomers: Vec::new(),
+            grown_ns: never,
+            roles: Roles::default(),
+            tidy_ns: never,
+        }
+    }
+
+    /// Progress says that stubs have been sent, and in a new view some must be sent again.
+    pub fn forget_progress(&mut self) {
+        (self.all_reported_ns, self.laggard_horizon_ns) = (i64::MIN, i64::MIN);
+        for host in self.hosts.values_mut() {
+            (host.linked_ns, host.reported_ns, host.stopped) = (i64::MIN, i64::MIN, false);
+        }
+    }
+
+    pub fn know(&mut self, KnownHost { name, since_ns, addresses }: KnownHost) {
+        self.addresses.know(name, &addresses);
+        let host = self.hosts.entry(name).or_insert(Host::UNHEARD);
+        host.reached_ns = host.reached_ns.max(since_ns);
+        if host.heard_ns == i64::MIN {
+            // The last look for laggards did not count it.
+            (self.all_reported_ns, self.laggard_horizon_ns) = (i64::MIN, i64::MIN);
+        }
+        self.newcomers.push((name, since_ns));
+    }
+
+    /// Whether the host's own records show that it has no process for the span's other side.
+    pub fn rules_out(&self, name: Name, span: &Span) -> bool {
+        let is_watched =
+            |host: &Host| host.first_heard_ns.is_some_and(|first_ns| host.seen_ns - first_ns > WATCHED_NS_MIN);
+        self.hosts.get(&name).is_some_and(is_watched) && self.roles.rule_out(name, span)
+    }
+
+    pub fn lore(&self) -> Lore {
+        let is_behind = |host: &Host| host.heard_ns > i64::MIN && self.is_straggler(host);
+        let silent = self.hosts.iter().filter(|(_, host)| self.is_quiet(host) || is_behind(host));
+        Lore { routes: self.routes.lore(), silent_hosts: silent.map(|(&name, host)| (name, host.reached_ns)).collect() }
+    }
+
+    pub fn take_lore(&mut self, Lore { routes, silent_hosts }: Lore) {
+        self.routes.take_lore(routes);
+        for (name, reached_ns) in silent_hosts {
+            let host = self.hosts.entry(name).or_insert(Host::UNHEARD);
+            (host.reached_ns, host.heard_ns) = (host.reached_ns.max(reached_ns), host.heard_ns.max(reached_ns));
+        }
+    }
+
+    fn is_straggler(&self, host: &Host) -> bool {
+        host.reached_ns < self.horizon_ns.saturating_sub(WAIT_NS / 2)
+    }
+
+    /// It has been heard, but not just now.
+    fn is_quiet(&self, host: &Host) -> bool {
+        (i64::MIN + 1..self.horizon_ns.saturating_sub(QUIET_NS)).contains(&host.heard_ns)
+    }
+
+    /// The first that a view hears of a host gains the earlier blind periods, for seats that are new.
+    pub fn hear(&mut self, progress: &mut Progress) {
+        let Progress { host: name, linked_ns, anchor, last, .. } = *progress;
+        if let Some(anchor) = anchor {
+            self.clocks.anchor(name, anchor, self.now_ns);
+        }
+        let host = self.hosts.entry(name).or_insert(Host::UNHEARD);
+        host.blind.retain(|period| period.until_ns > linked_ns.saturating_sub(GIVEN_UP_AFTER_NS));
+        progress.blind.iter().for_each(|&period| host.note_blind(period));
+        if host.linked_ns == i64::MIN {
+            progress.blind.clone_from(&host.blind);
+        }
+        // Each view is told again how far a dead agent came, which is no sign of life.
+        if host.linked_ns > i64::MIN || linked_ns != host.earlier_linked_ns {
+            (host.heard_ns, host.seen_ns) = (self.now_ns, self.uptime_ns);
+            host.first_heard_ns.get_or_insert(self.uptime_ns);
+        }
+        (host.linked_ns, host.earlier_linked_ns, host.stopped) = (linked_ns, linked_ns, last);
+        let surely_ns = self.clocks.correct(name, linked_ns).saturating_sub(self.clocks.uncertainty_ns(name));
+        host.reported_ns = if last { i64::MAX } else { surely_ns };
+        let linked_ns = linked_ns.saturating_sub(anchor.map_or(0, |anchor| anchor.offset_ns));
+        host.reached_ns = host.reached_ns.max(if last { self.now_ns } else { linked_ns.min(self.now_ns) });
+    }
+
+    pub fn find_laggards(&mut self) {
+        let passed_ns = self.now_ns.saturating_sub(self.laggard_found_ns);
+        if passed_ns < LAGGARD_EVERY_NS && self.horizon_ns.saturating_sub(self.laggard_horizon_ns) < MARGIN_NS {
+            return;
+        }
+        self.laggard_horizon_ns = self.horizon_ns;
+        (self.laggard_found_ns, self.uptime_ns) = (self.now_ns, self.uptime_ns + passed_ns.min(STEP_NS_MAX));
+        for (name, since_ns) in self.newcomers.drain(..) {
+            // The hosts of a file are known before they begin.
+            let seen_ns = self.uptime_ns.saturating_add(since_ns.saturating_sub(self.now_ns).max(0));
+            self.hosts.entry(name).and_modify(|host| host.seen_ns = host.seen_ns.max(seen_ns));
+            self.grown_ns = if since_ns <= self.now_ns { self.grown_ns.max(since_ns) } else { self.grown_ns };
+        }
+        let expected =
+            self.hosts.iter().filter(|(_, it)| !it.stopped && it.seen_ns > self.uptime_ns - GIVEN_UP_AFTER_NS);
+        let mut stragglers = Vec::new();
+        let is_growing = self.horizon_ns < self.grown_ns.saturating_add(NEWCOMERS_NS);
+        let mut all_reported_ns = if is_growing || !self.is_caught_up { i64::MIN } else { i64::MAX };
+        for (&name, host) in expected {
+            // No span's deadline would let it report that far, or it has fallen silent.
+            let is_out_of_reach = host.reached_ns < self.horizon_ns.saturating_sub(WAIT_NS)
+                || host.heard_ns > i64::MIN && !self.is_heard_lately(host);
+            if self.is_straggler(host) {
+                stragglers.push(Straggler { reached_ns: host.reached_ns, host: name, is_silent: self.is_quiet(host) });
+            }
+            if !is_out_of_reach {
+                // One that is not quiet is about to be heard in this view, unless it is in a file and has not begun.
+                let is_awaited = !self.is_quiet(host) && (host.heard_ns > i64::MIN || host.reached_ns < self.now_ns);
+                let is_told = host.linked_ns > i64::MIN || is_awaited;
+                all_reported_ns = all_reported_ns.min(if is_told { host.reported_ns } else { host.reached_ns });
+            }
+        }
+        stragglers.sort_unstable();
+        (self.stragglers, self.all_reported_ns) = (stragglers, all_reported_ns);
+        let blind = self.hosts.iter().flat_map(|(&name, host)| host.blind_periods().map(move |it| (name, it)));
+        let corrected = |(name, period): (Name, Blind)| {
+            let [from_ns, until_ns] = [period.from_ns, period.until_ns].map(|ns| self.clocks.correct(name, ns));
+            (name, Blind { from_ns, until_ns, ..period })
+        };
+        let furthest_ns = self.stragglers.first().map_or(i64::MAX, |it| it.reached_ns);
+        let oldest_ns = all_reported_ns.min(furthest_ns).saturating_sub(2 * WAIT_NS);
+        self.blind = blind.map(corrected).filter(|(_, period)| period.until_ns > oldest_ns).collect();
+    }
+
+    pub fn learn(&mut self, lessons: &mut Lessons) {
+        lessons.clocks.drain(..).for_each(|sample| self.clocks.observe(sample));
+        let stride = lessons.routes.len() / ROUTE_LESSONS_MAX + 1;
+        lessons.routes.drain(..).step_by(stride).for_each(|lesson| self.routes.learn(lesson, self.horizon_ns));
+        lessons.services.drain(..).step_by(stride).for_each(|sides| self.services.learn(sides, self.now_ns));
+        lessons.unjoined_ends.drain(..).for_each(|end| self.renumbering.note_lone(end));
+        for (name, call) in lessons.missing_calls.drain(..) {
+            self.lost_calls.find(call);
+            let time_ns = call.from_ns.midpoint(call.until_ns);
+            // A loss that the agent owns up to is marked more exactly where its requests are held.
+            let is_recent = |it: &Blind| self.clocks.correct(name, it.until_ns) >= time_ns.saturating_sub(WAIT_NS);
+            if self.hosts.get(&name).is_some_and(|host| !host.blind.iter().any(is_recent)) {
+                self.unreported.find_missing_call(name, time_ns);
+            }
+        }
+    }
+
+    pub fn tidy(&mut self) {
+        if self.horizon_ns < self.tidy_ns {
+            return;
+        }
+        if self.horizon_ns.saturating_sub(self.tidy_ns) > GIVEN_UP_AFTER_NS {
+            self.routes.renew(self.horizon_ns);
+        }
+        self.tidy_ns = self.horizon_ns.saturating_add(TIDY_EVERY_NS);
+        let stale_ns = self.horizon_ns.saturating_sub(FORGET_AFTER_NS);
+        // A newcomer has no sign of life until the next look for laggards.
+        self.hosts
+            .extract_if(|_, host| (i64::MIN + 1..self.uptime_ns - FORGET_AFTER_NS).contains(&host.seen_ns))
+            .for_each(|(name, _)| {
+                self.clocks.forget(name);
+                self.roles.forget(name);
+            });
+        self.addresses.tidy();
+        self.services.forget_before(stale_ns);
+        let silent_ns = self.horizon_ns.saturating_sub(WAIT_NS);
+        let is_silent = |name| self.hosts.get(&name).is_some_and(|host| !host.stopped && host.heard_ns < silent_ns);
+        self.routes.tidy(self.horizon_ns, is_silent);
+        self.unreported.tidy(self.horizon_ns);
+        self.lost_calls.tidy(self.horizon_ns);
+    }
+
+    pub fn may_be_monitored(&self, endpoint: Endpoint) -> bool {
+        self.addresses.may_be_known(endpoint) || self.routes.is_front(endpoint)
+    }
+
+    /// Whether a call like this one, had it been lost, would leave a callee that names its address. `None` if that is not known yet.
+    pub fn would_show(&self, call: &Span) -> Option<bool> {
+        match self.routes.get(&RouteKey::of(call)) {
+            Some(route) => Some(route.has_joined() && !route.often_misses() && !route.hides_callers),
+            None => self.addresses.may_be_known(call.peer).then_some(true),
+        }
+    }
+
+    /// The monitored host that had the address of a span's peer while the span was open.
+    pub fn peer_owner(&self, span: &Span) -> Option<Name> {
+        let host = span.instance.host();
+        let offset_ns = self.clocks.offset_ns(host, span.start_ns);
+        let from_ns = span.start_ns.saturating_sub(offset_ns).saturating_sub(MARGIN_NS);
+        let until_ns = span.last_ns().saturating_sub(offset_ns).saturating_add(MARGIN_NS);
+        let owner = self.addresses.owner(span.peer, from_ns, until_ns, |host| !self.has_stalled(host));
+        owner.or_else(|| (span.peer.octets == span.local.octets).then_some(host))
+    }
+
+    /// The cluster time before which every span that began on the host has surely sent a stub.
+    pub fn reported_until_ns(&self, name: Name) -> i64 {
+        self.hosts.get(&name).map_or(i64::MIN, |host| host.reported_ns)
+    }
+
+    /// Like `reported_until_ns`, on the host's own clock.
+    pub fn linked_ns(&self, name: Name) -> i64 {
+        self.hosts.get(&name).map_or(i64::MIN, |host| host.linked_ns)
+    }
+
+    /// Why the host may have no record of a span that began between two cluster times.
+    pub fn blindness(&self, name: Name, from_ns: i64, until_ns: i64) -> Option<Gap> {
+        let host = self.hosts.get(&name)?;
+        let (from_ns, until_ns) = (from_ns.saturating_sub(MARGIN_NS), until_ns.saturating_add(MARGIN_NS));
+        let time_ns = |ns| self.clocks.correct(name, ns);
+        let mut periods = host.blind_periods();
+        let period = periods.find(|it| time_ns(it.from_ns) <= until_ns && from_ns <= time_ns(it.until_ns))?;
+        Some(if period.is_pause { Gap::AgentSilent(name) } else { Gap::AgentDropped(name) })
+    }
+
+    /// Whether it is pointless to wait for the host's unfinished spans.
+    pub fn has_stalled(&self, name: Name) -> bool {
+        self.hosts.get(&name).is_none_or(|host| host.stopped || self.is_silent(host))
+    }
+
+    fn is_heard_lately(&self, host: &Host) -> bool {
+        !host.stopped && host.heard_ns > self.horizon_ns.saturating_sub(WAIT_NS / 2)
+    }
+
+    fn is_silent(&self, host: &Host) -> bool {
+        host.heard_ns.saturating_add(WAIT_NS) < self.horizon_ns
+    }
+
+    /// Why a host has not reported something.
+    pub fn blame(&self, name: Name) -> Gap {
+        let heard_lately = |host| self.is_heard_lately(host);
+        if self.hosts.get(&name).is_some_and(heard_lately) { Gap::AgentLate(name) } else { Gap::AgentSilent(name) }
+    }
+}

@@ -1,0 +1,371 @@
+//! Holds fragments at their home, and moves each to the root of its tree.
+
+mod repair;
+
+use reqpath_blame::Sharing;
+use reqpath_records::wire::{Reader, Writer};
+use reqpath_records::{
+    Cause, Fragment, HostProgress, Inference, Kind, Linked, Name, Parentless, REQUEST_NS_MAX, Reason, RunnerUp,
+    SECOND_NS,
+};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use self::repair::Repairs;
+use crate::fleet::Fleet;
+use crate::habits::{Conduct, Habits};
+use crate::hush::Hushes;
+use crate::losses::Losses;
+use crate::mail::{Beyond, Claim, Delivery, Home, Mail, Root, Spot, Standing, Verdict};
+use crate::post::Post;
+use crate::reasons::Gap;
+use crate::shelf::{Answer, Held, Label, Marks, Shelf};
+use crate::tree::PackedTree;
+use crate::warm::warm;
+use crate::wire::{Core, PieceParts, read_delivery, write_details};
+
+/// No ancestor stays open this long, so a fragment that is still unclaimed is part of a cycle.
+const UNCLAIMED_NS_MAX: i64 = REQUEST_NS_MAX + 60 * SECOND_NS;
+const FRAGMENTS_AHEAD: usize = 4;
+const LABEL_AND_ANSWERS_BYTES_TYPICAL: usize = 48;
+const FRAGMENT_BYTES_TYPICAL: usize = 160;
+/// Of each step of each host, this many teach the habits.
+const SAMPLED_FRAGMENTS: usize = 16;
+const ORDINALS_PER_KEPT: u64 = 64;
+const SWEEP_EVERY_NS: i64 = 30 * SECOND_NS;
+
+#[derive(Default)]
+pub(crate) struct Gatherer {
+    shelf: Shelf,
+    /// By serial number, for the few fragments that have any.
+    notes: FxHashMap<u32, Notes>,
+    /// The trees whose roots have claimed their callees, and left the shelf.
+    trees: Slab<PackedTree>,
+    /// Those on the shelf that have not been sent, and those in `trees`.
+    pub spans: usize,
+    pub gathered: Vec<PackedTree>,
+    pub habits: Habits,
+    pub losses: Losses,
+    pub hushes: Hushes,
+    sharing: Sharing,
+    sweep_ns: Option<i64>,
+    /// In a cluster, fragments stay until a receipt covers them: by host, their heads' ordinals and serial numbers.
+    pub kept: Option<FxHashMap<Name, Vec<(u64, u32)>>>,
+    repairs: Repairs,
+}
+
+#[derive(Clone, Default)]
+struct Notes {
+    gaps: Vec<Reason>,
+    cause: Option<Cause>,
+}
+
+/// What the link stage already knows of a fragment's place.
+fn known_place(fragment: &Fragment) -> (Marks, Option<Gap>, Option<Cause>) {
+    let instance = fragment.head().instance;
+    match *fragment {
+        Fragment::Request { ref request, .. } => {
+            (Marks::HAS_REQUEST, request.end_ns.is_none().then(|| Gap::EndNotSeen(instance.host())), None)
+        }
+        Fragment::Lone { why, .. } => {
+            let gap = match why {
+                Parentless::Background => None,
+                Parentless::NotFound => Some(Gap::ParentNotFound(instance.host())),
+                Parentless::NotRecorded => Some(Gap::ParentMissing(instance.host())),
+            };
+            (Marks::ROOT, gap, None)
+        }
+        Fragment::Unmatched { ref span } => {
+            let marks = if span.kind == Kind::Server { Marks::HAS_REQUEST } else { Marks::ROOT };
+            (marks, Some(Gap::MatcherFailed(instance.host())), None)
+        }
+        Fragment::Detached { cause, late, .. } => {
+            (Marks::ROOT, late.then_some(Gap::SealedApart), Some(Cause { span: cause, instance }))
+        }
+    }
+}
+
+/// For a verdict that came too late to count. If it names a callee that will never be claimed, that becomes a root.
+#[cold]
+fn disown(verdict: &Verdict, claimed: Option<Home>, post: &mut Post) {
+    if let Some(home) = verdict.beyond.partner().filter(|&callee| verdict.to.span > 0 && claimed != Some(callee)) {
+        let (to, gap) = (Spot { home, span: 0 }, Some(Gap::SealedApart.into()));
+        post.verdict(Verdict { to, beyond: Beyond::Nothing, is_twin: false, gap, cause: None });
+    }
+}
+
+/// Takes the serial numbers of the fragments whose heads have these ordinals.
+fn take_sealed(kept: &mut Vec<(u64, u32)>, ordinals: impl Iterator<Item = u64>) -> impl Iterator<Item = u32> {
+    // Ordinals lie close together, but for those of a few long requests.
+    let first = kept.iter().map(|it| it.0).max().unwrap_or(0).saturating_sub(ORDINALS_PER_KEPT * kept.len() as u64);
+    let (mut near, mut far) = (vec![0u64; ORDINALS_PER_KEPT as usize * kept.len() / 64 + 1], Vec::new());
+    for ordinal in ordinals {
+        match ordinal.checked_sub(first).and_then(|at| Some((near.get_mut((at / 64) as usize)?, at % 64))) {
+            Some((word, bit)) => *word |= 1 << bit,
+            None => far.push(ordinal),
+        }
+    }
+    far.sort_unstable();
+    // Which are sealed cannot be predicted, so each is written to both lists, and one of them grows.
+    let (mut sealed, mut counts) = (vec![0; kept.len()], [0, 0]);
+    for index in 0..kept.len() {
+        let (ordinal, serial) = kept[index];
+        let is_sealed = match ordinal.checked_sub(first) {
+            Some(at) => near[(at / 64) as usize] >> (at % 64) & 1 == 1,
+            None => far.binary_search(&ordinal).is_ok(),
+        };
+        (kept[counts[0]], sealed[counts[1]]) = ((ordinal, serial), serial);
+        counts = [counts[0] + usize::from(!is_sealed), counts[1] + usize::from(is_sealed)];
+    }
+    kept.truncate(counts[0]);
+    sealed.into_iter().take(counts[1])
+}
+
+impl Gatherer {
+    pub fn accept(&mut self, linked: &Linked, fleet: &Fleet, post: &mut Post) {
+        let HostProgress { host, watermark_ns, anchor, .. } = linked.progress;
+        let offset_ns = anchor.map_or_else(|| fleet.clocks.offset_ns(host, watermark_ns), |anchor| anchor.offset_ns);
+        let has_losses = self.losses.hear(&linked.progress);
+        let has_hush = self.hushes.hear(linked, &self.habits, fleet);
+        self.sharing.hear(&linked.failed_calls);
+        // A span ends before it arrives, whatever its clock says.
+        let to_cluster_ns = |ns: i64| ns.saturating_sub(offset_ns).min(fleet.now_ns.saturating_add(SECOND_NS));
+        let stride = linked.fragments.len() / SAMPLED_FRAGMENTS + 1;
+        let mut kept = self.kept.as_mut().map(|kept| kept.remove(&host).unwrap_or_default());
+        for (index, fragment) in linked.fragments.iter().enumerate() {
+            linked.fragments.get(index + 2 * FRAGMENTS_AHEAD).into_iter().for_each(warm);
+            if let Some(Fragment::Request { calls, .. }) = linked.fragments.get(index + FRAGMENTS_AHEAD) {
+                warm(&calls[..calls.len().min(FRAGMENTS_AHEAD)]);
+            }
+            let home = self.hold(fragment, offset_ns, post);
+            kept.iter_mut().for_each(|kept| kept.push((fragment.head().ordinal, home.serial)));
+            let Fragment::Request { request, calls, .. } = fragment else { continue };
+            let may_have_lost = has_losses && self.losses.may_have_lost_call(request, calls.len(), &self.habits);
+            let is_held = match may_have_lost {
+                true => self.losses.hold(home, request, &self.habits, fleet),
+                false => has_hush && self.hushes.hold(home, request, calls, (&self.habits, fleet), to_cluster_ns),
+            };
+            if is_held {
+                // It waits as if for one more verdict.
+                self.shelf.get(home).expect("it was just added").label.unanswered += 1;
+            } else if may_have_lost {
+                self.note(home, request.end_ns.map(|_| Gap::AgentDropped(host).into()), None);
+            } else if index % stride == 0 && !(has_losses && self.losses.overlaps(request)) {
+                self.habits.learn(Conduct::of(request, calls, fleet));
+            }
+        }
+        self.kept.iter_mut().for_each(|all| all.extend(kept.take().map(|kept| (host, kept))));
+        post.stubs(&linked.unfinished, Standing::Open);
+    }
+
+    /// Lets go of the host's fragments whose spans are in committed traces.
+    pub fn release(&mut self, host: Name, sealed: &[Vec<u64>], place: u32) {
+        let Some(mut kept) = self.kept.as_mut().and_then(|kept| kept.remove(&host)) else { return };
+        let ordinals = sealed.iter().flatten().copied();
+        let homes: Vec<Home> = take_sealed(&mut kept, ordinals).map(|serial| Home { place, serial }).collect();
+        for (index, &home) in homes.iter().enumerate() {
+            homes.get(index + 2 * FRAGMENTS_AHEAD).into_iter().for_each(|&later| self.shelf.warm(later, 1));
+            self.let_go(home);
+        }
+        if let Some(all) = self.kept.as_mut().filter(|_| !kept.is_empty()) {
+            all.insert(host, kept);
+        }
+    }
+
+    fn let_go(&mut self, home: Home) {
+        let Some(Held { label, .. }) = self.shelf.get(home) else { return };
+        label.marks |= Marks::GONE;
+        if !label.marks.contains(Marks::SENT) {
+            self.spans -= label.span_count();
+        }
+        if label.marks.contains(Marks::HAS_NOTES) {
+            self.notes.remove(&home.serial);
+        }
+        self.shelf.release(home.serial);
+    }
+
+    pub fn release_held(&mut self, fleet: &Fleet, post: &mut Post) {
+        let hushed = self.hushes.release(&mut self.habits, fleet).into_iter();
+        let lossy = self.losses.release(fleet).into_iter().map(|(home, host)| (home, host.map(Gap::AgentDropped)));
+        for (home, gap) in hushed.map(|(home, host)| (home, host.map(Gap::CallsMissing))).chain(lossy) {
+            self.note(home, gap.map(Into::into), None);
+            let Some(Held { label, .. }) = self.shelf.get(home) else { continue };
+            label.unanswered -= 1;
+            self.advance(home, post);
+        }
+    }
+
+    fn hold(&mut self, fragment: &Fragment, offset_ns: i64, post: &mut Post) -> Home {
+        let (marks, gap, cause) = known_place(fragment);
+        // A request has no link to be inferred, so its confidence travels in that place, with any failed call that it shared.
+        let (head, inference, calls) = match fragment {
+            &Fragment::Request { ref request, ref calls, confidence } => {
+                let shared = self.sharing.explain(request, calls);
+                let shared = shared.map(|it| RunnerUp { parent: it.call, confidence: it.confidence });
+                let inference = || Inference { confidence, runners_up: shared.into_iter().collect() };
+                (request, (confidence < 1.0 || shared.is_some()).then(inference), &calls[..])
+            }
+            Fragment::Lone { call, .. } => (call, None, &[][..]),
+            Fragment::Detached { call, .. } => (&call.span, Some(call.inference.clone()), &[][..]),
+            Fragment::Unmatched { span } => (span, None, &[][..]),
+        };
+        let inference = inference.as_ref();
+        let has_request = marks.contains(Marks::HAS_REQUEST);
+        let home = Home { place: post.place, serial: self.shelf.next_serial() };
+        let (end_ns, head_number) = (head.last_ns().saturating_sub(offset_ns), u32::from(!has_request));
+        self.shelf.add(head_number as usize + calls.len(), marks, |out| {
+            let (mut previous, mut head_shared_bytes) = (None, None);
+            let spans = [(head, inference)].into_iter().chain(calls.iter().map(|it| (&it.span, Some(&it.inference))));
+            for (number, (span, inference)) in (head_number..).zip(spans) {
+                let start = out.0.len();
+                let (base, shared_bytes) = post.encoder.write_core(span, out);
+                let core = start..out.0.len();
+                write_details(span, inference, previous.get_or_insert(base), out);
+                post.stub(Core { span, bytes: &out.0[core] }, Spot { home, span: number }, end_ns);
+                head_shared_bytes.get_or_insert(shared_bytes);
+            }
+            head_shared_bytes.unwrap_or(0)
+        });
+        self.spans += 1 + calls.len();
+        self.note(home, gap.map(Into::into), cause);
+        home
+    }
+
+    #[inline]
+    fn note(&mut self, home: Home, gap: Option<Reason>, cause: Option<Cause>) {
+        if (gap.is_some() || cause.is_some())
+            && let Some(held) = self.shelf.get(home)
+        {
+            held.label.marks |= Marks::HAS_NOTES;
+            let notes = self.notes.entry(home.serial).or_default();
+            notes.gaps.extend(gap.filter(|gap| !notes.gaps.contains(gap)));
+            notes.cause = notes.cause.or(cause);
+        }
+    }
+
+    pub fn warm(&self, mail: &Mail) {
+        mail.deliveries.iter().filter_map(|(slot, _)| self.trees.get(*slot as usize)).for_each(warm);
+        mail.verdicts.iter().for_each(|verdict| self.shelf.warm(verdict.to.home, LABEL_AND_ANSWERS_BYTES_TYPICAL));
+        mail.claims.iter().for_each(|claim| self.shelf.warm(claim.fragment, FRAGMENT_BYTES_TYPICAL));
+        mail.deliveries.iter().filter_map(|(slot, _)| self.trees.get(*slot as usize)).for_each(PackedTree::warm_end);
+    }
+
+    pub fn take_mail(&mut self, mail: &Mail, post: &mut Post) {
+        mail.verdicts.iter().for_each(|verdict| self.take_verdict(verdict, post));
+        mail.claims.iter().for_each(|&claim| self.take_claim(claim, post));
+        mail.deliveries.iter().for_each(|(slot, delivery)| self.take_delivery(*slot, delivery));
+    }
+
+    fn take_verdict(&mut self, verdict: &Verdict, post: &mut Post) {
+        let Some(Held { label, answers, .. }) = self.shelf.get(verdict.to.home) else {
+            return disown(verdict, None, post);
+        };
+        match (verdict.to.span.checked_sub(1), verdict.beyond) {
+            (Some(call), _) if answers[call as usize].has_come() => {
+                return disown(verdict, answers[call as usize].callee(), post);
+            }
+            (Some(call), _) => {
+                answers[call as usize] = Answer::of(verdict);
+                label.unanswered -= 1;
+            }
+            (None, _) if !label.is_unclaimed() => return,
+            (None, Beyond::Partner(caller)) => {
+                (label.marks, label.caller) = (label.marks | Marks::HAS_CALLER, [caller.place, 0]);
+                return;
+            }
+            (None, _) => label.marks = label.marks.difference(Marks::HAS_CALLER) | Marks::ROOT,
+        }
+        let (can_leave, is_root) = (label.is_ready_to_leave(), verdict.to.span == 0);
+        self.note(verdict.to.home, verdict.gap, verdict.cause.filter(|_| is_root));
+        self.note(verdict.to.home, verdict.gap.filter(|_| is_root).and_then(Gap::lacking_caller), None);
+        if can_leave {
+            self.advance(verdict.to.home, post);
+        }
+    }
+
+    fn take_claim(&mut self, Claim { fragment: home, caller, round, root, is_twin }: Claim, post: &mut Post) {
+        let by = [caller.place, caller.serial];
+        let is_renewed = |label: &Label| {
+            label.marks.contains(Marks::CLAIMED) && by == { label.caller } && round != label.callers_round
+        };
+        match self.shelf.get(home) {
+            Some(Held { label, .. }) if label.is_unclaimed() || is_renewed(label) => {
+                (label.root, label.caller, label.callers_round) = ([root.place, root.slot], by, round);
+                label.marks |= Marks::CLAIMED | Marks::HAS_CALLER;
+                label.marks.set(Marks::TWIN, is_twin);
+                if label.marks.contains(Marks::SENT) {
+                    self.unsend(home, post);
+                }
+                self.advance(home, post);
+            }
+            _ => {
+                let (marks, gaps) = (Marks::empty(), &[Gap::SealedApart.into()]);
+                post.deliver(root, &PieceParts { home, marks, gaps, answers: &[], spans: &[] });
+            }
+        }
+    }
+
+    fn take_delivery(&mut self, slot: u32, delivery: &Delivery) {
+        let Some(tree) = self.trees.get_mut(slot as usize).filter(|tree| !tree.is_abandoned) else { return };
+        tree.add(delivery);
+        self.spans += delivery.span_count;
+        if tree.is_whole() {
+            tree.warm();
+            self.spans -= tree.spans;
+            self.gathered.push(self.trees.remove(slot as usize));
+        }
+    }
+
+    /// Claims a fragment's callees and sends it on its way, once it has a role and all its verdicts.
+    fn advance(&mut self, home: Home, post: &mut Post) {
+        let Some(Held { label, answers, spans }) = self.shelf.get(home).filter(|held| held.label.is_ready_to_leave())
+        else {
+            return;
+        };
+        let (marks, [place, slot], round) = (label.marks, label.root, label.round);
+        label.marks |= Marks::SENT;
+        let notes = marks.contains(Marks::HAS_NOTES).then(|| self.notes.get(&home.serial).cloned()).flatten();
+        let Notes { gaps, cause } = notes.unwrap_or_default();
+        let root = match marks.contains(Marks::ROOT) {
+            true => Root { place: post.place, slot: self.trees.insert(PackedTree::new(home, round, cause)) as u32 },
+            false => Root { place, slot },
+        };
+        for answer in &*answers {
+            if let Some(fragment) = answer.callee() {
+                post.claim(Claim { fragment, caller: home, round, root, is_twin: answer.is_twin() });
+            }
+        }
+        let spans = &spans[usize::from(label.shared_bytes) * usize::from(marks.contains(Marks::TWIN))..];
+        let piece = PieceParts { home, marks, gaps: &gaps, answers, spans };
+        self.spans -= piece.span_count();
+        if marks.contains(Marks::ROOT) {
+            // Not by post, since it must come before all that it has claimed.
+            let mut own = Writer(Vec::with_capacity(2 * spans.len()));
+            piece.write(&mut own);
+            let delivery = read_delivery(home.place, &mut Reader(&own.0));
+            self.take_delivery(root.slot, &delivery.expect("it was just written"));
+        } else {
+            post.deliver(root, &piece);
+        }
+        if self.kept.is_none() {
+            self.let_go(home);
+        }
+    }
+
+    /// Makes roots of fragments that nothing will claim.
+    pub fn sweep(&mut self, horizon_ns: i64, post: &mut Post) {
+        if horizon_ns == i64::MIN || self.sweep_ns.is_some_and(|sweep_ns| horizon_ns < sweep_ns) {
+            return;
+        }
+        self.sweep_ns = Some(horizon_ns.saturating_add(SWEEP_EVERY_NS));
+        self.forget_abandoned(horizon_ns);
+        for serial in self.shelf.sweep(horizon_ns, UNCLAIMED_NS_MAX) {
+            let home = Home { place: post.place, serial };
+            if let Some(held) = self.shelf.get(home).filter(|held| held.label.is_unclaimed()) {
+                held.label.marks = held.label.marks.difference(Marks::HAS_CALLER) | Marks::ROOT;
+                self.note(home, Some(Gap::NeverClaimed.into()), None);
+                self.advance(home, post);
+            }
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! What a home does when a seat is lost or a sector changes hands. Only what touched those is done again.
+//!
+//! - A span whose sector has moved sends its stub again. So does the other side of its call, and they meet anew.
+//! - A span whose other side was on a lost seat forgets that, and sends its stub again. The other side is linked again
+//!   by its host's next owner.
+//! - A tree that has claimed a fragment on a lost seat is abandoned, and its root gathers another. Its fragments are
+//!   still at their homes, and each follows its caller's latest claim.
+//!
+//! Letters that were written in an earlier view keep arriving, and are put through the same rules.
+
+use reqpath_records::Span;
+use rustc_hash::FxHashMap;
+
+use super::{Gatherer, UNCLAIMED_NS_MAX};
+use crate::fleet::Fleet;
+use crate::mail::{Home, Mail, Spot, Standing};
+use crate::post::Post;
+use crate::shelf::{Answer, Held, Label, Marks};
+use crate::wire::{Glossary, partners_in, read_spans};
+
+#[derive(Default)]
+pub(super) struct Repairs {
+    /// By serial number and span, the view in which a stub was last sent again. Kept while old letters may come.
+    resent: FxHashMap<(u32, u32), u64>,
+    /// The slots of abandoned trees, each with the horizon when a sweep first saw it.
+    abandoned: Vec<(u32, Option<i64>)>,
+}
+
+impl Gatherer {
+    /// `post` is in the new view, and `since_view` is the one before.
+    pub fn repair(&mut self, since_view: u64, glossary: &Glossary, fleet: &Fleet, post: &mut Post) {
+        let serials = self.kept.iter().flat_map(|kept| kept.values()).flatten().map(|&(_, serial)| serial);
+        for serial in Vec::from_iter(serials) {
+            self.repair_fragment(Home { place: post.place, serial }, since_view, glossary, fleet, post);
+        }
+        let broken = self.trees.iter().filter(|(_, tree)| tree.claims_any(|callee| post.is_lost(callee.place)));
+        for slot in Vec::from_iter(broken.map(|(slot, _)| slot as u32)) {
+            self.abandon(slot, post);
+        }
+    }
+
+    fn repair_fragment(&mut self, home: Home, since_view: u64, glossary: &Glossary, fleet: &Fleet, post: &mut Post) {
+        let Some(Held { label, answers, spans }) = self.shelf.get(home) else { return };
+        let spans = read_spans(spans, glossary).expect("it was written here");
+        let (mut again, mut has_changed) = (Vec::new(), false);
+        for (number, span) in (u32::from(!label.marks.contains(Marks::HAS_REQUEST))..).zip(&spans) {
+            let (partner_is_lost, has_no_partner) = match number.checked_sub(1) {
+                None => {
+                    let is_lost = label.marks.contains(Marks::HAS_CALLER) && post.is_lost({ label.caller }[0]);
+                    if is_lost {
+                        label.marks.remove(Marks::HAS_CALLER | Marks::CLAIMED | Marks::TWIN);
+                    }
+                    (is_lost, label.marks.contains(Marks::ROOT))
+                }
+                Some(call) => {
+                    let answer = &mut answers[call as usize];
+                    let is_lost = answer.callee().is_some_and(|callee| post.is_lost(callee.place));
+                    if is_lost {
+                        (*answer, label.unanswered) = (Answer::NONE, label.unanswered + 1);
+                    }
+                    (is_lost, answer.has_come() && answer.callee().is_none())
+                }
+            };
+            has_changed |= partner_is_lost;
+            if partner_is_lost || post.has_moved(span, since_view) {
+                again.push((Spot { home, span: number }, span, has_no_partner));
+            }
+        }
+        if has_changed && label.marks.contains(Marks::SENT) {
+            // Its tree may have been sealed, and the slot used again.
+            label.root = Label::NO_ROOT;
+            self.unsend(home, post);
+        }
+        for (spot, span, has_no_partner) in again {
+            let standing = if has_no_partner { Standing::Sealed } else { held(spot, &spans, fleet) };
+            self.send_again(spot, span, standing, post);
+        }
+    }
+
+    fn send_again(&mut self, spot: Spot, span: &Span, standing: Standing, post: &mut Post) {
+        self.repairs.resent.insert((spot.home.serial, spot.span), post.view.number);
+        post.stubs([span], standing);
+        post.resent += 1;
+    }
+
+    /// The tree that it was sent to has been abandoned, or will be.
+    pub(super) fn unsend(&mut self, home: Home, post: &mut Post) {
+        if let Some(Held { label, .. }) = self.shelf.get(home).filter(|held| held.label.marks.contains(Marks::SENT)) {
+            label.marks.remove(Marks::SENT);
+            label.round = label.round.wrapping_add(1);
+            self.spans += label.span_count();
+            post.resent += 1;
+        }
+    }
+
+    fn abandon(&mut self, slot: u32, post: &mut Post) {
+        let Some(tree) = self.trees.get_mut(slot as usize).filter(|tree| !tree.is_abandoned) else { return };
+        let (root, round) = (tree.root, tree.round);
+        self.spans -= tree.spans;
+        tree.abandon();
+        self.repairs.abandoned.push((slot, None));
+        self.gather_again(root, round, post);
+    }
+
+    /// Does nothing if the root has gone on to a later tree by itself.
+    pub fn gather_again(&mut self, root: Home, round: u8, post: &mut Post) {
+        if self.shelf.get(root).is_some_and(|held| held.label.round == round) {
+            self.unsend(root, post);
+            self.advance(root, post);
+        }
+    }
+
+    /// Takes out of letters from an earlier view whatever no longer holds.
+    pub fn mend(&mut self, mail: &mut Mail, view: u64, glossary: &Glossary, fleet: &Fleet, post: &mut Post) {
+        for stubs in [&mut mail.stubs, &mut mail.sealed_calls] {
+            stubs.retain(|stub| !post.has_moved(&stub.span, view));
+        }
+        // A span that has asked again goes by the new answer, as its other side will.
+        let was_resent =
+            |to: Spot| self.repairs.resent.get(&(to.home.serial, to.span)).is_some_and(|&then| then > view);
+        mail.verdicts.retain(|verdict| !was_resent(verdict.to));
+        let is_lost = |home: Home| post.is_lost(home.place);
+        let void: Vec<_> = mail.verdicts.extract_if(.., |it| it.beyond.partner().is_some_and(is_lost)).collect();
+        let callees = |piece| partners_in(piece).expect("its message's checksum was right");
+        let broken = mail.deliveries.iter().filter(|(_, delivery)| callees(delivery.piece).into_iter().any(is_lost));
+        for slot in Vec::from_iter(broken.map(|&(slot, _)| slot)) {
+            self.abandon(slot, post);
+        }
+        for spot in void.into_iter().map(|verdict| verdict.to) {
+            let Some(Held { label, answers, spans }) = self.shelf.get(spot.home) else { continue };
+            let waits =
+                spot.span.checked_sub(1).map_or(label.is_unclaimed(), |call| !answers[call as usize].has_come());
+            if waits {
+                let index = spot.span as usize - usize::from(!label.marks.contains(Marks::HAS_REQUEST));
+                let spans = read_spans(spans, glossary).expect("it was written here");
+                self.send_again(spot, &spans[index], held(spot, &spans, fleet), post);
+            }
+        }
+    }
+
+    /// Every seat has been heard in the present view, so no earlier letter is left.
+    pub fn forget_repairs(&mut self) {
+        self.repairs.resent = FxHashMap::default();
+    }
+
+    /// A claim can wait at a fragment for as long as a request may be open.
+    pub(super) fn forget_abandoned(&mut self, horizon_ns: i64) {
+        let is_old =
+            |(_, seen_ns): &mut (u32, Option<i64>)| horizon_ns - *seen_ns.get_or_insert(horizon_ns) > UNCLAIMED_NS_MAX;
+        self.repairs.abandoned.extract_if(.., is_old).for_each(|(slot, _)| drop(self.trees.remove(slot as usize)));
+    }
+}
+
+fn held(spot: Spot, fragment: &[Span], fleet: &Fleet) -> Standing {
+    Standing::Held(spot, fleet.clocks.correct(fragment[0].instance.host(), fragment[0].last_ns()))
+}

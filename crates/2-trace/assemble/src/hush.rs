@@ -1,0 +1,199 @@
+//! Holds back the requests of a process that has gone quiet, until it is known whether it did make calls.
+//!
+//! A request that lacks its calls is ready at once, about a second before its callees are found to have no caller. So
+//! its home goes by what it knows sooner: the process has begun no call at all for a while, though requests like these
+//! usually make some. That proves nothing, since a circuit breaker does the same, and only makes the requests wait.
+//! They are marked if a callee turns up, or if they go on lasting as long as their calls used to make them.
+
+use std::collections::VecDeque;
+
+use reqpath_records::{Call, Fragment, Linked, Lull, Name, SECOND_NS, Span};
+use rustc_hash::FxHashMap;
+
+use crate::WAIT_NS;
+use crate::fleet::{Fleet, NOTICE_NS};
+use crate::habits::{Conduct, Habit, Habits};
+use crate::mail::Home;
+
+/// A lull is a hush once its requests' stopping short is this unlikely, in nats: about one in 3,000.
+const SURPRISE_MIN: f32 = 8.0;
+/// A request is not held if fewer than one in fifty like it would have made another call.
+const HELD_SURPRISE_MIN: f32 = 0.02;
+/// The same as `SURPRISE_MIN` for requests that also last as if they made calls, less that of those that do not.
+const WAITING_SURPRISE_MIN: f32 = 20.0;
+/// Lengths are evidence for this long. A lull that goes on is the process's new way, and is learned.
+const WAITING_NS_MAX: i64 = 60 * SECOND_NS;
+/// How long a new process that has made no call has its unfamiliar requests held.
+const PROBATION_NS: i64 = 10 * SECOND_NS;
+/// Requests that were open during a hush are looked for this long after it.
+const KEPT_NS: i64 = 20 * SECOND_NS;
+
+#[derive(Default)]
+pub(crate) struct Hushes {
+    watches: FxHashMap<Name, Vec<Watch>>,
+    /// By host, in order of arrival.
+    held: FxHashMap<Name, VecDeque<HeldRequest>>,
+}
+
+#[derive(Clone, Copy)]
+struct Watch {
+    lull: Lull,
+    surprise: f32,
+    waiting_surprise: f32,
+    /// Of the held requests that turned out to lack nothing, since the last that did.
+    explained_surprise: f32,
+    is_on_probation: bool,
+}
+
+struct HeldRequest {
+    home: Home,
+    conduct: Conduct,
+    surprise: f32,
+    lull: Lull,
+    /// In cluster time: its part that lies in the lull.
+    from_ns: i64,
+    until_ns: i64,
+}
+
+/// At a request's making no further call.
+fn surprise(Habit { stopped, went_on }: Habit) -> f32 {
+    (went_on as f32 / (stopped as f32 + 0.02)).ln_1p()
+}
+
+impl Watch {
+    fn new(lull: Lull) -> Self {
+        Watch { lull, surprise: 0.0, waiting_surprise: 0.0, explained_surprise: 0.0, is_on_probation: false }
+    }
+
+    fn is_of(&self, lull: Lull) -> bool {
+        (self.lull.instance, self.lull.from_ns) == (lull.instance, lull.from_ns)
+    }
+
+    fn length_ns(&self) -> i64 {
+        self.lull.until_ns.saturating_sub(self.lull.from_ns)
+    }
+
+    fn is_hush(&self) -> bool {
+        self.surprise >= SURPRISE_MIN && self.explained_surprise < SURPRISE_MIN
+    }
+
+    fn shows_waiting(&self) -> bool {
+        self.waiting_surprise >= WAITING_SURPRISE_MIN && self.length_ns() < WAITING_NS_MAX
+    }
+
+    /// Of a request, from this time to its end.
+    fn overlaps(&self, request: &Span, from_ns: i64) -> bool {
+        let Lull { instance, from_ns: quiet_ns, until_ns, has_ended, .. } = self.lull;
+        quiet_ns <= request.last_ns() && (from_ns <= until_ns || !has_ended) && instance == request.instance
+    }
+
+    fn weigh(&mut self, request: &Span, calls: &[Call], habits: &Habits, is_leaf: bool) {
+        if !self.overlaps(request, request.start_ns) || request.failed() {
+            return;
+        }
+        let last_input_ns = calls.iter().map(|call| call.span.last_ns()).fold(request.start_ns, i64::max);
+        if last_input_ns >= self.lull.from_ns && self.overlaps(request, last_input_ns) {
+            let surprise = habits.after(request, calls.len()).map_or(0.0, surprise);
+            let is_long = (surprise > 0.0 && calls.is_empty()).then(|| habits.lasts_as_if_calling(request)).flatten();
+            self.waiting_surprise += surprise * is_long.map_or(0.0, |is_long| if is_long { 1.0 } else { -2.0 });
+            // With no callee to wait for, only lengths can tell.
+            self.surprise += if is_leaf && is_long != Some(true) { 0.0 } else { surprise };
+        }
+    }
+
+    /// Takes in what became of a request that it held.
+    fn conclude(&mut self, surprise: f32, lacked_calls: bool) {
+        if lacked_calls {
+            (self.surprise, self.explained_surprise) = (SURPRISE_MIN, 0.0);
+        } else if self.is_hush() {
+            self.explained_surprise += surprise;
+        }
+    }
+}
+
+impl Hushes {
+    /// Returns whether any of this step's requests may be held.
+    pub fn hear(&mut self, Linked { fragments, progress, .. }: &Linked, habits: &Habits, fleet: &Fleet) -> bool {
+        let watches = self.watches.entry(progress.host).or_default();
+        watches.iter_mut().for_each(|watch| (watch.lull.has_ended, watch.is_on_probation) = (true, false));
+        let kept_ns = progress.watermark_ns.saturating_sub(KEPT_NS);
+        let is_current = |watch: &Watch| progress.lulls.iter().any(|&lull| watch.is_of(lull));
+        watches.retain(|watch| watch.is_hush() && watch.lull.until_ns > kept_ns || is_current(watch));
+        let mut weighed = Vec::new();
+        for &lull in &progress.lulls {
+            let place = watches.iter().position(|watch| watch.is_of(lull)).unwrap_or_else(|| {
+                watches.push(Watch::new(lull));
+                watches.len() - 1
+            });
+            let watch = &mut watches[place];
+            watch.lull = lull;
+            let is_new = lull.is_first && watch.length_ns() < PROBATION_NS;
+            let is_leaf = fleet.services.is_leaf(lull.instance.service());
+            watch.is_on_probation = is_new && !is_leaf;
+            // Most requests are served by processes that never make a call.
+            weighed.extend((is_new || !lull.is_first).then_some((lull.instance, place, is_leaf)));
+        }
+        // A linker gives each process's fragments together.
+        for run in fragments.chunk_by(|one, next| one.head().instance == next.head().instance) {
+            for &(_, place, is_leaf) in weighed.iter().filter(|it| it.0 == run[0].head().instance) {
+                for fragment in run {
+                    if let Fragment::Request { request, calls, .. } = fragment {
+                        watches[place].weigh(request, calls, habits, is_leaf);
+                    }
+                }
+            }
+        }
+        watches.iter().any(|watch| watch.is_hush() || watch.is_on_probation)
+    }
+
+    /// The lull in which a request may have made calls that it does not show, and the surprise at its making no more.
+    fn doubt(&self, request: &Span, calls: usize, habits: &Habits) -> Option<(Lull, f32)> {
+        let watches = self.watches.get(&request.instance.host())?.iter();
+        let mut around = watches.filter(|watch| watch.overlaps(request, request.start_ns));
+        around.find_map(|watch| match habits.after(request, calls).map(surprise) {
+            Some(surprise) => (watch.is_hush() && surprise > HELD_SURPRISE_MIN).then_some((watch.lull, surprise)),
+            None => (calls == 0 && (watch.is_hush() || watch.is_on_probation)).then_some((watch.lull, 1.0)),
+        })
+    }
+
+    /// Returns whether the request is held.
+    pub fn hold(
+        &mut self,
+        home: Home,
+        request: &Span,
+        calls: &[Call],
+        (habits, fleet): (&Habits, &Fleet),
+        to_cluster_ns: impl Fn(i64) -> i64,
+    ) -> bool {
+        let Some((lull, surprise)) = self.doubt(request, calls.len(), habits) else { return false };
+        let [from_ns, until_ns] = [request.start_ns.max(lull.from_ns), request.last_ns()].map(to_cluster_ns);
+        let held = HeldRequest { home, conduct: Conduct::of(request, calls, fleet), surprise, lull, from_ns, until_ns };
+        self.held.entry(request.instance.host()).or_default().push_back(held);
+        true
+    }
+
+    /// Lets go the requests that need wait no longer, each with its host if that has calls missing.
+    pub fn release(&mut self, habits: &mut Habits, fleet: &Fleet) -> Vec<(Home, Option<Name>)> {
+        let mut released = Vec::new();
+        let noticed_ns = fleet.all_reported_ns.saturating_sub(NOTICE_NS).max(fleet.horizon_ns.saturating_sub(WAIT_NS));
+        self.held.retain(|&host, queue| {
+            let watches = self.watches.entry(host).or_default();
+            while let Some(held) = queue.front() {
+                let watch = watches.iter_mut().find(|watch| watch.is_of(held.lull));
+                let lacks_calls = watch.as_ref().is_some_and(|watch| watch.shows_waiting())
+                    || fleet.unreported.touches(host, held.from_ns, held.until_ns);
+                if !lacks_calls && held.until_ns >= noticed_ns {
+                    return true;
+                }
+                if !lacks_calls {
+                    habits.learn(held.conduct);
+                }
+                watch.into_iter().for_each(|watch| watch.conclude(held.surprise, lacks_calls));
+                released.push((held.home, lacks_calls.then_some(host)));
+                queue.pop_front();
+            }
+            false
+        });
+        released
+    }
+}

@@ -1,0 +1,385 @@
+//! Where the two sides of a call meet. Every stub of a held span gets its verdict here, by its deadline at the latest.
+
+mod alarms;
+mod search;
+mod table;
+
+use reqpath_records::{Cause, Kind, MILLISECOND_NS, REQUEST_NS_MAX, SECOND_NS, Span};
+
+use self::search::{Search, search};
+use self::table::{Slot, Table, Waiting};
+use crate::absence::{Absence, LoneSpan, RECHECK_NS};
+use crate::fleet::{Fleet, Lessons};
+use crate::mail::{Beyond, SeqHash, Stub, Verdict, seat_at};
+use crate::pairing::{Pair, route_lesson};
+use crate::post::Post;
+use crate::reasons::Gap;
+use crate::warm::CHUNK;
+use crate::{ClockSample, WAIT_NS};
+
+/// Chance puts two or three stubs on one number. Many more mean that the numbers are not real, and would make the
+/// search quadratic.
+const STUBS_PER_SEQ_MAX: usize = 64;
+/// Answered stubs are not kept in a shard's table beyond this size.
+const STUBS_KEPT_MAX: usize = 1 << 20;
+/// How long an answered stub stays for a partner that is known to be missing.
+const GAP_KEPT_NS: i64 = 120 * SECOND_NS;
+const FIRST_CHECK_NS: i64 = 400 * MILLISECOND_NS;
+/// About this many of a shard's letters in each pass teach the clocks and routes, which are updated on one thread.
+const SAMPLED_LETTERS: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Joiner {
+    table: Table,
+    pub lessons: Lessons,
+    to_examine: Vec<Slot>,
+    sample_one_in: usize,
+}
+
+/// A joiner with what it needs for one pass.
+pub(crate) struct Joining<'a> {
+    pub joiner: &'a mut Joiner,
+    pub fleet: &'a Fleet,
+    pub post: &'a mut Post,
+}
+
+/// One side of a joined call.
+#[derive(Clone, Copy)]
+struct Side<'a> {
+    stub: &'a Stub,
+    answered: bool,
+    unobserved: bool,
+}
+
+impl<'a> Side<'a> {
+    fn of(waiting: &'a Waiting) -> Self {
+        Side { stub: &waiting.stub, answered: waiting.answered, unobserved: waiting.unobserved }
+    }
+}
+
+impl Joiner {
+    /// Thins the sample to suit a pass of this many letters, and lets it thicken again slowly.
+    pub fn expect(&mut self, letters: usize) {
+        self.sample_one_in = (letters / SAMPLED_LETTERS).max(self.sample_one_in * 7 / 8);
+    }
+
+    pub fn stubs(&self) -> usize {
+        self.table.len()
+    }
+
+    pub fn due_count(&self, horizon_ns: i64) -> usize {
+        self.table.alarms.due_count(horizon_ns)
+    }
+
+    pub fn warm_buckets(&self, stubs: &[Stub]) {
+        stubs.iter().for_each(|stub| self.table.warm_bucket(stub.span.seq));
+    }
+
+    pub fn warm_partners(&self, stubs: &[Stub]) {
+        stubs.iter().for_each(|stub| self.table.warm_newest(stub.span.seq));
+    }
+
+    fn is_sampled(&self, span: &Span) -> bool {
+        SeqHash::of(span.seq).is_one_in(self.sample_one_in)
+    }
+}
+
+impl Joining<'_> {
+    pub fn take_stubs(&mut self, stubs: &[Stub]) {
+        for stub in stubs {
+            let undecided = self.take(stub);
+            self.joiner.to_examine.extend(undecided);
+        }
+    }
+
+    /// Keeps a span that has had its verdict, so that its partner can still name it.
+    pub fn take_sealed(&mut self, stub: &Stub) {
+        let table = &mut self.joiner.table;
+        let sharing: Vec<Slot> = table.with_seq(stub.span.seq).map(|(slot, _)| slot).collect();
+        let is_known = sharing.iter().any(|&other| identity(&table[other].stub.span) == identity(&stub.span));
+        if sharing.len() < STUBS_PER_SEQ_MAX && !is_known {
+            sharing.iter().for_each(|&other| table[other].has_company = true);
+            let slot = table.insert(stub, self.fleet.now_ns.saturating_add(GAP_KEPT_NS), !sharing.is_empty());
+            table[slot].answered = true;
+            self.joiner.to_examine.push(slot);
+        }
+    }
+
+    /// Drops the stubs that will be sent again: those of sectors that moved after that view, and those from lost seats.
+    pub fn repair(&mut self, since_view: u64) {
+        let table = &mut self.joiner.table;
+        for slot in table.slots() {
+            let waiting = &mut table[slot];
+            let is_lost = waiting.stub.spot.is_some_and(|spot| self.post.is_lost(spot.home.place));
+            if self.post.has_moved(&waiting.stub.span, since_view) || is_lost && !waiting.answered {
+                self.joiner.to_examine.extend(waiting.partner);
+                table.remove(slot);
+            } else if is_lost {
+                waiting.stub.spot = None;
+            }
+        }
+    }
+
+    /// Looks at the stubs that are new, and at those whose alarms have rung.
+    pub fn examine_due(&mut self) {
+        let mut due = std::mem::take(&mut self.joiner.to_examine);
+        self.joiner.table.alarms.take_due(self.fleet.horizon_ns, &mut due);
+        due.iter().take(CHUNK).for_each(|&slot| self.joiner.table.warm(slot));
+        for (index, &slot) in due.iter().enumerate() {
+            if let Some(&later) = due.get(index + CHUNK) {
+                self.joiner.table.warm(later);
+            }
+            if self.joiner.table.holds(slot) {
+                self.examine(slot);
+            }
+        }
+    }
+
+    /// Returns the stub's slot, unless it could be dealt with at once.
+    fn take(&mut self, stub: &Stub) -> Option<Slot> {
+        let (mut sharing, mut last, mut announced) = (0, None, None);
+        for (slot, other) in self.joiner.table.with_seq(stub.span.seq) {
+            if other.stub.spot.is_none_or(|spot| stub.spot == Some(spot))
+                && identity(&other.stub.span) == identity(&stub.span)
+            {
+                announced = Some(slot);
+            }
+            (sharing, last) = (sharing + 1, Some(slot));
+        }
+        if let Some(slot) = announced {
+            let deadline_ns = self.deadline_ns(stub);
+            let waiting = &mut self.joiner.table[slot];
+            *waiting = Waiting { stub: *stub, deadline_ns, answered: false, unobserved: false, ..*waiting };
+            return Some(slot);
+        }
+        match last {
+            Some(only) if sharing == 1 && self.is_plain_partner(only, stub) => {
+                self.settle(Side { stub, answered: false, unobserved: false }, only)
+            }
+            _ if sharing >= STUBS_PER_SEQ_MAX => self.send(stub, Beyond::Nothing, Some(Gap::AmbiguousJoin), None),
+            Some(other) => {
+                // If there are several, they have met already.
+                self.joiner.table[other].has_company = true;
+                return Some(self.joiner.table.insert(stub, self.deadline_ns(stub), true));
+            }
+            None => {
+                let deadline_ns = self.deadline_ns(stub);
+                let slot = self.joiner.table.insert(stub, deadline_ns, false);
+                let alarm_ns = match stub.spot {
+                    None => deadline_ns,
+                    // Most such stubs are met within moments, so judging them now would be wasted.
+                    Some(_) if self.fleet.may_be_monitored(stub.span.peer) => {
+                        deadline_ns.min(self.fleet.horizon_ns.saturating_add(FIRST_CHECK_NS))
+                    }
+                    Some(_) => return Some(slot),
+                };
+                self.joiner.table.alarms.set(slot, alarm_ns);
+            }
+        }
+        None
+    }
+
+    /// The usual case, which needs neither clocks nor routes.
+    fn is_plain_partner(&self, slot: Slot, stub: &Stub) -> bool {
+        let other = &self.joiner.table[slot];
+        stub.spot.is_some()
+            && !other.is_open()
+            && other.stub.span.kind != stub.span.kind
+            && Pair::of(&stub.span, &other.stub.span).client_end_agrees()
+    }
+
+    fn deadline_ns(&self, stub: &Stub) -> i64 {
+        let Fleet { now_ns, horizon_ns, .. } = self.fleet;
+        if stub.spot.is_none() {
+            return now_ns.saturating_add(REQUEST_NS_MAX + WAIT_NS);
+        }
+        // A span ends before it arrives, whatever its clock says. One that arrives past its deadline gets a new one,
+        // so that what was held up together is still assembled together.
+        let ended_ns = stub.fragment_end_ns.min(*now_ns);
+        let deadline_ns = ended_ns.saturating_add(WAIT_NS);
+        if deadline_ns > *horizon_ns { deadline_ns } else { now_ns.saturating_add(WAIT_NS) }
+    }
+
+    fn examine(&mut self, slot: Slot) {
+        let table = &mut self.joiner.table;
+        let waiting = &table[slot];
+        let is_past_deadline = self.fleet.horizon_ns >= waiting.deadline_ns;
+        let is_kept_for_partner = waiting.answered && waiting.partner.is_some();
+        if is_past_deadline && (waiting.is_open() || waiting.answered) && !is_kept_for_partner {
+            let partner = waiting.partner;
+            table.remove(slot);
+            return partner.into_iter().for_each(|partner| self.examine(partner));
+        }
+        match waiting.partner.map_or_else(|| search(table, slot, self.fleet), Search::Found) {
+            Search::Found(partner) => self.examine_pair(slot, partner),
+            Search::Nobody if waiting.answered && waiting.awaits_proof => self.examine_for_proof(slot),
+            _ if waiting.is_open() || waiting.answered => self.sleep(slot),
+            Search::Unsure if is_past_deadline => self.let_go(slot, Absence::Gap(Gap::AmbiguousJoin), None),
+            Search::Unsure => self.wait(slot, RECHECK_NS),
+            Search::Nobody => self.examine_alone(slot, is_past_deadline),
+        }
+    }
+
+    fn examine_alone(&mut self, slot: Slot, is_past_deadline: bool) {
+        let span = &self.joiner.table[slot].stub.span;
+        let lone = LoneSpan::new(span, self.fleet);
+        let absence = lone.judge(is_past_deadline);
+        self.joiner.lessons.missing_calls.extend(lone.missing_call());
+        self.joiner.lessons.unjoined_ends.extend(lone.unjoined_end());
+        if let Absence::Wait(wait_ns) = absence {
+            return self.wait(slot, wait_ns);
+        }
+        let lesson = lone.lesson(absence, self.joiner.is_sampled(span));
+        self.joiner.lessons.routes.extend(lesson);
+        self.joiner.table[slot].awaits_proof = lone.awaits_proof();
+        self.let_go(slot, absence, None);
+    }
+
+    /// It is still here, so its other side would have met it.
+    fn examine_for_proof(&mut self, slot: Slot) {
+        let lone = LoneSpan::new(&self.joiner.table[slot].stub.span, self.fleet);
+        match lone.proof_due_ns() {
+            Some(due_ns @ 1..) if lone.awaits_proof() => return self.wait(slot, due_ns.min(2 * SECOND_NS)),
+            Some(0) => self.joiner.lessons.routes.extend(lone.lesson(Absence::Unobserved, false)),
+            _ => {}
+        }
+        self.joiner.table[slot].awaits_proof = false;
+        self.sleep(slot);
+    }
+
+    fn examine_pair(&mut self, one: Slot, other: Slot) {
+        let table = &mut self.joiner.table;
+        (table[one].partner, table[other].partner) = (Some(other), Some(one));
+        let (held, open) = if table[one].is_open() { (other, one) } else { (one, other) };
+        if !table[open].is_open() {
+            let waiting = table[held];
+            table.remove(held);
+            return self.settle(Side::of(&waiting), open);
+        }
+        self.sleep(open);
+        match &self.joiner.table[held] {
+            waiting if waiting.is_open() => self.sleep(held),
+            waiting if waiting.answered => {}
+            _ => self.wait_for_open_partner(held, open),
+        }
+    }
+
+    fn wait_for_open_partner(&mut self, held: Slot, open: Slot) {
+        let (waiting, partner) = (&self.joiner.table[held], &self.joiner.table[open].stub.span);
+        let pair = Pair::of(&waiting.stub.span, partner);
+        let cannot_fit = match partner.kind {
+            Kind::Server => pair.server_has_outlived_client(self.fleet),
+            Kind::Client => !pair.fits(self.fleet),
+        };
+        // A call with no end yet may never be stored, so it cannot be named.
+        let cause = (partner.kind == Kind::Client && partner.end_ns.is_some()).then(|| cause_of(partner));
+        let (host, is_past_deadline) = (partner.instance.host(), self.fleet.horizon_ns >= waiting.deadline_ns);
+        // A callee that answered has ended, whatever its agent says.
+        let is_overdue = cannot_fit && partner.end_ns.is_none() && !pair.client.failed();
+        if cannot_fit && !is_overdue {
+            self.let_go(held, Absence::Elsewhere, cause);
+        } else if is_past_deadline && is_overdue {
+            self.let_go(held, Absence::Gap(Gap::CalleeMissing(Some(host))), None);
+        } else if is_past_deadline && self.fleet.has_stalled(host) {
+            self.let_go(held, Absence::Gap(self.fleet.blame(host)), cause);
+        } else {
+            self.wait(held, RECHECK_NS);
+        }
+    }
+
+    /// Both sides are in fragments, so the call is decided for good.
+    fn settle(&mut self, one: Side, other: Slot) {
+        let sides = [one, Side::of(&self.joiner.table[other])];
+        let [client, server] = if one.stub.span.kind == Kind::Client { sides } else { [sides[1], sides[0]] };
+        let pair = Pair { client: &client.stub.span, server: &server.stub.span };
+        let fits = pair.fits(self.fleet);
+        match (client.stub.spot, server.stub.spot) {
+            (Some(to), Some(callee)) if fits && !client.answered && !server.answered => {
+                let is_twin = pair.client_end_agrees() && pair.client.method == pair.server.method;
+                let (gap, cause) = (None, None);
+                self.post.verdict(Verdict { to, beyond: Beyond::Partner(callee.home), is_twin, gap, cause });
+                if seat_at(to.home.place) != seat_at(callee.home.place) {
+                    self.post.verdict(Verdict {
+                        to: callee,
+                        beyond: Beyond::Partner(to.home),
+                        is_twin: false,
+                        gap,
+                        cause,
+                    });
+                }
+            }
+            _ => {
+                let gap = fits.then(|| Gap::SealedApart.into());
+                for (side, cause) in [(client, None), (server, Some(cause_of(pair.client)))] {
+                    if let Some(to) = side.stub.spot.filter(|_| !side.answered) {
+                        self.post.verdict(Verdict { to, beyond: Beyond::Nothing, is_twin: false, gap, cause });
+                    }
+                }
+            }
+        }
+        let sampled = self.joiner.is_sampled(pair.client);
+        let lessons = &mut self.joiner.lessons;
+        lessons.routes.extend(route_lesson(pair.client, pair.server, client.unobserved && fits, sampled, self.fleet));
+        lessons.routes.extend(route_lesson(pair.server, pair.client, server.unobserved && fits, sampled, self.fleet));
+        if sampled {
+            lessons.services.push([pair.client, pair.server].map(|span| span.instance.service()));
+            lessons.clocks.extend(ClockSample::of(pair.client, pair.server));
+        }
+        // The callee needs its cause once more if its seat is lost before it is committed.
+        let given_up = (!fits && pair.client.went_unanswered()).then_some(Stub { spot: None, ..*client.stub });
+        self.joiner.table.remove(other);
+        if let Some(call) = given_up.filter(|_| self.post.view.number > 0 && self.joiner.stubs() < STUBS_KEPT_MAX) {
+            let deadline_ns = self.fleet.horizon_ns.saturating_add(WAIT_NS);
+            let slot = self.joiner.table.insert(&call, deadline_ns, true);
+            self.joiner.table[slot].answered = true;
+            self.sleep(slot);
+        }
+    }
+
+    fn let_go(&mut self, slot: Slot, absence: Absence, cause: Option<Cause>) {
+        let (beyond, gap, kept_ns) = match absence {
+            Absence::Gap(gap) => (Beyond::Nothing, Some(gap), GAP_KEPT_NS),
+            Absence::Unobserved => (Beyond::Unobserved, None, WAIT_NS),
+            Absence::Elsewhere | Absence::Wait(_) => (Beyond::Nothing, None, GAP_KEPT_NS),
+        };
+        let waiting = &mut self.joiner.table[slot];
+        let (awaits_proof, kept_ns) = (waiting.awaits_proof, if waiting.awaits_proof { GAP_KEPT_NS } else { kept_ns });
+        (waiting.answered, waiting.deadline_ns) = (true, self.fleet.horizon_ns.saturating_add(kept_ns));
+        waiting.unobserved = beyond == Beyond::Unobserved;
+        let (stub, is_alone) = (waiting.stub, waiting.partner.is_none());
+        self.send(&stub, beyond, gap, cause);
+        if is_alone && self.joiner.table.len() > STUBS_KEPT_MAX {
+            self.joiner.table.remove(slot);
+        } else if awaits_proof {
+            self.wait(slot, RECHECK_NS);
+        } else {
+            self.sleep(slot);
+        }
+    }
+
+    fn send(&mut self, stub: &Stub, beyond: Beyond, gap: Option<Gap>, cause: Option<Cause>) {
+        if let Some(to) = stub.spot {
+            self.post.verdict(Verdict { to, beyond, is_twin: false, gap: gap.map(Into::into), cause });
+        }
+    }
+
+    fn wait(&mut self, slot: Slot, wait_ns: i64) {
+        let (horizon_ns, deadline_ns) = (self.fleet.horizon_ns, self.joiner.table[slot].deadline_ns);
+        let again_ns = horizon_ns.saturating_add(wait_ns);
+        self.joiner.table.alarms.set(slot, if deadline_ns > horizon_ns { again_ns.min(deadline_ns) } else { again_ns });
+    }
+
+    fn sleep(&mut self, slot: Slot) {
+        let deadline_ns = self.joiner.table[slot].deadline_ns;
+        self.joiner.table.alarms.set(slot, deadline_ns.max(self.fleet.horizon_ns));
+    }
+}
+
+/// What tells a span from the others with its sequence number.
+fn identity(span: &Span) -> impl PartialEq + use<> {
+    (span.instance, span.kind, span.start_ns, span.local.port, span.peer.port)
+}
+
+fn cause_of(call: &Span) -> Cause {
+    Cause { span: call.id, instance: call.instance }
+}

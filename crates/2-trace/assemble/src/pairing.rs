@@ -1,0 +1,134 @@
+//! Whether a client span and a server span with the same sequence number are one call, and whether one holds the other.
+
+use reqpath_records::{Kind, MILLISECOND_NS, SECOND_NS, Span};
+
+use crate::connections::Connection;
+use crate::fleet::Fleet;
+use crate::routes::{Outcome, RouteKey, RouteLesson};
+
+/// Two clocks' rates differ by less than one part in this many.
+const RATE_PARTS: i64 = 2000;
+const TIGHT_NS: i64 = 5 * MILLISECOND_NS;
+const LOOSE_NS: i64 = SECOND_NS;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Pair<'a> {
+    pub client: &'a Span,
+    pub server: &'a Span,
+}
+
+/// The evidence that a pair is one call, with the weightiest first, so that the greater is the likelier.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Evidence {
+    /// An ephemeral port and a sequence number do not agree by chance.
+    pub client_end_agrees: bool,
+    server_end_agrees: bool,
+    times_agree: bool,
+    methods_agree: bool,
+}
+
+impl<'a> Pair<'a> {
+    /// From its two sides in either order.
+    pub fn of(one: &'a Span, other: &'a Span) -> Self {
+        if one.kind == Kind::Client { Pair { client: one, server: other } } else { Pair { client: other, server: one } }
+    }
+
+    pub fn client_end_agrees(self) -> bool {
+        self.client.local == self.server.peer
+    }
+
+    /// `None` if the two cannot be one call.
+    pub fn evidence(self, fleet: &Fleet) -> Option<Evidence> {
+        let apart_ns = self.apart_ns(fleet).saturating_sub(self.uncertainty_ns(fleet));
+        let evidence = Evidence {
+            client_end_agrees: self.client_end_agrees(),
+            server_end_agrees: self.client.peer == self.server.local,
+            times_agree: apart_ns <= TIGHT_NS,
+            methods_agree: self.client.method == self.server.method || self.client.opaque || self.server.opaque,
+        };
+        let is_possible = evidence.client_end_agrees
+            || evidence.methods_agree && apart_ns <= LOOSE_NS
+            || evidence.server_end_agrees && evidence.times_agree;
+        is_possible.then_some(evidence)
+    }
+
+    /// Whether there is no need to wait for a better partner: each end that differs is known to be translated.
+    pub fn is_convincing(self, evidence: Evidence, fleet: &Fleet) -> bool {
+        let is_translated = |span| fleet.routes.get(&RouteKey::of(span)).is_some_and(|route| route.translated);
+        evidence.times_agree
+            && evidence.methods_agree
+            && is_translated(self.server)
+            && (evidence.server_end_agrees || is_translated(self.client))
+    }
+
+    /// Whether every host has reported past all that could be a better partner.
+    pub fn has_no_rival_to_come(self, fleet: &Fleet) -> bool {
+        let ended_ns = fleet.clocks.correct(self.client.instance.host(), self.client.last_ns());
+        ended_ns.saturating_add(LOOSE_NS) < fleet.all_reported_ns
+    }
+
+    /// How far outside the client span the server span begins, by corrected time.
+    pub fn apart_ns(self, fleet: &Fleet) -> i64 {
+        let begins_ns = self.on_client_clock(self.server.start_ns, fleet);
+        let client_end_ns = self.client.end_ns.map_or(i64::MAX, |_| self.client.last_ns());
+        self.client.start_ns.saturating_sub(begins_ns).max(begins_ns.saturating_sub(client_end_ns)).max(0)
+    }
+
+    /// Whether the server span can be drawn inside the client span without bending either.
+    pub fn fits(self, fleet: &Fleet) -> bool {
+        if self.client.end_ns.is_none() {
+            return true;
+        }
+        let room_ns = duration_ns(self.client);
+        if duration_ns(self.server) > room_ns.saturating_add(room_ns / RATE_PARTS) {
+            return false;
+        }
+        // An answer proves the order of events. A caller that gave up may have done so before the callee even began.
+        let saw_answer = !self.client.failed() || self.client.status != 0 && self.client.status == self.server.status;
+        let overrun_ns = || self.on_client_clock(self.server.last_ns(), fleet).saturating_sub(self.client.last_ns());
+        saw_answer || overrun_ns() <= self.uncertainty_ns(fleet)
+    }
+
+    /// Whether a server span that is in no fragment yet is already too long to fit.
+    pub fn server_has_outlived_client(self, fleet: &Fleet) -> bool {
+        // The link stage may hold a request for a while after its end.
+        let open_until_ns = fleet.linked_ns(self.server.instance.host()).saturating_sub(SECOND_NS);
+        let so_far = Span { end_ns: self.server.end_ns.or(Some(open_until_ns)), ..*self.server };
+        !Pair { server: &so_far, ..self }.fits(fleet)
+    }
+
+    fn on_client_clock(self, server_ns: i64, fleet: &Fleet) -> i64 {
+        let client_offset_ns = fleet.clocks.offset_ns(self.client.instance.host(), self.client.start_ns);
+        fleet.clocks.correct(self.server.instance.host(), server_ns).saturating_add(client_offset_ns)
+    }
+
+    fn uncertainty_ns(self, fleet: &Fleet) -> i64 {
+        let [client_ns, server_ns] =
+            [self.client, self.server].map(|span| fleet.clocks.uncertainty_ns(span.instance.host()));
+        client_ns.saturating_add(server_ns)
+    }
+}
+
+fn duration_ns(span: &Span) -> i64 {
+    span.last_ns().saturating_sub(span.start_ns)
+}
+
+/// What the route of `span` should learn from its joining `other`. Untranslated routes learn from a sample alone,
+/// since the address book already says who is behind them.
+pub(crate) fn route_lesson(
+    span: &Span,
+    other: &Span,
+    mistaken: bool,
+    sampled: bool,
+    fleet: &Fleet,
+) -> Option<RouteLesson> {
+    let translated = span.peer != other.local;
+    if !(sampled || mistaken || translated) {
+        return None;
+    }
+    let hidden = span.local.octets != other.peer.octets;
+    let (key, other) = (RouteKey::of(span), other.instance);
+    let is_news = || fleet.routes.get(&key).is_none_or(|route| route.would_learn_from(other.host()));
+    let outcome = Outcome::Joined { other, translated, hidden, mistaken };
+    (sampled || mistaken || is_news()).then(|| RouteLesson { key, connection: Connection::of(span), outcome })
+}

@@ -1,0 +1,208 @@
+//! Lays a gathered tree out as a trace, depth first, with every child inside its parent.
+
+use reqpath_blame::{SharedCall, Walker};
+use reqpath_records::{Cause, Kind, MILLISECOND_NS, PlacedSpan, Reason, SpanId, Trace, TraceId};
+
+use crate::fleet::Fleet;
+use crate::mail::Beyond;
+use crate::placement::Placement;
+use crate::reasons::{Gap, lacks_links};
+use crate::tree::{PackedTree, Tree};
+use crate::wire::{Glossaries, Piece};
+
+/// Having to move a fragment this far means that some clock is not where it was thought to be.
+const SUSPICIOUS_MOVE_NS: i64 = 20 * MILLISECOND_NS;
+const DEPTH_TYPICAL: usize = 8;
+
+/// Gives more than one trace only if a part turns out not to fit in its parent.
+pub(crate) fn seal(
+    packed: &PackedTree,
+    glossaries: &Glossaries,
+    fleet: &Fleet,
+    tag: u16,
+    walker: &mut Walker,
+    sealed: &mut Vec<Trace>,
+) {
+    let (spans, open) = (Vec::with_capacity(packed.spans), Vec::with_capacity(DEPTH_TYPICAL));
+    let (split_off, reasons, moves) = Default::default();
+    let mut layout =
+        Layout { fleet, tree: packed.open(glossaries, &fleet.clocks), split_off, spans, reasons, moves, open };
+    layout.descend(Beyond::Partner(packed.root), None);
+    layout.lay_out();
+    sealed.push(layout.finish(packed.cause, tag, walker));
+    while let Some(SplitOff { head, beyond, rest, cause }) = layout.split_off.pop() {
+        layout.spans.push(PlacedSpan { parent: None, ..head });
+        layout.enter(rest, beyond, None);
+        layout.lay_out();
+        sealed.push(layout.finish(Some(cause), tag, walker));
+    }
+}
+
+struct Layout<'a> {
+    fleet: &'a Fleet,
+    tree: Tree<'a>,
+    split_off: Vec<SplitOff<'a>>,
+    /// A span is decoded into its place here, and taken out again if it does not fit.
+    spans: Vec<PlacedSpan>,
+    reasons: Vec<Reason>,
+    /// For each fragment that had to be moved suspiciously far: its head's index, and how far.
+    moves: Vec<(usize, i64)>,
+    /// The path from the root, as a stack, since a tree may be deeper than the call stack.
+    open: Vec<OpenFragment<'a>>,
+}
+
+struct OpenFragment<'a> {
+    calls: Piece<'a>,
+    head: usize,
+    placement: Placement,
+    /// The callee of a head that is itself a call.
+    beyond_head: Beyond,
+}
+
+/// The root of a further trace.
+struct SplitOff<'a> {
+    head: PlacedSpan,
+    beyond: Beyond,
+    rest: Piece<'a>,
+    cause: Cause,
+}
+
+const WAS_CHECKED: &str = "its message's checksum was right";
+
+impl<'a> Layout<'a> {
+    fn lay_out(&mut self) {
+        while let Some(fragment) = self.open.last_mut() {
+            let head = fragment.head;
+            if let Beyond::Partner(_) = fragment.beyond_head {
+                let beyond = std::mem::replace(&mut fragment.beyond_head, Beyond::Nothing);
+                self.descend(beyond, Some(head));
+            } else if fragment.calls.is_empty() {
+                self.open.truncate(self.open.len() - 1);
+            } else {
+                let call = self.spans.len();
+                let beyond = fragment.calls.read_into(&mut self.spans, Some(head)).expect(WAS_CHECKED);
+                let times = fragment.placement.times(&self.spans[call].span);
+                if let Some(times) = times.filter(|&times| is_inside(times, &self.spans[head])) {
+                    (self.spans[call].start_ns, self.spans[call].end_ns) = times;
+                    self.descend(beyond, Some(call));
+                } else {
+                    let rest = fragment.calls.emptied();
+                    self.split(rest, beyond, head);
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn descend(&mut self, beyond: Beyond, call: Option<usize>) {
+        let Some(mut piece) = beyond.partner().and_then(|home| self.tree.take(home)) else { return };
+        if piece.is_empty() {
+            return self.reasons.append(&mut piece.gaps);
+        }
+        let beyond_head = piece.read_into(&mut self.spans, call).expect(WAS_CHECKED);
+        self.enter(piece, beyond_head, call);
+    }
+
+    /// Places the fragment whose head is the last span.
+    #[inline(always)]
+    fn enter(&mut self, mut calls: Piece<'a>, beyond_head: Beyond, parent: Option<usize>) {
+        let head = self.spans.len() - 1;
+        let span = &self.spans[head].span;
+        let by_clock = Placement::free(span, self.fleet.clocks.offset_ns(span.instance.host(), span.start_ns));
+        let placement = match parent.map(|parent| (by_clock.inside(span, &self.spans[parent]), parent)) {
+            None => by_clock,
+            Some((Some(placement), _)) => placement,
+            Some((None, parent)) => return self.split(calls, beyond_head, parent),
+        };
+        let moved_ns = placement.moved_from_ns(by_clock);
+        if moved_ns.saturating_abs() > SUSPICIOUS_MOVE_NS {
+            self.moves.push((head, moved_ns));
+        }
+        let times = placement.times(span).expect("a placement is chosen to hold its head");
+        (self.spans[head].start_ns, self.spans[head].end_ns) = times;
+        if !calls.gaps.is_empty() {
+            self.reasons.append(&mut calls.gaps);
+        }
+        if !calls.is_empty() || beyond_head.partner().is_some() {
+            self.open.push(OpenFragment { calls, head, placement, beyond_head });
+        }
+    }
+
+    /// Takes the last span out of this trace.
+    #[cold]
+    fn split(&mut self, mut rest: Piece<'a>, beyond: Beyond, parent: usize) {
+        let (head, cause) = (self.spans.pop().expect("it was just read"), &self.spans[parent].span);
+        rest.gaps.push(Gap::SealedApart.into());
+        self.reasons.push(Gap::SealedApart.into());
+        self.split_off.push(SplitOff { head, beyond, rest, cause: Cause { span: cause.id, instance: cause.instance } });
+    }
+
+    /// If it is the root's clock that is wrong, every other fragment has been dragged along. So the whole trace moves
+    /// back to where most of its fragments' clocks put it, not counting clocks that are known to have jumped.
+    fn follow_the_majority(&mut self) {
+        let is_head = |index: usize| index == 0 || self.spans[index].span.kind == Kind::Server;
+        let is_steady = |index: usize| !self.fleet.clocks.has_stepped(self.spans[index].span.instance.host());
+        let moved_ns =
+            |index| self.moves.binary_search_by_key(&index, |&(head, _)| head).map_or(0, |at| self.moves[at].1);
+        let mut moves: Vec<i64> =
+            (0..self.spans.len()).filter(|&at| is_head(at) && is_steady(at)).map(moved_ns).collect();
+        moves.sort_unstable();
+        let middle = moves.iter().take(moves.len() / 2 + 1).skip(moves.len().saturating_sub(1) / 2);
+        let back_ns = middle.min_by_key(|moved_ns| moved_ns.unsigned_abs()).copied().unwrap_or(0);
+        let can_move =
+            |span: &PlacedSpan| span.start_ns.checked_sub(back_ns).and(span.last_ns().checked_sub(back_ns)).is_some();
+        if self.spans.iter().all(can_move) {
+            for span in &mut self.spans {
+                (span.start_ns, span.end_ns) = (span.start_ns - back_ns, span.end_ns.map(|end_ns| end_ns - back_ns));
+            }
+        }
+    }
+
+    fn doubt_requests_without_calls(&mut self) {
+        for (index, PlacedSpan { span, start_ns, .. }) in self.spans.iter().enumerate() {
+            let has_call = self.spans.get(index + 1).is_some_and(|next| next.parent == Some(index as u32));
+            if span.kind == Kind::Server && !has_call && self.fleet.unreported.covers(span.instance.host(), *start_ns) {
+                self.reasons.push(Gap::CallsMissing(span.instance.host()).into());
+            }
+        }
+    }
+
+    fn finish(&mut self, mut caused_by: Option<Cause>, tag: u16, walker: &mut Walker) -> Trace {
+        if !self.moves.is_empty() {
+            self.follow_the_majority();
+            self.moves.clear();
+        }
+        if !self.fleet.unreported.is_empty() {
+            self.doubt_requests_without_calls();
+        }
+        let (mut spans, mut reasons) = (std::mem::take(&mut self.spans), std::mem::take(&mut self.reasons));
+        if caused_by.take_if(|cause| spans.iter().any(|placed| placed.span.id == cause.span)).is_some() {
+            reasons.push(Gap::NeverClaimed.into());
+        }
+        reasons.sort_unstable();
+        reasons.dedup();
+        let id = TraceId::new(self.fleet.now_ns, tag, spans[0].span.id);
+        let mut shared = Vec::new();
+        let confidence = Some(take_confidence(&mut spans, &reasons, &mut shared));
+        let first_failure = walker.first_failure(&spans, &shared);
+        Trace { id, sealed_ns: None, confidence, reasons, caused_by, first_failure, spans }
+    }
+}
+
+/// The probability that the tree is exact. Processes are matched apart, so their requests' confidences multiply.
+/// Each arrives in its request's `inference`, and is taken out. So is the call that it `shared`, if any.
+fn take_confidence(spans: &mut [PlacedSpan], reasons: &[Reason], shared: &mut Vec<(SpanId, SharedCall)>) -> f32 {
+    let mut of_requests = 1.0;
+    for request in spans.iter_mut().filter(|placed| placed.span.kind == Kind::Server) {
+        let Some(inference) = request.inference.take() else { continue };
+        of_requests *= inference.confidence;
+        let call = inference.runners_up.first().map(|it| SharedCall { call: it.parent, confidence: it.confidence });
+        shared.extend(call.map(|call| (request.span.id, call)));
+    }
+    let of_root = spans[0].inference.as_ref().map_or(1.0, |link| link.confidence);
+    if reasons.iter().any(lacks_links) { 0.0 } else { of_requests * of_root }
+}
+
+fn is_inside((start_ns, end_ns): (i64, Option<i64>), request: &PlacedSpan) -> bool {
+    request.start_ns <= start_ns && end_ns.unwrap_or(start_ns) <= request.end_ns.unwrap_or(i64::MAX)
+}

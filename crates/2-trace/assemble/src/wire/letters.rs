@@ -1,0 +1,183 @@
+//! One lane of mail, as a run of letters. Each opens with a number that holds its kind and one small field.
+
+use reqpath_records::wire::{Reader, Writer};
+use reqpath_records::{DecodeError, Kind, SEATS, SpanId};
+
+use super::piece::read_delivery;
+use super::span::{begin_at, read_core};
+use super::{
+    Core, Glossary, PieceParts, Result, read_beyond, read_change, read_rare, read_serial, skip_unknown, write_beyond,
+    write_change, write_rare, write_serial,
+};
+use crate::mail::{Beyond, Claim, Home, LANES, Mail, Root, Spot, Standing, Stub, Verdict};
+use crate::warm::warm_room;
+
+const STUB: u64 = 0;
+/// Its field says which it is. A later build's is followed by its length.
+const OTHER: u64 = 1;
+const OPEN_STUB: u32 = 0;
+const SEALED_STUB: u32 = 1;
+const VERDICT: u64 = 2;
+const VERDICT_WITH_NOTES: u64 = 3;
+const CLAIM: u64 = 4;
+const DELIVERY: u64 = 5;
+const VERDICT_OF_TWIN: u64 = 6;
+const CLAIM_OF_TWIN: u64 = 7;
+const KIND_BITS: u32 = 3;
+const PLACE_BITS: u32 = (SEATS * LANES).ilog2();
+/// A fragment's end only sets a deadline, so it is sent in units of 17 ms.
+const FRAGMENT_END_SHIFT: u32 = 24;
+/// A stub's start only places clocks, so it is sent in microseconds.
+const START_UNIT_NS: i64 = 1000;
+
+/// The lane's latest stub and claim, from which the next differ little.
+#[derive(Default)]
+struct Latest {
+    start: i64,
+    call_id: i64,
+    serial: i64,
+    fragment_end: i64,
+    caller_serial: i64,
+}
+
+#[derive(Default)]
+pub(crate) struct Lane {
+    out: Writer,
+    latest: Latest,
+}
+
+impl Lane {
+    pub fn bytes(&self) -> &[u8] {
+        &self.out.0
+    }
+
+    pub fn clear(&mut self, bytes_kept: usize) {
+        self.out.0.clear();
+        self.out.0.shrink_to(bytes_kept);
+        self.latest = Latest::default();
+    }
+
+    #[inline]
+    fn open_letter(&mut self, kind: u64, field: u32) {
+        warm_room(&self.out.0);
+        self.out.number(u64::from(field) << KIND_BITS | kind);
+    }
+
+    /// Only a call's id is ever needed, as a cause.
+    #[inline]
+    pub fn stub(&mut self, Core { span, bytes }: Core, standing: Standing) {
+        let (kind, field) = match standing {
+            Standing::Held(spot, _) => (STUB, spot.span),
+            Standing::Open => (OTHER, OPEN_STUB),
+            Standing::Sealed => (OTHER, SEALED_STUB),
+        };
+        self.open_letter(kind, field);
+        let Lane { out, latest } = self;
+        out.0.extend_from_slice(bytes);
+        write_change(span.start_ns / START_UNIT_NS, &mut latest.start, out);
+        if span.kind == Kind::Client {
+            write_change(span.id.0 as i64, &mut latest.call_id, out);
+        }
+        if let Standing::Held(spot, fragment_end_ns) = standing {
+            write_change(spot.home.serial.into(), &mut latest.serial, out);
+            write_change(fragment_end_ns >> FRAGMENT_END_SHIFT, &mut latest.fragment_end, out);
+        }
+    }
+
+    #[inline]
+    pub fn verdict(&mut self, verdict: &Verdict) {
+        let has_notes = verdict.gap.is_some() || verdict.cause.is_some();
+        let plain_kind = if verdict.is_twin { VERDICT_OF_TWIN } else { VERDICT };
+        self.open_letter(if has_notes { VERDICT_WITH_NOTES } else { plain_kind }, verdict.to.span);
+        write_serial(verdict.to.home, &mut self.out);
+        match verdict.to.span {
+            0 => self.out.number(verdict.beyond.pack()[0].into()),
+            _ => write_beyond(verdict.beyond, &mut self.out),
+        }
+        if has_notes {
+            write_rare(&(verdict.gap, verdict.cause), &mut self.out);
+        }
+    }
+
+    #[inline]
+    pub fn claim(&mut self, Claim { fragment, caller, round, root, is_twin }: Claim) {
+        self.open_letter(if is_twin { CLAIM_OF_TWIN } else { CLAIM }, root.slot);
+        self.out.number(u64::from(round) << PLACE_BITS | u64::from(root.place));
+        write_serial(fragment, &mut self.out);
+        write_change(caller.serial.into(), &mut self.latest.caller_serial, &mut self.out);
+    }
+
+    #[inline]
+    pub fn delivery(&mut self, slot: u32, piece: &PieceParts) {
+        self.open_letter(DELIVERY, slot);
+        piece.write(&mut self.out);
+    }
+}
+
+/// One lane of one shard's letters, as it is read.
+pub(crate) struct Parcel<'a> {
+    input: Reader<'a>,
+    latest: Latest,
+    /// The sender's place and glossary.
+    from: u32,
+    glossary: &'a Glossary,
+    /// The sender's, when it wrote them.
+    pub view: u64,
+}
+
+impl<'a> Parcel<'a> {
+    pub fn new(letters: &'a [u8], from: u32, glossary: &'a Glossary, view: u64) -> Self {
+        Parcel { input: Reader(letters), latest: Latest::default(), from, glossary, view }
+    }
+
+    pub fn unread_bytes(&self) -> usize {
+        self.input.0.len()
+    }
+
+    /// Reads until the parcel is empty or the mail is full. `to` is the reader's place.
+    pub fn read(&mut self, to: u32, mail: &mut Mail<'a>) -> Result<()> {
+        let input = &mut Reader(self.input.0);
+        while !input.0.is_empty() && !mail.is_full() {
+            let opening = input.number()?;
+            let (kind, field) = (opening & ((1 << KIND_BITS) - 1), (opening >> KIND_BITS) as u32);
+            match kind {
+                OTHER if field > SEALED_STUB => skip_unknown(input)?,
+                OTHER if field == SEALED_STUB => mail.sealed_calls.push(self.read_stub(input, None)?),
+                STUB | OTHER => mail.stubs.push(self.read_stub(input, (kind == STUB).then_some(field))?),
+                VERDICT | VERDICT_OF_TWIN | VERDICT_WITH_NOTES => {
+                    let to = Spot { home: read_serial(to, input)?, span: field };
+                    let beyond = if field == 0 { Beyond::unpack([input.narrow()?, 0]) } else { read_beyond(input)? };
+                    let (gap, cause) = if kind == VERDICT_WITH_NOTES { read_rare(input)? } else { (None, None) };
+                    mail.verdicts.push(Verdict { to, beyond, is_twin: kind == VERDICT_OF_TWIN, gap, cause });
+                }
+                CLAIM | CLAIM_OF_TWIN => {
+                    let (round, place) =
+                        input.narrow().map(|it: u32| ((it >> PLACE_BITS) as u8, it % (1 << PLACE_BITS)))?;
+                    let root = Root { place, slot: field };
+                    let fragment = read_serial(to, input)?;
+                    let caller =
+                        Home { place: self.from, serial: read_change(&mut self.latest.caller_serial, input)? as u32 };
+                    mail.claims.push(Claim { fragment, caller, round, root, is_twin: kind == CLAIM_OF_TWIN });
+                }
+                DELIVERY => mail.deliveries.push((field, read_delivery(self.from, input)?)),
+                _ => return Err(DecodeError::Malformed("a letter is of an unknown kind")),
+            }
+        }
+        self.input.0 = input.0;
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn read_stub(&mut self, input: &mut Reader, held_as: Option<u32>) -> Result<Stub> {
+        let Parcel { latest, from, glossary, .. } = self;
+        let (mut span, _) = read_core(input, glossary, None)?;
+        begin_at(&mut span, read_change(&mut latest.start, input)?.wrapping_mul(START_UNIT_NS));
+        if span.kind == Kind::Client {
+            span.id = SpanId(read_change(&mut latest.call_id, input)? as u64);
+        }
+        let Some(number) = held_as else { return Ok(Stub { span, spot: None, fragment_end_ns: 0 }) };
+        let home = Home { place: *from, serial: read_change(&mut latest.serial, input)? as u32 };
+        let fragment_end_ns = read_change(&mut latest.fragment_end, input)? << FRAGMENT_END_SHIFT;
+        Ok(Stub { span, spot: Some(Spot { home, span: number }), fragment_end_ns })
+    }
+}

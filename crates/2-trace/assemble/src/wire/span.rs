@@ -1,0 +1,233 @@
+//! A span in two parts. Its core is the same bytes in its stub and in its fragment. Its details hold the rest.
+//!
+//! A core opens with what both sides of a call usually agree on, so a callee can be sent to its root without that part.
+
+use reqpath_records::wire::{Reader, Writer};
+use reqpath_records::{Endpoint, Inference, Kind, RunnerUp, Span, SpanId};
+
+use super::glossary::Site;
+use super::{Encoder, Glossary, Result, read_change, skip_unknown, write_change};
+
+/// Two IPv4 addresses, or two neighbours in IPv6, differ only after this many bytes.
+const PREFIX_BYTES: usize = 12;
+/// In place of the difference between a peer's address and its site's, which is written plus one.
+const FAR_PEER: u64 = 0;
+/// Confidences are rounded to one part in this many, ten times finer than they are stored.
+const DOUBT_PARTS: f32 = 10_000.0;
+
+/// The values from which a span's own are written as differences.
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Base {
+    /// An agent's ids mostly count up, as ordinals do.
+    id_less_ordinal: i64,
+    start_ns: i64,
+    ordinal: i64,
+}
+
+impl Base {
+    pub(super) fn of(span: &Span) -> Self {
+        Base { id_less_ordinal: id_less_ordinal(span), start_ns: span.start_ns, ordinal: span.ordinal as i64 }
+    }
+}
+
+fn id_less_ordinal(span: &Span) -> i64 {
+    span.id.0.wrapping_sub(span.ordinal) as i64
+}
+
+/// A span with its encoded core.
+pub(crate) struct Core<'a> {
+    pub span: &'a Span,
+    pub bytes: &'a [u8],
+}
+
+/// The client's, then the server's.
+pub(super) fn ports(span: &Span) -> [u16; 2] {
+    if span.kind == Kind::Client { [span.local.port, span.peer.port] } else { [span.peer.port, span.local.port] }
+}
+
+fn suffix(octets: [u8; 16]) -> u32 {
+    u128::from_be_bytes(octets) as u32
+}
+
+impl Encoder {
+    /// Returns the base of the span's site, and the length of the part that a twin shares.
+    #[inline]
+    pub fn write_core(&mut self, span: &Span, out: &mut Writer) -> (Base, u8) {
+        let method = self.method_number(span);
+        let (number, site) = self.site_of(span);
+        let ([client_port, server_port], start) = (ports(span), out.0.len());
+        out.number(method.into());
+        out.fixed(u64::from(client_port) << 32 | u64::from(span.seq), 6);
+        if span.peer.octets[..PREFIX_BYTES] == site.address[..PREFIX_BYTES] {
+            out.number(u64::from(suffix(span.peer.octets) ^ suffix(site.address)) + 1);
+        } else {
+            out.number(FAR_PEER);
+            out.address(span.peer.octets);
+        }
+        let shared_bytes = (out.0.len() - start) as u8;
+        let own = [span.local.octets != site.address, span.status != site.status, server_port != site.server_port];
+        let [has_own_address, has_own_status, has_own_port] = own;
+        out.flags([span.end_ns.is_some(), span.error.is_some(), span.failed(), span.opaque, own[0], own[1], own[2]]);
+        out.number(number.into());
+        if let Some(end_ns) = span.end_ns {
+            out.number(end_ns.wrapping_sub(span.start_ns) as u64);
+        }
+        if has_own_address {
+            out.address(span.local.octets);
+        }
+        out.fixed(span.status.into(), 2 * usize::from(has_own_status));
+        out.fixed(server_port.into(), 2 * usize::from(has_own_port));
+        (site.base, shared_bytes)
+    }
+}
+
+/// A peer's address is the bits that it keeps of its site's, with others flipped.
+#[inline(always)]
+fn read_peer(input: &mut Reader) -> Result<[u128; 2]> {
+    Ok(match input.number()? {
+        FAR_PEER => [0, u128::from_be_bytes(input.address()?)],
+        near => [u128::MAX, u128::from(near - 1)],
+    })
+}
+
+/// The site of the core that opens the input.
+#[inline]
+pub(super) fn peek_site<'a>(mut input: Reader, glossary: &'a Glossary, is_twin: bool) -> Result<&'a Site> {
+    if !is_twin {
+        _ = (input.number()?, input.fixed(6)?, read_peer(&mut input)?);
+    }
+    let (_flags, site) = (input.number()?, input.number()?);
+    glossary.site(site)
+}
+
+/// The span begins at zero and has no details. With a `twin`, the input lacks the part that they share.
+#[inline(always)]
+pub(super) fn read_core(input: &mut Reader, glossary: &Glossary, twin: Option<&Span>) -> Result<(Span, Base)> {
+    let (method, port_and_seq, [kept, flipped]) = match twin {
+        Some(&Span { method, local, seq, .. }) => {
+            (method, u64::from(local.port) << 32 | u64::from(seq), [0, u128::from_be_bytes(local.octets)])
+        }
+        None => (glossary.method(input.number()?)?, input.fixed(6)?, read_peer(input)?),
+    };
+    let [has_ended, has_outcome, failed, opaque, has_own_address, has_own_status, has_own_port] = input.flags()?;
+    let &Site { instance, kind, address, server_port, status, base } = glossary.site(input.number()?)?;
+    let end_ns = if has_ended { Some(input.number()? as i64) } else { None };
+    let local = if has_own_address { input.address()? } else { address };
+    let peer = (u128::from_be_bytes(address) & kept ^ flipped).to_be_bytes();
+    let status = if has_own_status { input.fixed(2)? as u16 } else { status };
+    let server_port = if has_own_port { input.fixed(2)? as u16 } else { server_port };
+    let client_port = (port_and_seq >> 32) as u16;
+    let (local_port, peer_port) =
+        if kind == Kind::Client { (client_port, server_port) } else { (server_port, client_port) };
+    let span = Span {
+        id: SpanId(0),
+        ordinal: 0,
+        instance,
+        kind,
+        method,
+        start_ns: 0,
+        end_ns,
+        local: Endpoint { octets: local, port: local_port },
+        peer: Endpoint { octets: peer, port: peer_port },
+        seq: port_and_seq as u32,
+        status,
+        error: has_outcome.then_some(failed),
+        opaque,
+        req_bytes: 0,
+        resp_bytes: 0,
+        thread: 0,
+        end_thread: 0,
+        shares: None,
+    };
+    Ok((span, base))
+}
+
+/// Moves a span that was read from its core to its start.
+#[inline]
+pub(super) fn begin_at(span: &mut Span, start_ns: i64) {
+    (span.start_ns, span.end_ns) = (start_ns, span.end_ns.map(|duration_ns| start_ns.wrapping_add(duration_ns)));
+}
+
+/// `previous` is the span before it in its fragment, or its site's base.
+#[inline]
+pub(crate) fn write_details(span: &Span, inference: Option<&Inference>, previous: &mut Base, out: &mut Writer) {
+    let (has_sizes, has_threads) = (span.req_bytes | span.resp_bytes != 0, span.thread | span.end_thread != 0);
+    let runners_up = inference.map(|inference| &inference.runners_up).filter(|runners_up| !runners_up.is_empty());
+    // The last flag is for a later build: it says that a length and that many extra bytes end the details.
+    out.flags([has_sizes, has_threads, inference.is_some(), runners_up.is_some(), false]);
+    write_change(id_less_ordinal(span), &mut previous.id_less_ordinal, out);
+    write_change(span.start_ns, &mut previous.start_ns, out);
+    write_change(span.ordinal as i64, &mut previous.ordinal, out);
+    if has_sizes {
+        out.number(span.req_bytes.into());
+        out.number(span.resp_bytes.into());
+    }
+    if has_threads {
+        out.number(span.thread.into());
+        out.number((span.thread ^ span.end_thread).into());
+    }
+    if let Some(inference) = inference {
+        write_confidence(inference.confidence, out);
+    }
+    if let Some(runners_up) = runners_up {
+        out.number(runners_up.len() as u64);
+        for RunnerUp { parent, confidence } in runners_up {
+            out.signed(parent.0.wrapping_sub(span.id.0) as i64);
+            write_confidence(*confidence, out);
+        }
+    }
+}
+
+#[inline(always)]
+fn write_confidence(confidence: f32, out: &mut Writer) {
+    out.number((((1.0 - confidence) * DOUBT_PARTS + 0.5) as u16).into());
+}
+
+#[inline(always)]
+fn read_confidence(input: &mut Reader) -> Result<f32> {
+    Ok((DOUBT_PARTS - f32::from(input.number()? as u16)) / DOUBT_PARTS)
+}
+
+/// The reader is passed on by value, so that the caller can keep it in registers.
+fn read_runners_up(mut input: Reader<'_>, id: SpanId) -> Result<(Box<[RunnerUp]>, Reader<'_>)> {
+    let runners_up = input.list(usize::MAX, "runners-up", |input| {
+        Ok(RunnerUp { parent: SpanId(id.0.wrapping_add_signed(input.signed()?)), confidence: read_confidence(input)? })
+    })?;
+    Ok((runners_up, input))
+}
+
+#[inline(always)]
+pub(super) fn read_details(input: &mut Reader, previous: &mut Base, span: &mut Span) -> Result<Option<Inference>> {
+    let [has_sizes, has_threads, is_inferred, has_runners_up, has_extra] = input.flags()?;
+    let id_less_ordinal = read_change(&mut previous.id_less_ordinal, input)?;
+    begin_at(span, read_change(&mut previous.start_ns, input)?);
+    span.ordinal = read_change(&mut previous.ordinal, input)? as u64;
+    span.id = SpanId(span.ordinal.wrapping_add_signed(id_less_ordinal));
+    if has_sizes {
+        (span.req_bytes, span.resp_bytes) = (input.narrow()?, input.narrow()?);
+    }
+    if has_threads {
+        span.thread = input.narrow()?;
+        span.end_thread = span.thread ^ input.narrow::<u32>()?;
+    }
+    let confidence = if is_inferred { Some(read_confidence(input)?) } else { None };
+    let mut runners_up = Box::default();
+    if has_runners_up {
+        (runners_up, *input) = read_runners_up(Reader(input.0), span.id)?;
+    }
+    if has_extra {
+        skip_unknown(input)?;
+    }
+    Ok(confidence.map(|confidence| Inference { confidence, runners_up }))
+}
+
+/// All the spans of a fragment, as it is held at its home.
+pub(crate) fn read_spans(bytes: &[u8], glossary: &Glossary) -> Result<Vec<Span>> {
+    let (input, mut previous, mut spans) = (&mut Reader(bytes), None, Vec::new());
+    while !input.0.is_empty() {
+        let (mut span, base) = read_core(input, glossary, None)?;
+        read_details(input, previous.get_or_insert(base), &mut span)?;
+        spans.push(span);
+    }
+    Ok(spans)
+}

@@ -1,0 +1,100 @@
+//! Seats of different builds.
+
+use bytes::Bytes;
+use reqpath_records::wire::{Reader, Writer};
+use reqpath_records::{Linked, SECOND_NS, SECTORS, Seat, Span, Trace, View};
+
+use super::envelope::{Envelope, LETTERS, NEWS, Part};
+use super::span::{Base, read_details};
+use super::write_details;
+use crate::Assembler;
+
+const RECORDED: &[u8] = include_bytes!("format-1.bin");
+const NOW_NS: i64 = 1_800_000_000 * SECOND_NS;
+
+/// The client's and the server's side of a call between hosts `a` and `b`.
+fn call(number: u32) -> [Span; 2] {
+    let ends = [format!("10.0.0.1:{}", 40_000 + number), "10.0.0.2:80".into()];
+    [(0, "a", "client"), (1, "b", "server")].map(|(side, host, kind)| {
+        let (id, start_ns) = (2 * number as usize + side, NOW_NS + i64::from(number) * 1_234_567 + side as i64);
+        let record = serde_json::json!({
+            "id": format!("{id:016x}"), "host": host, "service": host, "instance": "main", "kind": kind,
+            "method": "GET /", "start_ns": start_ns, "end_ns": start_ns + 9000 - 2000 * side as i64,
+            "local": ends[side], "peer": ends[1 - side], "seq": number, "status": 200, "error": false, "req_bytes": 7,
+        });
+        Span { ordinal: number.into(), ..serde_json::from_value::<reqpath_records::Record>(record).unwrap().span }
+    })
+}
+
+/// Seat 0 has the callers and seat 1 the callees. `carry` gives what seat 0 gets in place of each of seat 1's messages.
+fn assemble(mut carry: impl FnMut(Bytes) -> Bytes) -> Vec<Trace> {
+    use reqpath_records::Fragment::{Lone, Request};
+    let sectors = (0..SECTORS).map(|sector| (sector, Seat(sector as u16 % 2)));
+    let view = std::sync::Arc::new(View::alone(Seat(0)).next([Seat(0), Seat(1)].into_iter().collect(), sectors));
+    let mut seats = [0, 1].map(|side| {
+        let mut assembler = Assembler::new(2, 0);
+        assembler.take_seat(Seat(side));
+        assembler.enter_view(view.clone());
+        let fragment = |span| match side {
+            0 => Lone { call: span, why: reqpath_records::Parentless::Background },
+            _ => Request { request: span, calls: Vec::new(), confidence: 0.75 },
+        };
+        let mut linked = Linked::empty(["a", "b"][usize::from(side)].into());
+        linked.fragments.extend((0..8).map(|number| fragment(call(number)[usize::from(side)])));
+        assembler.accept(&[&linked]);
+        assembler
+    });
+    let mut sealed = Vec::new();
+    for side in (0..2).cycle().take(12) {
+        let step = seats[side].step(NOW_NS, NOW_NS);
+        sealed.extend(step.sealed);
+        for (_, message) in step.outgoing {
+            seats[1 - side].receive(Seat(side as u16), if side == 1 { carry(message) } else { message }).unwrap();
+        }
+    }
+    sealed.sort_by_key(|trace| trace.root().span.id);
+    sealed
+}
+
+fn assert_whole(traces: &[Trace]) {
+    let spans = traces.iter().map(|trace| Vec::from_iter(trace.spans.iter().map(|placed| placed.span)));
+    assert_eq!(Vec::from_iter(spans), Vec::from_iter((0..8).map(call)));
+    assert!(traces.iter().all(|trace| trace.is_complete() && trace.confidence == Some(0.75)));
+}
+
+/// If this fails, nodes can no longer be upgraded one at a time. [`super::envelope`] says what may change.
+#[test]
+fn the_messages_of_the_first_format_are_still_read() {
+    let mut recorded = Reader(RECORDED);
+    let mut next = || recorded.narrow().and_then(|length| recorded.take(length)).map(Bytes::from_static);
+    assert_whole(&assemble(|_| next().unwrap()));
+}
+
+#[test]
+fn parts_and_letters_that_a_later_build_adds_are_passed_over() {
+    let mut letter = Writer::default();
+    [2 << 3 | 1, 3, 9, 9, 9].into_iter().for_each(|number| letter.number(number));
+    assert_whole(&assemble(|message| {
+        let envelope = Envelope::open(&message).unwrap();
+        let longer = Vec::from_iter(envelope.parts.iter().map(|part| match part.kind {
+            LETTERS => [&letter.0, part.bytes, &letter.0].concat(),
+            NEWS => [part.bytes, b"a new list"].concat(),
+            _ => part.bytes.to_vec(),
+        }));
+        let known = envelope.parts.iter().zip(&longer).map(|(part, bytes)| Part { bytes, ..*part });
+        Envelope { parts: [Part::of(99, b"a new part")].into_iter().chain(known).collect(), ..envelope }.close()
+    }));
+}
+
+#[test]
+fn so_is_a_field_that_it_adds_to_a_span() {
+    let (span, mut out) = (call(5)[0], Writer::default());
+    write_details(&span, None, &mut Base::default(), &mut out);
+    // The fifth flag, above the bit that gives their length.
+    out.0[0] |= 1 << 5;
+    out.text("a new field");
+    out.number(42);
+    let (input, mut read) = (&mut Reader(&out.0), Span { start_ns: 0, end_ns: Some(9000), req_bytes: 0, ..call(0)[0] });
+    read_details(input, &mut Base::default(), &mut read).unwrap();
+    assert_eq!((read.id, read.end_ns, read.req_bytes, input.number()), (span.id, span.end_ns, 7, Ok(42)));
+}

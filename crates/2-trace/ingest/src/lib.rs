@@ -1,0 +1,217 @@
+//! Takes agents' shipments, and answers each only when its batches have two synced copies in a pack that the catalog
+//! has taken. Any node takes any host's batches. The host's owner reads them there, and drops the repeats.
+//!
+//! A node that is behind or cannot write says so. It never takes a batch and then drops it.
+
+mod pack;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use reqpath_blobs::{Blobs, NewBlob};
+use reqpath_catalog::{Catalog, Command, ProposeError, Rejection, State};
+use reqpath_platform::Platform;
+use reqpath_records::{Ack, Batch, DecodeError, EncodedBatch, Name, Shipment, StreamId};
+use rustc_hash::FxHashMap;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::Instant;
+
+use crate::pack::{Pack, Parcel};
+
+/// Fewer, larger blobs cost less to sync and to commit; each agent waits half of this on average. Every node
+/// applies every commit, so in a large cluster each node makes fewer.
+const PACK_INTERVAL_MIN: Duration = Duration::from_millis(80);
+const PACK_INTERVAL_MAX: Duration = Duration::from_millis(200);
+const PACK_INTERVAL_PER_NODE: Duration = Duration::from_millis(8);
+const PACKS_AT_ONCE: usize = 8;
+const WRITE_LIMIT: Duration = Duration::from_secs(2);
+/// A large blob gets a millisecond more for each of these.
+const BYTES_PER_MILLISECOND_MIN: usize = 10_000;
+const WAITING_BYTES_MAX: usize = 128 << 20;
+/// What a shipment counts for against that limit besides its bytes, so that their number is bounded too.
+const SHIPMENT_OVERHEAD_BYTES: usize = 4096;
+/// Long enough for an election, so that a pack that has been written is not sent again.
+const COMMIT_LIMIT: Duration = Duration::from_secs(3);
+const RETRY_AFTER: Duration = Duration::from_millis(20);
+const STREAMS_REMEMBERED: usize = 100_000;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum IngestError {
+    #[error("unreadable shipment: {0}")]
+    Unreadable(#[from] DecodeError),
+    #[error("too many shipments are waiting on this node")]
+    Busy,
+    #[error("this node cannot commit: {0}")]
+    Unavailable(String),
+}
+
+#[derive(Debug, Default)]
+pub struct Counters {
+    pub shipments: AtomicU64,
+    pub unreadable: AtomicU64,
+    pub busy: AtomicU64,
+    pub failed: AtomicU64,
+    pub pushed_back: AtomicU64,
+}
+
+struct Waiting {
+    shipment: Shipment,
+    answer: oneshot::Sender<Result<u64, IngestError>>,
+    room: OwnedSemaphorePermit,
+}
+
+pub struct Ingest {
+    platform: Platform,
+    catalog: Catalog,
+    blobs: Blobs,
+    room: Arc<Semaphore>,
+    waiting: mpsc::UnboundedSender<Waiting>,
+    /// Of the streams that this node has taken from: the number after their last batch here.
+    taken: Mutex<FxHashMap<(Name, StreamId), u64>>,
+    pub counters: Counters,
+}
+
+impl Ingest {
+    /// Shipments are answered while the returned future runs.
+    pub fn new(platform: Platform, catalog: Catalog, blobs: Blobs) -> (Arc<Self>, impl Future<Output = ()> + Send) {
+        let (waiting, queue) = mpsc::unbounded_channel();
+        let (room, counters) = (Arc::new(Semaphore::new(WAITING_BYTES_MAX)), Counters::default());
+        let ingest = Arc::new(Ingest { platform, catalog, blobs, room, waiting, taken: Mutex::default(), counters });
+        (ingest.clone(), ingest.run(queue))
+    }
+
+    pub async fn receive(&self, request: Bytes) -> Result<Ack, IngestError> {
+        let answer = self.answer(request).await;
+        let counter = match answer {
+            Ok(_) => &self.counters.shipments,
+            Err(IngestError::Unreadable(_)) => &self.counters.unreadable,
+            Err(IngestError::Busy) => &self.counters.busy,
+            Err(IngestError::Unavailable(_)) => &self.counters.failed,
+        };
+        counter.fetch_add(1, Relaxed);
+        answer
+    }
+
+    async fn answer(&self, request: Bytes) -> Result<Ack, IngestError> {
+        let (received, received_ns) = (Instant::now(), self.catalog.now_ns());
+        let shipment = Shipment::decode(&request)?;
+        let host = shipment.host;
+        let newest = shipment.batches.last().cloned();
+        let weight = (request.len() + SHIPMENT_OVERHEAD_BYTES) as u32;
+        let room = self.room.clone().try_acquire_many_owned(weight).map_err(|_| IngestError::Busy)?;
+        let (answer, answered) = oneshot::channel();
+        let stopped = || IngestError::Unavailable("it is stopping".into());
+        self.waiting.send(Waiting { shipment, answer, room }).map_err(|_| stopped())?;
+        let next_number = answered.await.map_err(|_| stopped())??;
+        // Before the answer, which would replace what the agent knows of the time.
+        newest.into_iter().for_each(|batch| self.learn_time(host, &batch, received));
+        let owner_url = self.catalog.read(|state| owner_url(state, host));
+        Ok(Ack { next_number, received_ns, replied_ns: self.catalog.now_ns(), owner_url })
+    }
+
+    /// An agent that ran through an unmeasured outage has carried cluster time on its own monotonic clock. If its
+    /// batch seems to come from the future, the nodes' clocks were set back meanwhile.
+    fn learn_time(&self, host: Name, batch: &EncodedBatch, received: Instant) {
+        let time_ns = || batch.cut_ns.saturating_add(received.elapsed().as_nanos() as i64);
+        if time_ns() > self.catalog.now_ns()
+            && self.catalog.read(|state| state.hosts.may_vouch(host, time_ns()))
+            && let Ok((Batch { anchor: Some(anchor), .. }, _)) = Batch::check(&batch.body)
+        {
+            self.catalog.note_time_reached(time_ns().saturating_sub(anchor.uncertainty_ns.max(0)));
+        }
+    }
+
+    async fn run(self: Arc<Self>, queue: mpsc::UnboundedReceiver<Waiting>) {
+        let groups = futures::stream::unfold(queue, async |mut queue| {
+            tokio::time::sleep(self.pack_interval()).await;
+            let mut group = Vec::new();
+            (queue.recv_many(&mut group, usize::MAX).await > 0).then_some((group, queue))
+        });
+        groups.for_each_concurrent(PACKS_AT_ONCE, |group| self.answer_group(group)).await;
+    }
+
+    fn pack_interval(&self) -> Duration {
+        let nodes = self.catalog.read(|state| state.roster.nodes().len());
+        (PACK_INTERVAL_PER_NODE * nodes as u32).clamp(PACK_INTERVAL_MIN, PACK_INTERVAL_MAX)
+    }
+
+    async fn answer_group(&self, group: Vec<Waiting>) {
+        let (shipments, answers): (Vec<_>, Vec<_>) =
+            group.into_iter().map(|waiting| (waiting.shipment, (waiting.answer, waiting.room))).unzip();
+        let outcome = self.commit(shipments).await.map_err(IngestError::Unavailable);
+        for (index, (answer, _room)) in answers.into_iter().enumerate() {
+            // An agent that gave up sends the same batches again, and their owner drops them as repeats.
+            let _ = answer.send(outcome.as_ref().map(|next_numbers| next_numbers[index]).map_err(Clone::clone));
+        }
+    }
+
+    async fn commit(&self, shipments: Vec<Shipment>) -> Result<Vec<u64>, String> {
+        let now_ns = self.catalog.now_ns();
+        let parcels = self.catalog.read(|state| {
+            let taken = self.taken.lock();
+            let next_number = |it: &Shipment| taken.get(&(it.host, it.stream)).copied().unwrap_or(0);
+            shipments
+                .into_iter()
+                .map(|it| (next_number(&it), it))
+                .map(|(next, it)| Parcel::new(it, next, state, now_ns))
+                .collect()
+        });
+        let mut pack = self.platform.compute(move || Pack::new(parcels, now_ns)).await;
+        self.counters.pushed_back.fetch_add(pack.pushed_back, Relaxed);
+        match self.write(std::mem::take(&mut pack.parts)).await {
+            Ok(blob) => self.propose(&pack, blob).await?,
+            Err(cause) => {
+                // The owners hear that their agents are waiting, and hold their deadlines for them.
+                let readers = self.catalog.read(|state| pack.readers(state));
+                let _ = self.catalog.propose(Command::Stalled { readers }).await;
+                return Err(cause);
+            }
+        }
+        let mut taken = self.taken.lock();
+        if taken.len() > STREAMS_REMEMBERED {
+            taken.clear();
+        }
+        for (arrival, &next_number) in pack.arrivals().iter().zip(&pack.next_numbers) {
+            taken.insert((arrival.host, arrival.stream), next_number);
+        }
+        Ok(pack.next_numbers)
+    }
+
+    async fn write(&self, parts: Vec<Bytes>) -> Result<NewBlob, String> {
+        let bytes: usize = parts.iter().map(Bytes::len).sum();
+        let limit = WRITE_LIMIT + Duration::from_millis((bytes / BYTES_PER_MILLISECOND_MIN) as u64);
+        let written = tokio::time::timeout(limit, self.blobs.put(parts)).await;
+        written.map_err(|_| "storage is stalled".to_owned())?.map_err(|cause| cause.to_string())
+    }
+
+    /// The catalog takes a blob once, however often it is proposed.
+    async fn propose(&self, pack: &Pack, blob: NewBlob) -> Result<(), String> {
+        let began = Instant::now();
+        loop {
+            let now_ns = self.catalog.now_ns();
+            let (epoch, readers, news) =
+                self.catalog.read(|state| (state.groups.epoch(), pack.readers(state), pack.news(state, now_ns)));
+            let command = Command::Pack { epoch, blob: blob.clone(), head: pack.head.clone(), readers, news };
+            match self.catalog.propose(command).await {
+                Ok(_) => return Ok(()),
+                Err(ProposeError::Rejected(Rejection::OldEpoch)) if began.elapsed() < COMMIT_LIMIT => {}
+                // A node that is cut off says so at once, and its agents go to another.
+                Err(ProposeError::Unavailable(_))
+                    if began.elapsed() < COMMIT_LIMIT && self.catalog.readiness().is_ok() =>
+                {
+                    tokio::time::sleep(RETRY_AFTER).await;
+                }
+                Err(cause) => return Err(cause.to_string()),
+            }
+        }
+    }
+}
+
+fn owner_url(state: &State, host: Name) -> Option<String> {
+    let owner = state.roster.worker(state.groups.of_host(host).owner)?;
+    Some(state.roster.nodes().get(&owner.node)?.url.clone())
+}

@@ -1,0 +1,167 @@
+//! Turns a group of shipments into one blob: their batches, and then a head that lists them.
+
+use std::net::IpAddr;
+use std::ops::Range;
+
+use bytes::Bytes;
+use reqpath_catalog::{Arrival, BatchArrival, HostNews, State, Taken};
+use reqpath_records::{Batch, EncodedBatch, MILLISECOND_NS, Name, SECOND_NS, Seat, Shipment};
+
+/// Batches cut more than this after the time that their owner has linked stay in their agents' spools. That bounds the
+/// feed, and makes all agents catch up together, so that the parts of a trace still arrive together.
+const AHEAD_OF_LINKING_NS_MAX: i64 = 12 * SECOND_NS;
+/// A batch lists the addresses that its host had in about this time before its watermark.
+const BATCH_NS: i64 = 250 * MILLISECOND_NS;
+
+pub(crate) struct Parcel {
+    shipment: Shipment,
+    owner: Seat,
+    cut_ns_max: i64,
+    /// Of the shipment as it was sent: its spans, and the number after its batches that are known to be taken.
+    sent_spans: u64,
+    next_number: u64,
+}
+
+impl Parcel {
+    /// Leaves out the batches before `next_number`, so that an agent that timed out on a slow write is answered without
+    /// another.
+    pub fn new(mut shipment: Shipment, next_number: u64, state: &State, now_ns: i64) -> Self {
+        let sent_spans = shipment.batches.iter().map(|batch| u64::from(batch.spans)).sum();
+        let next_number = shipment.batches.first().map_or(0, |first| first.number).max(next_number);
+        shipment.batches.retain(|batch| batch.number >= next_number);
+        let owner = state.groups.of_host(shipment.host).owner;
+        let standing = state.roster.standing(owner);
+        let limit_ns = standing.map_or(state.roster.linked_ns(), |it| it.linked_ns) + AHEAD_OF_LINKING_NS_MAX;
+        let limit_ns = limit_ns.min(standing.and_then(|it| it.takes_until_ns).unwrap_or(i64::MAX));
+        let cut_ns_max = match standing.is_some_and(|standing| standing.throttled.contains(&shipment.host)) {
+            true => i64::MIN,
+            false if limit_ns < now_ns => limit_ns,
+            false => i64::MAX,
+        };
+        Parcel { shipment, owner, cut_ns_max, sent_spans, next_number }
+    }
+}
+
+/// What a batch says of its host's addresses, which are in order.
+struct Sighting {
+    host: Name,
+    time_ns: i64,
+    addresses: Vec<IpAddr>,
+    is_last: bool,
+}
+
+pub(crate) struct Pack {
+    pub parts: Vec<Bytes>,
+    pub head: Range<u32>,
+    /// Batches left to their agents for now.
+    pub pushed_back: u64,
+    /// In the order of the parcels, what each agent is told once the pack is committed.
+    pub next_numbers: Vec<u64>,
+    arrivals: Vec<Arrival>,
+    sightings: Vec<Sighting>,
+}
+
+impl Pack {
+    /// Each owner's bodies lie together, so that it reads one range.
+    pub fn new(parcels: Vec<Parcel>, now_ns: i64) -> Self {
+        let (mut arrivals, sightings): (Vec<_>, Vec<_>) = parcels.iter().map(|parcel| arrival(parcel, now_ns)).unzip();
+        let mut by_owner: Vec<usize> = (0..parcels.len()).collect();
+        by_owner.sort_by_key(|&index| parcels[index].owner);
+        let (mut parts, mut offset, mut pushed_back) = (Vec::new(), 0, 0);
+        for index in by_owner {
+            let (sent, arrived) = (&parcels[index].shipment.batches, &mut arrivals[index].batches);
+            pushed_back += (sent.len() - arrived.len()) as u64;
+            for (batch, arrived) in sent.iter().zip(arrived) {
+                if let Taken::Stored { bytes, .. } = &mut arrived.taken {
+                    *bytes = offset..offset + batch.body.len() as u32;
+                    offset = bytes.end;
+                    parts.push(batch.body.clone());
+                }
+            }
+        }
+        let head = Arrival::encode_all(&arrivals);
+        let next_number = |(parcel, arrival): (&Parcel, &Arrival)| {
+            arrival.batches.last().map_or(parcel.next_number, |last| last.number.saturating_add(1))
+        };
+        let next_numbers = parcels.iter().zip(&arrivals).map(next_number).collect();
+        let range = offset..offset + head.len() as u32;
+        parts.push(head.into());
+        Pack {
+            parts,
+            head: range,
+            pushed_back,
+            next_numbers,
+            arrivals,
+            sightings: sightings.into_iter().flatten().collect(),
+        }
+    }
+
+    pub fn arrivals(&self) -> &[Arrival] {
+        &self.arrivals
+    }
+
+    /// The seats that own its hosts now.
+    pub fn readers(&self, state: &State) -> Vec<Seat> {
+        let mut readers = Vec::from_iter(self.arrivals.iter().map(|arrival| state.groups.of_host(arrival.host).owner));
+        readers.sort_unstable();
+        readers.dedup();
+        readers
+    }
+
+    /// What it says of its hosts that the catalog does not know.
+    pub fn news(&self, state: &State, now_ns: i64) -> Vec<(Name, HostNews)> {
+        let mut news = Vec::new();
+        for sightings in self.sightings.chunk_by(|one, next| one.host == next.host) {
+            // All are compared with the same state, so only the first of each run that agrees is news.
+            let runs = sightings.chunk_by(|one, next| one.addresses == next.addresses && !one.is_last && !next.is_last);
+            for Sighting { host, time_ns, addresses, is_last } in runs.map(|run| &run[0]) {
+                news.extend(state.hosts.news(*host, *time_ns, addresses, *is_last, now_ns).map(|news| (*host, news)));
+            }
+        }
+        let ended = self.arrivals.iter().filter(|arrival| arrival.report.ended && arrival.report.in_flight == 0);
+        news.extend(ended.map(|arrival| (arrival.host, HostNews::Ended(arrival.stream, arrival.report.clone()))));
+        news
+    }
+}
+
+fn arrival(Parcel { shipment, sent_spans, cut_ns_max, .. }: &Parcel, now_ns: i64) -> (Arrival, Vec<Sighting>) {
+    let (mut batches, mut sightings) = (Vec::new(), Vec::new());
+    for batch in &shipment.batches {
+        // Only a batch with no spans can be a greeting, which is never pushed back.
+        let read = (batch.cut_ns <= *cut_ns_max || batch.spans == 0).then(|| examine(batch, shipment.host));
+        let taken = match read {
+            Some(Ok(read)) if read.is_greeting() || batch.cut_ns <= *cut_ns_max => {
+                let watermark_ns = read.cluster_watermark_ns();
+                let (taken, time_ns) = match read.is_greeting() {
+                    true => (Taken::Greeting, batch.cut_ns),
+                    false => (Taken::Stored { bytes: 0..0, watermark_ns }, watermark_ns.saturating_sub(BATCH_NS)),
+                };
+                let Batch { host, mut addresses, last: is_last, .. } = read;
+                addresses.sort_unstable();
+                addresses.dedup();
+                sightings.push(Sighting { host, time_ns: time_ns.min(now_ns), addresses, is_last });
+                taken
+            }
+            Some(Err(reason)) => Taken::Refused(reason.into()),
+            _ => break,
+        };
+        batches.push(BatchArrival { number: batch.number, spans: batch.spans, cut_ns: batch.cut_ns, taken });
+    }
+    let (taken, left) = shipment.batches.split_at(batches.len());
+    let last_before_more = taken.last().filter(|_| *sent_spans < shipment.report.in_flight);
+    let backlog_since_ns = left.first().or(last_before_more).map(|batch| batch.cut_ns);
+    let Shipment { host, stream, ref report, .. } = *shipment;
+    (Arrival { host, stream, report: report.clone(), batches, backlog_since_ns }, sightings)
+}
+
+/// A batch is read in full before it is taken, so that no later stage meets one that it cannot read.
+fn examine(encoded: &EncodedBatch, host: Name) -> Result<Batch, &'static str> {
+    let (batch, spans) = Batch::check(&encoded.body).map_err(|cause| cause.reason())?;
+    if batch.host != host {
+        return Err("wrong_host");
+    }
+    if spans != encoded.spans as usize {
+        return Err("miscounted");
+    }
+    Ok(batch)
+}

@@ -1,0 +1,214 @@
+//! Judges what a linker gave.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use reqpath_link::InstanceReport;
+use reqpath_records::{Batch, Fragment, Instance, Kind, Linked, SECOND_NS, Span, SpanId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::recording::Host;
+
+pub const HEADING: &str = "                            spans  ns/span  right   said  error  sure worst | exact  said error | \
+                           held ms, mean p99 | flagged  background, incident, failed";
+pub const SURE: f32 = 0.9;
+/// The worst of an instance's 5 s counts if it has this many sure links.
+const WINDOW_LINKS_MIN: f64 = 200.0;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Grouping {
+    Service,
+    /// The last word of a service's name.
+    Kind,
+    Instance,
+    Method,
+    Second,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Fate {
+    pub parent: Option<SpanId>,
+    pub confidence: f32,
+    /// For a request: from its end to the watermark at which it left.
+    pub held_ns: i64,
+    /// Its share of the step that brought it.
+    cpu_ns: f32,
+    was_flagged: bool,
+}
+
+/// By ordinal.
+#[derive(Default)]
+pub struct Outcome {
+    pub fates: Vec<Fate>,
+    #[cfg(feature = "signs")]
+    pub signs: FxHashMap<SpanId, Vec<f32>>,
+    /// The watermarks at which each instance was flagged.
+    pub flags: Vec<(Instance, i64)>,
+    /// Of steps that brought no span.
+    unshared_cpu: Duration,
+}
+
+impl Outcome {
+    pub fn new(host: &Host) -> Self {
+        Outcome { fates: vec![Fate::default(); host.spans.len()], ..Outcome::default() }
+    }
+
+    /// The requests that lack a call, or have another's.
+    pub fn spoiled(&self, host: &Host) -> FxHashSet<SpanId> {
+        let fates = host.answers.iter().zip(&self.fates);
+        let wrong =
+            fates.filter(|(answer, it)| (answer.is_judged || it.parent.is_some()) && answer.parent != it.parent);
+        wrong.flat_map(|(answer, it)| [answer.parent, it.parent]).flatten().collect()
+    }
+
+    pub fn note_step(&mut self, batches: &[Batch], linked: Linked, cpu: Duration, reports: &[InstanceReport]) {
+        #[cfg(feature = "signs")]
+        self.signs.extend(reqpath_link::take_signs());
+        let flagged = reports.iter().filter(|report| report.below_floor);
+        self.flags.extend(flagged.map(|report| (report.instance, linked.progress.watermark_ns)));
+        let brought = || batches.iter().flat_map(|batch| &batch.spans);
+        self.unshared_cpu += cpu;
+        if let count @ 1.. = brought().count() {
+            let cpu_ns = std::mem::take(&mut self.unshared_cpu).as_nanos() as f32 / count as f32;
+            for span in brought() {
+                let fate = &mut self.fates[span.ordinal as usize];
+                fate.cpu_ns = cpu_ns;
+                fate.was_flagged = reports.iter().any(|it| it.instance == span.instance && it.below_floor);
+            }
+        }
+        let mut note = |span: &Span, parent, confidence| {
+            let fate = &mut self.fates[span.ordinal as usize];
+            *fate = Fate { parent, confidence, held_ns: linked.progress.watermark_ns - span.last_ns(), ..*fate };
+        };
+        for fragment in &linked.fragments {
+            match fragment {
+                Fragment::Request { request, calls, confidence } => {
+                    note(request, None, *confidence);
+                    calls.iter().for_each(|call| note(&call.span, Some(request.id), call.inference.confidence));
+                }
+                Fragment::Detached { call, cause, .. } => note(&call.span, Some(*cause), call.inference.confidence),
+                Fragment::Lone { .. } => {}
+                Fragment::Unmatched { span } => panic!("the matcher of {} failed", span.instance.name()),
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Mean(f64, f64);
+
+impl Mean {
+    fn add(&mut self, value: impl Into<f64>) {
+        (self.0, self.1) = (self.0 + value.into(), self.1 + 1.0);
+    }
+
+    fn percent(self) -> f64 {
+        100.0 * self.0 / self.1
+    }
+}
+
+/// Confidences, and in each tenth by how much they exceed the truth.
+#[derive(Default)]
+struct Ratings(Mean, [f64; 10]);
+
+impl Ratings {
+    fn add(&mut self, confidence: f32, is_right: bool) {
+        self.0.add(confidence);
+        self.1[((confidence * 10.0) as usize).min(9)] += f64::from(confidence) - f64::from(is_right);
+    }
+
+    fn error(&self) -> f64 {
+        100.0 * self.1.iter().map(|excess| excess.abs()).sum::<f64>() / self.0.1
+    }
+}
+
+#[derive(Default)]
+struct Row {
+    cpu_ns: Mean,
+    flagged: Mean,
+    right: Mean,
+    links: Ratings,
+    sure: Mean,
+    windows: FxHashMap<(Instance, i64), Mean>,
+    exact: Mean,
+    requests: Ratings,
+    held_ns: Vec<i64>,
+    /// Background work, links in an incident, and links of failed requests.
+    special: [Mean; 3],
+}
+
+impl Row {
+    fn line(&mut self, name: &str) -> String {
+        let windows = self.windows.values().filter(|window| window.1 >= WINDOW_LINKS_MIN);
+        let worst = windows.map(|window| window.percent()).fold(100.0, f64::min);
+        self.held_ns.sort_unstable();
+        let mean_ms = self.held_ns.iter().sum::<i64>() / self.held_ns.len().max(1) as i64 / 1_000_000;
+        let p99_ms = self.held_ns.get(self.held_ns.len() * 99 / 100).unwrap_or(&0) / 1_000_000;
+        let special = self.special.map(|it| if it.1 > 0.0 { format!("{:6.2}", it.percent()) } else { "     -".into() });
+        format!(
+            "{name:<24.24} {:8} {:8.0} {:6.2} {:6.2} {:5.1} {:6.0} {worst:5.0} | {:5.1} {:5.1} {:5.1} | {mean_ms:12} {p99_ms:4} | {:7.0} {}\n",
+            self.cpu_ns.1,
+            self.cpu_ns.0 / self.cpu_ns.1,
+            self.right.percent(),
+            self.links.0.percent(),
+            self.links.error(),
+            self.sure.percent(),
+            self.exact.percent(),
+            self.requests.0.percent(),
+            self.requests.error(),
+            self.flagged.percent(),
+            special.join(" "),
+        )
+    }
+}
+
+/// One line for the whole, and one for each group.
+pub fn report<'a>(
+    name: &str,
+    hosts: impl Iterator<Item = (&'a Host, &'a Outcome)>,
+    from_ns: i64,
+    after: i64,
+    groupings: &[Grouping],
+) -> String {
+    let mut rows = BTreeMap::<(usize, i64, &str, &str), Row>::new();
+    for (host, outcome) in hosts {
+        let (fates, spoiled) = (&outcome.fates, outcome.spoiled(host));
+        for ((span, answer), fate) in host.spans.iter().zip(&host.answers).zip(fates) {
+            let (second, instance) = ((span.start_ns - from_ns) / SECOND_NS, span.instance);
+            let group = |(grouping, place)| match grouping {
+                &Grouping::Service => (place, -1, instance.service().as_str(), ""),
+                Grouping::Kind => (place, -1, instance.service().as_str().rsplit('-').next().unwrap_or(""), ""),
+                Grouping::Instance => (place, -1, instance.host().as_str(), instance.name().as_str()),
+                Grouping::Method => (place, -1, instance.service().as_str(), span.method.as_str()),
+                Grouping::Second => (place, second, "", ""),
+            };
+            for key in groupings.iter().zip(1..).map(group).chain([(0, -1, "", "")]).filter(|_| second >= after) {
+                let (row, is_right) = (rows.entry(key).or_default(), answer.parent == fate.parent);
+                row.cpu_ns.add(fate.cpu_ns);
+                row.flagged.add(fate.was_flagged);
+                if span.kind == Kind::Server {
+                    row.exact.add(!spoiled.contains(&span.id));
+                    row.requests.add(fate.confidence, !spoiled.contains(&span.id));
+                    row.held_ns.push(fate.held_ns);
+                } else if answer.is_judged {
+                    let kinds = [answer.parent.is_none(), answer.is_in_incident, answer.has_failed];
+                    row.special.iter_mut().zip(kinds).filter(|it| it.1).for_each(|(mean, _)| mean.add(is_right));
+                    answer.parent.into_iter().for_each(|_| row.right.add(is_right));
+                    if fate.parent.is_some() {
+                        row.links.add(fate.confidence, is_right);
+                        row.sure.add(fate.confidence >= SURE);
+                    }
+                    if fate.parent.is_some() && fate.confidence >= SURE {
+                        row.windows.entry((instance, second / 5)).or_default().add(is_right);
+                    }
+                }
+            }
+        }
+    }
+    let line = |(&(place, second, first, rest), row): (&(usize, i64, &str, &str), &mut Row)| match (place, second) {
+        (0, _) => row.line(name),
+        (_, -1) => row.line(&format!("  {first} {rest}")),
+        _ => row.line(&format!("  second {second}")),
+    };
+    rows.iter_mut().map(line).collect()
+}

@@ -1,0 +1,272 @@
+//! Evidence that names a call's request: a rare value that the two share, a worker that serves one request at a time,
+//! or a transaction that holds a connection.
+//!
+//! A transaction, or a value from an earlier reply, names whoever made an earlier call. Calls so tied form a chain,
+//! whose root is a request or else its first call. A search always tries the next call of its own chains, however late
+//! it comes, and hardly believes in the calls of other chains. A named call that no search claims goes to its root.
+//!
+//! Values are reused and threads get pooled, so no name is final. Each class of calls learns how often its names are
+//! overruled by timing, and ignores them for as long as that is often.
+
+use std::collections::VecDeque;
+
+use reqpath_records::{Kind, SECOND_NS, Span, SpanId};
+use rustc_hash::FxHashMap;
+
+use super::Board;
+use crate::belief::event::Event;
+use crate::belief::share::Share;
+use crate::window::{Changes, Phase, Slot, Window};
+
+/// How much likelier a name makes its request than timing alone does.
+const NAMED_RATIO: f32 = 20.0;
+/// The share of names taken to be wrong at first, and how many calls that counts as.
+const ERROR_PRIOR: (f32, f32) = (0.01, 10.0);
+const ERROR_MIN: f32 = 0.002;
+/// Names that are overruled more often than this are ignored. A hot key names the newest request, as timing would.
+const TRUSTED_ERROR_MAX: f32 = 0.06;
+const MEMORY_CALLS: f32 = 300.0;
+/// Workers serve one request at a time if fewer than this share of requests end before one that began earlier.
+const OVERTAKING_SHARE_MAX: f32 = 0.03;
+const WORKER_IDLE_NS_MAX: i64 = 10 * SECOND_NS;
+const MEMORY_REQUESTS: f32 = 200.0;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Witness {
+    RequestValue,
+    ReplyValue,
+    Worker,
+    Transaction,
+    /// No search explains the call, and it came just after an event of the request.
+    Timing,
+}
+
+/// A statement that opens a transaction, or closes one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Bracket {
+    Begin,
+    End,
+}
+
+impl Bracket {
+    pub fn of(method: reqpath_records::Name) -> Option<Self> {
+        match method.as_str() {
+            "BEGIN" | "START" | "MULTI" => Some(Bracket::Begin),
+            "COMMIT" | "ROLLBACK" | "END" | "EXEC" | "DISCARD" => Some(Bracket::End),
+            _ => None,
+        }
+    }
+}
+
+/// What a call's evidence says. It pins its root.
+#[derive(Clone, Copy)]
+pub struct Name {
+    pub witness: Witness,
+    pub root: Slot,
+    /// The chance that it is wrong, if it is trusted.
+    pub error: Option<f32>,
+}
+
+/// The chance that a name is wrong, given the share of such names that were overruled, if it is to be trusted at all.
+fn error_of(overruled: Share) -> Option<f32> {
+    Some(overruled.leaning_on(ERROR_PRIOR.0, ERROR_PRIOR.1).max(ERROR_MIN)).filter(|&error| error < TRUSTED_ERROR_MAX)
+}
+
+/// The worker or thread that sent a call, or a request's response.
+fn sender(span: &Span) -> u32 {
+    if span.kind == Kind::Server && span.end_thread != 0 { span.end_thread } else { span.thread }
+}
+
+#[derive(Default)]
+struct Worker {
+    /// Its calls since its last response, in order of start.
+    calls: VecDeque<(Slot, SpanId)>,
+    /// The latest start among the requests that it has answered.
+    started_ns: i64,
+}
+
+#[derive(Default)]
+pub struct Evidence {
+    /// Empty until some call shares a value.
+    slots: FxHashMap<SpanId, Slot>,
+    is_shared: bool,
+    workers: FxHashMap<u32, Worker>,
+    overtaking: Share,
+    /// By connection: the call that opened its transaction.
+    transactions: FxHashMap<u32, (Slot, SpanId)>,
+    /// By the slot of a root: the calls that are trusted to be its own, in order of start.
+    chains: Vec<Vec<Slot>>,
+}
+
+impl Board {
+    /// Call it once the round's spans are on offer.
+    pub(super) fn read_evidence(&mut self, window: &Window, changes: &Changes, first_offer: usize) {
+        self.evidence.chains.resize_with(self.events.len(), Vec::new);
+        let changed = || changes.admitted.iter().chain(&changes.closed).copied();
+        let mut sharing: Vec<Slot> = changed().filter(|&slot| window.span(slot).shares.is_some()).collect();
+        if !sharing.is_empty() && !std::mem::replace(&mut self.evidence.is_shared, true) {
+            let held = (0..self.events.len() as Slot).filter(|&slot| self.events[slot as usize].pins > 0);
+            self.evidence.slots = held.map(|slot| (window.span(slot).id, slot)).collect();
+        } else if self.evidence.is_shared {
+            self.evidence.slots.extend(changes.admitted.iter().map(|&slot| (window.span(slot).id, slot)));
+        }
+        self.follow_workers(window, changes);
+        sharing.sort_unstable_by_key(|&call| (self[call].start_ns, call));
+        for call in sharing {
+            let shared = window.span(call).shares.and_then(|id| self.evidence.slots.get(&id).copied());
+            if let Some(shared) = shared.filter(|&shared| self[shared].start_ns <= self[call].start_ns) {
+                let is_request = self[shared].class.is_response();
+                let witness = if is_request { Witness::RequestValue } else { Witness::ReplyValue };
+                self.tie(call, shared, witness);
+            }
+        }
+        self.follow_transactions(window, first_offer);
+    }
+
+    /// Gives a call the request of an earlier span.
+    fn tie(&mut self, call: Slot, earlier: Slot, witness: Witness) {
+        self.name(call, self[earlier].root().filter(|_| self[earlier].is_witnessed()).unwrap_or(earlier), witness);
+    }
+
+    fn follow_transactions(&mut self, window: &Window, first_offer: usize) {
+        for place in first_offer..self.offers.len() {
+            let call = self.offers[place].1;
+            let (connection, transactions) = (self.marks[call as usize].connection, &mut self.evidence.transactions);
+            let opener = match self.lanes[usize::from(self.events[call as usize].class.0)].bracket {
+                Some(Bracket::Begin) => transactions.insert(connection, (call, window.span(call).id)).and(None),
+                _ if transactions.is_empty() => None,
+                Some(Bracket::End) => transactions.remove(&connection),
+                None => transactions.get(&connection).copied(),
+            };
+            let Some((opener, _)) = opener.filter(|&(opener, id)| window.span(opener).id == id) else { continue };
+            match self[call].root().filter(|&root| self[call].is_witnessed() && self[root].class.is_response()) {
+                Some(request) => self.name(opener, request, Witness::Transaction),
+                None => self.tie(call, opener, Witness::Transaction),
+            }
+        }
+    }
+
+    /// A worker that serves one request at a time made all its calls since its last response for the next.
+    fn follow_workers(&mut self, window: &Window, changes: &Changes) {
+        let ended = changes.admitted.iter().chain(&changes.closed).filter(|&&it| window.phase(it) == Phase::Finished);
+        let mut ended: Vec<Slot> = ended.copied().filter(|&slot| sender(window.span(slot)) != 0).collect();
+        ended.sort_unstable_by_key(|&slot| (window.span(slot).last_ns(), window.span(slot).kind == Kind::Server, slot));
+        let mut made = Vec::new();
+        for slot in ended {
+            let (span, evidence) = (window.span(slot), &mut self.evidence);
+            let worker = evidence.workers.entry(sender(span)).or_default();
+            if span.kind == Kind::Client {
+                worker.calls.push_back((slot, span.id));
+                continue;
+            }
+            if worker.started_ns != 0 {
+                evidence.overtaking.add_fading(1.0, f32::from(span.start_ns < worker.started_ns), MEMORY_REQUESTS);
+            }
+            worker.started_ns = worker.started_ns.max(span.start_ns);
+            let is_own = |&(call, id): &(Slot, SpanId)| {
+                window.span(call).id == id && window.span(call).start_ns >= span.start_ns
+            };
+            made.extend(worker.calls.drain(..).filter(is_own).map(|(call, _)| (call, slot)));
+        }
+        if self.evidence.overtaking.part <= OVERTAKING_SHARE_MAX * self.evidence.overtaking.all {
+            made.into_iter().for_each(|(call, request)| self.name(call, request, Witness::Worker));
+        }
+    }
+
+    fn name(&mut self, call: Slot, root: Slot, witness: Witness) {
+        if !self[call].class.is_response() {
+            self.give_name(call, root, witness, error_of(self.lane(call).overruled[witness as usize]));
+        }
+    }
+
+    pub fn name_by_timing(&mut self, call: Slot, request: Slot, confidence: f32) {
+        self.give_name(call, request, Witness::Timing, Some(1.0 - confidence));
+    }
+
+    /// A call keeps its first trusted name, unless the new one names a request, or has more than timing behind it.
+    fn give_name(&mut self, call: Slot, root: Slot, witness: Witness, error: Option<f32>) {
+        let is_request = |slot: Slot| self[slot].class.is_response();
+        if self[call].decided || is_request(call) || root == call || self[root].pins == 0 || self[root].decided {
+            return;
+        }
+        let is_better = error.is_some() && (!self[call].is_witnessed() || is_request(root));
+        match self[call].root() {
+            Some(known) if is_request(known) && self[call].is_witnessed() || !is_better => return,
+            Some(known) => self.evidence.chains[known as usize].retain(|&other| other != call),
+            None => {}
+        }
+        self.pin(root);
+        if let Some(earlier) = self[call].name.replace(Name { witness, root, error }) {
+            self.unpin(earlier.root);
+        }
+        if error.is_some() {
+            let (events, chain) = (&self.events, &mut self.evidence.chains[root as usize]);
+            let place =
+                chain.partition_point(|&other| events[other as usize].start_ns < events[call as usize].start_ns);
+            chain.insert(place, call);
+            if witness != Witness::Timing {
+                for follower in self.evidence.chains[call as usize].clone() {
+                    self.name(follower, root, Witness::ReplyValue);
+                }
+            }
+        }
+    }
+
+    pub fn chain(&self, root: Slot) -> &[Slot] {
+        self.evidence.chains.get(root as usize).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn has_named_calls(&self, request: Slot) -> bool {
+        self.chain(request).iter().any(|&call| self[call].is_witnessed())
+    }
+
+    /// The first call of a chain that starts after this time.
+    pub fn next_in_chain(&self, root: Slot, after_ns: i64) -> Option<Slot> {
+        let chain = self.chain(root);
+        chain.get(chain.partition_point(|&call| self[call].start_ns <= after_ns)).copied()
+    }
+
+    /// How much likelier its name makes a call, for a path that holds these roots.
+    #[inline]
+    pub fn name_ratio(&self, call: Slot, roots: [Slot; 2]) -> f32 {
+        match self[call].name {
+            Some(Name { witness: Witness::Timing, .. }) => 1.0,
+            Some(Name { root, error: Some(_), .. }) if roots.contains(&root) => NAMED_RATIO,
+            Some(Name { error: Some(error), .. }) => error,
+            _ => 1.0,
+        }
+    }
+
+    /// A search has claimed this call, with this confidence.
+    pub fn audit_name(&mut self, call: Slot, is_overruled: bool, confidence: f32) {
+        let Event { name, class, .. } = self[call];
+        if let Some(name) = name.filter(|name| name.witness != Witness::Timing) {
+            let overruled = &mut self.lanes[usize::from(class.0)].overruled[name.witness as usize];
+            overruled.add_fading(confidence, confidence * f32::from(is_overruled), MEMORY_CALLS);
+        }
+    }
+
+    /// Call it when a span leaves the board.
+    pub(super) fn forget_evidence(&mut self, slot: Slot, window: &Window) {
+        if self.evidence.is_shared {
+            self.evidence.slots.remove(&window.span(slot).id);
+        }
+        if let Some(Name { root, .. }) = self[slot].name.take() {
+            let chain = &mut self.evidence.chains[root as usize];
+            chain.iter().position(|&call| call == slot).map(|place| chain.remove(place));
+            self.unpin(root);
+        }
+    }
+
+    pub(super) fn forget_idle_holders(&mut self, window: &Window) {
+        let (events, workers) = (&self.events, &mut self.evidence.workers);
+        let is_gone =
+            |&mut (call, id): &mut (Slot, SpanId)| window.span(call).id != id || events[call as usize].decided;
+        self.evidence.transactions.retain(|_, opener| !is_gone(opener));
+        let recent_ns = self.watermark_ns - WORKER_IDLE_NS_MAX;
+        workers.retain(|_, worker| {
+            while worker.calls.pop_front_if(is_gone).is_some() {}
+            !worker.calls.is_empty() || worker.started_ns > recent_ns
+        });
+    }
+}

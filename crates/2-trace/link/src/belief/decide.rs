@@ -1,0 +1,203 @@
+//! Turns beliefs into links, once waiting would tell no more.
+
+use reqpath_records::{REQUEST_NS_MAX, SECOND_NS};
+
+use super::Belief;
+use super::effort::Scope;
+use super::event::Event;
+use super::lattice::Claim;
+use super::search::DEPTH_MAX;
+use crate::horizon::Horizon;
+use crate::window::{Phase, Slot, Window};
+
+/// An open request's calls are decided when they are this old.
+pub const UNDECIDED_NS_MAX: i64 = 10 * SECOND_NS;
+
+/// The requests that believe most in a call, best first. The call's own slot stands for the crowds of open requests.
+pub type Leaders = [(Slot, f32); 3];
+
+impl Belief {
+    pub(super) fn decide(&mut self, window: &mut Window, horizon: Horizon, round_ns: f32) {
+        if self.board.tracks_inputs {
+            self.board.learn_reuse(&self.tracks);
+        }
+        self.rank_claims();
+        self.begin_rating(round_ns, window);
+        let searches = self.searches;
+        self.explain_strays();
+        (0..self.tracks.len()).for_each(|place| self.shorten(place, window));
+        self.guess_for_long_requests(window);
+        if self.searches != searches {
+            self.rank_claims();
+        }
+        let leaving: Vec<usize> =
+            (0..self.tracks.len()).filter(|&place| self.is_leaving(place, window, horizon)).collect();
+        for track in leaving.iter().map(|&place| &self.tracks[place]).filter(|track| track.closed_searches > 0) {
+            self.teacher.teach_decided(track, &mut self.model, &mut self.board);
+            self.board.learn_sequels(track);
+        }
+        if leaving.iter().any(|&place| self.board[self.tracks[place].request].failed) {
+            self.board.gather_failures();
+        }
+        self.adopt_if_alone(window, !leaving.is_empty());
+        leaving.into_iter().for_each(|place| self.release(place, window));
+        self.send_off(window);
+        self.tracks.retain(|track| !track.has_left);
+        for track in self
+            .tracks
+            .iter()
+            .filter(|track| horizon.watermark_ns - self.board[track.request].start_ns > REQUEST_NS_MAX)
+        {
+            window.abandon_calls(track.request);
+        }
+        self.release_lone_calls(window, horizon);
+    }
+
+    fn is_leaving(&self, place: usize, window: &Window, horizon: Horizon) -> bool {
+        let track = &self.tracks[place];
+        let request = &self.board[track.request];
+        if horizon.is_final || track.is_content && track.is_obvious(&self.board) {
+            return true;
+        }
+        let last_ns = if request.is_open() { request.start_ns } else { request.end_ns };
+        let waited = Horizon { watermark_ns: horizon.watermark_ns - self.board.haze.patience_ns(), ..horizon };
+        (self.board.offers.is_empty() || waited.is_due(last_ns)) && window.phase(track.request) != Phase::Open
+    }
+
+    fn rank_claims(&mut self) {
+        self.leaders.resize(self.board.events.len(), Leaders::default());
+        for track in &self.tracks {
+            self.leaders[track.request as usize] = [(track.request, 0.0); 3];
+        }
+        for &(_, call) in &self.board.offers {
+            self.leaders[call as usize] = [(call, 0.0); 3];
+            let event = &self.board[call];
+            if event.crowd_bid > 0.0 {
+                self.leaders[call as usize][0] = (call, event.share_of(event.crowd_bid));
+            }
+        }
+        for track in &self.tracks {
+            for claim in track.lattice.call_claims() {
+                let (leaders, confidence) = (&mut self.leaders[claim.call as usize], claim.confidence(&self.board));
+                if let Some(place) = leaders.iter().position(|&(_, best)| best < confidence) {
+                    leaders[place..].rotate_right(1);
+                    leaders[place] = (track.request, confidence);
+                }
+            }
+        }
+    }
+
+    /// Gives a request each call that it believes in more than any other does.
+    fn release(&mut self, place: usize, window: &mut Window) {
+        let request = self.tracks[place].request;
+        let is_unexplained = self.board[request].failed && self.tracks[place].lattice.surprise > 0.5;
+        let mut lattice = std::mem::take(&mut self.tracks[place].lattice);
+        let signs = self.weigh_support(place, &lattice);
+        self.yield_spare_failures(request, lattice.call_claims());
+        let mut has_failed_call = false;
+        for &claim in lattice.call_claims() {
+            let Event { decided, failed, name, .. } = self.board[claim.call];
+            if !decided && self.leaders[claim.call as usize][0].0 == request && self.outweighs_no_parent(claim, request)
+            {
+                if let Some(name) = name {
+                    let is_overruled = name.root != request && self.leaders[name.root as usize][0].0 != request;
+                    self.board.audit_name(claim.call, is_overruled, claim.confidence(&self.board));
+                }
+                has_failed_call |= self.link(request, claim, window) && failed;
+            }
+        }
+        for claim in lattice.call_claims() {
+            let Event { parent, confidence, .. } = self.board[claim.call];
+            has_failed_call |= parent == Some(request) && self.link_chain(claim.call, request, confidence, window);
+        }
+        has_failed_call |= self.link_chain(request, request, 1.0, window);
+        if self.board[request].failed
+            && !has_failed_call
+            && !self.link_likely_failure(request, lattice.call_claims(), window)
+            && is_unexplained
+        {
+            self.adopt_last_failure(request, window);
+        }
+        self.board[request].decided = true;
+        self.note_leaving(place, &lattice, signs, window);
+        lattice.leave(&mut self.board);
+        self.tracks[place].root.slots().chain([request]).for_each(|slot| self.board.unpin(slot));
+        self.tracks[place].has_left = true;
+    }
+
+    /// Requests that fail together tie for each other's failed calls. One that leads for more than it expects to have
+    /// passes the rest on, or the others would be left with none, and be blamed themselves.
+    fn yield_spare_failures(&mut self, request: Slot, claims: &[Claim]) {
+        let mut failed: Vec<&Claim> = claims.iter().filter(|claim| self.board[claim.call].failed).collect();
+        let expected = failed.iter().map(|claim| claim.belief).sum::<f32>().round().max(1.0) as usize;
+        failed.retain(|claim| self.leaders[claim.call as usize][0].0 == request && !self.board[claim.call].decided);
+        failed.sort_by(|a, b| b.belief.total_cmp(&a.belief));
+        for claim in failed.into_iter().skip(expected) {
+            let leaders = &mut self.leaders[claim.call as usize];
+            let is_heir = |&(rival, belief): &(Slot, f32)| {
+                belief >= 0.1 && ![request, claim.call].contains(&rival) && !self.board[rival].decided
+            };
+            if let Some(heir) = leaders.iter().position(is_heir) {
+                leaders.swap(0, heir);
+            }
+        }
+    }
+
+    /// Whether some request is fairly sure of this call.
+    pub(super) fn is_spoken_for(&self, call: Slot) -> bool {
+        self.leaders[call as usize][0].1 >= 0.7
+    }
+
+    /// Soft bids overstate the belief in no parent, which is rare unless the step or the class is odd.
+    fn outweighs_no_parent(&self, claim: Claim, request: Slot) -> bool {
+        let call = &self.board[claim.call];
+        if call.is_witnessed() && call.root().is_some_and(|root| self.belief_in_root(root, request) == 0.0) {
+            return claim.confidence(&self.board) > 0.5;
+        }
+        let weight = if call.unusual || call.is_tick() || call.follows_background() {
+            1.0
+        } else {
+            (0.1 + 5.0 * self.board.lane(claim.call).lone_share).min(1.0)
+        };
+        claim.belief > weight * call.unclaimed()
+    }
+
+    /// A request that surely failed through some call, but leads for none, would be blamed for the failure itself.
+    fn link_likely_failure(&mut self, request: Slot, claims: &[Claim], window: &mut Window) -> bool {
+        let failed = || claims.iter().filter(|claim| self.board[claim.call].failed);
+        let is_free = |claim: &&Claim| !self.board[claim.call].decided && !self.is_spoken_for(claim.call);
+        let likeliest = failed().filter(is_free).max_by(|a, b| a.belief.total_cmp(&b.belief));
+        let likeliest = likeliest.filter(|_| failed().map(|claim| claim.belief).sum::<f32>() > 0.5).copied();
+        likeliest.is_some_and(|claim| self.link(request, claim, window))
+    }
+
+    /// Decides the early calls of a request that is too old or too long to keep in one lattice.
+    fn shorten(&mut self, place: usize, window: &mut Window) {
+        loop {
+            let (track, board) = (&mut self.tracks[place], &mut self.board);
+            let old_ns = board.watermark_ns - UNDECIDED_NS_MAX;
+            let is_old = track.closed_searches == 0 && board[track.root.last].start_ns < old_ns;
+            if !(is_old || track.is_truncated && track.was_just_searched(board)) || self.effort.is_exhausted(board.work)
+            {
+                return;
+            }
+            let mut path: Vec<_> = track.lattice.likely_path().filter(|arc| arc.claim > 0).copied().collect();
+            let old_calls = path.iter().take_while(|arc| board[arc.taken.message].start_ns < old_ns).count();
+            path.truncate(old_calls.max(if path.len() == DEPTH_MAX { DEPTH_MAX * 3 / 4 } else { 0 }));
+            if path.is_empty() {
+                return;
+            }
+            let root = path.iter().fold(track.root, |cursor, arc| cursor.advanced(&arc.taken, board));
+            self.teacher.teach(track, &mut self.model, board, board[root.last].start_ns, 1.0);
+            track.move_root(root, board);
+            let (request, is_new) = (track.request, self.model.is_new(track.method));
+            let lattice = std::mem::take(&mut self.tracks[place].lattice);
+            self.weigh_support(place, &lattice);
+            for arc in path {
+                self.link(request, lattice.claims[usize::from(arc.claim)], window);
+            }
+            self.tracks[place].lattice = lattice;
+            self.search(place, if is_new { Scope::Exploring } else { Scope::Wide });
+        }
+    }
+}

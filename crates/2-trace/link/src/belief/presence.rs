@@ -1,0 +1,156 @@
+//! Whether a class of calls keeps to the times when some request is open, measured without any matching.
+//!
+//! A matcher that fails to find a call's request learns that such calls are background work, and then stops looking.
+//! But background work goes on while the process is idle, and a request's calls do not. In a process that is never idle,
+//! the same holds for the requests of one method.
+
+use std::ops::RangeInclusive;
+
+use reqpath_records::{Name, Span};
+
+use super::Belief;
+use super::event::NEVER_NS;
+use super::search::TRAILING_NS;
+use crate::model::Method;
+use crate::window::{Changes, Window};
+
+const MEMORY_CALLS: f32 = 2000.0;
+/// Calls come in bursts, so it takes this many that should have been outside to make it half sure that none are.
+const EXPECTED_CALLS_HALF: f32 = 2.0;
+const ROUND_NS_MAX: i64 = 1_000_000_000;
+const IDLE_RATE: f32 = 0.1;
+const OUTSIDE_CALLS_MIN: f32 = 3.0;
+const OUTSIDE_SHARE_MIN: f32 = 0.02;
+/// Of a class with this share of background work, so many calls in a round are compared with each method.
+const SUSPECT_LONE_SHARE_MIN: f32 = 0.2;
+const SAMPLES_MAX: usize = 8;
+const MEMORY_SAMPLES: f32 = 300.0;
+/// Among many methods, one may hold a few calls by chance.
+const CHANCE_SAMPLES: f32 = 6.0;
+
+/// For one class. Counts fade.
+#[derive(Default)]
+pub struct Presence {
+    calls: f32,
+    /// Those that began outside every request, and how many would have by chance.
+    outside: f32,
+    expected: f32,
+    /// It waits for a queue's next job.
+    is_consumer: bool,
+    /// The calls sampled. By method: how many began within one of its requests, and how many other moments did.
+    samples: f32,
+    within: Vec<[f32; 2]>,
+    /// What that shows for the likeliest method.
+    method_share: f32,
+    method: Method,
+}
+
+fn bound_share(expected_outside: f32, outside: f32) -> f32 {
+    (expected_outside - 3.0 * outside).max(0.0) / (expected_outside + EXPECTED_CALLS_HALF)
+}
+
+impl Presence {
+    pub fn of(method: Name) -> Self {
+        let commands =
+            ["BLPOP", "BRPOP", "BLMOVE", "BRPOPLPUSH", "BLMPOP", "BZPOPMIN", "BZPOPMAX", "XREAD", "XREADGROUP"];
+        Presence { is_consumer: commands.contains(&method.as_str()), ..Presence::default() }
+    }
+
+    /// The share of its calls that this shows to be made for requests.
+    pub fn bound_share(&self) -> f32 {
+        bound_share(self.expected, self.outside).max(self.method_share)
+    }
+
+    /// The method whose requests are seen to make its calls, though no search finds them.
+    pub fn bound_method(&self) -> Option<Method> {
+        (self.method_share > 0.5).then_some(self.method)
+    }
+
+    pub fn is_free(&self) -> bool {
+        self.is_consumer || self.outside >= OUTSIDE_CALLS_MIN.max(OUTSIDE_SHARE_MIN * self.calls)
+    }
+
+    fn observe(&mut self, is_outside: bool, idle_share: f32) {
+        let kept = 1.0 - 1.0 / MEMORY_CALLS;
+        (self.calls, self.expected) = (kept * self.calls + 1.0, kept * self.expected + idle_share);
+        self.outside = (kept * self.outside + f32::from(is_outside)).max(1e-6);
+    }
+
+    /// Each sample is a call's start, and some other moment. `requests` are the methods and periods of those in hand.
+    fn sample(&mut self, samples: &[[i64; 2]], requests: &[(Method, RangeInclusive<i64>)], methods: usize) {
+        let kept = 1.0 - samples.len() as f32 / MEMORY_SAMPLES;
+        self.samples = kept * self.samples + samples.len() as f32;
+        // A bit for each sample.
+        let mut held = vec![[0_u32; 2]; methods];
+        for (method, period) in requests {
+            for (times_ns, bit) in samples.iter().zip(0..) {
+                let held = held[usize::from(method.0)].iter_mut().zip(times_ns);
+                held.for_each(|(bits, time_ns)| *bits |= u32::from(period.contains(time_ns)) << bit);
+            }
+        }
+        self.within.resize(methods, [0.0; 2]);
+        for (within, held) in self.within.iter_mut().zip(held) {
+            *within = [0, 1].map(|side| kept * within[side] + held[side].count_ones() as f32);
+        }
+        let share = |[calls, others]: &[f32; 2]| {
+            bound_share((self.samples - others - CHANCE_SAMPLES).max(0.0), self.samples - calls)
+        };
+        let shares = self.within.iter().map(share).zip((0..).map(Method));
+        (self.method_share, self.method) = shares.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default();
+    }
+}
+
+impl Belief {
+    /// Call it once the round's requests have their tracks. The round began at `from_ns`.
+    pub(super) fn note_presence(&mut self, window: &Window, changes: &Changes, from_ns: i64) {
+        let (board, is_queued) = (&mut self.board, self.queue.is_standing());
+        let requests = self.tracks.iter().map(|track| window.span(track.request));
+        let mut periods: Vec<(i64, i64)> =
+            requests.map(|span| (span.start_ns, span.end_ns.unwrap_or(NEVER_NS).saturating_add(TRAILING_NS))).collect();
+        periods.sort();
+        periods.dedup_by(|later, earlier| {
+            let overlaps = later.0 <= earlier.1;
+            earlier.1 = if overlaps { earlier.1.max(later.1) } else { earlier.1 };
+            overlaps
+        });
+        let (from_ns, until_ns) =
+            (from_ns.max(board.watermark_ns - if from_ns == 0 { 0 } else { ROUND_NS_MAX }), board.watermark_ns);
+        let busy_ns: i64 =
+            periods.iter().map(|&(start, end)| end.min(until_ns).saturating_sub(start.max(from_ns)).max(0)).sum();
+        let idle_share = (until_ns - from_ns - busy_ns).max(0) as f32 / (until_ns - from_ns).max(1) as f32;
+        self.idle_share += IDLE_RATE * (idle_share - self.idle_share);
+        for &slot in &changes.admitted {
+            let (start_ns, event) = (window.span(slot).start_ns, &mut board.events[slot as usize]);
+            let begun = &periods[..periods.partition_point(|period| period.0 <= start_ns)];
+            // Requests that wait in a queue have no tracks yet.
+            event.is_within_request = is_queued || begun.last().is_some_and(|period| start_ns <= period.1);
+            if let Some(lane) = board.lanes.get_mut(usize::from(event.class.0)) {
+                lane.presence.observe(!event.is_within_request, self.idle_share);
+            }
+        }
+        if !is_queued && from_ns < until_ns {
+            self.compare_with_methods(window, from_ns);
+        }
+    }
+
+    fn compare_with_methods(&mut self, window: &Window, from_ns: i64) {
+        let (round_ns, mut requests) = (self.board.watermark_ns - from_ns, Vec::new());
+        for lane in &mut self.board.lanes {
+            if lane.lone_share < SUSPECT_LONE_SHARE_MIN && lane.presence.bound_method().is_none() {
+                continue;
+            }
+            let calls = &lane.offers[lane.place_from(from_ns)..];
+            let sampled = calls.iter().step_by(calls.len().div_ceil(SAMPLES_MAX).max(1));
+            let half_a_round_on = |at_ns: i64| from_ns + (at_ns - from_ns + round_ns / 2) % round_ns;
+            let samples: Vec<[i64; 2]> = sampled.map(|&(at_ns, _)| [at_ns, half_a_round_on(at_ns)]).collect();
+            if samples.is_empty() {
+                continue;
+            }
+            if requests.is_empty() {
+                let period = |span: &Span| span.start_ns..=span.end_ns.unwrap_or(NEVER_NS).saturating_add(TRAILING_NS);
+                requests.extend(self.tracks.iter().map(|track| (track.method, period(window.span(track.request)))));
+            }
+            lane.presence.sample(&samples, &requests, self.model.methods.entries.len());
+        }
+    }
+}

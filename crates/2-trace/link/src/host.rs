@@ -1,0 +1,266 @@
+//! One host: routes its batches to its instances, and keeps the promise about progress.
+
+use rayon::prelude::*;
+use reqpath_records::{Batch, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS, Span};
+use rustc_hash::FxHashMap;
+
+use crate::horizon::Horizon;
+use crate::instance::InstanceLinker;
+use crate::model::Model;
+use crate::saved::{self, RestoreError};
+use crate::window::clamp_time;
+use crate::{InstanceReport, Library, Options};
+
+/// How often a node steps its linkers. Matching two batches together costs a fifth less than matching each as it comes.
+pub const STEP_NS: i64 = 500 * MILLISECOND_NS;
+/// Batches closer together than this are matched as one round.
+const ROUND_NS_MIN: i64 = 200 * MILLISECOND_NS;
+/// The same for a calm host, and for one that is hurried too. The longer the round, the later a slowdown is noticed.
+const CALM_ROUND_NS_MIN: i64 = 450 * MILLISECOND_NS;
+const HURRIED_ROUND_NS_MIN: i64 = 700 * MILLISECOND_NS;
+/// A calm host's round takes in the rest of the step if that is shorter than this.
+const REMNANT_NS_MAX: i64 = 350 * MILLISECOND_NS;
+/// A running agent cuts a batch several times in this.
+const PAUSE_NS_MIN: i64 = 900 * MILLISECOND_NS;
+/// A new linker learns from this many short rounds before it counts as calm.
+const SHORT_ROUNDS: u64 = 8;
+/// With this many requests open, a slowdown that is met in a long round spoils seconds of links.
+const BUSY_REQUESTS_MIN: usize = 400;
+/// A span still held this long after it began is announced, so that progress need not wait for it.
+const ANNOUNCE_AFTER_NS: i64 = 700 * MILLISECOND_NS;
+/// A watermark that goes back by more than this has left the spans in custody in its future.
+const CLOCK_STEP_NS: i64 = 500 * MILLISECOND_NS;
+/// A round is spread over threads if several processes have this many spans in it. Waking a thread is not free.
+const PARALLEL_SPANS_MIN: usize = 2000;
+/// An instance that has had no span for this long is taken to have gone. Its service's model outlives it in the library.
+const FORGOTTEN_AFTER_NS: i64 = 900 * SECOND_NS;
+
+/// Links the calls of every process on one host.
+pub struct HostLinker {
+    options: Options,
+    effort: f32,
+    rounds: u64,
+    instances: Vec<InstanceLinker>,
+    places: FxHashMap<Instance, usize>,
+    progress: HostProgress,
+}
+
+/// One instance's share of a round.
+#[derive(Clone, Default)]
+struct Arrivals<'a> {
+    finished: Vec<&'a Span>,
+    open: Vec<&'a Span>,
+}
+
+/// A step can hold many seconds of batches, and a loss in one says nothing against the others.
+fn lossy_period_ns(watermark_ns: i64, batches: &[Batch]) -> Option<(i64, i64)> {
+    let (first, last) = (batches.iter().position(|batch| batch.lossy)?, batches.iter().rfind(|batch| batch.lossy)?);
+    let from_ns = batches[..first].last().map_or(watermark_ns, |batch| batch.watermark_ns);
+    Some((from_ns.min(last.watermark_ns), last.watermark_ns))
+}
+
+/// The watermark is zero before the first batch.
+fn last_pause_ns(watermark_ns: i64, batches: &[Batch]) -> Option<(i64, i64)> {
+    let ends_ns = batches.iter().map(|batch| batch.watermark_ns);
+    let periods = std::iter::once(watermark_ns).chain(ends_ns.clone()).zip(ends_ns);
+    periods.filter(|&(from_ns, until_ns)| from_ns != 0 && until_ns.saturating_sub(from_ns) > PAUSE_NS_MIN).last()
+}
+
+/// Judged by the batch itself, since a linker that has just been restored knows nothing of its instances' load.
+fn has_busy_instance(batch: &Batch) -> bool {
+    let mut counts = FxHashMap::<Instance, usize>::default();
+    let is_one_too_many = |request: &Span| {
+        *counts.entry(request.instance).and_modify(|count| *count += 1).or_insert(1) >= BUSY_REQUESTS_MIN
+    };
+    batch.open.len() >= BUSY_REQUESTS_MIN
+        && batch.open.iter().filter(|span| span.kind == Kind::Server).any(is_one_too_many)
+}
+
+impl HostLinker {
+    pub fn new(host: Name, options: Options) -> Self {
+        let (addresses, anchor, lulls) = Default::default();
+        let progress = HostProgress {
+            host,
+            linked_ns: 0,
+            watermark_ns: 0,
+            addresses,
+            anchor,
+            lossy_ns: None,
+            paused_ns: None,
+            lulls,
+            last: false,
+        };
+        HostLinker { options, effort: 1.0, rounds: 0, instances: Vec::new(), places: FxHashMap::default(), progress }
+    }
+
+    /// Starts from the models that [`save`](Self::save) wrote, with no spans in custody.
+    pub fn restore(host: Name, options: Options, bytes: &[u8]) -> Result<Self, RestoreError> {
+        let mut linker = Self::new(host, options);
+        for (instance, model, idle_ns) in saved::decode(bytes)? {
+            linker.places.insert(instance, linker.instances.len());
+            let mut restored = InstanceLinker::new(instance, options.matcher, model);
+            restored.idle_ns = idle_ns;
+            linker.instances.push(restored);
+        }
+        Ok(linker)
+    }
+
+    /// The learned models, without any span.
+    pub fn save(&self) -> Vec<u8> {
+        saved::encode(self.instances.iter().filter_map(|it| Some((it.instance, it.model()?, it.idle_ns))))
+    }
+
+    pub(crate) fn models(&self) -> impl Iterator<Item = (Instance, &Model)> {
+        self.instances.iter().filter_map(|linker| Some((linker.instance, linker.model()?)))
+    }
+
+    /// Gives each instance this share of its allowance of work. At a low one, calm instances too search less.
+    pub fn set_effort(&mut self, effort: f32) {
+        self.effort = effort;
+    }
+
+    /// Takes the host's next batches, in order.
+    ///
+    /// A calm host's are matched two or more at a time, so that fewer requests are met while open. While a host is new,
+    /// busy or in doubt each batch is a round, and its links do not depend on how the steps were cut.
+    pub fn step(&mut self, batches: &[Batch], library: &Library) -> Linked {
+        self.progress.lossy_ns = lossy_period_ns(self.progress.watermark_ns, batches);
+        self.progress.paused_ns = last_pause_ns(self.progress.watermark_ns, batches);
+        Lull::follow(&mut self.progress.lulls, batches);
+        let mut first = 0;
+        for (index, batch) in batches.iter().enumerate() {
+            let moved_ns = batch.watermark_ns.saturating_sub(self.progress.watermark_ns);
+            let is_final = batch.last || moved_ns < -CLOCK_STEP_NS;
+            let left_ns = batches[batches.len() - 1].watermark_ns.saturating_sub(batch.watermark_ns);
+            if is_final || self.is_round_full(batch, moved_ns, left_ns) || index + 1 == batches.len() {
+                self.run_round(&batches[first..=index], is_final, library);
+                first = index + 1;
+            }
+        }
+        let failed = batches.iter().flat_map(|batch| &batch.spans).filter(|it| it.failed() && it.kind == Kind::Client);
+        Linked { failed_calls: failed.copied().collect(), ..self.collect() }
+    }
+
+    fn is_round_full(&self, newest: &Batch, moved_ns: i64, left_ns: i64) -> bool {
+        let is_unsettled = self.rounds < SHORT_ROUNDS || self.instances.iter().any(InstanceLinker::needs_short_rounds);
+        if is_unsettled || has_busy_instance(newest) {
+            return moved_ns >= ROUND_NS_MIN;
+        }
+        let round_ns_min = if self.horizon(self.progress.watermark_ns, false).is_hurried() {
+            HURRIED_ROUND_NS_MIN
+        } else {
+            CALM_ROUND_NS_MIN
+        };
+        moved_ns >= round_ns_min && !(0..REMNANT_NS_MAX).contains(&left_ns)
+    }
+
+    fn horizon(&self, watermark_ns: i64, is_final: bool) -> Horizon {
+        Horizon { watermark_ns: clamp_time(watermark_ns), is_final, effort: self.effort }
+    }
+
+    /// Emits all that is held, for an agent that has gone silent. It may come back.
+    pub fn flush(&mut self) -> Linked {
+        let horizon = self.horizon(self.progress.watermark_ns, true);
+        self.instances.iter_mut().for_each(|linker| linker.advance(&[], &[], horizon));
+        self.progress.lossy_ns = None;
+        self.collect()
+    }
+
+    /// Every span that was announced as unfinished and still is.
+    pub fn unfinished(&self) -> Vec<Span> {
+        self.instances.iter().flat_map(|linker| linker.window.announced()).collect()
+    }
+
+    /// Whether a process that is past its cold start is in a haze, behind a queue, or below the floor.
+    pub fn is_in_doubt(&self) -> bool {
+        let is_warm = |linker: &InstanceLinker| linker.model().is_some_and(|model| !model.is_cold());
+        self.instances.iter().any(|linker| linker.needs_short_rounds() && is_warm(linker))
+    }
+
+    /// How many of its processes the cheap matcher has.
+    pub fn routines(&self) -> usize {
+        self.instances.iter().filter(|linker| linker.is_routine()).count()
+    }
+
+    pub fn reports(&self) -> Vec<InstanceReport> {
+        self.instances.iter().map(|linker| linker.report(false)).collect()
+    }
+
+    /// Like [`reports`](Self::reports), with the learned call plans.
+    pub fn reports_with_plans(&self) -> Vec<InstanceReport> {
+        self.instances.iter().map(|linker| linker.report(true)).collect()
+    }
+
+    fn run_round(&mut self, batches: &[Batch], is_final: bool, library: &Library) {
+        let Some(newest) = batches.last() else { return };
+        let mut arrivals = vec![Arrivals::default(); self.instances.len()];
+        for span in batches.iter().flat_map(|batch| &batch.spans) {
+            self.arrivals_of(span.instance, &mut arrivals).finished.push(span);
+        }
+        for span in &newest.open {
+            self.arrivals_of(span.instance, &mut arrivals).open.push(span);
+        }
+        let horizon = self.horizon(newest.watermark_ns, is_final);
+        let moved_ns = if self.rounds == 0 { 0 } else { horizon.watermark_ns - clamp_time(self.progress.watermark_ns) };
+        let advance = |(linker, arrivals): (&mut InstanceLinker, &Arrivals)| {
+            let is_idle = arrivals.finished.is_empty() && arrivals.open.is_empty();
+            linker.idle_ns = if is_idle { linker.idle_ns.saturating_add(moved_ns.max(0)) } else { 0 };
+            linker.consult(library);
+            linker.advance(&arrivals.finished, &arrivals.open, horizon);
+        };
+        // Processes share nothing, so their links do not depend on how they are spread.
+        if arrivals.iter().filter(|arrivals| arrivals.finished.len() >= PARALLEL_SPANS_MIN).count() > 1 {
+            self.instances.par_iter_mut().zip(&arrivals).with_max_len(1).for_each(advance);
+        } else {
+            self.instances.iter_mut().zip(&arrivals).for_each(advance);
+        }
+        self.rounds += 1;
+        self.progress.watermark_ns = newest.watermark_ns;
+        self.progress.addresses.clone_from(&newest.addresses);
+        self.progress.anchor = newest.anchor;
+        self.progress.last = newest.last;
+    }
+
+    fn arrivals_of<'a, 'b>(&mut self, instance: Instance, arrivals: &'b mut Vec<Arrivals<'a>>) -> &'b mut Arrivals<'a> {
+        let place = *self.places.entry(instance).or_insert_with(|| {
+            self.instances.push(InstanceLinker::new(instance, self.options.matcher, Model::default()));
+            arrivals.push(Arrivals::default());
+            arrivals.len() - 1
+        });
+        &mut arrivals[place]
+    }
+
+    fn collect(&mut self) -> Linked {
+        let (mut fragments, mut unfinished) = (Vec::new(), Vec::new());
+        let announce_before_ns = self.progress.watermark_ns.saturating_sub(ANNOUNCE_AFTER_NS);
+        self.progress.linked_ns = self.progress.watermark_ns;
+        for InstanceLinker { window, .. } in &mut self.instances {
+            let earliest_ns = window.announce(announce_before_ns, &mut unfinished);
+            self.progress.linked_ns = self.progress.linked_ns.min(earliest_ns);
+            if fragments.is_empty() {
+                fragments = std::mem::take(&mut window.fragments);
+            } else {
+                fragments.append(&mut window.fragments);
+            }
+        }
+        self.forget_gone_instances();
+        Linked {
+            fragments,
+            unfinished,
+            sealed_calls: Vec::new(),
+            failed_calls: Vec::new(),
+            progress: self.progress.clone(),
+        }
+    }
+
+    fn forget_gone_instances(&mut self) {
+        self.instances.retain(|linker| linker.idle_ns < FORGOTTEN_AFTER_NS || linker.window.len() > 0);
+        if self.instances.len() < self.places.len() {
+            self.places = self.instances.iter().enumerate().map(|(place, linker)| (linker.instance, place)).collect();
+        }
+    }
+
+    pub(crate) fn watermark_ns(&self) -> i64 {
+        clamp_time(self.progress.watermark_ns)
+    }
+}

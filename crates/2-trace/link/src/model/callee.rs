@@ -1,0 +1,65 @@
+//! What is known of one class of calls, whichever request makes them.
+
+use serde::{Deserialize, Serialize};
+
+use super::beat::Beats;
+use super::sharpen;
+use super::trouble::Trouble;
+
+/// Any call may be one whose request was never recorded.
+pub const LONE_SHARE_MIN: f32 = 0.002;
+const PROVEN_CALLS_MIN: f32 = 10.0;
+const MEMORY_CALLS_MAX: f32 = 2000.0;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Callee {
+    /// Fading counts.
+    decided: f32,
+    lone: f32,
+    /// By attempt; empty until a call fails.
+    pub(super) troubles: Vec<Trouble>,
+    /// Saved after the models.
+    #[serde(skip)]
+    pub beats: Beats,
+}
+
+impl Callee {
+    /// The share of these calls that no request makes.
+    pub fn lone_share(&self) -> f32 {
+        sharpen((self.lone + 0.1) / (self.decided + 2.0), 0.3).max(LONE_SHARE_MIN)
+    }
+
+    pub fn is_often_lone(&self) -> bool {
+        self.lone_share() > 2.0 * LONE_SHARE_MIN
+    }
+
+    /// Whether most of these calls are background work.
+    pub fn is_background(&self) -> bool {
+        self.decided > 8.0 && self.lone > 0.5 * self.decided
+    }
+
+    /// Whether one that nobody claims is likelier to be background work than to have lost its request.
+    pub fn may_be_background(&self) -> bool {
+        self.lone + 1.0 > 0.3 * self.decided
+    }
+
+    /// Unlike `is_background`, it does not wait for many.
+    pub fn is_mostly_lone(&self) -> bool {
+        self.lone >= 0.5 * self.decided
+    }
+
+    /// Whether requests have taken its few calls, which may yet prove to be a timer's.
+    pub fn is_unproven(&self) -> bool {
+        self.decided < PROVEN_CALLS_MIN && !self.is_mostly_lone()
+    }
+
+    pub fn was_ever_lone(&self) -> bool {
+        self.lone > 0.0
+    }
+
+    pub fn observe(&mut self, was_lone: bool) {
+        let kept = 1.0 - 1.0 / (20.0 + 0.5 * self.decided).min(MEMORY_CALLS_MAX);
+        self.decided = self.decided * kept + 1.0;
+        self.lone = if was_lone || self.lone > 1e-6 { self.lone * kept + f32::from(was_lone) } else { self.lone };
+    }
+}

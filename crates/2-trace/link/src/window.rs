@@ -1,0 +1,428 @@
+//! Custody of one instance's spans: whatever a matcher decides, each finished span leaves in exactly one fragment.
+
+use std::mem;
+
+use reqpath_records::{Call, Fragment, Inference, Kind, Parentless, Span, SpanId};
+use rustc_hash::FxHashMap;
+
+/// A span's place in the window. It is reused once the span has left and the matcher has forgotten it.
+pub type Slot = u32;
+
+/// Times are clamped to this, so that sums and differences of a few of them cannot overflow.
+pub const TIME_NS_MAX: i64 = i64::MAX / 2 - (1 << 50);
+
+pub fn clamp_time(time_ns: i64) -> i64 {
+    time_ns.clamp(0, TIME_NS_MAX)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Open,
+    Finished,
+    /// It was open, and then its agent stopped reporting it.
+    Vanished,
+}
+
+enum Fate {
+    Undecided,
+    /// A call that goes wherever an earlier one does.
+    Attached,
+    /// A call that waits in its request's list.
+    Linked,
+    /// A call that leaves on its own as soon as it finishes.
+    Alone(Solo),
+    Left,
+}
+
+enum Solo {
+    Lone(Parentless),
+    Detached { cause: Box<Span>, inference: Inference },
+}
+
+struct Held {
+    span: Span,
+    phase: Phase,
+    fate: Fate,
+    calls: Vec<(Slot, Inference)>,
+    /// The last round in which the agent listed it as open.
+    listed_round: u32,
+    /// The call that it was attached to.
+    head: Option<Slot>,
+    announced: bool,
+    forgotten: bool,
+}
+
+/// What a round of batches changed.
+#[derive(Default)]
+pub struct Changes {
+    pub admitted: Vec<Slot>,
+    /// Spans that were open and no longer are.
+    pub closed: Vec<Slot>,
+}
+
+#[derive(Default)]
+pub struct Tally {
+    pub linked_calls: u64,
+    pub lone_calls: u64,
+    /// A moving average over recent links.
+    pub confidence: f32,
+    averaged_links: u64,
+}
+
+impl Tally {
+    /// The share of recent links that are expected to be wrong, once there are enough to tell.
+    pub fn doubt(&self) -> Option<f32> {
+        (self.averaged_links >= DOUBT_LINKS_MIN).then_some(1.0 - self.confidence)
+    }
+
+    pub fn forget_doubt(&mut self) {
+        (self.confidence, self.averaged_links) = (0.0, 0);
+    }
+}
+
+const DOUBT_LINKS_MIN: u64 = 100;
+const TALLY_LINKS: u64 = 4000;
+
+#[derive(Default)]
+pub struct Window {
+    held: Vec<Held>,
+    free: Vec<Slot>,
+    open: FxHashMap<SpanId, Slot>,
+    round: u32,
+    /// By call: those attached to it, each with the probability that the two have one parent.
+    followers: FxHashMap<Slot, Vec<(Slot, f32)>>,
+    calls_held: usize,
+    open_surplus: i64,
+    /// An empty list for the next request that gets calls.
+    spare_calls: Vec<(Slot, Inference)>,
+    pub fragments: Vec<Fragment>,
+    pub tally: Tally,
+}
+
+impl Window {
+    pub fn span(&self, slot: Slot) -> &Span {
+        &self.held[slot as usize].span
+    }
+
+    pub fn phase(&self, slot: Slot) -> Phase {
+        self.held[slot as usize].phase
+    }
+
+    /// One more than the highest slot.
+    pub fn slots(&self) -> usize {
+        self.held.len()
+    }
+
+    pub fn len(&self) -> usize {
+        self.held.len() - self.free.len()
+    }
+
+    /// The open requests, less the open calls.
+    pub fn open_surplus(&self) -> i64 {
+        self.open_surplus
+    }
+
+    /// Takes in the spans that finished and the list of those still open.
+    pub fn admit(&mut self, finished: &[&Span], open: &[&Span], changes: &mut Changes) {
+        self.round = self.round.wrapping_add(1);
+        // Slots taken in order are fetched from memory ahead of their use.
+        self.free.sort_unstable_by(|a, b| b.cmp(a));
+        self.fragments.reserve(finished.iter().filter(|span| span.kind == Kind::Server).count());
+        let no_calls = self.calls_held == 0 && finished.iter().chain(open).all(|span| span.kind == Kind::Server);
+        for &span in finished {
+            match self.take_open(span) {
+                // It stands for calls that could not be read, and is none itself.
+                None if span.is_blind_mark() && span.kind == Kind::Client => {
+                    self.fragments.push(Fragment::Lone { call: *span, why: Parentless::Background });
+                }
+                Some(slot) => self.close(slot, Some(span), changes),
+                None if no_calls || span.is_blind_mark() => {
+                    self.fragments.push(Fragment::Request { request: *span, calls: Vec::new(), confidence: 1.0 })
+                }
+                None => changes.admitted.push(self.hold(span, Phase::Finished)),
+            }
+        }
+        self.open_surplus = open.iter().map(|span| if span.kind == Kind::Server { 1 } else { -1 }).sum();
+        for &span in open.iter().filter(|span| !span.is_blind_mark()) {
+            if let Some(&slot) = self.open.get(&span.id) {
+                self.held[slot as usize].listed_round = self.round;
+            } else {
+                let slot = self.hold(span, Phase::Open);
+                self.open.insert(span.id, slot);
+                changes.admitted.push(slot);
+            }
+        }
+        let unlisted = self.open.extract_if(|_, slot| self.held[*slot as usize].listed_round != self.round);
+        let mut vanished: Vec<Slot> = unlisted.map(|(_, slot)| slot).collect();
+        vanished.sort_unstable();
+        vanished.into_iter().for_each(|slot| self.close(slot, None, changes));
+    }
+
+    /// A span that only shares its id with an open one is a different span.
+    fn take_open(&mut self, span: &Span) -> Option<Slot> {
+        let slot = *self.open.get(&span.id)?;
+        let known = self.span(slot);
+        (known.kind == span.kind && known.start_ns == span.start_ns).then(|| self.open.remove(&span.id))?
+    }
+
+    fn hold(&mut self, span: &Span, phase: Phase) -> Slot {
+        self.calls_held += usize::from(span.kind == Kind::Client);
+        let (fate, calls) = (Fate::Undecided, Vec::new());
+        let held = Held {
+            span: *span,
+            phase,
+            fate,
+            calls,
+            listed_round: self.round,
+            head: None,
+            announced: false,
+            forgotten: false,
+        };
+        if let Some(slot) = self.free.pop() {
+            self.held[slot as usize] = held;
+            return slot;
+        }
+        self.held.push(held);
+        self.held.len() as Slot - 1
+    }
+
+    fn close(&mut self, slot: Slot, finished: Option<&Span>, changes: &mut Changes) {
+        let held = &mut self.held[slot as usize];
+        held.phase = if finished.is_some() { Phase::Finished } else { Phase::Vanished };
+        held.span = *finished.unwrap_or(&held.span);
+        if !held.forgotten {
+            changes.closed.push(slot);
+        }
+        match mem::replace(&mut held.fate, Fate::Undecided) {
+            Fate::Alone(solo) => self.send_alone(slot, solo),
+            fate => held.fate = fate,
+        }
+    }
+
+    pub fn is_undecided(&self, slot: Slot) -> bool {
+        matches!(self.held[slot as usize].fate, Fate::Undecided)
+    }
+
+    pub fn undecided(&self) -> impl Iterator<Item = Slot> {
+        (0..self.held.len() as Slot).filter(|&slot| self.is_undecided(slot))
+    }
+
+    /// For a matcher that hands over to another, and will mention no slot again.
+    pub fn forget_decided(&mut self) {
+        for slot in 0..self.held.len() as Slot {
+            if !self.is_undecided(slot) && !self.held[slot as usize].forgotten {
+                self.forget(slot);
+            }
+        }
+    }
+
+    /// Whether some call has been given the fate of another.
+    pub fn has_attached_calls(&self) -> bool {
+        !self.followers.is_empty()
+    }
+
+    /// Gives a call the fate of an undecided one.
+    pub fn attach(&mut self, call: Slot, head: Slot, confidence: f32) {
+        self.held[call as usize].fate = Fate::Attached;
+        self.held[call as usize].head = Some(head);
+        self.followers.entry(head).or_default().push((call, confidence));
+    }
+
+    /// The call that this one was attached to, or else itself.
+    pub fn head_of(&self, call: Slot) -> Slot {
+        self.held[call as usize].head.unwrap_or(call)
+    }
+
+    pub fn followers_of(&self, head: Slot) -> usize {
+        self.followers.get(&head).map_or(0, Vec::len)
+    }
+
+    fn take_followers(&mut self, head: Slot) -> Vec<(Slot, f32)> {
+        if self.followers.is_empty() { Vec::new() } else { self.followers.remove(&head).unwrap_or_default() }
+    }
+
+    pub fn link(&mut self, call: Slot, request: Slot, inference: Inference) {
+        for (follower, confidence) in self.take_followers(call) {
+            self.link(
+                follower,
+                request,
+                Inference { confidence: confidence * inference.confidence, ..inference.clone() },
+            );
+        }
+        self.tally.linked_calls += 1;
+        self.tally.averaged_links = TALLY_LINKS.min(self.tally.averaged_links + 1);
+        let weight = 1.0 / self.tally.averaged_links as f32;
+        self.tally.confidence += weight * (inference.confidence - self.tally.confidence);
+        self.held[call as usize].fate = Fate::Linked;
+        let calls = &mut self.held[request as usize].calls;
+        if calls.capacity() == 0 {
+            mem::swap(calls, &mut self.spare_calls);
+        }
+        calls.push((call, inference));
+    }
+
+    pub fn leave_unlinked(&mut self, call: Slot, why: Parentless) {
+        self.take_followers(call).into_iter().for_each(|(follower, _)| self.leave_unlinked(follower, why));
+        self.tally.lone_calls += 1;
+        self.send_alone(call, Solo::Lone(why));
+    }
+
+    /// Gives up the calls linked to a request that cannot be waited for.
+    pub fn abandon_calls(&mut self, request: Slot) {
+        let why = if self.phase(request) == Phase::Vanished { Parentless::NotRecorded } else { Parentless::NotFound };
+        for (call, _) in mem::take(&mut self.held[request as usize].calls) {
+            self.send_alone(call, Solo::Lone(why));
+        }
+    }
+
+    /// The calls linked to a request so far.
+    pub fn links_of(&self, request: Slot) -> &[(Slot, Inference)] {
+        &self.held[request as usize].calls
+    }
+
+    pub fn least_confidence(&self, request: Slot) -> f32 {
+        self.links_of(request).iter().map(|(_, link)| link.confidence).fold(1.0, f32::min)
+    }
+
+    pub fn link_mut(&mut self, request: Slot, place: usize) -> &mut Inference {
+        &mut self.held[request as usize].calls[place].1
+    }
+
+    /// Sends off a request that is no longer open, with the calls linked to it.
+    pub fn release(&mut self, slot: Slot, confidence: f32) {
+        if self.phase(slot) == Phase::Finished {
+            let request = *self.span(slot);
+            let mut linked = mem::take(&mut self.held[slot as usize].calls);
+            let mut calls = Vec::with_capacity(linked.len());
+            for (call, inference) in linked.drain(..) {
+                if is_caller_of(&request, self.span(call)) {
+                    self.send_alone(call, Solo::Lone(Parentless::NotFound));
+                } else if self.phase(call) == Phase::Finished && contains(&request, self.span(call)) {
+                    calls.push(Call { span: *self.span(call), inference });
+                    self.mark_left(call);
+                } else {
+                    self.send_alone(call, Solo::Detached { cause: Box::new(request), inference });
+                }
+            }
+            if linked.capacity() > 0 {
+                self.spare_calls = linked;
+            }
+            calls.sort_by_key(|call| call.span.start_ns);
+            self.fragments.push(Fragment::Request { request, calls, confidence });
+        } else {
+            self.abandon_calls(slot);
+        }
+        self.mark_left(slot);
+    }
+
+    fn send_alone(&mut self, slot: Slot, solo: Solo) {
+        let held = &mut self.held[slot as usize];
+        let span = held.span;
+        match (held.phase, solo) {
+            (Phase::Open, solo) => return held.fate = Fate::Alone(solo),
+            (Phase::Vanished, _) => {}
+            (Phase::Finished, Solo::Lone(why)) => {
+                self.fragments.push(Fragment::Lone { call: span, why });
+            }
+            (Phase::Finished, Solo::Detached { cause, inference }) => {
+                let late = contains(&cause, &span);
+                self.fragments.push(Fragment::Detached { call: Call { span, inference }, cause: cause.id, late });
+            }
+        }
+        self.mark_left(slot);
+    }
+
+    fn mark_left(&mut self, slot: Slot) {
+        let held = &mut self.held[slot as usize];
+        held.fate = Fate::Left;
+        self.calls_held -= usize::from(held.span.kind == Kind::Client);
+        if held.forgotten {
+            self.free.push(slot);
+        }
+    }
+
+    /// The matcher has decided this span and will not mention its slot again.
+    pub fn forget(&mut self, slot: Slot) {
+        let held = &mut self.held[slot as usize];
+        held.forgotten = true;
+        if matches!(held.fate, Fate::Left) {
+            self.free.push(slot);
+        }
+    }
+
+    /// Sends off every finished span that remains, and drops the open ones, which their agent will list again.
+    pub fn clear(&mut self) {
+        for kind in [Kind::Server, Kind::Client] {
+            for slot in 0..self.held.len() as Slot {
+                match &self.held[slot as usize] {
+                    Held { fate: Fate::Undecided, span, .. } if span.kind != kind => {}
+                    Held { fate: Fate::Undecided, .. } if kind == Kind::Server => self.release(slot, 0.0),
+                    Held { fate: Fate::Undecided, .. } => self.leave_unlinked(slot, Parentless::NotFound),
+                    _ => {}
+                }
+            }
+        }
+        *self =
+            Window { fragments: mem::take(&mut self.fragments), tally: mem::take(&mut self.tally), ..Self::default() };
+    }
+
+    /// Announces the waiting spans that began before `before_ns`, and gives the earliest start among the others.
+    pub fn announce(&mut self, before_ns: i64, unfinished: &mut Vec<Span>) -> i64 {
+        let mut earliest_ns = i64::MAX;
+        for held in self.held.iter_mut().filter(|held| held.is_waiting() && !held.announced) {
+            if held.span.start_ns < before_ns {
+                held.announced = true;
+                unfinished.push(held.span);
+            } else {
+                earliest_ns = earliest_ns.min(held.span.start_ns);
+            }
+        }
+        earliest_ns
+    }
+
+    pub fn announced(&self) -> impl Iterator<Item = Span> {
+        self.held.iter().filter(|held| held.is_waiting() && held.announced).map(|held| held.span)
+    }
+}
+
+impl Held {
+    fn is_waiting(&self) -> bool {
+        !matches!(self.fate, Fate::Left) && self.phase != Phase::Vanished
+    }
+}
+
+/// A process can call itself, on the very thread that answers. Linking that call under its own callee would make a cycle.
+fn is_caller_of(request: &Span, call: &Span) -> bool {
+    call.seq == request.seq && call.local == request.peer && call.peer == request.local
+}
+
+fn contains(request: &Span, call: &Span) -> bool {
+    request.start_ns <= call.start_ns && (request.end_ns.is_none() || call.last_ns() <= request.last_ns())
+}
+
+#[cfg(test)]
+mod tests {
+    use reqpath_records::Endpoint;
+
+    use super::*;
+    use crate::testing::span;
+
+    #[test]
+    fn a_call_never_leaves_under_its_own_callee() {
+        let request = Span { peer: Endpoint::new([192, 0, 2, 1].into(), 53172), ..span(Kind::Server, 10, 20) };
+        let call = Span { seq: request.seq, local: request.peer, ..span(Kind::Client, 11, 19) };
+        let (mut window, mut changes) = (Window::default(), Changes::default());
+        window.admit(&[&request, &call], &[], &mut changes);
+        window.link(
+            changes.admitted[1],
+            changes.admitted[0],
+            Inference { confidence: 1.0, runners_up: Box::default() },
+        );
+        window.release(changes.admitted[0], 1.0);
+        let [Fragment::Lone { why: Parentless::NotFound, .. }, Fragment::Request { calls, .. }] = &window.fragments[..]
+        else {
+            panic!("{:?}", window.fragments);
+        };
+        assert!(calls.is_empty());
+    }
+}

@@ -1,0 +1,141 @@
+//! Shared values, workers and transactions, where timing alone is hopeless, and when they lie.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use reqpath_records::{Kind, Span, SpanId};
+
+use crate::process::{EPOCH_NS, Process, assert_at_least, ms, serve_shop};
+
+/// Gaps of 8 ms at 2,000 calls a second.
+fn blurred() -> Process {
+    let mut process = Process::new(1);
+    process.gap_ms = 8.0;
+    process.serve("GET /order", 600.0, 0.0..6.0, |handler| {
+        for method in ["token", "query", "stock"] {
+            handler.call(method, 30.0);
+        }
+    });
+    process
+}
+
+/// `shared` is given a call and the one that its request made before it, or else the request.
+fn share(process: &mut Process, mut shared: impl FnMut(&Span, SpanId, SpanId) -> Option<SpanId>) {
+    let mut latest = BTreeMap::new();
+    for call in process.spans.iter_mut().filter(|span| span.kind == Kind::Client) {
+        let request = process.truth[&call.id].unwrap();
+        call.shares = shared(call, request, latest.insert(request, call.id).unwrap_or(request));
+    }
+}
+
+#[test]
+fn values_from_requests_and_from_replies_link_what_timing_cannot() {
+    let mut process = blurred();
+    assert!(process.link().percent() < 60.0);
+    share(&mut process, |_, request, _| Some(request));
+    assert_at_least(process.link().percent(), 99.9);
+    share(&mut process, |_, _, earlier| Some(earlier));
+    let outcome = process.link();
+    assert_at_least(outcome.percent(), 99.9);
+    assert!(outcome.links.values().filter(|(_, link)| link.confidence < 0.9).count() < outcome.links.len() / 20);
+}
+
+#[test]
+fn calls_that_share_values_only_with_each_other_go_to_one_request() {
+    let mut process = blurred();
+    share(&mut process, |_, request, earlier| Some(earlier).filter(|&earlier| earlier != request));
+    let outcome = process.link();
+    let parent = |call: &SpanId| outcome.links.get(call).map(|(parent, _)| *parent);
+    let parted =
+        process.spans.iter().filter(|call| call.shares.is_some_and(|earlier| parent(&earlier) != parent(&call.id)));
+    assert!(parted.count() < process.truth.len() / 100);
+    assert_at_least(outcome.percent(), blurred().link().percent() + 10.0);
+}
+
+#[test]
+fn a_hot_key_and_a_value_that_turns_false_cost_little() {
+    let mut process = Process::new(2);
+    serve_shop(&mut process, 500.0, 0.0..10.0);
+    let plain = process.link().percent_right_during(5.0..10.0);
+    let requests = process.spans.iter().filter(|span| span.kind == Kind::Server);
+    let by_start: BTreeMap<i64, SpanId> = requests.map(|span| (span.start_ns, span.id)).collect();
+    let newest = |call: &Span, place| by_start.range(..call.start_ns).nth_back(place).map(|(_, &id)| id);
+    share(&mut process, |call, _, _| newest(call, 0));
+    assert_at_least(process.link().percent_right_during(5.0..10.0), plain - 0.2);
+    share(&mut process, |call, request, _| {
+        if call.start_ns < EPOCH_NS + ms(5000.0) { Some(request) } else { newest(call, call.seq as usize % 100) }
+    });
+    let outcome = process.link();
+    assert_at_least(outcome.percent_right_during(6.0..10.0), plain - 0.7);
+    assert_at_least(outcome.percent_right_during(5.0..6.0), 90.0);
+}
+
+/// Eight workers take requests from a backlog that grows for 4 s from second 4. Each request makes 1 to 20 like queries.
+pub fn prefork() -> Process {
+    let (mut process, mut free_ns) = (Process::new(3), [EPOCH_NS; 8]);
+    let mut arrived_ns = EPOCH_NS;
+    while arrived_ns < EPOCH_NS + ms(12_000.0) {
+        arrived_ns += process.about_ns(8.0);
+        let worker = (0..free_ns.len()).min_by_key(|&worker| free_ns[worker]).unwrap();
+        let (request, mut now_ns) =
+            (process.add(Kind::Server, "GET /orders", arrived_ns, 0), arrived_ns.max(free_ns[worker]));
+        for _ in 0..process.rng.random_range(1..=20) {
+            let sent_ns = now_ns + process.about_ns(0.3);
+            now_ns = sent_ns
+                + process.about_ns(if (ms(4000.0)..ms(8000.0)).contains(&(sent_ns - EPOCH_NS)) { 9.0 } else { 1.0 });
+            let call = process.add_call(request, "SELECT", sent_ns, now_ns);
+            (call.thread, call.local.port) = (100 + worker as u32, worker as u16);
+        }
+        free_ns[worker] = now_ns + process.about_ns(0.3);
+        (process.spans[request].end_ns, process.spans[request].thread) = (Some(free_ns[worker]), 100 + worker as u32);
+    }
+    process
+}
+
+#[test]
+fn a_worker_that_serves_one_request_at_a_time_names_it_even_behind_a_backlog() {
+    assert_at_least(prefork().link().percent(), 99.9);
+}
+
+#[test]
+fn a_transaction_keeps_its_calls_together() {
+    let mut process = Process::new(4);
+    process.gap_ms = 2.0;
+    process.serve("POST /order", 200.0, 0.0..8.0, |handler| {
+        let port = handler.request().ordinal as u16;
+        for method in ["BEGIN", "UPDATE", "UPDATE", "UPDATE", "UPDATE", "UPDATE", "COMMIT"] {
+            handler.call(method, 1.0).local.port = port;
+        }
+    });
+    let outcome = process.link();
+    let mut parents = BTreeMap::new();
+    let calls = process.spans.iter().filter_map(|span| Some((span.local.port, outcome.links.get(&span.id)?.0)));
+    let parted = calls.filter(|&(port, parent)| *parents.entry(port).or_insert(parent) != parent).count();
+    assert!(parted < outcome.links.len() / 100, "{parted} calls left their transactions");
+}
+
+#[test]
+fn bursts_of_long_requests_are_not_taken_for_a_full_pool_of_threads() {
+    let mut process = Process::new(6);
+    for burst in 0..200 {
+        let from_s = f64::from(burst) * 0.06 + process.rng.random_range(0.0..0.05);
+        process.serve("GET /grant", 15_000.0, from_s..from_s + 0.002, |handler| {
+            handler.process.gap_ms = 2.0;
+            handler.call("MGET", 0.3).shares = Some(handler.request().id);
+            handler.fan_out(&["rates", "stops"], 900.0);
+            handler.process.gap_ms = 0.15;
+            handler.call("put", 2.0);
+        });
+    }
+    assert_at_least(process.link().percent_right(|call| call.shares.is_some()), 99.5);
+}
+
+#[test]
+fn a_thread_that_sent_a_response_made_its_calls() {
+    let mut process = prefork();
+    for span in &mut process.spans {
+        let (thread, worker) = (span.thread, 7);
+        (span.thread, span.end_thread) = if span.kind == Kind::Server { (worker, thread) } else { (thread, worker) };
+    }
+    assert_at_least(process.link().percent(), 99.9);
+}

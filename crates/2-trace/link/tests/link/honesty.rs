@@ -1,0 +1,150 @@
+//! What the matcher says of itself when it is wrong.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use reqpath_link::{HostLinker, Library, Options};
+use reqpath_records::{Fragment, Kind, Parentless, SECOND_NS, Span};
+
+use crate::evidence::prefork;
+use crate::process::{BATCH_NS, EPOCH_NS, Outcome, Process, ms, serve_shop};
+
+fn prefork_without_ids() -> Process {
+    let mut process = prefork();
+    process.spans.iter_mut().for_each(|span| span.thread = 0);
+    process
+}
+
+/// The share of the links that are rated sure, and the share of those that are right.
+fn sure_shares(outcome: &Outcome) -> (f32, f32) {
+    let sure = outcome.links.iter().filter(|(_, (_, link))| link.confidence >= 0.9);
+    let (count, right) =
+        (sure.clone().count() as f32, sure.filter(|&(&call, _)| outcome.is_right(call)).count() as f32);
+    (count / outcome.links.len() as f32, right / count)
+}
+
+#[test]
+fn loops_that_two_requests_could_have_traded_are_not_sure() {
+    let mut process = Process::new(4);
+    process.gap_ms = 0.3;
+    for burst in 0..300 {
+        // Requests arrive together, and loop side by side.
+        let from_s = 0.05 * f64::from(burst);
+        process.serve("GET /list", 10_000.0, from_s..from_s + 0.0003, |handler| {
+            (0..handler.process.rng.random_range(8..=12)).for_each(|_| _ = handler.call("row", 2.0));
+        });
+    }
+    let outcome = process.link();
+    let (sure, right) = sure_shares(&outcome);
+    assert!(outcome.percent() < 85.0, "the loops were to be hard to tell apart");
+    assert!(sure > 0.05 && right > 0.9, "{sure} are sure, and {right} of those right");
+}
+
+#[test]
+fn a_process_that_is_linked_well_is_sure_of_it() {
+    let mut process = Process::new(5);
+    serve_shop(&mut process, 1000.0, 0.0..5.0);
+    let outcome = process.link();
+    assert!(outcome.percent() > 97.0 && sure_shares(&outcome).0 > 0.9);
+    assert!(!outcome.linker.reports()[0].below_floor);
+}
+
+#[test]
+fn calls_that_keep_to_one_method_are_not_background_work_in_a_process_that_is_never_idle() {
+    let mut process = Process::new(6);
+    process.serve("GET /page", 100.0, 0.0..12.0, |handler| _ = handler.call("query", 200.0));
+    process.serve("PUT /report", 8.0, 0.0..12.0, |handler| {
+        for _ in 0..handler.process.rng.random_range(2..=6) {
+            handler.now_ns += ms(handler.process.rng.random_range(5.0..30.0));
+            handler.call("row", 1.5);
+        }
+    });
+    let is_lost = |fragment: &&Fragment| matches!(fragment, Fragment::Lone { call, why: Parentless::Background } if call.start_ns > EPOCH_NS + 4 * SECOND_NS);
+    assert_eq!(process.link().fragments.iter().filter(is_lost).count(), 0);
+}
+
+#[test]
+fn what_was_learned_in_an_overload_at_the_start_does_not_outlast_it() {
+    let percent_after = |overloaded_gap_ms: f64| {
+        let mut process = Process::new(7);
+        for (gap_ms, seconds) in [(overloaded_gap_ms, 0.0..4.0), (3.0, 4.0..16.0)] {
+            process.gap_ms = gap_ms;
+            serve_shop(&mut process, 400.0, seconds);
+        }
+        process.link().percent_right_during(12.0..16.0)
+    };
+    let (overloaded, calm) = (percent_after(80.0), percent_after(3.0));
+    assert!(calm > 90.0 && overloaded > calm - 2.0, "{overloaded}% against {calm}%");
+}
+
+#[test]
+fn links_behind_a_backlog_are_not_sure_unless_they_are_right() {
+    let process = prefork_without_ids();
+    let outcome = process.link();
+    assert!(outcome.percent_right_during(5.0..8.0) < 50.0);
+    let is_sure = |call: &&Span| outcome.links.get(&call.id).is_some_and(|(_, link)| link.confidence >= 0.9);
+    for from_ns in [0, 4, 5].map(|second| EPOCH_NS + second * SECOND_NS) {
+        let sure =
+            process.spans.iter().filter(is_sure).filter(|it| (0..5 * SECOND_NS).contains(&(it.start_ns - from_ns)));
+        let rights: Vec<bool> = sure.map(|call| outcome.is_right(call.id)).collect();
+        let wrong = rights.iter().filter(|&&is_right| !is_right).count();
+        assert!(rights.len() < 200 || 5 * wrong <= rights.len(), "{wrong} of {} sure links are wrong", rights.len());
+    }
+    let is_background = |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::Background, .. });
+    assert_eq!(outcome.fragments.iter().filter(is_background).count(), 0);
+}
+
+#[test]
+fn an_instance_is_flagged_within_three_seconds_of_going_wrong() {
+    let mut linker = HostLinker::new("host".into(), Options::default());
+    let flag = |batch| {
+        linker.step(batch, &Library::default());
+        linker.reports()[0].below_floor
+    };
+    let batches = prefork_without_ids().batches();
+    let flags: Vec<bool> = batches.chunks(1).map(flag).collect();
+    let at = |second: i64| flags[(second * SECOND_NS / BATCH_NS) as usize];
+    assert_eq!([at(3), at(7), at(8)], [false, true, true]);
+}
+
+#[test]
+fn requests_are_exact_as_often_as_they_are_said_to_be() {
+    let mut process = Process::new(1);
+    process.gap_ms = 2.0;
+    serve_shop(&mut process, 1000.0, 0.0..8.0);
+    let mut counts = BTreeMap::new();
+    process.truth.values().for_each(|request| *counts.entry(request.unwrap()).or_insert(0) += 1);
+    let outcome = process.link();
+    // For the requests that are not exact, and for those that are: their number and their confidences.
+    let mut sums = [[0.0; 2]; 2];
+    for fragment in &outcome.fragments {
+        let Fragment::Request { request, calls, confidence } = fragment else { continue };
+        let is_exact = calls.len() == counts[&request.id] && calls.iter().all(|call| outcome.is_right(call.span.id));
+        let sum = &mut sums[usize::from(is_exact)];
+        *sum = [sum[0] + 1.0, sum[1] + confidence];
+    }
+    let [[inexact, said_inexact], [exact, said_exact]] = sums;
+    assert!(inexact > 200.0 && (said_inexact + said_exact - exact).abs() < 0.05 * (inexact + exact), "{sums:?}");
+    assert!(said_inexact / inexact < said_exact / exact - 0.3, "{sums:?}");
+}
+
+#[test]
+fn calls_that_a_cold_process_cannot_place_do_not_pass_for_background_work() {
+    let mut process = Process::new(2);
+    process.gap_ms = 20.0;
+    serve_shop(&mut process, 2000.0, 0.0..2.0);
+    let outcome = process.link();
+    assert!(outcome.percent() < 50.0);
+    let is_background = |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::Background, .. });
+    assert!(outcome.fragments.iter().filter(is_background).count() < process.truth.len() / 100);
+    let is_sure = |it: &&Fragment| matches!(it, Fragment::Request { confidence, .. } if *confidence >= 0.9);
+    assert!(outcome.fragments.iter().filter(is_sure).count() < 40);
+}
+
+#[test]
+fn a_mark_for_unreadable_calls_is_never_linked() {
+    let mut process = Process::new(3);
+    process.serve("GET /page", 50.0, 0.0..3.0, |handler| handler.call("unreadable", 5.0).opaque = true);
+    assert!(process.spans.iter().filter(|span| span.kind == Kind::Client).all(Span::is_blind_mark));
+    assert!(process.link().links.is_empty());
+}

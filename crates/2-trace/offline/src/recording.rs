@@ -1,0 +1,160 @@
+//! A record file that has been checked and sorted by host, with only its index in memory.
+
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use reqpath_records::files::{self, FileError};
+use reqpath_records::lines::{LineReader, Numbered};
+use reqpath_records::{Name, Record};
+use rustc_hash::FxHashMap;
+
+use crate::feed::Feed;
+use crate::host::{Host, Page, Period};
+use crate::ids::{Ids, Repeat};
+use crate::offsets::CallSample;
+use crate::progress;
+use crate::spill::{Spill, SpillWriter};
+
+/// Each host has up to this many in memory, first while the file is read and then while its batches are cut.
+const PAGE_RECORDS: usize = 512;
+/// A record with the longest names, all escaped, is far shorter.
+const LINE_BYTES_MAX: u64 = 1 << 20;
+
+pub struct Recording {
+    hosts: Vec<Host>,
+    spill: Spill,
+}
+
+/// Takes records from many threads, in any order.
+struct Builder {
+    spill: SpillWriter,
+    /// Each with its records that are in no page yet.
+    hosts: Mutex<FxHashMap<Name, (Host, Vec<Record>)>>,
+    pages: Mutex<Vec<(Name, Page)>>,
+}
+
+/// What is learned from all hosts' records together.
+struct Survey {
+    ids: Ids,
+    calls: CallSample,
+}
+
+impl Recording {
+    /// Reads the whole file, and fails at its first bad line or repeated id.
+    pub fn read(path: &Path) -> Result<Self> {
+        let file = File::open(path).map_err(|cause| FileError::new(path, None, cause))?;
+        let bar = progress::bar("reading", file.metadata().map_or(0, |metadata| metadata.len()));
+        let reader = LineReader::new(path, files::unpack(path, bar.wrap_read(file))?, LINE_BYTES_MAX);
+        let (builder, mut survey) = (Builder::new()?, Survey::new());
+        reader.read_records(|run| builder.add(&run).map(|()| run), |run| survey.add(&run, &builder.spill))?;
+        builder.finish(survey, path)
+    }
+
+    /// For records that come from something other than lines. `source` names them in errors.
+    pub fn from_records(source: &Path, records: impl IntoIterator<Item = Record>) -> Result<Self> {
+        let (builder, mut survey) = (Builder::new()?, Survey::new());
+        for record in (1..).zip(records) {
+            builder.add(&[record])?;
+            survey.add(&[record], &builder.spill)?;
+        }
+        builder.finish(survey, source)
+    }
+
+    pub fn spans(&self) -> u64 {
+        self.hosts.iter().map(|host| host.spans).sum()
+    }
+
+    /// About how many threads linking can keep busy, since each host has only one.
+    pub(crate) fn parallelism(&self) -> usize {
+        self.hosts.iter().map(|host| host.spans).max().map_or(1, |most| self.spans().div_ceil(most) as usize)
+    }
+
+    pub fn hosts(&self) -> usize {
+        self.hosts.len()
+    }
+
+    /// From the first start to the last end or shipping, on one clock. `None` if there is no record.
+    pub(crate) fn timeline(&self) -> Option<Period> {
+        let last_ns =
+            |host: &Host| host.to_timeline(host.active.until_ns).max(host.last_shipped_ns.unwrap_or(i64::MIN));
+        let from_ns = self.hosts.iter().map(|host| host.to_timeline(host.active.from_ns)).min()?;
+        Some(Period { from_ns, until_ns: self.hosts.iter().map(last_ns).max()? })
+    }
+
+    pub(crate) fn feeds(&self) -> impl Iterator<Item = Feed<'_>> {
+        self.hosts.iter().map(|host| Feed::new(host, &self.spill))
+    }
+}
+
+impl Builder {
+    fn new() -> Result<Self> {
+        Ok(Builder { spill: SpillWriter::new()?, hosts: Mutex::default(), pages: Mutex::default() })
+    }
+
+    fn add(&self, records: &[Numbered<Record>]) -> Result<()> {
+        let (mut hosts, mut full) = (self.hosts.lock(), Vec::new());
+        for (_, record) in records {
+            let name = record.span.instance.host();
+            let (host, unpaged) = hosts.entry(name).or_insert_with(|| (Host::new(name), Vec::new()));
+            host.note(record);
+            unpaged.push(*record);
+            if unpaged.len() == PAGE_RECORDS {
+                full.push((name, std::mem::replace(unpaged, Vec::with_capacity(PAGE_RECORDS))));
+            }
+        }
+        drop(hosts);
+        full.into_iter().try_for_each(|(host, records)| self.store(host, &records))
+    }
+
+    fn store(&self, host: Name, records: &[Record]) -> Result<()> {
+        let pages = Page::store(records, &self.spill)?;
+        self.pages.lock().extend(pages.into_iter().map(|page| (host, page)));
+        Ok(())
+    }
+
+    fn finish(self, Survey { ids, calls }: Survey, path: &Path) -> Result<Recording> {
+        let mut hosts = std::mem::take(&mut *self.hosts.lock());
+        hosts.par_iter_mut().try_for_each(|(&host, (_, records))| self.store(host, &std::mem::take(records)))?;
+        let spill = self.spill.finish()?;
+        if let Some(Repeat { line, first_line, id }) = ids.first_repeat(&spill)? {
+            let cause = format!("the id {id} was already used on line {first_line}");
+            return Err(FileError::new(path, Some(line), cause).into());
+        }
+        let mut pages = self.pages.into_inner();
+        pages.sort_unstable_by_key(|(_, page)| page.first_start_ns);
+        for (name, page) in pages {
+            hosts.entry(name).and_modify(|(host, _)| host.pages.push(page));
+        }
+        let mut hosts: Vec<Host> = hosts.into_values().map(|(host, _)| host).collect();
+        hosts.sort_by_key(|host| host.name);
+        let clocks = calls.solve(hosts.iter().map(|host| (host.name, host.guess_clock())));
+        hosts.iter_mut().for_each(|host| host.offset_ns = clocks.offset_ns(host.name, host.active.from_ns));
+        keep_unshared_addresses_always(&mut hosts);
+        Ok(Recording { hosts, spill })
+    }
+}
+
+impl Survey {
+    fn new() -> Self {
+        Survey { ids: Ids::new(), calls: CallSample::default() }
+    }
+
+    fn add(&mut self, records: &[Numbered<Record>], spill: &SpillWriter) -> Result<()> {
+        for (line, record) in records {
+            self.ids.add(record.span.id, *line, spill)?;
+            self.calls.add(&record.span);
+        }
+        Ok(())
+    }
+}
+
+/// An agent reports its host's addresses even while they are idle.
+fn keep_unshared_addresses_always(hosts: &mut [Host]) {
+    let mut users: FxHashMap<u128, usize> = FxHashMap::default();
+    hosts.iter().flat_map(|host| host.addresses.keys()).for_each(|&address| *users.entry(address).or_default() += 1);
+    let uses = hosts.iter_mut().flat_map(|host| &mut host.addresses);
+    uses.filter(|(address, _)| users[*address] == 1).for_each(|(_, used)| *used = Period::ALWAYS);
+}

@@ -1,0 +1,173 @@
+//! Steps this node's assembler, between its linkers, its peers and the seal stage.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::Result;
+use reqpath_assemble::{Assembler, Origin};
+use reqpath_catalog::Worker;
+use reqpath_records::{KnownHost, Linked, MILLISECOND_NS, Seat, Span, View};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep_until};
+
+use crate::receipt::SealedOrdinals;
+use crate::stay::Stay;
+
+/// A step begins as soon as there is something to do, but no sooner than this after the last. A trace takes about one
+/// for each level of its tree, and each costs a call to every peer.
+const STEP_GAP_PER_SEAT: Duration = Duration::from_millis(2);
+const STEP_GAP_MIN: Duration = Duration::from_millis(10);
+const STEP_GAP_MAX: Duration = Duration::from_millis(50);
+/// For what changes with no input: hosts' addresses and the time.
+const IDLE_MAX: Duration = Duration::from_millis(200);
+/// Short steps let sending, receiving and sealing overlap with the flood of fragments that follows a backlog.
+const STEP_FRAGMENTS_PER_CORE_MAX: usize = 10_000;
+/// Each release looks at every fragment that is kept, so receipts are gathered for this long.
+const RELEASE_INTERVAL: Duration = Duration::from_millis(700);
+
+pub(crate) enum Input {
+    /// All receipts from before the view have come, and none from after it.
+    View(Arc<View>, Vec<(Seat, Worker)>),
+    Linked(Linked),
+    /// What seats that took over a sector after this view have not heard.
+    Again {
+        since_view: u64,
+        unfinished: Vec<Span>,
+        sealed_calls: Vec<Span>,
+    },
+    /// All that this seat's hosts shipped up to then has come.
+    Horizon(i64),
+    /// From receipts.
+    Sealed(SealedOrdinals),
+    /// Trees that were not committed, because they drew on a seat that was lost.
+    GatherAgain(Vec<Origin>),
+    /// Answered once all that came before it has reached the other seats.
+    Flush(oneshot::Sender<()>),
+}
+
+/// The inputs of one step.
+#[derive(Default)]
+struct Step {
+    view: Option<Arc<View>>,
+    linked: Vec<Linked>,
+    again: Vec<(u64, Vec<Span>, Vec<Span>)>,
+    origins: Vec<Origin>,
+    flushes: Vec<oneshot::Sender<()>>,
+}
+
+struct Stage {
+    stay: Arc<Stay>,
+    waiting: VecDeque<Input>,
+    seats: usize,
+    /// `i64::MIN` until the linkers have given one in the present view.
+    horizon_ns: i64,
+    unreleased: SealedOrdinals,
+    released: Instant,
+    /// The catalog's count of changes to hosts' addresses, as far as the assembler knows them.
+    address_changes: Option<u64>,
+}
+
+pub(crate) async fn run(stay: Arc<Stay>, mut inputs: mpsc::UnboundedReceiver<Input>) -> Result<()> {
+    let Some(first) = inputs.recv().await else { return Ok(()) };
+    let seat = stay.seat;
+    stay.context.with_assembler(move |assembler| assembler.take_seat(seat)).await;
+    let (waiting, unreleased, released) = ([first].into(), Vec::new(), Instant::now());
+    let mut stage =
+        Stage { stay, waiting, seats: 0, horizon_ns: i64::MIN, unreleased, released, address_changes: None };
+    loop {
+        let began = Instant::now();
+        stage.waiting.extend(std::iter::from_fn(|| inputs.try_recv().ok()));
+        let step = stage.take_inputs();
+        let has_more = stage.step(step).await?;
+        sleep_until(began + (STEP_GAP_PER_SEAT * stage.seats as u32).clamp(STEP_GAP_MIN, STEP_GAP_MAX)).await;
+        if !has_more && stage.waiting.is_empty() {
+            tokio::select! {
+                biased;
+                Some(input) = inputs.recv() => stage.waiting.push_back(input),
+                () = stage.stay.context.exchange.letters_came() => {}
+                () = sleep_until(began + IDLE_MAX) => {}
+            }
+        }
+    }
+}
+
+impl Stage {
+    /// A view does not wait for the fragments before it, since those may be waiting for a seat that it ends.
+    fn take_inputs(&mut self) -> Step {
+        let (context, mut step) = (&self.stay.context, Step::default());
+        let view_at = self.waiting.iter().position(|input| matches!(input, Input::View(..)));
+        let mut room = if context.exchange.is_backed_up() { 0 } else { STEP_FRAGMENTS_PER_CORE_MAX * context.cores() };
+        while let Some(input) = self.waiting.pop_front_if(|input| room > 0 || view_at.is_some() || !input.is_bulk()) {
+            match input {
+                Input::View(view, workers) => {
+                    context.exchange.enter_view(&context.platform.network, self.stay.seat, &workers);
+                    (self.seats, self.horizon_ns, step.view) = (workers.len(), i64::MIN, Some(view));
+                    break;
+                }
+                Input::Linked(linked) => {
+                    room = room.saturating_sub(linked.fragments.len());
+                    self.stay.unaccepted_fragments.fetch_sub(linked.fragments.len(), Relaxed);
+                    step.linked.push(linked);
+                }
+                Input::Again { since_view, unfinished, sealed_calls } => {
+                    step.again.push((since_view, unfinished, sealed_calls));
+                }
+                Input::Horizon(horizon_ns) => self.horizon_ns = horizon_ns,
+                Input::Sealed(sealed) => self.unreleased.extend(sealed),
+                Input::GatherAgain(origins) => step.origins.extend(origins),
+                Input::Flush(flushed) => step.flushes.push(flushed),
+            }
+        }
+        step
+    }
+
+    /// Returns whether the assembler has work left.
+    async fn step(&mut self, Step { view, linked, again, origins, flushes }: Step) -> Result<bool> {
+        let (stay, began) = (self.stay.clone(), Instant::now());
+        let (context, new_view) = (&stay.context, view.as_ref().map(|view| view.number));
+        let releases = view.is_some() || !flushes.is_empty() || self.released.elapsed() >= RELEASE_INTERVAL;
+        let sealed = releases.then(|| std::mem::take(&mut self.unreleased));
+        self.released = if releases { began } else { self.released };
+        let hosts: Vec<KnownHost> = context.catalog.read(|state| state.hosts.changed_since(&mut self.address_changes));
+        let (received, now_ns, linked_ns) =
+            (context.exchange.take_letters(), context.catalog.now_ns(), self.horizon_ns);
+        let work = move |assembler: &mut Assembler| {
+            hosts.into_iter().for_each(|host| assembler.know(host));
+            again.iter().for_each(|(since_view, open, sealed)| assembler.announce_again(*since_view, open, sealed));
+            assembler.accept(&Vec::from_iter(&linked));
+            let kept_hosts = sealed.map(|sealed| assembler.release(sealed));
+            view.into_iter().for_each(|view| assembler.enter_view(view));
+            assembler.gather_again(&origins);
+            received.into_iter().try_for_each(|(from, message)| assembler.receive(from, message))?;
+            let step = assembler.step(now_ns, linked_ns);
+            anyhow::Ok((step, kept_hosts, assembler.least_horizon_ns(), assembler.held_spans()))
+        };
+        let (step, kept_hosts, slowest_ns, held_spans) = context.with_assembler(work).await?;
+        let (took, lag_ms) = (began.elapsed(), now_ns.saturating_sub(slowest_ns) / MILLISECOND_NS);
+        let sent_bytes: usize = step.outgoing.iter().map(|(_, message)| message.len()).sum();
+        tracing::trace!(?took, lag_ms, sent_bytes, sealed = step.sealed.len(), "assembled");
+        step.outgoing.into_iter().for_each(|(peer, message)| context.exchange.post_letters(peer, message));
+        context.resent_letters.fetch_add(step.resent, Relaxed);
+        stay.sealing.push(step.sealed, step.origins);
+        let mut assembled = stay.assembled.lock();
+        (assembled.view, assembled.linked_ns) = (new_view.unwrap_or(assembled.view), linked_ns);
+        (assembled.slowest_ns, assembled.held_spans) = (assembled.slowest_ns.max(slowest_ns), held_spans as u64);
+        assembled.hosts = kept_hosts.unwrap_or(std::mem::take(&mut assembled.hosts));
+        if !flushes.is_empty() {
+            let flushed = context.exchange.flush();
+            reqpath_platform::spawn(async move {
+                flushed.await;
+                flushes.into_iter().for_each(|flush| _ = flush.send(()));
+            });
+        }
+        Ok(step.has_more)
+    }
+}
+
+impl Input {
+    fn is_bulk(&self) -> bool {
+        matches!(self, Input::Linked(_))
+    }
+}

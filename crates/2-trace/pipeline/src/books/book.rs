@@ -1,0 +1,175 @@
+//! All that is durable about one host: its account, and what is left to do with its spans.
+//!
+//! A book is a function of the feed's entries, so whoever reads them from the same checkpoint gives each span the same
+//! ordinal. Receipts name spans by those.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use reqpath_blobs::BlobId;
+use reqpath_catalog::{Account, Arrival, Moment, Taken};
+use reqpath_records::status::Ledger;
+use reqpath_records::{BATCH_SPANS_MAX, Seat, Span};
+use serde::{Deserialize, Serialize};
+
+use super::doubt::Doubt;
+use super::given_up::GivenUp;
+use crate::linking::Work;
+use crate::ordinals::Ordinals;
+
+/// More than any packs hold that an owner had read since its checkpoint. An agent's counts can claim any number.
+const PASSED_OVER_MAX: u64 = 1 << 20;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Book {
+    pub account: Account,
+    pub heard: Moment,
+    /// In cluster time, like `shipped_through_ns`.
+    pub watermark_ns: i64,
+    pub shipped_through_ns: i64,
+    /// Every span that the agent was told is taken has one, even if it was refused or lost.
+    pub(super) next_ordinal: u64,
+    /// In committed traces, or never to be.
+    pub sealed: Ordinals,
+    pub doubt: Doubt,
+    /// With spans that may be unsealed.
+    pub linked: VecDeque<Stored>,
+    pub unlinked: VecDeque<Stored>,
+    /// The unsealed spans of long requests, copied out of their batches so that they do not pin the feed.
+    pub survivors: Vec<Span>,
+    pub loans: Vec<Loan>,
+    pub given_up: GivenUp,
+    /// On its own clock, from its first recent loss to its last.
+    pub lossy_ns: Option<(i64, i64)>,
+    pub models: Bytes,
+    #[serde(skip)]
+    pub work: Work,
+}
+
+/// A batch in a pack.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Stored {
+    pub position: u64,
+    pub blob: BlobId,
+    pub bytes: Range<u32>,
+    pub ordinals: Range<u64>,
+    /// The owner's horizon waits here until the batch is linked. It is when the batch was cut, unless the horizon had
+    /// passed that before the batch came.
+    pub due_ns: i64,
+}
+
+/// The unsealed spans that an earlier owner had linked when it handed the host over. It sees them through.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Loan {
+    pub lender: Seat,
+    /// In order.
+    pub ordinals: Vec<u64>,
+}
+
+/// Where and when an arrival entered the feed.
+#[derive(Clone, Copy)]
+pub(crate) struct Entered {
+    pub position: u64,
+    pub blob: BlobId,
+    pub at: Moment,
+    pub horizon_ns: i64,
+}
+
+impl Book {
+    /// For a host whose checkpoint is lost. Its ordinals begin beyond any that it had.
+    pub(super) fn after_loss(account: Account, next_ordinal: u64) -> Self {
+        Book { account, next_ordinal, sealed: Ordinals::below(next_ordinal, std::iter::empty()), ..Book::default() }
+    }
+
+    /// Takes the batches that are not repeats.
+    pub(super) fn hear(&mut self, arrival: Arrival, Entered { position, blob, at, horizon_ns }: Entered) {
+        self.doubt.hear(&arrival, &self.account, self.next_ordinal);
+        self.heard = at;
+        self.shipped_through_ns = arrival.backlog_since_ns.unwrap_or(i64::MAX).min(at.time_ns);
+        let missing = self.account.hear(arrival.stream, arrival.report, at.time_ns);
+        self.pass_over(missing);
+        for batch in arrival.batches {
+            if !self.account.take(arrival.stream, &batch) {
+                continue;
+            }
+            let Taken::Stored { bytes, watermark_ns } = batch.taken else {
+                self.pass_over(u64::from(batch.spans).min(BATCH_SPANS_MAX as u64));
+                continue;
+            };
+            let ordinals = self.next_ordinal..self.next_ordinal + u64::from(batch.spans);
+            (self.next_ordinal, self.watermark_ns) = (ordinals.end, watermark_ns);
+            let due_ns = batch.cut_ns.min(at.time_ns).max(horizon_ns);
+            self.unlinked.push_back(Stored { position, blob, bytes, ordinals, due_ns });
+        }
+    }
+
+    /// Gives ordinals to spans that no batch here holds.
+    fn pass_over(&mut self, spans: u64) {
+        let spans = spans.min(PASSED_OVER_MAX);
+        if spans > 0 {
+            self.sealed.insert_all(self.next_ordinal..self.next_ordinal + spans);
+            self.next_ordinal += spans;
+        }
+    }
+
+    /// Counts those of these spans as lost that are neither sealed nor in a lender's hands.
+    pub fn write_off(&mut self, ordinals: impl IntoIterator<Item = u64>) {
+        for ordinal in ordinals {
+            if !self.sealed.contains(ordinal) && !self.is_lent(ordinal) {
+                self.sealed.insert(ordinal);
+                self.account.write_off(1);
+            }
+        }
+    }
+
+    /// For when nothing tells which of the spans that came before this position are in traces.
+    pub(super) fn write_off_before(&mut self, position: u64) {
+        let later = self.batches().find(|batch| batch.position > position);
+        let end = later.map_or(self.next_ordinal, |batch| batch.ordinals.start);
+        self.loans.clear();
+        self.write_off(Vec::from_iter(self.sealed.missing(0..end)));
+    }
+
+    fn is_lent(&self, ordinal: u64) -> bool {
+        self.loans.iter().any(|loan| loan.ordinals.binary_search(&ordinal).is_ok())
+    }
+
+    /// What this seat would lend, given the spans that its linker has finished with.
+    pub fn loan(&self, lender: Seat, finished: &Ordinals) -> Loan {
+        let unsealed = self.sealed.missing(0..self.next_ordinal);
+        Loan { lender, ordinals: unsealed.filter(|&it| finished.contains(it) && !self.is_lent(it)).collect() }
+    }
+
+    /// The spans that a new linker must leave out.
+    pub fn spoken_for(&self) -> Ordinals {
+        let mut all = self.sealed.clone();
+        self.loans.iter().flat_map(|loan| &loan.ordinals).for_each(|&ordinal| all.insert(ordinal));
+        all
+    }
+
+    pub fn batches(&self) -> impl Iterator<Item = &Stored> {
+        self.linked.iter().chain(&self.unlinked)
+    }
+
+    pub fn pending(&self) -> u64 {
+        self.sealed.count_missing(0..self.next_ordinal)
+    }
+
+    pub fn ledger(&self) -> Ledger {
+        self.account.ledger(self.pending())
+    }
+
+    pub fn forget_sealed(&mut self, horizon_ns: i64) {
+        self.given_up.forget_old(horizon_ns);
+        self.sealed.shrink();
+        let sealed = &self.sealed;
+        // A later batch stays, since a new linker learns from it which of the spans listed as open are sealed.
+        while self.linked.pop_front_if(|batch| sealed.count_missing(batch.ordinals.clone()) == 0).is_some() {}
+        self.survivors.retain(|span| !sealed.contains(span.ordinal));
+        self.loans.retain_mut(|loan| {
+            loan.ordinals.retain(|&ordinal| !sealed.contains(ordinal));
+            !loan.ordinals.is_empty()
+        });
+    }
+}

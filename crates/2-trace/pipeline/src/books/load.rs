@@ -1,0 +1,105 @@
+//! Works out the books of some groups from their checkpoint and the feed since.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context as _, Result, ensure};
+use reqpath_catalog::{FeedEntry, Group, Resume, Start, State};
+use reqpath_records::{SECOND_NS, Seat};
+
+use super::{Book, Books, Kept, read_packs, read_receipts, released, saved};
+use crate::Context;
+use crate::fetch::fetch_all;
+
+/// A batch may repeat one that was sealed this much earlier, which only a lost checkpoint knew.
+const REPEATED_WITHIN_NS: i64 = 60 * SECOND_NS;
+
+/// The groups that resume alike, each with its tenure.
+pub(crate) fn resumes(state: &State, groups: impl Iterator<Item = Group>) -> BTreeMap<Resume, Vec<(Group, u64)>> {
+    let mut by_resume = BTreeMap::<Resume, Vec<_>>::new();
+    for group in groups {
+        let holding = state.groups.get(group);
+        by_resume.entry(holding.resume.clone()).or_default().push((group, holding.tenure));
+    }
+    by_resume
+}
+
+/// The books are read up to what was the end of the feed at some moment of the call.
+pub(crate) async fn load(context: &Context, resume: &Resume, groups: &[(Group, u64)]) -> Result<Books> {
+    let mut books = load_checkpoint(context, resume, groups).await?;
+    let entries = context.catalog.read(|state| state.feed.since(books.receipts_position));
+    let entries = entries.context("the feed has moved on")?;
+    books.catch_up(context, &entries, &resume.readers).await?;
+    if matches!(resume.start, Start::Loss { .. }) {
+        // The earlier owners' receipts go by the ordinals that were lost.
+        let since = |state: &State| groups.iter().map(|&(group, _)| state.groups.get(group).since_position).max();
+        let since_position = context.catalog.read(since).unwrap_or_default();
+        let unusable = &entries[..entries.partition_point(|entry| entry.position < since_position)];
+        books.do_without(context, unusable, REPEATED_WITHIN_NS).await?;
+    }
+    Ok(books)
+}
+
+/// The same without the receipts, which are most of the reads and tell only how much is still pending.
+pub(crate) async fn load_accounts(context: &Context, resume: &Resume, groups: &[(Group, u64)]) -> Result<Books> {
+    let mut books = load_checkpoint(context, resume, groups).await?;
+    let (entries, end) = context.catalog.read(|state| (state.feed.since(books.packs_position), state.feed.end()));
+    let packs = read_packs(context, &entries.context("the feed has moved on")?, &resume.readers).await?;
+    books.take_packs(packs, end, i64::MIN);
+    Ok(books)
+}
+
+async fn load_checkpoint(context: &Context, resume: &Resume, groups: &[(Group, u64)]) -> Result<Books> {
+    let mut books = Books::at(resume.packs_position, resume.receipts_position);
+    books.groups.extend(groups.iter().map(|&(group, tenure)| (group, Kept { tenure, ..Kept::default() })));
+    match &resume.start {
+        Start::Beginning => released::load(context, &mut books).await?,
+        Start::Checkpoint { blob, head_start, head_end } => {
+            let lost = "the checkpoint was written off";
+            let head = fetch_all(context, &[(*blob, *head_start..*head_end)]).await?.remove(0).context(lost)?;
+            let parts;
+            (books.lore, parts) = saved::decode_head(&head).map(|(lore, parts)| (Some((*blob, lore)), parts))?;
+            let parts = parts.into_iter().filter(|(group, _)| books.groups.contains_key(group));
+            let (groups, pieces): (Vec<_>, Vec<_>) = parts.map(|(group, bytes)| (group, (*blob, bytes))).unzip();
+            for (group, part) in groups.into_iter().zip(fetch_all(context, &pieces).await?) {
+                books.decode_part(group, &part.context(lost)?)?;
+            }
+        }
+        &Start::Loss { next_ordinal } => context.catalog.read(|state| {
+            let hosts = state.hosts.iter().filter(|&(name, _)| books.groups.contains_key(&Group::of(name)));
+            books.hosts.extend(hosts.map(|(name, host)| (name, Book::after_loss(host.ended.clone(), next_ordinal))));
+        }),
+    }
+    Ok(books)
+}
+
+impl Books {
+    /// `entries` must reach back to the last receipt that was read.
+    pub async fn catch_up(&mut self, context: &Context, entries: &[Arc<FeedEntry>], seats: &[Seat]) -> Result<()> {
+        let Some((first, last)) = entries.first().zip(entries.last()) else { return Ok(()) };
+        ensure!(first.position <= self.receipts_position, "the feed has moved on");
+        let from = |position| &entries[entries.partition_point(|entry| entry.position < position)..];
+        let (packs, receipts) = futures::try_join!(
+            read_packs(context, from(self.packs_position), seats),
+            read_receipts(context, from(self.receipts_position), seats, |_| None),
+        )?;
+        let linked_ns = context.catalog.read(|state| state.roster.linked_ns());
+        self.take_packs(packs, self.packs_position.max(last.position + 1), linked_ns);
+        // The position moves on only if all goes well, since a failed turn is taken again.
+        self.take_receipts(&receipts, self.receipts_position);
+        let lost = receipts.iter().filter(|receipt| receipt.content.is_none());
+        self.do_without(context, Vec::from_iter(lost.map(|receipt| receipt.entry.clone())).as_slice(), 0).await?;
+        self.receipts_position = self.receipts_position.max(last.position + 1);
+        Ok(())
+    }
+
+    /// For entries, in order, whose receipts cannot be used. Traces from `earlier_ns` before them are looked at too.
+    async fn do_without(&mut self, context: &Context, entries: &[Arc<FeedEntry>], earlier_ns: i64) -> Result<()> {
+        if let Some((first, last)) = entries.first().zip(entries.last())
+            && !self.recount(context, first.at.time_ns - earlier_ns, last.at.time_ns).await?
+        {
+            self.hosts.values_mut().for_each(|book| book.write_off_before(last.position));
+        }
+        Ok(())
+    }
+}

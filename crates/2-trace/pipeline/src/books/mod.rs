@@ -1,0 +1,182 @@
+//! The books of some groups of hosts, and what each entry of the feed does to them.
+//!
+//! An owner keeps its books up to date as the feed grows. Any node can work out the same books from a checkpoint, to
+//! take the hosts over or to report on them while their owner is away.
+
+mod book;
+mod doubt;
+mod given_up;
+mod load;
+mod read;
+mod recount;
+mod released;
+mod saved;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use reqpath_catalog::{FeedEntry, FeedItem, Group, Moment, add_intake};
+use reqpath_records::status::Ledger;
+use reqpath_records::{Name, SECOND_NS, Seats, Span};
+use rustc_hash::FxHashMap;
+
+use self::book::Entered;
+pub(crate) use self::book::{Book, Loan, Stored};
+use self::doubt::Doubt;
+pub(crate) use self::load::{load, load_accounts, resumes};
+pub(crate) use self::read::{Read, read_packs, read_receipts};
+use crate::fetch::Piece;
+use crate::receipt::SealedOrdinals;
+
+/// An agent that is not heard for this much uptime no longer holds the horizon back.
+const HEARD_WITHIN_NS: i64 = 3 * SECOND_NS;
+const FORGOTTEN_AFTER_NS: i64 = 30 * 24 * 3600 * SECOND_NS;
+const RECEIPTS_COUNTED: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Books {
+    pub hosts: FxHashMap<Name, Book>,
+    pub groups: BTreeMap<Group, Kept>,
+    /// The feed has been read up to these. Receipts never run ahead of packs.
+    pub packs_position: u64,
+    pub receipts_position: u64,
+    /// The view that the assembler has been told of, and its seats.
+    pub view: u64,
+    pub seats: Seats,
+    /// The groups that this seat owns, but whose books it is still loading.
+    pub loading: BTreeMap<Group, Loading>,
+    /// The groups to hand over, whose hosts take no further step.
+    pub leaving: BTreeSet<Group>,
+    /// While groups are on their way here: how far their owners had linked.
+    pub inherited_ns: Option<i64>,
+    /// Of hosts that were handed over, and whose traces this seat may yet seal.
+    pub lent_doubts: FxHashMap<Name, Doubt>,
+    /// Where the checkpoint that these were loaded from has its assembler's lore.
+    pub lore: Option<Piece>,
+    /// The latest receipts' positions, and how many pending spans each sealed.
+    receipts: VecDeque<(u64, u64)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Kept {
+    pub tenure: u64,
+    /// The intake of its hosts that were forgotten.
+    pub forgotten: Ledger,
+}
+
+pub(crate) struct Loading {
+    pub tenure: u64,
+    /// Its blobs cannot be read, so nothing waits for it.
+    pub is_stuck: bool,
+}
+
+impl Book {
+    pub fn is_live(&self, now: Moment) -> bool {
+        now.uptime_ns - self.heard.uptime_ns < HEARD_WITHIN_NS && !self.account.is_closed()
+    }
+
+    fn is_long_gone(&self, now: Moment) -> bool {
+        now.uptime_ns - self.heard.uptime_ns > FORGOTTEN_AFTER_NS && self.pending() == 0
+    }
+}
+
+impl Books {
+    pub fn at(packs_position: u64, receipts_position: u64) -> Self {
+        Books { packs_position, receipts_position, ..Books::default() }
+    }
+
+    /// Applies what [`read_packs`] gave for the entries up to `end`.
+    pub fn take_packs(&mut self, reads: Vec<Read<Vec<reqpath_catalog::Arrival>>>, end: u64, horizon_ns: i64) {
+        for Read { entry, content } in reads {
+            let FeedEntry { position, at, .. } = *entry;
+            match &entry.item {
+                FeedItem::Pack { blob, .. } => {
+                    let entered = Entered { position, blob: *blob, at, horizon_ns };
+                    for arrival in content.into_iter().flatten() {
+                        if self.groups.contains_key(&Group::of(arrival.host)) {
+                            self.hosts.entry(arrival.host).or_default().hear(arrival, entered);
+                        }
+                    }
+                }
+                FeedItem::Stalled { .. } => {
+                    let waiting = self.hosts.values_mut().filter(|book| book.is_live(at));
+                    waiting.for_each(|book| book.heard.uptime_ns = at.uptime_ns);
+                }
+                FeedItem::Outage => {
+                    for book in self.hosts.values_mut() {
+                        book.doubt = Doubt::after_outage(&book.account, book.next_ordinal);
+                    }
+                }
+                FeedItem::Retired(host) => self.hosts.get_mut(host).into_iter().for_each(|it| it.account.retire()),
+                FeedItem::Forgotten(host) => self.forget(*host, at),
+                FeedItem::Receipt { .. } => {}
+            }
+        }
+        self.packs_position = end;
+    }
+
+    /// Applies what [`read_receipts`] gave for the entries up to `end`.
+    pub fn take_receipts(&mut self, reads: &[Read<SealedOrdinals>], end: u64) {
+        for Read { entry, content } in reads {
+            let mut spans = 0;
+            for (host, ordinals) in content.iter().flatten() {
+                let Some(book) = self.hosts.get_mut(host) else { continue };
+                ordinals.iter().for_each(|&ordinal| book.sealed.insert(ordinal));
+                spans += ordinals.len() as u64;
+            }
+            self.receipts.push_back((entry.position, spans));
+        }
+        self.receipts.drain(..self.receipts.len().saturating_sub(RECEIPTS_COUNTED));
+        self.receipts_position = end;
+    }
+
+    /// How many of these hosts' spans were sealed from this position of the feed on.
+    pub fn sealed_since(&self, position: u64) -> u64 {
+        self.receipts.iter().rev().take_while(|&&(at, _)| at >= position).map(|&(_, spans)| spans).sum()
+    }
+
+    /// The catalog is asked to forget these. Their books go when its entry is read, so that every reader agrees.
+    pub fn long_gone(&self, now: Moment) -> Vec<Name> {
+        self.hosts.iter().filter(|(_, book)| book.is_long_gone(now)).map(|(&host, _)| host).collect()
+    }
+
+    /// The hosts that the catalog doubts, and whose times can be believed again.
+    pub fn trusted(&self, doubted: &[Name]) -> Vec<Name> {
+        let is_trusted = |book: &Book| !book.doubt.covers(book.next_ordinal);
+        doubted.iter().copied().filter(|host| self.hosts.get(host).is_some_and(is_trusted)).collect()
+    }
+
+    fn forget(&mut self, host: Name, now: Moment) {
+        let is_silent = |book: &Book| now.uptime_ns - book.heard.uptime_ns > FORGOTTEN_AFTER_NS;
+        if self.hosts.get(&host).is_some_and(is_silent)
+            && let Some((mut book, kept)) = self.hosts.remove(&host).zip(self.groups.get_mut(&Group::of(host)))
+        {
+            book.account.retire();
+            add_intake(&mut kept.forgotten, &book.ledger());
+        }
+    }
+
+    /// Both must have been read up to the same positions.
+    pub fn adopt(&mut self, other: Books) {
+        assert_eq!((self.packs_position, self.receipts_position), (other.packs_position, other.receipts_position));
+        self.loading.retain(|group, _| !other.groups.contains_key(group));
+        self.groups.extend(other.groups);
+        self.hosts.extend(other.hosts);
+    }
+
+    pub fn keep_only(&mut self, is_kept: impl Fn(Group, u64) -> bool) {
+        self.groups.retain(|&group, kept| is_kept(group, kept.tenure));
+        self.loading.retain(|&group, loading| is_kept(group, loading.tenure));
+        let gone = self.hosts.extract_if(|&host, _| !self.groups.contains_key(&Group::of(host)));
+        self.lent_doubts.extend(gone.map(|(host, book)| (host, book.doubt)).filter(|(_, doubt)| doubt.covers(0)));
+    }
+
+    /// Whether a trace with this span as its root may be later than it looks.
+    pub fn doubts(&self, root: &Span) -> bool {
+        let host = root.instance.host();
+        let doubt = self.hosts.get(&host).map(|book| &book.doubt).or_else(|| self.lent_doubts.get(&host));
+        doubt.is_some_and(|doubt| doubt.covers(root.ordinal))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,69 @@
+//! Makes books of what the first release left: accounts in its catalog, a checkpoint for each host, and its feed.
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use reqpath_catalog::Group;
+use reqpath_catalog::released::{Left, LeftHost};
+use reqpath_records::Span;
+
+use super::doubt::Doubt;
+use super::given_up::GivenUp;
+use super::{Book, Books, Stored};
+use crate::fetch::fetch_all;
+use crate::ordinals::Ordinals;
+use crate::{Context, receipt};
+
+/// Its version, the ordinal before which all spans are sealed but for the survivors, those, and the models.
+type Checkpoint = (u8, u64, Vec<Span>, Bytes);
+
+pub(super) async fn load(context: &Context, books: &mut Books) -> Result<()> {
+    let is_wanted = |host| books.groups.contains_key(&Group::of(host));
+    let left = context.catalog.read(|state| state.released.as_ref().map(|released| released.left(is_wanted)));
+    let Some(Left { hosts, receipts }) = left.filter(|left| !left.hosts.is_empty()) else { return Ok(()) };
+    let pieces: Vec<_> = hosts.iter().filter_map(|host| host.checkpoint.clone()).collect();
+    let mut checkpoints = fetch_all(context, &pieces).await?.into_iter();
+    let (mut is_whole, linked_ns) = (true, context.catalog.read(|state| state.roster.linked_ns()));
+    for host in hosts {
+        let checkpoint = host.checkpoint.as_ref().and_then(|_| checkpoints.next().flatten());
+        is_whole &= checkpoint.is_some() == host.checkpoint.is_some();
+        books.hosts.insert(host.name, book_of(host, checkpoint, linked_ns)?);
+    }
+    for section in fetch_all(context, &receipts).await? {
+        is_whole &= section.is_some();
+        for (host, ordinals) in receipt::read_section(&section.unwrap_or_default())? {
+            let Some(book) = books.hosts.get_mut(&host) else { continue };
+            ordinals.into_iter().for_each(|ordinal| book.sealed.insert(ordinal));
+        }
+    }
+    if !is_whole {
+        books.hosts.values_mut().for_each(|book| book.write_off_before(u64::MAX));
+    }
+    Ok(())
+}
+
+pub(super) fn book_of(host: LeftHost, checkpoint: Option<Bytes>, due_ns: i64) -> Result<Book> {
+    let (mut first_ordinal, mut survivors, mut models, mut given_up) = (host.first_ordinal, vec![], Bytes::new(), None);
+    if let Some(checkpoint) = checkpoint {
+        ensure!(checkpoint.first() == Some(&1), "the checkpoint of {} is not the first release's", host.name);
+        let rest;
+        ((_, first_ordinal, survivors, models), rest) = postcard::take_from_bytes::<Checkpoint>(&checkpoint)?;
+        given_up = (!rest.is_empty()).then(|| postcard::from_bytes::<GivenUp>(rest)).transpose()?;
+    }
+    // Position 0 is before all of the present feed, and keeps the old blobs from being released.
+    let stored = |((blob, bytes), ordinals)| Stored { position: 0, blob, bytes, ordinals, due_ns };
+    let batches = host.batches.into_iter().map(stored).filter(|batch| batch.ordinals.start >= first_ordinal);
+    Ok(Book {
+        next_ordinal: host.next_ordinal,
+        sealed: Ordinals::below(first_ordinal, survivors.iter().map(|span| span.ordinal)),
+        doubt: host.doubted_below.map_or(Doubt::Backlog, Doubt::Below),
+        unlinked: batches.collect(),
+        given_up: given_up.unwrap_or_default(),
+        account: host.account,
+        heard: host.heard,
+        watermark_ns: host.watermark_ns,
+        shipped_through_ns: host.shipped_through_ns,
+        survivors,
+        models,
+        ..Book::default()
+    })
+}

@@ -1,0 +1,245 @@
+use std::ops::Range;
+use std::sync::Arc;
+
+use reqpath_blobs::BlobId;
+use reqpath_catalog::released::LeftHost;
+use reqpath_catalog::{Arrival, BatchArrival, Taken};
+use reqpath_platform::NodeId;
+use reqpath_records::{StreamId, StreamReport};
+
+use super::*;
+use crate::horizon::Horizon;
+use crate::linking::tests::call;
+
+const BLOB: BlobId = BlobId { writer: NodeId(1), generation: 1, number: 1 };
+const START_NS: i64 = 1000 * SECOND_NS;
+
+/// Batches of ten spans, from an agent that has no others waiting.
+fn arrival(host: &str, stream: u64, numbers: Range<u64>) -> Arrival {
+    let (captured, acknowledged) = (numbers.end * 10, numbers.start * 10);
+    let taken = Taken::Stored { bytes: 0..1, watermark_ns: 0 };
+    Arrival {
+        host: host.into(),
+        stream: StreamId(stream),
+        report: StreamReport { captured, acknowledged, in_flight: captured - acknowledged, ..Default::default() },
+        batches: numbers.map(|number| BatchArrival { number, spans: 10, cut_ns: 0, taken: taken.clone() }).collect(),
+        backlog_since_ns: None,
+    }
+}
+
+fn at(seconds: f64) -> Moment {
+    let uptime_ns = (seconds * 1e9) as i64;
+    Moment { time_ns: START_NS + uptime_ns, uptime_ns }
+}
+
+fn pack() -> FeedItem {
+    FeedItem::Pack { blob: BLOB, head: 0..1, readers: Vec::new() }
+}
+
+impl Books {
+    fn of_all() -> Self {
+        Books { groups: Group::all().map(|group| (group, Kept::default())).collect(), ..Books::at(1, 1) }
+    }
+
+    fn next<T>(&mut self, item: FeedItem, at: Moment, content: Option<T>) -> Vec<Read<T>> {
+        self.packs_position += 1;
+        vec![Read { entry: Arc::new(FeedEntry { position: self.packs_position - 1, at, item }), content }]
+    }
+
+    fn enter(&mut self, item: FeedItem, at: Moment, arrivals: Option<Vec<Arrival>>) {
+        let reads = self.next(item, at, arrivals);
+        self.take_packs(reads, self.packs_position, i64::MIN);
+    }
+
+    fn ship(&mut self, arrival: Arrival) {
+        self.enter(pack(), at(0.0), Some(vec![arrival]));
+    }
+
+    fn seal(&mut self, host: &str, ordinals: Range<u64>) {
+        let sealed = Some(vec![(host.into(), ordinals.collect())]);
+        let reads = self.next(FeedItem::Receipt { blob: BLOB, head: 0..1 }, at(0.0), sealed);
+        self.take_receipts(&reads, self.packs_position);
+    }
+
+    fn book(&mut self, host: &str) -> &mut Book {
+        self.hosts.get_mut(&host.into()).unwrap()
+    }
+
+    fn ledger(&mut self, host: &str) -> Ledger {
+        let ledger = self.book(host).ledger();
+        assert!(ledger.adds_up(), "{ledger:?}");
+        ledger
+    }
+
+    fn ordinals(&mut self, host: &str) -> Vec<u64> {
+        self.book(host).batches().map(|batch| batch.ordinals.start).collect()
+    }
+}
+
+#[test]
+fn a_repeat_is_dropped_and_a_new_stream_starts_again() {
+    let mut books = Books::of_all();
+    [(1, 0..2), (1, 0..3), (1, 0..1), (2, 0..1)]
+        .into_iter()
+        .for_each(|(it, numbers)| books.ship(arrival("h", it, numbers)));
+    let ledger = books.ledger("h");
+    assert_eq!((ledger.captured, ledger.stored, ledger.in_flight, ledger.pending), (40, 40, 0, 40));
+    assert_eq!(books.ordinals("h"), [0, 10, 20, 30]);
+}
+
+#[test]
+fn refused_and_abandoned_spans_are_counted_by_reason() {
+    let (mut books, mut shipped) = (Books::of_all(), arrival("h", 1, 0..5));
+    shipped.batches.truncate(2);
+    shipped.batches[1].taken = Taken::Refused("malformed".into());
+    books.ship(shipped);
+    assert_eq!(books.ledger("h").in_flight, 30);
+    books.enter(FeedItem::Retired("h".into()), at(0.0), None);
+    let ledger = books.ledger("h");
+    assert_eq!((ledger.pending, ledger.refused_by_reason), (10, [("malformed".into(), 10)].into()));
+    assert_eq!(ledger.dropped_by_reason, [("host_retired".into(), 30)].into());
+}
+
+#[test]
+fn spans_acknowledged_before_a_restore_are_counted_as_lost() {
+    let mut books = Books::of_all();
+    books.ship(arrival("h", 1, 3..4));
+    let ledger = books.ledger("h");
+    assert_eq!((ledger.captured, ledger.stored, ledger.dropped), (40, 10, 30));
+}
+
+#[test]
+fn an_agent_with_an_old_disk_does_not_lower_the_counts() {
+    let (mut books, mut from_old_disk) = (Books::of_all(), arrival("h", 1, 1..2));
+    from_old_disk.report.ended = true;
+    [arrival("h", 1, 0..5), from_old_disk].into_iter().for_each(|arrival| books.ship(arrival));
+    assert_eq!((books.ledger("h").captured, books.ledger("h").stored), (50, 50));
+}
+
+/// Its first owner may have read the pack, and its receipts go by the ordinals that it gave.
+#[test]
+fn a_lost_pack_costs_only_its_own_spans_and_moves_no_ordinal() {
+    let mut books = Books::of_all();
+    books.enter(pack(), at(0.0), Some(vec![arrival("h", 1, 0..1), arrival("other", 2, 0..1)]));
+    books.enter(pack(), at(0.0), None);
+    books.ship(arrival("h", 1, 3..4));
+    let ledger = books.ledger("h");
+    assert_eq!((books.ordinals("h"), ledger.pending, ledger.dropped), (vec![0, 30], 20, 20));
+    assert_eq!((books.ledger("other").pending, books.ledger("other").dropped), (10, 0));
+}
+
+#[test]
+fn a_receipt_that_nothing_can_stand_in_for_costs_only_what_was_pending_before_it() {
+    let mut books = Books::of_all();
+    books.ship(arrival("h", 1, 0..2));
+    books.seal("h", 0..4);
+    let lost = books.next::<()>(FeedItem::Receipt { blob: BLOB, head: 0..1 }, at(0.0), None);
+    books.ship(arrival("h", 1, 2..3));
+    books.book("h").write_off_before(lost[0].entry.position);
+    let ledger = books.ledger("h");
+    assert_eq!(
+        (ledger.in_traces, ledger.pending, ledger.dropped_by_reason),
+        (4, 10, [("written_off".into(), 16)].into())
+    );
+}
+
+#[test]
+fn a_checkpoint_gives_back_what_is_left_to_link() {
+    let mut books = Books::of_all();
+    books.ship(arrival("h", 1, 0..4));
+    let book = books.book("h");
+    book.linked.extend(book.unlinked.drain(..3));
+    [0..12, 20..30].into_iter().for_each(|ordinals| books.seal("h", ordinals));
+    books.book("h").forget_sealed(START_NS);
+
+    let ((bytes, head), mut restored) = (books.encode(Vec::new()), Books::at(1, 1));
+    let part = |range: Range<u32>| &bytes[range.start as usize..range.end as usize];
+    for (group, range) in saved::decode_head(part(head)).unwrap().1 {
+        restored.decode_part(group, part(range)).unwrap();
+    }
+    assert_eq!((restored.ordinals("h"), restored.book("h").unlinked.len()), (vec![10, 20, 30], 3));
+    assert_eq!(restored.ledger("h"), books.ledger("h"));
+}
+
+#[test]
+fn a_checkpoint_of_the_first_release_opens() {
+    let (account, heard, watermark_ns, shipped_through_ns, doubted_below, checkpoint) = Default::default();
+    let batches = [0..4, 4..6].map(|ordinals| ((BLOB, 0..1), ordinals)).into();
+    let (name, first_ordinal, next_ordinal) = ("host".into(), 0, 6);
+    let left = LeftHost {
+        name,
+        account,
+        heard,
+        watermark_ns,
+        shipped_through_ns,
+        doubted_below,
+        checkpoint,
+        first_ordinal,
+        next_ordinal,
+        batches,
+    };
+    let saved = postcard::to_stdvec(&(1u8, 4u64, vec![call(2)], &b"models"[..])).unwrap();
+    let book = released::book_of(left, Some(saved.into()), START_NS).unwrap();
+    assert_eq!(Vec::from_iter(book.sealed.missing(0..6)), [2, 4, 5]);
+    assert_eq!((&book.survivors[..], &book.models[..], book.unlinked.len()), (&[call(2)][..], &b"models"[..], 1));
+}
+
+#[test]
+fn a_receipt_cannot_seal_a_span_twice_or_more_than_was_stored() {
+    let mut books = Books::of_all();
+    books.ship(arrival("h", 1, 0..1));
+    (0..2).for_each(|_| books.seal("h", 0..6));
+    assert_eq!((books.ledger("h").in_traces, books.ledger("h").pending), (6, 4));
+    books.seal("h", 6..12);
+    assert_eq!((books.ledger("h").in_traces, books.ledger("h").pending), (10, 0));
+}
+
+#[test]
+fn a_host_with_a_pending_span_is_never_dormant() {
+    let mut books = Books::of_all();
+    books.ship(arrival("h", 1, 0..1));
+    books.book("h").models = "models".into();
+    for (sealed, keeps_models) in [(0..9, true), (9..10, false)] {
+        books.seal("h", sealed);
+        books.book("h").rest_if_dormant(START_NS + 3600 * SECOND_NS);
+        assert_eq!(!books.book("h").models.is_empty(), keeps_models);
+    }
+}
+
+#[test]
+fn doubt_lasts_until_an_agent_has_caught_up_and_been_answered() {
+    let mut books = Books::of_all();
+    let doubted = |books: &mut Books| (0..1000).take_while(|&it| books.book("a").doubt.covers(it)).count();
+    books.ship(arrival("a", 1, 0..2));
+    assert_eq!(doubted(&mut books), 0);
+    books.enter(FeedItem::Outage, at(0.0), None);
+    let (repeat, mut unanswered) = (arrival("a", 1, 0..2), arrival("a", 1, 5..6));
+    let with_backlog = Arrival { backlog_since_ns: Some(0), ..arrival("a", 1, 2..4) };
+    unanswered.report.acknowledged = 40;
+    for arrival in [repeat.clone(), repeat, with_backlog, arrival("a", 1, 4..5), unanswered] {
+        books.ship(arrival);
+        assert_eq!((doubted(&mut books), books.trusted(&["a".into()]).len()), (1000, 0));
+    }
+    books.ship(arrival("a", 1, 6..7));
+    assert_eq!((doubted(&mut books), books.trusted(&["a".into()]).len()), (70, 1));
+}
+
+#[test]
+fn the_horizon_waits_for_a_fleet_with_a_backlog_but_only_seconds_for_one_straggler_or_the_dead() {
+    let horizon_lag_s = |behind: usize, then_silent_ms: u32| {
+        let (mut books, mut horizon) = (Books::of_all(), Horizon::new(START_NS));
+        let after_outage = |uptime_s| Moment { time_ns: at(uptime_s).time_ns + 30 * SECOND_NS, ..at(uptime_s) };
+        let ship = |host: usize| Arrival {
+            backlog_since_ns: (host < behind).then_some(START_NS),
+            ..arrival(&host.to_string(), 1, 0..1)
+        };
+        books.enter(pack(), after_outage(0.0), Some((0..40).map(ship).collect()));
+        let moments = Vec::from_iter((0..=then_silent_ms / 200).map(|step| after_outage(f64::from(step) * 0.2)));
+        moments.iter().for_each(|&now| horizon.advance(&books, now, None));
+        (moments[moments.len() - 1].time_ns - horizon.shipped_ns) / SECOND_NS
+    };
+    assert_eq!(horizon_lag_s(40, 200), 29);
+    assert_eq!(horizon_lag_s(1, 200), 29);
+    assert_eq!(horizon_lag_s(1, 9000), 0);
+    assert_eq!(horizon_lag_s(40, 9000), 0);
+}

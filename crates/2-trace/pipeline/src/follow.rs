@@ -1,0 +1,261 @@
+//! Keeps a seat's books level with the catalog: its view, the groups that it owns, and the feed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use futures::FutureExt;
+use reqpath_catalog::{FeedEntry, FeedItem, Group, Holding, Moment, Resume, Worker};
+use reqpath_records::{SECOND_NS, Seat, Seats, View};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::assemble_stage::Input;
+use crate::books::{Books, Loading, load, read_packs, read_receipts, resumes};
+use crate::fetch::fetch_all;
+use crate::stay::Stay;
+
+/// The catalog changes hundreds of times a second in a large cluster.
+const TURN_INTERVAL_MIN: Duration = Duration::from_millis(10);
+const TURN_INTERVAL_MAX: Duration = Duration::from_millis(100);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// A receipt's writer sends each seat its section. One that has not come by then is read from the blob: it was written
+/// before this seat was given, or the links are so full that a second way hardly adds to them.
+const SECTION_WAIT_NS: i64 = 8 * SECOND_NS;
+const STUCK_AFTER: Duration = Duration::from_secs(5);
+const RESIGN_AFTER: Duration = Duration::from_secs(20);
+
+/// A view, its workers, and the position in the feed at which it began.
+type NewView = (Arc<View>, Vec<(Seat, Worker)>, u64);
+
+/// What one turn needs of the catalog, all from one moment.
+struct Reading {
+    view: Option<NewView>,
+    /// If they may have changed.
+    owned: Option<Vec<(Group, Holding)>>,
+    /// From the first receipt that is unread.
+    entries: Vec<Arc<FeedEntry>>,
+    end: u64,
+    now: Moment,
+    linked_ns: i64,
+    fleet_median_ns: Option<i64>,
+    /// The least that those seats have linked which are to hand groups to this one.
+    givers_ns: Option<i64>,
+}
+
+struct Follower {
+    stay: Arc<Stay>,
+    /// The catalog's count of changes to its groups, when the books last matched them.
+    changes: u64,
+    givers: Seats,
+    adoptions: JoinSet<Vec<(Books, Vec<Seat>)>>,
+    adopted: Vec<(Books, Vec<Seat>)>,
+}
+
+/// Ends when the seat is lost.
+pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
+    let mut applied = stay.context.catalog.applied();
+    let mut follower =
+        Follower { stay, changes: u64::MAX, givers: Seats::default(), adoptions: JoinSet::new(), adopted: Vec::new() };
+    let mut failing_since = None;
+    loop {
+        while let Some(Some(adopted)) = follower.adoptions.join_next().now_or_never() {
+            follower.adopted.extend(adopted?);
+        }
+        let Some((reading, changes)) = follower.read().transpose()? else { return Ok(()) };
+        let outcome = follower.turn(reading, changes).await;
+        let failing_for = outcome.is_err().then(|| failing_since.map(|since: Instant| since.elapsed()));
+        match (&outcome, failing_for) {
+            (Err(cause), _) if cause.is::<ReceiptLost>() => return outcome,
+            // Its hosts' next owners will be stuck too, but hold up no other host.
+            (_, Some(Some(time))) if time > RESIGN_AFTER => return outcome,
+            (Err(cause), Some(None)) => tracing::warn!("linking waits: {cause:#}"),
+            _ => {}
+        }
+        failing_since = failing_for.and(failing_since.or(Some(Instant::now())));
+        sleep(if outcome.is_err() { RETRY_AFTER } else { TURN_INTERVAL_MIN }).await;
+        let _ = timeout(TURN_INTERVAL_MAX, applied.changed()).await;
+    }
+}
+
+/// The seat's fragments cannot be told from those in traces. Its hosts' next owners look in the traces.
+#[derive(Debug, thiserror::Error)]
+#[error("a receipt for its spans was written off")]
+struct ReceiptLost;
+
+impl Follower {
+    /// `None` once the seat is lost.
+    fn read(&mut self) -> Option<Result<(Reading, u64)>> {
+        let Stay { context, seat, books, .. } = &*self.stay;
+        let (known_view, position) = {
+            let books = books.lock();
+            (books.view, books.receipts_position)
+        };
+        let from = self.adopted.iter().map(|(adopted, _)| adopted.receipts_position).fold(position, u64::min);
+        context.catalog.read(|state| {
+            state.roster.seat_of(context.node, context.incarnation()).filter(|now| now == seat)?;
+            let (view, changes) = (state.roster.view(), state.groups.changes());
+            if changes != self.changes {
+                let inherited = state.groups.iter().filter(|(_, holding)| holding.heir == Some(*seat));
+                self.givers = inherited.map(|(_, holding)| holding.owner).filter(|owner| owner != seat).collect();
+            }
+            let givers_ns = self.givers.iter().filter_map(|giver| Some(state.roster.standing(giver)?.linked_ns)).min();
+            let workers = || state.roster.workers().map(|(seat, worker)| (seat, worker.clone())).collect();
+            let owned = state.groups.iter().filter(|(_, holding)| holding.owner == *seat);
+            let reading = state.feed.since(from).context("the feed has moved on").map(|entries| Reading {
+                view: (view.number != known_view).then(|| (view.clone(), workers(), state.roster.view_position())),
+                owned: (changes != self.changes).then(|| owned.map(|(group, it)| (group, it.clone())).collect()),
+                entries,
+                end: state.feed.end(),
+                now: state.now(),
+                linked_ns: state.roster.linked_ns(),
+                fleet_median_ns: state.roster.shipped_median_ns(),
+                givers_ns,
+            });
+            Some(reading.map(|reading| (reading, changes)))
+        })
+    }
+
+    /// Each part either finishes or changes nothing, so a failed turn is simply taken again.
+    async fn turn(&mut self, reading: Reading, changes: u64) -> Result<()> {
+        let stay = self.stay.clone();
+        if let Some(owned) = &reading.owned {
+            self.match_groups(owned, reading.linked_ns);
+            self.changes = changes;
+        }
+        self.take_packs(&reading).await?;
+        if let Some((view, workers, position)) = &reading.view {
+            // Every seat repairs from the same receipts, so both sides of a call agree on whether it is sealed.
+            self.take_receipts(&reading, *position).await?;
+            let mut books = stay.books.lock();
+            (books.view, books.seats) = (view.number, view.seats);
+            stay.tell_assembler(Input::View(view.clone(), workers.clone()));
+            tracing::info!(view = view.number, workers = workers.len(), hosts = books.hosts.len(), "new view");
+            stay.link_now.notify_one();
+        }
+        let receipts_end = if self.adopted.is_empty() { self.end_of_sections_at_hand(&reading) } else { reading.end };
+        self.take_receipts(&reading, receipts_end).await?;
+        while let Some((adopted, readers)) = self.adopted.last_mut() {
+            adopted.catch_up(&stay.context, &reading.entries, readers).await?;
+            self.adopt();
+        }
+        let mut books = stay.books.lock();
+        let is_loading = books.loading.values().any(|loading| !loading.is_stuck);
+        books.inherited_ns = reading.givers_ns.into_iter().chain(books.inherited_ns.filter(|_| is_loading)).min();
+        stay.horizon.lock().advance(&books, reading.now, reading.fleet_median_ns);
+        Ok(())
+    }
+
+    fn match_groups(&mut self, owned: &[(Group, Holding)], linked_ns: i64) {
+        let mut books = self.stay.books.lock();
+        let holding = |group| owned.binary_search_by_key(&group, |&(group, _)| group).ok().map(|at| &owned[at].1);
+        books.keep_only(|group, tenure| holding(group).is_some_and(|holding| holding.tenure == tenure));
+        books.leaving = owned.iter().filter(|(_, holding)| holding.heir.is_some()).map(|&(group, _)| group).collect();
+        let is_new = |(group, _): &&(Group, _)| !books.groups.contains_key(group) && !books.loading.contains_key(group);
+        let mut by_start = BTreeMap::<&Resume, Vec<(Group, u64)>>::new();
+        for (group, holding) in owned.iter().filter(is_new) {
+            by_start.entry(&holding.resume).or_default().push((*group, holding.tenure));
+        }
+        for groups in by_start.into_values() {
+            books.loading.extend(groups.iter().map(|&(group, tenure)| (group, Loading { tenure, is_stuck: false })));
+            self.adoptions.spawn(reqpath_platform::owned(load_patiently(self.stay.clone(), groups)));
+            self.stay.horizon.lock().fall_back_to(linked_ns);
+        }
+        self.stay.link_now.notify_one();
+    }
+
+    async fn take_packs(&self, reading: &Reading) -> Result<()> {
+        let Stay { context, seat, books, .. } = &*self.stay;
+        let unread = between(&reading.entries, books.lock().packs_position, reading.end);
+        let packs = read_packs(context, unread, &[*seat]).await?;
+        let (has_news, horizon_ns) = (!packs.is_empty(), self.stay.horizon.lock().linked_ns.max(reading.linked_ns));
+        books.lock().take_packs(packs, reading.end, horizon_ns);
+        if has_news {
+            self.stay.link_now.notify_one();
+        }
+        Ok(())
+    }
+
+    fn end_of_sections_at_hand(&self, reading: &Reading) -> u64 {
+        let unread = between(&reading.entries, self.stay.books.lock().receipts_position, reading.end);
+        let is_awaited = |entry: &&Arc<FeedEntry>| match entry.item {
+            FeedItem::Receipt { blob, .. } => {
+                reading.now.uptime_ns - entry.at.uptime_ns < SECTION_WAIT_NS
+                    && self.stay.context.exchange.section(blob).is_none()
+            }
+            _ => false,
+        };
+        unread.iter().find(is_awaited).map_or(reading.end, |entry| entry.position)
+    }
+
+    async fn take_receipts(&self, reading: &Reading, end: u64) -> Result<()> {
+        let Stay { context, seat, books, .. } = &*self.stay;
+        let start = books.lock().receipts_position;
+        let unread = between(&reading.entries, start, end);
+        let receipts = read_receipts(context, unread, &[*seat], |blob| context.exchange.section(blob)).await?;
+        if receipts.iter().any(|receipt| receipt.content.is_none()) {
+            return Err(ReceiptLost.into());
+        }
+        books.lock().take_receipts(&receipts, end.max(start));
+        if !receipts.is_empty() {
+            context.exchange.forget_sections(receipts.iter().filter_map(|receipt| Some(receipt.entry.item.head()?.0)));
+            let sealed = receipts.into_iter().flat_map(|receipt| receipt.content).flatten().collect();
+            self.stay.tell_assembler(Input::Sealed(sealed));
+        }
+        Ok(())
+    }
+
+    fn adopt(&mut self) {
+        let Some((mut adopted, _)) = self.adopted.pop() else { return };
+        let mut books = self.stay.books.lock();
+        adopted.keep_only(|group, tenure| books.loading.get(&group).is_some_and(|loading| loading.tenure == tenure));
+        let pending: u64 = adopted.hosts.values().map(|book| book.pending()).sum();
+        let lent = adopted.hosts.values().flat_map(|book| &book.loans).map(|loan| loan.ordinals.len() as u64);
+        self.stay.context.relinked_spans.fetch_add(pending.saturating_sub(lent.sum()), Relaxed);
+        tracing::debug!(hosts = adopted.hosts.len(), pending, "took over");
+        let shipped_ns = self.stay.horizon.lock().shipped_ns;
+        adopted.hosts.values_mut().for_each(|book| book.take_over(shipped_ns));
+        books.adopt(adopted);
+        self.stay.link_now.notify_one();
+    }
+}
+
+fn between(entries: &[Arc<FeedEntry>], start: u64, end: u64) -> &[Arc<FeedEntry>] {
+    let index = |position| entries.partition_point(|entry| entry.position < position);
+    &entries[index(start)..index(end.max(start))]
+}
+
+/// Gives the books of those groups that are still this seat's, each with the seats that the feed addresses them to.
+async fn load_patiently(stay: Arc<Stay>, groups: Vec<(Group, u64)>) -> Vec<(Books, Vec<Seat>)> {
+    let (context, began) = (&stay.context, Instant::now());
+    loop {
+        let resumes = context.catalog.read(|state| {
+            let kept = groups.iter().filter(|&&(group, tenure)| state.groups.get(group).tenure == tenure);
+            resumes(state, kept.map(|&(group, _)| group))
+        });
+        let loads = resumes.iter().map(async |(resume, groups)| {
+            let books = load(context, resume, groups).await?;
+            for lore in fetch_all(context, books.lore.as_slice()).await?.into_iter().flatten() {
+                context.with_assembler(move |assembler| assembler.take_lore(&lore)).await;
+            }
+            anyhow::Ok((books, resume.readers.clone()))
+        });
+        match futures::future::try_join_all(loads).await {
+            Ok(loaded) => return loaded,
+            Err(cause) if began.elapsed() > STUCK_AFTER => {
+                let mut books = stay.books.lock();
+                for (group, _) in &groups {
+                    let Some(loading) = books.loading.get_mut(group).filter(|it| !it.is_stuck) else { continue };
+                    loading.is_stuck = true;
+                    if Some(group) == groups.first().map(|(group, _)| group) {
+                        tracing::warn!("some hosts cannot be taken over yet: {cause:#}");
+                    }
+                }
+            }
+            Err(_) => {}
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}

@@ -1,0 +1,209 @@
+//! One host's turn on a thread: reads its batches, links them, and does what else needs its linker.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use reqpath_link::{HostLinker, InstanceReport, Library, Options};
+use reqpath_records::{Batch, Fragment, Linked, Name, Seat, Span, SpanId};
+use rustc_hash::FxHashSet;
+use tokio::time::Instant;
+
+use super::pace::Effort;
+use crate::Context;
+use crate::books::Stored;
+use crate::fetch::{Piece, fetch_each};
+use crate::ordinals::Ordinals;
+
+pub(super) struct Linker {
+    pub matcher: HostLinker,
+    /// The spans that are in a fragment, here or on an earlier owner, or that were sealed before this linker began.
+    pub finished: Ordinals,
+}
+
+pub(super) struct Job {
+    pub host: Name,
+    pub linker: Box<Linker>,
+    /// The linker has yet to be given the models and the survivors.
+    pub is_new: bool,
+    pub models: Bytes,
+    pub survivors: Vec<Span>,
+    pub batches: Vec<Stored>,
+    pub effort: f32,
+    /// The agent has gone silent, so nothing more is waited for.
+    pub flushes: bool,
+    pub redos: Vec<Redo>,
+    /// Those whose unsealed spans become survivors.
+    pub old_batches: Vec<Stored>,
+    pub saves: bool,
+}
+
+/// A loan whose lender was lost.
+pub(super) struct Redo {
+    pub lender: Seat,
+    pub ordinals: Vec<u64>,
+    pub batches: Vec<Stored>,
+}
+
+pub(super) struct Done {
+    pub host: Name,
+    pub linker: Option<Box<Linker>>,
+    /// `None` if a batch could not be read, and nothing was done.
+    pub output: Option<Output>,
+}
+
+#[derive(Default)]
+pub(super) struct Output {
+    pub linked: Option<Linked>,
+    /// How many were linked, and how far the last reached in cluster time.
+    pub batches: usize,
+    pub heard_ns: Option<i64>,
+    /// The spans whose batches were written off.
+    pub lost: Vec<u64>,
+    pub redone: Vec<Seat>,
+    pub retired: Vec<(Range<u64>, Vec<Span>)>,
+    pub given_up: Vec<Span>,
+    pub models: Option<Bytes>,
+    pub reports: Option<Vec<InstanceReport>>,
+    pub effort: Effort,
+}
+
+/// The bodies of a job's batches, in the order of [`Job::pieces`]. `None` is one that was written off.
+type Bodies = std::vec::IntoIter<Option<Bytes>>;
+
+pub(super) async fn run(context: &Arc<Context>, jobs: Vec<Job>) -> Vec<Done> {
+    let pieces: Vec<Piece> = jobs.iter().flat_map(Job::pieces).collect();
+    let (mut fetched, shared) = (fetch_each(context, &pieces).await.into_iter(), context.clone());
+    let run_all = move || {
+        let (began, library) = (Instant::now(), shared.library.copy());
+        let run = |job: Job| {
+            let fetched: Vec<_> = fetched.by_ref().take(job.pieces().count()).collect();
+            match fetched.into_iter().collect::<Result<Vec<_>, _>>() {
+                Ok(bodies) => job.run(bodies.into_iter(), &library, &shared),
+                Err(cause) => {
+                    tracing::debug!(host = %job.host, "linking waits: {cause:#}");
+                    Done { host: job.host, linker: (!job.is_new).then_some(job.linker), output: None }
+                }
+            }
+        };
+        let done = jobs.into_iter().map(run).collect();
+        shared.busy.linking.add(began.elapsed());
+        done
+    };
+    context.platform.compute_bulk(run_all).await
+}
+
+impl Linker {
+    pub fn new(host: Name, finished: Ordinals) -> Box<Self> {
+        Box::new(Linker { matcher: HostLinker::new(host, Options::default()), finished })
+    }
+}
+
+impl Job {
+    pub fn spans(&self) -> u64 {
+        self.batches.iter().map(|batch| batch.ordinals.end - batch.ordinals.start).sum()
+    }
+
+    fn pieces(&self) -> impl Iterator<Item = Piece> {
+        let redone = self.redos.iter().flat_map(|redo| &redo.batches);
+        self.batches.iter().chain(redone).chain(&self.old_batches).map(|batch| (batch.blob, batch.bytes.clone()))
+    }
+
+    fn run(mut self, mut bodies: Bodies, library: &Library, context: &Context) -> Done {
+        let (began, mut output) = (Instant::now(), Output { batches: self.batches.len(), ..Output::default() });
+        let mut batches = Vec::new();
+        for stored in &self.batches {
+            match decode(stored, &mut bodies) {
+                Some(batch) => batches.push(batch),
+                None => output.lost.extend(stored.ordinals.clone()),
+            }
+        }
+        output.given_up.extend(batches.iter().flat_map(|batch| &batch.spans).filter(|span| span.went_unanswered()));
+        output.heard_ns = batches.last().map(Batch::cluster_watermark_ns);
+        if self.is_new {
+            self.linker.matcher = self.restore();
+            batches = self.only(batches, |ordinal| !self.linker.finished.contains(ordinal));
+        }
+        output.effort = Effort::over(&batches, self.effort);
+        if !batches.is_empty() || self.flushes || !self.redos.is_empty() {
+            self.linker.matcher.set_effort(self.effort);
+            let mut linked = link(&mut self.linker.matcher, &batches, self.flushes, library);
+            linked
+                .fragments
+                .iter()
+                .flat_map(Fragment::spans)
+                .for_each(|span| self.linker.finished.insert(span.ordinal));
+            for redo in &self.redos {
+                linked.fragments.extend(self.redo(redo, &mut bodies, library, &mut output));
+            }
+            (output.linked, output.reports) = (Some(linked), Some(self.linker.matcher.reports()));
+        }
+        output.effort.took = began.elapsed();
+        let retire = |stored: &Stored| Some((stored.ordinals.clone(), decode(stored, &mut bodies)?.spans));
+        output.retired = self.old_batches.iter().filter_map(retire).collect();
+        if self.saves {
+            self.linker.finished.shrink();
+            context.library.latest.lock().learn_from(&self.linker.matcher);
+            output.models = Some(self.linker.matcher.save().into());
+        }
+        Done { host: self.host, linker: Some(self.linker), output: Some(output) }
+    }
+
+    fn restore(&self) -> HostLinker {
+        let fresh = || HostLinker::new(self.host, Options::default());
+        if self.models.is_empty() {
+            return fresh();
+        }
+        HostLinker::restore(self.host, Options::default(), &self.models).unwrap_or_else(|cause| {
+            tracing::warn!(host = %self.host, %cause, "learning its models again");
+            fresh()
+        })
+    }
+
+    /// The wanted spans of the survivors and the batches. The others must not compete for calls while they are open.
+    pub fn only(&self, mut batches: Vec<Batch>, is_wanted: impl Fn(u64) -> bool) -> Vec<Batch> {
+        if let Some(watermark_ns) = self.survivors.iter().map(Span::last_ns).max() {
+            if batches.is_empty() {
+                batches.push(Batch::empty(self.host, watermark_ns));
+            }
+            batches[0].spans.splice(..0, self.survivors.iter().copied());
+        }
+        let unwanted = batches.iter_mut().flat_map(|batch| batch.spans.extract_if(.., |span| !is_wanted(span.ordinal)));
+        let unwanted: FxHashSet<SpanId> = unwanted.map(|span| span.id).collect();
+        batches.iter_mut().for_each(|batch| batch.open.retain(|span| !unwanted.contains(&span.id)));
+        batches
+    }
+
+    /// The host's own linker is past these spans, so they get one of their own.
+    fn redo(&self, redo: &Redo, bodies: &mut Bodies, library: &Library, output: &mut Output) -> Vec<Fragment> {
+        let batches = redo.batches.iter().filter_map(|stored| decode(stored, bodies)).collect();
+        let mut batches = self.only(batches, |ordinal| redo.ordinals.binary_search(&ordinal).is_ok());
+        let ids: FxHashSet<SpanId> = batches.iter().flat_map(|batch| &batch.spans).map(|span| span.id).collect();
+        batches.iter_mut().for_each(|batch| batch.open.retain(|span| ids.contains(&span.id)));
+        let fragments = link(&mut self.restore(), &batches, true, library).fragments;
+        let found: FxHashSet<u64> = fragments.iter().flat_map(Fragment::spans).map(|span| span.ordinal).collect();
+        output.lost.extend(redo.ordinals.iter().filter(|ordinal| !found.contains(ordinal)));
+        output.redone.push(redo.lender);
+        fragments
+    }
+}
+
+fn decode(stored: &Stored, bodies: &mut Bodies) -> Option<Batch> {
+    let body = bodies.next().expect("each batch was fetched")?;
+    let mut batch = Batch::decode_stored(&body).expect("ingest read this batch, and blobs are checksummed");
+    batch.spans.iter_mut().zip(stored.ordinals.clone()).for_each(|(span, ordinal)| span.ordinal = ordinal);
+    Some(batch)
+}
+
+fn link(matcher: &mut HostLinker, batches: &[Batch], flushes: bool, library: &Library) -> Linked {
+    let mut linked = matcher.step(batches, library);
+    if flushes {
+        let flushed = matcher.flush();
+        linked.fragments.extend(flushed.fragments);
+        linked.unfinished.extend(flushed.unfinished);
+        linked.progress = flushed.progress;
+    }
+    // The catalog tells every seat of addresses, and only when they change.
+    linked.progress.addresses = Vec::new();
+    linked
+}

@@ -1,0 +1,216 @@
+//! What each host costs, and what follows for one that costs too much.
+//!
+//! A host gives up work if its one thread cannot keep up with it. If even that is not enough, or it would crowd out the
+//! others, it is left behind. All hosts give up a little when their node is short of time.
+
+use std::time::Duration;
+
+use reqpath_records::{Batch, MILLISECOND_NS, Name, SECOND_NS};
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use super::work::Moment;
+use crate::books::Book;
+
+/// A backlog up to this is one long step. It absorbs bursts, and still leaves traces on time.
+const HARMLESS_BACKLOG_NS: i64 = 1250 * MILLISECOND_NS;
+/// The share of its thread that a host which is behind aims at: less as its backlog grows, to work it off in this time.
+const LOAD_AIMS: (f32, f32) = (0.45, 0.7);
+const CATCH_UP_NS: f32 = 5e9;
+const EFFORT_MIN: f32 = 0.2;
+/// The most that one step changes a host's effort by.
+const CUT_FACTOR: f32 = 0.6;
+const RISE_FACTOR: f32 = 1.25;
+/// A first step cannot be cut short and its cost is unknown, so one of this many spans is taken with less effort.
+const FIRST_STEP_SPANS_MAX: u64 = 20_000;
+const FIRST_STEP_EFFORT: f32 = 0.4;
+const BATCH_NS: i64 = 250 * MILLISECOND_NS;
+/// Costs are means over about this much of a host's traffic.
+const MEMORY_NS: f32 = 2e9;
+/// What a span costs the cluster besides its linking.
+const OTHER_COST_NS: f32 = 2_000.0;
+/// A host may be greedy if it costs nearly a whole thread, or this share of the node.
+const GREEDY_CORES_MIN: f32 = 0.9;
+const GREEDY_SHARE_MIN: f32 = 0.45;
+/// And is, if it costs more than all the node's other hosts or, at its least effort, is this far behind them.
+const GREEDY_BEHIND_NS: i64 = 3 * SECOND_NS;
+/// So is one whose step has lasted this long while cores are idle. Its cost is known only when that ends.
+const GREEDY_STEP: Duration = Duration::from_secs(3);
+
+/// While a node hurries, its hosts have at most this effort, which about halves their cost for 0.2 points of links.
+const HURRIED_EFFORT: f32 = 0.5;
+/// It hurries when most hosts have waited this long for a thread, or when linking keeps this share of its cores busy.
+const QUEUED_NS_MAX: i64 = 500 * MILLISECOND_NS;
+const BUSY_SHARE_MAX: f32 = 0.5;
+const BUSY_WINDOW: Duration = Duration::from_millis(500);
+/// Hurrying relieves the node, which must not end it at once.
+const HURRY_FOR: Duration = Duration::from_secs(5);
+
+/// Whether the node as a whole is short of time. The cheaper way of linking takes a second or two to start, so it is
+/// taken before traces are late.
+pub(super) struct Hurry {
+    window: (Instant, Duration),
+    until: Instant,
+}
+
+impl Hurry {
+    /// `busy` is the time spent in linking so far, as a mean over the cores.
+    pub fn new(now: Instant, busy: Duration) -> Self {
+        Hurry { window: (now, busy), until: now }
+    }
+
+    /// The most effort for any host, given how far each of those that wait for a thread is behind, in order.
+    pub fn effort_max(&mut self, now: Instant, busy: Duration, backlogs_ns: &[i64], cores: usize) -> f32 {
+        let mut is_short = backlogs_ns.len() > 2 * cores && backlogs_ns[backlogs_ns.len() / 2] > QUEUED_NS_MAX;
+        if now - self.window.0 >= BUSY_WINDOW {
+            let (began, before) = std::mem::replace(&mut self.window, (now, busy));
+            is_short |= (busy - before).div_duration_f32(now - began) > BUSY_SHARE_MAX;
+        }
+        if is_short {
+            self.until = now + HURRY_FOR;
+        }
+        if now < self.until { HURRIED_EFFORT } else { 1.0 }
+    }
+}
+
+/// What one step took.
+#[derive(Default)]
+pub(super) struct Effort {
+    share: f32,
+    spans: usize,
+    covered_ns: i64,
+    /// Wall time, so that a core which is shared or slow counts as such.
+    pub took: Duration,
+}
+
+impl Effort {
+    pub fn over(batches: &[Batch], share: f32) -> Self {
+        let ends = batches.first().zip(batches.last());
+        let moved_ns = ends.map_or(0, |(first, last)| last.watermark_ns.saturating_sub(first.watermark_ns));
+        // The batches of a host that has split them cover less than the usual time each.
+        let first_ns = moved_ns.checked_div(batches.len() as i64 - 1).map_or(BATCH_NS, |each| each.clamp(1, BATCH_NS));
+        let spans = batches.iter().map(|batch| batch.spans.len() + batch.open.len()).sum();
+        Effort { share, spans, covered_ns: moved_ns.max(0).saturating_add(first_ns), took: Duration::ZERO }
+    }
+}
+
+pub(super) struct Pace {
+    /// The share of its usual work that its last step could do.
+    effort: f32,
+    /// Sums that fade.
+    took_ns: f32,
+    spans: f32,
+    covered_ns: f32,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Pace { effort: 1.0, took_ns: 0.0, spans: 0.0, covered_ns: 0.0 }
+    }
+}
+
+impl Pace {
+    pub fn note(&mut self, Effort { share, spans, covered_ns, took }: Effort) {
+        let kept = (-(covered_ns as f32) / MEMORY_NS).exp();
+        self.effort = share;
+        self.took_ns = self.took_ns * kept + took.as_nanos() as f32;
+        self.spans = self.spans * kept + spans as f32;
+        self.covered_ns = self.covered_ns * kept + covered_ns as f32;
+    }
+
+    /// How many cores the host's traffic keeps busy, in all stages.
+    pub fn cores(&self) -> f32 {
+        (self.took_ns + self.spans * OTHER_COST_NS) / self.covered_ns.max(BATCH_NS as f32)
+    }
+
+    pub fn effort_max(&self, spans: u64) -> f32 {
+        if self.covered_ns == 0.0 && spans > FIRST_STEP_SPANS_MAX { FIRST_STEP_EFFORT } else { 1.0 }
+    }
+
+    /// For a step whose first batch is this far behind what has been shipped.
+    pub fn effort(&self, backlog_ns: i64) -> f32 {
+        let load = self.took_ns / self.covered_ns.max(BATCH_NS as f32);
+        let factor_min = if backlog_ns > HARMLESS_BACKLOG_NS { CUT_FACTOR } else { 1.0 };
+        let aim = (1.0 - backlog_ns as f32 / CATCH_UP_NS).clamp(LOAD_AIMS.0, LOAD_AIMS.1);
+        (self.effort * (aim / load).clamp(factor_min, RISE_FACTOR)).clamp(EFFORT_MIN, 1.0)
+    }
+}
+
+pub(super) fn find_greedy(hosts: &mut FxHashMap<Name, Book>, cores: usize, now: Moment) {
+    let has_idle_cores = hosts.values().filter(|book| book.work.is_running()).count() < cores;
+    let overruns = |book: &Book| has_idle_cores && book.work.is_running() && book.work.has_waited(now, GREEDY_STEP);
+    let cores_min = GREEDY_CORES_MIN.min(GREEDY_SHARE_MIN * cores as f32);
+    let is_large = |book: &Book| book.work.pace.cores() > cores_min;
+    if !hosts.values().any(|book| book.work.is_greedy || is_large(book) || overruns(book)) {
+        return;
+    }
+    let total: f32 = hosts.values().map(|book| book.work.pace.cores()).sum();
+    let others_ns = hosts.values().filter(|book| !is_large(book)).filter_map(Book::oldest_due_ns).min();
+    let newest_ns = hosts.values().map(|book| book.heard.time_ns).max();
+    let behind_ns = others_ns.or(newest_ns).unwrap_or(0) - GREEDY_BEHIND_NS;
+    for book in hosts.values_mut() {
+        let is_behind = book.oldest_due_ns().is_some_and(|due_ns| due_ns < behind_ns);
+        let goes_on = book.work.is_greedy && book.shipped_through_ns < behind_ns;
+        let cannot_catch_up = is_behind && book.work.pace.effort <= EFFORT_MIN;
+        let stays = book.work.is_greedy && book.work.is_running();
+        let takes_too_much = is_large(book) && (2.0 * book.work.pace.cores() > total || cannot_catch_up || goes_on);
+        book.work.is_greedy = stays || takes_too_much || overruns(book);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Gives the least effort and the last backlog of a host whose load is in proportion to its effort.
+    fn run(pace: &mut Pace, full_load: f32, mut backlog_s: f32, steps: usize) -> (f32, f32) {
+        let mut least = 1f32;
+        for _ in 0..steps {
+            let (share, covered_s) = (pace.effort((backlog_s * 1e9) as i64), backlog_s.min(1.0));
+            let took = Duration::from_secs_f32(covered_s * full_load * share);
+            pace.note(Effort { share, spans: 0, covered_ns: (covered_s * 1e9) as i64, took });
+            (least, backlog_s) = (least.min(share), (backlog_s - covered_s + took.as_secs_f32()).max(0.5));
+        }
+        (least, backlog_s)
+    }
+
+    #[test]
+    fn a_node_hurries_while_it_is_busy_or_hosts_queue_and_a_little_longer() {
+        let (start, seconds) = (Instant::now(), Duration::from_secs_f32);
+        let mut hurry = Hurry::new(start, Duration::ZERO);
+        let mut at = |time_s, busy_s, backlogs_ns: &[i64]| {
+            hurry.effort_max(start + seconds(time_s), seconds(busy_s), backlogs_ns, 2)
+        };
+        assert_eq!([at(1.0, 0.4, &[9 * SECOND_NS, 0, 0, 0, 0]), at(2.0, 1.2, &[])], [1.0, HURRIED_EFFORT]);
+        assert_eq!([at(6.0, 1.3, &[]), at(8.0, 1.4, &[]), at(9.0, 1.5, &[SECOND_NS; 5])], [0.5, 1.0, 0.5]);
+    }
+
+    #[test]
+    fn a_host_with_time_to_spare_catches_up_at_full_effort() {
+        assert_eq!(run(&mut Pace::default(), 0.4, 4.0, 10), (1.0, 0.5));
+    }
+
+    #[test]
+    fn a_moved_host_with_a_long_first_step_is_back_at_full_effort_five_steps_later() {
+        let mut pace = Pace::default();
+        let share = pace.effort_max(FIRST_STEP_SPANS_MAX + 1);
+        assert!(share < 0.5 && pace.effort_max(FIRST_STEP_SPANS_MAX) == 1.0);
+        pace.note(Effort { share, spans: 0, covered_ns: SECOND_NS, took: Duration::from_secs_f32(0.4 * share) });
+        run(&mut pace, 0.4, 3.0, 5);
+        assert_eq!((pace.effort, pace.effort_max(u64::MAX)), (1.0, 1.0));
+    }
+
+    #[test]
+    fn a_host_that_just_fits_its_thread_keeps_its_effort() {
+        assert_eq!(run(&mut Pace::default(), 0.95, 0.5, 50), (1.0, 0.5));
+    }
+
+    #[test]
+    fn a_host_that_overloads_its_thread_gives_up_work_until_that_is_over() {
+        let mut pace = Pace::default();
+        let (least, backlog_s) = run(&mut pace, 1.5, 0.5, 50);
+        assert!(least < 0.67 && backlog_s < 1.5, "{least} {backlog_s}");
+        run(&mut pace, 0.3, 0.5, 12);
+        assert_eq!(pace.effort, 1.0);
+    }
+}

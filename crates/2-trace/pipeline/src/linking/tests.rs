@@ -1,0 +1,87 @@
+use reqpath_records::{Batch, Endpoint, Instance, Kind, Seats, Span, SpanId};
+
+use super::job::Output;
+use super::work::Moment;
+use super::*;
+
+const START_NS: i64 = 1000 * SECOND_NS;
+
+/// One whose caller gave up.
+pub(crate) fn call(ordinal: u64) -> Span {
+    let endpoint = Endpoint::new([192, 0, 2, 1].into(), 80);
+    Span {
+        id: SpanId(ordinal),
+        ordinal,
+        instance: Instance::named("host", "shop", "shop-1"),
+        kind: Kind::Client,
+        method: "GET /".into(),
+        start_ns: START_NS,
+        end_ns: Some(START_NS + 1),
+        local: endpoint,
+        peer: endpoint,
+        seq: ordinal as u32,
+        status: 0,
+        error: Some(true),
+        opaque: false,
+        req_bytes: 0,
+        resp_bytes: 0,
+        thread: 0,
+        end_thread: 0,
+        shares: None,
+    }
+}
+
+fn at(time_ns: i64) -> Moment {
+    Moment { instant: Instant::now(), time_ns, shipped_ns: time_ns, linked_ns: time_ns, slowest_ns: time_ns }
+}
+
+fn begin(book: &mut Book) -> Job {
+    book.begin("host".into(), at(START_NS), &Seats::default(), false)
+}
+
+/// Returns the given-up calls that the assemblers are told of.
+fn step(book: &mut Book, output: Output) -> Vec<u64> {
+    let Job { host, linker, .. } = begin(book);
+    let (_, told) = book.finish(Done { host, linker: Some(linker), output: Some(output) }, at(START_NS));
+    ordinals(told)
+}
+
+fn ordinals(spans: impl IntoIterator<Item = Span>) -> Vec<u64> {
+    spans.into_iter().map(|span| span.ordinal).collect()
+}
+
+#[test]
+fn a_next_owner_tells_once_of_the_given_up_calls_that_were_sealed_and_keeps_them_for_new_seats() {
+    let given_up =
+        |ordinals: &[u64]| Output { given_up: ordinals.iter().copied().map(call).collect(), ..Output::default() };
+    let mut book = Book::default();
+    assert_eq!(step(&mut book, given_up(&[0, 1, 3])), [0; 0]);
+
+    let mut successor: Book = postcard::from_bytes(&postcard::to_stdvec(&book).unwrap()).unwrap();
+    [0, 1, 3, 6, 9].into_iter().for_each(|ordinal| successor.sealed.insert(ordinal));
+    assert_eq!(step(&mut successor, given_up(&[3, 6, 7, 9])), [6, 9]);
+    assert_eq!(step(&mut successor, given_up(&[9])), [0; 0]);
+    assert_eq!(ordinals(successor.given_up.iter()), [0, 1, 3, 6, 7, 9]);
+    successor.forget_sealed(START_NS + 31 * SECOND_NS);
+    assert_eq!(successor.given_up.iter().count(), 0);
+}
+
+#[test]
+fn a_span_that_is_sealed_in_a_later_batch_is_not_linked_as_an_open_one() {
+    let open = |ordinal| Span { end_ns: None, ordinal: 0, ..call(ordinal) };
+    let batch = |spans, open| Batch { spans, open, ..Batch::empty("host".into(), START_NS) };
+    let batches = vec![batch(vec![call(0)], vec![open(1), open(2)]), batch(vec![call(1), call(2)], Vec::new())];
+    let left = begin(&mut Book::default()).only(batches, |ordinal| ordinal != 1);
+    assert_eq!(left, [batch(vec![call(0)], vec![open(2)]), batch(vec![call(2)], Vec::new())]);
+}
+
+#[test]
+fn an_idle_host_gives_up_its_linker_and_its_models_after_ten_minutes() {
+    let mut book = Book::default();
+    step(&mut book, Output { models: Some("models".into()), ..Output::default() });
+    book.rest_if_dormant(599 * SECOND_NS);
+    assert!(!book.work.has_stopped() && !book.models.is_empty());
+    book.rest_if_dormant(601 * SECOND_NS);
+    let job = begin(&mut book);
+    assert!(job.is_new && job.models.is_empty());
+}

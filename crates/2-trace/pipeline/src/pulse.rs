@@ -1,0 +1,86 @@
+//! Tells the catalog that this node is alive, how far it has linked and whom it cannot reach.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use reqpath_catalog::{Command, Join, PULSE_INTERVAL, ProposeError, Pulse, Rejection, Standing};
+use reqpath_platform::NodeId;
+use reqpath_records::SECOND_NS;
+use tokio::time::Instant;
+
+use crate::Context;
+use crate::exchange::Exchange;
+use crate::stay::Assembled;
+
+const PROBE_LIMIT: Duration = Duration::from_millis(400);
+/// Copies of packs go before fragments, so on full links a long lead of the agents would starve the sealing.
+const CONGESTED_LEAD_NS: i64 = 3 * SECOND_NS;
+const LOAD_WINDOW: Duration = Duration::from_secs(2);
+
+/// The share of the last window in which the busiest stage was computing, or writing what it had sealed.
+struct Load {
+    since: Instant,
+    busy_times: [Duration; 4],
+    percent: u8,
+}
+
+impl Load {
+    fn measure(&mut self, context: &Context) -> u8 {
+        let (window, busy_times) = (self.since.elapsed(), busy_times(context));
+        if window >= LOAD_WINDOW {
+            let busiest = busy_times.iter().zip(self.busy_times).map(|(&now, before)| now - before).max();
+            let percent = (100.0 * busiest.unwrap_or_default().div_duration_f64(window)) as u8;
+            *self = Load { since: Instant::now(), busy_times, percent };
+        }
+        self.percent
+    }
+}
+
+fn busy_times(context: &Context) -> [Duration; 4] {
+    let [linking, assembling, encoding] = context.busy_times();
+    [linking, assembling, encoding, context.busy.committing.total()]
+}
+
+pub(crate) async fn run(context: Arc<Context>, address: String, url: String) {
+    let mut load = Load { since: Instant::now(), busy_times: busy_times(&context), percent: 0 };
+    loop {
+        let (node, incarnation, stay) = (context.node, context.incarnation(), context.stay());
+        let cannot_reach = if stay.is_some() { context.exchange.cannot_reach() } else { probe(&context).await };
+        let applied = *context.catalog.applied().borrow();
+        let pulse = Pulse {
+            node,
+            incarnation,
+            applied_index: applied.index,
+            applied_ns: applied.time_ns,
+            cannot_reach,
+            work: stay.map(|stay| {
+                let Assembled { view, linked_ns, slowest_ns, .. } = *stay.assembled.lock();
+                Standing {
+                    seat: stay.seat,
+                    linked_ns,
+                    view,
+                    shipped: stay.horizon.lock().median,
+                    busy_percent: load.measure(&context),
+                    throttled: stay.throttled.lock().clone(),
+                    takes_until_ns: context.exchange.is_congested().then_some(slowest_ns + CONGESTED_LEAD_NS),
+                }
+            }),
+        };
+        let outcome = context.catalog.propose(Command::Pulse(pulse)).await;
+        if matches!(outcome, Err(ProposeError::Rejected(Rejection::UnknownNode))) {
+            let (address, url, cores) = (address.clone(), url.clone(), context.cores() as u32);
+            // If this fails, the next pulse is turned away too.
+            let _ = context.catalog.propose(Command::Join(Join { node, incarnation, address, url, cores })).await;
+        }
+        let _ = tokio::time::timeout(PULSE_INTERVAL, context.pulse_now.notified()).await;
+    }
+}
+
+/// A node with no seat tries each worker first, so that it does not stall them by rejoining too soon.
+async fn probe(context: &Context) -> Vec<NodeId> {
+    let workers: Vec<_> = context.catalog.read(|state| state.roster.workers().map(|(_, it)| it.clone()).collect());
+    let probes = workers.iter().map(|peer| Exchange::probe(&*context.platform.network, peer, PROBE_LIMIT));
+    let answers = join_all(probes).await;
+    workers.iter().zip(answers).filter(|(_, answered)| !answered).map(|(peer, _)| peer.node).collect()
+}

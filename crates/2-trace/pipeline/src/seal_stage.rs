@@ -1,0 +1,242 @@
+//! Commits assembled traces together with the receipt for their spans.
+//!
+//! A commit is tried until it succeeds. If a seat is lost meanwhile, the traces that draw on it are taken out first:
+//! their spans on that seat are linked again, perhaps differently, and the rest are gathered again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::future::{try_join, try_join_all};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use reqpath_assemble::Origin;
+use reqpath_blobs::NewBlob;
+use reqpath_catalog::{Command, ProposeError, Rejection, Seal, State};
+use reqpath_records::{FINAL_WITHIN_NS, Seats, Trace, TraceId};
+use reqpath_store::EncodedSegment;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::assemble_stage::Input;
+use crate::receipt::Receipt;
+use crate::stay::Stay;
+
+/// Each commit makes a segment, so a shorter wait for a trace means more and smaller files. Every node applies every
+/// commit, so in a large cluster each node makes fewer.
+const SEAL_INTERVAL_MIN: Duration = Duration::from_millis(200);
+const SEAL_INTERVAL_MAX: Duration = Duration::from_millis(600);
+const SEAL_INTERVAL_PER_SEAT: Duration = Duration::from_millis(5);
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+const SEAL_SPANS_MAX: usize = 1_000_000;
+/// A larger lot becomes several segments, so that it is encoded on several cores.
+const TASK_SPANS_MAX: usize = 250_000;
+/// Past either of these the linkers stop feeding the assembler.
+const QUEUED_SPANS_MAX: usize = 2 * SEAL_SPANS_MAX;
+const QUEUED_FOR_MAX: Duration = Duration::from_secs(3);
+
+/// Traces between the assembler and their commit.
+#[derive(Default)]
+pub(crate) struct SealQueue(Mutex<Queued>);
+
+#[derive(Default)]
+struct Queued {
+    lot: Lot,
+    spans: usize,
+    since: Option<Instant>,
+}
+
+/// The traces of one commit, each with its origin. Those of one tree are together.
+#[derive(Default)]
+struct Lot {
+    traces: Vec<Trace>,
+    origins: Vec<Origin>,
+    /// How far their times have been moved back.
+    ahead_ns: i64,
+}
+
+struct EncodedLot {
+    lot: Lot,
+    segments: Vec<EncodedSegment>,
+    receipt: Receipt,
+}
+
+impl SealQueue {
+    pub fn push(&self, traces: Vec<Trace>, origins: Vec<Origin>) {
+        if !traces.is_empty() {
+            let mut queued = self.0.lock();
+            queued.spans += traces.iter().map(|trace| trace.spans.len()).sum::<usize>();
+            queued.lot.traces.extend(traces);
+            queued.lot.origins.extend(origins);
+            queued.since.get_or_insert_with(Instant::now);
+        }
+    }
+
+    pub fn spans(&self) -> usize {
+        self.0.lock().spans
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        let queued = self.0.lock();
+        queued.spans > QUEUED_SPANS_MAX || queued.since.is_some_and(|since| since.elapsed() > QUEUED_FOR_MAX)
+    }
+
+    fn take(&self) -> Option<Lot> {
+        let queued = &mut *self.0.lock();
+        queued.since.take()?;
+        let (Lot { traces, origins, .. }, mut spans, mut count) = (&mut queued.lot, 0, 0);
+        while count < traces.len() && (spans < SEAL_SPANS_MAX || origins[count] == origins[count - 1]) {
+            spans += traces[count].spans.len();
+            count += 1;
+        }
+        let rest = Lot { traces: traces.split_off(count), origins: origins.split_off(count), ahead_ns: 0 };
+        queued.spans -= spans;
+        queued.since = (!rest.traces.is_empty()).then(Instant::now);
+        Some(std::mem::replace(&mut queued.lot, rest))
+    }
+}
+
+/// Encodes one lot while the one before is being written and committed.
+pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
+    let (encoded, mut waiting) = mpsc::channel(1);
+    let encoding = async {
+        while let Ok(slot) = encoded.reserve().await {
+            let next_seal = Instant::now() + stay.context.catalog.read(seal_interval);
+            if let Some(mut lot) = stay.sealing.take() {
+                lot.mark_doubted(&stay);
+                slot.send(encode(&stay, lot).await);
+            }
+            sleep_until(next_seal).await;
+        }
+        Ok(())
+    };
+    let committing = async {
+        let mut number = 0;
+        while let Some(lot) = waiting.recv().await {
+            number += u64::from(stay.context.busy.committing.time(commit(&stay, lot, number)).await?);
+        }
+        Ok(())
+    };
+    try_join(encoding, committing).await.map(drop)
+}
+
+/// Traces that are late anyway gain nothing from many small commits.
+fn seal_interval(state: &State) -> Duration {
+    if state.now().time_ns - state.roster.linked_ns() > FINAL_WITHIN_NS {
+        return SEAL_INTERVAL_MAX;
+    }
+    (SEAL_INTERVAL_PER_SEAT * state.roster.seated().count() as u32).clamp(SEAL_INTERVAL_MIN, SEAL_INTERVAL_MAX)
+}
+
+/// For the seats and the clocks as they are now.
+async fn encode(stay: &Stay, mut lot: Lot) -> EncodedLot {
+    let context = &stay.context;
+    let (seats, ahead_ns) = (context.catalog.read(|state| state.roster.view().seats), context.catalog.ahead_ns());
+    if !lot.draws_only_on(&seats) {
+        let (kept, lost) = std::iter::zip(lot.traces, lot.origins).partition(|(_, it)| it.sources.is_within(&seats));
+        let (kept, lost): (Vec<_>, Vec<_>) = (kept, lost);
+        stay.tell_assembler(Input::GatherAgain(lost.into_iter().map(|(_, origin)| origin).collect()));
+        (lot.traces, lot.origins) = kept.into_iter().unzip();
+    }
+    context.busy.encoding.time(context.platform.compute(move || lot.encode(ahead_ns))).await
+}
+
+impl Lot {
+    fn draws_only_on(&self, seats: &Seats) -> bool {
+        self.origins.iter().all(|origin| origin.sources.is_within(seats))
+    }
+
+    /// A part that was split off a tree goes by the tree's root, which is of a host that this seat links.
+    fn mark_doubted(&mut self, stay: &Stay) {
+        let (books, mut is_doubted) = (stay.books.lock(), false);
+        for (index, trace) in self.traces.iter_mut().enumerate() {
+            if index == 0 || self.origins[index] != self.origins[index - 1] {
+                is_doubted = books.doubts(&trace.root().span);
+            }
+            if is_doubted {
+                trace.mark_late();
+            }
+        }
+    }
+
+    fn encode(mut self, ahead_ns: i64) -> EncodedLot {
+        let change_ns = ahead_ns - std::mem::replace(&mut self.ahead_ns, ahead_ns);
+        if change_ns != 0 {
+            self.traces.iter_mut().for_each(|trace| move_to_wall_time(trace, change_ns));
+        }
+        let traces = &self.traces;
+        let spans: usize = traces.iter().map(|trace| trace.spans.len()).sum();
+        let traces_per_task = traces.len().div_ceil(spans.div_ceil(TASK_SPANS_MAX).max(1)).max(1);
+        // A single task stays on this thread, since waking the pool costs more than it saves.
+        let segments = traces.par_chunks(traces_per_task).flat_map_iter(reqpath_store::encode).collect();
+        let receipt = Receipt::of(traces);
+        EncodedLot { lot: self, segments, receipt }
+    }
+}
+
+/// Traces are assembled in cluster time, which is ahead of the nodes' clocks if those were ever set back.
+fn move_to_wall_time(trace: &mut Trace, ahead_ns: i64) {
+    trace.id = TraceId::new(trace.id.assembled_ns() - ahead_ns, trace.id.assembler(), trace.root().span.id);
+    for placed in &mut trace.spans {
+        placed.start_ns = placed.start_ns.saturating_sub(ahead_ns);
+        placed.end_ns = placed.end_ns.map(|end_ns| end_ns.saturating_sub(ahead_ns));
+    }
+}
+
+/// Returns whether anything was left to commit. Only a definite refusal leads to another lot under the same number.
+async fn commit(stay: &Stay, mut encoded: EncodedLot, number: u64) -> Result<bool> {
+    let (context, began, mut written) = (&stay.context, Instant::now(), None);
+    loop {
+        let (epoch, seats, readers) = context
+            .catalog
+            .read(|state| (state.groups.epoch(), state.roster.view().seats, encoded.receipt.address(&state.groups)));
+        if !encoded.lot.draws_only_on(&seats) || encoded.lot.ahead_ns != context.catalog.ahead_ns() {
+            (encoded, written) = (encode(stay, encoded.lot).await, None);
+            continue;
+        }
+        if encoded.segments.is_empty() {
+            return Ok(false);
+        }
+        let receipt = encoded.receipt.encode(readers);
+        let write_segments = async || match &written {
+            Some(blobs) => Ok(Vec::<NewBlob>::clone(blobs)),
+            None => try_join_all(encoded.segments.iter().map(|it| context.blobs.put(vec![it.bytes.clone()]))).await,
+        };
+        let write = || try_join(write_segments(), context.blobs.put(vec![receipt.bytes.clone()]));
+        let (blobs, receipt_blob) = persist(write).await;
+        context.exchange.post_sections(receipt_blob.id, |seat| receipt.section(seat));
+        let segments = blobs.iter().cloned().zip(encoded.segments.iter().map(|segment| segment.summary)).collect();
+        let (seat, spans, head) = (stay.seat, encoded.receipt.spans, receipt.head);
+        let seal = Command::Seal(Seal { seat, epoch, number, segments, spans, receipt: receipt_blob, head });
+        let propose = async || match context.catalog.propose(seal.clone()).await {
+            Ok(_) => Ok(None),
+            Err(ProposeError::Rejected(rejection)) => Ok(Some(rejection)),
+            Err(unavailable) => Err(unavailable),
+        };
+        match persist(propose).await {
+            None => {
+                tracing::trace!(spans, took = ?began.elapsed(), "sealed");
+                context.pulse_now.notify_one();
+                // Freeing the traces takes milliseconds.
+                context.platform.machine.spawn_compute(Box::new(move || drop(encoded)));
+                return Ok(true);
+            }
+            Some(Rejection::OldEpoch) => written = Some(blobs),
+            Some(Rejection::Blob(_)) => written = None,
+            Some(Rejection::NoSeat) => return std::future::pending().await,
+            Some(rejection) => bail!("the catalog rejected a seal: {rejection}"),
+        }
+    }
+}
+
+async fn persist<T, E: std::fmt::Display, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F) -> T {
+    let mut warned = false;
+    loop {
+        match attempt().await {
+            Ok(value) => return value,
+            Err(cause) if !std::mem::replace(&mut warned, true) => tracing::warn!("sealing waits: {cause}"),
+            Err(_) => {}
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}

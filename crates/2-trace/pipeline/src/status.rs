@@ -1,0 +1,135 @@
+//! The cluster's status, with each host's account from its owner or, if that is away, from the owner's checkpoint.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use reqpath_catalog::{DraftStatus, Group, HostAccount, Intake, Worker, add_intake};
+use reqpath_records::status::{Ledger, Status, StorageStatus};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Pipeline;
+use crate::books::{Books, load_accounts, resumes};
+
+/// An owner that pulses is waited for this long, since working out its books here would only add to its trouble.
+const ANSWER_LIMIT: Duration = Duration::from_secs(4);
+const WHOLE_WAIT: Duration = Duration::from_secs(2);
+const RECEIPTS_WAIT: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+/// Of some groups of hosts, as of at least a given position in the feed.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Accounts {
+    groups: Vec<Group>,
+    hosts: Vec<HostAccount>,
+    forgotten: Ledger,
+    /// At least this many of their spans were pending at that position.
+    were_pending: u64,
+}
+
+impl Accounts {
+    fn of(books: &Books, position: u64) -> Self {
+        let mut forgotten = Ledger::default();
+        books.groups.values().for_each(|kept| add_intake(&mut forgotten, &kept.forgotten));
+        let hosts = books.hosts.iter().map(|(&host, book)| HostAccount {
+            host,
+            heard_ns: book.heard.time_ns,
+            watermark_ns: book.watermark_ns,
+            is_closed: book.account.is_closed(),
+            ledger: book.ledger(),
+            gaps: book.account.gaps(),
+        });
+        let pending: u64 = books.hosts.values().map(|book| book.pending()).sum();
+        // Books that lack receipts take sealed spans for pending.
+        let were_pending = if books.receipts_position >= position { pending + books.sealed_since(position) } else { 0 };
+        Accounts { groups: books.groups.keys().copied().collect(), hosts: hosts.collect(), forgotten, were_pending }
+    }
+}
+
+impl Pipeline {
+    /// Of the hosts that this node owns. Empty if it cannot read the feed up to `position` in good time.
+    pub async fn accounts(&self, position: u64) -> Accounts {
+        let (Some(stay), began) = (self.0.stay(), Instant::now()) else { return Accounts::default() };
+        loop {
+            let is_done = |books: &Books| {
+                let is_loading = books.loading.values().any(|loading| !loading.is_stuck);
+                let has_receipts = books.receipts_position >= position || began.elapsed() > RECEIPTS_WAIT;
+                books.packs_position >= position && has_receipts && !is_loading
+            };
+            if let Some(books) = Some(stay.books.lock()).filter(|books| is_done(books)) {
+                return Accounts::of(&books, position);
+            }
+            if began.elapsed() > ANSWER_LIMIT {
+                return Accounts::default();
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// `ask` gives a node's [`accounts`](Self::accounts).
+    pub async fn status<Answer>(&self, ask: impl Fn(Worker, u64, Duration) -> Answer) -> Result<Status, String>
+    where
+        Answer: Future<Output = Option<Accounts>>,
+    {
+        let began = Instant::now();
+        loop {
+            let lists_hosts = self.0.catalog.read(|state| state.has_moved_on());
+            let draft = self.0.catalog.draft_status().await.map_err(|cause| cause.to_string())?;
+            let intake = self.gather(&draft, &ask).await;
+            // An operator needs the status most when blobs are out of reach, but that often passes in moments.
+            let StorageStatus { blobs_lost, blobs_unreachable, .. } = draft.status.storage;
+            let lacks_blobs = blobs_lost > 0 || blobs_unreachable > 0 && began.elapsed() > WHOLE_WAIT;
+            if lists_hosts && (intake.unknown.is_empty() || lacks_blobs) {
+                return Ok(draft.finish(intake));
+            }
+            if began.elapsed() > ANSWER_LIMIT {
+                return Err("some hosts' accounts cannot be read just now".into());
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    async fn gather<Answer>(&self, draft: &DraftStatus, ask: &impl Fn(Worker, u64, Duration) -> Answer) -> Intake
+    where
+        Answer: Future<Output = Option<Accounts>>,
+    {
+        let context = &self.0;
+        let ask_while_heard = async |worker: &Worker| {
+            let falls_quiet = async {
+                while context.catalog.read(|state| state.is_pulsing(worker)) {
+                    sleep(RETRY_AFTER).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = falls_quiet => None,
+                answer = ask(worker.clone(), draft.position, ANSWER_LIMIT) => answer,
+            }
+        };
+        let (mut unknown, mut intake) = (BTreeSet::from_iter(Group::all()), Intake::default());
+        let mut add = |accounts: Accounts, unknown: &mut BTreeSet<Group>| {
+            // Two seats may both answer for a group that is being handed over.
+            if accounts.groups.iter().all(|group| unknown.contains(group)) {
+                accounts.groups.iter().for_each(|group| _ = unknown.remove(group));
+                intake.hosts.extend(accounts.hosts);
+                intake.were_pending += accounts.were_pending;
+                add_intake(&mut intake.forgotten, &accounts.forgotten);
+            }
+        };
+        let answers = join_all(draft.workers.iter().map(ask_while_heard)).await;
+        answers.into_iter().flatten().for_each(|accounts| add(accounts, &mut unknown));
+        let resumes = context.catalog.read(|state| {
+            let is_away = |owner| state.roster.worker(owner).is_none_or(|worker| !state.is_pulsing(worker));
+            let owner_is_away = |&group: &Group| is_away(state.groups.get(group).owner);
+            resumes(state, unknown.iter().copied().filter(owner_is_away))
+        });
+        let loads =
+            resumes.iter().map(|(resume, groups)| timeout(ANSWER_LIMIT, load_accounts(context, resume, groups)));
+        for books in join_all(loads).await.into_iter().flatten().flatten() {
+            add(Accounts::of(&books, draft.position), &mut unknown);
+        }
+        Intake { unknown, ..intake }
+    }
+}

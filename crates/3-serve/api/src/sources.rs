@@ -1,0 +1,274 @@
+//! What the routes read from, and how far its answers can be trusted just now.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use reqpath_records::status::{AgentState, Status};
+use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, Name, Reason, Stuck};
+use reqpath_store::{Filter, Partial, Rollup, Traces};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, timeout};
+use utoipa::ToSchema;
+
+use crate::metrics::RequestTimes;
+use crate::problem::Problem;
+use crate::text::counted;
+use crate::{Health, Period, wall_ns};
+
+/// The status of a large fleet is slow to gather, so questions share one, and do not wait while it is renewed.
+const PULSE_RENEWED_AFTER: Duration = Duration::from_secs(1);
+const PULSE_LIFE: Duration = Duration::from_secs(4);
+const PULSE_WITHIN: Duration = Duration::from_secs(1);
+const HEALTH_ANSWER_WITHIN: Duration = Duration::from_secs(4);
+const STUCK_ANSWER_WITHIN: Duration = Duration::from_millis(1500);
+/// Fewer traces with a missing side are stray losses, and no sign of a silent agent.
+const UNREPORTED_SHARE_MIN: f64 = 0.02;
+/// Linking that is less far behind than this is keeping up.
+const USUAL_LAG_MS: u64 = 3_000;
+
+pub(crate) type Shared = State<Arc<Sources>>;
+
+pub(crate) struct Sources {
+    pub traces: Arc<dyn Traces>,
+    pub request_times: RequestTimes,
+    /// As last found: the services whose calls stand in for their unreadable requests.
+    pub fronts: parking_lot::Mutex<Vec<String>>,
+    health: Option<Arc<dyn Health>>,
+    pulse: watch::Sender<Option<(Instant, Pulse)>>,
+    renewing: Arc<Mutex<()>>,
+}
+
+impl Sources {
+    pub fn new(traces: Arc<dyn Traces>, health: Option<Arc<dyn Health>>) -> Self {
+        let (request_times, fronts, pulse, renewing) = Default::default();
+        Sources { traces, health, request_times, fronts, pulse, renewing }
+    }
+
+    pub fn health(&self) -> Result<&dyn Health, Problem> {
+        self.health
+            .as_deref()
+            .ok_or_else(|| Problem::not_found("these traces come from a file, so there is no cluster"))
+    }
+
+    pub async fn pulse(&self) -> Result<Pulse, Problem> {
+        let Some(health) = &self.health else {
+            let newest_ns = self.traces.time_range().await?.map_or(0, |(_, newest_ns)| newest_ns);
+            return Ok(Pulse { now_ns: newest_ns.saturating_add(1), ..Pulse::default() });
+        };
+        let asked = Instant::now();
+        let younger_than =
+            |age| move |kept: &Option<(Instant, Pulse)>| kept.as_ref().is_some_and(|it| it.0.elapsed() < age);
+        if !younger_than(PULSE_RENEWED_AFTER)(&self.pulse.borrow())
+            && let Ok(renewing) = self.renewing.clone().try_lock_owned()
+        {
+            let (health, kept) = (health.clone(), self.pulse.clone());
+            tokio::spawn(async move {
+                let pulse = in_time(health.status()).await.map_or_else(|_| Pulse::unknown(), |it| Pulse::of(&it));
+                kept.send_replace(Some((Instant::now(), pulse)));
+                drop(renewing);
+            });
+        }
+        let mut kept = self.pulse.subscribe();
+        let kept = timeout(PULSE_WITHIN, kept.wait_for(younger_than(PULSE_LIFE))).await;
+        Ok(match kept.ok().and_then(|kept| kept.ok()?.clone()) {
+            Some((taken, pulse)) => Pulse { now_ns: pulse.now_ns + (asked - taken).as_nanos() as i64, ..pulse },
+            None => Pulse::unknown(),
+        })
+    }
+
+    /// What has been open for long, by service. `None` if that cannot be had quickly.
+    pub async fn stuck(&self) -> Option<Vec<(Name, Stuck)>> {
+        let reports = timeout(STUCK_ANSWER_WITHIN, self.health.as_ref()?.instances()).await.ok()?.ok()?;
+        Some(reports.iter().flat_map(|it| it.stuck.iter().map(|&stuck| (it.instance.service(), stuck))).collect())
+    }
+
+    /// From the oldest trace to the newest.
+    pub async fn stored(&self) -> Result<Option<Period>, Problem> {
+        let range = self.traces.time_range().await?;
+        Ok(range.map(|(oldest_ns, newest_ns)| Period::around(oldest_ns, newest_ns.saturating_add(1))))
+    }
+}
+
+/// Health matters most when the cluster is unwell, so it is never waited for long.
+pub(crate) async fn in_time<T>(answer: impl Future<Output = Result<T, String>>) -> Result<T, Problem> {
+    let answer = timeout(HEALTH_ANSWER_WITHIN, answer).await;
+    answer.map_err(|_| Problem::unavailable("the cluster did not answer in time"))?.map_err(Problem::unavailable)
+}
+
+/// The cluster's time, and who is behind it.
+#[derive(Clone, Default)]
+pub(crate) struct Pulse {
+    pub now_ns: i64,
+    late_by_ms: Vec<u64>,
+    silent_for_ms: Vec<u64>,
+    lag_ms: u64,
+    /// Since when retention has removed no trace, and no failed one.
+    kept_since_ns: [Option<i64>; 2],
+    is_live: bool,
+    unknown: bool,
+}
+
+/// Whether an answer may lack traces, and why.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Coverage {
+    /// Such as `2 agents are late by up to 5 s`. Empty unless the answer may be partial.
+    pub partial_because: Vec<String>,
+}
+
+impl Pulse {
+    fn unknown() -> Self {
+        Pulse { now_ns: wall_ns(), unknown: true, ..Pulse::default() }
+    }
+
+    fn of(status: &Status) -> Self {
+        let lags_ms =
+            |state| status.agents.iter().filter(|agent| agent.state == state).map(|agent| agent.lag_ms).collect();
+        Pulse {
+            now_ns: status.now_ns,
+            late_by_ms: lags_ms(AgentState::Late),
+            silent_for_ms: lags_ms(AgentState::Silent),
+            lag_ms: status.lag_ms,
+            kept_since_ns: [status.storage.all_kept_since_ns, status.storage.failed_kept_since_ns],
+            is_live: true,
+            unknown: !status.unaccounted_hosts.is_empty(),
+        }
+    }
+
+    /// Requests that began before this time, and took no longer than `duration_ns`, should be final by now.
+    pub fn settled_until_ms(&self, duration_ns: i64) -> Option<i64> {
+        let lag_ms = self.lag_ms.max(USUAL_LAG_MS) as i64;
+        self.is_live.then(|| (self.now_ns - duration_ns) / MILLISECOND_NS - lag_ms)
+    }
+
+    /// On a cluster, the time since the newest trace was watched too, and had nothing to show.
+    pub fn observed(&self, stored: Period) -> Period {
+        Period { until_ms: self.settled_until_ms(0).unwrap_or(0).max(stored.until_ms), ..stored }
+    }
+
+    /// Says so if a search that went back to this time passed traces that retention has removed.
+    pub fn removals(&self, from_ns: i64, filter: &Filter) -> Option<String> {
+        let [all, failed] = self.kept_since_ns.map(|since_ns| since_ns.filter(|&since_ns| since_ns > from_ns));
+        let (since_ns, which) = match (all.filter(|_| !filter.wants_only_failed()), failed) {
+            (Some(since_ns), None) => (since_ns, " that did not fail"),
+            (all, failed) => (all.or(failed)?, ""),
+        };
+        Some(format!(
+            "retention has removed traces{which} from over {} ago",
+            crate::text::duration(self.now_ns - since_ns)
+        ))
+    }
+
+    /// The same for roll-ups, which last as long as failed traces do.
+    pub fn rollup_removals(&self, period: Period) -> Option<String> {
+        self.removals(period.since_ns(), &Filter { failed: Some(true), ..Filter::default() })
+    }
+
+    /// Whether what is open now belongs to the period.
+    pub fn is_present(&self, period: Period) -> bool {
+        self.is_live && period.until_ns() >= self.now_ns - FINAL_WITHIN_NS
+    }
+
+    /// The period's roll-up tells of agents that have since come back.
+    pub fn coverage(&self, period: Period, rollup: Option<&Rollup>, partial: Option<&Partial>) -> Coverage {
+        // A request that began in the period may still have been running a little after it.
+        let age_ms = (self.now_ns - FINAL_WITHIN_NS) / MILLISECOND_NS - period.until_ms;
+        let reaches_period = |lag_ms: u64| lag_ms as i64 > age_ms;
+        let agents = |lags_ms: &[u64], state: &str| {
+            let lags_ms = lags_ms.iter().filter(|&&lag_ms| reaches_period(lag_ms));
+            let worst_s = lags_ms.clone().max()?.div_ceil(1000);
+            Some(match lags_ms.count() {
+                1 => format!("1 agent is {state} {worst_s} s"),
+                many => format!("{many} agents are {state} up to {worst_s} s"),
+            })
+        };
+        let is_behind = self.lag_ms > USUAL_LAG_MS && reaches_period(self.lag_ms);
+        let causes = [
+            agents(&self.late_by_ms, "late by"),
+            agents(&self.silent_for_ms, "silent for"),
+            rollup.and_then(silences),
+            is_behind.then(|| format!("linking is {} s behind", self.lag_ms / 1000)),
+            self.unknown.then(|| "the cluster's status is out of reach".to_owned()),
+            partial.map(|partial| format!("some stored traces are out of reach ({})", partial.cause)),
+        ];
+        Coverage { partial_because: causes.into_iter().flatten().collect() }
+    }
+}
+
+/// Of all traces, those that lack the spans of the worst host.
+pub(crate) fn unreported_share(rollup: &Rollup) -> f64 {
+    let traces: u64 = rollup.steps.iter().map(|step| step.traces).sum();
+    rollup.gaps.iter().map(|&(_, lacking)| lacking).max().unwrap_or(0) as f64 / traces.max(1) as f64
+}
+
+fn silences(rollup: &Rollup) -> Option<String> {
+    let is_silence = |reason: &Reason| reason.code.as_str() == "agent_silent";
+    let counts = |(reason, _): &&(Reason, u64)| is_silence(reason) || unreported_share(rollup) >= UNREPORTED_SHARE_MIN;
+    let (worst, traces) =
+        rollup.gaps.iter().filter(counts).max_by_key(|(reason, traces)| (traces, is_silence(reason)))?;
+    let (host, traces) = (worst.subject?, counted(*traces, "trace"));
+    Some(format!("the agent on {host} did not report its part of {traces} in this period"))
+}
+
+#[cfg(test)]
+mod tests {
+    use reqpath_assemble::ClockReport;
+    use reqpath_link::InstanceReport;
+    use reqpath_records::SECOND_NS;
+    use reqpath_store::MemoryTraces;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// Its status takes this long.
+    struct Slow(Duration);
+
+    #[async_trait::async_trait]
+    impl Health for Slow {
+        async fn status(&self) -> Result<Status, String> {
+            sleep(self.0).await;
+            Ok(Status::default())
+        }
+
+        async fn instances(&self) -> Result<Vec<InstanceReport>, String> {
+            Ok(Vec::new())
+        }
+
+        async fn plans(&self, _: Name) -> Result<Vec<InstanceReport>, String> {
+            Ok(Vec::new())
+        }
+
+        async fn clocks(&self) -> Result<Vec<ClockReport>, String> {
+            Ok(Vec::new())
+        }
+
+        fn measures(&self) -> Vec<crate::Measure> {
+            Vec::new()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn questions_wait_only_for_the_first_status_and_not_for_long() {
+        for (status_ms, first) in [(300, (300, false)), (1_500, (1_000, true))] {
+            let health = Arc::new(Slow(Duration::from_millis(status_ms)));
+            let sources = Sources::new(Arc::new(MemoryTraces::new([])), Some(health));
+            for expected in [first].into_iter().chain([(0, false); 10]) {
+                let asked = Instant::now();
+                let is_unknown = sources.pulse().await.is_ok_and(|pulse| pulse.unknown);
+                assert_eq!((asked.elapsed().as_millis(), is_unknown), expected);
+                sleep(Duration::from_millis(1_100)).await;
+            }
+        }
+    }
+
+    #[test]
+    fn a_search_is_told_only_of_removals_that_it_could_have_met() {
+        let pulse =
+            Pulse { now_ns: 100 * SECOND_NS, kept_since_ns: [70, 40].map(|s| Some(s * SECOND_NS)), ..Pulse::default() };
+        let removals = |from_s, failed| pulse.removals(from_s * SECOND_NS, &Filter { failed, ..Filter::default() });
+        assert_eq!([removals(80, None), removals(50, Some(true))], [None, None]);
+        assert!(removals(50, None).unwrap().contains("that did not fail from over 30"));
+        assert!(removals(10, Some(true)).unwrap().contains("traces from over"));
+    }
+}

@@ -1,0 +1,70 @@
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use reqpath_records::TraceLine;
+use reqpath_store::{ExportPage, ExportQuery};
+
+use super::Selection;
+use crate::Moment;
+use crate::problem::{Problem, Query};
+use crate::sources::Shared;
+
+/// An [`ExportPage`] in postcard's format, which costs a node far less than JSON. It may change with any version.
+pub(crate) const BINARY_PAGE: &str =
+    concat!("application/vnd.reqpath.page; form=2; version=", env!("CARGO_PKG_VERSION"));
+const USUAL_SPANS: usize = 50_000;
+
+/// Final traces, a page at a time
+///
+/// Pages follow the order in which traces became final, so passing each page's `Reqpath-Next` as `after`, to any node,
+/// gives every trace exactly once. A page may be empty before the end.
+#[utoipa::path(get, path = "/api/v1/export", params(Selection), responses(
+    (status = OK, description = "One trace a line, in the trace file format", content_type = "application/jsonl", body = String,
+        headers(
+            ("Reqpath-Next" = String, description = "The `after` of the next page"),
+            ("Reqpath-Caught-Up" = bool, description = "No later trace was final when this page was asked for"),
+            ("Reqpath-Overtaken" = bool, description = "Retention has removed traces that lay after `after`"),
+            ("Reqpath-Rewound" = bool, description = "The cluster was restored from a backup that is older than `after`, so the page begins where the backup ended"),
+            ("Reqpath-Removed-Before" = Option<String>, description = "Only without `after`: retention had removed chosen traces from before this Unix time in nanoseconds"),
+        )),
+    (status = "default", body = Problem),
+))]
+pub(super) async fn export(
+    State(sources): Shared,
+    headers: HeaderMap,
+    Query(selection): Query<Selection>,
+) -> Result<Response, Problem> {
+    // An export asks often, and with fixed times it need not wait for the cluster's status.
+    let is_relative = [selection.since, selection.until].iter().any(|time| matches!(time, Some(Moment::Ago(_))));
+    let now_ns = if is_relative { sources.pulse().await?.now_ns } else { 0 };
+    let query = ExportQuery {
+        filter: selection.filter(now_ns)?,
+        after: selection.cursor()?.unwrap_or_default(),
+        spans: selection.limit.unwrap_or(USUAL_SPANS),
+    };
+    let page = sources.traces.export(&query).await?;
+    let encode = if headers.get(ACCEPT).is_some_and(|accept| accept == BINARY_PAGE) { binary } else { lines };
+    Ok(tokio::task::spawn_blocking(move || encode(&page)).await.expect("encoding does not panic"))
+}
+
+fn binary(page: &ExportPage) -> Response {
+    ([(CONTENT_TYPE, BINARY_PAGE)], postcard::to_stdvec(page).expect("pages serialize")).into_response()
+}
+
+fn lines(page: &ExportPage) -> Response {
+    let mut body = Vec::new();
+    for trace in &page.traces {
+        serde_json::to_writer(&mut body, &TraceLine::from(trace)).expect("traces serialize");
+        body.push(b'\n');
+    }
+    let headers = [
+        ("content-type", "application/jsonl".to_owned()),
+        ("reqpath-next", page.next.to_string()),
+        ("reqpath-caught-up", page.caught_up.to_string()),
+        ("reqpath-overtaken", page.overtaken.to_string()),
+        ("reqpath-rewound", page.rewound.to_string()),
+    ];
+    let removed_before = page.removed_before_ns.map(|time_ns| [("reqpath-removed-before", time_ns.to_string())]);
+    (headers, removed_before, body).into_response()
+}

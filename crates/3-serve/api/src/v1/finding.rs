@@ -1,0 +1,255 @@
+//! The one sentence that an overview comes to: the model's verdict in words, or why there is none.
+
+use reqpath_blame::{Charge, Fault, Symptom, Verdict};
+use reqpath_records::{MILLISECOND_NS, TraceId};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::comparison::Totals;
+use super::inquest::Inquest;
+use super::{FailureGroup, Place, Slowdown, wording};
+use crate::Period;
+use crate::text::{count, counted, duration, percent, rate};
+
+/// An all-clear needs this many requests in the period, and a third as many to compare them with.
+const REQUESTS_MIN: u64 = 30;
+/// Nor is one given if this share of the requests show no outcome, or of the traces lack a silent agent's spans.
+const HIDDEN_SHARE_MAX: f64 = 0.8;
+const SILENCED_SHARE_MAX: f64 = 0.05;
+/// Or if no request has come for this long, when this many were to be expected.
+const QUIET_MS_MIN: i64 = 15_000;
+const MISSED_REQUESTS_MIN: f64 = 20.0;
+/// Or if many places together add this share to the average request, or the median has doubled and grown by this much.
+const ADDED_SHARE_MAX: f64 = 0.35;
+const MEDIAN_RISE_NS_MIN: i64 = 20 * MILLISECOND_NS;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Mood {
+    Failing,
+    Slow,
+    /// The all-clear.
+    Calm,
+    /// Nobody is accused, but too little was seen for an all-clear.
+    Unknown,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Finding {
+    pub mood: Mood,
+    /// The culprit, and its method that has the largest part. A callee that no agent has seen is named by its address.
+    pub place: Option<Place>,
+    /// Goes on from the culprit's name, if there is one.
+    pub headline: String,
+    pub detail: String,
+    /// False if the headline is a guess, or says that it cannot tell.
+    pub sure: bool,
+    /// A grade from 0 to 1 and no measured probability. It is sure from 0.7.
+    pub confidence: f64,
+    /// What the culprit is doing, as a code.
+    pub fault: Option<String>,
+    /// Where the calls went that it did not answer.
+    pub address: Option<String>,
+    /// The services that passed its trouble on, the outermost first.
+    pub through: Vec<String>,
+    /// Who else it may be, if it is not sure.
+    pub rivals: Vec<String>,
+    /// A request that shows it.
+    #[schema(value_type = Option<String>)]
+    pub example: Option<TraceId>,
+}
+
+/// All that a finding is made from.
+pub(super) struct Grounds<'a> {
+    pub verdict: &'a Verdict,
+    pub inquest: &'a Inquest,
+    pub period: Period,
+    pub now: &'a Totals,
+    pub before: Option<&'a Totals>,
+    pub failures: &'a [FailureGroup],
+    pub slowdowns: &'a [Slowdown],
+    /// Requests in whose traces no outcome was seen, and traces that lack a silent agent's spans.
+    pub hidden_share: f64,
+    pub silenced_share: f64,
+    /// From the last request to the end of what was asked about.
+    pub quiet_ms: i64,
+    pub is_partial: bool,
+}
+
+fn sentences(parts: impl IntoIterator<Item = Option<String>>) -> String {
+    parts.into_iter().flatten().collect::<Vec<_>>().join(" ")
+}
+
+impl Grounds<'_> {
+    pub fn finding(&self) -> Finding {
+        self.verdict.headline.as_ref().map_or_else(|| self.nobody(), |charge| self.accuse(charge))
+    }
+
+    fn accuse(&self, charge @ Charge { culprit, .. }: &Charge) -> Finding {
+        let (place, conduct, sure) = (Place::of_culprit(culprit), wording::conduct(culprit), culprit.is_sure());
+        let is_its = |other: &Place| other.service == place.service;
+        let groups = || self.failures.iter().filter(|group| is_its(&group.place));
+        let requests = counted(charge.amount.round() as u64, "request");
+        let (claim, figures) = match charge.symptom {
+            Symptom::Failures => {
+                let share = groups().map(|group| group.share).sum::<f64>().min(1.0);
+                let before = groups().map(|group| group.baseline_per_second).sum::<Option<f64>>();
+                let before = before.map_or(String::new(), |before| format!(", against {} before", rate(before)));
+                let failed = counted(self.now.requests.failed, "failure");
+                let per_second = rate(groups().map(|group| group.per_second).sum());
+                (
+                    format!("{} where {} of {failed} began", if sure { "is" } else { "may be" }, percent(share)),
+                    Some(format!("Most often in {}: {per_second} over this period{before}.", place.method)),
+                )
+            }
+            Symptom::Slowness => {
+                let slowdowns = || self.slowdowns.iter().filter(|slowdown| is_its(&slowdown.place));
+                let added = duration(slowdowns().map(|slowdown| slowdown.added_ns).sum());
+                let share = percent(slowdowns().map(|slowdown| slowdown.share).sum::<f64>().min(1.0));
+                (
+                    format!("{} {added} to the average request", if sure { "adds" } else { "may add" }),
+                    Some(format!("That is {share} of all added time, most of it in {}.", place.method)),
+                )
+            }
+            Symptom::Hanging => (
+                format!("{} {requests} open", if sure { "holds" } else { "may hold" }),
+                Some(format!("Most wait for {}. They are in no trace until they end.", place.method)),
+            ),
+            Symptom::OddAnswers => (
+                format!("may be why {requests} got a new sort of answer"),
+                Some(
+                    "Those answers cannot be read, but have sizes that used to be rare, and replace usual ones.".into(),
+                ),
+            ),
+            Symptom::Outage => (format!("has missed about {requests}"), None),
+            Symptom::Rejections => (
+                format!("{} why {requests} were turned down", if sure { "is" } else { "may be" }),
+                Some(format!("Most often in {}.", place.method)),
+            ),
+        };
+        let is_plain = matches!(
+            (charge.symptom, culprit.fault),
+            (Symptom::Failures, Fault::Errors) | (Symptom::Slowness, Fault::Slow)
+        );
+        let conduct = if is_plain { String::new() } else { format!(": it {conduct}") };
+        let through: Vec<String> = culprit.through.iter().map(ToString::to_string).collect();
+        let unsaid = culprit.doubts().map(wording::doubt);
+        let hedge = wording::hedge(culprit);
+        let unsaid: Vec<_> = unsaid.filter(|doubt| !hedge.contains(doubt)).take(3).collect();
+        let ended = self.inquest.last_of(charge.hot).map(|last| self.period.until_ms - last.until_ms);
+        let detail = sentences([
+            figures,
+            (!through.is_empty()).then(|| format!("It shows as trouble in {}.", through.join(", then "))),
+            (!unsaid.is_empty()).then(|| format!("Note that {}.", unsaid.join("; "))),
+            ended
+                .filter(|&ms| ms >= QUIET_MS_MIN)
+                .map(|ms| format!("It was over {} before the period's end.", duration(ms * MILLISECOND_NS))),
+            self.verdict
+                .besides
+                .as_ref()
+                .map(|it| format!("Besides, {} {}.", it.culprit.party, wording::conduct(&it.culprit))),
+            self.quiet().map(|quiet| format!("{quiet}.")),
+        ]);
+        let rivals = culprit.doubts().filter(|_| !sure).filter_map(|doubt| doubt.rival());
+        Finding {
+            mood: if charge.symptom == Symptom::Slowness { Mood::Slow } else { Mood::Failing },
+            headline: format!("{claim}{conduct}{hedge}"),
+            detail,
+            sure,
+            confidence: culprit.confidence(),
+            fault: Some(wording::fault(culprit.fault).0.into()),
+            address: culprit.address.map(|address| address.to_string()),
+            through,
+            rivals: rivals.map(|rival| rival.to_string()).collect(),
+            example: groups()
+                .find_map(|group| group.examples.first().copied())
+                .filter(|_| charge.symptom == Symptom::Failures),
+            place: Some(place),
+        }
+    }
+
+    fn quiet(&self) -> Option<String> {
+        let per_second = self.before.map_or(0.0, |before| before.requests.per_second).max(self.now.requests.per_second);
+        (self.quiet_ms >= QUIET_MS_MIN && per_second * self.quiet_ms as f64 / 1e3 >= MISSED_REQUESTS_MIN)
+            .then(|| format!("No request has arrived for {}", duration(self.quiet_ms.saturating_mul(MILLISECOND_NS))))
+    }
+
+    /// Why there can be no all-clear.
+    fn blindness(&self) -> Option<String> {
+        let (now, before) = (self.now.requests, self.before.map(|before| before.requests));
+        let medians_ns = now.p50_ns.zip(before.and_then(|before| before.p50_ns));
+        let why = match now.calls {
+            0 => "No requests in this period",
+            _ if self.quiet().is_some() => return self.quiet(),
+            _ if self.verdict.has_late_failures => "Some requests fail, but too few to be sure that something broke",
+            _ if self.hidden_share > HIDDEN_SHARE_MAX => {
+                "Cannot tell whether requests fail: their answers cannot be read"
+            }
+            _ if self.silenced_share > SILENCED_SHARE_MAX => "Nothing is seen to be wrong, but an agent was silent",
+            _ if self.is_partial => "Nothing is seen to be wrong, but some traces are out of reach",
+            1..REQUESTS_MIN => "Too few requests to tell",
+            _ if before.is_none_or(|before| 3 * before.calls < REQUESTS_MIN) => {
+                "Too few earlier requests to tell whether these are slow"
+            }
+            _ if self.verdict.added_share >= ADDED_SHARE_MAX
+                || medians_ns.is_some_and(|(now, before)| now >= 2 * before && now - before >= MEDIAN_RISE_NS_MIN) =>
+            {
+                "Requests take longer than before, but no service is clearly at fault"
+            }
+            _ => return None,
+        };
+        Some(why.into())
+    }
+
+    fn nobody(&self) -> Finding {
+        let Totals { requests, hidden_requests, loose_calls, loose_calls_failed, .. } = *self.now;
+        let all = counted(requests.calls, "request");
+        let detail = sentences([
+            match (requests.calls, requests.failed) {
+                (0, _) => None,
+                (_, 0) if hidden_requests > 0 => Some(format!("None of {all} was seen to fail.")),
+                (_, 0) => Some(format!("None of {all} failed.")),
+                (_, failed) => Some(format!("{} of {all} failed, which is no clear rise.", count(failed))),
+            },
+            self.failures
+                .first()
+                .filter(|_| self.verdict.has_late_failures)
+                .map(|group| format!("The largest part, {}, began in {}.", percent(group.share), group.place)),
+            (hidden_requests > 0).then(|| {
+                format!("The answers to {} cannot be read, so those are judged by their calls.", count(hidden_requests))
+            }),
+            self.verdict.harmless.map(|(caller, callee, share)| {
+                format!(
+                    "{} of the calls from {caller} to {callee} fail, with no harm to requests that can be seen.",
+                    percent(share)
+                )
+            }),
+            self.verdict.slight.as_ref().map(|slight| match self.verdict.added_share >= ADDED_SHARE_MAX {
+                true => format!("{} has the largest part in the added time.", slight.culprit.party),
+                false => format!("{} is a little slower than it was.", slight.culprit.party),
+            }),
+            (loose_calls_failed > 0).then(|| {
+                format!("Outside requests, {} of {} failed.", count(loose_calls_failed), counted(loose_calls, "call"))
+            }),
+        ]);
+        let blindness = self.blindness();
+        let all_clear = if requests.failed == 0 && self.verdict.slight.is_none() {
+            "No request is failing or slower than before"
+        } else {
+            "Nothing new is failing or slow"
+        };
+        Finding {
+            mood: if blindness.is_some() { Mood::Unknown } else { Mood::Calm },
+            sure: blindness.is_none(),
+            confidence: if blindness.is_some() { 0.0 } else { 1.0 },
+            headline: blindness.unwrap_or(all_clear.into()),
+            detail,
+            place: None,
+            fault: None,
+            address: None,
+            through: Vec::new(),
+            rivals: Vec::new(),
+            example: None,
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! What is failing or slow in a period, against the time before it.
+
+use axum::Json;
+use axum::extract::State;
+use futures::future::OptionFuture;
+use reqpath_blame::{Case, Symptom};
+use reqpath_records::{Kind, MILLISECOND_NS};
+use reqpath_store::{Filter, REQUEST_GRAIN_NS, Rollup, RollupQuery, Search};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::comparison::{Entry, FailureGroup, Slowdown, Tally, Totals, failure_groups, slowdowns};
+use super::example::slow_example;
+use super::finding::Grounds;
+use super::inquest::{Inquest, Scope};
+use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
+use super::{Coverage, Finding, Place};
+use crate::problem::{Answer, Problem, Query};
+use crate::sources::{Shared, Sources, unreported_share};
+use crate::{Moment, Period};
+
+const CHART_STEPS_MAX: i64 = 120;
+const FAILURE_GROUPS_MAX: usize = 100;
+const SLOWDOWNS_MAX: usize = 50;
+const ENTRIES_MAX: usize = 500;
+const REACHING_TRACES: usize = 200;
+const REACHING_ENTRIES_MAX: usize = 8;
+/// A baseline is this many times as long as its period, if that much is stored.
+const BASELINE_LENGTHS: i64 = 2;
+const BASELINE_MS_MIN: i64 = 3_000;
+/// One part in this many of a period serves as its baseline, if less than that is stored before it.
+const OWN_BASELINE_PARTS: i64 = 5;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams, clap::Args)]
+#[serde(deny_unknown_fields)]
+pub struct OverviewQuery {
+    /// The period's start: `15m` (ago), RFC 3339, or Unix time. Five minutes before its end unless given
+    #[arg(long, value_name = "TIME")]
+    #[param(value_type = Option<String>)]
+    pub since: Option<Moment>,
+    /// The period's end. Now unless given
+    #[arg(long, value_name = "TIME")]
+    #[param(value_type = Option<String>)]
+    pub until: Option<Moment>,
+    /// Only requests that entered at this service
+    #[arg(long, value_name = "SERVICE")]
+    pub entry_service: Option<String>,
+    /// Only requests that entered with this method
+    #[arg(long, value_name = "METHOD")]
+    pub entry_method: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Overview {
+    pub finding: Finding,
+    /// What was asked for, less any part in which nothing is stored.
+    pub period: Period,
+    pub totals: Totals,
+    /// The time before the period or, if too little is stored, its own beginning.
+    pub baseline: Option<Baseline>,
+    /// What `steps` covers: the baseline and the period.
+    pub chart: Period,
+    /// On a cluster, the slower requests that began after this time are not final yet, so later steps look too good.
+    pub settled_until_ms: Option<i64>,
+    pub step_ms: i64,
+    pub steps: Vec<Traffic>,
+    /// The heaviest first.
+    pub failures: Vec<FailureGroup>,
+    pub failures_left_out: usize,
+    /// The most added time first.
+    pub slowdowns: Vec<Slowdown>,
+    pub slowdowns_left_out: usize,
+    /// Those with most failures first, then the busiest.
+    pub entries: Vec<Entry>,
+    pub entries_left_out: usize,
+    /// The calls that are in no request's trace, by their roots, in the same order.
+    pub loose: Vec<Entry>,
+    pub loose_left_out: usize,
+    /// If the overview is narrowed to a service or method where no request enters: the entry points of the latest
+    /// requests that passed through it, those of failed ones first.
+    pub reached_from: Vec<Place>,
+    /// If it is narrowed to names that nothing has: the methods whose names hold them, in any case.
+    #[serde(default)]
+    pub similar: Vec<Place>,
+    /// From the oldest stored trace to the newest.
+    pub stored: Option<Period>,
+    pub coverage: Coverage,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Baseline {
+    pub period: Period,
+    pub totals: Totals,
+}
+
+/// What is failing or slow
+///
+/// Who is to blame, failed requests by where the failure began, and where time was added, against the time before.
+#[utoipa::path(get, path = "/api/v1/overview", params(OverviewQuery),
+    responses((status = OK, body = Overview), (status = "default", body = Problem)))]
+pub(super) async fn overview(State(sources): Shared, Query(query): Query<OverviewQuery>) -> Answer<Overview> {
+    let (pulse, stored) = tokio::try_join!(sources.pulse(), sources.stored())?;
+    let asked = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
+    let period = stored.and_then(|stored| stored.overlap(asked)).unwrap_or(asked).widened(REQUEST_GRAIN_NS);
+    let baseline_period = stored.and_then(|stored| baseline_of(period, stored));
+    let charted = Period { since_ms: baseline_period.unwrap_or(period).since_ms, ..period };
+    let OverviewQuery { entry_service, entry_method, .. } = query.clone();
+    let mut scope = Scope { entry_service, entry_method, fronts: Vec::new() };
+    // Requests that hang are in no trace, so the time since the newest one is judged too.
+    let watched = stored.and_then(|stored| pulse.observed(stored).overlap(asked)).unwrap_or(asked);
+    let inquest = Inquest::hold(&sources, &mut scope, watched, stored, &pulse).await?;
+    let tally = async |period| {
+        let requests = scope.rollup(&sources, whole(period, false)).await?;
+        Ok::<_, Problem>(Tally { seconds: seconds_covered(&requests, stored), requests })
+    };
+    let (now, before, chart) = tokio::try_join!(
+        tally(period),
+        async { OptionFuture::from(baseline_period.map(&tally)).await.transpose() },
+        scope.rollup(
+            &sources,
+            RollupQuery { step_ns: step_ns(charted), without_entries: true, ..whole(charted, false) }
+        ),
+    )?;
+    let before = before.filter(|before| before.requests.steps[0].requests.count > 0);
+    let case = Case {
+        requests: inquest.requests(),
+        fleet: &inquest.fleet,
+        history: &inquest.history,
+        request_counts: &inquest.request_counts,
+        period: now.failed(),
+        baseline: before.as_ref().map(Tally::failed),
+    };
+    let verdict = case.decide();
+
+    let totals = now.totals();
+    let baseline =
+        baseline_period.zip(before.as_ref()).map(|(period, before)| Baseline { period, totals: before.totals() });
+    let mut failures = failure_groups(&now, &verdict.culprits, before.as_ref(), &chart);
+    let mut slowdowns = slowdowns(&verdict.expenses, inquest.timeline.period.sum(&inquest.request_counts));
+    let partial = [&chart, &now.requests, &inquest.recent].into_iter().find_map(|rollup| rollup.partial.as_ref());
+    let (mut coverage, removals) = (pulse.coverage(asked, Some(&now.requests), partial), pulse.rollup_removals(asked));
+    coverage.partial_because.extend(removals.clone());
+    let counts = &now.requests.steps[0];
+    let grounds = Grounds {
+        verdict: &verdict,
+        inquest: &inquest,
+        period: watched,
+        now: &totals,
+        before: baseline.as_ref().map(|baseline| &baseline.totals),
+        failures: &failures,
+        slowdowns: &slowdowns,
+        hidden_share: counts.wholly_hidden as f64 / counts.requests.count.max(1) as f64,
+        silenced_share: unreported_share(&now.requests),
+        quiet_ms: last_request_ms(&chart).map_or(0, |last_ms| watched.until_ms - last_ms),
+        is_partial: partial.is_some() || removals.is_some(),
+    };
+    let mut finding = grounds.finding();
+    if let Some(charge) = verdict.headline.as_ref().filter(|charge| charge.symptom == Symptom::Slowness) {
+        finding.example = slow_example(&sources, &scope, period, &inquest, &verdict, charge.culprit.party).await?;
+    }
+    let is_dead_end = totals.requests.calls == 0 && scope.is_narrowed();
+    let reached_from = if is_dead_end { query.reached_from(&sources, period).await? } else { Vec::new() };
+    let similar = match is_dead_end && reached_from.is_empty() {
+        true => sources.similar_places(query.entry_service.as_deref(), query.entry_method.as_deref()).await?,
+        false => Vec::new(),
+    };
+    let passed = reached_from.first().map(|entry| format!("Requests pass through it after entering at {entry}."));
+    if let Some(hint) = passed.or(similar.first().map(|place| format!("Did you mean {place}?"))) {
+        finding.headline = "No request enters there".into();
+        finding.detail = format!("{hint} {}", finding.detail).trim().into();
+    }
+    let settled_until_ms = pulse.settled_until_ms(totals.requests.p99_ns.unwrap_or(0));
+    let [mut entries, mut loose] =
+        [&now.requests.entries, &now.requests.loose].map(|roots| now.most_failed_first(roots));
+    let step_ms = chart.step_ns / MILLISECOND_NS;
+    Ok(Json(Overview {
+        finding,
+        period,
+        totals,
+        baseline,
+        chart: Period { until_ms: charted.since_ms + step_ms * chart.steps.len() as i64, ..charted },
+        settled_until_ms,
+        step_ms,
+        steps: chart.steps.iter().map(|step| Traffic::of(step.requests, step_ms as f64 / 1e3)).collect(),
+        failures_left_out: cut(&mut failures, FAILURE_GROUPS_MAX),
+        failures,
+        slowdowns_left_out: cut(&mut slowdowns, SLOWDOWNS_MAX),
+        slowdowns,
+        entries_left_out: cut(&mut entries, ENTRIES_MAX),
+        entries,
+        loose_left_out: cut(&mut loose, ENTRIES_MAX),
+        loose,
+        reached_from,
+        similar,
+        stored,
+        coverage,
+    }))
+}
+
+fn last_request_ms(chart: &Rollup) -> Option<i64> {
+    let last = chart.steps.iter().rposition(|step| step.requests.count > 0)?;
+    Some((chart.from_ns + (last as i64 + 1) * chart.step_ns) / MILLISECOND_NS)
+}
+
+fn within(period: Period) -> Filter {
+    Filter { from_ns: Some(period.since_ns()), until_ns: Some(period.until_ns()), ..Filter::default() }
+}
+
+fn cut<T>(list: &mut Vec<T>, length_max: usize) -> usize {
+    list.drain(length_max.min(list.len())..).len()
+}
+
+fn step_ns(charted: Period) -> i64 {
+    (charted.length_ms() / CHART_STEPS_MAX + 1).saturating_mul(MILLISECOND_NS)
+}
+
+fn baseline_of(period: Period, stored: Period) -> Option<Period> {
+    let before =
+        Period { since_ms: period.since_ms - BASELINE_LENGTHS * period.length_ms(), until_ms: period.since_ms };
+    let beginning = Period { until_ms: period.since_ms + period.length_ms() / OWN_BASELINE_PARTS, ..period };
+    let candidates = [beginning, before].into_iter().filter_map(|candidate| candidate.overlap(stored));
+    let longer = candidates.max_by_key(|found| found.length_ms());
+    longer.filter(|found| found.length_ms() >= BASELINE_MS_MIN).map(|found| found.widened(REQUEST_GRAIN_NS))
+}
+
+impl OverviewQuery {
+    async fn reached_from(&self, sources: &Sources, period: Period) -> Result<Vec<Place>, Problem> {
+        let mut entries = Vec::new();
+        for failed in [true, false] {
+            let (service, method) = (self.entry_service.clone(), self.entry_method.clone());
+            let filter = Filter { service, method, failed: Some(failed), ..within(period) };
+            let found = sources.traces.search(&Search { filter, limit: REACHING_TRACES, after: None }).await?;
+            let requests = found.traces.iter().filter(|trace| !trace.caused && trace.entry.kind == Kind::Server);
+            for entry in requests.map(|trace| Place::from(trace.entry)) {
+                if !entries.contains(&entry) && entries.len() < REACHING_ENTRIES_MAX {
+                    entries.push(entry);
+                }
+            }
+        }
+        Ok(entries)
+    }
+}

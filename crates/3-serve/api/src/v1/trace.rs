@@ -1,0 +1,131 @@
+//! Looking up one trace.
+
+use std::collections::VecDeque;
+
+use axum::Json;
+use axum::extract::State;
+use reqpath_blame::{Culprit, Party, Site};
+use reqpath_records::{Inference, Kind, SpanId, Trace, TraceId, TraceLine};
+use reqpath_store::{Operation, Traces};
+use rustc_hash::FxHashSet;
+
+use super::inquest::{Inquest, Scope};
+use super::tree::CulpritView;
+use super::{Place, TraceView, wording};
+use crate::Period;
+use crate::problem::{Answer, Path, Problem};
+use crate::sources::{Shared, Sources};
+
+/// Limits on what is shown around a trace. The trace itself is never cut.
+const LINKED_TRACES_MAX: usize = 200;
+const LINKED_SPANS_MAX: usize = 50_000;
+const LINKED_AT_ONCE: usize = 16;
+
+impl Sources {
+    pub(crate) async fn trace(&self, id: TraceId) -> Result<Trace, Problem> {
+        let missing =
+            || Problem::not_found(format!("no trace {id} is stored: it may have expired, or be from another cluster"));
+        self.traces.trace(id).await?.ok_or_else(missing)
+    }
+
+    async fn view(&self, asked: Trace) -> TraceView {
+        let (mut view, blame) = tokio::join!(view_with_linked(&*self.traces, asked.clone()), self.blame(&asked));
+        if let Some(shared) = view.first_failure.as_mut().and_then(|failure| failure.shared_call.as_mut())
+            && let Some(holder) = self.holder_of_shared_call(&asked).await
+        {
+            shared.trace = Some(holder.id);
+            shared.place = holder.first_failure.map(|it| Operation::of(&holder.spans[it.span as usize].span).into());
+        }
+        if let (Some(failure), Some((site, party, culprit))) = (&mut view.first_failure, blame) {
+            let is_named = site.kind == Kind::Client && matches!(party, Party::Service(_));
+            failure.callee = is_named.then(|| party.to_string());
+            let has_news = culprit.party != Party::Service(site.service) || !culprit.is_sure();
+            failure.culprit = has_news.then(|| CulpritView {
+                place: Place::of_culprit(&culprit),
+                fault: wording::fault(culprit.fault).0.into(),
+                sure: culprit.is_sure(),
+                explanation: wording::conduct(&culprit) + &wording::hedge(&culprit),
+            });
+        }
+        view
+    }
+
+    async fn holder_of_shared_call(&self, trace: &Trace) -> Option<Trace> {
+        let failure = trace.first_failure?;
+        let request = &trace.spans[failure.span as usize];
+        self.traces.holder(failure.shared_call?, request.span.instance.name(), request.last_ns()).await.ok()?
+    }
+
+    /// The first failure's site, who is there, and who is behind it. The trace is worth showing without them.
+    async fn blame(&self, trace: &Trace) -> Option<(Site, Party, Culprit)> {
+        let (failure, start_ns, mut sites) = (trace.first_failure?, trace.root().start_ns, Vec::new());
+        Site::load(&trace.spans, &mut sites);
+        let site = sites[failure.span as usize];
+        let (pulse, stored) = tokio::try_join!(self.pulse(), self.stored()).ok()?;
+        let moment = Period::around(start_ns, start_ns.saturating_add(1));
+        let inquest = Inquest::hold(self, &mut Scope::default(), moment, stored, &pulse).await.ok()?;
+        Some((site, inquest.fleet.party(&site), inquest.culprit(&site, failure.reason)))
+    }
+}
+
+/// A trace, as a line of a trace file
+///
+/// Its times are 64-bit integers, which JavaScript's `JSON.parse` rounds. The tree's are not.
+#[utoipa::path(get, path = "/api/v1/traces/{id}", params(("id" = String, Path, description = "32 hex digits")),
+    responses((status = OK, body = Object), (status = "default", body = Problem)))]
+pub(super) async fn trace(State(sources): Shared, Path(id): Path<TraceId>) -> Answer<TraceLine> {
+    Ok(Json(TraceLine::from(&sources.trace(id).await?)))
+}
+
+/// A trace as a tree to read
+///
+/// Its timed-out, fire-and-forget and late parts are in place, with the critical path and explanations in words.
+#[utoipa::path(get, path = "/api/v1/traces/{id}/tree", params(("id" = String, Path, description = "32 hex digits")),
+    responses((status = OK, body = TraceView), (status = "default", body = Problem)))]
+pub(super) async fn tree(State(sources): Shared, Path(id): Path<TraceId>) -> Answer<TraceView> {
+    Ok(Json(sources.view(sources.trace(id).await?).await))
+}
+
+/// The tree of the trace that holds one of a trace's runner-up parents
+#[utoipa::path(get, path = "/api/v1/traces/{id}/runners-up/{span}",
+    params(("id" = String, Path, description = "32 hex digits"), ("span" = String, Path, description = "16 hex digits")),
+    responses((status = OK, body = TraceView), (status = "default", body = Problem)))]
+pub(super) async fn runner_up(State(sources): Shared, Path((id, span)): Path<(TraceId, SpanId)>) -> Answer<TraceView> {
+    let asked = sources.trace(id).await?;
+    let names_it = |inference: &Inference| inference.runners_up.iter().any(|other| other.parent == span);
+    let call = asked.spans.iter().find(|placed| placed.inference.as_ref().is_some_and(names_it));
+    let call = call.ok_or_else(|| Problem::not_found(format!("span {span} is no runner-up in trace {id}")))?;
+    let holder = sources.traces.holder(span, call.span.instance.name(), call.start_ns).await?;
+    let missing =
+        || Problem::not_found(format!("no stored trace holds span {span}: it may still be open, or have expired"));
+    Ok(Json(sources.view(holder.ok_or_else(missing)?).await))
+}
+
+/// Follows `caused_by` both ways, the nearest traces first. What cannot be had is left out, and the view says so.
+async fn view_with_linked(store: &dyn Traces, asked: Trace) -> TraceView {
+    let mut seen = FxHashSet::from_iter([asked.id]);
+    let mut spans_left = LINKED_SPANS_MAX;
+    let mut is_cut = false;
+    let mut waiting = VecDeque::from([asked]);
+    let mut family = Vec::new();
+    while !waiting.is_empty() {
+        let round: Vec<_> = waiting.drain(..waiting.len().min(LINKED_AT_ONCE)).collect();
+        let answers = futures::future::join_all(round.iter().map(|member| store.linked(member))).await;
+        is_cut |= answers.iter().any(|answer| !answer.as_ref().is_ok_and(|linked| linked.partial.is_none()));
+        for relative in answers.into_iter().flatten().flat_map(|linked| linked.cause.into_iter().chain(linked.effects))
+        {
+            if seen.contains(&relative.id) {
+                continue;
+            }
+            if seen.len() > LINKED_TRACES_MAX || relative.spans.len() > spans_left {
+                is_cut = true;
+                continue;
+            }
+            seen.insert(relative.id);
+            spans_left -= relative.spans.len();
+            waiting.push_back(relative);
+        }
+        family.extend(round);
+    }
+    TraceView::of(&family, is_cut)
+}

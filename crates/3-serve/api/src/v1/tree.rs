@@ -1,0 +1,302 @@
+//! A trace and those linked to it, as one tree in reading order.
+
+use reqpath_assemble::explain_reason;
+use reqpath_blame::{Trouble, explain_first_failure};
+use reqpath_records::{Kind, MILLISECOND_NS, PlacedSpan, SpanId, Trace, TraceId};
+use reqpath_store::{Operation, critical_path_ns};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::Place;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TraceView {
+    #[schema(value_type = String)]
+    pub id: TraceId,
+    /// The index in `spans` of this trace's root: zero, unless it is shown inside the trace that caused it.
+    pub root: usize,
+    /// When `spans[0]` began, in Unix nanoseconds as text. Offsets count from it.
+    pub start_ns: String,
+    pub start_ms: i64,
+    /// The probability that the trace has exactly the right spans and links, where that was estimated.
+    pub confidence: Option<f32>,
+    pub first_failure: Option<FailureView>,
+    /// Each before its descendants, and siblings in order of start.
+    pub spans: Vec<SpanView>,
+    /// This trace, then those that are linked to it by `caused_by`.
+    pub parts: Vec<Part>,
+    /// Some linked traces are not shown: they are too many, not stored, or out of reach.
+    pub parts_left_out: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Part {
+    #[schema(value_type = String)]
+    pub id: TraceId,
+    /// What is missing. Empty if the trace is complete.
+    pub reasons: Vec<ReasonView>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ReasonView {
+    pub code: String,
+    pub explanation: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FailureView {
+    /// An index into `spans`.
+    pub span: usize,
+    pub place: Place,
+    pub reason: String,
+    /// Why this span was chosen.
+    pub explanation: String,
+    /// The probability that all links from the root down to it are right, and that no failed call is missing there.
+    pub confidence: f32,
+    /// For a call: the address that it went to, and the service that is known to have been there.
+    pub address: Option<String>,
+    pub callee: Option<String>,
+    /// For the reason `shared_call`: the failed call, which is in another trace.
+    pub shared_call: Option<SharedCallView>,
+    /// Who is behind it, if the traffic of that time points beyond this span.
+    pub culprit: Option<CulpritView>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SharedCallView {
+    #[schema(value_type = String)]
+    pub span: SpanId,
+    /// The trace that holds it, and where that trace's failure began. Null until that is stored, and once it has expired.
+    #[schema(value_type = Option<String>)]
+    pub trace: Option<TraceId>,
+    pub place: Option<Place>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CulpritView {
+    pub place: Place,
+    pub fault: String,
+    pub sure: bool,
+    /// Goes on from the culprit's name.
+    pub explanation: String,
+}
+
+/// How a span is tied to its parent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Link {
+    Root,
+    /// The callee's side of its parent's call.
+    Joined,
+    /// A call that its parent is believed to have made.
+    Inferred,
+    /// The root of another trace, which its parent caused but cannot contain.
+    Caused,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SpanView {
+    #[schema(value_type = String)]
+    pub id: SpanId,
+    /// An index into `parts`.
+    pub part: usize,
+    /// An index into `spans`.
+    pub parent: Option<usize>,
+    pub link: Link,
+    /// On an inferred link: the probability that it is right.
+    pub confidence: Option<f32>,
+    /// Other likely parents, best first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub runners_up: Vec<RunnerUpView>,
+    /// `server` or `client`.
+    #[schema(value_type = String)]
+    pub kind: Kind,
+    pub host: String,
+    pub service: String,
+    pub instance: String,
+    pub method: String,
+    /// After clock correction.
+    pub offset_ns: i64,
+    /// Null if no end was seen.
+    pub duration_ns: Option<i64>,
+    /// Pairs of offsets between which its request waited for this span alone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub critical: Vec<[i64; 2]>,
+    /// As recorded: Unix nanoseconds on the host's clock, as text.
+    pub raw_start_ns: String,
+    pub raw_end_ns: Option<String>,
+    /// The raw start minus the corrected one.
+    pub clock_offset_ns: i64,
+    pub local: String,
+    pub peer: String,
+    pub status: u16,
+    /// What went wrong, if anything: `error`, `rejected`, `throttled`, `refused`, `unreachable`, `dropped`, `gave_up`
+    /// or `no_end`.
+    pub trouble: Option<String>,
+    /// Null if the outcome was not seen.
+    pub error: Option<bool>,
+    /// A call to a peer with no agent.
+    pub unobserved_beyond: bool,
+    /// Its protocol could not be read.
+    pub opaque: bool,
+    /// Zero if unknown.
+    pub req_bytes: u32,
+    pub resp_bytes: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RunnerUpView {
+    #[schema(value_type = String)]
+    pub parent: SpanId,
+    pub confidence: f32,
+}
+
+/// A span of the family: its trace, and its index there.
+type At = (usize, usize);
+
+impl TraceView {
+    /// The first trace is the one asked for.
+    pub(super) fn of(family: &[Trace], is_cut: bool) -> Self {
+        let order = reading_order(family);
+        let (top, _) = order[0].0;
+        let origin_ns = family[top].root().start_ns;
+        let index_of: FxHashMap<At, usize> = order.iter().enumerate().map(|(index, &(at, _))| (at, index)).collect();
+        let mut spans: Vec<_> = (order.iter())
+            .map(|&((part, span), parent)| SpanView::of(&family[part].spans[span], part, parent, origin_ns))
+            .collect();
+        let asked = &family[0];
+        for (span, times_ns) in critical_stretches(asked) {
+            spans[index_of[&(0, span)]].critical.push(times_ns.map(|time_ns| time_ns.saturating_sub(origin_ns)));
+        }
+        let first_failure = asked.first_failure.map(|failure| FailureView {
+            span: index_of[&(0, failure.span as usize)],
+            place: Operation::of(&asked.spans[failure.span as usize].span).into(),
+            reason: failure.reason.to_string(),
+            explanation: explain_first_failure(failure.reason).into(),
+            confidence: failure.confidence,
+            address: Some(&asked.spans[failure.span as usize].span)
+                .filter(|it| it.kind == Kind::Client)
+                .map(|call| call.peer.to_string()),
+            callee: None,
+            shared_call: failure.shared_call.map(|span| SharedCallView { span, trace: None, place: None }),
+            culprit: None,
+        });
+        let all_spans: usize = family.iter().map(|trace| trace.spans.len()).sum();
+        TraceView {
+            id: asked.id,
+            root: index_of[&(0, 0)],
+            start_ns: origin_ns.to_string(),
+            start_ms: origin_ns.div_euclid(MILLISECOND_NS),
+            confidence: asked.confidence,
+            first_failure,
+            parts: family.iter().map(Part::of).collect(),
+            parts_left_out: is_cut || family[top].caused_by.is_some() || spans.len() < all_spans,
+            spans,
+        }
+    }
+}
+
+/// Each span with its parent's position, depth first. It uses no recursion, since a trace may be very deep.
+fn reading_order(family: &[Trace]) -> Vec<(At, Option<usize>)> {
+    let all =
+        || (family.iter().enumerate()).flat_map(|(part, trace)| (0..trace.spans.len()).map(move |span| (part, span)));
+    let placed = |(part, span): At| &family[part].spans[span];
+    let by_id: FxHashMap<SpanId, At> = all().map(|at| (placed(at).span.id, at)).collect();
+    let cause_of = |part: usize| by_id.get(&family[part].caused_by?.span).copied();
+
+    // Bounded, so that a cycle of causes in a file from elsewhere still ends.
+    let ancestry = std::iter::successors(Some(0), |&part| Some(cause_of(part)?.0));
+    let top = ancestry.take(family.len()).last().unwrap_or(0);
+    let mut children = FxHashMap::<At, Vec<At>>::default();
+    for at @ (part, _) in all().filter(|&at| at != (top, 0)) {
+        if let Some(parent) = placed(at).parent.map(|span| (part, span as usize)).or_else(|| cause_of(part)) {
+            children.entry(parent).or_default().push(at);
+        }
+    }
+
+    let mut order = Vec::with_capacity(by_id.len());
+    let mut stack = vec![((top, 0), None)];
+    while let Some((at, parent)) = stack.pop() {
+        let mut below = children.remove(&at).unwrap_or_default();
+        below.sort_by_key(|&child| placed(child).start_ns);
+        stack.extend(below.into_iter().rev().map(|child| (child, Some(order.len()))));
+        order.push((at, parent));
+    }
+    order
+}
+
+/// When each span of the critical path had no child on that path running.
+fn critical_stretches(trace: &Trace) -> Vec<(usize, [i64; 2])> {
+    let mut is_on_path: Vec<bool> = critical_path_ns(trace).into_iter().map(|own_ns| own_ns > 0).collect();
+    let mut awaited = Vec::new();
+    for (index, placed) in trace.spans.iter().enumerate().rev() {
+        if let Some(parent) = placed.parent.filter(|_| is_on_path[index]) {
+            is_on_path[parent as usize] = true;
+            awaited.push((placed.start_ns, placed.last_ns(), parent as usize));
+        }
+    }
+    awaited.sort_unstable();
+    let mut resumed_ns: Vec<i64> = trace.spans.iter().map(|placed| placed.start_ns).collect();
+    let mut stretches = Vec::new();
+    for (start_ns, end_ns, parent) in awaited {
+        stretches.push((parent, [std::mem::replace(&mut resumed_ns[parent], end_ns), start_ns]));
+    }
+    let on_path = (0..trace.spans.len()).filter(|&index| is_on_path[index]);
+    stretches.extend(on_path.map(|index| (index, [resumed_ns[index], trace.spans[index].last_ns()])));
+    stretches.retain(|(_, [from_ns, until_ns])| from_ns < until_ns);
+    stretches
+}
+
+impl Part {
+    fn of(trace: &Trace) -> Self {
+        let reasons = trace
+            .reasons
+            .iter()
+            .map(|&reason| ReasonView { code: reason.to_string(), explanation: explain_reason(reason) });
+        Part { id: trace.id, reasons: reasons.collect() }
+    }
+}
+
+impl SpanView {
+    fn of(placed: &PlacedSpan, part: usize, parent: Option<usize>, origin_ns: i64) -> Self {
+        let span = &placed.span;
+        let link = match (parent, placed.parent, span.kind) {
+            (None, ..) => Link::Root,
+            (Some(_), None, _) => Link::Caused,
+            (Some(_), Some(_), Kind::Server) => Link::Joined,
+            (Some(_), Some(_), Kind::Client) => Link::Inferred,
+        };
+        let runners_up = placed.inference.iter().flat_map(|inference| &inference.runners_up);
+        SpanView {
+            id: span.id,
+            part,
+            parent,
+            link,
+            confidence: placed.inference.as_ref().map(|inference| inference.confidence),
+            runners_up: runners_up
+                .map(|other| RunnerUpView { parent: other.parent, confidence: other.confidence })
+                .collect(),
+            kind: span.kind,
+            host: span.instance.host().to_string(),
+            service: span.instance.service().to_string(),
+            instance: span.instance.name().to_string(),
+            method: span.method.to_string(),
+            offset_ns: placed.start_ns.saturating_sub(origin_ns),
+            duration_ns: placed.end_ns.map(|end_ns| end_ns.saturating_sub(placed.start_ns)),
+            critical: Vec::new(),
+            raw_start_ns: span.start_ns.to_string(),
+            raw_end_ns: span.end_ns.map(|end_ns| end_ns.to_string()),
+            clock_offset_ns: span.start_ns.saturating_sub(placed.start_ns),
+            local: span.local.to_string(),
+            peer: span.peer.to_string(),
+            status: span.status,
+            trouble: Trouble::of(span).map(|trouble| trouble.code().into()),
+            error: span.error,
+            unobserved_beyond: placed.unobserved_beyond,
+            opaque: span.opaque,
+            req_bytes: span.req_bytes,
+            resp_bytes: span.resp_bytes,
+        }
+    }
+}

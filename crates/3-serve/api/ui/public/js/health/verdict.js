@@ -1,0 +1,56 @@
+// Whether tracing can be trusted just now, in one sentence.
+
+import { counted, duration } from "../format.js";
+import { verdict } from "../widgets/blocks.js";
+
+/** @typedef {import("schema").Status} Status */
+/** @typedef {import("schema").InstanceHealth} Instance */
+/** @typedef {import("schema").Clock} Clock */
+
+const LAG_MS_MAX = 10_000;
+
+/** @param {Status} status @param {Instance[]} instances @param {Clock[]} clocks @param {boolean} isPartial */
+export function healthVerdict(status, instances, clocks, isPartial) {
+  const troubles = troublesOf(status, instances, clocks);
+  const stopped = status.agents.filter(({ state }) => state === "stopped").length;
+  const besides = stopped > 0 ? ` ${counted(stopped, "agent")} stopped cleanly.` : "";
+  const listed = troubles.length > 0 ? `${troubles.join("; ")}.` : "";
+  const attention = /** @type {const} */ ({ tone: "warn", label: "Needs attention" });
+  if (status.agents.length === 0) return verdict(attention, "No agent has reported yet", listed);
+  if (status.agents.every(({ state }) => state === "stopped" || state === "silent")) {
+    const heardNs = status.agents.reduce((newest, { heard_ns }) => Math.max(newest, heard_ns), 0);
+    const quietNs = Math.max(1e9, Math.round((status.now_ns - heardNs) / 1e9) * 1e9);
+    return verdict(attention, `Nothing has arrived for ${duration(quietNs)}`, listed + besides);
+  }
+  if (troubles.length > 0) return verdict(attention, "Tracing needs attention", listed + besides);
+  return verdict(
+    isPartial ? { tone: "muted", label: "As far as can be seen", isSure: false } : { tone: "good", label: "All clear" },
+    "Tracing is healthy",
+    `Every captured span is accounted for, and every node and ${stopped > 0 ? "running " : ""}agent is reporting.${besides}`,
+  );
+}
+
+/** @param {Status} status @param {Instance[]} instances @param {Clock[]} clocks */
+function troublesOf({ nodes, agents, storage, ledger, lag_ms }, instances, clocks) {
+  /** @type {[number, string, string][]} */
+  const tallies = [
+    [nodes.filter(({ state }) => state === "down" || state === "benched").length, "node", "not working"],
+    [storage.blobs_unreachable, "file", "out of reach"],
+    [storage.blobs_short_of_copies, "file", "short of copies"],
+    [ledger.dropped + ledger.refused, "span", "dropped or refused so far"],
+    [Math.abs(unaccounted(ledger)), "span", "unaccounted for"],
+    [agents.filter(({ state }) => state === "silent").length, "agent", "silent"],
+    [agents.filter(({ state }) => state === "late").length, "agent", "late"],
+    [instances.filter(({ below_floor }) => below_floor).length, "instance", "perhaps with under 90% of links right"],
+    [clocks.filter(({ far_off }) => far_off).length, "clock", "far off"],
+  ];
+  const troubles = tallies
+    .filter(([found]) => found > 0)
+    .map(([found, noun, state]) => `${counted(found, noun)} ${state}`);
+  return lag_ms > LAG_MS_MAX ? [...troubles, `linking ${duration(lag_ms * 1e6)} behind`] : troubles;
+}
+
+/** @param {import("schema").Ledger} ledger */
+export function unaccounted({ captured, in_flight, dropped, refused, in_traces, pending, expired }) {
+  return captured - in_flight - dropped - refused - in_traces - pending - expired;
+}

@@ -1,0 +1,202 @@
+//! How a flow of spans differs between a symptom's hot steps and its calm ones.
+
+use reqpath_records::{Name, SECOND_NS};
+
+use crate::flow::Flow;
+use crate::steps::Contrast;
+use crate::{Durations, Figures, Steps, Trouble};
+
+/// A difference counts at this many standard deviations. It is high because many flows each have their chance.
+pub(crate) const DEVIATIONS: f64 = 4.0;
+/// Few spans say little of their spread, so it is taken to be at least this share of their mean.
+const SPREAD_SHARE_MIN: f64 = 0.5;
+const STALL_NS: f64 = 4.0 * SECOND_NS as f64;
+/// With nothing to compare with, trouble counts if it has hit this share of spans.
+const PLAIN_SHARE_MIN: f64 = 0.5;
+/// A count has risen at this many times the earlier rate, if chance cannot explain it.
+const RISEN_FACTOR: f64 = 2.0;
+/// A size of answer is new if it has become this many times as common, among enough earlier answers.
+const NEW_SIZE_FACTOR: f64 = 4.0;
+const SIZES_MIN: f64 = 12.0;
+
+pub(crate) const BROKEN: [Trouble; 7] = {
+    use Trouble::*;
+    [Error, Throttled, Refused, Unreachable, Dropped, GaveUp, NoEnd]
+};
+
+pub(crate) struct Change<'a> {
+    pub flow: &'a Flow,
+    pub contrast: Contrast,
+    pub now: Figures,
+    /// The calm steps, less any in which this flow had another trouble.
+    pub usual_steps: Steps,
+    pub usual: Figures,
+}
+
+/// The time that the hot steps' spans took beyond what is usual for their methods.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Delay {
+    pub added_ns: f64,
+    pub usual_ns: f64,
+    /// The method with the largest part.
+    pub method: Option<Name>,
+}
+
+impl Delay {
+    pub fn factor(&self) -> f64 {
+        1.0 + self.added_ns / self.usual_ns.max(1.0)
+    }
+}
+
+/// By how many standard deviations a mean has risen by this much.
+pub(crate) fn deviations(rise_ns: f64, mean_ns: f64, now: &Durations, usual: &Durations) -> f64 {
+    let variance = now.variance().max(usual.variance()).max((SPREAD_SHARE_MIN * mean_ns).powi(2));
+    rise_ns / (variance / now.count.max(1.0) + usual.variance() / usual.count.max(1.0)).sqrt().max(1.0)
+}
+
+/// Whether a count is too far above what was expected to be chance.
+pub(crate) fn is_beyond(count: f64, expected: f64) -> bool {
+    count >= 2.0 * expected + DEVIATIONS * expected.sqrt()
+}
+
+/// The earlier count is a matter of chance too. If nothing changed, each event of both times fell into the later one
+/// with a probability that only their sizes, in seconds or spans, decide.
+pub(crate) fn is_a_rise([seen, earlier]: [f64; 2], [size, earlier_size]: [f64; 2], deviations: f64) -> bool {
+    let (both, chance) = (seen + earlier, size / (size + earlier_size));
+    seen / size > earlier / earlier_size * RISEN_FACTOR
+        && seen > both * chance + deviations * (both * chance * (1.0 - chance)).sqrt()
+}
+
+fn lower_third(values: impl Iterator<Item = f64>) -> f64 {
+    let mut values: Vec<f64> = values.collect();
+    values.sort_by(f64::total_cmp);
+    values.get(values.len() / 3).copied().unwrap_or(0.0)
+}
+
+impl<'a> Change<'a> {
+    pub fn new(flow: &'a Flow, contrast: Contrast) -> Self {
+        let active = contrast.calm.filter(|step| flow.steps[step].spans > 0.0);
+        let mean_ns = |step: usize| flow.steps[step].durations.mean_ns();
+        let broken = |step: usize| flow.steps[step].troubled(&BROKEN).spans;
+        let typical_ns = lower_third(active.iter().map(mean_ns));
+        let broken_share = lower_third(contrast.calm.iter().map(|step| broken(step) / flow.steps[step].spans.max(1.0)));
+        let usual_steps = active.filter(|step| {
+            mean_ns(step) <= 3.0 * typical_ns && !is_beyond(broken(step), 1.0 + broken_share * flow.steps[step].spans)
+        });
+        Change { flow, contrast, now: flow.over(contrast.hot), usual_steps, usual: flow.over(usual_steps) }
+    }
+
+    /// The spans with these troubles beyond their usual share, if chance cannot explain them.
+    pub fn excess(&self, kinds: &[Trouble]) -> f64 {
+        let now = &self.now;
+        let count = now.troubled(kinds).spans;
+        if self.contrast.calm.is_empty() {
+            return if count >= PLAIN_SHARE_MIN * now.spans { count } else { 0.0 };
+        }
+        let expected = now.spans * self.usual.troubled(kinds).spans / self.usual.spans.max(1.0);
+        let has_risen = is_beyond(count, expected) || expected > DEVIATIONS.powi(2) && count > 1.5 * expected;
+        if has_risen { count - expected } else { 0.0 }
+    }
+
+    /// Whether these troubles have risen by more than a small or lucky sample of usual spans can explain.
+    pub fn has_surely_risen(&self, kinds: &[Trouble]) -> bool {
+        let both = [&self.now, &self.usual];
+        is_a_rise(both.map(|it| it.troubled(kinds).spans), both.map(|it| it.spans), DEVIATIONS)
+    }
+
+    /// The same with the steps that led up to the hot ones, since spans are filed by when their request began.
+    pub fn since_onset(&self) -> Change<'a> {
+        let hot = self.contrast.since_onset();
+        let earlier = Some(self.usual_steps - hot).filter(|steps| !steps.is_empty());
+        let hot = if earlier.is_some() { hot } else { hot - self.usual_steps };
+        let usual_steps = earlier.unwrap_or(self.usual_steps);
+        let (now, usual) = (self.flow.over(hot), self.flow.over(usual_steps));
+        Change { flow: self.flow, contrast: Contrast { hot, ..self.contrast }, now, usual_steps, usual }
+    }
+
+    /// Like the delay, whether or not it may be chance.
+    pub fn rise_ns(&self) -> f64 {
+        let known = self.durations().filter(|(_, _, usual)| usual.count > 0.0);
+        known.map(|(_, now, usual)| now.ns - now.count * usual.mean_ns()).sum()
+    }
+
+    /// Each method's, now and usually.
+    fn durations(&self) -> impl Iterator<Item = (Name, Durations, Durations)> {
+        self.flow.series.iter().filter(|series| !series.is_patient).map(|series| {
+            let sum = |steps: Steps| Figures::sum(steps.iter().map(|step| &series.steps[step])).durations;
+            (series.method, sum(self.contrast.hot), sum(self.usual_steps))
+        })
+    }
+
+    /// Methods whose change may be chance count as unchanged.
+    pub fn delay(&self) -> Delay {
+        let (mut delay, mut largest_ns) = (Delay::default(), 0.0);
+        for (method, now, usual) in self.durations() {
+            let rise_ns = now.mean_ns() - usual.mean_ns();
+            delay.usual_ns += now.count * usual.mean_ns();
+            // A few spans that hold every connection for seconds are no chance, however they widen the spread.
+            let is_stalled = rise_ns * now.count >= STALL_NS
+                && rise_ns >= 3.0 * usual.mean_ns()
+                && rise_ns * now.count.sqrt() >= DEVIATIONS.powi(2) * usual.variance().sqrt();
+            if usual.count > 0.0 && (is_stalled || deviations(rise_ns, now.mean_ns(), &now, &usual) >= DEVIATIONS) {
+                delay.added_ns += rise_ns * now.count;
+                if rise_ns * now.count > largest_ns {
+                    (largest_ns, delay.method) = (rise_ns * now.count, Some(method));
+                }
+            }
+        }
+        delay
+    }
+
+    /// The usual steps' spans of some methods.
+    pub fn usual_of(&self, is_wanted: fn(Name) -> bool) -> f64 {
+        let wanted = self.flow.series.iter().filter(|series| is_wanted(series.method));
+        wanted.flat_map(|series| self.usual_steps.iter().map(|step| series.steps[step].spans)).sum()
+    }
+
+    /// The spans to be expected in the hot steps, if they kept in proportion to something else.
+    pub fn expected(&self, per_step: &[f64]) -> f64 {
+        self.usual.spans * self.contrast.hot.sum(per_step) / self.usual_steps.sum(per_step).max(1e-9)
+    }
+
+    /// How many fewer spans than expected went well, if that is clear.
+    pub fn lost(&self, per_step: &[f64]) -> f64 {
+        let expected = self.expected(per_step);
+        let lost = expected - (self.now.spans - self.now.troubled(&BROKEN).spans);
+        if lost >= DEVIATIONS * expected.sqrt() { lost } else { 0.0 }
+    }
+
+    /// Whether this many odd spans have taken the place of usual ones, and have not come on top of them.
+    pub fn are_displaced_by(&self, odd: f64, expected: f64) -> bool {
+        let missing = expected - (self.now.spans - odd);
+        missing >= (0.7 * odd).max(3.0 * expected.sqrt())
+    }
+
+    /// Whether calls were given up, and no later than some usually end.
+    pub fn gave_up_early(&self) -> bool {
+        let (gave_up, usual) = (self.now.troubled(&[Trouble::GaveUp]), self.usual.durations);
+        gave_up.spans > 0.0 && gave_up.ns / gave_up.spans <= usual.mean_ns() + 2.0 * usual.variance().sqrt()
+    }
+
+    /// The hidden answers whose size used to be rare. `None` if too few sizes are known.
+    pub fn new_sizes(&self) -> Option<f64> {
+        let [now, usual] = [&self.now, &self.usual].map(|figures| figures.hidden.iter().skip(1).sum::<f64>());
+        let usual_at = |class: usize| self.usual.hidden.get(class).copied().unwrap_or(0.0);
+        let new = self.now.hidden.iter().enumerate().skip(1).map(|(class, &count)| {
+            let expected = (usual_at(class) + 0.5) * now / usual;
+            if count >= NEW_SIZE_FACTOR * expected && is_beyond(count, expected + 0.5) { count - expected } else { 0.0 }
+        });
+        (usual >= SIZES_MIN).then(|| new.sum())
+    }
+
+    /// The method with the most of these troubles, or else the busiest. A connect is not one.
+    pub fn worst_method(&self, kinds: &[Trouble]) -> Option<Name> {
+        let count = |steps: &[Figures]| {
+            let troubled = self.contrast.hot.iter().map(|step| steps[step].troubled(kinds).spans).sum::<f64>();
+            (troubled as u64, steps.iter().map(|figures| figures.spans).sum::<f64>() as u64)
+        };
+        let rank = |method: Name| (method.as_str() != "connect", !crate::is_probe(method));
+        let worst = self.flow.series.iter().max_by_key(|it| (rank(it.method), it.stuck as u64, count(&it.steps)));
+        worst.map(|series| series.method)
+    }
+}

@@ -1,0 +1,38 @@
+//! The model of blame, which docs/blame.md explains. It reads no clock, socket or disk.
+//!
+//! One trace names its first failure (`walk`). Over a period those, and the places that have become slower
+//! (`slowness`), are only accusations. Each is followed down the graph of services (`inquiry`) for as long as a callee
+//! has changed in a way that explains it (`lead`), and `verdict` says which of the culprits is the news.
+
+mod change;
+mod company;
+mod conviction;
+mod culprit;
+mod directory;
+mod evidence;
+mod experience;
+mod figures;
+mod flow;
+mod inquiry;
+mod lead;
+mod network;
+mod purpose;
+mod queueing;
+mod sharing;
+mod slowness;
+mod steps;
+mod symptoms;
+mod trouble;
+mod verdict;
+mod walk;
+
+pub use culprit::{Culprit, Doubt, Fault};
+pub use evidence::{Evidence, Party, Timeline};
+pub use figures::{Accusation, Beyond, Durations, Figures, Listener, Sheet, Site, Troubled, size_class};
+pub use purpose::{is_probe, is_web};
+pub use sharing::{SharedCall, Sharing};
+pub use slowness::{Expense, Slowdown};
+pub use steps::Steps;
+pub use trouble::{Trouble, is_hidden};
+pub use verdict::{Case, Charge, Failed, Symptom, Verdict};
+pub use walk::{Walker, explain_first_failure};

@@ -1,0 +1,87 @@
+//! Requests that failed because a call of their process did, though that call is in another trace.
+//!
+//! One call may serve a batch, or fill a cache that several requests wait for, and it has at most one parent. The others
+//! were open throughout it, have no such call of their own, and fail straight after it. One request may do so by chance,
+//! so it counts only for a method whose failures keep doing it.
+
+use reqpath_records::{Call, Instance, MILLISECOND_NS, Name, SECOND_NS, Span, SpanId};
+use rustc_hash::FxHashMap;
+
+const ENTRIES_MAX: usize = 1 << 18;
+/// A request may be this long in the matcher's hands.
+const REMEMBERED_NS: i64 = 5 * SECOND_NS;
+/// Answering a batch's members takes time.
+const LAG_NS_MAX: i64 = 50 * MILLISECOND_NS;
+/// A lag is telling if some failed call would end within it by this chance at most, and plausible up to the second.
+const TELLING_CHANCE_MAX: f32 = 0.1;
+const PLAUSIBLE_CHANCE_MAX: f32 = 0.5;
+/// A telling failure counts one, and any other this much against. So chance loses, and a third of the failures wins.
+const MISS: f32 = 0.35;
+const PROVEN_FROM: f32 = 4.0;
+const BALANCE_MIN: f32 = -8.0;
+const BALANCE_MAX: f32 = 32.0;
+
+/// A failed call that a request waited for and does not hold.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SharedCall {
+    pub call: SpanId,
+    pub confidence: f32,
+}
+
+#[derive(Clone, Copy)]
+struct FailedCall {
+    id: SpanId,
+    method: Name,
+    start_ns: i64,
+    end_ns: i64,
+}
+
+/// Sees each host's fragments where they are linked, since a batch's traces may be sealed anywhere, in any order.
+#[derive(Default)]
+pub struct Sharing {
+    /// In order of their ends.
+    calls: FxHashMap<Instance, Vec<FailedCall>>,
+    call_count: usize,
+    /// By service and method.
+    balances: FxHashMap<[Name; 2], f32>,
+}
+
+impl Sharing {
+    /// Takes one host's failed calls, before the requests that ended with or after them.
+    pub fn hear(&mut self, failed_calls: &[Span]) {
+        if self.call_count + self.balances.len() >= ENTRIES_MAX {
+            *self = Sharing::default();
+        }
+        for span in failed_calls {
+            let calls = self.calls.entry(span.instance).or_default();
+            let oldest_ns = failed_calls[0].last_ns().saturating_sub(REMEMBERED_NS);
+            let forgotten = calls.drain(..calls.partition_point(|call| call.end_ns < oldest_ns)).len();
+            self.call_count = self.call_count + 1 - forgotten;
+            let call = FailedCall { id: span.id, method: span.method, start_ns: span.start_ns, end_ns: span.last_ns() };
+            calls.insert(calls.partition_point(|known| known.end_ns <= call.end_ns), call);
+        }
+    }
+
+    #[inline]
+    pub fn explain(&mut self, request: &Span, calls: &[Call]) -> Option<SharedCall> {
+        (request.failed() && !calls.iter().any(|call| call.span.failed())).then(|| self.weigh(request, calls)).flatten()
+    }
+
+    fn weigh(&mut self, request: &Span, own_calls: &[Call]) -> Option<SharedCall> {
+        let (calls, end_ns) = (self.calls.get(&request.instance)?, request.end_ns?);
+        let ended_by = |time_ns: i64| calls.partition_point(|call| call.end_ns <= time_ns);
+        let recent = &calls[ended_by(end_ns.saturating_sub(LAG_NS_MAX))..ended_by(end_ns)];
+        let was_awaited = |call: &&FailedCall| {
+            call.start_ns >= request.start_ns && own_calls.iter().all(|own| own.span.method != call.method)
+        };
+        let per_second = ended_by(end_ns) - ended_by(end_ns.saturating_sub(SECOND_NS));
+        let chance = |call: &FailedCall| per_second as f32 * (end_ns - call.end_ns) as f32 / SECOND_NS as f32;
+        let found = recent.iter().rfind(was_awaited).map(|call| (call.id, chance(call)));
+
+        let balance = self.balances.entry([request.instance.service(), request.method]).or_default();
+        let is_telling = found.is_some_and(|(_, chance)| chance <= TELLING_CHANCE_MAX);
+        *balance = (*balance + if is_telling { 1.0 } else { -MISS }).clamp(BALANCE_MIN, BALANCE_MAX);
+        let (call, chance) = found.filter(|&(_, chance)| *balance >= PROVEN_FROM && chance <= PLAUSIBLE_CHANCE_MAX)?;
+        Some(SharedCall { call, confidence: 1.0 - chance })
+    }
+}

@@ -1,0 +1,248 @@
+//! Which places take longer than they did, span for span, so that a shift in traffic is no slowdown.
+
+use reqpath_records::{Kind, Name};
+
+use crate::change::{Change, DEVIATIONS, deviations};
+use crate::culprit::TOSS_UP;
+use crate::evidence::{Evidence, Timeline};
+use crate::flow::Series;
+use crate::inquiry::Inquiry;
+use crate::lead::{Complaint, Lead};
+use crate::purpose::is_probe;
+use crate::steps::Contrast;
+use crate::{Culprit, Doubt, Durations, Fault, Figures, Party, Steps};
+
+const SLOW_FACTOR: f64 = 1.5;
+/// The quickest steps that hold this share of the spans, and this many, are the first guess at what is usual.
+const QUICK_SHARE: f64 = 0.1;
+const QUICK_SPANS_MIN: f64 = 10.0;
+/// A slowdown that has lasted leaves few quick spans, perhaps from hours ago under another load. So it takes more.
+const LASTING_SPANS_MIN: f64 = 30.0;
+const LASTING_SLOW_FACTOR: f64 = 3.0;
+/// Roll-ups keep times to this.
+const RESOLUTION_NS: f64 = 1_000.0;
+const STEP_DEVIATIONS: f64 = 2.0;
+/// A lone step is slow only if its typical span is, since one pause of a process moves a mean.
+const LONE_STEP_FACTOR: f64 = 1.3;
+
+/// Time that requests spent in one place.
+pub struct Expense {
+    /// The service's own time, or with `Kind::Client` that of its calls to `callee`.
+    pub service: Name,
+    pub method: Name,
+    pub kind: Kind,
+    pub callee: Party,
+    /// Over the period.
+    pub all_ns: f64,
+    pub added_ns: f64,
+    /// What its spans would have taken in calm steps. A cold start is neither that nor added.
+    pub usual_ns: f64,
+    /// If it is clearly slower than it was.
+    pub slowdown: Option<Slowdown>,
+}
+
+pub struct Slowdown {
+    pub culprit: Culprit,
+    pub hot: Steps,
+    /// How many steps were slow, in the period or before it, and how many were not.
+    pub slow_steps: usize,
+    pub calm_steps: usize,
+    /// For each span of the hot steps.
+    pub usual_ns: f64,
+    pub rise_ns: f64,
+}
+
+/// One step of a measure: how many spans, their sum of it, and their whole durations.
+#[derive(Clone, Copy, Default)]
+struct Sample {
+    spans: f64,
+    ns: f64,
+    durations: Durations,
+}
+
+struct Measure(Vec<Sample>);
+
+impl Sample {
+    fn mean_ns(&self) -> f64 {
+        self.ns / self.spans.max(1.0)
+    }
+
+    fn deviations_above(&self, usual: &Sample) -> f64 {
+        deviations(self.mean_ns() - usual.mean_ns(), self.mean_ns(), &self.durations, &usual.durations)
+    }
+}
+
+impl Measure {
+    fn of_durations(steps: &[Figures]) -> Self {
+        let sample =
+            |&Figures { durations, .. }: &Figures| Sample { spans: durations.count, ns: durations.ns, durations };
+        Measure(steps.iter().map(sample).collect())
+    }
+
+    /// For calls, that of the joined ones: the time on the network.
+    fn of_own_time(series: &Series) -> Self {
+        let sample = |(step, all): (usize, &Figures)| {
+            let (spans, ns) = series.unjoined.get(step).map_or((0.0, 0.0), |it| (it.in_requests, it.own_ns));
+            Sample { spans: all.in_requests - spans, ns: all.own_ns - ns, durations: all.durations }
+        };
+        Measure(series.steps.iter().enumerate().map(sample).collect())
+    }
+
+    fn over(&self, steps: Steps) -> Sample {
+        steps.iter().map(|step| self.0[step]).fold(Sample::default(), |mut sum, more| {
+            sum.durations += more.durations;
+            Sample { spans: sum.spans + more.spans, ns: sum.ns + more.ns, ..sum }
+        })
+    }
+
+    fn slowdown(&self, Contrast { hot, calm }: Contrast, culprit: Culprit, added_ns: f64) -> Slowdown {
+        let slow_steps =
+            (calm.first().unwrap_or(0)..self.0.len()).filter(|&it| self.0[it].spans > 0.0 && !calm.holds(it)).count();
+        let (usual_ns, rise_ns) = (self.over(calm).mean_ns(), added_ns / self.over(hot).spans);
+        Slowdown { culprit, hot, slow_steps, calm_steps: calm.len(), usual_ns, rise_ns }
+    }
+
+    /// What each of these steps took beyond the usual.
+    fn added_ns(&self, steps: Steps, usual: Steps, share: impl Fn(usize) -> f64) -> f64 {
+        let usual_ns = self.over(usual).mean_ns();
+        steps.iter().map(|step| (self.0[step].ns - self.0[step].spans * usual_ns) * share(step)).sum()
+    }
+
+    /// The slow steps of the period, and those that are usual. There are none of the first unless the rise is clear.
+    fn contrast(&self, timeline: &Timeline) -> Contrast {
+        let recent_spans = (QUICK_SHARE * self.over(timeline.recent()).spans).max(QUICK_SPANS_MIN);
+        let recent = self.contrast_among(timeline.recent(), timeline.period, recent_spans, SLOW_FACTOR);
+        let lasting = || self.contrast_among(timeline.all(), timeline.period, LASTING_SPANS_MIN, LASTING_SLOW_FACTOR);
+        recent.hot.is_empty().then(lasting).filter(|lasting| !lasting.hot.is_empty()).unwrap_or(recent)
+    }
+
+    fn contrast_among(&self, steps: Steps, period: Steps, mut wanted: f64, factor: f64) -> Contrast {
+        let active = steps.filter(|step| self.0[step].spans > 0.0);
+        let mut quickest: Vec<usize> = active.iter().collect();
+        quickest.sort_by(|&a, &b| self.0[a].mean_ns().total_cmp(&self.0[b].mean_ns()));
+        let is_needed = |&step: &usize| (wanted > 0.0, wanted -= self.0[step].spans).0;
+        let mut calm: Steps = quickest.into_iter().take_while(is_needed).collect();
+        for _ in 0..2 {
+            let usual = self.over(calm);
+            let is_slow = |it: &Sample| {
+                it.mean_ns() >= factor * usual.mean_ns() && it.deviations_above(&usual) >= STEP_DEVIATIONS
+            };
+            // A step of a few very slow spans proves nothing, but is not usual either.
+            let is_wild = |it: &Sample| it.mean_ns() >= 3.0 * factor * usual.mean_ns().max(RESOLUTION_NS);
+            calm = active.filter(|step| !is_slow(&self.0[step]) && !is_wild(&self.0[step]));
+        }
+        // What began slow and became quick was warming up.
+        let hot = ((active - calm) & period).filter(|step| calm.first().is_some_and(|first| first < step));
+        let (now, usual) = (self.over(hot), self.over(calm));
+        let is_broad = now.durations.typical_ns() >= LONE_STEP_FACTOR * usual.durations.typical_ns();
+        let is_clear = now.mean_ns() >= factor * usual.mean_ns() && now.deviations_above(&usual) >= DEVIATIONS;
+        Contrast { hot: if is_clear && (is_broad || hot.has_neighbours()) { hot } else { Steps::default() }, calm }
+    }
+}
+
+/// `requests` is what was asked about, and `fleet` all that ran at the time.
+pub(crate) fn expenses(requests: &Evidence, fleet: &Evidence) -> Vec<Expense> {
+    let mut expenses = Vec::new();
+    let counts = |series: &&Series| !series.is_patient && !is_probe(series.method);
+    for (&service, flow) in &requests.served {
+        for series in flow.series.iter().filter(counts) {
+            expenses.push(own_expense(requests, fleet, service, series));
+            expenses.extend(extra_calls(requests, fleet, service, series));
+        }
+    }
+    for edge in &requests.edges {
+        for series in edge.flow.series.iter().filter(counts) {
+            let place = Expense::new(edge.caller, series.method, Kind::Client, edge.callee);
+            let blame = |fault| {
+                move |inquiry: &Inquiry, added_ns| {
+                    let caller = Culprit::new(Party::Service(edge.caller), Fault::Slow, series.method);
+                    let Some(edge) = fleet.edge(edge.caller, edge.callee) else { return caller };
+                    let named = Lead { method: Some(series.method), ..Lead::new(fault, Complaint::Waiting(added_ns)) };
+                    let found =
+                        inquiry.lead(edge, named.complaint).filter(|lead| fault == Fault::Slow && lead.fault != fault);
+                    inquiry.cross(caller, edge, found.unwrap_or(named))
+                }
+            };
+            let network = Measure::of_own_time(series);
+            expenses.push(place.measured(&network, series, |_| 1.0, requests, fleet, blame(Fault::Network)));
+            if !series.unjoined.is_empty() {
+                // A call counts whole where its callee's side is missing, but only what it takes beyond the usual is added.
+                let share =
+                    |step: usize| (series.unjoined[step].own_ns / series.steps[step].durations.ns.max(1.0)).min(1.0);
+                let whole = Measure::of_durations(&series.steps);
+                expenses.push(place.measured(&whole, series, share, requests, fleet, blame(Fault::Slow)));
+            }
+        }
+    }
+    expenses.retain(|expense| expense.all_ns > 0.0);
+    expenses
+}
+
+fn own_expense(requests: &Evidence, fleet: &Evidence, service: Name, series: &Series) -> Expense {
+    let accused = Culprit::new(Party::Service(service), Fault::Slow, series.method);
+    let blame = |inquiry: &Inquiry, added_ns| inquiry.question(accused, Complaint::Waiting(added_ns));
+    let place = Expense::new(service, series.method, Kind::Server, Party::Service(service));
+    place.measured(&Measure::of_own_time(series), series, |_| 1.0, requests, fleet, blame)
+}
+
+/// The time of requests that have become slower by making more calls, each as quick as ever.
+fn extra_calls(requests: &Evidence, fleet: &Evidence, service: Name, series: &Series) -> Option<Expense> {
+    let (whole, own) = (Measure::of_durations(&series.steps), Measure::of_own_time(series));
+    let contrast @ Contrast { hot, calm } = whole.contrast(&requests.timeline);
+    hot.first()?;
+    let (inquiry, added_ns) = (Inquiry { evidence: fleet, contrast }, whole.added_ns(hot, calm, |_| 1.0));
+    let changes: Vec<Change> = fleet.edges_from(service).iter().map(|edge| inquiry.change(edge)).collect();
+    let in_calls_ns: f64 = changes.iter().map(|change| change.delay().added_ns).sum();
+    let left_ns = added_ns - own.added_ns(hot, calm, |_| 1.0) - in_calls_ns;
+    let load = inquiry.load_of(service);
+    let extra_ns = |change: &Change| (change.now.spans - 1.3 * change.expected(&load)) * change.now.durations.mean_ns();
+    let now = whole.over(hot);
+    let left_ns = left_ns * (own.over(hot).spans / now.spans).min(1.0);
+    (left_ns >= 0.4 * added_ns && changes.iter().any(|change| extra_ns(change) >= 0.3 * left_ns)).then(|| {
+        let accused = Culprit::new(Party::Service(service), Fault::Floods, series.method);
+        let mut culprit = inquiry.question(accused, Complaint::Waiting(left_ns));
+        // A cache that has lost its contents is filled again, so its calls grow as well.
+        let mut grown: Vec<_> =
+            fleet.edges_from(service).iter().zip(&changes).filter(|(_, it)| extra_ns(it) > 0.0).collect();
+        grown.sort_by(|a, b| extra_ns(a.1).total_cmp(&extra_ns(b.1)));
+        if let ([(cache, _), _, ..], Fault::Floods) = (&grown[..], culprit.fault) {
+            culprit.doubt(Doubt::OtherEnd(cache.callee), TOSS_UP);
+        }
+        let slowdown = Some(whole.slowdown(contrast, culprit, left_ns));
+        let place = Expense::new(service, series.method, Kind::Server, Party::Service(service));
+        Expense { all_ns: left_ns, added_ns: left_ns, slowdown, ..place }
+    })
+}
+
+impl Expense {
+    fn new(service: Name, method: Name, kind: Kind, callee: Party) -> Self {
+        Expense { service, method, kind, callee, all_ns: 0.0, added_ns: 0.0, usual_ns: 0.0, slowdown: None }
+    }
+
+    /// `share` says how much of each step's measure requests waited for.
+    fn measured(
+        &self,
+        measure: &Measure,
+        series: &Series,
+        share: impl Fn(usize) -> f64 + Copy,
+        requests: &Evidence,
+        fleet: &Evidence,
+        blame: impl FnOnce(&Inquiry, f64) -> Culprit,
+    ) -> Expense {
+        let (timeline, whole) = (&requests.timeline, Measure::of_durations(&series.steps));
+        let contrast @ Contrast { hot, calm } = measure.contrast(timeline);
+        let all_ns: f64 = timeline.period.iter().map(|step| measure.0[step].ns * share(step)).sum();
+        let first = calm.first().into_iter().collect();
+        let earlier = Some(calm - timeline.period).filter(|earlier| !earlier.is_empty()).unwrap_or(first);
+        let (steps, usual) = if hot.is_empty() { (timeline.period & calm, earlier) } else { (hot, calm) };
+        // Own time also grows when calls go unlinked, but then the spans take no longer.
+        let own_added_ns = measure.added_ns(steps, usual, share);
+        let added_ns = own_added_ns.min(whole.added_ns(steps, usual, |_| 1.0)).max(0.0);
+        let slowdown = (!hot.is_empty() && added_ns > 0.0 && added_ns >= 0.3 * own_added_ns).then(|| {
+            let culprit = blame(&Inquiry { evidence: fleet, contrast }, added_ns);
+            measure.slowdown(contrast, culprit, added_ns)
+        });
+        let usual_ns = all_ns - measure.added_ns(timeline.period - calm, calm, share).min(all_ns).max(added_ns);
+        Expense { all_ns, added_ns, usual_ns, slowdown, ..*self }
+    }
+}

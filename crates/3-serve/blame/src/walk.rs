@@ -1,0 +1,234 @@
+//! Where one request's failure began.
+//!
+//! The walk follows failed calls down from the root. At each request it asks which failed call the request did not
+//! get past. A span whose outcome is hidden is taken to have failed if a failure below it was not got past.
+
+use reqpath_records::{FirstFailure, Kind, Name, PlacedSpan, Span, SpanId};
+
+use crate::SharedCall;
+use crate::experience::Experience;
+use crate::trouble::{Trouble, is_hidden};
+
+/// What a step through a hidden outcome leaves of the confidence, where nothing above it was seen to fail.
+const UNCONFIRMED: f32 = 0.8;
+/// A request that fails straight after a hidden answer is as likely to pass a failure on as to begin one.
+const AFTER_HIDDEN: f32 = 0.5;
+
+/// Names first failures, and learns from every trace that it is shown.
+#[derive(Default)]
+pub struct Walker {
+    experience: Experience,
+}
+
+/// Why a span was named as the first failure. A code that is not known here is returned as it is.
+pub fn explain_first_failure(reason: Name) -> &'static str {
+    match reason.as_str() {
+        "own_error" => "This request failed, and no failed call of its own explains that.",
+        FirstFailure::SHARED_CALL => {
+            "This request failed straight after a call that it shared with others, as in a batch."
+        }
+        "hidden_outcome" => "This request failed after a call whose answer cannot be read, and may have been an error.",
+        "bad_gateway" => "This request says that an upstream failed it, but none of its calls was seen to fail.",
+        "timeout" => "The caller stopped waiting for this call.",
+        "refused" => "Nothing was listening at the address.",
+        "unreachable" => "The attempt to connect was never answered.",
+        "dropped" => "The callee dropped the connection without an answer.",
+        "rejected" => "The callee turned this call down.",
+        "throttled" => "The callee answered that it is asked too much.",
+        "peer_error" => "The peer answered this call with an error, and nothing beyond it was observed.",
+        "failed_in_transit" => "The callee recorded no error, but the caller received one.",
+        code => code,
+    }
+}
+
+impl Walker {
+    /// `spans` is in depth-first order. `shared` holds the requests that waited for a failed call of another trace.
+    #[inline]
+    pub fn first_failure(&mut self, spans: &[PlacedSpan], shared: &[(SpanId, SharedCall)]) -> Option<FirstFailure> {
+        spans.iter().any(|placed| is_bad(&placed.span)).then(|| self.walk(spans, shared)).flatten()
+    }
+
+    fn walk(&mut self, spans: &[PlacedSpan], shared: &[(SpanId, SharedCall)]) -> Option<FirstFailure> {
+        let tree = Tree::new(spans, &self.experience);
+        let failure = (tree.fates[0] == Fate::Failed).then(|| self.descend(&tree, shared));
+        self.learn(&tree);
+        failure
+    }
+
+    fn descend(&mut self, tree: &Tree, shared: &[(SpanId, SharedCall)]) -> FirstFailure {
+        let (mut at, mut confidence) = (0, if tree.span(0).failed() { 1.0 } else { UNCONFIRMED });
+        loop {
+            let span = tree.span(at);
+            let next = match span.kind {
+                Kind::Server => tree.fatal_call(at, &self.experience).map(|(call, _)| call).ok_or("own_error"),
+                Kind::Client => tree.failed_callee(at),
+            };
+            if let Some((_, shared)) = shared.iter().find(|(request, _)| *request == span.id && next.is_err()) {
+                let (reason, confidence) = (FirstFailure::SHARED_CALL.into(), confidence * shared.confidence);
+                return FirstFailure { span: at as u32, reason, confidence, shared_call: Some(shared.call) };
+            }
+            let reason = match next {
+                Ok(next) => {
+                    let link = tree.spans[next].inference.as_ref().map_or(1.0, |link| link.confidence);
+                    if span.kind == Kind::Server {
+                        self.experience.note_passed_on(span, link);
+                    }
+                    (at, confidence) = (next, confidence * link);
+                    continue;
+                }
+                Err("own_error") if tree.last_calls(at).any(|call| is_hidden(tree.span(call))) => {
+                    confidence *= AFTER_HIDDEN;
+                    "hidden_outcome"
+                }
+                Err("own_error") if matches!(span.status, 502 | 504) => {
+                    confidence *= AFTER_HIDDEN;
+                    "bad_gateway"
+                }
+                Err("own_error") if Trouble::of(span) == Some(Trouble::Throttled) => "throttled",
+                Err("own_error") => {
+                    confidence *= self.experience.note_own_error(span);
+                    "own_error"
+                }
+                Err(reason) => reason,
+            };
+            return FirstFailure { span: at as u32, reason: reason.into(), confidence, shared_call: None };
+        }
+    }
+
+    fn learn(&mut self, tree: &Tree) {
+        for (at, placed) in tree.spans.iter().enumerate().filter(|(_, placed)| is_bad(&placed.span)) {
+            if let (Kind::Client, Some(parent), Some(link)) = (placed.span.kind, placed.parent, &placed.inference)
+                && !is_hidden(tree.span(parent as usize))
+            {
+                let request = parent as usize;
+                self.experience.note_error(
+                    tree.span(request),
+                    &placed.span,
+                    tree.is_last(request, at),
+                    link.confidence,
+                );
+            }
+        }
+    }
+}
+
+/// A rejection counts only if the agent called it an error. Whether others matter shows in a period, not in one trace.
+#[inline]
+fn is_bad(span: &Span) -> bool {
+    span.failed() || !matches!(Trouble::of(span), None | Some(Trouble::Rejected | Trouble::NoEnd))
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fate {
+    Fine,
+    /// It explains a failure above it, but is none if nothing above it is seen to fail.
+    Suspect,
+    Failed,
+}
+
+struct Tree<'a> {
+    spans: &'a [PlacedSpan],
+    /// For each span, the index after its last descendant, and when its last child began.
+    ends: Vec<usize>,
+    last_starts_ns: Vec<i64>,
+    fates: Vec<Fate>,
+}
+
+impl<'a> Tree<'a> {
+    fn new(spans: &'a [PlacedSpan], experience: &Experience) -> Self {
+        let (ends, fates) = ((1..=spans.len()).collect(), vec![Fate::Fine; spans.len()]);
+        let mut tree = Tree { spans, ends, last_starts_ns: vec![i64::MIN; spans.len()], fates };
+        for (at, PlacedSpan { span, parent, .. }) in spans.iter().enumerate().rev() {
+            let fate = match span.kind {
+                _ if span.failed() => Fate::Failed,
+                _ if !is_hidden(span) => Fate::Fine,
+                Kind::Server => tree.fatal_call(at, experience).map_or(Fate::Fine, |(_, fate)| fate),
+                Kind::Client => tree.children(at).next().map_or(Fate::Fine, |callee| tree.fates[callee]),
+            };
+            tree.fates[at] = if is_bad(span) { fate.max(Fate::Suspect) } else { fate };
+            if let Some(parent) = parent.map(|parent| parent as usize) {
+                tree.ends[parent] = tree.ends[parent].max(tree.ends[at]);
+                tree.last_starts_ns[parent] = tree.last_starts_ns[parent].max(span.start_ns);
+            }
+        }
+        tree
+    }
+
+    fn span(&self, at: usize) -> &'a Span {
+        &self.spans[at].span
+    }
+
+    fn children(&self, parent: usize) -> impl Iterator<Item = usize> + Clone {
+        std::iter::successors(Some(parent + 1), |&child| self.ends.get(child).copied())
+            .take_while(move |&child| child < self.ends[parent])
+    }
+
+    /// Whether the request began no other call after this one had ended.
+    fn is_last(&self, request: usize, call: usize) -> bool {
+        self.span(call).end_ns.is_none() || self.span(call).last_ns() >= self.last_starts_ns[request]
+    }
+
+    fn last_calls(&self, request: usize) -> impl Iterator<Item = usize> {
+        self.children(request).filter(move |&call| self.is_last(request, call))
+    }
+
+    /// The callee whose failure the call passed on, or why the chain ends at the call.
+    fn failed_callee(&self, call: usize) -> Result<usize, &'static str> {
+        let (span, callee) = (self.span(call), self.children(call).next());
+        let failed = callee.filter(|&callee| self.fates[callee] != Fate::Fine);
+        match (Trouble::of(span), failed) {
+            (Some(Trouble::GaveUp), Some(callee)) if self.span(callee).status == span.status => Ok(callee),
+            (Some(Trouble::GaveUp), _) => Err("timeout"),
+            (_, Some(callee)) => Ok(callee),
+            (Some(Trouble::Refused), _) => Err("refused"),
+            (Some(Trouble::Unreachable), _) => Err("unreachable"),
+            (Some(Trouble::Dropped), _) => Err("dropped"),
+            (Some(Trouble::Rejected), _) => Err("rejected"),
+            (Some(Trouble::Throttled), _) => Err("throttled"),
+            _ if callee.is_some() => Err("failed_in_transit"),
+            _ => Err("peer_error"),
+        }
+    }
+
+    /// The first attempt of the call that would have made the request fail, and how surely it would.
+    fn fatal_call(&self, request: usize, experience: &Experience) -> Option<(usize, Fate)> {
+        let is_routine = |call| experience.is_routine(self.span(request), self.span(call), self.is_last(request, call));
+        let is_mild = |call| Trouble::of(self.span(call)) == Some(Trouble::Rejected);
+        let failed = self.children(request).filter(|&call| self.fates[call] != Fate::Fine);
+        failed.clone().next()?;
+        let calls: Vec<usize> = self.children(request).collect();
+        let not_passed = failed.clone().filter(|&call| self.is_last(request, call));
+        let rank = |call: usize| (is_routine(call), is_mild(call), self.fates[call] != Fate::Failed);
+        let last = not_passed.min_by_key(|&call| (rank(call), self.span(call).last_ns()));
+        let passed = || {
+            let is_made_good = |call: usize| {
+                calls
+                    .iter()
+                    .any(|&other| is_retry(self.span(call), self.span(other)) && self.fates[other] == Fate::Fine)
+            };
+            let latest = failed.filter(|&call| !is_mild(call) && !is_routine(call)).last();
+            latest.filter(|&call| !is_made_good(call)).map(|call| (call, Fate::Suspect))
+        };
+        let (mut attempt, fate) =
+            last.filter(|&call| !is_routine(call)).map(|call| (call, self.fates[call])).or_else(passed)?;
+        for &call in calls.iter().rev() {
+            if is_retry(self.span(call), self.span(attempt)) {
+                // A success in between belongs to an earlier round of a loop, as do the failures before it.
+                if self.fates[call] == Fate::Fine {
+                    break;
+                }
+                attempt = call;
+            }
+        }
+        Some((attempt, fate))
+    }
+}
+
+/// A connect has no method, so any later call to its port may be its retry, on this instance or another.
+fn is_retry(earlier: &Span, later: &Span) -> bool {
+    let is_same = match earlier.method.as_str() {
+        "connect" => earlier.peer.port == later.peer.port,
+        _ => earlier.method == later.method && (!earlier.opaque || earlier.peer.port == later.peer.port),
+    };
+    is_same && earlier.start_ns < later.start_ns && earlier.last_ns() <= later.start_ns
+}

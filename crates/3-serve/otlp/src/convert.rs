@@ -1,0 +1,231 @@
+//! Spans as OpenTelemetry describes them.
+//!
+//! Every attribute is text or an integer, because Grafana's Jaeger data source cannot read the other types. Runners-up
+//! and causes are attributes and not links, since a link needs the id of the other trace, which is not known here.
+
+use opentelemetry_proto::tonic::common::v1::any_value::Value;
+use opentelemetry_proto::tonic::common::v1::{AnyValue, InstrumentationScope, KeyValue};
+use opentelemetry_proto::tonic::resource::v1::Resource;
+use opentelemetry_proto::tonic::trace::v1::span::SpanKind;
+use opentelemetry_proto::tonic::trace::v1::status::StatusCode;
+use opentelemetry_proto::tonic::trace::v1::{self as otlp, ResourceSpans, ScopeSpans};
+use reqpath_records::{Breakdown, Instance, Kind, PlacedSpan, Span, SpanId, Trace};
+use reqpath_wire::Family;
+use rustc_hash::FxHashMap;
+
+/// By number.
+const GRPC_CODES: &str = "OK CANCELLED UNKNOWN INVALID_ARGUMENT DEADLINE_EXCEEDED NOT_FOUND ALREADY_EXISTS \
+    PERMISSION_DENIED RESOURCE_EXHAUSTED FAILED_PRECONDITION ABORTED OUT_OF_RANGE UNIMPLEMENTED INTERNAL UNAVAILABLE \
+    DATA_LOSS UNAUTHENTICATED";
+
+/// Each span, as its trace and its index there.
+pub fn spans_of(traces: &[Trace]) -> impl Iterator<Item = (&Trace, usize)> {
+    traces.iter().flat_map(|trace| (0..trace.spans.len()).map(move |index| (trace, index)))
+}
+
+/// One resource for each instance.
+pub fn resource_spans<'a>(spans: impl IntoIterator<Item = (&'a Trace, usize)>) -> Vec<ResourceSpans> {
+    let mut by_instance = FxHashMap::<Instance, Vec<otlp::Span>>::default();
+    for (trace, index) in spans {
+        by_instance.entry(trace.spans[index].span.instance).or_default().push(span(trace, index));
+    }
+    let scope = InstrumentationScope {
+        name: "reqpath".into(),
+        version: env!("CARGO_PKG_VERSION").into(),
+        ..Default::default()
+    };
+    let resources = by_instance.into_iter().map(|(instance, spans)| ResourceSpans {
+        resource: Some(Resource { attributes: resource_attributes(instance), ..Default::default() }),
+        scope_spans: vec![ScopeSpans { scope: Some(scope.clone()), spans, ..Default::default() }],
+        ..Default::default()
+    });
+    resources.collect()
+}
+
+pub fn resource_attributes(instance: Instance) -> Vec<KeyValue> {
+    vec![
+        text("service.name", instance.service()),
+        text("service.instance.id", instance.name()),
+        text("host.name", instance.host()),
+    ]
+}
+
+/// An id of all zeros is invalid in OTLP, so it becomes all ones.
+pub fn span_id(id: SpanId) -> SpanId {
+    if id.0 == 0 { SpanId(u64::MAX) } else { id }
+}
+
+pub fn span(trace: &Trace, index: usize) -> otlp::Span {
+    let placed = &trace.spans[index];
+    let id_bytes = |placed: &PlacedSpan| span_id(placed.span.id).0.to_be_bytes().to_vec();
+    let mut attributes = Vec::with_capacity(16);
+    add_call(&mut attributes, &placed.span);
+    add_placement(&mut attributes, placed);
+    add_verdicts(&mut attributes, trace, index);
+    otlp::Span {
+        trace_id: trace.id.0.to_be_bytes().to_vec(),
+        span_id: id_bytes(placed),
+        parent_span_id: placed.parent.map_or(Vec::new(), |parent| id_bytes(&trace.spans[parent as usize])),
+        name: placed.span.method.to_string(),
+        kind: if placed.span.kind == Kind::Server { SpanKind::Server } else { SpanKind::Client }.into(),
+        start_time_unix_nano: placed.start_ns.max(0) as u64,
+        end_time_unix_nano: placed.last_ns().max(0) as u64,
+        attributes,
+        status: placed.span.failed().then(|| otlp::Status { code: StatusCode::Error.into(), message: String::new() }),
+        ..Default::default()
+    }
+}
+
+fn add_call(attributes: &mut Vec<KeyValue>, span: &Span) {
+    attributes.extend([
+        text("network.local.address", span.local.ip()),
+        integer("network.local.port", span.local.port),
+        text("network.peer.address", span.peer.ip()),
+        integer("network.peer.port", span.peer.port),
+    ]);
+    let server = if span.kind == Kind::Server { span.local } else { span.peer };
+    attributes.extend([text("server.address", server.ip()), integer("server.port", server.port)]);
+    let (family, name) = (Family::of(span), span.method);
+    let code = Some(span.status).filter(|status| *status != 0 && Breakdown::of(*status).is_none());
+    let mut code_text = code.map(|code| code.to_string());
+    let database = |system| [text("db.system.name", system), text("db.operation.name", name)];
+    match family {
+        Family::Http { method, route } => {
+            let route_key = if span.kind == Kind::Server { "http.route" } else { "url.template" };
+            attributes.push(text("http.request.method", method));
+            attributes.extend(route.map(|route| text(route_key, route)));
+            attributes.extend(code.map(|code| integer("http.response.status_code", code)));
+        }
+        Family::Grpc { method } => {
+            let code = code.or((span.error == Some(false)).then_some(0));
+            code_text = code.and_then(|code| GRPC_CODES.split(' ').nth(code.into())).map(String::from);
+            attributes.extend([text("rpc.system.name", "grpc"), text("rpc.method", method)]);
+            attributes.extend(code_text.as_ref().map(|code| text("rpc.response.status_code", code)));
+        }
+        Family::Redis => attributes.extend(database("redis")),
+        Family::Postgres => attributes.extend(database("postgresql")),
+        Family::Mysql | Family::Sql => {
+            attributes.extend(database(if family == Family::Mysql { "mysql" } else { "other_sql" }));
+            attributes.extend(code.map(|code| text("db.response.status_code", code)));
+        }
+        Family::Unknown => {}
+    }
+    if !matches!(family, Family::Http { .. }) {
+        attributes.extend(code.map(|code| integer("reqpath.status", code)));
+    }
+    if span.failed() {
+        attributes.push(text(
+            "error.type",
+            Breakdown::of(span.status).map(Breakdown::word).or(code_text.as_deref()).unwrap_or("_OTHER"),
+        ));
+    }
+}
+
+fn add_placement(attributes: &mut Vec<KeyValue>, placed: &PlacedSpan) {
+    attributes.push(integer("reqpath.clock_offset_ns", placed.span.start_ns.saturating_sub(placed.start_ns)));
+    let percent = |confidence: f32| (confidence * 100.0) as i64;
+    if let Some(inference) = &placed.inference {
+        attributes.push(integer("reqpath.confidence_percent", percent(inference.confidence)));
+        let others =
+            inference.runners_up.iter().map(|other| format!("{} {}%", other.parent, percent(other.confidence)));
+        attributes.extend(list("reqpath.runners_up", others));
+    }
+    let unseen = [
+        (placed.end_ns.is_none(), "end"),
+        (placed.span.error.is_none(), "outcome"),
+        (placed.unobserved_beyond, "callee"),
+    ];
+    attributes.extend(list(
+        "reqpath.not_observed",
+        unseen.into_iter().filter(|(is_so, _)| *is_so).map(|(_, what)| what.to_owned()),
+    ));
+}
+
+fn add_verdicts(attributes: &mut Vec<KeyValue>, trace: &Trace, index: usize) {
+    let first_failure = trace.first_failure.filter(|failure| failure.span as usize == index);
+    attributes.extend(first_failure.map(|failure| match failure.shared_call {
+        Some(call) => text("reqpath.failed_with", call),
+        None => text("reqpath.first_failure", failure.reason),
+    }));
+    if index == 0 {
+        attributes.extend(list("reqpath.incomplete", trace.reasons.iter().map(ToString::to_string)));
+        attributes.extend(trace.caused_by.map(|cause| text("reqpath.caused_by", cause.span)));
+    }
+}
+
+fn attribute(key: &str, value: Value) -> KeyValue {
+    KeyValue { key: key.into(), value: Some(AnyValue { value: Some(value) }), ..Default::default() }
+}
+
+fn text(key: &str, value: impl ToString) -> KeyValue {
+    attribute(key, Value::StringValue(value.to_string()))
+}
+
+fn integer(key: &str, value: impl Into<i64>) -> KeyValue {
+    attribute(key, Value::IntValue(value.into()))
+}
+
+fn list(key: &str, items: impl Iterator<Item = String>) -> Option<KeyValue> {
+    items.reduce(|all, item| all + ", " + &item).map(|all| text(key, all))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What follows the addresses, as `key=value`.
+    fn described(method: &str, port: u16, status: u16, failed: bool) -> String {
+        let record = format!(
+            r#"{{"id":"0000000000000001","host":"h","service":"s","instance":"i","kind":"client","method":"{method}",
+            "start_ns":1,"end_ns":2,"local":"10.0.0.1:9","peer":"10.0.0.2:{port}","seq":1,"status":{status},"error":{failed}}}"#
+        );
+        let mut attributes = Vec::new();
+        add_call(&mut attributes, &serde_json::from_str::<reqpath_records::Record>(&record).unwrap().span);
+        assert_eq!(attributes[4..6], [text("server.address", "10.0.0.2"), integer("server.port", port)]);
+        let describe = |attribute: &KeyValue| match attribute.value.as_ref().and_then(|value| value.value.as_ref()) {
+            Some(Value::StringValue(text)) => format!("{}={text}", attribute.key),
+            Some(Value::IntValue(number)) => format!("{}={number}", attribute.key),
+            other => panic!("{other:?}"),
+        };
+        attributes[6..].iter().map(describe).collect::<Vec<_>>().join(" ")
+    }
+
+    #[test]
+    fn a_request_that_waited_for_a_shared_call_is_not_the_first_failure() {
+        let line = r#"{"trace_id":"00000000000000000000000000000001","state":"complete","first_failure":null,
+            "failed_with":{"request":"0000000000000001","call":"0000000000000008"},
+            "first_failure_reason":"shared_call","first_failure_confidence":1,
+            "spans":[{"id":"0000000000000001","parent":null,"host":"h","service":"s","instance":"i","kind":"server",
+            "method":"GET /","start_ns":1,"end_ns":2,"raw_start_ns":1,"raw_end_ns":2,"local":"10.0.0.1:80",
+            "peer":"10.0.0.2:9","seq":1,"status":500,"error":true}]}"#;
+        let trace = serde_json::from_str::<reqpath_records::TraceLine>(line).unwrap().try_into().unwrap();
+        let mut attributes = Vec::new();
+        add_verdicts(&mut attributes, &trace, 0);
+        assert_eq!(attributes, [text("reqpath.failed_with", "0000000000000008")]);
+    }
+
+    #[test]
+    fn each_protocol_gets_its_conventional_attributes() {
+        let rpc = "rpc.system.name=grpc rpc.method=shop.Cart/Add";
+        let cases = [
+            (("/shop.Cart/Add", 9000, 0, false), format!("{rpc} rpc.response.status_code=OK")),
+            (("/shop.Cart/Add", 9000, 0, true), format!("{rpc} error.type=_OTHER")),
+            (
+                ("/shop.Cart/Add", 9000, 16, false),
+                format!("{rpc} rpc.response.status_code=UNAUTHENTICATED reqpath.status=16"),
+            ),
+            (("GET", 80, 503, true), "http.request.method=GET http.response.status_code=503 error.type=503".into()),
+            (("GET", 7000, 0, false), "db.system.name=redis db.operation.name=GET".into()),
+            (("SET", 5432, 0, false), "db.system.name=postgresql db.operation.name=SET".into()),
+            (("SELECT", 7000, 0, false), "db.system.name=other_sql db.operation.name=SELECT".into()),
+            (("TLS", 5432, 0, false), String::new()),
+        ];
+        for ((method, port, status, failed), expected) in cases {
+            assert_eq!(described(method, port, status, failed), expected);
+        }
+        assert!(
+            described("INSERT", 3306, 1062, true)
+                .contains("=mysql db.operation.name=INSERT db.response.status_code=1062")
+        );
+    }
+}

@@ -1,0 +1,178 @@
+//! Sends each segment's share of a query to a node that holds it, and to the other holders if that one is slow.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use reqpath_blobs::{Peer, Registry};
+use reqpath_platform::hedge::Hedge;
+use reqpath_platform::{Class, NetError, NodeId, Service, tagged};
+use reqpath_store::{Backend, Effort, Outcome, QueryError, Segment, SegmentTable, Task, digest_number};
+use tokio::time::{sleep, timeout};
+
+use crate::listing::{Listing, OUTDATED};
+use crate::warm::digester_of;
+use crate::worker::{Request, TASK_LIMIT};
+use crate::{Node, pick};
+
+/// How long a peer has before others do the same work from their copies.
+const LOOK_UP_PATIENCE: Duration = Duration::from_millis(100);
+const SCAN_PATIENCE: Duration = Duration::from_millis(300);
+const PATIENCE_PER_SEGMENT: Duration = Duration::from_millis(10);
+const PATIENCE_MAX: Duration = Duration::from_secs(2);
+/// A peer with long work is asked for a sign of life meanwhile, and has this long to give it.
+const PING_PAUSE: Duration = Duration::from_millis(100);
+const PING_LIMIT: Duration = Duration::from_millis(200);
+/// After so many nodes have let a share down, this one does it.
+const PASSED_OVER_MAX: usize = 3;
+/// Outlasts an election.
+const CATCH_UP_LIMIT: Duration = Duration::from_millis(1500);
+
+pub struct Cluster(pub(crate) Arc<Node>);
+
+#[async_trait]
+impl Backend for Cluster {
+    async fn table<T: Send>(&self, read: impl for<'a> FnOnce(&'a SegmentTable) -> T + Send) -> Result<T, QueryError> {
+        let barrier = || Registry::barrier(&self.0.catalog);
+        let twice = timeout(CATCH_UP_LIMIT, async { if barrier().await.is_ok() { Ok(()) } else { barrier().await } });
+        let why_not = |_| self.0.catalog.readiness().err().unwrap_or("the catalog did not answer in time".into());
+        twice.await.map_err(why_not).flatten().map_err(QueryError::Unavailable)?;
+        Ok(self.0.catalog.read(|state| read(&state.segments)))
+    }
+
+    fn table_at_hand<T>(&self, read: impl FnOnce(&SegmentTable) -> T) -> Option<T> {
+        self.0.catalog.readiness().ok().map(|()| self.0.catalog.read(|state| read(&state.segments)))
+    }
+
+    async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {
+        let outcome = self.share_out(task, &segments, Vec::new()).await;
+        self.0.count("query_segments_unread", outcome.segments_unread() as u64);
+        outcome
+    }
+}
+
+impl Node {
+    /// Always the same node for a segment, whose cache and sieve then serve all. A writer has a copy unless it lost it.
+    pub(crate) fn reader_of(&self, segment: &Segment, peers: &[Peer]) -> Option<usize> {
+        let writer = peers.binary_search_by_key(&segment.blob.writer, |peer| peer.id).ok();
+        writer.filter(|&place| peers[place].up).or_else(|| {
+            let holders = self.blobs.holders(segment.blob);
+            let mut able: Vec<usize> = (0..peers.len()).filter(|&place| peers[place].up).collect();
+            if able.iter().any(|&place| holders.contains(&peers[place].id)) {
+                able.retain(|&place| holders.contains(&peers[place].id));
+            }
+            able.get(pick(segment.first_sequence, 0, able.len())?).copied()
+        })
+    }
+}
+
+impl Cluster {
+    fn share_out<'a>(
+        &'a self,
+        task: &'a Task,
+        segments: &'a [Segment],
+        passed_over: Vec<NodeId>,
+    ) -> BoxFuture<'a, Outcome> {
+        Box::pin(async move {
+            let (mut peers, own_id) = (self.0.catalog.peers(), self.0.catalog.node_id());
+            for peer in peers.iter_mut().filter(|peer| peer.id != own_id) {
+                peer.up &= !passed_over.contains(&peer.id) && !self.0.blobs.health().is_silent(peer.id);
+            }
+            let mut shares: BTreeMap<Option<usize>, Vec<Segment>> = BTreeMap::new();
+            for batch in task.batches(segments) {
+                let place = match batch {
+                    _ if task.gives_all() || passed_over.len() >= PASSED_OVER_MAX => None,
+                    [segment] => self.0.reader_of(segment, &peers),
+                    run => digester_of(digest_number(run), &peers, None),
+                };
+                shares.entry(place.filter(|&place| peers[place].id != own_id)).or_default().extend(batch);
+            }
+            // This node's own share starts last, so that it does not hold up the requests to the others.
+            let run = |(place, share): (&Option<usize>, _)| {
+                self.run_share(place.map(|it| &peers[it]), task, share, &passed_over)
+            };
+            let mut outcome = Outcome::default();
+            let runs = Vec::from_iter(shares.iter().rev().map(|(place, share)| run((place, &share[..]))));
+            join_all(runs).await.into_iter().for_each(|share| outcome.merge(share));
+            outcome
+        })
+    }
+
+    async fn run_share(
+        &self,
+        peer: Option<&Peer>,
+        task: &Task,
+        segments: &[Segment],
+        passed_over: &[NodeId],
+    ) -> Outcome {
+        let outcome = match peer {
+            Some(peer) => self.run_there_or_elsewhere(peer, task, segments, passed_over).await,
+            None => self.0.run(task, segments).await,
+        };
+        outcome.unwrap_or_else(|cause| {
+            let mut outcome = Outcome::default();
+            segments.iter().for_each(|segment| outcome.add_unread(segment, &cause));
+            outcome
+        })
+    }
+
+    async fn run_there_or_elsewhere(
+        &self,
+        peer: &Peer,
+        task: &Task,
+        segments: &[Segment],
+        passed_over: &[NodeId],
+    ) -> Result<Outcome, String> {
+        let (node, scan_patience) = (&self.0, SCAN_PATIENCE + PATIENCE_PER_SEGMENT * segments.len() as u32);
+        let (patience, budget) = match task.effort() {
+            Effort::LookUp => (LOOK_UP_PATIENCE, &node.look_up_budget),
+            Effort::Scan | Effort::Sum => (PATIENCE_MAX.min(scan_patience), &node.scan_budget),
+        };
+        // This node's id stands for all the others.
+        let ask = |id| match id == peer.id {
+            true => self.run_there(peer, task, segments).boxed(),
+            false => {
+                node.count("query_tasks_taken_back", 1);
+                self.share_out(task, segments, [passed_over, &[peer.id]].concat()).map(Ok).boxed()
+            }
+        };
+        let mut hedge = Hedge::new((node.blobs.health(), budget), [peer.id, node.catalog.node_id()], patience, ask);
+        let answer = loop {
+            tokio::select! {
+                biased;
+                answer = hedge.next_success() => break answer,
+                () = self.falls_silent(peer) => hedge.lose_patience(),
+            }
+        };
+        answer.map(|(_, outcome)| outcome).map_err(|mut failures| failures.remove(0).1.to_string())
+    }
+
+    async fn falls_silent(&self, peer: &Peer) {
+        let ping = || vec![tagged::encode(&Request::Ping).into()];
+        loop {
+            sleep(PING_PAUSE).await;
+            let network = &self.0.platform.network;
+            if network.call_as(Class::Control, &peer.address, Service::Query, ping(), PING_LIMIT).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Replaced segments stay readable for a few seconds, so the peer is told of them in full.
+    async fn run_there(&self, peer: &Peer, task: &Task, segments: &[Segment]) -> Result<Outcome, NetError> {
+        let ask = async |listing| {
+            let request = Request::Run(Box::new(task.clone()), listing);
+            self.0.platform.network.ask(&peer.address, Service::Query, &request, TASK_LIMIT * 2).await
+        };
+        match ask(Listing::of(segments)).await {
+            Err(NetError::Refused(cause)) if cause == OUTDATED => {
+                self.0.count("query_listings_outdated", 1);
+                ask(Listing::Whole(segments.to_vec())).await
+            }
+            answer => answer,
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Stored traces on a running cluster: any node answers any query, and all nodes share compaction and retention.
+
+mod budget;
+mod dispatch;
+mod listing;
+mod saved;
+mod upkeep;
+mod warm;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use reqpath_blobs::{Blobs, Peer, Registry};
+use reqpath_catalog::Catalog;
+use reqpath_platform::hedge::Budget;
+use reqpath_platform::{Platform, Service, owned};
+use reqpath_store::{Engine, Reader};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+pub use dispatch::Cluster;
+pub use reqpath_catalog::Retention;
+
+const CACHE_BYTES: usize = 512 << 20;
+/// A node refuses more tasks than this at once.
+const TASKS_MAX: usize = 256;
+
+pub type ClusterTraces = Engine<Cluster>;
+
+/// Serves the other nodes' queries too. Compaction and retention run in `tasks`, and never end.
+pub fn start(platform: Platform, blobs: Blobs, catalog: Catalog, tasks: &mut JoinSet<()>) -> Arc<ClusterTraces> {
+    let node = Arc::new(Node {
+        reader: Reader::new(Arc::new(worker::BlobSource(blobs.clone(), platform.disk.clone())), CACHE_BYTES),
+        task_slots: Semaphore::new(TASKS_MAX),
+        sum_slots: Semaphore::new(platform.machine.cores().div_ceil(2)),
+        look_up_budget: Budget::default(),
+        scan_budget: Budget::default(),
+        counters: Mutex::default(),
+        platform,
+        blobs,
+        catalog,
+    });
+    node.platform.network.serve(Service::Query, Arc::new(worker::Server(Arc::downgrade(&node))));
+    tasks.spawn(owned(upkeep::run(node.clone())));
+    tasks.spawn_on(owned(warm::run(node.clone())), &node.runtime());
+    let (runtime, traces) = (node.runtime(), Arc::new(Engine::over(Cluster(node))));
+    tasks.spawn_on(owned(warm::follow_names(traces.clone())), &runtime);
+    traces
+}
+
+struct Node {
+    platform: Platform,
+    blobs: Blobs,
+    catalog: Catalog,
+    reader: Reader,
+    task_slots: Semaphore,
+    /// Keeps long sums from taking the cores that ingest needs.
+    sum_slots: Semaphore,
+    look_up_budget: Budget,
+    scan_budget: Budget,
+    counters: Mutex<BTreeMap<&'static str, u64>>,
+}
+
+impl Node {
+    fn peers_up(&self) -> Vec<Peer> {
+        self.catalog.peers().into_iter().filter(|peer| peer.up).collect()
+    }
+
+    fn count(&self, counter: &'static str, more: u64) {
+        *self.counters.lock().entry(counter).or_default() += more;
+    }
+}
+
+impl Cluster {
+    /// Running counts since this node started, such as `query_tasks_refused` and `segments_merged`.
+    pub fn counters(&self) -> BTreeMap<&'static str, u64> {
+        self.0.counters.lock().clone()
+    }
+
+    pub fn cached_bytes(&self) -> usize {
+        self.0.reader.cached_bytes()
+    }
+}
+
+/// Picks one of `count` things, the same on every node, and the next one at each turn.
+fn pick(sequence: u64, turn: u64, count: usize) -> Option<usize> {
+    let hash = xxhash_rust::xxh3::xxh3_64(&sequence.to_le_bytes()) >> 1;
+    (hash + turn).checked_rem(count as u64).map(|place| place as usize)
+}

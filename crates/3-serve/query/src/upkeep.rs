@@ -1,0 +1,175 @@
+//! Compaction and retention. A job writes its blob and then commits one command, so a crash at any point leaves at
+//! most a blob that was never admitted, and two nodes that do the same job only waste work.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reqpath_blobs::{BlobError, BlobId, Registry};
+use reqpath_catalog::{Command, ProposeError};
+use reqpath_platform::Class;
+use reqpath_records::{Name, SECOND_NS};
+use reqpath_store::{Action, Corrupt, Job, Limits, Merger, Pieces, ReadError, SegmentCommand, plan};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::budget::limits;
+use crate::worker::BlobSource;
+use crate::{Node, pick};
+
+const PLAN_PAUSE: Duration = Duration::from_millis(500);
+/// A plan looks at every run of segments, so it serves for many jobs.
+const PLAN_PAUSE_PER_RUN: Duration = Duration::from_micros(200);
+const RETRY_PAUSE: Duration = Duration::from_secs(5);
+/// While linking is behind, merging rests this many times as long as it works.
+const REST_FACTOR: u32 = 7;
+/// A job that is left undone for this long passes to the next node.
+const TURN: Duration = Duration::from_secs(30);
+
+#[derive(Debug, thiserror::Error)]
+enum JobError {
+    #[error(transparent)]
+    Blob(#[from] BlobError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Corrupt(#[from] Corrupt),
+    #[error(transparent)]
+    Propose(#[from] ProposeError),
+}
+
+/// The jobs that are due, by their first input.
+#[derive(Default)]
+struct Agenda(BTreeMap<BlobId, Due>);
+
+#[derive(Clone, Copy)]
+struct Due {
+    since: Instant,
+    retry_at: Instant,
+}
+
+impl Agenda {
+    /// The jobs that are this node's to do now, oldest first.
+    fn own(&mut self, node: &Node, jobs: Vec<Job>) -> Vec<Job> {
+        let now = Instant::now();
+        let due = |first: BlobId| (first, self.0.get(&first).copied().unwrap_or(Due { since: now, retry_at: now }));
+        self.0 = jobs.iter().map(|job| due(job.inputs[0].blob)).collect();
+        let mut peers = node.peers_up();
+        peers.retain(|peer| !peer.draining);
+        let is_own = |job: &Job| {
+            let due = self.0[&job.inputs[0].blob];
+            let owner = pick(job.inputs[0].first_sequence, (now - due.since).as_secs() / TURN.as_secs(), peers.len());
+            due.retry_at <= now && owner.is_some_and(|owner| peers[owner].id == node.catalog.node_id())
+        };
+        jobs.into_iter().filter(is_own).collect()
+    }
+
+    fn put_off(&mut self, job: &Job) {
+        self.0.entry(job.inputs[0].blob).and_modify(|due| due.retry_at = Instant::now() + RETRY_PAUSE);
+    }
+}
+
+pub(crate) async fn run(node: Arc<Node>) {
+    let (mut agenda, mut doubted_ns) = (Agenda::default(), 0);
+    loop {
+        doubted_ns = node.warn_of_leap(doubted_ns);
+        let limits = limits(&node.catalog);
+        let table = node.catalog.read(|state| state.segments.clone());
+        let pause = PLAN_PAUSE.max(PLAN_PAUSE_PER_RUN * table.runs().count() as u32);
+        let make_plan = move || plan(&table, table.clock().now_ns(), &limits);
+        // A short plan takes less than the hand-over would, and need not wait for linking.
+        let jobs = if pause == PLAN_PAUSE { make_plan() } else { node.platform.compute(make_plan).await };
+        let planned = Instant::now();
+        for job in agenda.own(&node, jobs).into_iter().take_while(|_| planned.elapsed() < pause) {
+            let began = Instant::now();
+            if let Err(cause) = node.carry_out(&job, &limits).await {
+                tracing::warn!(action = ?job.action, first = %job.inputs[0].blob, %cause, "a job on segments will be tried again");
+                node.count("segment_jobs_failed", 1);
+                agenda.put_off(&job);
+            }
+            if job.action == Action::Merge && node.catalog.is_behind() {
+                sleep(REST_FACTOR * began.elapsed()).await;
+            }
+        }
+        sleep_until(planned + pause).await;
+    }
+}
+
+impl Node {
+    fn warn_of_leap(&self, known_ns: i64) -> i64 {
+        let doubted_ns = self.catalog.read(|state| state.segments.clock().doubted_ns());
+        if doubted_ns > known_ns {
+            tracing::warn!(
+                seconds = doubted_ns / SECOND_NS,
+                "cluster time has leapt ahead. If that was no outage, check the clocks: retention follows it in a day"
+            );
+        }
+        doubted_ns
+    }
+
+    async fn carry_out(&self, job: &Job, limits: &Limits) -> Result<(), JobError> {
+        let command = match job.action {
+            Action::Drop => job.command(None, self.hosts(job).await?),
+            Action::Merge | Action::Thin => match self.rewrite(job).await {
+                Err(_) if job.action == Action::Thin && self.is_stuck(job, limits).await => {
+                    job.command(None, self.hosts(job).await?)
+                }
+                command => command?,
+            },
+        };
+        let (written_bytes, counter) = match (command.new_blob(), job.action) {
+            (None, _) => (0, "segments_dropped"),
+            (Some(blob), Action::Thin) => (blob.bytes, "segments_thinned"),
+            (Some(blob), _) => (blob.bytes, "segments_merged"),
+        };
+        self.count("segment_bytes_rewritten", written_bytes);
+        if job.action != Action::Merge && self.is_outdated(limits).await? {
+            return Ok(());
+        }
+        match self.catalog.propose(Command::Segments(command)).await {
+            Ok(_) => self.count(counter, job.inputs.len() as u64),
+            Err(ProposeError::Rejected(reqpath_catalog::Rejection::Conflict)) => self.count("segment_jobs_outrun", 1),
+            Err(cause) => return Err(cause.into()),
+        }
+        Ok(())
+    }
+
+    /// Whether retention has been lengthened since a job was planned, or had been while this node lagged.
+    async fn is_outdated(&self, planned: &Limits) -> Result<bool, ProposeError> {
+        (*self.catalog).barrier().await?;
+        let now = limits(&self.catalog);
+        Ok(now.all_ns > planned.all_ns || now.failed_ns > planned.failed_ns || now.bytes > planned.bytes)
+    }
+
+    async fn rewrite(&self, job: &Job) -> Result<SegmentCommand, JobError> {
+        let (blobs, is_thinning) = (self.blobs.with_class(Class::Bulk), job.action == Action::Thin);
+        let source = BlobSource(blobs.clone(), self.platform.disk.clone());
+        let mut merger = Merger::new(&job.inputs, is_thinning);
+        for &input in &job.inputs {
+            let bytes = Pieces::read(&source, &input, is_thinning).await?;
+            merger = self.platform.compute_bulk(move || merger.add(&input, &bytes).map(|()| merger)).await?;
+        }
+        let (merged, expired) = self.platform.compute_bulk(move || merger.finish()).await;
+        let blob = blobs.put(vec![merged.bytes]).await?;
+        Ok(job.command(Some((blob, merged.summary)), expired))
+    }
+
+    /// Over the budget and with no room to write the failed traces, only dropping them lets ingest go on.
+    async fn is_stuck(&self, job: &Job, limits: &Limits) -> bool {
+        let job_bytes: u64 = job.inputs.iter().map(|input| input.summary.bytes).sum();
+        self.catalog.read(|state| state.segments.totals().bytes > limits.bytes)
+            && self.blobs.space().await.is_ok_and(|space| space.available_bytes < job_bytes)
+    }
+
+    /// The job's spans by host. A segment whose copies are all lost for good can no longer say.
+    async fn hosts(&self, job: &Job) -> Result<Vec<(Name, u64)>, ReadError> {
+        let mut spans_by_host = BTreeMap::<Name, u64>::new();
+        for input in &job.inputs {
+            let hosts = match self.reader.hosts(input).await {
+                Err(_) if self.blobs.holders(input.blob).is_empty() => Vec::new(),
+                hosts => hosts?,
+            };
+            hosts.into_iter().for_each(|(host, spans)| *spans_by_host.entry(host).or_default() += spans);
+        }
+        Ok(spans_by_host.into_iter().collect())
+    }
+}

@@ -1,0 +1,181 @@
+//! Keeps digests, sieves and the list of names ready, so that the first question in an incident does not wait for them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reqpath_blobs::{Peer, Registry};
+use reqpath_platform::{Class, Service, tagged};
+use reqpath_records::SECOND_NS;
+use reqpath_store::{Run, Traces, Warmed};
+use tokio::task::yield_now;
+use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::saved::SavedDigests;
+use crate::worker::Request;
+use crate::{ClusterTraces, Node};
+
+const INTERVAL: Duration = Duration::from_secs(2);
+const NAMES_INTERVAL: Duration = Duration::from_secs(30);
+/// An hour, and the hour before to compare it with.
+const RECENT_NS: i64 = 2 * 3_600 * SECOND_NS;
+/// Usual questions go back 15 minutes. What is older is caught up with slowly, since a node that returns has much to do.
+const URGENT_NS: i64 = 16 * 60 * SECOND_NS;
+/// By then a deputy can copy the digests that it would otherwise make too.
+const DEPUTY_WAIT_NS: i64 = 8 * SECOND_NS;
+const COPY_LIMIT: Duration = Duration::from_secs(1);
+const OLDER_SIEVES_PER_TURN: usize = 40;
+const OLDER_DIGESTS_PER_TURN: usize = 1;
+
+/// The node that keeps the digest of this number. When a node comes or goes, only its own share moves.
+pub(crate) fn digester_of(number: u64, peers: &[Peer], passed_over: Option<usize>) -> Option<usize> {
+    let able = (0..peers.len()).filter(|&place| peers[place].up && Some(place) != passed_over);
+    able.max_by_key(|&place| xxh3_64_with_seed(&number.to_le_bytes(), peers[place].id.0))
+}
+
+/// The runs that need no more work, unless they change.
+#[derive(Default)]
+struct Done(BTreeSet<(u64, u32, u64)>);
+
+impl Done {
+    fn key(run: &Run) -> (u64, u32, u64) {
+        (run.number, run.segment_count, run.bytes)
+    }
+
+    /// The runs are newest first.
+    fn left_of<'a>(&mut self, runs: &'a [Run]) -> Vec<&'a Run> {
+        let oldest = runs.last().map_or(u64::MAX, |run| run.number);
+        self.0 = self.0.split_off(&(oldest, 0, 0));
+        runs.iter().filter(|run| !self.0.contains(&Self::key(run))).collect()
+    }
+
+    fn add(&mut self, run: &Run) {
+        self.0.extract_if((run.number, 0, 0)..(run.number + 1, 0, 0), |_| true).for_each(drop);
+        self.0.insert(Self::key(run));
+    }
+}
+
+struct Warmer {
+    node: Arc<Node>,
+    peers: Vec<Peer>,
+    now_ns: i64,
+    saved: SavedDigests,
+    sieved: Done,
+    digested: Done,
+}
+
+pub(crate) async fn run(node: Arc<Node>) {
+    let (saved, (peers, sieved, digested)) = (SavedDigests::list(&*node.platform.disk).await, Default::default());
+    let mut warmer = Warmer { node: node.clone(), peers, now_ns: 0, saved, sieved, digested };
+    loop {
+        sleep(INTERVAL).await;
+        let (peers, now_ns) = (node.catalog.peers(), node.catalog.now_ns() - node.catalog.ahead_ns());
+        if peers != warmer.peers {
+            warmer.sieved = Done::default();
+        }
+        (warmer.peers, warmer.now_ns) = (peers, now_ns);
+        let is_recent = |run: &Run| run.sealed_ns.max > now_ns - RECENT_NS;
+        let is_wanted = |run: &&Run| is_recent(run) || run.thinned_at.is_none();
+        let runs: Vec<Run> =
+            node.catalog.read(|state| state.segments.runs().rev().take_while(is_wanted).cloned().collect());
+        warmer.make_digests(&runs).await;
+        warmer.make_sieves(&runs[..runs.iter().take_while(|run| is_recent(run)).count()]).await;
+        // A catalog that is still catching up may lack runs that it will list.
+        if node.catalog.readiness().is_ok() {
+            warmer.saved.keep_only(&*node.platform.disk, &runs).await;
+        }
+    }
+}
+
+impl Warmer {
+    fn is_mine(&self, place: Option<usize>) -> bool {
+        place.is_some_and(|place| self.peers[place].id == self.node.catalog.id())
+    }
+
+    fn is_urgent(&self, run: &Run) -> bool {
+        run.sealed_ns.max > self.now_ns - URGENT_NS
+    }
+
+    async fn make_sieves(&mut self, runs: &[Run]) {
+        let (node, mut older) = (self.node.clone(), 0);
+        for run in self.sieved.left_of(runs) {
+            let mut segments = Vec::from_iter(run.segments().rev().filter(|segment| segment.is_large()));
+            segments.retain(|it| self.is_mine(node.reader_of(it, &self.peers)) && node.reader.lacks_sieve(it));
+            older += if self.is_urgent(run) { 0 } else { segments.len() };
+            let mut has_failed = false;
+            for segment in &segments {
+                let is_made = node.reader.make_sieve(segment).await.is_ok();
+                node.count(if is_made { "sieves_made" } else { "sieves_failed" }, 1);
+                has_failed |= !is_made;
+                yield_now().await;
+            }
+            if !has_failed {
+                self.sieved.add(run);
+            }
+            if older >= OLDER_SIEVES_PER_TURN {
+                break;
+            }
+        }
+    }
+
+    /// Whatever does not arrive, or is not sound, is made here instead.
+    async fn copy_digests(&mut self, run: u64, digester: usize) {
+        let (platform, request) = (&self.node.platform, vec![tagged::encode(&Request::Digests(run)).into()]);
+        let answer =
+            platform.network.call_as(Class::Bulk, &self.peers[digester].address, Service::Query, request, COPY_LIMIT);
+        if let Some(digests) = answer.await.ok().filter(|digests| !digests.is_empty()) {
+            let _ = self.saved.save(&*platform.disk, run, digests).await;
+        }
+    }
+
+    /// A deputy keeps each digest too, which would take seconds to make just when a node is lost.
+    async fn make_digests(&mut self, runs: &[Run]) {
+        let (node, mut older) = (self.node.clone(), 0);
+        for run in self.digested.left_of(runs) {
+            let digester = digester_of(run.number, &self.peers, None);
+            let is_urgent = self.is_urgent(run) && self.is_mine(digester);
+            let is_kept_here = self.is_mine(digester) || self.is_mine(digester_of(run.number, &self.peers, digester));
+            if !is_kept_here || (!is_urgent && older >= OLDER_DIGESTS_PER_TURN) {
+                continue;
+            }
+            if let Some(digester) = digester.filter(|_| !self.is_mine(digester) && !self.saved.has(run.number)) {
+                if run.sealed_ns.max > self.now_ns - DEPUTY_WAIT_NS {
+                    continue;
+                }
+                self.copy_digests(run.number, digester).await;
+                older += 1;
+            }
+            let slot = node.sum_slots.acquire().await;
+            let warmed = node.reader.warm(&Vec::from_iter(run.segments().rev())).await;
+            drop(slot);
+            older += usize::from(!is_urgent && !matches!(warmed, Ok(Warmed::Needless | Warmed::Saved)));
+            let counter = match warmed {
+                Ok(Warmed::Needless) => None,
+                Ok(Warmed::Saved) => Some("digests_restored"),
+                Ok(Warmed::Made(None)) => Some("digests_made"),
+                Ok(Warmed::Made(Some(digests))) => {
+                    match self.saved.save(&*node.platform.disk, run.number, digests.into()).await {
+                        Ok(()) => Some("digests_made"),
+                        Err(_) => Some(FAILED),
+                    }
+                }
+                Err(_) => Some(FAILED),
+            };
+            counter.into_iter().for_each(|counter| node.count(counter, 1));
+            if counter != Some(FAILED) {
+                self.digested.add(run);
+            }
+        }
+    }
+}
+
+const FAILED: &str = "digests_failed";
+
+/// Whatever a turn cannot read is left for the next.
+pub(crate) async fn follow_names(traces: Arc<ClusterTraces>) {
+    loop {
+        sleep(NAMES_INTERVAL).await;
+        let _ = traces.services(i64::MIN, i64::MAX).await;
+    }
+}

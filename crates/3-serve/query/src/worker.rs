@@ -1,0 +1,141 @@
+//! Runs tasks on this node, for itself or for a peer.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use reqpath_blobs::{BlobId, Blobs, Registry};
+use reqpath_platform::{Disk, Handler, owned, tagged};
+use reqpath_store::{Effort, Outcome, Segment, Source, Task};
+use serde::{Deserialize, Serialize};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
+
+use crate::Node;
+use crate::listing::{Listing, OUTDATED};
+
+/// Segments that are still unread after this long are reported so.
+pub(crate) const TASK_LIMIT: Duration = Duration::from_secs(4);
+/// A task's segments are dealt out to lanes that run at once.
+const LANES_MAX: usize = 4;
+const LANE_SEGMENTS_MIN: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Answered with an `Outcome`.
+    Run(Box<Task>, Listing),
+    Ping,
+    /// Answered with the saved digests of the run of this number, or with nothing.
+    Digests(u64),
+}
+
+pub(crate) struct Server(pub Weak<Node>);
+
+#[async_trait]
+impl Handler for Server {
+    async fn handle(&self, request: Bytes) -> Result<Bytes, String> {
+        let node = self.0.upgrade().ok_or("the node is stopping")?;
+        let (task, listing) = match tagged::decode(&request).map_err(|cause| cause.to_string())? {
+            Request::Run(task, listing) => (task, listing),
+            Request::Ping => return Ok(Bytes::new()),
+            Request::Digests(run) => {
+                return Ok(crate::saved::read(&*node.platform.disk, run).await.unwrap_or_default());
+            }
+        };
+        let (mut answering, runtime) = (JoinSet::new(), node.runtime());
+        answering.spawn_on(owned(node.answer(task, listing)), &runtime);
+        answering.join_all().await.remove(0)
+    }
+
+    fn is_cancellable(&self) -> bool {
+        true
+    }
+}
+
+pub(crate) struct BlobSource(pub Blobs, pub Arc<dyn Disk>);
+
+#[async_trait]
+impl Source for BlobSource {
+    async fn read(&self, blob: BlobId, range: Range<u64>) -> Result<Bytes, String> {
+        self.0.read(blob, range).await.map_err(|cause| cause.to_string())
+    }
+
+    async fn read_digests(&self, run: u64) -> Option<Bytes> {
+        crate::saved::read(&*self.1, run).await
+    }
+}
+
+impl Node {
+    async fn answer(self: Arc<Self>, task: Box<Task>, listing: Listing) -> Result<Bytes, String> {
+        Ok(tagged::encode_compressed(&self.run(&task, &self.segments_of(&listing).await?).await?).into())
+    }
+
+    async fn segments_of(&self, listing: &Listing) -> Result<Vec<Segment>, String> {
+        let find = || self.catalog.read(|state| listing.segments(&state.segments));
+        if let Some(segments) = find() {
+            return Ok(segments);
+        }
+        Registry::barrier(&self.catalog).await?;
+        find().ok_or_else(|| OUTDATED.into())
+    }
+
+    /// Reads from other nodes whatever it has no sound copy of.
+    pub(crate) async fn run(self: &Arc<Self>, task: &Task, segments: &[Segment]) -> Result<Outcome, String> {
+        let Ok(_slot) = self.task_slots.try_acquire() else {
+            self.count("query_tasks_refused", 1);
+            return Err("too many queries are running".into());
+        };
+        let deadline = Instant::now() + TASK_LIMIT;
+        let segments = task.sift(&self.reader, segments);
+        let batches = task.batches(&segments);
+        let lanes = (segments.len() / LANE_SEGMENTS_MIN).clamp(1, LANES_MAX);
+        let share = |lane| batches.iter().skip(lane).step_by(lanes).flat_map(|batch| batch.iter().copied()).collect();
+        let mut running = JoinSet::new();
+        for lane in 0..lanes {
+            running.spawn_on(owned(self.clone().run_lane(task.clone(), share(lane), deadline)), &self.runtime());
+        }
+        let mut outcome = Outcome::default();
+        running.join_all().await.into_iter().for_each(|lane| outcome.merge(lane));
+        Ok(outcome)
+    }
+
+    /// Decoding takes milliseconds between reads, which would hold up ingest on the node's own async threads.
+    pub(crate) fn runtime(&self) -> Handle {
+        static THREADS: OnceLock<Runtime> = OnceLock::new();
+        let cores = self.platform.machine.cores();
+        if cores == 1 {
+            return Handle::current();
+        }
+        let start = || Builder::new_multi_thread().worker_threads(cores).thread_name("query").enable_all().build();
+        THREADS.get_or_init(|| start().expect("threads start")).handle().clone()
+    }
+
+    /// Yields between segments, so that look-ups get their turn.
+    async fn run_lane(self: Arc<Self>, task: Task, segments: Vec<Segment>, deadline: Instant) -> Outcome {
+        let mut outcome = Outcome::default();
+        for batch in task.batches(&segments) {
+            if task.is_settled(&batch[0], &mut outcome) {
+                continue;
+            }
+            let run = async {
+                let _slot = match task.effort() {
+                    Effort::Sum => self.sum_slots.acquire().await.ok(),
+                    Effort::LookUp | Effort::Scan => None,
+                };
+                task.run(&self.reader, batch, &mut outcome).await;
+            };
+            let in_time = async { Instant::now() < deadline && timeout_at(deadline, run).await.is_ok() };
+            if !in_time.await {
+                batch
+                    .iter()
+                    .for_each(|segment| outcome.add_unread(segment, "the query ran out of time; try a shorter range"));
+            } else if task.effort() != Effort::LookUp {
+                tokio::task::yield_now().await;
+            }
+        }
+        outcome
+    }
+}

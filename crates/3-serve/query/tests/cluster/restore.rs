@@ -1,0 +1,48 @@
+//! An export that is followed across a restore from a backup.
+
+use futures::future::join_all;
+use reqpath_platform::simulation::{DiskImage, run};
+use reqpath_query::Retention;
+use tokio::time::sleep;
+
+use crate::rig::{Cluster, NODES};
+use crate::{Follower, SECOND, seal_many};
+
+/// Gives the disks as they were while the nodes were down.
+async fn restart(cluster: &mut Cluster, from: Option<Vec<DiskImage>>) -> Vec<DiskImage> {
+    cluster.hosts.iter().for_each(|host| host.lose_power());
+    let images = cluster.hosts.iter().map(|host| host.disk.image()).collect();
+    cluster.hosts.iter().zip(from.into_iter().flatten()).for_each(|(host, image)| host.disk.restore(image));
+    sleep(3 * SECOND).await;
+    cluster.nodes = join_all((0..NODES).map(|index| cluster.boot(index))).await;
+    sleep(3 * SECOND).await;
+    images
+}
+
+#[test]
+fn a_cursor_from_an_undone_history_skips_nothing() {
+    // The restored cluster has not yet come as far as the cursor, or has passed it and merged across the backup.
+    for (seed, commits) in [(41, 5), (42, 80)] {
+        run(seed, move |world| async move {
+            let mut cluster = Cluster::start(world, Retention::default()).await;
+            let (mut follower, mut idler) = (Follower::default(), Follower::default());
+            seal_many(&mut cluster, 10).await;
+            idler.catch_up(&cluster, 0).await;
+            let backup = restart(&mut cluster, None).await;
+            seal_many(&mut cluster, 20).await;
+            follower.catch_up(&cluster, 1).await;
+
+            restart(&mut cluster, Some(backup)).await;
+            let sealed = seal_many(&mut cluster, commits).await;
+            sleep(5 * SECOND).await;
+            follower.expects_rewind = true;
+            for follower in [&mut follower, &mut idler] {
+                let seen_before = follower.seen.len();
+                follower.cursor = follower.cursor.to_string().parse().unwrap();
+                follower.catch_up(&cluster, 2).await;
+                assert!(sealed.iter().all(|trace| follower.seen.contains_key(&trace.id)));
+                assert_eq!(follower.seen.len(), seen_before + sealed.len());
+            }
+        });
+    }
+}

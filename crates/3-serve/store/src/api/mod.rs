@@ -1,0 +1,122 @@
+//! What can be asked of stored traces.
+//!
+//! A trace's time is its root's corrected start, and a time range includes `from_ns` but not `until_ns`.
+
+mod export;
+mod rollup;
+mod search;
+
+use async_trait::async_trait;
+use reqpath_records::{Kind, Name, Span, SpanId, Trace, TraceId};
+use serde::{Deserialize, Serialize};
+
+pub use export::*;
+pub use rollup::*;
+pub use search::*;
+
+#[async_trait]
+pub trait Traces: Send + Sync + 'static {
+    /// Those of the traces that exist, in the order asked for. Data out of reach is an error, never an absence.
+    async fn traces(&self, ids: &[TraceId]) -> Result<Vec<Trace>, QueryError>;
+
+    async fn trace(&self, id: TraceId) -> Result<Option<Trace>, QueryError> {
+        Ok(self.traces(&[id]).await?.pop())
+    }
+
+    /// The trace with this span, which ran in the instance of this name within a few seconds of this time.
+    async fn holder(&self, span: SpanId, instance: Name, near_ns: i64) -> Result<Option<Trace>, QueryError>;
+
+    /// The traces one `caused_by` link away, in both directions.
+    async fn linked(&self, trace: &Trace) -> Result<LinkedTraces, QueryError>;
+
+    async fn search(&self, search: &Search) -> Result<SearchAnswer, QueryError>;
+
+    /// The services and methods of stored spans. It may name a few from just outside the range.
+    async fn services(&self, from_ns: i64, until_ns: i64) -> Result<Services, QueryError>;
+
+    async fn rollup(&self, query: &RollupQuery) -> Result<Rollup, QueryError>;
+
+    /// The next traces in the order of their commits. Data out of reach is an error, and the cursor stays good.
+    async fn export(&self, query: &ExportQuery) -> Result<ExportPage, QueryError>;
+
+    /// The times of the oldest and the newest trace, if there is any.
+    async fn time_range(&self) -> Result<Option<(i64, i64)>, QueryError>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum QueryError {
+    /// The question is wrong or past a limit, and asking again will not help.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("stored traces are out of reach: {0}")]
+    Unavailable(String),
+}
+
+/// Why an answer may lack something.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Partial {
+    pub segments_unread: u64,
+    pub cause: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LinkedTraces {
+    /// The trace that holds the span named in `caused_by`.
+    pub cause: Option<Trace>,
+    /// The traces whose `caused_by` names a span of this one, oldest first.
+    pub effects: Vec<Trace>,
+    pub partial: Option<Partial>,
+}
+
+/// What a span did. As in a span, `service` is the side that recorded it: for a client, the caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Operation {
+    pub service: Name,
+    pub method: Name,
+    pub kind: Kind,
+}
+
+impl Operation {
+    pub fn of(span: &Span) -> Self {
+        Operation { service: span.instance.service(), method: span.method, kind: span.kind }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Services {
+    /// Sorted by service, then method.
+    pub operations: Vec<Operation>,
+    pub partial: Option<Partial>,
+}
+
+/// Gives a cursor a text form, its fields joined by dots, which is also its serialized form.
+macro_rules! text_cursor {
+    ($type:ident) => {
+        impl std::fmt::Display for $type {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.write_str(&self.text())
+            }
+        }
+        impl std::str::FromStr for $type {
+            type Err = String;
+
+            fn from_str(text: &str) -> Result<Self, String> {
+                $type::from_fields(&Vec::from_iter(text.split('.'))).ok_or_else(|| format!("{text:?} is not a cursor"))
+            }
+        }
+        impl From<$type> for String {
+            fn from(cursor: $type) -> String {
+                cursor.to_string()
+            }
+        }
+        impl TryFrom<String> for $type {
+            type Error = String;
+
+            fn try_from(text: String) -> Result<Self, String> {
+                text.parse()
+            }
+        }
+    };
+}
+text_cursor!(SearchCursor);
+text_cursor!(ExportCursor);

@@ -1,0 +1,104 @@
+use std::net::IpAddr;
+
+use reqpath_records::{Name, TraceId};
+use serde::{Deserialize, Serialize};
+
+use super::{Operation, Partial};
+
+pub const SEARCH_LIMIT_MAX: usize = 2_000;
+
+/// A trace must meet every condition that is given. Names are plain text, so a question never grows the name table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Filter {
+    pub from_ns: Option<i64>,
+    pub until_ns: Option<i64>,
+    /// Some one span has this service and this method.
+    pub service: Option<String>,
+    pub method: Option<String>,
+    /// The root has this service and this method.
+    pub entry_service: Option<String>,
+    pub entry_method: Option<String>,
+    /// Some span ran in the instance of this name.
+    pub instance: Option<String>,
+    /// Bounds on the root's duration, both included. A root with no end meets neither.
+    pub duration_ns_min: Option<i64>,
+    pub duration_ns_max: Option<i64>,
+    /// Whether the trace names a first failure. An error that was handled does not count.
+    pub failed: Option<bool>,
+    pub failure_service: Option<String>,
+    pub failure_method: Option<String>,
+    /// The address that called the root.
+    pub client: Option<IpAddr>,
+    pub complete: Option<bool>,
+}
+
+impl Filter {
+    /// Whether all that it can match outlasts the shorter retention.
+    pub fn wants_only_failed(&self) -> bool {
+        self.failed == Some(true) || self.failure_service.is_some() || self.failure_method.is_some()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Search {
+    pub filter: Filter,
+    /// From 1 to [`SEARCH_LIMIT_MAX`].
+    pub limit: usize,
+    /// The `next` of the previous page.
+    pub after: Option<SearchCursor>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct SearchCursor {
+    pub(crate) start_ns: i64,
+    pub(crate) id: TraceId,
+}
+
+impl SearchCursor {
+    pub(super) fn text(&self) -> String {
+        format!("{}.{}", self.start_ns, self.id)
+    }
+
+    pub(super) fn from_fields(fields: &[&str]) -> Option<Self> {
+        let [start_ns, id] = fields else { return None };
+        Some(SearchCursor { start_ns: start_ns.parse().ok()?, id: id.parse().ok()? })
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SearchAnswer {
+    /// Newest first.
+    pub traces: Vec<TraceSummary>,
+    /// Given when the page is full.
+    pub next: Option<SearchCursor>,
+    pub partial: Option<Partial>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TraceSummary {
+    pub id: TraceId,
+    /// The root's operation.
+    pub entry: Operation,
+    pub start_ns: i64,
+    /// `None` if the root's end was never seen.
+    pub duration_ns: Option<i64>,
+    /// The root's status.
+    pub status: u16,
+    /// The address that called the root, or made it if it is a call.
+    pub client: Option<IpAddr>,
+    pub spans: u32,
+    pub error_spans: u32,
+    pub complete: bool,
+    /// Whether it has a `caused_by`.
+    pub caused: bool,
+    pub failure: Option<FailureSummary>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FailureSummary {
+    pub operation: Operation,
+    pub reason: Name,
+    pub confidence: f32,
+}

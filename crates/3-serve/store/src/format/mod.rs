@@ -1,0 +1,66 @@
+//! The bytes of a segment. `docs/storage.md` shows the layout.
+
+mod bits;
+pub(crate) mod body;
+pub(crate) mod draft;
+pub(crate) mod head;
+pub(crate) mod index;
+pub(crate) mod listed;
+pub(crate) mod names;
+pub(crate) mod packing;
+pub(crate) mod rows;
+pub(crate) mod travelling;
+
+use std::borrow::Cow;
+use std::cell::RefCell;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zstd::bulk::{Compressor, Decompressor};
+
+const ZSTD_LEVEL: i32 = 1;
+
+// A new context asks the processor for its features, which takes tens of microseconds in a virtual machine.
+thread_local! {
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(ZSTD_LEVEL).expect("a valid level"));
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("unreadable segment: {0}")]
+pub struct Corrupt(Cow<'static, str>);
+
+impl Corrupt {
+    pub(crate) const BAD_REFERENCE: Corrupt = Corrupt(Cow::Borrowed("a reference leads nowhere"));
+
+    fn new(cause: impl ToString) -> Self {
+        Corrupt(cause.to_string().into())
+    }
+}
+
+/// A compressed value, then bytes that are kept as they are.
+pub(crate) fn write_page(value: &impl Serialize, rest: &[u8]) -> Vec<u8> {
+    let plain = postcard::to_stdvec(value).expect("pages serialize");
+    let packed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(&plain)).expect("compressing in memory cannot fail");
+    let mut page = postcard::to_stdvec(&(plain.len() as u32, packed.len() as u32)).expect("lengths serialize");
+    page.extend_from_slice(&packed);
+    page.extend_from_slice(rest);
+    page
+}
+
+pub(crate) fn read_page<T: DeserializeOwned>(page: &[u8]) -> Result<(T, &[u8]), Corrupt> {
+    let ((plain_bytes, packed_bytes), page) = postcard::take_from_bytes::<(u32, u32)>(page).map_err(Corrupt::new)?;
+    let (packed, rest) = page.split_at_checked(packed_bytes as usize).ok_or(Corrupt::BAD_REFERENCE)?;
+    let plain =
+        DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(packed, plain_bytes as usize)).map_err(Corrupt::new)?;
+    Ok((postcard::from_bytes(&plain).map_err(Corrupt::new)?, rest))
+}
+
+/// Confidences are kept in steps of 0.1%, as their distance from certainty, which is most often zero.
+pub(crate) fn doubt_per_mille(confidence: f32) -> u16 {
+    1000 - (confidence.clamp(0.0, 1.0) * 1000.0 + 0.5) as u16
+}
+
+pub(crate) fn confidence_of(doubt_per_mille: i64) -> f32 {
+    (1000 - doubt_per_mille.clamp(0, 1000)) as f32 / 1000.0
+}

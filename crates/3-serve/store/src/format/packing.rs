@@ -1,0 +1,269 @@
+//! Packs integers into few bits, with a code fitted to each context.
+//!
+//! The writer gives each value a context, such as "the duration of this operation". Once all values are known, each
+//! context gets the code that suits them, which for a constant is no bits at all. The codes never adapt, so reading
+//! can start at any mark, and one trace is decoded without its neighbours.
+
+use std::hash::Hash;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::Corrupt;
+use super::bits::{BitReader, BitWriter, bit_length};
+
+/// Times that were captured in microseconds are all multiples of this.
+const COARSE_UNIT: i64 = 1_000;
+/// By whether a code is coarse: the shift and the wrapping factor that divide a multiple of its unit by that.
+const DIVISIONS: [(u32, i64); 2] = [(0, 1), (3, 0x1cac_0831_26e9_78d5)];
+
+/// A value is `base` plus the number that was written, times the unit.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Code {
+    base: i64,
+    bits: u8,
+    open: bool,
+    coarse: bool,
+}
+
+impl Code {
+    /// A base need not be more exact than a small share of the values' spread.
+    fn base_shift(self) -> u32 {
+        u32::from(self.bits).saturating_sub(4)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Seen {
+    min: i64,
+    max: i64,
+    /// Of the values' distances from `min`.
+    bit_lengths: u64,
+    count: u32,
+    at_min: u32,
+    coarse: bool,
+}
+
+impl Seen {
+    const NOTHING: Seen = Seen { min: i64::MAX, max: i64::MIN, bit_lengths: 0, count: 0, at_min: 0, coarse: true };
+
+    fn fit(&self, may_be_open: bool) -> Code {
+        if self.min >= self.max {
+            return Code { base: if self.count == 0 { 0 } else { self.min }, ..Code::default() };
+        }
+        let (unit, unit_bits) = if self.coarse { (COARSE_UNIT, 10.0) } else { (1, 0.0) };
+        let (min, max) = (self.min / unit, self.max / unit);
+        let mostly_min = self.at_min > self.count / 2;
+        let mean_bits = self.bit_lengths as f64 / f64::from(self.count);
+        let typical_bits = if mostly_min { 0.0 } else { (mean_bits - unit_bits).max(0.0) };
+        let width = bit_length(max.abs_diff(min));
+        let open =
+            may_be_open && f64::from(width) > if mostly_min { 1.0 + 2.0 * mean_bits } else { typical_bits + 2.0 };
+        let mut code =
+            Code { base: min, bits: if open { typical_bits as u8 } else { width as u8 }, open, coarse: self.coarse };
+        loop {
+            code.base = min >> code.base_shift() << code.base_shift();
+            if open || bit_length(max.abs_diff(code.base)) <= code.bits.into() {
+                return code;
+            }
+            code.bits += 1;
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Packer {
+    values: Vec<i64>,
+    contexts: Vec<u32>,
+    seen: Vec<Seen>,
+    /// Indexes into `values`.
+    marks: Vec<usize>,
+}
+
+pub(crate) struct Packed {
+    pub codes: Codes,
+    pub bytes: Vec<u8>,
+    /// Where each mark fell.
+    pub ends: Vec<u32>,
+}
+
+impl Packer {
+    pub fn with_capacity(values: usize) -> Self {
+        Packer { values: Vec::with_capacity(values), contexts: Vec::with_capacity(values), ..Packer::default() }
+    }
+
+    /// Contexts are small numbers.
+    #[inline]
+    pub fn put(&mut self, context: u32, value: impl Into<i64>) {
+        let value = value.into();
+        if context as usize >= self.seen.len() {
+            self.seen.resize(context as usize + 1, Seen::NOTHING);
+        }
+        let seen = &mut self.seen[context as usize];
+        seen.min = seen.min.min(value);
+        seen.max = seen.max.max(value);
+        seen.count += 1;
+        seen.coarse &= value % COARSE_UNIT == 0;
+        self.values.push(value);
+        self.contexts.push(context);
+    }
+
+    /// Ends a run of values, so that the next run can be read alone.
+    pub fn mark(&mut self) {
+        self.marks.push(self.values.len());
+    }
+
+    /// Values after the last mark are left out.
+    pub fn finish(self) -> Packed {
+        self.pack(true)
+    }
+
+    /// With codes of fixed width, so that records that use each context once can be read in any order.
+    pub fn finish_records(mut self) -> Packed {
+        self.mark();
+        self.pack(false)
+    }
+
+    fn pack(mut self, may_be_open: bool) -> Packed {
+        for (&context, &value) in self.contexts.iter().zip(&self.values) {
+            let seen = &mut self.seen[context as usize];
+            seen.bit_lengths += u64::from(bit_length(value.wrapping_sub(seen.min) as u64));
+            seen.at_min += u32::from(value == seen.min);
+        }
+        let codes: Vec<Code> = self.seen.iter().map(|seen| seen.fit(may_be_open)).collect();
+        let (mut writer, mut start, mut ends) = (BitWriter::default(), 0, Vec::with_capacity(self.marks.len()));
+        for end in self.marks {
+            writer.make_room(end - start);
+            // Neighbours' codes differ at random, so nothing here branches on them.
+            for (&context, &value) in self.contexts[start..end].iter().zip(&self.values[start..end]) {
+                let code = codes[context as usize];
+                let (shift, factor) = DIVISIONS[usize::from(code.coarse)];
+                let distance = (value >> shift).wrapping_mul(factor).wrapping_sub(code.base) as u64;
+                writer.write(distance, code.bits.into(), code.open);
+            }
+            start = end;
+            ends.push(writer.align() as u32);
+        }
+        Packed { ends, codes: Codes(codes), bytes: writer.finish() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(into = "StoredCodes", from = "StoredCodes")]
+pub(crate) struct Codes(Vec<Code>);
+
+/// In columns, which compress better.
+#[derive(Serialize, Deserialize)]
+struct StoredCodes {
+    forms: Vec<u16>,
+    bases: Vec<i64>,
+}
+
+impl From<Codes> for StoredCodes {
+    fn from(Codes(codes): Codes) -> Self {
+        let form = |code: &Code| u16::from(code.bits) << 1 | u16::from(code.open) | u16::from(code.coarse) << 8;
+        let bases = codes.iter().map(|code| code.base >> code.base_shift());
+        StoredCodes { forms: codes.iter().map(form).collect(), bases: bases.collect() }
+    }
+}
+
+impl From<StoredCodes> for Codes {
+    fn from(stored: StoredCodes) -> Self {
+        let code = |(form, base): (u16, i64)| {
+            let code = Code { base, bits: (form as u8 >> 1).min(64), open: form & 1 == 1, coarse: form >> 8 == 1 };
+            Code { base: base << code.base_shift(), ..code }
+        };
+        Codes(stored.forms.into_iter().zip(stored.bases).map(code).collect())
+    }
+}
+
+impl Codes {
+    pub fn record_bits(&self) -> usize {
+        self.0.iter().map(|code| usize::from(code.bits)).sum()
+    }
+
+    pub fn unpack_at<'a>(&'a self, bytes: &'a [u8], bit: usize) -> Unpacker<'a> {
+        Unpacker { codes: &self.0, reader: BitReader::at(bytes, bit) }
+    }
+
+    /// Reads from a mark.
+    pub fn unpack<'a>(&'a self, bytes: &'a [u8]) -> Unpacker<'a> {
+        self.unpack_at(bytes, 0)
+    }
+}
+
+pub(crate) struct Unpacker<'a> {
+    codes: &'a [Code],
+    reader: BitReader<'a>,
+}
+
+impl Unpacker<'_> {
+    #[inline(always)]
+    pub fn get(&mut self, context: u32) -> i64 {
+        let code = self.codes.get(context as usize).copied().unwrap_or_default();
+        let bits = code.bits.into();
+        let distance = if code.open { self.reader.open(bits) } else { self.reader.fixed(bits) };
+        code.base.wrapping_add(distance as i64).wrapping_mul(if code.coarse { COARSE_UNIT } else { 1 })
+    }
+
+    /// Reads a place in a list.
+    #[inline]
+    pub fn pick<'list, T>(&mut self, context: u32, list: &'list [T]) -> Result<&'list T, Corrupt> {
+        list.get(self.get(context) as usize).ok_or(Corrupt::BAD_REFERENCE)
+    }
+}
+
+/// Numbers values in the order in which they are first seen.
+pub(crate) struct Numbering<T> {
+    pub list: Vec<T>,
+    numbers: FxHashMap<T, u32>,
+}
+
+impl<T> Default for Numbering<T> {
+    fn default() -> Self {
+        Numbering { list: Vec::new(), numbers: FxHashMap::default() }
+    }
+}
+
+impl<T: Clone + Eq + Hash> Numbering<T> {
+    #[inline]
+    pub fn number(&mut self, value: T) -> u32 {
+        *self.numbers.entry(value).or_insert_with_key(|value| {
+            self.list.push(value.clone());
+            self.list.len() as u32 - 1
+        })
+    }
+}
+
+/// A short list of values for each owner, such as the addresses of each instance.
+pub(crate) struct Menus<T> {
+    pub lists: Vec<Vec<T>>,
+    places: FxHashMap<(u32, T), u32>,
+}
+
+impl<T> Default for Menus<T> {
+    fn default() -> Self {
+        Menus { lists: Vec::new(), places: FxHashMap::default() }
+    }
+}
+
+impl<T: Copy + Eq + Hash> Menus<T> {
+    #[inline]
+    pub fn place(&mut self, owner: u32, value: T) -> u32 {
+        if owner as usize >= self.lists.len() {
+            self.lists.resize_with(owner as usize + 1, Vec::new);
+        }
+        let list = &mut self.lists[owner as usize];
+        if list.first() == Some(&value) {
+            return 0;
+        }
+        *self.places.entry((owner, value)).or_insert_with(|| {
+            list.push(value);
+            list.len() as u32 - 1
+        })
+    }
+}
+
+pub(crate) fn menu<T>(lists: &[Vec<T>], owner: u32) -> &[T] {
+    lists.get(owner as usize).map_or(&[], Vec::as_slice)
+}

@@ -1,0 +1,131 @@
+//! Makes one segment of several neighbours.
+//!
+//! Large parts are copied as they are, and indexes and roll-ups are added up, so under load no span is decoded.
+//! Small parts, whose dictionaries outweigh their spans, are encoded again together.
+
+use reqpath_records::{Kind, Name, Trace};
+use rustc_hash::FxHashMap;
+
+use crate::format::body::{Dictionary, encode_part};
+use crate::format::draft::{Draft, PART_SPANS, sorted};
+use crate::format::head::Head;
+use crate::format::index::{Field, Term};
+use crate::format::rows::Row;
+use crate::format::{Corrupt, read_page};
+use crate::rollup::Scope;
+use crate::{EncodedSegment, Operation, Pieces, Segment, TraceSummary};
+
+/// Parts with fewer spans are encoded again.
+const SMALL_PART_SPANS: u64 = 32_000;
+
+/// Failed traces, and the abandoned callees that explain their timeouts, have the longer retention.
+pub(crate) fn outlasts(trace: &TraceSummary) -> bool {
+    trace.failure.is_some() || (trace.caused && trace.entry.kind == Kind::Server)
+}
+
+/// Takes neighbours one at a time, oldest first, so that only one need be in memory.
+pub struct Merger {
+    draft: Draft,
+    thin: bool,
+    /// Traces on their way into the next part, with their rows and the sum of their spans.
+    traces: Vec<Trace>,
+    rows: Vec<Row>,
+    spans: usize,
+    /// Including those on their way.
+    row_count: u32,
+    /// Of the inputs.
+    hosts: FxHashMap<Name, u64>,
+}
+
+impl Merger {
+    /// To thin is to keep only what has the longer retention, and all roll-ups.
+    pub fn new(inputs: &[Segment], thin: bool) -> Self {
+        let bytes = if thin { 0 } else { inputs.iter().map(|input| input.summary.bytes as usize).sum() };
+        let (traces, rows, spans, row_count, hosts) = Default::default();
+        Merger { draft: Draft::with_capacity(bytes), thin, traces, rows, spans, row_count, hosts }
+    }
+
+    pub fn add(&mut self, segment: &Segment, bytes: &Pieces) -> Result<(), Corrupt> {
+        let head = bytes.head(segment)?;
+        let mut rows = bytes.rows(&head)?;
+        for (number, row) in (self.row_count..).zip(&mut rows) {
+            if row.stamp(segment) {
+                self.draft.cells.add_incomplete(&row.summary);
+                if !self.thin {
+                    self.draft.postings.add(Term::new(Field::Complete, false.into()), number);
+                }
+            }
+        }
+        self.add_descriptions(&head, bytes)?;
+        self.draft.coverage = self.draft.coverage.union(segment.summary.coverage);
+        rows.retain(|row| !self.thin || outlasts(&row.summary));
+        rows.chunk_by(|row, next| row.part == next.part).try_for_each(|rows| self.add_part(&head, bytes, rows))
+    }
+
+    fn add_descriptions(&mut self, head: &Head, bytes: &Pieces) -> Result<(), Corrupt> {
+        for page in &head.rollups {
+            self.draft.cells.add_page(bytes.get(&page.extent)?, &Scope::Everything)?;
+        }
+        for (host, spans) in read_page::<Vec<(Name, u64)>>(bytes.get(&head.hosts)?)?.0 {
+            *self.hosts.entry(host).or_default() += spans;
+        }
+        if !self.thin {
+            for (_, extent) in &head.index {
+                self.draft.postings.add_page(bytes.get(extent)?, self.row_count)?;
+            }
+            self.draft.operations.extend(read_page::<Vec<Operation>>(bytes.get(&head.operations)?)?.0);
+        }
+        Ok(())
+    }
+
+    fn add_part(&mut self, head: &Head, bytes: &Pieces, rows: &[Row]) -> Result<(), Corrupt> {
+        let part = head.part(rows[0].part)?;
+        let dictionary = bytes.get(&part.dictionary)?;
+        if !self.thin && rows.iter().map(|row| u64::from(row.summary.spans)).sum::<u64>() >= SMALL_PART_SPANS {
+            self.end_part();
+            self.draft.copy_part(dictionary, bytes.get(&part.bodies)?, rows.to_vec());
+            self.row_count += rows.len() as u32;
+            return Ok(());
+        }
+        let dictionary = Dictionary::decode(dictionary)?;
+        for row in rows {
+            let [start, end] = [row.body.start, row.body.end].map(|offset| part.bodies.start + u64::from(offset));
+            let body = bytes.get(&(start..end))?;
+            let trace = dictionary.trace(row.summary.id, row.summary.spans, body)?;
+            self.row_count += 1;
+            self.spans += trace.spans.len();
+            self.traces.push(trace);
+            self.rows.push(row.clone());
+            if self.spans >= PART_SPANS {
+                self.end_part();
+            }
+        }
+        Ok(())
+    }
+
+    fn end_part(&mut self) {
+        if !self.traces.is_empty() {
+            let traces: Vec<&Trace> = self.traces.iter().collect();
+            let part = encode_part(&traces, |_| ());
+            if self.thin {
+                self.draft.describe(&part, &traces, &self.rows);
+            }
+            self.draft.add_part(&part, std::mem::take(&mut self.rows));
+            self.traces.clear();
+            self.spans = 0;
+        }
+    }
+
+    /// The segment, and the spans that were left out of it, by host.
+    pub fn finish(mut self) -> (EncodedSegment, Vec<(Name, u64)>) {
+        self.end_part();
+        if !self.thin {
+            self.draft.hosts = self.hosts.clone();
+        }
+        let left_out = |(host, spans): (Name, u64)| {
+            (host, spans.saturating_sub(self.draft.hosts.get(&host).copied().unwrap_or(0)))
+        };
+        let expired = sorted(self.hosts.into_iter().map(left_out).filter(|&(_, spans)| spans > 0));
+        (self.draft.finish(), expired)
+    }
+}

@@ -1,0 +1,174 @@
+//! Decides what to merge, thin and drop. Every node makes the same plan from the same table, and takes its share.
+
+use reqpath_blobs::NewBlob;
+use reqpath_records::Name;
+
+use crate::{Bounds, Run, Segment, SegmentCommand, SegmentSummary, SegmentTable};
+
+const SEGMENT_BYTES: u64 = 64 << 20;
+/// Merging sends every byte to two more nodes, so a segment of this size is left as it is: after no merge, after one,
+/// and after more.
+const LARGE_BYTES: [u64; 3] = [256 << 10, 2 << 20, SEGMENT_BYTES / 2];
+/// A run of fewer segments has been merged before, and may be merged with its neighbours.
+const BUSY_RUN_SEGMENTS_MIN: u32 = 64;
+/// These two bound a plan's memory.
+const STRETCH_SEGMENTS_MAX: usize = 1 << 17;
+const JOBS_MAX: usize = 4096;
+const INPUTS_MAX: usize = 16;
+/// A segment expires whole, so it may take only this share of a retention or of the budget.
+const SEGMENTS_MIN: u64 = 12;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Ages count from when a trace became final.
+    pub all_ns: i64,
+    pub failed_ns: i64,
+    /// For one copy of all segments.
+    pub bytes: u64,
+    /// Beyond this even large segments are merged, to keep the catalog in bounds.
+    pub segments: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Merge,
+    /// Keep only the failed traces.
+    Thin,
+    Drop,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Job {
+    pub action: Action,
+    /// Neighbours, oldest first.
+    pub inputs: Vec<Segment>,
+}
+
+impl Job {
+    pub fn command(&self, output: Option<(NewBlob, SegmentSummary)>, expired: Vec<(Name, u64)>) -> SegmentCommand {
+        SegmentCommand {
+            first_sequence: self.inputs[0].first_sequence,
+            inputs: self.inputs.iter().map(|input| input.blob).collect(),
+            output,
+            thinned: self.action == Action::Thin,
+            expired,
+        }
+    }
+}
+
+/// Jobs that share no segment, oldest first. A long backlog is left to later plans.
+pub fn plan(table: &SegmentTable, now_ns: i64, limits: &Limits) -> Vec<Job> {
+    let (mut jobs, is_crowded) = (Vec::new(), table.totals().segments > limits.segments);
+    let thinned = table.runs().filter(|run| run.thinned_at.is_some()).flat_map(Run::segments);
+    let thin_bytes = thinned.filter(|segment| segment.thinned_at.is_some()).map(|thin| thin.summary.bytes).sum();
+    let mut expiry = Expiry { limits, now_ns, bytes: table.runs().map(|run| run.bytes).sum(), thin_bytes };
+    let (mut stretch, mut action) = (Vec::new(), None);
+    let mut plan_stretch = |stretch: &mut Vec<Segment>, action: Option<Action>| {
+        match action {
+            None => plan_merges(stretch, limits, is_crowded, &mut jobs),
+            Some(action) => jobs.extend(groups(stretch, limits).map(|(inputs, _)| job(action, inputs))),
+        }
+        stretch.clear();
+        jobs.len() < JOBS_MAX
+    };
+    'runs: for run in table.runs() {
+        let is_busy = run.segment_count >= BUSY_RUN_SEGMENTS_MIN && run.thinned_at.is_none();
+        let is_settled = is_busy && !run.may_merge && !is_crowded && !expiry.may_concern(run);
+        // One segment of a settled run is enough to part what comes before it from what follows.
+        for segment in run.segments().take(if is_settled { 1 } else { usize::MAX }) {
+            let due = expiry.of(&segment);
+            if (due != action || stretch.len() >= STRETCH_SEGMENTS_MAX) && !plan_stretch(&mut stretch, action) {
+                break 'runs;
+            }
+            stretch.push(segment);
+            action = due;
+        }
+        if is_settled {
+            plan_stretch(&mut stretch, action);
+        }
+    }
+    plan_stretch(&mut stretch, action);
+    jobs
+}
+
+/// Says what each segment is due for, oldest first. Over the budget the oldest go first, and failed traces may keep
+/// half of it.
+struct Expiry<'a> {
+    limits: &'a Limits,
+    now_ns: i64,
+    /// Of all segments and of the thinned ones, less those that were found due.
+    bytes: u64,
+    thin_bytes: u64,
+}
+
+impl Expiry<'_> {
+    /// For a run with no thinned segment.
+    fn may_concern(&self, run: &Run) -> bool {
+        self.bytes > self.limits.bytes || self.now_ns.saturating_sub(run.sealed_ns.min) > self.limits.all_ns
+    }
+
+    fn of(&mut self, segment: &Segment) -> Option<Action> {
+        let (limits, is_thin) = (self.limits, segment.thinned_at.is_some());
+        let (age_ns, over_budget) = (self.now_ns.saturating_sub(segment.sealed_ns.max), self.bytes > limits.bytes);
+        let action = if age_ns > limits.failed_ns.max(limits.all_ns) {
+            Action::Drop
+        } else if is_thin {
+            (over_budget && self.thin_bytes > limits.bytes / 2).then_some(Action::Drop)?
+        } else {
+            (over_budget || age_ns > limits.all_ns).then_some(Action::Thin)?
+        };
+        self.bytes -= segment.summary.bytes;
+        self.thin_bytes -= if is_thin { segment.summary.bytes } else { 0 };
+        Some(action)
+    }
+}
+
+/// Merges neighbours of one level, so that a trace is never rewritten at full load, and a few times at most.
+fn plan_merges(segments: &[Segment], limits: &Limits, is_crowded: bool, jobs: &mut Vec<Job>) {
+    let is_done = |segment: &Segment| (segment.is_large() && !is_crowded) || limits.is_reached(&[*segment], 2);
+    let level = |segment: &Segment| if is_done(segment) { u8::MAX } else { segment.level };
+    let class = |segment: &Segment| (segment.thinned_at.is_some(), level(segment));
+    let mut runs = segments.chunk_by(|a, b| class(a) == class(b)).peekable();
+    while let Some(run) = runs.next() {
+        // A run grows only while what follows it may still reach its level.
+        let (thin, level) = class(&run[0]);
+        let has_ended = runs.peek().map(|next| class(&next[0])).is_some_and(|next| next.0 == thin && next.1 > level);
+        if level < u8::MAX {
+            let ready = groups(run, limits).filter(|(inputs, full)| inputs.len() > 1 && (*full || has_ended));
+            jobs.extend(ready.map(|(inputs, _)| job(Action::Merge, inputs)));
+        }
+    }
+}
+
+/// Cuts a run into groups, and says of each whether it is full.
+fn groups<'a>(mut run: &'a [Segment], limits: &Limits) -> impl Iterator<Item = (&'a [Segment], bool)> {
+    std::iter::from_fn(move || {
+        let fitting =
+            (2..=run.len().min(INPUTS_MAX)).take_while(|&count| !limits.is_reached(&run[..count], 1)).count() + 1;
+        let group = run.split_off(..fitting)?;
+        Some((group, !run.is_empty() || fitting == INPUTS_MAX))
+    })
+}
+
+impl Segment {
+    /// Whether it is worth leaving alone. Thinned segments are kept too long for that.
+    pub fn is_large(&self) -> bool {
+        self.thinned_at.is_none() && self.summary.bytes >= LARGE_BYTES[usize::from(self.level).min(2)]
+    }
+}
+
+impl Limits {
+    /// Whether these segments are together beyond one `share`th of what a segment may hold, in bytes or in time.
+    fn is_reached(&self, segments: &[Segment], share: u64) -> bool {
+        // Rounded, so that the plan does not change with every change in the default budget.
+        let bytes_max = SEGMENT_BYTES.min(1 << (self.bytes / SEGMENTS_MIN).max(1).ilog2());
+        let kept_ns = if segments[0].thinned_at.is_some() { self.failed_ns } else { self.all_ns };
+        let sealed_ns = segments.iter().fold(Bounds::default(), |all, segment| all.union(segment.sealed_ns));
+        segments.iter().map(|segment| segment.summary.bytes).sum::<u64>() > bytes_max / share
+            || sealed_ns.max.abs_diff(sealed_ns.min) > kept_ns as u64 / SEGMENTS_MIN / share
+    }
+}
+
+fn job(action: Action, inputs: &[Segment]) -> Job {
+    Job { action, inputs: inputs.to_vec() }
+}

@@ -1,0 +1,367 @@
+//! The share of a query that runs where the segments are.
+
+use std::cmp::Reverse;
+
+use reqpath_records::{Name, SpanId, Trace, TraceId};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::digest::digestible_batches;
+use super::reader::{OpenSegment, ReadError, Reader};
+use super::sieve::Probe;
+use crate::format::draft::sorted;
+use crate::format::index::{Field, Term, Terms};
+use crate::format::rows::{Row, Selection};
+use crate::rollup::{Cells, Window};
+use crate::{
+    Bounds, Coverage, ExportQuery, Filter, Operation, Partial, Run, SearchCursor, Segment, SegmentTable, TraceSummary,
+};
+
+/// A trace's effects are listed up to this many.
+pub(super) const EFFECTS_MAX: usize = 1_000;
+/// No further trace joins an answer that has this many spans.
+pub(super) const ANSWER_SPANS_MAX: usize = 500_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Task(pub(super) Work);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Work {
+    /// The ids are sorted.
+    LookUp(Vec<TraceId>),
+    /// The traces caused by one of these sorted spans.
+    Effects {
+        spans: Vec<SpanId>,
+        start_ns: Bounds,
+    },
+    /// The trace that holds a span, among those that were running in this time.
+    Holder {
+        span: SpanId,
+        instance: Name,
+        active_ns: Bounds,
+    },
+    Search {
+        filter: Filter,
+        limit: usize,
+        after: Option<SearchCursor>,
+    },
+    Export(ExportQuery),
+    Rollup(Window),
+    /// With the table's first run that may still lack its digest.
+    Operations(u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    LookUp,
+    /// Mostly waits for reads, and may stop early.
+    Scan,
+    /// Keeps a core busy through all of its segments.
+    Sum,
+}
+
+/// What a task found in some segments.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Outcome {
+    /// Each with its sequence number.
+    #[serde(with = "crate::format::travelling")]
+    pub(super) traces: Vec<(u64, Trace)>,
+    /// Newest first, and no more than the search's limit.
+    pub(super) summaries: Vec<TraceSummary>,
+    pub(super) cells: Cells,
+    /// Each with the times of the segments that have it.
+    pub(super) operations: FxHashMap<Operation, Bounds>,
+    /// The segments that could not be read, and why.
+    pub(super) unread: Vec<Segment>,
+    pub(super) cause: String,
+}
+
+impl TraceSummary {
+    pub(super) fn cursor(&self) -> SearchCursor {
+        SearchCursor { start_ns: self.start_ns, id: self.id }
+    }
+}
+
+impl Outcome {
+    pub fn add_unread(&mut self, segment: &Segment, cause: impl ToString) {
+        self.unread.push(*segment);
+        self.cause = cause.to_string();
+    }
+
+    /// Notes a few of the segments that a query gives up on, which is enough to make it partial.
+    pub(super) fn give_up(&mut self, segments: Vec<Segment>, runs: &[Run]) {
+        if self.unread.is_empty() {
+            self.cause = "there are too many to read; try a shorter range".into();
+        }
+        self.unread.extend(segments.into_iter().chain(runs.last().into_iter().flat_map(Run::segments)));
+    }
+
+    pub fn segments_unread(&self) -> usize {
+        self.unread.len()
+    }
+
+    pub fn merge(&mut self, other: Outcome) {
+        self.traces.extend(other.traces);
+        self.summaries.extend(other.summaries);
+        self.cells.merge(other.cells);
+        other.operations.into_iter().for_each(|(operation, seen_ns)| self.add_operation(operation, seen_ns));
+        if !other.unread.is_empty() {
+            self.unread.extend(other.unread);
+            self.cause = other.cause;
+        }
+    }
+
+    fn add_operation(&mut self, operation: Operation, seen_ns: Bounds) {
+        let known_ns = self.operations.entry(operation).or_default();
+        *known_ns = known_ns.union(seen_ns);
+    }
+
+    /// Keeps the newest summaries. Once there are enough, returns the time before which no trace can join them.
+    pub(super) fn keep_newest(&mut self, limit: usize) -> Option<i64> {
+        self.summaries.sort_by_key(|summary| Reverse(summary.cursor()));
+        self.summaries.truncate(limit);
+        self.summaries.get(limit.checked_sub(1)?).map(|oldest| oldest.start_ns)
+    }
+
+    pub(super) fn partial(&self) -> Option<Partial> {
+        (!self.unread.is_empty())
+            .then(|| Partial { segments_unread: self.unread.len() as u64, cause: self.cause.clone() })
+    }
+
+    pub(super) fn spans(&self) -> usize {
+        self.traces.iter().map(|(_, trace)| trace.spans.len()).sum()
+    }
+}
+
+fn causes(spans: &[SpanId]) -> Vec<Terms> {
+    sorted(spans.iter().map(|&span| Term::cause(span))).into_iter().map(Term::alone).collect()
+}
+
+impl Task {
+    pub(crate) fn for_search(filter: &Filter, limit: usize, after: Option<SearchCursor>) -> Self {
+        Task(Work::Search { filter: filter.clone(), limit, after })
+    }
+
+    pub fn effort(&self) -> Effort {
+        match &self.0 {
+            Work::LookUp(ids) if ids.len() == 1 => Effort::LookUp,
+            Work::Rollup(_) | Work::Operations(_) => Effort::Sum,
+            _ => Effort::Scan,
+        }
+    }
+
+    /// Whether it gives nearly every trace that it reads. Those are ten times smaller before they are decoded.
+    pub fn gives_all(&self) -> bool {
+        matches!(&self.0, Work::Export(query) if query.filter.conditions(false).is_empty())
+    }
+
+    /// Whether a segment or a page that covers this much can matter.
+    pub(super) fn concerns(&self, coverage: &Coverage) -> bool {
+        match &self.0 {
+            Work::LookUp(ids) => {
+                let from = ids.partition_point(|id| id.assembled_ns() < coverage.assembled_ns.min);
+                let mut in_time = ids[from..].iter().take_while(|id| id.assembled_ns() <= coverage.assembled_ns.max);
+                in_time.any(|&id| coverage.may_hold(id))
+            }
+            Work::Effects { start_ns, .. } => coverage.start_ns.overlaps(*start_ns),
+            Work::Holder { active_ns, .. } => coverage.active_ns().overlaps(*active_ns),
+            Work::Search { filter, after, .. } => {
+                coverage.start_ns.overlaps(filter.start_ns())
+                    && after.is_none_or(|after| coverage.start_ns.min <= after.start_ns)
+            }
+            Work::Export(query) => coverage.start_ns.overlaps(query.filter.start_ns()),
+            Work::Rollup(window) => coverage.start_ns.overlaps(window.start_ns()),
+            Work::Operations(_) => true,
+        }
+    }
+
+    /// The table's runs that it must look into, oldest first.
+    pub(super) fn select(&self, table: &SegmentTable) -> Vec<Run> {
+        table.runs().filter(|run| self.concerns(&run.coverage)).cloned().collect()
+    }
+
+    /// Takes runs from the end until there are so many segments to read, and adds those newest first. A roll-up reads
+    /// whole runs, which have digests.
+    pub(super) fn unpack(&self, runs: &mut Vec<Run>, segments: &mut Vec<Segment>, count: usize) {
+        let is_rollup = matches!(self.0, Work::Rollup(_));
+        while segments.len() < count
+            && let Some(run) = runs.pop()
+        {
+            segments.extend(run.segments().rev().filter(|it| is_rollup || self.concerns(&it.summary.coverage)));
+        }
+    }
+
+    /// Leaves out the segments that this reader knows to hold nothing for it.
+    pub fn sift(&self, reader: &Reader, segments: &[Segment]) -> Vec<Segment> {
+        let probe = match &self.0 {
+            Work::Search { filter, .. } | Work::Export(ExportQuery { filter, .. }) => {
+                Probe::new(&filter.conditions(false), filter)
+            }
+            Work::Effects { spans, .. } => Probe::new(&[causes(spans)], &Filter::default()),
+            _ => return segments.to_vec(),
+        };
+        reader.sift(segments, &probe)
+    }
+
+    /// Cuts segments into the batches that `run` takes. Each is one segment, or a run that is read through a digest.
+    pub fn batches<'a>(&self, segments: &'a [Segment]) -> Vec<&'a [Segment]> {
+        match &self.0 {
+            Work::Rollup(window) => digestible_batches(segments, window.first_fresh_run),
+            &Work::Operations(first_fresh_run) => digestible_batches(segments, first_fresh_run),
+            _ => segments.chunks(1).collect(),
+        }
+    }
+
+    /// Adds what a batch holds to the outcome, or notes there what could not be read.
+    pub async fn run(&self, reader: &Reader, batch: &[Segment], outcome: &mut Outcome) {
+        if batch.len() > 1 && self.sum(reader, batch, outcome).await.is_ok() {
+            return;
+        }
+        for segment in batch {
+            if self.concerns(&segment.summary.coverage)
+                && !self.is_settled(segment, outcome)
+                && let Err(cause) = self.visit(reader, segment, outcome).await
+            {
+                outcome.add_unread(segment, format_args!("blob {}: {cause}", segment.blob));
+            }
+        }
+    }
+
+    pub async fn run_all(&self, reader: &Reader, segments: &[Segment]) -> Outcome {
+        let mut outcome = Outcome::default();
+        for batch in self.batches(&self.sift(reader, segments)) {
+            self.run(reader, batch, &mut outcome).await;
+        }
+        outcome
+    }
+
+    /// Whether the outcome has all that it needs without this segment.
+    pub fn is_settled(&self, segment: &Segment, outcome: &mut Outcome) -> bool {
+        match &self.0 {
+            Work::LookUp(ids) => outcome.traces.len() >= ids.len() || self.spans_left(outcome) == 0,
+            Work::Effects { .. } => outcome.traces.len() > EFFECTS_MAX || self.spans_left(outcome) == 0,
+            Work::Holder { .. } => !outcome.traces.is_empty(),
+            Work::Search { limit, .. } => outcome.keep_newest(*limit) > Some(segment.summary.coverage.start_ns.max),
+            Work::Export(_) => self.spans_left(outcome) == 0,
+            Work::Rollup(_) | Work::Operations(_) => false,
+        }
+    }
+
+    fn spans_left(&self, outcome: &Outcome) -> usize {
+        let spans_max = if let Work::Export(query) = &self.0 { query.spans } else { ANSWER_SPANS_MAX };
+        spans_max.saturating_sub(outcome.spans())
+    }
+
+    async fn visit(&self, reader: &Reader, segment: &Segment, outcome: &mut Outcome) -> Result<(), ReadError> {
+        let open = &reader.open(segment).await?;
+        match &self.0 {
+            Work::LookUp(_) => self.fetch(open, &[], outcome, |_| true, |_| true).await,
+            Work::Effects { spans, .. } => {
+                let is_effect =
+                    |trace: &Trace| trace.caused_by.is_some_and(|cause| spans.binary_search(&cause.span).is_ok());
+                self.fetch(open, &[causes(spans)], outcome, |_| true, is_effect).await
+            }
+            Work::Holder { span, instance, .. } => {
+                let terms = vec![Term::new(Field::Instance, instance.stable_hash()).alone()];
+                let holds = |trace: &Trace| trace.spans.iter().any(|placed| placed.span.id == *span);
+                self.fetch(open, &[terms], outcome, |row| self.concerns(&row.summary.coverage()), holds).await
+            }
+            Work::Export(ExportQuery { filter, after, .. }) => {
+                let wanted = |row: &Row| {
+                    (row.sequence, row.summary.id) >= (after.sequence, after.id) && filter.admits(&row.summary)
+                };
+                self.fetch(open, &filter.conditions(open.segment.hides_lateness()), outcome, wanted, |_| true).await
+            }
+            Work::Search { filter, limit, after } => self.search(open, filter, *limit, *after, outcome).await,
+            Work::Rollup(_) | Work::Operations(_) => self.sum(reader, &[*segment], outcome).await,
+        }
+    }
+
+    /// Adds the roll-ups or the operations. If a digest fails, nothing of it is added.
+    async fn sum(&self, reader: &Reader, batch: &[Segment], outcome: &mut Outcome) -> Result<(), ReadError> {
+        match (&self.0, batch) {
+            (Work::Rollup(window), [_]) => reader.roll_up(batch, window, &mut outcome.cells).await?,
+            (Work::Rollup(window), _) => {
+                let mut cells = Cells::default();
+                reader.roll_up(batch, window, &mut cells).await?;
+                outcome.cells.merge(cells);
+            }
+            _ => {
+                let seen_ns = batch.iter().fold(Bounds::default(), |all, it| all.union(it.summary.coverage.start_ns));
+                reader.operations(batch).await?.into_iter().for_each(|it| outcome.add_operation(it, seen_ns));
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the traces that pass the index, the check of their rows and the check of their spans, in order.
+    async fn fetch(
+        &self,
+        open: &OpenSegment<'_>,
+        conditions: &[Vec<Terms>],
+        outcome: &mut Outcome,
+        wants_row: impl Fn(&Row) -> bool,
+        wants_trace: impl Fn(&Trace) -> bool,
+    ) -> Result<(), ReadError> {
+        let matching = open.matching(conditions).await?;
+        for (number, page) in open.head.rows.iter().enumerate() {
+            let last = (page.last.0.max(open.segment.first_sequence), page.last.1);
+            let exported = matches!(&self.0, Work::Export(query) if last < (query.after.sequence, query.after.id));
+            let selection = (!exported && self.concerns(&page.coverage)).then(|| matching.in_page(number));
+            let Some(selection) = selection.flatten() else { continue };
+            if self.is_settled(open.segment, outcome) {
+                break;
+            }
+            let ids = if let Work::LookUp(ids) = &self.0 { Some(&ids[..]) } else { None };
+            let start_ns = if let Work::Export(query) = &self.0 { Some(query.filter.start_ns()) } else { None };
+            let mut rows = open.rows(number, Selection { ids, start_ns, ..selection }).await?;
+            rows.retain(&wants_row);
+            let mut rows = &rows[..];
+            while !rows.is_empty() && !self.is_settled(open.segment, outcome) {
+                let mut spans_left = self.spans_left(outcome) as i64;
+                let fills = |row: &Row| {
+                    spans_left -= i64::from(row.summary.spans);
+                    spans_left <= 0
+                };
+                let taken = rows.split_inclusive(fills).next().unwrap_or(rows);
+                let traces = taken.iter().map(|row| row.sequence).zip(open.traces(taken).await?);
+                outcome.traces.extend(traces.filter(|(_, trace)| wants_trace(trace)));
+                rows = &rows[taken.len()..];
+            }
+        }
+        Ok(())
+    }
+
+    async fn search(
+        &self,
+        open: &OpenSegment<'_>,
+        filter: &Filter,
+        limit: usize,
+        after: Option<SearchCursor>,
+        outcome: &mut Outcome,
+    ) -> Result<(), ReadError> {
+        let matching = open.matching(&filter.conditions(open.segment.hides_lateness())).await?;
+        let pages = open.head.rows.iter().enumerate().filter(|(_, page)| self.concerns(&page.coverage));
+        let pages =
+            pages.filter_map(|(number, page)| Some((page.coverage.start_ns.max, number, matching.in_page(number)?)));
+        let mut pages: Vec<_> = pages.collect();
+        pages.sort_by_key(|&(newest_ns, ..)| Reverse(newest_ns));
+        let Bounds { min, max } = filter.start_ns();
+        let (mut oldest_ns, max) = (outcome.keep_newest(limit), after.map_or(max, |after| max.min(after.start_ns)));
+        for (newest_ns, number, selection) in pages {
+            if oldest_ns > Some(newest_ns) {
+                break;
+            }
+            let start_ns = Some(Bounds { min: oldest_ns.map_or(min, |oldest_ns| min.max(oldest_ns)), max });
+            let (before, rows) = (outcome.summaries.len(), open.rows(number, Selection { start_ns, ..selection }));
+            let summaries = rows.await?.into_iter().map(|row| row.summary);
+            let wanted =
+                |summary: &TraceSummary| filter.admits(summary) && after.is_none_or(|after| summary.cursor() < after);
+            outcome.summaries.extend(summaries.filter(wanted));
+            if outcome.summaries.len() > before {
+                oldest_ns = outcome.keep_newest(limit);
+            }
+        }
+        Ok(())
+    }
+}

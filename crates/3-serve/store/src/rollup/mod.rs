@@ -1,0 +1,153 @@
+//! Roll-ups: tallies of facts about traces, grouped by time and root, which add up across segments.
+
+mod count;
+mod pages;
+mod sums;
+mod tally;
+mod window;
+
+use reqpath_blame::{Listener, Site, Trouble, is_probe, is_web};
+use reqpath_records::{Kind, Name, Reason, SECOND_NS};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{Bounds, OPERATION_GRAIN_NS, Operation, TraceSummary};
+use count::Scratch;
+use tally::Tally;
+
+pub(crate) use window::Window;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Detail {
+    Requests,
+    /// Facts about spans, and not about whole traces.
+    Operations,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+struct Group {
+    detail: Detail,
+    /// When the roots began, in Unix seconds rounded down to the detail's grain.
+    second: i64,
+    /// `None` where a query has added up all entries.
+    entry: Option<Operation>,
+    origin: Origin,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+enum Origin {
+    /// It came from outside the monitored hosts.
+    Request,
+    /// The callee's side of a call that this service did not wait for, or whose record came late.
+    AbandonedBy(Name),
+    /// A call that is in no request's trace: it outlived its request, had none, or was not linked to it.
+    Loose,
+    /// A health check, or another sign of life or death that no user waits for.
+    Probe,
+    /// A loose call of this service, with whether it is HTTP or gRPC. It may have been made for a request that cannot
+    /// be read.
+    Relayed(Name, bool),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+enum Fact {
+    Traces,
+    Incomplete,
+    Failure(Site, Name),
+    /// Only in older segments.
+    Slowest(Site),
+    Spans(Site),
+    /// The amount is the calls whose request was seen to succeed.
+    Trouble(Site, Trouble),
+    /// Calls and roots whose outcome is hidden. The histogram is of their answers' size classes.
+    Hidden(Site),
+    Listens(Listener),
+    /// Requests whose outcome is hidden. The amount is those in whose trace no HTTP or gRPC outcome was seen.
+    HiddenRequests,
+    /// Traces that lack a host's spans.
+    Gap(Reason),
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Cells {
+    groups: FxHashMap<Group, FxHashMap<Fact, Tally>>,
+    scratch: Scratch,
+}
+
+impl Origin {
+    /// Done as groups are read, so that it costs nothing for each trace, and holds for older segments too.
+    fn refined(self, Operation { service, method, kind }: Operation) -> Self {
+        let is_unread = || matches!(method.as_str(), "connect" | "TCP" | "TLS");
+        match (self, kind) {
+            (Origin::Request | Origin::Loose, _) if is_probe(method) => Origin::Probe,
+            (Origin::Request | Origin::Loose, Kind::Server) if method.as_str() == "connect" => Origin::Probe,
+            // Older segments file every call with no parent as a request.
+            (Origin::Request | Origin::Loose, Kind::Client) => match is_web(method) {
+                false if !is_unread() => Origin::Loose,
+                is_web => Origin::Relayed(service, is_web),
+            },
+            _ => self,
+        }
+    }
+}
+
+impl Group {
+    fn new(detail: Detail, summary: &TraceSummary, origin: Origin) -> Self {
+        let grain_s = if detail == Detail::Operations { OPERATION_GRAIN_NS / SECOND_NS } else { 1 };
+        let second = summary.start_ns.div_euclid(SECOND_NS * grain_s) * grain_s;
+        Group { detail, second, entry: Some(summary.entry), origin }
+    }
+
+    /// An abandoned callee's entry names the call that it belongs to, so it stays.
+    fn for_any_entry(self, lists_entries: bool) -> Self {
+        let is_needed =
+            matches!(self.origin, Origin::AbandonedBy(_)) || (lists_entries && self.detail == Detail::Requests);
+        Group { entry: self.entry.filter(|_| is_needed), ..self }
+    }
+
+    fn start_ns(&self) -> i64 {
+        self.second.saturating_mul(SECOND_NS)
+    }
+}
+
+/// Which groups are added to a sum, and which of them become one there.
+pub(crate) enum Scope<'a> {
+    Everything,
+    AnyEntry,
+    /// All times from this one on become one, and so do the entries of operations.
+    Total {
+        since_second: i64,
+    },
+    Window(&'a Window),
+}
+
+impl Scope<'_> {
+    pub fn concerns(&self, start_ns: Bounds) -> bool {
+        !matches!(self, Scope::Window(window) if !window.start_ns().overlaps(start_ns))
+    }
+
+    fn regroup(&self, mut group: Group) -> Option<Group> {
+        group.origin = group.entry.map_or(group.origin, |entry| group.origin.refined(entry));
+        match self {
+            Scope::Everything => Some(group),
+            Scope::AnyEntry => Some(group.for_any_entry(false)),
+            Scope::Total { since_second } => {
+                Some(Group { second: group.second.min(*since_second), ..group.for_any_entry(true) })
+            }
+            Scope::Window(window) => window.regroup(group),
+        }
+    }
+}
+
+impl Cells {
+    pub fn merge(&mut self, other: Cells) {
+        if self.groups.is_empty() { *self = other } else { self.add_cells(&other, &Scope::Everything) }
+    }
+
+    pub fn add_cells(&mut self, other: &Cells, scope: &Scope) {
+        for (group, more) in other.groups.iter().filter_map(|(&group, more)| Some((scope.regroup(group)?, more))) {
+            let facts = self.groups.entry(group).or_default();
+            more.iter().for_each(|(&fact, tally)| facts.entry(fact).or_default().merge(tally));
+        }
+    }
+}

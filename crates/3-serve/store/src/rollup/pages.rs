@@ -1,0 +1,176 @@
+//! Roll-ups as pages of a segment. A page holds whole groups of one detail, in order of time.
+
+use std::cmp::Reverse;
+
+use bytes::Bytes;
+use reqpath_blame::{Beyond, Site};
+use reqpath_records::{Kind, Name, TraceId};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{Cells, Detail, Fact, Group, Scope, Tally};
+use crate::Bounds;
+use crate::format::names::Names;
+use crate::format::packing::{Codes, Numbering, Packer, Unpacker};
+use crate::format::{Corrupt, read_page, write_page};
+
+/// A page ends with the group that reaches this many cells.
+const PAGE_CELLS: usize = 30_000;
+
+#[derive(Serialize, Deserialize)]
+struct Directory {
+    codes: Codes,
+    names: Names,
+    facts: Vec<StoredFact>,
+    /// Each with the end of its cells.
+    groups: Vec<(Group, u32)>,
+}
+
+/// Most facts are about spans, and these are much quicker to read with numbers for their names.
+#[derive(Serialize, Deserialize)]
+enum StoredFact {
+    Spans { service: u32, method: u32, kind: Kind, beyond: Result<u32, Beyond> },
+    Other(Fact),
+}
+
+#[derive(Clone, Copy)]
+enum Field {
+    Cells,
+    Fact,
+    Count,
+    Failed,
+    Amount,
+    Buckets,
+    SumUs,
+    FirstBucket,
+    BucketCount,
+    Examples,
+    Doubt,
+    IdHigh,
+    IdLow,
+}
+
+impl Cells {
+    pub fn encode(&self) -> Vec<(Detail, Bounds, Vec<u8>)> {
+        let mut groups: Vec<_> = self.groups.iter().collect();
+        groups.sort_unstable_by_key(|&(group, _)| group);
+        let mut cells = 0;
+        let pages = groups.chunk_by(|(group, facts), (next, _)| {
+            cells += facts.len();
+            let goes_on = group.detail == next.detail && cells < PAGE_CELLS;
+            cells *= usize::from(goes_on);
+            goes_on
+        });
+        let page = |groups: &[(&Group, _)]| {
+            let start_ns = Bounds { min: groups[0].0.start_ns(), max: groups[groups.len() - 1].0.start_ns() };
+            (groups[0].0.detail, start_ns, encode_page(groups))
+        };
+        pages.map(page).collect()
+    }
+
+    /// Groups outside the scope are passed over unread.
+    pub fn add_page(&mut self, page: &[u8], scope: &Scope) -> Result<(), Corrupt> {
+        let (directory, bytes) = read_page::<Directory>(page)?;
+        let known = directory.facts.iter().map(|fact| fact.resolve(&directory.names));
+        let known: Vec<Fact> = known.collect::<Option<_>>().ok_or(Corrupt::BAD_REFERENCE)?;
+        let (mut start, mut tally) = (0, Tally::default());
+        for &(group, end) in &directory.groups {
+            let cells = bytes.get(std::mem::replace(&mut start, end as usize)..).ok_or(Corrupt::BAD_REFERENCE)?;
+            let Some(group) = scope.regroup(group) else { continue };
+            let (facts, mut values) = (self.groups.entry(group).or_default(), directory.codes.unpack(cells));
+            for _ in 0..values.get(Field::Cells as u32).min(known.len() as i64) {
+                let fact = *values.pick(Field::Fact as u32, &known)?;
+                get_tally(&mut values, &mut tally);
+                facts.entry(fact).or_default().merge(&tally);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Between nodes they travel as pages too, which are several times quicker than cells with their fields' names.
+impl Serialize for Cells {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.encode().into_iter().map(|(.., page)| Bytes::from(page)))
+    }
+}
+
+impl<'de> Deserialize<'de> for Cells {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (pages, mut cells) = (Vec::<Bytes>::deserialize(deserializer)?, Cells::default());
+        pages.iter().try_for_each(|page| cells.add_page(page, &Scope::Everything)).map_err(serde::de::Error::custom)?;
+        Ok(cells)
+    }
+}
+
+impl StoredFact {
+    fn new(fact: Fact, names: &mut Numbering<Name>) -> Self {
+        let Fact::Spans(Site { service, method, kind, beyond }) = fact else { return StoredFact::Other(fact) };
+        let (service, method) = (names.number(service), names.number(method));
+        let beyond = if let Beyond::Service(callee) = beyond { Ok(names.number(callee)) } else { Err(beyond) };
+        StoredFact::Spans { service, method, kind, beyond }
+    }
+
+    fn resolve(&self, names: &Names) -> Option<Fact> {
+        let name = |number: u32| names.get(number).ok();
+        match *self {
+            StoredFact::Other(fact) => Some(fact),
+            StoredFact::Spans { service, method, kind, beyond } => Some(Fact::Spans(Site {
+                service: name(service)?,
+                method: name(method)?,
+                kind,
+                beyond: beyond.map_or_else(Some, |callee| name(callee).map(Beyond::Service))?,
+            })),
+        }
+    }
+}
+
+fn encode_page(groups: &[(&Group, &FxHashMap<Fact, Tally>)]) -> Vec<u8> {
+    let (mut packer, mut known, mut names) = (Packer::default(), Numbering::default(), Numbering::default());
+    for (_, facts) in groups {
+        packer.put(Field::Cells as u32, facts.len() as u32);
+        for (&fact, tally) in *facts {
+            packer.put(Field::Fact as u32, known.number(fact));
+            put_tally(&mut packer, tally);
+        }
+        packer.mark();
+    }
+    let packed = packer.finish();
+    let facts = known.list.into_iter().map(|fact| StoredFact::new(fact, &mut names)).collect();
+    let groups = groups.iter().map(|&(&group, _)| group).zip(packed.ends).collect();
+    write_page(&Directory { codes: packed.codes, names: Names::of(&names.list), facts, groups }, &packed.bytes)
+}
+
+fn put_tally(packer: &mut Packer, tally: &Tally) {
+    let mut put = |field: Field, value: u64| packer.put(field as u32, value as i64);
+    put(Field::Count, tally.count);
+    put(Field::Failed, tally.failed);
+    put(Field::Amount, tally.amount);
+    put(Field::SumUs, tally.latency.sum_us);
+    put(Field::FirstBucket, tally.latency.first_bucket.into());
+    put(Field::Buckets, tally.latency.counts.len() as u64);
+    tally.latency.counts.iter().for_each(|&count| put(Field::BucketCount, count));
+    put(Field::Examples, tally.examples.len() as u64);
+    for &(doubt, Reverse(id)) in &tally.examples {
+        put(Field::Doubt, doubt.into());
+        put(Field::IdHigh, (id.0 >> 64) as u64);
+        put(Field::IdLow, id.0 as u64);
+    }
+}
+
+fn get_tally(values: &mut Unpacker, tally: &mut Tally) {
+    let mut get = |field: Field| values.get(field as u32) as u64;
+    tally.count = get(Field::Count);
+    tally.failed = get(Field::Failed);
+    tally.amount = get(Field::Amount);
+    tally.latency.sum_us = get(Field::SumUs);
+    tally.latency.first_bucket = get(Field::FirstBucket) as u8;
+    tally.latency.counts.clear();
+    tally.latency.counts.extend((0..get(Field::Buckets) as u8).map(|_| get(Field::BucketCount)));
+    tally.examples.clear();
+    for _ in 0..get(Field::Examples) as u8 {
+        let doubt = get(Field::Doubt) as u16;
+        let id = TraceId(u128::from(get(Field::IdHigh)) << 64 | u128::from(get(Field::IdLow)));
+        tally.examples.push((doubt, Reverse(id)));
+    }
+}

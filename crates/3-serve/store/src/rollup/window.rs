@@ -1,0 +1,96 @@
+//! A query's range and steps, and the way from its cells to its answer.
+
+use reqpath_records::{Name, SECOND_NS};
+use serde::{Deserialize, Serialize};
+
+use super::sums::Sums;
+use super::{Cells, Detail, Group, Origin};
+use crate::*;
+
+/// A query with its steps laid on the grain.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Window {
+    pub query: RollupQuery,
+    pub steps: usize,
+    /// Of the table that it is asked of: the first run that may still lack its digest.
+    pub first_fresh_run: u64,
+}
+
+impl Window {
+    pub fn new(query: &RollupQuery) -> Result<Self, QueryError> {
+        let (grain_ns, steps_max) = match query.operations {
+            true => (OPERATION_GRAIN_NS, ROLLUP_OPERATION_STEPS_MAX),
+            false => (REQUEST_GRAIN_NS, ROLLUP_STEPS_MAX),
+        };
+        if query.from_ns < 0 || query.until_ns <= query.from_ns || query.step_ns < 0 {
+            return Err(QueryError::Invalid(
+                "a range must begin after 1970 and before its end, in steps above zero".into(),
+            ));
+        }
+        let from_ns = query.from_ns / grain_ns * grain_ns;
+        let range_ns = (query.until_ns - from_ns) as u64;
+        let step_ns =
+            if query.step_ns == 0 { range_ns } else { query.step_ns as u64 }.next_multiple_of(grain_ns as u64);
+        let steps = range_ns.div_ceil(step_ns);
+        if steps > steps_max as u64 {
+            return Err(QueryError::Invalid(format!("the range has {steps} steps, and the limit is {steps_max}")));
+        }
+        let clamp = |time_ns: u64| i64::try_from(time_ns).unwrap_or(i64::MAX);
+        let until_ns = from_ns.saturating_add(clamp(step_ns.saturating_mul(steps)));
+        Ok(Window {
+            query: RollupQuery { from_ns, until_ns, step_ns: clamp(step_ns), ..query.clone() },
+            steps: steps as usize,
+            first_fresh_run: 0,
+        })
+    }
+
+    pub fn start_ns(&self) -> Bounds {
+        Bounds::between(Some(self.query.from_ns), Some(self.query.until_ns))
+    }
+
+    pub fn details(&self) -> &'static [Detail] {
+        if self.query.operations { &[Detail::Requests, Detail::Operations] } else { &[Detail::Requests] }
+    }
+
+    pub fn is_narrowed(&self) -> bool {
+        self.query.entry_service.is_some() || self.query.entry_method.is_some()
+    }
+
+    pub fn is_one_step(&self, Bounds { min, max }: Bounds) -> bool {
+        self.start_ns().holds(min) && self.start_ns().holds(max) && self.step_at(min) == self.step_at(max)
+    }
+
+    /// Moves a stored group to the start of its step.
+    pub(super) fn regroup(&self, group: Group) -> Option<Group> {
+        (self.start_ns().holds(group.start_ns()) && self.admits(&group)).then(|| Group {
+            second: (self.query.from_ns + self.step_of(&group) as i64 * self.query.step_ns) / SECOND_NS,
+            ..group.for_any_entry(!self.query.without_entries)
+        })
+    }
+
+    fn admits(&self, group: &Group) -> bool {
+        let is = |wanted: &Option<String>, name: Name| wanted.as_ref().is_none_or(|wanted| wanted == name.as_str());
+        let RollupQuery { entry_service, entry_method, .. } = &self.query;
+        group.entry.is_none_or(|entry| is(entry_service, entry.service) && is(entry_method, entry.method))
+    }
+
+    fn step_of(&self, group: &Group) -> usize {
+        self.step_at(group.start_ns())
+    }
+
+    fn step_at(&self, time_ns: i64) -> usize {
+        ((time_ns - self.query.from_ns) / self.query.step_ns) as usize
+    }
+
+    pub fn answer(&self, cells: &Cells, partial: Option<Partial>) -> Rollup {
+        let mut sums = Sums::new(self.steps);
+        for (group, facts) in &cells.groups {
+            let is_request = match group.origin {
+                Origin::Relayed(service, _) => self.query.fronts.iter().any(|front| front == service.as_str()),
+                origin => origin == Origin::Request,
+            };
+            facts.iter().for_each(|(&fact, tally)| sums.add(group, is_request, self.step_of(group), fact, tally));
+        }
+        sums.answer(self.query.from_ns, self.query.step_ns, partial)
+    }
+}

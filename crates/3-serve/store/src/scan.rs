@@ -1,0 +1,28 @@
+//! Reads a whole segment.
+
+use reqpath_records::Trace;
+
+use crate::Segment;
+use crate::format::body::Dictionary;
+use crate::format::head::{Head, slice};
+use crate::format::rows::{Selection, decode_rows};
+use crate::format::{Corrupt, read_page};
+
+/// The traces have no stamps.
+pub fn for_each_trace(segment: &Segment, bytes: &[u8], mut visit: impl FnMut(Trace)) -> Result<(), Corrupt> {
+    let head = Head::decode(slice(bytes, &segment.summary.head())?)?;
+    let (sorts, _) = read_page::<Vec<_>>(slice(bytes, &head.sorts)?)?;
+    for page in &head.rows {
+        let rows = decode_rows(slice(bytes, &page.extent)?, &sorts, Selection::default())?;
+        for rows in rows.chunk_by(|row, next| row.part == next.part) {
+            let part = head.part(rows[0].part)?;
+            let (dictionary, bodies) =
+                (Dictionary::decode(slice(bytes, &part.dictionary)?)?, slice(bytes, &part.bodies)?);
+            for row in rows {
+                let body = slice(bodies, &(row.body.start.into()..row.body.end.into()))?;
+                visit(dictionary.trace(row.summary.id, row.summary.spans, body)?);
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,293 @@
+//! The catalog's list of segments: a pure state machine.
+//!
+//! Each added segment takes the next sequence number. Compaction only replaces neighbours, so the segments always
+//! cover disjoint runs of numbers, and a trace keeps its number for ever. That is what an export's cursor holds.
+
+use std::ops::Range;
+
+use reqpath_blobs::{BlobId, NewBlob};
+use reqpath_records::{Name, Trace, TraceId};
+use serde::{Deserialize, Serialize};
+
+use crate::runs::{Run, Runs};
+use crate::standstills::{Standstill, Standstills};
+use crate::{Bounds, Coverage, ExportCursor, RetentionClock, SegmentSummary};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SegmentTable {
+    visible: Runs,
+    /// In order of commit. They take their numbers as they become visible.
+    unpublished: Vec<(u64, BlobId, SegmentSummary)>,
+    last_sequence: u64,
+    totals: SegmentTotals,
+    /// The greatest number of a dropped segment, and `spans_expired` just after the last drop.
+    dropped_sequence: u64,
+    dropped_at: u64,
+    clock: RetentionClock,
+    #[serde(default)]
+    standstills: Standstills,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Segment {
+    pub blob: BlobId,
+    pub summary: SegmentSummary,
+    pub first_sequence: u64,
+    pub last_sequence: u64,
+    /// The stamps of its traces.
+    pub sealed_ns: Bounds,
+    /// How many merges it has been through. At level zero its traces take their number and stamp from here.
+    pub level: u8,
+    /// For a segment that holds only failed traces, `spans_expired` just after the others were removed.
+    pub thinned_at: Option<u64>,
+}
+
+impl Segment {
+    /// The stamp that its traces are still to be given.
+    pub(crate) fn stamp_ns(&self) -> Option<i64> {
+        (self.level == 0 && self.sealed_ns.min == self.sealed_ns.max).then_some(self.sealed_ns.min)
+    }
+
+    /// Whether that stamp makes any trace late, which the segment's index and roll-ups cannot know.
+    pub(crate) fn hides_lateness(&self) -> bool {
+        self.stamp_ns().is_some_and(|sealed_ns| Trace::is_late(self.summary.coverage.end_ns.min, sealed_ns))
+    }
+}
+
+/// Of one copy, unpublished segments included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentTotals {
+    pub segments: u64,
+    pub bytes: u64,
+    pub traces: u64,
+    pub spans: u64,
+    pub spans_expired: u64,
+}
+
+/// Replaces neighbouring segments with one or none. It has no effect unless they are all still there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SegmentCommand {
+    pub first_sequence: u64,
+    pub inputs: Vec<BlobId>,
+    pub output: Option<(NewBlob, SegmentSummary)>,
+    /// The output holds only what outlasts the shorter retention.
+    pub thinned: bool,
+    /// The spans left out, by host. Those of a segment that was dropped unread are missing.
+    pub expired: Vec<(Name, u64)>,
+}
+
+impl SegmentCommand {
+    /// Check that it can be admitted before applying the command.
+    pub fn new_blob(&self) -> Option<&NewBlob> {
+        self.output.as_ref().map(|(blob, _)| blob)
+    }
+}
+
+/// Empty if the command came twice, lost a race or did not add up.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Effects {
+    pub admit: Option<NewBlob>,
+    pub release: Vec<BlobId>,
+    pub expired: Vec<(Name, u64)>,
+}
+
+impl SegmentTable {
+    #[cfg(test)]
+    pub(crate) fn of(segments: Vec<Segment>) -> Self {
+        let mut table = SegmentTable::default();
+        for segment in segments {
+            table.totals.add(&segment.summary);
+            table.last_sequence = segment.last_sequence;
+            table.visible.push(segment);
+        }
+        table
+    }
+
+    /// Commit indexes never go down from one call to the next.
+    pub fn add(&mut self, blob: BlobId, summary: SegmentSummary, commit_index: u64) {
+        self.totals.add(&summary);
+        self.unpublished.push((commit_index, blob, summary));
+    }
+
+    /// Makes the segments committed up to this index visible, stamped with this time.
+    pub fn publish(&mut self, through_index: u64, time_ns: i64) {
+        self.standstills.note(self.standstill_until(time_ns));
+        self.clock.advance_to(time_ns);
+        self.reveal(through_index, Bounds::at(time_ns));
+    }
+
+    /// A new table has stood still for ever, so it does not take its predecessor's cursors for its own.
+    fn standstill_until(&self, until_ns: i64) -> Standstill {
+        let (from_ns, spans_expired) = (self.clock.cluster_ns().unwrap_or(i64::MIN), self.totals.spans_expired);
+        Standstill { from_ns, until_ns, next_sequence: self.next_sequence(), spans_expired }
+    }
+
+    pub fn clock(&self) -> &RetentionClock {
+        &self.clock
+    }
+
+    /// With empty bounds, traces keep whatever stamps they were encoded with.
+    pub(crate) fn reveal(&mut self, through_index: u64, sealed_ns: Bounds) {
+        let ready = self.unpublished.partition_point(|&(index, ..)| index <= through_index);
+        for (_, blob, summary) in Vec::from_iter(self.unpublished.drain(..ready)) {
+            self.show(blob, summary, sealed_ns);
+        }
+    }
+
+    fn show(&mut self, blob: BlobId, summary: SegmentSummary, sealed_ns: Bounds) {
+        self.last_sequence += 1;
+        let (first_sequence, last_sequence) = (self.last_sequence, self.last_sequence);
+        let segment = Segment { blob, summary, first_sequence, last_sequence, sealed_ns, level: 0, thinned_at: None };
+        self.visible.push(segment);
+    }
+
+    /// The table forgets them.
+    pub fn take_unpublished(&mut self) -> Vec<(BlobId, SegmentSummary)> {
+        self.unpublished.iter().for_each(|(.., summary)| self.totals.remove(summary));
+        self.unpublished.drain(..).map(|(_, blob, summary)| (blob, summary)).collect()
+    }
+
+    pub fn add_published(&mut self, blob: BlobId, summary: SegmentSummary, stamp_ns: i64) {
+        self.totals.add(&summary);
+        self.show(blob, summary, Bounds::at(stamp_ns));
+    }
+
+    pub fn has_unpublished(&self) -> bool {
+        !self.unpublished.is_empty()
+    }
+
+    pub fn apply(&mut self, command: SegmentCommand) -> Effects {
+        let Some(inputs) = self.inputs_of(&command) else { return Effects::default() };
+        let spans_before = self.totals.spans;
+        inputs.iter().for_each(|input| self.totals.remove(&input.summary));
+        command.output.iter().for_each(|(_, summary)| self.totals.add(summary));
+        self.totals.spans_expired += spans_before - self.totals.spans;
+
+        let last = inputs[inputs.len() - 1];
+        if let Some((blob, summary)) = &command.output {
+            let thinned_at = inputs.iter().map(|input| input.thinned_at).max().flatten();
+            let newly_thinned = command.thinned && last.thinned_at.is_none();
+            let level = inputs.iter().map(|input| input.level).max().filter(|_| !newly_thinned).unwrap_or(0);
+            let segment = Segment {
+                blob: blob.id,
+                summary: *summary,
+                first_sequence: command.first_sequence,
+                last_sequence: last.last_sequence,
+                sealed_ns: inputs.iter().fold(Bounds::default(), |all, input| all.union(input.sealed_ns)),
+                level: level.saturating_add(1),
+                thinned_at: if newly_thinned { Some(self.totals.spans_expired) } else { thinned_at },
+            };
+            self.visible.replace(&inputs, Some(segment));
+        } else {
+            self.visible.replace(&inputs, None);
+            self.dropped_sequence = self.dropped_sequence.max(last.last_sequence);
+            self.dropped_at = self.totals.spans_expired;
+        }
+        Effects { admit: command.output.map(|(blob, _)| blob), release: command.inputs, expired: command.expired }
+    }
+
+    /// The command's inputs, if they are all there and the spans add up.
+    fn inputs_of(&self, command: &SegmentCommand) -> Option<Vec<Segment>> {
+        let inputs = Vec::from_iter(self.visible.within(command.first_sequence..u64::MAX).take(command.inputs.len()));
+        let present = inputs.first()?.first_sequence == command.first_sequence
+            && inputs.iter().map(|input| &input.blob).eq(&command.inputs);
+        let spans: u64 = inputs.iter().map(|input| input.summary.spans).sum();
+        let expired: u64 = command.expired.iter().map(|(_, spans)| spans).sum();
+        let adds_up = match &command.output {
+            Some((_, output)) => output.spans + expired == spans && (command.thinned || expired == 0),
+            None => expired <= spans,
+        };
+        (present && adds_up).then_some(inputs)
+    }
+
+    pub fn totals(&self) -> SegmentTotals {
+        self.totals
+    }
+
+    /// The published segments, oldest first.
+    pub fn visible(&self) -> impl DoubleEndedIterator<Item = Segment> {
+        self.runs().flat_map(Run::segments)
+    }
+
+    /// The same in runs, which are far quicker to pass.
+    pub fn runs(&self) -> impl DoubleEndedIterator<Item = &Run> {
+        self.visible.since(0)
+    }
+
+    pub fn starting_at(&self, sequence: u64) -> Option<Segment> {
+        self.visible.within(sequence..sequence.saturating_add(1)).next()
+    }
+
+    /// The segments that end at or after this number, and whose coverage is wanted.
+    pub(crate) fn covering_from(
+        &self,
+        sequence: u64,
+        is_wanted: impl Fn(&Coverage) -> bool + Copy,
+    ) -> impl Iterator<Item = Segment> {
+        let first_run = self.touching(sequence..u64::MAX).next().map_or(u64::MAX, |first| first.run());
+        let segments =
+            self.visible.since(first_run).filter(move |run| is_wanted(&run.coverage)).flat_map(Run::segments);
+        segments.filter(move |segment| segment.last_sequence >= sequence && is_wanted(&segment.summary.coverage))
+    }
+
+    fn touching(&self, Range { start, end }: Range<u64>) -> impl DoubleEndedIterator<Item = Segment> {
+        let first = self.visible.within(0..start.saturating_add(1)).next_back().map_or(0, |it| it.first_sequence);
+        self.visible.within(first..end.max(first)).filter(move |segment| segment.last_sequence >= start)
+    }
+
+    pub(crate) fn cursor_at(&self, sequence: u64) -> ExportCursor {
+        let (spans_expired, given_ns) = (self.totals.spans_expired, self.clock.cluster_ns());
+        ExportCursor { sequence, id: TraceId(0), spans_expired, given_ns }
+    }
+
+    /// Moves a cursor back if it has gone into a history that a restore has undone.
+    pub(crate) fn place(&self, cursor: ExportCursor) -> ExportCursor {
+        self.standstills.place(cursor, self.standstill_until(i64::MAX))
+    }
+
+    /// Whether retention has removed traces ahead of the cursor since it was given out.
+    pub(crate) fn has_overtaken(&self, cursor: ExportCursor, wants_only_failed: bool) -> bool {
+        let is_news = |thinned_at: Option<u64>| !wants_only_failed && thinned_at > Some(cursor.spans_expired);
+        let dropped = self.dropped_sequence >= cursor.sequence && self.dropped_at > cursor.spans_expired;
+        let first_run = self.touching(cursor.sequence..u64::MAX).next().map_or(u64::MAX, |first| first.run());
+        let ahead = self.visible.thinned().take_while(|run| run.number >= first_run);
+        let mut suspects = ahead.filter(|run| is_news(run.thinned_at)).flat_map(Run::segments);
+        let thinned = |segment: Segment| segment.last_sequence >= cursor.sequence && is_news(segment.thinned_at);
+        cursor != ExportCursor::default() && (dropped || suspects.any(thinned))
+    }
+
+    /// The stamps from which on retention has removed no trace, and no failed one. `None` if it has removed none.
+    pub fn kept_since_ns(&self, now_ns: i64) -> [Option<i64>; 2] {
+        let newest = self.visible.thinned().next().and_then(|run| run.segments().rfind(|it| it.thinned_at.is_some()));
+        let thinned_sequence = newest.map_or(0, |newest| newest.last_sequence);
+        [thinned_sequence.max(self.dropped_sequence), self.dropped_sequence].map(|sequence| {
+            let next = self.visible.within(sequence + 1..u64::MAX).next();
+            (sequence > 0).then(|| next.map_or(now_ns, |next| next.sealed_ns.min).saturating_add(1))
+        })
+    }
+
+    /// The times of all visible traces.
+    pub(crate) fn start_ns(&self) -> Bounds {
+        self.runs().fold(Bounds::default(), |all, run| all.union(run.coverage.start_ns))
+    }
+
+    pub(crate) fn next_sequence(&self) -> u64 {
+        self.last_sequence + 1
+    }
+}
+
+impl SegmentTotals {
+    fn add(&mut self, summary: &SegmentSummary) {
+        self.segments += 1;
+        self.bytes += summary.bytes;
+        self.traces += summary.traces;
+        self.spans += summary.spans;
+    }
+
+    fn remove(&mut self, summary: &SegmentSummary) {
+        self.segments -= 1;
+        self.bytes -= summary.bytes;
+        self.traces -= summary.traces;
+        self.spans -= summary.spans;
+    }
+}

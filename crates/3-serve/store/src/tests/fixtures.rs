@@ -1,0 +1,73 @@
+//! Every released version of the format stays readable. A fixture is a list of segments with their blobs, and the same traces as
+//! a trace file. To release a new version, write one with `cargo test -p reqpath-store -- --ignored`.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use reqpath_blobs::BlobId;
+use reqpath_records::{TraceLine, files};
+
+use super::*;
+use crate::format::head::VERSION;
+
+const RELEASED: [u8; 2] = [1, 2];
+
+fn path(version: u8, extension: &str) -> PathBuf {
+    PathBuf::from(format!("{}/fixtures/v{version}.{extension}", env!("CARGO_MANIFEST_DIR")))
+}
+
+fn read(version: u8, stored: &[u8]) -> (Vec<Segment>, BTreeMap<BlobId, Bytes>) {
+    if version > 1 {
+        return postcard::from_bytes(stored).unwrap();
+    }
+    // The first fixture holds a whole table of its time.
+    type Rest = (Vec<()>, u64, SegmentTotals, u64, u64, RetentionClock);
+    let (segments, _, blobs): (BTreeMap<u64, Segment>, Rest, _) = postcard::from_bytes(stored).unwrap();
+    (segments.into_values().collect(), blobs)
+}
+
+#[test]
+fn segments_of_every_version_are_read_searched_summed_and_merged() {
+    for version in RELEASED {
+        let mut rig = Rig::new(0);
+        let stored = std::fs::read(path(version, "bin")).unwrap();
+        let (segments, blobs) = read(version, &stored);
+        let mut store = rig.store.backend().store.write();
+        (store.table, store.blobs, store.last_number) = (SegmentTable::of(segments), blobs, 1_000);
+        drop(store);
+        let lines = files::read_lines::<TraceLine>(&path(version, "jsonl.zst")).unwrap();
+        rig.published = lines.map(|line| line.unwrap().1.try_into().unwrap()).collect();
+        // The first fixture's roll-ups count a root as a request even if its caller's agent was silent.
+        let mut as_counted = rig.published.clone();
+        let reasons = as_counted.iter_mut().flat_map(|trace| &mut trace.reasons);
+        reasons.filter(|_| version == 1).for_each(|reason| reason.code = "other".into());
+        let rollup = block_on(MemoryTraces::new(&as_counted).rollup(&rollups::query(None))).unwrap();
+        for _ in 0..2 {
+            assert_same(&rig.export(&Filter::default()), &rig.published);
+            assert!(queries::check_searches(&rig) > 50);
+            let stored = block_on(rig.store.rollup(&rollups::query(None))).unwrap();
+            assert_eq!(rollups::lasting_part(stored), rollups::lasting_part(rollup.clone()));
+            rig.merge_all();
+        }
+    }
+}
+
+#[test]
+#[ignore = "writes the present version's fixture, once"]
+fn write_fixture() {
+    let mut rig = Rig::new(40);
+    for _ in 0..18 {
+        rig.advance(SECOND_NS, 5);
+        rig.tidy(&NO_LIMITS);
+    }
+    let store = rig.store.backend().store.read();
+    let mut stored = std::fs::File::create_new(path(VERSION, "bin")).unwrap();
+    stored.write_all(&postcard::to_stdvec(&(Vec::from_iter(store.table.visible()), &store.blobs)).unwrap()).unwrap();
+    let mut lines = files::create(&path(VERSION, "jsonl.zst")).unwrap();
+    for trace in &rig.published {
+        writeln!(lines, "{}", serde_json::to_string(&TraceLine::from(trace)).unwrap()).unwrap();
+    }
+    lines.finish().unwrap();
+}

@@ -1,0 +1,227 @@
+//! Blobs in an S3-compatible store, which then stands in for all three copies.
+//!
+//! The endpoint and keys come from the node's settings alone. Nothing is read from the environment, and no metadata
+//! service is ever asked.
+
+use std::future::ready;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{fmt, io};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::client::{HttpClient, HttpConnector};
+use object_store::path::Path;
+use object_store::{ClientOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use reqpath_platform::NodeId;
+use reqwest::{Certificate, Client, Url};
+use serde::{Deserialize, Serialize};
+
+use crate::format::{self, BlobFile};
+use crate::{BlobId, Peer};
+
+/// Listed as the one holder of a blob that is in the store.
+pub const BUCKET: NodeId = NodeId(u64::MAX);
+
+const REMOVALS_AT_ONCE: usize = 64;
+const RETRIES: usize = 3;
+const CONNECT_LIMIT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct S3Config {
+    /// Such as `https://s3.eu-west-1.amazonaws.com`. Requests are path-style.
+    pub endpoint: String,
+    pub bucket: String,
+    pub access_key_id: String,
+    pub secret_access_key: String,
+    /// `us-east-1` if not given.
+    pub region: Option<String>,
+    #[serde(default)]
+    pub prefix: String,
+    /// PEM certificates to trust in place of the system's.
+    pub ca_file: Option<PathBuf>,
+    /// Needed for an `http` endpoint that is not on loopback.
+    #[serde(default)]
+    pub allow_http: bool,
+}
+
+/// Leaves out the keys, and the endpoint, into which someone may have put them.
+impl fmt::Debug for S3Config {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("S3Config").field("bucket", &self.bucket).finish_non_exhaustive()
+    }
+}
+
+impl S3Config {
+    fn check(&self) -> Result<Url, String> {
+        let url = Url::parse(&self.endpoint).map_err(|cause| format!("the endpoint is not a URL: {cause}"))?;
+        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        let is_loopback = host == "localhost" || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback());
+        let is_plain = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic());
+        let is_name = |text: &str| is_plain(text) && !text.contains(['/', '?', '#']);
+        let fault = match url.scheme() {
+            "http" if !is_loopback && !self.allow_http => "an http endpoint off loopback needs `allow_http = true`",
+            "http" | "https" if !url.username().is_empty() || url.password().is_some() || url.query().is_some() => {
+                "the endpoint must not hold a user name, a password or a query"
+            }
+            "http" | "https" if !is_name(&self.bucket) => "`bucket` is not a bucket's name",
+            "http" | "https" if !self.region.as_deref().is_none_or(is_name) => "`region` is not a region's name",
+            "http" | "https" if !is_plain(&self.access_key_id) || self.secret_access_key.is_empty() => {
+                "both keys must be given, without spaces"
+            }
+            "http" | "https" => return Ok(url),
+            _ => "the endpoint must start with https:// or http://",
+        };
+        Err(fault.into())
+    }
+
+    /// Unlike the library's own, this client uses no proxy and follows no redirect.
+    fn client(&self, endpoint: &Url) -> Result<Client, String> {
+        #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let builder =
+            Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).connect_timeout(CONNECT_LIMIT);
+        let builder = match &self.ca_file {
+            Some(path) => {
+                let pem = std::fs::read(path).map_err(|cause| format!("{}: {cause}", path.display()))?;
+                let found = Certificate::from_pem_bundle(&pem).ok().filter(|found| !found.is_empty());
+                builder.tls_certs_only(found.ok_or_else(|| format!("{}: no PEM certificate", path.display()))?)
+            }
+            None if endpoint.scheme() == "http" => builder.tls_certs_only([]),
+            None => builder,
+        };
+        builder.build().map_err(|cause| cause.to_string())
+    }
+}
+
+#[derive(Debug)]
+struct Connector(Client);
+
+impl HttpConnector for Connector {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.0.clone()))
+    }
+}
+
+pub(crate) struct Bucket {
+    store: AmazonS3,
+    prefix: Path,
+}
+
+/// One cluster's part of the bucket. Clusters that share a prefix thus never clean away each other's blobs.
+pub(crate) struct Folder<'a> {
+    store: &'a AmazonS3,
+    path: Path,
+}
+
+impl Bucket {
+    /// Sends nothing, so a node can start while the store is down.
+    pub fn open(config: &S3Config) -> Result<Self, String> {
+        let endpoint = config.check()?;
+        let store = AmazonS3Builder::new()
+            .with_endpoint(endpoint.as_str())
+            .with_bucket_name(&config.bucket)
+            .with_region(config.region.as_deref().unwrap_or("us-east-1"))
+            .with_access_key_id(&config.access_key_id)
+            .with_secret_access_key(&config.secret_access_key)
+            .with_retry(RetryConfig { max_retries: RETRIES, ..RetryConfig::default() })
+            // Many stores lack the bulk request.
+            .with_disable_bulk_delete(true)
+            .with_http_connector(Connector(config.client(&endpoint)?))
+            .build()
+            .map_err(|cause| cause.to_string())?;
+        Ok(Bucket { store, prefix: Path::parse(&config.prefix).map_err(|cause| format!("`prefix`: {cause}"))? })
+    }
+
+    pub fn as_peer() -> Peer {
+        Peer { id: BUCKET, address: String::new(), zone: None, up: true, draining: false }
+    }
+
+    pub fn folder(&self, cluster_name: u64) -> Folder<'_> {
+        Folder { store: &self.store, path: self.prefix.clone().join(format!("{cluster_name:016x}")) }
+    }
+}
+
+impl Folder<'_> {
+    pub async fn write(&self, file: &BlobFile) -> io::Result<()> {
+        self.store.put(&self.path(file.id), file.parts().into_iter().collect()).await?;
+        Ok(())
+    }
+
+    /// Asks the store for the blob's size if that is not known.
+    pub async fn read(&self, id: BlobId, bytes: Option<u64>, range: Range<u64>) -> io::Result<Bytes> {
+        let path = &self.path(id);
+        let bytes = match bytes {
+            Some(bytes) => bytes,
+            None => format::blob_bytes(self.store.head(path).await?.size),
+        };
+        if range.end > bytes {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let get = |range| self.store.get_range(path, range);
+        let get_both = async |[one, other]: [_; 2]| Ok(futures::future::try_join(get(one), get(other)).await?.into());
+        format::read_checked(id, bytes, range, get_both).await
+    }
+
+    /// In the order of their names. Pages are asked for as they are needed.
+    pub fn list(&self, after: Option<BlobId>) -> impl Stream<Item = io::Result<BlobId>> + use<> {
+        let objects = match after {
+            Some(id) => self.store.list_with_offset(Some(&self.path), &self.path(id)),
+            None => self.store.list(Some(&self.path)),
+        };
+        let id_of = |object: ObjectMeta| ready(Ok(object.location.filename().and_then(format::parse_file_name)));
+        objects.err_into().try_filter_map(id_of)
+    }
+
+    /// An object that cannot be removed does not keep the others.
+    pub async fn remove(&self, ids: &[BlobId]) -> io::Result<()> {
+        let remove = |path| async move { self.store.delete(&path).await };
+        let removals: Vec<_> = ids.iter().map(|&id| remove(self.path(id))).collect();
+        let outcomes: Vec<_> = futures::stream::iter(removals).buffer_unordered(REMOVALS_AT_ONCE).collect().await;
+        Ok(outcomes.into_iter().collect::<Result<(), _>>()?)
+    }
+
+    fn path(&self, id: BlobId) -> Path {
+        self.path.clone().join(format::file_name(id))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Deletes single objects but for blob number 0, and refuses everything else.
+    async fn serve_deletes(listener: &TcpListener, deleted: &mut usize) {
+        loop {
+            let mut socket = BufReader::new(listener.accept().await.unwrap().0);
+            let mut head = String::new();
+            while socket.read_line(&mut head).await.unwrap() > 2 {}
+            let is_taken = head.starts_with("DELETE ") && !head.contains("-0.v1 ");
+            *deleted += usize::from(is_taken);
+            let status = if is_taken { "204 No Content" } else { "400 Bad Request" };
+            let answer = format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
+            socket.write_all(answer.as_bytes()).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_store_without_bulk_delete_is_cleaned_of_all_that_it_will_give_up() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let text = format!("endpoint = 'http://{address}'\nbucket = 'b'\naccess_key_id = 'a'\nsecret_access_key = 's'");
+        let bucket = Bucket::open(&toml::from_str(&text).unwrap()).unwrap();
+        let ids = Vec::from_iter((0..100).map(|number| BlobId { number, ..BlobId::default() }));
+        let (folder, mut deleted) = (bucket.folder(1), 0);
+        tokio::select! {
+            () = serve_deletes(&listener, &mut deleted) => {}
+            removed = folder.remove(&ids) => assert!(removed.is_err()),
+        }
+        assert_eq!(deleted, 99);
+    }
+}

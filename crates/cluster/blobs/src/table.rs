@@ -1,0 +1,251 @@
+//! The catalog's list of blobs and their holders: a pure state machine.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use reqpath_platform::NodeId;
+use reqpath_records::status::StorageStatus;
+use serde::{Deserialize, Serialize};
+
+use crate::entries::{Copies, Entries, Entry, Sum};
+use crate::{BUCKET, BlobId, NewBlob, Peer};
+
+pub(crate) const COPIES: usize = 3;
+/// The copies that are synced before a blob is admitted.
+pub(crate) const QUORUM: usize = 2;
+/// Bounds the bitmap of admitted numbers. A writer moves to a new generation long before this.
+pub(crate) const NUMBERS_PER_GENERATION: u32 = 1 << 20;
+const OPEN_GENERATIONS_MAX: usize = 3;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BlobTable {
+    blobs: Entries,
+    writers: BTreeMap<NodeId, Writer>,
+    /// Names the cluster's folder in an S3-compatible store.
+    pub(crate) cluster_name: Option<u64>,
+}
+
+pub(crate) enum Fate<'a> {
+    Live(Entry<'a>),
+    /// It may yet be admitted.
+    Pending,
+    /// Released, or never admitted and now too late. This is final, so even a stale table can be trusted on it.
+    Gone,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Writer {
+    /// For each open generation, a bitmap of the numbers ever admitted. All generations below these are closed.
+    open: BTreeMap<u64, Vec<u8>>,
+    /// The node has left for good, and all its generations are closed.
+    forgotten: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum BlobCommand {
+    /// Opens a generation above all of the writer's others, and closes all but its latest few.
+    OpenGeneration { writer: NodeId, generation: u64 },
+    /// How what a node really holds differs from the table.
+    Copies { node: NodeId, added: Vec<BlobId>, damaged: Vec<BlobId>, lost: Vec<BlobId> },
+    /// Gives up the node's copy of each blob that would still have enough.
+    Shed { node: NodeId, blobs: Vec<BlobId> },
+    /// Only the first has any effect.
+    NameCluster { name: u64 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum AdmitError {
+    #[error("the blob's generation is not open, so its copies may have been cleaned away")]
+    GenerationClosed,
+    #[error("the blob was admitted before")]
+    SeenBefore,
+    #[error("a node that holds the blob has left the cluster")]
+    HolderGone,
+}
+
+impl BlobTable {
+    /// Whether `admit` would succeed, for a catalog entry that must take several blobs or none.
+    pub fn check(&self, blob: &NewBlob) -> Result<(), AdmitError> {
+        let admitted = self.admitted_numbers(blob.id).filter(|_| blob.id.number < NUMBERS_PER_GENERATION);
+        if has_bit(admitted.ok_or(AdmitError::GenerationClosed)?, blob.id.number) {
+            return Err(AdmitError::SeenBefore);
+        }
+        if blob.copies.iter().any(|&node| self.is_forgotten(node)) { Err(AdmitError::HolderGone) } else { Ok(()) }
+    }
+
+    pub fn admit(&mut self, blob: &NewBlob) -> Result<(), AdmitError> {
+        self.check(blob)?;
+        let admitted = self.writers.entry(blob.id.writer).or_default().open.entry(blob.id.generation).or_default();
+        let byte = blob.id.number as usize / 8;
+        admitted.resize(admitted.len().max(byte + 1), 0);
+        admitted[byte] |= 1 << (blob.id.number % 8);
+        self.blobs.insert(blob.id, blob.bytes, Copies { holders: blob.copies.clone(), damaged: Vec::new() });
+        Ok(())
+    }
+
+    /// Holders remove their copies a few seconds later.
+    pub fn release(&mut self, id: BlobId) {
+        self.blobs.remove(id);
+    }
+
+    pub fn apply(&mut self, command: BlobCommand) {
+        match command {
+            BlobCommand::NameCluster { name } => self.cluster_name = self.cluster_name.or(Some(name)),
+            BlobCommand::OpenGeneration { writer, generation } => self.open_generation(writer, generation),
+            BlobCommand::Copies { node, .. } if self.is_forgotten(node) => {}
+            BlobCommand::Copies { node, added, damaged, lost } => {
+                self.blobs.edit(&[&added[..], &damaged, &lost].concat(), |entry| entry.remove_copy(node));
+                self.blobs.edit(&added, |entry| entry.holders.push(node));
+                self.blobs.edit(&damaged, |entry| entry.damaged.push(node));
+            }
+            BlobCommand::Shed { node, blobs } => self.blobs.edit(&blobs, |entry| {
+                if entry.holders.iter().filter(|&&holder| holder != node).count() >= COPIES {
+                    entry.remove_copy(node);
+                }
+            }),
+        }
+    }
+
+    /// The node has left for good: its copies are written off, and it can commit no more blobs.
+    pub fn forget_node(&mut self, node: NodeId) {
+        self.writers.insert(node, Writer { open: BTreeMap::new(), forgotten: true });
+        self.blobs.remove_copies_on(node);
+    }
+
+    /// The size of a blob that is admitted and not released.
+    pub fn size(&self, id: BlobId) -> Option<u64> {
+        self.blobs.get(id).map(|entry| entry.bytes)
+    }
+
+    pub fn is_held_by(&self, id: BlobId, node: NodeId) -> bool {
+        self.blobs.get(id).is_some_and(|entry| entry.holders.contains(&node))
+    }
+
+    /// No member, up or down, has a sound copy.
+    pub fn is_lost(&self, id: BlobId) -> bool {
+        self.blobs.get(id).is_some_and(|entry| entry.holders.is_empty())
+    }
+
+    /// `trace_bytes` is left at zero, since the table does not know what a blob holds. A new blob whose last copy may
+    /// merely be unrecorded is not short of copies, or a healthy cluster would always have some.
+    pub fn totals(&self, peers: &[Peer]) -> StorageStatus {
+        let wanted = copies_wanted(peers);
+        let mut totals = StorageStatus::default();
+        for (copies, Sum { blobs, bytes }) in self.blobs.groups() {
+            let reachable = copies.count_holders(peers, |peer| peer.up);
+            totals.blobs += blobs;
+            totals.bytes += bytes;
+            totals.blobs_short_of_copies += blobs * u64::from(reachable < wanted);
+            totals.blobs_unreachable += blobs * u64::from(reachable == 0);
+            totals.blobs_lost += blobs * u64::from(copies.holders.is_empty());
+        }
+        if peers.iter().filter(|peer| peer.takes_copies()).count() >= COPIES {
+            totals.blobs_short_of_copies -= self.count_settling(peers);
+        }
+        totals
+    }
+
+    /// The recent blobs that have lost no copy, and lack only their last.
+    fn count_settling(&self, peers: &[Peer]) -> u64 {
+        let recent = self.recent_ids().filter(|(writer, _)| peers.iter().any(|peer| peer.id == *writer && peer.up));
+        let is_settling = |entry: &Copies| {
+            entry.holders.len() == QUORUM
+                && entry.damaged.is_empty()
+                && entry.count_holders(peers, |peer| peer.up) == QUORUM
+        };
+        recent.flat_map(|(_, ids)| self.entries(ids, is_settling)).count() as u64
+    }
+
+    pub fn bytes_by_node(&self) -> BTreeMap<NodeId, u64> {
+        let mut bytes = BTreeMap::new();
+        for (copies, sum) in self.blobs.groups() {
+            copies.holders.iter().for_each(|&node| *bytes.entry(node).or_default() += sum.bytes);
+        }
+        bytes
+    }
+
+    /// Of one copy of the blobs that are not in an S3-compatible store.
+    pub(crate) fn bytes_on_nodes(&self) -> u64 {
+        self.blobs.groups().filter(|(copies, _)| !copies.has_copy_on(BUCKET)).map(|(_, sum)| sum.bytes).sum()
+    }
+
+    /// Whether each blob on this node has all its copies on nodes that are up and staying, so that it may leave.
+    pub fn is_drained(&self, node: NodeId, peers: &[Peer]) -> bool {
+        let wanted = copies_wanted(peers);
+        let mut held = self.blobs.groups().filter(|(copies, _)| copies.has_copy_on(node));
+        held.all(|(copies, _)| copies.count_holders(peers, |peer| peer.takes_copies() && peer.id != node) >= wanted)
+    }
+
+    pub(crate) fn entries(
+        &self,
+        ids: Range<BlobId>,
+        is_wanted: impl Fn(&Copies) -> bool,
+    ) -> impl Iterator<Item = (BlobId, Entry<'_>)> {
+        self.blobs.range(ids, is_wanted).filter_map(|(id, entry, is_wanted)| is_wanted.then_some((id, entry)))
+    }
+
+    /// The first id after so many entries from this one on, each of which counts for one, or for `weight` if wanted.
+    pub(crate) fn id_after(
+        &self,
+        id: BlobId,
+        count: usize,
+        weight: usize,
+        is_wanted: impl Fn(&Copies) -> bool,
+    ) -> Option<BlobId> {
+        let mut passed = 0;
+        let is_beyond = |&(.., is_wanted): &(BlobId, Entry, bool)| {
+            passed += if is_wanted { weight } else { 1 };
+            passed > count
+        };
+        self.blobs.range(id..BlobId::END, is_wanted).find(is_beyond).map(|(id, ..)| id)
+    }
+
+    pub(crate) fn fate(&self, id: BlobId) -> Fate<'_> {
+        if let Some(entry) = self.blobs.get(id) {
+            return Fate::Live(entry);
+        }
+        let gone = match self.admitted_numbers(id) {
+            Some(admitted) => has_bit(admitted, id.number),
+            None => self.is_forgotten(id.writer) || self.latest_generation(id.writer) > id.generation,
+        };
+        if gone { Fate::Gone } else { Fate::Pending }
+    }
+
+    pub(crate) fn latest_generation(&self, writer: NodeId) -> u64 {
+        self.writers.get(&writer).and_then(|writer| writer.open.keys().next_back().copied()).unwrap_or(0)
+    }
+
+    fn open_generation(&mut self, writer: NodeId, generation: u64) {
+        let writer = self.writers.entry(writer).or_default();
+        if !writer.forgotten && writer.open.keys().all(|&open| open < generation) {
+            writer.open.insert(generation, Vec::new());
+            if writer.open.len() > OPEN_GENERATIONS_MAX {
+                writer.open.pop_first();
+            }
+        }
+    }
+
+    fn admitted_numbers(&self, id: BlobId) -> Option<&[u8]> {
+        self.writers.get(&id.writer)?.open.get(&id.generation).map(Vec::as_slice)
+    }
+
+    /// Each writer's ids of the last minute or two. The table has no clock, but one that is up moves through generations.
+    pub(crate) fn recent_ids(&self) -> impl Iterator<Item = (NodeId, Range<BlobId>)> {
+        self.writers.iter().filter_map(|(&writer, state)| {
+            let &generation = state.open.keys().rev().take(2).next_back()?;
+            Some((writer, BlobId { writer, generation, number: 0 }..BlobId { writer, ..BlobId::END }))
+        })
+    }
+
+    fn is_forgotten(&self, node: NodeId) -> bool {
+        self.writers.get(&node).is_some_and(|writer| writer.forgotten)
+    }
+}
+
+pub(crate) fn copies_wanted(peers: &[Peer]) -> usize {
+    peers.iter().filter(|peer| !peer.draining).count().clamp(1, COPIES)
+}
+
+fn has_bit(bitmap: &[u8], number: u32) -> bool {
+    bitmap.get(number as usize / 8).is_some_and(|byte| byte >> (number % 8) & 1 == 1)
+}

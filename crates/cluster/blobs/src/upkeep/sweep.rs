@@ -1,0 +1,54 @@
+//! Removes from the S3-compatible store the blobs that are gone from the table.
+
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use tokio::time::{sleep, timeout};
+
+use super::REMOVAL_GRACE;
+use crate::BlobId;
+use crate::node::Node;
+use crate::table::Fate;
+
+const PAUSE: Duration = Duration::from_secs(10);
+/// Hours of the peak are millions of objects, so a sweep lists the recent ones, which change most, and so many others.
+const SLICE_OBJECTS: usize = 20_000;
+const SWEEP_LIMIT: Duration = Duration::from_secs(300);
+
+/// One node does it, to save requests. It would be safe for all to.
+pub(super) async fn run(node: Arc<Node>) {
+    let mut slice_after = None;
+    loop {
+        sleep(PAUSE).await;
+        if node.registry.peers().iter().find(|peer| peer.up).is_some_and(|first| first.id == node.id) {
+            let swept = timeout(SWEEP_LIMIT, sweep(&node, &mut slice_after)).await;
+            if let Err(cause) = swept.unwrap_or_else(|late| Err(late.into())) {
+                tracing::warn!(%cause, "cannot clean the S3-compatible store");
+                node.count("failed_removals", 1);
+            }
+        }
+    }
+}
+
+async fn sweep(node: &Node, slice_after: &mut Option<BlobId>) -> std::io::Result<()> {
+    let folder = node.bucket_folder()?;
+    let mut ids: Vec<BlobId> = folder.list(*slice_after).take(SLICE_OBJECTS).try_collect().await?;
+    let is_all = slice_after.is_none() && ids.len() < SLICE_OBJECTS;
+    *slice_after = ids.get(SLICE_OBJECTS - 1).copied();
+    if !is_all {
+        for (writer, recent) in node.table(|table| Vec::from_iter(table.recent_ids())) {
+            let before = BlobId { generation: recent.start.generation.saturating_sub(1), ..recent.start };
+            let listed = folder.list(Some(before)).try_take_while(move |id| ready(Ok(id.writer == writer)));
+            ids.extend(listed.try_collect::<Vec<_>>().await?);
+        }
+    }
+    ids.sort_unstable();
+    ids.dedup();
+    node.table(|table| ids.retain(|&id| matches!(table.fate(id), Fate::Gone)));
+    sleep(REMOVAL_GRACE).await;
+    folder.remove(&ids).await?;
+    node.count("removed_copies", ids.len() as u64);
+    Ok(())
+}

@@ -1,0 +1,94 @@
+//! Finds a worker that the others would be better off without.
+
+use std::collections::BTreeMap;
+
+use reqpath_platform::NodeId;
+use reqpath_records::{MILLISECOND_NS, SECOND_NS};
+
+use crate::{Bar, State};
+
+/// How long complaints must last, so that both ends of each broken path have been heard.
+const COMPLAINTS_SETTLE_NS: i64 = 600 * MILLISECOND_NS;
+/// A seat trails when it is this far behind the median seat, and that one is no further behind the clock than this.
+const TRAILING_NS: i64 = 2 * SECOND_NS;
+const TRAILING_FOR_NS_MAX: i64 = 3 * SECOND_NS;
+/// Taking over hosts makes a seat trail for a while, through no fault of its own.
+const SETTLING_IN_NS: i64 = 6 * SECOND_NS;
+const ROOMY_PERCENT_MAX: u8 = 50;
+const BAR_NS_MIN: i64 = 2 * SECOND_NS;
+const BAR_NS_MAX: i64 = 120 * SECOND_NS;
+
+/// Its times are uptime.
+#[derive(Default)]
+pub(super) struct Health {
+    /// The view, and when it was first seen.
+    view: Option<(u64, i64)>,
+    trailing: Option<Trailing>,
+}
+
+/// The worker that the others wait for, since when, and how far it had linked then.
+#[derive(Clone, Copy)]
+struct Trailing {
+    node: NodeId,
+    since_ns: i64,
+    linked_ns: i64,
+}
+
+impl Health {
+    /// A node is kept out for twice as long as last time, unless that is long past.
+    pub fn bar(&mut self, state: &State) -> Option<(NodeId, Bar)> {
+        let (view, now_ns) = (state.roster.view().number, state.now.uptime_ns);
+        if self.view.is_none_or(|(seen, _)| seen != view) {
+            (self.view, self.trailing) = (Some((view, now_ns)), None);
+        }
+        let node = most_cut_off(state).or_else(|| self.too_slow(state)).or_else(|| fallen_silent(state))?;
+        let last = state.roster.nodes().get(&node)?.bar;
+        let length_ns = if now_ns - last.until_ns < BAR_NS_MAX { 2 * last.length_ns } else { 0 };
+        let length_ns = length_ns.clamp(BAR_NS_MIN, BAR_NS_MAX);
+        Some((node, Bar { until_ns: now_ns + length_ns, length_ns }))
+    }
+
+    /// A worker that is behind and not catching up, while the others are on time and have time on their hands. Under
+    /// overload one node trails too, but the rest would be worse off without it.
+    fn too_slow(&mut self, state: &State) -> Option<NodeId> {
+        let (seated, now) = (state.roster.seated().map(|(_, seated)| seated), state.now);
+        let mut linked = Vec::from_iter(seated.clone().map(|it| (it.standing.linked_ns, it.worker.node)));
+        linked.sort_unstable();
+        let (&(least_ns, slowest), &(median_ns, _)) = linked.first().zip(linked.get(linked.len() / 2))?;
+        let mut others = seated.filter(|seated| seated.worker.node != slowest);
+        let others_cope = now.time_ns.saturating_sub(median_ns) < TRAILING_NS
+            && others.all(|seated| seated.standing.busy_percent <= ROOMY_PERCENT_MAX);
+        if linked.len() < 3 || median_ns.saturating_sub(least_ns) < TRAILING_NS || !others_cope {
+            self.trailing = None;
+            return None;
+        }
+        let fresh = Trailing { node: slowest, since_ns: now.uptime_ns, linked_ns: least_ns };
+        let trailing = self.trailing.filter(|trailing| trailing.node == slowest).unwrap_or(fresh);
+        let (waited_ns, view_ns) = (now.uptime_ns - trailing.since_ns, now.uptime_ns - self.view?.1);
+        let judged = waited_ns > TRAILING_FOR_NS_MAX && view_ns > SETTLING_IN_NS;
+        self.trailing = Some(if judged { fresh } else { trailing });
+        Some(slowest).filter(|_| judged && least_ns.saturating_sub(trailing.linked_ns) < waited_ns)
+    }
+}
+
+/// It loses its seat in any case. The bar keeps one that comes and goes from getting another at its next pulse.
+fn fallen_silent(state: &State) -> Option<NodeId> {
+    state.roster.workers().map(|(_, worker)| worker.node).find(|&node| !state.roster.is_alive(node, state.now))
+}
+
+/// The live worker at the end of the most broken paths between workers. One that has stopped pulsing comes first,
+/// since a node that just died may so far have been missed by only one other.
+fn most_cut_off(state: &State) -> Option<NodeId> {
+    let (nodes, now) = (state.roster.nodes(), state.now);
+    let workers = state.roster.workers().filter_map(|(_, worker)| nodes.get_key_value(&worker.node));
+    let workers = BTreeMap::from_iter(workers.filter(|(_, node)| node.is_alive(now)));
+    let (mut broken_paths, mut settled) = (BTreeMap::<NodeId, u32>::new(), false);
+    for (&&id, node) in &workers {
+        for &peer in node.cannot_reach.iter().filter(|peer| workers.contains_key(peer)) {
+            settled |= node.complaining_since_ns.is_some_and(|since| now.uptime_ns - since > COMPLAINTS_SETTLE_NS);
+            [id, peer].into_iter().for_each(|end| *broken_paths.entry(end).or_default() += 1);
+        }
+    }
+    let is_quiet = |id| now.uptime_ns - nodes[&id].pulsed_ns > COMPLAINTS_SETTLE_NS;
+    broken_paths.into_iter().max_by_key(|&(id, paths)| (is_quiet(id), paths)).map(|(id, _)| id).filter(|_| settled)
+}

@@ -1,0 +1,254 @@
+//! The catalog's state, and what each command does to it.
+
+use std::collections::BTreeSet;
+
+use reqpath_blobs::{AdmitError, BlobId, BlobTable, NewBlob};
+use reqpath_consensus::Applied;
+use reqpath_platform::NodeId;
+use reqpath_platform::tagged::Unreadable;
+use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS, Seat};
+use reqpath_store::{SegmentCommand, SegmentTable};
+use serde::{Deserialize, Serialize};
+
+use crate::command::{Command, Decision, Progress, Rejection, Reply, Seal};
+use crate::released::{self, Released};
+use crate::settings::Settings;
+use crate::withheld::Withheld;
+use crate::write_off::WrittenOff;
+use crate::{Feed, FeedItem, Group, Groups, Hosts, Moment, PULSE_INTERVAL, Roster, Worker};
+
+const TRIM_INTERVAL_NS: i64 = SECOND_NS;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct State {
+    pub roster: Roster,
+    pub groups: Groups,
+    pub hosts: Hosts,
+    pub feed: Feed,
+    pub blobs: BlobTable,
+    pub segments: SegmentTable,
+    pub settings: Settings,
+    /// What the first release left, until all of it is in checkpoints.
+    pub released: Option<Released>,
+    /// A command of a later release has been applied, so `released` changes no more.
+    pub(crate) has_moved_on: bool,
+    pub(crate) now: Moment,
+    /// In spans.
+    pub(crate) sealed: u64,
+    pub(crate) written_off: WrittenOff,
+    pub(crate) withheld: Withheld,
+    /// The time of the newest entry up to which all segments are visible or withheld.
+    pub(crate) shown_ns: i64,
+    pub(crate) checkpoints: Vec<BlobId>,
+    /// In uptime.
+    pub(crate) trim_due_ns: i64,
+}
+
+impl reqpath_consensus::State for State {
+    type Command = Command;
+    type Reply = Result<Reply, Rejection>;
+
+    fn apply(&mut self, at: Applied, command: Command) -> Self::Reply {
+        self.now.advance_to(at.time_ns);
+        let reply = self.execute(at, command);
+        if self.has_moved_on && self.now.uptime_ns >= self.trim_due_ns {
+            self.trim_due_ns = self.now.uptime_ns + TRIM_INTERVAL_NS;
+            self.trim();
+        }
+        reply
+    }
+
+    /// Traces get their wall times before their commit and their stamps after it, and both must be by the same clocks.
+    fn before_clocks_change(&mut self, at: Applied) {
+        self.now.advance_to(at.time_ns);
+        self.segments.publish(at.index, at.wall_ns());
+        self.groups.open_epoch();
+        self.with_released(|released, state| released.renew_view(state.now));
+    }
+
+    /// Traces that were made ready without these doubts are withheld if committed, and otherwise fenced off.
+    fn after_unmeasured_outage(&mut self, at: Applied) {
+        self.withheld.take_from(&mut self.segments, self.now.time_ns + FINAL_WITHIN_NS, at.ahead_ns);
+        self.now.advance_to(at.time_ns);
+        self.with_released(|released, state| released.doubt_all(state.now));
+        self.hosts.doubt_all(at.time_ns);
+        self.feed.push(FeedItem::Outage, self.now);
+        self.decide(Decision { unseated: self.roster.seated().map(|(seat, _)| seat).collect(), ..Decision::default() });
+    }
+
+    fn check_release(&self) -> Result<(), Unreadable> {
+        self.settings.check_level()
+    }
+
+    fn read_first_form_command(bytes: &[u8]) -> Result<Command, Unreadable> {
+        released::read_command(bytes)
+    }
+
+    fn read_first_form(bytes: &[u8]) -> Result<(Self, i64), Unreadable> {
+        released::read_state(bytes)
+    }
+}
+
+impl State {
+    pub fn now(&self) -> Moment {
+        self.now
+    }
+
+    /// Whether it has missed no more than a pulse or two.
+    pub fn is_pulsing(&self, worker: &Worker) -> bool {
+        let node = self.roster.nodes().get(&worker.node).filter(|node| node.incarnation == worker.incarnation);
+        node.is_some_and(|node| self.now.uptime_ns - node.pulsed_ns < 3 * PULSE_INTERVAL.as_nanos() as i64)
+    }
+
+    /// Whether every trace that was committed before then is visible.
+    pub fn has_shown_all_before(&self, time_ns: i64) -> bool {
+        self.withheld.spans() == 0 && (!self.segments.has_unpublished() || self.shown_ns > time_ns)
+    }
+
+    /// Whether the node has worked in this cluster, under any release.
+    pub fn has_known(&self, node: NodeId) -> bool {
+        self.roster.nodes().contains_key(&node) || self.released.as_ref().is_some_and(|released| released.knows(node))
+    }
+
+    fn execute(&mut self, at: Applied, command: Command) -> Result<Reply, Rejection> {
+        if !self.has_moved_on && !matches!(command, Command::Released(_)) {
+            self.move_on();
+        }
+        match command {
+            Command::Join(join) => self.roster.join(join, self.now),
+            Command::Pulse(pulse) => {
+                self.publish(pulse.applied_index, at);
+                self.shown_ns = self.shown_ns.max(pulse.applied_ns);
+                self.roster.pulse(pulse, self.now)?;
+            }
+            Command::Decide(decision) if decision.number == self.roster.decisions => self.decide(decision),
+            Command::Decide(_) => return Err(Rejection::Conflict),
+            Command::Pack { blob, .. } if self.blobs.check(&blob) == Err(AdmitError::SeenBefore) => {}
+            Command::Pack { epoch, blob, head, readers, news } => {
+                self.check_epoch(epoch)?;
+                self.blobs.admit(&blob)?;
+                self.feed.push(FeedItem::Pack { blob: blob.id, head, readers }, self.now);
+                news.into_iter().for_each(|(host, news)| self.hosts.hear(host, news, self.now.time_ns));
+            }
+            Command::Stalled { readers } => self.feed.push(FeedItem::Stalled { readers }, self.now),
+            Command::Seal(seal) => self.seal(seal, at)?,
+            Command::Checkpoint { seat, number, blob, progress, keeps } => {
+                self.checkpoint(seat, number, blob, progress, &keeps)?;
+            }
+            Command::Blobs(command) => self.blobs.apply(command),
+            Command::Segments(command) => {
+                for (host, spans) in self.change_segments(command)? {
+                    self.hosts.add(host).expired += spans;
+                }
+            }
+            Command::Settings(command) => self.settings.apply(command),
+            Command::Drain(node, draining) => self.roster.drain(node, draining)?,
+            Command::ForgetNode(node) => {
+                self.roster.forget(node);
+                self.blobs.forget_node(node);
+                self.settings.forget(node);
+            }
+            Command::RetireHost(host) if self.hosts.retire(host, self.now.time_ns) => {
+                self.feed.push(FeedItem::Retired(host), self.now);
+            }
+            Command::RetireHost(_) => return Err(Rejection::UnknownHost),
+            Command::WriteOff => return self.write_off().map(Reply::WrittenOff),
+            Command::Released(command) => self.with_released(|released, state| released.apply(state, at, command)),
+        }
+        Ok(Reply::Done)
+    }
+
+    pub(crate) fn publish(&mut self, applied_index: u64, at: Applied) {
+        self.withheld.publish_due(&mut self.segments, at.time_ns);
+        self.segments.publish(applied_index, at.wall_ns());
+    }
+
+    fn check_epoch(&self, epoch: u64) -> Result<(), Rejection> {
+        if epoch == self.groups.epoch() { Ok(()) } else { Err(Rejection::OldEpoch) }
+    }
+
+    fn decide(&mut self, decision: Decision) {
+        self.roster.decide(&decision, self.feed.end());
+        if !decision.unseated.is_empty() {
+            self.groups.open_epoch();
+            self.groups.forget_lenders(|seat| decision.unseated.contains(&seat));
+        }
+        for (group, seat) in decision.groups {
+            match self.roster.worker(self.groups.get(group).owner) {
+                Some(_) => self.groups.name_heir(group, seat),
+                None => self.groups.give(group, seat, self.feed.end()),
+            }
+        }
+    }
+
+    fn seal(&mut self, seal: Seal, at: Applied) -> Result<(), Rejection> {
+        if seal.number < self.roster.fence(seal.seat)?.next_seal {
+            return Ok(());
+        }
+        self.check_epoch(seal.epoch)?;
+        self.admit(seal.segments.iter().map(|(blob, _)| blob).chain([&seal.receipt]))?;
+        self.roster.fence(seal.seat)?.next_seal = seal.number + 1;
+        self.sealed += seal.spans;
+        self.feed.push(FeedItem::Receipt { blob: seal.receipt.id, head: seal.head }, self.now);
+        for (blob, summary) in seal.segments {
+            self.segments.add(blob.id, summary, at.index);
+        }
+        Ok(())
+    }
+
+    fn checkpoint(
+        &mut self,
+        seat: Seat,
+        number: u64,
+        blob: NewBlob,
+        progress: Progress,
+        keeps: &[Group],
+    ) -> Result<(), Rejection> {
+        let seated = self.roster.fence(seat)?;
+        if number <= seated.last_checkpoint {
+            return Err(Rejection::Conflict);
+        }
+        self.blobs.admit(&blob)?;
+        (seated.last_checkpoint, seated.position) = (number, progress.receipts_position);
+        self.checkpoints.push(blob.id);
+        self.groups.record(seat, blob.id, &progress, keeps, self.feed.end());
+        for host in progress.trusted {
+            self.hosts.get_mut(host).into_iter().for_each(|host| host.is_doubted = false);
+        }
+        for host in progress.long_gone {
+            self.hosts.forget(host);
+            self.feed.push(FeedItem::Forgotten(host), self.now);
+        }
+        Ok(())
+    }
+
+    /// Returns how many spans of each host have expired.
+    pub(crate) fn change_segments(&mut self, command: SegmentCommand) -> Result<Vec<(Name, u64)>, Rejection> {
+        command.new_blob().map_or(Ok(()), |blob| self.blobs.check(blob))?;
+        let effects = self.segments.apply(command);
+        if effects.release.is_empty() {
+            return Err(Rejection::Conflict);
+        }
+        self.admit(effects.admit.iter())?;
+        effects.release.into_iter().for_each(|blob| self.blobs.release(blob));
+        Ok(effects.expired)
+    }
+
+    /// Admits all of the blobs or none.
+    pub(crate) fn admit<'a>(&mut self, mut blobs: impl Iterator<Item = &'a NewBlob> + Clone) -> Result<(), Rejection> {
+        blobs.clone().try_for_each(|blob| self.blobs.check(blob))?;
+        Ok(blobs.try_for_each(|blob| self.blobs.admit(blob))?)
+    }
+
+    /// Releases the feed's entries and the checkpoints that nobody would read.
+    pub(crate) fn trim(&mut self) {
+        let oldest =
+            self.roster.seated().map(|(_, seated)| seated.position).fold(self.groups.oldest_position(), u64::min);
+        let needed = BTreeSet::from_iter(self.groups.needs());
+        let mut unneeded = Vec::from_iter(self.checkpoints.extract_if(.., |blob| !needed.contains(blob)));
+        unneeded.extend(self.feed.trim(oldest));
+        unneeded.extend(self.released.take_if(|_| oldest > 0).iter().flat_map(Released::blobs));
+        unneeded.into_iter().for_each(|blob| self.blobs.release(blob));
+    }
+}

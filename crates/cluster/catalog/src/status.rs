@@ -1,0 +1,171 @@
+//! The state as an operator reads it. Hosts' accounts are with their owners, and are added last.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use reqpath_blobs::Peer;
+use reqpath_consensus::Member;
+use reqpath_platform::NodeId;
+use reqpath_records::status::{AgentState, AgentStatus, Ledger, NodeState, NodeStatus, Status, StorageStatus};
+use reqpath_records::{CaptureGap, MILLISECOND_NS, Name, SECOND_NS};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::add_intake;
+use crate::write_off::WrittenOff;
+use crate::{Group, State, Worker};
+
+const LATE_AFTER_NS: i64 = 2 * SECOND_NS;
+const SILENT_AFTER_NS: i64 = 10 * SECOND_NS;
+
+/// A host as its owner knows it. Times are cluster time.
+#[derive(Serialize, Deserialize)]
+pub struct HostAccount {
+    pub host: Name,
+    pub heard_ns: i64,
+    pub watermark_ns: i64,
+    pub is_closed: bool,
+    pub ledger: Ledger,
+    pub gaps: Vec<CaptureGap>,
+}
+
+/// All hosts' accounts, as of the draft's position in the feed or later.
+#[derive(Default)]
+pub struct Intake {
+    pub hosts: Vec<HostAccount>,
+    pub forgotten: Ledger,
+    /// At least this many of their spans were pending at that position.
+    pub were_pending: u64,
+    /// The groups whose books could not be read.
+    pub unknown: BTreeSet<Group>,
+}
+
+pub struct DraftStatus {
+    /// It lists no agents, and its ledger has only what the catalog counts.
+    pub status: Status,
+    pub position: u64,
+    pub workers: Vec<Worker>,
+    time_ns: i64,
+    sealed: u64,
+    withheld: u64,
+    written_off: WrittenOff,
+    /// By group.
+    owners: Vec<Option<NodeId>>,
+    /// For every host that is known.
+    expired: FxHashMap<Name, u64>,
+}
+
+impl DraftStatus {
+    /// The totals come from the owners, the seals and the segments, so that their sums are a real check.
+    pub fn finish(self, intake: Intake) -> Status {
+        let (mut total, mut hosts_by_node) = (self.status.ledger.clone(), BTreeMap::new());
+        add_intake(&mut total, &intake.forgotten);
+        intake.hosts.iter().for_each(|host| add_intake(&mut total, &host.ledger));
+        let is_in_doubt = self.written_off.has_pending_spans || !intake.unknown.is_empty();
+        let stored = if is_in_doubt { self.sealed + intake.were_pending } else { 0 };
+        total.pending = total.stored.max(stored).saturating_sub(self.sealed) + self.withheld;
+        self.written_off.restore_sealed(&mut total, stored);
+        let mut unaccounted_hosts = self.expired.keys().copied().collect::<Vec<_>>();
+        unaccounted_hosts.retain(|&host| intake.unknown.contains(&Group::of(host)));
+        unaccounted_hosts.sort_unstable();
+        let mut agents: Vec<_> = intake.hosts.into_iter().map(|host| self.agent_status(host)).collect();
+        agents.sort_unstable_by_key(|agent| agent.host);
+        agents.iter().for_each(|agent| *hosts_by_node.entry(agent.node).or_default() += 1);
+        let mut status = Status { agents, unaccounted_hosts, ledger: total, ..self.status };
+        status.nodes.iter_mut().for_each(|node| node.hosts = hosts_by_node.get(&Some(node.id)).copied().unwrap_or(0));
+        status
+    }
+
+    fn agent_status(&self, account: HostAccount) -> AgentStatus {
+        let HostAccount { host, heard_ns, watermark_ns, is_closed, mut ledger, gaps } = account;
+        let state = if is_closed {
+            AgentState::Stopped
+        } else if self.time_ns - heard_ns > SILENT_AFTER_NS {
+            AgentState::Silent
+        } else if self.time_ns.saturating_sub(watermark_ns) > LATE_AFTER_NS {
+            AgentState::Late
+        } else {
+            AgentState::Prompt
+        };
+        // The owner may not have read the receipts of all that has expired.
+        ledger.expired = self.expired.get(&host).map_or(0, |&expired| expired.min(ledger.stored));
+        let sealed = ledger.in_traces.max(ledger.expired);
+        (ledger.in_traces, ledger.pending) = (sealed - ledger.expired, ledger.stored - sealed);
+        let (node, ahead_ns) = (self.owners[Group::of(host).index()], self.time_ns - self.status.now_ns);
+        let (heard_ns, lag_ms) = (heard_ns - ahead_ns, age_ms(self.time_ns, watermark_ns));
+        AgentStatus { host, state, node: node.map(|node| node.0), heard_ns, lag_ms, ledger, gaps }
+    }
+}
+
+fn age_ms(now_ns: i64, time_ns: i64) -> u64 {
+    (now_ns.saturating_sub(time_ns).max(0) / MILLISECOND_NS) as u64
+}
+
+impl State {
+    pub fn draft_status(&self, members: &[Member], leader: Option<NodeId>, ahead_ns: i64) -> DraftStatus {
+        let (blob_bytes, totals) = (self.blobs.bytes_by_node(), self.segments.totals());
+        let now_ns = self.now.time_ns - ahead_ns;
+        let [all_kept_since_ns, failed_kept_since_ns] = self.segments.kept_since_ns(now_ns);
+        let status = Status {
+            now_ns,
+            nodes: members.iter().map(|member| self.node_status(member, leader, &blob_bytes)).collect(),
+            agents: Vec::new(),
+            unaccounted_hosts: Vec::new(),
+            lag_ms: age_ms(self.now.time_ns, self.roster.linked_ns()),
+            ledger: Ledger { in_traces: totals.spans, expired: totals.spans_expired, ..self.hosts.forgotten.clone() },
+            retention: self.retention_status(members),
+            level: self.settings.level(),
+            storage: StorageStatus {
+                trace_bytes: totals.bytes,
+                all_kept_since_ns,
+                failed_kept_since_ns,
+                ..self.blobs.totals(&self.peers(members))
+            },
+        };
+        DraftStatus {
+            status,
+            position: self.feed.end(),
+            workers: self.roster.workers().map(|(_, worker)| worker.clone()).collect(),
+            time_ns: self.now.time_ns,
+            sealed: self.sealed,
+            withheld: self.withheld.spans(),
+            written_off: self.written_off,
+            owners: self.groups.iter().map(|(_, it)| Some(self.roster.worker(it.owner)?.node)).collect(),
+            expired: self.hosts.iter().map(|(name, host)| (name, host.expired)).collect(),
+        }
+    }
+
+    fn node_status(&self, member: &Member, leader: Option<NodeId>, blob_bytes: &BTreeMap<NodeId, u64>) -> NodeStatus {
+        let node = self.roster.nodes().get(&member.id);
+        let seated = self.roster.seated().find(|(_, seated)| seated.worker.node == member.id);
+        let state = match node.filter(|_| self.roster.is_alive(member.id, self.now)) {
+            None => NodeState::Down,
+            Some(_) if seated.is_some() => NodeState::Working,
+            Some(node) if node.draining => NodeState::Draining,
+            Some(_) => NodeState::Benched,
+        };
+        NodeStatus {
+            id: member.id.0,
+            url: node.map(|node| node.url.clone()).unwrap_or_default(),
+            zone: self.settings.zone(member.id).map(|zone| zone.to_string()),
+            level: self.settings.profile(member.id).map(|profile| profile.level),
+            state,
+            leader: leader == Some(member.id),
+            voter: member.voter,
+            hosts: 0,
+            lag_ms: seated.map_or(0, |(_, seated)| age_ms(self.now.time_ns, seated.standing.linked_ns)),
+            blob_bytes: blob_bytes.get(&member.id).copied().unwrap_or(0),
+        }
+    }
+
+    /// Members that have not yet sent a pulse count as down.
+    pub(crate) fn peers(&self, members: &[Member]) -> Vec<Peer> {
+        let peer = |member: &Member| Peer {
+            id: member.id,
+            address: member.address.clone(),
+            zone: self.settings.zone(member.id),
+            up: self.roster.is_alive(member.id, self.now),
+            draining: self.roster.nodes().get(&member.id).is_some_and(|node| node.draining),
+        };
+        members.iter().map(peer).collect()
+    }
+}

@@ -1,0 +1,84 @@
+//! The operator's way on after every copy of a blob is lost. Only what that blob held is given up.
+
+use reqpath_blobs::BlobId;
+use reqpath_records::status::Ledger;
+use reqpath_store::{Segment, SegmentCommand};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{MISSING, WRITTEN_OFF, add_count};
+use crate::released::Released;
+use crate::{Rejection, State};
+
+/// In spans. Which hosts they came from was known only to the lost blobs.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct WrittenOff {
+    /// By the first release, which counted them as sealed.
+    pub pending: u64,
+    /// The segment table counts these as expired.
+    pub in_traces: u64,
+    /// Owners have had to give up spans, and count those themselves.
+    pub has_pending_spans: bool,
+}
+
+impl WrittenOff {
+    fn move_to_dropped(self, mut ledger: Ledger) -> Ledger {
+        let spans = self.pending + self.in_traces;
+        ledger.expired -= self.in_traces;
+        ledger.stored = ledger.stored.saturating_sub(spans);
+        ledger.dropped = ledger.dropped.saturating_add(spans);
+        add_count(&mut ledger.dropped_by_reason, WRITTEN_OFF.into(), spans);
+        ledger
+    }
+
+    /// An owner gives up all that it cannot tell is sealed. The catalog knows how much is, and so how much is `stored`.
+    /// Spans of lost traces that were linked again are no longer lost.
+    pub fn restore_sealed(self, total: &mut Ledger, stored: u64) {
+        let mut unexplained = stored.saturating_sub(total.stored);
+        total.stored += unexplained;
+        let mut take_back = |total: &mut Ledger, reason: &str| {
+            let Some(given_up) = total.dropped_by_reason.remove(&reason.into()) else { return };
+            let sealed = given_up.min(unexplained);
+            (total.dropped, unexplained) = (total.dropped - sealed, unexplained - sealed);
+            add_count(&mut total.dropped_by_reason, reason.into(), given_up - sealed);
+        };
+        [WRITTEN_OFF, MISSING].into_iter().for_each(|reason| take_back(total, reason));
+        *total = self.move_to_dropped(std::mem::take(total));
+        if self.has_pending_spans {
+            take_back(total, WRITTEN_OFF);
+        }
+        total.captured += unexplained;
+    }
+}
+
+impl State {
+    /// Returns how many spans of traces were given up.
+    pub(crate) fn write_off(&mut self) -> Result<u64, Rejection> {
+        self.trim();
+        let needed = self.feed.blobs().chain(self.checkpoints.iter().copied());
+        let needed = needed.chain(self.released.iter().flat_map(Released::blobs));
+        let lost: Vec<BlobId> = needed.filter(|&blob| self.blobs.is_lost(blob)).collect();
+        let spans = self.write_off_segments();
+        for &blob in &lost {
+            self.feed.write_off(blob);
+            self.groups.write_off(blob, self.now);
+            self.blobs.release(blob);
+            self.written_off.has_pending_spans = true;
+        }
+        spans.or((!lost.is_empty()).then_some(0)).ok_or(Rejection::NothingLost)
+    }
+
+    /// `None` if no segment is lost.
+    pub(crate) fn write_off_segments(&mut self) -> Option<u64> {
+        let lost: Vec<Segment> = self.segments.visible().filter(|it| self.blobs.is_lost(it.blob)).collect();
+        let mut spans = None;
+        for Segment { blob, first_sequence, summary, .. } in lost {
+            let (inputs, expired) = (vec![blob], Vec::new());
+            self.change_segments(SegmentCommand { first_sequence, inputs, output: None, thinned: false, expired })
+                .ok()?;
+            self.written_off.in_traces += summary.spans;
+            *spans.get_or_insert(0) += summary.spans;
+        }
+        spans
+    }
+}

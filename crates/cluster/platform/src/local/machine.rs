@@ -1,0 +1,77 @@
+use std::sync::LazyLock;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::{Machine, Uptime};
+
+/// A thread that mostly sleeps gets a core as soon as it wakes, however busy the other threads are.
+static URGENT: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_multi_thread().worker_threads(1).thread_name("urgent").enable_all().build().expect("a thread starts")
+});
+
+static CORES: LazyLock<usize> = LazyLock::new(|| {
+    // It fails only if the pool is there already.
+    let _ = rayon::ThreadPoolBuilder::new().thread_name(|_| "parallel".into()).build_global();
+    rayon::current_num_threads()
+});
+
+static COMPUTE: LazyLock<Runtime> = LazyLock::new(|| pool("compute", || ()));
+static BULK: LazyLock<Runtime> = LazyLock::new(|| pool("bulk", lower_thread_priority));
+
+/// Only its blocking threads are used. A job wakes one of them, whereas rayon's spin and wake each other.
+fn pool(name: &str, on_start: fn()) -> Runtime {
+    let mut pool = Builder::new_current_thread();
+    pool.max_blocking_threads(*CORES).thread_keep_alive(Duration::MAX).thread_name(name).on_thread_start(on_start);
+    pool.build().expect("it has nothing to open")
+}
+
+static BOOT: LazyLock<Option<u128>> = LazyLock::new(|| {
+    let id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    u128::from_str_radix(&id.trim().replace('-', ""), 16).ok()
+});
+
+/// Only on Linux does each thread have a nice value of its own.
+fn lower_thread_priority() {
+    if cfg!(target_os = "linux")
+        && let Err(cause) = rustix::process::nice(5)
+    {
+        tracing::debug!(%cause, "bulk work keeps the usual priority");
+    }
+}
+
+/// This machine's clock and cores. It has as many as rayon's global pool.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LocalMachine;
+
+impl Machine for LocalMachine {
+    fn wall_ns(&self) -> i64 {
+        SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as i64)
+    }
+
+    fn uptime(&self) -> Option<Uptime> {
+        let since_boot = clock_gettime(ClockId::Boottime);
+        Some(Uptime { boot: (*BOOT)?, ns: since_boot.tv_sec * 1_000_000_000 + since_boot.tv_nsec })
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn cores(&self) -> usize {
+        *CORES
+    }
+
+    fn spawn_compute(&self, work: Box<dyn FnOnce() + Send>) {
+        COMPUTE.spawn_blocking(work);
+    }
+
+    fn spawn_bulk(&self, work: Box<dyn FnOnce() + Send>) {
+        BULK.spawn_blocking(work);
+    }
+
+    fn urgent_runtime(&self) -> Handle {
+        URGENT.handle().clone()
+    }
+}

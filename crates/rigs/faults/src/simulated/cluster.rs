@@ -1,0 +1,210 @@
+//! The machines that nodes run on, and the operator who looks after them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use parking_lot::Mutex;
+use reqpath_agent::Urls;
+use reqpath_catalog::Catalog;
+use reqpath_node::operator::{Order, Outcome, obey};
+use reqpath_node::{Config, Node};
+use reqpath_platform::simulation::{Host, SimNetwork, World};
+use reqpath_records::Name;
+
+use super::door::Door;
+use super::hardware::{self, Dials};
+use super::{SECOND, Scenario, eventually};
+
+const ORDER_LIMIT: Duration = Duration::from_secs(300);
+
+type NetworkFault = Box<dyn Fn(&SimNetwork) + Send>;
+
+pub struct Cluster {
+    pub(super) world: World,
+    /// The founders, then the spares.
+    pub servers: Vec<Server>,
+    network_faults: Mutex<BTreeMap<u64, NetworkFault>>,
+}
+
+pub struct Server {
+    pub host: Arc<Host>,
+    pub(super) config: Config,
+    pub(super) world: World,
+    pub(super) dials: Arc<Mutex<Dials>>,
+    pub(super) door: Mutex<Door>,
+    pub(super) running: Arc<Mutex<Running>>,
+    /// How many faults keep it from being started. A spare, or a node that has left, has one.
+    held_down: Mutex<usize>,
+    was_removed: AtomicBool,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Running {
+    pub catalog: Option<Catalog>,
+    pub node: Option<Arc<Node>>,
+}
+
+impl Cluster {
+    pub(super) async fn found(world: World, scenario: &Scenario) -> Result<Arc<Self>> {
+        let addresses: Vec<_> = (1..=scenario.nodes + scenario.spares()).map(|it| format!("node-{it}")).collect();
+        let server = |(place, address): (usize, &String)| Server {
+            host: world.host(address),
+            config: Config {
+                url: format!("http://{address}"),
+                zone: scenario
+                    .zones
+                    .map(|zones| Name::new(&format!("zone-{}", place * zones / scenario.nodes % zones))),
+                retention: Some(scenario.retention.clone()),
+                ..Config::local("data".into(), 0, address.clone(), addresses[..scenario.nodes].to_vec())
+            },
+            world: world.clone(),
+            dials: Arc::default(),
+            door: Mutex::default(),
+            running: Arc::default(),
+            held_down: Mutex::new(1),
+            was_removed: AtomicBool::new(false),
+        };
+        let servers: Vec<_> = addresses.iter().enumerate().map(server).collect();
+        for server in &servers {
+            server.host.capacity.limit_bandwidth(scenario.limits.bandwidth);
+            server.host.capacity.limit_processor(scenario.limits.processor);
+        }
+        servers[..scenario.nodes].iter().for_each(Server::release);
+        for server in &servers[..scenario.nodes] {
+            server.wait_until_ready().await?;
+        }
+        Ok(Arc::new(Cluster { world, servers, network_faults: Mutex::default() }))
+    }
+
+    pub(super) fn urls(&self) -> Urls {
+        let urls = Vec::from_iter(self.servers.iter().map(|server| server.config.url.as_str()));
+        urls.join(",").parse().expect("nodes have addresses")
+    }
+
+    pub fn in_service(&self) -> Vec<&Server> {
+        self.servers.iter().filter(|server| server.is_in_service()).collect()
+    }
+
+    /// The node that leads in the highest term, as far as the nodes themselves know.
+    pub fn leader(&self) -> Option<&Server> {
+        let term = |server: &Server| server.catalog().filter(|it| it.leader() == Some(it.id())).map(|it| it.term());
+        self.in_service().into_iter().filter(|server| term(server).is_some()).max_by_key(|server| term(server))
+    }
+
+    pub fn any(&self) -> &Server {
+        let servers = self.in_service();
+        servers.get(self.world.dice.below(servers.len().max(1))).copied().unwrap_or(&self.servers[0])
+    }
+
+    /// The network can only be healed as a whole, so the faults that go on are then put back.
+    pub async fn harm_network(&self, lasting: Duration, fault: impl Fn(&SimNetwork) + Send + 'static) {
+        fault(&self.world.network);
+        let key = self.world.dice.random();
+        self.network_faults.lock().insert(key, Box::new(fault));
+        tokio::time::sleep(lasting).await;
+        self.world.network.heal();
+        let mut faults = self.network_faults.lock();
+        faults.remove(&key);
+        faults.values().for_each(|fault| fault(&self.world.network));
+    }
+
+    /// Gives the order to one node after another until it has been carried out.
+    pub async fn order(&self, order: Order) -> Result<()> {
+        let attempt = async || {
+            let (server, order) = (self.any(), order.clone());
+            let catalog = server.catalog().context("the node is down")?;
+            // A removal whose answer was lost is refused the second time.
+            let is_member = |node| catalog.readiness().is_err() || catalog.members().iter().any(|it| it.id == node);
+            let was_done = matches!(order, Order::Remove { node, .. } if !is_member(node));
+            match server.serve(async move { obey(&catalog, order).await }).await? {
+                Ok(Outcome::Draining) => bail!("it is still draining"),
+                Err((_, cause)) if !was_done => bail!(cause),
+                _ => Ok(()),
+            }
+        };
+        eventually(&format!("{order:?}"), ORDER_LIMIT, attempt).await
+    }
+}
+
+/// A node holds its machine's network, which holds the node's handlers.
+impl Drop for Server {
+    fn drop(&mut self) {
+        drop(std::mem::take(&mut *self.running.lock()));
+    }
+}
+
+impl Server {
+    pub fn is_in_service(&self) -> bool {
+        *self.held_down.lock() == 0
+    }
+
+    pub fn zone(&self) -> Option<Name> {
+        self.config.zone
+    }
+
+    pub fn catalog(&self) -> Option<Catalog> {
+        self.running.lock().catalog.clone()
+    }
+
+    /// Or until the operator has removed it.
+    pub async fn wait_until_ready(&self) -> Result<()> {
+        let readiness = async || {
+            if self.was_removed.load(Relaxed) {
+                return Ok(());
+            }
+            let Running { catalog, node } = self.running.lock().clone();
+            let catalog = catalog.context("the node is down")?;
+            catalog.readiness().map_err(anyhow::Error::msg)?;
+            node.context("the node is starting")?.readiness().map_err(anyhow::Error::msg)
+        };
+        eventually(&self.host.address, ORDER_LIMIT, readiness).await
+    }
+
+    /// It stays down until it is released as often as it was stopped.
+    pub fn kill(&self) {
+        *self.held_down.lock() += 1;
+        self.host.process().kill();
+        drop(std::mem::take(&mut *self.running.lock()));
+    }
+
+    pub fn lose_power(&self) {
+        self.kill();
+        self.host.lose_power();
+        self.door.lock().has_power = false;
+    }
+
+    pub fn dismantle(&self) {
+        self.was_removed.store(true, Relaxed);
+        self.lose_power();
+    }
+
+    pub fn release(&self) {
+        *self.held_down.lock() -= 1;
+        if self.is_in_service() {
+            self.start();
+        }
+    }
+
+    fn start(&self) {
+        self.door.lock().has_power = true;
+        let (process, platform) = self.host.boot();
+        let (platform, config) = (hardware::wrap(platform, self.dials.clone()), self.config.clone());
+        let catalog = process.enter(|| Node::open_catalog(&platform, &config));
+        self.running.lock().catalog = Some(catalog.clone());
+        let running = self.running.clone();
+        process.spawn(async move {
+            // A real node exits if it cannot open its blobs, and its service manager starts it again.
+            let (node, mut tasks) = loop {
+                match Node::start(platform.clone(), catalog.clone(), &config).await {
+                    Ok(started) => break started,
+                    Err(_) => tokio::time::sleep(SECOND).await,
+                }
+            };
+            running.lock().node = Some(Arc::new(node));
+            panic!("a stage stopped: {:?}", tasks.join_next().await);
+        });
+    }
+}

@@ -1,0 +1,158 @@
+//! One shipper for each host of the mesh, with its spool on a simulated disk.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use reqpath_agent::{Shipper, ShipperConfig, Transport, Urls};
+use reqpath_platform::simulation::{DiskImage, Host, World};
+use reqpath_records::Name;
+use reqpath_sim::{Handover, Mesh};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::sleep;
+
+use super::door::Wire;
+use super::{Cluster, SECOND};
+use crate::History;
+
+const FEED_STEP: Duration = Duration::from_millis(50);
+
+/// The agent's host loses power, and is back after a while.
+pub struct Mishap {
+    pub down_for: Duration,
+    /// What its disk then holds, if not what it held.
+    pub disk: Option<DiskImage>,
+}
+
+pub struct Fleet {
+    history: History,
+    /// Emptied when the mesh ends.
+    batches: Mutex<BTreeMap<Name, UnboundedSender<Handover>>>,
+    pub agents: Vec<(Arc<Host>, UnboundedSender<Mishap>)>,
+}
+
+struct Agent {
+    host: reqpath_sim::Host,
+    machine: Arc<Host>,
+    world: World,
+    history: History,
+    transport: Arc<dyn Transport>,
+    urls: Urls,
+    spool_bytes_max: u64,
+    /// Captured, and not yet in the spool.
+    in_hand: Cell<u64>,
+    /// As of its latest batch.
+    addresses: RefCell<Vec<IpAddr>>,
+}
+
+impl Fleet {
+    /// The agents work while the returned future runs.
+    pub(super) fn new(
+        cluster: &Arc<Cluster>,
+        history: &History,
+        mesh: &Mesh,
+        spool_bytes_max: u64,
+    ) -> (Self, impl Future + use<>) {
+        let mut fleet = Fleet { history: history.clone(), batches: Mutex::default(), agents: Vec::new() };
+        let (mut running, mut addresses) = (Vec::new(), mesh.addresses());
+        for host in mesh.hosts() {
+            let agent = Agent {
+                host,
+                machine: cluster.world.host(host.name.as_str()),
+                world: cluster.world.clone(),
+                history: history.clone(),
+                transport: history.witness(Wire(cluster.clone())),
+                urls: cluster.urls(),
+                spool_bytes_max,
+                in_hand: Cell::new(0),
+                addresses: addresses.remove(&host.name).unwrap_or_default().into(),
+            };
+            let ((batches, to_ship), (mishaps, to_suffer)) = (unbounded_channel(), unbounded_channel());
+            fleet.batches.get_mut().insert(host.name, batches);
+            fleet.agents.push((agent.machine.clone(), mishaps));
+            running.push(agent.run(to_ship, to_suffer));
+        }
+        (fleet, join_all(running))
+    }
+
+    /// Open-loop: nothing that happens to the cluster slows the mesh.
+    pub(super) async fn feed(&self, mut mesh: Mesh) {
+        while !mesh.is_finished() {
+            sleep(FEED_STEP).await;
+            let mut step = mesh.advance(self.history.now_ns());
+            self.history.learn(&mut step, &mesh);
+            let batches = self.batches.lock();
+            for handover in step.handovers {
+                batches[&handover.batch.host].send(handover).expect("agents outlast the mesh");
+            }
+        }
+        self.batches.lock().clear();
+    }
+
+    pub(super) fn check_finished(&self) -> Result<()> {
+        let shipping = self.agents.iter().filter(|(_, mishaps)| !mishaps.is_closed());
+        let names = Vec::from_iter(shipping.map(|(machine, _)| &machine.address));
+        ensure!(names.is_empty(), "{} agents still ship, such as {}", names.len(), names[0]);
+        Ok(())
+    }
+}
+
+impl Agent {
+    async fn run(self, mut batches: UnboundedReceiver<Handover>, mut mishaps: UnboundedReceiver<Mishap>) {
+        let mut missed_batches = false;
+        loop {
+            let mishap = tokio::select! {
+                biased;
+                Some(mishap) = mishaps.recv() => mishap,
+                () = self.ship_all(&mut batches, missed_batches) => return,
+            };
+            self.machine.lose_power();
+            self.history.excuse(self.host.name, self.in_hand.take());
+            if let Some(image) = mishap.disk {
+                self.machine.disk.restore(image);
+                self.history.excuse_spool(self.host.name);
+            }
+            sleep(mishap.down_for).await;
+            while batches.try_recv().is_ok() {}
+            missed_batches = true;
+        }
+    }
+
+    async fn ship_all(&self, batches: &mut UnboundedReceiver<Handover>, mut missed_batches: bool) {
+        let (host, world) = (self.host, self.world.clone());
+        let config = ShipperConfig {
+            host: host.name,
+            urls: self.urls.clone(),
+            clock: Arc::new(move || host.clock.at(world.now_ns())),
+            disk: Some(self.machine.disk.clone()),
+            tally: None,
+            spool_bytes_max: self.spool_bytes_max,
+            seed: self.world.dice.random(),
+        };
+        let shipper = Shipper::start(config, self.transport.clone()).await.expect("the spool opens");
+        let addresses = self.addresses.borrow().clone();
+        shipper.greet(addresses).await;
+        while let Some(Handover { mut batch, missed, .. }) = batches.recv().await {
+            self.addresses.borrow_mut().clone_from(&batch.addresses);
+            self.in_hand.set(batch.spans.len() as u64 + missed);
+            self.history.captured(host.name, self.in_hand.get());
+            shipper.count_dropped("capture_overflow", missed);
+            batch.lossy |= std::mem::take(&mut missed_batches);
+            shipper.ship(batch).await;
+            self.in_hand.set(0);
+        }
+        if host.dies {
+            // It says no farewell, but what it had spooled may still be on its way.
+            while shipper.status().spool_bytes > 0 {
+                sleep(SECOND).await;
+            }
+        } else {
+            shipper.finish().await;
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Stands between a node and its simulated machine, to make it slow and to tell when it is about to commit a blob.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use reqpath_platform::{Class, Disk, Handler, Machine, NetError, Network, Platform, Service, Uptime};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::traffic::Meter;
+
+pub(super) const BLOB_FOLDER: &str = "blobs/";
+
+/// What outlasts a process.
+#[derive(Default)]
+pub(super) struct Dials {
+    pub compute_delay: Duration,
+    pub blob_bytes_written: u64,
+    pub blob_bytes_per_second: Option<f64>,
+    pub disk_busy_until: Option<Instant>,
+    /// Told when a blob that this node wrote gets a copy on another node, which is what its commit waits for.
+    pub tripwires: Vec<oneshot::Sender<()>>,
+    /// Counts the calls that are answered. With this node's address.
+    pub meter: Option<(Arc<Meter>, String)>,
+}
+
+struct Hardware {
+    inner: Platform,
+    dials: Arc<Mutex<Dials>>,
+}
+
+pub(super) fn wrap(inner: Platform, dials: Arc<Mutex<Dials>>) -> Platform {
+    let hardware = Arc::new(Hardware { inner, dials });
+    Platform { machine: hardware.clone(), network: hardware.clone(), disk: hardware }
+}
+
+impl Machine for Hardware {
+    fn wall_ns(&self) -> i64 {
+        self.inner.machine.wall_ns()
+    }
+
+    fn uptime(&self) -> Option<Uptime> {
+        self.inner.machine.uptime()
+    }
+
+    fn random(&self) -> u64 {
+        self.inner.machine.random()
+    }
+
+    fn cores(&self) -> usize {
+        self.inner.machine.cores()
+    }
+
+    fn spawn_compute(&self, work: Box<dyn FnOnce() + Send>) {
+        self.inner.machine.spawn_compute(self.slowed(work));
+    }
+
+    fn spawn_bulk(&self, work: Box<dyn FnOnce() + Send>) {
+        self.inner.machine.spawn_bulk(self.slowed(work));
+    }
+}
+
+#[async_trait]
+impl Network for Hardware {
+    async fn call_as(
+        &self,
+        class: Class,
+        to: &str,
+        service: Service,
+        request: Vec<Bytes>,
+        limit: Duration,
+    ) -> Result<Bytes, NetError> {
+        let stores_a_blob = service == Service::Blobs && request.len() > 1;
+        let (meter, bytes) = (self.dials.lock().meter.clone(), request.iter().map(Bytes::len).sum());
+        let metered = meter.map(|meter| (meter, Meter::kind(service, request.first().map_or(&[], |start| start))));
+        let answer = self.inner.network.call_as(class, to, service, request, limit).await?;
+        if let Some(((meter, from), kind)) = metered {
+            meter.count([&from, to], kind, [bytes, answer.len()]);
+        }
+        let tripwire = if stores_a_blob { self.dials.lock().tripwires.pop() } else { None };
+        if tripwire.is_some_and(|tripwire| tripwire.send(()).is_ok()) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        Ok(answer)
+    }
+
+    fn serve(&self, service: Service, handler: Arc<dyn Handler>) {
+        self.inner.network.serve(service, handler);
+    }
+}
+
+impl Hardware {
+    fn slowed(&self, work: Box<dyn FnOnce() + Send>) -> Box<dyn FnOnce() + Send> {
+        let delay = self.dials.lock().compute_delay;
+        if delay.is_zero() {
+            return work;
+        }
+        Box::new(move || drop(reqpath_platform::spawn(sleep(delay).map(|()| work()))))
+    }
+
+    /// When a throttled disk will have written these bytes, after all that it was given before.
+    fn queue_write(&self, bytes: usize) -> Option<Instant> {
+        let dials = &mut *self.dials.lock();
+        dials.blob_bytes_written += bytes as u64;
+        let takes = Duration::from_secs_f64(bytes as f64 / dials.blob_bytes_per_second?);
+        dials.disk_busy_until = dials.disk_busy_until.max(Some(Instant::now())).map(|free_at| free_at + takes);
+        dials.disk_busy_until
+    }
+}
+
+#[async_trait]
+impl Disk for Hardware {
+    async fn write(&self, path: &str, parts: Vec<Bytes>) -> io::Result<()> {
+        if path.starts_with(BLOB_FOLDER)
+            && let Some(written_at) = self.queue_write(parts.iter().map(Bytes::len).sum())
+        {
+            // The queue drains at once when the throttle is lifted.
+            while Instant::now() < written_at && self.dials.lock().blob_bytes_per_second.is_some() {
+                sleep_until(written_at.min(Instant::now() + Duration::from_secs(1))).await;
+            }
+        }
+        self.inner.disk.write(path, parts).await
+    }
+
+    async fn append(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        self.inner.disk.append(path, bytes).await
+    }
+
+    async fn sync(&self, path: &str) -> io::Result<()> {
+        self.inner.disk.sync(path).await
+    }
+
+    async fn read(&self, path: &str) -> io::Result<Bytes> {
+        self.inner.disk.read(path).await
+    }
+
+    async fn read_range(&self, path: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.inner.disk.read_range(path, range).await
+    }
+
+    async fn remove(&self, path: &str) -> io::Result<()> {
+        self.inner.disk.remove(path).await
+    }
+
+    async fn list(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
+        self.inner.disk.list(folder).await
+    }
+
+    async fn space(&self) -> io::Result<(u64, u64)> {
+        self.inner.disk.space().await
+    }
+}

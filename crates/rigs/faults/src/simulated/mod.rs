@@ -1,0 +1,103 @@
+//! The shipped nodes and shippers on the simulated platform. A [`Scenario`] gives the same run every time.
+
+mod cluster;
+mod door;
+mod faults;
+mod fleet;
+mod hardware;
+mod operator;
+mod scenario;
+mod seeds;
+mod traffic;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
+use reqpath_platform::simulation::{World, run};
+use reqpath_sim::{Mesh, Options};
+use tokio::time::{Instant, sleep, timeout};
+
+pub use cluster::{Cluster, Server};
+pub use faults::{Aim, Fault, Strike};
+pub use fleet::{Fleet, Mishap};
+pub use scenario::{Limits, Scenario};
+pub use seeds::{Failure, run_seeds};
+pub use traffic::{Traffic, Volume, measure_traffic};
+
+use crate::{History, Verdict, audit, judge, watch};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+/// How long after the last fault and the last request the cluster may take to have everything in traces.
+const SETTLE_LIMIT: Duration = Duration::from_secs(120);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// A running simulation, for a script to disturb.
+pub struct Rig {
+    pub world: World,
+    pub cluster: Arc<Cluster>,
+    pub fleet: Fleet,
+    pub history: History,
+}
+
+impl Scenario {
+    /// Fails if the cluster does not come back.
+    pub fn run(&self) -> Result<(Verdict, History)> {
+        self.run_with(async |_| Ok(()))
+    }
+
+    /// Runs `script` beside the traffic and the strikes.
+    pub fn run_with(&self, script: impl AsyncFnOnce(&Rig) -> Result<()> + Send) -> Result<(Verdict, History)> {
+        // With a pool of its own, the nodes' parallel iterators stay on the simulation's thread.
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).stack_size(16 << 20).build()?;
+        pool.install(|| run(self.seed, async |world| self.play(world, script).await))
+    }
+
+    async fn play(&self, world: World, script: impl AsyncFnOnce(&Rig) -> Result<()>) -> Result<(Verdict, History)> {
+        let cluster = Cluster::found(world.clone(), self).await?;
+        let mesh = Mesh::new(&self.workload, &Options { start_ns: world.now_ns(), ..self.options.clone() })?;
+        let clock = world.clone();
+        let history = History::new(Arc::new(move || clock.now_ns()), &mesh);
+        let (fleet, agents) = Fleet::new(&cluster, &history, &mesh, self.spool_bytes_max);
+        let rig = Rig { world, cluster, fleet, history };
+
+        let watchers = join_all(rig.cluster.servers.iter().map(|server| watch(&rig.history, server, self.seed)));
+        let disturb = async {
+            let strikes = try_join_all(self.strikes.iter().map(|strike| rig.strike(strike)));
+            futures::try_join!(strikes, script(&rig), rig.fleet.feed(mesh).map(Ok))?;
+            rig.settle().await
+        };
+        let recovery = tokio::select! {
+            biased;
+            recovery = disturb => recovery,
+            _ = futures::future::join(watchers, agents) => unreachable!("watchers never stop"),
+        };
+        let verdict = judge(&rig.history, self.kept());
+        recovery.map_err(|stuck| anyhow!("{stuck:#}; {verdict}"))?;
+        Ok((verdict, rig.history))
+    }
+}
+
+impl Rig {
+    async fn settle(&self) -> Result<()> {
+        eventually("the end of shipping", SETTLE_LIMIT, async || self.fleet.check_finished()).await?;
+        let servers = self.cluster.servers.iter().filter(|server| server.is_in_service());
+        let audits = servers.map(|server| {
+            eventually("an audit", SETTLE_LIMIT, async || audit(&self.history, server, self.world.dice.random()).await)
+        });
+        try_join_all(audits).await.map(drop)
+    }
+}
+
+/// Tries until `attempt` succeeds, and fails with its last error.
+pub async fn eventually<T>(what: &str, limit: Duration, attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let give_up = Instant::now() + limit;
+    loop {
+        match timeout(limit, attempt()).await.map_err(|_| anyhow!("no answer")).flatten() {
+            Err(_) if Instant::now() < give_up => sleep(RETRY_PAUSE).await,
+            outcome => return outcome.map_err(|cause| anyhow!("waited {limit:?} for {what}: {cause:#}")),
+        }
+    }
+}

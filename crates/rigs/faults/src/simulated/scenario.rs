@@ -1,0 +1,161 @@
+//! What one run is made of, and how a seed chooses it.
+
+use std::fmt;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use reqpath_query::Retention;
+use reqpath_sim::{Options, Window, Workload};
+use strum::VariantArray;
+
+use super::Fault::*;
+use super::faults::Sort::{self, *};
+use super::{Aim, Fault, SECOND, Strike};
+use crate::Kept;
+
+/// What each node can take, in bytes a second. [`Capacity`](reqpath_platform::simulation::Capacity) has the model.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Limits {
+    pub bandwidth: Option<f64>,
+    pub processor: Option<f64>,
+}
+
+#[derive(Clone)]
+pub struct Scenario {
+    pub seed: u64,
+    pub nodes: usize,
+    /// The nodes fill this many, one after another.
+    pub zones: Option<usize>,
+    pub limits: Limits,
+    pub workload: Workload,
+    pub options: Options,
+    pub retention: Retention,
+    pub spool_bytes_max: u64,
+    pub strikes: Vec<Strike>,
+}
+
+impl Scenario {
+    /// Three nodes, default settings and no fault.
+    pub fn calm(seed: u64) -> Self {
+        let (workload, limits) = (mesh(0.2, 5), Limits::default());
+        let (options, retention) = (Options::seeded(seed), Retention::default());
+        Scenario {
+            seed,
+            nodes: 3,
+            zones: None,
+            limits,
+            workload,
+            options,
+            retention,
+            spool_bytes_max: 256 << 20,
+            strikes: Vec::new(),
+        }
+    }
+
+    /// The first fault goes by the seed's remainder, so that each 128 seeds in a row have every fault at the leader and
+    /// at a follower, both mid-commit and not. Up to four more overlap with it.
+    pub fn drawn(seed: u64) -> Self {
+        let random = &mut SmallRng::seed_from_u64(seed);
+        // A pause has two turns.
+        let all = [of_sort(Passing), vec![Pause], of_sort(Restart), of_sort(Singular)].concat();
+        let (fault, turn) = (all[seed as usize % all.len()], seed as usize / all.len());
+        let mut strikes = vec![Strike {
+            aim: [Aim::Leader, Aim::Follower][turn % 2],
+            mid_commit: turn % 4 < 2,
+            ..draw_strike(fault, 16 * SECOND, random)
+        }];
+        let nodes =
+            *[3, 3, 3, 3, 4, 5, 6, 1, 2][..if fault.sort() == Singular { 7 } else { 9 }].choose(random).unwrap();
+        let near = strikes[0].at;
+        for _ in 0..random.random_range(0..=4) {
+            let fault = *[all.clone(), of_sort(Restart)].concat().choose(random).unwrap();
+            if (nodes >= 3 || fault.sort() != Singular) && strikes.iter().all(|other| go_together(fault, other.fault)) {
+                strikes.push(draw_strike(fault, near, random));
+            }
+        }
+        let mut scenario = Scenario { nodes, strikes, ..Scenario::calm(seed) };
+        scenario.draw_settings(random);
+        scenario
+    }
+
+    fn draw_settings(&mut self, random: &mut SmallRng) {
+        let from_s = random.random_range(2.0..25.0);
+        self.options.load = random.random_range(0.3..3.0);
+        self.options.load_during = Some(Window { from_s, until_s: from_s + 6.0 });
+        self.options.prompt_agents = random.random_bool(0.3);
+        self.options.unmonitored = if random.random_bool(0.25) { 0.3 } else { 0.0 };
+        self.options.dead_agents = usize::from(random.random_bool(0.25));
+        match random.random_range(0..6) {
+            0 => (self.retention.all, self.retention.failed) = (12 * SECOND, 30 * SECOND),
+            1 => self.retention.disk_budget = "210 kB".parse().ok(),
+            2 => self.spool_bytes_max = 16 << 10,
+            _ => {}
+        }
+        // What nodes know of agents that say nothing, or nothing yet, must outlast the nodes.
+        if self.strikes.iter().any(|strike| strike.fault.sort() == Restart) && random.random_bool(0.6) {
+            self.options.dead_agents = random.random_range(0..=3);
+            self.options.prompt_agents = self.options.dead_agents > 0 && random.random();
+            self.set_agents_far_behind();
+        }
+    }
+
+    /// A quarter of the agents are up to 30 s late from their start, unless all are prompt.
+    pub fn set_agents_far_behind(&mut self) {
+        self.workload = mesh(0.25, 30);
+    }
+
+    pub(super) fn spares(&self) -> usize {
+        usize::from(self.strikes.iter().any(|strike| matches!(strike.fault, AddNode | Replace | LostAndReplaced)))
+    }
+
+    pub(super) fn kept(&self) -> Kept {
+        match self.retention.disk_budget {
+            Some(_) => Kept { all: Duration::ZERO, failed: Duration::ZERO },
+            None => Kept { all: self.retention.all, failed: self.retention.failed },
+        }
+    }
+}
+
+fn mesh(late_share: f64, late_s: u32) -> Workload {
+    let text = format!("{}late_share = {late_share}\nlate_s = {late_s}\n", include_str!("mesh.toml"));
+    Workload::parse(&text, "mesh.toml".as_ref()).expect("the mesh is valid")
+}
+
+fn of_sort(sort: Sort) -> Vec<Fault> {
+    Fault::VARIANTS.iter().copied().filter(|fault| fault.sort() == sort).collect()
+}
+
+fn go_together(one: Fault, other: Fault) -> bool {
+    let strands = |gone, restart: Fault| matches!(gone, Lost | LostAndReplaced) && restart.sort() == Restart;
+    !(one.sort() == Singular && other.sort() == Singular || strands(one, other) || strands(other, one))
+}
+
+fn draw_strike(fault: Fault, near: Duration, random: &mut SmallRng) -> Strike {
+    let spread = *[SECOND / 5, 3 * SECOND, 14 * SECOND, 14 * SECOND].choose(random).unwrap();
+    let lasting = match random.random_range(0..4) {
+        0 if fault == Pause => 30 * SECOND,
+        0 => random.random_range(Duration::ZERO..=SECOND),
+        1 => random.random_range(SECOND..=4 * SECOND),
+        _ => random.random_range(4 * SECOND..=30 * SECOND),
+    };
+    Strike {
+        fault,
+        aim: if random.random() { Aim::Leader } else { Aim::Follower },
+        at: random.random_range(near.saturating_sub(spread)..=near + spread),
+        mid_commit: random.random(),
+        lasting,
+    }
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "seed {}, {} nodes", self.seed, self.nodes)?;
+        for Strike { fault, aim, at, mid_commit, lasting } in &self.strikes {
+            let moment = if *mid_commit { " mid-commit" } else { "" };
+            write!(f, ", {fault:?} {aim:?}{moment} at {at:.1?} for {lasting:.1?}")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,92 @@
+//! Nodes whose links and processors have limits. Run with `--nocapture` to see each run's course.
+//!
+//! Six nodes take 6,700 spans a second from 60 hosts. Unhindered, each receives 570 kB a second and processes 490.
+
+use std::time::Duration;
+
+use reqpath_faults::Verdict;
+use reqpath_faults::simulated::{Fault, Limits, Rig, SECOND, Scenario, Strike};
+use reqpath_sim::{Options, Window, Workload};
+use tokio::time::sleep;
+
+use crate::survive_with;
+
+const USUAL_SPANS_PER_S: u64 = 6700;
+const ROW: Duration = Duration::from_secs(10);
+/// More than can be waiting for their deadlines, or for requests that are still open.
+const BACKLOG_SPANS_MIN: u64 = 5 * USUAL_SPANS_PER_S;
+
+fn crowded(limits: Limits) -> Scenario {
+    let calm = Scenario::calm(1);
+    let text = calm.workload.text().replace("users_per_s = 18", "users_per_s = 150").replace("waits = 8", "waits = 1");
+    let options = Options { scale: 6.0, seconds: Some(60.0), prompt_agents: true, ..calm.options.clone() };
+    Scenario { nodes: 6, limits, workload: Workload::parse(&text, "test".as_ref()).unwrap(), options, ..calm }
+}
+
+fn with_burst(load: f64, scenario: Scenario) -> Scenario {
+    let load_during = Some(Window { from_s: 20.0, until_s: 40.0 });
+    Scenario { options: Options { load, load_during, ..scenario.options.clone() }, ..scenario }
+}
+
+/// The backlog must drain, and while there is one, traces must be sealed at no less than half the usual rate.
+fn keeps_working(scenario: &Scenario) -> Verdict {
+    let mut rows = Vec::new();
+    let (verdict, _) = survive_with(scenario, async |rig| {
+        rows = course(rig, (scenario.options.seconds.unwrap() / ROW.as_secs_f64()) as u32 + 5).await;
+        Ok(())
+    });
+    for pair in rows.windows(2).filter(|pair| pair.iter().all(|row| row.waiting > BACKLOG_SPANS_MIN)) {
+        let sealed_per_s = (pair[1].sealed - pair[0].sealed) / ROW.as_secs();
+        assert!(sealed_per_s >= USUAL_SPANS_PER_S / 2, "{sealed_per_s} spans a second were sealed: {pair:?}");
+    }
+    verdict
+}
+
+/// In spans.
+#[derive(Debug)]
+struct Row {
+    sealed: u64,
+    waiting: u64,
+}
+
+async fn course(rig: &Rig, count: u32) -> Vec<Row> {
+    let (servers, mut rows, mut before) = (&rig.cluster.servers, Vec::new(), [0; 2]);
+    println!("second  received kB/s  processed kB/s  term    sealed   waiting");
+    for number in 1..=count {
+        sleep(ROW).await;
+        let usages = || servers.iter().map(|server| server.host.capacity.usage());
+        let totals: [u64; 2] = [usages().map(|it| it.received).sum(), usages().map(|it| it.processed).sum()];
+        let [received, processed] =
+            [0, 1].map(|at| (totals[at] - before[at]) / (servers.len() as u64 * ROW.as_secs() * 1000));
+        let term = servers.iter().filter_map(|server| server.catalog()).map(|it| it.term()).max().unwrap_or(0);
+        let (sealed, waiting) = rig.history.progress();
+        println!("{:6} {received:14} {processed:15} {term:5} {sealed:9} {waiting:9}", (number * ROW).as_secs());
+        rows.push(Row { sealed, waiting });
+        before = totals;
+    }
+    rows
+}
+
+#[test]
+fn limits_with_room_to_spare_cost_nothing() {
+    let mut scenario = crowded(Limits { bandwidth: Some(2.4e6), processor: Some(2e6) });
+    scenario.options.seconds = Some(20.0);
+    assert!(keeps_working(&scenario).prompt_complete.percent() >= 99.0);
+}
+
+#[test]
+fn a_burst_that_fills_the_links_leaves_a_backlog_that_drains() {
+    keeps_working(&with_burst(4.0, crowded(Limits { bandwidth: Some(1e6), processor: None })));
+}
+
+#[test]
+fn a_burst_that_fills_the_processors_leaves_a_backlog_that_drains() {
+    keeps_working(&with_burst(3.0, crowded(Limits { bandwidth: None, processor: Some(0.8e6) })));
+}
+
+#[test]
+fn a_leader_lost_while_links_are_half_full_costs_little() {
+    let strikes = vec![Strike::at_worst(Fault::Lost, 25 * SECOND, SECOND)];
+    let scenario = Scenario { strikes, ..crowded(Limits { bandwidth: Some(1.2e6), processor: None }) };
+    assert!(keeps_working(&scenario).prompt_complete.percent() >= 99.0);
+}

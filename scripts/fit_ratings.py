@@ -1,0 +1,241 @@
+"""Fits the weights by which the matcher rates links and requests, or judges them. Needs numpy.
+
+Each folder is one input's signs, from the link crate's `replay` example with `--features signs` and `--signs`.
+"""
+
+import argparse
+import json
+import re
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+Array = NDArray[Any]
+WEIGHTS = Path(__file__).parent.parent / "crates/2-trace/link/src/belief/rating/weights.rs"
+WAYS = 8
+SURE, TINY, WINDOW_S = 0.9, 1e-3, 5
+#: Of each window's right links, and of its wrong ones, about this many are kept. So many of an input's traces are.
+LINKS_KEPT, TRACES_KEPT = 60, 4000
+#: The fit aims a little beyond the promises: for links rated sure where over 97% are right, and for the calibration errors of links and of traces.
+SURE_SHARE_MIN, ERROR_MAX = 0.91, 0.035
+ROUNDS, STEPS, BATCH = 8, 2500, 1024
+
+
+@dataclass
+class Input:
+    name: str
+    instances: list[str]
+    #: The first columns are the instance, the seconds at which it began and left, and whether it is right.
+    #: The next is its true trace.
+    requests: Array
+    #: After the same first four: whether it has a true parent, and the row of the request that it was given.
+    calls: Array
+    request_signs: int
+
+    @staticmethod
+    def read(folder: Path) -> "Input":
+        of_process, of_own, of_whole, of_link = map(len, sign_names(folder))
+        of_request = of_process + of_own
+        requests = np.fromfile(folder / "requests.f32", np.float32).reshape(-1, 5 + of_request + of_whole)
+        calls = np.fromfile(folder / "calls.f32", np.float32).reshape(-1, 6 + of_link)
+        return Input(folder.name, (folder / "instances.txt").read_text().splitlines(), requests, calls, of_request)
+
+    @property
+    def links(self) -> Array:
+        return self.calls[self.calls[:, 5] >= 0]
+
+    def link_signs(self, links: Array) -> Array:
+        return np.hstack([self.requests[links[:, 5].astype(int), 5 : 5 + self.request_signs], links[:, 6:]])
+
+    def whole_signs(self, confidences: Array) -> tuple[Array, Array]:
+        """The first of their own rests on the least sure link, and each request's ceiling is returned too."""
+        links, signs = self.links, self.requests[:, 5:].copy()
+        rows, least = links[:, 5].astype(int), np.ones(len(signs), np.float32)
+        np.minimum.at(least, rows, confidences)
+        signs[:, self.request_signs] = np.log(1 / np.clip(least, TINY, 1 - TINY) - 1)
+        path, pathless = signs[:, self.request_signs + 1 : self.request_signs + 3].T
+        return signs, np.minimum(least, np.maximum(pathless, 1 / (1 + np.exp(path))))
+
+
+def sign_names(folder: Path) -> list[list[str]]:
+    return [line.split() for line in (folder / "signs.txt").read_text().splitlines()]
+
+
+def probability(signs: Array, weights: Array) -> Array:
+    """The last row of the weights is their base."""
+    result: Array = 1 / (1 + np.exp(np.clip(signs @ weights[:-1] + weights[-1], -30, 15)).sum(axis=1))
+    return result
+
+
+def calibration_error(said: Array, right: Array) -> float:
+    return float(np.abs(np.bincount(np.minimum(said * 10, 9).astype(int), said - right)).sum() / len(said))
+
+
+def fit(signs: Array, right: Array, seeds: list[int], stress: Callable[[Array | None], Array]) -> Array:
+    """Minimises the log loss by Adam. Before each round, `stress` weighs the rows by the last round's probabilities.
+
+    The first ways each start from the odds in one sign of `seeds`, and the rest at random.
+    """
+    rng = np.random.default_rng(0)
+    mean, spread = signs.mean(axis=0), signs.std(axis=0) + 1e-3
+    scaled = np.hstack([(signs - mean) / spread, np.ones((len(signs), 1))]).astype(np.float32)
+    weights = (0.3 * rng.random((scaled.shape[1], WAYS)) ** 4).astype(np.float32)
+    weights[:, : len(seeds)], weights[-1] = 0, -5
+    weights[seeds, range(len(seeds))] = spread[seeds]
+    slope, variance, said = np.zeros_like(weights), np.zeros_like(weights), None
+    for turn in range(ROUNDS):
+        chances = stress(said)
+        for step, rows in enumerate(rng.choice(len(signs), (STEPS, BATCH), p=chances / chances.sum())):
+            odds = np.exp(np.clip(scaled[rows] @ weights, -30, 15))
+            total = odds.sum(axis=1)
+            gradient = scaled[rows].T @ (odds * ((right[rows] - 1 / (1 + total)) / total / BATCH)[:, None])
+            gradient[:-1] += 5e-5
+            slope += 0.1 * (gradient - slope)
+            variance += 0.01 * (gradient**2 - variance)
+            weights -= 0.03 * (1 - step / STEPS) / (1 + turn / 4) * slope / (np.sqrt(variance) + 1e-8)
+            weights[:-1] = np.maximum(weights[:-1], 0)
+        said = probability(scaled[:, :-1], weights)
+    plain = np.round(weights[:-1] / spread[:, None], 2)
+    return np.vstack([plain, np.round(weights[-1] - mean @ plain, 2)]).astype(np.float32)
+
+
+def fit_links(folders: list[Path], doubt: int) -> Array:
+    parts: list[tuple[Array, Array]] = []
+    rng, instances = np.random.default_rng(0), 0
+    for source in map(Input.read, folders):
+        links = source.links
+        _, window = np.unique(
+            links[:, 0].astype(int) * 10_000 + (links[:, 1] // WINDOW_S).astype(int), return_inverse=True
+        )
+        kind = 2 * window + links[:, 3].astype(int)
+        stands_for = np.maximum(np.bincount(kind)[kind] / LINKS_KEPT, 1)
+        # A large window counts for more than a small one, and a fleet for more than a process, but not in proportion.
+        weight = stands_for / np.sqrt(np.bincount(window))[window]
+        weight /= np.sqrt(weight.sum())
+        kept = rng.random(len(links)) * stands_for < 1
+        columns = [links[:, 3], stands_for, weight, np.full(len(links), len(parts)), instances + links[:, 0]]
+        parts.append((source.link_signs(links[kept]), np.array(columns)[:, kept]))
+        instances += len(source.instances)
+    right, count, weight, inputs, places = np.hstack([columns for _, columns in parts])
+    instance = places.astype(int)
+    calls = np.bincount(instance, count)
+    is_good = (np.bincount(instance, count * right) > 0.97 * calls) & (calls > 500)
+
+    def stress(said: Array | None) -> Array:
+        if said is not None:
+            sure = count * (said >= SURE)
+            is_timid = is_good & (np.bincount(instance, sure) < SURE_SHARE_MIN * calls)
+            weight[is_timid[instance] & (right == 1) & (said > 0.7) & (said < 0.95)] *= 1.2
+            excess = np.bincount(inputs.astype(int), count * (said - right)) / np.bincount(inputs.astype(int), count)
+            weight[(np.abs(excess) > ERROR_MAX)[inputs.astype(int)]] *= 1.2
+        return np.array(weight)
+
+    return fit(np.vstack([signs for signs, _ in parts]), right, [doubt], stress)
+
+
+def of_traces(trace: Array, said: Array, right: Array) -> tuple[Array, Array]:
+    """A trace is exact if all its requests are."""
+    return np.exp(np.bincount(trace, np.log(said + 1e-30))), np.bincount(trace, 1 - right) == 0
+
+
+def fit_requests(folders: list[Path], link_weights: Array) -> Array:
+    rng, parts = np.random.default_rng(0), []
+    for source in map(Input.read, folders):
+        signs, ceiling = source.whole_signs(probability(source.link_signs(source.links), link_weights))
+        _, trace = np.unique(source.requests[:, 4], return_inverse=True)
+        kept = (rng.random(trace.max() + 1) < TRACES_KEPT / trace.max())[trace]
+        parts.append(
+            (signs[kept], source.requests[kept, 3], ceiling[kept], np.unique(trace[kept], return_inverse=True)[1])
+        )
+    sizes = np.array([len(part[1]) for part in parts])
+    weights = np.array([(len(part[3]) / part[3].max()) ** 0.6 for part in parts]) / sizes
+
+    def stress(said: Array | None) -> Array:
+        for place, own in enumerate([] if said is None else np.split(said, np.cumsum(sizes)[:-1])):
+            _, right, ceiling, trace = parts[place]
+            weights[place] *= (
+                1.1 if calibration_error(*of_traces(trace, np.minimum(own, ceiling), right)) > ERROR_MAX else 1
+            )
+        return np.repeat(weights, sizes)
+
+    signs, right = (np.concatenate([part[column] for part in parts]) for column in (0, 1))
+    fitted = fit(signs, right, [source.request_signs, source.request_signs + 1], stress)
+
+    def trace_error(weights: Array) -> float:
+        rated = (
+            of_traces(trace, np.minimum(probability(own, weights), top), exact) for own, exact, top, trace in parts
+        )
+        return sum(calibration_error(*it) ** 2 * len(part[1]) ** 0.5 for it, part in zip(rated, parts))
+
+    # A trace multiplies many small risks, which the log loss hardly feels. So their slope and level are set by traces.
+    base = np.eye(len(fitted), dtype=np.float32)[:, -1:]
+    tilted = (
+        np.round(slope * fitted + shift * base, 2)
+        for slope in np.arange(1, 1.5, 0.1)
+        for shift in (-0.1, 0.1, 0.3, 0.5)
+    )
+    return min([fitted, *tilted], key=trace_error)
+
+
+def judge(source: Input, link_weights: Array, whole_weights: Array) -> str:
+    links = source.links
+    said, right, instance = probability(source.link_signs(links), link_weights), links[:, 3], links[:, 0].astype(int)
+    calls = np.bincount(instance)
+    is_good = (np.bincount(instance, right) > 0.97 * calls) & (calls > 500)
+    timid = (is_good & (np.bincount(instance, said >= SURE) < 0.9 * calls)).sum()
+    signs, ceiling = source.whole_signs(said)
+    whole, exact = np.minimum(probability(signs, whole_weights), ceiling), source.requests[:, 3]
+    _, trace = np.unique(source.requests[:, 4], return_inverse=True)
+    of_trace, is_exact = of_traces(trace, whole, exact)
+    return (
+        f"{source.name:36} links {right.mean():6.1%} said {said.mean():6.1%} error {calibration_error(said, right):5.1%}"
+        f" | requests {exact.mean():6.1%} said {whole.mean():6.1%} error {calibration_error(whole, exact):5.1%}"
+        f" | traces {is_exact.mean():6.1%} said {of_trace.mean():6.1%} error {calibration_error(of_trace, is_exact):5.1%}"
+        f" | timid {timid} of {is_good.sum()}"
+    )
+
+
+def write_weights(names: list[list[str]], link_weights: Array, whole_weights: Array) -> None:
+    def row(weights: Array) -> str:
+        return "[" + ", ".join(f"{weight + 0:.2f}" for weight in weights) + "]"
+
+    def table(name: str, signs: list[str], weights: Array) -> str:
+        rows = "".join(f"    {row(weights)}, // {sign}\n" for sign, weights in zip(signs, weights))
+        return f"pub const {name}: [[f32; WAYS]; {len(signs)}] = [\n{rows}];\n"
+
+    parts = ["//! Written by `scripts/fit_ratings.py`. Each column is one way of being wrong.\n"]
+    parts += ["#![allow(clippy::approx_constant)]\n", "use super::odds::{LogOdds, WAYS};\n"]
+    for kind, own, weights in ("LINK", names[3], link_weights), ("WHOLE", names[2], whole_weights):
+        tables = zip(
+            ["PROCESS", "REQUEST", kind], [*names[:2], own], np.split(weights, np.cumsum([*map(len, names[:2])]))
+        )
+        parts += [table(f"{kind}_BY_{source}", signs, rows) for source, signs, rows in tables]
+        parts += [f"pub const {kind}_BASE: LogOdds = LogOdds({row(weights[-1])});\n"]
+    WEIGHTS.write_text("\n".join(parts))
+
+
+def read_weights() -> tuple[Array, Array]:
+    first, second = WEIGHTS.read_text().split("WHOLE_BY_PROCESS")
+    link, whole = ([json.loads(row) for row in re.findall(r"\[[-0-9., ]+\]", part)] for part in (first, second))
+    return np.array(link, np.float32), np.array(whole, np.float32)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folders", nargs="+", type=Path)
+    parser.add_argument("--judge", action="store_true", help="keep the present weights")
+    arguments = parser.parse_args()
+    names = sign_names(arguments.folders[0])
+    if not arguments.judge:
+        link_weights = fit_links(arguments.folders, (names[0] + names[1] + names[3]).index("doubt"))
+        write_weights(names, link_weights, fit_requests(arguments.folders, link_weights))
+    for source in map(Input.read, arguments.folders):
+        print(judge(source, *read_weights()), flush=True)
+
+
+if __name__ == "__main__":
+    main()
