@@ -16,7 +16,7 @@ use crate::{Catalog, Command, State};
 
 /// What this release can do. A release that adds a command or a message, or changes what one does, raises this, and
 /// uses the novelty only once [`Settings::level`] has risen too.
-pub const LEVEL: u32 = 1;
+pub const LEVEL: u32 = 2;
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 const REVIEWS_PER_MEASUREMENT: u32 = 30;
@@ -50,6 +50,11 @@ impl Settings {
     /// Every member can do what this level brought.
     pub fn level(&self) -> u32 {
         self.level.max(1)
+    }
+
+    /// Whether the commands and rules of level 2 may be used. All nodes agree on this at any place in the log.
+    pub fn has_second_level(&self) -> bool {
+        self.level >= 2
     }
 
     pub fn check_level(&self) -> Result<(), Unreadable> {
