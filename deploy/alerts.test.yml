@@ -49,3 +49,28 @@ tests:
     promql_expr_test:
       - { expr: count(ALERTS), eval_time: 12m, exp_samples: [{ labels: "{}", value: 3 }] }
       - { expr: count(ALERTS), eval_time: 20m, exp_samples: [] }
+
+  # No node gives a sample: in a job that once did, and in one that never has. Other programs' jobs are not ours.
+  - interval: 1m
+    input_series:
+      - { series: 'reqpath_cluster_reachable{job="tracing"}', values: 1x5 stale }
+      - { series: 'up{job="tracing"}', values: 1x5 0x30 }
+      - { series: 'up{job="reqpath"}', values: 0x35 }
+      - { series: 'up{job="mail"}', values: 0x35 }
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{job="tracing",alertname="ReqpathClusterUnreachable"}', value: 1 }
+          - { labels: '{job="reqpath",alertname="ReqpathClusterUnreachable"}', value: 1 }
+
+  # Losses during an outage of 20 minutes, in which the counters had no samples.
+  - interval: 1m
+    input_series:
+      - { series: 'reqpath_spans_dropped_total{job="dropped"}', values: 0x4 stale _x19 900x20 }
+      - { series: 'reqpath_spans_refused_total{job="refused"}', values: 7x4 stale _x19 8x20 }
+      - { series: 'reqpath_spans_dropped_total{job="well"}', values: 7x4 stale _x19 7x20 }
+      - { series: 'reqpath_unseen_total{job="ill",reason="evicted_connections"}', values: 3x4 stale _x19 9x20 }
+    promql_expr_test:
+      - { expr: count(ALERTS), eval_time: 27m, exp_samples: [{ labels: "{}", value: 3 }] }
+      - { expr: count(ALERTS), eval_time: 35m, exp_samples: [] }

@@ -3,17 +3,22 @@
 groups:
   - name: reqpath
     rules:
+      # Without a majority the counters have no samples, and `increase` cannot see a step across that. The second part does.
       - alert: ReqpathSpansLost
         expr: >-
           max by (job) (increase(reqpath_spans_dropped_total[5m]) + increase(reqpath_spans_refused_total[5m])) > 0
+          or max by (job) (reqpath_spans_dropped_total) > max by (job) (last_over_time(reqpath_spans_dropped_total[1d] offset 5m))
+          or max by (job) (reqpath_spans_refused_total) > max by (job) (last_over_time(reqpath_spans_refused_total[1d] offset 5m))
         labels: { severity: warning }
         annotations:
           summary: Spans were dropped or refused in the last 5 minutes. `reqpath status` says where and why.
 
-      # A reason has no series until its first loss, and `increase` cannot see that step. The second part does.
+      # The same, and a reason has no series until its first loss. The third part sees that step.
       - alert: ReqpathCaptureLoss
         expr: >-
           max by (job, reason) (increase(reqpath_unseen_total{reason=~"kernel_dropped_packets|evicted_connections|spool_write_errors"}[5m])) > 0
+          or max by (job, reason) (reqpath_unseen_total{reason=~"kernel_dropped_packets|evicted_connections|spool_write_errors"})
+            > max by (job, reason) (last_over_time(reqpath_unseen_total[1d] offset 5m))
           or (
             max by (job, reason) (reqpath_unseen_total{reason=~"kernel_dropped_packets|evicted_connections|spool_write_errors"}) > 0
             unless max by (job, reason) (last_over_time(reqpath_unseen_total[1d] offset 5m))
@@ -64,8 +69,15 @@ groups:
         annotations:
           summary: A node is down or kept from work. The others have taken over its hosts.
 
+      # Nodes that are down, or wait for a majority, give no samples. Their job is known by its name or its past.
       - alert: ReqpathClusterUnreachable
-        expr: max by (job) (reqpath_cluster_reachable) == 0
+        expr: >-
+          (
+            max by (job) (up{job=~".*reqpath.*"})
+            or max by (job) (up) and max by (job) (last_over_time(reqpath_cluster_reachable[7d]))
+            or max by (job) (reqpath_cluster_reachable)
+          )
+          unless max by (job) (reqpath_cluster_reachable) == 1
         for: 1m
         labels: { severity: critical }
         annotations:
