@@ -6,6 +6,7 @@ mod health;
 mod jaeger;
 mod metrics;
 mod problem;
+mod reads;
 mod sources;
 pub mod text;
 mod time;

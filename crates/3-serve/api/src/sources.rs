@@ -6,7 +6,8 @@ use std::time::Duration;
 use axum::extract::State;
 use reqpath_records::status::{AgentState, Status};
 use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, Name, Reason, Stuck};
-use reqpath_store::{Filter, Partial, Rollup, Traces};
+use reqpath_store::{Filter, Rollup, Traces};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout};
@@ -14,7 +15,8 @@ use utoipa::ToSchema;
 
 use crate::metrics::RequestTimes;
 use crate::problem::Problem;
-use crate::text::counted;
+use crate::reads::{Reads, Unread};
+use crate::text::{counted, duration};
 use crate::{Health, Period, wall_ns};
 
 /// The status of a large fleet is slow to gather, so questions share one, and do not wait while it is renewed.
@@ -27,11 +29,17 @@ const STUCK_ANSWER_WITHIN: Duration = Duration::from_millis(1500);
 const UNREPORTED_SHARE_MIN: f64 = 0.02;
 /// Linking that is less far behind than this is keeping up.
 const USUAL_LAG_MS: u64 = 3_000;
+/// There is no all-clear if this much of the period's end is not yet heard of or linked.
+const BLIND_LAG_MS: u64 = 15_000;
+/// A shorter gap in capture is an agent's restart, in which no incident can hide.
+const BLIND_GAP_MS: i64 = 2_000;
+/// A host whose agent has been gone for this long is taken to be retired. The traces of its callers tell if it is not.
+const RETIRED_AFTER_MS: i64 = 10 * 60_000;
 
 pub(crate) type Shared = State<Arc<Sources>>;
 
 pub(crate) struct Sources {
-    pub traces: Arc<dyn Traces>,
+    pub traces: Reads,
     pub request_times: RequestTimes,
     /// As last found: the services whose calls stand in for their unreadable requests.
     pub fronts: parking_lot::Mutex<Vec<String>>,
@@ -43,7 +51,7 @@ pub(crate) struct Sources {
 impl Sources {
     pub fn new(traces: Arc<dyn Traces>, health: Option<Arc<dyn Health>>) -> Self {
         let (request_times, fronts, pulse, renewing) = Default::default();
-        Sources { traces, health, request_times, fronts, pulse, renewing }
+        Sources { traces: Reads::new(traces), health, request_times, fronts, pulse, renewing }
     }
 
     pub fn health(&self) -> Result<&dyn Health, Problem> {
@@ -103,6 +111,9 @@ pub(crate) struct Pulse {
     pub now_ns: i64,
     late_by_ms: Vec<u64>,
     silent_for_ms: Vec<u64>,
+    /// When a host's agent captured nothing, and when one was stopped or silent and not yet taken to be retired.
+    gaps: Arc<[(Name, Period)]>,
+    absences: Arc<[(Name, AgentState, Period)]>,
     lag_ms: u64,
     /// Since when retention has removed no trace, and no failed one.
     kept_since_ns: [Option<i64>; 2],
@@ -125,7 +136,17 @@ impl Pulse {
     fn of(status: &Status) -> Self {
         let lags_ms =
             |state| status.agents.iter().filter(|agent| agent.state == state).map(|agent| agent.lag_ms).collect();
+        let gaps = (status.agents.iter())
+            .flat_map(|agent| agent.gaps.iter().map(|gap| (agent.host, Period::around(gap.from_ns, gap.until_ns))));
+        let now_ms = status.now_ns / MILLISECOND_NS;
+        let gone = status.agents.iter().filter(|it| matches!(it.state, AgentState::Stopped | AgentState::Silent));
+        let absences = gone.map(|agent| {
+            let since_ms = now_ms - agent.lag_ms as i64;
+            (agent.host, agent.state, Period { since_ms, until_ms: now_ms.min(since_ms + RETIRED_AFTER_MS) })
+        });
         Pulse {
+            gaps: gaps.collect(),
+            absences: absences.collect(),
             now_ns: status.now_ns,
             late_by_ms: lags_ms(AgentState::Late),
             silent_for_ms: lags_ms(AgentState::Silent),
@@ -154,10 +175,7 @@ impl Pulse {
             (Some(since_ns), None) => (since_ns, " that did not fail"),
             (all, failed) => (all.or(failed)?, ""),
         };
-        Some(format!(
-            "retention has removed traces{which} from over {} ago",
-            crate::text::duration(self.now_ns - since_ns)
-        ))
+        Some(format!("retention has removed traces{which} from over {} ago", duration(self.now_ns - since_ns)))
     }
 
     /// The same for roll-ups, which last as long as failed traces do.
@@ -170,8 +188,40 @@ impl Pulse {
         self.is_live && period.until_ns() >= self.now_ns - FINAL_WITHIN_NS
     }
 
+    /// The hosts on which nothing was captured for longer than this in the period, though their agents are not silent.
+    fn uncaptured(&self, period: Period, tolerated_ms: i64) -> Option<String> {
+        let missed_ms = |gap: &Period| gap.overlap(period).map_or(0, Period::length_ms);
+        let gaps = self.gaps.iter().map(|(host, gap)| (missed_ms(gap), *host));
+        let stops = self.absences.iter().filter(|(_, state, _)| *state == AgentState::Stopped);
+        // An agent that has only just stopped is no further behind than a late one.
+        let stops = stops.filter(|(.., gap)| gap.length_ms() > BLIND_LAG_MS as i64);
+        let missed = gaps.chain(stops.map(|(host, _, gap)| (missed_ms(gap), *host))).filter(|it| it.0 > tolerated_ms);
+        let (longest_ms, host) = missed.clone().max()?;
+        let others = missed.map(|(_, host)| host).collect::<FxHashSet<_>>().len() as u64 - 1;
+        let others =
+            if others > 0 { format!(", and {} had gaps", counted(others, "other host")) } else { String::new() };
+        Some(format!("nothing was captured on {host} for {}{others}", duration(longest_ms * MILLISECOND_NS)))
+    }
+
+    /// What is missing from the period, if that is enough to hide an incident.
+    pub fn blind_spot(&self, period: Period) -> Option<String> {
+        let hides =
+            |lag_ms: u64| lag_ms > BLIND_LAG_MS && self.now_ns / MILLISECOND_NS - (lag_ms as i64) < period.until_ms;
+        let is_silent = |&(_, state, gap): &(Name, AgentState, Period)| {
+            state == AgentState::Silent && gap.length_ms() > BLIND_LAG_MS as i64 && gap.overlap(period).is_some()
+        };
+        let why = match () {
+            () if self.unknown => "the cluster's status is out of reach".into(),
+            () if hides(self.lag_ms) => format!("linking is {} s behind", self.lag_ms / 1000),
+            () if self.late_by_ms.iter().copied().any(hides) => "an agent is late".into(),
+            () if self.absences.iter().any(is_silent) => "an agent was silent".into(),
+            () => return self.uncaptured(period, BLIND_GAP_MS.min(period.length_ms() / 2)),
+        };
+        Some(why)
+    }
+
     /// The period's roll-up tells of agents that have since come back.
-    pub fn coverage(&self, period: Period, rollup: Option<&Rollup>, partial: Option<&Partial>) -> Coverage {
+    pub fn coverage(&self, period: Period, rollup: Option<&Rollup>, unread: &Unread) -> Coverage {
         // A request that began in the period may still have been running a little after it.
         let age_ms = (self.now_ns - FINAL_WITHIN_NS) / MILLISECOND_NS - period.until_ms;
         let reaches_period = |lag_ms: u64| lag_ms as i64 > age_ms;
@@ -188,9 +238,10 @@ impl Pulse {
             agents(&self.late_by_ms, "late by"),
             agents(&self.silent_for_ms, "silent for"),
             rollup.and_then(silences),
+            self.uncaptured(period, 0),
             is_behind.then(|| format!("linking is {} s behind", self.lag_ms / 1000)),
             self.unknown.then(|| "the cluster's status is out of reach".to_owned()),
-            partial.map(|partial| format!("some stored traces are out of reach ({})", partial.cause)),
+            unread.cause().map(|cause| format!("some stored traces are out of reach ({cause})")),
         ];
         Coverage { partial_because: causes.into_iter().flatten().collect() }
     }

@@ -74,6 +74,8 @@ pub enum Doubt {
     Shared(Party),
     /// Several services that do not wait for it have become slower with it.
     InCompany,
+    /// Traces that it was judged against could not be read.
+    OutOfReach,
 }
 
 #[derive(Clone, Debug)]
@@ -97,12 +99,16 @@ impl Doubt {
             Unreadable(party) | Hidden(party) | AlsoSlow(party) | AlsoFailing(party) | Uncalled(party)
             | MaybeBehind(party) | Upstream(party) | Uncompared(party) | OtherEnd(party) | Shared(party) => Some(party),
             JudgedBySize | Sampled | Unreported | Unobserved | Proxied(_) | UnsureLinks | Gateway | Unconnected(_)
-            | BadRequests | InCompany | UnseenUpstream => None,
+            | BadRequests | InCompany | UnseenUpstream | OutOfReach => None,
         }
     }
 }
 
 impl Culprit {
+    pub fn doubt_for_lack_of_traces(&mut self) {
+        self.doubt(Doubt::OutOfReach, TOSS_UP);
+    }
+
     pub(crate) fn new(party: Party, fault: Fault, method: Name) -> Self {
         Culprit { party, fault, method, address: None, doubts: Vec::new(), through: Vec::new() }
     }

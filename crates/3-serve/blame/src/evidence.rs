@@ -12,6 +12,9 @@ use crate::flow::{Flow, Series};
 use crate::purpose::{is_probe, is_web};
 use crate::{Beyond, Figures, Sheet, Site, Steps};
 
+/// An entry gets at least this many requests from outside for each one from a monitored service.
+const OUTSIDE_SHARE_MIN: f64 = 0.01;
+
 /// Who can be blamed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum Party {
@@ -77,6 +80,11 @@ impl Timeline {
     pub(crate) fn recent(&self) -> Steps {
         self.all() - self.distant
     }
+
+    /// Each distant step by itself, since an incident may reach back to some of them.
+    pub(crate) fn distant_samples(&self) -> impl Iterator<Item = Steps> {
+        (self.distant & self.all()).iter().map(|step| Steps::from_iter([step]))
+    }
 }
 
 impl Edge {
@@ -117,7 +125,7 @@ impl Evidence {
         }
         let newest = sheets.last().map(|&(sheet, _)| sheet);
         let flows = served.values_mut().chain(edges.values_mut().map(|edge| &mut edge.flow));
-        flows.flat_map(|flow| &mut flow.series).for_each(Series::find_patience);
+        flows.flat_map(|flow| &mut flow.series).for_each(|series| series.find_patience(&timeline));
         for (service, stuck @ Stuck { kind, method, peer, .. }) in stuck.into_iter().flatten() {
             let site = Site {
                 service: *service,
@@ -163,6 +171,32 @@ impl Evidence {
             !is_inner && (is_marked || relays_web && served.all(|series| is_probe(series.method)))
         };
         sheet.relays.iter().filter(is_front).map(|&(service, _)| service).collect()
+    }
+
+    /// The methods that users call from outside, whoever else calls them too.
+    pub(crate) fn entries(&self) -> impl Iterator<Item = (Name, &Flow, &Series)> {
+        self.served.iter().flat_map(move |(&service, flow)| {
+            let entries = flow.series.iter().filter(move |series| self.is_entry(service, series));
+            entries.map(move |series| (service, flow, series))
+        })
+    }
+
+    fn is_entry(&self, service: Name, series: &Series) -> bool {
+        let in_requests = |steps: &[Figures]| steps.iter().map(|figures| figures.in_requests).sum::<f64>();
+        let inner = self.edges_to(Party::Service(service)).filter(|edge| !self.fronts.contains(&edge.caller));
+        let (mut calls, mut all_calls) = (0.0, 0.0);
+        for called in inner.flat_map(|edge| &edge.flow.series) {
+            all_calls += in_requests(&called.steps);
+            calls += if called.method == series.method { in_requests(&called.steps) } else { 0.0 };
+        }
+        // The two sides of a call may name its method differently, so the service's sums must agree.
+        let is_outside = |served: f64, calls: f64| served > (1.0 + OUTSIDE_SHARE_MIN) * calls;
+        is_outside(in_requests(&series.steps), calls)
+            && is_outside(in_requests(&self.served[&service].steps), all_calls)
+    }
+
+    pub(crate) fn has_entries(&self, service: Name) -> bool {
+        self.served.get(&service).is_some_and(|flow| flow.series.iter().any(|series| self.is_entry(service, series)))
     }
 
     /// Whether its answers are the first on a request's way that can be read.

@@ -2,6 +2,7 @@
 
 use reqpath_records::{Kind, Name, SECOND_NS, Stuck};
 
+use crate::change::DEVIATIONS;
 use crate::purpose::{is_blocking, sounds_patient};
 use crate::{Beyond, Figures, Site, Steps, Timeline, Trouble};
 
@@ -10,6 +11,8 @@ use crate::{Beyond, Figures, Site, Steps, Timeline, Trouble};
 const PATIENT_FROM_NS: f64 = 3.0 * SECOND_NS as f64;
 const POLL_FROM_NS: f64 = 0.1 * SECOND_NS as f64;
 const UNENDED_SECONDS_MIN: f64 = 4.0;
+/// A distant sample shows that a method can be quick if it has this many spans.
+const SAMPLE_SPANS_MIN: f64 = 10.0;
 
 /// The spans of one method: served by one service, or sent along one edge.
 pub(crate) struct Series {
@@ -21,6 +24,14 @@ pub(crate) struct Series {
     pub is_patient: bool,
     /// How many are open now, and have been for far longer than is usual.
     pub stuck: f64,
+    stuck_for_seconds: f64,
+    /// For each process, those that are open if the oldest has outlasted all that were seen to end.
+    pub overdue: Vec<Overdue>,
+}
+
+pub(crate) struct Overdue {
+    pub count: f64,
+    pub age_seconds: f64,
 }
 
 /// Some series and their sum.
@@ -48,18 +59,36 @@ impl Flow {
         self.steps.resize(length, Figures::default());
         let at = self.series.binary_search_by_key(&method, |series| series.method).unwrap_or_else(|at| {
             let steps = vec![Figures::default(); length];
-            self.series.insert(at, Series { method, steps, unjoined: Vec::new(), is_patient: false, stuck: 0.0 });
+            self.series.insert(
+                at,
+                Series {
+                    method,
+                    steps,
+                    unjoined: Vec::new(),
+                    is_patient: false,
+                    stuck: 0.0,
+                    stuck_for_seconds: 0.0,
+                    overdue: Vec::new(),
+                },
+            );
             at
         });
         &mut self.series[at]
     }
 
-    /// Only what usually ends quickly is stuck. What has never been seen to end may be a stream.
+    /// Only what usually ends much sooner is stuck. What has never been seen to end may be a stream.
     pub fn note_stuck(&mut self, stuck: &Stuck, length: usize) {
         let series = self.series_mut(stuck.method, length);
         let is_quick = series.quick_ns().is_some_and(|quick_ns| 4.0 * quick_ns < Stuck::AFTER_NS as f64);
-        if stuck.method.as_str() == "connect" || is_quick && !series.is_patient && !sounds_patient(stuck.method) {
-            series.stuck += f64::from(stuck.count);
+        let (count, age_ns) = (f64::from(stuck.count), stuck.oldest_age_ns as f64);
+        let is_overdue = series.longest_ns().is_some_and(|longest_ns| age_ns > 2.0 * longest_ns);
+        let is_late = is_overdue || is_quick && !sounds_patient(stuck.method);
+        if stuck.method.as_str() == "connect" || is_late && !series.is_patient {
+            series.stuck += count;
+            series.stuck_for_seconds = series.stuck_for_seconds.max(age_ns / 1e9);
+        }
+        if is_overdue && !sounds_patient(stuck.method) && !is_blocking(stuck.method) {
+            series.overdue.push(Overdue { count, age_seconds: age_ns / 1e9 });
         }
     }
 
@@ -80,6 +109,16 @@ impl Flow {
 }
 
 impl Series {
+    pub fn over(&self, steps: Steps) -> Figures {
+        Figures::sum(steps.iter().map(|step| &self.steps[step]))
+    }
+
+    /// None that ended can have taken longer, given each step's mean and variance.
+    fn longest_ns(&self) -> Option<f64> {
+        let ended = self.steps.iter().map(|figures| figures.durations).filter(|durations| durations.count > 0.0);
+        ended.map(|it| it.mean_ns() + ((it.count - 1.0) * it.variance()).sqrt()).max_by(f64::total_cmp)
+    }
+
     /// The mean duration in the quicker steps.
     fn quick_ns(&self) -> Option<f64> {
         let ended = self.steps.iter().filter(|figures| figures.durations.count > 0.0);
@@ -96,7 +135,15 @@ impl Series {
         };
         let earlier = (timeline.recent() - latest).filter(|step| self.steps[step].spans > 0.0);
         let newest = latest.filter(|step| Some(step) == latest.last() || timeline.seconds[step + 1] < 5.0);
-        if self.stuck > 0.0 && rate(newest) <= 0.7 * rate(earlier) { self.stuck } else { 0.0 }
+        // One instance among many barely moves the rate, but what it holds is missing from those that ended.
+        let are_missing = || {
+            let later_seconds = |step: usize| timeline.recent().filter(|it| it > step).sum(&timeline.seconds);
+            let since = timeline.recent().filter(|step| later_seconds(step) < self.stuck_for_seconds);
+            let expected = rate(timeline.recent() - since) * since.sum(&timeline.seconds);
+            expected - self.over(since).durations.count >= (0.5 * self.stuck).max(DEVIATIONS * expected.sqrt()).max(1.0)
+                && self.stuck >= DEVIATIONS * expected.sqrt()
+        };
+        if self.stuck > 0.0 && (rate(newest) <= 0.7 * rate(earlier) || are_missing()) { self.stuck } else { 0.0 }
     }
 
     /// The period's spans that never ended, which it also adds to `counts` by step. None count unless they are more
@@ -113,8 +160,13 @@ impl Series {
         unended
     }
 
-    pub fn find_patience(&mut self) {
+    pub fn find_patience(&mut self, timeline: &Timeline) {
         let from_ns = if sounds_patient(self.method) { POLL_FROM_NS } else { PATIENT_FROM_NS };
-        self.is_patient = is_blocking(self.method) || self.quick_ns().is_some_and(|quick_ns| quick_ns >= from_ns);
+        // However long a slowdown has lasted, it has not become a poll.
+        let mut samples = timeline.distant_samples().map(|sample| self.over(sample).durations);
+        let was_quick = !sounds_patient(self.method)
+            && samples.any(|it| it.count >= SAMPLE_SPANS_MIN && 4.0 * it.mean_ns() < PATIENT_FROM_NS);
+        self.is_patient =
+            is_blocking(self.method) || !was_quick && self.quick_ns().is_some_and(|quick_ns| quick_ns >= from_ns);
     }
 }

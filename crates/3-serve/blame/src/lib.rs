@@ -23,6 +23,7 @@ mod slowness;
 mod steps;
 mod symptoms;
 mod trouble;
+mod unusual;
 mod verdict;
 mod walk;
 
@@ -34,5 +35,6 @@ pub use sharing::{SharedCall, Sharing};
 pub use slowness::{Expense, Slowdown};
 pub use steps::Steps;
 pub use trouble::{Trouble, is_hidden};
+pub use unusual::{Sign, Unusual};
 pub use verdict::{Case, Charge, Failed, Symptom, Verdict};
 pub use walk::{Walker, explain_first_failure};

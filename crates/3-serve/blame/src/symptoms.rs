@@ -74,7 +74,8 @@ impl Case<'_> {
             let (amount, method) = (served.lost(&timeline.seconds), served.worst_method(&[])?);
             let is_dead =
                 contrast.hot.sum(&counts) >= REFUSALS_MIN && amount >= 0.2 * served.expected(&timeline.seconds);
-            (is_dead && amount > 0.0 && self.fleet.edges_to(party).next().is_none())
+            let serves_users = self.fleet.has_entries(service) || self.fleet.edges_to(party).next().is_none();
+            (is_dead && amount > 0.0 && serves_users)
                 .then(|| (Culprit::new(party, Fault::Refuses, method), amount, contrast.hot))
         });
         by_party(Symptom::Outage, &dead.collect::<Vec<_>>())
@@ -135,13 +136,14 @@ impl Case<'_> {
         for (&service, flow) in &self.requests.served {
             let counts: Vec<f64> = flow.steps.iter().map(|it| it.troubled(&kinds).spans).collect();
             let timeline = &self.fleet.timeline;
-            if timeline.period.sum(&counts) < TURNED_DOWN_MIN || !self.fleet.is_first_readable(service) {
+            let answers_users = || self.fleet.has_entries(service) || self.fleet.is_first_readable(service);
+            if timeline.period.sum(&counts) < TURNED_DOWN_MIN || !answers_users() {
                 continue;
             }
             // Some are always turned down, so the calm steps are found by what exceeds the least share.
             let share = |step: usize| counts[step] / flow.steps[step].spans.max(1.0);
             let least =
-                timeline.recent().iter().filter(|&step| flow.steps[step].spans >= 20.0).map(share).fold(1.0, f64::min);
+                timeline.all().iter().filter(|&step| flow.steps[step].spans >= 20.0).map(share).fold(1.0, f64::min);
             let extra: Vec<f64> =
                 counts.iter().zip(&flow.steps).map(|(count, all)| (count - least * all.spans).max(0.0)).collect();
             let contrast = self.fleet.contrast_of(&extra);

@@ -13,7 +13,7 @@ use crate::culprit::{SURE_FROM, TOSS_UP};
 use crate::inquiry::Inquiry;
 use crate::slowness::{Expense, expenses};
 use crate::steps::Contrast;
-use crate::{Accusation, Culprit, Doubt, Evidence, Fault, Party, Site, Steps};
+use crate::{Accusation, Culprit, Doubt, Evidence, Fault, Party, Site, Steps, Unusual};
 
 /// Steps are picked for their failures, so among them it takes this many as well.
 const BURST_FAILURES_MIN: f64 = 15.0;
@@ -95,6 +95,8 @@ pub struct Verdict {
     pub added_share: f64,
     /// Whether too many requests have lately failed for an all-clear, even if they are too few to accuse anyone.
     pub has_late_failures: bool,
+    /// What stands in the way of an all-clear, if there is no headline.
+    pub unusual: Option<Unusual>,
     /// A caller, and a callee that has begun to fail many of its calls, with their share.
     pub harmless: Option<(Name, Party, f64)>,
 }
@@ -194,7 +196,8 @@ impl Case<'_> {
         let named = headline.as_ref().map(|charge| charge.culprit.party);
         let besides = charges.into_iter().map(|(_, charge)| charge).find(|charge| Some(charge.culprit.party) != named);
         let (harmless, has_late_failures) = (self.harmless(), self.has_late_failures());
-        Verdict { culprits, expenses, headline, besides, slight, added_share, has_late_failures, harmless }
+        let unusual = headline.is_none().then(|| self.requests.unusual(self.request_counts)).flatten();
+        Verdict { unusual, culprits, expenses, headline, besides, slight, added_share, has_late_failures, harmless }
     }
 
     /// A whole period dilutes what began near its end, so each of its steps is tried as the onset.

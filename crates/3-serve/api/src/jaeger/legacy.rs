@@ -16,9 +16,10 @@ use reqpath_store::RollupQuery;
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::{Parameters, trace_id};
+use super::{Parameters, declaring, trace_id};
 use crate::Moment;
 use crate::problem::{Path, Problem, Query};
+use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
 
 const USUAL_LOOKBACK_MS: i64 = 24 * 3_600_000;
@@ -27,7 +28,7 @@ pub(super) fn routes() -> Router<Arc<Sources>> {
     Router::new()
         .route("/api/services", get(async |State(sources): Shared| reply(sources.service_names().await)))
         .route("/api/services/{service}/operations", get(operations))
-        .route("/api/traces", get(async |State(sources): Shared, Query(asked)| reply(search(&sources, asked).await)))
+        .route("/api/traces", get(traces))
         .route("/api/traces/{id}", get(trace))
         .route(
             "/api/dependencies",
@@ -53,15 +54,26 @@ async fn trace(State(sources): Shared, Path(id): Path<String>) -> Response {
     reply(async { Ok([JaegerTrace::of(&sources.trace(trace_id(&id)?).await?, &[])]) }.await)
 }
 
-async fn search(sources: &Sources, parameters: Parameters) -> Result<Vec<JaegerTrace>, Problem> {
+async fn traces(State(sources): Shared, Query(parameters): Query<Parameters>) -> Response {
+    let found = search(&sources, parameters).await;
+    let partial_because = found.as_ref().map_or(Vec::new(), |(_, partial_because)| partial_because.clone());
+    let traces = found.map(|(traces, _)| Vec::from_iter(traces.iter().map(|it| JaegerTrace::of(it, &partial_because))));
+    declaring(&partial_because, reply(traces))
+}
+
+async fn search(sources: &Sources, parameters: Parameters) -> Result<(Vec<Trace>, Vec<String>), Problem> {
     // Jaeger UI's comparison asks for several traces by id.
     let ids = parameters.all(&["traceid"]).map(trace_id).collect::<Result<Vec<_>, _>>()?;
-    let (traces, partial_because) = if ids.is_empty() {
-        super::search(sources, &parameters).await?
-    } else {
-        (sources.traces.traces(&ids).await?, Vec::new())
-    };
-    Ok(traces.iter().map(|trace| JaegerTrace::of(trace, &partial_because)).collect())
+    if !ids.is_empty() {
+        return Ok((sources.traces.traces(&ids).await?, Vec::new()));
+    }
+    let unread = Unread::default();
+    let (traces, partial_because) = super::search(sources, &parameters, &unread).await?;
+    // It takes a trace to carry a warning.
+    if traces.is_empty() {
+        unread.refuse()?;
+    }
+    Ok((traces, partial_because))
 }
 
 async fn dependencies(sources: &Sources, parameters: Parameters) -> Result<Vec<Value>, Problem> {
@@ -74,7 +86,7 @@ async fn dependencies(sources: &Sources, parameters: Parameters) -> Result<Vec<V
         operations: true,
         ..RollupQuery::default()
     };
-    let edges = sources.traces.rollup(&query).await?.edges.into_iter();
+    let edges = sources.traces.rollup(&query).await?.whole()?.edges.into_iter();
     Ok(edges
         .filter_map(|edge| Some(json!({ "parent": edge.caller, "child": edge.callee?, "callCount": edge.load.count })))
         .collect())

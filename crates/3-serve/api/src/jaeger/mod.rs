@@ -7,9 +7,11 @@ mod v3;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::response::{IntoResponse, Response};
 use reqpath_records::{Trace, TraceId};
 
 use crate::problem::Problem;
+use crate::reads::Unread;
 use crate::sources::Sources;
 use parameters::Parameters;
 
@@ -25,9 +27,19 @@ fn trace_id(text: &str) -> Result<TraceId, Problem> {
     format!("{text:0>32}").parse().map_err(|_| Problem::invalid(format!("{text:?} is not a trace id")))
 }
 
+/// Jaeger's formats have no place for a warning beside the traces, so it goes in a header.
+fn declaring(partial_because: &[String], answer: impl IntoResponse) -> Response {
+    let reasons = partial_because.join("; ").replace(|it: char| !it.is_ascii() || it.is_ascii_control(), "?");
+    ((!reasons.is_empty()).then_some([("reqpath-partial", reasons)]), answer).into_response()
+}
+
 /// The newest traces that match, and why some may be missing.
-async fn search(sources: &Sources, parameters: &Parameters) -> Result<(Vec<Trace>, Vec<String>), Problem> {
-    let found = sources.search(&parameters.selection()?).await?;
+async fn search(
+    sources: &Sources,
+    parameters: &Parameters,
+    unread: &Unread,
+) -> Result<(Vec<Trace>, Vec<String>), Problem> {
+    let found = sources.search(&parameters.selection()?, unread).await?;
     let mut spans = 0;
     let fitting = found.traces.iter().take_while(|trace| {
         let has_room = spans < SEARCH_SPANS_MAX;

@@ -13,8 +13,9 @@ use reqpath_otlp::{resource_spans, spans_of};
 use reqpath_records::{Name, Trace};
 use serde_json::{Value, json};
 
-use super::{Parameters, search, trace_id};
+use super::{Parameters, declaring, trace_id};
 use crate::problem::{Path, Problem, Query};
+use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
 
 struct V3Problem(Problem);
@@ -55,17 +56,24 @@ async fn operations(State(sources): Shared, Query(parameters): Query<Parameters>
     Ok(Json(json!({ "operations": of_kind.collect::<Vec<_>>() })))
 }
 
-async fn summaries(State(sources): Shared, Query(parameters): Query<Parameters>) -> Answer {
-    let (traces, _) = search(&sources, &parameters).await?;
-    Ok(Json(json!({ "summaries": traces.iter().map(summary).collect::<Vec<_>>() })))
+async fn search(sources: &Sources, parameters: &Parameters) -> Result<(Vec<Trace>, Vec<String>), Problem> {
+    let unread = Unread::default();
+    let found = super::search(sources, parameters, &unread).await?;
+    unread.refuse()?;
+    Ok(found)
+}
+
+async fn summaries(State(sources): Shared, Query(parameters): Query<Parameters>) -> Answer<Response> {
+    let (traces, partial_because) = search(&sources, &parameters).await?;
+    Ok(declaring(&partial_because, Json(json!({ "summaries": traces.iter().map(summary).collect::<Vec<_>>() }))))
 }
 
 async fn traces(State(sources): Shared, Query(parameters): Query<Parameters>) -> Answer<Response> {
-    let (traces, _) = search(&sources, &parameters).await?;
+    let (traces, partial_because) = search(&sources, &parameters).await?;
     if traces.is_empty() {
-        return Err(Problem::not_found("No traces found").into());
+        return Ok(declaring(&partial_because, V3Problem(Problem::not_found("No traces found"))));
     }
-    Ok(otlp(&traces))
+    Ok(declaring(&partial_because, otlp(&traces)))
 }
 
 async fn trace(State(sources): Shared, Path(id): Path<String>) -> Answer<Response> {

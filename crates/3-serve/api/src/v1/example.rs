@@ -38,7 +38,7 @@ pub(super) async fn slow_example(
             duration_ns_min: Some((usual_ns + 0.9 * rise_ns) as i64),
             ..Filter::default()
         };
-        let found = sources.slowest(Search { filter, limit: CANDIDATES, after: None }).await?;
+        let found = sources.slowest(Search { filter, limit: CANDIDATES, after: None }, &scope.unread).await?;
         let ids: Vec<_> = found.traces.iter().filter(|trace| !trace.caused).map(|trace| trace.id).collect();
         // Traces too large to fetch together are no reason to fail the overview.
         let traces = sources.traces.traces(&ids).await.unwrap_or_default();

@@ -1,6 +1,6 @@
 //! The one sentence that an overview comes to: the model's verdict in words, or why there is none.
 
-use reqpath_blame::{Charge, Fault, Symptom, Verdict};
+use reqpath_blame::{Charge, Fault, Sign, Symptom, Unusual, Verdict};
 use reqpath_records::{MILLISECOND_NS, TraceId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -73,11 +73,32 @@ pub(super) struct Grounds<'a> {
     pub silenced_share: f64,
     /// From the last request to the end of what was asked about.
     pub quiet_ms: i64,
-    pub is_partial: bool,
+    /// Whether stored traces are out of reach, and whether retention has removed some of the period's.
+    pub is_unread: bool,
+    pub is_expired: bool,
+    /// What else is missing from the period.
+    pub blind_spot: Option<String>,
 }
 
 fn sentences(parts: impl IntoIterator<Item = Option<String>>) -> String {
     parts.into_iter().flatten().collect::<Vec<_>>().join(" ")
+}
+
+fn describe(Unusual { entry, sign }: Unusual) -> String {
+    let to = entry.map_or(String::new(), |(service, method)| format!(" to {service} {method}"));
+    match sign {
+        Sign::Failing { share } => format!("{} of the requests{to} fail", percent(share)),
+        Sign::TurnedDown { share } => format!("{} of the requests{to} are turned down", percent(share)),
+        Sign::Open { requests } => {
+            format!("{}{to} have been open for unusually long", counted(requests as u64, "request"))
+        }
+        Sign::Slower { mean_ns, usual_ns } => {
+            format!("Requests{to} take {}, against {} before", duration(mean_ns as i64), duration(usual_ns as i64))
+        }
+        Sign::Fewer { share_left } => {
+            format!("Requests{to} have fallen to {} of their usual rate", percent(share_left))
+        }
+    }
 }
 
 impl Grounds<'_> {
@@ -181,12 +202,15 @@ impl Grounds<'_> {
         let why = match now.calls {
             0 => "No requests in this period",
             _ if self.quiet().is_some() => return self.quiet(),
+            _ if let Some(unusual) = self.verdict.unusual => return Some(describe(unusual)),
             _ if self.verdict.has_late_failures => "Some requests fail, but too few to be sure that something broke",
             _ if self.hidden_share > HIDDEN_SHARE_MAX => {
                 "Cannot tell whether requests fail: their answers cannot be read"
             }
             _ if self.silenced_share > SILENCED_SHARE_MAX => "Nothing is seen to be wrong, but an agent was silent",
-            _ if self.is_partial => "Nothing is seen to be wrong, but some traces are out of reach",
+            _ if self.is_unread || self.is_expired => "Nothing is seen to be wrong, but some traces are out of reach",
+            _ if let Some(why) = &self.blind_spot => return Some(format!("Nothing is seen to be wrong, but {why}")),
+            _ if self.inquest.lacks_open_requests => "Nothing is seen to be wrong, but open requests are out of reach",
             1..REQUESTS_MIN => "Too few requests to tell",
             _ if before.is_none_or(|before| 3 * before.calls < REQUESTS_MIN) => {
                 "Too few earlier requests to tell whether these are slow"

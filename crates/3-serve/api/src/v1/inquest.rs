@@ -10,6 +10,7 @@ use reqpath_store::{OPERATION_GRAIN_NS, Rollup, RollupQuery};
 use super::tally::whole;
 use crate::Period;
 use crate::problem::Problem;
+use crate::reads::Unread;
 use crate::sources::{Pulse, Sources};
 
 const GRAIN_MS: i64 = OPERATION_GRAIN_NS / MILLISECOND_NS;
@@ -27,14 +28,17 @@ pub(super) struct Scope {
     pub entry_service: Option<String>,
     pub entry_method: Option<String>,
     pub fronts: Vec<String>,
+    /// Of all roll-ups that were read for them.
+    pub unread: Unread,
 }
 
 pub(super) struct Inquest {
     /// Of all that ran, and of the requests that were asked about if those are fewer.
     pub fleet: Evidence,
     narrowed: Option<Evidence>,
-    /// Of the requests that were asked about, like `history` and `request_counts`.
-    pub recent: Rollup,
+    /// Whether the period reaches the present, but the linkers did not say what is open.
+    pub lacks_open_requests: bool,
+    /// Of the requests that were asked about, like `request_counts`.
     pub history: Vec<Accusation>,
     pub request_counts: Vec<f64>,
     pub timeline: Timeline,
@@ -47,8 +51,8 @@ impl Scope {
     }
 
     pub async fn rollup(&self, sources: &Sources, query: RollupQuery) -> Result<Rollup, Problem> {
-        let Scope { entry_service, entry_method, fronts } = self.clone();
-        Ok(sources.traces.rollup(&RollupQuery { entry_service, entry_method, fronts, ..query }).await?)
+        let Scope { entry_service, entry_method, fronts, unread } = self.clone();
+        Ok(sources.traces.rollup(&RollupQuery { entry_service, entry_method, fronts, ..query }).await?.noting(&unread))
     }
 
     async fn rollups(&self, sources: &Sources, queries: &[RollupQuery]) -> Result<Vec<Rollup>, Problem> {
@@ -122,8 +126,9 @@ impl Inquest {
         let queries = queries(period, stored);
         scope.fronts = sources.fronts.lock().clone();
         let stuck = OptionFuture::from(pulse.is_present(period).then(|| sources.stuck()));
-        let mut everything = Scope { fronts: scope.fronts.clone(), ..Scope::default() };
+        let mut everything = Scope { entry_service: None, entry_method: None, ..scope.clone() };
         let (rollups, stuck) = tokio::join!(everything.rollups(sources, &queries), stuck);
+        let lacks_open_requests = matches!(stuck, Some(None));
         let (mut rollups, stuck) = (rollups?, stuck.flatten());
         let steps: Vec<Period> = rollups.iter().flat_map(steps_of).collect();
         let timeline = timeline(&steps, steps.len() - rollups[queries.len() - 1].steps.len(), period, stored);
@@ -145,8 +150,7 @@ impl Inquest {
         }
         let request_counts = rollups.iter().flat_map(|it| &it.steps).map(|step| step.requests.count as f64).collect();
         let history = history(&rollups, steps.len());
-        let recent = rollups.pop().expect("the recent steps are always asked for");
-        Ok(Inquest { fleet, narrowed, recent, history, request_counts, timeline, steps })
+        Ok(Inquest { fleet, narrowed, lacks_open_requests, history, request_counts, timeline, steps })
     }
 
     pub fn requests(&self) -> &Evidence {

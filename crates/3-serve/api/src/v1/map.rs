@@ -70,7 +70,7 @@ pub(super) async fn map(State(sources): Shared, Query(query): Query<MapQuery>) -
         callee: edge.callee.map(|callee| callee.to_string()),
         traffic: Traffic::of(edge.load, seconds),
     });
-    let mut coverage = pulse.coverage(asked, Some(&rollup), rollup.partial.as_ref());
+    let mut coverage = pulse.coverage(asked, Some(&rollup), &scope.unread);
     coverage.partial_because.extend(pulse.rollup_removals(asked));
     Ok(Json(ServiceMap { period, services: services(&rollup, &inquest, seconds), edges: edges.collect(), coverage }))
 }

@@ -9,6 +9,7 @@ use utoipa::IntoParams;
 
 use super::Place;
 use crate::problem::{Answer, Problem, Query};
+use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
 
 const SIMILAR_MAX: usize = 8;
@@ -16,7 +17,7 @@ const SIMILAR_MAX: usize = 8;
 impl Sources {
     /// Those of one service, or of all.
     pub(crate) async fn operations(&self, service: Option<&str>) -> Result<Vec<Operation>, Problem> {
-        let mut operations = self.traces.services(i64::MIN, i64::MAX).await?.operations;
+        let mut operations = self.traces.operations().await?.whole()?;
         operations.retain(|operation| service.is_none_or(|service| operation.service.as_str() == service));
         Ok(operations)
     }
@@ -34,12 +35,13 @@ impl Sources {
         &self,
         service: Option<&str>,
         method: Option<&str>,
+        unread: &Unread,
     ) -> Result<Vec<Place>, Problem> {
         let fits = |operation: &Operation, test: fn(&str, &str) -> bool| {
             service.is_none_or(|typed| test(operation.service.as_str(), typed))
                 && method.is_none_or(|typed| test(operation.method.as_str(), typed))
         };
-        let mut served = self.operations(None).await?;
+        let mut served = self.traces.operations().await?.noting(unread);
         served.retain(|operation| operation.kind == Kind::Server);
         if served.iter().any(|operation| fits(operation, |name, typed| name == typed)) {
             return Ok(Vec::new());

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use futures::future::OptionFuture;
-use reqpath_blame::{Case, Symptom};
+use reqpath_blame::{Case, Culprit, Symptom};
 use reqpath_records::{Kind, MILLISECOND_NS};
 use reqpath_store::{Filter, REQUEST_GRAIN_NS, Rollup, RollupQuery, Search};
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,7 @@ use super::inquest::{Inquest, Scope};
 use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
 use super::{Coverage, Finding, Place};
 use crate::problem::{Answer, Problem, Query};
+use crate::reads::Unread;
 use crate::sources::{Shared, Sources, unreported_share};
 use crate::{Moment, Period};
 
@@ -105,7 +106,7 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
     let baseline_period = stored.and_then(|stored| baseline_of(period, stored));
     let charted = Period { since_ms: baseline_period.unwrap_or(period).since_ms, ..period };
     let OverviewQuery { entry_service, entry_method, .. } = query.clone();
-    let mut scope = Scope { entry_service, entry_method, fronts: Vec::new() };
+    let mut scope = Scope { entry_service, entry_method, ..Scope::default() };
     // Requests that hang are in no trace, so the time since the newest one is judged too.
     let watched = stored.and_then(|stored| pulse.observed(stored).overlap(asked)).unwrap_or(asked);
     let inquest = Inquest::hold(&sources, &mut scope, watched, stored, &pulse).await?;
@@ -130,16 +131,18 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
         period: now.failed(),
         baseline: before.as_ref().map(Tally::failed),
     };
-    let verdict = case.decide();
+    let mut verdict = case.decide();
+    if scope.unread.cause().is_some() {
+        let named = verdict.headline.iter_mut().map(|charge| &mut charge.culprit);
+        named.chain(&mut verdict.culprits).for_each(Culprit::doubt_for_lack_of_traces);
+    }
 
     let totals = now.totals();
     let baseline =
         baseline_period.zip(before.as_ref()).map(|(period, before)| Baseline { period, totals: before.totals() });
     let mut failures = failure_groups(&now, &verdict.culprits, before.as_ref(), &chart);
     let mut slowdowns = slowdowns(&verdict.expenses, inquest.timeline.period.sum(&inquest.request_counts));
-    let partial = [&chart, &now.requests, &inquest.recent].into_iter().find_map(|rollup| rollup.partial.as_ref());
-    let (mut coverage, removals) = (pulse.coverage(asked, Some(&now.requests), partial), pulse.rollup_removals(asked));
-    coverage.partial_because.extend(removals.clone());
+    let removals = pulse.rollup_removals(asked);
     let counts = &now.requests.steps[0];
     let grounds = Grounds {
         verdict: &verdict,
@@ -152,16 +155,21 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
         hidden_share: counts.wholly_hidden as f64 / counts.requests.count.max(1) as f64,
         silenced_share: unreported_share(&now.requests),
         quiet_ms: last_request_ms(&chart).map_or(0, |last_ms| watched.until_ms - last_ms),
-        is_partial: partial.is_some() || removals.is_some(),
+        is_unread: scope.unread.cause().is_some(),
+        is_expired: removals.is_some(),
+        blind_spot: pulse.blind_spot(asked),
     };
     let mut finding = grounds.finding();
     if let Some(charge) = verdict.headline.as_ref().filter(|charge| charge.symptom == Symptom::Slowness) {
         finding.example = slow_example(&sources, &scope, period, &inquest, &verdict, charge.culprit.party).await?;
     }
     let is_dead_end = totals.requests.calls == 0 && scope.is_narrowed();
-    let reached_from = if is_dead_end { query.reached_from(&sources, period).await? } else { Vec::new() };
+    let reached_from =
+        if is_dead_end { query.reached_from(&sources, period, &scope.unread).await? } else { Vec::new() };
     let similar = match is_dead_end && reached_from.is_empty() {
-        true => sources.similar_places(query.entry_service.as_deref(), query.entry_method.as_deref()).await?,
+        true => {
+            sources.similar_places(query.entry_service.as_deref(), query.entry_method.as_deref(), &scope.unread).await?
+        }
         false => Vec::new(),
     };
     let passed = reached_from.first().map(|entry| format!("Requests pass through it after entering at {entry}."));
@@ -172,6 +180,8 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
     let settled_until_ms = pulse.settled_until_ms(totals.requests.p99_ns.unwrap_or(0));
     let [mut entries, mut loose] =
         [&now.requests.entries, &now.requests.loose].map(|roots| now.most_failed_first(roots));
+    let mut coverage = pulse.coverage(asked, Some(&now.requests), &scope.unread);
+    coverage.partial_because.extend(removals);
     let step_ms = chart.step_ns / MILLISECOND_NS;
     Ok(Json(Overview {
         finding,
@@ -224,12 +234,13 @@ fn baseline_of(period: Period, stored: Period) -> Option<Period> {
 }
 
 impl OverviewQuery {
-    async fn reached_from(&self, sources: &Sources, period: Period) -> Result<Vec<Place>, Problem> {
+    async fn reached_from(&self, sources: &Sources, period: Period, unread: &Unread) -> Result<Vec<Place>, Problem> {
         let mut entries = Vec::new();
         for failed in [true, false] {
             let (service, method) = (self.entry_service.clone(), self.entry_method.clone());
             let filter = Filter { service, method, failed: Some(failed), ..within(period) };
-            let found = sources.traces.search(&Search { filter, limit: REACHING_TRACES, after: None }).await?;
+            let found =
+                sources.traces.search(&Search { filter, limit: REACHING_TRACES, after: None }).await?.noting(unread);
             let requests = found.traces.iter().filter(|trace| !trace.caused && trace.entry.kind == Kind::Server);
             for entry in requests.map(|trace| Place::from(trace.entry)) {
                 if !entries.contains(&entry) && entries.len() < REACHING_ENTRIES_MAX {

@@ -12,6 +12,7 @@ use utoipa::ToSchema;
 use super::tally::whole;
 use super::{Coverage, Order, Place, Selection};
 use crate::problem::{Answer, Problem, Query};
+use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
 use crate::{Length, Period};
 
@@ -87,11 +88,11 @@ impl From<reqpath_store::TraceSummary> for TraceSummary {
 #[utoipa::path(get, path = "/api/v1/traces", params(Selection),
     responses((status = OK, body = Found), (status = "default", body = Problem)))]
 pub(super) async fn search(State(sources): Shared, Query(selection): Query<Selection>) -> Answer<Found> {
-    sources.search(&selection).await.map(Json)
+    sources.search(&selection, &Unread::default()).await.map(Json)
 }
 
 impl Sources {
-    pub(crate) async fn search(&self, selection: &Selection) -> Result<Found, Problem> {
+    pub(crate) async fn search(&self, selection: &Selection, unread: &Unread) -> Result<Found, Problem> {
         let pulse = self.pulse().await?;
         let period = Period::asked(selection.since, selection.until, USUAL_PERIOD, pulse.now_ns)?;
         let asked = selection.filter(pulse.now_ns)?;
@@ -102,15 +103,15 @@ impl Sources {
             after: selection.cursor()?,
         };
         let answer = match selection.order {
-            Some(Order::Slowest) => self.slowest(search).await?,
-            Some(Order::Newest) | None => self.traces.search(&search).await?,
+            Some(Order::Slowest) => self.slowest(search, unread).await?,
+            Some(Order::Newest) | None => self.traces.search(&search).await?.noting(unread),
         };
         // Only an empty answer about the past is worth the cost of asking who was silent then.
         let is_puzzling = answer.traces.is_empty() && !pulse.is_present(period) && selection.until.is_some();
         let rollup =
             OptionFuture::from(is_puzzling.then_some(async { self.traces.rollup(&whole(period, false)).await.ok() }));
-        let rollup = rollup.await.flatten();
-        let mut coverage = pulse.coverage(period, rollup.as_ref(), answer.partial.as_ref());
+        let rollup = rollup.await.flatten().map(|rollup| rollup.noting(unread));
+        let mut coverage = pulse.coverage(period, rollup.as_ref(), unread);
         let oldest_ns = answer.next.and(answer.traces.last()).map_or(period.since_ns(), |oldest| oldest.start_ns);
         coverage.partial_because.extend(pulse.removals(oldest_ns, &filter));
         Ok(Found {
@@ -122,7 +123,11 @@ impl Sources {
     }
 
     /// Each page of the newest raises the duration that older ones must beat, so the pages soon run out.
-    pub(super) async fn slowest(&self, Search { filter, limit, after }: Search) -> Result<SearchAnswer, Problem> {
+    pub(super) async fn slowest(
+        &self,
+        Search { filter, limit, after }: Search,
+        unread: &Unread,
+    ) -> Result<SearchAnswer, Problem> {
         if after.is_some() || !(1..=SEARCH_LIMIT_MAX).contains(&limit) {
             return Err(Problem::invalid(format!(
                 "the slowest come in one page of 1 to {SEARCH_LIMIT_MAX}, with no `after`"
@@ -130,8 +135,7 @@ impl Sources {
         }
         let (mut search, mut slowest) = (Search { filter, limit: SEARCH_LIMIT_MAX, after }, SearchAnswer::default());
         for _ in 0..SLOWEST_PAGES_MAX {
-            let page = self.traces.search(&search).await?;
-            slowest.partial = slowest.partial.or(page.partial);
+            let page = self.traces.search(&search).await?.noting(unread);
             slowest.traces.extend(page.traces);
             slowest.traces.sort_by_key(|trace| Reverse(trace.duration_ns));
             slowest.traces.truncate(limit);
@@ -141,8 +145,7 @@ impl Sources {
             let to_beat_ns = slowest.traces.last().and_then(|least| least.duration_ns).unwrap_or(0);
             (search.after, search.filter.duration_ns_min) = (page.next, Some(to_beat_ns.saturating_add(1)));
         }
-        slowest.partial =
-            Some(Partial { segments_unread: 0, cause: "the oldest were not searched for slower ones".into() });
+        unread.note(Partial { segments_unread: 0, cause: "the oldest were not searched for slower ones".into() });
         Ok(slowest)
     }
 }

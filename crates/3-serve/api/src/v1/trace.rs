@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use reqpath_blame::{Culprit, Party, Site};
 use reqpath_records::{Inference, Kind, SpanId, Trace, TraceId, TraceLine};
-use reqpath_store::{Operation, Traces};
+use reqpath_store::Operation;
 use rustc_hash::FxHashSet;
 
 use super::inquest::{Inquest, Scope};
@@ -14,6 +14,7 @@ use super::tree::CulpritView;
 use super::{Place, TraceView, wording};
 use crate::Period;
 use crate::problem::{Answer, Path, Problem};
+use crate::reads::{Reads, Unread};
 use crate::sources::{Shared, Sources};
 
 /// Limits on what is shown around a trace. The trace itself is never cut.
@@ -29,7 +30,7 @@ impl Sources {
     }
 
     async fn view(&self, asked: Trace) -> TraceView {
-        let (mut view, blame) = tokio::join!(view_with_linked(&*self.traces, asked.clone()), self.blame(&asked));
+        let (mut view, blame) = tokio::join!(view_with_linked(&self.traces, asked.clone()), self.blame(&asked));
         if let Some(shared) = view.first_failure.as_mut().and_then(|failure| failure.shared_call.as_mut())
             && let Some(holder) = self.holder_of_shared_call(&asked).await
         {
@@ -63,8 +64,13 @@ impl Sources {
         let site = sites[failure.span as usize];
         let (pulse, stored) = tokio::try_join!(self.pulse(), self.stored()).ok()?;
         let moment = Period::around(start_ns, start_ns.saturating_add(1));
-        let inquest = Inquest::hold(self, &mut Scope::default(), moment, stored, &pulse).await.ok()?;
-        Some((site, inquest.fleet.party(&site), inquest.culprit(&site, failure.reason)))
+        let mut scope = Scope::default();
+        let inquest = Inquest::hold(self, &mut scope, moment, stored, &pulse).await.ok()?;
+        let mut culprit = inquest.culprit(&site, failure.reason);
+        if scope.unread.cause().is_some() {
+            culprit.doubt_for_lack_of_traces();
+        }
+        Some((site, inquest.fleet.party(&site), culprit))
     }
 }
 
@@ -102,18 +108,18 @@ pub(super) async fn runner_up(State(sources): Shared, Path((id, span)): Path<(Tr
 }
 
 /// Follows `caused_by` both ways, the nearest traces first. What cannot be had is left out, and the view says so.
-async fn view_with_linked(store: &dyn Traces, asked: Trace) -> TraceView {
+async fn view_with_linked(store: &Reads, asked: Trace) -> TraceView {
     let mut seen = FxHashSet::from_iter([asked.id]);
     let mut spans_left = LINKED_SPANS_MAX;
-    let mut is_cut = false;
+    let (mut is_cut, unread) = (false, Unread::default());
     let mut waiting = VecDeque::from([asked]);
     let mut family = Vec::new();
     while !waiting.is_empty() {
         let round: Vec<_> = waiting.drain(..waiting.len().min(LINKED_AT_ONCE)).collect();
         let answers = futures::future::join_all(round.iter().map(|member| store.linked(member))).await;
-        is_cut |= answers.iter().any(|answer| !answer.as_ref().is_ok_and(|linked| linked.partial.is_none()));
-        for relative in answers.into_iter().flatten().flat_map(|linked| linked.cause.into_iter().chain(linked.effects))
-        {
+        is_cut |= answers.iter().any(Result::is_err);
+        let answers = answers.into_iter().flatten().map(|linked| linked.noting(&unread));
+        for relative in answers.flat_map(|linked| linked.cause.into_iter().chain(linked.effects)) {
             if seen.contains(&relative.id) {
                 continue;
             }
@@ -127,5 +133,5 @@ async fn view_with_linked(store: &dyn Traces, asked: Trace) -> TraceView {
         }
         family.extend(round);
     }
-    TraceView::of(&family, is_cut)
+    TraceView::of(&family, is_cut || unread.cause().is_some())
 }

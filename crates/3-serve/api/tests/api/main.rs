@@ -1,10 +1,12 @@
 //! The routes, over real sockets and a store in memory.
 
+mod all_clear;
 mod blame;
 mod client;
 mod description;
 mod export;
 mod jaeger;
+mod out_of_reach;
 mod overview;
 mod scene;
 mod support;

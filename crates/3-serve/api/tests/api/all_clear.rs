@@ -1,0 +1,210 @@
+//! The all-clear must be earned: every entry is as usual, and nothing is missing from the period.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use reqpath_api::v1::{Mood, Overview, OverviewQuery};
+use reqpath_api::{Health, Measure};
+use reqpath_assemble::ClockReport;
+use reqpath_link::InstanceReport;
+use reqpath_records::status::{AgentState, Status};
+use reqpath_records::{Breakdown, CaptureGap, Kind, Name, SECOND_NS, Stuck, Trace};
+use reqpath_store::MemoryTraces;
+
+use crate::scene::{Hop, hop, play};
+use crate::support::{Cluster, NOW_NS, Server, client};
+
+/// Incidents begin at this tick, 60 s before the present.
+const ONSET: i64 = 9_400;
+
+fn incident<Roots: IntoIterator<Item = Hop>>(roots: impl Fn(bool, i64) -> Roots) -> Vec<Trace> {
+    play(800..1000, |tick| roots(tick >= ONSET, tick))
+}
+
+/// One that has lasted for 50 minutes, at two requests a second.
+fn lasting(root: impl Fn(bool, i64) -> Hop) -> Vec<Trace> {
+    play(-4000..1000, |tick| (tick % 5 == 0).then(|| root(tick >= -20_000, tick / 5)))
+}
+
+async fn overview(traces: &[Trace], health: impl Health) -> Overview {
+    let server = Server::of(reqpath_api::router(Arc::new(MemoryTraces::new(traces)), Arc::new(health))).await;
+    client(&[&server.url]).overview(&OverviewQuery::default()).await.unwrap()
+}
+
+/// The culprit, or else the mood and the headline.
+async fn outline(traces: &[Trace], health: impl Health) -> String {
+    let finding = overview(traces, health).await.finding;
+    match finding.place {
+        Some(place) => format!("{} {}", place.service, finding.fault.unwrap()),
+        None if finding.mood == Mood::Calm => "Calm".into(),
+        None => finding.headline,
+    }
+}
+
+async fn verdict(traces: &[Trace]) -> String {
+    outline(traces, Cluster::default()).await
+}
+
+fn holding(method: &str, count: u32, age_s: i64) -> Cluster {
+    let stuck =
+        Stuck { kind: Kind::Server, method: method.into(), peer: None, count, oldest_age_ns: age_s * SECOND_NS };
+    Cluster { stuck: vec![("web", stuck)], ..Cluster::default() }
+}
+
+fn home() -> Hop {
+    hop("web", "GET /", 5)
+}
+
+#[tokio::test]
+async fn one_frozen_instance_of_six_is_named() {
+    let traces = incident(|broken, _| vec![home(); if broken { 5 } else { 6 }]);
+    assert_eq!(outline(&traces, holding("GET /", 580, 60)).await, "web hangs");
+    assert_eq!(verdict(&traces).await, "Calm");
+}
+
+#[tokio::test]
+async fn a_hanging_route_is_named_whatever_its_name_or_usual_time() {
+    for (method, usual_ms) in [("POST /checkout", 650), ("GET /shipments/events", 10)] {
+        let traces =
+            incident(|broken: bool, _| (!broken).then(|| hop("web", method, usual_ms)).into_iter().chain([home()]));
+        assert_eq!(outline(&traces, holding(method, 580, 60)).await, "web hangs");
+    }
+}
+
+#[tokio::test]
+async fn a_few_overdue_requests_withhold_the_all_clear_but_old_streams_do_not() {
+    let traces = incident(|_, _| [home()]);
+    assert_eq!(
+        outline(&traces, holding("GET /", 9, 60)).await,
+        "9 requests to web GET / have been open for unusually long"
+    );
+    assert_eq!(outline(&traces, holding("GET /", 9, 5_000)).await, "Calm");
+}
+
+#[tokio::test]
+async fn an_entry_stays_one_though_a_monitored_service_calls_it() {
+    let caller = |tick: i64, callee: Hop| (tick % 200 == 0).then(|| hop("site", "GET /", 1).calling([callee]));
+    let throttled = incident(|broken, tick| {
+        caller(tick, home()).into_iter().chain([home().status(if broken && tick % 5 < 3 { 429 } else { 200 })])
+    });
+    assert_eq!(verdict(&throttled).await, "web throttles");
+    let dead = incident(|broken, tick| {
+        let refusal = hop("web", "connect", 0).status(Breakdown::Refused.status());
+        let scrape = (tick % 50 == 0 && !broken).then(|| hop("web", "GET /metrics", 1).called_by("scraper"));
+        scrape.into_iter().chain([hop("site", "GET /", 5), if broken { refusal } else { home() }])
+    });
+    assert_eq!(verdict(&dead).await, "web refuses");
+}
+
+#[tokio::test]
+async fn a_lasting_incident_does_not_become_usual() {
+    let slow = lasting(|broken, _| home().calling([hop("database", "SELECT", if broken { 4_000 } else { 10 })]));
+    assert_eq!(verdict(&slow).await, "database slow");
+    let throttled = lasting(|broken, number| home().status(if broken && number % 10 != 0 { 429 } else { 200 }));
+    assert_eq!(verdict(&throttled).await, "web throttles");
+    let rare = lasting(|broken, number| match number % 110 {
+        0 => hop("portal", "POST /refunds", 5).failing_if(broken),
+        _ => home(),
+    });
+    assert_eq!(verdict(&rare).await, "100% of the requests to portal POST /refunds fail");
+}
+
+#[tokio::test]
+async fn an_entry_that_is_slower_under_a_new_calls_name_gets_no_all_clear() {
+    let traces = incident(|broken, tick| {
+        let is_new = broken && tick % 4 == 0;
+        [home().calling([if is_new { hop("orders", "GET /v2", 2_000) } else { hop("orders", "GET /v1", 20) }])]
+    });
+    assert_ne!(verdict(&traces).await, "Calm");
+}
+
+#[tokio::test]
+async fn a_small_route_that_is_turned_down_or_traffic_that_has_gone_gets_no_all_clear() {
+    let traces = incident(|broken, tick| {
+        let item = (tick % 10 == 0).then(|| hop("web", "GET /item", 5).status(if broken { 404 } else { 200 }));
+        item.into_iter().chain(vec![home(); 3])
+    });
+    assert!(verdict(&traces).await.ends_with("of the requests to web GET /item are turned down"));
+    let traces = incident(|broken: bool, tick| (!broken || tick % 50 == 0).then(home));
+    assert!(verdict(&traces).await.starts_with("Requests to web GET / have fallen to"));
+}
+
+#[tokio::test]
+async fn a_renamed_route_a_burst_and_half_the_traffic_are_calm() {
+    let renamed = incident(|broken, _| [hop("web", if broken { "GET /new" } else { "GET /" }, 5)]);
+    let burst = incident(|_, tick| vec![home(); if (8_500..8_900).contains(&tick) { 20 } else { 1 }]);
+    let halved = incident(|broken, _| vec![home(); if broken { 1 } else { 2 }]);
+    for traces in [renamed, burst, halved] {
+        assert_eq!(verdict(&traces).await, "Calm");
+    }
+}
+
+/// A sound cluster with a changed status. If that has no agents, its linkers do not answer either.
+struct Amended(fn(&mut Status));
+
+#[async_trait]
+impl Health for Amended {
+    async fn status(&self) -> Result<Status, String> {
+        let mut status = Cluster::default().status().await?;
+        self.0(&mut status);
+        Ok(status)
+    }
+
+    async fn instances(&self) -> Result<Vec<InstanceReport>, String> {
+        if self.status().await?.agents.is_empty() { Err("no seat".into()) } else { Ok(Vec::new()) }
+    }
+
+    async fn plans(&self, _: Name) -> Result<Vec<InstanceReport>, String> {
+        Ok(Vec::new())
+    }
+
+    async fn clocks(&self) -> Result<Vec<ClockReport>, String> {
+        Ok(Vec::new())
+    }
+
+    fn measures(&self) -> Vec<Measure> {
+        Vec::new()
+    }
+}
+
+fn gap(status: &mut Status, ago_s: i64) {
+    let from_ns = NOW_NS - ago_s * SECOND_NS;
+    status.agents[0].gaps.push(CaptureGap { from_ns, until_ns: from_ns + 20 * SECOND_NS });
+}
+
+fn absent(status: &mut Status, state: AgentState, for_s: u64) {
+    (status.agents[0].state, status.agents[0].lag_ms) = (state, for_s * 1000);
+}
+
+#[tokio::test]
+async fn time_that_was_not_seen_gets_no_all_clear() {
+    let traces = incident(|_, _| [home()]);
+    let blind = [
+        (Amended(|it| gap(it, 100)), "nothing was captured on web-host for 20"),
+        (Amended(|it| absent(it, AgentState::Stopped, 60)), "nothing was captured on web-host"),
+        (Amended(|it| absent(it, AgentState::Silent, 60)), "silent"),
+        (Amended(|it| absent(it, AgentState::Late, 60)), "late"),
+        (Amended(|it| it.lag_ms = 80_000), "linking is 80 s behind"),
+    ];
+    for (health, why) in blind {
+        let Overview { finding, coverage, .. } = overview(&traces, health).await;
+        assert!(finding.mood == Mood::Unknown && finding.headline.contains(why), "{finding:?}");
+        assert!(coverage.partial_because[0].contains(why), "{coverage:?}");
+    }
+    assert!(outline(&traces, Amended(|it| it.agents.clear())).await.ends_with("open requests are out of reach"));
+    let unknown = Cluster { out_of_reach: true, ..Cluster::default() };
+    assert_ne!(outline(&traces, unknown).await, "Calm");
+}
+
+#[tokio::test]
+async fn old_gaps_retired_hosts_and_slight_lateness_are_calm() {
+    let traces = incident(|_, _| [home()]);
+    for health in [
+        Amended(|it| gap(it, 400)),
+        Amended(|it| absent(it, AgentState::Stopped, 3_600)),
+        Amended(|it| absent(it, AgentState::Silent, 3_600)),
+        Amended(|it| absent(it, AgentState::Late, 5)),
+    ] {
+        assert_eq!(outline(&traces, health).await, "Calm");
+    }
+}

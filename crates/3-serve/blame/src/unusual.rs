@@ -1,0 +1,166 @@
+//! Whether every entry is as usual, which an all-clear needs. It goes by the entries' raw figures and asks nobody to
+//! be at fault, so what the detectors pass over is still seen.
+
+use reqpath_records::{MILLISECOND_NS, Name};
+
+use crate::change::{DEVIATIONS, deviations, is_beyond};
+use crate::flow::{Flow, Series};
+use crate::{Evidence, Figures, Steps, Timeline, Trouble};
+
+/// The end of a period is also judged by itself, from this length on, since the whole dilutes it.
+const END_SECONDS_MIN: f64 = 30.0;
+const SPANS_MIN: f64 = 5.0;
+/// Errors or rejections are unusual if they have risen to this share. Errors are also if they have that one.
+const RISEN_SHARE_MIN: f64 = 0.05;
+const BROKEN_SHARE_MIN: f64 = 0.5;
+/// Rejections that come on top of the usual answers are a scanner's, unless they have this share.
+const SWAMPED_SHARE_MIN: f64 = 0.8;
+const SLOWER_FACTOR: f64 = 2.0;
+const SLOWER_NS_MIN: f64 = 50.0 * MILLISECOND_NS as f64;
+/// Traffic has gone if this share is left, of at least this many requests. Against another hour it takes a smaller
+/// share, since traffic has its day and night.
+const LEFT_SHARE_MAX: f64 = 0.2;
+const DISTANT_LEFT_SHARE_MAX: f64 = 0.04;
+const EXPECTED_MIN: f64 = 50.0;
+
+const FAILED: [Trouble; 3] = [Trouble::Error, Trouble::Dropped, Trouble::GaveUp];
+const TURNED_DOWN: [Trouble; 2] = [Trouble::Throttled, Trouble::Rejected];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Unusual {
+    /// A service and its method, or `None` for all requests together.
+    pub entry: Option<(Name, Name)>,
+    pub sign: Sign,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Sign {
+    Failing { share: f64 },
+    TurnedDown { share: f64 },
+    Open { requests: f64 },
+    Slower { mean_ns: f64, usual_ns: f64 },
+    Fewer { share_left: f64 },
+}
+
+/// Some of the period's steps, and earlier ones to compare them with.
+#[derive(Clone, Copy)]
+struct Comparison<'a> {
+    timeline: &'a Timeline,
+    now: Steps,
+    before: Steps,
+}
+
+impl Evidence {
+    /// The first sign that something is not as usual. `request_counts` is by step.
+    pub(crate) fn unusual(&self, request_counts: &[f64]) -> Option<Unusual> {
+        let comparisons = comparisons(&self.timeline);
+        let at_entry = self.entries().find_map(|(service, flow, series)| {
+            let changed = || comparisons.iter().find_map(|it| it.sign(flow, series));
+            let sign = broken(series, &self.timeline).or_else(|| open(series, &self.timeline)).or_else(changed)?;
+            Some(Unusual { entry: Some((service, series.method)), sign })
+        });
+        let fewer = || comparisons.iter().find_map(|it| it.fewer(|step| request_counts[step]));
+        at_entry.or_else(|| fewer().map(|sign| Unusual { entry: None, sign }))
+    }
+}
+
+fn comparisons(timeline: &Timeline) -> Vec<Comparison<'_>> {
+    let ends = timeline.period.iter().map(|onset| timeline.period.filter(|step| step >= onset));
+    let ends = ends.filter(|&end| end == timeline.period || end.sum(&timeline.seconds) >= END_SECONDS_MIN);
+    let against = |now: Steps| {
+        let earlier = timeline.recent().filter(|step| Some(step) < now.first());
+        let distant = timeline.distant_samples().chain([earlier]);
+        distant.filter(|before| !before.is_empty()).map(move |before| Comparison { timeline, now, before })
+    };
+    ends.flat_map(against).collect()
+}
+
+/// However long an entry has been broken, that is never usual.
+fn broken(series: &Series, timeline: &Timeline) -> Option<Sign> {
+    let all = series.over(timeline.period);
+    let failed = all.troubled(&[Trouble::Error]).spans;
+    (failed >= SPANS_MIN.max(BROKEN_SHARE_MIN * all.spans)).then(|| Sign::Failing { share: failed / all.spans })
+}
+
+/// What was open before the recent steps began is a stream.
+fn open(series: &Series, timeline: &Timeline) -> Option<Sign> {
+    let (recent, seconds) = (series.over(timeline.recent()), timeline.recent().sum(&timeline.seconds).max(1.0));
+    let usually_open = recent.durations.ns / 1e9 / seconds;
+    let requests: f64 = series.overdue.iter().filter(|it| it.age_seconds < seconds).map(|it| it.count).sum();
+    (requests >= SPANS_MIN + 2.0 * usually_open).then_some(Sign::Open { requests })
+}
+
+/// The number and the mean duration of those that went well. Quick errors must not set what is usual.
+fn served(figures: &Figures) -> (f64, f64) {
+    let [failed, turned_down] = [&FAILED[..], &TURNED_DOWN].map(|kinds| figures.troubled(kinds));
+    let count = (figures.durations.count - failed.spans - turned_down.spans).max(0.0);
+    (count, (figures.durations.ns - failed.ns - turned_down.ns) / count.max(1.0))
+}
+
+impl Comparison<'_> {
+    fn is_distant(&self) -> bool {
+        !(self.before & self.timeline.distant).is_empty()
+    }
+
+    /// What a count of the earlier steps would come to in the later ones.
+    fn scaled(&self, count: f64) -> f64 {
+        count * self.now.sum(&self.timeline.seconds) / self.before.sum(&self.timeline.seconds).max(1.0)
+    }
+
+    fn sign(&self, flow: &Flow, series: &Series) -> Option<Sign> {
+        let (now, mut usual) = (series.over(self.now), series.over(self.before));
+        // A method that has taken over from another, as under a new name, is held to its service's figures.
+        if usual.spans == 0.0 && !self.is_distant() {
+            let service = flow.over(self.before);
+            let others = flow.over(self.now).spans - now.spans;
+            if now.spans >= EXPECTED_MIN && others <= self.scaled(service.spans) - 0.5 * now.spans {
+                usual = service;
+            }
+        }
+        if usual.spans < SPANS_MIN {
+            return None;
+        }
+        let excess = |kinds: &[Trouble]| {
+            // One more, since a small sample may have been lucky.
+            let expected = now.spans * (usual.troubled(kinds).spans + 1.0) / usual.spans;
+            let count = now.troubled(kinds).spans;
+            let has_risen = count >= SPANS_MIN.max(RISEN_SHARE_MIN * now.spans) && is_beyond(count, expected);
+            has_risen.then(|| (count - expected, count / now.spans))
+        };
+        // Callers often leave a poll before it ends.
+        if let Some((_, share)) = excess(if series.is_patient { &FAILED[..1] } else { &FAILED }) {
+            return Some(Sign::Failing { share });
+        }
+        let ((count, mean_ns), (usual_count, usual_ns)) = (served(&now), served(&usual));
+        if let Some((extra, share)) = excess(&TURNED_DOWN)
+            && (share >= SWAMPED_SHARE_MIN || count <= self.scaled(usual_count) - 0.5 * extra)
+        {
+            return Some(Sign::TurnedDown { share });
+        }
+        if !series.is_patient
+            && count.min(usual_count) >= SPANS_MIN
+            && mean_ns >= (SLOWER_FACTOR * usual_ns).max(usual_ns + SLOWER_NS_MIN)
+            && deviations(mean_ns - usual_ns, usual_ns, &now.durations, &usual.durations) >= DEVIATIONS
+        {
+            return Some(Sign::Slower { mean_ns, usual_ns });
+        }
+        // A route that went hours ago was retired, and one whose traffic the others took was renamed.
+        let lost = |now: f64, before: f64| self.scaled(before) - now;
+        let is_made_up =
+            lost(flow.over(self.now).spans, flow.over(self.before).spans) < 0.5 * lost(now.spans, usual.spans);
+        let is_judged = !(self.is_distant() || series.is_patient || is_made_up);
+        self.fewer(|step| served(&series.steps[step]).0).filter(|_| is_judged)
+    }
+
+    /// The earlier rate is that of a quiet step, so a burst that has passed is no loss.
+    fn fewer(&self, count: impl Fn(usize) -> f64) -> Option<Sign> {
+        let seconds = &self.timeline.seconds;
+        let mut rates: Vec<f64> = self.before.iter().map(|step| count(step) / seconds[step].max(1.0)).collect();
+        rates.sort_by(f64::total_cmp);
+        let (length, seen) = (self.now.sum(seconds), self.now.iter().map(count).sum::<f64>());
+        let expected = rates[rates.len() / 4] * length;
+        let share_max = if self.is_distant() { DISTANT_LEFT_SHARE_MAX } else { LEFT_SHARE_MAX };
+        (length >= END_SECONDS_MIN && expected >= EXPECTED_MIN && seen <= share_max * expected)
+            .then(|| Sign::Fewer { share_left: seen / expected })
+    }
+}
