@@ -56,6 +56,30 @@ test("a node's death shows, although the reader came from a fixed period", async
   await see(page, "1 node not working");
 });
 
+test("lost packets and a gap in capture take the all-clear away", async (t) => {
+  const cluster = healthyCluster();
+  cluster.status.ledger.unseen = { kernel_dropped_packets: 5 };
+  cluster.status.agents[0].gaps.push({ from_ns: NOW_NS - 90e9, until_ns: NOW_NS - 60e9 });
+  await see(await openHealth(t, cluster), "5 packets dropped by a kernel so far; 1 agent with a recent gap in capture");
+});
+
+test("a node that does not answer is not said to report", async (t) => {
+  const page = await openHealth(t, healthyCluster());
+  await page.locator(".verdict.good").waitFor();
+  await page.route("**/api/v1/clocks", (request) => request.fulfill({ status: 503, json: { error: "no answer" } }));
+  await page.reload();
+  await see(page, "Part of the cluster did not answer");
+});
+
+test("a search's empty last page leads back to the newest", async (t) => {
+  const page = await open(t, `${server.url}/#/search`);
+  const json = { period: { since_ms: 0, until_ms: 1000 }, traces: [], coverage: { partial_because: [] } };
+  await page.route("**/api/v1/traces?*", (request) => request.fulfill({ json }));
+  await page.goto(`${server.url}/#/search?after=1`);
+  await see(page, "No older traces");
+  await see(page, "Back to the newest");
+});
+
 test("with every agent stopped, or none, there is no all-clear", async (t) => {
   const cluster = healthyCluster();
   for (const agent of cluster.status.agents) Object.assign(agent, { state: "stopped", heard_ns: NOW_NS - 120e9 });

@@ -8,6 +8,8 @@ import { verdict } from "../widgets/blocks.js";
 /** @typedef {import("schema").Clock} Clock */
 
 const LAG_MS_MAX = 10_000;
+/** A gap in capture is a trouble for this long after its end. */
+const GAP_RECENT_NS = 15 * 60e9;
 
 /** @param {Status} status @param {Instance[]} instances @param {Clock[]} clocks @param {boolean} isPartial */
 export function healthVerdict(status, instances, clocks, isPartial) {
@@ -23,21 +25,30 @@ export function healthVerdict(status, instances, clocks, isPartial) {
     return verdict(attention, `Nothing has arrived for ${duration(quietNs)}`, listed + besides);
   }
   if (troubles.length > 0) return verdict(attention, "Tracing needs attention", listed + besides);
+  if (isPartial) {
+    const unsure = /** @type {const} */ ({ tone: "muted", label: "As far as can be seen", isSure: false });
+    return verdict(unsure, "Part of the cluster did not answer", `The rest shows no trouble.${besides}`);
+  }
   return verdict(
-    isPartial ? { tone: "muted", label: "As far as can be seen", isSure: false } : { tone: "good", label: "All clear" },
+    { tone: "good", label: "All clear" },
     "Tracing is healthy",
     `Every captured span is accounted for, and every node and ${stopped > 0 ? "running " : ""}agent is reporting.${besides}`,
   );
 }
 
 /** @param {Status} status @param {Instance[]} instances @param {Clock[]} clocks */
-function troublesOf({ nodes, agents, storage, ledger, lag_ms }, instances, clocks) {
+function troublesOf({ nodes, agents, storage, ledger, lag_ms, now_ns }, instances, clocks) {
+  const interrupted = agents.filter(({ gaps }) => gaps.some(({ until_ns }) => now_ns - until_ns < GAP_RECENT_NS));
   /** @type {[number, string, string][]} */
   const tallies = [
     [nodes.filter(({ state }) => state === "down" || state === "benched").length, "node", "not working"],
     [storage.blobs_unreachable, "file", "out of reach"],
     [storage.blobs_short_of_copies, "file", "short of copies"],
     [ledger.dropped + ledger.refused, "span", "dropped or refused so far"],
+    [ledger.unseen.kernel_dropped_packets ?? 0, "packet", "dropped by a kernel so far"],
+    [ledger.unseen.evicted_connections ?? 0, "connection", "evicted so far"],
+    [ledger.unseen.spool_write_errors ?? 0, "write", "to a spool failed so far"],
+    [interrupted.length, "agent", "with a recent gap in capture"],
     [Math.abs(unaccounted(ledger)), "span", "unaccounted for"],
     [agents.filter(({ state }) => state === "silent").length, "agent", "silent"],
     [agents.filter(({ state }) => state === "late").length, "agent", "late"],

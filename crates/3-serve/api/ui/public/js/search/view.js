@@ -59,6 +59,11 @@ function searchForm(query) {
 
 /** @param {import("schema").Found} found @param {Query} query */
 async function resultCards({ traces, next, period: searched, coverage }, query) {
+  if (traces.length === 0 && query.after) {
+    const back = h("a", { class: "button", href: linkWith({}) }, "Back to the newest");
+    const advice = `The earlier pages hold all that was found from ${period(searched)}.`;
+    return [coverageNotice(coverage), card(null, null, empty("No older traces", advice, back))];
+  }
   if (traces.length === 0) {
     const advice = `Nothing from ${period(searched)} passes all the filters. Names must match exactly. Try a longer period.`;
     const clear = h("a", { class: "button", href: linkTo("search") }, "Clear the filters");
