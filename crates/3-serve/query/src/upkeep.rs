@@ -110,7 +110,8 @@ impl Node {
         let command = match job.action {
             Action::Drop => job.command(None, self.hosts(job).await?),
             Action::Merge | Action::Thin => match self.rewrite(job).await {
-                Err(_) if job.action == Action::Thin && self.is_stuck(job, limits).await => {
+                // Over the budget and with no room to write the failed traces, only dropping them lets ingest go on.
+                Err(JobError::Blob(BlobError::Full(_))) if job.action == Action::Thin && self.exceeds(limits) => {
                     job.command(None, self.hosts(job).await?)
                 }
                 command => command?,
@@ -149,15 +150,13 @@ impl Node {
             merger = self.platform.compute_bulk(move || merger.add(&input, &bytes).map(|()| merger)).await?;
         }
         let (merged, expired) = self.platform.compute_bulk(move || merger.finish()).await;
-        let blob = blobs.put(vec![merged.bytes]).await?;
+        let parts = vec![merged.bytes];
+        let blob = if is_thinning { blobs.put_to_free_room(parts).await? } else { blobs.put(parts).await? };
         Ok(job.command(Some((blob, merged.summary)), expired))
     }
 
-    /// Over the budget and with no room to write the failed traces, only dropping them lets ingest go on.
-    async fn is_stuck(&self, job: &Job, limits: &Limits) -> bool {
-        let job_bytes: u64 = job.inputs.iter().map(|input| input.summary.bytes).sum();
+    fn exceeds(&self, limits: &Limits) -> bool {
         self.catalog.read(|state| state.segments.totals().bytes > limits.bytes)
-            && self.blobs.space().await.is_ok_and(|space| space.available_bytes < job_bytes)
     }
 
     /// The job's spans by host. A segment whose copies are all lost for good can no longer say.

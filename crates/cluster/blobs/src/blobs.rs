@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 
 use crate::node::Node;
 use crate::protocol::Server;
+use crate::shelf::Claim;
 use crate::table::Fate;
 use crate::{BlobId, NewBlob, Registry, S3Config, upkeep};
 
@@ -51,6 +52,9 @@ pub enum BlobError {
     OutOfRange { id: BlobId, range: Range<u64>, bytes: u64 },
     #[error("a blob of {0} bytes is over the limit of {BLOB_BYTES_MAX}")]
     TooLarge(u64),
+    /// So many disks are full that the blob has no place, whatever the other nodes do.
+    #[error("{0}")]
+    Full(String),
     /// Trying again later may work.
     #[error("{0}")]
     Unavailable(String),
@@ -94,7 +98,12 @@ impl Blobs {
     /// Writes the parts as one blob to three nodes, and returns once two have synced it (one, in a cluster of one),
     /// in different zones if there are any. The catalog must then admit it within two minutes.
     pub async fn put(&self, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
-        self.node.put(self.class, parts).await
+        self.node.put(self.class, Claim::Usual, parts).await
+    }
+
+    /// Like `put`, for a blob that replaces larger ones. It may take half of each disk's reserve.
+    pub async fn put_to_free_room(&self, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
+        self.node.put(self.class, Claim::Freeing, parts).await
     }
 
     /// Never returns bytes that fail their checksum. Works from the moment that `put` returns, on any node.
@@ -111,7 +120,7 @@ impl Blobs {
     }
 
     pub async fn space(&self) -> io::Result<DiskSpace> {
-        let (available_bytes, total_bytes) = self.node.shelf.space().await?;
+        let (available_bytes, total_bytes) = self.node.shelf.space(Claim::Usual).await?;
         let blob_bytes = self.node.shelf.copies.lock().values().map(|copy| copy.file_bytes).sum();
         Ok(DiskSpace { total_bytes, available_bytes, blob_bytes })
     }

@@ -56,6 +56,11 @@ impl fmt::Debug for S3Config {
 }
 
 impl S3Config {
+    /// Where blobs go. Without the endpoint, since nodes may reach one store by different ways.
+    pub fn place(&self) -> String {
+        format!("{}/{}", self.bucket, self.prefix.trim_matches('/'))
+    }
+
     fn check(&self) -> Result<Url, String> {
         let url = Url::parse(&self.endpoint).map_err(|cause| format!("the endpoint is not a URL: {cause}"))?;
         let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
@@ -164,6 +169,15 @@ impl Folder<'_> {
         let get = |range| self.store.get_range(path, range);
         let get_both = async |[one, other]: [_; 2]| Ok(futures::future::try_join(get(one), get(other)).await?.into());
         format::read_checked(id, bytes, range, get_both).await
+    }
+
+    /// Fails unless the store says one or the other.
+    pub async fn has(&self, id: BlobId) -> io::Result<bool> {
+        match self.store.head(&self.path(id)).await {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            Err(cause) => Err(cause.into()),
+        }
     }
 
     /// In the order of their names. Pages are asked for as they are needed.

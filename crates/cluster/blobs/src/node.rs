@@ -1,6 +1,6 @@
 //! What a node's readers, writers and upkeep share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -16,6 +16,8 @@ use crate::{BlobId, BlobTable, BlobsConfig, Registry};
 
 /// Each holds a whole blob in memory.
 const PULLS_AT_ONCE: usize = 2;
+/// Bounds the requests to the store and the catalog's entry. The rest are doubted again later.
+const DOUBTS_MAX: usize = 4096;
 
 pub(crate) struct Node {
     pub id: NodeId,
@@ -24,6 +26,8 @@ pub(crate) struct Node {
     pub config: BlobsConfig,
     pub shelf: Shelf,
     pub bucket: Option<Bucket>,
+    /// Objects about which the store and the table seem to disagree.
+    pub doubted_objects: Mutex<BTreeSet<BlobId>>,
     pub cache: Mutex<Cache>,
     pub health: Health<NodeId>,
     pub last_copy_budget: Budget,
@@ -50,6 +54,7 @@ impl Node {
             config,
             shelf,
             bucket,
+            doubted_objects: Mutex::default(),
             cache,
             health,
             last_copy_budget,
@@ -72,6 +77,12 @@ impl Node {
         let name =
             self.table(|table| table.cluster_name).ok_or_else(|| io::Error::other("the catalog is not ready"))?;
         Ok(bucket.folder(name))
+    }
+
+    pub fn doubt_objects(&self, ids: impl IntoIterator<Item = BlobId>) {
+        let mut doubted = self.doubted_objects.lock();
+        let room = DOUBTS_MAX.saturating_sub(doubted.len());
+        doubted.extend(ids.into_iter().take(room));
     }
 
     pub fn count(&self, counter: &'static str, amount: u64) {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::ask::time_limit;
 use crate::format::BlobFile;
 use crate::node::Node;
+use crate::shelf::Claim;
 use crate::{BlobId, Peer};
 
 #[derive(Serialize, Deserialize)]
@@ -18,12 +19,16 @@ pub(crate) enum Request {
     /// The blob's file follows.
     Store {
         id: BlobId,
+        #[serde(default)]
+        claim: Claim,
     },
     /// Read the blob from its writer, piece by piece, and store it.
     Pull {
         id: BlobId,
         bytes: u64,
         class: Class,
+        #[serde(default)]
+        claim: Claim,
     },
     Read {
         id: BlobId,
@@ -63,15 +68,15 @@ impl Handler for Server {
             return Err(format!("this is node {}, not {addressee}", node.id));
         }
         match request {
-            Request::Store { id } => {
+            Request::Store { id, claim } => {
                 let file = BlobFile::parse(id, &message.slice_ref(payload)).ok_or("the blob arrived damaged")?;
-                node.store_here(&file).await?;
+                node.store_here(&file, claim).await?;
                 node.cache.lock().add(id, file.data);
             }
-            Request::Pull { id, bytes, class } => {
+            Request::Pull { id, bytes, class, claim } => {
                 let turn = tokio::time::timeout(time_limit(bytes), node.pulls.acquire()).await;
                 let _turn = turn.map_err(|_| "too many large blobs wait to be copied")?;
-                node.copy_here(class, id, bytes).await?;
+                node.copy_here(class, claim, id, bytes).await?;
             }
             Request::Read { id, range } => return node.read_here(id, range).await,
         }

@@ -1,5 +1,6 @@
 //! Writing a blob to its holders.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,8 @@ use crate::format::BlobFile;
 use crate::node::Node;
 use crate::placement::{Placement, count_zones};
 use crate::protocol::Request;
-use crate::table::{COPIES, NUMBERS_PER_GENERATION, QUORUM};
+use crate::shelf::{Claim, FULL};
+use crate::table::{COPIES, NUMBERS_PER_GENERATION, QUORUM, is_each_a_holder};
 use crate::{BLOB_BYTES_MAX, BUCKET, BlobError, BlobId, NewBlob, Peer};
 
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -24,10 +26,10 @@ const GENERATION_WAIT: Duration = Duration::from_secs(5);
 /// A larger blob is pulled in pieces, so that it does not hold up the small ones on the same connection.
 const PUSH_BYTES_MAX: u64 = 16 << 20;
 
-type Outcome = Result<Vec<NodeId>, String>;
+type Outcome = Result<Vec<NodeId>, BlobError>;
 
 impl Node {
-    pub async fn put(self: &Arc<Self>, class: Class, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
+    pub async fn put(self: &Arc<Self>, class: Class, claim: Claim, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
         let bytes = parts.iter().map(|part| part.len() as u64).sum();
         if bytes > BLOB_BYTES_MAX {
             return Err(BlobError::TooLarge(bytes));
@@ -35,30 +37,28 @@ impl Node {
         let id = self.take_id().await?;
         let file = self.seal(id, parts).await;
         let (quorum, reached) = oneshot::channel();
-        reqpath_platform::spawn(self.clone().replicate(class, file, quorum));
-        let copies = reached.await.unwrap_or_else(|_| Err("the node is stopping".into())).map_err(|causes| {
-            self.count("failed_puts", 1);
-            BlobError::Unavailable(format!("cannot store a blob: {causes}"))
-        })?;
+        reqpath_platform::spawn(self.clone().replicate(class, claim, file, quorum));
+        let stopping = |_| Err(BlobError::Unavailable("cannot store a blob: the node is stopping".into()));
+        let copies = reached.await.unwrap_or_else(stopping).inspect_err(|_| self.count("failed_puts", 1))?;
         self.count("put_bytes", bytes);
         Ok(NewBlob { id, bytes, copies })
     }
 
-    pub async fn store_here(&self, file: &BlobFile) -> Result<(), String> {
-        self.shelf.write(file).await.map_err(|cause| {
+    pub async fn store_here(&self, file: &BlobFile, claim: Claim) -> Result<(), String> {
+        self.shelf.write(file, claim).await.map_err(|cause| {
             self.count("refused_copies", 1);
-            cause.to_string()
+            if cause.kind() == ErrorKind::StorageFull { FULL.into() } else { cause.to_string() }
         })
     }
 
     /// Reads a whole blob from wherever it is sound, and stores it on this node.
-    pub async fn copy_here(&self, class: Class, id: BlobId, bytes: u64) -> Result<(), String> {
-        let (available, _) = self.shelf.space().await.map_err(|cause| cause.to_string())?;
+    pub async fn copy_here(&self, class: Class, claim: Claim, id: BlobId, bytes: u64) -> Result<(), String> {
+        let (available, _) = self.shelf.space(claim).await.map_err(|cause| cause.to_string())?;
         if available < bytes {
-            return Err("the disk is full, but for its reserve".into());
+            return Err(FULL.into());
         }
         let data = self.read(class, id, 0..bytes).await.map_err(|cause| cause.to_string())?;
-        self.store_here(&self.seal(id, vec![data]).await).await
+        self.store_here(&self.seal(id, vec![data]).await, claim).await
     }
 
     async fn take_id(&self) -> Result<BlobId, BlobError> {
@@ -80,7 +80,13 @@ impl Node {
     }
 
     /// Reports once a quorum has the blob, and goes on until all copies are made. Their holders record those.
-    async fn replicate(self: Arc<Self>, class: Class, file: BlobFile, mut quorum: oneshot::Sender<Outcome>) {
+    async fn replicate(
+        self: Arc<Self>,
+        class: Class,
+        claim: Claim,
+        file: BlobFile,
+        mut quorum: oneshot::Sender<Outcome>,
+    ) {
         let is_pulled = file.bytes() > PUSH_BYTES_MAX;
         match is_pulled {
             true => self.cache.lock().pin(file.id, file.data.clone()),
@@ -90,7 +96,7 @@ impl Node {
         let needed = peers.len().clamp(1, QUORUM);
         let wanted = peers.iter().filter(|peer| peer.takes_copies()).count().clamp(needed, COPIES);
         let zones_needed = count_zones(peers.iter().filter(|peer| peer.takes_copies())).min(needed);
-        let store = |peer| self.store_on(class, peer, &file).boxed();
+        let store = |peer| self.store_on(class, claim, peer, &file).boxed();
         let mut hedge = self.hedge(&self.put_budgets[class as usize], &peers, (PATIENCE, file.bytes()), store);
         (0..wanted).for_each(|_| _ = hedge.ask_another());
 
@@ -101,7 +107,7 @@ impl Node {
                 match hedge.next_success().await {
                     Ok((holder, ())) => copies.push(holder),
                     Err(_) if copies.len() >= needed => break,
-                    Err(failures) => return Err(describe(failures)),
+                    Err(failures) => return Err(refusal(failures, peers.len().saturating_sub(needed))),
                 }
             }
             Ok(copies.clone())
@@ -113,7 +119,10 @@ impl Node {
             outcome = make_quorum => Some(outcome),
         };
         if outcome.is_some_and(|outcome| quorum.send(outcome).is_ok()) {
-            hedge.untried.retain(|&id| peers.iter().any(|peer| peer.id == id && peer.takes_copies()));
+            // A draining node gets only a last copy, so that no blob depends on it.
+            let takes_last = |peer: &&Peer| peer.takes_copies() || peer.up && is_each_a_holder(&peers);
+            let wanted = peers.iter().filter(takes_last).count().clamp(wanted, COPIES);
+            hedge.untried.retain(|&id| peers.iter().filter(takes_last).any(|peer| peer.id == id));
             (hedge.patience, hedge.budget) = (hedge.patience + LAST_COPY_PATIENCE, &self.last_copy_budget);
             for _ in copies.len()..wanted {
                 let _ = hedge.next_success().await;
@@ -134,20 +143,33 @@ impl Node {
         Placement::new(&peers).ranked(id, grade).into_iter().cloned().collect()
     }
 
-    async fn store_on(self: &Arc<Self>, class: Class, peer: &Peer, file: &BlobFile) -> Result<(), String> {
+    async fn store_on(
+        self: &Arc<Self>,
+        class: Class,
+        claim: Claim,
+        peer: &Peer,
+        file: &BlobFile,
+    ) -> Result<(), String> {
         let (id, bytes) = (file.id, file.bytes());
         if peer.id == BUCKET {
             return async { self.bucket_folder()?.write(file).await }.await.map_err(|cause| cause.to_string());
         }
         if peer.id == self.id {
             let (node, file) = (self.clone(), file.clone());
-            let stored = reqpath_platform::spawn(async move { node.store_here(&file).await });
+            let stored = reqpath_platform::spawn(async move { node.store_here(&file, claim).await });
             return stored.await.map_err(|cause| cause.to_string())?;
         }
         let (request, payload) = match bytes > PUSH_BYTES_MAX {
-            true => (Request::Pull { id, bytes, class }, Vec::new()),
-            false => (Request::Store { id }, file.parts()),
+            true => (Request::Pull { id, bytes, class, claim }, Vec::new()),
+            false => (Request::Store { id, claim }, file.parts()),
         };
         request.send(self, class, peer, payload, bytes).await.map(drop)
     }
+}
+
+/// `spare` is how many of the nodes a put can do without.
+fn refusal(failures: Vec<(NodeId, String)>, spare: usize) -> BlobError {
+    let is_full = failures.iter().filter(|(_, cause)| cause.contains(FULL)).count() > spare;
+    let message = format!("cannot store a blob: {}", describe(failures));
+    if is_full { BlobError::Full(message) } else { BlobError::Unavailable(message) }
 }

@@ -57,7 +57,7 @@ impl Node {
     pub async fn read_disk(&self, id: BlobId, range: Range<u64>) -> Result<Bytes, String> {
         self.shelf.read(id, range).await.map_err(|error| match error {
             ReadError::NotHeld => "it has no such copy".into(),
-            ReadError::StillBad(cause) => cause.to_string(),
+            ReadError::StillBad(cause) | ReadError::Failed(cause) => cause.to_string(),
             ReadError::NewlyBad(cause) => {
                 tracing::warn!(blob = %id, %cause, "this node's copy is damaged, and will be replaced");
                 self.count("damaged_copies", 1);
@@ -134,7 +134,12 @@ impl Node {
     async fn read_source(&self, class: Class, source: &Peer, id: BlobId, range: Range<u64>) -> Result<Bytes, String> {
         if source.id == BUCKET {
             let read = async { self.bucket_folder()?.read(id, self.table(|table| table.size(id)), range).await };
-            read.await.map_err(|cause| cause.to_string())
+            read.await.map_err(|cause| {
+                if cause.kind() == std::io::ErrorKind::NotFound {
+                    self.doubt_objects([id]);
+                }
+                cause.to_string()
+            })
         } else if source.id == self.id {
             self.read_here(id, range).await
         } else {

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reqpath_platform::Disk;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use crate::BlobId;
@@ -20,6 +21,18 @@ const RESERVE_BYTES_MIN: u64 = 256 << 20;
 /// Past this a stalled disk refuses writes, and so pins no more memory or threads.
 const WRITES_AT_ONCE: usize = 64;
 const READS_AT_ONCE: usize = 64;
+
+/// Peers get a refusal as text, and tell by this one that the disk is full.
+pub(crate) const FULL: &str = "the disk is full, but for its reserve";
+
+/// How much of the disk a write may take.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) enum Claim {
+    #[default]
+    Usual,
+    /// The blob replaces larger ones, so it may take half of the reserve. A full disk could not free itself otherwise.
+    Freeing,
+}
 
 pub(crate) struct Shelf {
     disk: Arc<dyn Disk>,
@@ -50,6 +63,8 @@ pub(crate) enum ReadError {
     /// The copy is missing or damaged, and this is the first that is known of it.
     NewlyBad(io::Error),
     StillBad(io::Error),
+    /// It says nothing of the copy, as when the process is short of descriptors.
+    Failed(io::Error),
 }
 
 fn path(id: BlobId) -> String {
@@ -70,20 +85,29 @@ impl Shelf {
         self.copies.lock().get(&id).map(|copy| format::blob_bytes(copy.file_bytes))
     }
 
+    pub fn is_damaged(&self, id: BlobId) -> bool {
+        self.copies.lock().get(&id).is_some_and(|copy| copy.state == CopyState::Damaged)
+    }
+
     /// The bytes that blobs may still take, and the disk's size.
-    pub async fn space(&self) -> io::Result<(u64, u64)> {
+    pub async fn space(&self, claim: Claim) -> io::Result<(u64, u64)> {
         let (free, total) = self.disk.space().await?;
-        Ok((free.saturating_sub(self.reserve_bytes.min(total / 10).max(RESERVE_BYTES_MIN)), total))
+        let reserve_bytes = self.reserve_bytes.min(total / 10).max(RESERVE_BYTES_MIN);
+        let kept_bytes = match claim {
+            Claim::Usual => reserve_bytes,
+            Claim::Freeing => reserve_bytes / 2,
+        };
+        Ok((free.saturating_sub(kept_bytes), total))
     }
 
     /// Must run to its end, or the file would be unknown until the next start.
-    pub async fn write(&self, file: &BlobFile) -> io::Result<()> {
+    pub async fn write(&self, file: &BlobFile, claim: Claim) -> io::Result<()> {
         let _turn = self.writes.try_acquire().map_err(|_| io::Error::other("too many writes wait for the disk"))?;
         let file_bytes = format::file_bytes(file.bytes());
         let needed = self.writing_bytes.fetch_add(file_bytes, Relaxed) + file_bytes;
-        let written = match self.space().await {
+        let written = match self.space(claim).await {
             Ok((available, _)) if available >= needed => self.disk.write(&path(file.id), file.parts()).await,
-            Ok(_) => Err(io::Error::new(ErrorKind::StorageFull, "the disk is full, but for its reserve")),
+            Ok(_) => Err(ErrorKind::StorageFull.into()),
             Err(cause) => Err(cause),
         };
         self.writing_bytes.fetch_sub(file_bytes, Relaxed);
@@ -98,6 +122,9 @@ impl Shelf {
         let _turn = self.reads.acquire().await;
         let read = format::read_checked(id, bytes, range, |ranges| self.disk.read_ranges(&path, ranges)).await;
         read.map_err(|cause| {
+            if !matches!(cause.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound) {
+                return ReadError::Failed(cause);
+            }
             let mut copies = self.copies.lock();
             let Some(copy) = copies.get_mut(&id) else { return ReadError::NotHeld };
             match std::mem::replace(&mut copy.state, CopyState::Damaged) {

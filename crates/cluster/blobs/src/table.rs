@@ -8,9 +8,10 @@ use reqpath_records::status::StorageStatus;
 use serde::{Deserialize, Serialize};
 
 use crate::entries::{Copies, Entries, Entry, Sum};
+use crate::newest::Newest;
 use crate::{BUCKET, BlobId, NewBlob, Peer};
 
-pub(crate) const COPIES: usize = 3;
+pub const COPIES: usize = 3;
 /// The copies that are synced before a blob is admitted.
 pub(crate) const QUORUM: usize = 2;
 /// Bounds the bitmap of admitted numbers. A writer moves to a new generation long before this.
@@ -23,6 +24,8 @@ pub struct BlobTable {
     writers: BTreeMap<NodeId, Writer>,
     /// Names the cluster's folder in an S3-compatible store.
     pub(crate) cluster_name: Option<u64>,
+    #[serde(skip)]
+    newest: Newest,
 }
 
 pub(crate) enum Fate<'a> {
@@ -80,6 +83,7 @@ impl BlobTable {
         admitted.resize(admitted.len().max(byte + 1), 0);
         admitted[byte] |= 1 << (blob.id.number % 8);
         self.blobs.insert(blob.id, blob.bytes, Copies { holders: blob.copies.clone(), damaged: Vec::new() });
+        self.newest.add(blob.id);
         Ok(())
     }
 
@@ -129,7 +133,7 @@ impl BlobTable {
     /// `trace_bytes` is left at zero, since the table does not know what a blob holds. A new blob whose last copy may
     /// merely be unrecorded is not short of copies, or a healthy cluster would always have some.
     pub fn totals(&self, peers: &[Peer]) -> StorageStatus {
-        let wanted = copies_wanted(peers);
+        let wanted = if is_each_a_holder(peers) { peers.len().max(1) } else { copies_wanted(peers) };
         let mut totals = StorageStatus::default();
         for (copies, Sum { blobs, bytes }) in self.blobs.groups() {
             let reachable = copies.count_holders(peers, |peer| peer.up);
@@ -139,21 +143,39 @@ impl BlobTable {
             totals.blobs_unreachable += blobs * u64::from(reachable == 0);
             totals.blobs_lost += blobs * u64::from(copies.holders.is_empty());
         }
-        if peers.iter().filter(|peer| peer.takes_copies()).count() >= COPIES {
-            totals.blobs_short_of_copies -= self.count_settling(peers);
+        if peers.iter().filter(|peer| peer.takes_copies() || peer.up && is_each_a_holder(peers)).count() >= COPIES {
+            totals.blobs_short_of_copies -= self.count_settling(peers, wanted);
         }
         totals
     }
 
-    /// The recent blobs that have lost no copy, and lack only their last.
-    fn count_settling(&self, peers: &[Peer]) -> u64 {
-        let recent = self.recent_ids().filter(|(writer, _)| peers.iter().any(|peer| peer.id == *writer && peer.up));
-        let is_settling = |entry: &Copies| {
+    /// The blobs of the last seconds that have lost no copy, and lack only their last.
+    fn count_settling(&self, peers: &[Peer], wanted: usize) -> u64 {
+        let is_settling = |entry: &Entry| {
             entry.holders.len() == QUORUM
+                && QUORUM < wanted
                 && entry.damaged.is_empty()
                 && entry.count_holders(peers, |peer| peer.up) == QUORUM
         };
-        recent.flat_map(|(_, ids)| self.entries(ids, is_settling)).count() as u64
+        self.newest.ids().filter_map(|id| self.blobs.get(id)).filter(is_settling).count() as u64
+    }
+
+    /// Tells the time, by any clock that does not go back. Only [`Self::totals`] depends on it.
+    pub fn advance_to(&mut self, now_ns: i64) {
+        self.newest.advance_to(now_ns);
+    }
+
+    pub fn has_blobs_in_bucket(&self) -> bool {
+        self.blobs.groups().any(|(copies, _)| copies.has_copy_on(BUCKET))
+    }
+
+    /// What all copies take of some blobs that have `bytes` together. The table cannot tell which blobs are meant, so it
+    /// takes those with the fewest copies. A blob with a quorum is about to have as many as others, up to `copies_max`.
+    pub fn bytes_held(&self, bytes: u64, copies_max: usize) -> u64 {
+        let copies = self.blobs.groups().map(|(copies, _)| copies.holders.len()).fold(1, usize::max).min(copies_max);
+        let single = self.blobs.groups().filter(|(copies, _)| copies.holders.len() < QUORUM);
+        let single_bytes = single.map(|(_, sum)| sum.bytes).sum::<u64>().min(bytes);
+        single_bytes + (bytes - single_bytes) * copies as u64
     }
 
     pub fn bytes_by_node(&self) -> BTreeMap<NodeId, u64> {
@@ -240,6 +262,11 @@ impl BlobTable {
     fn is_forgotten(&self, node: NodeId) -> bool {
         self.writers.get(&node).is_some_and(|writer| writer.forgotten)
     }
+}
+
+/// In so small a cluster every node holds every blob, also while it drains, so that any one can serve as a backup.
+pub(crate) fn is_each_a_holder(peers: &[Peer]) -> bool {
+    peers.len() <= COPIES
 }
 
 pub(crate) fn copies_wanted(peers: &[Peer]) -> usize {

@@ -14,10 +14,12 @@ mod ledger;
 mod pack;
 pub mod released;
 mod retention;
+mod room;
 mod roster;
 mod settings;
 mod state;
 mod status;
+mod store;
 mod withheld;
 mod write_off;
 
@@ -35,3 +37,4 @@ pub use roster::{Bar, Moment, Node, PULSE_INTERVAL, Roster, Seated, Worker};
 pub use settings::{LEVEL, Profile, Settings, SettingsCommand};
 pub use state::State;
 pub use status::{DraftStatus, HostAccount, Intake};
+pub use store::Store;

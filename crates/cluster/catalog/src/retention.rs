@@ -7,6 +7,8 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
+use crate::room::Room;
+
 /// What a node's file asks for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -52,14 +54,10 @@ pub struct Kept {
     pub bytes: u64,
 }
 
-/// What the nodes' disks offer to blobs, or `None` if blobs go to a bucket.
-#[derive(Clone, Copy)]
-pub(crate) struct Room(pub Option<u64>);
-
 impl Room {
-    pub fn bytes_for(self, budget: Budget) -> u64 {
+    fn bytes_for(self, budget: Budget) -> u64 {
         match budget {
-            Budget::Default => self.0.map_or(u64::MAX, |bytes| bytes / 2),
+            Budget::Default => self.default_bytes,
             Budget::Bytes(bytes) => bytes,
         }
     }
@@ -104,7 +102,7 @@ impl Policy {
                 Kept { all: self.all, failed: self.failed, bytes: self.budget_bytes.max(default_bytes) }
             }
             false => {
-                let bytes = room.0.map_or(u64::MAX, |bytes| bytes / 10 * 9).max(self.budget_bytes);
+                let bytes = room.brim_bytes.max(self.budget_bytes);
                 Kept { all: Duration::MAX, failed: Duration::MAX, bytes }
             }
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use reqpath_blobs::{BUCKET, Blobs};
+use reqpath_blobs::Blobs;
 use reqpath_consensus::Member;
 use reqpath_platform::NodeId;
 use reqpath_platform::tagged::Unreadable;
@@ -11,8 +11,9 @@ use reqpath_records::Name;
 use reqpath_records::status::RetentionStatus;
 use serde::{Deserialize, Serialize};
 
-use crate::retention::{Kept, Policy, Retention, RetentionOrder, Room};
-use crate::{Catalog, Command, State};
+use crate::retention::{Kept, Policy, Retention, RetentionOrder};
+use crate::room::{Disks, Room, copies_among};
+use crate::{Budget, Catalog, Command, State, Store};
 
 /// What this release can do. A release that adds a command or a message, or changes what one does, raises this, and
 /// uses the novelty only once [`Settings::level`] has risen too.
@@ -26,6 +27,9 @@ pub struct Settings {
     profiles: BTreeMap<NodeId, Profile>,
     retention: Policy,
     level: u32,
+    /// The default budget of one copy: half of the most that could ever be placed. Only an order lowers it.
+    #[serde(default)]
+    granted_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +41,8 @@ pub struct Profile {
     pub is_original: bool,
     /// What its disk offers to blobs.
     pub capacity_bytes: Option<u64>,
+    #[serde(default)]
+    pub store: Option<Store>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,7 +77,9 @@ impl Settings {
         self.profile(node)?.zone
     }
 
-    pub(crate) fn apply(&mut self, command: SettingsCommand) {
+    /// `trace_bytes` is of one copy.
+    pub(crate) fn apply(&mut self, command: SettingsCommand, trace_bytes: u64) {
+        let was_granting = self.has_second_level();
         match command {
             SettingsCommand::Introduce(node, profile) => {
                 let implies_defaults = self.profiles.is_empty() || profile.is_original && self.profile(node).is_none();
@@ -79,9 +87,22 @@ impl Settings {
                 asked.iter().for_each(|asked| self.retention.lengthen(asked));
                 self.profiles.insert(node, profile);
             }
-            SettingsCommand::Retain(order) => self.retention.obey(order),
+            SettingsCommand::Retain(order) => {
+                self.granted_bytes = self.granted_after(order);
+                self.retention.obey(order);
+            }
             SettingsCommand::RaiseLevel(level) => self.level = self.level.max(level),
         }
+        let disks = Disks::new(self.profiles.values().map(|profile| profile.capacity_bytes));
+        if let Some(disks) = disks.filter(|_| self.has_second_level()) {
+            // Level 1 pooled unequal disks, and what it let in stays.
+            let inherited_bytes = if was_granting { 0 } else { trace_bytes.min(disks.pooled() / 2) };
+            self.granted_bytes = self.granted_bytes.max(disks.placeable() / 2).max(inherited_bytes);
+        }
+    }
+
+    fn granted_after(&self, order: RetentionOrder) -> u64 {
+        if order.disk_budget == Some(Budget::Default) { 0 } else { self.granted_bytes }
     }
 
     pub(crate) fn forget(&mut self, node: NodeId) {
@@ -100,31 +121,38 @@ impl Settings {
 impl State {
     pub fn kept(&self, members: &[Member]) -> Kept {
         let has_heard_all = !members.is_empty() && self.settings.unheard(members).next().is_none();
-        self.settings.retention.kept(self.room(members), has_heard_all)
+        self.settings.retention.kept(self.room(members, self.settings.granted_bytes), has_heard_all)
     }
 
     pub fn kept_after(&self, order: RetentionOrder, members: &[Member]) -> Kept {
-        self.kept(members).with(order, self.room(members))
+        self.kept(members).with(order, self.room(members, self.settings.granted_after(order)))
     }
 
-    pub fn is_in_bucket(&self) -> bool {
-        self.segments.visible().next_back().is_some_and(|newest| self.blobs.is_held_by(newest.blob, BUCKET))
+    /// The budget, divided by as many copies as the traces really have.
+    pub fn budget_of_one_copy(&self, members: &[Member]) -> u64 {
+        let (budget, bytes) = (self.kept(members).bytes, self.segments.totals().bytes);
+        let held_bytes = self.blobs.bytes_held(bytes, copies_among(members.len()));
+        (u128::from(budget) * u128::from(bytes)).checked_div(held_bytes.into()).map_or(budget, |bytes| bytes as u64)
     }
 
-    /// A node that is down still counts, so that an outage deletes nothing. One never heard is taken to be average.
-    fn room(&self, members: &[Member]) -> Room {
-        let known = members.iter().filter_map(|member| self.settings.profile(member.id)?.capacity_bytes);
-        let mean_bytes = known.clone().fold(0, u64::saturating_add).checked_div(known.count() as u64);
-        Room(mean_bytes.filter(|_| !self.is_in_bucket()).map(|bytes| bytes.saturating_mul(members.len() as u64)))
+    /// A node that is down still counts, so that an outage deletes nothing.
+    fn room(&self, members: &[Member], granted_bytes: u64) -> Room {
+        let ids = members.iter().map(|member| member.id);
+        let disks = Disks::new(ids.clone().map(|id| self.settings.profile(id)?.capacity_bytes));
+        disks.filter(|_| !self.is_in_bucket(ids)).map_or(Room::UNLIMITED, |disks| {
+            let offered_bytes = if self.settings.has_second_level() { disks.placeable() } else { disks.pooled() };
+            disks.room(granted_bytes.max(offered_bytes / 2))
+        })
     }
 
     pub(crate) fn retention_status(&self, members: &[Member]) -> RetentionStatus {
         let (kept, settings) = (self.kept(members), &self.settings);
         let awaited = settings.unheard(members).filter(|_| !settings.retention.is_all_ordered());
         let awaited_nodes: Vec<u64> = awaited.map(|id| id.0).collect();
+        let room = self.room(members, settings.granted_bytes);
         let disagrees = |id: &NodeId| {
             let file = settings.profile(*id).and_then(|profile| profile.retention.as_ref());
-            awaited_nodes.is_empty() && file.is_some_and(|file| self.kept_after(file.into(), members) != kept)
+            awaited_nodes.is_empty() && file.is_some_and(|file| kept.with(file.into(), room) != kept)
         };
         let seconds = |time: Duration| (time < Duration::MAX).then_some(time.as_secs());
         RetentionStatus {

@@ -51,6 +51,7 @@ impl reqpath_consensus::State for State {
 
     fn apply(&mut self, at: Applied, command: Command) -> Self::Reply {
         self.now.advance_to(at.time_ns);
+        self.blobs.advance_to(self.now.uptime_ns);
         let reply = self.execute(at, command);
         if self.has_moved_on && self.now.uptime_ns >= self.trim_due_ns {
             self.trim_due_ns = self.now.uptime_ns + TRIM_INTERVAL_NS;
@@ -142,7 +143,7 @@ impl State {
                     self.hosts.add(host).expired += spans;
                 }
             }
-            Command::Settings(command) => self.settings.apply(command),
+            Command::Settings(command) => self.settings.apply(command, self.segments.totals().bytes),
             Command::Drain(node, draining) => self.roster.drain(node, draining)?,
             Command::ForgetNode(node) => {
                 self.roster.forget(node);

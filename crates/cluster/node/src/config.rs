@@ -60,6 +60,9 @@ impl Config {
             let folder = path.parent().unwrap_or(Path::new(""));
             config.data = folder.join(config.data);
             config.credentials = config.credentials.map(|file| folder.join(file));
+            if let Some(s3) = &mut config.blobs.s3 {
+                s3.ca_file = s3.ca_file.take().map(|file| folder.join(file));
+            }
             Ok(config)
         };
         read().with_context(|| path.display().to_string())
@@ -76,4 +79,21 @@ impl Config {
 
 fn parse(text: &str) -> Result<Config> {
     toml::from_str(text).map_err(|cause| anyhow!("line {}: {}", reqpath_access::line_of(text, &cause), cause.message()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_store_s_certificates_are_found_beside_the_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut config = Config::local("data".into(), 1, "a:2".into(), vec!["a:2".into()]);
+        let s3 =
+            "endpoint = 'https://s'\nbucket = 'b'\naccess_key_id = 'a'\nsecret_access_key = 's'\nca_file = 'ca.pem'";
+        config.blobs.s3 = Some(toml::from_str(s3).unwrap());
+        let path = folder.path().join("node.toml");
+        config.save(&path).unwrap();
+        assert_eq!(Config::load(&path).unwrap().blobs.s3.unwrap().ca_file, Some(folder.path().join("ca.pem")));
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use reqpath_api::Health;
 use reqpath_blobs::Blobs;
-use reqpath_catalog::{Catalog, LEVEL, Profile};
+use reqpath_catalog::{Catalog, LEVEL, Profile, Store};
 use reqpath_consensus::Replica;
 use reqpath_ingest::Ingest;
 use reqpath_pipeline::Pipeline;
@@ -38,11 +38,13 @@ impl Node {
     /// Waits for the catalog. The node works while the returned tasks run, and none of them ends unless by a panic.
     pub async fn start(platform: Platform, catalog: Catalog, config: &Config) -> Result<(Node, JoinSet<()>)> {
         catalog.ready().await;
+        let mut profile = profile(&catalog, config);
+        catalog.agree_on_store(&mut profile).await;
         let blobs = Blobs::start(platform.clone(), Arc::new(catalog.clone()), config.blobs.clone());
         let blobs = blobs.await.context("cannot open the blobs")?;
 
         let mut tasks = JoinSet::new();
-        tasks.spawn(owned(catalog.clone().keep_introduced(profile(&catalog, config), blobs.clone())));
+        tasks.spawn(owned(catalog.clone().keep_introduced(profile, blobs.clone())));
         let addresses = (config.peer_address.clone(), config.url.clone());
         let pipeline =
             Arc::new(Pipeline::start(platform.clone(), catalog.clone(), blobs.clone(), addresses, &mut tasks));
@@ -76,5 +78,13 @@ fn profile(catalog: &Catalog, config: &Config) -> Profile {
     let id = catalog.id();
     let has_worked = catalog.read(|state| state.has_known(id));
     let is_original = has_worked || id.0 <= config.founders.len() as u64;
-    Profile { level: LEVEL, zone: config.zone, retention: config.retention.clone(), is_original, capacity_bytes: None }
+    let store = config.blobs.s3.as_ref().map(|s3| Store { place: s3.place(), is_used: false });
+    Profile {
+        level: LEVEL,
+        zone: config.zone,
+        retention: config.retention.clone(),
+        is_original,
+        capacity_bytes: None,
+        store,
+    }
 }

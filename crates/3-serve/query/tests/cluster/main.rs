@@ -1,8 +1,10 @@
 //! Queries, compaction and retention on five simulated nodes.
 
+mod budget;
 mod restore;
 mod rig;
 mod thinning;
+mod volume;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use reqpath_blobs::{Blobs, BlobsConfig};
 use reqpath_catalog::{Catalog, Command, Controller, Join, LEVEL, PULSE_INTERVAL, Profile, Pulse, Seal};
 use reqpath_consensus::{Config, Replica};
@@ -13,6 +14,8 @@ use reqpath_records::*;
 use reqpath_store::{EncodedSegment, SegmentSummary, encode};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+
+use crate::volume::{Shape, Volume};
 
 pub const NODES: usize = 5;
 
@@ -27,6 +30,7 @@ pub struct Cluster {
     pub world: World,
     pub hosts: Vec<Arc<Host>>,
     pub nodes: Vec<Arc<Node>>,
+    pub volumes: Vec<Arc<Mutex<Shape>>>,
     retention: Retention,
     batches: u64,
     /// Added to each segment, so that it counts as large.
@@ -37,10 +41,11 @@ fn address(index: usize) -> String {
     format!("node-{index}")
 }
 
-async fn start_node(platform: Platform, address: String, retention: Retention) -> Arc<Node> {
+async fn start_node(platform: Platform, address: String, retention: Retention, shape: Arc<Mutex<Shape>>) -> Arc<Node> {
     let config = Config { address: address.clone(), founders: (0..NODES).map(self::address).collect(), zone: None };
     let catalog = Catalog::new(Replica::start(platform.clone(), config).await);
-    let blobs = Blobs::start(platform.clone(), Arc::new(catalog.clone()), BlobsConfig::default()).await.unwrap();
+    let on_volume = Platform { disk: Arc::new(Volume(platform.disk.clone(), shape)), ..platform.clone() };
+    let blobs = Blobs::start(on_volume, Arc::new(catalog.clone()), BlobsConfig::default()).await.unwrap();
     let join =
         Join { node: catalog.id(), incarnation: platform.machine.random(), address, url: String::new(), cores: 1 };
     while catalog.propose(Command::Join(join.clone())).await.is_err() {
@@ -48,8 +53,14 @@ async fn start_node(platform: Platform, address: String, retention: Retention) -
     }
     spawn(pulse(catalog.clone(), join));
     let mut tasks = JoinSet::new();
-    let profile =
-        Profile { level: LEVEL, zone: None, retention: Some(retention), is_original: true, capacity_bytes: None };
+    let profile = Profile {
+        level: LEVEL,
+        zone: None,
+        retention: Some(retention),
+        is_original: true,
+        capacity_bytes: None,
+        store: None,
+    };
     spawn(catalog.clone().keep_introduced(profile, blobs.clone()));
     let traces = reqpath_query::start(platform, blobs.clone(), catalog.clone(), &mut tasks);
     Arc::new(Node { catalog, traces, blobs, _tasks: tasks })
@@ -73,8 +84,13 @@ async fn pulse(catalog: Catalog, Join { node, incarnation, .. }: Join) {
 
 impl Cluster {
     pub async fn start(world: World, retention: Retention) -> Self {
+        Self::start_on(world, retention, Shape::default()).await
+    }
+
+    pub async fn start_on(world: World, retention: Retention, shape: Shape) -> Self {
+        let volumes = (0..NODES).map(|_| Arc::new(Mutex::new(shape))).collect();
         let hosts = (0..NODES).map(|index| world.host(&address(index))).collect();
-        let mut cluster = Cluster { world, hosts, nodes: Vec::new(), retention, batches: 0, padding_bytes: 0 };
+        let mut cluster = Cluster { world, hosts, nodes: Vec::new(), volumes, retention, batches: 0, padding_bytes: 0 };
         cluster.nodes = futures::future::join_all((0..NODES).map(|index| cluster.boot(index))).await;
         sleep(Duration::from_secs(1)).await;
         cluster
@@ -82,7 +98,10 @@ impl Cluster {
 
     pub async fn boot(&self, index: usize) -> Arc<Node> {
         let (process, platform) = self.hosts[index].boot();
-        process.spawn(start_node(platform, address(index), self.retention.clone())).await.unwrap()
+        process
+            .spawn(start_node(platform, address(index), self.retention.clone(), self.volumes[index].clone()))
+            .await
+            .unwrap()
     }
 
     /// Runs in the node's process. Gives nothing if that is dead or paused.

@@ -1,5 +1,6 @@
 //! A node's background work. No node directs another: each reads the table and does its own part.
 
+mod absence;
 mod errands;
 mod generations;
 mod reconcile;
@@ -31,6 +32,7 @@ pub(crate) fn start(node: &Arc<Node>) -> JoinSet<()> {
     tasks.spawn(owned(repair::run(node.clone())));
     tasks.spawn(owned(scrub::run(node.clone())));
     if node.bucket.is_some() {
+        tasks.spawn(owned(absence::run(node.clone())));
         tasks.spawn(owned(sweep::run(node.clone())));
     }
     tasks

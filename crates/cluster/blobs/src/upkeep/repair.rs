@@ -18,8 +18,8 @@ use crate::ask::time_limit;
 use crate::entries::{Copies, Entry};
 use crate::node::Node;
 use crate::placement::{Placement, count_zones};
-use crate::shelf::CopyState;
-use crate::table::{COPIES, copies_wanted};
+use crate::shelf::{Claim, CopyState};
+use crate::table::{COPIES, copies_wanted, is_each_a_holder};
 use crate::{BlobId, BlobTable, Peer};
 
 /// Outlasts a restart, and the lives of most blobs.
@@ -75,10 +75,10 @@ async fn carry_out(node: &Node, errands: &Errands, job: &Job) -> Result<(), Stri
     let (began, &Job { id, bytes, is_move, .. }) = (Instant::now(), job);
     let copy = async move |node: Arc<Node>| {
         // A smaller disk must keep its room for new blobs.
-        if is_move && !node.shelf.space().await.is_ok_and(|(available, total)| available > total / 4) {
+        if is_move && !node.shelf.space(Claim::Usual).await.is_ok_and(|(available, total)| available > total / 4) {
             return Ok(0);
         }
-        node.copy_here(Class::Bulk, id, bytes).await.map(|()| bytes)
+        node.copy_here(Class::Bulk, Claim::Usual, id, bytes).await.map(|()| bytes)
     };
     let copied_bytes = errands.run(2 * time_limit(bytes), copy).await?;
     node.count(if is_move { "moved_bytes" } else { "repaired_bytes" }, copied_bytes);
@@ -99,9 +99,14 @@ fn plan(node: &Node, table: &BlobTable, walk: &mut Walk, peers: &[Peer], is_fill
     let place_in = |ranked: Vec<&Peer>| ranked.iter().position(|peer| peer.id == node.id).unwrap_or(usize::MAX);
     let stays_with = |entry: &Copies, peer: &Peer| peer.takes_copies() && entry.holders.contains(&peer.id);
     let is_bunched = |entry: &Copies| has_zones && count_zones(peers.iter().filter(|it| stays_with(entry, it))) < zones;
+    let is_kept_whole = is_each_a_holder(peers) && peers.iter().any(|peer| peer.id == node.id && peer.draining);
+    let is_missed = |entry: &Copies| is_kept_whole && !entry.has_copy_on(node.id);
     let needs_look = |entry: &Copies| {
         let may_move = is_candidate && !entry.has_copy_on(node.id) && (is_filling || is_bunched(entry));
-        may_move || entry.count_holders(peers, Peer::takes_copies) < wanted || !entry.damaged.is_empty()
+        may_move
+            || is_missed(entry)
+            || entry.count_holders(peers, Peer::takes_copies) < wanted
+            || !entry.damaged.is_empty()
     };
     let job = |(id, entry): (BlobId, Entry)| {
         let staying = entry.count_holders(peers, Peer::takes_copies);
@@ -118,13 +123,13 @@ fn plan(node: &Node, table: &BlobTable, walk: &mut Walk, peers: &[Peer], is_fill
             && staying == COPIES
             && !entry.has_copy_on(node.id)
             && (is_filling && is_due() || is_bunched(&entry) && rivals_ahead() == 0);
-        let state = (is_move || staying < wanted || !entry.damaged.is_empty())
+        let state = (is_move || is_missed(&entry) || staying < wanted || !entry.damaged.is_empty())
             .then(|| copies.get(&id).map(|copy| copy.state))?;
         peers.iter().find(|peer| peer.up && entry.has_copy_on(peer.id))?;
         let reachable_copies = entry.count_holders(peers, |peer| peer.up);
         let wait = match state {
             Some(CopyState::Damaged) => Duration::ZERO,
-            None if is_move => PATIENT_WAIT,
+            None if is_move || is_missed(&entry) => PATIENT_WAIT,
             None if is_candidate && staying < wanted => {
                 let is_urgent = reachable_copies <= 1 || staying < reachable_copies;
                 let turn = rivals_ahead().saturating_sub(wanted - staying - 1);

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use reqpath_platform::Class;
 use tokio::time::{Instant, sleep};
 
 use super::errands::Errands;
 use super::throttle;
+use crate::BlobId;
 use crate::ask::time_limit;
 use crate::node::Node;
 use crate::read::pieces;
+use crate::shelf::Claim;
 
 /// A pass takes only the copies that outlive this, which leaves out the many that are released within seconds.
 const SETTLE: Duration = Duration::from_secs(45);
@@ -34,10 +37,22 @@ pub(super) async fn run(node: Arc<Node>) {
                 node.count("scrubbed_bytes", bytes);
                 throttle(began, bytes, node.config.scrub_bytes_per_second).await;
                 if !is_sound {
+                    replace_unreadable(&node, &errands, id).await;
                     break;
                 }
             }
         }
         sleep((10 * pass_began.elapsed()).min(REST_MAX)).await;
+    }
+}
+
+/// A copy on a bad sector is never proved damaged, so repair would leave it.
+async fn replace_unreadable(node: &Node, errands: &Errands, id: BlobId) {
+    if let Some(bytes) = node.table(|table| table.size(id)).filter(|_| !node.shelf.is_damaged(id)) {
+        let copy = async move |node: Arc<Node>| node.copy_here(Class::Bulk, Claim::Usual, id, bytes).await;
+        match errands.run(2 * time_limit(bytes), copy).await {
+            Ok(()) => node.count("repaired_bytes", bytes),
+            Err(_) => node.count("failed_repairs", 1),
+        }
     }
 }

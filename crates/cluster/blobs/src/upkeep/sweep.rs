@@ -1,4 +1,4 @@
-//! Removes from the S3-compatible store the blobs that are gone from the table.
+//! Removes from the S3-compatible store the blobs that are gone from the table, and notices those that it lacks.
 
 use std::future::ready;
 use std::sync::Arc;
@@ -8,10 +8,12 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::time::{sleep, timeout};
 
 use super::REMOVAL_GRACE;
-use crate::BlobId;
 use crate::node::Node;
 use crate::table::Fate;
+use crate::{BUCKET, BlobId};
 
+/// After a restore, the operator is waiting to hear what is lost.
+const FIRST_PAUSE: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_secs(10);
 /// Hours of the peak are millions of objects, so a sweep lists the recent ones, which change most, and so many others.
 const SLICE_OBJECTS: usize = 20_000;
@@ -20,8 +22,8 @@ const SWEEP_LIMIT: Duration = Duration::from_secs(300);
 /// One node does it, to save requests. It would be safe for all to.
 pub(super) async fn run(node: Arc<Node>) {
     let mut slice_after = None;
-    loop {
-        sleep(PAUSE).await;
+    for pause in std::iter::once(FIRST_PAUSE).chain(std::iter::repeat(PAUSE)) {
+        sleep(pause).await;
         if node.registry.peers().iter().find(|peer| peer.up).is_some_and(|first| first.id == node.id) {
             let swept = timeout(SWEEP_LIMIT, sweep(&node, &mut slice_after)).await;
             if let Err(cause) = swept.unwrap_or_else(|late| Err(late.into())) {
@@ -37,15 +39,22 @@ async fn sweep(node: &Node, slice_after: &mut Option<BlobId>) -> std::io::Result
     let mut ids: Vec<BlobId> = folder.list(*slice_after).take(SLICE_OBJECTS).try_collect().await?;
     let is_all = slice_after.is_none() && ids.len() < SLICE_OBJECTS;
     *slice_after = ids.get(SLICE_OBJECTS - 1).copied();
+    let mut covered = Vec::from_iter(is_all.then(|| BlobId::default()..BlobId::END));
     if !is_all {
         for (writer, recent) in node.table(|table| Vec::from_iter(table.recent_ids())) {
             let before = BlobId { generation: recent.start.generation.saturating_sub(1), ..recent.start };
             let listed = folder.list(Some(before)).try_take_while(move |id| ready(Ok(id.writer == writer)));
             ids.extend(listed.try_collect::<Vec<_>>().await?);
+            covered.push(recent);
         }
     }
     ids.sort_unstable();
     ids.dedup();
+    node.table(|table| {
+        let expected = covered.into_iter().flat_map(|ids| table.entries(ids, |copies| copies.holders == [BUCKET]));
+        node.doubt_objects(ids.iter().copied().filter(|&id| table.is_lost(id)));
+        node.doubt_objects(expected.map(|(id, _)| id).filter(|id| ids.binary_search(id).is_err()));
+    });
     node.table(|table| ids.retain(|&id| matches!(table.fate(id), Fate::Gone)));
     sleep(REMOVAL_GRACE).await;
     folder.remove(&ids).await?;

@@ -1,7 +1,9 @@
 //! The blob store on simulated machines.
 
+mod absence;
 mod catalog;
 mod chaos;
+mod failures;
 mod formats;
 mod reads_and_writes;
 mod rig;

@@ -87,6 +87,7 @@ impl Cluster {
 
     pub async fn commit(&self, node: usize, data: &Bytes) -> BlobId {
         let blob = self.put(node, data).await.unwrap();
+        self.catalog.lock().table.advance_to(self.world.now_ns());
         self.catalog.lock().table.admit(&blob).unwrap();
         blob.id
     }
@@ -106,7 +107,8 @@ impl Cluster {
     }
 
     pub fn short_of_copies(&self) -> u64 {
-        let catalog = self.catalog.lock();
+        let mut catalog = self.catalog.lock();
+        catalog.table.advance_to(self.world.now_ns());
         catalog.table.totals(&catalog.peers).blobs_short_of_copies
     }
 

@@ -38,7 +38,7 @@ fn a_new_blob_is_short_of_copies_only_if_its_third_does_not_come() {
         cluster.change_peer(2, |peer| peer.up = false);
         assert_eq!(cluster.short_of_copies(), 1);
         cluster.change_peer(2, |peer| peer.up = true);
-        wait(125).await;
+        wait(4).await;
         assert_eq!(cluster.short_of_copies(), 1);
     });
 }

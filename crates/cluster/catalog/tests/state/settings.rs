@@ -15,7 +15,8 @@ fn keeping(hours: u32) -> Option<Retention> {
 
 impl Rig {
     fn introduce(&mut self, node: u64, is_original: bool, retention: Option<Retention>) {
-        let profile = Profile { level: LEVEL, zone: None, retention, is_original, capacity_bytes: Some(1000) };
+        let profile =
+            Profile { level: LEVEL, zone: None, retention, is_original, capacity_bytes: Some(1000), store: None };
         self.apply(Command::Settings(SettingsCommand::Introduce(NodeId(node), profile))).unwrap();
     }
 

@@ -1,0 +1,43 @@
+//! Tells the table which objects the S3-compatible store lacks, and which it has again.
+//!
+//! A read or a listing only raises a doubt, and a request for the object itself settles it. An absent object is recorded
+//! as a damaged copy: it shows as lost, and is still asked for.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use tokio::time::{sleep, timeout};
+
+use super::{TICK, propose};
+use crate::ask::time_limit;
+use crate::node::Node;
+use crate::{BUCKET, BlobCommand, BlobId};
+
+const REQUESTS_AT_ONCE: usize = 32;
+
+pub(super) async fn run(node: Arc<Node>) {
+    loop {
+        sleep(TICK).await;
+        let doubted = std::mem::take(&mut *node.doubted_objects.lock());
+        let answers = futures::stream::iter(doubted).map(|id| ask(&node, id)).buffer_unordered(REQUESTS_AT_ONCE);
+        let (mut added, mut damaged) = (Vec::new(), Vec::new());
+        for (id, is_there) in answers.collect::<Vec<_>>().await.into_iter().flatten() {
+            match node.table(|table| (table.is_lost(id), table.is_held_by(id, BUCKET))) {
+                (true, _) if is_there => added.push(id),
+                (_, true) if !is_there => damaged.push(id),
+                _ => {}
+            }
+        }
+        if let Some(first) = damaged.first() {
+            tracing::warn!(blobs = damaged.len(), %first, "the S3-compatible store lacks blobs");
+            node.count("lost_copies_reported", damaged.len() as u64);
+        }
+        if added.len() + damaged.len() > 0 {
+            propose(&node, BlobCommand::Copies { node: BUCKET, added, damaged, lost: Vec::new() }).await;
+        }
+    }
+}
+
+async fn ask(node: &Node, id: BlobId) -> Option<(BlobId, bool)> {
+    Some((id, timeout(time_limit(0), node.bucket_folder().ok()?.has(id)).await.ok()?.ok()?))
+}

@@ -1,0 +1,69 @@
+//! A real node, and a store of the test's own that loses an object and gets it back.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use reqpath_blobs::{BUCKET, BlobCommand, BlobId, Blobs, BlobsConfig, NewBlob, Peer};
+use reqpath_platform::simulation::run;
+use reqpath_platform::{LocalDisk, LocalMachine, NodeId, Platform, TcpNetwork};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
+use tokio::time::{sleep, timeout};
+
+use crate::catalog::{Catalog, Replica};
+
+const ID: BlobId = BlobId { writer: NodeId(9), generation: 1, number: 0 };
+/// Only so that a failing test ends.
+const HANG: Duration = Duration::from_secs(300);
+
+async fn serve(listener: TcpListener, has_object: Arc<AtomicBool>) {
+    loop {
+        let (mut socket, mut head) = (BufReader::new(listener.accept().await.unwrap().0), String::new());
+        while socket.read_line(&mut head).await.unwrap() > 2 {}
+        let object = format!(
+            "<Contents><Key>f/{ID}.v1</Key><Size>5</Size><LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
+        );
+        let (status, body) = match (head.starts_with("HEAD "), has_object.load(SeqCst)) {
+            (true, true) => ("200 OK", String::new()),
+            (true, false) => ("404 Not Found", String::new()),
+            (false, true) => ("200 OK", format!("<ListBucketResult>{object}</ListBucketResult>")),
+            (false, false) => ("200 OK", "<ListBucketResult></ListBucketResult>".into()),
+        };
+        let answer = format!("HTTP/1.1 {status}\r\nContent-Length: {}\r\nConnection: close\r\n\r\n{body}", body.len());
+        socket.write_all(answer.as_bytes()).await.unwrap();
+    }
+}
+
+#[test]
+fn an_absent_object_is_lost_until_the_store_has_it_again() {
+    let dice = run(1, |world| async move { world.dice });
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (listener, has_object) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::<AtomicBool>::default());
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(serve(listener, has_object.clone()));
+        let mut catalog = Catalog::default();
+        catalog.peers.push(Peer { id: NodeId(0), address: String::new(), zone: None, up: true, draining: false });
+        catalog.table.apply(BlobCommand::OpenGeneration { writer: ID.writer, generation: ID.generation });
+        catalog.table.admit(&NewBlob { id: ID, bytes: 1, copies: vec![BUCKET] }).unwrap();
+        let (catalog, folder) = (Arc::new(Mutex::new(catalog)), tempfile::tempdir().unwrap());
+
+        let network = Arc::new(TcpNetwork::bind("127.0.0.1:0").await.unwrap());
+        let disk = Arc::new(LocalDisk::open(folder.path()).unwrap());
+        let platform = Platform { machine: Arc::new(LocalMachine), network, disk };
+        let text = format!("endpoint = 'http://{address}'\nbucket = 'b'\naccess_key_id = 'a'\nsecret_access_key = 's'");
+        let config = BlobsConfig { s3: Some(toml::from_str(&text).unwrap()), ..BlobsConfig::default() };
+        let registry = Arc::new(Replica::new(NodeId(0), catalog.clone(), dice));
+        let _blobs = Blobs::start(platform, registry, config).await.unwrap();
+        for is_there in [false, true] {
+            has_object.store(is_there, SeqCst);
+            let noticed = async {
+                while catalog.lock().table.is_lost(ID) == is_there {
+                    sleep(Duration::from_millis(50)).await;
+                }
+            };
+            timeout(HANG, noticed).await.expect("the table follows the store");
+        }
+    });
+}

@@ -1,0 +1,98 @@
+//! Keeps from work a node whose file names another store than the cluster uses. It could not read what the others
+//! write, and what it wrote would be lost to them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use reqpath_consensus::Member;
+use reqpath_platform::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, Command, Profile, SettingsCommand, State};
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(200);
+const REVIEWS_PER_WARNING: u32 = 150;
+/// Founders start at about the same time, and need no warning while they wait for each other.
+const REVIEWS_BEFORE_WARNING: u32 = 10;
+
+/// The S3-compatible store in a node's file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Store {
+    /// The bucket and the prefix.
+    pub place: String,
+    /// The node has been let in with it.
+    pub is_used: bool,
+}
+
+impl State {
+    /// Whether there are blobs in a bucket, and some member may have its keys.
+    pub(crate) fn is_in_bucket(&self, members: impl IntoIterator<Item = NodeId>) -> bool {
+        // Releases at level 1 do not say.
+        let may_have_store = |id| self.settings.profile(id).is_none_or(|it| it.store.is_some() || it.level < 2);
+        self.blobs.has_blobs_in_bucket() && members.into_iter().any(may_have_store)
+    }
+
+    /// Says why a node whose file names this place, or none, must not work.
+    ///
+    /// A place that is in use stands against any number of newcomers. Until one is, most of those that name one decide.
+    pub fn check_store(&self, node: NodeId, place: Option<&str>, members: &[Member]) -> Result<(), String> {
+        let others = || members.iter().map(|member| member.id).filter(|&id| id != node);
+        let Some(place) = place else {
+            let refusal = "the cluster's blobs are in an S3-compatible store, and this node's file has no [blobs.s3]";
+            return if self.is_in_bucket(others()) { Err(refusal.into()) } else { Ok(()) };
+        };
+        let differs = |other: &str| format!("this node's [blobs.s3] names {place}, and other nodes' name {other}");
+        let stores = || others().filter_map(|id| self.settings.profile(id)?.store.as_ref());
+        if let Some(used) = stores().filter(|store| store.is_used).max_by_key(|store| store.place == place) {
+            return if used.place == place { Ok(()) } else { Err(differs(&used.place)) };
+        }
+        let mut votes = BTreeMap::<&str, usize>::new();
+        stores().for_each(|store| *votes.entry(&store.place).or_default() += 1);
+        let own = 1 + votes.remove(place).unwrap_or(0);
+        let unheard = others().filter(|&id| self.settings.profile(id).is_none()).count();
+        match votes.into_iter().max_by_key(|&(_, votes)| votes) {
+            Some((_, rivals)) if own > rivals + unheard => Ok(()),
+            Some((rival, _)) => Err(differs(rival)),
+            None if own > unheard || self.blobs.has_blobs_in_bucket() => Ok(()),
+            None => Err("the node waits to hear which store the other nodes' files name".into()),
+        }
+    }
+}
+
+impl Catalog {
+    /// Says why this node is kept from work, by the profile that it has given.
+    pub fn check_own_store(&self) -> Result<(), String> {
+        let (id, members) = (self.id(), self.members());
+        self.read(|state| {
+            let Some(profile) = state.settings.profile(id) else { return Ok(()) };
+            state.check_store(id, profile.store.as_ref().map(|store| store.place.as_str()), &members)
+        })
+    }
+
+    /// Returns once the node may work with the store in its profile, and marks that as used.
+    pub async fn agree_on_store(&self, profile: &mut Profile) {
+        let (id, place) = (self.id(), profile.store.as_ref().map(|store| store.place.clone()));
+        let check = || {
+            let members = self.members();
+            self.read(|state| state.check_store(id, place.as_deref(), &members))
+        };
+        let known = self.read(|state| state.settings.profile(id)?.store.clone());
+        profile.store = known.filter(|known| Some(&known.place) == place.as_ref()).or(profile.store.take());
+        if profile.store.as_ref().map_or_else(|| check().is_ok(), |store| store.is_used) {
+            return;
+        }
+        // Of two nodes that start at once, one at least must see the other's profile.
+        let introduction = Command::Settings(SettingsCommand::Introduce(id, profile.clone()));
+        while self.propose(introduction.clone()).await.is_err() || self.barrier().await.is_err() {
+            tokio::time::sleep(REVIEW_INTERVAL).await;
+        }
+        for review in (0..REVIEWS_PER_WARNING).cycle() {
+            let Err(cause) = check() else { break };
+            if review == REVIEWS_BEFORE_WARNING {
+                tracing::warn!(cause, "this node takes no work");
+            }
+            tokio::time::sleep(REVIEW_INTERVAL).await;
+        }
+        profile.store.iter_mut().for_each(|store| store.is_used = true);
+    }
+}

@@ -1,0 +1,116 @@
+//! The budget and the store while members come and go.
+
+use reqpath_blobs::{BUCKET, NewBlob};
+use reqpath_catalog::*;
+use reqpath_consensus::Member;
+use reqpath_platform::NodeId;
+
+use crate::rig::Rig;
+
+fn members(ids: &[u64]) -> Vec<Member> {
+    ids.iter().map(|&id| Member { id: NodeId(id), address: String::new(), voter: true }).collect()
+}
+
+fn with_disks(disks: &[u64]) -> Rig {
+    let mut rig = Rig::with_nodes(0);
+    (1..).zip(disks).for_each(|(node, &bytes)| rig.offer(node, bytes, None));
+    rig.apply(Command::Settings(SettingsCommand::RaiseLevel(LEVEL))).unwrap();
+    rig
+}
+
+impl Rig {
+    fn offer(&mut self, node: u64, bytes: u64, store: Option<(&str, bool)>) {
+        let store = store.map(|(place, is_used)| Store { place: place.into(), is_used });
+        let profile = Profile {
+            level: LEVEL,
+            zone: None,
+            retention: None,
+            is_original: true,
+            capacity_bytes: Some(bytes),
+            store,
+        };
+        self.apply(Command::Settings(SettingsCommand::Introduce(NodeId(node), profile))).unwrap();
+    }
+
+    fn budget(&self, ids: &[u64]) -> u64 {
+        self.state.kept(&members(ids)).bytes
+    }
+
+    fn hold(&mut self, bytes: u64, copies: &[NodeId]) {
+        let blob = NewBlob { bytes, copies: copies.to_vec(), ..self.blob() };
+        self.state.blobs.admit(&blob).unwrap();
+    }
+
+    fn may_work(&self, node: u64, place: Option<&str>, ids: &[u64]) -> bool {
+        self.state.check_store(NodeId(node), place, &members(ids)).is_ok()
+    }
+}
+
+#[test]
+fn a_node_without_its_volume_lowers_no_budget() {
+    let mut rig = with_disks(&[600; 3]);
+    rig.offer(3, 10, None);
+    assert_eq!(rig.budget(&[1, 2, 3]), 900);
+    rig.apply(Command::ForgetNode(NodeId(3))).unwrap();
+    rig.offer(4, 10, None);
+    assert_eq!(rig.budget(&[1, 2, 4]), 900);
+}
+
+#[test]
+fn small_newcomers_lower_no_copy_s_budget() {
+    let mut rig = with_disks(&[600]);
+    rig.offer(2, 10, None);
+    rig.offer(3, 10, None);
+    assert_eq!(rig.budget(&[1, 2, 3]), 3 * 300);
+}
+
+#[test]
+fn a_removal_lowers_the_budget_only_to_what_fits_or_by_order() {
+    let mut rig = with_disks(&[600; 6]);
+    for node in [5, 6] {
+        rig.apply(Command::ForgetNode(NodeId(node))).unwrap();
+    }
+    assert_eq!((rig.budget(&[1, 2, 3, 4]), rig.budget(&[1, 2, 3])), (1800, 1620));
+    let order = RetentionOrder { disk_budget: Some(Budget::Default), ..RetentionOrder::default() };
+    assert_eq!(rig.state.kept_after(order, &members(&[1, 2, 3, 4])).bytes, 1200);
+    rig.apply(Command::Settings(SettingsCommand::Retain(order))).unwrap();
+    assert_eq!(rig.budget(&[1, 2, 3, 4]), 1200);
+}
+
+#[test]
+fn the_default_budget_fits_unequal_disks() {
+    assert_eq!(with_disks(&[60, 60, 6000]).budget(&[1, 2, 3]), 90);
+}
+
+#[test]
+fn only_real_copies_count() {
+    let mut rig = with_disks(&[600; 3]);
+    rig.hold(1000, &[BUCKET]);
+    rig.hold(10, &[1, 2, 3].map(NodeId));
+    assert_eq!(rig.state.blobs.bytes_held(1010, 3), 1030);
+}
+
+#[test]
+fn a_node_without_the_store_gets_no_work_and_brings_no_budget() {
+    let mut rig = with_disks(&[600; 3]);
+    rig.offer(1, 600, Some(("b/p", false)));
+    assert!(rig.may_work(1, Some("b/p"), &[1, 2, 3]), "a cluster can go over node by node");
+    rig.hold(1000, &[BUCKET]);
+    rig.offer(4, 600, None);
+    assert!(!rig.may_work(4, None, &[1, 2, 3, 4]));
+    assert_eq!(rig.budget(&[1, 2, 3, 4]), u64::MAX);
+}
+
+#[test]
+fn most_founders_choose_the_store_and_no_newcomers_change_it() {
+    let (mut rig, founders) = (Rig::with_nodes(0), &[1, 2, 3]);
+    rig.offer(3, 600, Some(("b/", false)));
+    assert!(!rig.may_work(3, Some("b/"), founders));
+    rig.offer(1, 600, Some(("b/p", false)));
+    assert!(!rig.may_work(1, Some("b/p"), founders));
+    rig.offer(2, 600, Some(("b/p", false)));
+    assert!(rig.may_work(1, Some("b/p"), founders) && !rig.may_work(3, Some("b/"), founders));
+    rig.offer(1, 600, Some(("b/p", true)));
+    (4..=6).for_each(|node| rig.offer(node, 600, Some(("b/", false))));
+    assert!(!rig.may_work(6, Some("b/"), &[1, 2, 3, 4, 5, 6]));
+}

@@ -1,0 +1,11 @@
+# K39: an object that the bucket lacked stopped the cluster
+
+**Found by** an independent tester (a model). The status answered 503 for good, and `write-off` said that every blob had a copy.
+
+**Cause.** Nothing ever reported the bucket's copy as missing.
+
+**Fix.** A read or a listing that misses an object raises a doubt, and a `HEAD` settles it. The object is recorded as a damaged copy, with a command that older nodes know. So it shows as lost, is still asked for, and is sound again once a listing has it.
+
+**Test.** `an_absent_object_is_lost_until_the_store_has_it_again`.
+
+**Cost and limits.** One `HEAD` for each blob that is admitted during a listing. The first sweep comes after 3 s instead of 10.
