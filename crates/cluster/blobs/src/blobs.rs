@@ -5,6 +5,7 @@ use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use reqpath_platform::hedge::Health;
@@ -19,6 +20,8 @@ use crate::table::Fate;
 use crate::{BlobId, NewBlob, Registry, S3Config, upkeep};
 
 pub const BLOB_BYTES_MAX: u64 = 1 << 30;
+/// Outlasts the pause before a stage tries a put again.
+const FULL_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -104,6 +107,11 @@ impl Blobs {
     /// Like `put`, for a blob that replaces larger ones. It may take half of each disk's reserve.
     pub async fn put_to_free_room(&self, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
         self.node.put(self.class, Claim::Freeing, parts).await
+    }
+
+    /// Whether a put has just failed with [`BlobError::Full`].
+    pub fn is_full(&self) -> bool {
+        self.node.found_full.lock().is_some_and(|found| found.elapsed() < FULL_FOR)
     }
 
     /// Never returns bytes that fail their checksum. Works from the moment that `put` returns, on any node.

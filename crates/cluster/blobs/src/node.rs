@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use reqpath_platform::hedge::{Budget, Health};
 use reqpath_platform::{NodeId, Platform};
 use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
 
 use crate::bucket::{Bucket, Folder};
 use crate::cache::Cache;
@@ -28,6 +29,8 @@ pub(crate) struct Node {
     pub bucket: Option<Bucket>,
     /// Objects about which the store and the table seem to disagree.
     pub doubted_objects: Mutex<BTreeSet<BlobId>>,
+    /// When a put was last refused as full.
+    pub found_full: Mutex<Option<Instant>>,
     pub cache: Mutex<Cache>,
     pub health: Health<NodeId>,
     pub last_copy_budget: Budget,
@@ -54,6 +57,7 @@ impl Node {
             config,
             shelf,
             bucket,
+            found_full: Mutex::default(),
             doubted_objects: Mutex::default(),
             cache,
             health,

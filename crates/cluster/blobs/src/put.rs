@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use reqpath_platform::{Class, NodeId};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::ask::describe;
 use crate::bucket::Bucket;
@@ -39,7 +40,12 @@ impl Node {
         let (quorum, reached) = oneshot::channel();
         reqpath_platform::spawn(self.clone().replicate(class, claim, file, quorum));
         let stopping = |_| Err(BlobError::Unavailable("cannot store a blob: the node is stopping".into()));
-        let copies = reached.await.unwrap_or_else(stopping).inspect_err(|_| self.count("failed_puts", 1))?;
+        let copies = reached.await.unwrap_or_else(stopping).inspect_err(|error| {
+            self.count("failed_puts", 1);
+            if matches!(error, BlobError::Full(_)) {
+                *self.found_full.lock() = Some(Instant::now());
+            }
+        })?;
         self.count("put_bytes", bytes);
         Ok(NewBlob { id, bytes, copies })
     }

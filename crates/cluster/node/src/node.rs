@@ -22,6 +22,7 @@ pub struct Node {
     pub traces: Arc<dyn Traces>,
     pub health: Arc<dyn Health>,
     pipeline: Arc<Pipeline>,
+    blobs: Blobs,
 }
 
 impl Node {
@@ -58,17 +59,22 @@ impl Node {
         let health = Arc::new(NodeHealth {
             catalog: catalog.clone(),
             network: platform.network,
-            blobs,
+            blobs: blobs.clone(),
             traces: traces.clone(),
             ingest: ingest.clone(),
             pipeline: pipeline.clone(),
         });
-        Ok((Node { catalog, ingest, traces, health, pipeline }, tasks))
+        Ok((Node { catalog, ingest, traces, health, pipeline, blobs }, tasks))
     }
 
     /// Says why the node cannot serve.
     pub fn readiness(&self) -> Result<(), String> {
         self.catalog.readiness()?;
+        if self.blobs.is_full() {
+            return Err(
+                "the nodes' disks are full: add room, or lower the budget with `reqpath cluster retention`".into()
+            );
+        }
         if self.pipeline.has_joined() { Ok(()) } else { Err("the node is asking for work".into()) }
     }
 }

@@ -28,8 +28,12 @@ fn a_put_is_refused_as_full_only_if_full_disks_alone_prevent_it() {
         cluster.hosts[0].disk.set_full(true);
         cluster.hosts[1].disk.set_failing(true);
         assert!(matches!(cluster.put(0, &content(0, 10)).await, Err(BlobError::Unavailable(_))));
+        assert!(!cluster.nodes[0].is_full());
         cluster.hosts[2].disk.set_full(true);
         assert!(matches!(cluster.put(0, &content(0, 10)).await, Err(BlobError::Full(_))));
+        assert!(cluster.nodes[0].is_full());
+        wait(6).await;
+        assert!(!cluster.nodes[0].is_full());
     });
 }
 
