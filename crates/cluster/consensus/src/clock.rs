@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::state::Applied;
 
 const SECOND_NS: i64 = 1_000_000_000;
-/// A reading is off by up to half its round trip, so a slow one does not replace an older one.
+/// A reading is off by up to half its round trip, so a slow one replaces only an older one that it rules out.
 const ROUND_TRIP_TRUSTED: Duration = Duration::from_millis(50);
 /// Time stands still through corrections up to this size. A larger one means that most voters' clocks were set back.
 pub(crate) const CORRECTION_NS_MAX: i64 = SECOND_NS / 4;
@@ -123,8 +123,10 @@ impl Clock {
         if Some(round_trip.start) < readings.ahead_since {
             return;
         }
-        if taken <= ROUND_TRIP_TRUSTED || !readings.by_node.contains_key(&node) {
-            readings.by_node.insert(node, wall_ns - read_at_ns);
+        let read_ns = wall_ns - read_at_ns;
+        let is_possible = |known_ns: &i64| u128::from(known_ns.abs_diff(read_ns)) <= taken.as_nanos() / 2;
+        if taken <= ROUND_TRIP_TRUSTED || !readings.by_node.get(&node).is_some_and(is_possible) {
+            readings.by_node.insert(node, read_ns);
         }
         readings.hearsay = median_ns.map(|ns| ns - read_at_ns).or(readings.hearsay);
     }
@@ -141,6 +143,7 @@ impl Clock {
             Some(lowest) => known.map(|known| known.clamp(clocks[lowest], clocks[minority])),
             None => known,
         };
+        readings.ease_floor();
     }
 }
 
@@ -157,10 +160,68 @@ impl Readings {
         self.floor = Some(Floor { origin_ns, noted_ns, is_tight });
     }
 
+    /// A floor runs on the fastest monotonic clock that has carried it. If what that gains were left to add up, it would
+    /// pass for a step back of the median. A real step opens the whole gap at once.
+    fn ease_floor(&mut self) {
+        if let (Some(median), Some(floor)) = (self.median, self.floor.as_mut().filter(|floor| floor.is_tight)) {
+            let expected = median.saturating_add(self.ahead_ns);
+            if (0..=CORRECTION_NS_MAX).contains(&floor.origin_ns.saturating_sub(expected)) {
+                floor.origin_ns = expected;
+            }
+        }
+    }
+
     fn cluster_time(&self, median: i64) -> i64 {
         let expected = median.saturating_add(self.ahead_ns);
         let is_broken = |floor: &Floor| !(-CORRECTION_NS_MAX..OUTAGE_NS_MAX).contains(&(expected - floor.origin_ns));
         let run_on = |floor: Floor| median.max(floor.origin_ns + if floor.is_tight { 0 } else { UNMEASURED_NS });
         self.floor.filter(is_broken).map_or(expected, run_on)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const VOTERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+    const START_NS: i64 = 1_800_000_000 * SECOND_NS;
+
+    /// Reads the voters' clocks, which show these times in the middle of the round trip.
+    async fn survey(clock: &Clock, round_trip: Duration, shown_ns: impl Fn(NodeId, i64) -> i64) {
+        let asked = Instant::now();
+        sleep(round_trip).await;
+        let read_at_ns = clock.elapsed_ns() - round_trip.as_nanos() as i64 / 2;
+        for voter in VOTERS {
+            clock.sample(voter, START_NS + shown_ns(voter, read_at_ns), None, asked..Instant::now());
+        }
+        clock.settle(&VOTERS);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fast_clock_does_not_pass_for_a_step_back_of_the_others_but_a_step_is_still_seen() {
+        let (clock, prompt) = (Clock::new(), Duration::from_millis(2));
+        let true_ns = |own_ns| own_ns - own_ns / 50;
+        clock.note_floor(START_NS);
+        for _ in 0..200 {
+            survey(&clock, prompt, |voter, own_ns| if voter == VOTERS[0] { own_ns } else { true_ns(own_ns) }).await;
+            assert_eq!(clock.now(|| 0).ahead_ns, 0);
+            sleep(Duration::from_millis(500)).await;
+        }
+        survey(&clock, prompt, |_, own_ns| true_ns(own_ns) - SECOND_NS).await;
+        assert!(clock.now(|| 0).ahead_ns >= SECOND_NS);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_distant_clock_that_is_put_right_is_read_again() {
+        let clock = Clock::new();
+        for wrong in [VOTERS[2], VOTERS[0]] {
+            let shown_ns = |voter, ns| if voter == wrong { ns + 3600 * SECOND_NS } else { ns };
+            survey(&clock, Duration::from_millis(70), shown_ns).await;
+        }
+        assert_eq!(clock.median_ns(), Some(START_NS + clock.elapsed_ns()));
+        survey(&clock, Duration::from_millis(70), |_, ns| ns + 5 * SECOND_NS).await;
+        assert_eq!(clock.median_ns(), Some(START_NS + clock.elapsed_ns() + 5 * SECOND_NS));
     }
 }
