@@ -9,5 +9,6 @@ mod jaeger;
 mod out_of_reach;
 mod overview;
 mod scene;
+mod status;
 mod support;
 mod traces;

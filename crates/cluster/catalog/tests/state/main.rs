@@ -1,6 +1,7 @@
 //! The catalog as a state machine, with no Raft and no nodes.
 
 mod budget;
+mod first_tables;
 mod hosts;
 mod rig;
 mod settings;
