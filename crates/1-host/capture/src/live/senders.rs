@@ -31,16 +31,7 @@ impl Senders {
         if !processes::has_capability(CAP_BPF) {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        // The numbers are those of linux/bpf.h.
-        let (create_map, array, mappable) = (0, 2, 1 << 10);
-        let map = bpf(create_map, &[array, 4, 8, 1 << PLACE_BITS, mappable])?;
-        let table = MmapOptions::new().len(8 << PLACE_BITS).map_raw(&map)?;
-
-        #[repr(C)]
-        struct Load(u32, u32, u64, u64);
-        let (load_program, socket_filter, code) = (5, 1, program(&map));
-        let load = Load(socket_filter, code.len() as u32, code.as_ptr() as u64, c"Apache-2.0".as_ptr() as u64);
-        let program = bpf(load_program, &load)?;
+        let (table, program) = load()?;
         let socket = ring::packet_socket(&[filter::DROP])?;
         ring::set_option(&socket, libc::SOL_SOCKET, libc::SO_ATTACH_BPF, &program.as_raw_fd())?;
         Ok(Senders { table, _socket: socket })
@@ -54,6 +45,20 @@ impl Senders {
         let note = note.load(Ordering::Relaxed);
         if (note >> 32) as u32 == seq { note as u32 } else { 0 }
     }
+}
+
+/// The table, and the program that fills it.
+fn load() -> io::Result<(MmapRaw, OwnedFd)> {
+    // The numbers are those of linux/bpf.h.
+    let (create_map, array, mappable) = (0, 2, 1 << 10);
+    let map = bpf(create_map, &[array, 4, 8, 1 << PLACE_BITS, mappable])?;
+    let table = MmapOptions::new().len(8 << PLACE_BITS).map_raw(&map)?;
+
+    #[repr(C)]
+    struct Load(u32, u32, u64, u64);
+    let (load_program, socket_filter, code) = (5, 1, program(&map));
+    let load = Load(socket_filter, code.len() as u32, code.as_ptr() as u64, c"Apache-2.0".as_ptr() as u64);
+    Ok((table, bpf(load_program, &load)?))
 }
 
 fn bpf<T>(command: libc::c_int, attributes: &T) -> io::Result<OwnedFd> {
@@ -74,6 +79,7 @@ fn program(map: &OwnedFd) -> Vec<Instruction> {
     const COPY_WORD: u8 = 0xbc;
     const SET: u8 = 0xb7;
     const ADD: u8 = 0x07;
+    const ADD_OTHER: u8 = 0x0f;
     const AND: u8 = 0x57;
     const JOIN: u8 = 0x4f;
     const LEFT: u8 = 0x67;
@@ -81,9 +87,12 @@ fn program(map: &OwnedFd) -> Vec<Instruction> {
     const TIMES_WORD: u8 = 0x24;
     const SKIP_IF: u8 = 0x15;
     const SKIP_IF_ABOVE: u8 = 0x25;
+    const SKIP_IF_ABOVE_OTHER: u8 = 0x2d;
     const SKIP_IF_WORDS_DIFFER: u8 = 0x5e;
     const PACKET_BYTE: u8 = 0x30;
+    const PACKET_BYTE_PAST: u8 = 0x50;
     const PACKET_WORD_PAST: u8 = 0x40;
+    const LOAD_WORD: u8 = 0x61;
     const STORE_WORD: u8 = 0x63;
     const STORE: u8 = 0x7b;
     const SET_WIDE: u8 = 0x18;
@@ -108,6 +117,16 @@ fn program(map: &OwnedFd) -> Vec<Instruction> {
         op(AND, 0, 0, 0, 0xf),
         op(LEFT, 0, 0, 0, 2),
         op(COPY, header, 0, 0, 0),
+        // Only a packet with data is noted. A bare acknowledgement has the number of the data after it, is sent by
+        // whichever thread runs, and can come out of a veth pair later than that data.
+        op(PACKET_BYTE_PAST, 0, header, 0, 12),
+        op(RIGHT, 0, 0, 0, 4),
+        op(LEFT, 0, 0, 0, 2),
+        op(ADD_OTHER, 0, header, 0, 0),
+        op(LOAD_WORD, 1, context, 0, 0),
+        op(SKIP_IF_ABOVE_OTHER, 1, 0, 2, 0),
+        op(SET, 0, 0, 0, 0),
+        op(EXIT, 0, 0, 0, 0),
         // The sequence number, and its place.
         op(PACKET_WORD_PAST, 0, header, 0, 4),
         op(COPY, note, 0, 0, 0),
@@ -132,4 +151,40 @@ fn program(map: &OwnedFd) -> Vec<Instruction> {
         op(SET, 0, 0, 0, 0),
         op(EXIT, 0, 0, 0, 0),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use etherparse::PacketBuilder;
+    use socket2::{Domain, Type};
+
+    use super::*;
+
+    /// Has the kernel run the program on one packet in a new thread.
+    fn send(program: &OwnedFd, seq: u32, data: &[u8]) {
+        let mut frame = Vec::new();
+        let header = PacketBuilder::ethernet2([2; 6], [4; 6]).ipv4([10, 0, 0, 1], [10, 0, 0, 2], 64);
+        header.tcp(40_000, 80, seq, 1000).ack(1).options_raw(&[1; 12]).unwrap().write(&mut frame, data).unwrap();
+        #[repr(C)]
+        struct TestRun([u32; 4], u64, [u64; 2]);
+        let mut run = TestRun([program.as_raw_fd() as u32, 0, frame.len() as u32, 0], frame.as_ptr() as u64, [0; 2]);
+        // SAFETY: `run` is the start of the attributes of BPF_PROG_TEST_RUN, and `frame` outlives the call.
+        let in_thread = move || unsafe {
+            assert_eq!(libc::syscall(libc::SYS_bpf, 10, &raw mut run, size_of::<TestRun>()), 0);
+        };
+        std::thread::spawn(in_thread).join().unwrap()
+    }
+
+    #[test]
+    fn a_late_acknowledgement_does_not_take_the_place_of_its_data() {
+        let Ok((table, program)) = load() else {
+            return eprintln!("skipped: this needs CAP_BPF and Linux 6.10");
+        };
+        let senders = Senders { table, _socket: Socket::new(Domain::UNIX, Type::DGRAM, None).unwrap() };
+        send(&program, 7, b"G");
+        let sender = senders.thread_of(7);
+        assert_ne!(sender, 0);
+        send(&program, 7, b"");
+        assert_eq!(senders.thread_of(7), sender);
+    }
 }
