@@ -197,7 +197,9 @@ impl Joining<'_> {
         // so that what was held up together is still assembled together.
         let ended_ns = stub.fragment_end_ns.min(*now_ns);
         let deadline_ns = ended_ns.saturating_add(WAIT_NS);
-        if deadline_ns > *horizon_ns { deadline_ns } else { now_ns.saturating_add(WAIT_NS) }
+        // A new seat has no horizon yet, and the first that it hears may be anything up to now.
+        let passed_ns = if *horizon_ns == i64::MIN { now_ns } else { horizon_ns };
+        if deadline_ns > *passed_ns { deadline_ns } else { now_ns.saturating_add(WAIT_NS) }
     }
 
     fn examine(&mut self, slot: Slot) {
