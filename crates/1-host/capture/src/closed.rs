@@ -51,7 +51,10 @@ impl Closed {
 
     pub fn holds(&self, ends: Ends, segment: &Segment, sender: Side) -> bool {
         let key = self.hasher.hash_one(ends);
-        self.generations.iter().find_map(|all| all.get(&key)).is_some_and(|numbers| numbers.fit(segment, sender))
+        let Some(numbers) = self.generations.iter().find_map(|all| all.get(&key)) else { return false };
+        // A client may repeat a SYN that was rejected, and be accepted after all.
+        let is_first_acceptance = segment.syn && numbers.next[sender as usize].is_none();
+        numbers.fit(segment, sender) && !is_first_acceptance
     }
 
     pub fn forget_old(&mut self, now_ns: i64) {

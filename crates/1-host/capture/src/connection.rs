@@ -1,7 +1,7 @@
 //! One TCP connection, from its opening or from wherever the capture joined it, to its close.
 
-use reqpath_records::{Breakdown, Endpoint, MILLISECOND_NS, SECOND_NS, Span};
-use reqpath_wire::{Call, Chunk, Conversation, Ending, Findings, Side, UNDECIDED_NS_MAX};
+use reqpath_records::{Breakdown, Endpoint, SECOND_NS, Span};
+use reqpath_wire::{Call, Chunk, Conversation, Ending, Findings, SLOW_CONNECT_NS, Side, UNDECIDED_NS_MAX};
 
 use crate::closed::Numbers;
 use crate::identity::{Identity, Owners, Pair};
@@ -9,8 +9,6 @@ use crate::marks::Exchange;
 use crate::packet::Segment;
 use crate::reassembly::Reassembly;
 
-/// An attempt to connect that takes this long has lost its first SYN, and is worth a span.
-const SLOW_CONNECT_NS: i64 = 600 * MILLISECOND_NS;
 const UNOWNED_IDLE_NS_MAX: i64 = 2 * SECOND_NS;
 const IDLE_NS_MAX: i64 = 3 * 3600 * SECOND_NS;
 const PROVISIONAL_OWNERS_NS: i64 = SECOND_NS;
@@ -39,6 +37,10 @@ pub(crate) struct Connection {
     pub active_ns: i64,
     /// A translated connection is seen twice. Each copy speaks only for the end that it is nearer to.
     pub muted: [bool; 2],
+    /// The source and destination that the server's packets bear, if those are not `ends`.
+    pub replies_seen_as: Option<[Endpoint; 2]>,
+    /// What a reset makes of an attempt to connect. An ICMP error is handled as one.
+    pub rejection: Breakdown,
     phase: Phase,
     syn_seq: Option<u32>,
     /// It has come further than an attempt to connect.
@@ -72,6 +74,8 @@ impl Connection {
             conversation: Conversation::new(client, ends, first.syn),
             active_ns: first.time_ns,
             muted: [false; 2],
+            replies_seen_as: None,
+            rejection: Breakdown::Refused,
             phase: if first.opens() { connecting } else { Phase::Open },
             syn_seq: first.opens().then_some(first.seq),
             opened: !first.opens(),
@@ -95,6 +99,23 @@ impl Connection {
 
     pub fn has_opened(&self) -> bool {
         self.opened
+    }
+
+    /// Whether it is an attempt to connect whose answer would bear this acknowledgement number.
+    pub fn awaits(&self, ack: u32) -> bool {
+        !self.opened && self.syn_seq == Some(ack.wrapping_sub(1))
+    }
+
+    /// A server that still remembers an earlier connection between these ports answers a SYN with that one's numbers.
+    /// The client resets those, and repeats its SYN (RFC 9293, 3.5.1).
+    fn clears_earlier_connection(&self, segment: &Segment, sender: Side) -> bool {
+        if self.opened || segment.syn || segment.wire_bytes() > 0 {
+            return false;
+        }
+        match sender == self.conversation.client() {
+            true => segment.reset && !self.awaits(segment.seq),
+            false => !segment.reset && segment.ack.is_some_and(|ack| !self.awaits(ack)),
+        }
     }
 
     pub fn is_closed(&self) -> bool {
@@ -156,16 +177,18 @@ impl Connection {
     }
 
     pub fn handle(&mut self, segment: &Segment, sender: Side, identity: &mut dyn Identity, harvest: &mut Harvest) {
+        if self.clears_earlier_connection(segment, sender) {
+            return;
+        }
         self.active_ns = segment.time_ns;
         if !segment.opens() {
             if !self.opened && !segment.reset {
                 (self.opened, self.owners) = (true, None);
+                if segment.syn && self.conversation.expects_greeting(&harvest.findings) && self.is_watched(identity) {
+                    self.conversation.await_greeting(segment.ack.unwrap_or(0), segment.time_ns);
+                }
             }
-            self.end_connecting(
-                Some(segment.time_ns),
-                segment.reset.then_some(Breakdown::Refused),
-                &mut harvest.findings,
-            );
+            self.end_connecting(Some(segment.time_ns), segment.reset.then_some(self.rejection), &mut harvest.findings);
         }
         let seq = segment.seq.wrapping_add(segment.syn.into());
         let (from, to) = (sender as usize, sender.other() as usize);
@@ -175,7 +198,7 @@ impl Connection {
         }
         // A bare acknowledgement may have overtaken its data on the way into a merged file, so it proves no loss.
         let has_data = segment.wire_bytes() > 0 && !segment.reset;
-        let proves_loss = has_data || segment.fin || self.directions[to].waiting_since_ns().is_some();
+        let proves_loss = has_data || segment.fin || segment.reset || self.directions[to].waiting_since_ns().is_some();
         if proves_loss && (self.owners.is_some() || has_data) && self.is_watched(identity) {
             if let Some(ack) = segment.ack {
                 let deliver = &mut deliverer(&mut self.conversation, sender.other(), harvest);

@@ -1,7 +1,7 @@
 //! From a captured frame to its TCP segment.
 
 use etherparse::{IpNumber, LaxIpSlice, TcpSlice};
-use reqpath_records::Endpoint;
+use reqpath_records::{Breakdown, Endpoint};
 
 use crate::tunnel;
 
@@ -102,18 +102,26 @@ impl<'a> Packet<'a> {
         })
     }
 
-    /// The SYN that this ICMP message quotes, if it says that the port is closed or prohibited (RFC 792, 1812 and 4443).
-    /// Firewalls refuse so, and Kubernetes does for a service that has no pods.
-    pub fn rejected_syn(&self) -> Option<Segment<'a>> {
+    /// The SYN that this ICMP message quotes, if it says that the attempt has failed (RFC 792, 1812 and 4443).
+    pub fn rejected_syn(&self) -> Option<(Segment<'a>, Breakdown)> {
         let (ip_bytes, interface) = self.below_link()?;
         let (ip, _) = LaxIpSlice::from_slice(ip_bytes).ok()?;
-        let ((IpNumber::ICMP, [3, 2 | 3 | 9 | 10 | 13, ..]) | (IpNumber::IPV6_ICMP, [1, 1 | 4..=6, ..])) =
-            (ip.payload().ip_number, ip.payload().payload)
-        else {
-            return None;
+        let breakdown = match (ip.payload().ip_number, ip.payload().payload) {
+            // Closed or prohibited. Firewalls refuse so, and Kubernetes does for a service that has no pods.
+            (IpNumber::ICMP, [3, 2 | 3 | 9 | 10 | 13, ..]) | (IpNumber::IPV6_ICMP, [1, 1 | 4..=6, ..]) => {
+                Breakdown::Refused
+            }
+            // No route leads there, or the machine does not answer for its address.
+            (IpNumber::ICMP, [3, 0 | 1 | 5..=8 | 11 | 12 | 14 | 15, ..])
+            | (IpNumber::IPV6_ICMP, [1, 0 | 2 | 3, ..]) => Breakdown::TimedOut,
+            _ => return None,
         };
         let bytes = ip.payload().payload.get(ICMP_HEADER_BYTES..)?;
-        Packet { link: Link::Raw, bytes, interface, ..*self }.segment().ok().filter(Segment::opens)
+        Packet { link: Link::Raw, bytes, interface, ..*self }
+            .segment()
+            .ok()
+            .filter(Segment::opens)
+            .map(|syn| (syn, breakdown))
     }
 
     /// The IP packet, and the best that the frame tells of its interface.

@@ -34,6 +34,8 @@ pub(crate) struct Reassembly {
     early: VecDeque<Early>,
     early_bytes: usize,
     fin: Option<u32>,
+    /// The first number that the other end acknowledged, while nothing of this direction has been seen.
+    first_ack: Option<u32>,
 }
 
 impl Reassembly {
@@ -87,6 +89,10 @@ impl Reassembly {
 
     /// The other end has all bytes below `ack`, so those that were not captured will never be sent again.
     pub fn acknowledge(&mut self, ack: u32, time_ns: i64, deliver: &mut impl FnMut(&Chunk)) {
+        // A direction that takes another path shows only in acknowledgements. One number alone may be its FIN.
+        if self.next.is_none() {
+            self.next = Some(*self.first_ack.get_or_insert(ack)).filter(|first| ahead(ack, *first) > 1);
+        }
         let ack = self.fin.filter(|fin| ahead(ack, *fin) > 0).unwrap_or(ack);
         if is_foreign(ack, self.next) {
             return;

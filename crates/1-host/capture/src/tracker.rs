@@ -32,6 +32,8 @@ pub(crate) struct Tracker<I> {
     memory_bytes: usize,
     /// The sequence and acknowledgement numbers that began recent connections, and on which interface.
     first_packets: HashMap<(u32, Option<u32>), (Ends, Side, u32)>,
+    /// The source and destination of a server's packets, as seen and as its connection has them, where those differ.
+    translated_replies: HashMap<[Endpoint; 2], [Endpoint; 2]>,
     harvest: Harvest,
     marks: Marks,
     /// Ended, but not yet behind the watermark.
@@ -58,6 +60,7 @@ impl<I: Identity> Tracker<I> {
             closed: Closed::default(),
             memory_bytes: 0,
             first_packets: HashMap::default(),
+            translated_replies: HashMap::default(),
             harvest: Harvest { findings: Findings::new(names), missed_bytes: 0 },
             marks: Marks::default(),
             waiting: Vec::new(),
@@ -105,9 +108,13 @@ impl<I: Identity> Tracker<I> {
 
     pub fn handle(&mut self, packet: &Packet) {
         match packet.segment() {
-            Ok(segment) if self.is_wanted(&segment) => self.handle_segment(&segment),
-            Ok(_) => {}
-            Err(Skipped::NotTcp) => packet.rejected_syn().into_iter().for_each(|syn| self.reject(&syn)),
+            Ok(mut segment) => {
+                self.undo_translation(&mut segment);
+                if self.is_wanted(&segment) {
+                    self.handle_segment(&segment);
+                }
+            }
+            Err(Skipped::NotTcp) => packet.rejected_syn().into_iter().for_each(|(syn, how)| self.reject(&syn, how)),
             Err(Skipped::Unreadable) => self.count("unreadable_packets", 1),
             Err(Skipped::Encrypted) => self.count("encrypted_tunnel_packets", 1),
         }
@@ -120,12 +127,36 @@ impl<I: Identity> Tracker<I> {
         self.ports.is_empty() || [segment.source, segment.destination].iter().any(|end| self.ports.contains(&end.port))
     }
 
-    /// A SYN that its own host rejects is seen nowhere but in the rejection.
-    fn reject(&mut self, syn: &Segment) {
+    /// On loopback, a translated connection's requests are seen with the server's real address, and its replies with
+    /// the one that was dialled. The number that the answer to a SYN acknowledges pairs the two.
+    fn undo_translation(&mut self, segment: &mut Segment) {
+        let seen = [segment.source, segment.destination];
+        if let Some(ack) = segment.ack.filter(|_| segment.syn || segment.reset)
+            && let Some(&(ends, client, interface)) = self.first_packets.get(&(ack.wrapping_sub(1), None))
+            && interface == segment.interface
+            && !self.connections.contains_key(&ends_and_sender(segment).0)
+            && let Some(connection) = self.connections.get_mut(&ends).filter(|connection| connection.awaits(ack))
+        {
+            if let Some(earlier) = connection.replies_seen_as.replace(seen) {
+                self.translated_replies.remove(&earlier);
+            }
+            self.translated_replies.insert(seen, [ends[client.other() as usize], ends[client as usize]]);
+        }
+        if segment.opens() {
+            self.translated_replies.remove(&[segment.destination, segment.source]);
+        }
+        if let Some(&real) = self.translated_replies.get(&seen) {
+            [segment.source, segment.destination] = real;
+        }
+    }
+
+    /// A SYN that its own host rejects, or cannot deliver, is seen nowhere but in the rejection.
+    fn reject(&mut self, syn: &Segment, breakdown: Breakdown) {
         let (ends, _) = ends_and_sender(syn);
         if self.is_wanted(syn) {
             self.handle_segment(syn);
-            if self.connections.get(&ends).is_some_and(|connection| !connection.has_opened()) {
+            if let Some(connection) = self.connections.get_mut(&ends).filter(|connection| !connection.has_opened()) {
+                connection.rejection = breakdown;
                 let (source, destination) = (syn.destination, syn.source);
                 self.handle_segment(&Segment { source, destination, syn: false, reset: true, ..*syn });
             }
@@ -205,6 +236,9 @@ impl<I: Identity> Tracker<I> {
         let Some(mut connection) = self.connections.remove(&ends) else { return false };
         self.memory_bytes -= connection.memory_bytes();
         self.open_spans -= connection.open_spans();
+        if let Some(seen) = connection.replies_seen_as {
+            self.translated_replies.remove(&seen);
+        }
         if connection.is_closed() {
             self.closed.add(ends, connection.numbers());
         }
@@ -256,7 +290,7 @@ impl<I: Identity> Tracker<I> {
         }
         self.open_spans = self.connections.values().map(|connection| connection.open_spans()).sum();
         ended.into_iter().for_each(|ends| _ = self.remove(ends));
-        self.first_packets.clear();
+        self.first_packets.retain(|_, (ends, ..)| self.connections.get(ends).is_some_and(|it| !it.has_opened()));
         self.marks.forget_old(now_ns);
         self.closed.forget_old(now_ns);
         let newest_ns = self.waiting.iter().map(|span| span.last_ns() + 1).max().filter(|_| self.is_full());

@@ -7,6 +7,7 @@ use crate::{Role, big_endian};
 const CLIENT_HELLO: u8 = 1;
 const SERVER_HELLO: u8 = 2;
 const PROTOCOLS_EXTENSION: u32 = 16;
+const PRE_SHARED_KEY_EXTENSION: u32 = 41;
 const VERSIONS_EXTENSION: u32 = 43;
 const AES_256_SUITE: &[u8] = &[0x13, 0x02];
 
@@ -38,6 +39,8 @@ pub(crate) enum Http2 {
 #[derive(Default)]
 pub(crate) struct Alpn {
     pub http2: Http2,
+    /// The server of TLS 1.3 has taken up an earlier session.
+    pub is_resumed: bool,
     finished_bytes: usize,
     client_padding_bytes: usize,
     has_spoken: [bool; 2],
@@ -55,6 +58,7 @@ impl Alpn {
                 self.http2 = hello.http2();
             }
             (Role::Server, Some(&SERVER_HELLO), Some(hello)) => {
+                self.is_resumed = hello.extension(PRE_SHARED_KEY_EXTENSION).is_some();
                 self.finished_bytes = 4 + if hello.suites == AES_256_SUITE { 48 } else { 32 };
             }
             _ => {}

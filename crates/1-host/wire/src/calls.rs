@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use reqpath_records::{Endpoint, Instance, MILLISECOND_NS, Name};
 
+use crate::opening::Greeters;
 use crate::probation::Probation;
 use crate::routes::{Caller, Ticket, Visit};
 use crate::values::{Scanner, Searched, Shared, Values};
@@ -124,6 +125,7 @@ pub struct Findings {
     pub losses: Losses,
     /// Calls that began before this time may have been reported as open.
     pub(crate) reported_ns: i64,
+    pub(crate) greeters: Greeters,
     values: Values,
     begun: u64,
 }
@@ -210,6 +212,8 @@ pub(crate) struct Calls<'a> {
     /// The connection was joined midway, and the end that sends requests seemed to be the listening one.
     pub reversed: bool,
     pub handover: Option<Handover>,
+    /// A message that is no call, but that the server must answer before the client can make one.
+    pub opening: Option<Position>,
 }
 
 impl Calls<'_> {

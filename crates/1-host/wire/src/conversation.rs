@@ -7,8 +7,9 @@ use reqpath_records::{Breakdown, Endpoint, Instance, MILLISECOND_NS, REQUEST_NS_
 use crate::calls::{Calls, Handover, Stage};
 use crate::framer::{Framer, Protocol};
 use crate::http2::Http2;
+use crate::opening::{Opening, SLOW_CONNECT_NS};
 use crate::probation::Probation;
-use crate::sniff::{self, Sniffed};
+use crate::sniff::{self, Place, Sniffed};
 use crate::turns::UnknownProtocol;
 use crate::{Call, Chunk, Findings, Position, Role, Side, WATERMARK_LAG_NS};
 
@@ -62,6 +63,8 @@ pub struct Conversation {
     reversed: bool,
     may_be_shifted: bool,
     client_left: bool,
+    /// The server will send no more, so no call can be answered.
+    server_left: bool,
     unreadable: bool,
     is_recognised: bool,
     last_speaker: Option<Side>,
@@ -69,6 +72,7 @@ pub struct Conversation {
     state: State,
     open: VecDeque<Call>,
     probation: Option<Box<Probation>>,
+    opening: Option<Opening>,
 }
 
 impl Conversation {
@@ -85,6 +89,7 @@ impl Conversation {
             reversed: false,
             may_be_shifted: false,
             client_left: false,
+            server_left: false,
             unreadable: false,
             is_recognised: false,
             last_speaker: None,
@@ -92,6 +97,7 @@ impl Conversation {
             state,
             open,
             probation: None,
+            opening: None,
         }
     }
 
@@ -139,11 +145,21 @@ impl Conversation {
             State::Ignoring => None,
         };
         let doubted = self.probation.as_ref().map(|probation| probation.since_ns);
-        unread.into_iter().chain(doubted).chain(self.open.front().and_then(|call| call.end_ns)).min()
+        let awaited = match self.opening {
+            Some(Opening::Awaited(at)) => Some(at.time_ns),
+            _ => None,
+        };
+        unread.into_iter().chain(doubted).chain(awaited).chain(self.open.front().and_then(|call| call.end_ns)).min()
     }
 
     pub fn feed(&mut self, from: Side, chunk: &Chunk, findings: &mut Findings) {
         self.whole &= chunk.missing == 0;
+        // A client that speaks first was not waiting for a greeting.
+        if (from != self.client || self.last_speaker.is_none())
+            && let Some(Opening::Slow) = self.opening.take()
+        {
+            self.end_connect(Some(chunk.time_ns), None, findings);
+        }
         match self.state {
             State::Sniffing { .. } => self.sniff(from, chunk, findings),
             _ => self.read(from, chunk, findings),
@@ -162,12 +178,22 @@ impl Conversation {
             ..*chunk
         };
         if let Some(speaker) = self.last_speaker.filter(|&speaker| speaker != from && !earlier.is_empty()) {
-            self.read(speaker, &earlier_chunk, findings);
+            if self.is_first_turn_of_client(speaker)
+                && let Some(protocol) = sniff::sniff_exchange(&earlier, chunk.bytes)
+            {
+                self.adopt(protocol, speaker, Some(Role::Client), findings);
+            }
+            self.read(speaker, &Chunk { thread: 0, ..earlier_chunk }, findings);
             return self.feed(from, chunk, findings);
         }
         let joined = if earlier.is_empty() { Vec::new() } else { [&earlier, chunk.bytes].concat() };
         let bytes = if earlier.is_empty() { chunk.bytes } else { &joined };
-        match sniff::sniff(bytes, chunk.missing) {
+        let place = match self.whole {
+            true if self.is_first_turn_of_client(from) => Place::Opening,
+            true if !self.at_start => Place::Later,
+            _ => Place::Unknown,
+        };
+        match sniff::sniff(bytes, chunk.missing, place) {
             Sniffed::TooShort => {
                 if let State::Sniffing { prefix, prefix_at, .. } = &mut self.state {
                     *prefix_at = if earlier.is_empty() { chunk.start() } else { earlier_at };
@@ -190,9 +216,16 @@ impl Conversation {
         self.read(from, chunk, findings);
     }
 
+    fn is_first_turn_of_client(&self, speaker: Side) -> bool {
+        self.at_start && speaker == self.client
+    }
+
     fn adopt(&mut self, protocol: Box<dyn Protocol>, from: Side, sender: Option<Role>, findings: &mut Findings) {
         let client = sender.map_or(self.client, |role| if role == Role::Client { from } else { from.other() });
         findings.finished.extend(self.open.drain(..));
+        if self.at_start {
+            findings.greeters.note(self.server_end(), from != self.client && protocol.greets());
+        }
         self.whole &= self.at_start;
         (self.unreadable, self.is_recognised) = (false, true);
         // One that has been silent since before the first report has no pipeline under way.
@@ -212,6 +245,7 @@ impl Conversation {
         calls.ends = [self.client, self.client.other()].map(|side| self.ends[side as usize]);
         calls.doubted_ack = (!self.whole).then_some(chunk.ack);
         calls.owners = [self.client, self.client.other()].map(|side| self.owners[side as usize]);
+        calls.owners[Role::Server as usize].take_if(|_| self.server_left);
         (calls.crossed, calls.reversed) = (chunk.crossed, self.reversed);
         calls.may_be_shifted = self.may_be_shifted;
         calls.threads[role as usize] = chunk.thread;
@@ -229,6 +263,9 @@ impl Conversation {
         if let Some(call) = calls.answering().filter(|_| role == Role::Server) {
             call.heard_ns = chunk.time_ns;
             call.hear_from(chunk.thread);
+        }
+        if self.opening.is_none() && calls.open.is_empty() {
+            self.opening = calls.opening.map(Opening::Awaited);
         }
         let Some(handover) = calls.handover else { return };
         if handover == Handover::Http2 {
@@ -250,6 +287,8 @@ impl Conversation {
 
     /// Ends what only the passing of time can end, before a report of all that began up to `now_ns`.
     pub fn tick(&mut self, now_ns: i64, findings: &mut Findings) {
+        self.show_opening_after(SLOW_CONNECT_NS, now_ns, findings);
+        self.fail_late_calls(findings);
         findings.reported_ns = findings.reported_ns.max(now_ns);
         if self.probation.as_ref().is_some_and(|probation| !probation.is_over(now_ns)) {
             return;
@@ -276,12 +315,69 @@ impl Conversation {
             .for_server = false;
     }
 
+    fn server_end(&self) -> Endpoint {
+        self.ends[self.client.other() as usize]
+    }
+
+    /// Whether the server is one that speaks first.
+    pub fn expects_greeting(&self, findings: &Findings) -> bool {
+        findings.greeters.holds(self.server_end())
+    }
+
+    pub fn await_greeting(&mut self, seq: u32, time_ns: i64) {
+        self.opening = Some(Opening::Awaited(Position { seq, time_ns }));
+    }
+
+    /// Gives an unanswered opening its span, once it has waited this long.
+    fn show_opening_after(&mut self, wait_ns: i64, now_ns: i64, findings: &mut Findings) {
+        if let Some(Opening::Awaited(at)) = self.opening
+            && now_ns - at.time_ns > wait_ns
+        {
+            self.opening = self.open.is_empty().then_some(Opening::Slow);
+            if self.opening.is_some() {
+                self.begin_connect(at.seq, at.time_ns, findings);
+            }
+        }
+    }
+
     pub fn end_connect(&mut self, end_ns: Option<i64>, breakdown: Option<Breakdown>, findings: &mut Findings) {
         let (status, error) = (breakdown.map_or(0, Breakdown::status), Some(breakdown.is_some()));
         findings.finished.extend(self.open.pop_front().map(|call| Call { end_ns, status, error, ..call }));
     }
 
+    /// Ends the calls that were made after the server closed. Its program never saw them.
+    fn fail_late_calls(&mut self, findings: &mut Findings) {
+        if self.server_left && !self.open.is_empty() {
+            self.open.iter_mut().for_each(|call| call.for_server = false);
+            self.end_calls(Ending::Closed(self.client.other()), self.last_request_ns, findings);
+        }
+    }
+
     pub fn end(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
+        // A health check connects and leaves without a word.
+        let wait_ns = match ending {
+            Ending::Closed(side) | Ending::Reset(side) if side != self.client => 0,
+            Ending::Closed(_) | Ending::Reset(_) if self.last_speaker.is_some() => HALF_CLOSE_NS,
+            _ => SLOW_CONNECT_NS,
+        };
+        self.show_opening_after(wait_ns, now_ns, findings);
+        self.opening.take_if(|opening| matches!(opening, Opening::Awaited(_)));
+        self.fail_late_calls(findings);
+        self.end_calls(ending, now_ns, findings);
+        self.opening.take_if(|_| self.open.is_empty());
+        if let Ending::Closed(side) = ending {
+            // A pool's client learns of the close only from its next call.
+            self.server_left |= side != self.client;
+            return;
+        }
+        findings.losses.unparsed_bytes += match std::mem::replace(&mut self.state, State::Ignoring) {
+            State::Sniffing { prefix, .. } => prefix.len() as u64,
+            State::Reading { framers, .. } => framers.iter().map(Framer::held_bytes).sum(),
+            State::Ignoring => 0,
+        };
+    }
+
+    fn end_calls(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
         let mut calls = calls_at(&mut self.open, &mut self.probation, findings, now_ns);
         calls.end_probation();
         calls.finish_settling();
@@ -290,7 +386,7 @@ impl Conversation {
             calls.take_back(|call| is_small(call) && now_ns - call.start_ns < WATERMARK_LAG_NS);
         }
         if ending == Ending::Closed(self.client) {
-            let has_waited = now_ns - self.last_request_ns > HALF_CLOSE_NS;
+            let has_waited = now_ns - self.last_request_ns > HALF_CLOSE_NS || self.opening.is_some();
             self.client_left = has_waited || calls.answering().is_some();
             if has_waited {
                 self.give_up(now_ns, findings);
@@ -312,11 +408,6 @@ impl Conversation {
             }
         }
         calls.abandon_from(0);
-        match std::mem::replace(&mut self.state, State::Ignoring) {
-            State::Sniffing { prefix, .. } => calls.count_unparsed(prefix.len() as u64),
-            State::Reading { framers, .. } => calls.count_unparsed(framers.iter().map(Framer::held_bytes).sum()),
-            State::Ignoring => {}
-        }
     }
 
     /// The client's spans end now. The server's go on, as the server may still answer.
@@ -348,5 +439,6 @@ fn calls_at<'a>(
         crossed: false,
         reversed: false,
         handover: None,
+        opening: None,
     }
 }

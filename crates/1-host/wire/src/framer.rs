@@ -44,6 +44,11 @@ pub(crate) trait Protocol: Send {
     /// The framing is lost until a packet resumes it.
     fn lose(&mut self, role: Role, packet_seen: bool, calls: &mut Calls);
 
+    /// Whether its server speaks first.
+    fn greets(&self) -> bool {
+        false
+    }
+
     /// What it holds beyond a small fixed size.
     fn heap_bytes(&self) -> usize {
         0

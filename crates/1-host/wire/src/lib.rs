@@ -12,6 +12,7 @@ mod http1;
 mod http2;
 mod mysql;
 mod names;
+mod opening;
 mod postgres;
 mod probation;
 mod redis;
@@ -26,6 +27,7 @@ pub use calls::{Call, Findings, Losses};
 pub use conversation::{Conversation, Ending};
 pub use family::Family;
 pub use names::Names;
+pub use opening::SLOW_CONNECT_NS;
 pub use routes::RoutePattern;
 pub use values::Shared;
 

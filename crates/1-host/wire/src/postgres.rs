@@ -104,7 +104,7 @@ impl Postgres {
     fn opening(&mut self, head: &Head, calls: &mut Calls) -> Step {
         let Some(header) = head.bytes.get(..8) else { return Step::NeedMore };
         match big_endian(&header[4..]) {
-            SSL_REQUEST | GSS_REQUEST => self.asked_to_encrypt = true,
+            SSL_REQUEST | GSS_REQUEST => (self.asked_to_encrypt, calls.opening) = (true, Some(head.at)),
             CANCEL_REQUEST => {}
             code if VERSION_3.contains(&code) => _ = calls.begin(sql::LOGIN.into(), head.at),
             _ => return Step::Invalid,

@@ -15,9 +15,19 @@ pub(crate) enum Sniffed {
     Unknown,
 }
 
+/// Where in its connection a packet stands.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Place {
+    /// The first bytes of all, from the end that connected.
+    Opening,
+    /// After an opening that was seen, and was in no known protocol.
+    Later,
+    Unknown,
+}
+
 const PROXY_V2_SIGNATURE: &[u8] = b"\r\n\r\n\0\r\nQUIT\n";
 
-pub(crate) fn sniff(bytes: &[u8], missing: u32) -> Sniffed {
+pub(crate) fn sniff(bytes: &[u8], missing: u32, place: Place) -> Sniffed {
     fn found<P: Protocol + Default + 'static>(sender: Option<Role>) -> Sniffed {
         Sniffed::Found { protocol: Box::new(P::default()), sender }
     }
@@ -36,11 +46,18 @@ pub(crate) fn sniff(bytes: &[u8], missing: u32) -> Sniffed {
         found::<http2::Http2>(sender)
     } else if let Some(sender) = redis::sniff(bytes) {
         found::<redis::Redis>(sender)
-    } else if missing == 0 && is_too_short(bytes) {
+    } else if place == Place::Unknown && redis::is_plain_reply(bytes) {
+        found::<redis::Redis>(Some(Role::Server))
+    } else if missing == 0 && (is_too_short(bytes) || (place == Place::Opening && redis::may_be_inline(bytes))) {
         Sniffed::TooShort
     } else {
         Sniffed::Unknown
     }
+}
+
+/// Recognises what only the reply to a connection's opening can confirm.
+pub(crate) fn sniff_exchange(opening: &[u8], reply: &[u8]) -> Option<Box<dyn Protocol>> {
+    (redis::may_be_inline(opening) && redis::may_be_reply(reply)).then(|| Box::new(redis::Redis::confirmed()) as _)
 }
 
 fn is_too_short(bytes: &[u8]) -> bool {

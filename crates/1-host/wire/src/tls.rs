@@ -20,6 +20,8 @@ const APPLICATION_DATA: u8 = 23;
 const OVERHEAD_BYTES: usize = 17;
 const ALERT_BYTES: usize = 2 + OVERHEAD_BYTES;
 const FINISHED_BYTES: [usize; 2] = [4 + 32 + OVERHEAD_BYTES, 4 + 48 + OVERHEAD_BYTES];
+/// EncryptedExtensions and Finished.
+const RESUMED_FLIGHT_RECORDS: u8 = 2;
 
 /// The parts of one request are written closer together than this, or differ in size by more.
 const PARTS_APART_NS: i64 = MILLISECOND_NS;
@@ -49,6 +51,8 @@ pub(crate) struct Tls {
     phase: Phase,
     alpn: Alpn,
     has_asked: bool,
+    /// How many hidden records the server sent before the client's Finished.
+    flight_records: u8,
     /// The server's passing record, if it is part of a response: its length, and the pause that ends that response.
     passing: Option<(u64, i64)>,
     turns: Turns,
@@ -106,7 +110,10 @@ impl Tls {
             Phase::Talking => Some(QUIET_NS),
             Phase::Tickets { first: None } => {
                 self.phase = Phase::Tickets { first: Some((body_bytes, calls.now_ns)) };
-                (!calls.open.is_empty()).then_some(UNDECIDED_NS_MAX)
+                // A server that takes tickets replaces the one that was used (RFC 8446, C.4). Go's does so in its
+                // flight, and others before they answer.
+                let owes_ticket = self.alpn.is_resumed && self.flight_records <= RESUMED_FLIGHT_RECORDS;
+                (!calls.open.is_empty() && !owes_ticket).then_some(UNDECIDED_NS_MAX)
             }
             Phase::Tickets { first: Some((first_bytes, first_ns)) } => {
                 self.phase = Phase::Talking;
@@ -118,7 +125,10 @@ impl Tls {
                 (call.stage, call.end_ns, call.resp_bytes) = (Stage::Asked, None, 0);
                 None
             }
-            _ => None,
+            _ => {
+                self.flight_records = self.flight_records.saturating_add(1);
+                None
+            }
         }
     }
 }
@@ -138,6 +148,9 @@ impl Protocol for Tls {
         }
         let (record, body_bytes) = (&head.bytes[..length.min(head.bytes.len())], length - HEADER_BYTES);
         let is_alert = body_bytes == ALERT_BYTES;
+        if role == Role::Client && is_client_hello(record) {
+            calls.opening = Some(head.at);
+        }
         match record[0] {
             HANDSHAKE if self.phase == Phase::Hello || is_client_hello(record) => {
                 self.alpn.read_handshake(role, &record[HEADER_BYTES..]);

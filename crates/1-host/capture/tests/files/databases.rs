@@ -212,3 +212,31 @@ fn a_pipeline_joined_midway_claims_no_reply_until_it_has_run_empty() {
     assert_eq!(found.calls(), ["GET 0 endless", "INCR 0 endless", "GET 0 ok", "INCR 0 failed"]);
     assert_eq!(found.unseen("stray_responses"), 3);
 }
+
+#[test]
+fn an_inline_command_is_redis_once_its_reply_says_so() {
+    let messages: [(_, &[u8]); _] =
+        [(CLIENT, b"PING\r\n"), (SERVER, b"+PONG\r\n"), (CLIENT, b"incr a\r\n"), (SERVER, b"-ERR no\r\n")];
+    assert_calls_however_split(&messages, &["PING 0 ok", "INCR 0 failed"]);
+}
+
+#[test]
+fn other_protocols_of_text_are_not_taken_for_redis_wherever_they_are_joined() {
+    let memcached = ["cas cart:1001 0 0 4 7\r\nfour\r\n", "EXISTS\r\n", "get cart:1001\r\n", "END\r\n"];
+    let nats =
+        ["", "INFO {}\r\n", "CONNECT {}\r\n", "+OK\r\n", "PING\r\n", "PONG\r\n", "PUB a 8\r\nReset it\r\n", "+OK\r\n"];
+    let smtp = ["", "220 mail\r\n", "AUTH PLAIN AGEAYg==\r\n", "235 ok\r\n", "TIME to go\r\n.\r\n", "250 ok\r\n"];
+    let pop = ["", "+OK\r\n", "AUTH PLAIN\r\n", "+ \r\n", "AGEAYg==\r\n", "-ERR no\r\n"];
+    for turns in [&memcached[..], &nats, &smtp, &pop] {
+        let joined = (0..turns.len()).map(|first| (Recording::midway(), first));
+        for (mut recording, first) in joined.chain([(Recording::connected(), 0)]) {
+            for (index, text) in turns.iter().enumerate().skip(first) {
+                _ = if index % 2 == CLIENT { recording.ask(text) } else { recording.answer(text) };
+            }
+            for span in recording.read().select(|_| true) {
+                assert_eq!((span.method.as_str(), span.error), ("TCP", None), "{turns:?} from {first}");
+                assert_eq!(span.local.port == 8080, span.kind == reqpath_records::Kind::Server);
+            }
+        }
+    }
+}

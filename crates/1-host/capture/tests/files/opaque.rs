@@ -25,11 +25,12 @@ fn alpn(names: &[&str]) -> Vec<u8> {
 
 const BOTH: &[&str] = &["h2", "http/1.1"];
 
+fn hello(kind: u8, suites: &[u8], extensions: &[u8]) -> Vec<u8> {
+    let body = [&[3; 34], &counted(1, &[7; 32])[..], suites, &counted(2, extensions)].concat();
+    record(22, &[&[kind], &counted(3, &body)[..]].concat())
+}
+
 fn hellos(offer: &[&str], answer: &[u8]) -> Recording {
-    let hello = |kind: u8, suites: &[u8], extensions: &[u8]| {
-        let body = [&[3; 34], &counted(1, &[7; 32])[..], suites, &counted(2, extensions)].concat();
-        record(22, &[&[kind], &counted(3, &body)[..]].concat())
-    };
     let mut recording = Recording::connected();
     recording.ask(hello(1, b"\0\x02\x13\x02\x01\0", &alpn(offer))).answer(hello(2, b"\x13\x02\0", answer));
     recording
@@ -240,4 +241,44 @@ fn http2_inside_old_tls_shows_by_both_ends_control_frames() {
     let mut database = Recording::midway();
     (0..5).for_each(|_| _ = database.ask(data(30)).answer(data(28)));
     assert_eq!(database.read().calls().len(), 5);
+}
+
+#[test]
+fn the_ticket_of_a_resumed_session_is_no_response() {
+    // The sizes of the server's hidden records in its flight and after the request: OpenSSL's, rustls's and Go's.
+    for (flight, tickets) in [(&[23, 69][..], &[250][..]), (&[23, 69], &[98, 98]), (&[23, 69, 139], &[])] {
+        let mut recording = hellos(&[], b"\0\x2b\0\x02\x03\x04\0\x29\0\x02\0\0");
+        flight.iter().for_each(|bytes| _ = recording.answer(data(*bytes)));
+        recording.ask([record(20, &[1]), data(69), data(100)].concat());
+        tickets.iter().for_each(|bytes| _ = recording.answer(data(*bytes)));
+        let found = recording.wait_ms(1499).answer(data(250)).wait_ms(2000).ask(data(100)).answer(data(250)).read();
+        assert_eq!(found.durations_ms(Kind::Client), [1500 + tickets.len() as i64, 1]);
+    }
+}
+
+#[test]
+fn an_opening_that_a_frozen_server_leaves_unanswered_is_a_failed_attempt_to_connect() {
+    let (tls, postgres) = (hello(1, b"\0\x02\x13\x02\x01\0", &[]), b"\0\0\0\x08\x04\xd2\x16\x2f");
+    let play = |port: u16, opening: &[u8], wait_ms, from, flag, last: &[u8]| {
+        let mut recording = Recording::midway();
+        recording.connect(Connection::new("198.18.0.1:40000", &format!("198.18.0.2:{port}"))).ask(opening);
+        let found = recording.wait_ms(wait_ms).send(from, flag, last).read();
+        assert_eq!(found.spans(Kind::Server), []);
+        found.calls()
+    };
+    for (port, opening) in [(443, &tls[..]), (5432, postgres), (3306, b"")] {
+        assert_eq!(play(port, opening, 2000, CLIENT, Flag::Fin, b""), ["connect 0 failed"]);
+        assert_eq!(play(port, opening, 20, SERVER, Flag::Reset, b""), ["connect 65003 failed"]);
+        assert_eq!(play(port, opening, 2000, SERVER, Flag::Ack, b"N"), ["connect 0 ok"]);
+        assert_eq!(play(port, opening, 100, SERVER, Flag::Ack, b"N"), [""; 0]);
+    }
+    assert_eq!(play(443, &tls, 100, CLIENT, Flag::Fin, b""), ["connect 0 failed"]);
+    assert_eq!(play(3306, b"", 100, CLIENT, Flag::Fin, b""), [""; 0], "a health check");
+    assert_eq!(play(443, b"", 2000, CLIENT, Flag::Fin, b""), [""; 0], "a spare connection");
+
+    let mut recording = Recording::connected();
+    recording
+        .answer(crate::databases::mysql(0, b"\x0a8.4.0\0"))
+        .connect(Connection::new("198.18.0.1:40001", "198.18.0.2:8080"));
+    assert_eq!(recording.wait_ms(2000).send(CLIENT, Flag::Fin, b"").read().calls(), ["connect 0 failed"]);
 }

@@ -104,7 +104,7 @@ fn a_refused_or_unanswered_connection_is_a_failed_call_of_the_client() {
 }
 
 #[test]
-fn a_firewall_that_rejects_a_connection_refuses_it() {
+fn an_icmp_error_fails_an_attempt_to_connect() {
     let rejected = |code: u8, is_syn_seen: bool| {
         let mut recording = Recording::midway();
         let syn = recording.send(CLIENT, Flag::Syn, b"").packets[0].clone();
@@ -118,6 +118,9 @@ fn a_firewall_that_rejects_a_connection_refuses_it() {
     };
     for (code, is_syn_seen) in [(3, true), (3, false), (13, true)] {
         assert_eq!(rejected(code, is_syn_seen), ["connect 65001 failed"]);
+    }
+    for (code, is_syn_seen) in [(1, false), (1, true), (0, true)] {
+        assert_eq!(rejected(code, is_syn_seen), ["connect 65002 failed"], "the machine cannot be reached");
     }
     assert!(rejected(4, true).is_empty(), "a packet that was too large is sent again");
 }
@@ -158,4 +161,56 @@ fn a_clock_that_is_set_back_gives_no_negative_time() {
     recording.ask(get("/a")).wait_ms(30).answer("").now_ns -= 3_600_000 * MILLISECOND_NS;
     let found = recording.answer("").wait_ms(20).answer(OK).ask(get("/b")).answer(OK).read();
     assert_eq!((found.durations_ms(Kind::Client), found.unseen("clock_steps")), (vec![52, 1], 1));
+}
+
+#[test]
+fn a_call_on_a_connection_that_the_callee_has_closed_fails() {
+    for (from, flag) in [(SERVER, Flag::Reset), (CLIENT, Flag::Fin), (SERVER, Flag::Ack)] {
+        let mut recording = Recording::connected();
+        recording.ask(get("/a")).answer(OK).send(SERVER, Flag::Fin, b"").wait_ms(3000).ask(get("/b"));
+        let found = recording.wait_ms(2000).send(from, flag, b"").read();
+        assert_eq!(found.calls(), ["GET /a 200 ok", "GET /b 65004 failed"]);
+        assert_eq!(found.spans(Kind::Server).len(), 1);
+    }
+}
+
+#[test]
+fn replies_that_bear_the_dialled_address_answer_requests_that_bear_the_real_one() {
+    let from = |server: &str, wait_ms| {
+        let mut recording = Recording { on: Connection::new("198.18.0.1:40000", server), ..Recording::midway() };
+        recording.send(CLIENT, Flag::Syn, b"").wait_ms(wait_ms).send(SERVER, Flag::SynAck, b"");
+        recording.ask(get("/a")).answer(OK).wait_ms(50).send(CLIENT, Flag::Fin, b"").send(SERVER, Flag::Fin, b"");
+        recording.packets
+    };
+    for wait_ms in [0, 500] {
+        let both = from("198.18.0.1:8080", wait_ms).into_iter().zip(from("198.18.9.9:80", wait_ms));
+        let packets = both.enumerate().map(|(index, copies)| <[_; 2]>::from(copies)[index % 2].clone()).collect();
+        let found = Recording { packets, ..Recording::midway() }.read();
+        assert_eq!((found.calls(), found.unseen("missed_bytes")), (vec!["GET /a 200 ok".to_owned()], 0));
+    }
+}
+
+#[test]
+fn a_call_whose_answer_took_another_path_has_not_failed() {
+    for flag in [Flag::Fin, Flag::Reset] {
+        let mut recording = Recording::midway();
+        let found = recording.ask(get("/a")).answer(OK).lose_last().wait_ms(50).send(CLIENT, flag, b"").read();
+        assert_eq!(
+            (found.calls(), found.unseen("missed_bytes")),
+            (vec!["GET /a 0 endless".to_owned()], OK.len() as u64)
+        );
+    }
+}
+
+#[test]
+fn a_handshake_that_begins_again_keeps_its_calls() {
+    let mut recording = Recording::midway();
+    let new = recording.on;
+    recording.send(CLIENT, Flag::Syn, b"").on.next = [new.next[CLIENT] + 9000, 77];
+    recording.answer("").send(CLIENT, Flag::Reset, b"").wait_ms(5).connect(new);
+    assert_eq!(recording.ask(get("/a")).answer(OK).read().calls(), ["GET /a 200 ok"]);
+
+    let mut recording = Recording::midway();
+    recording.send(CLIENT, Flag::Syn, b"").send(SERVER, Flag::Reset, b"").wait_ms(500).connect(new);
+    assert_eq!(recording.ask(get("/a")).answer(OK).read().calls(), ["connect 65001 failed", "GET /a 200 ok"]);
 }

@@ -239,6 +239,10 @@ impl Mysql {
 }
 
 impl Protocol for Mysql {
+    fn greets(&self) -> bool {
+        true
+    }
+
     fn resumes(&self, role: Role, bytes: &[u8], turned: bool) -> bool {
         match role {
             Role::Client if turned => matches!(bytes, [_, _, _, 0, ..]) || self.greeted,

@@ -11,6 +11,8 @@ use crate::{Role, decimal};
 
 const REPLY_TYPES: &[u8] = b"+-:$*_#,(!=%~|>";
 const COMMAND_BYTES_MAX: u64 = 64;
+/// Redis's own limit.
+const INLINE_BYTES_MAX: usize = 64 << 10;
 
 /// After these, replies no longer answer commands one for one.
 const STREAMING_COMMANDS: [&str; 7] = ["SUBSCRIBE", "PSUBSCRIBE", "SSUBSCRIBE", "MONITOR", "PSYNC", "SYNC", "REPLCONF"];
@@ -38,22 +40,32 @@ pub(crate) struct Redis {
     pushing: bool,
     replies: Replies,
     has_replied: bool,
+    /// The client has shown that it speaks to Redis. Until then a line of text is no command.
+    is_confirmed: bool,
     /// The passing command gets no reply, so it is no call.
     unanswered: bool,
 }
 
 pub(crate) fn sniff(bytes: &[u8]) -> Option<Option<Role>> {
-    // Memcached's commands look like inline ones, and a reply may begin with a command's word, but both in lower case.
-    let is_command = |word: &[u8]| !word.iter().any(u8::is_ascii_lowercase) && commands::name(word).is_some();
-    match command(bytes) {
-        Ok((_, word, _)) => Some(is_command(word).then_some(Role::Client)),
-        _ if bytes.ends_with(b"\r\n") && is_command(first_word(bytes)) => Some(Some(Role::Client)),
-        _ => is_plain_reply(bytes).then_some(Some(Role::Server)),
-    }
+    command(bytes).ok().map(|(_, word, _)| is_upper_case_command(word).then_some(Role::Client))
 }
 
-/// The replies that no other protocol is likely to send.
-fn is_plain_reply(bytes: &[u8]) -> bool {
+/// Memcached's commands look like inline ones, and a reply may begin with a command's word, but both in lower case.
+fn is_upper_case_command(word: &[u8]) -> bool {
+    !word.iter().any(u8::is_ascii_lowercase) && commands::name(word).is_some()
+}
+
+/// No proof of Redis: memcached has `EXISTS`, NATS has `INFO` and `PING`, and SMTP has `AUTH`.
+pub(crate) fn may_be_inline(bytes: &[u8]) -> bool {
+    bytes.len() <= INLINE_BYTES_MAX && is_upper_case_command(first_word(bytes)) && bytes.contains(&b'\n')
+}
+
+pub(crate) fn may_be_reply(bytes: &[u8]) -> bool {
+    bytes.first().is_some_and(|kind| REPLY_TYPES.contains(kind))
+}
+
+/// The replies that few other protocols send.
+pub(crate) fn is_plain_reply(bytes: &[u8]) -> bool {
     let whole = |(count, line): (Option<u64>, usize)| {
         let body = count.filter(|_| bytes[0] == b'$').map_or(0, |count| count + 2);
         line as u64 + body == bytes.len() as u64
@@ -166,8 +178,15 @@ fn value(head: &Head) -> Result<(u64, u64), Step> {
 }
 
 impl Redis {
+    pub fn confirmed() -> Self {
+        Redis { is_confirmed: true, ..Redis::default() }
+    }
+
     fn begin_command(&mut self, head: &Head, calls: &mut Calls) -> Result<(u64, u64), Step> {
         if head.bytes[0] != b'*' {
+            if !self.is_confirmed {
+                return Err(Step::Invalid);
+            }
             let end = memchr::memchr(b'\n', head.bytes).ok_or(Step::NeedMore)?;
             let line = head.bytes[..end].trim_ascii();
             if !line.iter().all(|byte| byte.is_ascii_graphic() || *byte == b' ') {
@@ -180,6 +199,7 @@ impl Redis {
         }
         let (words, word, length) = command(head.bytes)?;
         let method = name(word);
+        self.is_confirmed = true;
         let (mode, unit) = match (words == 3 && method.as_str() == "CLIENT").then(|| reply_mode(head.bytes, length)) {
             Some(Ok((mode, end))) => (mode, (end as u64, 0)),
             Some(Err(Step::NeedMore)) if !head.cut => return Err(Step::NeedMore),
@@ -231,8 +251,8 @@ impl Redis {
 impl Protocol for Redis {
     fn resumes(&self, role: Role, bytes: &[u8], turned: bool) -> bool {
         match role {
-            Role::Client => sniff(bytes).is_some_and(|sender| sender != Some(Role::Server)),
-            Role::Server => turned && bytes.first().is_some_and(|kind| REPLY_TYPES.contains(kind)),
+            Role::Client => command(bytes).is_ok() || (self.is_confirmed && turned && may_be_inline(bytes)),
+            Role::Server => turned && may_be_reply(bytes),
         }
     }
 

@@ -1,0 +1,17 @@
+# K113: a call on a closed connection left no span
+
+**Found by** an independent tester (a model).
+
+**How it showed.** PostgreSQL restarted under ten idle sessions. None of the ten failed queries had a span.
+
+**Cause.** The server's FIN ended the reading of both directions.
+
+**Fix.** The client's side is read on. What it begins fails with 65004 at the next report or at the connection's end,
+and has no server span.
+
+**Test.** `a_call_on_a_connection_that_the_callee_has_closed_fails`.
+
+**Cost.** A half-closed connection keeps its parser's state.
+
+**Left, and not taken.** Failing each call at its first packet would make two calls of a PostgreSQL request in two
+packets. A write after a reset sends nothing, so no capture can see it.
