@@ -3,11 +3,13 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use bytesize::ByteSize;
+use futures::future::join_all;
 use reqpath_catalog::{Budget, RetentionOrder};
 use reqpath_node::operator::{self, Order, Outcome};
 use reqpath_platform::NodeId;
+use reqwest::StatusCode;
 
 use crate::local_cluster::{DEFAULT_PORT, LocalCluster, interrupted};
 use crate::remote::Remote;
@@ -115,13 +117,17 @@ pub async fn run(args: Args) -> Result<()> {
         Action::AbandonMissing { remote, .. } => (remote, Order::AbandonMissing),
         Action::WriteOff { remote, .. } => (remote, Order::WriteOff),
     };
-    let mut outcome = give(&remote, &order).await?;
-    if outcome == Outcome::Draining {
-        eprintln!("Draining. It goes on even if you stop waiting.");
-    }
-    while outcome == Outcome::Draining {
-        tokio::time::sleep(POLL_INTERVAL).await;
-        outcome = give(&remote, &order).await?;
+    let mut outcome = match order {
+        Order::AbandonMissing => override_if_none_refuses(&remote).await?,
+        _ => give(&remote, &order).await?,
+    };
+    if let (Outcome::Draining, Order::Drain { node } | Order::Remove { node, .. }) = (&outcome, &order) {
+        eprintln!("Draining. The drain goes on even if you stop waiting.");
+        let finish = Order::FinishDrain { node: *node, then_remove: matches!(order, Order::Remove { .. }) };
+        while outcome == Outcome::Draining {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            outcome = give(&remote, &finish).await?;
+        }
     }
     match outcome {
         Outcome::Abandoned { nodes } => nodes.iter().for_each(|node| println!("Node {node} is no longer a member.")),
@@ -157,23 +163,65 @@ async fn up(nodes: u16, dir: PathBuf, port: u16) -> Result<()> {
     }
 }
 
-/// Asks each node in turn until one can answer, for long enough to outlast an election. The override is not repeated,
-/// since an election is just when it would no longer be refused.
+/// Why a node did not carry out an order.
+enum Failure {
+    Refused(String),
+    /// It is of an earlier release.
+    NotUnderstood(String),
+    Unavailable(String),
+}
+
+async fn post(http: &reqwest::Client, url: &str, order: &Order) -> Result<Outcome, Failure> {
+    let silent = |cause| Failure::Unavailable(format!("{url}: {}", anyhow::Error::from(cause).root_cause()));
+    let request = http.post(format!("{url}{}", operator::PATH)).json(order).timeout(ORDER_LIMIT);
+    let answer = request.send().await.map_err(silent)?;
+    let status = answer.status();
+    if status.is_success() {
+        return answer.json().await.map_err(silent);
+    }
+    let text = answer.text().await.map_err(silent)?.trim().to_owned();
+    Err(match status {
+        StatusCode::UNPROCESSABLE_ENTITY => Failure::NotUnderstood(format!("{url} must be upgraded for this order")),
+        _ if status.is_client_error() => Failure::Refused(text),
+        _ => Failure::Unavailable(format!("{url}: {text}")),
+    })
+}
+
+/// Asks each node in turn until one can answer, for long enough to outlast an election.
 async fn give(remote: &Remote, order: &Order) -> Result<Outcome> {
     let (http, mut causes, urls) = (remote.http()?, Vec::new(), remote.from.as_slice());
-    let rounds = if matches!(order, Order::AbandonMissing) { 1 } else { ORDER_ROUNDS };
     let first = remote.client()?.first_ready(0..urls.len()).await.unwrap_or(0);
-    for url in urls.iter().cycle().skip(first).take(rounds * urls.len()) {
+    for url in urls.iter().cycle().skip(first).take(ORDER_ROUNDS * urls.len()) {
         if causes.len() == urls.len() {
             causes.clear();
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        match http.post(format!("{url}{}", operator::PATH)).json(order).timeout(ORDER_LIMIT).send().await {
-            Ok(answer) if answer.status().is_success() => return Ok(answer.json().await?),
-            Ok(answer) if answer.status().is_client_error() => bail!("{}", answer.text().await?.trim()),
-            Ok(answer) => causes.push(format!("{url}: {}", answer.text().await?.trim())),
-            Err(cause) => causes.push(format!("{url}: {}", anyhow::Error::from(cause).root_cause())),
+        match post(&http, url, order).await {
+            Ok(outcome) => return Ok(outcome),
+            Err(Failure::Refused(why)) => bail!(why),
+            Err(Failure::NotUnderstood(why) | Failure::Unavailable(why)) => causes.push(why),
         }
     }
     bail!("no node could do it. {}", causes.join("; "))
+}
+
+/// A node that is cut off would obey, so all are asked first. The order is then given once, to one node: if its answer
+/// is lost, it may have been obeyed.
+async fn override_if_none_refuses(remote: &Remote) -> Result<Outcome> {
+    let (http, urls) = (remote.http()?, remote.from.as_slice());
+    let (mut willing, mut causes) = (None, Vec::new());
+    for (url, answer) in urls.iter().zip(join_all(urls.iter().map(|url| post(&http, url, &Order::CheckOverride))).await)
+    {
+        match answer {
+            Ok(_) => willing = willing.or(Some(url)),
+            Err(Failure::Refused(why)) => bail!(why),
+            Err(Failure::NotUnderstood(why)) => {
+                bail!("{why}. It may be part of a working majority, so nothing is overridden")
+            }
+            Err(Failure::Unavailable(why)) => causes.push(why),
+        }
+    }
+    let url = willing.with_context(|| format!("no node could do it. {}", causes.join("; ")))?;
+    let outcome = post(&http, url, &Order::AbandonMissing).await;
+    outcome.map_err(|(Failure::Refused(why) | Failure::NotUnderstood(why) | Failure::Unavailable(why))| anyhow!(why))
 }

@@ -136,29 +136,31 @@ pub fn run(args: Args) -> Result<()> {
             rezoned.push(number);
         }
     }
-    let has_new_witness = authority.founders == 1 && nodes.len() > 1 && add_witness(dir, &nodes[1])?;
+    let has_new_witness = add_witnesses(dir, &nodes[authority.founders..])?;
     explain(dir, &nodes, known)?;
     for number in rezoned {
         print_line(format!("node-{number}.toml has a new zone. Copy it to its machine, and restart that node."))?;
     }
     if has_new_witness {
         print_line(
-            "\nnode-1.toml has changed too. Once node 2 has started, copy it to its machine again: with the old file,\n\
-             node 1 could found a second cluster if it ever lost its disk. It needs no restart.",
+            "\nnode-1.toml has changed too. Once the new nodes have started, copy it to its machine again: with the old\n\
+             file, node 1 could found a second cluster if the first nodes lost their disks. It needs no restart.",
         )?;
     }
     Ok(())
 }
 
-/// A lone founder with an empty disk has nobody to ask whether the cluster exists already. Says if its file changed.
-fn add_witness(dir: &Path, witness: &Address) -> Result<bool> {
-    let path = node_file(dir, 1, "toml");
-    if Config::load(&path)?.founders.len() > 1 {
-        return Ok(false);
-    }
-    edit(&path, |config| {
-        let founders = config["founders"].as_array_mut().context("`founders` is not a list")?;
-        founders.push(witness.with_port_offset(PEER_PORT_OFFSET));
+/// Only node 1 ever founds a cluster, and only if all in its list say that they are new. With the later nodes in it,
+/// founders that have lost their disks cannot found a second one. Says if its file changed.
+fn add_witnesses(dir: &Path, later: &[Address]) -> Result<bool> {
+    edit(&node_file(dir, 1, "toml"), |config| {
+        let founders =
+            config.get_mut("founders").and_then(|it| it.as_array_mut()).context("`founders` is not a list")?;
+        for address in later.iter().map(|node| node.with_port_offset(PEER_PORT_OFFSET)) {
+            if founders.iter().all(|known| known.as_str() != Some(&address)) {
+                founders.push(address);
+            }
+        }
         Ok(())
     })
 }

@@ -85,15 +85,19 @@ fn init_refuses_what_could_not_work_and_writes_nothing() {
     assert_eq!(folder.path().read_dir().unwrap().count(), 0);
 }
 #[test]
-fn a_lone_founder_is_given_a_second_node_to_ask_and_keeps_its_other_settings() {
+fn the_first_founder_is_given_every_later_node_to_ask_and_keeps_its_other_settings() {
     let folder = tempfile::tempdir().unwrap();
     let (dir, file) = (folder.path(), folder.path().join("node-1.toml"));
     run(dir, "init a --dir .").unwrap();
     let edited = format!("# Ours.\n{}", std::fs::read_to_string(&file).unwrap());
     std::fs::write(&file, &edited).unwrap();
     assert!(run(dir, "init b --dir .").unwrap().contains("node-1.toml has changed"));
+    assert!(run(dir, "init c --dir .").unwrap().contains("node-1.toml has changed"));
     assert!(!run(dir, "init c --dir .").unwrap().contains("node-1.toml"));
-    assert_eq!(std::fs::read_to_string(&file).unwrap(), edited.replace(r#"["a:7750"]"#, r#"["a:7750", "b:7750"]"#));
+    assert_eq!(
+        std::fs::read_to_string(&file).unwrap(),
+        edited.replace(r#"["a:7750"]"#, r#"["a:7750", "b:7750", "c:7750"]"#)
+    );
 }
 
 #[test]

@@ -4,13 +4,14 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
 use reqpath_platform::PeerTls;
+use rustls::client::verify_server_name;
 use rustls::crypto::CryptoProvider;
-use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::server::WebPkiClientVerifier;
+use rustls::pki_types::{PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
@@ -31,6 +32,8 @@ pub fn install_crypto() {
 
 pub struct Keys {
     path: PathBuf,
+    /// The name by which the other nodes call this one.
+    host: Option<ServerName<'static>>,
     current: RwLock<Current>,
     peers: watch::Sender<PeerTls>,
 }
@@ -42,11 +45,13 @@ struct Current {
 
 impl Keys {
     /// Reads the file now, and again every second. A file that has become unusable changes nothing.
-    pub fn follow(path: &Path) -> Result<Arc<Self>> {
+    pub fn follow(path: &Path, peer_address: &str) -> Result<Arc<Self>> {
+        let host = peer_address.rsplit_once(':').map_or(peer_address, |(host, _port)| host);
+        let host = ServerName::try_from(host.trim_matches(['[', ']']).to_owned()).ok();
         let file = read(path)?;
         let (https, peers) = tls(&file).with_context(|| path.display().to_string())?;
         let current = RwLock::new(Current { file, https });
-        let keys = Arc::new(Self { path: path.to_owned(), current, peers: watch::Sender::new(peers) });
+        let keys = Arc::new(Self { path: path.to_owned(), host, current, peers: watch::Sender::new(peers) });
         let followed = Arc::downgrade(&keys);
         std::thread::Builder::new().name("credentials".into()).spawn(move || keep_reloading(followed))?;
         Ok(keys)
@@ -69,6 +74,9 @@ impl Keys {
         let mut current = self.current.upgradable_read();
         let file = read(&self.path)?;
         if current.file != file {
+            if let Some(host) = self.host.as_ref().filter(|host| names(&current.file, host)) {
+                ensure!(names(&file, host), "{}: its certificate is not for {}", self.path.display(), host.to_str());
+            }
             let (https, peers) = tls(&file).with_context(|| self.path.display().to_string())?;
             current.with_upgraded(|current| *current = Current { file, https });
             self.peers.send_replace(peers);
@@ -88,6 +96,12 @@ fn keep_reloading(keys: Weak<Keys>) {
         known_failure = failure;
         std::thread::sleep(RELOAD_PAUSE);
     }
+}
+
+fn names(file: &NodeCredentials, host: &ServerName) -> bool {
+    let chain = files::certificates(&file.certificate).unwrap_or_default();
+    let certificate = chain.first().and_then(|first| ParsedCertificate::try_from(first).ok());
+    certificate.is_some_and(|certificate| verify_server_name(&certificate, host).is_ok())
 }
 
 fn read(path: &Path) -> Result<NodeCredentials> {

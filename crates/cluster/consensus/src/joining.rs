@@ -3,6 +3,9 @@
 //! It joins any cluster that it can find, under an id that was never used. Only when every founder says that it has
 //! never belonged to one does the first of them found a cluster, with itself as the only member. The others then join
 //! it like any new node.
+//!
+//! Founders that have all lost their disks look like new ones. So the first one's list also names every node that was
+//! added later, and a leader keeps calling the founders that are no longer members.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,15 +15,15 @@ use reqpath_platform::NodeId;
 use tokio::time::{sleep, sleep_until};
 
 use crate::Unavailable;
-use crate::messages::Request;
+use crate::messages::{Request, Standing};
 use crate::node::{Node, RETRY_PAUSE};
 use crate::session::Session;
 use crate::storage::Record;
 use crate::survey::Survey;
-use crate::types::{Entry, Identity, LogId, Seat, Vote};
+use crate::types::{Entry, Identity, LogId, Membership, Seat, Vote};
 
 const ADMIT_LIMIT: Duration = Duration::from_secs(2);
-/// A lone founder knows nothing of nodes that joined later. They call it several times within this time.
+/// A founder may know nothing of nodes that joined later. Their leader calls it several times within this time.
 const LISTEN_FOR: Duration = Duration::from_millis(1200);
 
 impl Node {
@@ -28,7 +31,9 @@ impl Node {
         if let Some(loss) = &loss {
             tracing::warn!("{loss}; this node will join under a new id");
         }
-        self.listen_if_lone_founder().await;
+        if self.config.founders.first() == Some(&self.config.address) {
+            self.listen_for_members().await;
+        }
         let seat = Seat { address: self.config.address.clone(), ticket: self.platform.machine.random() };
         let (identity, first_entry) = loop {
             match self.find_identity(&seat).await {
@@ -45,9 +50,16 @@ impl Node {
         identity
     }
 
-    pub async fn listen_if_lone_founder(&self) {
-        if self.config.founders == [self.config.address.as_str()] {
-            sleep_until(self.started + LISTEN_FOR).await;
+    pub async fn listen_for_members(&self) {
+        sleep_until(self.started + LISTEN_FOR).await;
+    }
+
+    /// The call alone tells an empty node there that the cluster exists, and where.
+    pub fn call_absent_founders(self: &Arc<Self>, membership: &Membership) {
+        let is_absent = |founder: &&String| membership.nodes().all(|(_, seat)| seat.address != **founder);
+        for founder in self.config.founders.iter().filter(is_absent).cloned() {
+            let (node, request) = (self.clone(), Request::Standing { with_history: false });
+            self.spawn(async move { drop(node.ask::<Standing>(&founder, None, request, ADMIT_LIMIT).await) });
         }
     }
 
@@ -110,11 +122,15 @@ pub(crate) fn membership_entry(author: Vote, index: u64, seats: &[(NodeId, Seat)
 impl Session {
     pub async fn admit(
         &self,
-        node: &Node,
+        node: &Arc<Node>,
         seat: Seat,
         wanted: Option<NodeId>,
         founders: u64,
     ) -> Result<Identity, Unavailable> {
+        // Copies and votes would wait for a member that can call out but cannot be called.
+        if let Some(silence) = node.survey([seat.address.clone()].into(), false).await.failures.get(&seat.address) {
+            return Err(Unavailable::because(format!("it gets no answer from {}: {silence}", seat.address)));
+        }
         let _changing = self.changing.lock().await;
         node.machine.wait_until_applied(self.read_index().await?).await;
         let (known, used) = node.machine.read(|image| (image.books.membership.clone(), image.books.ids_used.clone()));

@@ -9,6 +9,7 @@ mod clock;
 mod joining;
 mod lapses;
 mod last_seen;
+mod lineage;
 mod messages;
 mod node;
 mod proposals;
@@ -29,3 +30,4 @@ mod voters;
 
 pub use replica::{Config, Member, Replica, Unavailable};
 pub use state::{Applied, State};
+pub use takeover::NotOverridden;

@@ -7,6 +7,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError, ConflictHint, TransferLe
 use reqpath_platform::{NodeId, tagged};
 use serde::{Deserialize, Serialize};
 
+use crate::lineage::Lineage;
 use crate::types::{Identity, LogId, Membership, Seat, SnapshotMeta, Types, Vote};
 
 pub(crate) fn encode(message: &impl Serialize) -> Bytes {
@@ -122,6 +123,12 @@ pub(crate) struct Standing {
     pub time_floor_ns: Option<i64>,
     pub asker_is_removed: bool,
     pub history: Option<History>,
+    /// It reaches a leader and a majority of the voters.
+    #[serde(default)]
+    pub has_quorum: bool,
+    /// The leader that it hears from, if its own calls do not get through to that.
+    #[serde(default)]
+    pub unreached_leader: Option<NodeId>,
 }
 
 /// How well a node could serve as the leader, going by its last survey.
@@ -134,6 +141,9 @@ pub(crate) struct Reach {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct History {
+    /// Only a leader gives it.
+    #[serde(default)]
+    pub lineage: Option<Lineage>,
     pub floor: Floor,
     pub membership: Membership,
     pub voters_most: usize,

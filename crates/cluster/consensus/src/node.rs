@@ -110,12 +110,17 @@ impl Node {
             self.end_session().await;
             match end {
                 Ok(takeover) => self.take_over(identity, takeover).await,
-                Err(End::Removed) if !self.has_served.load(Relaxed) => {
+                Err(end @ (End::Removed | End::Diverged)) if !self.has_served.load(Relaxed) => {
                     self.has_past.store(true, Relaxed);
                     self.log.replace(Default::default());
-                    loss = Some(format!("node {} was removed from the cluster", identity.id));
+                    loss = Some(match end {
+                        End::Diverged => format!("node {} holds a history that the cluster has given up", identity.id),
+                        _ => format!("node {} was removed from the cluster", identity.id),
+                    });
                 }
-                Err(End::Removed) => return self.wait_because("it was removed; a restart makes it join as a new node"),
+                Err(End::Removed | End::Diverged) => {
+                    return self.wait_because("it was removed; a restart makes it join as a new node");
+                }
                 Err(End::Failed(cause)) => return self.wait_because(format!("Raft has stopped: {cause}")),
             }
         }
@@ -211,5 +216,7 @@ impl Node {
 /// Why a node stops taking part under its id.
 pub(crate) enum End {
     Removed,
+    /// Its disk holds a history that a restore gave up.
+    Diverged,
     Failed(String),
 }

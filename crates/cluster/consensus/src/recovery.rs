@@ -16,10 +16,12 @@ use openraft::ChangeMembers;
 use tokio::time::{sleep, timeout};
 
 use crate::Unavailable;
+use crate::lineage::Lineage;
 use crate::messages::{Floor, History, Request};
 use crate::node::{End, Node, RETRY_PAUSE};
 use crate::session::Session;
 use crate::survey::Survey;
+use crate::takeover::follows_override;
 use crate::types::{Identity, Seat};
 use crate::voters::{settled_voters, voters_for};
 
@@ -31,15 +33,16 @@ impl Node {
     /// Returns once the node has applied an entry that is newer than its start.
     pub async fn recover(self: &Arc<Self>, identity: Identity) -> Result<Arc<Session>, End> {
         self.wait_because("it is asking the other nodes what it has missed");
-        if self.history().membership.nodes().count() == 1 {
-            self.listen_if_lone_founder().await;
+        if self.history().membership.nodes().count() == 1 && self.config.founders == [self.config.address.as_str()] {
+            self.listen_for_members().await;
         }
+        let lineage = self.lineage();
         let mut newly_known = Vec::new();
         loop {
             let survey = self.survey_widely(newly_known).await;
             let members = survey.best_history().into_iter().flat_map(|(_, best)| best.membership.nodes());
             newly_known = members.map(|(_, seat)| seat.address.clone()).collect();
-            if let Some(session) = self.try_to_recover(identity, &survey).await? {
+            if let Some(session) = self.try_to_recover(identity, &lineage, &survey).await? {
                 session.has_recovered.store(true, Relaxed);
                 return Ok(session);
             }
@@ -50,6 +53,7 @@ impl Node {
     async fn try_to_recover(
         self: &Arc<Self>,
         identity: Identity,
+        lineage: &Lineage,
         survey: &Survey,
     ) -> Result<Option<Arc<Session>>, End> {
         if survey.says_removed() {
@@ -59,7 +63,7 @@ impl Node {
             self.wait_because(format!("{twin} runs on a copy of the same disk"));
             return Ok(None);
         }
-        if let Some(floor) = self.ask_for_fresh_entry(survey).await? {
+        if let Some(floor) = self.ask_for_fresh_entry(lineage, survey).await? {
             let session = self.stand_on(identity, floor).await?;
             self.wait_because("it is catching up with the leader");
             let fresh = self.machine.wait_until_applied(floor.log.map_or(0, |fresh| fresh.index));
@@ -82,28 +86,52 @@ impl Node {
         twins.next().map(|(_, address, _)| address)
     }
 
-    async fn ask_for_fresh_entry(self: &Arc<Self>, survey: &Survey) -> Result<Option<Floor>, End> {
-        for (id, address, _) in survey.members().filter(|(.., standing)| standing.is_leader) {
+    async fn ask_for_fresh_entry(self: &Arc<Self>, lineage: &Lineage, survey: &Survey) -> Result<Option<Floor>, End> {
+        for (id, address, standing) in survey.members().filter(|(.., standing)| standing.is_leader) {
             if let Ok(floor) = self.ask::<Option<Floor>>(address, Some(id), Request::Refresh, REFRESH_LIMIT).await {
-                return floor.map(Some).ok_or(End::Removed);
+                let floor = floor.ok_or(End::Removed)?;
+                let leaders = standing.history.as_ref().and_then(|history| history.lineage.as_ref());
+                // The log in the survey may be that of a leader who has been deposed and elected again since.
+                let surveyed = standing.history.as_ref().and_then(|history| history.floor.vote);
+                if surveyed.map(|vote| vote.leader_id) != floor.log.map(|fresh| fresh.leader_id) {
+                    continue;
+                }
+                let has_diverged = floor.log.is_some_and(|fresh| lineage.has_applied_beyond(fresh))
+                    || leaders.is_some_and(|leaders| lineage.contradicts(leaders));
+                return if has_diverged { Err(End::Diverged) } else { Ok(Some(floor)) };
             }
         }
         Ok(None)
     }
 
+    /// A copy of this node's disk takes its seat's address if it misses this node once.
+    pub async fn reclaim_address(self: &Arc<Self>, seat: &Seat) {
+        if seat.address != self.config.address {
+            drop(self.ask_leader::<Option<Floor>>(Request::Refresh, REFRESH_LIMIT).await);
+        }
+    }
+
     fn hear_all_voters(&self, identity: Identity, survey: &Survey) -> Result<Floor, String> {
-        let History { floor, membership, voters_most } =
+        let founders = &self.config.founders;
+        if let Some(foreign) = founders.iter().find(|founder| survey.is_foreign(founder))
+            && !survey.members().any(|(_, address, _)| founders.iter().any(|founder| founder == address))
+        {
+            return Err(format!(
+                "its founder {foreign} is in another cluster than its data folder. Empty the folder to join that one"
+            ));
+        }
+        let History { floor, membership, voters_most, .. } =
             survey.best_history_of_voters().ok_or("it reaches no voter")?;
         if membership.get_node(&identity.id).is_none() {
             return Err("it waits for the voters to elect a leader".into());
         }
         // A copy of the disk from a time when voters were still being added does not know them all.
         let is_growing = settled_voters(membership) < voters_for(membership.nodes().count()).min(3);
-        let is_founding = *voters_most < self.config.voters_at_founding();
+        let is_founding = *voters_most < self.config.voters_at_founding() && !follows_override(floor.log);
         let needed =
             membership.nodes().filter(|(id, _)| is_growing || membership.voter_ids().any(|voter| voter == **id));
         let unheard = needed.filter(|(id, _)| survey.of(**id).is_none()).map(|(_, seat)| &seat.address);
-        let founders = self.config.founders.iter().filter(|_| is_founding);
+        let founders = founders.iter().filter(|_| is_founding);
         let silent = std::collections::BTreeSet::from_iter(unheard.chain(founders).filter_map(|at| survey.silence(at)));
         if silent.is_empty() {
             return Ok(Floor { vote: survey.highest_vote(), log: floor.log });
@@ -118,7 +146,12 @@ impl Node {
 
 impl Session {
     /// Commits an entry for a recovering node, and records its address if it has moved.
-    pub async fn refresh(&self, member: Identity, address: String) -> Result<Option<Floor>, Unavailable> {
+    pub async fn refresh(
+        &self,
+        node: &Arc<Node>,
+        member: Identity,
+        address: String,
+    ) -> Result<Option<Floor>, Unavailable> {
         let fresh = self.raft.write_blank().await.map_err(Unavailable::because)?.log_id;
         let membership = self.membership();
         let Some(seat) = membership.get_node(&member.id).filter(|seat| seat.ticket == member.ticket) else {
@@ -126,6 +159,9 @@ impl Session {
             return if is_committed { Ok(None) } else { Err(Unavailable::because("the membership is changing")) };
         };
         if seat.address != address {
+            if let Some(twin) = node.find_twin(member, &node.survey([seat.address.clone()].into(), false).await) {
+                return Err(Unavailable::because(format!("{twin} runs on a copy of the same disk")));
+            }
             let moved = [(member.id, Seat { address, ticket: member.ticket })];
             self.change(&membership, ChangeMembers::SetNodes(moved.into())).await?;
         }

@@ -9,14 +9,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use reqpath_platform::{NodeId, Platform, tagged};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::messages::Request;
-use crate::node::Node;
+use crate::node::{Node, RETRY_PAUSE};
 use crate::proposals::ANSWER_LIMIT;
 use crate::state::{Applied, Kind, State};
+use crate::takeover::NotOverridden;
 
 const COMMAND_BYTES_MAX: usize = 8 << 20;
+const OVERRIDE_LIMIT: Duration = Duration::from_secs(15);
 const REMOVE_LIMIT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
@@ -24,7 +26,8 @@ pub struct Config {
     /// Where the other nodes reach this one.
     pub address: String,
     /// The addresses of the nodes that the cluster starts with, in the same order on every node. They get the ids
-    /// 1, 2, 3 and so on. A node that is not in the list joins through them.
+    /// 1, 2, 3 and so on. A node that is not in the list joins through them. The first founder's list goes on with
+    /// the nodes that were added later: it founds nothing until all of them say that they are new.
     pub founders: Vec<String>,
     /// Voters are spread over zones. A node that names none is taken to fail alone.
     pub zone: Option<String>,
@@ -195,8 +198,21 @@ impl<S: State> Replica<S> {
 
     /// The operator's override: removes every member that does not answer now, without their consent, and returns
     /// their ids. Whatever only they had is lost, and if they still run they may go on as a cluster of their own.
-    /// Refuses while a leader has a majority.
-    pub async fn abandon_missing(&self) -> Result<Vec<NodeId>, Unavailable> {
-        self.node.spawn(self.node.clone().order_takeover()).await.map_err(Unavailable::because)?
+    /// Refuses at any sign of a working majority, and succeeds only once a leader serves.
+    pub async fn abandon_missing(&self) -> Result<Vec<NodeId>, NotOverridden> {
+        let given_up = self.node.spawn(self.node.clone().order_takeover()).await.map_err(Unavailable::because)??;
+        let began = Instant::now();
+        while let Err(cause) = self.barrier().await {
+            if began.elapsed() > OVERRIDE_LIMIT {
+                return Err(Unavailable(format!("the override was ordered, but no leader serves yet: {cause}")).into());
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(given_up)
+    }
+
+    /// Says whether this node would obey the override, and changes nothing.
+    pub async fn check_override(&self) -> Result<(), NotOverridden> {
+        self.node.spawn(self.node.clone().check_takeover()).await.map_err(Unavailable::because)?.map(drop)
     }
 }

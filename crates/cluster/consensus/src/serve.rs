@@ -55,7 +55,7 @@ impl Node {
                 encode(&self.session()?.admit(&self, seat, wanted, founders).await?)
             }
             (_, Err(refusal)) => return Err(Unavailable::because(refusal)),
-            (Request::Refresh, Ok(member)) => encode(&self.session()?.refresh(member, from_address).await?),
+            (Request::Refresh, Ok(member)) => encode(&self.session()?.refresh(&self, member, from_address).await?),
             (Request::Propose(commands), _) => encode(&self.write_as_leader(commands).await?),
             (Request::ReadIndex, _) => encode(&self.read_index().await.ok()),
             (Request::Remove(id), _) => encode(&self.session()?.remove(&self, id).await?),

@@ -16,8 +16,10 @@ use crate::Unavailable;
 use crate::last_seen::LastSeen;
 use crate::messages::{Floor, RaftRequest, Rejection, encode};
 use crate::node::{End, Node, RETRY_PAUSE};
+use crate::state::Image;
 use crate::steward::Steward;
 use crate::storage::Record;
+use crate::takeover::follows_override;
 use crate::transport::{IncomingSnapshot, Peers};
 use crate::types::{Identity, LogId, Membership, Raft, Seat, Types, Vote};
 use crate::voters::{settled_voters, voters_for};
@@ -92,6 +94,12 @@ impl Node {
             self.machine.clock().settle(&voters);
             self.open_for_service();
         }
+        if let Some(seat) = membership.get_node(&session.identity.id) {
+            self.reclaim_address(seat).await;
+        }
+        if session.raft.is_leader() {
+            self.call_absent_founders(&membership);
+        }
         if self.machine.is_snapshot_due() {
             drop(session.raft.trigger().snapshot().await);
         }
@@ -102,12 +110,15 @@ impl Node {
     /// Commands wait for the founders, so that none is ever acknowledged by fewer voters than were asked for. And a
     /// node waits to inherit its predecessor's vote, so that once it is ready the cluster can lose another.
     fn check_seated(&self, id: NodeId, surveyed: &Membership) -> Result<(), &'static str> {
-        let (applied, voters_most) =
-            self.machine.read(|image| (image.books.membership.clone(), image.books.voters_most));
+        let (applied, is_founded) = self.machine.read(|Image { books, .. }| {
+            // `founders` grows with the cluster, so it may name more nodes than the founding needed.
+            let has_founders = books.voters_most >= self.config.voters_at_founding();
+            (books.membership.clone(), has_founders || books.applied.index > 0 || follows_override(books.last))
+        });
         let has_predecessor = applied.nodes().any(|(other, seat)| *other != id && seat.address == self.config.address);
         let is_vote_due = !applied.voter_ids().any(|voter| voter == id)
             && settled_voters(&applied) < voters_for(applied.nodes().count());
-        if voters_most < self.config.voters_at_founding() {
+        if !is_founded {
             Err("it waits for the other founders to join")
         } else if applied != *surveyed || applied.get_joint_config().len() > 1 || has_predecessor || is_vote_due {
             Err("it waits for the voters to be changed")

@@ -121,7 +121,13 @@ impl Steward {
             other.answered + self.missed.len() > claims.len()
                 || other.answered >= own.answered && is_quicker && node.may_step_aside_for_speed()
         };
-        let better = best.filter(|(reach, _)| is_unfit || is_better(reach));
+        // The leader's own calls may work while nobody's get through to it.
+        let voters = Vec::from_iter(session.membership().voter_ids());
+        let misses_it =
+            |id: &&NodeId| survey.of(**id).is_some_and(|it| it.unreached_leader == Some(session.identity.id));
+        let is_shut_off = 2 * voters.iter().filter(misses_it).count() > voters.len();
+        let better =
+            best.filter(|(reach, _)| is_unfit || is_better(reach) || is_shut_off && 2 * reach.answered > claims.len());
         self.outdone_since = better.map(|_| self.outdone_since.unwrap_or_else(Instant::now));
         let mut others = survey.round_trips.iter().filter(|(id, _)| **id != session.identity.id);
         let wait = if others.all(|(_, taken)| *taken > CRIPPLING) { SURVEY_PAUSE } else { STEP_ASIDE_AFTER };

@@ -40,8 +40,9 @@ impl Survey {
         self.members().find(|(member, ..)| *member == id).map(|(.., standing)| standing)
     }
 
+    /// A node that has not recovered is not believed: its disk may hold a history that was given up.
     pub fn says_removed(&self) -> bool {
-        self.members().any(|(.., standing)| standing.asker_is_removed)
+        self.members().any(|(.., standing)| standing.asker_is_removed && standing.is_fit)
     }
 
     fn histories(&self) -> impl Iterator<Item = (NodeId, &str, &History)> {
@@ -71,11 +72,15 @@ impl Survey {
         self.histories().filter_map(|(.., history)| history.floor.vote).max_by_key(|vote| vote.leader_id)
     }
 
+    pub fn is_foreign(&self, address: &str) -> bool {
+        self.answers.get(address).and_then(|it| it.identity).is_some_and(|other| Some(other.cluster) != self.cluster)
+    }
+
     /// Why an address tells us nothing of our cluster, unless it does. An empty disk tells us that its node is gone.
     pub fn silence(&self, address: &str) -> Option<String> {
-        match self.answers.get(address).map(|standing| standing.identity) {
+        match self.answers.get(address) {
             None => Some(self.failures.get(address).map_or(address.to_owned(), |why| format!("{address} ({why})"))),
-            Some(Some(other)) if Some(other.cluster) != self.cluster => Some(format!("{address} (in another cluster)")),
+            Some(_) if self.is_foreign(address) => Some(format!("{address} (in another cluster)")),
             Some(_) => None,
         }
     }
@@ -130,11 +135,14 @@ impl Node {
 
     pub fn standing(&self, with_history: bool, asker_is_removed: bool) -> Standing {
         let (identity, session) = (self.identity(), self.session().ok());
+        let is_leader = session.as_ref().is_some_and(|session| session.raft.is_leader());
+        let leader = *self.leader.borrow();
+        let unreached_leader = leader.filter(|leader| !self.round_trips.lock().contains_key(leader));
         Standing {
             identity,
             is_new: identity.is_none() && !self.has_past.load(Relaxed) && self.addresses.lock().is_empty(),
             zone: self.config.zone.clone(),
-            is_leader: session.as_ref().is_some_and(|session| session.raft.is_leader()),
+            is_leader,
             is_fit: session.is_some_and(|session| session.has_recovered.load(Relaxed)) && self.log.trouble().is_none(),
             last_index: self.log.read(|log| log.last().next_index()),
             reach: self.reach(),
@@ -142,7 +150,9 @@ impl Node {
             median_ns: self.machine.clock().median_ns(),
             time_floor_ns: self.machine.clock().floor_ns(),
             asker_is_removed,
-            history: with_history.then(|| self.history()),
+            history: with_history.then(|| History { lineage: is_leader.then(|| self.lineage()), ..self.history() }),
+            has_quorum: self.check_quorum().is_ok(),
+            unreached_leader,
         }
     }
 
@@ -162,6 +172,7 @@ impl Node {
         let (floor, logged): (_, Vec<_>) =
             self.log.read(|log| (Floor { vote: log.vote, log: log.last() }, log.memberships().collect()));
         History {
+            lineage: None,
             floor,
             voters_most: logged.iter().map(settled_voters).fold(voters_most, usize::max),
             membership: logged.into_iter().last().filter(|last| last.log_id() > applied.log_id()).unwrap_or(applied),

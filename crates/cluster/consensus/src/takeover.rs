@@ -15,7 +15,8 @@ use crate::joining::membership_entry;
 use crate::messages::Request;
 use crate::node::Node;
 use crate::storage::Record;
-use crate::types::{Identity, Seat, Vote};
+use crate::survey::Survey;
+use crate::types::{Identity, LogId, Membership, Seat, Vote};
 use crate::voters::voters_for;
 
 /// More elections than the missing nodes can have held among themselves.
@@ -28,20 +29,59 @@ pub(crate) struct Takeover {
     pub term: u64,
 }
 
+/// The network's words for a node of a release that this one cannot talk to.
+const OTHER_PROTOCOL: &str = "it speaks protocol";
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotOverridden {
+    /// No other node may be asked to do it either.
+    #[error("{0}, so nothing is overridden")]
+    Refused(String),
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+}
+
+/// Whether an override lies before this entry. It ends the wait for the founders for good.
+pub(crate) fn follows_override(entry: Option<LogId>) -> bool {
+    entry.is_some_and(|entry| entry.leader_id.term >= TERM_LEAP)
+}
+
+fn no_data() -> Unavailable {
+    Unavailable::because("this node has no data; send the override to one that has")
+}
+
+/// Any sign that the cluster works, or that a node which seems to be missing runs.
+fn objection(survey: &Survey, membership: &Membership) -> Option<String> {
+    if let Some((id, ..)) = survey.members().find(|(.., standing)| standing.has_quorum) {
+        return Some(format!("node {id} is part of a working majority"));
+    }
+    let is_fit = |id: &&NodeId| survey.of(**id).is_some_and(|standing| standing.is_fit);
+    if membership.get_joint_config().iter().all(|voters| 2 * voters.iter().filter(is_fit).count() > voters.len()) {
+        return Some("a working majority of the voters answers".into());
+    }
+    let mut failures = membership.nodes().filter_map(|(id, seat)| Some((id, survey.failures.get(&seat.address)?)));
+    let (id, why) = failures.find(|(_, why)| why.contains(OTHER_PROTOCOL))?;
+    Some(format!("node {id} still runs, on another release ({why})"))
+}
+
 impl Node {
-    /// Returns the members that are given up.
-    pub async fn order_takeover(self: Arc<Self>) -> Result<Vec<NodeId>, Unavailable> {
-        let no_data = || Unavailable::because("this node has no data; send the override to one that has");
+    /// Returns the survey that an override would go by.
+    pub async fn check_takeover(self: Arc<Self>) -> Result<Survey, NotOverridden> {
         let first = self.survey_widely([]).await;
         let members = first.best_history().ok_or_else(no_data)?.1.membership.nodes();
         let survey = self.survey_widely(members.map(|(_, seat)| seat.address.clone()).collect::<Vec<_>>()).await;
         for (id, address, _) in survey.members() {
             if let Ok(Some::<u64>(_)) = self.ask(address, Some(id), Request::ReadIndex, ANSWER_LIMIT).await {
-                return Err(Unavailable::because(format!(
-                    "node {id} leads a working majority, so nothing is overridden"
-                )));
+                return Err(NotOverridden::Refused(format!("node {id} leads a working majority")));
             }
         }
+        let objection = objection(&survey, &survey.best_history().ok_or_else(no_data)?.1.membership);
+        objection.map_or(Ok(survey), |objection| Err(NotOverridden::Refused(objection)))
+    }
+
+    /// Returns the members that are given up.
+    pub async fn order_takeover(self: Arc<Self>) -> Result<Vec<NodeId>, NotOverridden> {
+        let survey = self.clone().check_takeover().await?;
         let (heir, best) = survey.best_history().ok_or_else(no_data)?;
         let mut seats = BTreeMap::new();
         for (id, address, standing) in survey.members() {

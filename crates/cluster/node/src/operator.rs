@@ -7,6 +7,7 @@ use axum::{Json, Router};
 use reqpath_catalog::{
     Catalog, Command, ProposeError, Rejection, Reply, RetentionOrder, SettingsCommand, State as Cluster,
 };
+use reqpath_consensus::NotOverridden;
 use reqpath_platform::NodeId;
 use reqpath_records::Name;
 use serde::{Deserialize, Serialize};
@@ -31,11 +32,18 @@ pub enum Order {
         node: NodeId,
         force: bool,
     },
+    /// Sees how far an earlier `Drain` or `Remove` has got, without ordering it again.
+    FinishDrain {
+        node: NodeId,
+        then_remove: bool,
+    },
     RetireHost {
         host: String,
     },
     /// Goes on without the nodes that do not answer.
     AbandonMissing,
+    /// Asks whether the node would obey `AbandonMissing`.
+    CheckOverride,
     /// Goes on without the blobs that no member has.
     WriteOff,
     /// Sets the cluster's retention, whatever the nodes' files say.
@@ -49,7 +57,7 @@ pub enum Order {
 #[serde(tag = "outcome", rename_all = "snake_case")]
 pub enum Outcome {
     Done,
-    /// Give the order again to see it finished.
+    /// `FinishDrain` sees it finished.
     Draining,
     Abandoned {
         nodes: Vec<NodeId>,
@@ -72,15 +80,26 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
         Order::Drain { node } => drain(catalog, node).await,
         Order::Resume { node } => commit(catalog, Command::Drain(node, false)).await,
         // An order is given again when its answer is lost.
-        Order::Remove { node, .. } if catalog.was_removed(node) => Ok(Outcome::Done),
+        Order::Remove { node, .. } | Order::FinishDrain { node, .. } if catalog.was_removed(node) => Ok(Outcome::Done),
         Order::Remove { node, force } => {
             if force && catalog.readiness().is_ok() && catalog.members().iter().all(|member| member.id != node) {
                 return Err((StatusCode::CONFLICT, Rejection::UnknownNode.to_string()));
             }
-            if !force && drain(catalog, node).await? == Outcome::Draining {
+            if !force && !has_never_worked(catalog, node).await? && drain(catalog, node).await? == Outcome::Draining {
                 return Ok(Outcome::Draining);
             }
             catalog.remove(node).await.map(|()| Outcome::Done).map_err(unavailable)
+        }
+        Order::FinishDrain { node, then_remove } => {
+            catalog.barrier().await.map_err(unavailable)?;
+            if catalog.read(|state| state.roster.nodes().get(&node).is_some_and(|node| !node.draining)) {
+                return Err((StatusCode::CONFLICT, format!("node {node} was resumed, so it stays")));
+            }
+            match (is_drained(catalog, node), then_remove) {
+                (false, _) => Ok(Outcome::Draining),
+                (true, false) => Ok(Outcome::Done),
+                (true, true) => Box::pin(obey(catalog, Order::Remove { node, force: false })).await,
+            }
         }
         Order::RetireHost { host } => {
             let host = Name::existing(&host).ok_or((StatusCode::CONFLICT, Rejection::UnknownHost.to_string()))?;
@@ -99,9 +118,24 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
             commit(catalog, Command::Settings(SettingsCommand::Retain(retention))).await
         }
         Order::AbandonMissing => {
-            catalog.abandon_missing().await.map(|nodes| Outcome::Abandoned { nodes }).map_err(unavailable)
+            catalog.abandon_missing().await.map(|nodes| Outcome::Abandoned { nodes }).map_err(not_overridden)
         }
+        Order::CheckOverride => catalog.check_override().await.map(|()| Outcome::Done).map_err(not_overridden),
     }
+}
+
+fn not_overridden(cause: NotOverridden) -> Refusal {
+    match cause {
+        NotOverridden::Refused(_) => (StatusCode::CONFLICT, cause.to_string()),
+        NotOverridden::Unavailable(cause) => unavailable(cause),
+    }
+}
+
+/// A member that has never asked for work, and holds no copy that is needed, has nothing to drain.
+async fn has_never_worked(catalog: &Catalog, node: NodeId) -> Result<bool, Refusal> {
+    catalog.barrier().await.map_err(unavailable)?;
+    let is_member = catalog.members().iter().any(|member| member.id == node);
+    Ok(is_member && catalog.read(|state| !state.roster.nodes().contains_key(&node)) && is_drained(catalog, node))
 }
 
 async fn drain(catalog: &Catalog, node: NodeId) -> Result<Outcome, Refusal> {

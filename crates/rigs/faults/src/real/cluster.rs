@@ -45,10 +45,16 @@ impl Cluster {
     pub async fn prepare(program: &Path, logs: &Path, founders: usize, machines: usize) -> Result<Self> {
         network::build(machines).await?;
         std::fs::create_dir(logs)?;
-        for count in [founders, machines] {
+        let init = async |count| {
             let hosts: Vec<_> = (1..=count).map(network::address).collect();
-            output(Command::new(program).args(["init", &hosts.join(","), "--dir", DIR])).await?;
-        }
+            output(Command::new(program).args(["init", &hosts.join(","), "--dir", DIR])).await
+        };
+        init(founders).await?;
+        // Node 1 keeps its first file, since with the second it would wait for the spares before it founds anything.
+        let first = Path::new(DIR).join("node-1.toml");
+        let as_founded = std::fs::read(&first)?;
+        init(machines).await?;
+        std::fs::write(&first, as_founded)?;
         Ok(Cluster {
             program: program.to_owned(),
             logs: logs.to_owned(),

@@ -1,5 +1,6 @@
 mod absent_agents;
 mod clocks;
+mod membership;
 mod operations;
 mod overload;
 mod recovery;

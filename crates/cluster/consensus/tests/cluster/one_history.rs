@@ -1,0 +1,125 @@
+//! One founding makes one cluster with one history, whatever is emptied, restored or overridden.
+
+use reqpath_consensus::NotOverridden;
+use reqpath_platform::simulation::DiskImage;
+use tokio::time::sleep;
+
+use crate::on_cluster;
+use crate::rig::{Rig, SECOND};
+
+async fn grow(rig: &mut Rig, by: usize) {
+    for _ in 0..by {
+        let node = rig.add_host();
+        rig.start(node);
+        rig.settle().await;
+    }
+    sleep(2 * SECOND).await;
+}
+
+fn waits_because(rig: &Rig, node: usize, words: &str) -> bool {
+    rig.replicas[&node].readiness().is_err_and(|reason| reason.contains(words))
+}
+
+#[test]
+fn founders_that_return_empty_while_the_rest_are_out_of_reach_found_nothing() {
+    on_cluster(3, async |mut rig| {
+        grow(&mut rig, 4).await;
+        rig.founders = rig.hosts.iter().map(|host| host.address.clone()).collect();
+        (0..7).for_each(|node| rig.stop(node));
+        (0..3).for_each(|node| rig.restart_with(node, DiskImage::default()));
+        sleep(10 * SECOND).await;
+        assert!(waits_because(&rig, 0, "waits to hear from host-3"));
+    });
+}
+
+/// Nothing tells founders that know only each other, and that nobody can call, from those of a new cluster.
+#[test]
+#[should_panic(expected = "a second cluster was founded")]
+fn known_issue_emptied_founders_with_their_first_files_found_again_while_cut_off() {
+    on_cluster(1, async |mut rig| {
+        grow(&mut rig, 2).await;
+        (0..3).for_each(|node| rig.stop(node));
+        rig.checker = Default::default();
+        rig.restart_with(0, DiskImage::default());
+        sleep(10 * SECOND).await;
+        assert!(rig.replicas[&0].readiness().is_err(), "a second cluster was founded");
+    });
+}
+
+#[test]
+fn founders_that_return_empty_after_an_override_found_nothing() {
+    on_cluster(3, async |mut rig| {
+        grow(&mut rig, 3).await;
+        rig.checker.forget_after(rig.replicas[&3].applied().borrow().index);
+        (0..3).for_each(|node| rig.stop(node));
+        sleep(3 * SECOND).await;
+        rig.replicas[&3].abandon_missing().await.unwrap();
+        rig.settle().await;
+        (0..3).for_each(|node| rig.restart_with(node, DiskImage::default()));
+        rig.settle().await;
+        assert!((0..6).all(|node| rig.ids(node, false).len() == 6));
+    });
+}
+
+#[test]
+fn an_override_is_refused_while_a_majority_is_only_between_leaders() {
+    on_cluster(3, async |mut rig| {
+        let leader = rig.leader().unwrap();
+        rig.stop(leader);
+        let asked = &rig.replicas[&rig.others(leader)[0]];
+        assert!(matches!(asked.check_override().await, Err(NotOverridden::Refused(_))));
+    });
+}
+
+#[test]
+fn an_override_ends_the_wait_for_founders() {
+    on_cluster(1, async |mut rig| {
+        rig.stop(0);
+        rig.founders.push("never-started".into());
+        rig.start(0);
+        sleep(5 * SECOND).await;
+        assert!(waits_because(&rig, 0, "abandon-missing"));
+        rig.replicas[&0].abandon_missing().await.unwrap();
+        rig.settle().await;
+        rig.start(0);
+        rig.settle().await;
+    });
+}
+
+#[test]
+fn a_node_on_the_disk_of_another_cluster_waits() {
+    on_cluster(1, async |mut rig| {
+        let (trial_disk, node) = (rig.hosts[0].disk.image(), rig.add_host());
+        rig.stop(0);
+        rig.checker = Default::default();
+        rig.restart_with(0, DiskImage::default());
+        rig.settle().await;
+        rig.restart_with(node, trial_disk);
+        sleep(10 * SECOND).await;
+        assert!(waits_because(&rig, node, "another cluster") && !rig.commits(node).await);
+    });
+}
+
+#[test]
+fn a_learner_that_missed_a_restore_never_serves_its_history() {
+    // The restored cluster is behind the learner when that returns, or has passed it.
+    for (abandoned_s, restored_s) in [(20, 1), (3, 6), (10, 30)] {
+        on_cluster(3, async |mut rig| {
+            grow(&mut rig, 1).await;
+            (0..4).for_each(|node| rig.stop(node));
+            let backups = Vec::from_iter(rig.hosts[..3].iter().map(|host| host.disk.image()));
+            let length = rig.checker.length();
+            (0..4).for_each(|node| rig.start(node));
+            rig.settle().await;
+            sleep(abandoned_s * SECOND).await;
+            (0..4).for_each(|node| rig.stop(node));
+            rig.checker.forget_after(length);
+            (0..).zip(backups).for_each(|(node, backup)| rig.restart_with(node, backup));
+            rig.settle().await;
+            sleep(restored_s * SECOND).await;
+            rig.start(3);
+            sleep(5 * SECOND).await;
+            rig.settle().await;
+        });
+    }
+}

@@ -1,0 +1,13 @@
+# K26: a node served the cluster of its disk
+
+**Found by** an independent tester (a model).
+
+**How it showed.** On the folder of a one-node trial it was ready, and took 457 to 580 of 1,500 spans.
+
+**Cause.** A founder of another cluster was heeded only during a founding by several nodes.
+
+**Fix.** Without a leader, a node waits if a founder answers for another cluster and none for its own.
+
+**Test.** `a_node_on_the_disk_of_another_cluster_waits`.
+
+**Cost and limits.** If no founder answers as it starts, it still serves. Requiring an answer would stop clusters whose founders have all been removed.
