@@ -6,7 +6,9 @@
 
 **Cause.** Only a call from a member told an empty founder that a cluster exists, nobody called abandoned addresses, and founders did not wait for a call.
 
-**Fix.** `init` lists every later node in the first founder's file, and that founds only if all of them say that they are new. The leader keeps calling absent founders, and the first listens for 1.2 s. A one-time mark was weighed: in the files it is copied again to a new machine, and in the data folder it adds a step to the first start, as an order to found does.
+**Fix.** `init` lists every later node in the first founder's file, and that founds only if all of them say that they are new. The leader keeps calling absent founders, and the first listens for 1.2 s. A one-time mark, with an order `cluster found` for copied files, was built too (`4b264a4`). It closes the case that is left, but adds a step to every documented first start, and a founder that restarts before the others are up has used its mark.
+
+**What the fix broke.** An independent tester (a model) found that once the list named a node that never started, a restart of a two-node cluster waited for it. A log with commands and more than one voter now proves that the founding is over (`a_restart_does_not_wait_for_a_node_that_was_named_and_never_started`).
 
 **Test.** `founders_that_return_empty_*`, and `the_first_founder_is_given_every_later_node_to_ask_and_keeps_its_other_settings`.
 

@@ -52,7 +52,7 @@ impl Node {
                     lapses.clear();
                     if let Ok(session) = self.session() {
                         tracing::info!(%successor, "handing over the catalog's leadership, as links keep dropping");
-                        drop(session.raft.trigger().transfer_leader(successor).await);
+                        session.step_aside(&self, successor).await;
                     }
                 }
                 Some(Probe::Majority(_)) => {}

@@ -117,7 +117,8 @@ impl Node {
             && !survey.members().any(|(_, address, _)| founders.iter().any(|founder| founder == address))
         {
             return Err(format!(
-                "its founder {foreign} is in another cluster than its data folder. Empty the folder to join that one"
+                "its founder {foreign} is in another cluster than its data folder. Move away the folder that is not your \
+                 cluster's, here or there, and restart that node. Delete neither until your traces are back"
             ));
         }
         let History { floor, membership, voters_most, .. } =
@@ -127,7 +128,10 @@ impl Node {
         }
         // A copy of the disk from a time when voters were still being added does not know them all.
         let is_growing = settled_voters(membership) < voters_for(membership.nodes().count()).min(3);
-        let is_founding = *voters_most < self.config.voters_at_founding() && !follows_override(floor.log);
+        // A lone voter's disk may be an old copy, and only the nodes in its list can say so.
+        let has_served = *voters_most > 1 && self.has_commands();
+        let is_founding =
+            *voters_most < self.config.voters_at_founding() && !has_served && !follows_override(floor.log);
         let needed =
             membership.nodes().filter(|(id, _)| is_growing || membership.voter_ids().any(|voter| voter == **id));
         let unheard = needed.filter(|(id, _)| survey.of(**id).is_none()).map(|(_, seat)| &seat.address);

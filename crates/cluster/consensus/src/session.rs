@@ -7,10 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::VoteRequest;
-use openraft::{ChangeMembers, Precondition, ReadPolicy, SnapshotPolicy};
+use openraft::{ChangeMembers, EntryPayload, Precondition, ReadPolicy, SnapshotPolicy};
 use parking_lot::Mutex;
 use reqpath_platform::NodeId;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::Unavailable;
 use crate::last_seen::LastSeen;
@@ -21,10 +21,12 @@ use crate::steward::Steward;
 use crate::storage::Record;
 use crate::takeover::follows_override;
 use crate::transport::{IncomingSnapshot, Peers};
-use crate::types::{Identity, LogId, Membership, Raft, Seat, Types, Vote};
+use crate::types::{Entry, Identity, LogId, Membership, Raft, Seat, Types, Vote};
 use crate::voters::{settled_voters, voters_for};
 
 pub(crate) const SURVEY_PAUSE: Duration = Duration::from_millis(500);
+/// Long enough for the others to hold an election of their own, if a hand-over fails.
+const STAY_ASIDE_FOR: Duration = Duration::from_secs(3);
 
 pub(crate) struct Session {
     pub raft: Raft,
@@ -34,6 +36,7 @@ pub(crate) struct Session {
     pub changing: tokio::sync::Mutex<()>,
     log_floor: Mutex<Option<LogId>>,
     incoming: Mutex<IncomingSnapshot>,
+    stepped_aside: Mutex<Option<Instant>>,
 }
 
 fn raft_config() -> openraft::Config {
@@ -76,6 +79,7 @@ impl Node {
     async fn look_around(self: &Arc<Self>, session: &Arc<Session>, steward: &mut Steward) -> Result<(), End> {
         let running = session.raft.metrics().borrow_watched().running_state.clone();
         running.map_err(|cause| End::Failed(cause.to_string()))?;
+        session.allow_campaigns_if_safe(self);
         let membership = session.membership();
         let voters: Vec<_> = membership.voter_ids().collect();
         let asked = membership.nodes().filter(|(id, _)| voters.contains(id) || voters.contains(&session.identity.id));
@@ -107,18 +111,22 @@ impl Node {
         Ok(())
     }
 
+    /// Proof that the founding is over: `founders` grows with the cluster, and may name more nodes than that needed.
+    pub fn has_commands(&self) -> bool {
+        let is_normal = |entry: &Entry| matches!(entry.payload, EntryPayload::Normal(_));
+        self.machine.read(|image| image.books.applied.index > 0)
+            || self.log.read(|log| log.entries.values().any(is_normal))
+    }
+
     /// Commands wait for the founders, so that none is ever acknowledged by fewer voters than were asked for. And a
     /// node waits to inherit its predecessor's vote, so that once it is ready the cluster can lose another.
     fn check_seated(&self, id: NodeId, surveyed: &Membership) -> Result<(), &'static str> {
-        let (applied, is_founded) = self.machine.read(|Image { books, .. }| {
-            // `founders` grows with the cluster, so it may name more nodes than the founding needed.
-            let has_founders = books.voters_most >= self.config.voters_at_founding();
-            (books.membership.clone(), has_founders || books.applied.index > 0 || follows_override(books.last))
-        });
+        let (applied, voters_most, last) =
+            self.machine.read(|Image { books, .. }| (books.membership.clone(), books.voters_most, books.last));
         let has_predecessor = applied.nodes().any(|(other, seat)| *other != id && seat.address == self.config.address);
         let is_vote_due = !applied.voter_ids().any(|voter| voter == id)
             && settled_voters(&applied) < voters_for(applied.nodes().count());
-        if !is_founded {
+        if voters_most < self.config.voters_at_founding() && !self.has_commands() && !follows_override(last) {
             Err("it waits for the other founders to join")
         } else if applied != *surveyed || applied.get_joint_config().len() > 1 || has_predecessor || is_vote_due {
             Err("it waits for the voters to be changed")
@@ -171,6 +179,7 @@ impl Node {
             has_recovered: AtomicBool::new(false),
             changing: Default::default(),
             log_floor: Mutex::new(floor.log),
+            stepped_aside: Mutex::default(),
             incoming: Mutex::default(),
         });
         self.note_address(identity, &self.config.address);
@@ -225,8 +234,16 @@ impl Session {
         Ok(linearizer.read_log_id().index())
     }
 
+    /// A hand-over over a bad link can fail, and this node must not win the election that then follows.
+    pub async fn step_aside(&self, node: &Node, successor: NodeId) {
+        *self.stepped_aside.lock() = Some(Instant::now());
+        self.allow_campaigns_if_safe(node);
+        drop(self.raft.trigger().transfer_leader(successor).await);
+    }
+
     fn allow_campaigns_if_safe(&self, node: &Node) {
-        let is_safe = self.check_floor(node.log.read(|log| log.last())).is_ok();
+        let stays_aside = self.stepped_aside.lock().is_some_and(|at| at.elapsed() < STAY_ASIDE_FOR);
+        let is_safe = !stays_aside && self.check_floor(node.log.read(|log| log.last())).is_ok();
         if self.raft.runtime_config().is_elect_enabled() != is_safe {
             self.raft.runtime_config().elect(is_safe);
         }

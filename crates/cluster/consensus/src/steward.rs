@@ -63,7 +63,7 @@ impl Steward {
         let claims = self.claims(node, session, &membership, survey);
         if let Some(successor) = self.successor(node, session, &claims, survey) {
             tracing::info!(%successor, "handing the catalog's leadership to a node that is better placed");
-            return drop(session.raft.trigger().transfer_leader(successor).await);
+            return session.step_aside(node, successor).await;
         }
         let superseded = membership.nodes().filter(|(id, seat)| {
             let is_heir = |other: NodeId| other != **id && membership.get_node(&other).is_some();

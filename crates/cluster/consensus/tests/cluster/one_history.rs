@@ -87,6 +87,16 @@ fn an_override_ends_the_wait_for_founders() {
 }
 
 #[test]
+fn a_restart_does_not_wait_for_a_node_that_was_named_and_never_started() {
+    on_cluster(2, async |mut rig| {
+        rig.founders.push("never-started".into());
+        rig.stop(0);
+        rig.start(0);
+        rig.settle().await;
+    });
+}
+
+#[test]
 fn a_node_on_the_disk_of_another_cluster_waits() {
     on_cluster(1, async |mut rig| {
         let (trial_disk, node) = (rig.hosts[0].disk.image(), rig.add_host());
