@@ -1,6 +1,7 @@
 //! Whole clusters in the simulation.
 
 mod coming_back;
+mod known_issues;
 mod load;
 mod membership;
 mod one_history;

@@ -1,0 +1,39 @@
+//! Each test asserts what should hold, and is expected to fail until its issue in the README is mended.
+
+use reqpath_platform::simulation::DiskImage;
+use tokio::time::sleep;
+
+use crate::on_cluster;
+use crate::rig::SECOND;
+
+#[test]
+#[should_panic(expected = "a committed change is gone")]
+fn two_disks_that_forget_together_are_noticed() {
+    on_cluster(2, async |mut rig| {
+        let old = Vec::<DiskImage>::from_iter(rig.hosts.iter().map(|host| host.disk.image()));
+        let kept = rig.checker.length();
+        for _ in 0..20 {
+            assert!(rig.commits(0).await);
+        }
+        let committed = rig.checker.length();
+        (0..2).for_each(|node| rig.stop(node));
+        rig.checker.forget_after(kept);
+        (0..).zip(old).for_each(|(node, disk)| rig.restart_with(node, disk));
+        sleep(10 * SECOND).await;
+        let serves = rig.replicas[&0].readiness().is_ok();
+        assert!(!serves || rig.checker.length() >= committed, "a committed change is gone");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the cluster has stopped")]
+fn two_voters_of_three_go_on_after_one_of_them_restarts() {
+    on_cluster(3, async |mut rig| {
+        rig.stop(2);
+        sleep(5 * SECOND).await;
+        rig.stop(1);
+        rig.start(1);
+        sleep(20 * SECOND).await;
+        assert!(rig.commits(0).await, "the cluster has stopped");
+    });
+}
