@@ -41,7 +41,7 @@ function openHealth(t, cluster, query = "") {
   async function prepare(page) {
     await page.clock.install();
     for (const [route, json] of Object.entries(cluster)) {
-      await page.route(`**/api/v1/${route}`, (request) => request.fulfill({ json }));
+      await page.route(`**/api/v1/${route}*`, (request) => request.fulfill({ json }));
     }
   }
   return open(t, `${server.url}/#/health${query}`, { prepare });
