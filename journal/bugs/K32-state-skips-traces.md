@@ -11,3 +11,6 @@
 **Considered.** Fixing `until` at the first run, like `since`: every later run would send nothing new and exit 0, which is the same silent loss. Stopping the cursor at the first trace that is too young: commits are not in order of start, so one long request would hold everything, and later traces would be sent twice.
 
 **Test.** `a_saved_place_is_never_used_with_filters_that_would_skip_traces`.
+
+**Missed at first.** An independent tester (a model) found that `--sample` was not kept with the filters: a run at 0.1 and then one without skipped 5,194 of 5,888
+spans. It is kept now, and the same test covers it.

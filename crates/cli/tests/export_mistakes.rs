@@ -117,6 +117,7 @@ async fn a_saved_place_is_never_used_with_filters_that_would_skip_traces() {
     assert!(said(&export("--until 10s").await).contains("a relative --until"));
     assert!(export("--service other").await.status.success());
     assert!(said(&export("--service s").await).contains("other filters"));
+    assert!(said(&export("--service other --sample 0.5").await).contains("other filters"));
     assert!(export("--service other --since 1h").await.status.success());
 }
 

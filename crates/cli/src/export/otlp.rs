@@ -59,6 +59,7 @@ struct Progress {
     since: Option<Moment>,
     /// The other filters. `after` has passed all that they leave out, so it is good for no others.
     filters: Option<Selection>,
+    sample: Option<f64>,
     after: Option<String>,
     accepted_spans: u64,
     rejected_spans: u64,
@@ -77,13 +78,13 @@ pub(super) async fn export(mut source: Source, options: Options) -> anyhow::Resu
     let state = options.state.as_deref();
     let afresh = Progress { since: source.selection.since, ..Progress::default() };
     let mut began = state.map(load).transpose()?.flatten().unwrap_or(afresh);
-    let filters = Some(Selection { since: None, ..source.selection.clone() });
+    let (filters, sample) = (Some(Selection { since: None, ..source.selection.clone() }), Some(source.sample));
     ensure!(
-        began.after.is_none() || began.filters.is_none() || began.filters == filters,
+        began.after.is_none() || began.filters.is_none() || (&began.filters, began.sample) == (&filters, sample),
         "the file given as --state belongs to an export with other filters, and has passed the traces that those left \
          out. Give the same filters, which the file lists, or another file"
     );
-    began.filters = filters;
+    (began.filters, began.sample) = (filters, sample);
     save(state, &began)?;
     (source.selection.since, source.selection.after) = (began.since, began.after.clone());
 
