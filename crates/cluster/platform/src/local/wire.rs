@@ -16,8 +16,8 @@ use crate::{Class, MESSAGE_BYTES_MAX, Service};
 
 /// No HTTP request starts with these bytes, so a web page cannot make a browser pose as a node.
 const MAGIC: [u8; 8] = *b"\0reqpath";
-/// Changes with the framing alone. Messages are tagged, so that releases can differ in them.
-const PROTOCOL_VERSION: u8 = 2;
+/// Changes when two releases cannot work together. Most messages are tagged, so that releases can differ in them.
+const PROTOCOL_VERSION: u8 = 3;
 /// Small frames share a system call; parts larger than this go straight between their memory and the socket.
 const BUFFER_BYTES: usize = 32 << 10;
 /// Calls that one connection carries at once.
