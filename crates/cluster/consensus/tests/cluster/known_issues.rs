@@ -6,22 +6,21 @@ use tokio::time::sleep;
 use crate::on_cluster;
 use crate::rig::SECOND;
 
+const CHANGE: u64 = 1 << 60;
+
 #[test]
 #[should_panic(expected = "a committed change is gone")]
 fn two_disks_that_forget_together_are_noticed() {
     on_cluster(2, async |mut rig| {
         let old = Vec::<DiskImage>::from_iter(rig.hosts.iter().map(|host| host.disk.image()));
         let kept = rig.checker.length();
-        for _ in 0..20 {
-            assert!(rig.commits(0).await);
-        }
-        let committed = rig.checker.length();
+        rig.checker.write(&rig.replicas[&0], CHANGE).await.unwrap();
         (0..2).for_each(|node| rig.stop(node));
         rig.checker.forget_after(kept);
         (0..).zip(old).for_each(|(node, disk)| rig.restart_with(node, disk));
         sleep(10 * SECOND).await;
         let serves = rig.replicas[&0].readiness().is_ok();
-        assert!(!serves || rig.checker.length() >= committed, "a committed change is gone");
+        assert!(!serves || rig.replicas[&0].read(|list| list.values.contains(&CHANGE)), "a committed change is gone");
     });
 }
 
