@@ -123,8 +123,11 @@ pub fn run(args: Args) -> Result<()> {
     authority.save(&path)?;
     write_credentials(dir, &authority, |file| !file.exists())?;
     for (number, node) in (1..).zip(&nodes).filter(|(number, _)| !node_file(dir, *number, "toml").exists()) {
-        configure(number, node, &nodes[..authority.founders], args.data.as_deref())
-            .save(&node_file(dir, number, "toml"))?;
+        let file = node_file(dir, number, "toml");
+        configure(number, node, &nodes[..authority.founders], args.data.as_deref()).save(&file)?;
+        if known > 0 && number > 1 {
+            copy_blobs_table(&node_file(dir, number - 1, "toml"), &file)?;
+        }
     }
     let mut rezoned = Vec::new();
     for (number, node) in (1..).zip(&nodes) {
@@ -163,6 +166,17 @@ fn add_witnesses(dir: &Path, later: &[Address]) -> Result<bool> {
         }
         Ok(())
     })
+}
+
+/// A node works only with the cluster's store.
+fn copy_blobs_table(from: &Path, to: &Path) -> Result<()> {
+    let read = || anyhow::Ok(std::fs::read_to_string(from)?.parse::<toml_edit::DocumentMut>()?.remove("blobs"));
+    let table = read().with_context(|| format!("cannot read {}", from.display()))?;
+    let copy = |config: &mut toml_edit::DocumentMut| {
+        config.extend(table.map(|table| ("blobs", table)));
+        Ok(())
+    };
+    edit(to, copy).map(drop)
 }
 
 fn set_zone(path: &Path, zone: Name) -> Result<bool> {

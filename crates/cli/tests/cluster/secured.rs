@@ -69,6 +69,18 @@ fn init_writes_zones_for_new_nodes_and_known_ones() {
 }
 
 #[test]
+fn an_added_node_gets_the_store_whose_paths_are_relative_to_the_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = |number: u16| folder.path().join(format!("node-{number}.toml"));
+    run(folder.path(), "init a --dir .").unwrap();
+    let table = "[blobs.s3]\nendpoint = 'https://s'\nbucket = 'b'\naccess_key_id = 'a'\nsecret_access_key = 's'\nca_file = 'ca.pem'";
+    std::fs::write(file(1), std::fs::read_to_string(file(1)).unwrap() + table).unwrap();
+    run(folder.path(), "init b --dir .").unwrap();
+    let [first, added] = [1, 2].map(|number| reqpath_node::Config::load(&file(number)).unwrap().blobs.s3.unwrap());
+    assert_eq!((&added, added.ca_file.clone()), (&first, Some(folder.path().join("ca.pem"))));
+}
+
+#[test]
 fn init_refuses_what_could_not_work_and_writes_nothing() {
     let folder = tempfile::tempdir().unwrap();
     let cases = [

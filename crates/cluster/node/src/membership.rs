@@ -4,28 +4,31 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reqpath_blobs::Registry;
-use reqpath_catalog::{Catalog, Command};
+use reqpath_catalog::{Catalog, Command, ProposeError};
 use reqpath_platform::NodeId;
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A node that was removed, or replaced by an empty disk at its address, no longer holds its copies.
-pub(crate) async fn forget_departed_nodes(catalog: Catalog) {
+pub(crate) async fn keep_forgetting_departed_nodes(catalog: Catalog) {
     loop {
         tokio::time::sleep(REVIEW_INTERVAL).await;
-        if catalog.leader() != Some(catalog.id()) {
-            continue;
-        }
-        // Read first: whoever is known by now was a member before the barrier, so is one after it unless removed.
-        let mut departed: BTreeSet<NodeId> = catalog.read(|state| state.roster.nodes().keys().copied().collect());
-        if Registry::barrier(&catalog).await.is_ok() {
-            catalog.members().iter().for_each(|member| _ = departed.remove(&member.id));
-            for node in departed {
-                // Tried again in the next review if it fails.
-                let _ = catalog.propose(Command::ForgetNode(node)).await;
-            }
+        if catalog.leader() == Some(catalog.id()) {
+            // Tried again in the next review if it fails.
+            let _ = forget_departed_nodes(&catalog).await;
         }
     }
+}
+
+/// A node that was removed, or replaced by an empty disk at its address, no longer holds its copies.
+pub(crate) async fn forget_departed_nodes(catalog: &Catalog) -> Result<(), ProposeError> {
+    // Read first: whoever is known by now was a member before the barrier, so is one after it unless removed.
+    let mut departed: BTreeSet<NodeId> = catalog.read(|state| state.roster.nodes().keys().copied().collect());
+    (**catalog).barrier().await?;
+    catalog.members().iter().for_each(|member| _ = departed.remove(&member.id));
+    for node in departed {
+        catalog.propose(Command::ForgetNode(node)).await?;
+    }
+    Ok(())
 }
 
 /// Whether the node has no work, and all its blobs have their copies elsewhere.

@@ -52,7 +52,7 @@ impl Node {
         let (ingest, ingesting) =
             Ingest::new(platform.clone(), catalog.clone(), blobs.with_class(Class::Acknowledgement));
         tasks.spawn(owned(ingesting));
-        tasks.spawn(owned(membership::forget_departed_nodes(catalog.clone())));
+        tasks.spawn(owned(membership::keep_forgetting_departed_nodes(catalog.clone())));
         let traces = reqpath_query::start(platform.clone(), blobs.clone(), catalog.clone(), &mut tasks);
 
         platform.network.serve(Service::Reports, Arc::new(Reporter(pipeline.clone())));

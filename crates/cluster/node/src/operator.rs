@@ -13,7 +13,7 @@ use reqpath_records::Name;
 use serde::{Deserialize, Serialize};
 
 use crate::http::unavailable;
-use crate::membership::is_drained;
+use crate::membership::{forget_departed_nodes, is_drained};
 
 /// Takes an [`Order`] as JSON and answers with an [`Outcome`].
 pub const PATH: &str = "/api/operator";
@@ -105,7 +105,10 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
             let host = Name::existing(&host).ok_or((StatusCode::CONFLICT, Rejection::UnknownHost.to_string()))?;
             commit(catalog, Command::RetireHost(host)).await
         }
-        Order::WriteOff => commit(catalog, Command::WriteOff).await,
+        Order::WriteOff => {
+            forget_departed_nodes(catalog).await.map_err(unavailable)?;
+            commit(catalog, Command::WriteOff).await
+        }
         Order::Retain { retention, may_shorten } => {
             catalog.barrier().await.map_err(unavailable)?;
             let members = catalog.members();
