@@ -27,6 +27,8 @@ pub struct Accounts {
     forgotten: Ledger,
     /// At least this many of their spans were pending at that position.
     were_pending: u64,
+    #[serde(default)]
+    backlog_since_ns: Option<i64>,
 }
 
 impl Accounts {
@@ -44,7 +46,9 @@ impl Accounts {
         let pending: u64 = books.hosts.values().map(|book| book.pending()).sum();
         // Books that lack receipts take sealed spans for pending.
         let were_pending = if books.receipts_position >= position { pending + books.sealed_since(position) } else { 0 };
-        Accounts { groups: books.groups.keys().copied().collect(), hosts: hosts.collect(), forgotten, were_pending }
+        let backlog_since_ns = books.hosts.values().filter_map(|book| book.backlog_since_ns()).min();
+        let groups = books.groups.keys().copied().collect();
+        Accounts { groups, hosts: hosts.collect(), forgotten, were_pending, backlog_since_ns }
     }
 }
 
@@ -115,6 +119,7 @@ impl Pipeline {
                 accounts.groups.iter().for_each(|group| _ = unknown.remove(group));
                 intake.hosts.extend(accounts.hosts);
                 intake.were_pending += accounts.were_pending;
+                intake.backlog_since_ns = intake.backlog_since_ns.into_iter().chain(accounts.backlog_since_ns).min();
                 add_intake(&mut intake.forgotten, &accounts.forgotten);
             }
         };

@@ -35,6 +35,8 @@ pub struct Intake {
     pub forgotten: Ledger,
     /// At least this many of their spans were pending at that position.
     pub were_pending: u64,
+    /// When the oldest unsealed batch was cut that came behind the horizon, whose age says nothing of those.
+    pub backlog_since_ns: Option<i64>,
     /// The groups whose books could not be read.
     pub unknown: BTreeSet<Group>,
 }
@@ -70,7 +72,9 @@ impl DraftStatus {
         let mut agents: Vec<_> = intake.hosts.into_iter().map(|host| self.agent_status(host)).collect();
         agents.sort_unstable_by_key(|agent| agent.host);
         agents.iter().for_each(|agent| *hosts_by_node.entry(agent.node).or_default() += 1);
-        let mut status = Status { agents, unaccounted_hosts, ledger: total, ..self.status };
+        let lag_ms =
+            self.status.lag_ms.max(intake.backlog_since_ns.map_or(0, |since_ns| age_ms(self.time_ns, since_ns)));
+        let mut status = Status { agents, unaccounted_hosts, lag_ms, ledger: total, ..self.status };
         status.nodes.iter_mut().for_each(|node| node.hosts = hosts_by_node.get(&Some(node.id)).copied().unwrap_or(0));
         status
     }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use reqpath_blobs::BlobId;
 use reqpath_catalog::{Account, Arrival, Moment, Taken};
 use reqpath_records::status::Ledger;
-use reqpath_records::{BATCH_SPANS_MAX, Seat, Span};
+use reqpath_records::{BATCH_SPANS_MAX, SECOND_NS, Seat, Span};
 use serde::{Deserialize, Serialize};
 
 use super::doubt::Doubt;
@@ -20,6 +20,8 @@ use crate::ordinals::Ordinals;
 
 /// More than any packs hold that an owner had read since its checkpoint. An agent's counts can claim any number.
 const PASSED_OVER_MAX: u64 = 1 << 20;
+/// Less than this behind the horizon is only a late agent's usual delay.
+const OVERDUE_NS_MIN: i64 = 10 * SECOND_NS;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Book {
@@ -57,6 +59,9 @@ pub(crate) struct Stored {
     /// The owner's horizon waits here until the batch is linked. It is when the batch was cut, unless the horizon had
     /// passed that before the batch came.
     pub due_ns: i64,
+    /// When it was cut, if that was long before it is due. Checkpoints do not keep it.
+    #[serde(skip)]
+    pub overdue_since_ns: Option<i64>,
 }
 
 /// The unsealed spans that an earlier owner had linked when it handed the host over. It sees them through.
@@ -100,8 +105,15 @@ impl Book {
             let ordinals = self.next_ordinal..self.next_ordinal + u64::from(batch.spans);
             (self.next_ordinal, self.watermark_ns) = (ordinals.end, watermark_ns);
             let due_ns = batch.cut_ns.min(at.time_ns).max(horizon_ns);
-            self.unlinked.push_back(Stored { position, blob, bytes, ordinals, due_ns });
+            let overdue_since_ns = Some(batch.cut_ns).filter(|&cut_ns| due_ns.saturating_sub(cut_ns) > OVERDUE_NS_MIN);
+            self.unlinked.push_back(Stored { position, blob, bytes, ordinals, due_ns, overdue_since_ns });
         }
+    }
+
+    /// When its oldest overdue batch was cut that is not yet wholly in traces.
+    pub fn backlog_since_ns(&self) -> Option<i64> {
+        let is_pending = |batch: &Stored| self.sealed.missing(batch.ordinals.clone()).next().is_some();
+        self.batches().find_map(|batch| batch.overdue_since_ns.filter(|_| is_pending(batch)))
     }
 
     /// Gives ordinals to spans that no batch here holds.

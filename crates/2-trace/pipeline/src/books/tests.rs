@@ -243,3 +243,16 @@ fn the_horizon_waits_for_a_fleet_with_a_backlog_but_only_seconds_for_one_straggl
     assert_eq!(horizon_lag_s(1, 9000), 0);
     assert_eq!(horizon_lag_s(40, 9000), 0);
 }
+
+#[test]
+fn a_backlog_behind_the_horizon_counts_as_lag_until_it_is_sealed() {
+    let (mut books, mut backlog) = (Books::of_all(), arrival("a", 1, 0..3));
+    let cuts_ns = [-60, -30, -1].map(|seconds| START_NS + seconds * SECOND_NS);
+    backlog.batches.iter_mut().zip(cuts_ns).for_each(|(batch, cut_ns)| batch.cut_ns = cut_ns);
+    let reads = books.next(pack(), at(0.0), Some(vec![backlog]));
+    books.take_packs(reads, books.packs_position, START_NS);
+    for (sealed, since_ns) in [(0..9, Some(cuts_ns[0])), (9..10, Some(cuts_ns[1])), (10..20, None)] {
+        books.seal("a", sealed);
+        assert_eq!(books.hosts[&Name::new("a")].backlog_since_ns(), since_ns);
+    }
+}
