@@ -10,7 +10,7 @@ tests:
       - { series: 'reqpath_lag_seconds{job="ill",instance="b"}', values: 31x15 }
       - { series: 'reqpath_blobs_short_of_copies{job="ill"}', values: 4x15 }
       - { series: 'reqpath_blobs_unreachable{job="ill"}', values: 1x15 }
-      - { series: 'reqpath_instance_expected_accuracy_ratio{job="ill",service="cart"}', values: 0.8x15 }
+      - { series: 'reqpath_instance_expected_accuracy_ratio{job="ill",service="cart"}', values: 0.925x15 }
       - { series: 'reqpath_agents{job="ill",state="silent"}', values: 2x15 }
       - { series: 'reqpath_nodes{job="ill",state="down"}', values: 1x15 }
       - { series: 'reqpath_cluster_reachable{job="ill"}', values: 0x15 }

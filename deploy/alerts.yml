@@ -49,7 +49,7 @@ groups:
           summary: Stored files have no copy on a live node. Bring a missing node back with its disk.
 
       - alert: ReqpathLowAccuracy
-        expr: min by (job, service) (reqpath_instance_expected_accuracy_ratio) < 0.9
+        expr: min by (job, service) (reqpath_instance_expected_accuracy_ratio) < 0.93
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -131,6 +131,13 @@ impl Page {
         ] {
             self.one(Level, name, help, value as f64);
         }
+        let unaccounted = status.unaccounted_hosts.len() as f64;
+        self.one(
+            Level,
+            "hosts_unaccounted",
+            "Hosts whose counts are out of reach. The ledger is then left out",
+            unaccounted,
+        );
         // A counter that falls is taken to have restarted.
         if status.unaccounted_hosts.is_empty() {
             self.ledger(&status.ledger);
@@ -168,7 +175,7 @@ impl Page {
             let instance = report.instance;
             ([instance.host(), instance.service(), instance.name()].map(Name::as_str), accuracy(report))
         });
-        let metric = ("instance_expected_accuracy_ratio", "The share of links expected to be right, where under 90%");
+        let metric = ("instance_expected_accuracy_ratio", "The share of links expected to be right, where under 93%");
         // Prometheus keeps the label `instance` for the scraped node.
         self.many(Level, metric, ["host", "service", "process"], series);
     }

@@ -37,7 +37,8 @@ pub fn start(platform: Platform, blobs: Blobs, catalog: Catalog, tasks: &mut Joi
         sum_slots: Semaphore::new(platform.machine.cores().div_ceil(2)),
         look_up_budget: Budget::default(),
         scan_budget: Budget::default(),
-        counters: Mutex::default(),
+        // A counter that appears only with its first event hides that event from `increase`.
+        counters: Mutex::new(["digests_failed", "digests_restored"].map(|name| (name, 0)).into()),
         platform,
         blobs,
         catalog,
