@@ -172,10 +172,14 @@ impl<'a> Change<'a> {
         missing >= (0.7 * odd).max(3.0 * expected.sqrt())
     }
 
-    /// Whether calls were given up, and no later than some usually end.
+    /// Whether calls were given up, and most no later than some of their own method usually end.
     pub fn gave_up_early(&self) -> bool {
-        let (gave_up, usual) = (self.now.troubled(&[Trouble::GaveUp]), self.usual.durations);
-        gave_up.spans > 0.0 && gave_up.ns / gave_up.spans <= usual.mean_ns() + 2.0 * usual.variance().sqrt()
+        let early = self.flow.series.iter().filter_map(|series| {
+            let gave_up = series.over(self.contrast.hot).troubled(&[Trouble::GaveUp]);
+            let usual = series.over(self.usual_steps).durations;
+            (gave_up.ns <= gave_up.spans * (usual.mean_ns() + 2.0 * usual.variance().sqrt())).then_some(gave_up.spans)
+        });
+        2.0 * early.sum::<f64>() > self.now.troubled(&[Trouble::GaveUp]).spans
     }
 
     /// The hidden answers whose size used to be rare. `None` if too few sizes are known.
@@ -196,7 +200,7 @@ impl<'a> Change<'a> {
             (troubled as u64, steps.iter().map(|figures| figures.spans).sum::<f64>() as u64)
         };
         let rank = |method: Name| (method.as_str() != "connect", !crate::is_probe(method));
-        let worst = self.flow.series.iter().max_by_key(|it| (rank(it.method), it.stuck as u64, count(&it.steps)));
+        let worst = self.flow.series.iter().max_by_key(|it| (rank(it.method), it.stuck() as u64, count(&it.steps)));
         worst.map(|series| series.method)
     }
 }

@@ -8,18 +8,25 @@ use crate::evidence::Edge;
 use crate::inquiry::Inquiry;
 use crate::lead::{BROKEN_CALLS_MIN, Complaint};
 use crate::purpose::is_proxy;
-use crate::{Culprit, Doubt, Fault, Party};
+use crate::{Culprit, Doubt, Fault, Party, Trouble};
 
 /// A caller floods a callee that serves this many times its usual rate, if it sends most of the rise.
 const FLOOD_FACTOR: f64 = 2.5;
 const KEPT_SHARE_MIN: f64 = 0.15;
+const SPARED_CALLS_MIN: f64 = 20.0;
 
 impl Inquiry<'_> {
     pub fn convict(&self, mut culprit: Culprit, service: Name, complaint: Complaint) -> Culprit {
         let edges = self.evidence.edges_from(service);
+        if matches!(culprit.fault, Fault::Impatient | Fault::Floods)
+            && let Some(edge) = edges.iter().find(|edge| self.is_suspiciously_slow(edge))
+        {
+            culprit.doubt(Doubt::AlsoSlow(edge.callee), TOSS_UP);
+        }
         if matches!(culprit.fault, Fault::Refuses | Fault::Unreachable | Fault::Impatient | Fault::Floods) {
             return culprit;
         }
+        self.weigh_other_callers(&mut culprit);
         if !self.is_reported(culprit.party) && culprit.fault != Fault::Hangs && !edges.is_empty() {
             culprit.doubt(Doubt::Unreported, TOSS_UP);
         }
@@ -82,6 +89,21 @@ impl Inquiry<'_> {
             return caller;
         }
         culprit
+    }
+
+    /// A callee that fails one caller, and serves others' calls of the same method as ever, may be sent bad queries.
+    pub fn weigh_other_callers(&self, culprit: &mut Culprit) {
+        let callers = self.evidence.edges_to(culprit.party).filter_map(|edge| {
+            let now = edge.flow.series.iter().find(|series| series.method == culprit.method)?.over(self.contrast.hot);
+            Some((edge.caller, now.spans, now.troubled(&[Trouble::Error]).spans))
+        });
+        let callers: Vec<_> = callers.filter(|_| culprit.fault == Fault::Errors).collect();
+        let Some(&(caller, calls, failed)) = callers.iter().max_by(|a, b| a.2.total_cmp(&b.2)) else { return };
+        let others = callers.iter().filter(|it| it.0 != caller);
+        let expected = others.clone().map(|it| it.1).sum::<f64>() * failed / calls.max(1.0);
+        if expected >= SPARED_CALLS_MIN && others.map(|it| it.2).sum::<f64>() <= 0.1 * expected {
+            culprit.doubt(Doubt::OtherEnd(Party::Service(caller)), TOSS_UP);
+        }
     }
 
     /// How many requests a proxy is not seen to pass on, if the troubled ones may be among them. It has little to do

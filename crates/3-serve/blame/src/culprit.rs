@@ -76,6 +76,10 @@ pub enum Doubt {
     InCompany,
     /// Traces that it was judged against could not be read.
     OutOfReach,
+    /// It fails as large a share of its calls as it did before the trouble.
+    Unchanged,
+    /// The requests were given up by their users, sooner than they usually end.
+    UsersLeft,
 }
 
 #[derive(Clone, Debug)]
@@ -99,7 +103,7 @@ impl Doubt {
             Unreadable(party) | Hidden(party) | AlsoSlow(party) | AlsoFailing(party) | Uncalled(party)
             | MaybeBehind(party) | Upstream(party) | Uncompared(party) | OtherEnd(party) | Shared(party) => Some(party),
             JudgedBySize | Sampled | Unreported | Unobserved | Proxied(_) | UnsureLinks | Gateway | Unconnected(_)
-            | BadRequests | InCompany | UnseenUpstream | OutOfReach => None,
+            | BadRequests | InCompany | UnseenUpstream | OutOfReach | Unchanged | UsersLeft => None,
         }
     }
 }

@@ -138,6 +138,8 @@ impl Evidence {
                 Kind::Client => edge_of(&mut edges, &directory, &site, length).flow.note_stuck(stuck, length),
             }
         }
+        let flows = served.values_mut().chain(edges.values_mut().map(|edge| &mut edge.flow));
+        flows.flat_map(|flow| &mut flow.series).for_each(|series| series.weigh_doubtful(&timeline));
         let edges: Vec<Edge> = edges.into_values().collect();
         let mut inbound = BTreeMap::<_, Vec<_>>::new();
         edges.iter().enumerate().for_each(|(at, edge)| inbound.entry(edge.callee).or_default().push(at));
@@ -244,6 +246,10 @@ impl Evidence {
 
     pub(crate) fn edge(&self, caller: Name, callee: Party) -> Option<&Edge> {
         self.edges_from(caller).iter().find(|edge| edge.callee == callee)
+    }
+
+    pub(crate) fn series(&self, service: Name, method: Name) -> Option<&Series> {
+        self.served.get(&service)?.series.iter().find(|series| series.method == method)
     }
 
     pub(crate) fn served_by(&self, party: Party) -> Option<&Flow> {

@@ -9,6 +9,11 @@ const ENTRIES_MAX: usize = 1 << 14;
 const ROUTINE_FROM: i16 = 4;
 const BALANCE_MIN: i16 = -16;
 const BALANCE_MAX: i16 = 512;
+/// A long harmless error stays so while one request in nine gets past it, since then something else fails the rest.
+const SETTLED_FROM: i16 = 128;
+const SETTLED_GAIN: i16 = 8;
+/// An error is fatal once requests have failed after it this many times more often than they have not.
+const FATAL_FROM: i16 = -3;
 const TEACHING_CONFIDENCE_MIN: f32 = 0.9;
 /// In an incident even links that are called sure go astray this often.
 const STRAY_SHARE_MIN: f32 = 0.02;
@@ -56,12 +61,18 @@ impl Experience {
         }
         if link_confidence >= TEACHING_CONFIDENCE_MIN {
             let balance = self.balances.entry(Error::new(request, call, is_last)).or_default();
-            *balance = (*balance + if request.failed() { -1 } else { 1 }).clamp(BALANCE_MIN, BALANCE_MAX);
+            let gain = if *balance >= SETTLED_FROM { SETTLED_GAIN } else { 1 };
+            *balance = (*balance + if request.failed() { -1 } else { gain }).clamp(BALANCE_MIN, BALANCE_MAX);
         }
     }
 
     pub fn is_routine(&self, request: &Span, call: &Span, is_last: bool) -> bool {
         self.balances.get(&Error::new(request, call, is_last)).is_some_and(|&balance| balance >= ROUTINE_FROM)
+    }
+
+    /// Whether requests fail after this error, though they go on to make other calls.
+    pub fn is_fatal(&self, request: &Span, call: &Span) -> bool {
+        self.balances.get(&Error::new(request, call, false)).is_some_and(|&balance| balance <= FATAL_FROM)
     }
 
     pub fn note_passed_on(&mut self, request: &Span, link_confidence: f32) {

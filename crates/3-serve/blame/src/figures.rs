@@ -167,6 +167,14 @@ impl Figures {
         sum
     }
 
+    /// The number and the mean duration of those that went well.
+    pub(crate) fn served(&self) -> (f64, f64) {
+        let troubled = self.troubles.iter().filter(|(kind, _)| *kind != Trouble::NoEnd);
+        let (count, ns) = troubled
+            .fold((self.durations.count, self.durations.ns), |(count, ns), (_, it)| (count - it.spans, ns - it.ns));
+        (count.max(0.0), ns / count.max(1.0))
+    }
+
     pub fn add_trouble(&mut self, kind: Trouble, more: Troubled) {
         match self.troubles.binary_search_by_key(&kind, |&(kind, _)| kind) {
             Ok(at) => self.troubles[at].1 += more,

@@ -22,13 +22,15 @@ pub(crate) struct Series {
     pub unjoined: Vec<Figures>,
     /// A long poll or a stream, whose duration says nothing.
     pub is_patient: bool,
-    /// How many are open now, and have been for far longer than is usual.
-    pub stuck: f64,
-    stuck_for_seconds: f64,
+    /// For each process, those that are open now, and have been for far longer than is usual.
+    pub held: Vec<Overdue>,
+    /// The same for methods that are slow or sound like streams. They are held only if answers are missing.
+    doubtful: Vec<Overdue>,
     /// For each process, those that are open if the oldest has outlasted all that were seen to end.
     pub overdue: Vec<Overdue>,
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct Overdue {
     pub count: f64,
     pub age_seconds: f64,
@@ -66,8 +68,8 @@ impl Flow {
                     steps,
                     unjoined: Vec::new(),
                     is_patient: false,
-                    stuck: 0.0,
-                    stuck_for_seconds: 0.0,
+                    doubtful: Vec::new(),
+                    held: Vec::new(),
                     overdue: Vec::new(),
                 },
             );
@@ -81,14 +83,15 @@ impl Flow {
         let series = self.series_mut(stuck.method, length);
         let is_quick = series.quick_ns().is_some_and(|quick_ns| 4.0 * quick_ns < Stuck::AFTER_NS as f64);
         let (count, age_ns) = (f64::from(stuck.count), stuck.oldest_age_ns as f64);
+        let open = Overdue { count, age_seconds: age_ns / 1e9 };
         let is_overdue = series.longest_ns().is_some_and(|longest_ns| age_ns > 2.0 * longest_ns);
-        let is_late = is_overdue || is_quick && !sounds_patient(stuck.method);
-        if stuck.method.as_str() == "connect" || is_late && !series.is_patient {
-            series.stuck += count;
-            series.stuck_for_seconds = series.stuck_for_seconds.max(age_ns / 1e9);
+        if stuck.method.as_str() == "connect" || is_quick && !series.is_patient && !sounds_patient(stuck.method) {
+            series.held.push(open);
+        } else if is_overdue && !series.is_patient {
+            series.doubtful.push(open);
         }
         if is_overdue && !sounds_patient(stuck.method) && !is_blocking(stuck.method) {
-            series.overdue.push(Overdue { count, age_seconds: age_ns / 1e9 });
+            series.overdue.push(open);
         }
     }
 
@@ -100,7 +103,7 @@ impl Flow {
     }
 
     pub fn stuck(&self) -> f64 {
-        self.series.iter().map(|series| series.stuck).sum()
+        self.series.iter().map(Series::stuck).sum()
     }
 
     pub fn over(&self, steps: Steps) -> Figures {
@@ -113,9 +116,10 @@ impl Series {
         Figures::sum(steps.iter().map(|step| &self.steps[step]))
     }
 
-    /// None that ended can have taken longer, given each step's mean and variance.
+    /// None that ended can have taken longer, given each step's mean and variance. Steps in which none went well do
+    /// not count, since a stream's refusals are quick too.
     fn longest_ns(&self) -> Option<f64> {
-        let ended = self.steps.iter().map(|figures| figures.durations).filter(|durations| durations.count > 0.0);
+        let ended = self.steps.iter().filter(|figures| figures.served().0 > 0.0).map(|figures| figures.durations);
         ended.map(|it| it.mean_ns() + ((it.count - 1.0) * it.variance()).sqrt()).max_by(f64::total_cmp)
     }
 
@@ -135,15 +139,34 @@ impl Series {
         };
         let earlier = (timeline.recent() - latest).filter(|step| self.steps[step].spans > 0.0);
         let newest = latest.filter(|step| Some(step) == latest.last() || timeline.seconds[step + 1] < 5.0);
-        // One instance among many barely moves the rate, but what it holds is missing from those that ended.
-        let are_missing = || {
-            let later_seconds = |step: usize| timeline.recent().filter(|it| it > step).sum(&timeline.seconds);
-            let since = timeline.recent().filter(|step| later_seconds(step) < self.stuck_for_seconds);
-            let expected = rate(timeline.recent() - since) * since.sum(&timeline.seconds);
-            expected - self.over(since).durations.count >= (0.5 * self.stuck).max(DEVIATIONS * expected.sqrt()).max(1.0)
-                && self.stuck >= DEVIATIONS * expected.sqrt()
-        };
-        if self.stuck > 0.0 && (rate(newest) <= 0.7 * rate(earlier) || are_missing()) { self.stuck } else { 0.0 }
+        let has_fallen = || rate(newest) <= 0.7 * rate(earlier) || self.are_missing(&self.held, timeline);
+        if self.stuck() > 0.0 && has_fallen() { self.stuck() } else { 0.0 }
+    }
+
+    /// How many are open now, and have been for far longer than is usual.
+    pub fn stuck(&self) -> f64 {
+        self.held.iter().map(|it| it.count).sum()
+    }
+
+    /// Whether these are clearly missing from the spans that went well since the oldest began. One instance among many
+    /// barely moves the rate.
+    fn are_missing(&self, open: &[Overdue], timeline: &Timeline) -> bool {
+        let later_seconds = |step: usize| timeline.recent().filter(|it| it > step).sum(&timeline.seconds);
+        let since = timeline.recent().filter(|step| open.iter().any(|it| later_seconds(step) < it.age_seconds));
+        let before = Some(timeline.recent() - since).filter(|steps| !steps.is_empty()).unwrap_or(timeline.distant);
+        let [since_seconds, before_seconds] = [since, before].map(|steps| steps.sum(&timeline.seconds).max(1.0));
+        let expected = self.over(before).served().0 * since_seconds / before_seconds;
+        // The earlier count is a matter of chance too.
+        let chance = DEVIATIONS * (expected * (1.0 + since_seconds / before_seconds)).sqrt().max(1.0);
+        let count: f64 = open.iter().map(|it| it.count).sum();
+        count >= chance && expected - self.over(since).served().0 >= chance.max(0.5 * count)
+    }
+
+    /// To be called once all that is open has been noted.
+    pub fn weigh_doubtful(&mut self, timeline: &Timeline) {
+        if !self.doubtful.is_empty() && self.are_missing(&self.doubtful, timeline) {
+            self.held.append(&mut self.doubtful);
+        }
     }
 
     /// The period's spans that never ended, which it also adds to `counts` by step. None count unless they are more

@@ -54,6 +54,9 @@ impl Inquiry<'_> {
         let named = Lead { method: Some(site.method), ..Lead::new(fault, complaint) };
         let lead = match fault {
             Fault::Hangs if self.is_impatient(edge) && self.change(edge).delay().factor() < 1.5 => {
+                if let Some((edge, lead)) = self.spender_of_deadline(edge, requests) {
+                    return self.cross(caller, edge, lead);
+                }
                 let mut caller = Culprit { fault: Fault::Impatient, ..caller };
                 caller.doubt(Doubt::OtherEnd(party), SURE_FROM);
                 return self.question(caller, complaint);
@@ -62,6 +65,20 @@ impl Inquiry<'_> {
             _ => named,
         };
         self.cross(caller, edge, lead)
+    }
+
+    /// Calls are also cut short when a slower one before them has used up their request's time.
+    fn spender_of_deadline(&self, cut: &Edge, requests: f64) -> Option<(&Edge, Lead)> {
+        let usual_ns = self.change(cut).usual.durations.mean_ns();
+        let others = self.evidence.edges_from(cut.caller).iter().filter(|edge| edge.callee != cut.callee);
+        let slower = others.filter_map(|edge| {
+            let change = self.change(edge);
+            let (delay, calls) = (change.delay(), change.now.in_requests);
+            (delay.factor() >= 1.5 && calls >= 0.5 * requests && delay.added_ns >= 0.5 * usual_ns * requests)
+                .then_some((edge, delay))
+        });
+        let (edge, delay) = slower.max_by(|a, b| a.1.added_ns.total_cmp(&b.1.added_ns))?;
+        Some((edge, Lead { method: delay.method, ..Lead::new(Fault::Slow, Complaint::Waiting(delay.added_ns)) }))
     }
 
     /// The one edge whose calls have stopped, about once for each failure, while another's go on.
@@ -83,6 +100,7 @@ impl Inquiry<'_> {
                     .question(Culprit { party: Party::Service(behind), method, address: None, ..accused }, complaint);
             }
             accused.doubt(Doubt::Unobserved, NEARLY);
+            self.weigh_other_callers(&mut accused);
             return accused;
         };
         // A callee whose calls cannot be read is judged by its own calls.

@@ -6,6 +6,7 @@ use crate::change::{BROKEN, Change};
 use crate::culprit::{NEARLY, SURE_FROM, TOSS_UP};
 use crate::evidence::Edge;
 use crate::inquiry::Inquiry;
+use crate::steps::Contrast;
 use crate::{Culprit, Doubt, Fault, Party, Trouble, is_probe};
 
 /// One failed call may have served a batch, so it explains up to this many failures.
@@ -24,6 +25,10 @@ const BROKEN_SHARE_MIN: f64 = 0.05;
 const SAMPLES_MIN: f64 = 5.0;
 const SAMPLED_FACTOR: f64 = 4.0;
 const SAMPLED_RISE_NS_MIN: f64 = 20.0 * MILLISECOND_NS as f64;
+const TRIPPED_FACTOR: f64 = 5.0;
+const MULTIPLIED_FACTOR: f64 = 5.0;
+/// The ages of open calls are newer than the last step by about this much.
+const OPEN_LAG_SECONDS: f64 = 5.0;
 
 /// What a service is accused of, over the hot steps.
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +63,7 @@ impl Inquiry<'_> {
             self.hanging(edge, &change),
             self.breaking(edge, &change, complaint),
             self.slowing(edge, &change, complaint),
+            self.tripping(edge, &change, complaint),
             self.answering_oddly(edge, &change, complaint),
             self.sampling(edge, complaint),
             self.vanishing(edge, complaint),
@@ -83,14 +89,54 @@ impl Inquiry<'_> {
     }
 
     fn hanging(&self, edge: &Edge, change: &Change) -> Option<Lead> {
-        let stuck = self.held_up(change.flow).max(edge.flow.stuck());
         let own_stuck = self.evidence.served.get(&edge.caller).map_or(0.0, |flow| self.held_up(flow));
+        // Calls that were open while all was well, and that hold no request up, wait on purpose.
+        let standing = if own_stuck == 0.0 { self.open_before_onset(edge) } else { 0.0 };
+        let stuck = self.held_up(change.flow).max(edge.flow.stuck()) - standing;
         // One worker, or one connection, may hold up all the rest.
         let counts = stuck >= BROKEN_CALLS_MIN || stuck > 0.0 && own_stuck >= BROKEN_CALLS_MIN;
-        let worst = edge.flow.series.iter().max_by_key(|series| series.stuck as u64)?;
+        let worst = edge.flow.series.iter().max_by_key(|series| series.stuck() as u64)?;
         let fault = if worst.method.as_str() == "connect" { Fault::Unreachable } else { Fault::Hangs };
         let strength = 1.0 + stuck / (stuck + own_stuck + 1.0);
         counts.then_some(Lead { strength, ..Lead::new(fault, Complaint::Waiting(0.0)) })
+    }
+
+    fn open_before_onset(&self, edge: &Edge) -> f64 {
+        let (timeline, Contrast { hot, calm }) = (&self.evidence.timeline, self.contrast);
+        let Some(last_calm) = (calm - timeline.distant).iter().rfind(|&step| Some(step) < hot.first()) else {
+            return 0.0;
+        };
+        let seconds: f64 = timeline.seconds[last_calm..].iter().sum();
+        let held = edge.flow.series.iter().flat_map(|series| &series.held);
+        held.filter(|it| it.age_seconds > seconds + OPEN_LAG_SECONDS).map(|it| it.count).sum()
+    }
+
+    /// A breaker that has opened on one method's slow calls: about one is missing for each failure, and the few that
+    /// are still tried take far longer than they did.
+    fn tripping(&self, edge: &Edge, change: &Change, complaint: Complaint) -> Option<Lead> {
+        let Complaint::Errors(requests) = complaint else { return None };
+        let growth = change.expected(&self.load_of(edge.caller)) / change.usual.spans.max(1.0);
+        change.flow.series.iter().filter(|series| !series.is_patient).find_map(|series| {
+            let [now, usual] = [self.contrast.hot, change.usual_steps].map(|steps| series.over(steps).durations);
+            let (expected, added_ns) = (usual.count * growth, now.ns - now.count * usual.mean_ns());
+            let has_stopped = expected - now.count >= (0.5 * requests).max(0.5 * expected);
+            let is_slow = now.count >= BROKEN_CALLS_MIN
+                && now.mean_ns() >= TRIPPED_FACTOR * usual.mean_ns()
+                && added_ns >= now.count * SAMPLED_RISE_NS_MIN;
+            let lead = Lead::new(Fault::Slow, Complaint::Waiting(added_ns));
+            (has_stopped && is_slow).then_some(Lead { method: Some(series.method), strength: 0.7, ..lead })
+        })
+    }
+
+    /// Calls that the failures bring about, as reports to an error tracker: they are in no request, and have multiplied.
+    fn follows_from_failures(&self, edge: &Edge, change: &Change) -> bool {
+        let answered = change.now.troubled(&[Trouble::Error, Trouble::Throttled]).spans;
+        !self.contrast.calm.is_empty()
+            && 2.0 * answered > change.now.troubled(&BROKEN).spans
+            && 2.0 * change.now.in_requests < change.now.spans
+            && change.now.spans >= MULTIPLIED_FACTOR * change.expected(&self.load_of(edge.caller))
+            && change.usual.in_requests <= 0.5 * change.usual.spans
+            && self.evidence.served.contains_key(&edge.caller)
     }
 
     /// Calls that fail, or that have stopped after some failed: a closed channel, an open circuit breaker, or a
@@ -119,6 +165,7 @@ impl Inquiry<'_> {
             Complaint::Errors(_) if broken >= 20.0 && troubled.passed >= PASSED_SHARE_MAX * troubled.spans => {
                 return None;
             }
+            Complaint::Errors(_) if self.follows_from_failures(edge, change) => return None,
             Complaint::Errors(requests) if was_broken && lost >= CALLS_PER_FAILURE_MIN * requests => lost / requests,
             Complaint::Errors(requests) if broken >= BROKEN_CALLS_MIN.max(CALLS_PER_FAILURE_MIN * requests) => {
                 broken / requests

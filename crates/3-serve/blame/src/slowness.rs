@@ -19,6 +19,8 @@ const QUICK_SPANS_MIN: f64 = 10.0;
 /// A slowdown that has lasted leaves few quick spans, perhaps from hours ago under another load. So it takes more.
 const LASTING_SPANS_MIN: f64 = 30.0;
 const LASTING_SLOW_FACTOR: f64 = 3.0;
+/// A step is spoiled if the share of its spans that went badly is this much above the least.
+const SPOILED_SHARE: f64 = 0.15;
 /// Roll-ups keep times to this.
 const RESOLUTION_NS: f64 = 1_000.0;
 const STEP_DEVIATIONS: f64 = 2.0;
@@ -44,9 +46,9 @@ pub struct Expense {
 pub struct Slowdown {
     pub culprit: Culprit,
     pub hot: Steps,
-    /// How many steps were slow, in the period or before it, and how many were not.
+    pub calm: Steps,
+    /// How many steps were slow, in the period or before it.
     pub slow_steps: usize,
-    pub calm_steps: usize,
     /// For each span of the hot steps.
     pub usual_ns: f64,
     pub rise_ns: f64,
@@ -60,7 +62,8 @@ struct Sample {
     durations: Durations,
 }
 
-struct Measure(Vec<Sample>);
+/// With the steps in which unusually many spans failed or were turned down. Those skip work, so they are never usual.
+struct Measure(Vec<Sample>, Steps);
 
 impl Sample {
     fn mean_ns(&self) -> f64 {
@@ -72,11 +75,20 @@ impl Sample {
     }
 }
 
+fn spoiled(steps: &[Figures]) -> Steps {
+    let share = |figures: &Figures| 1.0 - figures.served().0 / figures.durations.count.max(1.0);
+    let busy = steps.iter().filter(|figures| figures.durations.count >= QUICK_SPANS_MIN);
+    let least = busy.map(share).fold(1.0, f64::min);
+    (0..steps.len())
+        .filter(|&step| steps[step].durations.count > 0.0 && share(&steps[step]) > least + SPOILED_SHARE)
+        .collect()
+}
+
 impl Measure {
     fn of_durations(steps: &[Figures]) -> Self {
         let sample =
             |&Figures { durations, .. }: &Figures| Sample { spans: durations.count, ns: durations.ns, durations };
-        Measure(steps.iter().map(sample).collect())
+        Measure(steps.iter().map(sample).collect(), spoiled(steps))
     }
 
     /// For calls, that of the joined ones: the time on the network.
@@ -85,7 +97,7 @@ impl Measure {
             let (spans, ns) = series.unjoined.get(step).map_or((0.0, 0.0), |it| (it.in_requests, it.own_ns));
             Sample { spans: all.in_requests - spans, ns: all.own_ns - ns, durations: all.durations }
         };
-        Measure(series.steps.iter().enumerate().map(sample).collect())
+        Measure(series.steps.iter().enumerate().map(sample).collect(), spoiled(&series.steps))
     }
 
     fn over(&self, steps: Steps) -> Sample {
@@ -96,10 +108,11 @@ impl Measure {
     }
 
     fn slowdown(&self, Contrast { hot, calm }: Contrast, culprit: Culprit, added_ns: f64) -> Slowdown {
-        let slow_steps =
-            (calm.first().unwrap_or(0)..self.0.len()).filter(|&it| self.0[it].spans > 0.0 && !calm.holds(it)).count();
+        let slow_steps = (calm.first().unwrap_or(0)..self.0.len())
+            .filter(|&it| self.0[it].spans > 0.0 && !(calm | (self.1 - hot)).holds(it))
+            .count();
         let (usual_ns, rise_ns) = (self.over(calm).mean_ns(), added_ns / self.over(hot).spans);
-        Slowdown { culprit, hot, slow_steps, calm_steps: calm.len(), usual_ns, rise_ns }
+        Slowdown { culprit, hot, calm, slow_steps, usual_ns, rise_ns }
     }
 
     /// What each of these steps took beyond the usual.
@@ -118,10 +131,12 @@ impl Measure {
 
     fn contrast_among(&self, steps: Steps, period: Steps, mut wanted: f64, factor: f64) -> Contrast {
         let active = steps.filter(|step| self.0[step].spans > 0.0);
-        let mut quickest: Vec<usize> = active.iter().collect();
+        let sound = Some(active - self.1).filter(|&sound| self.over(sound).spans >= QUICK_SPANS_MIN).unwrap_or(active);
+        let mut quickest: Vec<usize> = sound.iter().collect();
         quickest.sort_by(|&a, &b| self.0[a].mean_ns().total_cmp(&self.0[b].mean_ns()));
         let is_needed = |&step: &usize| (wanted > 0.0, wanted -= self.0[step].spans).0;
         let mut calm: Steps = quickest.into_iter().take_while(is_needed).collect();
+        let mut slow = Steps::default();
         for _ in 0..2 {
             let usual = self.over(calm);
             let is_slow = |it: &Sample| {
@@ -129,10 +144,11 @@ impl Measure {
             };
             // A step of a few very slow spans proves nothing, but is not usual either.
             let is_wild = |it: &Sample| it.mean_ns() >= 3.0 * factor * usual.mean_ns().max(RESOLUTION_NS);
-            calm = active.filter(|step| !is_slow(&self.0[step]) && !is_wild(&self.0[step]));
+            slow = active.filter(|step| is_slow(&self.0[step]) || is_wild(&self.0[step]));
+            calm = sound - slow;
         }
         // What began slow and became quick was warming up.
-        let hot = ((active - calm) & period).filter(|step| calm.first().is_some_and(|first| first < step));
+        let hot = (slow & period).filter(|step| calm.first().is_some_and(|first| first < step));
         let (now, usual) = (self.over(hot), self.over(calm));
         let is_broad = now.durations.typical_ns() >= LONE_STEP_FACTOR * usual.durations.typical_ns();
         let is_clear = now.mean_ns() >= factor * usual.mean_ns() && now.deviations_above(&usual) >= DEVIATIONS;
@@ -175,7 +191,26 @@ pub(crate) fn expenses(requests: &Evidence, fleet: &Evidence) -> Vec<Expense> {
         }
     }
     expenses.retain(|expense| expense.all_ns > 0.0);
+    let entries: Vec<&Series> = requests.entries().map(|(.., series)| series).filter(counts).collect();
+    for expense in &mut expenses {
+        if expense.slowdown.as_ref().is_some_and(|it| is_a_shift(&entries, it, expense.added_ns)) {
+            (expense.usual_ns, expense.added_ns, expense.slowdown) = (expense.usual_ns + expense.added_ns, 0.0, None);
+        }
+    }
     expenses
+}
+
+/// One method, such as `SELECT`, is quick for one entry and slow for another. So time is not added if it is what a
+/// new mix of entries would take anyway, and the entries take as long as ever.
+fn is_a_shift(entries: &[&Series], slowdown: &Slowdown, added_ns: f64) -> bool {
+    let (mut now, mut usual, mut expected_ns) = (Durations::default(), Durations::default(), 0.0);
+    for series in entries {
+        let [its_now, its_usual] = [slowdown.hot, slowdown.calm].map(|steps| series.over(steps).durations);
+        now += its_now;
+        usual += its_usual;
+        expected_ns += its_now.count * its_usual.mean_ns();
+    }
+    now.ns - expected_ns < 0.3 * added_ns && expected_ns - now.count * usual.mean_ns() >= 0.5 * added_ns
 }
 
 fn own_expense(requests: &Evidence, fleet: &Evidence, service: Name, series: &Series) -> Expense {
@@ -200,11 +235,19 @@ fn extra_calls(requests: &Evidence, fleet: &Evidence, service: Name, series: &Se
     let left_ns = left_ns * (own.over(hot).spans / now.spans).min(1.0);
     (left_ns >= 0.4 * added_ns && changes.iter().any(|change| extra_ns(change) >= 0.3 * left_ns)).then(|| {
         let accused = Culprit::new(Party::Service(service), Fault::Floods, series.method);
-        let mut culprit = inquiry.question(accused, Complaint::Waiting(left_ns));
-        // A cache that has lost its contents is filled again, so its calls grow as well.
         let mut grown: Vec<_> =
             fleet.edges_from(service).iter().zip(&changes).filter(|(_, it)| extra_ns(it) > 0.0).collect();
         grown.sort_by(|a, b| extra_ns(a.1).total_cmp(&extra_ns(b.1)));
+        let (complaint, &(edge, change)) = (Complaint::Waiting(left_ns), grown.last().expect("one has grown"));
+        let extra = |change: &Change| change.now.spans - change.expected(&load);
+        // Calls that have only moved to a slower callee, as to a canary, are no flood.
+        let mut culprit = if changes.iter().map(extra).sum::<f64>() < 0.5 * extra(change) {
+            let doubt = (change.usual.spans > 0.0).then_some((Doubt::OtherEnd(accused.party), TOSS_UP));
+            inquiry.cross(accused, edge, Lead { doubt, ..Lead::new(Fault::Slow, complaint) })
+        } else {
+            inquiry.question(accused, complaint)
+        };
+        // A cache that has lost its contents is filled again, so its calls grow as well.
         if let ([(cache, _), _, ..], Fault::Floods) = (&grown[..], culprit.fault) {
             culprit.doubt(Doubt::OtherEnd(cache.callee), TOSS_UP);
         }

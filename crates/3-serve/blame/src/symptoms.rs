@@ -108,7 +108,7 @@ impl Case<'_> {
             let (share, part) = (each_ns / usual_each_ns, charge.amount / all_added_ns);
             let is_felt = slowed().filter(|(_, it)| it.culprit.party == charge.culprit.party).any(|(_, it)| {
                 let is_sharp = it.slow_steps >= 2 && it.rise_ns >= SHARP_NS.max(SHARP_FACTOR * it.usual_ns);
-                it.calm_steps >= 2 && (is_sharp || it.rise_ns >= FELT_NS && it.slow_steps >= LASTING_STEPS)
+                it.calm.len() >= 2 && (is_sharp || it.rise_ns >= FELT_NS && it.slow_steps >= LASTING_STEPS)
             });
             let is_mild = share >= MILD_SHARE_MIN && part >= MILD_PART_MIN && is_felt;
             let is_mild = is_mild && !self.is_busier(charge.hot);

@@ -5,7 +5,7 @@ use reqpath_records::{MILLISECOND_NS, Name};
 
 use crate::change::{DEVIATIONS, deviations, is_beyond};
 use crate::flow::{Flow, Series};
-use crate::{Evidence, Figures, Steps, Timeline, Trouble};
+use crate::{Evidence, Steps, Timeline, Trouble};
 
 /// The end of a period is also judged by itself, from this length on, since the whole dilutes it.
 const END_SECONDS_MIN: f64 = 30.0;
@@ -90,13 +90,6 @@ fn open(series: &Series, timeline: &Timeline) -> Option<Sign> {
     (requests >= SPANS_MIN + 2.0 * usually_open).then_some(Sign::Open { requests })
 }
 
-/// The number and the mean duration of those that went well. Quick errors must not set what is usual.
-fn served(figures: &Figures) -> (f64, f64) {
-    let [failed, turned_down] = [&FAILED[..], &TURNED_DOWN].map(|kinds| figures.troubled(kinds));
-    let count = (figures.durations.count - failed.spans - turned_down.spans).max(0.0);
-    (count, (figures.durations.ns - failed.ns - turned_down.ns) / count.max(1.0))
-}
-
 impl Comparison<'_> {
     fn is_distant(&self) -> bool {
         !(self.before & self.timeline.distant).is_empty()
@@ -131,7 +124,7 @@ impl Comparison<'_> {
         if let Some((_, share)) = excess(if series.is_patient { &FAILED[..1] } else { &FAILED }) {
             return Some(Sign::Failing { share });
         }
-        let ((count, mean_ns), (usual_count, usual_ns)) = (served(&now), served(&usual));
+        let ((count, mean_ns), (usual_count, usual_ns)) = (now.served(), usual.served());
         if let Some((extra, share)) = excess(&TURNED_DOWN)
             && (share >= SWAMPED_SHARE_MIN || count <= self.scaled(usual_count) - 0.5 * extra)
         {
@@ -149,7 +142,7 @@ impl Comparison<'_> {
         let is_made_up =
             lost(flow.over(self.now).spans, flow.over(self.before).spans) < 0.5 * lost(now.spans, usual.spans);
         let is_judged = !(self.is_distant() || series.is_patient || is_made_up);
-        self.fewer(|step| served(&series.steps[step]).0).filter(|_| is_judged)
+        self.fewer(|step| series.steps[step].served().0).filter(|_| is_judged)
     }
 
     /// The earlier rate is that of a quiet step, so a burst that has passed is no loss.

@@ -6,19 +6,24 @@
 
 use std::collections::BTreeMap;
 
-use reqpath_records::Name;
+use reqpath_records::{Kind, Name};
 
 use crate::change::{DEVIATIONS, is_a_rise, is_beyond};
 use crate::culprit::{SURE_FROM, TOSS_UP};
 use crate::inquiry::Inquiry;
 use crate::slowness::{Expense, expenses};
 use crate::steps::Contrast;
-use crate::{Accusation, Culprit, Doubt, Evidence, Fault, Party, Site, Steps, Unusual};
+use crate::{Accusation, Culprit, Doubt, Evidence, Fault, Party, Site, Steps, Trouble, Unusual};
 
 /// Steps are picked for their failures, so among them it takes this many as well.
 const BURST_FAILURES_MIN: f64 = 15.0;
 /// A rise is not the news in a party with less than this part of the failures of the worst.
 const RISEN_SHARE_MIN: f64 = 0.1;
+const PLAIN_RISE_MIN: f64 = 30.0;
+/// Failures are compared per request if there were this many requests before them.
+const LOAD_MIN: f64 = 30.0;
+/// Users who go away explain failures if they are this part of them.
+const LEFT_SHARE_MIN: f64 = 0.8;
 /// Steady failures are still a finding if they are clearly above this share of requests.
 const STEADY_FAILED_SHARE_MIN: f64 = 0.01;
 /// Less will do to withhold the all-clear: this many failures, if they are that share, or are this share and have risen
@@ -123,10 +128,14 @@ impl Case<'_> {
     pub fn decide(&self) -> Verdict {
         let history: BTreeMap<_, _> = self.history.iter().map(|it| ((it.site, it.reason), &it.steps[..])).collect();
         let steps_of = |it: &Accusation| history.get(&(it.site, it.reason)).copied().unwrap_or_default();
+        let left = self.left_early();
         let examine = |it: &Accusation| {
             let mut culprit = self.fleet.culprit(&it.site, it.reason, steps_of(it));
             if culprit.through.is_empty() && it.reason.as_str() == "own_error" && it.weight < 0.5 * it.requests {
                 culprit.doubt(Doubt::UnsureLinks, SURE_FROM);
+            }
+            if left >= LEFT_SHARE_MIN * it.requests && self.was_given_up(it) {
+                culprit.doubt(Doubt::UsersLeft, 0.0);
             }
             culprit
         };
@@ -135,6 +144,9 @@ impl Case<'_> {
 
         let mut by_party = BTreeMap::<Party, Vec<(&Accusation, &Culprit)>>::new();
         for (accusation, culprit) in self.period.accusations.iter().zip(&culprits) {
+            if culprit.doubts().any(|doubt| doubt == Doubt::UsersLeft) {
+                continue;
+            }
             by_party.entry(culprit.party).or_default().push((accusation, culprit));
         }
         let (mut risen, mut steady) = (Vec::new(), Vec::new());
@@ -145,16 +157,23 @@ impl Case<'_> {
             }
             let contrast = self.fleet.contrast_of(&counts);
             let weighed = parts.iter().map(|&(accusation, culprit)| (culprit, accusation.requests));
-            let charge = Charge::of(Symptom::Failures, weighed, contrast.hot);
-            let has_risen = self.has_risen(parts, charge.amount) || self.has_burst(&counts, contrast);
+            let mut charge = Charge::of(Symptom::Failures, weighed, contrast.hot);
+            let load = self.load_behind(parts, contrast);
+            let has_risen = self.has_risen(parts, charge.amount, &load) || self.has_burst(&counts, contrast, &load);
+            if has_risen && self.fails_as_ever(&charge.culprit, contrast) {
+                charge.culprit.doubt(Doubt::Unchanged, TOSS_UP);
+            }
             if has_risen { &mut risen } else { &mut steady }.push(charge);
         }
         let worst = risen.iter().chain(&steady).map(|charge| charge.amount).fold(0.0, f64::max);
-        steady.extend(
-            risen.extract_if(.., |charge| charge.amount < RISEN_SHARE_MIN * worst && !self.is_acute(charge, worst)),
-        );
+        let worst_risen = risen.iter().map(|charge| charge.amount).fold(0.0, f64::max);
+        steady.extend(risen.extract_if(.., |charge| {
+            // Steady failures outweigh only a rise that is small in itself.
+            let worst = if charge.amount < PLAIN_RISE_MIN { worst } else { worst_risen };
+            charge.amount < RISEN_SHARE_MIN * worst && !self.is_acute(charge, worst)
+        }));
         let tolerated = self.period.requests * STEADY_FAILED_SHARE_MIN;
-        let failed: f64 = self.period.accusations.iter().map(|accusation| accusation.requests).sum();
+        let failed: f64 = by_party.values().flatten().map(|(accusation, _)| accusation.requests).sum();
         steady.retain(|charge| {
             charge.amount >= RISEN_SHARE_MIN * worst && failed > tolerated + DEVIATIONS * tolerated.sqrt()
         });
@@ -213,27 +232,74 @@ impl Case<'_> {
         })
     }
 
-    fn has_risen(&self, parts: &[(&Accusation, &Culprit)], seen: f64) -> bool {
+    /// The period's requests that their users gave up sooner than others were served, if nearly all that were given up are.
+    fn left_early(&self) -> f64 {
+        let (mut early, mut all) = (0.0, 0.0);
+        for (.., series) in self.requests.entries() {
+            let figures = series.over(self.requests.timeline.period);
+            let (gave_up, (served, served_ns)) = (figures.troubled(&[Trouble::GaveUp]), figures.served());
+            all += gave_up.spans;
+            early += if served > gave_up.spans && gave_up.ns < gave_up.spans * served_ns { gave_up.spans } else { 0.0 };
+        }
+        if early >= LEFT_SHARE_MIN * all { early } else { 0.0 }
+    }
+
+    fn was_given_up(&self, Accusation { site, reason, requests, .. }: &Accusation) -> bool {
+        let served = self.requests.series(site.service, site.method).filter(|_| site.kind == Kind::Server);
+        let gave_up =
+            served.map_or(0.0, |it| it.over(self.requests.timeline.period).troubled(&[Trouble::GaveUp]).spans);
+        reason.as_str() == "timeout" || gave_up >= LEFT_SHARE_MIN * requests
+    }
+
+    /// Whether a culprit's own errors were about as common before the failures that it is accused of.
+    fn fails_as_ever(&self, culprit: &Culprit, Contrast { hot, calm }: Contrast) -> bool {
+        let (Party::Service(service), Fault::Errors) = (culprit.party, culprit.fault) else { return false };
+        self.fleet.series(service, culprit.method).is_some_and(|series| {
+            let [now, usual] = [hot, calm].map(|steps| series.over(steps));
+            let [failed, usually_failed] = [&now, &usual].map(|figures| figures.troubled(&[Trouble::Error]).spans);
+            usually_failed >= BURST_FAILURES_MIN && failed / now.spans < 1.2 * usually_failed / usual.spans
+        })
+    }
+
+    /// What failures are in proportion to, by step: the requests of the place where most began, or else time.
+    fn load_behind(&self, parts: &[(&Accusation, &Culprit)], contrast: Contrast) -> Vec<f64> {
+        let timeline = &self.requests.timeline;
+        let largest = parts.iter().map(|(it, _)| it).max_by(|a, b| a.requests.total_cmp(&b.requests));
+        let steps = largest.and_then(|Accusation { site, .. }| match site.kind {
+            Kind::Server => self.requests.series(site.service, site.method).map(|series| &series.steps),
+            Kind::Client => self.requests.served.get(&site.service).map(|flow| &flow.steps),
+        });
+        let load = steps.map(|steps| Vec::from_iter(steps.iter().map(|figures| figures.spans)));
+        let earlier = timeline.recent().filter(|step| Some(step) < contrast.hot.first());
+        // What is new has had no chance to fail, and is compared by time.
+        let is_usable = |load: &Vec<f64>| earlier.sum(load) >= LOAD_MIN && contrast.hot.sum(load) > 0.0;
+        load.filter(is_usable).unwrap_or_else(|| timeline.seconds.clone())
+    }
+
+    fn has_risen(&self, parts: &[(&Accusation, &Culprit)], seen: f64, load: &[f64]) -> bool {
         let Some(baseline) = self.baseline else { return false };
         let is_among =
             |earlier: &&Accusation| parts.iter().any(|(it, _)| (it.site, it.reason) == (earlier.site, earlier.reason));
         let earlier: f64 = baseline.accusations.iter().filter(is_among).map(|earlier| earlier.requests).sum();
-        is_a_rise([seen, earlier], [self.period.seconds, baseline.seconds], DEVIATIONS)
+        let timeline = &self.requests.timeline;
+        let rate = |steps: Steps| steps.sum(load) / steps.sum(&timeline.seconds);
+        let growth =
+            Some(rate(timeline.period) / rate(timeline.recent() - timeline.period)).filter(|it| it.is_normal());
+        is_a_rise([seen, earlier], [self.period.seconds * growth.unwrap_or(1.0), baseline.seconds], DEVIATIONS)
     }
 
     /// A baseline may hold an earlier round of the same trouble, or be short, so the calm steps are asked too, and all
     /// those before the trouble.
-    fn has_burst(&self, counts: &[f64], Contrast { hot, calm }: Contrast) -> bool {
-        let seconds = &self.fleet.timeline.seconds;
+    fn has_burst(&self, counts: &[f64], Contrast { hot, calm }: Contrast, load: &[f64]) -> bool {
         let before = calm.filter(|step| Some(step) < hot.last());
-        let expected = (before.sum(counts) + 1.0) * hot.sum(seconds) / before.sum(seconds).max(1e-9);
+        let expected = (before.sum(counts) + 1.0) * hot.sum(load) / before.sum(load).max(1e-9);
         let earlier = self.fleet.timeline.recent().filter(|step| Some(step) < hot.first());
         let spell = self.fleet.timeline.recent().filter(|step| Some(step) >= hot.first() && Some(step) <= hot.last());
         is_beyond(hot.sum(counts), 2.0 * expected + 2.0 * hot.len() as f64)
             || spell.sum(counts) >= BURST_FAILURES_MIN
                 && is_a_rise(
                     [spell, earlier].map(|it| it.sum(counts)),
-                    [spell, earlier].map(|it| it.sum(seconds)),
+                    [spell, earlier].map(|it| it.sum(load)),
                     DEVIATIONS,
                 )
     }

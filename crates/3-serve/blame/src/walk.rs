@@ -3,7 +3,7 @@
 //! The walk follows failed calls down from the root. At each request it asks which failed call the request did not
 //! get past. A span whose outcome is hidden is taken to have failed if a failure below it was not got past.
 
-use reqpath_records::{FirstFailure, Kind, Name, PlacedSpan, Span, SpanId};
+use reqpath_records::{FirstFailure, Kind, MILLISECOND_NS, Name, PlacedSpan, Span, SpanId};
 
 use crate::SharedCall;
 use crate::experience::Experience;
@@ -13,6 +13,7 @@ use crate::trouble::{Trouble, is_hidden};
 const UNCONFIRMED: f32 = 0.8;
 /// A request that fails straight after a hidden answer is as likely to pass a failure on as to begin one.
 const AFTER_HIDDEN: f32 = 0.5;
+const CANCELLED_WITHIN_NS: i64 = 10 * MILLISECOND_NS;
 
 /// Names first failures, and learns from every trace that it is shown.
 #[derive(Default)]
@@ -101,12 +102,14 @@ impl Walker {
                 && !is_hidden(tree.span(parent as usize))
             {
                 let request = parent as usize;
-                self.experience.note_error(
-                    tree.span(request),
-                    &placed.span,
-                    tree.is_last(request, at),
-                    link.confidence,
-                );
+                let (served, is_last) = (tree.span(request), tree.is_last(request, at));
+                // A failure that another call explains says nothing against a harmless error.
+                let is_excused = served.failed()
+                    && self.experience.is_routine(served, &placed.span, is_last)
+                    && tree.fatal_call(request, &self.experience).is_some_and(|(call, _)| call != at);
+                if !is_excused {
+                    self.experience.note_error(served, &placed.span, is_last, link.confidence);
+                }
             }
         }
     }
@@ -200,28 +203,62 @@ impl<'a> Tree<'a> {
         let not_passed = failed.clone().filter(|&call| self.is_last(request, call));
         let rank = |call: usize| (is_routine(call), is_mild(call), self.fates[call] != Fate::Failed);
         let last = not_passed.min_by_key(|&call| (rank(call), self.span(call).last_ns()));
+        let is_made_good = |call: usize| {
+            calls.iter().any(|&other| is_retry(self.span(call), self.span(other)) && self.fates[other] == Fate::Fine)
+        };
         let passed = || {
-            let is_made_good = |call: usize| {
-                calls
-                    .iter()
-                    .any(|&other| is_retry(self.span(call), self.span(other)) && self.fates[other] == Fate::Fine)
-            };
-            let latest = failed.filter(|&call| !is_mild(call) && !is_routine(call)).last();
+            let latest = failed.clone().filter(|&call| !is_mild(call) && !is_routine(call)).last();
             latest.filter(|&call| !is_made_good(call)).map(|call| (call, Fate::Suspect))
         };
         let (mut attempt, fate) =
             last.filter(|&call| !is_routine(call)).map(|call| (call, self.fates[call])).or_else(passed)?;
+        if let Some(&rejected) =
+            calls.iter().find(|&&call| is_mild(call) && cancels(self.span(call), self.span(attempt)))
+        {
+            return Some((rejected, Fate::Suspect));
+        }
+        // What is called once a request is lost, such as an error page, may fail as well.
+        let is_its_cause = |&call: &usize| {
+            let (earlier, later) = (self.span(call), self.span(attempt));
+            // A proxy that passes the request on has got past the instances that were unavailable, on any port.
+            let is_passed_on = is_unavailable(earlier) && later.method == self.span(request).method;
+            earlier.last_ns() <= later.start_ns
+                && !is_passed_on
+                && earlier.peer != later.peer
+                && !is_retry(earlier, later)
+                && !is_mild(call)
+                && experience.is_fatal(self.span(request), earlier)
+                && !is_made_good(call)
+        };
+        attempt = failed.clone().find(is_its_cause).unwrap_or(attempt);
+        let last = self.span(attempt);
         for &call in calls.iter().rev() {
             if is_retry(self.span(call), self.span(attempt)) {
                 // A success in between belongs to an earlier round of a loop, as do the failures before it.
                 if self.fates[call] == Fate::Fine {
                     break;
                 }
-                attempt = call;
+                // A balancer gets past a dead instance every time, so that is not why the last attempt failed.
+                let earlier = self.span(call);
+                if !(is_unavailable(earlier) && !is_unavailable(last) && earlier.peer != last.peer) {
+                    attempt = call;
+                }
             }
         }
         Some((attempt, fate))
     }
+}
+
+/// Whether an instance took no work at all. 14 is gRPC's code for that.
+fn is_unavailable(call: &Span) -> bool {
+    matches!(call.status, 14 | 503) || matches!(Trouble::of(call), Some(Trouble::Refused | Trouble::Unreachable))
+}
+
+/// Whether a call was given up straight after the answer to a parallel one.
+fn cancels(answered: &Span, call: &Span) -> bool {
+    Trouble::of(call) == Some(Trouble::GaveUp)
+        && call.start_ns < answered.last_ns()
+        && (0..=CANCELLED_WITHIN_NS).contains(&call.last_ns().saturating_sub(answered.last_ns()))
 }
 
 /// A connect has no method, so any later call to its port may be its retry, on this instance or another.

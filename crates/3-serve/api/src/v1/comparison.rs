@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use reqpath_blame::{Accusation, Culprit, Expense, Failed};
+use reqpath_blame::{Accusation, Culprit, Expense, Failed, Fault, Party};
 use reqpath_records::{Kind, Name, TraceId};
 use reqpath_store::{Rollup, Step};
 use rustc_hash::FxHashMap;
@@ -55,6 +55,8 @@ pub struct FailureGroup {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Slowdown {
     pub place: Place,
+    /// What a search finds it by. For a callee that no agent has seen, that is the call to it that added most.
+    pub named: Place,
     pub mean_ns: i64,
     pub added_ns: i64,
     /// Of the time added by all places that became slower.
@@ -156,17 +158,29 @@ pub(super) fn failure_groups(
 
 /// Time that is clearly added goes to its culprit. The rest stays where it was spent.
 pub(super) fn slowdowns(expenses: &[Expense], requests: f64) -> Vec<Slowdown> {
-    let mut places = BTreeMap::<Place, [f64; 2]>::new();
+    let (mut places, mut calls) = (BTreeMap::<Place, [f64; 2]>::new(), BTreeMap::<Place, (Place, f64)>::new());
     for expense in expenses {
         let (service, method) = (expense.service.to_string(), expense.method.to_string());
         let spent_in = Place { service, method, outgoing: expense.kind == Kind::Client };
         let place = expense.slowdown.as_ref().map_or(spent_in.clone(), |it| Place::of_culprit(&it.culprit));
-        places.entry(spent_in).or_default()[0] += expense.all_ns - expense.added_ns;
+        // A call whose other side is missing stands for its callee, in its usual time too.
+        let is_callee =
+            |it: &reqpath_blame::Slowdown| it.culprit.party == expense.callee && it.culprit.fault != Fault::Network;
+        let stands_for_it = expense.kind == Kind::Client && expense.slowdown.as_ref().is_some_and(is_callee);
+        if expense.slowdown.as_ref().is_some_and(|it| matches!(it.culprit.party, Party::Address(_))) {
+            let call = calls.entry(place.clone()).or_insert((spent_in.clone(), 0.0));
+            if expense.added_ns > call.1 {
+                *call = (spent_in.clone(), expense.added_ns);
+            }
+        }
+        places.entry(if stands_for_it { place.clone() } else { spent_in }).or_default()[0] +=
+            expense.all_ns - expense.added_ns;
         places.entry(place).or_default()[1] += expense.added_ns;
     }
     let all_added_ns: f64 = places.values().map(|[_, added_ns]| added_ns).sum();
     let each_ns = |ns: f64| (ns / requests.max(1.0)).round() as i64;
     let slowdown = |(place, [usual_ns, added_ns]): (Place, [f64; 2])| Slowdown {
+        named: calls.get(&place).map_or(&place, |(call, _)| call).clone(),
         place,
         mean_ns: each_ns(usual_ns + added_ns),
         added_ns: each_ns(added_ns),

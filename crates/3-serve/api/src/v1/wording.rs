@@ -43,6 +43,8 @@ pub(super) fn doubt(doubt: Doubt) -> String {
         Doubt::Uncompared(callee) => format!("nothing earlier shows whether {callee}, which it waits for, is slow"),
         Doubt::OtherEnd(other) => format!("{other}, at the other end of those calls, may be at fault"),
         Doubt::OutOfReach => "some traces that might point elsewhere are out of reach".into(),
+        Doubt::Unchanged => "it fails no more of its calls than it did before".into(),
+        Doubt::UsersLeft => "the users went away sooner than such requests usually end".into(),
         Doubt::UnsureLinks => "the links of its calls are unsure".into(),
         Doubt::BadRequests => "the requests themselves may be wrong".into(),
         Doubt::InCompany => "several other services are slower too, as on a machine that is short of CPU".into(),

@@ -82,6 +82,17 @@ async fn a_few_overdue_requests_withhold_the_all_clear_but_old_streams_do_not() 
 }
 
 #[tokio::test]
+async fn streams_are_not_stuck_because_a_few_of_their_method_end_at_once() {
+    for status in [200, 401] {
+        let traces = incident(|_, tick| {
+            let quick = (tick % 20 == 0 && tick < 9_850).then(|| hop("web", "GET /events", 1).status(status));
+            quick.into_iter().chain([home()])
+        });
+        assert_eq!(outline(&traces, holding("GET /events", 80, 60)).await, "Calm");
+    }
+}
+
+#[tokio::test]
 async fn an_entry_stays_one_though_a_monitored_service_calls_it() {
     let caller = |tick: i64, callee: Hop| (tick % 200 == 0).then(|| hop("site", "GET /", 1).calling([callee]));
     let throttled = incident(|broken, tick| {

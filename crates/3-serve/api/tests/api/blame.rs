@@ -7,37 +7,37 @@ use crate::scene::{Hop, address_of, hop, play};
 use crate::support::{Cluster, Server, client};
 
 /// Incidents begin at this tick, 40 s before the present.
-const ONSET: i64 = 9_600;
+pub const ONSET: i64 = 9_600;
 
-async fn finding_in(traces: &[Trace], cluster: Cluster) -> Finding {
+pub async fn finding_in(traces: &[Trace], cluster: Cluster) -> Finding {
     let server = Server::with(traces, cluster).await;
     client(&[&server.url]).overview(&OverviewQuery::default()).await.unwrap().finding
 }
 
 /// `roots` is given whether the incident has begun, and the tick.
-fn incident<Roots: IntoIterator<Item = Hop>>(roots: impl Fn(bool, i64) -> Roots) -> Vec<Trace> {
+pub fn incident<Roots: IntoIterator<Item = Hop>>(roots: impl Fn(bool, i64) -> Roots) -> Vec<Trace> {
     play(880..1000, |tick| roots(tick >= ONSET, tick))
 }
 
 /// The culprit and its fault, with a question mark if that is not sure.
-fn outline(finding: &Finding) -> String {
+pub fn outline(finding: &Finding) -> String {
     let Some(place) = &finding.place else { return format!("{:?}", finding.mood) };
     format!("{} {}{}", place.service, finding.fault.as_ref().unwrap(), if finding.sure { "" } else { "?" })
 }
 
-async fn verdict<Roots: IntoIterator<Item = Hop>>(roots: impl Fn(bool, i64) -> Roots) -> String {
+pub async fn verdict<Roots: IntoIterator<Item = Hop>>(roots: impl Fn(bool, i64) -> Roots) -> String {
     outline(&finding_in(&incident(roots), Cluster::default()).await)
 }
 
-fn web(calls: impl IntoIterator<Item = Hop>) -> Hop {
+pub fn web(calls: impl IntoIterator<Item = Hop>) -> Hop {
     hop("web", "GET /", 2).calling(calls)
 }
 
-fn cart(own_ms: i64) -> Hop {
+pub fn cart(own_ms: i64) -> Hop {
     hop("cart", "GET /carts", own_ms)
 }
 
-fn database(own_ms: i64) -> Hop {
+pub fn database(own_ms: i64) -> Hop {
     hop("database", "SELECT", own_ms)
 }
 

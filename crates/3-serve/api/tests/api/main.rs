@@ -3,6 +3,7 @@
 mod all_clear;
 mod blame;
 mod client;
+mod culprits;
 mod description;
 mod export;
 mod jaeger;

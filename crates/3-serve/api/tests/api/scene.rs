@@ -19,10 +19,22 @@ pub struct Hop {
     /// Whether the request itself was recorded, and not only the call.
     is_seen: bool,
     calls: Vec<Hop>,
+    /// It begins together with the call before it.
+    is_parallel: bool,
 }
 
 pub fn hop(service: &'static str, method: &'static str, own_ms: i64) -> Hop {
-    Hop { service, method, own_ms, transit_ms: 0, status: 200, hidden_bytes: None, is_seen: true, calls: Vec::new() }
+    Hop {
+        service,
+        method,
+        own_ms,
+        transit_ms: 0,
+        status: 200,
+        hidden_bytes: None,
+        is_seen: true,
+        calls: Vec::new(),
+        is_parallel: false,
+    }
 }
 
 pub fn address_of(service: &str) -> String {
@@ -40,6 +52,10 @@ impl Hop {
 
     pub fn failing_if(self, fails: bool) -> Self {
         self.status(if fails { 500 } else { 200 })
+    }
+
+    pub fn in_parallel(self) -> Self {
+        Hop { is_parallel: true, ..self }
     }
 
     pub fn far(self, transit_ms: i64) -> Self {
@@ -86,8 +102,10 @@ impl Hop {
         caller.inspect(|(caller, _)| add(caller, "client", start_ns));
         self.is_seen.then(|| add(self.service, "server", arrived_ns));
         let (last, mut end_ns) = (spans.len(), arrived_ns + self.own_ms * MILLISECOND_NS + 1_000);
+        let mut began_ns = end_ns;
         for call in &self.calls {
-            end_ns = call.lay_out(Some((self.service, parent)), end_ns, spans) + 1_000;
+            began_ns = if call.is_parallel { began_ns } else { end_ns };
+            end_ns = end_ns.max(call.lay_out(Some((self.service, parent)), began_ns, spans) + 1_000);
         }
         spans[first..last].iter_mut().for_each(|span| span["end_ns"] = end_ns.into());
         end_ns

@@ -73,7 +73,7 @@ export function slowdownsTable({ slowdowns, slowdowns_left_out, baseline }, { en
     "Slowdowns",
     slowdowns,
     [
-      { title: "Spent in", cell: ({ place }) => h("a", { href: search(place) }, placeName(place)) },
+      { title: "Spent in", cell: ({ place, named }) => h("a", { href: search(named) }, placeName(place)) },
       figure(
         "Share",
         ({ share }) => share,

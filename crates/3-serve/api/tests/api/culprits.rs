@@ -1,0 +1,210 @@
+//! Incidents in which a bystander is easily taken for the culprit.
+
+use std::collections::BTreeSet;
+
+use reqpath_api::v1::OverviewQuery;
+use reqpath_records::{Kind, SECOND_NS, Stuck, Trace};
+
+use crate::blame::{ONSET, cart, database, finding_in, incident, outline, verdict, web};
+use crate::scene::{address_of, hop, play};
+use crate::support::{Cluster, Server, client};
+
+async fn verdict_on(traces: &[Trace]) -> String {
+    outline(&finding_in(traces, Cluster::default()).await)
+}
+
+/// The services in which the last 100 first failures lie, or to which those calls went.
+fn first_failures(traces: &[Trace]) -> Vec<String> {
+    let failed = traces.iter().rev().filter_map(|trace| Some(&trace.spans[trace.first_failure?.span as usize].span));
+    let places = failed.take(100).map(|span| match span.kind {
+        Kind::Server => span.instance.service().to_string(),
+        Kind::Client => span.peer.to_string(),
+    });
+    Vec::from_iter(BTreeSet::from_iter(places))
+}
+
+#[tokio::test]
+async fn quick_errors_do_not_make_the_recovery_slow() {
+    for status in [500, 404] {
+        let traces = play(100..1000, |tick| match tick {
+            3_000..4_200 => [hop("web", "GET /", 1).status(status)],
+            _ => [hop("web", "GET /", 30)],
+        });
+        assert_eq!(verdict_on(&traces).await, "Calm");
+    }
+}
+
+#[tokio::test]
+async fn what_is_called_because_of_a_failure_is_not_its_cause() {
+    let page = incident(|broken, _| match broken {
+        true => [web([cart(5).status(500), hop("pages", "GET /error", 1).status(500)]).status(500)],
+        false => [web([cart(5)])],
+    });
+    assert_eq!((verdict_on(&page).await, first_failures(&page)), ("cart errors".into(), vec!["cart".into()]));
+    let tracker = |broken: bool, _| {
+        let report = broken.then(|| hop("tracker", "POST /reports", 1).status(429).called_by("web"));
+        report.into_iter().chain([web([cart(5)]).failing_if(broken)])
+    };
+    assert_eq!(verdict(tracker).await, "web errors");
+}
+
+#[tokio::test]
+async fn an_error_that_was_always_harmless_stays_so_in_an_outage() {
+    let scene = |own: fn(i64) -> bool, passed_on: bool| {
+        play(700..1000, move |tick| {
+            let (own, passed_on) = (tick >= 8_500 && own(tick), tick >= 8_500 && passed_on);
+            let calls = [hop("recs", "GET /recs", 2).status(500), cart(8).failing_if(passed_on).in_parallel()];
+            [web(calls).failing_if(own || passed_on)]
+        })
+    };
+    assert_eq!(first_failures(&scene(|_| false, true)), ["cart"]);
+    assert_eq!(first_failures(&scene(|tick| tick % 5 != 0, false)), ["web"]);
+    // If no request survives it, the error may have become fatal. But it has not changed.
+    assert_eq!(verdict_on(&scene(|_| true, false)).await, "recs errors?");
+}
+
+#[test]
+fn a_dead_instance_that_is_always_got_past_is_not_the_first_failure() {
+    let traces = incident(|_, tick| {
+        let (fails, method) = if tick % 10 == 0 { (true, "GET /bad") } else { (false, "GET /good") };
+        let (dead, draining) = (hop("dead", "", 0).refused(), hop("draining", method, 1).status(503));
+        [hop("proxy", method, 1).calling([dead, draining, hop("cart", method, 5).failing_if(fails)]).failing_if(fails)]
+    });
+    assert_eq!(first_failures(&traces), ["cart"]);
+}
+
+#[tokio::test]
+async fn a_slow_canary_is_no_flood() {
+    let scene =
+        |broken, tick| [web([if broken && tick % 5 == 0 { hop("canary", "GET /carts", 2_000) } else { cart(20) }])];
+    assert_eq!(verdict(scene).await, "canary slow");
+}
+
+#[tokio::test]
+async fn a_timeout_is_compared_with_its_own_method() {
+    let scene = |broken, tick| {
+        let export =
+            (tick % 5 == 0).then(|| hop("web", "POST /export", 1).calling([hop("cart", "POST /export", 1_500)]));
+        let stalls = broken && tick % 5 == 0;
+        export.into_iter().chain([web([if stalls { cart(250).timed_out() } else { cart(5) }]).failing_if(stalls)])
+    };
+    assert_eq!(verdict(scene).await, "cart hangs");
+}
+
+#[tokio::test]
+async fn a_spent_deadline_or_an_open_breaker_leads_to_the_slower_callee() {
+    let deadline = |broken, _| match broken {
+        true => [web([hop("auth", "GET /session", 235), cart(65).timed_out()]).status(500)],
+        false => [web([hop("auth", "GET /session", 80), cart(80)])],
+    };
+    assert_eq!(verdict(deadline).await, "auth slow");
+    let breaker = |broken: bool, tick| {
+        let is_tried = !broken || tick % 100 == 0;
+        let charge = is_tried.then(|| hop("bank", "POST /charges", if broken { 900 } else { 10 }));
+        let rates = hop("web", "GET /rates", 1).calling([hop("bank", "GET /rates", 10)]);
+        [web(charge).failing_if(!is_tried), rates]
+    };
+    assert_eq!(verdict(breaker).await, "bank slow");
+}
+
+#[tokio::test]
+async fn users_who_go_away_accuse_nobody() {
+    let scene = |_, tick| [if tick % 20 == 0 { web([cart(20).timed_out()]).status(0) } else { web([cart(60)]) }];
+    assert_eq!(verdict(scene).await, "Unknown");
+}
+
+#[tokio::test]
+async fn a_shift_between_entries_does_not_make_their_database_slow() {
+    let scene = |quote_ms| {
+        move |broken, tick| {
+            let report =
+                (tick % if broken { 2 } else { 20 } == 0).then(|| hop("web", "GET /report", 2).calling([database(60)]));
+            report.into_iter().chain(vec![web([database(if broken { quote_ms } else { 1 })]); 2])
+        }
+    };
+    assert_eq!(verdict(scene(1)).await, "Calm");
+    assert_eq!(verdict(scene(30)).await, "database slow");
+}
+
+#[tokio::test]
+async fn failures_are_compared_per_request() {
+    let traces = play(400..1000, |tick| {
+        let members = if tick >= 7_000 { 10 } else { 3 };
+        (0..members).map(move |member| {
+            let fails = (tick * members + member) % 250 == 0;
+            web([cart(5).failing_if(fails)]).failing_if(fails)
+        })
+    });
+    assert_eq!(verdict_on(&traces).await, "Calm");
+}
+
+#[tokio::test]
+async fn steady_errors_do_not_hide_a_new_outage() {
+    let traces = play(400..1000, |tick| {
+        let (is_lost, is_broken) = (tick % 3 == 0, tick >= 7_000);
+        let checkout = hop("web", "POST /checkout", 1).calling([hop("bank", "POST /charges", 5).failing_if(is_broken)]);
+        let checkout = (tick % 50 == 0).then(|| checkout.failing_if(is_broken));
+        checkout.into_iter().chain([web([cart(5).failing_if(is_lost)]).failing_if(is_lost)])
+    });
+    assert_eq!(verdict_on(&traces).await, "bank errors");
+}
+
+#[tokio::test]
+async fn calls_that_were_open_all_along_explain_nothing() {
+    let traces = incident(|broken, _| [web([database(1)]).failing_if(broken)]);
+    for (age_s, culprit) in [(120, "web errors"), (40, "database hangs")] {
+        let (peer, oldest_age_ns) = (address_of("database").parse().ok(), age_s * SECOND_NS);
+        let stuck = vec![("web", Stuck { kind: Kind::Client, method: "SELECT".into(), peer, count: 4, oldest_age_ns })];
+        assert_eq!(outline(&finding_in(&traces, Cluster { stuck, ..Cluster::default() }).await), culprit);
+    }
+}
+
+#[tokio::test]
+async fn a_database_that_fails_one_caller_alone_has_it_as_a_rival() {
+    let scene = |for_all: bool| {
+        move |broken: bool, _| {
+            let other = hop("admin", "GET /", 1).calling([database(1).failing_if(broken && for_all)]);
+            [web([database(1).failing_if(broken)]).failing_if(broken), other.failing_if(broken && for_all)]
+        }
+    };
+    let finding = finding_in(&incident(scene(false)), Cluster::default()).await;
+    assert_eq!((outline(&finding), finding.rivals), ("database errors?".into(), vec!["web".into()]));
+    assert_eq!(verdict(scene(true)).await, "database errors");
+}
+
+#[test]
+fn a_call_that_is_cancelled_by_its_siblings_rejection_is_not_the_first_failure() {
+    let scene = |cart_ms| {
+        incident(move |_, _| {
+            [web([hop("auth", "GET /check", 4).status(403), cart(cart_ms).timed_out().in_parallel()]).status(500)]
+        })
+    };
+    assert_eq!(first_failures(&scene(5)), [address_of("auth")]);
+    assert_eq!(first_failures(&scene(500)), [address_of("cart")]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "timeouts are on another callee's edge")]
+async fn known_issue_the_map_draws_a_timeout_on_the_edge_to_its_address() {
+    let traces = incident(|broken, _| {
+        let reports = hop("reports", "SELECT", 5);
+        [web([database(1), database(1), if broken { reports.timed_out() } else { reports }]).failing_if(broken)]
+    });
+    let map = Server::with(&traces, Cluster::default()).await.json("/api/v1/map", 200).await;
+    let edges = map["edges"].as_array().unwrap().iter();
+    let failed = edges.map(|edge| (edge["callee"].as_str().unwrap(), edge["traffic"]["failed"].as_i64().unwrap()));
+    assert_eq!(
+        Vec::from_iter(failed),
+        [("database", 0), ("reports", 10_000 - ONSET)],
+        "timeouts are on another callee's edge"
+    );
+}
+
+#[tokio::test]
+async fn an_unseen_callees_row_has_its_usual_time_and_names_the_call_to_it() {
+    let traces = incident(|broken, _| [web([database(if broken { 200 } else { 20 }).without_callee()])]);
+    let server = Server::with(&traces, Cluster::default()).await;
+    let row = &client(&[&server.url]).overview(&OverviewQuery::default()).await.unwrap().slowdowns[0];
+    assert_eq!((&row.place.service, row.named.to_string()), (&address_of("database"), "web → SELECT".into()));
+    assert_eq!((row.mean_ns - row.added_ns + 500_000) / 1_000_000, 20);
+}
