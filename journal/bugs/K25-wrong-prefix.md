@@ -9,3 +9,9 @@
 **Test.** `most_founders_choose_the_store_and_no_newcomers_change_it`.
 
 **Cost and limits.** A marker object was considered: it would also catch a wrong endpoint, but whichever founder wrote it first would decide, the mistaken one too. So a second store with the same bucket and prefix at another endpoint is not told apart. Founders with a store wait until most of them have started.
+
+**What the first fix broke,** as an independent tester (a model) found. A waiting node could lead the catalog, and then
+nobody handed out work: 0 of 1,500 spans were traced in 45 s. It now does a leader's duties while it waits. And when every
+file had the same wrong prefix, all nodes were let in, found every blob absent (K39) and advised a write-off, which deleted
+1,200 of 1,200 spans. A node whose place is new to it must now find one of the cluster's blobs there first. The tests are
+`a_node_that_waits_for_its_store_leads_the_others` and `an_absent_object_is_lost_until_the_store_has_it_again`.

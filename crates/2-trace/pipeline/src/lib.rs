@@ -13,7 +13,6 @@
 mod assemble_stage;
 mod books;
 mod checkpoint_stage;
-mod control;
 mod exchange;
 mod fetch;
 mod follow;
@@ -107,7 +106,7 @@ impl Pipeline {
         context.platform.network.serve(Service::Assemble, context.exchange.clone());
         tasks.spawn(owned(stay::run(context.clone())));
         tasks.spawn_on(owned(pulse::run(context.clone(), address, url)), &urgent);
-        tasks.spawn_on(owned(control::run(context.catalog.clone())), &urgent);
+        tasks.spawn_on(owned(context.catalog.clone().keep_control()), &urgent);
         Pipeline(context)
     }
 

@@ -19,13 +19,16 @@ use reqpath_platform::NodeId;
 use reqwest::{Certificate, Client, Url};
 use serde::{Deserialize, Serialize};
 
+use crate::ask::time_limit;
 use crate::format::{self, BlobFile};
-use crate::{BlobId, Peer};
+use crate::{BlobId, Peer, Registry};
 
 /// Listed as the one holder of a blob that is in the store.
 pub const BUCKET: NodeId = NodeId(u64::MAX);
 
 const REMOVALS_AT_ONCE: usize = 64;
+/// A store that has none of so many blobs is not the one that they went to.
+const PROBES: usize = 8;
 const RETRIES: usize = 3;
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 
@@ -59,6 +62,24 @@ impl S3Config {
     /// Where blobs go. Without the endpoint, since nodes may reach one store by different ways.
     pub fn place(&self) -> String {
         format!("{}/{}", self.bucket, self.prefix.trim_matches('/'))
+    }
+
+    /// Fails if the table lists blobs in a store, and this one does not seem to be it.
+    pub async fn check_holds_blobs(&self, registry: &dyn Registry) -> Result<(), String> {
+        let (mut name, mut ids) = (None, Vec::new());
+        registry.with_table(&mut |table| {
+            let listed = table.entries(BlobId::default()..BlobId::END, |copies| copies.holders == [BUCKET]);
+            (name, ids) = (table.cluster_name, listed.take(PROBES).map(|(id, _)| id).collect());
+        });
+        // Settings that cannot be opened end the node when it starts its blobs.
+        let (Some(name), false, Ok(bucket)) = (name, ids.is_empty(), Bucket::open(self)) else { return Ok(()) };
+        for id in ids {
+            let answer = tokio::time::timeout(time_limit(0), bucket.folder(name).has(id)).await;
+            if answer.unwrap_or_else(|late| Err(late.into())).map_err(|cause| format!("S3: {cause}"))? {
+                return Ok(());
+            }
+        }
+        Err(format!("this node's [blobs.s3] names {}, which lacks the cluster's blobs", self.place()))
     }
 
     fn check(&self) -> Result<Url, String> {

@@ -1,13 +1,16 @@
 //! A node's way to its copy of the catalog.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use reqpath_blobs::{BlobCommand, BlobTable, Peer, Registry};
 use reqpath_consensus::{Replica, Unavailable};
 use reqpath_platform::NodeId;
 use reqpath_records::SECOND_NS;
 
-use crate::{Command, DraftStatus, Rejection, Reply, State};
+use crate::{Command, Controller, DraftStatus, Rejection, Reply, State};
 
+const CONTROL_INTERVAL: Duration = Duration::from_millis(50);
 /// Linking this far behind is close to making traces late.
 const BEHIND_NS: i64 = 2 * SECOND_NS;
 
@@ -31,6 +34,20 @@ impl Catalog {
 
     pub async fn propose(&self, command: Command) -> Result<Reply, ProposeError> {
         Ok(self.0.propose(command).await??)
+    }
+
+    /// Runs the controller while this node leads, and commits its decisions.
+    pub async fn keep_control(self) {
+        let mut controller = Controller::default();
+        loop {
+            tokio::time::sleep(CONTROL_INTERVAL).await;
+            if self.leader() != Some(self.id()) {
+                controller = Controller::default();
+            } else if let Some(decision) = self.read(|state| controller.decide(state)) {
+                // If it fails, the next look finds the same need.
+                let _ = self.propose(Command::Decide(decision)).await;
+            }
+        }
     }
 
     pub async fn draft_status(&self) -> Result<DraftStatus, Unavailable> {

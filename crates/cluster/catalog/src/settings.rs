@@ -171,6 +171,25 @@ impl Catalog {
         self.read(|state| state.kept(&members))
     }
 
+    /// What a leader does for the settings while it may not work.
+    pub async fn keep_level_raised(self) {
+        loop {
+            tokio::time::sleep(REVIEW_INTERVAL).await;
+            if let Some(command) = self.due_raise() {
+                // The next review tries again if this fails.
+                let _ = self.propose(Command::Settings(command)).await;
+            }
+        }
+    }
+
+    fn due_raise(&self) -> Option<SettingsCommand> {
+        let (members, leads) = (self.members(), self.leader() == Some(self.id()));
+        self.read(|State { settings, .. }| {
+            let level = settings.level_of_all(&members);
+            (leads && level > settings.level()).then_some(SettingsCommand::RaiseLevel(level))
+        })
+    }
+
     /// Keeps this node's profile in the catalog. The leader also raises the level once all members have reached it.
     pub async fn keep_introduced(self, mut profile: Profile, blobs: Blobs) {
         for review in (0..REVIEWS_PER_MEASUREMENT).cycle() {
@@ -180,14 +199,10 @@ impl Catalog {
             {
                 profile.capacity_bytes = Some(bytes);
             }
-            let (id, members, leads) = (self.id(), self.members(), self.leader() == Some(self.id()));
-            let due = self.read(|State { settings, .. }| {
-                let level = settings.level_of_all(&members);
-                match settings.profile(id) == Some(&profile) {
-                    false => Some(SettingsCommand::Introduce(id, profile.clone())),
-                    true => (leads && level > settings.level()).then_some(SettingsCommand::RaiseLevel(level)),
-                }
-            });
+            let due = match self.read(|state| state.settings.profile(self.id()) == Some(&profile)) {
+                false => Some(SettingsCommand::Introduce(self.id(), profile.clone())),
+                true => self.due_raise(),
+            };
             if let Some(command) = due {
                 // The next review tries again if this fails.
                 let _ = self.propose(Command::Settings(command)).await;

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use reqpath_blobs::S3Config;
 use reqpath_consensus::Member;
 use reqpath_platform::NodeId;
 use serde::{Deserialize, Serialize};
@@ -70,7 +71,7 @@ impl Catalog {
     }
 
     /// Returns once the node may work with the store in its profile, and marks that as used.
-    pub async fn agree_on_store(&self, profile: &mut Profile) {
+    pub async fn agree_on_store(&self, profile: &mut Profile, s3: Option<&S3Config>) {
         let (id, place) = (self.id(), profile.store.as_ref().map(|store| store.place.clone()));
         let check = || {
             let members = self.members();
@@ -81,18 +82,26 @@ impl Catalog {
         if profile.store.as_ref().map_or_else(|| check().is_ok(), |store| store.is_used) {
             return;
         }
+        // Every file may have the same mistake. This comes first, so that the profile keeps the place that was used.
+        if let Some(s3) = s3 {
+            wait_until_sound(|| s3.check_holds_blobs(self)).await;
+        }
         // Of two nodes that start at once, one at least must see the other's profile.
         let introduction = Command::Settings(SettingsCommand::Introduce(id, profile.clone()));
         while self.propose(introduction.clone()).await.is_err() || self.barrier().await.is_err() {
             tokio::time::sleep(REVIEW_INTERVAL).await;
         }
-        for review in (0..REVIEWS_PER_WARNING).cycle() {
-            let Err(cause) = check() else { break };
-            if review == REVIEWS_BEFORE_WARNING {
-                tracing::warn!(cause, "this node takes no work");
-            }
-            tokio::time::sleep(REVIEW_INTERVAL).await;
-        }
+        wait_until_sound(|| std::future::ready(check())).await;
         profile.store.iter_mut().for_each(|store| store.is_used = true);
+    }
+}
+
+async fn wait_until_sound<Check: Future<Output = Result<(), String>>>(check: impl Fn() -> Check) {
+    for review in (0..REVIEWS_PER_WARNING).cycle() {
+        let Err(cause) = check().await else { break };
+        if review == REVIEWS_BEFORE_WARNING {
+            tracing::warn!(cause, "this node takes no work");
+        }
+        tokio::time::sleep(REVIEW_INTERVAL).await;
     }
 }

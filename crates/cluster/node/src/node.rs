@@ -40,7 +40,14 @@ impl Node {
     pub async fn start(platform: Platform, catalog: Catalog, config: &Config) -> Result<(Node, JoinSet<()>)> {
         catalog.ready().await;
         let mut profile = profile(&catalog, config);
-        catalog.agree_on_store(&mut profile).await;
+        // A node that waits may lead meanwhile, and the others then depend on it.
+        tokio::select! {
+            biased;
+            () = catalog.agree_on_store(&mut profile, config.blobs.s3.as_ref()) => {}
+            () = catalog.clone().keep_control() => {}
+            () = catalog.clone().keep_level_raised() => {}
+            () = membership::keep_forgetting_departed_nodes(catalog.clone()) => {}
+        }
         let blobs = Blobs::start(platform.clone(), Arc::new(catalog.clone()), config.blobs.clone());
         let blobs = blobs.await.context("cannot open the blobs")?;
 

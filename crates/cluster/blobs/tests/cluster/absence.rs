@@ -46,6 +46,7 @@ fn an_absent_object_is_lost_until_the_store_has_it_again() {
         let mut catalog = Catalog::default();
         catalog.peers.push(Peer { id: NodeId(0), address: String::new(), zone: None, up: true, draining: false });
         catalog.table.apply(BlobCommand::OpenGeneration { writer: ID.writer, generation: ID.generation });
+        catalog.table.apply(BlobCommand::NameCluster { name: 1 });
         catalog.table.admit(&NewBlob { id: ID, bytes: 1, copies: vec![BUCKET] }).unwrap();
         let (catalog, folder) = (Arc::new(Mutex::new(catalog)), tempfile::tempdir().unwrap());
 
@@ -55,6 +56,11 @@ fn an_absent_object_is_lost_until_the_store_has_it_again() {
         let text = format!("endpoint = 'http://{address}'\nbucket = 'b'\naccess_key_id = 'a'\nsecret_access_key = 's'");
         let config = BlobsConfig { s3: Some(toml::from_str(&text).unwrap()), ..BlobsConfig::default() };
         let registry = Arc::new(Replica::new(NodeId(0), catalog.clone(), dice));
+        for is_there in [true, false] {
+            has_object.store(is_there, SeqCst);
+            reqpath_blobs::Registry::barrier(&*registry).await.unwrap();
+            assert_eq!(config.s3.as_ref().unwrap().check_holds_blobs(&*registry).await.is_ok(), is_there);
+        }
         let _blobs = Blobs::start(platform, registry, config).await.unwrap();
         for is_there in [false, true] {
             has_object.store(is_there, SeqCst);
