@@ -86,6 +86,9 @@ fn write_retention(out: &mut impl Write, retention: &RetentionStatus) -> std::io
     let [all, failed] = [retention.all_seconds, retention.failed_seconds].map(|limit| limit.map_or("ever".into(), age));
     let budget = retention.disk_budget_bytes.map(|bytes| format!(", within {}", indicatif::DecimalBytes(bytes)));
     writeln!(out, "Traces are kept for {all}, and failed ones for {failed}{}", budget.unwrap_or_default())?;
+    for node in &retention.full_nodes {
+        writeln!(out, "  Node {node}'s disk is full. Add room, or lower the budget with reqpath cluster retention")?;
+    }
     for node in &retention.awaited_nodes {
         writeln!(
             out,

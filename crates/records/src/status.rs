@@ -38,6 +38,9 @@ pub struct RetentionStatus {
     pub disagreeing_nodes: Vec<u64>,
     /// They have not yet said what their files ask for. Until then a setting that was not ordered removes nothing.
     pub awaited_nodes: Vec<u64>,
+    /// Their disks had no room for blobs when last measured, which is every 30 s.
+    #[serde(default)]
+    pub full_nodes: Vec<u64>,
 }
 
 /// In spans: `captured = stored + in_flight + dropped + refused`, and `stored = in_traces + pending + expired`.

@@ -32,6 +32,11 @@ pub trait Health: Send + Sync + 'static {
 
     async fn clocks(&self) -> Result<Vec<ClockReport>, String>;
 
+    /// The status's `all_kept_since_ns` and `failed_kept_since_ns`, at least as new as this node's last answer to a query.
+    fn kept_since_ns(&self) -> [Option<i64>; 2] {
+        [None; 2]
+    }
+
     /// This node's own counters and queue lengths, for `/metrics`.
     fn measures(&self) -> Vec<Measure>;
 }

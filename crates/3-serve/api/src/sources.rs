@@ -86,6 +86,11 @@ impl Sources {
         })
     }
 
+    /// To be asked after the reading, since retention may have moved on during it.
+    pub fn removals(&self, now_ns: i64) -> Removals {
+        Removals { now_ns, kept_since_ns: self.health.as_ref().map_or([None; 2], |health| health.kept_since_ns()) }
+    }
+
     /// What has been open for long, by service. `None` if that cannot be had quickly.
     pub async fn stuck(&self) -> Option<Vec<(Name, Stuck)>> {
         let reports = timeout(STUCK_ANSWER_WITHIN, self.health.as_ref()?.instances()).await.ok()?.ok()?;
@@ -115,8 +120,6 @@ pub(crate) struct Pulse {
     gaps: Arc<[(Name, Period)]>,
     absences: Arc<[(Name, AgentState, Period)]>,
     lag_ms: u64,
-    /// Since when retention has removed no trace, and no failed one.
-    kept_since_ns: [Option<i64>; 2],
     is_live: bool,
     unknown: bool,
 }
@@ -126,6 +129,30 @@ pub(crate) struct Pulse {
 pub struct Coverage {
     /// Such as `2 agents are late by up to 5 s`. Empty unless the answer may be partial.
     pub partial_because: Vec<String>,
+}
+
+/// How far retention has come.
+pub(crate) struct Removals {
+    now_ns: i64,
+    /// Since when it has removed no trace, and no failed one.
+    kept_since_ns: [Option<i64>; 2],
+}
+
+impl Removals {
+    /// Says so if a search that went back to this time passed traces that retention has removed.
+    pub fn of_search(&self, from_ns: i64, filter: &Filter) -> Option<String> {
+        let [all, failed] = self.kept_since_ns.map(|since_ns| since_ns.filter(|&since_ns| since_ns > from_ns));
+        let (since_ns, which) = match (all.filter(|_| !filter.wants_only_failed()), failed) {
+            (Some(since_ns), None) => (since_ns, " that did not fail"),
+            (all, failed) => (all.or(failed)?, ""),
+        };
+        Some(format!("retention has removed traces{which} from over {} ago", duration(self.now_ns - since_ns)))
+    }
+
+    /// The same for roll-ups, which last as long as failed traces do.
+    pub fn of_rollups(&self, period: Period) -> Option<String> {
+        self.of_search(period.since_ns(), &Filter { failed: Some(true), ..Filter::default() })
+    }
 }
 
 impl Pulse {
@@ -151,7 +178,6 @@ impl Pulse {
             late_by_ms: lags_ms(AgentState::Late),
             silent_for_ms: lags_ms(AgentState::Silent),
             lag_ms: status.lag_ms,
-            kept_since_ns: [status.storage.all_kept_since_ns, status.storage.failed_kept_since_ns],
             is_live: true,
             unknown: !status.unaccounted_hosts.is_empty(),
         }
@@ -166,21 +192,6 @@ impl Pulse {
     /// On a cluster, the time since the newest trace was watched too, and had nothing to show.
     pub fn observed(&self, stored: Period) -> Period {
         Period { until_ms: self.settled_until_ms(0).unwrap_or(0).max(stored.until_ms), ..stored }
-    }
-
-    /// Says so if a search that went back to this time passed traces that retention has removed.
-    pub fn removals(&self, from_ns: i64, filter: &Filter) -> Option<String> {
-        let [all, failed] = self.kept_since_ns.map(|since_ns| since_ns.filter(|&since_ns| since_ns > from_ns));
-        let (since_ns, which) = match (all.filter(|_| !filter.wants_only_failed()), failed) {
-            (Some(since_ns), None) => (since_ns, " that did not fail"),
-            (all, failed) => (all.or(failed)?, ""),
-        };
-        Some(format!("retention has removed traces{which} from over {} ago", duration(self.now_ns - since_ns)))
-    }
-
-    /// The same for roll-ups, which last as long as failed traces do.
-    pub fn rollup_removals(&self, period: Period) -> Option<String> {
-        self.removals(period.since_ns(), &Filter { failed: Some(true), ..Filter::default() })
     }
 
     /// Whether what is open now belongs to the period.
@@ -315,9 +326,9 @@ mod tests {
 
     #[test]
     fn a_search_is_told_only_of_removals_that_it_could_have_met() {
-        let pulse =
-            Pulse { now_ns: 100 * SECOND_NS, kept_since_ns: [70, 40].map(|s| Some(s * SECOND_NS)), ..Pulse::default() };
-        let removals = |from_s, failed| pulse.removals(from_s * SECOND_NS, &Filter { failed, ..Filter::default() });
+        let retention = Removals { now_ns: 100 * SECOND_NS, kept_since_ns: [70, 40].map(|s| Some(s * SECOND_NS)) };
+        let removals =
+            |from_s, failed| retention.of_search(from_s * SECOND_NS, &Filter { failed, ..Filter::default() });
         assert_eq!([removals(80, None), removals(50, Some(true))], [None, None]);
         assert!(removals(50, None).unwrap().contains("that did not fail from over 30"));
         assert!(removals(10, Some(true)).unwrap().contains("traces from over"));

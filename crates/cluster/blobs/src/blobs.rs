@@ -72,6 +72,19 @@ pub struct DiskSpace {
     pub blob_bytes: u64,
 }
 
+impl DiskSpace {
+    /// What the disk offers to blobs. At least a tenth of it, so that another program that fills it for a while
+    /// cannot wipe the store.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.available_bytes.saturating_add(self.blob_bytes).max(self.total_bytes / 10)
+    }
+
+    /// Small blobs fill the last gap, so a disk is seldom full to the byte.
+    pub fn is_full(&self) -> bool {
+        self.available_bytes < 1 << 20
+    }
+}
+
 /// Repair, scrubbing and cleaning run until the last clone is dropped.
 #[derive(Clone)]
 pub struct Blobs {
@@ -131,13 +144,6 @@ impl Blobs {
         let (available_bytes, total_bytes) = self.node.shelf.space(Claim::Usual).await?;
         let blob_bytes = self.node.shelf.copies.lock().values().map(|copy| copy.file_bytes).sum();
         Ok(DiskSpace { total_bytes, available_bytes, blob_bytes })
-    }
-
-    /// What the disk offers to blobs. At least a tenth of it, so that another program that fills it for a while
-    /// cannot wipe the store.
-    pub async fn capacity_bytes(&self) -> Option<u64> {
-        let space = self.space().await.ok()?;
-        Some(space.available_bytes.saturating_add(space.blob_bytes).max(space.total_bytes / 10))
     }
 
     /// Running counts since this node started, such as `damaged_copies` and `repaired_bytes`.

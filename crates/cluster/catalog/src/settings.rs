@@ -32,7 +32,7 @@ pub struct Settings {
     granted_bytes: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Profile {
     pub level: u32,
     pub zone: Option<Name>,
@@ -43,6 +43,9 @@ pub struct Profile {
     pub capacity_bytes: Option<u64>,
     #[serde(default)]
     pub store: Option<Store>,
+    /// Its disk has no room for blobs.
+    #[serde(default)]
+    pub is_full: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -154,6 +157,7 @@ impl State {
             let file = settings.profile(*id).and_then(|profile| profile.retention.as_ref());
             awaited_nodes.is_empty() && file.is_some_and(|file| kept.with(file.into(), room) != kept)
         };
+        let is_full = |id: &NodeId| settings.profile(*id).is_some_and(|it| it.is_full && it.store.is_none());
         let seconds = |time: Duration| (time < Duration::MAX).then_some(time.as_secs());
         RetentionStatus {
             all_seconds: seconds(kept.all),
@@ -161,6 +165,7 @@ impl State {
             disk_budget_bytes: (kept.bytes < u64::MAX).then_some(kept.bytes),
             disagreeing_nodes: members.iter().map(|member| member.id).filter(disagrees).map(|id| id.0).collect(),
             awaited_nodes,
+            full_nodes: members.iter().map(|member| member.id).filter(is_full).map(|id| id.0).collect(),
         }
     }
 }
@@ -194,10 +199,12 @@ impl Catalog {
     pub async fn keep_introduced(self, mut profile: Profile, blobs: Blobs) {
         for review in (0..REVIEWS_PER_MEASUREMENT).cycle() {
             if review == 0
-                && let Ok(Some(bytes)) = tokio::time::timeout(REVIEW_INTERVAL, blobs.capacity_bytes()).await
-                && profile.capacity_bytes.is_none_or(|known| known.abs_diff(bytes) > known / 20)
+                && let Ok(Ok(space)) = tokio::time::timeout(REVIEW_INTERVAL, blobs.space()).await
             {
-                profile.capacity_bytes = Some(bytes);
+                let bytes = space.capacity_bytes();
+                let is_close = |known: &u64| known.abs_diff(bytes) <= known / 20;
+                profile.capacity_bytes = profile.capacity_bytes.filter(is_close).or(Some(bytes));
+                profile.is_full = space.is_full();
             }
             let due = match self.read(|state| state.settings.profile(self.id()) == Some(&profile)) {
                 false => Some(SettingsCommand::Introduce(self.id(), profile.clone())),

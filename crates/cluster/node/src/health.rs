@@ -105,6 +105,11 @@ impl Health for NodeHealth {
         Ok(reports.into_iter().map(against_wall_time).collect())
     }
 
+    fn kept_since_ns(&self) -> [Option<i64>; 2] {
+        let ahead_ns = self.catalog.ahead_ns();
+        self.catalog.read(|state| state.segments.kept_since_ns(state.now().time_ns - ahead_ns))
+    }
+
     fn measures(&self) -> Vec<Measure> {
         let counter = |name, help, count: &AtomicU64| Measure {
             name,

@@ -97,7 +97,7 @@ fn profile(catalog: &Catalog, config: &Config) -> Profile {
         zone: config.zone,
         retention: config.retention.clone(),
         is_original,
-        capacity_bytes: None,
         store,
+        ..Profile::default()
     }
 }

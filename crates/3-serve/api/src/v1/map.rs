@@ -71,7 +71,7 @@ pub(super) async fn map(State(sources): Shared, Query(query): Query<MapQuery>) -
         traffic: Traffic::of(edge.load, seconds),
     });
     let mut coverage = pulse.coverage(asked, Some(&rollup), &scope.unread);
-    coverage.partial_because.extend(pulse.rollup_removals(asked));
+    coverage.partial_because.extend(sources.removals(pulse.now_ns).of_rollups(asked));
     Ok(Json(ServiceMap { period, services: services(&rollup, &inquest, seconds), edges: edges.collect(), coverage }))
 }
 

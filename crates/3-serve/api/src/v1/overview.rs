@@ -142,7 +142,7 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
         baseline_period.zip(before.as_ref()).map(|(period, before)| Baseline { period, totals: before.totals() });
     let mut failures = failure_groups(&now, &verdict.culprits, before.as_ref(), &chart);
     let mut slowdowns = slowdowns(&verdict.expenses, inquest.timeline.period.sum(&inquest.request_counts));
-    let removals = pulse.rollup_removals(asked);
+    let removals = sources.removals(pulse.now_ns).of_rollups(asked);
     let counts = &now.requests.steps[0];
     let grounds = Grounds {
         verdict: &verdict,

@@ -113,7 +113,7 @@ impl Sources {
         let rollup = rollup.await.flatten().map(|rollup| rollup.noting(unread));
         let mut coverage = pulse.coverage(period, rollup.as_ref(), unread);
         let oldest_ns = answer.next.and(answer.traces.last()).map_or(period.since_ns(), |oldest| oldest.start_ns);
-        coverage.partial_because.extend(pulse.removals(oldest_ns, &filter));
+        coverage.partial_because.extend(self.removals(pulse.now_ns).of_search(oldest_ns, &filter));
         Ok(Found {
             period,
             traces: answer.traces.into_iter().map(Into::into).collect(),

@@ -1,7 +1,7 @@
 use reqpath_api::v1::{Mood, Overview, OverviewQuery};
 use reqpath_records::{FirstFailure, PlacedSpan, Trace, TraceId};
 
-use crate::support::{Cluster, Request, Server, client, traffic};
+use crate::support::{Cluster, NOW_NS, Request, Server, client, traffic};
 
 /// The last five minutes begin at this request.
 const FIRST_OF_PERIOD: i64 = 7_000;
@@ -161,6 +161,16 @@ async fn a_late_agent_makes_only_recent_results_partial() {
         };
         assert_eq!(because("since=1m").await, r#"["1 agent is late by 20 s"]"#);
         assert_eq!(because("until=2m").await, "[]");
+    }
+}
+
+#[tokio::test]
+async fn removals_since_the_last_status_are_told() {
+    let cluster = Cluster { kept_since_ns: Some(NOW_NS - 30_000_000_000), ..Cluster::default() };
+    let server = Server::with(&traffic(0..1000, |_, usual| usual), cluster).await;
+    for route in ["overview?", "map?", "traces?limit=2000&"] {
+        let answer = server.json(&format!("/api/v1/{route}since=1m"), 200).await;
+        assert!(answer["coverage"]["partial_because"].to_string().contains("retention has removed"), "{route}");
     }
 }
 

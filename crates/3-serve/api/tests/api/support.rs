@@ -59,6 +59,8 @@ pub fn traffic(seconds: std::ops::Range<i64>, change: impl Fn(i64, Request) -> R
 pub struct Cluster {
     pub late_agent: bool,
     pub out_of_reach: bool,
+    /// Retention has come this far since the status was made.
+    pub kept_since_ns: Option<i64>,
     pub unaccounted_hosts: Vec<Name>,
     /// By service.
     pub stuck: Vec<(&'static str, Stuck)>,
@@ -125,6 +127,10 @@ impl Health for Cluster {
             far_off: false,
             stepped_ns: None,
         }])
+    }
+
+    fn kept_since_ns(&self) -> [Option<i64>; 2] {
+        [self.kept_since_ns; 2]
     }
 
     fn measures(&self) -> Vec<Measure> {

@@ -76,5 +76,7 @@ fn disks_at_their_reserve_are_thinned_when_the_time_is_up() {
         cluster.volumes.iter().for_each(|volume| volume.lock().bytes = Some(RESERVE_BYTES));
         sleep(80 * SECOND).await;
         assert_eq!(count_kept(&cluster).await, (count_failed(&sealed), count_failed(&sealed)));
+        let draft = cluster.on(0, |node| async move { node.catalog.draft_status().await }).await.unwrap().unwrap();
+        assert_eq!(draft.status.retention.full_nodes, [1, 2, 3, 4, 5]);
     });
 }

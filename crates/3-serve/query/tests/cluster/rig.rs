@@ -53,14 +53,7 @@ async fn start_node(platform: Platform, address: String, retention: Retention, s
     }
     spawn(pulse(catalog.clone(), join));
     let mut tasks = JoinSet::new();
-    let profile = Profile {
-        level: LEVEL,
-        zone: None,
-        retention: Some(retention),
-        is_original: true,
-        capacity_bytes: None,
-        store: None,
-    };
+    let profile = Profile { level: LEVEL, retention: Some(retention), is_original: true, ..Profile::default() };
     spawn(catalog.clone().keep_introduced(profile, blobs.clone()));
     let traces = reqpath_query::start(platform, blobs.clone(), catalog.clone(), &mut tasks);
     Arc::new(Node { catalog, traces, blobs, _tasks: tasks })

@@ -21,14 +21,8 @@ fn with_disks(disks: &[u64]) -> Rig {
 impl Rig {
     fn offer(&mut self, node: u64, bytes: u64, store: Option<(&str, bool)>) {
         let store = store.map(|(place, is_used)| Store { place: place.into(), is_used });
-        let profile = Profile {
-            level: LEVEL,
-            zone: None,
-            retention: None,
-            is_original: true,
-            capacity_bytes: Some(bytes),
-            store,
-        };
+        let profile =
+            Profile { level: LEVEL, is_original: true, capacity_bytes: Some(bytes), store, ..Profile::default() };
         self.apply(Command::Settings(SettingsCommand::Introduce(NodeId(node), profile))).unwrap();
     }
 

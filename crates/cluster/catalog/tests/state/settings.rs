@@ -16,7 +16,7 @@ fn keeping(hours: u32) -> Option<Retention> {
 impl Rig {
     fn introduce(&mut self, node: u64, is_original: bool, retention: Option<Retention>) {
         let profile =
-            Profile { level: LEVEL, zone: None, retention, is_original, capacity_bytes: Some(1000), store: None };
+            Profile { level: LEVEL, retention, is_original, capacity_bytes: Some(1000), ..Profile::default() };
         self.apply(Command::Settings(SettingsCommand::Introduce(NodeId(node), profile))).unwrap();
     }
 
