@@ -109,6 +109,7 @@ impl Node {
     async fn carry_out(&self, job: &Job, limits: &Limits) -> Result<(), JobError> {
         let command = match job.action {
             Action::Drop => job.command(None, self.hosts(job).await?),
+            Action::Split { until_ns } => self.split(job, until_ns).await?,
             Action::Merge | Action::Thin => match self.rewrite(job).await {
                 // Over the budget and with no room to write the failed traces, only dropping them lets ingest go on.
                 Err(JobError::Blob(BlobError::Full(_))) if job.action == Action::Thin && self.exceeds(limits) => {
@@ -117,12 +118,13 @@ impl Node {
                 command => command?,
             },
         };
-        let (written_bytes, counter) = match (command.new_blob(), job.action) {
-            (None, _) => (0, "segments_dropped"),
-            (Some(blob), Action::Thin) => (blob.bytes, "segments_thinned"),
-            (Some(blob), _) => (blob.bytes, "segments_merged"),
+        let counter = match (&command.output, job.action) {
+            (None, _) => "segments_dropped",
+            (Some(_), Action::Thin) => "segments_thinned",
+            (Some(_), Action::Split { .. }) => "segments_split",
+            (Some(_), _) => "segments_merged",
         };
-        self.count("segment_bytes_rewritten", written_bytes);
+        self.count("segment_bytes_rewritten", command.new_blobs().map(|blob| blob.bytes).sum());
         if job.action != Action::Merge && self.is_outdated(limits).await? {
             return Ok(());
         }
@@ -153,6 +155,16 @@ impl Node {
         let parts = vec![merged.bytes];
         let blob = if is_thinning { blobs.put_to_free_room(parts).await? } else { blobs.put(parts).await? };
         Ok(job.command(Some((blob, merged.summary)), expired))
+    }
+
+    async fn split(&self, job: &Job, until_ns: i64) -> Result<SegmentCommand, JobError> {
+        let (blobs, whole) = (self.blobs.with_class(Class::Bulk), job.inputs[0]);
+        let bytes = Pieces::read(&BlobSource(blobs.clone(), self.platform.disk.clone()), &whole, false).await?;
+        let ([earlier, later], cut) =
+            self.platform.compute_bulk(move || Merger::split(&whole, &bytes, until_ns)).await?;
+        let output = (blobs.put_to_free_room(vec![earlier.bytes]).await?, earlier.summary);
+        let rest = Some(Box::new((blobs.put_to_free_room(vec![later.bytes]).await?, cut)));
+        Ok(SegmentCommand { rest, ..job.command(Some(output), Vec::new()) })
     }
 
     fn exceeds(&self, limits: &Limits) -> bool {

@@ -19,7 +19,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const NOW_NS: i64 = 1_799_150_000 * SECOND_NS;
 const HOUR_NS: i64 = 3_600 * SECOND_NS;
 const LIMITS: Limits =
-    Limits { all_ns: 6 * HOUR_NS, failed_ns: 14 * 24 * HOUR_NS, bytes: u64::MAX, segments: u64::MAX };
+    Limits { all_ns: 6 * HOUR_NS, failed_ns: 14 * 24 * HOUR_NS, bytes: u64::MAX, segments: u64::MAX, may_split: true };
 /// Of each node.
 const COMMIT_GAP_NS: i64 = 200 * MILLISECOND_NS;
 const COMMIT_SPANS: u64 = 103_000;
@@ -66,7 +66,14 @@ impl Tables {
             let (blob, summary) = tables.commit(turn, time_ns - thinned_ns, time_ns);
             let (first_sequence, inputs) = (turn + 1, vec![blob.id]);
             let output = Some((blob, SegmentSummary { bytes: 48 << 20, ..summary }));
-            tables.segments.apply(SegmentCommand { first_sequence, inputs, output, thinned: true, expired: vec![] });
+            tables.segments.apply(SegmentCommand {
+                first_sequence,
+                inputs,
+                output,
+                thinned: true,
+                expired: vec![],
+                rest: None,
+            });
         }
         for (turn, time_ns) in (0..).zip((whole_since_ns..NOW_NS).step_by(gap_ns as usize + 1)) {
             tables.commit(turn, time_ns, time_ns);

@@ -32,4 +32,4 @@ pub use retention_clock::RetentionClock;
 pub use runs::Run;
 pub use scan::for_each_trace;
 pub use summary::{Bounds, Coverage, SegmentSummary};
-pub use table::{Effects, Segment, SegmentCommand, SegmentTable, SegmentTotals};
+pub use table::{Cut, Effects, Segment, SegmentCommand, SegmentTable, SegmentTotals};

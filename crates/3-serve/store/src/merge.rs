@@ -1,4 +1,4 @@
-//! Makes one segment of several neighbours.
+//! Makes one segment of several neighbours, or two of one.
 //!
 //! Large parts are copied as they are, and indexes and roll-ups are added up, so under load no span is decoded.
 //! Small parts, whose dictionaries outweigh their spans, are encoded again together.
@@ -13,7 +13,7 @@ use crate::format::index::{Field, Term};
 use crate::format::rows::Row;
 use crate::format::{Corrupt, read_page};
 use crate::rollup::Scope;
-use crate::{EncodedSegment, Operation, Pieces, Segment, TraceSummary};
+use crate::{Bounds, Cut, EncodedSegment, Operation, Pieces, Segment, TraceSummary};
 
 /// Parts with fewer spans are encoded again.
 const SMALL_PART_SPANS: u64 = 32_000;
@@ -60,6 +60,31 @@ impl Merger {
         self.draft.coverage = self.draft.coverage.union(segment.summary.coverage);
         rows.retain(|row| !self.thin || outlasts(&row.summary));
         rows.chunk_by(|row, next| row.part == next.part).try_for_each(|rows| self.add_part(&head, bytes, rows))
+    }
+
+    /// Parts a merged segment at its first commit after `until_ns`. Roll-ups cannot be parted, and stay with the later.
+    pub fn split(segment: &Segment, bytes: &Pieces, until_ns: i64) -> Result<([EncodedSegment; 2], Cut), Corrupt> {
+        let head = bytes.head(segment)?;
+        let rows = bytes.rows(&head)?;
+        let stamp_ns = |row: &Row| row.sealed_ns.unwrap_or(segment.sealed_ns.max);
+        let first_later = rows.iter().find(|row| stamp_ns(row) > until_ns).map_or(u64::MAX, |row| row.sequence);
+        let first_sequence = first_later.min(segment.last_sequence).max(segment.first_sequence + 1);
+        let (earlier_rows, later_rows) = rows.split_at(rows.partition_point(|row| row.sequence < first_sequence));
+        // As in thinning, each part is described anew from the traces that it gets.
+        let [mut earlier, mut later] = [(); 2].map(|()| Merger::new(&[], true));
+        for (merger, rows) in [(&mut earlier, earlier_rows), (&mut later, later_rows)] {
+            rows.chunk_by(|row, next| row.part == next.part)
+                .try_for_each(|rows| merger.add_part(&head, bytes, rows))?;
+        }
+        later.add_descriptions(&head, bytes)?;
+        later.draft.coverage = segment.summary.coverage;
+        let parts = [earlier, later].map(|merger| merger.finish().0);
+        let sealed_ns =
+            [(earlier_rows, segment.sealed_ns.min), (later_rows, segment.sealed_ns.max)].map(|(rows, end_ns)| {
+                rows.iter().fold(Bounds::at(end_ns), |all, row| all.union(Bounds::at(stamp_ns(row))))
+            });
+        let cut = Cut { first_sequence, summary: parts[1].summary, sealed_ns };
+        Ok((parts, cut))
     }
 
     fn add_descriptions(&mut self, head: &Head, bytes: &Pieces) -> Result<(), Corrupt> {

@@ -27,6 +27,8 @@ pub struct Limits {
     pub bytes: u64,
     /// Beyond this even large segments are merged, to keep the catalog in bounds.
     pub segments: u64,
+    /// Every node knows how to split a segment.
+    pub may_split: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +37,10 @@ pub enum Action {
     /// Keep only the failed traces.
     Thin,
     Drop,
+    /// Part what was sealed up to this time from the rest, so that it can expire.
+    Split {
+        until_ns: i64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -52,6 +58,7 @@ impl Job {
             output,
             thinned: self.action == Action::Thin,
             expired,
+            rest: None,
         }
     }
 }
@@ -110,16 +117,27 @@ impl Expiry<'_> {
     fn of(&mut self, segment: &Segment) -> Option<Action> {
         let (limits, is_thin) = (self.limits, segment.thinned_at.is_some());
         let (age_ns, over_budget) = (self.now_ns.saturating_sub(segment.sealed_ns.max), self.bytes > limits.bytes);
-        let action = if age_ns > limits.failed_ns.max(limits.all_ns) {
+        let is_crowded_out = is_thin && over_budget && self.thin_bytes > limits.bytes / 2;
+        let action = if is_crowded_out || age_ns > limits.failed_ns.max(limits.all_ns) {
             Action::Drop
-        } else if is_thin {
-            (over_budget && self.thin_bytes > limits.bytes / 2).then_some(Action::Drop)?
+        } else if !is_thin && (over_budget || age_ns > limits.all_ns) {
+            Action::Thin
         } else {
-            (over_budget || age_ns > limits.all_ns).then_some(Action::Thin)?
+            return self.split_of(segment);
         };
         self.bytes -= segment.summary.bytes;
         self.thin_bytes -= if is_thin { segment.summary.bytes } else { 0 };
         Some(action)
+    }
+
+    /// A segment that was merged under a longer retention may hold far older traces than its newest.
+    fn split_of(&self, segment: &Segment) -> Option<Action> {
+        let Limits { all_ns, failed_ns, may_split, .. } = *self.limits;
+        let kept_ns = if segment.thinned_at.is_some() { failed_ns.max(all_ns) } else { all_ns };
+        let until_ns = self.now_ns.saturating_sub(kept_ns);
+        let is_overdue = until_ns.saturating_sub(segment.sealed_ns.min) > kept_ns / SEGMENTS_MIN as i64;
+        (may_split && is_overdue && segment.first_sequence < segment.last_sequence)
+            .then_some(Action::Split { until_ns })
     }
 }
 

@@ -148,15 +148,25 @@ impl Runs {
     /// The output begins where the first of the neighbours did.
     pub fn replace(&mut self, neighbours: &[Segment], mut output: Option<Segment>) {
         for gone in neighbours.chunk_by(|segment, next| segment.run() == next.run()) {
-            let (old, mut new) =
-                (self.by_number.remove(&gone[0].run()).expect("it is there"), Run::empty(gone[0].run()));
-            self.thinned.remove(&old.number);
-            let (place, mut segments) = (old.place_of(gone[0].first_sequence) as usize, Vec::from_iter(old.segments()));
-            segments.splice(place..place + gone.len(), output.take());
-            segments.into_iter().for_each(|segment| new.push(segment));
-            new.pack();
-            self.keep(new);
+            self.splice(&gone[0], gone.len(), output.take());
         }
+    }
+
+    /// Its numbers must be no other segment's.
+    pub fn insert(&mut self, segment: Segment) {
+        self.splice(&segment, 0, Some(segment));
+    }
+
+    /// Replaces so many segments of one run, from where `first` begins.
+    fn splice(&mut self, first: &Segment, count: usize, output: Option<Segment>) {
+        let mut new = Run::empty(first.run());
+        let old = self.by_number.remove(&new.number).unwrap_or_else(|| Run::empty(new.number));
+        self.thinned.remove(&old.number);
+        let (place, mut segments) = (old.place_of(first.first_sequence) as usize, Vec::from_iter(old.segments()));
+        segments.splice(place..place + count, output);
+        segments.into_iter().for_each(|segment| new.push(segment));
+        new.pack();
+        self.keep(new);
     }
 
     fn keep(&mut self, run: Run) {

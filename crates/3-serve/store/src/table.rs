@@ -74,19 +74,32 @@ pub struct SegmentCommand {
     pub thinned: bool,
     /// The spans left out, by host. Those of a segment that was dropped unread are missing.
     pub expired: Vec<(Name, u64)>,
+    /// Splits the one input: the output is its earlier part, and this the later. From level 2 on.
+    #[serde(default)]
+    pub rest: Option<Box<(NewBlob, Cut)>>,
+}
+
+/// How a segment was split between two commits.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cut {
+    /// These two are of the later part.
+    pub first_sequence: u64,
+    pub summary: SegmentSummary,
+    /// Of the earlier part and of the later.
+    pub sealed_ns: [Bounds; 2],
 }
 
 impl SegmentCommand {
-    /// Check that it can be admitted before applying the command.
-    pub fn new_blob(&self) -> Option<&NewBlob> {
-        self.output.as_ref().map(|(blob, _)| blob)
+    /// Check that they can be admitted before applying the command.
+    pub fn new_blobs(&self) -> impl Iterator<Item = &NewBlob> {
+        self.output.iter().map(|(blob, _)| blob).chain(self.rest.iter().map(|rest| &rest.0))
     }
 }
 
 /// Empty if the command came twice, lost a race or did not add up.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Effects {
-    pub admit: Option<NewBlob>,
+    pub admit: Vec<NewBlob>,
     pub release: Vec<BlobId>,
     pub expired: Vec<(Name, u64)>,
 }
@@ -161,10 +174,18 @@ impl SegmentTable {
         let spans_before = self.totals.spans;
         inputs.iter().for_each(|input| self.totals.remove(&input.summary));
         command.output.iter().for_each(|(_, summary)| self.totals.add(summary));
+        command.rest.as_deref().into_iter().for_each(|(_, cut)| self.totals.add(&cut.summary));
         self.totals.spans_expired += spans_before - self.totals.spans;
 
         let last = inputs[inputs.len() - 1];
-        if let Some((blob, summary)) = &command.output {
+        if let (Some((earlier, summary)), Some((later, cut))) = (&command.output, command.rest.as_deref()) {
+            let Cut { first_sequence, sealed_ns: [earlier_ns, later_ns], .. } = *cut;
+            let (blob, summary, last_sequence) = (earlier.id, *summary, first_sequence - 1);
+            self.visible
+                .replace(&inputs, Some(Segment { blob, summary, last_sequence, sealed_ns: earlier_ns, ..last }));
+            let (blob, summary) = (later.id, cut.summary);
+            self.visible.insert(Segment { blob, summary, first_sequence, sealed_ns: later_ns, ..last });
+        } else if let Some((blob, summary)) = &command.output {
             let thinned_at = inputs.iter().map(|input| input.thinned_at).max().flatten();
             let newly_thinned = command.thinned && last.thinned_at.is_none();
             let level = inputs.iter().map(|input| input.level).max().filter(|_| !newly_thinned).unwrap_or(0);
@@ -183,7 +204,7 @@ impl SegmentTable {
             self.dropped_sequence = self.dropped_sequence.max(last.last_sequence);
             self.dropped_at = self.totals.spans_expired;
         }
-        Effects { admit: command.output.map(|(blob, _)| blob), release: command.inputs, expired: command.expired }
+        Effects { admit: command.new_blobs().cloned().collect(), release: command.inputs, expired: command.expired }
     }
 
     /// The command's inputs, if they are all there and the spans add up.
@@ -193,9 +214,14 @@ impl SegmentTable {
             && inputs.iter().map(|input| &input.blob).eq(&command.inputs);
         let spans: u64 = inputs.iter().map(|input| input.summary.spans).sum();
         let expired: u64 = command.expired.iter().map(|(_, spans)| spans).sum();
-        let adds_up = match &command.output {
-            Some((_, output)) => output.spans + expired == spans && (command.thinned || expired == 0),
-            None => expired <= spans,
+        let adds_up = match (&command.output, command.rest.as_deref(), &inputs[..]) {
+            (Some((_, output)), None, _) => output.spans + expired == spans && (command.thinned || expired == 0),
+            (Some((_, output)), Some((_, cut)), [whole]) => {
+                (output.spans + cut.summary.spans, expired) == (spans, 0)
+                    && (whole.first_sequence + 1..=whole.last_sequence).contains(&cut.first_sequence)
+            }
+            (None, None, _) => expired <= spans,
+            (_, Some(_), _) => false,
         };
         (present && adds_up).then_some(inputs)
     }

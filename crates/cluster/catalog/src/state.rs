@@ -226,7 +226,7 @@ impl State {
 
     /// Returns how many spans of each host have expired.
     pub(crate) fn change_segments(&mut self, command: SegmentCommand) -> Result<Vec<(Name, u64)>, Rejection> {
-        command.new_blob().map_or(Ok(()), |blob| self.blobs.check(blob))?;
+        command.new_blobs().try_for_each(|blob| self.blobs.check(blob))?;
         let effects = self.segments.apply(command);
         if effects.release.is_empty() {
             return Err(Rejection::Conflict);

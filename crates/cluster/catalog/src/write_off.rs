@@ -74,8 +74,15 @@ impl State {
         let mut spans = None;
         for Segment { blob, first_sequence, summary, .. } in lost {
             let (inputs, expired) = (vec![blob], Vec::new());
-            self.change_segments(SegmentCommand { first_sequence, inputs, output: None, thinned: false, expired })
-                .ok()?;
+            self.change_segments(SegmentCommand {
+                first_sequence,
+                inputs,
+                output: None,
+                thinned: false,
+                expired,
+                rest: None,
+            })
+            .ok()?;
             self.written_off.in_traces += summary.spans;
             *spans.get_or_insert(0) += summary.spans;
         }

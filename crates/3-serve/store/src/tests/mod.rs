@@ -16,7 +16,8 @@ use crate::*;
 use traffic::Traffic;
 
 const START_NS: i64 = 1_799_150_000 * SECOND_NS;
-const NO_LIMITS: Limits = Limits { all_ns: i64::MAX, failed_ns: i64::MAX, bytes: u64::MAX, segments: u64::MAX };
+const NO_LIMITS: Limits =
+    Limits { all_ns: i64::MAX, failed_ns: i64::MAX, bytes: u64::MAX, segments: u64::MAX, may_split: true };
 
 /// A store, and beside it the traces as they should read.
 struct Rig {
@@ -64,6 +65,15 @@ impl Rig {
 
     fn prepare(&self, job: &Job) -> SegmentCommand {
         let (store, is_thinning) = (&*self.store.backend().store, job.action == Action::Thin);
+        if let Action::Split { until_ns } = job.action {
+            let bytes = block_on(Pieces::read(store, &job.inputs[0], false)).unwrap();
+            let (parts, cut) = Merger::split(&job.inputs[0], &bytes, until_ns).unwrap();
+            let [output, (later, _)] = parts.map(|part| {
+                let (id, bytes) = (store.write().put(part.bytes), part.summary.bytes);
+                (NewBlob { id, bytes, copies: Vec::new() }, part.summary)
+            });
+            return SegmentCommand { rest: Some(Box::new((later, cut))), ..job.command(Some(output), Vec::new()) };
+        }
         let mut merger = Merger::new(&job.inputs, is_thinning);
         for input in &job.inputs {
             merger.add(input, &block_on(Pieces::read(store, input, is_thinning)).unwrap()).unwrap();
@@ -102,7 +112,7 @@ impl Rig {
         self.table().visible().for_each(|segment| block_on(self.store.backend().reader.make_sieve(&segment)).unwrap());
     }
 
-    /// Runs a check on fresh segments, on a mix, and on one merged segment, each without sieves and with them.
+    /// Runs a check on fresh segments, on a mix, on one merged segment and on its halves, each without sieves and with them.
     fn at_every_stage(&mut self, check: impl Fn(&Rig)) {
         let check = |rig: &Rig| {
             check(rig);
@@ -114,6 +124,11 @@ impl Rig {
         assert!(self.table().visible().any(|segment| segment.level > 0));
         check(self);
         self.merge_all();
+        check(self);
+        let whole = self.table().visible().next().unwrap();
+        let until_ns = whole.sealed_ns.min.midpoint(whole.sealed_ns.max);
+        self.apply(self.prepare(&Job { action: Action::Split { until_ns }, inputs: vec![whole] }));
+        assert_eq!(self.table().totals().segments, 2);
         check(self);
     }
 

@@ -12,7 +12,7 @@ use super::*;
 
 const HOUR_NS: i64 = 3_600 * SECOND_NS;
 const DEFAULTS: Limits =
-    Limits { all_ns: 6 * HOUR_NS, failed_ns: 14 * 24 * HOUR_NS, bytes: u64::MAX, segments: 100_000 };
+    Limits { all_ns: 6 * HOUR_NS, failed_ns: 14 * 24 * HOUR_NS, bytes: u64::MAX, segments: 100_000, may_split: true };
 
 fn by_host(counts: impl Iterator<Item = (Name, u64)>) -> BTreeMap<Name, u64> {
     let mut sums = BTreeMap::new();
@@ -100,6 +100,30 @@ fn the_budget_takes_the_oldest_and_spares_failed_traces_longest() {
     };
     assert!(oldest(true).unwrap().sealed_ns < oldest(false).unwrap().sealed_ns);
     assert!(rig.export(&Filter::default()).ends_with(&rig.published[rig.published.len() - 600..]));
+}
+
+#[test]
+fn a_shortened_retention_splits_what_was_merged_under_the_old_one() {
+    let mut rig = Rig::new(35);
+    (0..600).for_each(|_| rig.advance(SECOND_NS, 8));
+    rig.merge_all();
+    let limits = Limits { all_ns: 240 * SECOND_NS, failed_ns: 480 * SECOND_NS, ..DEFAULTS };
+    for _ in 0..80 {
+        rig.tidy(&limits);
+        let held: BTreeMap<_, _> = rig.export(&Filter::default()).into_iter().map(|trace| (trace.id, trace)).collect();
+        for trace in &rig.published {
+            let kept_ns =
+                if crate::merge::outlasts(&TraceSummary::of(trace)) { limits.failed_ns } else { limits.all_ns };
+            let age_ns = rig.now_ns - trace.sealed_ns.unwrap();
+            match held.contains_key(&trace.id) {
+                true => assert!(age_ns <= kept_ns / 12 * 13, "a trace of {age_ns} ns is kept"),
+                false => assert!(age_ns > kept_ns, "a trace of {age_ns} ns is gone"),
+            }
+        }
+        assert_every_span_is_held_or_counted(&rig);
+        rig.now_ns += 7 * SECOND_NS;
+    }
+    assert_eq!(rig.table().totals().segments, 0);
 }
 
 #[test]
