@@ -32,7 +32,7 @@ pub struct Settings {
     granted_bytes: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Profile {
     pub level: u32,
     pub zone: Option<Name>,
@@ -43,6 +43,9 @@ pub struct Profile {
     pub capacity_bytes: Option<u64>,
     #[serde(default)]
     pub store: Option<Store>,
+    /// Its disk has no room for blobs.
+    #[serde(default)]
+    pub is_full: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -154,6 +157,7 @@ impl State {
             let file = settings.profile(*id).and_then(|profile| profile.retention.as_ref());
             awaited_nodes.is_empty() && file.is_some_and(|file| kept.with(file.into(), room) != kept)
         };
+        let is_full = |id: &NodeId| settings.profile(*id).is_some_and(|it| it.is_full && it.store.is_none());
         let seconds = |time: Duration| (time < Duration::MAX).then_some(time.as_secs());
         RetentionStatus {
             all_seconds: seconds(kept.all),
@@ -161,6 +165,7 @@ impl State {
             disk_budget_bytes: (kept.bytes < u64::MAX).then_some(kept.bytes),
             disagreeing_nodes: members.iter().map(|member| member.id).filter(disagrees).map(|id| id.0).collect(),
             awaited_nodes,
+            full_nodes: members.iter().map(|member| member.id).filter(is_full).map(|id| id.0).collect(),
         }
     }
 }
@@ -171,23 +176,40 @@ impl Catalog {
         self.read(|state| state.kept(&members))
     }
 
+    /// What a leader does for the settings while it may not work.
+    pub async fn keep_level_raised(self) {
+        loop {
+            tokio::time::sleep(REVIEW_INTERVAL).await;
+            if let Some(command) = self.due_raise() {
+                // The next review tries again if this fails.
+                let _ = self.propose(Command::Settings(command)).await;
+            }
+        }
+    }
+
+    fn due_raise(&self) -> Option<SettingsCommand> {
+        let (members, leads) = (self.members(), self.leader() == Some(self.id()));
+        self.read(|State { settings, .. }| {
+            let level = settings.level_of_all(&members);
+            (leads && level > settings.level()).then_some(SettingsCommand::RaiseLevel(level))
+        })
+    }
+
     /// Keeps this node's profile in the catalog. The leader also raises the level once all members have reached it.
     pub async fn keep_introduced(self, mut profile: Profile, blobs: Blobs) {
         for review in (0..REVIEWS_PER_MEASUREMENT).cycle() {
             if review == 0
-                && let Ok(Some(bytes)) = tokio::time::timeout(REVIEW_INTERVAL, blobs.capacity_bytes()).await
-                && profile.capacity_bytes.is_none_or(|known| known.abs_diff(bytes) > known / 20)
+                && let Ok(Ok(space)) = tokio::time::timeout(REVIEW_INTERVAL, blobs.space()).await
             {
-                profile.capacity_bytes = Some(bytes);
+                let bytes = space.capacity_bytes();
+                let is_close = |known: &u64| known.abs_diff(bytes) <= known / 20;
+                profile.capacity_bytes = profile.capacity_bytes.filter(is_close).or(Some(bytes));
+                profile.is_full = space.is_full();
             }
-            let (id, members, leads) = (self.id(), self.members(), self.leader() == Some(self.id()));
-            let due = self.read(|State { settings, .. }| {
-                let level = settings.level_of_all(&members);
-                match settings.profile(id) == Some(&profile) {
-                    false => Some(SettingsCommand::Introduce(id, profile.clone())),
-                    true => (leads && level > settings.level()).then_some(SettingsCommand::RaiseLevel(level)),
-                }
-            });
+            let due = match self.read(|state| state.settings.profile(self.id()) == Some(&profile)) {
+                false => Some(SettingsCommand::Introduce(self.id(), profile.clone())),
+                true => self.due_raise(),
+            };
             if let Some(command) = due {
                 // The next review tries again if this fails.
                 let _ = self.propose(Command::Settings(command)).await;
