@@ -124,8 +124,8 @@ pub fn read_recording(path: &Path, rules: Option<&Path>) -> Result<Recording> {
         let send = move |report| Ok(sender.send(report)?);
         let reading = scope.spawn(|| file::read(path, &options, &[], &AtomicBool::new(false), send));
         let mut totals = Totals::default();
-        let spans = received.into_iter().inspect(|report| totals.add(report)).flat_map(|report| report.batch.spans);
-        let recording = Recording::from_records(path, spans.map(|span| Record { span, shipped_ns: None }))?;
+        let batches = received.into_iter().inspect(|report| totals.add(report)).map(|report| report.batch);
+        let recording = Recording::from_batches(path, batches)?;
         reading.join().expect("reading does not panic")?;
         eprintln!("{totals}");
         Ok(recording)

@@ -15,6 +15,7 @@ const ENDLESS_OPEN_NS: i64 = 2 * SECOND_NS;
 pub(crate) struct Feed<'a> {
     pub host: &'a Host,
     spill: &'a Spill,
+    losses: &'a [Period],
     unloaded: &'a [Page],
     /// In order of start. The first `passed` had begun by the watermark, and have been dealt with.
     loaded: Vec<Record>,
@@ -39,9 +40,19 @@ fn is_shipped(record: &Record, now_ns: i64) -> bool {
 }
 
 impl<'a> Feed<'a> {
-    pub fn new(host: &'a Host, spill: &'a Spill) -> Self {
+    pub fn new(host: &'a Host, spill: &'a Spill, losses: &'a [Period]) -> Self {
         let (loaded, passed, begun, spans_cut) = Default::default();
-        Feed { host, spill, unloaded: &host.pages, loaded, passed, begun, watermark_ns: host.active.from_ns, spans_cut }
+        Feed {
+            host,
+            spill,
+            losses,
+            unloaded: &host.pages,
+            loaded,
+            passed,
+            begun,
+            watermark_ns: host.active.from_ns,
+            spans_cut,
+        }
     }
 
     /// Loaded, and not begun by the watermark.
@@ -69,7 +80,9 @@ impl<'a> Feed<'a> {
             open.filter(|span| span.end_ns.is_none() || span.last_ns() >= watermark_ns).map(while_open).collect();
         let addresses = self.host.addresses_during(Period { from_ns, until_ns: watermark_ns });
         let anchor = Some(self.host.anchor());
-        Ok(Some(Batch { host: self.host.name, watermark_ns, spans, open, addresses, anchor, lossy: false, last }))
+        let later_losses = &self.losses[self.losses.partition_point(|loss| loss.until_ns <= from_ns)..];
+        let lossy = later_losses.first().is_some_and(|loss| loss.from_ns < watermark_ns);
+        Ok(Some(Batch { host: self.host.name, watermark_ns, spans, open, addresses, anchor, lossy, last }))
     }
 
     /// In order of end. Records are large, so only references to them are sorted.

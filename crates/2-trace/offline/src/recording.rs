@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use reqpath_records::files::{self, FileError};
 use reqpath_records::lines::{LineReader, Numbered};
-use reqpath_records::{Name, Record};
+use reqpath_records::{Batch, Name, Record};
 use rustc_hash::FxHashMap;
 
 use crate::feed::Feed;
@@ -26,6 +26,8 @@ const LINE_BYTES_MAX: u64 = 1 << 20;
 pub struct Recording {
     hosts: Vec<Host>,
     spill: Spill,
+    /// In order: when a capture missed something.
+    losses: Vec<Period>,
 }
 
 /// Takes records from many threads, in any order.
@@ -63,6 +65,18 @@ impl Recording {
         builder.finish(survey, source)
     }
 
+    /// For one agent's batches, in order. Unlike its records, they say when it missed something.
+    pub fn from_batches(source: &Path, batches: impl IntoIterator<Item = Batch>) -> Result<Self> {
+        let (mut losses, mut from_ns) = (Vec::new(), i64::MIN);
+        let spans = batches.into_iter().flat_map(|batch| {
+            losses.extend(batch.lossy.then_some(Period { from_ns, until_ns: batch.watermark_ns }));
+            from_ns = batch.watermark_ns;
+            batch.spans
+        });
+        let recording = Self::from_records(source, spans.map(|span| Record { span, shipped_ns: None }))?;
+        Ok(Recording { losses, ..recording })
+    }
+
     pub fn spans(&self) -> u64 {
         self.hosts.iter().map(|host| host.spans).sum()
     }
@@ -85,7 +99,7 @@ impl Recording {
     }
 
     pub(crate) fn feeds(&self) -> impl Iterator<Item = Feed<'_>> {
-        self.hosts.iter().map(|host| Feed::new(host, &self.spill))
+        self.hosts.iter().map(|host| Feed::new(host, &self.spill, &self.losses))
     }
 }
 
@@ -133,7 +147,7 @@ impl Builder {
         let clocks = calls.solve(hosts.iter().map(|host| (host.name, host.guess_clock())));
         hosts.iter_mut().for_each(|host| host.offset_ns = clocks.offset_ns(host.name, host.active.from_ns));
         keep_unshared_addresses_always(&mut hosts);
-        Ok(Recording { hosts, spill })
+        Ok(Recording { hosts, spill, losses: Vec::new() })
     }
 }
 

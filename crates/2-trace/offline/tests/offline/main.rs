@@ -2,6 +2,7 @@
 
 mod cases;
 mod files;
+mod losses;
 mod replay;
 mod scene;
 mod unrecorded;
