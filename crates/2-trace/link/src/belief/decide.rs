@@ -25,6 +25,7 @@ impl Belief {
         self.begin_rating(round_ns, window);
         let searches = self.searches;
         self.explain_strays();
+        self.explain_waits();
         (0..self.tracks.len()).for_each(|place| self.shorten(place, window));
         self.guess_for_long_requests(window);
         if self.searches != searches {

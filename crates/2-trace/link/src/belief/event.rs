@@ -49,8 +49,12 @@ pub struct Event {
     pub class: Class,
     /// Some request was open when it began.
     pub is_within_request: bool,
+    /// A call: just one was. A request: it was that one, for some call.
+    pub was_alone: bool,
     /// The part of the reserve that an earlier call of background work bids.
     pub job_bid: f32,
+    /// The part that open requests with no plan bid.
+    pub arrival_bid: f32,
     /// It has been a stray: at all, and when every request that could have made it had closed.
     pub was_looked_at: bool,
     pub was_stray: bool,
@@ -86,6 +90,10 @@ impl Event {
 
     pub fn follows_background(&self) -> bool {
         self.job_bid > 0.5 * self.reserve
+    }
+
+    pub fn follows_arrival(&self) -> bool {
+        self.arrival_bid > 0.5 * self.reserve
     }
 
     pub fn is_gone(&self) -> bool {

@@ -8,6 +8,7 @@ use super::presence::Presence;
 use super::share::Share;
 use super::strays::Strays;
 use super::timer::Timers;
+use super::waits::Landings;
 use crate::model::{Callee, LONE_SHARE_MIN, sharpen};
 use crate::window::Slot;
 
@@ -46,6 +47,7 @@ pub struct Lane {
     pub timers: Timers,
     pub presence: Presence,
     pub strays: Strays,
+    pub landings: Landings,
     /// Of its calls that are background work: those that another follows.
     pub continued: Share,
     pub bracket: Option<Bracket>,
@@ -127,7 +129,7 @@ impl Lane {
                 let unnamed = self.rate_per_ns * (self.lone_share.max(unbid_share) + event.heat);
                 event.reserve = match event.is_witnessed() {
                     true => self.rate_per_ns * NAMED_SHARE,
-                    false => unnamed + event.timer_bid + event.job_bid,
+                    false => unnamed + event.timer_bid + event.job_bid + event.arrival_bid,
                 };
                 event.is_hazy = haze.is_thick;
                 hottest = hottest.max(event.heat);

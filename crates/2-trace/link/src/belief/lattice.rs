@@ -97,6 +97,8 @@ pub struct Lattice {
     pub stops: Vec<f32>,
     pub claims: Vec<Claim>,
     pub endings: Endings,
+    /// The returned calls that its arcs react to. They are pinned, as its claims are.
+    causes: Vec<Slot>,
     /// The expected number of its claims that are wrong, either way.
     pub doubt: f32,
     /// The belief, when it was searched, that the true path did not fit in the beam.
@@ -137,6 +139,15 @@ impl Lattice {
             board.pin(call);
         }
         *mark as u16
+    }
+
+    /// Merged paths keep the pending calls of the likelier one, whose own arcs may have been too faint to keep.
+    pub fn pin_causes(&mut self, board: &mut Board) {
+        for Arc { taken, .. } in &self.arcs {
+            self.causes.extend(taken.trouble.map(|(failed, _)| failed.call));
+            self.causes.extend(matches!(taken.step.trigger, Trigger::Return(_)).then_some(taken.source));
+        }
+        self.causes.iter().for_each(|&call| board.pin(call));
     }
 
     pub fn begin_bidding(&mut self, board: &mut Board, sums: &mut Sums, request: Slot, model: &Model) {
@@ -289,6 +300,7 @@ impl Lattice {
     /// Empties it but lets its bids stand, so that its rivals stay as unsure as they were.
     pub fn leave(&mut self, board: &mut Board) {
         self.call_claims().iter().for_each(|claim| board.unpin(claim.call));
+        self.causes.drain(..).for_each(|call| board.unpin(call));
         self.lost = 0.0;
         self.arcs.clear();
         self.stops.clear();

@@ -11,6 +11,7 @@
 //!    `teach` the model.
 
 mod affinity;
+mod arrivals;
 mod audit;
 mod board;
 #[cfg(test)]
@@ -43,6 +44,7 @@ mod rating;
 mod relearn;
 mod review;
 mod rhythm;
+mod rivals;
 mod runs;
 mod schedule;
 mod search;
@@ -53,6 +55,7 @@ mod timer;
 mod track;
 mod trellis;
 mod trial;
+mod waits;
 
 use std::cell::Cell;
 
@@ -246,6 +249,7 @@ impl Belief {
         let requests = self.tracks.iter().map(|track| &self.board[track.request]);
         let young = requests.filter(|request| request.is_open() && request.start_ns > young_ns);
         let unbid_ns = young.map(|request| request.start_ns).min().unwrap_or(NEVER_NS);
+        self.bid_for_arrivals();
         self.board.set_reserves(unbid_ns, self.model.is_cold());
         self.board.inputs.refresh();
         self.board.gather_returns();

@@ -9,8 +9,10 @@ use std::ops::RangeInclusive;
 use reqpath_records::{Name, Span};
 
 use super::Belief;
+use super::board::Board;
 use super::event::NEVER_NS;
 use super::search::TRAILING_NS;
+use super::track::Track;
 use crate::model::Method;
 use crate::window::{Changes, Window};
 
@@ -27,6 +29,8 @@ const SAMPLES_MAX: usize = 8;
 const MEMORY_SAMPLES: f32 = 300.0;
 /// Among many methods, one may hold a few calls by chance.
 const CHANCE_SAMPLES: f32 = 6.0;
+/// With more requests in hand, none is taken to have had the process to itself.
+const SPARSE_REQUESTS_MAX: usize = 64;
 
 /// For one class. Counts fade.
 #[derive(Default)]
@@ -100,6 +104,20 @@ impl Presence {
     }
 }
 
+/// Marks the new calls that began while just one request was open, and that request. `periods` are those of the tracks.
+fn note_lone_requests(board: &mut Board, tracks: &[Track], periods: &[(i64, i64)], changes: &Changes) {
+    for &slot in &changes.admitted {
+        let call = &board[slot];
+        if call.class.is_response() {
+            continue;
+        }
+        let mut open = tracks.iter().zip(periods).filter(|(_, (start, end))| (*start..=*end).contains(&call.start_ns));
+        if let (Some((track, _)), None) = (open.next(), open.next()) {
+            (board[slot].was_alone, board[track.request].was_alone) = (true, true);
+        }
+    }
+}
+
 impl Belief {
     /// Call it once the round's requests have their tracks. The round began at `from_ns`.
     pub(super) fn note_presence(&mut self, window: &Window, changes: &Changes, from_ns: i64) {
@@ -107,6 +125,9 @@ impl Belief {
         let requests = self.tracks.iter().map(|track| window.span(track.request));
         let mut periods: Vec<(i64, i64)> =
             requests.map(|span| (span.start_ns, span.end_ns.unwrap_or(NEVER_NS).saturating_add(TRAILING_NS))).collect();
+        if periods.len() <= SPARSE_REQUESTS_MAX {
+            note_lone_requests(board, &self.tracks, &periods, changes);
+        }
         periods.sort();
         periods.dedup_by(|later, earlier| {
             let overlaps = later.0 <= earlier.1;

@@ -3,12 +3,14 @@
 //! A search cannot hold a path of thousands of calls, and would take them for background work. But such calls show
 //! whose they are without any plan: a loop keeps to one connection, and a fan-out leaves in one burst. Short runs of
 //! either kind are often chance, so a class is folded only while a good share of its calls come in long ones.
+//! A run that several requests could have made is left to the search, if that can hold it.
 
 use reqpath_records::{Endpoint, Kind, MILLISECOND_NS, Span, SpanId};
 use rustc_hash::FxHashMap;
 
 use super::board::Board;
 use super::event::NEVER_NS;
+use super::rivals::Rivals;
 use crate::model::{Class, Model};
 use crate::window::{Changes, Phase, Slot, Window, clamp_time};
 
@@ -26,7 +28,10 @@ const LOOP_GAP_NS_MAX: i64 = 50 * MILLISECOND_NS;
 /// A burst's calls are closer than this, and than this share of the mean time between calls of their class.
 const BURST_GAP_NS_MAX: f32 = 1.5e6;
 const BURST_GAP_SHARE_MAX: f32 = 0.2;
-/// How sure a call is to be of the same request as the head of its run.
+/// The search is given a run with rivals if its class has no more calls than this.
+const SEARCHED_CALLS_PER_NS_MAX: f32 = 3e-6;
+const SEARCHED_CALLS_PER_REQUEST_MAX: f32 = 128.0;
+/// How sure a call is to be of the same request as the head of a run with no rivals.
 const LOOP_CONFIDENCE: f32 = 0.99;
 const BURST_CONFIDENCE: f32 = 0.97;
 
@@ -45,6 +50,16 @@ struct Run {
     head: Mention,
     last: Mention,
     calls: u32,
+    began_ns: i64,
+    /// What its head shares a value with.
+    shares: Option<SpanId>,
+}
+
+impl Run {
+    /// A folded call's evidence is never read, so it may say nothing that the run does not.
+    fn agrees_with(&self, call: &Span) -> bool {
+        call.shares.is_none_or(|id| [Some(self.head.1), Some(self.last.1), self.shares].contains(&Some(id)))
+    }
 }
 
 /// For one class of calls. Counts fade.
@@ -55,7 +70,9 @@ struct Habit {
     elapsed_ns: f32,
     /// The calls in long bursts, and in long loops.
     in_long_runs: [f32; 2],
-    burst: Option<Run>,
+    /// By thread.
+    bursts: FxHashMap<u32, Run>,
+    rivals: Rivals,
 }
 
 /// What the followers of one call add to it.
@@ -76,12 +93,6 @@ pub struct Runs {
     open: FxHashMap<Slot, Mention>,
     extents: FxHashMap<SpanId, (Slot, Extent)>,
     responded_ns: Vec<i64>,
-}
-
-/// Whether their evidence gives two calls to different requests.
-fn are_at_odds(earlier: &Span, later: &Span) -> bool {
-    let is_shared = later.shares.is_none_or(|id| id == earlier.id || earlier.shares.is_none_or(|other| other == id));
-    !is_shared && earlier.end_ns.is_none_or(|end_ns| end_ns > later.start_ns)
 }
 
 impl Runs {
@@ -110,6 +121,12 @@ impl Runs {
         classes.iter().for_each(|&class| self.habits.entry(class).or_default().calls += 1.0);
         self.habits.values_mut().for_each(|habit| habit.pass(requests, elapsed_ns));
         self.note_responses(window, changes);
+        for (class, habit) in
+            self.habits.iter_mut().filter(|(_, it)| it.calls > BURST_CALLS_PER_REQUEST_MIN * it.requests)
+        {
+            let own = calls.iter().zip(&classes).filter(|(_, other)| *other == class);
+            habit.rivals.observe(&own.map(|(&call, _)| window.span(call)).collect::<Vec<_>>(), window, changes);
+        }
         for (call, class) in calls.into_iter().zip(classes) {
             match self.head_for(call, class, window) {
                 Some((head, confidence)) => self.attach(call, head, confidence, window),
@@ -126,11 +143,12 @@ impl Runs {
             window.forget(*call);
             false
         });
-        self.loops.retain(|_, run| {
-            run.last
-                .span(window)
-                .is_some_and(|it| it.end_ns.is_none() || now_ns - clamp_time(it.last_ns()) < LOOP_GAP_NS_MAX)
-        });
+        let may_go_on = |run: &Run| {
+            let last = run.last.span(window);
+            last.is_some_and(|it| it.end_ns.is_none() || now_ns - clamp_time(it.last_ns()) < LOOP_GAP_NS_MAX)
+        };
+        self.loops.retain(|_, run| may_go_on(run));
+        self.habits.values_mut().for_each(|habit| habit.bursts.retain(|_, run| may_go_on(run)));
         Some(Changes { admitted, closed })
     }
 
@@ -148,16 +166,16 @@ impl Runs {
         let (span, habit) = (window.span(call), self.habits.get_mut(&class)?);
         let (own, connection) = (Mention(call, span.id), (span.local.port, span.peer));
         let after = |run: Option<Run>, follows: &dyn Fn(&Span) -> bool| {
-            run.filter(|run| {
+            run.filter(|run| run.agrees_with(span)).filter(|run| {
                 run.last
                     .span(window)
                     .is_some_and(|last| (last.method, last.thread) == (span.method, span.thread) && follows(last))
             })
         };
         let gap_ns_max = BURST_GAP_NS_MAX.min(BURST_GAP_SHARE_MAX * habit.elapsed_ns / habit.calls);
-        let burst = after(habit.burst, &|last| {
+        let burst = after(habit.bursts.get(&span.thread).copied(), &|last| {
             let is_close = (span.start_ns.saturating_sub(last.start_ns) as f32) < gap_ns_max;
-            is_close && last.end_ns.is_none_or(|end_ns| end_ns > span.start_ns) && !are_at_odds(last, span)
+            is_close && last.end_ns.is_none_or(|end_ns| end_ns > span.start_ns)
         });
         // A worker that has responded goes on to its next request on the same connection.
         let responded_ns = &self.responded_ns[..self.responded_ns.partition_point(|&at_ns| at_ns < span.start_ns)];
@@ -167,9 +185,17 @@ impl Runs {
                 is_prompt(end_ns) && (responded_ns.last() < Some(&end_ns) || span.shares == Some(last.id))
             })
         });
+        habit.rivals.note_use(span, self.loops.get(&connection).and_then(|run| run.last.span(window)));
         let mut runs = [burst, looped].map(|run| {
-            run.map_or(Run { head: own, last: own, calls: 1 }, |run| Run { last: own, calls: run.calls + 1, ..run })
+            let first = Run { head: own, last: own, calls: 1, began_ns: span.start_ns, shares: span.shares };
+            run.map_or(first, |run| Run { last: own, calls: run.calls + 1, ..run })
         });
+        let rivals = match span.shares {
+            Some(_) => [1; 2],
+            None => [habit.rivals.of_burst(runs[0].began_ns, span), habit.rivals.of_loop(span)],
+        };
+        let can_search = habit.calls <= SEARCHED_CALLS_PER_NS_MAX * habit.elapsed_ns
+            && habit.calls <= SEARCHED_CALLS_PER_REQUEST_MAX * habit.requests;
         let mut folded = None;
         for (kind, (per_request_min, confidence)) in
             [(BURST_CALLS_PER_REQUEST_MIN, BURST_CONFIDENCE), (LOOP_CALLS_PER_REQUEST_MIN, LOOP_CONFIDENCE)]
@@ -183,12 +209,14 @@ impl Runs {
             let is_habit = habit.calls > per_request_min * habit.requests
                 && (habit.in_long_runs[kind] > LONG_SHARE_MIN * habit.calls || calls > SURE_RUN_CALLS);
             let is_free = || head.span(window).is_some() && window.is_undecided(head.0);
-            if calls > 1 && is_habit && folded.is_none() && is_free() {
-                folded = Some((head, confidence));
+            if calls > 1 && is_habit && folded.is_none() && is_free() && (rivals[kind] <= 1 || !can_search) {
+                folded = Some((head, confidence / rivals[kind].max(1) as f32));
             }
         }
-        runs.iter_mut().for_each(|run| run.head = folded.map_or(own, |(head, _)| head));
-        habit.burst = Some(runs[0]);
+        let head = folded.map_or(own, |(head, _)| head);
+        let shares = head.span(window).and_then(|head| head.shares);
+        runs.iter_mut().for_each(|run| (run.head, run.shares) = (head, shares));
+        habit.bursts.insert(span.thread, runs[0]);
         self.loops.insert(connection, runs[1]);
         folded
     }

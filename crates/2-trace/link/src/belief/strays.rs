@@ -23,7 +23,7 @@ use crate::window::Slot;
 pub const CAUSES_MAX: usize = 24;
 const REACH_NS: i64 = 50_000_000;
 /// A call is a stray if all requests together believe in it less than this.
-const CLAIMED_MAX: f32 = 0.3;
+pub const CLAIMED_MAX: f32 = 0.3;
 const CONFIDENCE_MIN: f32 = 0.45;
 /// Against an input, as a cause: a call that is still open.
 const SIBLING_WEIGHT: f32 = 0.5;

@@ -138,6 +138,7 @@ impl Teacher {
         };
         if let Some((failed, reaction)) = taken.trouble.filter(|_| !taken.step.is_aside) {
             let call = &board[failed.call];
+            debug_assert!(call.pins > 0, "an arc outlived its failed call");
             let is_stalled = model.is_retry_stalled(model.trouble(call.class, failed.attempt), call.end_ns);
             let trouble = model.trouble_mut(call.class, failed.attempt);
             trouble.observe(track.method, reaction, weight);

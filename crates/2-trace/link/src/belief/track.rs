@@ -31,6 +31,7 @@ pub struct Track {
     pub scope: Scope,
     /// It was obvious, and needed no further search, when last looked at.
     pub is_content: bool,
+    pub was_checked_for_waits: bool,
     pub has_left: bool,
 }
 
@@ -42,6 +43,7 @@ impl Track {
         Track {
             scope: Scope::Narrow,
             chained_ns: None,
+            was_checked_for_waits: false,
             request,
             method,
             root,

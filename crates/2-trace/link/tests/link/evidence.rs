@@ -139,3 +139,17 @@ fn a_thread_that_sent_a_response_made_its_calls() {
     }
     assert_at_least(process.link().percent(), 99.9);
 }
+
+#[test]
+fn a_workers_calls_stay_with_its_request_however_long_that_takes() {
+    let mut process = Process::new(7);
+    process.serve("POST /import", 2.0, 0.0..80.0, |handler| {
+        let worker = 1 + handler.request().ordinal as u32;
+        handler.request().thread = worker;
+        for method in ["SELECT", "UPDATE"] {
+            handler.call(method, 3.0).thread = worker;
+            handler.wait(8000.0);
+        }
+    });
+    assert_at_least(process.link().percent(), 99.0);
+}

@@ -95,13 +95,18 @@ impl Process {
             if at_s >= seconds.end {
                 return;
             }
-            let now_ns = EPOCH_NS + ms(at_s * 1e3);
-            let request = self.add(Kind::Server, method, now_ns, now_ns);
-            let mut handler = Handler { process: self, now_ns, request };
-            handle(&mut handler);
-            handler.react();
-            handler.request().end_ns = Some(handler.now_ns);
+            self.serve_one(method, EPOCH_NS + ms(at_s * 1e3), &handle);
         }
+    }
+
+    /// Returns the time of the response.
+    pub fn serve_one(&mut self, method: &str, now_ns: i64, handle: impl Fn(&mut Handler)) -> i64 {
+        let request = self.add(Kind::Server, method, now_ns, now_ns);
+        let mut handler = Handler { process: self, now_ns, request };
+        handle(&mut handler);
+        handler.react();
+        handler.request().end_ns = Some(handler.now_ns);
+        handler.now_ns
     }
 
     pub fn batches(&self) -> Vec<Batch> {
@@ -150,6 +155,10 @@ impl Handler<'_> {
 
     pub fn react(&mut self) {
         self.now_ns += self.process.about_ns(self.process.gap_ms);
+    }
+
+    pub fn wait(&mut self, median_ms: f64) {
+        self.now_ns += self.process.about_ns(median_ms);
     }
 
     /// Sends a call at this time, and does not wait for it.

@@ -30,6 +30,8 @@ const MEMORY_CALLS: f32 = 300.0;
 const OVERTAKING_SHARE_MAX: f32 = 0.03;
 const WORKER_IDLE_NS_MAX: i64 = 10 * SECOND_NS;
 const MEMORY_REQUESTS: f32 = 200.0;
+/// The calls of a request this old are named before it ends, since timing alone would soon decide them.
+const LONG_REQUEST_NS: i64 = 2 * SECOND_NS;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Witness {
@@ -83,6 +85,8 @@ struct Worker {
     calls: VecDeque<(Slot, SpanId)>,
     /// The latest start among the requests that it has answered.
     started_ns: i64,
+    /// The requests that it has read and not answered.
+    open: Vec<(Slot, SpanId)>,
 }
 
 #[derive(Default)]
@@ -168,8 +172,29 @@ impl Board {
             };
             made.extend(worker.calls.drain(..).filter(is_own).map(|(call, _)| (call, slot)));
         }
+        self.follow_long_requests(window, changes, &mut made);
         if self.evidence.overtaking.part <= OVERTAKING_SHARE_MAX * self.evidence.overtaking.all {
             made.into_iter().for_each(|(call, request)| self.name(call, request, Witness::Worker));
+        }
+    }
+
+    /// Adds the calls of each worker that has long been on one request, and has taken up no other since.
+    fn follow_long_requests(&mut self, window: &Window, changes: &Changes, made: &mut Vec<(Slot, Slot)>) {
+        for &slot in changes.admitted.iter().filter(|&&slot| window.phase(slot) == Phase::Open) {
+            let span = window.span(slot);
+            if span.kind == Kind::Server && span.thread != 0 {
+                self.evidence.workers.entry(span.thread).or_default().open.push((slot, span.id));
+            }
+        }
+        for worker in self.evidence.workers.values_mut() {
+            worker.open.retain(|&(slot, id)| window.span(slot).id == id && window.phase(slot) == Phase::Open);
+            let [(request, _)] = worker.open[..] else { continue };
+            let start_ns = window.span(request).start_ns;
+            if (worker.started_ns..self.watermark_ns - LONG_REQUEST_NS).contains(&start_ns) {
+                let is_own =
+                    |&(call, id): &(Slot, SpanId)| window.span(call).id == id && window.span(call).start_ns >= start_ns;
+                made.extend(worker.calls.drain(..).filter(is_own).map(|(call, _)| (call, request)));
+            }
         }
     }
 
@@ -266,7 +291,7 @@ impl Board {
         let recent_ns = self.watermark_ns - WORKER_IDLE_NS_MAX;
         workers.retain(|_, worker| {
             while worker.calls.pop_front_if(is_gone).is_some() {}
-            !worker.calls.is_empty() || worker.started_ns > recent_ns
+            !worker.calls.is_empty() || !worker.open.is_empty() || worker.started_ns > recent_ns
         });
     }
 }

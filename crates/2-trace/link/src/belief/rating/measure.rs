@@ -50,7 +50,7 @@ impl Belief {
             let call = self.board.offers[place].1;
             let event = &self.board[call];
             if !event.decided {
-                let is_wanted = event.root().is_some() || event.unclaimed() < 0.5;
+                let is_wanted = event.root().is_some() || event.follows_arrival() || event.unclaimed() < 0.5;
                 self.rater.history.note_call(event.class, !is_wanted && !self.is_background_work(call));
             }
         }

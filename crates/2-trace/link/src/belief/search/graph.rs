@@ -221,6 +221,40 @@ impl Graph {
         kept.arcs.append(&mut lattice.arcs);
         kept.stops.append(&mut lattice.stops);
         kept.claims.append(&mut lattice.claims);
+        kept.pin_causes(board);
         kept.call_claims().iter().any(|claim| claim.belief > 0.3 && !known_calls.contains(&claim.call))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::belief::cursor::Pending;
+    use crate::model::Class;
+    use crate::model::plans::{BLANK, Step, Trigger};
+    use crate::model::trouble::Reaction;
+
+    #[test]
+    fn a_lattice_holds_a_failed_call_that_it_reacts_to_but_does_not_claim() {
+        let (request, call) = (0, 1);
+        let (mut graph, mut lattice, mut board) = (Graph::default(), Lattice::default(), Board::default());
+        board.events.resize(2, Default::default());
+        let taken = Move {
+            state: BLANK,
+            after: Class::START,
+            next: BLANK,
+            step: Step { trigger: Trigger::Join, class: Class::FAILURE, is_aside: false },
+            source: request,
+            message: request,
+            trouble: Some((Pending { call, attempt: 0 }, Reaction::AbortAfterJoin)),
+            gap_ns: 1e5,
+            cause: None,
+        };
+        graph.begin(Cursor::start(request), 2, 1e-4, &lattice);
+        graph.add_response(0, Arc::new(taken, 1e-5), 1e5);
+        graph.keep_likely(&mut lattice, &mut board, 1e-4);
+        assert_eq!((lattice.arcs.len(), board[call].pins), (1, 1));
+        lattice.leave(&mut board);
+        assert_eq!(board[call].pins, 0);
     }
 }

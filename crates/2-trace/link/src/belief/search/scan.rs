@@ -195,6 +195,11 @@ impl<'a> Search<'a> {
                 if !may_wait && !self.breadth.seeks_asides && self.is_out_of_reach(opening, forecast, call) {
                     continue;
                 }
+                // A new wait would fit any call, so it is not tried on one that an arrival explains.
+                let has_waited = (start_ns - opening.from_ns) as f32 > WAIT_FACTOR * self.model.shapes.typical_ns;
+                if has_waited && !may_wait && self.board[call].follows_arrival() {
+                    continue;
+                }
                 let may_be_awaited = start_ns < self.until_ns(opening, false);
                 let may_be_aside = self.breadth.seeks_asides
                     && !matches!(opening.trigger, Trigger::Return(_))

@@ -1,0 +1,38 @@
+//! Lets an open request with no plan bid for the calls that promptly follow its arrival.
+//!
+//! It cannot be searched until it responds. If it did not bid at all, an older request that ends first would take those
+//! calls for nothing. Where requests come at a fixed rate that teaches a wait of one period, which every later one confirms.
+
+use super::Belief;
+use super::lane::place_from;
+
+/// How many calls after an arrival are bid for.
+const CALLS_MAX: usize = 4;
+/// A call is bid for if it is this much likelier to come so promptly than by chance. In a crowd, none is.
+const ODDS_MIN: f32 = 5.0;
+
+impl Belief {
+    /// Call it before the reserves are set.
+    pub(super) fn bid_for_arrivals(&mut self) {
+        let (board, reaction) = (&mut self.board, &self.model.shapes.reaction);
+        board.offers.iter().for_each(|&(_, call)| board.events[call as usize].arrival_bid = 0.0);
+        for track in self.tracks.iter().filter(|it| self.model.is_new(it.method) && it.root.is_at_start()) {
+            let request = board[track.request];
+            if !request.is_open() {
+                continue;
+            }
+            let next = board.offers[place_from(&board.offers, request.start_ns)..].iter().take(CALLS_MAX);
+            let weigh = |&(start_ns, call): &(i64, _)| {
+                let lane = board.lane(call);
+                let weight = lane.share * reaction.density_at((start_ns - request.start_ns) as f32);
+                (call, weight, weight / lane.rate_per_ns)
+            };
+            let calls: Vec<_> = next.map(weigh).collect();
+            // Each call is worth less to it the better the others would do.
+            let all_odds: f32 = calls.iter().map(|&(.., odds)| odds).sum();
+            for (call, weight, odds) in calls.into_iter().filter(|&(.., odds)| odds > ODDS_MIN) {
+                board[call].arrival_bid += weight / (1.0 + (all_odds - odds).max(0.0));
+            }
+        }
+    }
+}
