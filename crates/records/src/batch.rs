@@ -53,3 +53,13 @@ pub struct ClockAnchor {
     pub offset_ns: i64,
     pub uncertainty_ns: i64,
 }
+
+impl ClockAnchor {
+    /// The least disagreement, beyond all uncertainty, that counts as a jump.
+    pub const STEP_NS_MIN: i64 = 20 * crate::MILLISECOND_NS;
+
+    pub fn has_jumped_from(self, old: ClockAnchor) -> bool {
+        let allowed_ns = old.uncertainty_ns.saturating_add(self.uncertainty_ns).saturating_add(Self::STEP_NS_MIN);
+        old.offset_ns.saturating_sub(self.offset_ns).saturating_abs() > allowed_ns
+    }
+}

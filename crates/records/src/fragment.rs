@@ -17,6 +17,10 @@ pub struct Linked {
     pub sealed_calls: Vec<Span>,
     /// The failed calls of this step's batches. A request that waited for one may leave before that call does.
     pub failed_calls: Vec<Span>,
+    /// The requests among the fragments whose calls may have left without them, in order.
+    pub robbed: Vec<SpanId>,
+    /// The clocks that the host has had before a jump in this step.
+    pub former_clocks: Vec<FormerClock>,
     pub progress: HostProgress,
 }
 
@@ -26,9 +30,22 @@ impl Linked {
         let (linked_ns, watermark_ns, addresses, anchor, lossy_ns, paused_ns, lulls, last) = Default::default();
         let progress =
             HostProgress { host, linked_ns, watermark_ns, addresses, anchor, lossy_ns, paused_ns, lulls, last };
-        let (fragments, unfinished, sealed_calls, failed_calls) = Default::default();
-        Linked { fragments, unfinished, sealed_calls, failed_calls, progress }
+        Linked::with(progress)
     }
+
+    /// Of a step that gave nothing else.
+    pub fn with(progress: HostProgress) -> Self {
+        let (fragments, unfinished, sealed_calls, failed_calls, robbed, former_clocks) = Default::default();
+        Linked { fragments, unfinished, sealed_calls, failed_calls, robbed, former_clocks, progress }
+    }
+}
+
+/// Times cannot tell which clock a span was timed by, since one that is set back repeats them.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct FormerClock {
+    /// It timed the spans before this ordinal, back to the clock before it.
+    pub until_ordinal: u64,
+    pub offset_ns: i64,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -27,7 +27,7 @@ pub use codec::{
     BATCH_ADDRESSES_MAX, BATCH_BYTES_MAX, BATCH_SPANS_MAX, DecodeError, NAME_TABLE_BYTES_MAX, REPORT_ITEMS_MAX,
     SHIPMENT_BATCHES_MAX, TIME_NS_MAX,
 };
-pub use fragment::{Call, Fragment, HostProgress, Inference, Linked, Parentless, RunnerUp};
+pub use fragment::{Call, FormerClock, Fragment, HostProgress, Inference, Linked, Parentless, RunnerUp};
 pub use lull::Lull;
 pub use name::{Instance, NAME_BYTES_MAX, Name};
 pub use record::Record;

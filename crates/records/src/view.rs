@@ -85,6 +85,8 @@ pub struct KnownHost {
     pub name: Name,
     /// Nothing that it captured is older.
     pub since_ns: i64,
+    /// When its agent stopped or it was retired, unless it has come back.
+    pub gone_ns: Option<i64>,
     /// Each with when the host got it and lost it.
     pub addresses: Vec<(IpAddr, i64, i64)>,
 }

@@ -22,6 +22,8 @@ struct Tenure {
     host: Name,
     from_ns: i64,
     until_ns: i64,
+    /// As `from_ns`, or the host's first contact if that is later.
+    claimed_ns: i64,
 }
 
 fn octets(ip: IpAddr) -> [u8; 16] {
@@ -34,7 +36,7 @@ pub(crate) fn digest(octets: [u8; 16]) -> u32 {
 
 impl Addresses {
     /// Replaces all that was known of the host.
-    pub fn know(&mut self, host: Name, addresses: &[(IpAddr, i64, i64)]) {
+    pub fn know(&mut self, host: Name, since_ns: i64, addresses: &[(IpAddr, i64, i64)]) {
         let had = self.by_host.insert(host, addresses.iter().map(|&(ip, ..)| octets(ip)).collect());
         for address in had.into_iter().flatten() {
             let Entry::Occupied(mut tenures) = self.tenures.entry(address) else { continue };
@@ -49,7 +51,7 @@ impl Addresses {
             if tenures.len() == TENURES_MAX {
                 tenures.remove(0);
             }
-            tenures.push(Tenure { host, from_ns, until_ns });
+            tenures.push(Tenure { host, from_ns, until_ns, claimed_ns: from_ns.max(since_ns) });
         }
     }
 
@@ -61,12 +63,16 @@ impl Addresses {
 
     /// The host that had the address all through a period. An address that several had belongs to none of them,
     /// unless only the last to get it is still heard: a dead agent cannot say that its host has lost the address.
+    /// For the same reason it stays with the last when none is heard.
     pub fn owner(&self, at: Endpoint, from_ns: i64, until_ns: i64, is_heard: impl Fn(Name) -> bool) -> Option<Name> {
         let tenures = self.tenures.get(&at.octets)?.iter();
         let overlapping = tenures.filter(|tenure| tenure.from_ns <= until_ns && from_ns <= tenure.until_ns);
         let tenure = only(overlapping.clone()).or_else(|| {
-            only(overlapping.clone().filter(|tenure| is_heard(tenure.host)))
-                .filter(|heard| overlapping.clone().all(|other| other.from_ns <= heard.from_ns))
+            let heard = overlapping.clone().filter(|tenure| is_heard(tenure.host));
+            match heard.clone().next() {
+                Some(_) => only(heard).filter(|heard| overlapping.clone().all(|other| other.from_ns <= heard.from_ns)),
+                None => overlapping.clone().max_by_key(|tenure| (tenure.claimed_ns, tenure.host)),
+            }
         })?;
         (tenure.from_ns <= from_ns && until_ns <= tenure.until_ns).then_some(tenure.host)
     }
@@ -78,4 +84,18 @@ impl Addresses {
 
 fn only<T>(mut items: impl Iterator<Item = T>) -> Option<T> {
     items.next().filter(|_| items.next().is_none())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reused_address_stays_with_its_last_host_while_that_is_silent() {
+        let (mut addresses, at) = (Addresses::default(), Endpoint::new([192, 0, 2, 1].into(), 80));
+        addresses.know("new".into(), 200, &[(at.ip(), i64::MIN, i64::MAX)]);
+        addresses.know("old".into(), 100, &[(at.ip(), i64::MIN, i64::MAX)]);
+        assert_eq!(addresses.owner(at, 300, 301, |_| false), Some("new".into()));
+        assert_eq!(addresses.owner(at, 300, 301, |_| true), None);
+    }
 }

@@ -191,6 +191,7 @@ impl Assembler {
         let mut by_shard = vec![Vec::new(); self.shards.len()];
         for &linked in linked {
             by_shard[self.shard_of(linked.progress.host)].push(linked);
+            linked.former_clocks.iter().for_each(|&former| self.fleet.clocks.note_former(linked.progress.host, former));
             self.stay.own_progress.push(Progress::of(&linked.progress));
         }
         let work = linked.iter().map(|linked| 2 * linked.fragments.len() + linked.unfinished.len()).sum();

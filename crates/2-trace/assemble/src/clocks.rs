@@ -7,7 +7,7 @@
 
 use std::cmp::Reverse;
 
-use reqpath_records::{ClockAnchor, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS};
+use reqpath_records::{ClockAnchor, FormerClock, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS, Span};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -24,10 +24,9 @@ const DRIFT_BASELINE_NS_MIN: i64 = 10 * SECOND_NS;
 const DRIFT_BASELINE_NS_MAX: i64 = 600 * SECOND_NS;
 const UNCERTAINTY_NS_MIN: i64 = MILLISECOND_NS;
 const UNKNOWN_UNCERTAINTY_NS: i64 = 500 * MILLISECOND_NS;
-/// The least disagreement, beyond all uncertainty, that counts as a jump.
-const STEP_NS_MIN: i64 = 20 * MILLISECOND_NS;
 /// Samples from before a jump keep arriving for as long as agents may be late.
 const UNSETTLED_NS: i64 = 10 * SECOND_NS;
+const FORMER_CLOCKS_MAX: usize = 16;
 const FAR_OFF_NS: i64 = SECOND_NS;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,6 +67,8 @@ struct Clock {
     stepped_ns: Option<i64>,
     /// Most of its samples contradicted the previous solution too.
     was_doubted: bool,
+    /// Oldest first. Only the seat that links the host knows them, and it seals the traces that begin there.
+    former: Vec<FormerClock>,
 }
 
 impl Clock {
@@ -105,6 +106,22 @@ impl Clocks {
         clock.offset_ns.saturating_add((since_s as f64 * clock.drift_ppm * 1e3) as i64) / 1000 * 1000
     }
 
+    /// The same for the clock that timed this span, which in a backlog need not be the host's present one.
+    pub(crate) fn offset_of(&self, span: &Span) -> i64 {
+        let host = span.instance.host();
+        let mut former = self.clocks.get(&host).into_iter().flat_map(|clock| &clock.former);
+        let former = former.find(|former| span.ordinal < former.until_ordinal);
+        former.map_or_else(|| self.offset_ns(host, span.start_ns), |former| former.offset_ns / 1000 * 1000)
+    }
+
+    pub(crate) fn note_former(&mut self, host: Name, former: FormerClock) {
+        let known = &mut self.clocks.entry(host).or_default().former;
+        // A new linker reads some batches again.
+        known.retain(|known| known.until_ordinal < former.until_ordinal);
+        known.drain(..known.len().saturating_sub(FORMER_CLOCKS_MAX - 1));
+        known.push(former);
+    }
+
     #[inline]
     pub(crate) fn warm(&self, host: Name) {
         self.clocks.get(&host).into_iter().for_each(warm);
@@ -128,11 +145,7 @@ impl Clocks {
 
     pub fn anchor(&mut self, host: Name, anchor: ClockAnchor, now_ns: i64) {
         let clock = self.clocks.entry(host).or_default();
-        let is_jump = |old: ClockAnchor| {
-            let allowed_ns = old.uncertainty_ns.saturating_add(anchor.uncertainty_ns).saturating_add(STEP_NS_MIN);
-            old.offset_ns.saturating_sub(anchor.offset_ns).saturating_abs() > allowed_ns
-        };
-        if clock.anchor.replace(anchor).is_some_and(is_jump) {
+        if clock.anchor.replace(anchor).is_some_and(|old| anchor.has_jumped_from(old)) {
             self.note_step(host, now_ns);
         }
         if let Some(clock) = self.clocks.get_mut(&host).filter(|clock| clock.group.is_none()) {
@@ -196,7 +209,8 @@ impl Clocks {
         let allowed = [caller.uncertainty_ns, callee.uncertainty_ns, sample.uncertainty_ns];
         let error_ns = callee.offset_ns.saturating_sub(caller.offset_ns).saturating_sub(sample.offset_ns);
         let is_comparable = caller.group.is_some() && caller.group == callee.group;
-        is_comparable && error_ns.saturating_abs() > allowed.into_iter().fold(STEP_NS_MIN, i64::saturating_add)
+        is_comparable
+            && error_ns.saturating_abs() > allowed.into_iter().fold(ClockAnchor::STEP_NS_MIN, i64::saturating_add)
     }
 
     /// A host jumped if most of its samples contradict the picture: two or more at once, or one twice in a row.
@@ -212,7 +226,7 @@ impl Clocks {
         suspects.dedup();
         self.clocks.iter_mut().for_each(|(host, clock)| clock.was_doubted &= suspects.contains(host));
         for host in suspects {
-            let is_excused = |other: &Name| *other != host && self.clocks[other].is_unsettled(now_ns);
+            let is_excused = |other: &Name| *other != host && self.is_unsettled(*other, now_ns);
             let counts = |sample: &&ClockSample| sample.hosts.contains(&host) && !sample.hosts.iter().any(is_excused);
             let (contradicting, agreeing) =
                 (against.iter().filter(counts).count(), self.fresh.values().filter(counts).count());
@@ -254,5 +268,23 @@ impl Clocks {
         let mut reports: Vec<_> = self.clocks.iter().map(report).collect();
         reports.sort_by_key(|report| report.host);
         reports
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_without_a_clock_may_call_one_that_is_in_doubt() {
+        let sample =
+            |hosts: [&str; 2], offset_ns| ClockSample { hosts: hosts.map(Name::new), offset_ns, uncertainty_ns: 1 };
+        let mut clocks = Clocks::default();
+        clocks.observe(sample(["a", "b"], 0));
+        clocks.solve(0);
+        clocks.observe(sample(["a", "b"], SECOND_NS));
+        clocks.observe(sample(["new", "b"], 0));
+        clocks.solve(2 * SECOND_NS);
+        assert_eq!(clocks.reports().len(), 3);
     }
 }

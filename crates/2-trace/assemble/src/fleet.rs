@@ -95,6 +95,8 @@ struct Host {
     /// Oldest first.
     blind: Vec<Blind>,
     stopped: bool,
+    /// By the catalog, in cluster time.
+    gone_ns: Option<i64>,
 }
 
 impl Host {
@@ -108,12 +110,16 @@ impl Host {
         first_heard_ns: None,
         blind: Vec::new(),
         stopped: false,
+        gone_ns: None,
     };
 
+    /// When it left, if it will not be heard in this view: the horizon has passed all that it shipped.
+    fn left_ns(&self, horizon_ns: i64) -> Option<i64> {
+        self.gone_ns.filter(|&gone_ns| self.linked_ns == i64::MIN && gone_ns < horizon_ns.saturating_sub(WAIT_NS))
+    }
+
     fn blind_periods(&self) -> impl Iterator<Item = Blind> {
-        // An agent that has stopped is most likely being restarted.
-        let (from_ns, until_ns) = (self.linked_ns, self.linked_ns.saturating_add(GIVEN_UP_AFTER_NS));
-        self.blind.iter().copied().chain(self.stopped.then_some(Blind { from_ns, until_ns, is_pause: true }))
+        self.blind.iter().copied().chain(self.stopped.then_some(after_stop(self.linked_ns)))
     }
 
     fn note_blind(&mut self, period: Blind) {
@@ -129,6 +135,11 @@ impl Host {
             self.blind[0].from_ns = self.blind[0].from_ns.min(oldest_ns);
         }
     }
+}
+
+/// An agent that has stopped is most likely being restarted.
+fn after_stop(from_ns: i64) -> Blind {
+    Blind { from_ns, until_ns: from_ns.saturating_add(GIVEN_UP_AFTER_NS), is_pause: true }
 }
 
 /// What a new seat would not hear from anyone.
@@ -189,10 +200,10 @@ impl Fleet {
         }
     }
 
-    pub fn know(&mut self, KnownHost { name, since_ns, addresses }: KnownHost) {
-        self.addresses.know(name, &addresses);
+    pub fn know(&mut self, KnownHost { name, since_ns, gone_ns, addresses }: KnownHost) {
+        self.addresses.know(name, since_ns, &addresses);
         let host = self.hosts.entry(name).or_insert(Host::UNHEARD);
-        host.reached_ns = host.reached_ns.max(since_ns);
+        (host.reached_ns, host.gone_ns) = (host.reached_ns.max(since_ns), gone_ns);
         if host.heard_ns == i64::MIN {
             // The last look for laggards did not count it.
             (self.all_reported_ns, self.laggard_horizon_ns) = (i64::MIN, i64::MIN);
@@ -269,6 +280,7 @@ impl Fleet {
         }
         let expected =
             self.hosts.iter().filter(|(_, it)| !it.stopped && it.seen_ns > self.uptime_ns - GIVEN_UP_AFTER_NS);
+        let expected = expected.filter(|(_, it)| it.left_ns(self.horizon_ns).is_none());
         let mut stragglers = Vec::new();
         let is_growing = self.horizon_ns < self.grown_ns.saturating_add(NEWCOMERS_NS);
         let mut all_reported_ns = if is_growing || !self.is_caught_up { i64::MIN } else { i64::MAX };
@@ -295,7 +307,8 @@ impl Fleet {
         };
         let furthest_ns = self.stragglers.first().map_or(i64::MAX, |it| it.reached_ns);
         let oldest_ns = all_reported_ns.min(furthest_ns).saturating_sub(2 * WAIT_NS);
-        self.blind = blind.map(corrected).filter(|(_, period)| period.until_ns > oldest_ns).collect();
+        let left = self.hosts.iter().filter_map(|(&name, it)| Some((name, after_stop(it.left_ns(self.horizon_ns)?))));
+        self.blind = blind.map(corrected).chain(left).filter(|(_, period)| period.until_ns > oldest_ns).collect();
     }
 
     pub fn learn(&mut self, lessons: &mut Lessons) {
@@ -399,5 +412,20 @@ impl Fleet {
     pub fn blame(&self, name: Name) -> Gap {
         let heard_lately = |host| self.is_heard_lately(host);
         if self.hosts.get(&name).is_some_and(heard_lately) { Gap::AgentLate(name) } else { Gap::AgentSilent(name) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_process_does_not_wait_for_a_host_that_has_left() {
+        let mut fleet = Fleet { now_ns: 1000 * SECOND_NS, horizon_ns: 1000 * SECOND_NS, ..Fleet::new() };
+        for (name, gone_ns) in [("left", Some(SECOND_NS)), ("late", None)] {
+            fleet.know(KnownHost { name: name.into(), since_ns: 0, gone_ns, addresses: Vec::new() });
+        }
+        fleet.find_laggards();
+        assert_eq!(Vec::from_iter(fleet.stragglers.iter().map(|it| it.host.as_str())), ["late"]);
     }
 }

@@ -140,6 +140,10 @@ impl Gatherer {
             let home = self.hold(fragment, offset_ns, post);
             kept.iter_mut().for_each(|kept| kept.push((fragment.head().ordinal, home.serial)));
             let Fragment::Request { request, calls, .. } = fragment else { continue };
+            if linked.robbed.binary_search(&request.id).is_ok() {
+                self.note(home, Some(Gap::CallsMissing(host).into()), None);
+                continue;
+            }
             let may_have_lost = has_losses && self.losses.may_have_lost_call(request, calls.len(), &self.habits);
             let is_held = match may_have_lost {
                 true => self.losses.hold(home, request, &self.habits, fleet),

@@ -108,7 +108,7 @@ impl<'a> Layout<'a> {
     fn enter(&mut self, mut calls: Piece<'a>, beyond_head: Beyond, parent: Option<usize>) {
         let head = self.spans.len() - 1;
         let span = &self.spans[head].span;
-        let by_clock = Placement::free(span, self.fleet.clocks.offset_ns(span.instance.host(), span.start_ns));
+        let by_clock = Placement::free(span, self.fleet.clocks.offset_of(span));
         let placement = match parent.map(|parent| (by_clock.inside(span, &self.spans[parent]), parent)) {
             None => by_clock,
             Some((Some(placement), _)) => placement,

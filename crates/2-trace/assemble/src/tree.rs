@@ -110,8 +110,11 @@ impl PackedTree {
                 Piece::open(onward, glossaries.at((home >> 32) as u32)).expect("its message's checksum was right");
             // The site of its calls was mostly numbered next.
             sites.extend(piece.head_site().inspect(|&site| warm_from(site, 2 * size_of_val(site))));
-            // A root in a cycle also answers a claim on itself, with an empty piece, which comes second.
-            by_home.entry(home).or_insert(pieces.len());
+            // A fragment that is claimed twice answers once with an empty piece, which may come first or second.
+            let index = by_home.entry(home).or_insert(pieces.len());
+            if !piece.is_empty() {
+                *index = pieces.len();
+            }
             pieces.push(Some(piece));
         }
         black_box(sites.iter().fold(0, |all, site| all ^ site.instance.host().stable_hash()));
@@ -125,5 +128,29 @@ impl<'a> Tree<'a> {
     #[inline]
     pub fn take(&mut self, home: Home) -> Option<Piece<'a>> {
         self.pieces[*self.by_home.get(&home.number())?].take()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reqpath_records::wire::{Reader, Writer};
+
+    use super::*;
+    use crate::shelf::Marks;
+    use crate::wire::{PieceParts, read_delivery};
+
+    #[test]
+    fn a_fragment_that_is_claimed_twice_gives_its_spans_whichever_answer_comes_first() {
+        let (home, mut glossaries) = (Home { place: 0, serial: 1 }, Glossaries::default());
+        glossaries.of_seat(seat_at(0), 1);
+        for answers in [[Marks::empty(), Marks::HAS_REQUEST], [Marks::HAS_REQUEST, Marks::empty()]] {
+            let mut tree = PackedTree::new(Home { place: 0, serial: 0 }, 0, None);
+            for marks in answers {
+                let mut out = Writer::default();
+                PieceParts { home, marks, gaps: &[], answers: &[], spans: &[] }.write(&mut out);
+                tree.add(&read_delivery(0, &mut Reader(&out.0)).unwrap());
+            }
+            assert!(!tree.open(&glossaries, &Clocks::default()).take(home).unwrap().is_empty());
+        }
     }
 }

@@ -20,7 +20,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::pack::{Pack, Parcel};
+use crate::pack::{Last, Pack, Parcel};
 
 /// Fewer, larger blobs cost less to sync and to commit; each agent waits half of this on average. Every node
 /// applies every commit, so in a large cluster each node makes fewer.
@@ -70,8 +70,8 @@ pub struct Ingest {
     blobs: Blobs,
     room: Arc<Semaphore>,
     waiting: mpsc::UnboundedSender<Waiting>,
-    /// Of the streams that this node has taken from: the number after their last batch here.
-    taken: Mutex<FxHashMap<(Name, StreamId), u64>>,
+    /// Of the streams that this node has taken from: their last batch here.
+    taken: Mutex<FxHashMap<(Name, StreamId), Last>>,
     pub counters: Counters,
 }
 
@@ -153,12 +153,8 @@ impl Ingest {
         let now_ns = self.catalog.now_ns();
         let parcels = self.catalog.read(|state| {
             let taken = self.taken.lock();
-            let next_number = |it: &Shipment| taken.get(&(it.host, it.stream)).copied().unwrap_or(0);
-            shipments
-                .into_iter()
-                .map(|it| (next_number(&it), it))
-                .map(|(next, it)| Parcel::new(it, next, state, now_ns))
-                .collect()
+            let parcel = |it: Shipment| Parcel::new(taken.get(&(it.host, it.stream)).copied(), it, state, now_ns);
+            shipments.into_iter().map(parcel).collect()
         });
         let mut pack = self.platform.compute(move || Pack::new(parcels, now_ns)).await;
         self.counters.pushed_back.fetch_add(pack.pushed_back, Relaxed);
@@ -175,8 +171,9 @@ impl Ingest {
         if taken.len() > STREAMS_REMEMBERED {
             taken.clear();
         }
-        for (arrival, &next_number) in pack.arrivals().iter().zip(&pack.next_numbers) {
-            taken.insert((arrival.host, arrival.stream), next_number);
+        for arrival in pack.arrivals() {
+            let last = arrival.batches.last().map(|batch| Last { number: batch.number, cut_ns: batch.cut_ns });
+            taken.extend(last.map(|last| ((arrival.host, arrival.stream), last)));
         }
         Ok(pack.next_numbers)
     }

@@ -22,11 +22,20 @@ pub(crate) struct Parcel {
     next_number: u64,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct Last {
+    pub number: u64,
+    pub cut_ns: i64,
+}
+
 impl Parcel {
-    /// Leaves out the batches before `next_number`, so that an agent that timed out on a slow write is answered without
-    /// another.
-    pub fn new(mut shipment: Shipment, next_number: u64, state: &State, now_ns: i64) -> Self {
+    /// Leaves out the batches up to the last that is known to be taken, so that an agent that timed out on a slow write
+    /// is answered without another. If one of them was cut later, only its owner can tell whether it is a repeat.
+    pub fn new(last: Option<Last>, mut shipment: Shipment, state: &State, now_ns: i64) -> Self {
         let sent_spans = shipment.batches.iter().map(|batch| u64::from(batch.spans)).sum();
+        let is_in_line =
+            |last: &Last| shipment.batches.iter().all(|it| it.number > last.number || it.cut_ns <= last.cut_ns);
+        let next_number = last.filter(is_in_line).map_or(0, |last| last.number.saturating_add(1));
         let next_number = shipment.batches.first().map_or(0, |first| first.number).max(next_number);
         shipment.batches.retain(|batch| batch.number >= next_number);
         let owner = state.groups.of_host(shipment.host).owner;

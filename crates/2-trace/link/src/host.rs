@@ -1,7 +1,9 @@
 //! One host: routes its batches to its instances, and keeps the promise about progress.
 
 use rayon::prelude::*;
-use reqpath_records::{Batch, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS, Span};
+use reqpath_records::{
+    Batch, ClockAnchor, FormerClock, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS, Span,
+};
 use rustc_hash::FxHashMap;
 
 use crate::horizon::Horizon;
@@ -9,10 +11,12 @@ use crate::instance::InstanceLinker;
 use crate::model::Model;
 use crate::saved::{self, RestoreError};
 use crate::window::clamp_time;
-use crate::{InstanceReport, Library, Options};
+use crate::{InstanceReport, Library, Options, Robbed};
 
 /// How often a node steps its linkers. Matching two batches together costs a fifth less than matching each as it comes.
 pub const STEP_NS: i64 = 500 * MILLISECOND_NS;
+/// Between the watermarks of a running agent's batches.
+const BATCH_GAP_NS_MAX: i64 = SECOND_NS;
 /// Batches closer together than this are matched as one round.
 const ROUND_NS_MIN: i64 = 200 * MILLISECOND_NS;
 /// The same for a calm host, and for one that is hurried too. The longer the round, the later a slowdown is noticed.
@@ -43,6 +47,18 @@ pub struct HostLinker {
     instances: Vec<InstanceLinker>,
     places: FxHashMap<Instance, usize>,
     progress: HostProgress,
+    /// It must outlive the linker, so whoever saves the models keeps this too.
+    pub robbed: Robbed,
+    anchored: Option<Anchored>,
+}
+
+/// The newest batch that had an anchor.
+#[derive(Clone, Copy)]
+struct Anchored {
+    anchor: ClockAnchor,
+    watermark_ns: i64,
+    /// The ordinal after its spans.
+    until_ordinal: u64,
 }
 
 /// One instance's share of a round.
@@ -90,7 +106,16 @@ impl HostLinker {
             lulls,
             last: false,
         };
-        HostLinker { options, effort: 1.0, rounds: 0, instances: Vec::new(), places: FxHashMap::default(), progress }
+        HostLinker {
+            options,
+            effort: 1.0,
+            rounds: 0,
+            instances: Vec::new(),
+            places: FxHashMap::default(),
+            progress,
+            robbed: Robbed::default(),
+            anchored: None,
+        }
     }
 
     /// Starts from the models that [`save`](Self::save) wrote, with no spans in custody.
@@ -138,7 +163,22 @@ impl HostLinker {
             }
         }
         let failed = batches.iter().flat_map(|batch| &batch.spans).filter(|it| it.failed() && it.kind == Kind::Client);
-        Linked { failed_calls: failed.copied().collect(), ..self.collect() }
+        let former_clocks = batches.iter().filter_map(|batch| self.follow_clock(batch)).collect();
+        Linked { failed_calls: failed.copied().collect(), former_clocks, ..self.collect() }
+    }
+
+    fn follow_clock(&mut self, batch: &Batch) -> Option<FormerClock> {
+        let until_ordinal = self.anchored.map_or(0, |last| last.until_ordinal);
+        let now = Anchored {
+            anchor: batch.anchor?,
+            watermark_ns: batch.watermark_ns,
+            until_ordinal: batch.spans.last().map_or(until_ordinal, |span| span.ordinal + 1),
+        };
+        let old = self.anchored.replace(now)?;
+        // If the host's own times ran on as usual, it is its reckoning of cluster time that has moved.
+        let has_run_on = (0..BATCH_GAP_NS_MAX).contains(&now.watermark_ns.saturating_sub(old.watermark_ns));
+        let has_jumped = now.anchor.has_jumped_from(old.anchor) && !has_run_on;
+        has_jumped.then_some(FormerClock { until_ordinal, offset_ns: old.anchor.offset_ns })
     }
 
     fn is_round_full(&self, newest: &Batch, moved_ns: i64, left_ns: i64) -> bool {
@@ -237,6 +277,7 @@ impl HostLinker {
         for InstanceLinker { window, .. } in &mut self.instances {
             let earliest_ns = window.announce(announce_before_ns, &mut unfinished);
             self.progress.linked_ns = self.progress.linked_ns.min(earliest_ns);
+            self.robbed.append(&mut window.robbed);
             if fragments.is_empty() {
                 fragments = std::mem::take(&mut window.fragments);
             } else {
@@ -244,13 +285,8 @@ impl HostLinker {
             }
         }
         self.forget_gone_instances();
-        Linked {
-            fragments,
-            unfinished,
-            sealed_calls: Vec::new(),
-            failed_calls: Vec::new(),
-            progress: self.progress.clone(),
-        }
+        let robbed = self.robbed.find(&mut fragments, self.progress.watermark_ns);
+        Linked { fragments, unfinished, robbed, ..Linked::with(self.progress.clone()) }
     }
 
     fn forget_gone_instances(&mut self) {
@@ -262,5 +298,45 @@ impl HostLinker {
 
     pub(crate) fn watermark_ns(&self) -> i64 {
         clamp_time(self.progress.watermark_ns)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reqpath_records::Fragment;
+
+    use super::*;
+    use crate::testing::span;
+
+    fn batch(watermark_ms: i64, spans: &[Span], open: &[Span]) -> Batch {
+        let open = open.iter().map(|&span| Span { end_ns: None, ..span }).collect();
+        Batch { spans: spans.into(), open, ..Batch::empty("host".into(), watermark_ms * MILLISECOND_NS) }
+    }
+
+    #[test]
+    fn a_request_whose_call_left_without_it_is_named_when_it_comes() {
+        let [robbed, whole] = [100, 600].map(|ms| span(Kind::Server, ms * MILLISECOND_NS, 900 * MILLISECOND_NS));
+        let call = span(Kind::Client, 101 * MILLISECOND_NS, 200 * MILLISECOND_NS);
+        let (mut linker, library) = (HostLinker::new("host".into(), Options::default()), Library::default());
+        linker.step(&[batch(500, &[call], &[robbed])], &library);
+        assert!(matches!(linker.flush().fragments[..], [Fragment::Lone { .. }]));
+        let mut successor = HostLinker { robbed: linker.robbed, ..HostLinker::new("host".into(), Options::default()) };
+        let linked = successor.step(&[batch(1000, &[robbed, whole], &[])], &library);
+        assert_eq!((linked.fragments.len(), linked.robbed), (2, vec![robbed.id]));
+    }
+
+    #[test]
+    fn a_jump_of_the_anchor_within_a_step_leaves_the_former_clock_behind() {
+        let with_clock = |ordinal: u64, offset_ns| Batch {
+            anchor: Some(ClockAnchor { offset_ns, uncertainty_ns: 1 }),
+            ..batch(
+                1000 + offset_ns / MILLISECOND_NS,
+                &[Span { ordinal, ..span(Kind::Server, ordinal as i64, 9) }],
+                &[],
+            )
+        };
+        let batches = [with_clock(0, 60 * SECOND_NS), with_clock(1, 60 * SECOND_NS), with_clock(2, 0)];
+        let linked = HostLinker::new("host".into(), Options::default()).step(&batches, &Library::default());
+        assert_eq!(linked.former_clocks, [FormerClock { until_ordinal: 2, offset_ns: 60 * SECOND_NS }]);
     }
 }

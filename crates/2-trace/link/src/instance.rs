@@ -94,12 +94,14 @@ impl InstanceLinker {
         self.overflowed = self.window.len() > HELD_SPANS_MAX;
         let starts_again = matches!(&self.engine, Engine::Belief(it) if it.belief.has_started_falsely());
         horizon.is_final |= self.overflowed || starts_again;
+        let let_go = if horizon.is_final { self.window.open_requests() } else { Vec::new() };
         let has_survived = contain(|| advance(&mut self.engine, &mut self.window, &changes, [finished, open], horizon));
         if !has_survived {
             (self.failures, self.failed_ns) = (self.failures + 1, Some(horizon.watermark_ns));
         }
         if horizon.is_final || !has_survived {
             self.window.clear();
+            self.window.note_robbed(&let_go, earlier_fragments);
             self.engine.restart(has_survived);
         }
         if let (true, Engine::Belief(tiers)) = (starts_again, &mut self.engine) {

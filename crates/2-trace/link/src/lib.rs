@@ -24,6 +24,7 @@ mod instance;
 mod library;
 mod model;
 mod report;
+mod robbed;
 mod routine;
 mod saved;
 #[cfg(test)]
@@ -38,6 +39,7 @@ pub use host::{HostLinker, STEP_NS};
 pub use instance::FLAGGED_BELOW;
 pub use library::Library;
 pub use report::{GapQuantiles, InstanceReport, PlanReport, StepReport};
+pub use robbed::Robbed;
 pub use saved::RestoreError;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -5,6 +5,8 @@ use std::mem;
 use reqpath_records::{Call, Fragment, Inference, Kind, Parentless, Span, SpanId};
 use rustc_hash::FxHashMap;
 
+use crate::Robbed;
+
 /// A span's place in the window. It is reused once the span has left and the matcher has forgotten it.
 pub type Slot = u32;
 
@@ -96,6 +98,7 @@ pub struct Window {
     /// An empty list for the next request that gets calls.
     spare_calls: Vec<(Slot, Inference)>,
     pub fragments: Vec<Fragment>,
+    pub robbed: Robbed,
     pub tally: Tally,
 }
 
@@ -155,7 +158,14 @@ impl Window {
         let unlisted = self.open.extract_if(|_, slot| self.held[*slot as usize].listed_round != self.round);
         let mut vanished: Vec<Slot> = unlisted.map(|(_, slot)| slot).collect();
         vanished.sort_unstable();
-        vanished.into_iter().for_each(|slot| self.close(slot, None, changes));
+        for slot in vanished {
+            let span = &self.held[slot as usize].span;
+            // Calls that it makes while it is out of sight are lost to it too.
+            if span.kind == Kind::Server {
+                self.robbed.note(span);
+            }
+            self.close(slot, None, changes);
+        }
     }
 
     /// A span that only shares its id with an open one is a different span.
@@ -362,8 +372,19 @@ impl Window {
                 }
             }
         }
-        *self =
-            Window { fragments: mem::take(&mut self.fragments), tally: mem::take(&mut self.tally), ..Self::default() };
+        let Window { fragments, tally, robbed, .. } = mem::take(self);
+        *self = Window { fragments, tally, robbed, ..Self::default() };
+    }
+
+    pub fn open_requests(&self) -> Vec<Span> {
+        self.open.values().map(|&slot| *self.span(slot)).filter(|span| span.kind == Kind::Server).collect()
+    }
+
+    /// Notes those of these requests in whose time a call began that has left without a parent since this place.
+    pub fn note_robbed(&mut self, requests: &[Span], first_fragment: usize) {
+        let lone = self.fragments[first_fragment..].iter().filter(|fragment| matches!(fragment, Fragment::Lone { .. }));
+        let last_ns = lone.map(|fragment| fragment.head().start_ns).max();
+        requests.iter().filter(|request| Some(request.start_ns) <= last_ns).for_each(|it| self.robbed.note(it));
     }
 
     /// Announces the waiting spans that began before `before_ns`, and gives the earliest start among the others.

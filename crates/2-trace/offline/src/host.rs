@@ -116,6 +116,7 @@ impl Host {
         KnownHost {
             name: self.name,
             since_ns: self.to_timeline(self.active.from_ns),
+            gone_ns: None,
             addresses: self.addresses.iter().map(tenure).collect(),
         }
     }

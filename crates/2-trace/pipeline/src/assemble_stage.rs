@@ -30,7 +30,7 @@ const RELEASE_INTERVAL: Duration = Duration::from_millis(700);
 pub(crate) enum Input {
     /// All receipts from before the view have come, and none from after it.
     View(Arc<View>, Vec<(Seat, Worker)>),
-    Linked(Linked),
+    Linked(Box<Linked>),
     /// What seats that took over a sector after this view have not heard.
     Again {
         since_view: u64,
@@ -109,7 +109,7 @@ impl Stage {
                 Input::Linked(linked) => {
                     room = room.saturating_sub(linked.fragments.len());
                     self.stay.unaccepted_fragments.fetch_sub(linked.fragments.len(), Relaxed);
-                    step.linked.push(linked);
+                    step.linked.push(*linked);
                 }
                 Input::Again { since_view, unfinished, sealed_calls } => {
                     step.again.push((since_view, unfinished, sealed_calls));

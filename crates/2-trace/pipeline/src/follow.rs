@@ -24,7 +24,6 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// A receipt's writer sends each seat its section. One that has not come by then is read from the blob: it was written
 /// before this seat was given, or the links are so full that a second way hardly adds to them.
 const SECTION_WAIT_NS: i64 = 8 * SECOND_NS;
-const STUCK_AFTER: Duration = Duration::from_secs(5);
 const RESIGN_AFTER: Duration = Duration::from_secs(20);
 
 /// A view, its workers, and the position in the feed at which it began.
@@ -244,7 +243,7 @@ async fn load_patiently(stay: Arc<Stay>, groups: Vec<(Group, u64)>) -> Vec<(Book
         });
         match futures::future::try_join_all(loads).await {
             Ok(loaded) => return loaded,
-            Err(cause) if began.elapsed() > STUCK_AFTER => {
+            Err(cause) if began.elapsed() > stay.stuck_after() => {
                 let mut books = stay.books.lock();
                 for (group, _) in &groups {
                     let Some(loading) = books.loading.get_mut(group).filter(|it| !it.is_stuck) else { continue };

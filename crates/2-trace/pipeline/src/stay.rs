@@ -50,6 +50,13 @@ pub(crate) struct Assembled {
 }
 
 impl Stay {
+    /// How long hosts whose blobs cannot be read hold the horizon. While they do, traces are late; afterwards those that
+    /// pass through them are broken up. So the wait is long, unless nothing but a write-off can end it.
+    pub fn stuck_after(&self) -> Duration {
+        let is_any_lost = self.context.catalog.read(|state| state.blobs.has_lost_any());
+        Duration::from_secs(if is_any_lost { 5 } else { 120 })
+    }
+
     /// Inputs keep their order. Those that speak of the books are sent while the books are locked.
     pub fn tell_assembler(&self, input: Input) {
         // It fails only while the stay is being dropped.

@@ -130,6 +130,10 @@ impl BlobTable {
         self.blobs.get(id).is_some_and(|entry| entry.holders.is_empty())
     }
 
+    pub fn has_lost_any(&self) -> bool {
+        self.blobs.groups().any(|(copies, sum)| copies.holders.is_empty() && sum.blobs > 0)
+    }
+
     /// `trace_bytes` is left at zero, since the table does not know what a blob holds. A new blob whose last copy may
     /// merely be unrecorded is not short of copies, or a healthy cluster would always have some.
     pub fn totals(&self, peers: &[Peer]) -> StorageStatus {

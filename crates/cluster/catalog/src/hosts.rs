@@ -52,6 +52,12 @@ pub enum HostNews {
 }
 
 impl Host {
+    /// Retiring a host takes all its addresses.
+    fn gone_ns(&self) -> Option<i64> {
+        let retired_ns = self.addresses.iter().map(|tenure| tenure.2).max().filter(|&until_ns| until_ns < i64::MAX);
+        self.stopped_ns.or(retired_ns.filter(|_| self.ended.retired))
+    }
+
     fn addresses_at(&self, time_ns: i64) -> impl Iterator<Item = IpAddr> {
         self.addresses.iter().filter(move |it| (it.1..it.2).contains(&time_ns)).map(|&(address, ..)| address)
     }
@@ -117,7 +123,7 @@ impl Hosts {
             let end_ns = host.stopped_ns.map_or(i64::MAX, |stopped_ns| stopped_ns + RETURN_NS);
             let addresses =
                 host.addresses.iter().map(|&(address, from_ns, until_ns)| (address, from_ns, until_ns.min(end_ns)));
-            KnownHost { name, since_ns: host.since_ns, addresses: addresses.collect() }
+            KnownHost { name, since_ns: host.since_ns, gone_ns: host.gone_ns(), addresses: addresses.collect() }
         };
         if seen == Some(self.changes) {
             Vec::new()

@@ -1,15 +1,17 @@
 //! One host's account of its spans: what its agent says that it captured, against what the cluster took.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use reqpath_records::status::Ledger;
 use reqpath_records::{CaptureGap, Name, SECOND_NS, StreamId, StreamReport};
 use serde::{Deserialize, Serialize};
 
-use crate::pack::{BatchArrival, Taken};
+use crate::pack::{Arrival, BatchArrival, Taken};
 
-/// Older streams are folded into one total. An agent ships its oldest stream first, so those cannot come again.
+/// Older streams are folded into one total.
 const STREAMS_MAX: usize = 64;
+/// Of those, so many are still known if an old copy of the agent's disk sends them again.
+const FOLDED_STREAMS_MAX: usize = 4096;
 
 /// A stream left silent this long while another of its host ships has lost its spool.
 const ABANDONED_AFTER_NS: i64 = 60 * SECOND_NS;
@@ -28,6 +30,19 @@ pub struct Account {
     /// Only the first release counted these two here.
     pub(crate) sealed: u64,
     pub(crate) expired: u64,
+    /// An account is stored by position, so this is stored apart.
+    #[serde(skip)]
+    pub memo: StreamMemo,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct StreamMemo {
+    /// The last that was heard before it had ended. The order of hearing does not tell, since it greets first.
+    running: Option<StreamId>,
+    /// The latest cut of each stream that has been known from its first batch.
+    cuts_ns: Vec<(StreamId, i64)>,
+    folded: VecDeque<StreamId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +64,10 @@ impl Stream {
         self.report.in_flight.saturating_sub(self.taken.saturating_sub(self.report.acknowledged))
     }
 
+    fn is_done(&self) -> bool {
+        self.report.ended && self.in_flight() == 0
+    }
+
     fn add_to(&self, total: &mut StreamReport, lost_as: Option<&str>) {
         let missing = self.report.acknowledged.saturating_sub(self.taken);
         let (moved, in_flight) = if self.broken_off { (self.in_flight(), 0) } else { (0, self.in_flight()) };
@@ -67,11 +86,47 @@ impl Account {
     /// Returns how many spans the agent was told are taken, and this account lacks: the cluster was restored from a
     /// backup, or a pack was lost. They are counted, and the stream goes on after them.
     pub fn hear(&mut self, id: StreamId, report: StreamReport, now_ns: i64) -> u64 {
+        if self.memo.folded.contains(&id) {
+            return 0;
+        }
+        if self.stream(id).is_none() && self.streams.len() >= STREAMS_MAX {
+            self.fold_oldest();
+        }
         let stream = self.note_report(id, report, now_ns);
-        let missing = stream.report.acknowledged.saturating_sub(stream.taken);
+        let (missing, has_ended) = (stream.report.acknowledged.saturating_sub(stream.taken), stream.report.ended);
         (stream.taken, stream.broken_off) = (stream.taken + missing, false);
         add_count(&mut self.folded.dropped, MISSING.into(), missing);
+        self.memo.running = if has_ended { self.memo.running } else { Some(id) };
         missing
+    }
+
+    fn fold_oldest(&mut self) {
+        let claim = |stream: &Stream| (Some(stream.id) == self.memo.running, !stream.is_done(), stream.heard_ns);
+        let Some(oldest) = (0..self.streams.len()).min_by_key(|&index| claim(&self.streams[index])) else { return };
+        let stream = self.streams.remove(oldest);
+        stream.add_to(&mut self.folded, Some("spool_lost"));
+        self.memo.cuts_ns.retain(|&(id, _)| id != stream.id);
+        self.memo.folded.extend(stream.is_done().then_some(stream.id));
+        self.memo.folded.drain(..self.memo.folded.len().saturating_sub(FOLDED_STREAMS_MAX));
+    }
+
+    /// To be called before an arrival is heard. An old number with a later cut than any is no repeat: the agent's
+    /// machine has gone back to a snapshot. The stream then goes back too, and what it had beyond that is folded.
+    pub fn follow_rewind(&mut self, Arrival { stream: id, report, batches, .. }: &Arrival) {
+        let Some(&(_, latest_ns)) = self.memo.cuts_ns.iter().find(|(known, _)| known == id) else { return };
+        let Some(stream) = self.streams.iter_mut().rfind(|stream| stream.id == *id) else { return };
+        let is_new = |batch: &BatchArrival| batch.number < stream.next_number && batch.cut_ns > latest_ns;
+        let Some(first) = batches.iter().position(is_new) else { return };
+        let before = batches[..first].iter().map(|batch| u64::from(batch.spans));
+        let taken = before.fold(report.acknowledged, u64::saturating_add).min(stream.taken);
+        let mut dropped = BTreeMap::new();
+        for (&reason, &count) in &stream.report.dropped {
+            add_count(&mut dropped, reason, count.saturating_sub(report.dropped.get(&reason).copied().unwrap_or(0)));
+        }
+        add_count(&mut dropped, "spool_lost".into(), stream.in_flight());
+        add_counts(&mut self.folded.dropped, &dropped);
+        self.folded.captured = self.folded.captured.saturating_add(sum(&dropped)).saturating_add(stream.taken - taken);
+        (stream.next_number, stream.taken, stream.report) = (batches[first].number, taken, report.clone());
     }
 
     /// For a stream that was just heard. Returns false if the batch is a repeat.
@@ -79,6 +134,10 @@ impl Account {
         let stream = self.streams.iter_mut().rfind(|stream| stream.id == id && batch.number >= stream.next_number);
         let Some(stream) = stream else { return false };
         (stream.next_number, stream.taken) = (batch.number.saturating_add(1), stream.taken + u64::from(batch.spans));
+        match self.memo.cuts_ns.iter_mut().find(|(known, _)| *known == id) {
+            Some((_, latest_ns)) => *latest_ns = batch.cut_ns.max(*latest_ns),
+            None => self.memo.cuts_ns.extend((batch.number == 0).then_some((id, batch.cut_ns))),
+        }
         match batch.taken {
             Taken::Stored { .. } | Taken::Greeting => self.stored += u64::from(batch.spans),
             Taken::Refused(reason) => self.refuse(reason, batch.spans.into()),
@@ -100,6 +159,7 @@ impl Account {
     pub(crate) fn note_report(&mut self, id: StreamId, report: StreamReport, now_ns: i64) -> &mut Stream {
         self.retired = false;
         let index = self.streams.iter().rposition(|stream| stream.id == id).unwrap_or_else(|| {
+            // Only the replay of the first release's log gets here with no room, and must fold as that did.
             if self.streams.len() == STREAMS_MAX {
                 let oldest = (0..STREAMS_MAX).min_by_key(|&index| self.streams[index].heard_ns).unwrap_or(0);
                 self.streams.remove(oldest).add_to(&mut self.folded, Some("spool_lost"));
@@ -144,7 +204,8 @@ impl Account {
 
     /// The agent said that it was stopping, and has shipped everything.
     pub fn is_closed(&self) -> bool {
-        self.retired || self.streams.last().is_some_and(|stream| stream.report.ended && stream.in_flight() == 0)
+        let running = self.memo.running.and_then(|id| self.stream(id));
+        self.retired || running.into_iter().chain(self.streams.last()).map(Stream::is_done).min() == Some(true)
     }
 
     pub fn gaps(&self) -> Vec<CaptureGap> {
@@ -156,7 +217,8 @@ impl Account {
         let heard_ns = self.streams.iter().map(|stream| stream.heard_ns).max().unwrap_or(0);
         let mut total = self.folded.clone();
         for stream in &self.streams {
-            let abandoned = heard_ns - stream.heard_ns > ABANDONED_AFTER_NS;
+            let waits_its_turn = Some(stream.id) == self.memo.running && !stream.report.ended;
+            let abandoned = !waits_its_turn && heard_ns - stream.heard_ns > ABANDONED_AFTER_NS;
             stream.add_to(&mut total, self.retired.then_some("host_retired").or(abandoned.then_some("spool_lost")));
         }
         Ledger {

@@ -30,7 +30,7 @@ pub use feed::{Feed, FeedEntry, FeedItem};
 pub use groups::{Group, Groups, Holding, Resume, Start};
 pub use handle::{Catalog, ProposeError};
 pub use hosts::{Host, HostNews, Hosts};
-pub use ledger::{Account, add_intake};
+pub use ledger::{Account, StreamMemo, add_intake};
 pub use pack::{Arrival, BatchArrival, Taken};
 pub use retention::{Budget, Kept, Retention, RetentionOrder};
 pub use roster::{Bar, Moment, Node, PULSE_INTERVAL, Roster, Seated, Worker};

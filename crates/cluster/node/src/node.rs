@@ -21,7 +21,7 @@ pub struct Node {
     pub ingest: Arc<Ingest>,
     pub traces: Arc<dyn Traces>,
     pub health: Arc<dyn Health>,
-    pipeline: Arc<Pipeline>,
+    pub pipeline: Arc<Pipeline>,
     blobs: Blobs,
 }
 

@@ -129,7 +129,7 @@ impl Cluster {
             spans.zip(&mut ordinals).for_each(|(span, ordinal)| span.ordinal = ordinal);
         }
         for (since_ns, Linked { progress, .. }) in &inputs {
-            let new = KnownHost { name: progress.host, since_ns: *since_ns, addresses: Vec::new() };
+            let new = KnownHost { name: progress.host, since_ns: *since_ns, gone_ns: None, addresses: Vec::new() };
             let known = &mut hosts.entry(progress.host).or_insert(new).addresses;
             let tenures = progress.addresses.iter().map(|&address| (address, i64::MIN, i64::MAX));
             known.extend(Vec::from_iter(tenures.filter(|tenure| !known.contains(tenure))));

@@ -114,6 +114,6 @@ impl Oracle {
         let lossy_ns = lossy.then_some((watermark_ns - reqpath_sim::BATCH_NS, watermark_ns));
         let progress =
             HostProgress { host, linked_ns, watermark_ns, addresses, anchor, lossy_ns, paused_ns: None, lulls, last };
-        Linked { fragments, unfinished, sealed_calls: Vec::new(), failed_calls: Vec::new(), progress }
+        Linked { fragments, unfinished, ..Linked::with(progress) }
     }
 }

@@ -71,7 +71,7 @@ pub fn batch(host: u8, now_ns: i64, fragments: Vec<Fragment>) -> Input {
         lulls: Vec::new(),
         last: false,
     };
-    (now_ns, Linked { fragments, unfinished: Vec::new(), sealed_calls: Vec::new(), failed_calls: Vec::new(), progress })
+    (now_ns, Linked { fragments, ..Linked::with(progress) })
 }
 
 /// Hosts 1 to 4 have agents, which ship each fragment when it ends.
@@ -143,6 +143,27 @@ fn calls_that_share_a_seq_are_told_apart_by_address_then_time_then_method() {
     for calls in [by_address, by_time, by_method] {
         assert_eq!(outline(&assemble(with_one_seq(calls))), ["2 3", "4 5"]);
     }
+}
+
+#[test]
+fn a_request_whose_calls_were_given_up_is_not_complete() {
+    let mut inputs = shipped([1, 2].map(|number| request(call(number, 250, 1, 0, 10)[1], &[])).into(), |_| true);
+    inputs.iter_mut().for_each(|(_, linked)| linked.robbed = vec![SpanId(5)]);
+    assert_eq!(outline(&assemble_inputs(inputs)), ["3", "5 calls_missing:h1"]);
+}
+
+#[test]
+fn a_backlog_is_dated_by_the_clock_that_timed_it() {
+    let ahead = |span: Span| Span {
+        start_ns: span.start_ns + 60 * SECOND_NS,
+        end_ns: Some(span.last_ns() + 60 * SECOND_NS),
+        ..span
+    };
+    let mut inputs = shipped(vec![request(call(2, 250, 1, 300, 310)[1], &[])], |_| true);
+    inputs[0].1.fragments.push(request(ahead(call(1, 250, 1, 0, 10)[1]), &[]));
+    inputs[0].1.former_clocks.push(reqpath_records::FormerClock { until_ordinal: 1, offset_ns: 60 * SECOND_NS });
+    let starts_ns = Vec::from_iter(assemble_inputs(inputs).iter().map(|trace| trace.root().start_ns - START_NS));
+    assert_eq!(starts_ns, [0, 300 * MILLISECOND_NS]);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use reqpath_blobs::BlobId;
 use reqpath_catalog::{Account, Arrival, Moment, Taken};
+use reqpath_link::Robbed;
 use reqpath_records::status::Ledger;
 use reqpath_records::{BATCH_SPANS_MAX, Seat, Span};
 use serde::{Deserialize, Serialize};
@@ -44,6 +45,8 @@ pub(crate) struct Book {
     pub lossy_ns: Option<(i64, i64)>,
     pub models: Bytes,
     #[serde(skip)]
+    pub robbed: Robbed,
+    #[serde(skip)]
     pub work: Work,
 }
 
@@ -57,6 +60,8 @@ pub(crate) struct Stored {
     /// The owner's horizon waits here until the batch is linked. It is when the batch was cut, unless the horizon had
     /// passed that before the batch came.
     pub due_ns: i64,
+    #[serde(skip)]
+    pub cut_ns: i64,
 }
 
 /// The unsealed spans that an earlier owner had linked when it handed the host over. It sees them through.
@@ -84,6 +89,7 @@ impl Book {
 
     /// Takes the batches that are not repeats.
     pub(super) fn hear(&mut self, arrival: Arrival, Entered { position, blob, at, horizon_ns }: Entered) {
+        self.account.follow_rewind(&arrival);
         self.doubt.hear(&arrival, &self.account, self.next_ordinal);
         self.heard = at;
         self.shipped_through_ns = arrival.backlog_since_ns.unwrap_or(i64::MAX).min(at.time_ns);
@@ -99,8 +105,8 @@ impl Book {
             };
             let ordinals = self.next_ordinal..self.next_ordinal + u64::from(batch.spans);
             (self.next_ordinal, self.watermark_ns) = (ordinals.end, watermark_ns);
-            let due_ns = batch.cut_ns.min(at.time_ns).max(horizon_ns);
-            self.unlinked.push_back(Stored { position, blob, bytes, ordinals, due_ns });
+            let cut_ns = batch.cut_ns.min(at.time_ns);
+            self.unlinked.push_back(Stored { position, blob, bytes, ordinals, due_ns: cut_ns.max(horizon_ns), cut_ns });
         }
     }
 

@@ -1,14 +1,20 @@
 //! Books as a checkpoint: the assembler's lore, a part for each group that has had a host,
 //! and then a head that says where each part is.
+//!
+//! A part is positional. What later releases have added follows it by name, where an earlier one does not look.
 
 use std::collections::BTreeMap;
+use std::iter::repeat;
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use reqpath_catalog::Group;
+use reqpath_catalog::{Group, StreamMemo};
+use reqpath_link::Robbed;
+use reqpath_platform::tagged;
 use reqpath_records::Name;
 use reqpath_records::status::Ledger;
+use serde::{Deserialize, Serialize};
 
 use super::{Book, Books};
 
@@ -17,6 +23,29 @@ const VERSION: u8 = 2;
 
 type Parts = Vec<(Group, Range<u32>)>;
 type Head = (u8, Range<u32>, Parts);
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Appendix {
+    streams: StreamMemo,
+    robbed: Robbed,
+    /// How long before it was due each batch was cut.
+    overdue_ns: Vec<i64>,
+}
+
+impl Appendix {
+    fn of(book: &Book) -> Self {
+        let overdue_ns = book.batches().map(|batch| batch.due_ns.saturating_sub(batch.cut_ns)).collect();
+        Appendix { streams: book.account.memo.clone(), robbed: book.robbed.clone(), overdue_ns }
+    }
+
+    fn add_to(self, book: &mut Book) {
+        (book.account.memo, book.robbed) = (self.streams, self.robbed);
+        for (batch, overdue_ns) in book.unlinked.iter_mut().zip(self.overdue_ns.into_iter().chain(repeat(0))) {
+            batch.cut_ns = batch.due_ns.saturating_sub(overdue_ns);
+        }
+    }
+}
 
 impl Books {
     /// Returns the blob and the place of its head.
@@ -27,7 +56,8 @@ impl Books {
         for (&group, kept) in &self.groups {
             let (hosts, start) = (by_group.remove(&group).unwrap_or_default(), bytes.len() as u32);
             if !hosts.is_empty() || kept.forgotten.captured > 0 {
-                bytes = postcard::to_extend(&(&kept.forgotten, hosts), bytes).expect("books serialize");
+                bytes = postcard::to_extend(&(&kept.forgotten, &hosts), bytes).expect("books serialize");
+                bytes.extend(tagged::encode(&Vec::from_iter(hosts.iter().map(|(_, book)| Appendix::of(book)))));
                 parts.push((group, start..bytes.len() as u32));
             }
         }
@@ -39,11 +69,14 @@ impl Books {
 
     /// All of the part's batches are left to link, since the linker that had them is gone.
     pub(super) fn decode_part(&mut self, group: Group, part: &[u8]) -> Result<()> {
-        let (forgotten, hosts): (Ledger, Vec<(Name, Book)>) = postcard::from_bytes(part)?;
+        let ((forgotten, hosts), rest): ((Ledger, Vec<(Name, Book)>), _) = postcard::take_from_bytes(part)?;
+        let mut appendices =
+            if rest.is_empty() { Vec::new() } else { tagged::decode::<Vec<Appendix>>(rest)? }.into_iter();
         self.groups.entry(group).or_default().forgotten = forgotten;
         for (host, mut book) in hosts {
             book.linked.append(&mut book.unlinked);
             book.unlinked = std::mem::take(&mut book.linked);
+            appendices.next().unwrap_or_default().add_to(&mut book);
             self.hosts.insert(host, book);
         }
         Ok(())

@@ -243,3 +243,57 @@ fn the_horizon_waits_for_a_fleet_with_a_backlog_but_only_seconds_for_one_straggl
     assert_eq!(horizon_lag_s(1, 9000), 0);
     assert_eq!(horizon_lag_s(40, 9000), 0);
 }
+
+/// As [`arrival`], from a stream whose batches were cut a second apart from this time on.
+fn cut_from(first_s: i64, mut arrival: Arrival) -> Arrival {
+    arrival.batches.iter_mut().zip(first_s..).for_each(|(batch, at_s)| batch.cut_ns = at_s * SECOND_NS);
+    arrival
+}
+
+fn ended(mut arrival: Arrival) -> Arrival {
+    arrival.report.ended = true;
+    arrival
+}
+
+impl Books {
+    fn through_checkpoint(&self) -> Books {
+        let (bytes, head) = self.encode(Vec::new());
+        let mut books = Books::of_all();
+        for (group, part) in saved::decode_head(&bytes[head.start as usize..]).unwrap().1 {
+            books.decode_part(group, &bytes[part.start as usize..part.end as usize]).unwrap();
+        }
+        books
+    }
+}
+
+#[test]
+fn a_stream_that_goes_back_to_a_snapshot_has_its_new_batches_stored() {
+    let mut books = Books::of_all();
+    books.ship(cut_from(0, arrival("h", 1, 0..5)));
+    let mut books = books.through_checkpoint();
+    for _repeat in 0..2 {
+        books.ship(cut_from(2, arrival("h", 1, 2..3)));
+        books.ship(cut_from(100, arrival("h", 1, 2..4)));
+    }
+    books.ship(cut_from(102, arrival("h", 1, 4..7)));
+    let ledger = books.ledger("h");
+    assert_eq!((ledger.captured, ledger.stored, ledger.dropped, ledger.in_flight), (100, 100, 0, 0));
+}
+
+#[test]
+fn the_running_stream_stays_open_and_whole_behind_any_number_of_old_ones() {
+    let mut books = Books::of_all();
+    let mut greeting = arrival("h", 0, 0..3);
+    greeting.batches.truncate(1);
+    books.ship(greeting);
+    for _old_copy in 0..2 {
+        for stream in 1..=70 {
+            books.enter(pack(), at(stream as f64 * 2.0), Some(vec![ended(arrival("h", stream, 0..1))]));
+            assert!(!books.book("h").account.is_closed() && books.ledger("h").dropped == 0, "{stream}");
+        }
+        books = books.through_checkpoint();
+    }
+    books.ship(ended(arrival("h", 0, 1..3)));
+    let ledger = books.ledger("h");
+    assert_eq!((ledger.captured, ledger.stored, books.book("h").account.is_closed()), (730, 730, true));
+}

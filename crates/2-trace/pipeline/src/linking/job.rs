@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use reqpath_link::{HostLinker, InstanceReport, Library, Options};
+use reqpath_link::{HostLinker, InstanceReport, Library, Options, Robbed};
 use reqpath_records::{Batch, Fragment, Linked, Name, Seat, Span, SpanId};
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
@@ -27,6 +27,7 @@ pub(super) struct Job {
     /// The linker has yet to be given the models and the survivors.
     pub is_new: bool,
     pub models: Bytes,
+    pub robbed: Robbed,
     pub survivors: Vec<Span>,
     pub batches: Vec<Stored>,
     pub effort: f32,
@@ -123,6 +124,9 @@ impl Job {
         if self.is_new {
             self.linker.matcher = self.restore();
             batches = self.only(batches, |ordinal| !self.linker.finished.contains(ordinal));
+        } else if self.batches.first().is_some_and(|first| first.ordinals.start < self.linker.finished.end()) {
+            // Their pack was written off after some of them were sealed, and they have been sent again.
+            keep_wanted(&mut batches, |ordinal| !self.linker.finished.contains(ordinal));
         }
         output.effort = Effort::over(&batches, self.effort);
         if !batches.is_empty() || self.flushes || !self.redos.is_empty() {
@@ -134,7 +138,7 @@ impl Job {
                 .flat_map(Fragment::spans)
                 .for_each(|span| self.linker.finished.insert(span.ordinal));
             for redo in &self.redos {
-                linked.fragments.extend(self.redo(redo, &mut bodies, library, &mut output));
+                add(&mut linked, self.redo(redo, &mut bodies, library, &mut output));
             }
             (output.linked, output.reports) = (Some(linked), Some(self.linker.matcher.reports()));
         }
@@ -151,16 +155,18 @@ impl Job {
 
     fn restore(&self) -> HostLinker {
         let fresh = || HostLinker::new(self.host, Options::default());
-        if self.models.is_empty() {
-            return fresh();
-        }
-        HostLinker::restore(self.host, Options::default(), &self.models).unwrap_or_else(|cause| {
-            tracing::warn!(host = %self.host, %cause, "learning its models again");
-            fresh()
-        })
+        let restored = |models| {
+            HostLinker::restore(self.host, Options::default(), models).unwrap_or_else(|cause| {
+                tracing::warn!(host = %self.host, %cause, "learning its models again");
+                fresh()
+            })
+        };
+        let mut matcher = if self.models.is_empty() { fresh() } else { restored(&self.models) };
+        matcher.robbed = self.robbed.clone();
+        matcher
     }
 
-    /// The wanted spans of the survivors and the batches. The others must not compete for calls while they are open.
+    /// The wanted spans of the survivors and the batches.
     pub fn only(&self, mut batches: Vec<Batch>, is_wanted: impl Fn(u64) -> bool) -> Vec<Batch> {
         if let Some(watermark_ns) = self.survivors.iter().map(Span::last_ns).max() {
             if batches.is_empty() {
@@ -168,24 +174,36 @@ impl Job {
             }
             batches[0].spans.splice(..0, self.survivors.iter().copied());
         }
-        let unwanted = batches.iter_mut().flat_map(|batch| batch.spans.extract_if(.., |span| !is_wanted(span.ordinal)));
-        let unwanted: FxHashSet<SpanId> = unwanted.map(|span| span.id).collect();
-        batches.iter_mut().for_each(|batch| batch.open.retain(|span| !unwanted.contains(&span.id)));
+        keep_wanted(&mut batches, is_wanted);
         batches
     }
 
     /// The host's own linker is past these spans, so they get one of their own.
-    fn redo(&self, redo: &Redo, bodies: &mut Bodies, library: &Library, output: &mut Output) -> Vec<Fragment> {
+    fn redo(&self, redo: &Redo, bodies: &mut Bodies, library: &Library, output: &mut Output) -> Linked {
         let batches = redo.batches.iter().filter_map(|stored| decode(stored, bodies)).collect();
         let mut batches = self.only(batches, |ordinal| redo.ordinals.binary_search(&ordinal).is_ok());
         let ids: FxHashSet<SpanId> = batches.iter().flat_map(|batch| &batch.spans).map(|span| span.id).collect();
         batches.iter_mut().for_each(|batch| batch.open.retain(|span| ids.contains(&span.id)));
-        let fragments = link(&mut self.restore(), &batches, true, library).fragments;
-        let found: FxHashSet<u64> = fragments.iter().flat_map(Fragment::spans).map(|span| span.ordinal).collect();
+        let linked = link(&mut self.restore(), &batches, true, library);
+        let found: FxHashSet<u64> =
+            linked.fragments.iter().flat_map(Fragment::spans).map(|span| span.ordinal).collect();
         output.lost.extend(redo.ordinals.iter().filter(|ordinal| !found.contains(ordinal)));
         output.redone.push(redo.lender);
-        fragments
+        linked
     }
+}
+
+/// The others must not compete for calls while they are open.
+fn keep_wanted(batches: &mut [Batch], is_wanted: impl Fn(u64) -> bool) {
+    let unwanted = batches.iter_mut().flat_map(|batch| batch.spans.extract_if(.., |span| !is_wanted(span.ordinal)));
+    let unwanted: FxHashSet<SpanId> = unwanted.map(|span| span.id).collect();
+    batches.iter_mut().for_each(|batch| batch.open.retain(|span| !unwanted.contains(&span.id)));
+}
+
+fn add(linked: &mut Linked, more: Linked) {
+    linked.fragments.extend(more.fragments);
+    linked.robbed.extend(more.robbed);
+    linked.robbed.sort_unstable();
 }
 
 fn decode(stored: &Stored, bodies: &mut Bodies) -> Option<Batch> {
@@ -198,10 +216,10 @@ fn decode(stored: &Stored, bodies: &mut Bodies) -> Option<Batch> {
 fn link(matcher: &mut HostLinker, batches: &[Batch], flushes: bool, library: &Library) -> Linked {
     let mut linked = matcher.step(batches, library);
     if flushes {
-        let flushed = matcher.flush();
-        linked.fragments.extend(flushed.fragments);
-        linked.unfinished.extend(flushed.unfinished);
-        linked.progress = flushed.progress;
+        let mut flushed = matcher.flush();
+        linked.unfinished.append(&mut flushed.unfinished);
+        linked.progress = flushed.progress.clone();
+        add(&mut linked, flushed);
     }
     // The catalog tells every seat of addresses, and only when they change.
     linked.progress.addresses = Vec::new();

@@ -1,6 +1,7 @@
 //! Runs each host's linker whenever it has a batch, oldest first. Steps grow with a backlog. No host waits for another.
 
 mod job;
+mod overdue;
 mod pace;
 mod pin;
 #[cfg(test)]
@@ -92,7 +93,14 @@ fn moment(stay: &Stay) -> Moment {
         (horizon.shipped_ns, horizon.linked_ns)
     };
     let (slowest_ns, time_ns) = (stay.assembled.lock().slowest_ns.max(linked_ns), stay.context.catalog.now_ns());
-    Moment { instant: Instant::now(), time_ns, shipped_ns, linked_ns: own_ns, slowest_ns }
+    Moment {
+        instant: Instant::now(),
+        time_ns,
+        shipped_ns,
+        linked_ns: own_ns,
+        slowest_ns,
+        stuck_after: stay.stuck_after(),
+    }
 }
 
 /// The jobs to start now, in at most `room` tasks.
@@ -103,12 +111,14 @@ fn choose(stay: &Stay, books: &mut Books, hurry: &mut Hurry, now: Moment, room: 
         return Vec::new();
     }
     pace::find_greedy(&mut books.hosts, cores, now);
+    let until_ns = [now.slowest_ns + AHEAD_OF_SLOWEST_NS_MAX, overdue::pace(books, now)];
     let Books { hosts, leaving, seats, .. } = books;
     let is_leaving = |host| !leaving.is_empty() && leaving.contains(&Group::of(host));
-    let until_ns = now.slowest_ns + AHEAD_OF_SLOWEST_NS_MAX;
     let due = hosts.iter_mut().filter(|(host, book)| book.is_due(now, until_ns, seats, is_leaving(**host)));
     let mut due: Vec<(&Name, &mut Book)> = due.collect();
-    due.sort_unstable_by_key(|(host, book)| (book.work.is_greedy, book.oldest_due_ns(), **host));
+    due.sort_unstable_by_key(|(host, book)| {
+        (book.work.is_greedy, book.overdue_since_ns().or(book.oldest_due_ns()), **host)
+    });
     let backlogs_ns = Vec::from_iter(due.iter().filter_map(|(_, book)| Some(now.shipped_ns - book.oldest_due_ns()?)));
     let effort_max = hurry.effort_max(now.instant, stay.context.busy_times()[0], &backlogs_ns, cores);
     let (mut tasks, mut spans) = (Vec::<Vec<Job>>::new(), u64::MAX);
@@ -132,6 +142,10 @@ fn finish(stay: &Stay, books: &mut Books, done: Done, now: Moment) {
     // The host may have been forgotten meanwhile.
     let Some(book) = books.hosts.get_mut(&done.host).filter(|book| book.work.is_running()) else { return };
     let (linked, sealed_calls) = book.finish(done, now);
+    if book.note_robbed() && book.has_been_flushed() {
+        // A next owner must know of them by the time that their calls are sealed.
+        stay.checkpoint_now.notify_one();
+    }
     if !sealed_calls.is_empty() {
         stay.tell_assembler(Input::Again { since_view: 0, unfinished: Vec::new(), sealed_calls });
     }
@@ -142,7 +156,7 @@ fn finish(stay: &Stay, books: &mut Books, done: Done, now: Moment) {
             linked.progress.linked_ns = i64::MIN;
         }
         stay.unaccepted_fragments.fetch_add(linked.fragments.len(), Relaxed);
-        stay.tell_assembler(Input::Linked(linked));
+        stay.tell_assembler(Input::Linked(linked.into()));
     }
 }
 

@@ -32,7 +32,14 @@ pub(crate) fn call(ordinal: u64) -> Span {
 }
 
 fn at(time_ns: i64) -> Moment {
-    Moment { instant: Instant::now(), time_ns, shipped_ns: time_ns, linked_ns: time_ns, slowest_ns: time_ns }
+    Moment {
+        instant: Instant::now(),
+        time_ns,
+        shipped_ns: time_ns,
+        linked_ns: time_ns,
+        slowest_ns: time_ns,
+        stuck_after: Duration::MAX,
+    }
 }
 
 fn begin(book: &mut Book) -> Job {
@@ -84,4 +91,43 @@ fn an_idle_host_gives_up_its_linker_and_its_models_after_ten_minutes() {
     book.rest_if_dormant(601 * SECOND_NS);
     let job = begin(&mut book);
     assert!(job.is_new && job.models.is_empty());
+}
+
+/// A backlog of 300 s with 1,000 spans in each, which has all arrived behind the horizon.
+fn with_backlog() -> Book {
+    let batch = |second: u64| crate::books::Stored {
+        position: 0,
+        blob: Default::default(),
+        bytes: 0..1,
+        ordinals: second * 1000..(second + 1) * 1000,
+        due_ns: START_NS,
+        cut_ns: second as i64 * SECOND_NS,
+    };
+    let mut book = Book::default();
+    book.unlinked = (0..300).map(batch).collect();
+    book
+}
+
+#[test]
+fn a_backlog_behind_the_horizon_is_linked_in_order_of_time_and_within_a_bound() {
+    let mut books = Books::default();
+    books.hosts.extend(["a", "b", "c"].map(|host| (Name::new(host), with_backlog())));
+    let (now, mut linked) = (Moment { shipped_ns: 2 * START_NS, ..at(START_NS) }, 0);
+    // The first host that is due takes each turn, and nothing is sealed.
+    while let until_ns = [i64::MAX, overdue::pace(&mut books, now)]
+        && let Some(book) = books.hosts.values_mut().find(|book| book.is_due(now, until_ns, &Seats::default(), false))
+    {
+        let batches = begin(book).batches.len();
+        book.finish(
+            Done { host: "a".into(), linker: None, output: Some(Output { batches, ..Output::default() }) },
+            now,
+        );
+        linked += batches;
+        let counts = Vec::from_iter(books.hosts.values().map(|book| book.linked.len()));
+        assert!(counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 7, "{counts:?}");
+    }
+    assert!((200..=240).contains(&linked), "{linked} s of spans are in memory");
+    assert!(books.hosts.values().all(|book| book.oldest_due_ns() > Some(START_NS)), "the horizon cannot move");
+    books.hosts.values_mut().for_each(|book| book.sealed.insert_all(0..10_000));
+    assert!(overdue::pace(&mut books, now) > 0);
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use reqpath_catalog::Cost;
-use reqpath_link::InstanceReport;
+use reqpath_link::{InstanceReport, Robbed};
 use reqpath_records::{HostProgress, Linked, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS, Seat, Seats, Span};
 use tokio::time::Instant;
 
@@ -27,7 +27,6 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(4);
 /// A host that is silent this long needs no linker, and its models are out of date.
 const DORMANT_AFTER_NS: i64 = 600 * SECOND_NS;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-const STUCK_AFTER: Duration = Duration::from_secs(5);
 /// While the other hosts are this late, one that asks for more than its share gets one step in each such time.
 const HURRY_NS: i64 = 1500 * MILLISECOND_NS;
 const GREEDY_WAIT: Duration = Duration::from_secs(1);
@@ -43,6 +42,7 @@ pub(super) struct Moment {
     pub shipped_ns: i64,
     pub linked_ns: i64,
     pub slowest_ns: i64,
+    pub stuck_after: Duration,
 }
 
 #[derive(Default)]
@@ -61,6 +61,8 @@ pub(crate) struct Work {
     saved: Option<Instant>,
     /// Since when its batches cannot be read.
     failing: Option<Instant>,
+    /// Its [overdue](super::overdue) batches have had to wait, and hold the horizon no further back than this.
+    pub(super) put_off_until_ns: i64,
     pub(super) pace: Pace,
     /// It asks for more than its share, and gets what the other hosts leave.
     pub is_greedy: bool,
@@ -77,8 +79,12 @@ impl Work {
         !self.running && (self.stopped || self.linker.is_none())
     }
 
+    pub(super) fn is_failing(&self) -> bool {
+        self.failing.is_some()
+    }
+
     pub(super) fn is_stuck(&self, now: Moment) -> bool {
-        self.failing.is_some_and(|since| now.instant - since > STUCK_AFTER)
+        self.failing.is_some_and(|since| now.instant - since > now.stuck_after)
     }
 
     pub fn cost(&self, horizon_ns: i64) -> Cost {
@@ -102,7 +108,7 @@ impl Work {
 
 impl Book {
     pub(super) fn oldest_due_ns(&self) -> Option<i64> {
-        self.unlinked.front().map(|batch| batch.due_ns)
+        self.unlinked.front().map(|batch| batch.due_ns.max(self.work.put_off_until_ns))
     }
 
     pub(super) fn has_lost_lender(&self, seats: &Seats) -> bool {
@@ -113,6 +119,10 @@ impl Book {
         self.work.is_greedy && self.unlinked.iter().map(spans_in).sum::<u64>() > GREEDY_SPANS_MAX
     }
 
+    pub(super) fn has_been_flushed(&self) -> bool {
+        self.work.heard_ns.is_none()
+    }
+
     fn has_gone_silent(&self, now: Moment) -> bool {
         self.unlinked.is_empty() && self.work.heard_ns.is_some_and(|it| now.shipped_ns - it > SILENT_AFTER_NS)
     }
@@ -121,8 +131,14 @@ impl Book {
         self.linked.iter().take_while(move |batch| now.slowest_ns - batch.due_ns > SURVIVOR_AFTER_NS)
     }
 
-    /// No batch that is due after `until_ns` is linked yet.
-    pub(super) fn is_due(&self, now: Moment, until_ns: i64, seats: &Seats, is_leaving: bool) -> bool {
+    /// No batch that is due after `until_ns` is linked yet, and no overdue one that was cut after `cut_until_ns`.
+    pub(super) fn is_due(
+        &self,
+        now: Moment,
+        [until_ns, cut_until_ns]: [i64; 2],
+        seats: &Seats,
+        is_leaving: bool,
+    ) -> bool {
         let work = &self.work;
         if work.running || work.failing.is_some() && !work.has_waited(now, RETRY_AFTER) {
             return false;
@@ -133,7 +149,7 @@ impl Book {
         if work.is_greedy && now.time_ns - now.linked_ns > HURRY_NS && !work.has_waited(now, GREEDY_WAIT) {
             return false;
         }
-        self.oldest_due_ns().is_some_and(|due_ns| due_ns <= until_ns)
+        self.oldest_due_ns().is_some_and(|due_ns| due_ns <= until_ns) && self.overdue_since_ns() <= Some(cut_until_ns)
             || self.has_gone_silent(now)
             || self.has_lost_lender(seats)
             || work.is_due_to_save(now) && self.old_batches(now).next().is_some()
@@ -145,7 +161,7 @@ impl Book {
         let linker = self.work.linker.take().unwrap_or_else(|| Linker::new(host, self.spoken_for()));
         let (mut batches, mut spans) = (Vec::<Stored>::new(), 0);
         for batch in self.unlinked.iter().filter(|_| !is_leaving) {
-            let is_full = batches.first().is_some_and(|first| batch.due_ns - first.due_ns >= STEP_NS_MAX);
+            let is_full = batches.first().is_some_and(|first| batch.cut_ns.saturating_sub(first.cut_ns) >= STEP_NS_MAX);
             // An open span is left out only if the batch in which it ends is read too.
             if (is_full || spans >= STEP_SPANS_MAX) && !(is_new && batch.ordinals.start < linker.finished.end()) {
                 break;
@@ -168,6 +184,7 @@ impl Book {
             old_batches: self.old_batches(now).filter(|_| saves).cloned().collect(),
             survivors: if is_new || !redos.is_empty() { self.survivors.clone() } else { Vec::new() },
             models: self.models.clone(),
+            robbed: if is_new || !redos.is_empty() { self.robbed.clone() } else { Robbed::default() },
             linker,
             is_new,
             batches,
@@ -190,7 +207,8 @@ impl Book {
         let work = &mut self.work;
         work.failing = None;
         work.pace.note(effort);
-        if let Some(due_ns) = batches.checked_sub(1).map(|last| self.unlinked[last].due_ns) {
+        if let Some(last) = batches.checked_sub(1) {
+            let due_ns = self.unlinked[last].due_ns.max(work.put_off_until_ns);
             work.heard_ns = Some(heard_ns.unwrap_or(due_ns).clamp(due_ns, due_ns + AHEAD_OF_HORIZON_NS_MAX));
         } else if linked.is_some() && redone.is_empty() {
             work.heard_ns = None;
@@ -219,6 +237,12 @@ impl Book {
         let mut given_up = self.given_up.take(given_up, now.linked_ns);
         given_up.retain(|call| self.sealed.contains(call.ordinal));
         (linked, given_up)
+    }
+
+    /// Keeps what the linker knows for a next owner, and says whether that has changed.
+    pub(super) fn note_robbed(&mut self) -> bool {
+        let robbed = self.work.linker.as_ref().map(|linker| &linker.matcher.robbed);
+        robbed.filter(|&robbed| *robbed != self.robbed).map(|robbed| self.robbed = robbed.clone()).is_some()
     }
 
     /// Tells the seats that have taken over sectors what they need to know of this host.
@@ -268,9 +292,7 @@ pub(super) fn announce_again(stay: &Stay, books: &mut Books) {
         if book.announce_again(stay, books.view)
             && let Some(progress) = book.work.progress.clone()
         {
-            let (progress, (fragments, unfinished, sealed_calls, failed_calls)) =
-                (HostProgress { lossy_ns: None, ..progress }, Default::default());
-            stay.tell_assembler(Input::Linked(Linked { fragments, unfinished, sealed_calls, failed_calls, progress }));
+            stay.tell_assembler(Input::Linked(Linked::with(HostProgress { lossy_ns: None, ..progress }).into()));
         }
     }
 }

@@ -149,6 +149,11 @@ impl Server {
         self.running.lock().catalog.clone()
     }
 
+    /// In its assembler's memory.
+    pub fn held_spans(&self) -> u64 {
+        self.running.lock().node.as_ref().map_or(0, |node| node.pipeline.held_spans().0)
+    }
+
     /// Or until the operator has removed it.
     pub async fn wait_until_ready(&self) -> Result<()> {
         let readiness = async || {

@@ -17,7 +17,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
 
 use super::door::Wire;
-use super::{Cluster, SECOND};
+use super::{Cluster, SECOND, Uplink};
 use crate::History;
 
 const FEED_STEP: Duration = Duration::from_millis(50);
@@ -34,6 +34,7 @@ pub struct Fleet {
     /// Emptied when the mesh ends.
     batches: Mutex<BTreeMap<Name, UnboundedSender<Handover>>>,
     pub agents: Vec<(Arc<Host>, UnboundedSender<Mishap>)>,
+    pub uplink: Uplink,
 }
 
 struct Agent {
@@ -58,7 +59,8 @@ impl Fleet {
         mesh: &Mesh,
         spool_bytes_max: u64,
     ) -> (Self, impl Future + use<>) {
-        let mut fleet = Fleet { history: history.clone(), batches: Mutex::default(), agents: Vec::new() };
+        let uplink = Uplink::new(Wire(cluster.clone()));
+        let mut fleet = Fleet { history: history.clone(), batches: Mutex::default(), agents: Vec::new(), uplink };
         let (mut running, mut addresses) = (Vec::new(), mesh.addresses());
         for host in mesh.hosts() {
             let agent = Agent {
@@ -66,7 +68,7 @@ impl Fleet {
                 machine: cluster.world.host(host.name.as_str()),
                 world: cluster.world.clone(),
                 history: history.clone(),
-                transport: history.witness(Wire(cluster.clone())),
+                transport: history.witness(fleet.uplink.clone()),
                 urls: cluster.urls(),
                 spool_bytes_max,
                 in_hand: Cell::new(0),

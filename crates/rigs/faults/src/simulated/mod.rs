@@ -9,6 +9,7 @@ mod operator;
 mod scenario;
 mod seeds;
 mod traffic;
+mod uplink;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +27,7 @@ pub use fleet::{Fleet, Mishap};
 pub use scenario::{Limits, Scenario};
 pub use seeds::{Failure, run_seeds};
 pub use traffic::{Traffic, Volume, measure_traffic};
+pub use uplink::Uplink;
 
 use crate::{History, Verdict, audit, judge, watch};
 

@@ -1,5 +1,6 @@
 mod absent_agents;
 mod clocks;
+mod fleet_cut;
 mod operations;
 mod overload;
 mod recovery;

@@ -12,6 +12,8 @@ use tokio::time::sleep;
 
 use crate::{WARM, closing_ledger, prompt};
 
+const OF_ANY_LOSS: [&str; 2] = ["acknowledged spans are in no trace", "the ledger lacks acknowledged spans"];
+
 /// The file of the newest pack that has any spans, and their number.
 async fn newest_pack(rig: &Rig) -> Result<(String, u64)> {
     let server = rig.cluster.leader().context("no leader")?;
@@ -76,8 +78,7 @@ fn writing_off_a_pack_gives_up_only_its_own_spans() {
         let lost = verdict.acknowledged_spans - ledger.in_traces;
         println!("{lost} spans lost, of {in_pack} in the pack and {pending} pending: {ledger:?}\n{verdict}");
         assert!(lost <= in_pack && in_pack < pending / 2);
-        let of_any_loss = ["acknowledged spans are in no trace", "the ledger lacks acknowledged spans"];
-        assert!(verdict.breaches.0.keys().all(|(_, fault)| of_any_loss.contains(fault)));
+        assert!(verdict.breaches.0.keys().all(|(_, fault)| OF_ANY_LOSS.contains(fault)));
         assert_eq!(counted_as_lost(&ledger), lost);
         all_dropped += lost;
     }
@@ -124,4 +125,28 @@ fn writing_off_a_checkpoint_gives_up_no_span() {
             _ => None,
         })
     });
+}
+
+#[test]
+fn a_pack_that_is_written_off_and_sent_again_puts_no_span_in_two_traces() {
+    for (seed, quiet) in (61..).zip([SECOND / 10, SECOND / 2, SECOND, 2 * SECOND]) {
+        let script = async |rig: &Rig| {
+            sleep(WARM).await;
+            // No later report then tells the owners how many spans the pack had.
+            rig.fleet.uplink.set_cut(true);
+            sleep(SECOND / 10).await;
+            let (path, _) = newest_pack(rig).await?;
+            sleep(quiet).await;
+            lose_and_write_off(rig, &path).await?;
+            sleep(3 * SECOND).await;
+            ensure!(rig.fleet.uplink.repeat_latest().await > 0, "no repeat was answered");
+            rig.fleet.uplink.set_cut(false);
+            Ok(())
+        };
+        let (verdict, history) = prompt(seed, &[]).run_with(script).unwrap();
+        let ledger = closing_ledger(&history);
+        println!("{ledger:?}\n{verdict}");
+        assert!(verdict.breaches.0.keys().all(|(_, fault)| OF_ANY_LOSS.contains(fault)), "more than a loss: {verdict}");
+        assert_eq!(ledger.in_traces + counted_as_lost(&ledger), verdict.acknowledged_spans);
+    }
 }

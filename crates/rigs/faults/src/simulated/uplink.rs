@@ -1,0 +1,61 @@
+//! What lies between the whole fleet and the nodes, as a balancer does. It can fail, and repeat what it carried.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use reqpath_agent::Transport;
+use reqpath_records::{Ack, Shipment};
+
+use super::door::Wire;
+
+const SHIPMENTS_KEPT: usize = 200;
+
+#[derive(Clone)]
+pub struct Uplink(Arc<Shared>);
+
+struct Shared {
+    wire: Wire,
+    is_cut: AtomicBool,
+    latest: Mutex<VecDeque<(String, Shipment)>>,
+}
+
+impl Uplink {
+    pub(super) fn new(wire: Wire) -> Self {
+        Uplink(Arc::new(Shared { wire, is_cut: false.into(), latest: Mutex::default() }))
+    }
+
+    /// Nodes still reach each other, and readers reach them.
+    pub fn set_cut(&self, is_cut: bool) {
+        self.0.is_cut.store(is_cut, Relaxed);
+    }
+
+    /// Delivers the latest shipments again, in order, even during a cut. Returns how many were answered.
+    pub async fn repeat_latest(&self) -> usize {
+        let (latest, mut answered) = (self.0.latest.lock().clone(), 0);
+        for (url, shipment) in latest {
+            answered += usize::from(self.0.wire.send(&url, &shipment).await.is_ok());
+        }
+        answered
+    }
+}
+
+#[async_trait]
+impl Transport for Uplink {
+    async fn send(&self, url: &str, shipment: &Shipment) -> Result<Ack, String> {
+        if self.0.is_cut.load(Relaxed) {
+            return Err("the fleet is cut off".into());
+        }
+        {
+            let mut latest = self.0.latest.lock();
+            if latest.len() == SHIPMENTS_KEPT {
+                latest.pop_front();
+            }
+            latest.push_back((url.to_owned(), shipment.clone()));
+        }
+        self.0.wire.send(url, shipment).await
+    }
+}

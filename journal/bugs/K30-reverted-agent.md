@@ -1,0 +1,13 @@
+# K30: a reverted agent's spans were acknowledged and vanished
+
+**Found by** an independent tester (a model), on `5935a2f`.
+
+**How it showed.** After a machine went back to a snapshot with memory, 12,000 of 18,000 spans were neither stored nor counted.
+
+**Cause.** Ingest and the ledger took a batch for a repeat by its number alone.
+
+**Fix.** Both compare its cut too. A used number with a later cut than any takes the stream back there (`Account::follow_rewind`), and the counts beyond that point are folded. The latest cuts are in an appendix to the checkpoint, which earlier releases do not read, so its version stays.
+
+**Tests.** `a_stream_that_goes_back_to_a_snapshot_has_its_new_batches_stored`.
+
+**Cost and limits.** It rests on the agent's reckoning of cluster time. Batches that it cuts after the revert and before any answer has put that right can still pass for repeats. Streams that began before the upgrade are not protected.
