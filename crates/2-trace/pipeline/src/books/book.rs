@@ -9,6 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use reqpath_blobs::BlobId;
 use reqpath_catalog::{Account, Arrival, Moment, Taken};
+use reqpath_link::Robbed;
 use reqpath_records::status::Ledger;
 use reqpath_records::{BATCH_SPANS_MAX, SECOND_NS, Seat, Span};
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,8 @@ pub(crate) struct Book {
     pub lossy_ns: Option<(i64, i64)>,
     pub models: Bytes,
     #[serde(skip)]
+    pub robbed: Robbed,
+    #[serde(skip)]
     pub work: Work,
 }
 
@@ -59,9 +62,14 @@ pub(crate) struct Stored {
     /// The owner's horizon waits here until the batch is linked. It is when the batch was cut, unless the horizon had
     /// passed that before the batch came.
     pub due_ns: i64,
-    /// When it was cut, if that was long before it is due. Checkpoints do not keep it.
     #[serde(skip)]
-    pub overdue_since_ns: Option<i64>,
+    pub cut_ns: i64,
+}
+
+impl Stored {
+    pub fn is_overdue(&self) -> bool {
+        self.due_ns.saturating_sub(self.cut_ns) > OVERDUE_NS_MIN
+    }
 }
 
 /// The unsealed spans that an earlier owner had linked when it handed the host over. It sees them through.
@@ -89,6 +97,7 @@ impl Book {
 
     /// Takes the batches that are not repeats.
     pub(super) fn hear(&mut self, arrival: Arrival, Entered { position, blob, at, horizon_ns }: Entered) {
+        self.account.follow_rewind(&arrival);
         self.doubt.hear(&arrival, &self.account, self.next_ordinal);
         self.heard = at;
         self.shipped_through_ns = arrival.backlog_since_ns.unwrap_or(i64::MAX).min(at.time_ns);
@@ -104,16 +113,15 @@ impl Book {
             };
             let ordinals = self.next_ordinal..self.next_ordinal + u64::from(batch.spans);
             (self.next_ordinal, self.watermark_ns) = (ordinals.end, watermark_ns);
-            let due_ns = batch.cut_ns.min(at.time_ns).max(horizon_ns);
-            let overdue_since_ns = Some(batch.cut_ns).filter(|&cut_ns| due_ns.saturating_sub(cut_ns) > OVERDUE_NS_MIN);
-            self.unlinked.push_back(Stored { position, blob, bytes, ordinals, due_ns, overdue_since_ns });
+            let cut_ns = batch.cut_ns.min(at.time_ns);
+            self.unlinked.push_back(Stored { position, blob, bytes, ordinals, due_ns: cut_ns.max(horizon_ns), cut_ns });
         }
     }
 
     /// When its oldest overdue batch was cut that is not yet wholly in traces.
     pub fn backlog_since_ns(&self) -> Option<i64> {
         let is_pending = |batch: &Stored| self.sealed.missing(batch.ordinals.clone()).next().is_some();
-        self.batches().find_map(|batch| batch.overdue_since_ns.filter(|_| is_pending(batch)))
+        self.batches().find(|batch| batch.is_overdue() && is_pending(batch)).map(|batch| batch.cut_ns)
     }
 
     /// Gives ordinals to spans that no batch here holds.
