@@ -141,8 +141,12 @@ fn live_source(options: Options, args: &Args) -> Result<(Source, HostClock)> {
     use reqpath_capture::live::{Capture, Scope, SteadyClock};
     let clock = SteadyClock::start();
     let scope = Scope { namespace: args.netns.clone(), interfaces: args.interfaces.clone() };
+    let nodes = args.to.clone().filter(|_| scope.namespace.is_none());
     let source: Source = Box::new(move |stop, tally, sink| {
         let capture = Capture::open(&options, &scope, clock)?;
+        if let Some(nodes) = nodes {
+            capture.leave_out_own_calls(move || nodes.resolve())?;
+        }
         eprintln!("reqpath: capturing as host {}", options.host);
         capture.run(stop, |spans| tally.into_iter().for_each(|tally| tally.add(spans)), sink)
     });

@@ -1,6 +1,7 @@
 //! How every command reaches a node over HTTP.
 
 use std::error::Error;
+use std::net::SocketAddr;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -25,6 +26,11 @@ pub struct Urls(Vec<String>);
 impl Urls {
     pub fn as_slice(&self) -> &[String] {
         &self.0
+    }
+
+    /// It blocks while names are looked up, and leaves out those that are not found.
+    pub fn resolve(&self) -> Vec<SocketAddr> {
+        self.0.iter().filter_map(|url| Url::parse(url).ok()?.socket_addrs(|| None).ok()).flatten().collect()
     }
 }
 

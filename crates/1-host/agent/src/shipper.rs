@@ -25,6 +25,8 @@ use crate::{Transport, Urls};
 
 /// With a disk, a backlog beyond this is kept only there.
 const MEMORY_BYTES_MAX: u64 = 16 << 20;
+/// Of batches that a failing disk did not take. Their buffers may be twice as large, and `deploy/` allows 256 MiB.
+const UNWRITTEN_BYTES_MAX: u64 = 48 << 20;
 const SEGMENT_BYTES_MAX: u64 = 4 << 20;
 
 /// Unix nanoseconds on the clock that times the host's spans.
@@ -132,12 +134,13 @@ impl Shipper {
         sender.spawn(reqpath_platform::owned(Sender::new(shared.clone(), transport, &urls, random).run()));
         let (counts, tail) = (Mutex::default(), Tail { blind_since_ns, ..Tail::default() }.into());
         let shipper = Shipper { shared, host, clock, spool_bytes_max, tally, counts, tail, _sender: sender };
+        let mut accounted = 0;
         if lost > 0 {
             shipper.count_dropped("agent_crashed", lost);
-            shipper.commit(&mut *shipper.tail.lock().await, None).await;
+            accounted = shipper.commit(&mut *shipper.tail.lock().await, None).await;
         }
         let watermark_ns = blind_since_ns.unwrap_or(0);
-        shipper.change_tally(|entry| *entry = Entry { order, made: lost, accounted: lost, watermark_ns });
+        shipper.change_tally(|entry| *entry = Entry { order, made: lost, accounted, watermark_ns });
         Ok(shipper)
     }
 
@@ -219,7 +222,10 @@ impl Shipper {
         let mut pieces = pieces.into_iter().peekable();
         while let Some(piece) = pieces.peek() {
             let (cost, bytes_max) = (Queued::cost(piece.body.len()), self.spool_bytes_max);
-            let has_room = |state: &State| state.spool.bytes() == 0 || state.spool.bytes() + cost <= bytes_max;
+            let has_room = |state: &State| {
+                let fits_memory = self.shared.log.is_none() || state.spool.unwritten_bytes() < UNWRITTEN_BYTES_MAX;
+                state.spool.bytes() == 0 || (state.spool.bytes() + cost <= bytes_max && fits_memory)
+            };
             if wait_for_room {
                 self.wait_until(has_room).await;
             } else if !has_room(&self.shared.state.lock()) {
@@ -251,8 +257,9 @@ impl Shipper {
         }
     }
 
-    /// Writes the counts, and the piece if there is one, and only then lets the sender see them.
-    async fn commit(&self, tail: &mut Tail, piece: Option<(Piece, i64)>) {
+    /// Writes the counts, and the piece if there is one, and only then lets the sender see them. Says how many
+    /// of the stream's spans would still be stored or counted after a crash.
+    async fn commit(&self, tail: &mut Tail, piece: Option<(Piece, i64)>) -> u64 {
         let counts = {
             let mut counts = self.counts.lock();
             counts.captured += piece.as_ref().map_or(0, |(piece, _)| u64::from(piece.spans));
@@ -272,8 +279,11 @@ impl Shipper {
                 true => log.write_counts(order, &frame).await,
                 false => log.append(order, &frame, tail.place.take()).await.map(|place| tail.place = Some(place)),
             };
-            // What waits only in memory would go with a crash.
-            safe_spans -= if written.is_err() { frame.shipment.report.in_flight } else { 0 };
+            if written.is_err() {
+                // What waits only in memory would go with a crash, and so would a count that no node has heard.
+                let heard = self.shared.state.lock().spool.running().confirmed_drops();
+                safe_spans = frame.shipment.report.acknowledged + heard;
+            }
             self.note_write(tail, written);
         }
         if let Some(tally) = &self.tally {
@@ -296,6 +306,7 @@ impl Shipper {
             stream.push(Queued { batch, body_bytes, place: tail.place.clone() });
         }
         self.shared.spooled.notify_one();
+        safe_spans
     }
 
     /// A host whose disk is full is one worth tracing, so shipping goes on from memory.

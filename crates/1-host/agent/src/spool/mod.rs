@@ -33,6 +33,10 @@ impl Spool {
         self.streams.iter().map(Stream::bytes).sum()
     }
 
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.streams.back().map_or(0, |running| running.unwritten_bytes)
+    }
+
     pub fn running(&mut self) -> &mut Stream {
         self.streams.back_mut().expect("the running stream is never removed")
     }

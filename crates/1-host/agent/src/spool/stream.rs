@@ -24,6 +24,8 @@ pub(crate) struct Stream {
     pub first_number: u64,
     /// Its files of batches, oldest first, each with the number that follows its last batch.
     pub segments: VecDeque<(u64, u64)>,
+    /// Of the batches that are in no file.
+    pub unwritten_bytes: u64,
     queue: VecDeque<Queued>,
     bytes: u64,
     in_flight: u64,
@@ -48,12 +50,29 @@ impl Queued {
     pub fn cost(body_bytes: usize) -> u64 {
         body_bytes as u64 + BATCH_OVERHEAD_BYTES
     }
+
+    fn unwritten_bytes(&self) -> u64 {
+        if self.place.is_none() { Queued::cost(self.body_bytes) } else { 0 }
+    }
 }
 
 impl Stream {
     pub fn new(order: u64, host: Name, id: StreamId) -> Self {
-        let (counts, confirmed, alias, segments, queue) = Default::default();
-        Stream { order, host, id, counts, confirmed, alias, first_number: 0, segments, queue, bytes: 0, in_flight: 0 }
+        let (counts, confirmed, alias, segments, unwritten_bytes, queue) = Default::default();
+        Stream {
+            order,
+            host,
+            id,
+            counts,
+            confirmed,
+            alias,
+            first_number: 0,
+            segments,
+            unwritten_bytes,
+            queue,
+            bytes: 0,
+            in_flight: 0,
+        }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -70,6 +89,7 @@ impl Stream {
 
     pub fn push(&mut self, queued: Queued) {
         self.bytes += Queued::cost(queued.body_bytes);
+        self.unwritten_bytes += queued.unwritten_bytes();
         self.in_flight += u64::from(queued.batch.spans);
         if let Some(place) = &queued.place {
             self.segments.pop_back_if(|&mut (segment, _)| segment == place.segment);
@@ -80,6 +100,11 @@ impl Stream {
 
     pub fn report(&self) -> StreamReport {
         balance(self.counts.clone(), self.in_flight)
+    }
+
+    /// The dropped spans that a node has heard of.
+    pub fn confirmed_drops(&self) -> u64 {
+        self.confirmed.as_ref().map_or(0, |report| report.dropped.values().sum())
     }
 
     /// What to write to disk before `counts`, and the batch if there is one, may be sent.
@@ -115,6 +140,7 @@ impl Stream {
         while let Some(queued) = self.queue.pop_front_if(|queued| queued.batch.number < next_number) {
             self.first_number += 1;
             self.bytes -= Queued::cost(queued.body_bytes);
+            self.unwritten_bytes -= queued.unwritten_bytes();
             self.in_flight -= u64::from(queued.batch.spans);
         }
     }

@@ -112,3 +112,22 @@ fn spans_that_waited_in_memory_for_a_full_disk_are_counted_too() {
         assert_eq!((rig.ingest().span_ids().len(), report.dropped[&"agent_crashed".into()]), (60, 40));
     });
 }
+
+#[test]
+fn a_count_that_could_be_neither_written_nor_sent_outlasts_more_crashes() {
+    run(1, |world| async move {
+        let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
+        rig.host.disk.set_full(true);
+        rig.ingest().unable_to_commit = true;
+        for round in 0..3 {
+            let (shipper, tally) = boot(&rig, &folder).await;
+            tally.add(10);
+            shipper.ship(batch(round * 10..round * 10 + 10)).await;
+            rig.host.process().kill();
+        }
+        rig.host.disk.set_full(false);
+        rig.ingest().unable_to_commit = false;
+        rig.finish(&boot(&rig, &folder).await.0).await;
+        assert_eq!(rig.ingest().ledger().captured, 30);
+    });
+}

@@ -73,3 +73,21 @@ fn a_report_stays_within_its_limits_and_keeps_its_sum() {
         assert_eq!((report.gaps.len(), report.gaps.last().unwrap().from_ns), (REPORT_ITEMS_MAX, 199));
     });
 }
+
+#[test]
+fn batches_that_wait_for_a_full_disk_take_a_bounded_part_of_memory() {
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        let shipper = rig.boot(ROOMY).await;
+        rig.host.disk.set_full(true);
+        rig.ingest().unable_to_commit = true;
+        let mut wordy = batch(0..1000);
+        wordy.spans.iter_mut().for_each(|span| span.method = Name::new(&format!("{:x<1000}", span.id.0)));
+        for _ in 0..80 {
+            shipper.ship(wordy.clone()).await;
+        }
+        let status = shipper.status();
+        assert!((32 << 20..64 << 20).contains(&status.spool_bytes), "{} bytes wait", status.spool_bytes);
+        assert_eq!(status.report.in_flight + status.report.dropped[&"spool_full".into()], 80_000);
+    });
+}

@@ -45,6 +45,7 @@ const CAP_SYS_ADMIN: u32 = 21;
 pub(super) struct Container {
     pub program: Program,
     pub founder: i32,
+    network: u64,
     /// Only if it has workers to tell apart.
     sockets: Option<Arc<Sockets>>,
 }
@@ -115,28 +116,44 @@ impl Census {
     pub fn recount_if_due(&mut self, at_once: bool) {
         if (at_once || self.counted_at.elapsed() > RECOUNT_PERIOD) && self.budget().share_left() > 0.0 {
             let started = thread_time();
+            if at_once {
+                self.containers.values().for_each(|container| self.programs.review_ports(container.founder));
+            }
             self.recount();
             self.budget().spend(thread_time() - started);
         }
     }
 
-    fn recount(&mut self) {
-        let interfaces = nix::ifaddrs::getifaddrs().into_iter().flatten().filter_map(|interface| {
+    /// Those that have gone stay until the next recount, as their last packets may still be in the ring.
+    pub fn add_new_addresses(&mut self) {
+        self.addresses.extend(nix::ifaddrs::getifaddrs().into_iter().flatten().filter_map(|interface| {
             let address = interface.address?;
             let ipv4 = address.as_sockaddr_in().map(|ipv4| IpAddr::from(ipv4.ip()));
             ipv4.or(address.as_sockaddr_in6().map(|ipv6| ipv6.ip().into()))
-        });
-        self.addresses = interfaces.collect();
+        }));
         self.addresses.sort_unstable();
+        self.addresses.dedup();
+    }
+
+    fn recount(&mut self) {
+        self.addresses.clear();
+        self.add_new_addresses();
         let others = self.list_processes();
-        self.containers.clear();
-        for pids in others.into_values().filter(|_| self.adopts_containers) {
-            let Some(pid) = main_process(&pids) else { continue };
+        self.programs.forget_replaced();
+        let earlier = std::mem::take(&mut self.containers);
+        for (network, pids) in others.into_iter().filter(|_| self.adopts_containers) {
+            let Some(pid) = main_process(&pids) else {
+                // Its program may be back at any moment, and nothing would announce that.
+                let own = earlier.iter().filter(|(_, container)| container.network == network);
+                let own = own.filter(|(address, _)| processes::addresses_of(pids[0]).contains(address));
+                self.containers.extend(own.map(|(address, it)| (*address, Container { sockets: None, ..*it })));
+                continue;
+            };
             let addresses = processes::addresses_of(pid);
             if let Some(Member { program, founder, .. }) = self.programs.of(pid, &addresses, true) {
                 let has_workers = self.enters_containers && processes::descendants(founder).next().is_some();
                 let sockets = has_workers.then(|| Sockets::open_beside(pid).ok()).flatten().map(Arc::new);
-                let container = Container { program, founder, sockets };
+                let container = Container { program, founder, network, sockets };
                 self.containers.extend(addresses.into_iter().map(|address| (address, container.clone())));
             }
         }
@@ -220,12 +237,16 @@ impl Census {
 /// Of a container's processes, the oldest that is there for its own sake.
 fn main_process(pids: &[i32]) -> Option<i32> {
     let named = pids.iter().map(|&pid| (pid, processes::short_name(pid)));
-    let mut sidecar = None;
+    let (mut sidecar, mut script) = (None, None);
     for (pid, name) in named.filter(|(_, name)| !STAND_INS.contains(&name.as_str())) {
-        if !is_sidecar(&name) {
+        if is_sidecar(&name) {
+            sidecar.get_or_insert(pid);
+        } else if STAND_INS.contains(&processes::executable_name(pid).as_str()) {
+            // A shell that runs a script has the script's short name.
+            script.get_or_insert(pid);
+        } else {
             return Some(pid);
         }
-        sidecar.get_or_insert(pid);
     }
-    sidecar
+    sidecar.or(script)
 }

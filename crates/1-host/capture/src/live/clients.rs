@@ -71,7 +71,7 @@ impl Clients {
         })
     }
 
-    fn note_caller(&mut self, server: Endpoint, member: Member) {
+    pub fn note_caller(&mut self, server: Endpoint, member: Member) {
         let mut callers = self.callers.remove(&server).unwrap_or_default();
         callers.retain(|caller| caller.program != member.program);
         callers.truncate(CALLERS_MAX - 1);

@@ -5,6 +5,8 @@ mod clients;
 mod clock;
 mod filter;
 mod holders;
+mod interfaces;
+mod names;
 mod naming;
 mod owners;
 mod processes;
@@ -17,17 +19,20 @@ mod sockets;
 
 use std::fs::File;
 use std::io;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use nix::sched::{CloneFlags, setns};
 use reqpath_records::{CaptureGap, MILLISECOND_NS};
 use reqpath_wire::{Names, WATERMARK_LAG_NS};
+use socket2::Socket;
 
 use self::census::Census;
 use self::clock::Restamper;
 pub use self::clock::SteadyClock;
+use self::interfaces::Interfaces;
 use self::owners::HostOwners;
 use self::ring::{BLOCK_TIMEOUT_MS, Ring};
 use crate::packet::Packet;
@@ -49,6 +54,10 @@ pub struct Scope {
 
 pub struct Capture {
     ring: Ring,
+    interfaces: Interfaces,
+    /// For the SYNs and for their answers.
+    handshakes: [Socket; 2],
+    enters_containers: bool,
     tracker: Tracker<HostOwners>,
     clock: SteadyClock,
     restamper: Restamper,
@@ -64,30 +73,27 @@ impl Capture {
         if let Some(namespace) = &scope.namespace {
             enter(&Path::new("/run/netns").join(namespace))?;
         }
-        ensure!(
-            scope.interfaces.len() <= filter::INTERFACES_MAX,
-            "at most {} interfaces can be named",
-            filter::INTERFACES_MAX
-        );
-        let index_of = |name: &String| {
-            nix::net::if_::if_nametoindex(name.as_str()).map_err(|_| anyhow!("there is no interface {name:?}"))
-        };
-        let interfaces = scope.interfaces.iter().map(index_of).collect::<Result<Vec<_>>>()?;
+        let interfaces = Interfaces::open(&scope.interfaces)?;
         let refused = |cause| explain(cause, "capturing packets", "CAP_NET_RAW");
         let census = Census::new(options).context("cannot look up sockets")?;
+        let enters_containers = census.enters_containers;
         let handshakes = |answer| {
             // A container's packets come in to its host.
-            let filter = filter::handshake(&interfaces, answer, census.enters_containers);
+            let filter = filter::handshake(&interfaces.indexes, answer, enters_containers);
             ring::packet_socket(&filter).map_err(refused)
         };
         let (syns, syn_acks) = (handshakes(false)?, handshakes(true)?);
+        let handshakes = [syns.try_clone()?, syn_acks.try_clone()?];
         warn_of_hidden_processes();
         let owners = HostOwners::start(census, syns, syn_acks).context("cannot watch handshakes")?;
         let tracker = Tracker::new(options, owners, Names::new(&options.rules.routes()), rand::random());
-        let ring = Ring::open(&filter::tcp(&interfaces)).map_err(refused)?;
+        let ring = Ring::open(&filter::tcp(&interfaces.indexes)).map_err(refused)?;
         let now_ns = clock.now_ns();
         Ok(Capture {
             ring,
+            interfaces,
+            handshakes,
+            enters_containers,
             tracker,
             clock,
             restamper: Restamper::default(),
@@ -117,25 +123,52 @@ impl Capture {
                 tell(&self.tracker);
                 sink(report)?;
             }
-            self.read_block();
+            self.read_block()?;
             tell(&self.tracker);
         }
         let stopped_ns = self.clock.now_ns();
         while self.handled_ns < stopped_ns && !self.tracker.is_full() {
-            self.read_block();
+            self.read_block()?;
         }
         let report = self.report(Tracker::finish)?;
         tell(&self.tracker);
         sink(report)
     }
 
-    fn read_block(&mut self) {
+    /// An attempt that is refused leaves no socket to find, so the agent's own would be taken for a service's.
+    /// `servers` may take its time.
+    pub fn leave_out_own_calls(&self, servers: impl FnOnce() -> Vec<SocketAddr> + Send + 'static) -> Result<()> {
+        Ok(self.tracker.identity.note_own_servers(servers)?)
+    }
+
+    fn follow_interfaces(&mut self) -> io::Result<()> {
+        if !self.interfaces.take_notices() {
+            return Ok(());
+        }
+        self.tracker.identity.see_new_addresses();
+        let remade = self.interfaces.look_up();
+        if remade > 0 {
+            // Its first packets may have passed already.
+            self.tracker.count_loss("remade_interfaces", remade);
+            let indexes = &self.interfaces.indexes;
+            self.ring.socket.attach_filter(&filter::tcp(indexes))?;
+            for (socket, answer) in self.handshakes.iter().zip([false, true]) {
+                socket.attach_filter(&filter::handshake(indexes, answer, self.enters_containers))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_block(&mut self) -> Result<()> {
         let before_ns = self.clock.now_ns();
         if !self.ring.has_block() {
             self.restamper.caught_up(before_ns - RING_DELAY_NS);
             ring::wait(&self.ring.socket, 50);
         }
-        if self.ring.has_block() {
+        let has_block = self.ring.has_block();
+        // An address is announced before any packet bears it.
+        self.follow_interfaces().context("cannot watch an interface that was made again")?;
+        if has_block {
             let stepped = self.restamper.observe(self.clock.wall_lead_ns(), self.clock.now_ns());
             self.tracker.count("clock_steps", stepped.into());
             self.ring.read_block(|packet| {
@@ -145,6 +178,7 @@ impl Capture {
         }
         // Cores stamp their packets a little before they queue them, so the newest time is not quite a bound.
         self.handled_ns = self.handled_ns.max(self.restamper.latest_ns() - WATERMARK_LAG_NS);
+        Ok(())
     }
 
     fn report(&mut self, cut: fn(&mut Tracker<HostOwners>, i64) -> Report) -> Result<Report> {
@@ -153,6 +187,7 @@ impl Capture {
         let from_ns = std::mem::replace(&mut self.drops_counted_ns, until_ns);
         self.tracker.count_loss("kernel_dropped_packets", dropped);
         self.tracker.count("connections_with_guessed_owner", self.tracker.identity.take_guessed());
+        self.tracker.count("programs_past_name_limit", self.tracker.identity.take_unnamed());
         let mut report = cut(&mut self.tracker, self.handled_ns);
         report.batch.addresses = self.tracker.identity.addresses();
         report.gap = (dropped > 0).then_some(CaptureGap { from_ns, until_ns });

@@ -4,7 +4,7 @@
 //! each handshake and look at once: one for the process that connects, and one for the worker that accepts.
 
 use std::io::{self, Read};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use super::census::Census;
 use super::clients::Clients;
 use super::clock::thread_time;
 use super::holders::{LOOK_UP_TIME, RESERVE};
-use super::programs::Program;
+use super::programs::{Member, Program};
 use super::senders::Senders;
 use super::servers::Servers;
 use super::{remember, ring};
@@ -90,6 +90,25 @@ impl HostOwners {
             remember(&mut self.interfaces, packet.interface, seen);
             self.state.lock().census.recount_if_due(true);
         }
+    }
+
+    pub fn see_new_addresses(&self) {
+        self.state.lock().census.add_new_addresses();
+    }
+
+    pub fn note_own_servers(&self, servers: impl FnOnce() -> Vec<SocketAddr> + Send + 'static) -> io::Result<()> {
+        let (state, pid) = (self.state.clone(), std::process::id() as i32);
+        let agent = Member { program: Program::Tracer, pid, founder: pid };
+        let note = move || {
+            for server in servers() {
+                state.lock().clients.note_caller(Endpoint::new(server.ip(), server.port()), agent);
+            }
+        };
+        std::thread::Builder::new().name("resolve".into()).spawn(note).map(drop)
+    }
+
+    pub fn take_unnamed(&self) -> u64 {
+        std::mem::take(&mut self.state.lock().census.programs.names.refused)
     }
 
     pub fn take_guessed(&self) -> u64 {

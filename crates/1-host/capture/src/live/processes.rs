@@ -54,6 +54,10 @@ pub(super) fn sockets(pid: i32) -> impl Iterator<Item = (i32, u64)> {
     })
 }
 
+pub(super) fn holds(pid: i32, inode: u64) -> bool {
+    sockets(pid).any(|(_, held)| held == inode)
+}
+
 pub(super) fn socket_at(pid: i32, descriptor: i32) -> Option<u64> {
     inode_in(Path::new(&format!("/proc/{pid}/fd/{descriptor}")), "socket")
 }
@@ -72,6 +76,19 @@ pub(super) fn outgoing_connections(process: impl std::fmt::Display) -> impl Iter
     let outgoing =
         others.into_iter().filter(move |socket| socket.inode != 0 && !ports.contains(&socket.local_address.port()));
     outgoing.map(|socket| (Endpoint::new(socket.remote_address.ip(), socket.remote_address.port()), socket.inode))
+}
+
+pub(super) fn executable_name(pid: i32) -> String {
+    let path = fs::read_link(format!("/proc/{pid}/exe")).unwrap_or_default();
+    path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+}
+
+/// When a process began, and where its code and stack lie. It changes with `exec`, but not with the process's title.
+pub(super) type Image = [u64; 3];
+
+pub(super) fn image(pid: i32) -> Option<Image> {
+    let stat = procfs::process::Process::new(pid).ok()?.stat().ok()?;
+    Some([stat.starttime, stat.startcode, stat.startstack])
 }
 
 pub(super) fn short_name(pid: i32) -> String {

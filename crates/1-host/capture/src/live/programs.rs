@@ -11,13 +11,12 @@ use procfs::net::TcpState;
 use procfs::process::{Process, StatFlags};
 use reqpath_records::{Instance, Name};
 
+use super::names::Names;
 use super::naming::Facts;
-use super::processes;
+use super::processes::{self, Image};
 use crate::Options;
 use crate::rules::Subject;
 
-/// Names are never freed, so later programs share one.
-const NAMES_MAX: usize = 16_384;
 const GENERATIONS_MAX: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,15 +52,15 @@ impl Member {
 
 pub(super) struct Programs {
     options: Options,
-    by_pid: HashMap<i32, Member>,
+    by_pid: HashMap<i32, (Member, Option<Image>)>,
     /// The first process of each numbered instance. A restarted service takes its old number again.
     slots: HashMap<Name, Vec<i32>>,
-    names: HashSet<Name>,
+    pub names: Names,
 }
 
 impl Programs {
     pub fn new(options: &Options) -> Self {
-        Programs { options: options.clone(), by_pid: HashMap::new(), slots: HashMap::new(), names: HashSet::new() }
+        Programs { options: options.clone(), by_pid: HashMap::new(), slots: HashMap::new(), names: Names::default() }
     }
 
     pub fn unknown(&self) -> Instance {
@@ -72,9 +71,21 @@ impl Programs {
         self.by_pid.retain(|pid, _| lives(*pid));
     }
 
+    /// Forgets each process that has begun another program, or whose id has gone to another process.
+    pub fn forget_replaced(&mut self) {
+        self.by_pid.retain(|pid, (_, image)| processes::image(*pid) == *image);
+    }
+
+    /// For a family that may have begun to listen, so that rules on ports are tried again.
+    pub fn review_ports(&mut self, founder: i32) {
+        if self.options.rules.use_ports() {
+            self.by_pid.retain(|_, (member, _)| member.founder != founder);
+        }
+    }
+
     /// `addresses` are those of its network namespace. `None` if the process has gone.
     pub fn of(&mut self, pid: i32, addresses: &[IpAddr], has_own_network: bool) -> Option<Member> {
-        if let Some(member) = self.by_pid.get(&pid) {
+        if let Some((member, _)) = self.by_pid.get(&pid) {
             return Some(*member);
         }
         let process = Process::new(pid).ok()?;
@@ -88,11 +99,13 @@ impl Programs {
                 (founder.pid, founder)
             }
         };
-        let program = match self.by_pid.get(&named.pid) {
-            Some(member) => member.program,
+        // Read before the name, so that an `exec` in between is noticed.
+        let images = [named.pid, pid].map(|pid| (pid, processes::image(pid)));
+        let program = match self.by_pid.get(&named.pid).filter(|(_, image)| *image == images[0].1) {
+            Some((member, _)) => member.program,
             None => self.identify(&named, founder, addresses, has_own_network)?,
         };
-        self.by_pid.extend([named.pid, pid].map(|pid| (pid, Member { program, pid, founder })));
+        self.by_pid.extend(images.map(|(pid, image)| (pid, (Member { program, pid, founder }, image))));
         Some(Member { program, pid, founder })
     }
 
@@ -115,19 +128,11 @@ impl Programs {
         let command = facts.arguments.join(" ");
         let subject =
             Subject { addresses, listening_ports: &listening_ports, command: &command, cgroup: &facts.cgroup };
-        let service = self.options.rules.service(&subject).unwrap_or_else(|| self.name(&facts.service()));
-        let name = match facts.container().filter(|_| has_own_network) {
-            Some(container) => container.to_owned(),
-            None => format!("{service}-{}", self.slot(service, founder) + 1),
-        };
-        Some(Program::Service(Instance::new(self.options.host, service, self.name(&name))))
-    }
-
-    fn name(&mut self, text: &str) -> Name {
-        let name = if self.names.len() < NAMES_MAX { Some(Name::new(text)) } else { Name::existing(text) };
-        let name = name.unwrap_or_else(|| "other".into());
-        self.names.insert(name);
-        name
+        let service = self.options.rules.service(&subject).unwrap_or_else(|| self.names.service(&facts.service()));
+        let container = facts.container().filter(|_| has_own_network).and_then(|name| self.names.container(name));
+        // Numbers are used again, so they need no limit.
+        let name = container.unwrap_or_else(|| Name::new(&format!("{service}-{}", self.slot(service, founder) + 1)));
+        Some(Program::Service(Instance::new(self.options.host, service, name)))
     }
 
     fn slot(&mut self, service: Name, pid: i32) -> usize {

@@ -119,7 +119,7 @@ impl Servers {
             let inodes = if census.is_own_address(server.ip()) { census.sockets.listeners(server) } else { Vec::new() };
             let members: Vec<_> = match census.container(server).map(|container| container.founder) {
                 Some(founder) => census.member_at(server, founder).into_iter().collect(),
-                None => inodes.iter().filter_map(|&inode| census.socket_holder(inode, 0.0)).collect(),
+                None => self.listening_members(server, &inodes, census),
             };
             let mut founders: Vec<_> = members.iter().map(|member| member.founder).collect();
             founders.sort_unstable();
@@ -138,6 +138,24 @@ impl Servers {
             }
         }
         self.listeners.get(&server)
+    }
+
+    fn listening_members(&self, server: Endpoint, inodes: &[u64], census: &mut Census) -> Vec<Member> {
+        let holders = |census: &mut Census| -> Vec<_> {
+            inodes.iter().filter_map(|&inode| census.socket_holder(inode, 0.0)).collect()
+        };
+        let Some(known) = self.listeners.get(&server).filter(|known| known.inodes == inodes) else {
+            holders(census).into_iter().for_each(|member| census.programs.review_ports(member.founder));
+            return holders(census);
+        };
+        // A command that the server runs may inherit the socket, and be found holding it.
+        let found = holders(census);
+        match (&known.founders[..], &found[..]) {
+            (&[founder], &[member]) if member.founder != founder && processes::holds(founder, inodes[0]) => {
+                census.member_at(server, founder).into_iter().collect()
+            }
+            _ => found,
+        }
     }
 
     /// Takes note of a handshake, if the listener has workers.

@@ -1,0 +1,133 @@
+"""Checks that a live agent follows what changes under it: addresses, interfaces, programs and listeners."""
+
+import json
+import sys
+import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from common import REQPATH, become_the_machine, expect, read_spans, run_all
+from harness import sandbox
+from harness.sandbox import Host, Word, wait_for
+
+# The agent looks at all processes every 5 s.
+RECOUNT_SECONDS = 6
+APP = """
+import http.server, os, socket, sys, time
+if "calls-first" in sys.argv:
+    own = socket.create_server(("127.0.0.1", 0))
+    line = socket.create_connection(own.getsockname())
+    line.sendall(b"hello")
+    time.sleep(1)
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        if self.path == "/export":
+            os.system("curl --silent --max-time 4 127.0.0.1:%d" % deaf.getsockname()[1])
+        self.wfile.write(b"HTTP/1.0 200 OK\\r\\nContent-Length: 0\\r\\n\\r\\n")
+deaf = socket.create_server(("127.0.0.1", 0))
+server = http.server.ThreadingHTTPServer(("", 8000), Handler)
+server.socket.set_inheritable(True)
+server.serve_forever()
+"""
+
+
+@contextmanager
+def serving(host: Host, expected: dict[str, int], *options: Word) -> Iterator[None]:
+    """Checks how many requests for /orders each service is found to have served meanwhile."""
+    spans = host.folder / "spans.jsonl"
+    agent = host.start_agent(REQPATH, "--out", spans, *options)
+    yield
+    agent.stop()
+    served = [span for span in read_spans(spans) if (span["kind"], span["method"]) == ("server", "GET /orders")]
+    expect(Counter(span["service"] for span in served), Counter(expected), "requests")
+
+
+def call(host: Host, address: str) -> None:
+    host.run("curl", "--silent", "--rate", "3/s", f"{address}:8000/orders?[1-3]")
+
+
+def an_address_moves_in(hosts: dict[str, Host]) -> None:
+    with serving(hosts["server"], {"orders": 6}):
+        call(hosts["client"], "server")
+        hosts["server"].ip("address add 198.18.0.99/24 dev eth0")
+        call(hosts["client"], "198.18.0.99")
+
+
+def an_interface_is_made_again(hosts: dict[str, Host]) -> None:
+    with serving(hosts["server"], {"orders": 3}, "--interface", "eth0"):
+        hosts["server"].ip("link delete eth0")
+        hosts[sandbox.SWITCH].ip("link add to-server up master bridge0 type veth peer name eth0 netns server")
+        hosts["server"].ip("address add 198.18.0.2/24 dev eth0")
+        hosts["server"].ip("link set eth0 up")
+        hosts["client"].ip("neighbour flush all")
+        time.sleep(1)
+        call(hosts["client"], "server")
+
+
+def a_command_inherits_the_listener(hosts: dict[str, Host]) -> None:
+    with serving(hosts["server"], {"orders": 6}):
+        call(hosts["client"], "server")
+        export = hosts["client"].start("export", "curl", "--silent", "server:8000/export")
+        time.sleep(1)
+        call(hosts["client"], "server")
+        export.child.wait()
+
+
+def a_service_calls_before_it_listens(folder: Path) -> None:
+    host, rules = Host("late", folder), folder / "rules.toml"
+    rules.write_text("[[service]]\nname = 'billing'\nport = 8000\n")
+    with serving(host, {"billing": 3}, "--rules", rules):
+        host.serve("late", 8000, sys.executable, folder / "orders.py", "calls-first")
+        call(host, "127.0.0.1")
+
+
+def the_agents_node_is_down(folder: Path) -> None:
+    host = Host("alone", folder)
+    host.serve("alone", 8000, sys.executable, folder / "orders.py")
+    agent = host.start("agent", REQPATH, "agent", "--to", "127.0.0.1:7700", "--spool", folder / "spool")
+    agent.wait_to_say("capturing")
+    time.sleep(3)
+    summary = agent.stop()
+    expect(": 0 spans captured" in summary, True, json.dumps(summary))
+
+
+def a_pod_starts_by_script_and_restarts(hosts: dict[str, Host]) -> None:
+    pod, machine = hosts["pod"], hosts[sandbox.SWITCH]
+    become_the_machine(machine)
+    app, script = pod.folder / "stock.py", pod.folder / "entrypoint.sh"
+    app.write_text(APP)
+    script.write_text(f"#!/bin/sh\nuntil [ -e {pod.folder}/go ]; do sleep 0.1; done\nexec {sys.executable} {app}\n")
+    script.chmod(0o755)
+    pod.start("sandbox", "sleep", "infinity")
+    first = pod.start("entrypoint", script)
+    with serving(machine, {"stock": 6}):
+        (pod.folder / "go").touch()
+        wait_for("the app to listen", lambda: pod.run("ss", "-Hltn", "sport = 8000"))
+        time.sleep(RECOUNT_SECONDS)
+        call(hosts["client"], "pod")
+        first.stop()
+        time.sleep(RECOUNT_SECONDS)
+        pod.serve("stock", 8000, sys.executable, app)
+        call(hosts["client"], "pod")
+
+
+def main() -> None:
+    sandbox.enter()
+    folder = sandbox.make_folder()
+    hosts = sandbox.make_network(["client", "server", "pod"], folder)
+    (folder / "orders.py").write_text(APP)
+    hosts["server"].serve("orders", 8000, sys.executable, folder / "orders.py")
+    run_all({
+        "a new address": lambda: an_address_moves_in(hosts),
+        "an interface made again": lambda: an_interface_is_made_again(hosts),
+        "an inherited listener": lambda: a_command_inherits_the_listener(hosts),
+        "a late listener": lambda: a_service_calls_before_it_listens(folder),
+        "the agent's own calls": lambda: the_agents_node_is_down(folder),
+        "a pod's start and restart": lambda: a_pod_starts_by_script_and_restarts(hosts),
+    })  # fmt: skip
+
+
+if __name__ == "__main__":
+    main()

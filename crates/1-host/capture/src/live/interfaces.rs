@@ -1,0 +1,58 @@
+//! Follows the watched namespace's interfaces and addresses as they come and go (see rtnetlink(7)).
+
+use std::io::{self, Read};
+use std::os::fd::AsRawFd;
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::net::if_::if_nametoindex;
+use nix::sys::socket::{NetlinkAddr, bind};
+use socket2::{Domain, Socket, Type};
+
+use super::filter::INTERFACES_MAX;
+
+/// No interface has this index.
+const ABSENT: u32 = 0;
+
+pub(super) struct Interfaces {
+    names: Vec<String>,
+    /// One for each name. An interface that is made again gets a new one.
+    pub indexes: Vec<u32>,
+    notices: Socket,
+}
+
+impl Interfaces {
+    pub fn open(names: &[String]) -> Result<Self> {
+        ensure!(names.len() <= INTERFACES_MAX, "at most {INTERFACES_MAX} interfaces can be named");
+        let notices = subscribe().context("cannot follow the interfaces")?;
+        let mut interfaces = Interfaces { names: names.to_vec(), indexes: Vec::new(), notices };
+        interfaces.look_up();
+        if let Some(place) = interfaces.indexes.iter().position(|index| *index == ABSENT) {
+            bail!("there is no interface {:?}", names[place]);
+        }
+        Ok(interfaces)
+    }
+
+    /// Whether any interface or address has changed since the last time. Notices that were lost show as an error.
+    pub fn take_notices(&mut self) -> bool {
+        let mut has_next = || match self.notices.read(&mut [0]) {
+            Ok(_) => true,
+            Err(cause) => cause.raw_os_error() == Some(libc::ENOBUFS),
+        };
+        std::iter::from_fn(|| has_next().then_some(())).count() > 0
+    }
+
+    /// Says how many of the names stand for a new interface.
+    pub fn look_up(&mut self) -> u64 {
+        let indexes = self.names.iter().map(|name| if_nametoindex(name.as_str()).unwrap_or(ABSENT)).collect();
+        let earlier = std::mem::replace(&mut self.indexes, indexes);
+        self.indexes.iter().filter(|index| **index != ABSENT && !earlier.contains(index)).count() as u64
+    }
+}
+
+fn subscribe() -> io::Result<Socket> {
+    let kind = Type::DGRAM.nonblocking();
+    let socket = Socket::new(Domain::from(libc::AF_NETLINK), kind, Some(libc::NETLINK_ROUTE.into()))?;
+    let groups = libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR;
+    bind(socket.as_raw_fd(), &NetlinkAddr::new(0, groups as u32))?;
+    Ok(socket)
+}
