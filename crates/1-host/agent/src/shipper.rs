@@ -112,7 +112,7 @@ impl Shipper {
         if host.as_str().len() > NAME_BYTES_MAX {
             return Err(io::Error::other(format!("the host's name is longer than {NAME_BYTES_MAX} bytes")));
         }
-        let log = disk.map(|disk| Log { disk, segment_bytes: (spool_bytes_max / 8).min(SEGMENT_BYTES_MAX) });
+        let log = disk.map(|disk| Log::new(disk, (spool_bytes_max / 8).min(SEGMENT_BYTES_MAX)));
         let mut earlier = match &log {
             Some(log) => recover(log).await?,
             None => Default::default(),

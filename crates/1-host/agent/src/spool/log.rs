@@ -6,7 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use reqpath_platform::Disk;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use super::frame::Frame;
 
@@ -18,6 +21,8 @@ pub(super) const ALIAS: &str = "alias";
 
 const READ_ATTEMPTS: usize = 5;
 const READ_PAUSE: Duration = Duration::from_millis(200);
+/// About as long as the kernel's ring holds packets for an agent that is held up.
+const WRITE_LIMIT: Duration = Duration::from_secs(2);
 
 /// Where a batch's frame is. A segment is named for the number of its first batch.
 #[derive(Clone)]
@@ -29,7 +34,9 @@ pub(crate) struct Place {
 #[derive(Clone)]
 pub(crate) struct Log {
     pub disk: Arc<dyn Disk>,
-    pub segment_bytes: u64,
+    segment_bytes: u64,
+    /// Changes that have passed their limit and are still under way.
+    overdue: Arc<Mutex<JoinSet<io::Result<()>>>>,
 }
 
 fn path(order: u64, part: impl std::fmt::Display) -> String {
@@ -37,6 +44,31 @@ fn path(order: u64, part: impl std::fmt::Display) -> String {
 }
 
 impl Log {
+    pub fn new(disk: Arc<dyn Disk>, segment_bytes: u64) -> Self {
+        Log { disk, segment_bytes, overdue: Arc::default() }
+    }
+
+    /// A disk that hangs counts as failing until it has answered, so that it holds up neither capture nor shipping.
+    async fn change<F>(&self, begin: impl FnOnce(Arc<dyn Disk>) -> F) -> io::Result<()>
+    where
+        F: Future<Output = io::Result<()>> + Send + 'static,
+    {
+        if !self.is_hung() {
+            let mut change = Box::pin(begin(self.disk.clone()));
+            match timeout(WRITE_LIMIT, &mut change).await {
+                Ok(outcome) => return outcome,
+                Err(_) => drop(self.overdue.lock().spawn(reqpath_platform::owned(change))),
+            }
+        }
+        Err(io::Error::new(io::ErrorKind::TimedOut, "the disk does not answer"))
+    }
+
+    fn is_hung(&self) -> bool {
+        let mut overdue = self.overdue.lock();
+        while overdue.try_join_next().is_some() {}
+        !overdue.is_empty()
+    }
+
     /// Durably adds a frame with a batch, after `previous` if that segment has room.
     pub async fn append(&self, order: u64, frame: &Frame, previous: Option<Place>) -> io::Result<Place> {
         let (segment, offset) = match previous {
@@ -45,19 +77,20 @@ impl Log {
         };
         let (path, bytes) = (path(order, segment), frame.encode());
         let place = Place { segment, range: offset..offset + bytes.len() as u64 };
-        let written = async {
-            self.disk.append(&path, bytes).await?;
-            self.disk.sync(&path).await
-        }
-        .await;
-        if written.is_err() && offset == 0 {
+        let append = |disk: Arc<dyn Disk>| async move {
+            disk.append(&path, bytes).await?;
+            disk.sync(&path).await
+        };
+        let written = self.change(append).await;
+        if written.is_err() && offset == 0 && !self.is_hung() {
             self.remove(order, segment).await;
         }
         written.map(|()| place)
     }
 
     pub async fn write_counts(&self, order: u64, frame: &Frame) -> io::Result<()> {
-        self.disk.write(&path(order, COUNTS), vec![frame.encode()]).await
+        let bytes = frame.encode();
+        self.change(|disk| async move { disk.write(&path(order, COUNTS), vec![bytes]).await }).await
     }
 
     /// Empty if it cannot be read, so that the cluster counts the batch's spans as refused and the stream goes on.
@@ -80,7 +113,8 @@ impl Log {
     /// A file that stays behind is harmless: the next start finds it acknowledged.
     pub async fn remove(&self, order: u64, part: impl std::fmt::Display) {
         let path = path(order, part);
-        if let Err(cause) = self.disk.remove(&path).await {
+        let removed = path.clone();
+        if let Err(cause) = self.change(|disk| async move { disk.remove(&removed).await }).await {
             tracing::warn!(path, %cause, "cannot remove a spool file");
         }
     }

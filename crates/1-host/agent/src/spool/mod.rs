@@ -1,5 +1,6 @@
 //! Batches that are not yet acknowledged, and the counts that go with them.
 
+mod errand;
 mod frame;
 mod log;
 mod recover;

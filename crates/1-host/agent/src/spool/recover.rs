@@ -36,7 +36,8 @@ impl Recovered {
 struct Found {
     latest: Option<Frame>,
     alias: Option<Alias>,
-    batches: BTreeMap<u64, Queued>,
+    /// A quiet host's spool holds over a million, so this becomes the stream's queue without a copy.
+    batches: Vec<Queued>,
     segments: Vec<u64>,
 }
 
@@ -65,7 +66,9 @@ pub(crate) async fn recover(log: &Log) -> io::Result<Recovered> {
     let mut recovered = Recovered::default();
     for (order, mut found) in found {
         recovered.next_order = order.saturating_add(1);
-        if let Some(place) = found.batches.values().next_back().and_then(|queued| queued.place.clone()) {
+        found.batches.sort_unstable_by_key(number_of);
+        found.batches.dedup_by_key(|queued| number_of(queued));
+        if let Some(place) = found.batches.last().and_then(|queued| queued.place.clone()) {
             let batch = Batch::decode(&log.read_body(order, place).await);
             recovered.watermark_ns = batch
                 .ok()
@@ -81,6 +84,10 @@ pub(crate) async fn recover(log: &Log) -> io::Result<Recovered> {
     Ok(recovered)
 }
 
+fn number_of(queued: &Queued) -> u64 {
+    queued.batch.number
+}
+
 impl Found {
     fn add_file(&mut self, part: &str, frames: Vec<(Frame, Range<u64>)>) {
         let segment = part.parse().ok();
@@ -94,7 +101,7 @@ impl Found {
             if let (Some(segment), Some(batch)) = (segment, frame.shipment.batches.pop()) {
                 let (body_bytes, place) = (batch.body.len(), Some(Place { segment, range }));
                 let batch = EncodedBatch { body: Bytes::new(), ..batch };
-                self.batches.insert(batch.number, Queued { batch, body_bytes, place });
+                self.batches.push(Queued { batch, body_bytes, place });
             }
             if self.latest.as_ref().is_none_or(|latest| latest.serial < frame.serial) {
                 self.latest = Some(frame);
@@ -106,20 +113,22 @@ impl Found {
     fn into_stream(mut self, order: u64, latest: Frame) -> Stream {
         let Frame { first_number, next_number, shipment, .. } = latest;
         let waiting = first_number..next_number.max(first_number);
-        let spans_found: u64 = self.batches.range(waiting.clone()).map(|(_, found)| u64::from(found.batch.spans)).sum();
+        self.batches.retain(|found| waiting.contains(&found.batch.number));
+        let spans_found: u64 = self.batches.iter().map(|found| u64::from(found.batch.spans)).sum();
         let spans_missing = shipment.report.in_flight.saturating_sub(spans_found) as u32;
-        let last_missing = waiting.clone().rev().find(|number| !self.batches.contains_key(number));
+        let missing: Vec<_> =
+            waiting.filter(|number| self.batches.binary_search_by_key(number, number_of).is_err()).collect();
+        self.batches.extend(missing.iter().map(|&number| {
+            let spans = if Some(&number) == missing.last() { spans_missing } else { 0 };
+            let batch = EncodedBatch { number, spans, cut_ns: 0, body: Bytes::new() };
+            Queued { batch, body_bytes: 0, place: None }
+        }));
+        self.batches.sort_unstable_by_key(number_of);
 
         let mut stream = Stream::new(order, shipment.host, shipment.stream);
         stream.counts = StreamReport { ended: true, ..shipment.report };
         stream.first_number = first_number;
-        for number in waiting {
-            stream.push(self.batches.remove(&number).unwrap_or_else(|| {
-                let spans = if Some(number) == last_missing { spans_missing } else { 0 };
-                let batch = EncodedBatch { number, spans, cut_ns: 0, body: Bytes::new() };
-                Queued { batch, body_bytes: 0, place: None }
-            }));
-        }
+        stream.restore(self.batches);
         self.segments.sort_unstable();
         let ends = self.segments.iter().skip(1).copied().chain([next_number]);
         stream.segments = self.segments.iter().copied().zip(ends).collect();

@@ -87,10 +87,20 @@ impl Stream {
         self.queue.is_empty()
     }
 
-    pub fn push(&mut self, queued: Queued) {
+    /// For a stream that has no batches yet.
+    pub fn restore(&mut self, batches: Vec<Queued>) {
+        batches.iter().for_each(|queued| self.charge(queued));
+        self.queue = batches.into();
+    }
+
+    fn charge(&mut self, queued: &Queued) {
         self.bytes += Queued::cost(queued.body_bytes);
         self.unwritten_bytes += queued.unwritten_bytes();
         self.in_flight += u64::from(queued.batch.spans);
+    }
+
+    pub fn push(&mut self, queued: Queued) {
+        self.charge(&queued);
         if let Some(place) = &queued.place {
             self.segments.pop_back_if(|&mut (segment, _)| segment == place.segment);
             self.segments.push_back((place.segment, queued.batch.number + 1));

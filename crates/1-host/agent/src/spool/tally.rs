@@ -7,10 +7,15 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use parking_lot::Mutex;
 
+use super::errand::Errands;
+
+const WRITE_LIMIT: Duration = Duration::from_secs(1);
 const FILE_NAME: &str = "tally.v1";
 const FIELD_BYTES: usize = 32;
 
@@ -26,7 +31,8 @@ pub(crate) struct Entry {
 }
 
 pub struct Tally {
-    file: File,
+    file: Arc<File>,
+    errands: Mutex<Errands>,
     entry: Mutex<Entry>,
 }
 
@@ -35,7 +41,7 @@ impl Tally {
     pub fn open(folder: &Path) -> io::Result<Tally> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(folder.join(FILE_NAME))?;
         let entry = read(&file).unwrap_or_default().into();
-        Ok(Tally { file, entry })
+        Ok(Tally { file: file.into(), errands: Errands::start(WRITE_LIMIT)?.into(), entry })
     }
 
     /// Counts spans as they begin, once the shipper has started. One that turns out to be no call is taken off again.
@@ -58,13 +64,15 @@ impl Tally {
                 bytes.put_u64_le(field);
             }
             bytes.put_u32_le(crc32fast::hash(&bytes));
-            drop(self.file.write_all_at(&bytes, 0));
+            let file = self.file.clone();
+            self.errands.lock().run(move || drop(file.write_all_at(&bytes, 0)));
         }
     }
 
     /// Before a stream's files are removed, so that no power loss leaves an old entry with nothing to correct it.
     pub(crate) fn sync(&self) {
-        drop(self.file.sync_data());
+        let file = self.file.clone();
+        self.errands.lock().run(move || drop(file.sync_data()));
     }
 }
 

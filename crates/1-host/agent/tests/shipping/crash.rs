@@ -131,3 +131,48 @@ fn a_count_that_could_be_neither_written_nor_sent_outlasts_more_crashes() {
         assert_eq!(rig.ingest().ledger().captured, 30);
     });
 }
+
+#[test]
+fn a_disk_that_hangs_holds_up_neither_the_source_nor_the_shipping() {
+    for is_killed in [false, true] {
+        run(1, |world| async move {
+            let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
+            let (mut shipper, tally) = boot(&rig, &folder).await;
+            let began = tokio::time::Instant::now();
+            for round in 0..40 {
+                if round == 4 {
+                    rig.host.disk.stall(Duration::from_secs(60));
+                }
+                tally.add(10);
+                shipper.ship(batch(round * 10..round * 10 + 10)).await;
+                wait_ms(250).await;
+            }
+            assert!(began.elapsed() < Duration::from_secs(15), "the source was held up");
+            assert_eq!(rig.ingest().span_ids().len(), 400);
+            wait_ms(60_000).await;
+            shipper.ship(batch(400..400)).await;
+            if is_killed {
+                shipper = boot(&rig, &folder).await.0;
+            }
+            rig.finish(&shipper).await;
+            rig.finish(&boot(&rig, &folder).await.0).await;
+            assert_eq!((rig.ingest().span_ids().len(), rig.ingest().ledger().captured), (400, 400));
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "spans that a power loss took are in no count")]
+fn known_issue_a_power_loss_takes_spans_uncounted() {
+    run(1, |world| async move {
+        let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
+        let (_shipper, tally) = boot(&rig, &folder).await;
+        let path = folder.path().join("tally.v1");
+        let on_disk = std::fs::read(&path).unwrap();
+        tally.add(10);
+        rig.host.process().kill();
+        std::fs::write(&path, on_disk).unwrap();
+        rig.finish(&boot(&rig, &folder).await.0).await;
+        assert_eq!(rig.ingest().ledger().captured, 10, "spans that a power loss took are in no count");
+    });
+}

@@ -282,3 +282,11 @@ fn an_opening_that_a_frozen_server_leaves_unanswered_is_a_failed_attempt_to_conn
         .connect(Connection::new("198.18.0.1:40001", "198.18.0.2:8080"));
     assert_eq!(recording.wait_ms(2000).send(CLIENT, Flag::Fin, b"").read().calls(), ["connect 0 failed"]);
 }
+
+#[test]
+#[should_panic(expected = "a span is no call's")]
+fn known_issue_overlapping_calls_on_an_old_tls_connection_give_a_false_span() {
+    let mut recording = Recording::midway();
+    recording.ask(data(90)).wait_ms(19).ask(data(400)).wait_ms(19).answer(data(300)).wait_ms(19).answer(data(200));
+    assert!(recording.read().durations_ms(Kind::Client).iter().all(|ms| *ms == 40), "a span is no call's");
+}

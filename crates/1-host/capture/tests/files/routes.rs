@@ -164,3 +164,10 @@ fn a_word_that_one_program_follows_with_many_ids_is_a_route() {
         assert_eq!(behind_proxy((0..50).map(|index| (format!("/zebra/{index}"), header.into()))), [expected]);
     }
 }
+
+#[test]
+#[should_panic(expected = "a person's name is in a route")]
+fn known_issue_a_person_whose_name_is_a_word_of_the_dictionary_is_named() {
+    let found = behind_proxy((0..500).map(|index| ("/raven".into(), from(index % 49))));
+    assert_eq!(found, ["/{id}"], "a person's name is in a route");
+}

@@ -214,3 +214,30 @@ fn a_handshake_that_begins_again_keeps_its_calls() {
     recording.send(CLIENT, Flag::Syn, b"").send(SERVER, Flag::Reset, b"").wait_ms(500).connect(new);
     assert_eq!(recording.ask(get("/a")).answer(OK).read().calls(), ["connect 65001 failed", "GET /a 200 ok"]);
 }
+
+/// Reading checks that each span is reported once, and was listed as open in time.
+#[test]
+fn openings_and_endings_in_any_order_keep_the_watermark_true() {
+    let (request, hello, tls_request) = (get("/a"), b"\x16\x03\x01\0\x02\x01\0", b"\0\0\0\x08\x04\xd2\x16\x2f");
+    let openings: [&[u8]; _] = [b"", request.as_bytes(), hello, tls_request, b"*1\r\n$4\r\nPING\r\n"];
+    let answers: [&[u8]; _] = [b"", OK.as_bytes(), hello, b"N", b"+PONG\r\n"];
+    for seed in 0..2000 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let (kind, port) = (random.random_range(0..openings.len()), [80, 3306][random.random_range(0..2)]);
+        let mut recording = Recording::midway();
+        recording.connect(Connection::new("198.18.0.1:40000", &format!("198.18.0.2:{port}")));
+        let mut has_closed = [false; 2];
+        for _ in 0..8 {
+            let from = random.random_range(CLIENT..=SERVER);
+            recording.wait_ms([0, 8, 300, 700, 3000][random.random_range(0..5)]);
+            match random.random_range(0..8) {
+                0 => _ = recording.send(from, Flag::Reset, b""),
+                _ if has_closed[from] => {}
+                1 | 2 => (_, has_closed[from]) = (recording.send(from, Flag::Fin, b""), true),
+                _ => _ = recording.send(from, Flag::Ack, [openings, answers][from][kind]),
+            }
+        }
+        let read = std::panic::catch_unwind(|| drop(recording.read()));
+        assert!(read.is_ok(), "seed {seed}");
+    }
+}
