@@ -1,5 +1,6 @@
 //! Batches that are not yet acknowledged, and the counts that go with them.
 
+mod errand;
 mod frame;
 mod log;
 mod recover;
@@ -31,6 +32,10 @@ impl Spool {
 
     pub fn bytes(&self) -> u64 {
         self.streams.iter().map(Stream::bytes).sum()
+    }
+
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.streams.back().map_or(0, |running| running.unwritten_bytes)
     }
 
     pub fn running(&mut self) -> &mut Stream {
