@@ -156,7 +156,8 @@ fn a_disk_that_hangs_holds_up_neither_the_source_nor_the_shipping() {
             }
             rig.finish(&shipper).await;
             rig.finish(&boot(&rig, &folder).await.0).await;
-            assert_eq!((rig.ingest().span_ids().len(), rig.ingest().ledger().captured), (400, 400));
+            assert_eq!(rig.ingest().span_ids().len(), 400);
+            assert_eq!(rig.ingest().ledger().captured, 400);
         });
     }
 }
