@@ -124,6 +124,8 @@ impl Pipeline {
             }
         };
         let answers = join_all(draft.workers.iter().map(ask_while_heard)).await;
+        let silent = draft.workers.iter().zip(&answers).filter(|(_, answer)| answer.is_none());
+        let silent = silent.map(|(worker, _)| worker.node).collect();
         answers.into_iter().flatten().for_each(|accounts| add(accounts, &mut unknown));
         let resumes = context.catalog.read(|state| {
             let is_away = |owner| state.roster.worker(owner).is_none_or(|worker| !state.is_pulsing(worker));
@@ -135,6 +137,6 @@ impl Pipeline {
         for books in join_all(loads).await.into_iter().flatten().flatten() {
             add(Accounts::of(&books, draft.position), &mut unknown);
         }
-        Intake { unknown, ..intake }
+        Intake { unknown, silent, ..intake }
     }
 }

@@ -39,6 +39,8 @@ pub struct Intake {
     pub backlog_since_ns: Option<i64>,
     /// The groups whose books could not be read.
     pub unknown: BTreeSet<Group>,
+    /// The workers that were asked for their accounts and gave no answer.
+    pub silent: Vec<NodeId>,
 }
 
 pub struct DraftStatus {
@@ -75,6 +77,9 @@ impl DraftStatus {
         let lag_ms =
             self.status.lag_ms.max(intake.backlog_since_ns.map_or(0, |since_ns| age_ms(self.time_ns, since_ns)));
         let mut status = Status { agents, unaccounted_hosts, lag_ms, ledger: total, ..self.status };
+        // A node that has just ended keeps its seat for a moment, and a rolling restart waits for `working`.
+        let silent = status.nodes.iter_mut().filter(|node| intake.silent.contains(&NodeId(node.id)));
+        silent.for_each(|node| node.state = NodeState::Down);
         status.nodes.iter_mut().for_each(|node| node.hosts = hosts_by_node.get(&Some(node.id)).copied().unwrap_or(0));
         status
     }

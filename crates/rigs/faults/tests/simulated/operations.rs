@@ -82,3 +82,18 @@ fn the_override_goes_on_without_a_majority_and_counts_what_was_lost() {
         assert_eq!(ledger.in_traces + lost.into_iter().flatten().sum::<u64>(), verdict.acknowledged_spans);
     }
 }
+
+#[test]
+fn a_node_that_has_just_ended_is_not_shown_as_working() {
+    survive_with(&prompt(27, &[]), async |rig| {
+        sleep(WARM).await;
+        let leader = rig.cluster.leader().unwrap();
+        let ended = rig.cluster.servers.iter().find(|server| !std::ptr::eq(*server, leader)).unwrap();
+        let id = ended.catalog().unwrap().id().0;
+        ended.kill();
+        let status = eventually("a status", 10 * SECOND, async || leader.status().await).await?;
+        ended.release();
+        ensure!(status.nodes.iter().all(|node| node.id != id || node.state == NodeState::Down), "{:?}", status.nodes);
+        Ok(())
+    });
+}
