@@ -10,4 +10,4 @@
 
 **Cost.** One more barrier for each `write-off`.
 
-**Test.** The tester's script, with real nodes. The project has no test of its own for this yet.
+**Test.** `a_write_off_straight_after_a_forced_removal_sees_the_loss`.

@@ -47,6 +47,10 @@ impl Backend for Cluster {
         self.0.catalog.readiness().ok().map(|()| self.0.catalog.read(|state| read(&state.segments)))
     }
 
+    fn cluster(&self) -> Option<u64> {
+        self.0.catalog.cluster()
+    }
+
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {
         let outcome = self.share_out(task, &segments, Vec::new()).await;
         self.0.count("query_segments_unread", outcome.segments_unread() as u64);

@@ -263,7 +263,7 @@ impl SegmentTable {
 
     pub(crate) fn cursor_at(&self, sequence: u64) -> ExportCursor {
         let (spans_expired, given_ns) = (self.totals.spans_expired, self.clock.cluster_ns());
-        ExportCursor { sequence, id: TraceId(0), spans_expired, given_ns }
+        ExportCursor { sequence, id: TraceId(0), spans_expired, given_ns, cluster: None }
     }
 
     /// Moves a cursor back if it has gone into a history that a restore has undone.

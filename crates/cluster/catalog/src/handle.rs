@@ -7,6 +7,7 @@ use reqpath_blobs::{BlobCommand, BlobTable, Peer, Registry};
 use reqpath_consensus::{Replica, Unavailable};
 use reqpath_platform::NodeId;
 use reqpath_records::SECOND_NS;
+use tokio::sync::watch;
 
 use crate::{Command, Controller, DraftStatus, Rejection, Reply, State};
 
@@ -16,7 +17,11 @@ const BEHIND_NS: i64 = 2 * SECOND_NS;
 
 /// Has all of [`Replica`]'s methods too: `read`, `barrier`, `now_ns` and the rest.
 #[derive(Clone)]
-pub struct Catalog(Replica<State>);
+pub struct Catalog {
+    replica: Replica<State>,
+    /// Why the node is kept from work, while it is.
+    pub(crate) store_check: watch::Sender<Result<(), String>>,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum ProposeError {
@@ -29,11 +34,11 @@ pub enum ProposeError {
 
 impl Catalog {
     pub fn new(replica: Replica<State>) -> Self {
-        Catalog(replica)
+        Catalog { replica, store_check: watch::Sender::new(Ok(())) }
     }
 
     pub async fn propose(&self, command: Command) -> Result<Reply, ProposeError> {
-        Ok(self.0.propose(command).await??)
+        Ok(self.replica.propose(command).await??)
     }
 
     /// Runs the controller while this node leads, and commits its decisions.
@@ -51,7 +56,7 @@ impl Catalog {
     }
 
     pub async fn draft_status(&self) -> Result<DraftStatus, Unavailable> {
-        self.0.barrier().await?;
+        self.replica.barrier().await?;
         let (members, leader, ahead_ns) = (self.members(), self.leader(), self.ahead_ns());
         Ok(self.read(|state| state.draft_status(&members, leader, ahead_ns)))
     }
@@ -61,7 +66,7 @@ impl std::ops::Deref for Catalog {
     type Target = Replica<State>;
 
     fn deref(&self) -> &Replica<State> {
-        &self.0
+        &self.replica
     }
 }
 
@@ -76,7 +81,7 @@ impl Registry for Catalog {
     }
 
     async fn barrier(&self) -> Result<(), String> {
-        self.0.barrier().await.map_err(|cause| cause.to_string())
+        self.replica.barrier().await.map_err(|cause| cause.to_string())
     }
 
     async fn propose(&self, command: BlobCommand) -> Result<(), String> {

@@ -131,6 +131,13 @@ impl State {
         self.kept(members).with(order, self.room(members, self.settings.granted_after(order)))
     }
 
+    /// The budget that would be left without this node, if traces would go because of that.
+    pub fn budget_too_small_without(&self, node: NodeId, members: &[Member]) -> Option<u64> {
+        let rest = Vec::from_iter(members.iter().filter(|member| member.id != node).cloned());
+        let of_one_copy = |members: &[Member]| self.kept(members).bytes / copies_among(members.len()) as u64;
+        (of_one_copy(&rest) < of_one_copy(members).min(self.segments.totals().bytes)).then(|| self.kept(&rest).bytes)
+    }
+
     /// The budget, divided by as many copies as the traces really have.
     pub fn budget_of_one_copy(&self, members: &[Member]) -> u64 {
         let (budget, bytes) = (self.kept(members).bytes, self.segments.totals().bytes);

@@ -61,13 +61,9 @@ impl State {
 }
 
 impl Catalog {
-    /// Says why this node is kept from work, by the profile that it has given.
+    /// Says why this node is kept from work.
     pub fn check_own_store(&self) -> Result<(), String> {
-        let (id, members) = (self.id(), self.members());
-        self.read(|state| {
-            let Some(profile) = state.settings.profile(id) else { return Ok(()) };
-            state.check_store(id, profile.store.as_ref().map(|store| store.place.as_str()), &members)
-        })
+        self.store_check.borrow().clone()
     }
 
     /// Returns once the node may work with the store in its profile, and marks that as used.
@@ -84,24 +80,26 @@ impl Catalog {
         }
         // Every file may have the same mistake. This comes first, so that the profile keeps the place that was used.
         if let Some(s3) = s3 {
-            wait_until_sound(|| s3.check_holds_blobs(self)).await;
+            self.wait_until_sound(|| s3.check_holds_blobs(self)).await;
         }
         // Of two nodes that start at once, one at least must see the other's profile.
         let introduction = Command::Settings(SettingsCommand::Introduce(id, profile.clone()));
         while self.propose(introduction.clone()).await.is_err() || self.barrier().await.is_err() {
             tokio::time::sleep(REVIEW_INTERVAL).await;
         }
-        wait_until_sound(|| std::future::ready(check())).await;
+        self.wait_until_sound(|| std::future::ready(check())).await;
         profile.store.iter_mut().for_each(|store| store.is_used = true);
     }
-}
 
-async fn wait_until_sound<Check: Future<Output = Result<(), String>>>(check: impl Fn() -> Check) {
-    for review in (0..REVIEWS_PER_WARNING).cycle() {
-        let Err(cause) = check().await else { break };
-        if review == REVIEWS_BEFORE_WARNING {
-            tracing::warn!(cause, "this node takes no work");
+    async fn wait_until_sound<Check: Future<Output = Result<(), String>>>(&self, check: impl Fn() -> Check) {
+        for review in (0..REVIEWS_PER_WARNING).cycle() {
+            let checked = check().await;
+            self.store_check.send_modify(|known| known.clone_from(&checked));
+            let Err(cause) = checked else { break };
+            if review == REVIEWS_BEFORE_WARNING {
+                tracing::warn!(cause, "this node takes no work");
+            }
+            tokio::time::sleep(REVIEW_INTERVAL).await;
         }
-        tokio::time::sleep(REVIEW_INTERVAL).await;
     }
 }

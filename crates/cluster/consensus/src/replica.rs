@@ -99,6 +99,11 @@ impl<S: State> Replica<S> {
         self.node.identity().map(|identity| identity.id).unwrap_or_default()
     }
 
+    /// A number that was drawn at the founding. A restore or an override keeps it.
+    pub fn cluster(&self) -> Option<u64> {
+        self.node.identity().map(|identity| identity.cluster)
+    }
+
     /// Commits a command, and returns once this replica has applied it. Gives up after a second.
     pub async fn propose(&self, command: S::Command) -> Result<S::Reply, Unavailable> {
         let command = Bytes::from(tagged::encode_compressed(&command));

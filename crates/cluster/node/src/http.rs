@@ -55,8 +55,8 @@ async fn work(platform: Platform, catalog: Catalog, config: &Config, front: &Fro
 
 impl Front {
     fn started(&self) -> Result<&(Node, Router), (StatusCode, String)> {
-        let waiting = || unavailable(self.catalog.readiness().err().unwrap_or_else(|| "the node is starting".into()));
-        self.started.get().ok_or_else(waiting)
+        let trouble = || self.catalog.readiness().and_then(|()| self.catalog.check_own_store()).err();
+        self.started.get().ok_or_else(|| unavailable(trouble().unwrap_or_else(|| "the node is starting".into())))
     }
 }
 

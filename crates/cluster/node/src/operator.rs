@@ -85,6 +85,7 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
             if force && catalog.readiness().is_ok() && catalog.members().iter().all(|member| member.id != node) {
                 return Err((StatusCode::CONFLICT, Rejection::UnknownNode.to_string()));
             }
+            check_room_without(catalog, node)?;
             if !force && !has_never_worked(catalog, node).await? && drain(catalog, node).await? == Outcome::Draining {
                 return Ok(Outcome::Draining);
             }
@@ -132,6 +133,16 @@ fn not_overridden(cause: NotOverridden) -> Refusal {
         NotOverridden::Refused(_) => (StatusCode::CONFLICT, cause.to_string()),
         NotOverridden::Unavailable(cause) => unavailable(cause),
     }
+}
+
+fn check_room_without(catalog: &Catalog, node: NodeId) -> Result<(), Refusal> {
+    let members = catalog.members();
+    let Some(bytes) = catalog.read(|state| state.budget_too_small_without(node, &members)) else { return Ok(()) };
+    let refusal = format!(
+        "the other nodes' disks cannot keep all traces. Add a node first, or give up the oldest with \
+         `reqpath cluster retention --disk-budget {bytes} --accept-data-loss`"
+    );
+    Err((StatusCode::CONFLICT, refusal))
 }
 
 /// A member that has never asked for work, and holds no copy that is needed, has nothing to drain.

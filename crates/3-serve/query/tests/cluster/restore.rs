@@ -3,6 +3,7 @@
 use futures::future::join_all;
 use reqpath_platform::simulation::{DiskImage, run};
 use reqpath_query::Retention;
+use reqpath_store::{ExportCursor, ExportPage, ExportQuery, Filter, QueryError, Traces};
 use tokio::time::sleep;
 
 use crate::rig::{Cluster, NODES};
@@ -45,4 +46,22 @@ fn a_cursor_from_an_undone_history_skips_nothing() {
             }
         });
     }
+}
+
+/// Gives a cursor of a cluster that has made this many commits, and what that cluster says to `other`.
+fn cursor_and_answer(seed: u64, commits: usize, other: ExportCursor) -> (ExportCursor, Result<ExportPage, QueryError>) {
+    run(seed, move |world| async move {
+        let (mut cluster, mut follower) = (Cluster::start(world, Retention::default()).await, Follower::default());
+        seal_many(&mut cluster, commits).await;
+        follower.catch_up(&cluster, 0).await;
+        let query = ExportQuery { filter: Filter::default(), after: other, spans: 1000 };
+        (follower.cursor, cluster.on(1, |node| async move { node.traces.export(&query).await }).await.unwrap())
+    })
+}
+
+#[test]
+fn a_cursor_of_a_cluster_that_ran_at_the_same_time_is_refused() {
+    let (cursor, _) = cursor_and_answer(43, 10, ExportCursor::default());
+    let (_, answer) = cursor_and_answer(44, 80, cursor.to_string().parse().unwrap());
+    assert!(matches!(answer, Err(QueryError::Invalid(why)) if why.contains("another cluster's")));
 }

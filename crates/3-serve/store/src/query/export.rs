@@ -35,7 +35,8 @@ impl<B: Backend> Engine<B> {
     /// Also says whether every segment could be read.
     async fn export_round(&self, query: &ExportQuery, reach: usize) -> Result<(ExportPage, bool), QueryError> {
         let attempt = || async {
-            let (task, segments, page) = self.backend.table(|table| plan(table, query, reach)).await??;
+            let (task, segments, page) =
+                self.backend.table(|table| plan(table, self.backend.cluster(), query, reach)).await??;
             Ok((self.backend.run(&task, segments).await, page))
         };
         let (outcome, page) = self.insist(attempt).await?;
@@ -47,14 +48,16 @@ impl<B: Backend> Engine<B> {
 /// The next segments, and the page as it will be if all that they hold fits in it.
 fn plan(
     table: &SegmentTable,
+    cluster: Option<u64>,
     query: &ExportQuery,
     reach: usize,
 ) -> Result<(Task, Vec<Segment>, ExportPage), QueryError> {
     let after = table.place(query.after);
-    if after.sequence > table.next_sequence() {
-        return Err(QueryError::Invalid(
-            "the cursor lies beyond this cluster's last commit, so it is another's".into(),
-        ));
+    // A predecessor's cursor has been placed at the very beginning, and passes over nothing.
+    let is_foreign =
+        after.cluster.is_some() && after.cluster != cluster && (after.sequence, after.id) > (1, TraceId(0));
+    if is_foreign || after.sequence > table.next_sequence() {
+        return Err(QueryError::Invalid("the cursor is another cluster's, so begin again without it".into()));
     }
     let task = Task(Work::Export(ExportQuery { after, ..query.clone() }));
     let mut ahead = table.covering_from(after.sequence, |coverage| task.concerns(coverage));
@@ -74,7 +77,7 @@ fn plan(
     let removed_before_ns = (query.after == ExportCursor::default()).then(kept_since_ns).flatten();
     let page = ExportPage {
         traces: Vec::new(),
-        next: table.cursor_at(beyond.unwrap_or(table.next_sequence())),
+        next: ExportCursor { cluster, ..table.cursor_at(beyond.unwrap_or(table.next_sequence())) },
         caught_up: beyond.is_none(),
         overtaken: table.has_overtaken(after, wants_only_failed),
         rewound: (after.sequence, after.id) != (query.after.sequence, query.after.id),

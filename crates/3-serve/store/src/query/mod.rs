@@ -51,6 +51,11 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
+    /// Tells this store from every other, so that it takes no other's cursor for its own.
+    fn cluster(&self) -> Option<u64> {
+        None
+    }
+
     /// Calls [`Task::run`] for each [batch](Task::batches), or notes it as unread. Segments that share an outcome keep their order.
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome;
 }

@@ -4,6 +4,7 @@ use reqpath_blobs::{BUCKET, NewBlob};
 use reqpath_catalog::*;
 use reqpath_consensus::Member;
 use reqpath_platform::NodeId;
+use reqpath_store::SegmentSummary;
 
 use crate::rig::Rig;
 
@@ -69,6 +70,21 @@ fn a_removal_lowers_the_budget_only_to_what_fits_or_by_order() {
     assert_eq!(rig.state.kept_after(order, &members(&[1, 2, 3, 4])).bytes, 1200);
     rig.apply(Command::Settings(SettingsCommand::Retain(order))).unwrap();
     assert_eq!(rig.budget(&[1, 2, 3, 4]), 1200);
+}
+
+#[test]
+fn a_removal_that_would_cost_traces_is_known_beforehand() {
+    let mut rig = with_disks(&[600; 6]);
+    let (six, four) = (members(&[1, 2, 3, 4, 5, 6]), members(&[1, 2, 3, 4]));
+    for (bytes, too_small) in [(540, None), (1, Some(1620))] {
+        let blob = rig.blob().id;
+        rig.state.segments.add(blob, SegmentSummary { bytes, ..SegmentSummary::default() }, 0);
+        assert_eq!(rig.state.budget_too_small_without(NodeId(6), &six), None);
+        assert_eq!(rig.state.budget_too_small_without(NodeId(4), &four), too_small);
+    }
+    let order = RetentionOrder { disk_budget: Some(Budget::Bytes(1620)), ..RetentionOrder::default() };
+    rig.apply(Command::Settings(SettingsCommand::Retain(order))).unwrap();
+    assert_eq!(rig.state.budget_too_small_without(NodeId(4), &four), None);
 }
 
 #[test]

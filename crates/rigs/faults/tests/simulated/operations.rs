@@ -97,3 +97,25 @@ fn a_node_that_has_just_ended_is_not_shown_as_working() {
         Ok(())
     });
 }
+
+#[test]
+fn a_write_off_straight_after_a_forced_removal_sees_the_loss() {
+    let script = async |rig: &Rig| {
+        sleep(WARM).await;
+        let servers = &rig.cluster.servers;
+        let gone = servers.iter().map(|server| (server, server.catalog().unwrap()));
+        let gone = Vec::from_iter(gone.filter(|(_, it)| it.members().iter().any(|m| m.id == it.id() && !m.voter)));
+        gone.iter().for_each(|(server, _)| server.lose_power());
+        sleep(5 * SECOND).await;
+        for (_, catalog) in &gone {
+            rig.cluster.order(Order::Remove { node: catalog.id(), force: true }).await?;
+        }
+        rig.cluster.order(Order::WriteOff).await?;
+        sleep(10 * SECOND).await;
+        let status = eventually("a status", 10 * SECOND, async || rig.cluster.any().status().await).await?;
+        ensure!(status.storage.blobs_lost == 0 && status.ledger.dropped > 0, "{status:?}");
+        Ok(())
+    };
+    let (verdict, _) = Scenario { nodes: 8, ..prompt(28, &[]) }.run_with(script).unwrap();
+    assert!(verdict.breaches.0.keys().all(|(promise, _)| *promise == Promise::Durable), "{verdict}");
+}
