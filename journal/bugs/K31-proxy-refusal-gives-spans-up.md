@@ -13,3 +13,8 @@
 **Cost.** A collector that refuses one bad batch in plain text now stops the export until someone looks, and a proxy's 413 needs a lower `--batch-spans`. Both used to lose the batch and go on. The mock collector in `otlp/checks` had no `Content-Type` on its refusals, against the specification, and now has.
 
 **Test.** `only_the_collectors_own_refusal_gives_spans_up`.
+
+**Two more ways,** which an independent tester (a model) found after the fix. A gRPC collector at its limit of calls answered `RESOURCE_EXHAUSTED` with no pause, and 12,539 of 26,539 spans
+were given up, as OTLP allows. That code is now always tried again; a batch that is too large then needs a lower `--batch-spans`. And an empty 200 in `text/plain` from nginx's default server counted as
+acceptance of 5,888 spans. A success whose type is neither protobuf nor JSON now stops the run. An empty 200 with no type is still believed, since simple collectors answer so. The tests are
+`a_busy_collector_is_tried_again` and the one above.

@@ -13,3 +13,8 @@ back to where the backup ended, and the page says `Reqpath-Rewound`.
 follows from its root, and the restored cluster knows nothing of the first one. The follower is told so.
 
 **Test.** `a_cursor_from_an_undone_history_skips_nothing`.
+
+**Two restores.** An independent tester (a model) restored an older backup and then a newer one. A cursor from between them skipped 378 traces, untold, since it was taken to share all of the newer backup's history. A cursor
+now also holds how many commits its table had. If that is fewer than the backup's, though the cursor is later, it goes back to the very start
+(`a_cursor_from_a_restore_of_an_older_backup_skips_nothing`). **Left:** if the first restored cluster made more commits than lay between the backups, the follower is told of a restore but goes back too little
+(`known_issue_nor_does_one_that_had_come_further_than_the_newer_backup`). An exact answer needs all of the giver's standstills in the cursor; going back to the start after every restore would resend all that is kept.

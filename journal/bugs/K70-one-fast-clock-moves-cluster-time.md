@@ -11,3 +11,7 @@
 **Test.** `a_fast_clock_does_not_pass_for_a_step_back_of_the_others_but_a_step_is_still_seen` in `consensus/src/clock.rs`.
 
 **Cost.** Steps back of under 250 ms no longer add up to one large step. Cluster time stands still through each, as it did through the first.
+
+**A second way,** which an independent tester (a model) found. The fast node was paused for 25 s, so its floor gained 500 ms at once and the others took it: traces moved by up to 516 ms. Now a node takes its
+peers' floors only until it has recovered, and lets its own come down by a twelfth of the time for which it could not read the clocks. The script then moved no trace by over 47 ms. The same test covers it. A real step back
+that is smaller than a twelfth of a cut which spans it passes on that node for drift, until it applies the next entry.

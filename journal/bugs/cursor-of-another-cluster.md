@@ -13,6 +13,6 @@ says `Reqpath-Rewound`, since nothing is passed over then.
 **Considered.** Going back to the start for every foreign cursor: one run against the wrong cluster would then send both clusters' whole history. Naming the table by its
 first time: nodes that replay an earlier release's log from different snapshots would disagree on it.
 
-**Cost and limits.** Cursors are 17 characters longer. Those that earlier releases gave name no cluster, and are taken on trust once.
+**Cost and limits.** Cursors are about 20 characters longer. Those that earlier releases gave name no cluster, and are taken on trust once.
 
 **Test.** `a_cursor_of_a_cluster_that_ran_at_the_same_time_is_refused`.

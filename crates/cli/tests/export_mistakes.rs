@@ -104,7 +104,9 @@ async fn only_the_collectors_own_refusal_gives_spans_up() {
         assert_eq!(export_twice(http_collector(status, "text/html", PAGE).await).await, (passes, [1, 0]), "{status}");
         assert_eq!(export_twice(grpc_collector(status, PAGE).await).await, (passes, [1, 0]), "gRPC, {status}");
     }
-    assert_eq!(export_twice(http_collector(400, "text/plain", "").await).await, (false, [1, 0]));
+    for status in [200, 400] {
+        assert_eq!(export_twice(http_collector(status, "text/plain", "").await).await, (false, [1, 0]));
+    }
     assert_eq!(export_twice(grpc_collector(200, "").await).await, (true, [1, 0]));
     assert_eq!(export_twice(http_collector(400, PROTOBUF, REFUSAL).await).await, (false, [0, 1]));
 }

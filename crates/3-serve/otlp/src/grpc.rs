@@ -70,9 +70,15 @@ fn failure(status: Status) -> Failure {
         | Code::Aborted
         | Code::OutOfRange
         | Code::Unavailable
+        // OTLP lets a client give up if no pause is named, but gRPC servers that are merely busy name none.
+        | Code::ResourceExhausted
         | Code::DataLoss => Failure::Passing { cause, asked_pause },
-        Code::ResourceExhausted if asked_pause.is_some() => Failure::Passing { cause, asked_pause },
         Code::Unauthenticated | Code::PermissionDenied | Code::Unimplemented => Failure::Unusable(cause),
         _ => Failure::Rejected(cause),
     }
+}
+
+#[test]
+fn a_busy_collector_is_tried_again() {
+    assert!(matches!(failure(Status::resource_exhausted("Concurrent RPC limit exceeded!")), Failure::Passing { .. }));
 }

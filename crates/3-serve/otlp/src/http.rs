@@ -39,14 +39,17 @@ impl HttpTransport {
         }
         let (status, headers) = (response.status(), response.headers());
         // By OTLP's rules a collector's refusal is a `Status`, in the encoding of the request.
-        let is_protobuf =
-            headers.get(CONTENT_TYPE).is_some_and(|given| given.as_bytes().starts_with(PROTOBUF.as_bytes()));
+        let is_of = |kind: &str| headers.get(CONTENT_TYPE).map(|given| given.as_bytes().starts_with(kind.as_bytes()));
+        let is_protobuf = is_of(PROTOBUF) == Some(true);
         let refusal = tonic_types::Status::decode(&*body).ok().filter(|_| is_protobuf);
         let failure = || Failure::of_http(status, headers, refusal.as_ref().map(|refusal| &*refusal.message));
+        let not_otlp = || Failure::Unusable("its answer is not OTLP".into());
         match status.as_u16() {
             // Some collectors answer an empty JSON object whatever they were sent.
             200..300 if body.trim_ascii() == b"{}" => Ok(ExportTraceServiceResponse::default()),
-            200..300 => Message::decode(&*body).map_err(|_| Failure::Unusable("its answer is not OTLP".into())),
+            // A web server's empty page would decode as a success.
+            200..300 if !is_protobuf && is_of("application/json") == Some(false) => Err(not_otlp()),
+            200..300 => Message::decode(&*body).map_err(|_| not_otlp()),
             404 | 405 if !self.url.path().ends_with(TRACES_PATH) => Err(Failure::Unusable(format!(
                 "{}; an address with a path is used as it is, so add {TRACES_PATH} to a base address",
                 failure()

@@ -47,7 +47,7 @@ impl Backend for Cluster {
         self.0.catalog.readiness().ok().map(|()| self.0.catalog.read(|state| read(&state.segments)))
     }
 
-    fn cluster(&self) -> Option<u64> {
+    fn cluster(&self) -> u64 {
         self.0.catalog.cluster()
     }
 

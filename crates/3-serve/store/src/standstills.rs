@@ -51,7 +51,10 @@ impl Standstills {
     pub fn place(&self, cursor: ExportCursor, present: Standstill) -> ExportCursor {
         let is_meanwhile = |it: &&Standstill| cursor.given_ns.is_some_and(|ns| (it.from_ns..it.until_ns).contains(&ns));
         let Some(parting) = self.0.iter().chain([&present]).rfind(is_meanwhile) else { return cursor };
-        let (sequence, id) = (cursor.sequence, cursor.id).min((parting.next_sequence, TraceId(0)));
+        // A later table with fewer commits came of an older backup, and nothing says where that one ended.
+        let had_fewer = cursor.giver.is_some_and(|giver| giver.next_sequence < parting.next_sequence);
+        let shared_until = if had_fewer && cursor.given_ns > Some(parting.from_ns) { 1 } else { parting.next_sequence };
+        let (sequence, id) = (cursor.sequence, cursor.id).min((shared_until, TraceId(0)));
         ExportCursor { sequence, id, spans_expired: cursor.spans_expired.min(parting.spans_expired), ..cursor }
     }
 }

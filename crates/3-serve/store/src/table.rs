@@ -9,6 +9,7 @@ use reqpath_blobs::{BlobId, NewBlob};
 use reqpath_records::{Name, Trace, TraceId};
 use serde::{Deserialize, Serialize};
 
+use crate::api::Giver;
 use crate::runs::{Run, Runs};
 use crate::standstills::{Standstill, Standstills};
 use crate::{Bounds, Coverage, ExportCursor, RetentionClock, SegmentSummary};
@@ -261,9 +262,10 @@ impl SegmentTable {
         self.visible.within(first..end.max(first)).filter(move |segment| segment.last_sequence >= start)
     }
 
-    pub(crate) fn cursor_at(&self, sequence: u64) -> ExportCursor {
+    pub(crate) fn cursor_at(&self, sequence: u64, cluster: u64) -> ExportCursor {
+        let giver = Some(Giver { cluster, next_sequence: self.next_sequence() });
         let (spans_expired, given_ns) = (self.totals.spans_expired, self.clock.cluster_ns());
-        ExportCursor { sequence, id: TraceId(0), spans_expired, given_ns, cluster: None }
+        ExportCursor { sequence, id: TraceId(0), spans_expired, given_ns, giver }
     }
 
     /// Moves a cursor back if it has gone into a history that a restore has undone.

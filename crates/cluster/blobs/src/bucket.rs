@@ -19,7 +19,6 @@ use reqpath_platform::NodeId;
 use reqwest::{Certificate, Client, Url};
 use serde::{Deserialize, Serialize};
 
-use crate::ask::time_limit;
 use crate::format::{self, BlobFile};
 use crate::{BlobId, Peer, Registry};
 
@@ -27,8 +26,7 @@ use crate::{BlobId, Peer, Registry};
 pub const BUCKET: NodeId = NodeId(u64::MAX);
 
 const REMOVALS_AT_ONCE: usize = 64;
-/// A store that has none of so many blobs is not the one that they went to.
-const PROBES: usize = 8;
+const LISTING_LIMIT: Duration = Duration::from_secs(30);
 const RETRIES: usize = 3;
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 
@@ -64,22 +62,22 @@ impl S3Config {
         format!("{}/{}", self.bucket, self.prefix.trim_matches('/'))
     }
 
-    /// Fails if the table lists blobs in a store, and this one does not seem to be it.
+    /// Fails if the table lists blobs in a store, and this one has none of them.
     pub async fn check_holds_blobs(&self, registry: &dyn Registry) -> Result<(), String> {
-        let (mut name, mut ids) = (None, Vec::new());
-        registry.with_table(&mut |table| {
-            let listed = table.entries(BlobId::default()..BlobId::END, |copies| copies.holders == [BUCKET]);
-            (name, ids) = (table.cluster_name, listed.take(PROBES).map(|(id, _)| id).collect());
-        });
+        let mut name = None;
+        registry.with_table(&mut |table| name = table.cluster_name.filter(|_| table.has_blobs_in_bucket()));
         // Settings that cannot be opened end the node when it starts its blobs.
-        let (Some(name), false, Ok(bucket)) = (name, ids.is_empty(), Bucket::open(self)) else { return Ok(()) };
-        for id in ids {
-            let answer = tokio::time::timeout(time_limit(0), bucket.folder(name).has(id)).await;
-            if answer.unwrap_or_else(|late| Err(late.into())).map_err(|cause| format!("S3: {cause}"))? {
-                return Ok(());
-            }
+        let (Some(name), Ok(bucket)) = (name, Bucket::open(self)) else { return Ok(()) };
+        let is_in_table = |id| {
+            let mut is_held = false;
+            registry.with_table(&mut |table| is_held = table.is_held_by(id, BUCKET) || table.is_lost(id));
+            ready(is_held)
+        };
+        let found = tokio::time::timeout(LISTING_LIMIT, bucket.folder(name).list(None).try_any(is_in_table)).await;
+        match found.unwrap_or_else(|late| Err(late.into())).map_err(|cause| format!("S3: {cause}"))? {
+            true => Ok(()),
+            false => Err(format!("this node's [blobs.s3] names {}, which lacks the cluster's blobs", self.place())),
         }
-        Err(format!("this node's [blobs.s3] names {}, which lacks the cluster's blobs", self.place()))
     }
 
     fn check(&self) -> Result<Url, String> {
@@ -192,12 +190,17 @@ impl Folder<'_> {
         format::read_checked(id, bytes, range, get_both).await
     }
 
-    /// Fails unless the store says one or the other.
-    pub async fn has(&self, id: BlobId) -> io::Result<bool> {
-        match self.store.head(&self.path(id)).await {
-            Ok(_) => Ok(true),
+    /// Whether the object is there with this size, and with `is_read` whether its checksums hold. Fails unless the
+    /// store says one or the other.
+    pub async fn has(&self, id: BlobId, bytes: u64, is_read: bool) -> io::Result<bool> {
+        let check = async {
+            let path = &self.path(id);
+            Ok(self.store.head(path).await?.size == format::file_bytes(bytes)
+                && (!is_read || BlobFile::parse(id, &self.store.get(path).await?.bytes().await?).is_some()))
+        };
+        match check.await {
             Err(object_store::Error::NotFound { .. }) => Ok(false),
-            Err(cause) => Err(cause.into()),
+            checked => Ok(checked?),
         }
     }
 
@@ -245,12 +248,42 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn a_store_without_bulk_delete_is_cleaned_of_all_that_it_will_give_up() {
+    async fn serve_object(listener: &TcpListener, object: &[u8]) {
+        loop {
+            let mut socket = BufReader::new(listener.accept().await.unwrap().0);
+            let mut head = String::new();
+            while socket.read_line(&mut head).await.unwrap() > 2 {}
+            let answer = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\nConnection: close\r\n\r\n", object.len());
+            let body = if head.starts_with("HEAD ") { &[] } else { object };
+            socket.write_all(&[answer.as_bytes(), body].concat()).await.unwrap();
+        }
+    }
+
+    async fn open() -> (TcpListener, Bucket) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let text = format!("endpoint = 'http://{address}'\nbucket = 'b'\naccess_key_id = 'a'\nsecret_access_key = 's'");
-        let bucket = Bucket::open(&toml::from_str(&text).unwrap()).unwrap();
+        (listener, Bucket::open(&toml::from_str(&text).unwrap()).unwrap())
+    }
+
+    #[tokio::test]
+    async fn an_object_that_is_cut_short_or_altered_is_not_a_copy() {
+        let ((listener, bucket), id) = (open().await, BlobId::default());
+        let sound = BlobFile::new(id, Bytes::from_static(b"traces")).parts().concat();
+        let (altered, folder) = ([b"T", &sound[1..]].concat(), bucket.folder(1));
+        for (object, is_read, is_copy) in
+            [(&sound[..], true, true), (&sound[..5], false, false), (&altered, true, false)]
+        {
+            tokio::select! {
+                () = serve_object(&listener, object) => {}
+                has = folder.has(id, 6, is_read) => assert_eq!(has.unwrap(), is_copy),
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_store_without_bulk_delete_is_cleaned_of_all_that_it_will_give_up() {
+        let (listener, bucket) = open().await;
         let ids = Vec::from_iter((0..100).map(|number| BlobId { number, ..BlobId::default() }));
         let (folder, mut deleted) = (bucket.folder(1), 0);
         tokio::select! {

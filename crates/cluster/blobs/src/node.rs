@@ -1,6 +1,6 @@
 //! What a node's readers, writers and upkeep share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -28,7 +28,8 @@ pub(crate) struct Node {
     pub shelf: Shelf,
     pub bucket: Option<Bucket>,
     /// Objects about which the store and the table seem to disagree.
-    pub doubted_objects: Mutex<BTreeSet<BlobId>>,
+    /// With whether only reading it can settle the doubt.
+    pub doubted_objects: Mutex<BTreeMap<BlobId, bool>>,
     /// When a put was last refused as full.
     pub found_full: Mutex<Option<Instant>>,
     pub cache: Mutex<Cache>,
@@ -83,10 +84,10 @@ impl Node {
         Ok(bucket.folder(name))
     }
 
-    pub fn doubt_objects(&self, ids: impl IntoIterator<Item = BlobId>) {
+    pub fn doubt_objects(&self, ids: impl IntoIterator<Item = BlobId>, is_misread: bool) {
         let mut doubted = self.doubted_objects.lock();
         let room = DOUBTS_MAX.saturating_sub(doubted.len());
-        doubted.extend(ids.into_iter().take(room));
+        ids.into_iter().take(room).for_each(|id| *doubted.entry(id).or_default() |= is_misread);
     }
 
     pub fn count(&self, counter: &'static str, amount: u64) {

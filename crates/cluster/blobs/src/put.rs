@@ -141,7 +141,7 @@ impl Node {
 
     /// Nodes that are down or draining come last, but they come: the cluster's view of them may be stale.
     fn placement(&self, id: BlobId) -> Vec<Peer> {
-        if self.bucket.is_some() {
+        if self.bucket.is_some() && self.registry.is_store_shared() {
             return vec![Bucket::as_peer()];
         }
         let peers = self.registry.peers();

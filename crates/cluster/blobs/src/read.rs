@@ -135,9 +135,7 @@ impl Node {
         if source.id == BUCKET {
             let read = async { self.bucket_folder()?.read(id, self.table(|table| table.size(id)), range).await };
             read.await.map_err(|cause| {
-                if cause.kind() == std::io::ErrorKind::NotFound {
-                    self.doubt_objects([id]);
-                }
+                self.doubt_objects([id], cause.kind() == std::io::ErrorKind::InvalidData);
                 cause.to_string()
             })
         } else if source.id == self.id {

@@ -39,6 +39,11 @@ pub trait Registry: Send + Sync + 'static {
     /// All members, this node included, in the order of their ids.
     fn peers(&self) -> Vec<Peer>;
 
+    /// Whether every node that works could read a blob from the store in this node's file.
+    fn is_store_shared(&self) -> bool {
+        true
+    }
+
     /// Whether the cluster is failing to keep up with its agents, so that repair should give way.
     fn is_behind(&self) -> bool;
 }

@@ -93,6 +93,10 @@ impl Registry for Catalog {
         self.read(|state| state.peers(&members))
     }
 
+    fn is_store_shared(&self) -> bool {
+        self.awaited_by_store().is_empty()
+    }
+
     fn is_behind(&self) -> bool {
         self.now_ns() - self.read(|state| state.roster.linked_ns()) > BEHIND_NS
     }

@@ -147,9 +147,8 @@ impl State {
 
     /// A node that is down still counts, so that an outage deletes nothing.
     fn room(&self, members: &[Member], granted_bytes: u64) -> Room {
-        let ids = members.iter().map(|member| member.id);
-        let disks = Disks::new(ids.clone().map(|id| self.settings.profile(id)?.capacity_bytes));
-        disks.filter(|_| !self.is_in_bucket(ids)).map_or(Room::UNLIMITED, |disks| {
+        let disks = Disks::new(members.iter().map(|member| self.settings.profile(member.id)?.capacity_bytes));
+        disks.filter(|_| !self.blobs.has_blobs_in_bucket()).map_or(Room::UNLIMITED, |disks| {
             let offered_bytes = if self.settings.has_second_level() { disks.placeable() } else { disks.pooled() };
             disks.room(granted_bytes.max(offered_bytes / 2))
         })

@@ -26,11 +26,12 @@ pub struct Store {
 }
 
 impl State {
-    /// Whether there are blobs in a bucket, and some member may have its keys.
-    pub(crate) fn is_in_bucket(&self, members: impl IntoIterator<Item = NodeId>) -> bool {
-        // Releases at level 1 do not say.
-        let may_have_store = |id| self.settings.profile(id).is_none_or(|it| it.store.is_some() || it.level < 2);
-        self.blobs.has_blobs_in_bucket() && members.into_iter().any(may_have_store)
+    /// The members whose files must name a store before the first blob may go there. From then on, one whose file
+    /// does not gets no work.
+    pub fn awaited_by_store(&self, members: &[Member]) -> Vec<NodeId> {
+        let lacks_store = |&id: &NodeId| self.settings.profile(id).is_none_or(|it| it.store.is_none());
+        let lacking = members.iter().map(|member| member.id).filter(lacks_store);
+        if self.blobs.has_blobs_in_bucket() { Vec::new() } else { lacking.collect() }
     }
 
     /// Says why a node whose file names this place, or none, must not work.
@@ -40,7 +41,7 @@ impl State {
         let others = || members.iter().map(|member| member.id).filter(|&id| id != node);
         let Some(place) = place else {
             let refusal = "the cluster's blobs are in an S3-compatible store, and this node's file has no [blobs.s3]";
-            return if self.is_in_bucket(others()) { Err(refusal.into()) } else { Ok(()) };
+            return if self.blobs.has_blobs_in_bucket() { Err(refusal.into()) } else { Ok(()) };
         };
         let differs = |other: &str| format!("this node's [blobs.s3] names {place}, and other nodes' name {other}");
         let stores = || others().filter_map(|id| self.settings.profile(id)?.store.as_ref());
@@ -64,6 +65,22 @@ impl Catalog {
     /// Says why this node is kept from work.
     pub fn check_own_store(&self) -> Result<(), String> {
         self.store_check.borrow().clone()
+    }
+
+    pub(crate) fn awaited_by_store(&self) -> Vec<NodeId> {
+        let members = self.members();
+        self.read(|state| state.awaited_by_store(&members))
+    }
+
+    /// For a node whose file names a store.
+    pub async fn keep_warning_of_unused_store(self) {
+        loop {
+            tokio::time::sleep(REVIEW_INTERVAL * REVIEWS_PER_WARNING).await;
+            let nodes = self.awaited_by_store();
+            if !nodes.is_empty() {
+                tracing::warn!(?nodes, "blobs stay on the nodes' disks until these nodes' files have [blobs.s3] too");
+            }
+        }
     }
 
     /// Returns once the node may work with the store in its profile, and marks that as used.

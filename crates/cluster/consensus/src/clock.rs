@@ -20,6 +20,8 @@ const ROUND_TRIP_TRUSTED: Duration = Duration::from_millis(50);
 pub(crate) const CORRECTION_NS_MAX: i64 = SECOND_NS / 4;
 /// A monotonic clock is taken to gain on the median by at most one part in this many.
 const DRIFT_DIVISOR: i64 = 1000;
+/// One that is being slewed may gain one part in this many, which is chrony's limit.
+const SLEW_DIVISOR: i64 = 12;
 /// Stands for an outage that no clock measured. Were it shorter than the real one, agents' backlogs would look prompt.
 const UNMEASURED_NS: i64 = 24 * 3600 * SECOND_NS;
 /// No outage explains a longer leap, so it uses up what cluster time is ahead. Otherwise a machine that always boots
@@ -35,6 +37,9 @@ pub(crate) struct Clock {
 #[derive(Default)]
 struct Readings {
     by_node: BTreeMap<NodeId, i64>,
+    read_at_ns: BTreeMap<NodeId, i64>,
+    /// The age of the oldest reading that has been replaced since the median was settled.
+    unread_ns: i64,
     /// Another node's median, for want of our own.
     hearsay: Option<i64>,
     median: Option<i64>,
@@ -123,6 +128,9 @@ impl Clock {
         if Some(round_trip.start) < readings.ahead_since {
             return;
         }
+        if let Some(before_ns) = readings.read_at_ns.insert(node, read_at_ns) {
+            readings.unread_ns = readings.unread_ns.max(read_at_ns - before_ns);
+        }
         let read_ns = wall_ns - read_at_ns;
         let is_possible = |known_ns: &i64| u128::from(known_ns.abs_diff(read_ns)) <= taken.as_nanos() / 2;
         if taken <= ROUND_TRIP_TRUSTED || !readings.by_node.get(&node).is_some_and(is_possible) {
@@ -160,12 +168,13 @@ impl Readings {
         self.floor = Some(Floor { origin_ns, noted_ns, is_tight });
     }
 
-    /// A floor runs on the fastest monotonic clock that has carried it. If what that gains were left to add up, it would
+    /// A floor runs on this machine's monotonic clock. If what that gains between readings were left to add up, it would
     /// pass for a step back of the median. A real step opens the whole gap at once.
     fn ease_floor(&mut self) {
+        let gain_ns_max = CORRECTION_NS_MAX.max(std::mem::take(&mut self.unread_ns) / SLEW_DIVISOR);
         if let (Some(median), Some(floor)) = (self.median, self.floor.as_mut().filter(|floor| floor.is_tight)) {
             let expected = median.saturating_add(self.ahead_ns);
-            if (0..=CORRECTION_NS_MAX).contains(&floor.origin_ns.saturating_sub(expected)) {
+            if (0..=gain_ns_max).contains(&floor.origin_ns.saturating_sub(expected)) {
                 floor.origin_ns = expected;
             }
         }
@@ -204,10 +213,11 @@ mod tests {
         let (clock, prompt) = (Clock::new(), Duration::from_millis(2));
         let true_ns = |own_ns| own_ns - own_ns / 50;
         clock.note_floor(START_NS);
-        for _ in 0..200 {
+        for round in 0..200 {
             survey(&clock, prompt, |voter, own_ns| if voter == VOTERS[0] { own_ns } else { true_ns(own_ns) }).await;
             assert_eq!(clock.now(|| 0).ahead_ns, 0);
-            sleep(Duration::from_millis(500)).await;
+            // Now and then the node is paused or cut off.
+            sleep(Duration::from_millis(if round % 50 == 20 { 25_000 } else { 500 })).await;
         }
         survey(&clock, prompt, |_, own_ns| true_ns(own_ns) - SECOND_NS).await;
         assert!(clock.now(|| 0).ahead_ns >= SECOND_NS);

@@ -114,7 +114,7 @@ impl Node {
     fn hear_all_voters(&self, identity: Identity, survey: &Survey) -> Result<Floor, String> {
         let founders = &self.config.founders;
         if let Some(foreign) = founders.iter().find(|founder| survey.is_foreign(founder))
-            && !survey.members().any(|(_, address, _)| founders.iter().any(|founder| founder == address))
+            && !survey.members().any(|(id, address, _)| id != identity.id && founders.iter().any(|it| it == address))
         {
             return Err(format!(
                 "its founder {foreign} is in another cluster than its data folder. Move away the folder that is not your \

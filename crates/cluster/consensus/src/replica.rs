@@ -100,8 +100,8 @@ impl<S: State> Replica<S> {
     }
 
     /// A number that was drawn at the founding. A restore or an override keeps it.
-    pub fn cluster(&self) -> Option<u64> {
-        self.node.identity().map(|identity| identity.cluster)
+    pub fn cluster(&self) -> u64 {
+        self.node.identity().map_or(0, |identity| identity.cluster)
     }
 
     /// Commits a command, and returns once this replica has applied it. Gives up after a second.

@@ -104,7 +104,9 @@ impl Node {
                         self.note_zone(member.id, standing.zone.clone());
                         survey.round_trips.insert(member.id, round_trip.end - round_trip.start);
                         self.machine.clock().sample(member.id, standing.wall_ns, standing.median_ns, round_trip);
-                        standing.time_floor_ns.into_iter().for_each(|ns| self.machine.clock().note_floor(ns));
+                        if let Some(floor_ns) = standing.time_floor_ns.filter(|_| !self.has_recovered()) {
+                            self.machine.clock().note_floor(floor_ns);
+                        }
                     }
                     survey.answers.insert(address, standing);
                 }
@@ -133,6 +135,10 @@ impl Node {
         self.addresses.lock().get(&id).unwrap_or(&seat.address).clone()
     }
 
+    fn has_recovered(&self) -> bool {
+        self.session().is_ok_and(|session| session.has_recovered.load(Relaxed))
+    }
+
     pub fn standing(&self, with_history: bool, asker_is_removed: bool) -> Standing {
         let (identity, session) = (self.identity(), self.session().ok());
         let is_leader = session.as_ref().is_some_and(|session| session.raft.is_leader());
@@ -143,7 +149,7 @@ impl Node {
             is_new: identity.is_none() && !self.has_past.load(Relaxed) && self.addresses.lock().is_empty(),
             zone: self.config.zone.clone(),
             is_leader,
-            is_fit: session.is_some_and(|session| session.has_recovered.load(Relaxed)) && self.log.trouble().is_none(),
+            is_fit: self.has_recovered() && self.log.trouble().is_none(),
             last_index: self.log.read(|log| log.last().next_index()),
             reach: self.reach(),
             wall_ns: self.platform.machine.wall_ns(),

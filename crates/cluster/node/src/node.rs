@@ -53,6 +53,9 @@ impl Node {
 
         let mut tasks = JoinSet::new();
         tasks.spawn(owned(catalog.clone().keep_introduced(profile, blobs.clone())));
+        if config.blobs.s3.is_some() {
+            tasks.spawn(owned(catalog.clone().keep_warning_of_unused_store()));
+        }
         let addresses = (config.peer_address.clone(), config.url.clone());
         let pipeline =
             Arc::new(Pipeline::start(platform.clone(), catalog.clone(), blobs.clone(), addresses, &mut tasks));

@@ -48,6 +48,33 @@ fn a_cursor_from_an_undone_history_skips_nothing() {
     }
 }
 
+/// An older backup is restored, makes this many commits, and gives way to a newer one, which is 20 commits further.
+fn follow_across_two_restores(commits: usize) {
+    run(45, move |world| async move {
+        let (mut cluster, mut follower) = (Cluster::start(world, Retention::default()).await, Follower::default());
+        let older = restart(&mut cluster, None).await;
+        let in_newer = seal_many(&mut cluster, 20).await;
+        let newer = restart(&mut cluster, Some(older)).await;
+        seal_many(&mut cluster, commits).await;
+        follower.catch_up(&cluster, 0).await;
+        restart(&mut cluster, Some(newer)).await;
+        follower.expects_rewind = true;
+        follower.catch_up(&cluster, 1).await;
+        assert!(in_newer.iter().all(|trace| follower.seen.contains_key(&trace.id)), "traces were skipped");
+    });
+}
+
+#[test]
+fn a_cursor_from_a_restore_of_an_older_backup_skips_nothing() {
+    follow_across_two_restores(5);
+}
+
+#[test]
+#[should_panic(expected = "traces were skipped")]
+fn known_issue_nor_does_one_that_had_come_further_than_the_newer_backup() {
+    follow_across_two_restores(30);
+}
+
 /// Gives a cursor of a cluster that has made this many commits, and what that cluster says to `other`.
 fn cursor_and_answer(seed: u64, commits: usize, other: ExportCursor) -> (ExportCursor, Result<ExportPage, QueryError>) {
     run(seed, move |world| async move {

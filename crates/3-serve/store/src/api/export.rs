@@ -25,31 +25,40 @@ pub struct ExportCursor {
     pub(crate) spans_expired: u64,
     /// The table's time when the cursor was made. Those of release 0.1.0 have none.
     pub(crate) given_ns: Option<i64>,
-    /// The cluster that gave it, if that is known. Only one that has a time can say.
-    pub(crate) cluster: Option<u64>,
+    /// Only one that has a time can have this.
+    pub(crate) giver: Option<Giver>,
+}
+
+/// The table that made a cursor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Giver {
+    pub cluster: u64,
+    pub next_sequence: u64,
 }
 
 impl Default for ExportCursor {
     fn default() -> Self {
-        ExportCursor { sequence: 0, id: TraceId(0), spans_expired: 0, given_ns: None, cluster: None }
+        ExportCursor { sequence: 0, id: TraceId(0), spans_expired: 0, given_ns: None, giver: None }
     }
 }
 
 impl ExportCursor {
     pub(super) fn text(&self) -> String {
         let given = self.given_ns.map(|given_ns| format!(".{given_ns}")).unwrap_or_default();
-        let cluster = self.given_ns.and(self.cluster).map(|cluster| format!(".{cluster:x}")).unwrap_or_default();
-        format!("{}.{}.{}{given}{cluster}", self.sequence, self.id, self.spans_expired)
+        let giver = self.given_ns.and(self.giver).map(|it| format!(".{}.{}", it.cluster, it.next_sequence));
+        format!("{}.{}.{}{given}{}", self.sequence, self.id, self.spans_expired, giver.unwrap_or_default())
     }
 
     pub(super) fn from_fields(fields: &[&str]) -> Option<Self> {
-        let (&[sequence, id, spans_expired], origin @ ([] | [_] | [_, _])) = fields.split_first_chunk()? else {
-            return None;
+        let (&[sequence, id, spans_expired], origin) = fields.split_first_chunk()?;
+        let giver = match origin {
+            [] | [_] => None,
+            [_, cluster, next] => Some(Giver { cluster: cluster.parse().ok()?, next_sequence: next.parse().ok()? }),
+            _ => return None,
         };
         let given_ns = origin.first().map(|given| given.parse()).transpose().ok()?;
-        let cluster = origin.get(1).map(|cluster| u64::from_str_radix(cluster, 16)).transpose().ok()?;
         let (sequence, spans_expired) = (sequence.parse().ok()?, spans_expired.parse().ok()?);
-        Some(ExportCursor { sequence, id: id.parse().ok()?, spans_expired, given_ns, cluster })
+        Some(ExportCursor { sequence, id: id.parse().ok()?, spans_expired, given_ns, giver })
     }
 }
 

@@ -48,14 +48,14 @@ impl<B: Backend> Engine<B> {
 /// The next segments, and the page as it will be if all that they hold fits in it.
 fn plan(
     table: &SegmentTable,
-    cluster: Option<u64>,
+    cluster: u64,
     query: &ExportQuery,
     reach: usize,
 ) -> Result<(Task, Vec<Segment>, ExportPage), QueryError> {
     let after = table.place(query.after);
     // A predecessor's cursor has been placed at the very beginning, and passes over nothing.
     let is_foreign =
-        after.cluster.is_some() && after.cluster != cluster && (after.sequence, after.id) > (1, TraceId(0));
+        after.giver.is_some_and(|it| it.cluster != cluster) && (after.sequence, after.id) > (1, TraceId(0));
     if is_foreign || after.sequence > table.next_sequence() {
         return Err(QueryError::Invalid("the cursor is another cluster's, so begin again without it".into()));
     }
@@ -77,7 +77,7 @@ fn plan(
     let removed_before_ns = (query.after == ExportCursor::default()).then(kept_since_ns).flatten();
     let page = ExportPage {
         traces: Vec::new(),
-        next: ExportCursor { cluster, ..table.cursor_at(beyond.unwrap_or(table.next_sequence())) },
+        next: table.cursor_at(beyond.unwrap_or(table.next_sequence()), cluster),
         caught_up: beyond.is_none(),
         overtaken: table.has_overtaken(after, wants_only_failed),
         rewound: (after.sequence, after.id) != (query.after.sequence, query.after.id),

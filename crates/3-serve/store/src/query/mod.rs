@@ -52,8 +52,8 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     /// Tells this store from every other, so that it takes no other's cursor for its own.
-    fn cluster(&self) -> Option<u64> {
-        None
+    fn cluster(&self) -> u64 {
+        0
     }
 
     /// Calls [`Task::run`] for each [batch](Task::batches), or notes it as unread. Segments that share an outcome keep their order.

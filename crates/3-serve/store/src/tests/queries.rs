@@ -152,7 +152,7 @@ fn a_follower_sees_each_trace_once_while_segments_come_and_merge() {
     successor.advance(SECOND_NS, 10);
     let page = successor.page(&Filter::default(), after, EXPORT_SPANS_MAX);
     assert!(page.rewound && page.traces == successor.published);
-    let undated = after.to_string().rsplit_once('.').unwrap().0.parse().unwrap();
+    let undated = Vec::from_iter(after.to_string().split('.').take(3)).join(".").parse().unwrap();
     assert!(rig.page(&Filter::default(), undated, 1).caught_up);
     let foreign = ExportQuery { filter: Filter::default(), after: undated, spans: 1 };
     assert!(matches!(block_on(successor.store.export(&foreign)), Err(QueryError::Invalid(_))));

@@ -1,7 +1,7 @@
 //! Tells the table which objects the S3-compatible store lacks, and which it has again.
 //!
-//! A read or a listing only raises a doubt, and a request for the object itself settles it. An absent object is recorded
-//! as a damaged copy: it shows as lost, and is still asked for.
+//! A read or a listing only raises a doubt, and a request for the object itself settles it. An absent or damaged
+//! object is recorded as a damaged copy: it shows as lost, and is still asked for.
 
 use std::sync::Arc;
 
@@ -13,13 +13,13 @@ use crate::ask::time_limit;
 use crate::node::Node;
 use crate::{BUCKET, BlobCommand, BlobId};
 
-const REQUESTS_AT_ONCE: usize = 32;
+const REQUESTS_AT_ONCE: usize = 8;
 
 pub(super) async fn run(node: Arc<Node>) {
     loop {
         sleep(TICK).await;
         let doubted = std::mem::take(&mut *node.doubted_objects.lock());
-        let answers = futures::stream::iter(doubted).map(|id| ask(&node, id)).buffer_unordered(REQUESTS_AT_ONCE);
+        let answers = futures::stream::iter(doubted).map(|doubt| ask(&node, doubt)).buffer_unordered(REQUESTS_AT_ONCE);
         let (mut added, mut damaged) = (Vec::new(), Vec::new());
         for (id, is_there) in answers.collect::<Vec<_>>().await.into_iter().flatten() {
             match node.table(|table| (table.is_lost(id), table.is_held_by(id, BUCKET))) {
@@ -29,7 +29,7 @@ pub(super) async fn run(node: Arc<Node>) {
             }
         }
         if let Some(first) = damaged.first() {
-            tracing::warn!(blobs = damaged.len(), %first, "the S3-compatible store lacks blobs");
+            tracing::warn!(blobs = damaged.len(), %first, "the S3-compatible store lacks blobs, or has damaged them");
             node.count("lost_copies_reported", damaged.len() as u64);
         }
         if added.len() + damaged.len() > 0 {
@@ -38,6 +38,7 @@ pub(super) async fn run(node: Arc<Node>) {
     }
 }
 
-async fn ask(node: &Node, id: BlobId) -> Option<(BlobId, bool)> {
-    Some((id, timeout(time_limit(0), node.bucket_folder().ok()?.has(id)).await.ok()?.ok()?))
+async fn ask(node: &Node, (id, is_misread): (BlobId, bool)) -> Option<(BlobId, bool)> {
+    let (bytes, is_read) = node.table(|table| Some((table.size(id)?, is_misread || table.is_lost(id))))?;
+    Some((id, timeout(time_limit(bytes), node.bucket_folder().ok()?.has(id, bytes, is_read)).await.ok()?.ok()?))
 }

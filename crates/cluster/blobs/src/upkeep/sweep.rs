@@ -52,8 +52,8 @@ async fn sweep(node: &Node, slice_after: &mut Option<BlobId>) -> std::io::Result
     ids.dedup();
     node.table(|table| {
         let expected = covered.into_iter().flat_map(|ids| table.entries(ids, |copies| copies.holders == [BUCKET]));
-        node.doubt_objects(ids.iter().copied().filter(|&id| table.is_lost(id)));
-        node.doubt_objects(expected.map(|(id, _)| id).filter(|id| ids.binary_search(id).is_err()));
+        node.doubt_objects(ids.iter().copied().filter(|&id| table.is_lost(id)), true);
+        node.doubt_objects(expected.map(|(id, _)| id).filter(|id| ids.binary_search(id).is_err()), false);
     });
     node.table(|table| ids.retain(|&id| matches!(table.fate(id), Fate::Gone)));
     sleep(REMOVAL_GRACE).await;

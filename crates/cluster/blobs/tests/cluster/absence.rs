@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::catalog::{Catalog, Replica};
 
-const ID: BlobId = BlobId { writer: NodeId(9), generation: 1, number: 0 };
+const ID: BlobId = BlobId { writer: NodeId(9), generation: 1, number: 20 };
 /// Only so that a failing test ends.
 const HANG: Duration = Duration::from_secs(300);
 
@@ -23,9 +23,10 @@ async fn serve(listener: TcpListener, has_object: Arc<AtomicBool>) {
         let (mut socket, mut head) = (BufReader::new(listener.accept().await.unwrap().0), String::new());
         while socket.read_line(&mut head).await.unwrap() > 2 {}
         let object = format!(
-            "<Contents><Key>f/{ID}.v1</Key><Size>5</Size><LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
+            "<Contents><Key>f/{ID}.v1</Key><Size>0</Size><LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
         );
-        let (status, body) = match (head.starts_with("HEAD "), has_object.load(SeqCst)) {
+        let (status, body) = match (!head.contains("list-type"), has_object.load(SeqCst)) {
+            (true, _) if !head.contains(&format!("{ID}.v1")) => ("404 Not Found", String::new()),
             (true, true) => ("200 OK", String::new()),
             (true, false) => ("404 Not Found", String::new()),
             (false, true) => ("200 OK", format!("<ListBucketResult>{object}</ListBucketResult>")),
@@ -47,7 +48,11 @@ fn an_absent_object_is_lost_until_the_store_has_it_again() {
         catalog.peers.push(Peer { id: NodeId(0), address: String::new(), zone: None, up: true, draining: false });
         catalog.table.apply(BlobCommand::OpenGeneration { writer: ID.writer, generation: ID.generation });
         catalog.table.apply(BlobCommand::NameCluster { name: 1 });
-        catalog.table.admit(&NewBlob { id: ID, bytes: 1, copies: vec![BUCKET] }).unwrap();
+        for number in 0..20 {
+            // Older ones, which a lifecycle rule has taken.
+            catalog.table.admit(&NewBlob { id: BlobId { number, ..ID }, bytes: 0, copies: vec![BUCKET] }).unwrap();
+        }
+        catalog.table.admit(&NewBlob { id: ID, bytes: 0, copies: vec![BUCKET] }).unwrap();
         let (catalog, folder) = (Arc::new(Mutex::new(catalog)), tempfile::tempdir().unwrap());
 
         let network = Arc::new(TcpNetwork::bind("127.0.0.1:0").await.unwrap());

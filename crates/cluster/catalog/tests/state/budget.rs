@@ -107,8 +107,20 @@ fn a_node_without_the_store_gets_no_work_and_brings_no_budget() {
     assert!(rig.may_work(1, Some("b/p"), &[1, 2, 3]), "a cluster can go over node by node");
     rig.hold(1000, &[BUCKET]);
     rig.offer(4, 600, None);
-    assert!(!rig.may_work(4, None, &[1, 2, 3, 4]));
+    assert!(!rig.may_work(4, None, &[1, 2, 3, 4]) && !rig.may_work(1, None, &[1]));
     assert_eq!(rig.budget(&[1, 2, 3, 4]), u64::MAX);
+}
+
+#[test]
+fn no_blob_goes_to_a_store_that_a_working_node_cannot_read() {
+    let (mut rig, place) = (with_disks(&[600; 3]), Some(("b/p", true)));
+    for (node, awaited) in [(1, &[2, 3][..]), (3, &[2]), (2, &[])] {
+        rig.offer(node, 600, place);
+        assert!(rig.state.awaited_by_store(&members(&[1, 2, 3])).iter().map(|id| &id.0).eq(awaited));
+    }
+    rig.hold(1000, &[BUCKET]);
+    rig.offer(4, 600, None);
+    assert_eq!(rig.state.awaited_by_store(&members(&[1, 2, 3, 4])), []);
 }
 
 #[test]

@@ -36,3 +36,27 @@ fn two_voters_of_three_go_on_after_one_of_them_restarts() {
         assert!(rig.commits(0).await, "the cluster has stopped");
     });
 }
+
+#[test]
+#[should_panic(expected = "the lone node waits")]
+fn a_lone_node_restarts_while_the_node_that_it_was_told_of_has_yet_to_start() {
+    on_cluster(1, async |mut rig| {
+        rig.stop(0);
+        rig.founders.push("not-yet-started".into());
+        rig.start(0);
+        sleep(20 * SECOND).await;
+        assert!(rig.commits(0).await, "the lone node waits");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it serves the other cluster")]
+fn a_node_on_another_clusters_disk_waits_while_no_founder_answers() {
+    on_cluster(1, async |mut rig| {
+        let (trial_disk, node) = (rig.hosts[0].disk.image(), rig.add_host());
+        rig.stop(0);
+        rig.restart_with(node, trial_disk);
+        sleep(10 * SECOND).await;
+        assert!(rig.replicas[&node].readiness().is_err(), "it serves the other cluster");
+    });
+}

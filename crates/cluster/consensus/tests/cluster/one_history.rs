@@ -111,6 +111,27 @@ fn a_node_on_the_disk_of_another_cluster_waits() {
 }
 
 #[test]
+fn so_does_a_founder_on_a_disk_that_has_had_the_override() {
+    on_cluster(1, async |mut rig| {
+        let node = rig.add_host();
+        rig.stop(0);
+        rig.founders.push(rig.hosts[node].address.clone());
+        rig.start(0);
+        sleep(5 * SECOND).await;
+        rig.replicas[&0].abandon_missing().await.unwrap();
+        rig.settle().await;
+        rig.stop(0);
+        let trial_disk = rig.hosts[0].disk.image();
+        rig.checker = Default::default();
+        [0, node].into_iter().for_each(|node| rig.restart_with(node, DiskImage::default()));
+        rig.settle().await;
+        rig.restart_with(node, trial_disk);
+        sleep(10 * SECOND).await;
+        assert!(waits_because(&rig, node, "another cluster"));
+    });
+}
+
+#[test]
 fn a_learner_that_missed_a_restore_never_serves_its_history() {
     // The restored cluster is behind the learner when that returns, or has passed it.
     for (abandoned_s, restored_s) in [(20, 1), (3, 6), (10, 30)] {

@@ -25,7 +25,7 @@ pub(super) fn check(record: &Record, kept: Kept, breaches: &mut Breaches) -> FxH
         for trace in record.seen().map(|seen| &seen.trace) {
             let is_left = left.contains(&trace.id);
             *(if is_left { &mut left_spans } else { &mut gone_spans }) += trace.spans.len() as u64;
-            let is_excused = is_left || kept.may_be_gone(trace, pages[pages.len() - 1].answered_ns);
+            let is_excused = is_left || kept.may_be_gone(record, trace, pages[pages.len() - 1].answered_ns);
             breaches.require(is_excused, Durable, "a trace is gone before its time", || trace.id.to_string());
             if !is_excused && written_off_spans > 0 {
                 written_off.insert(trace.id);

@@ -17,8 +17,9 @@ type MayBeGone<'a> = &'a dyn Fn(&Trace, i64) -> bool;
 pub(super) fn check(record: &Record, kept: Kept, written_off: &FxHashSet<TraceId>, breaches: &mut Breaches) {
     let before_write_off = record.statuses.iter().filter(|read| written_off_spans(&read.answer) == 0);
     let owed_until_ns = before_write_off.map(|read| read.asked_ns).max().unwrap_or(i64::MIN);
-    let may_be_gone: MayBeGone =
-        &|trace, at_ns| kept.may_be_gone(trace, at_ns) || (at_ns > owed_until_ns && written_off.contains(&trace.id));
+    let may_be_gone: MayBeGone = &|trace, at_ns| {
+        kept.may_be_gone(record, trace, at_ns) || (at_ns > owed_until_ns && written_off.contains(&trace.id))
+    };
     for Seen { trace, changed_to, .. } in record.seen() {
         breaches.require(changed_to.is_none(), Final, "a trace changed", || format!("{trace:?} to {changed_to:?}"));
         let in_time = trace.sealed_ns.is_some_and(|ns| ns - trace.root().last_ns() <= FINAL_WITHIN_NS);

@@ -5,22 +5,20 @@ mod durability;
 mod finality;
 mod ledger;
 mod recovery;
+mod retention;
 mod trees;
 
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use reqpath_records::{SECOND_NS, Trace};
 use reqpath_score::{Report, Share};
 
 pub(crate) use self::trees::BUSY_LINKS_MIN;
 use crate::History;
 use crate::history::Record;
 pub(crate) use recovery::prompt_requests;
-
-/// Retention runs on cluster time, which may be this far from the checker's.
-const CLOCK_SLACK_NS: i64 = SECOND_NS / 2;
+pub use retention::Kept;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -40,22 +38,6 @@ pub enum Promise {
 pub struct Breach {
     pub count: u64,
     pub first: String,
-}
-
-/// How long the cluster was told to keep traces. Under a disk budget that bites, both are zero.
-#[derive(Clone, Copy, Debug)]
-pub struct Kept {
-    pub all: Duration,
-    pub failed: Duration,
-}
-
-impl Kept {
-    pub const FOR_THE_WHOLE_RUN: Kept = Kept { all: Duration::from_hours(6), failed: Duration::from_hours(6) };
-
-    fn may_be_gone(self, trace: &Trace, at_ns: i64) -> bool {
-        let kept = if trace.first_failure.is_some() { self.failed } else { self.all };
-        at_ns + CLOCK_SLACK_NS > trace.sealed_ns.unwrap_or(0) + kept.as_nanos() as i64
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -97,6 +79,7 @@ pub fn judge(history: &History, kept: Kept) -> Verdict {
     let mut breaches = Breaches::default();
     let written_off = durability::check(record, kept, &mut breaches);
     ledger::check(record, &mut breaches);
+    retention::check(record, kept, &mut breaches);
     finality::check(record, kept, &written_off, &mut breaches);
     completeness::check(record, &mut breaches);
     let accuracy = trees::check(record, &mut breaches);

@@ -111,10 +111,8 @@ impl Scenario {
     }
 
     pub(super) fn kept(&self) -> Kept {
-        match self.retention.disk_budget {
-            Some(_) => Kept { all: Duration::ZERO, failed: Duration::ZERO },
-            None => Kept { all: self.retention.all, failed: self.retention.failed },
-        }
+        let Retention { all, failed, disk_budget } = self.retention;
+        Kept { all, failed, budget_bytes: disk_budget.map(|budget| budget.0) }
     }
 }
 
