@@ -9,3 +9,7 @@
 **Test.** `a_removal_lowers_the_budget_only_to_what_fits_or_by_order`, `a_removal_that_would_cost_traces_is_known_beforehand` and `neither_a_shrunken_disk_nor_a_removal_costs_a_trace`.
 
 **Cost and limits.** Removing over four ninths of the disks of a cluster that is at its default budget takes a second command. The first fix left that case to thin unasked: a tenth when six nodes became three.
+
+**Two more ways,** which an independent tester (a model) found. A dead member held an upgraded cluster at level 1, where the budget still follows the disks, and removing it deleted 222,897 of 1,296,912 spans. The
+same refusal now stops that. And growing from one node to three under a given budget deletes half or more. That is kept: the budget is for all copies together, and the bytes really held then pass it. The manual says to
+raise it first.

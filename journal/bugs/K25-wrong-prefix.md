@@ -22,7 +22,7 @@ file had the same wrong prefix, all nodes were let in, found every blob absent (
 | --- | --- | --- |
 | A founder without the table, or a node not yet restarted in a move to the store, worked on and could read nothing once the writer was down | No blob goes to a store until every member's file names one | `no_blob_goes_to_a_store_that_a_working_node_cannot_read` |
 | With the table gone from every file, nodes were ready and no trace was readable | Blobs in a store keep any node without the table from work | `a_node_without_the_store_gets_no_work_and_brings_no_budget` |
-| The look for the cluster's blobs tried the eight oldest, so an upgrade waited for ever behind a lifecycle rule | It lists the cluster's folder, and any blob of the table will do | `an_absent_object_is_lost_until_the_store_has_it_again` |
+| The look for the cluster's blobs tried the eight oldest, so an upgrade waited for ever behind a lifecycle rule | It lists the cluster's folder, and any blob of the table will do. A node that an earlier release left is believed without a look, or a lost bucket could not be written off | `an_absent_object_is_lost_until_the_store_has_it_again` |
 | A node that waited said only that it was starting | `/ready` gives the cause | `a_node_that_waits_for_its_store_leads_the_others` |
 
 A member that is down now holds back a move to the store until it returns or is removed.

@@ -26,6 +26,11 @@ pub struct Store {
 }
 
 impl State {
+    /// Releases at level 1 do not say. Its file is then believed, or a lost bucket could never be written off.
+    pub fn has_worked_with_unknown_store(&self, node: NodeId) -> bool {
+        self.has_known(node) && self.settings.profile(node).is_none_or(|profile| profile.level < 2)
+    }
+
     /// The members whose files must name a store before the first blob may go there. From then on, one whose file
     /// does not gets no work.
     pub fn awaited_by_store(&self, members: &[Member]) -> Vec<NodeId> {
@@ -96,7 +101,7 @@ impl Catalog {
             return;
         }
         // Every file may have the same mistake. This comes first, so that the profile keeps the place that was used.
-        if let Some(s3) = s3 {
+        if let Some(s3) = s3.filter(|_| !self.read(|state| state.has_worked_with_unknown_store(id))) {
             self.wait_until_sound(|| s3.check_holds_blobs(self)).await;
         }
         // Of two nodes that start at once, one at least must see the other's profile.
