@@ -88,6 +88,10 @@ are its capitalised words and proper names up to size 80, the given names of Deb
 words in -ly, -ness and -iest. `names.txt` is those of the names that the rules still spelled, such as `car` + `roll`, less
 products and words like `romanization`. `dictionary/other.txt` is model-written.
 
+`names.txt` also has each listed or spelled word that is a given name or one of the 20,000 commonest family names of the
+US Census of 1990, or a name in Faker, less about 100 that are likelier as routes. [K13](bugs/K13-names-in-routes.md) has
+the figures since.
+
 ## Other protocols
 
 On an HTTP/2 connection joined midway, any POST with a dot and a capital passed for a gRPC method, so

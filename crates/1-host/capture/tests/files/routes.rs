@@ -166,8 +166,23 @@ fn a_word_that_one_program_follows_with_many_ids_is_a_route() {
 }
 
 #[test]
-#[should_panic(expected = "a person's name is in a route")]
-fn known_issue_a_person_whose_name_is_a_word_of_the_dictionary_is_named() {
-    let found = behind_proxy((0..500).map(|index| ("/raven".into(), from(index % 49))));
-    assert_eq!(found, ["/{id}"], "a person's name is in a route");
+fn a_name_that_is_also_a_word_is_not_named() {
+    for name in ["raven", "butcher", "willow", "latesha", "sizemore", "rivers", "raven.butcher"] {
+        assert_eq!(behind_proxy((0..200).map(|index| (format!("/{name}"), from(index % 49)))), ["/{id}"], "{name}");
+    }
+}
+
+#[test]
+fn a_word_among_names_is_a_name_and_one_among_routes_is_a_route() {
+    let found = |paths: [&str; 4]| behind_proxy((0..500).map(|index| (paths[index % 4].into(), from(index % 49))));
+    assert_eq!(found(["/walrus", "/alice", "/xk_rider", "/login"]), ["/login", "/{id}"]);
+    assert_eq!(found(["/warenkorb", "/kasse", "/grafana", "/login"]), ["/kasse", "/login", "/warenkorb", "/{id}"]);
+}
+
+/// Its traffic is that of a route of the same name.
+#[test]
+#[should_panic(expected = "a person's handle is in a route")]
+fn known_issue_a_lone_handle_that_is_a_plain_word_is_named() {
+    let found = behind_proxy((0..500).map(|index| ("/walrus".into(), from(index % 49))));
+    assert_eq!(found, ["/{id}"], "a person's handle is in a route");
 }

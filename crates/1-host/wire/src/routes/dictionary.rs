@@ -29,9 +29,10 @@ pub(super) fn holds(segment: &[u8]) -> bool {
             let singular = word.strip_suffix(b"s").unwrap_or(word);
             let is_coined = || COINED_ENDINGS.iter().any(|ending| singular.ends_with(ending.as_bytes()));
             let mut stems = PREFIXES.iter().filter_map(|prefix| word.strip_prefix(prefix.as_bytes()));
-            is_word(word)
+            let is_spelled = is_word(word)
                 || word.len() >= COINED_BYTES_MIN && is_coined()
-                || stems.any(|stem| stem.len() >= PREFIXED_BYTES_MIN && is_word(stem))
+                || stems.any(|stem| stem.len() >= PREFIXED_BYTES_MIN && is_word(stem));
+            is_spelled && !vocabulary::is_name(word)
         })
     })
 }

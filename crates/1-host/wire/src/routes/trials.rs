@@ -1,6 +1,6 @@
 //! How a word of the dictionary shows itself to be a fixed route: it is served, several callers use it (or a program
 //! does, with many different ids after it), and its place has stopped bringing new words. Any other word only counts
-//! against its place. Words and places are held only as hashes.
+//! against its place: among names, a word of the dictionary is one more name. Words and places are held only as hashes.
 
 use reqpath_records::SECOND_NS;
 use rustc_hash::FxHashMap;
@@ -60,13 +60,23 @@ struct Place {
     /// How many unknown words were served here, and when the latest first was.
     words: u8,
     newest_ns: i64,
+    /// How many of those are not in the dictionary.
+    strangers: u8,
     crowded: bool,
     /// A number or the like has stood here.
     has_values: bool,
 }
 
+impl Place {
+    /// Nearly all people's names are strangers, and few routes' are.
+    fn holds_values(self) -> bool {
+        self.has_values || self.strangers > self.words / 2
+    }
+}
+
 struct Trial {
     place: u64,
+    is_stranger: bool,
     terms: Terms,
     /// The word on trial that it stands under.
     above: Option<Ticket>,
@@ -111,13 +121,14 @@ impl Trials {
         visit: &Visit,
         ticket: &mut Option<Ticket>,
     ) -> Option<bool> {
-        let Place { newest_ns, crowded, has_values, .. } = self.places.get(&place).copied().unwrap_or_default();
-        if crowded || (!self.trials.contains_key(&word) && (self.frozen || !self.make_room(visit.time_ns))) {
+        let known = self.places.get(&place).copied().unwrap_or_default();
+        if known.crowded || (!self.trials.contains_key(&word) && (self.frozen || !self.make_room(visit.time_ns))) {
             return None;
         }
         let trial = self.trials.entry(word).or_insert_with(|| Trial {
             place,
-            terms: Terms { callers_min: terms.callers_min.filter(|_| dictionary::holds(text)), ..terms },
+            is_stranger: !dictionary::holds(text),
+            terms,
             above: *ticket,
             served: false,
             requests: 0,
@@ -130,9 +141,9 @@ impl Trials {
             trial.note(visit, value);
             *ticket = Some(Ticket(word));
         }
-        let has_settled = self.frozen || visit.time_ns - newest_ns >= SETTLING_NS;
+        let has_settled = self.frozen || visit.time_ns - known.newest_ns >= SETTLING_NS;
         trial.proved |= has_settled && trial.served && trial.has_enough();
-        Some(trial.proved && !has_values)
+        Some(trial.proved && !known.holds_values())
     }
 
     /// A path that is not found, such as a scanner's guess, says nothing about its place.
@@ -149,6 +160,7 @@ impl Trials {
             trial.served = true;
             let place = self.places.entry(trial.place).or_default();
             (place.words, place.newest_ns) = (place.words.saturating_add(1), now_ns);
+            place.strangers = place.strangers.saturating_add(trial.is_stranger.into());
             place.crowded |= place.words > trial.terms.words_max;
         }
     }
@@ -170,7 +182,7 @@ impl Trial {
     }
 
     fn note(&mut self, visit: &Visit, value: Option<u32>) {
-        if self.terms.callers_min.is_none() || self.has_enough() {
+        if self.is_stranger || self.terms.callers_min.is_none() || self.has_enough() {
             return;
         }
         if visit.time_ns - self.callers_since_ns > CALLERS_WITHIN_NS {

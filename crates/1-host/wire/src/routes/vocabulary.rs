@@ -5,7 +5,7 @@
 
 use std::sync::LazyLock;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 const SEGMENT_BYTES_MAX: usize = 40;
 /// Shorter words run together by chance.
@@ -14,8 +14,6 @@ const JOINED_BYTES_MIN: usize = 3;
 /// Words that are routes even among values, as in `/users/search`.
 const ACTIONS: &str = include_str!("actions.txt");
 const COMMON: &str = include_str!("common.txt");
-/// Names that listed words spell by chance, such as `carroll` and `frances`.
-const NAMES: &str = include_str!("names.txt");
 
 /// What follows these is most often a person's name.
 const OWNERS: &str = "account author by channel contact customer email employee friend greet handle hello inbox \
@@ -51,7 +49,10 @@ fn table<T: Copy>(lists: &[(&'static str, T)]) -> FxHashMap<&'static [u8], T> {
 }
 
 static CLASSES: LazyLock<FxHashMap<&[u8], Class>> =
-    LazyLock::new(|| table(&[(NAMES, Class::Value), (COMMON, Class::Common), (ACTIONS, Class::Action)]));
+    LazyLock::new(|| table(&[(COMMON, Class::Common), (ACTIONS, Class::Action)]));
+/// People's names that are words of the dictionary, such as `raven`, or that words spell by chance, such as `carroll`.
+static NAMES: LazyLock<FxHashSet<&[u8]>> =
+    LazyLock::new(|| include_str!("names.txt").split_whitespace().map(str::as_bytes).collect());
 static LEADS: LazyLock<FxHashMap<&[u8], Follows>> =
     LazyLock::new(|| table(&[(OWNERS, Follows::Owner), (COLLECTIONS, Follows::Collection)]));
 
@@ -107,14 +108,22 @@ pub(super) fn lowered<T>(word: &[u8], take: impl FnOnce(&[u8]) -> T) -> T {
     take(lower)
 }
 
+pub(super) fn is_name(word: &[u8]) -> bool {
+    NAMES.contains(word)
+}
+
 /// Also takes two words that are run together, such as `healthcheck`.
 pub(super) fn class_of(word: &[u8]) -> Class {
+    if is_name(word) {
+        return Class::Unknown;
+    }
     let inflected = |word| inflected(word, |stem| CLASSES.get(stem).copied());
     let is_route = |class: Option<Class>| class.is_some_and(|class| class <= Class::Common);
     let is_joined = || {
         let mut halves = (JOINED_BYTES_MIN..=word.len().saturating_sub(JOINED_BYTES_MIN)).map(|at| word.split_at(at));
         word.len() > 2 * JOINED_BYTES_MIN
             && halves.any(|(first, second)| is_route(CLASSES.get(first).copied()) && is_route(inflected(second)))
+            && self::inflected(word, |stem| NAMES.get(stem)).is_none()
     };
     inflected(word).or_else(|| (is_version(word) || is_joined()).then_some(Class::Common)).unwrap_or(Class::Unknown)
 }
