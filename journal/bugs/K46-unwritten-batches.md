@@ -10,5 +10,4 @@
 
 **Test.** `batches_that_wait_for_a_full_disk_take_a_bounded_part_of_memory`.
 
-**Cost.** Drops begin sooner, and once the bound is reached they last until a node takes batches, even if the disk has
-room again.
+**Cost.** Drops begin sooner. They end when a node takes batches or the disk has room again.

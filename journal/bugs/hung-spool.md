@@ -9,9 +9,11 @@ itself.
 
 **Fix.** A change to the spool that takes over 2 s counts as failed, and so does each later one until it returns.
 Batches then ship from memory, as with any failing disk. The tally is written by a thread of its own, which its callers
-wait for up to 1 s.
+wait for up to 1 s. Once the disk answers, the batches that it missed are written. The first fix left them in memory,
+and a clean restart then lost 1,000 of 2,000 spans.
 
-**Test.** `a_disk_that_hangs_holds_up_neither_the_source_nor_the_shipping` and
+**Test.** `a_disk_that_hangs_holds_up_neither_the_source_nor_the_shipping`,
+`batches_that_a_disk_missed_are_written_once_it_works_again` and
 `errands_are_skipped_while_one_hangs_and_resume_after_it`.
 
 **Cost.** A hand-over between threads for each write of the tally. On a disk that is merely slow, a batch may ship

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use reqpath_agent::{HostClock, HttpTransport, Shipper, ShipperConfig, Tally, Urls};
+use reqpath_agent::{HostClock, HttpTransport, Shipper, ShipperConfig, Tally, UNWRITTEN_BYTES_MAX, Urls};
 use reqpath_capture::{Options, Report, Rules, Totals, file};
 use reqpath_offline::Recording;
 use reqpath_platform::LocalDisk;
@@ -18,7 +18,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 /// While this many reports wait for a slow disk, packets wait in the kernel's ring, which counts what it drops.
-const WAITING_REPORTS_MAX: usize = 2;
+/// Under deep pipelines each takes 30 MiB.
+const WAITING_REPORTS_MAX: usize = 1;
 /// How long a stopping agent waits for the cluster before it leaves the rest in the spool.
 const FAREWELL: Duration = Duration::from_secs(5);
 
@@ -228,14 +229,26 @@ async fn start_shipper(
     if let Some(clock) = live_clock {
         let default = || Path::new("reqpath-data").join(format!("agent-{host}").replace('/', "-"));
         let folder = args.spool.clone().unwrap_or_else(default);
-        let disk = LocalDisk::open(folder.clone());
-        config.disk =
-            Some(Arc::new(disk.context("cannot open the spool (each agent needs its own --host and --spool)")?));
-        config.tally = Some(Arc::new(Tally::open(&folder).context("cannot open the spool")?));
+        match LocalDisk::open(folder.clone()).and_then(|disk| Ok((disk, Tally::open(&folder)?))) {
+            Ok((disk, tally)) => {
+                config.disk = Some(Arc::new(disk));
+                config.tally = Some(Arc::new(tally));
+            }
+            // A host whose disk has failed is one worth tracing.
+            Err(cause) if cause.kind() == std::io::ErrorKind::ReadOnlyFilesystem => {
+                tracing::error!(%cause, "cannot open the spool; until the next start, batches are kept only in memory");
+                config.spool_bytes_max = config.spool_bytes_max.min(UNWRITTEN_BYTES_MAX);
+            }
+            Err(cause) => {
+                return Err(cause).context("cannot open the spool (each agent needs its own --host and --spool)");
+            }
+        }
         config.clock = clock;
     }
     let tally = config.tally.clone();
-    Ok((Shipper::start(config, Arc::new(HttpTransport(http))).await?, tally))
+    let shipper = Shipper::start(config, Arc::new(HttpTransport(http))).await?;
+    shipper.count_unseen("spool_write_errors", (args.pcap.is_none() && tally.is_none()).into());
+    Ok((shipper, tally))
 }
 
 async fn ship(reports: &mut Reports, shipper: &Shipper, is_live: bool) -> Result<()> {
@@ -261,10 +274,14 @@ async fn ship(reports: &mut Reports, shipper: &Shipper, is_live: bool) -> Result
         result = all_shipped => return result,
         () = out_of_patience => {}
     }
-    let left = shipper.status().report.in_flight;
+    let status = shipper.status();
+    let left = status.report.in_flight;
     if !is_live {
         bail!("stopped with {left} spans not acknowledged");
     }
-    eprintln!("reqpath: {left} spans stay in the spool until the next start");
+    eprintln!("reqpath: {} spans stay in the spool until the next start", left - status.unwritten_spans);
+    if status.unwritten_spans > 0 {
+        eprintln!("reqpath: {} spans are lost, as the spool's disk did not take them", status.unwritten_spans);
+    }
     Ok(())
 }

@@ -12,5 +12,5 @@ mod spool;
 
 pub use http::{HttpTransport, Urls, http_client, http_client_with, parse_url};
 pub use sender::Transport;
-pub use shipper::{HostClock, Shipper, ShipperConfig, ShipperStatus};
+pub use shipper::{HostClock, Shipper, ShipperConfig, ShipperStatus, UNWRITTEN_BYTES_MAX};
 pub use spool::Tally;

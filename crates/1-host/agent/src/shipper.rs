@@ -26,7 +26,7 @@ use crate::{Transport, Urls};
 /// With a disk, a backlog beyond this is kept only there.
 const MEMORY_BYTES_MAX: u64 = 16 << 20;
 /// Of batches that a failing disk did not take. Their buffers may be twice as large, and `deploy/` allows 256 MiB.
-const UNWRITTEN_BYTES_MAX: u64 = 48 << 20;
+pub const UNWRITTEN_BYTES_MAX: u64 = 48 << 20;
 const SEGMENT_BYTES_MAX: u64 = 4 << 20;
 
 /// Unix nanoseconds on the clock that times the host's spans.
@@ -59,6 +59,8 @@ pub struct ShipperStatus {
     /// Of this start, leaving out what earlier ones left in the spool.
     pub report: StreamReport,
     pub spool_bytes: u64,
+    /// Those in flight that are in no file.
+    pub unwritten_spans: u64,
     /// Why the latest request failed, if it did.
     pub error: Option<String>,
 }
@@ -186,7 +188,8 @@ impl Shipper {
     pub fn status(&self) -> ShipperStatus {
         let mut state = self.shared.state.lock();
         let report = state.spool.running().report();
-        ShipperStatus { report, spool_bytes: state.spool.bytes(), error: state.error.clone() }
+        let unwritten_spans = state.spool.running().unwritten_spans;
+        ShipperStatus { report, spool_bytes: state.spool.bytes(), unwritten_spans, error: state.error.clone() }
     }
 
     /// Ends the stream and waits, without limit, until the cluster has all of it and its final counts.
@@ -196,6 +199,7 @@ impl Shipper {
         if !std::mem::replace(&mut self.counts.lock().ended, true) {
             self.end_blindness(&mut tail, (self.clock)());
             self.commit(&mut tail, None).await;
+            while self.write_missed(&mut tail).await {}
         }
         drop(tail);
         self.wait_until(|state| state.finished).await;
@@ -242,6 +246,22 @@ impl Shipper {
             self.commit(tail, last.then(|| (Piece { spans: 0, body: farewell.encode() }, cut_ns))).await;
         }
         self.change_tally(|entry| entry.watermark_ns = watermark_ns);
+        self.write_missed(tail).await;
+    }
+
+    /// Gives a disk that works again some of the batches that it did not take. Says whether it did.
+    async fn write_missed(&self, tail: &mut Tail) -> bool {
+        let Some(log) = self.shared.log.as_ref().filter(|_| !tail.disk_is_failing) else { return false };
+        let (order, frames) = {
+            let mut state = self.shared.state.lock();
+            let stream = state.spool.running();
+            (stream.order, stream.unwritten_frames(tail.serial, log.segment_bytes))
+        };
+        let Some(segment) = frames.first().map(|frame| frame.shipment.batches[0].number) else { return false };
+        let written = log.write_segment(order, segment, &frames).await;
+        let written = written.map(|places| self.shared.state.lock().spool.running().note_written(segment, places));
+        self.note_write(tail, written);
+        !tail.disk_is_failing
     }
 
     /// Only a batch shows that the source is at work again.

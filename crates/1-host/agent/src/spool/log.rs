@@ -34,7 +34,7 @@ pub(crate) struct Place {
 #[derive(Clone)]
 pub(crate) struct Log {
     pub disk: Arc<dyn Disk>,
-    segment_bytes: u64,
+    pub segment_bytes: u64,
     /// Changes that have passed their limit and are still under way.
     overdue: Arc<Mutex<JoinSet<io::Result<()>>>>,
 }
@@ -86,6 +86,17 @@ impl Log {
             self.remove(order, segment).await;
         }
         written.map(|()| place)
+    }
+
+    /// Durably writes a whole segment, in place of whatever a failed append left of its first batch.
+    pub async fn write_segment(&self, order: u64, segment: u64, frames: &[Frame]) -> io::Result<Vec<Place>> {
+        let (parts, mut end): (Vec<_>, u64) = (frames.iter().map(Frame::encode).collect(), 0);
+        let place = |part: &Bytes| {
+            end += part.len() as u64;
+            Place { segment, range: end - part.len() as u64..end }
+        };
+        let places = parts.iter().map(place).collect();
+        self.change(|disk| async move { disk.write(&path(order, segment), parts).await }).await.map(|()| places)
     }
 
     pub async fn write_counts(&self, order: u64, frame: &Frame) -> io::Result<()> {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use reqpath_records::{EncodedBatch, Name, SHIPMENT_BATCHES_MAX, Shipment, StreamId, StreamReport};
 
 use super::Place;
@@ -26,6 +27,7 @@ pub(crate) struct Stream {
     pub segments: VecDeque<(u64, u64)>,
     /// Of the batches that are in no file.
     pub unwritten_bytes: u64,
+    pub unwritten_spans: u64,
     queue: VecDeque<Queued>,
     bytes: u64,
     in_flight: u64,
@@ -54,6 +56,10 @@ impl Queued {
     fn unwritten_bytes(&self) -> u64 {
         if self.place.is_none() { Queued::cost(self.body_bytes) } else { 0 }
     }
+
+    fn unwritten_spans(&self) -> u64 {
+        if self.place.is_none() { self.batch.spans.into() } else { 0 }
+    }
 }
 
 impl Stream {
@@ -69,6 +75,7 @@ impl Stream {
             first_number: 0,
             segments,
             unwritten_bytes,
+            unwritten_spans: 0,
             queue,
             bytes: 0,
             in_flight: 0,
@@ -96,6 +103,7 @@ impl Stream {
     fn charge(&mut self, queued: &Queued) {
         self.bytes += Queued::cost(queued.body_bytes);
         self.unwritten_bytes += queued.unwritten_bytes();
+        self.unwritten_spans += queued.unwritten_spans();
         self.in_flight += u64::from(queued.batch.spans);
     }
 
@@ -125,6 +133,37 @@ impl Stream {
         Frame { serial, first_number: self.first_number, next_number, shipment }
     }
 
+    /// The oldest run of batches that are in no file, up to about `bytes_max`, each with the stream's present state.
+    pub fn unwritten_frames(&self, serial: u64, bytes_max: u64) -> Vec<Frame> {
+        let mut bytes = 0;
+        let queue = self.queue.range(..if self.unwritten_bytes == 0 { 0 } else { self.queue.len() });
+        let run = queue.skip_while(|queued| queued.place.is_some()).take_while(|queued| {
+            let has_room = bytes <= bytes_max;
+            bytes += queued.unwritten_bytes();
+            has_room && queued.place.is_none()
+        });
+        let frame = |queued: &Queued| {
+            let mut frame = self.frame(serial, self.counts.clone(), None);
+            frame.shipment.batches.push(queued.batch.clone());
+            frame
+        };
+        run.map(frame).collect()
+    }
+
+    /// The batches from the one that names this segment on are now in it, and leave memory.
+    pub fn note_written(&mut self, segment: u64, places: Vec<Place>) {
+        let index = self.segments.partition_point(|&(earlier, _)| earlier < segment);
+        self.segments.insert(index, (segment, segment + places.len() as u64));
+        for (number, place) in (segment..).zip(places) {
+            let index = number.checked_sub(self.first_number);
+            if let Some(queued) = index.and_then(|index| self.queue.get_mut(index as usize)) {
+                self.unwritten_bytes -= queued.unwritten_bytes();
+                self.unwritten_spans -= queued.unwritten_spans();
+                (queued.place, queued.batch.body) = (Some(place), Bytes::new());
+            }
+        }
+    }
+
     /// The oldest batches within `bytes_max`, but at least one, with where to read each body that is not in memory.
     pub fn shipment(&self, bytes_max: usize) -> (Shipment, Vec<Option<Place>>) {
         let mut bytes = 0;
@@ -151,6 +190,7 @@ impl Stream {
             self.first_number += 1;
             self.bytes -= Queued::cost(queued.body_bytes);
             self.unwritten_bytes -= queued.unwritten_bytes();
+            self.unwritten_spans -= queued.unwritten_spans();
             self.in_flight -= u64::from(queued.batch.spans);
         }
     }

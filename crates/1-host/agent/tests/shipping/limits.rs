@@ -3,7 +3,7 @@ use std::collections::BTreeSet;
 use reqpath_platform::simulation::run;
 use reqpath_records::{BATCH_SPANS_MAX, Batch, CaptureGap, Instance, Name, REPORT_ITEMS_MAX, Span};
 
-use crate::rig::{ROOMY, Rig, batch, span};
+use crate::rig::{ROOMY, Rig, batch, span, wait_ms};
 
 /// Ships one batch, and returns what the cluster decoded.
 fn ship_alone(batch: Batch) -> Vec<Batch> {
@@ -90,4 +90,30 @@ fn batches_that_wait_for_a_full_disk_take_a_bounded_part_of_memory() {
         assert!((32 << 20..64 << 20).contains(&status.spool_bytes), "{} bytes wait", status.spool_bytes);
         assert_eq!(status.report.in_flight + status.report.dropped[&"spool_full".into()], 80_000);
     });
+}
+
+#[test]
+fn batches_that_a_disk_missed_are_written_once_it_works_again() {
+    for is_hung in [false, true] {
+        run(1, |world| async move {
+            let rig = Rig::new(world);
+            let shipper = rig.boot(1 << 20).await;
+            rig.ingest().unable_to_commit = true;
+            for round in 0..100 {
+                match round % 50 {
+                    4 if is_hung => rig.host.disk.stall(std::time::Duration::from_secs(7)),
+                    phase => rig.host.disk.set_full(!is_hung && (4..30).contains(&phase)),
+                }
+                shipper.ship(batch(round * 400..round * 400 + 400)).await;
+                wait_ms(250).await;
+            }
+            let status = shipper.status();
+            assert!(status.report.unseen[&"spool_write_errors".into()] > 20);
+            assert_eq!((status.report.in_flight, status.unwritten_spans), (40_000, 0));
+            let shipper = rig.boot(ROOMY).await;
+            rig.ingest().unable_to_commit = false;
+            rig.finish(&shipper).await;
+            assert_eq!(rig.ingest().span_ids().len(), 40_000);
+        });
+    }
 }
