@@ -15,6 +15,3 @@ bytes, so such calls have no outcome. That covers older connections and asymmetr
 `a_call_whose_answer_took_another_path_has_not_failed`.
 
 **Cost.** One look-up for each packet, in a table that is empty on most hosts.
-
-**Left, and not taken.** The client's socket is still looked up by the translated address, so its owner is a guess
-(K125).

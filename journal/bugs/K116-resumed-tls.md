@@ -7,13 +7,16 @@
 **Cause.** A ticket that crossed the first request was taken for its response. Only a second ticket undid that, and
 OpenSSL sends one on resumption.
 
-**Fix.** If the ServerHello has `pre_shared_key`, and the server's flight had no record to spare for a ticket, its next
-record is a ticket.
+**Fix.** On a resumed session, the server's first record is a ticket if it has the size that OpenSSL's would have. The
+client's hello shows the size of the ticket that it replaces.
 
-**Test.** `the_ticket_of_a_resumed_session_is_no_response`.
+**Tried.** The first fix took any such record for a ticket. Node sends none, so 5 of its 12 calls were lost and 5 too
+long. Promptness does not tell either, since a fast response is as prompt and a busy server's ticket is not.
 
-**Cost.** A server that resumes, sends no new ticket and answers in one record has its first call joined to the next.
+**Cost.** A server that sends no new ticket, and whose first response is one record of one of six sizes, has that call
+joined to the next: `known_issue_a_first_response_of_just_a_tickets_size_is_lost_on_a_resumed_session`.
 
-**Left, and not taken.** A single ticket after a full handshake, as Java sends, is still taken for the response to a
-call of over a second. Taking every prompt record for a ticket would lose the first response of each fast server that
-sends none.
+**Test.** `the_ticket_of_a_resumed_session_is_no_response` and
+`a_resumed_session_that_brings_no_ticket_keeps_its_first_response`.
+
+**Left.** A single ticket of another size, as Java sends, is still taken for the response to a call of over a second.

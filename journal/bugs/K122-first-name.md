@@ -10,6 +10,7 @@ script's.
 
 **Fix.** Each recount forgets processes whose start time, code or stack has changed, which also covers reused ids. Rules
 on ports are tried again at a new listener. A script's shell names a container only if nothing else runs there.
+Open connections look their owners up again after a change of name. Without that, a pool kept the first name for good.
 
 **Test.** "a late listener" and "a pod's start and restart" in `capture/checks/changes.py`.
 

@@ -6,10 +6,12 @@
 
 **Cause.** A search for any socket recorded the process as the holder of all its sockets, inherited listeners included.
 
-**Fix.** A listener stays with its program for as long as that still holds it.
+**Fix.** A listener belongs to the eldest process that has it under the same descriptor. If another program turns out to
+accept its connections, that one gets them.
 
-**Test.** "an inherited listener" in `capture/checks/changes.py`.
+**Tried.** The first fix kept a listener with whoever was first found holding it. A helper that was older than the agent
+then had 100 of 100 requests for good.
 
-**Cost.** While such a command runs, the server's descriptors are read four times a second.
+**Cost.** One look at a descriptor of each process, for a new listener or when its holder seems to change.
 
-**Left, and not taken.** Preferring the eldest holder would name a supervisor that opens sockets for its children.
+**Test.** "an inherited listener" and "a lasting helper" in `capture/checks/changes.py`.

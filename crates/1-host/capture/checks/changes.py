@@ -11,24 +11,30 @@ from pathlib import Path
 from common import REQPATH, become_the_machine, expect, read_spans, run_all
 from harness import sandbox
 from harness.sandbox import Host, Word, wait_for
+from harness.servers import start_redis
 
 # The agent looks at all processes every 5 s.
 RECOUNT_SECONDS = 6
 APP = """
-import http.server, os, socket, sys, time
+import http.server, os, socket, subprocess, sys, time
 if "calls-first" in sys.argv:
-    own = socket.create_server(("127.0.0.1", 0))
-    line = socket.create_connection(own.getsockname())
-    line.sendall(b"hello")
+    pool = socket.create_connection(("127.0.0.1", 6379))
+    pool.sendall(b"*1\\r\\n$4\\r\\nPING\\r\\n")
+    pool.recv(99)
     time.sleep(1)
 class Handler(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
         if self.path == "/export":
             os.system("curl --silent --max-time 4 127.0.0.1:%d" % deaf.getsockname()[1])
+        if self.path == "/cart":
+            pool.sendall(b"*1\\r\\n$4\\r\\nTIME\\r\\n")
+            pool.recv(99)
         self.wfile.write(b"HTTP/1.0 200 OK\\r\\nContent-Length: 0\\r\\n\\r\\n")
 deaf = socket.create_server(("127.0.0.1", 0))
 server = http.server.ThreadingHTTPServer(("", 8000), Handler)
 server.socket.set_inheritable(True)
+if "has-helper" in sys.argv:
+    subprocess.Popen(["curl", "--silent", "127.0.0.1:%d" % deaf.getsockname()[1]], close_fds=False)
 server.serve_forever()
 """
 
@@ -78,9 +84,44 @@ def a_command_inherits_the_listener(hosts: dict[str, Host]) -> None:
 def a_service_calls_before_it_listens(folder: Path) -> None:
     host, rules = Host("late", folder), folder / "rules.toml"
     rules.write_text("[[service]]\nname = 'billing'\nport = 8000\n")
+    start_redis(host)
     with serving(host, {"billing": 3}, "--rules", rules):
         host.serve("late", 8000, sys.executable, folder / "orders.py", "calls-first")
         call(host, "127.0.0.1")
+        time.sleep(3)
+        host.run("curl", "--silent", "127.0.0.1:8000/cart")
+    pooled = [
+        span for span in read_spans(folder / "spans.jsonl") if (span["kind"], span["method"]) == ("client", "TIME")
+    ]
+    expect([span["service"] for span in pooled], ["billing"], "the caller on a connection that is older than its name")
+
+
+def a_helper_older_than_the_agent_holds_the_listener(folder: Path) -> None:
+    host = Host("helped", folder)
+    host.serve("helped", 8000, sys.executable, folder / "orders.py", "has-helper")
+    wait_for("the helper to connect", lambda: host.run("ss", "-Htn"))
+    with serving(host, {"orders": 3}):
+        call(host, "127.0.0.1")
+
+
+def an_address_moves_away(hosts: dict[str, Host]) -> None:
+    client, server = hosts["client"], hosts["server"]
+    client.serve("local", 8000, sys.executable, client.folder / "orders.py")
+    client.ip("address add 198.18.0.98/32 dev eth0")
+    with serving(client, {"orders": 3}):
+        # An interface's first connection has the agent read its addresses anyway.
+        call(client, "server")
+        call(client, "198.18.0.98")
+        client.ip("address delete 198.18.0.98/32 dev eth0")
+        server.ip("address add 198.18.0.98/32 dev eth0")
+        time.sleep(1)
+        call(client, "198.18.0.98")
+
+
+def a_neighbour_on_a_named_interface_is_dead(host: Host) -> None:
+    with serving(host, {}, "--interface", "eth0"):
+        host.run("curl", "--silent", "198.18.0.77", check=False)
+    expect([span["status"] for span in read_spans(host.folder / "spans.jsonl")], [65002], "attempts")
 
 
 def the_agents_node_is_down(folder: Path) -> None:
@@ -121,8 +162,11 @@ def main() -> None:
     hosts["server"].serve("orders", 8000, sys.executable, folder / "orders.py")
     run_all({
         "a new address": lambda: an_address_moves_in(hosts),
+        "an address that leaves": lambda: an_address_moves_away(hosts),
+        "a dead neighbour": lambda: a_neighbour_on_a_named_interface_is_dead(hosts["client"]),
         "an interface made again": lambda: an_interface_is_made_again(hosts),
         "an inherited listener": lambda: a_command_inherits_the_listener(hosts),
+        "a lasting helper": lambda: a_helper_older_than_the_agent_holds_the_listener(folder),
         "a late listener": lambda: a_service_calls_before_it_listens(folder),
         "the agent's own calls": lambda: the_agents_node_is_down(folder),
         "a pod's start and restart": lambda: a_pod_starts_by_script_and_restarts(hosts),

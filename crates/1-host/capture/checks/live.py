@@ -146,6 +146,34 @@ def a_killed_agent_loses_nothing_uncounted(folder: Path) -> None:
     expect((list(ledger["dropped_by_reason"]), len(status["agents"][0]["gaps"])), (["agent_crashed"], 3), "losses")
 
 
+def a_read_only_disk_stops_nothing(folder: Path) -> None:
+    host, disk = Host("read-only", folder), folder / "read-only"
+    disk.mkdir()
+    sandbox.run("mount", "-t", "tmpfs", "-o", "ro", "none", disk)
+    start_nginx(host, 8000, SITE)
+    host.start("node3", REQPATH, "cluster", "up", "--nodes", 1, "--dir", folder / "cluster3").wait_to_say("ready")
+    agent = host.start("read-only", REQPATH, "agent", "--to", "127.0.0.1:7700", "--spool", disk / "spool")
+    agent.wait_to_say("capturing")
+    host.run("curl", "--silent", "127.0.0.1:8000/")
+
+    def ledger() -> Any:
+        return json.loads(host.run(REQPATH, "status", "--json"))["ledger"]
+
+    wait_for("two spans", lambda: ledger()["stored"] == 2)
+    expect(ledger()["unseen"].get("spool_write_errors"), 1, "write errors")
+
+
+def one_capability_shows_containers(hosts: dict[str, Host]) -> None:
+    machine = hosts[sandbox.SWITCH]
+    become_the_machine(machine)
+    spans = machine.folder / "spans.jsonl"
+    agent = machine.start("bare", "setpriv", "--bounding-set=-all,+net_raw", REQPATH, "agent", "--out", spans)
+    agent.wait_to_say("capturing")
+    hosts["client"].run("curl", "--silent", "server:8000/a")
+    agent.stop()
+    expect([span["method"] for span in read_spans(spans) if span["kind"] == "server"], ["GET /a"], "requests")
+
+
 def containers_behind_a_virtual_address(hosts: dict[str, Host]) -> None:
     machine = hosts[sandbox.SWITCH]
     become_the_machine(machine)
@@ -182,10 +210,12 @@ def main() -> None:
         "scope": lambda: scope_is_kept(hosts),
         "missing capability": lambda: missing_capability_is_named(hosts["client"]),
         "three capabilities": lambda: three_capabilities_suffice(hosts),
+        "a container, with one capability": lambda: one_capability_shows_containers(hosts),
         "containers and address translation": lambda: containers_behind_a_virtual_address(hosts),
         "programs that share a host": lambda: programs_share_a_host(folder),
         "rejection": lambda: a_rejection_is_a_refusal(folder),
         "ledger": lambda: ledger_is_honest(folder),
+        "a read-only disk": lambda: a_read_only_disk_stops_nothing(folder),
         "killed agent": lambda: a_killed_agent_loses_nothing_uncounted(folder),
     })  # fmt: skip
 

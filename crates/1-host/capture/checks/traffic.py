@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 from common import start_nginx
-from harness.sandbox import Host, run
+from harness.sandbox import Host, Process, run
 from harness.servers import make_certificate, psql, start_postgres, start_redis
 
 HTTP1, HTTP2, GRPC, REDIS, POSTGRES, MYSQL, TLS = 8001, 8002, 50051, 6379, 5432, 3306, 8443
@@ -30,12 +30,18 @@ def start_servers(host: Host) -> None:
     )
     start_redis(host)
     start_postgres(host, "ssl=off")
-    data = folder / "mysql"
-    data.mkdir()
-    shutil.chown(data, "mysql")
+    start_mysql(host)
+
+
+def start_mysql(host: Host, *settings: str) -> Process:
+    data = host.folder / "mysql"
     options = ("--no-defaults", f"--datadir={data}", "--user=mysql", "--innodb-log-file-size=8M")
-    run("mariadb-install-db", *options, "--auth-root-authentication-method=normal")
-    host.serve("mysql", MYSQL, "mariadbd", *options, f"--socket={data}/socket", f"--pid-file={data}/pid")
+    if not data.exists():
+        data.mkdir()
+        shutil.chown(data, "mysql")
+        run("mariadb-install-db", *options, "--auth-root-authentication-method=normal")
+    files = (f"--socket={data}/socket", f"--pid-file={data}/pid")
+    return host.serve("mysql", MYSQL, "mariadbd", *options, *files, *settings).wait_to_say("ready for connections")
 
 
 def talk_http(host: Host) -> None:

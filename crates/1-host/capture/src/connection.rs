@@ -1,6 +1,6 @@
 //! One TCP connection, from its opening or from wherever the capture joined it, to its close.
 
-use reqpath_records::{Breakdown, Endpoint, SECOND_NS, Span};
+use reqpath_records::{Breakdown, Endpoint, Instance, MILLISECOND_NS, SECOND_NS, Span};
 use reqpath_wire::{Call, Chunk, Conversation, Ending, Findings, SLOW_CONNECT_NS, Side, UNDECIDED_NS_MAX};
 
 use crate::closed::Numbers;
@@ -12,6 +12,9 @@ use crate::reassembly::Reassembly;
 const UNOWNED_IDLE_NS_MAX: i64 = 2 * SECOND_NS;
 const IDLE_NS_MAX: i64 = 3 * 3600 * SECOND_NS;
 const PROVISIONAL_OWNERS_NS: i64 = SECOND_NS;
+/// A first SYN is repeated after a second, on a timer that may be late by an eighth.
+const REPEAT_NS_MIN: i64 = 500 * MILLISECOND_NS;
+const REPEAT_NS_MAX: i64 = 1200 * MILLISECOND_NS;
 
 /// The lower endpoint is [`Side::First`].
 pub(crate) type Ends = [Endpoint; 2];
@@ -39,8 +42,9 @@ pub(crate) struct Connection {
     pub muted: [bool; 2],
     /// The source and destination that the server's packets bear, if those are not `ends`.
     pub replies_seen_as: Option<[Endpoint; 2]>,
-    /// What a reset makes of an attempt to connect. An ICMP error is handled as one.
-    pub rejection: Breakdown,
+    /// When and how ICMP rejected its first SYN. Linux passes over an error that comes while `connect` still runs, as
+    /// that of the host's own firewall does. So the attempt has failed only if the SYN is not repeated.
+    rejection: Option<(i64, Breakdown)>,
     phase: Phase,
     syn_seq: Option<u32>,
     /// It has come further than an attempt to connect.
@@ -75,7 +79,7 @@ impl Connection {
             active_ns: first.time_ns,
             muted: [false; 2],
             replies_seen_as: None,
-            rejection: Breakdown::Refused,
+            rejection: None,
             phase: if first.opens() { connecting } else { Phase::Open },
             syn_seq: first.opens().then_some(first.seq),
             opened: !first.opens(),
@@ -181,6 +185,15 @@ impl Connection {
             return;
         }
         self.active_ns = segment.time_ns;
+        if let Phase::Connecting { since_ns, .. } = self.phase {
+            self.rejection.take_if(|(at_ns, _)| segment.time_ns - *at_ns > REPEAT_NS_MIN);
+            if let Some(breakdown) = segment.icmp_error.filter(|_| segment.time_ns - since_ns < REPEAT_NS_MIN) {
+                self.rejection.get_or_insert((segment.time_ns, breakdown));
+                // Its process may not last until the span ends.
+                self.owners(identity);
+                return self.open_connect_span(&mut harvest.findings);
+            }
+        }
         if !segment.opens() {
             if !self.opened && !segment.reset {
                 (self.opened, self.owners) = (true, None);
@@ -188,7 +201,8 @@ impl Connection {
                     self.conversation.await_greeting(segment.ack.unwrap_or(0), segment.time_ns);
                 }
             }
-            self.end_connecting(Some(segment.time_ns), segment.reset.then_some(self.rejection), &mut harvest.findings);
+            let breakdown = segment.icmp_error.or(segment.reset.then_some(Breakdown::Refused));
+            self.end_connecting(Some(segment.time_ns), breakdown, &mut harvest.findings);
         }
         let seq = segment.seq.wrapping_add(segment.syn.into());
         let (from, to) = (sender as usize, sender.other() as usize);
@@ -236,6 +250,7 @@ impl Connection {
 
     /// An attempt that was refused or slow gives a span.
     fn end_connecting(&mut self, end_ns: Option<i64>, breakdown: Option<Breakdown>, findings: &mut Findings) {
+        self.rejection = None;
         if breakdown.is_some() {
             self.open_connect_span(findings);
         }
@@ -255,6 +270,9 @@ impl Connection {
     }
 
     pub fn close(&mut self, ending: Ending, harvest: &mut Harvest) {
+        if let Some((at_ns, breakdown)) = self.rejection {
+            self.end_connecting(Some(at_ns), Some(breakdown), &mut harvest.findings);
+        }
         self.expire_holes(i64::MAX, harvest);
         self.conversation.end(ending, self.active_ns, &mut harvest.findings);
         self.phase = Phase::Closed;
@@ -270,9 +288,17 @@ impl Connection {
     pub fn tick(&mut self, now_ns: i64, harvest: &mut Harvest) -> bool {
         let idle_ns = now_ns - self.active_ns;
         match self.phase {
+            _ if self.rejected_ns().is_some_and(|at_ns| now_ns - at_ns > REPEAT_NS_MAX) => {
+                self.close(Ending::Unwatched, harvest);
+                return false;
+            }
             // A client that gives up sends nothing. The sign is that its next SYN, due at twice the wait, never comes.
-            Phase::Connecting { since_ns, .. } if idle_ns > self.active_ns - since_ns + SECOND_NS + SLOW_CONNECT_NS => {
+            Phase::Connecting { since_ns, .. }
+                if idle_ns > (self.active_ns - since_ns) / 8 * 9 + SECOND_NS + SLOW_CONNECT_NS =>
+            {
                 self.end_connecting(None, Some(Breakdown::TimedOut), &mut harvest.findings);
+                // A router's ICMP error may yet quote its SYN.
+                self.phase = Phase::Closed;
                 return false;
             }
             Phase::Connecting { since_ns, .. } if now_ns - since_ns > SLOW_CONNECT_NS => {
@@ -292,6 +318,13 @@ impl Connection {
         self.owners.is_some_and(|(owners, _, found_ns)| owners.provisional && now_ns - found_ns > PROVISIONAL_OWNERS_NS)
     }
 
+    /// Has its owners looked up again, if one of them is among these.
+    pub fn doubt_owners(&mut self, renamed: &[Instance]) {
+        if let Some((owners, ..)) = &mut self.owners {
+            owners.provisional |= [owners.client, owners.server].iter().flatten().any(|owner| renamed.contains(owner));
+        }
+    }
+
     /// An open span must keep its instance, so a guess is dropped only between calls.
     pub fn review_owners(&mut self, now_ns: i64) {
         if self.has_stale_owners(now_ns) && self.conversation.open_calls().next().is_none() {
@@ -308,6 +341,11 @@ impl Connection {
     fn unplaced_since_ns(&self) -> Option<i64> {
         self.owners.filter(|(owners, ..)| owners.awaits_instance)?;
         self.conversation.open_calls().next().map(|call| call.start_ns)
+    }
+
+    /// When its attempt to connect ended, unless that turns out to go on.
+    pub fn rejected_ns(&self) -> Option<i64> {
+        self.rejection.map(|(at_ns, _)| at_ns)
     }
 
     pub fn undecided_since_ns(&self) -> Option<i64> {

@@ -41,5 +41,10 @@ pub(crate) trait Identity {
         0
     }
 
+    /// The instances whose processes may have been given another name since the last time.
+    fn take_renamed(&mut self) -> Vec<Instance> {
+        Vec::new()
+    }
+
     fn listens(&mut self, endpoint: Endpoint) -> bool;
 }

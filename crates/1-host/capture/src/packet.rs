@@ -37,6 +37,8 @@ pub(crate) struct Segment<'a> {
     pub syn: bool,
     pub fin: bool,
     pub reset: bool,
+    /// It is no real reset, but stands for an ICMP error about a SYN.
+    pub icmp_error: Option<Breakdown>,
     pub payload: &'a [u8],
     /// How much more payload there was.
     pub missing: u32,
@@ -95,6 +97,7 @@ impl<'a> Packet<'a> {
             syn: tcp.syn(),
             fin: tcp.fin(),
             reset: tcp.rst(),
+            icmp_error: None,
             payload: tcp.payload(),
             missing: missing.min(1 << 24),
             interface,

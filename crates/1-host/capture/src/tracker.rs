@@ -155,10 +155,9 @@ impl<I: Identity> Tracker<I> {
         let (ends, _) = ends_and_sender(syn);
         if self.is_wanted(syn) {
             self.handle_segment(syn);
-            if let Some(connection) = self.connections.get_mut(&ends).filter(|connection| !connection.has_opened()) {
-                connection.rejection = breakdown;
-                let (source, destination) = (syn.destination, syn.source);
-                self.handle_segment(&Segment { source, destination, syn: false, reset: true, ..*syn });
+            if self.connections.get(&ends).is_some_and(|connection| !connection.has_opened()) {
+                let (source, destination, icmp_error) = (syn.destination, syn.source, Some(breakdown));
+                self.handle_segment(&Segment { source, destination, syn: false, reset: true, icmp_error, ..*syn });
             }
         }
     }
@@ -181,10 +180,10 @@ impl<I: Identity> Tracker<I> {
         connection.handle(segment, sender, &mut self.identity, &mut self.harvest);
         self.memory_bytes += connection.memory_bytes();
         let findings = &mut self.harvest.findings;
-        let mark = match findings.finished.last() {
-            Some(&(mut call)) if call.status == Breakdown::Refused.status() && !call.for_server => {
-                (call.for_client, call.for_server, call.start_ns) = (false, true, segment.time_ns);
-                Some(call)
+        let is_refusal = segment.reset && segment.icmp_error.is_none_or(|error| error == Breakdown::Refused);
+        let mark = match connection.numbers().syn_seq {
+            Some(seq) if is_refusal && !connection.has_opened() && sender != connection.conversation.client() => {
+                Some(findings.refusal_mark(seq, segment.time_ns))
             }
             _ => connection.blind_mark(segment, sender, findings).filter(|mark| {
                 mark.for_server || self.marks_unknown_callers || connection.conversation.is_recognised()
@@ -268,7 +267,10 @@ impl<I: Identity> Tracker<I> {
 
     /// Every packet before `now_ns` must have been handled.
     pub fn cut(&mut self, now_ns: i64) -> Report {
-        let (mut open, mut undecided_ns, mut ended) = (Vec::new(), now_ns, Vec::new());
+        // It can be tens of megabytes, and growing it would leave as much again behind.
+        let mut open = Vec::with_capacity(self.open_spans);
+        let (mut undecided_ns, mut ended) = (now_ns, Vec::new());
+        let renamed = self.identity.take_renamed();
         self.memory_bytes = 0;
         for connection in self.connections.values_mut() {
             let is_kept = connection.tick(now_ns, &mut self.harvest);
@@ -278,10 +280,11 @@ impl<I: Identity> Tracker<I> {
                 ended.push(connection.ends);
                 continue;
             }
+            connection.doubt_owners(&renamed);
             connection.review_owners(now_ns);
             // What has been undecided for too long no longer holds up the rest, and will come late.
             let since_ns = connection.undecided_since_ns().filter(|since_ns| now_ns - since_ns <= UNDECIDED_NS_MAX);
-            undecided_ns = undecided_ns.min(since_ns.unwrap_or(now_ns));
+            undecided_ns = undecided_ns.min(connection.rejected_ns().or(since_ns).unwrap_or(now_ns));
             if connection.conversation.open_calls().next().is_some() {
                 let owners = connection.owners_with_workers(&mut self.identity, false);
                 let calls = connection.conversation.open_calls();
@@ -308,7 +311,8 @@ impl<I: Identity> Tracker<I> {
     fn report(&mut self, watermark_ns: i64, mut open: Vec<Span>, last: bool) -> Report {
         let watermark_ns = self.watermark_ns.max(watermark_ns);
         self.watermark_ns = watermark_ns;
-        let mut spans: Vec<_> = self.waiting.extract_if(.., |span| span.last_ns() < watermark_ns).collect();
+        let later = self.waiting.extract_if(.., |span| span.last_ns() >= watermark_ns).collect();
+        let mut spans = std::mem::replace(&mut self.waiting, later);
         self.reported_spans += spans.len();
         spans.sort_unstable_by_key(|span| (span.last_ns(), span.id));
         open.extend(&self.waiting);

@@ -24,6 +24,9 @@ const TINY_CONTROL_BYTES: [usize; 2] = [9, 13];
 const OPENING_TURNS: u8 = 6;
 /// Java adds this to every record.
 const PADDING_BYTES: usize = 16;
+/// What OpenSSL's message holds besides its ticket, without and with early data, and the block that a ticket grows by.
+const TICKET_WRAPPING_BYTES: [usize; 2] = [25, 33];
+const TICKET_BLOCK_BYTES: usize = 16;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Http2 {
@@ -40,7 +43,9 @@ pub(crate) enum Http2 {
 pub(crate) struct Alpn {
     pub http2: Http2,
     /// The server of TLS 1.3 has taken up an earlier session.
-    pub is_resumed: bool,
+    is_resumed: bool,
+    /// The size of the ticket that the client offered for that.
+    ticket_bytes: usize,
     finished_bytes: usize,
     client_padding_bytes: usize,
     has_spoken: [bool; 2],
@@ -53,7 +58,10 @@ impl Alpn {
     /// Takes a handshake message that is in the clear.
     pub fn read_handshake(&mut self, role: Role, message: &[u8]) {
         match (role, message.first(), Hello::parse(message)) {
-            (Role::Client, Some(&CLIENT_HELLO), Some(hello)) => self.http2 = hello.http2(),
+            (Role::Client, Some(&CLIENT_HELLO), Some(hello)) => {
+                let first_identity = hello.extension(PRE_SHARED_KEY_EXTENSION).and_then(|body| body.get(2..4));
+                (self.http2, self.ticket_bytes) = (hello.http2(), first_identity.map_or(0, big_endian) as usize);
+            }
             (Role::Server, Some(&SERVER_HELLO), Some(hello)) if hello.extension(VERSIONS_EXTENSION).is_none() => {
                 self.http2 = hello.http2();
             }
@@ -63,6 +71,12 @@ impl Alpn {
             }
             _ => {}
         }
+    }
+
+    /// Whether a hidden message has the size of the ticket with which OpenSSL replaces a used one (RFC 8446, C.4).
+    pub fn fits_new_ticket(&self, bytes: usize) -> bool {
+        let fits = |wrapping: &usize| [0, TICKET_BLOCK_BYTES].contains(&bytes.abs_diff(self.ticket_bytes + wrapping));
+        self.is_resumed && TICKET_WRAPPING_BYTES.iter().any(fits)
     }
 
     /// Takes the size of what a TLS 1.3 record hides.

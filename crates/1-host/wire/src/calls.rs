@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use reqpath_records::{Endpoint, Instance, MILLISECOND_NS, Name};
+use reqpath_records::{Breakdown, Endpoint, Instance, MILLISECOND_NS, Name};
 
 use crate::opening::Greeters;
 use crate::probation::Probation;
@@ -43,7 +43,8 @@ pub struct Call {
     pub(crate) stage: Stage,
     /// When the latest part of its response passed.
     pub(crate) heard_ns: i64,
-    /// A stream has delivered data. gRPC gives its status only at the end, so this is its one sign of health.
+    /// A stream has delivered data, or a login has been asked for its password. Both give their status only at the
+    /// end, so this is their one sign of health.
     pub(crate) has_streamed: bool,
     pub(crate) is_behind_shifted: bool,
     pub(crate) ticket: Option<Ticket>,
@@ -149,6 +150,12 @@ impl Findings {
     pub fn blind_mark(&mut self, seq: u32, time_ns: i64) -> Call {
         let call = self.new_call("unreadable".into(), Position { seq, time_ns });
         Call { end_ns: Some(time_ns), opaque: true, ..call }
+    }
+
+    /// The server's span of an attempt to connect that its host refused.
+    pub fn refusal_mark(&mut self, seq: u32, time_ns: i64) -> Call {
+        let (call, status) = (self.new_call("connect".into(), Position { seq, time_ns }), Breakdown::Refused.status());
+        Call { end_ns: Some(time_ns), status, error: Some(true), for_client: false, ..call }
     }
 
     fn new_call(&mut self, method: Name, at: Position) -> Call {
@@ -360,6 +367,7 @@ impl Calls<'_> {
         self.open.retain(|call| {
             let is_kept = !is_false(call) || call.start_ns < self.findings.reported_ns;
             if !is_kept {
+                self.findings.losses.unparsed_bytes += u64::from(call.req_bytes);
                 self.findings.values.release(call);
             }
             is_kept

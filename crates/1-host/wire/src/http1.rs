@@ -119,6 +119,11 @@ fn value_of<'a>(headers: &[Header<'a>], name: &str) -> Option<&'a [u8]> {
     headers.iter().rfind(|header| header.name.eq_ignore_ascii_case(name)).map(|header| header.value.trim_ascii())
 }
 
+fn upgrades_to_http2(head: &[u8]) -> bool {
+    let mut lines = head.split(|byte| *byte == b'\n').filter_map(|line| line.split_at_checked(b"upgrade:".len()));
+    lines.any(|(name, value)| name.eq_ignore_ascii_case(b"upgrade:") && value.trim_ascii().starts_with(b"h2c"))
+}
+
 type Unit = Result<(u64, Expect), Step>;
 
 impl Http1 {
@@ -165,7 +170,7 @@ impl Http1 {
         if status < 200 && status != 101 {
             return Ok(bare);
         }
-        if status == 101 && memchr::memmem::find(head.up_to(bare.0), b"h2c").is_some() {
+        if status == 101 && upgrades_to_http2(head.up_to(bare.0)) {
             (self.then, self.ends_response) = (Some(Handover::Http2), true);
             return Ok(bare);
         }

@@ -170,6 +170,8 @@ impl Postgres {
         match kind {
             b'E' => call.error = Some(true),
             _ if self.ends_call => call.error = call.error.or(Some(false)),
+            // A probe such as `pg_isready` leaves once it is asked for a password.
+            b'R' => call.has_streamed = true,
             // The server ignores a Sync while it takes in a COPY, so the client sends another.
             b'G' => self.gathering = !self.simple,
             // Replication streams both ways for ever.

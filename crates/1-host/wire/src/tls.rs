@@ -110,10 +110,10 @@ impl Tls {
             Phase::Talking => Some(QUIET_NS),
             Phase::Tickets { first: None } => {
                 self.phase = Phase::Tickets { first: Some((body_bytes, calls.now_ns)) };
-                // A server that takes tickets replaces the one that was used (RFC 8446, C.4). Go's does so in its
-                // flight, and others before they answer.
-                let owes_ticket = self.alpn.is_resumed && self.flight_records <= RESUMED_FLIGHT_RECORDS;
-                (!calls.open.is_empty() && !owes_ticket).then_some(UNDECIDED_NS_MAX)
+                // On a resumed session OpenSSL sends one ticket. Go sends it in its flight, and Node sends none.
+                let is_ticket = self.flight_records <= RESUMED_FLIGHT_RECORDS
+                    && self.alpn.fits_new_ticket(body_bytes.saturating_sub(OVERHEAD_BYTES));
+                (!calls.open.is_empty() && !is_ticket).then_some(UNDECIDED_NS_MAX)
             }
             Phase::Tickets { first: Some((first_bytes, first_ns)) } => {
                 self.phase = Phase::Talking;

@@ -7,17 +7,20 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use reqpath_records::Endpoint;
+use reqpath_records::{Endpoint, Kind};
 
 use super::clock::thread_time;
 use super::holders::{Budget, Holders};
 use super::naming::is_sidecar;
-use super::processes;
 use super::programs::{Member, Program, Programs};
-use super::sockets::{Found, Sockets};
+use super::sockets::{Found, Listed, Sockets};
+use super::{interfaces, processes, remember};
 use crate::Options;
+use crate::identity::Pair;
 
 const RECOUNT_PERIOD: Duration = Duration::from_secs(5);
+/// A walk of the kernel's table takes milliseconds, so it leaves this share of the budget to all else.
+const WALK_RESERVE: f64 = 0.75;
 
 /// These hold a namespace open for the program that really uses it.
 const STAND_INS: [&str; 16] = [
@@ -65,6 +68,8 @@ pub(super) struct Census {
     /// The processes of the watched namespace. The last to be found holding a socket stands first.
     pids: Vec<i32>,
     holders: Holders,
+    /// When a walk last found no socket of a connection to each server.
+    walked_in_vain: foldhash::HashMap<(Kind, Endpoint), Instant>,
     counted_at: Instant,
 }
 
@@ -83,6 +88,7 @@ impl Census {
             enters_containers: adopts_containers && processes::has_capability(CAP_SYS_ADMIN),
             pids: Vec::new(),
             holders: Holders::default(),
+            walked_in_vain: Default::default(),
             counted_at: Instant::now(),
         };
         census.recount();
@@ -112,6 +118,30 @@ impl Census {
         sockets.map_or(Found::Gone, |sockets| sockets.connection(local, remote))
     }
 
+    /// The socket at one end of a connection whose server's address this host translates. The client's is the same on
+    /// the wire and in the socket, so it finds the socket.
+    pub fn translated(&mut self, pair: Pair, end: Kind) -> Option<Listed> {
+        let is_due = self.walked_in_vain.get(&(end, pair.server)).is_none_or(|at| at.elapsed() > RECOUNT_PERIOD);
+        let local = if end == Kind::Client { pair.client } else { pair.server };
+        if !is_due || !self.is_own_address(local.ip()) || self.budget().share_left() <= WALK_RESERVE {
+            return None;
+        }
+        let (started, port) = (thread_time(), pair.client.port);
+        let mut found = if end == Kind::Client { self.sockets.list(port, 0) } else { self.sockets.list(0, port) };
+        found.retain(|socket| match end {
+            Kind::Client => socket.local == pair.client,
+            Kind::Server => socket.remote == pair.client,
+        });
+        self.budget().spend(thread_time() - started);
+        // One port may have connections to several servers.
+        let is_translated = |socket: &Listed| ![socket.local, socket.remote].contains(&pair.server);
+        let socket = found.pop().filter(|socket| found.is_empty() && is_translated(socket));
+        if socket.is_none() {
+            remember(&mut self.walked_in_vain, (end, pair.server), Instant::now());
+        }
+        socket
+    }
+
     /// `at_once` is for a sign of a new container or address.
     pub fn recount_if_due(&mut self, at_once: bool) {
         if (at_once || self.counted_at.elapsed() > RECOUNT_PERIOD) && self.budget().share_left() > 0.0 {
@@ -124,20 +154,20 @@ impl Census {
         }
     }
 
-    /// Those that have gone stay until the next recount, as their last packets may still be in the ring.
+    /// Those that have gone stay, as their last packets may still be in the ring.
     pub fn add_new_addresses(&mut self) {
-        self.addresses.extend(nix::ifaddrs::getifaddrs().into_iter().flatten().filter_map(|interface| {
-            let address = interface.address?;
-            let ipv4 = address.as_sockaddr_in().map(|ipv4| IpAddr::from(ipv4.ip()));
-            ipv4.or(address.as_sockaddr_in6().map(|ipv6| ipv6.ip().into()))
-        }));
+        self.addresses.extend(interfaces::addresses_on(|_| true));
         self.addresses.sort_unstable();
         self.addresses.dedup();
     }
 
-    fn recount(&mut self) {
+    pub fn read_addresses(&mut self) {
         self.addresses.clear();
         self.add_new_addresses();
+    }
+
+    fn recount(&mut self) {
+        self.read_addresses();
         let others = self.list_processes();
         self.programs.forget_replaced();
         let earlier = std::mem::take(&mut self.containers);
@@ -154,13 +184,18 @@ impl Census {
                 let has_workers = self.enters_containers && processes::descendants(founder).next().is_some();
                 let sockets = has_workers.then(|| Sockets::open_beside(pid).ok()).flatten().map(Arc::new);
                 let container = Container { program, founder, network, sockets };
+                let before = addresses.first().and_then(|address| earlier.get(address));
+                let before = before.filter(|before| before.network == network && before.program != program);
+                self.programs.renamed.extend(before.and_then(|before| before.program.instance()));
                 self.containers.extend(addresses.into_iter().map(|address| (address, container.clone())));
             }
         }
         let members = self.pids.iter().filter(|&&pid| !STAND_INS.contains(&processes::short_name(pid).as_str()));
-        let members = members.filter_map(|&pid| self.programs.of(pid, &self.addresses, false));
-        let mut programs = members.map(|member| member.program).filter(|program| *program != Program::Tracer);
-        self.sole_program = programs.next().filter(|first| programs.all(|program| program == *first));
+        // The agent knows its own calls, but a node beside it makes others.
+        let members = members.filter(|&&pid| pid != std::process::id() as i32);
+        let mut programs = members.filter_map(|&pid| Some(self.programs.of(pid, &self.addresses, false)?.program));
+        self.sole_program =
+            programs.next().filter(|first| *first != Program::Tracer && programs.all(|program| program == *first));
         self.counted_at = Instant::now();
     }
 
@@ -180,6 +215,31 @@ impl Census {
 
     fn member(&mut self, pid: i32) -> Option<Member> {
         self.programs.of(pid, &self.addresses, false)
+    }
+
+    /// Of a process of the watched namespace, if it still runs or has been seen before.
+    pub fn member_by_pid(&mut self, pid: i32) -> Option<Member> {
+        if let Some(member) = self.programs.known(pid) {
+            return Some(member);
+        }
+        let started = (self.budget().share_left() > 0.0).then(thread_time)?;
+        let member = (processes::network_of(pid) == self.network).then(|| self.member(pid)).flatten();
+        self.budget().spend(thread_time() - started);
+        member
+    }
+
+    /// The eldest process that has a socket under the same descriptor as its known holder. A command that a server
+    /// runs inherits it so, while a supervisor most often hands it over under another.
+    pub fn first_holder(&mut self, inode: u64) -> Option<Member> {
+        let found = self.socket_holder(inode, 0.0)?;
+        let started = thread_time();
+        let descriptor = processes::sockets(found.pid).find(|(_, held)| *held == inode).map(|(number, _)| number);
+        let holds = |pid: &i32| descriptor.and_then(|number| processes::socket_at(*pid, number)) == Some(inode);
+        let holders = self.pids.iter().copied().filter(holds).filter(|&pid| processes::short_name(pid) != "systemd");
+        let eldest = holders.min_by_key(|&pid| processes::seniority(pid));
+        self.budget().spend(thread_time() - started);
+        eldest.into_iter().for_each(|pid| self.holders.note(inode, pid));
+        eldest.and_then(|pid| self.member(pid)).or(Some(found))
     }
 
     /// Of a process that holds a socket at this end. All of a container's are one program.
@@ -237,8 +297,10 @@ impl Census {
 /// Of a container's processes, the oldest that is there for its own sake.
 fn main_process(pids: &[i32]) -> Option<i32> {
     let named = pids.iter().map(|&pid| (pid, processes::short_name(pid)));
+    let mut named: Vec<_> = named.filter(|(_, name)| !STAND_INS.contains(&name.as_str())).collect();
+    named.sort_by_cached_key(|(pid, _)| processes::seniority(*pid));
     let (mut sidecar, mut script) = (None, None);
-    for (pid, name) in named.filter(|(_, name)| !STAND_INS.contains(&name.as_str())) {
+    for (pid, name) in named {
         if is_sidecar(&name) {
             sidecar.get_or_insert(pid);
         } else if STAND_INS.contains(&processes::executable_name(pid).as_str()) {

@@ -10,9 +10,9 @@ pub(super) const INTERFACES_MAX: usize = u8::MAX as usize;
 const IPV4_PROTOCOL: u32 = 9;
 const IPV6_NEXT_HEADER: u32 = 6;
 const IPV6_HEADER_BYTES: u32 = 40;
-const TCP_FLAGS: u32 = 13;
-const SYN: u32 = 0x02;
-const ACK: u32 = 0x10;
+pub(super) const TCP_FLAGS: u32 = 13;
+pub(super) const SYN: u32 = 0x02;
+pub(super) const ACK: u32 = 0x10;
 
 const fn statement(code: u32, value: u32) -> SockFilter {
     SockFilter::new(code as u16, 0, 0, value)
@@ -43,9 +43,30 @@ fn on_interfaces(interfaces: &[u32]) -> Vec<SockFilter> {
     [load_fact(libc::SKF_AD_IFINDEX)].into_iter().chain(tests).chain([DROP]).collect()
 }
 
+/// Keeps the ICMP that a host sends to itself, as when a neighbour does not answer. It passes over loopback.
+fn own_icmp() -> [SockFilter; 12] {
+    [
+        load_fact(libc::SKF_AD_HATYPE),
+        jump(BPF_JEQ, libc::ARPHRD_LOOPBACK as u32, 0, 10),
+        load_fact(libc::SKF_AD_PKTTYPE),
+        jump(BPF_JEQ, libc::PACKET_OUTGOING as u32, 8, 0),
+        load_fact(libc::SKF_AD_PROTOCOL),
+        jump(BPF_JEQ, libc::ETH_P_IP as u32, 0, 2),
+        load_byte(IPV4_PROTOCOL),
+        jump(BPF_JEQ, libc::IPPROTO_ICMP as u32, 3, 4),
+        jump(BPF_JEQ, libc::ETH_P_IPV6 as u32, 0, 3),
+        load_byte(IPV6_NEXT_HEADER),
+        jump(BPF_JEQ, libc::IPPROTO_ICMPV6 as u32, 0, 1),
+        KEEP,
+    ]
+}
+
 /// TCP and ICMP, without loopback's second copy of each packet.
 pub(super) fn tcp(interfaces: &[u32]) -> Vec<SockFilter> {
     let mut program = on_interfaces(interfaces);
+    if !interfaces.is_empty() {
+        program.splice(..0, own_icmp());
+    }
     program.extend([
         load_fact(libc::SKF_AD_HATYPE),
         jump(BPF_JEQ, libc::ARPHRD_LOOPBACK as u32, 0, 2),

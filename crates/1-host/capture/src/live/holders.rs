@@ -70,6 +70,10 @@ impl Holders {
         self.pids_by_inode.get(&inode).copied()
     }
 
+    pub fn note(&mut self, inode: u64, pid: i32) {
+        self.pids_by_inode.insert(inode, pid);
+    }
+
     pub fn forget(&mut self, inode: u64) {
         self.pids_by_inode.remove(&inode);
     }

@@ -1,6 +1,7 @@
 //! Follows the watched namespace's interfaces and addresses as they come and go (see rtnetlink(7)).
 
 use std::io::{self, Read};
+use std::net::IpAddr;
 use std::os::fd::AsRawFd;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,6 +10,7 @@ use nix::sys::socket::{NetlinkAddr, bind};
 use socket2::{Domain, Socket, Type};
 
 use super::filter::INTERFACES_MAX;
+use crate::packet::Packet;
 
 /// No interface has this index.
 const ABSENT: u32 = 0;
@@ -17,6 +19,7 @@ pub(super) struct Interfaces {
     names: Vec<String>,
     /// One for each name. An interface that is made again gets a new one.
     pub indexes: Vec<u32>,
+    addresses: Vec<IpAddr>,
     notices: Socket,
 }
 
@@ -24,7 +27,7 @@ impl Interfaces {
     pub fn open(names: &[String]) -> Result<Self> {
         ensure!(names.len() <= INTERFACES_MAX, "at most {INTERFACES_MAX} interfaces can be named");
         let notices = subscribe().context("cannot follow the interfaces")?;
-        let mut interfaces = Interfaces { names: names.to_vec(), indexes: Vec::new(), notices };
+        let mut interfaces = Interfaces { names: names.to_vec(), indexes: Vec::new(), addresses: Vec::new(), notices };
         interfaces.look_up();
         if let Some(place) = interfaces.indexes.iter().position(|index| *index == ABSENT) {
             bail!("there is no interface {:?}", names[place]);
@@ -44,9 +47,27 @@ impl Interfaces {
     /// Says how many of the names stand for a new interface.
     pub fn look_up(&mut self) -> u64 {
         let indexes = self.names.iter().map(|name| if_nametoindex(name.as_str()).unwrap_or(ABSENT)).collect();
+        self.addresses = addresses_on(|name| self.names.iter().any(|named| named == name));
         let earlier = std::mem::replace(&mut self.indexes, indexes);
         self.indexes.iter().filter(|index| **index != ABSENT && !earlier.contains(index)).count() as u64
     }
+
+    /// False for the host's own rejection of a SYN that was to leave by another interface.
+    pub fn cover(&self, packet: &Packet) -> bool {
+        // The filter lets no other TCP through, and the ring may hold packets of an interface that has gone since.
+        self.indexes.is_empty()
+            || self.indexes.contains(&packet.interface)
+            || packet.rejected_syn().is_none_or(|(syn, _)| self.addresses.contains(&syn.source.ip()))
+    }
+}
+
+pub(super) fn addresses_on(is_wanted: impl Fn(&str) -> bool) -> Vec<IpAddr> {
+    let all = nix::ifaddrs::getifaddrs().into_iter().flatten();
+    let addresses = all.filter(|it| is_wanted(&it.interface_name)).filter_map(|it| it.address).filter_map(|address| {
+        let ipv4 = address.as_sockaddr_in().map(|ipv4| IpAddr::from(ipv4.ip()));
+        ipv4.or(address.as_sockaddr_in6().map(|ipv6| ipv6.ip().into()))
+    });
+    addresses.collect()
 }
 
 fn subscribe() -> io::Result<Socket> {

@@ -3,6 +3,7 @@
 mod census;
 mod clients;
 mod clock;
+mod environment;
 mod filter;
 mod holders;
 mod interfaces;
@@ -65,6 +66,8 @@ pub struct Capture {
     handled_ns: i64,
     /// Packets have been dropped since this time, if at all.
     drops_counted_ns: i64,
+    /// An address may have left by this time, and earlier packets are still to be handled.
+    addresses_changed_ns: Option<i64>,
 }
 
 impl Capture {
@@ -99,6 +102,7 @@ impl Capture {
             restamper: Restamper::default(),
             handled_ns: now_ns,
             drops_counted_ns: now_ns,
+            addresses_changed_ns: None,
         })
     }
 
@@ -146,6 +150,7 @@ impl Capture {
             return Ok(());
         }
         self.tracker.identity.see_new_addresses();
+        self.addresses_changed_ns = Some(self.clock.now_ns());
         let remade = self.interfaces.look_up();
         if remade > 0 {
             // Its first packets may have passed already.
@@ -172,8 +177,14 @@ impl Capture {
             let stepped = self.restamper.observe(self.clock.wall_lead_ns(), self.clock.now_ns());
             self.tracker.count("clock_steps", stepped.into());
             self.ring.read_block(|packet| {
-                self.tracker.identity.see_interface(&packet);
-                self.tracker.handle(&Packet { time_ns: self.restamper.restamp(packet.time_ns), ..packet });
+                let time_ns = self.restamper.restamp(packet.time_ns);
+                if self.addresses_changed_ns.take_if(|changed_ns| time_ns >= *changed_ns).is_some() {
+                    self.tracker.identity.forget_departed_addresses();
+                }
+                if self.interfaces.cover(&packet) {
+                    self.tracker.identity.see_interface(&packet);
+                    self.tracker.handle(&Packet { time_ns, ..packet });
+                }
             });
         }
         // Cores stamp their packets a little before they queue them, so the newest time is not quite a bound.
@@ -218,9 +229,9 @@ fn explain(cause: io::Error, action: &str, capability: &str) -> anyhow::Error {
 }
 
 fn warn_of_hidden_processes() {
-    for (capability, bit) in [("CAP_SYS_PTRACE", 19), ("CAP_DAC_READ_SEARCH", 2)] {
+    for (capability, bit) in [("CAP_SYS_PTRACE", processes::CAP_SYS_PTRACE), ("CAP_DAC_READ_SEARCH", 2)] {
         if !processes::has_capability(bit) {
-            tracing::warn!("without the capability {capability}, other users' services are all named \"unknown\"");
+            tracing::warn!("without the capability {capability}, other users' services may be named \"unknown\"");
         }
     }
 }

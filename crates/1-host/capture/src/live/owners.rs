@@ -41,7 +41,7 @@ pub(super) struct HostOwners {
     state: Arc<Mutex<State>>,
     /// The furthest that any connection on each has come.
     interfaces: HashMap<u32, Handshake>,
-    senders: Option<Senders>,
+    senders: Option<Arc<Senders>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,7 +53,11 @@ enum Handshake {
 impl HostOwners {
     /// The sockets receive the first and the second packet of each handshake.
     pub fn start(mut census: Census, syns: Socket, syn_acks: Socket) -> io::Result<Self> {
-        let clients = Clients::new(&mut census);
+        let senders = Senders::open().inspect_err(|cause| {
+            tracing::warn!("threads are not told apart, which needs the capability CAP_BPF and Linux 6.10: {cause}");
+        });
+        let senders = senders.ok().map(Arc::new);
+        let clients = Clients::new(&mut census, senders.clone());
         let state =
             Arc::new(Mutex::new(State { census, clients, servers: Servers::default(), guessed_connections: 0 }));
         type Watch = fn(&Socket, &Weak<Mutex<State>>);
@@ -65,10 +69,7 @@ impl HostOwners {
             let state = Arc::downgrade(&state);
             std::thread::Builder::new().name(name.into()).spawn(move || watch(&socket, &state))?;
         }
-        let senders = Senders::open().inspect_err(|cause| {
-            tracing::warn!("threads are not told apart, which needs the capability CAP_BPF and Linux 6.10: {cause}");
-        });
-        Ok(HostOwners { state, interfaces: HashMap::default(), senders: senders.ok() })
+        Ok(HostOwners { state, interfaces: HashMap::default(), senders })
     }
 
     /// The addresses that this agent speaks for.
@@ -94,6 +95,10 @@ impl HostOwners {
 
     pub fn see_new_addresses(&self) {
         self.state.lock().census.add_new_addresses();
+    }
+
+    pub fn forget_departed_addresses(&self) {
+        self.state.lock().census.read_addresses();
     }
 
     pub fn note_own_servers(&self, servers: impl FnOnce() -> Vec<SocketAddr> + Send + 'static) -> io::Result<()> {
@@ -228,6 +233,10 @@ impl Identity for HostOwners {
 
     fn sending_thread(&self, seq: u32) -> u32 {
         self.senders.as_ref().map_or(0, |senders| senders.thread_of(seq))
+    }
+
+    fn take_renamed(&mut self) -> Vec<Instance> {
+        std::mem::take(&mut self.state.lock().census.programs.renamed)
     }
 
     fn listens(&mut self, endpoint: Endpoint) -> bool {

@@ -3,11 +3,15 @@
 use std::collections::{HashSet, VecDeque};
 use std::fs;
 use std::net::{IpAddr, Ipv6Addr};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::LazyLock;
 
 use procfs::FromReadSI;
 use procfs::net::{TcpNetEntries, TcpNetEntry, TcpState};
 use reqpath_records::Endpoint;
+
+pub(super) const CAP_SYS_PTRACE: u32 = 19;
 
 /// The number in a link such as `socket:[1234]`.
 fn inode_in(link: &Path, kind: &str) -> Option<u64> {
@@ -20,7 +24,12 @@ pub(super) fn pids() -> impl Iterator<Item = i32> {
 
 /// Of a process id, or of `thread-self`.
 pub(super) fn network_of(process: impl std::fmt::Display) -> Option<u64> {
-    inode_in(Path::new(&format!("/proc/{process}/ns/net")), "net")
+    static SEES_ALL: LazyLock<bool> = LazyLock::new(|| has_capability(CAP_SYS_PTRACE));
+    match *SEES_ALL {
+        true => inode_in(Path::new(&format!("/proc/{process}/ns/net")), "net"),
+        // Each namespace has its own copy of this file, which anyone may look at. That is slower.
+        false => fs::metadata(format!("/proc/{process}/net/dev")).ok().map(|file| file.ino()),
+    }
 }
 
 /// By its number in capabilities(7).
@@ -54,10 +63,6 @@ pub(super) fn sockets(pid: i32) -> impl Iterator<Item = (i32, u64)> {
     })
 }
 
-pub(super) fn holds(pid: i32, inode: u64) -> bool {
-    sockets(pid).any(|(_, held)| held == inode)
-}
-
 pub(super) fn socket_at(pid: i32, descriptor: i32) -> Option<u64> {
     inode_in(Path::new(&format!("/proc/{pid}/fd/{descriptor}")), "socket")
 }
@@ -89,6 +94,11 @@ pub(super) type Image = [u64; 3];
 pub(super) fn image(pid: i32) -> Option<Image> {
     let stat = procfs::process::Process::new(pid).ok()?.stat().ok()?;
     Some([stat.starttime, stat.startcode, stat.startstack])
+}
+
+/// Lower for an older process. Ids alone would not do, as they wrap.
+pub(super) fn seniority(pid: i32) -> (u64, i32) {
+    (image(pid).map_or(u64::MAX, |[started, ..]| started), pid)
 }
 
 pub(super) fn short_name(pid: i32) -> String {

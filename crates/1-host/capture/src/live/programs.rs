@@ -11,6 +11,7 @@ use procfs::net::TcpState;
 use procfs::process::{Process, StatFlags};
 use reqpath_records::{Instance, Name};
 
+use super::environment;
 use super::names::Names;
 use super::naming::Facts;
 use super::processes::{self, Image};
@@ -56,11 +57,14 @@ pub(super) struct Programs {
     /// The first process of each numbered instance. A restarted service takes its old number again.
     slots: HashMap<Name, Vec<i32>>,
     pub names: Names,
+    /// Instances whose processes run on, and may have another name now.
+    pub renamed: Vec<Instance>,
 }
 
 impl Programs {
     pub fn new(options: &Options) -> Self {
-        Programs { options: options.clone(), by_pid: HashMap::new(), slots: HashMap::new(), names: Names::default() }
+        let (by_pid, slots) = Default::default();
+        Programs { options: options.clone(), by_pid, slots, names: Names::default(), renamed: Vec::new() }
     }
 
     pub fn unknown(&self) -> Instance {
@@ -73,20 +77,30 @@ impl Programs {
 
     /// Forgets each process that has begun another program, or whose id has gone to another process.
     pub fn forget_replaced(&mut self) {
-        self.by_pid.retain(|pid, (_, image)| processes::image(*pid) == *image);
+        self.review(|member, image| processes::image(member.pid) != image);
+    }
+
+    fn review(&mut self, is_doubted: impl Fn(Member, Option<Image>) -> bool) {
+        let doubted = self.by_pid.extract_if(|_, (member, image)| is_doubted(*member, *image));
+        let founders = doubted.map(|(_, (member, _))| member).filter(|member| member.worker() == 0);
+        self.renamed.extend(founders.filter_map(|member| member.program.instance()));
+    }
+
+    pub fn known(&self, pid: i32) -> Option<Member> {
+        self.by_pid.get(&pid).map(|(member, _)| *member)
     }
 
     /// For a family that may have begun to listen, so that rules on ports are tried again.
     pub fn review_ports(&mut self, founder: i32) {
         if self.options.rules.use_ports() {
-            self.by_pid.retain(|_, (member, _)| member.founder != founder);
+            self.review(|member, _| member.founder == founder);
         }
     }
 
     /// `addresses` are those of its network namespace. `None` if the process has gone.
     pub fn of(&mut self, pid: i32, addresses: &[IpAddr], has_own_network: bool) -> Option<Member> {
-        if let Some((member, _)) = self.by_pid.get(&pid) {
-            return Some(*member);
+        if let Some(member) = self.known(pid) {
+            return Some(member);
         }
         let process = Process::new(pid).ok()?;
         let (founder, named) = match cluster_primary(&process).map(eldest_copy) {
@@ -177,8 +191,7 @@ fn cluster_primary(process: &Process) -> Option<Process> {
 
 fn facts_of(process: &Process) -> Option<Facts> {
     let stat = process.stat().ok()?;
-    let environment = process.environ().unwrap_or_default();
-    let variable = |name: &str| environment.get(OsStr::new(name)).and_then(|value| value.to_str()).map(str::to_owned);
+    let [declared_name, hostname] = environment::variables(process, ["OTEL_SERVICE_NAME", "HOSTNAME"]);
     let executable = process.exe().ok().and_then(|path| Some(path.file_name()?.to_str()?.replace(" (deleted)", "")));
     // A script that is run by its own name, or a link to a program with many uses, is better known by that name.
     let is_abridged = |executable: &String| executable.starts_with(&stat.comm) || stat.comm.ends_with("MainThread");
@@ -190,8 +203,8 @@ fn facts_of(process: &Process) -> Option<Facts> {
         working_folder: process.cwd().unwrap_or_default(),
         cgroup: cgroups.into_iter().map(|group| group.pathname).collect::<Vec<_>>().join("\n"),
         started_by_systemd: parent.is_ok_and(|parent| parent.comm == "systemd"),
-        declared_name: variable("OTEL_SERVICE_NAME"),
-        hostname: variable("HOSTNAME"),
+        declared_name,
+        hostname,
         stands_for_container: false,
     })
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use reqpath_records::Endpoint;
+use reqpath_records::{Endpoint, Kind};
 
 use super::census::Census;
 use super::holders::{Holders, LOOK_UP_TIME};
@@ -57,10 +57,14 @@ pub(super) struct Servers {
     /// Each listener's connections that no worker has been seen to hold, oldest first.
     waiting: HashMap<Endpoint, VecDeque<Waiting>>,
     accepted: HashMap<Pair, Member>,
+    /// Where this host sends connections to an endpoint on which nothing listens.
+    redirects: HashMap<Endpoint, Endpoint>,
 }
 
 impl Servers {
     pub fn find(&mut self, pair: Pair, census: &mut Census) -> Option<Served> {
+        self.follow_redirect(pair, census);
+        let pair = self.redirected(pair);
         let Some(listener) = self.listener(pair.server, census) else {
             let member = census.holder(pair.server, pair.client, 0.0)?;
             return Some(Served { program: member.program, worker: Some(member.worker()), is_guess: false });
@@ -77,17 +81,33 @@ impl Servers {
         })
     }
 
+    fn follow_redirect(&mut self, pair: Pair, census: &mut Census) {
+        if self.listener(pair.server, census).is_some() {
+            self.redirects.remove(&pair.server);
+        } else if census.connection(self.redirected(pair).server, pair.client) == Found::Gone
+            && let Some(socket) = census.translated(pair, Kind::Server)
+        {
+            remember(&mut self.redirects, pair.server, socket.local);
+        }
+    }
+
+    /// As the server's socket has it.
+    fn redirected(&self, pair: Pair) -> Pair {
+        Pair { server: self.redirects.get(&pair.server).copied().unwrap_or(pair.server), ..pair }
+    }
+
     /// Who last listened there.
     pub fn former(&self, server: Endpoint) -> Option<Program> {
         self.listeners.get(&server).map(|listener| listener.program)
     }
 
     pub fn is_mixed(&self, server: Endpoint) -> bool {
-        self.listeners.get(&server).is_some_and(|listener| listener.is_mixed)
+        self.listeners.get(self.redirects.get(&server).unwrap_or(&server)).is_some_and(|listener| listener.is_mixed)
     }
 
     /// `None` if it is not known yet, and no look is wanted or no more than `reserve` of the budget is left.
     pub fn acceptor(&mut self, pair: Pair, reserve: Option<f64>, census: &mut Census) -> Option<Option<Member>> {
+        let pair = self.redirected(pair);
         if let Some(member) = self.accepted.remove(&pair) {
             return Some(Some(member));
         }
@@ -144,22 +164,22 @@ impl Servers {
         let holders = |census: &mut Census| -> Vec<_> {
             inodes.iter().filter_map(|&inode| census.socket_holder(inode, 0.0)).collect()
         };
+        let first_holders =
+            |census: &mut Census| -> Vec<_> { inodes.iter().filter_map(|&inode| census.first_holder(inode)).collect() };
         let Some(known) = self.listeners.get(&server).filter(|known| known.inodes == inodes) else {
-            holders(census).into_iter().for_each(|member| census.programs.review_ports(member.founder));
-            return holders(census);
+            let found = first_holders(census);
+            found.iter().for_each(|member| census.programs.review_ports(member.founder));
+            return found.iter().filter_map(|member| census.member_at(server, member.pid)).collect();
         };
         // A command that the server runs may inherit the socket, and be found holding it.
         let found = holders(census);
-        match (&known.founders[..], &found[..]) {
-            (&[founder], &[member]) if member.founder != founder && processes::holds(founder, inodes[0]) => {
-                census.member_at(server, founder).into_iter().collect()
-            }
-            _ => found,
-        }
+        let is_known = found.iter().all(|member| known.founders.contains(&member.founder));
+        if is_known { found } else { first_holders(census) }
     }
 
     /// Takes note of a handshake, if the listener has workers.
     pub fn expect(&mut self, pair: Pair, census: &mut Census) {
+        let pair = self.redirected(pair);
         if self.listener(pair.server, census).is_some_and(|listener| listener.has_workers) {
             let waiting = self.waiting.entry(pair.server).or_default();
             // A packet may be seen on several interfaces.

@@ -14,8 +14,11 @@ use super::ring::word;
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const TCP_ESTABLISHED: u8 = 1;
 const TCP_SYN_RECV: u8 = 3;
+const TCP_CLOSE: u8 = 7;
 const TCP_CLOSE_WAIT: u8 = 8;
 const TCP_LISTEN: u8 = 10;
+/// One bit for each state up to that of a new SYN.
+const CONNECTION_STATES: u32 = 0x1ffe & !(1 << TCP_CLOSE | 1 << TCP_LISTEN);
 /// How many clients' ports are tried to learn whether several sockets share a port, and then to find them all.
 const FIRST_PROBES: u16 = 10;
 const PROBES_MAX: u16 = 200;
@@ -23,6 +26,8 @@ const HEADER_BYTES: usize = 16;
 const REQUEST_BYTES: usize = HEADER_BYTES + 56;
 /// Offsets into an answer, a header and then `struct inet_diag_msg`.
 const ANSWER_STATE: usize = HEADER_BYTES + 1;
+const ANSWER_PORTS: usize = HEADER_BYTES + 4;
+const ANSWER_ADDRESSES: usize = HEADER_BYTES + 8;
 const ANSWER_INODE: usize = HEADER_BYTES + 68;
 
 /// What has become of a connection's socket.
@@ -35,6 +40,13 @@ pub(super) enum Found {
     /// A process has it open, with this inode.
     Held(u64),
     Gone,
+}
+
+pub(super) struct Listed {
+    pub local: Endpoint,
+    pub remote: Endpoint,
+    /// Zero unless a process has it open.
+    pub inode: u64,
 }
 
 pub(super) struct Sockets(Socket);
@@ -83,32 +95,69 @@ impl Sockets {
         }
     }
 
+    /// The connections with these local and remote ports, of which zero fits any. The kernel walks its whole table.
+    pub fn list(&self, local_port: u16, remote_port: u16) -> Vec<Listed> {
+        let (mut listed, mut answers) = (Vec::new(), vec![0; 32 << 10]);
+        // A socket of IPv6 may hold a connection of IPv4.
+        for any in [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()] {
+            let [local, remote] = [local_port, remote_port].map(|port| Endpoint::new(any, port));
+            drop(self.0.send(&request(local, remote, libc::NLM_F_DUMP)));
+            // Each read has the kernel prepare the next, so nothing waits only at the end.
+            while let Ok(length @ 1..) = (&self.0).read(&mut answers) {
+                let mut rest = &answers[..length];
+                while is_socket(rest) {
+                    listed.push(Listed::read(rest));
+                    rest = rest.get((word(rest, 0) as usize).next_multiple_of(4).max(HEADER_BYTES)..).unwrap_or(&[]);
+                }
+            }
+        }
+        listed
+    }
+
     fn find(&self, local: Endpoint, remote: Endpoint) -> Option<(u8, u64)> {
-        self.0.send(&request(local, remote)).ok()?;
+        self.0.send(&request(local, remote, 0)).ok()?;
         // The kernel has answered by the time that `send` returns.
         let mut answer = [0; 1024];
         let length = (&self.0).read(&mut answer).ok()?;
-        let is_socket = length >= ANSWER_INODE + 4 && answer[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes();
-        is_socket.then(|| (answer[ANSWER_STATE], word(&answer, ANSWER_INODE).into()))
+        is_socket(&answer[..length]).then(|| (answer[ANSWER_STATE], word(&answer, ANSWER_INODE).into()))
+    }
+}
+
+fn is_socket(answer: &[u8]) -> bool {
+    answer.len() >= ANSWER_INODE + 4 && answer[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes()
+}
+
+impl Listed {
+    fn read(answer: &[u8]) -> Self {
+        let [local, remote] = [0, 1].map(|side| {
+            let octets: [u8; 16] = std::array::from_fn(|index| answer[ANSWER_ADDRESSES + 16 * side + index]);
+            let address = match i32::from(answer[HEADER_BYTES]) {
+                libc::AF_INET => IpAddr::from([octets[0], octets[1], octets[2], octets[3]]),
+                _ => IpAddr::from(octets),
+            };
+            Endpoint::new(address, u16::from_be_bytes([0, 1].map(|index| answer[ANSWER_PORTS + 2 * side + index])))
+        });
+        Listed { local, remote, inode: word(answer, ANSWER_INODE).into() }
     }
 }
 
 /// A `struct nlmsghdr` and a `struct inet_diag_req_v2`.
-fn request(local: Endpoint, remote: Endpoint) -> Vec<u8> {
+fn request(local: Endpoint, remote: Endpoint, flags: libc::c_int) -> Vec<u8> {
     let is_ipv4 = local.ip().is_ipv4();
     let address = |mut endpoint: Endpoint| {
         endpoint.octets.rotate_left(if is_ipv4 { 12 } else { 0 });
         endpoint.octets
     };
     let family = if is_ipv4 { libc::AF_INET } else { libc::AF_INET6 };
-    let (number_and_sender, all_states, any_interface, no_cookie) = ([0; 8], [0xff; 4], [0; 4], [0xff; 8]);
+    let (number_and_sender, any_interface, no_cookie) = ([0; 8], [0; 4], [0xff; 8]);
     let parts: [&[u8]; _] = [
         &(REQUEST_BYTES as u32).to_ne_bytes(),
         &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
-        &(libc::NLM_F_REQUEST as u16).to_ne_bytes(),
+        &((libc::NLM_F_REQUEST | flags) as u16).to_ne_bytes(),
         &number_and_sender,
         &[family as u8, libc::IPPROTO_TCP as u8, 0, 0],
-        &all_states,
+        // Only a list heeds these.
+        &CONNECTION_STATES.to_ne_bytes(),
         &local.port.to_be_bytes(),
         &remote.port.to_be_bytes(),
         &address(local),

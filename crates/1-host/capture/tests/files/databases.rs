@@ -240,3 +240,22 @@ fn other_protocols_of_text_are_not_taken_for_redis_wherever_they_are_joined() {
         }
     }
 }
+
+#[test]
+fn a_probe_that_leaves_when_postgres_asks_for_a_password_has_not_failed() {
+    for (wait_ms, flag) in [(0, Flag::Fin), (20, Flag::Fin), (0, Flag::Reset)] {
+        let mut recording = Recording::connected();
+        recording.ask(b"\0\0\0\x10\0\x03\0\0user\0a\0\0").wait_ms(wait_ms).answer(postgres(b'R', &[0, 0, 0, 3]));
+        let found = recording.send(CLIENT, flag, b"").send(SERVER, Flag::Fin, b"").read();
+        assert_eq!(found.calls(), ["login 0 ok"]);
+        assert_eq!(found.spans(Kind::Server)[0].error, Some(false));
+    }
+}
+
+#[test]
+fn the_push_that_answers_an_unsubscribe_shifts_no_later_reply() {
+    let mut recording = Recording::connected();
+    recording.ask(redis(&["UNSUBSCRIBE"])).answer(">3\r\n$11\r\nunsubscribe\r\n_\r\n:0\r\n");
+    let found = recording.ask(redis(&["INCR", "a"])).answer("-ERR no\r\n").read();
+    assert_eq!(found.calls(), ["UNSUBSCRIBE 0 ok", "INCR 0 failed"]);
+}

@@ -125,3 +125,10 @@ fn a_refused_body_may_be_sent_or_not() {
         assert_eq!(recording.read().calls(), ["PUT /a 403 ok", "GET /b 200 ok"]);
     }
 }
+
+#[test]
+fn a_websockets_key_does_not_pass_for_an_upgrade_to_http2() {
+    let switch = "HTTP/1.1 101 Switching\r\nUpgrade: websocket\r\nSec-WebSocket-Accept: s3h2cBiTxaQ=\r\n\r\n";
+    let found = Recording::connected().ask(get("/chat")).answer(switch).answer(b"\x81\x02hi").read();
+    assert_eq!(found.calls(), ["GET /chat 101 ok"]);
+}

@@ -243,11 +243,71 @@ fn http2_inside_old_tls_shows_by_both_ends_control_frames() {
     assert_eq!(database.read().calls().len(), 5);
 }
 
+/// The hellos of a session that is taken up with a ticket of 208 bytes.
+fn resumed() -> Recording {
+    let offer = [&[0, 41], &counted(2, &counted(2, &[counted(2, &[9; 208]), vec![0; 4]].concat()))[..]].concat();
+    let mut recording = Recording::connected();
+    recording.ask(hello(1, b"\0\x02\x13\x02\x01\0", &offer));
+    recording.answer(hello(2, b"\x13\x02\0", b"\0\x2b\0\x02\x03\x04\0\x29\0\x02\0\0"));
+    recording
+}
+
+fn durations_ms_without_a_new_ticket(response_bytes: usize) -> Vec<i64> {
+    let mut recording = resumed();
+    recording.answer([data(23), data(69)].concat()).ask([record(20, &[1]), data(69)].concat());
+    (0..2).for_each(|_| _ = recording.ask(data(100)).wait_ms(9).answer(data(response_bytes)).wait_ms(2000));
+    recording.read().durations_ms(Kind::Client)
+}
+
+#[test]
+fn a_resumed_session_that_brings_no_ticket_keeps_its_first_response() {
+    for bytes in [141, 249, 251, 900] {
+        assert_eq!(durations_ms_without_a_new_ticket(bytes), [10, 10], "{bytes}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a response is taken for a ticket")]
+fn known_issue_a_first_response_of_just_a_tickets_size_is_lost_on_a_resumed_session() {
+    assert_eq!(durations_ms_without_a_new_ticket(250), [10, 10], "a response is taken for a ticket");
+}
+
+#[test]
+fn a_goodbye_after_the_servers_close_is_no_call() {
+    // TLS 1.3's alert, Java's two padded ones, and PostgreSQL's or MySQL's last word.
+    for goodbye in [&[19][..], &[35, 35], &[22, 19]] {
+        for wait_ms in [0, 240, 3000] {
+            let mut recording = tls13(&[]);
+            recording.ask(data(100)).answer(data(300)).wait_ms(2000).answer(data(19)).send(SERVER, Flag::Fin, b"");
+            goodbye.iter().for_each(|bytes| _ = recording.wait_ms(wait_ms).ask(data(*bytes)));
+            assert_eq!(recording.wait_ms(30).send(SERVER, Flag::Reset, b"").read().calls(), ["TLS 0 ended"]);
+        }
+    }
+}
+
+#[test]
+fn a_request_that_passes_for_a_goodbye_is_counted() {
+    let mut recording = tls13(&[]);
+    recording.ask(data(100)).answer(data(300)).wait_ms(2000).send(SERVER, Flag::Fin, b"");
+    assert_eq!(recording.ask(data(31)).send(SERVER, Flag::Reset, b"").read().unseen("unparsed_bytes"), 36);
+}
+
+#[test]
+fn a_bare_health_check_of_mysql_is_no_call_however_it_ends() {
+    for (first, second) in [(Flag::Fin, Flag::Fin), (Flag::Fin, Flag::Reset), (Flag::Reset, Flag::Ack)] {
+        for greeting in [Vec::new(), crate::databases::mysql(0, b"\x0a8.4.0\0")] {
+            let mut recording = Recording::midway();
+            recording.connect(Connection::new("198.18.0.1:40000", "198.18.0.2:3306")).send(CLIENT, first, b"");
+            assert_eq!(recording.wait_ms(900).answer(greeting).send(SERVER, second, b"").read().calls(), [""; 0]);
+        }
+    }
+}
+
 #[test]
 fn the_ticket_of_a_resumed_session_is_no_response() {
     // The sizes of the server's hidden records in its flight and after the request: OpenSSL's, rustls's and Go's.
     for (flight, tickets) in [(&[23, 69][..], &[250][..]), (&[23, 69], &[98, 98]), (&[23, 69, 139], &[])] {
-        let mut recording = hellos(&[], b"\0\x2b\0\x02\x03\x04\0\x29\0\x02\0\0");
+        let mut recording = resumed();
         flight.iter().for_each(|bytes| _ = recording.answer(data(*bytes)));
         recording.ask([record(20, &[1]), data(69), data(100)].concat());
         tickets.iter().for_each(|bytes| _ = recording.answer(data(*bytes)));

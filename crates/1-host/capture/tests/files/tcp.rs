@@ -103,15 +103,61 @@ fn a_refused_or_unanswered_connection_is_a_failed_call_of_the_client() {
     assert_eq!(recording.read().calls(), ["connect 65002 failed"]);
 }
 
+fn icmp_error(code: u8, syn: &Packet) -> Packet {
+    let message = [&[3, code, 0, 0, 0, 0, 0, 0], &syn.ip[..]].concat();
+    let header = Ipv4Header::new(message.len() as u16, 64, IpNumber::ICMP, [198, 18, 0, 9], [198, 18, 0, 1]).unwrap();
+    Packet { time_ns: syn.time_ns + 1, ip: [&header.to_bytes()[..], &message].concat() }
+}
+
+#[test]
+fn an_attempt_that_goes_on_after_an_icmp_error_ends_as_its_next_syn_does() {
+    for (code, is_syn_seen) in [(3, true), (3, false), (1, true)] {
+        let play = |repeats: &[bool]| {
+            let mut recording = Recording::midway();
+            let new = recording.on;
+            for is_accepted in repeats {
+                recording.on = new;
+                recording.send(CLIENT, Flag::Syn, b"");
+                if *is_accepted {
+                    recording.send(SERVER, Flag::SynAck, b"").ask(get("/a")).answer(OK);
+                } else {
+                    let error = icmp_error(code, recording.packets.last().unwrap());
+                    if !is_syn_seen {
+                        recording.lose_last();
+                    }
+                    recording.packets.push(error);
+                }
+                recording.on = Connection::new("198.18.0.1:40001", "198.18.0.3:80");
+                (0..11).for_each(|_| _ = recording.wait_ms(99).ask(""));
+            }
+            let found = recording.wait_ms(3000).ask("").read();
+            (found.calls(), found.durations_ms(Kind::Client)[0] / 100)
+        };
+        let failed = vec![format!("connect {} failed", if code == 3 { 65001 } else { 65002 })];
+        assert_eq!(play(&[false]), (failed.clone(), 0));
+        assert_eq!(play(&[false, false]), (failed, 11));
+        assert_eq!(play(&[false, true]), (vec!["connect 0 ok".into(), "GET /a 200 ok".into()], 11));
+    }
+}
+
+#[test]
+fn an_attempt_whose_syns_come_late_on_a_coarse_timer_is_one_attempt() {
+    let mut recording = Recording::midway();
+    let new = recording.on;
+    for wait_ms in [1100, 2200, 4400, 8900, 17_900] {
+        recording.send(CLIENT, Flag::Syn, b"").on = Connection::new("198.18.0.1:40001", "198.18.0.3:80");
+        (0..wait_ms / 100).for_each(|_| _ = recording.wait_ms(99).ask(""));
+        recording.on = new;
+    }
+    assert_eq!(recording.connect(new).read().calls(), ["connect 0 ok"]);
+}
+
 #[test]
 fn an_icmp_error_fails_an_attempt_to_connect() {
     let rejected = |code: u8, is_syn_seen: bool| {
         let mut recording = Recording::midway();
         let syn = recording.send(CLIENT, Flag::Syn, b"").packets[0].clone();
-        let message = [&[3, code, 0, 0, 0, 0, 0, 0], &syn.ip[..]].concat();
-        let header =
-            Ipv4Header::new(message.len() as u16, 64, IpNumber::ICMP, [198, 18, 0, 9], [198, 18, 0, 1]).unwrap();
-        let ip = [&header.to_bytes()[..], &message].concat();
+        let ip = icmp_error(code, &syn).ip;
         recording.packets.truncate(is_syn_seen.into());
         recording.packets.extend([1, 2].map(|copy| Packet { time_ns: syn.time_ns + copy, ip: ip.clone() }));
         recording.read().calls()
@@ -240,4 +286,14 @@ fn openings_and_endings_in_any_order_keep_the_watermark_true() {
         let read = std::panic::catch_unwind(|| drop(recording.read()));
         assert!(read.is_ok(), "seed {seed}");
     }
+}
+
+#[test]
+fn an_icmp_error_that_comes_after_the_client_has_given_up_is_no_second_attempt() {
+    let mut recording = Recording::midway();
+    let error = icmp_error(1, &recording.send(CLIENT, Flag::Syn, b"").packets[0]);
+    recording.on = Connection::new("198.18.0.1:40001", "198.18.0.3:80");
+    (0..31).for_each(|_| _ = recording.wait_ms(99).ask(""));
+    recording.packets.push(Packet { time_ns: recording.now_ns, ..error });
+    assert_eq!(recording.read().calls(), ["connect 65002 failed"]);
 }

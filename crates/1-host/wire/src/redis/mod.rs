@@ -238,7 +238,9 @@ impl Redis {
             return Ok(unit);
         }
         self.has_replied = true;
-        self.pushing = head.bytes[0] == b'>';
+        // In RESP 3 a push is the only answer to these.
+        let is_unsubscribing = || calls.open.front().is_some_and(|call| call.method.as_str().ends_with("UNSUBSCRIBE"));
+        self.pushing = head.bytes[0] == b'>' && !is_unsubscribing();
         if !self.pushing
             && let Some(call) = calls.begin_answer()
         {

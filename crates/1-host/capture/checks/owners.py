@@ -1,0 +1,113 @@
+"""Checks whose a span is where a socket alone does not tell: short connections, translation and rewritten titles."""
+
+import os
+import sys
+from collections import Counter
+from pathlib import Path
+
+from common import REQPATH, expect, read_spans, run_all, start_nginx
+from harness import sandbox
+from harness.sandbox import Host, Process, Word
+from harness.servers import start_redis
+
+# Each connection is reset, or refused, so that its socket is gone at once.
+BRIEF_CALLS = """
+import signal, socket, struct, sys
+for _ in range(100):
+    with socket.socket() as line:
+        line.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        if line.connect_ex(("198.18.0.2", int(sys.argv[1]))) == 0:
+            line.sendall(b"GET /%s HTTP/1.1\\r\\nHost: a\\r\\n\\r\\n" % sys.argv[2].encode())
+            line.recv(4096)
+print("done", flush=True)
+signal.pause()
+"""
+KEPT_CALLS = """
+import http.client, signal, sys
+line = http.client.HTTPConnection(sys.argv[1])
+for _ in range(5):
+    line.request("GET", "/orders")
+    line.getresponse().read()
+print("done", flush=True)
+signal.pause()
+"""
+SITE = 'server { listen 8000; return 200 "ok"; }'
+
+
+def call(host: Host, service: str, program: str, *arguments: Word) -> Process:
+    return host.start(service, "env", f"OTEL_SERVICE_NAME={service}", sys.executable, "-c", program, *arguments)
+
+
+def start_agent(host: Host, *wrapper: Word) -> Process:
+    command = (*wrapper, REQPATH, "agent", "--out", host.folder / "spans.jsonl")
+    return host.start("agent", *command).wait_to_say("capturing")
+
+
+def stop(agent: Process, *others: Process) -> Counter[str]:
+    for process in (agent, *others):
+        process.stop()
+    spans = read_spans(agent.log.with_name("spans.jsonl"))
+    return Counter(f"{span['service']} {span['kind']} {span['method']}" for span in spans)
+
+
+def brief_connections_keep_their_process(host: Host) -> str | None:
+    agent = start_agent(host)
+    if "CAP_BPF" in agent.log.read_text():
+        agent.stop()
+        return "skipped: this needs CAP_BPF and Linux 6.10"
+    callers = [call(host, name, BRIEF_CALLS, 8000, name) for name in ("orders", "stock")]
+    callers += [call(host, name, BRIEF_CALLS, 81, name) for name in ("billing", "search")]
+    found = stop(agent, *[caller.wait_to_say("done") for caller in callers])
+    calls = ["orders client GET /orders", "stock client GET /stock", "billing client connect", "search client connect"]
+    expect(found, Counter(dict.fromkeys(calls, 100)), "spans")
+    return None
+
+
+def sockets_are_found_behind_translation(hosts: dict[str, Host]) -> None:
+    """Without the kernel's notes, which would tell a client's process anyway."""
+    host = hosts["gateway"]
+    rules = """table ip translation {
+        chain in { type nat hook prerouting priority -100; tcp dport 80 redirect to :8000; }
+        chain out { type nat hook output priority -100; ip daddr 198.18.0.99 dnat to 198.18.0.2; }
+    }"""
+    host.run("nft", "--file", "-", input=rules)
+    start_nginx(host, 8000, SITE)
+    agent = start_agent(host, "setpriv", "--bounding-set=-bpf")
+    callers = [
+        call(hosts["client"], "browser", KEPT_CALLS, "gateway:80").wait_to_say("done"),
+        call(host, "checkout", KEPT_CALLS, "198.18.0.99:8000").wait_to_say("done"),
+    ]
+    expected = {"nginx-gateway server GET /orders": 5, "checkout client GET /orders": 5}
+    expect(stop(agent, *callers), Counter(expected), "spans")
+
+
+def a_rewritten_title_hides_no_declared_name(folder: Path) -> None:
+    host = Host("titled", folder)
+    os.environ["OTEL_SERVICE_NAME"] = "storefront"
+    start_nginx(host, 8000, SITE)
+    os.environ["OTEL_SERVICE_NAME"] = "sessions"
+    start_redis(host)
+    del os.environ["OTEL_SERVICE_NAME"]
+    agent = start_agent(host)
+    host.run("curl", "--silent", "127.0.0.1:8000/")
+    host.run("redis-cli", "PING")
+    served = {span for span in stop(agent) if " server " in span}
+    expect(served, {"storefront server GET /", "sessions server PING"}, "spans")
+
+
+def main() -> None:
+    sandbox.enter()
+    folder = sandbox.make_folder()
+    hosts = sandbox.make_network(["client", "server", "gateway"], folder)
+    start_nginx(hosts["server"], 8000, SITE)
+    # A SYN that waits for its neighbour's address is not sent by its own process.
+    hosts["client"].run("curl", "--silent", "server:8000")
+    run_all({
+        "brief connections": lambda: brief_connections_keep_their_process(hosts["client"]),
+        "address translation": lambda: sockets_are_found_behind_translation(hosts),
+        "rewritten titles": lambda: a_rewritten_title_hides_no_declared_name(folder),
+    })  # fmt: skip
+
+
+if __name__ == "__main__":
+    main()
