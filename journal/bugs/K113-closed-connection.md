@@ -14,4 +14,5 @@ and has no server span.
 **Cost.** A half-closed connection keeps its parser's state.
 
 **Left, and not taken.** Failing each call at its first packet would make two calls of a PostgreSQL request in two
-packets. A write after a reset sends nothing, so no capture can see it.
+packets. A write after a reset sends nothing, so no capture can see it. In TLS a request of up to 80 bytes looks like a
+goodbye, and is only counted as `unparsed_bytes`.

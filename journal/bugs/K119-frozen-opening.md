@@ -10,6 +10,9 @@ had a span.
 **Fix.** Such a wait becomes a `connect` span once it has lasted 0.6 s or its connection breaks. It succeeds at the
 first byte from the server.
 
+**Tried.** At first a client that left its hello after 5 ms had failed. Go's client drops its spare connections so, and
+600 good calls gave over 300 failures. Within 0.6 s such a span now has no outcome.
+
 **Test.** `an_opening_that_a_frozen_server_leaves_unanswered_is_a_failed_attempt_to_connect`.
 
 **Cost.** An unanswered opening holds the watermark back for up to 0.6 s, as a SYN does.

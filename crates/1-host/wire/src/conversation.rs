@@ -353,15 +353,24 @@ impl Conversation {
         }
     }
 
-    pub fn end(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
-        // A health check connects and leaves without a word.
-        let wait_ns = match ending {
-            Ending::Closed(side) | Ending::Reset(side) if side != self.client => 0,
-            Ending::Closed(_) | Ending::Reset(_) if self.last_speaker.is_some() => HALF_CLOSE_NS,
-            _ => SLOW_CONNECT_NS,
-        };
-        self.show_opening_after(wait_ns, now_ns, findings);
+    /// An opening that is still unanswered gets its span if the server broke it off, or its client has waited long.
+    fn end_opening(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
+        let is_broken = matches!(ending, Ending::Closed(side) | Ending::Reset(side) if side != self.client);
+        self.show_opening_after(if is_broken { 0 } else { SLOW_CONNECT_NS }, now_ns, findings);
+        // A health check leaves without a word. One that leaves a hello early has a short limit or, like Go's client,
+        // has found another connection, so its outcome is unknown.
+        if matches!(self.opening, Some(Opening::Awaited(_))) && self.last_speaker.is_some() {
+            self.show_opening_after(HALF_CLOSE_NS, now_ns, findings);
+            if let Some(Opening::Slow) = self.opening.take() {
+                let end_ns = (ending != Ending::Unwatched).then_some(now_ns);
+                findings.finished.extend(self.open.pop_front().map(|call| Call { end_ns, ..call }));
+            }
+        }
         self.opening.take_if(|opening| matches!(opening, Opening::Awaited(_)));
+    }
+
+    pub fn end(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
+        self.end_opening(ending, now_ns, findings);
         self.fail_late_calls(findings);
         self.end_calls(ending, now_ns, findings);
         self.opening.take_if(|_| self.open.is_empty());

@@ -332,7 +332,9 @@ fn an_opening_that_a_frozen_server_leaves_unanswered_is_a_failed_attempt_to_conn
         assert_eq!(play(port, opening, 2000, SERVER, Flag::Ack, b"N"), ["connect 0 ok"]);
         assert_eq!(play(port, opening, 100, SERVER, Flag::Ack, b"N"), [""; 0]);
     }
-    assert_eq!(play(443, &tls, 100, CLIENT, Flag::Fin, b""), ["connect 0 failed"]);
+    for flag in [Flag::Fin, Flag::Reset] {
+        assert_eq!(play(443, &tls, 100, CLIENT, flag, b""), ["connect 0 ended"], "it may have been a spare");
+    }
     assert_eq!(play(3306, b"", 100, CLIENT, Flag::Fin, b""), [""; 0], "a health check");
     assert_eq!(play(443, b"", 2000, CLIENT, Flag::Fin, b""), [""; 0], "a spare connection");
 
