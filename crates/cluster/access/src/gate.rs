@@ -67,8 +67,9 @@ impl Gate {
             Ok(response) => response,
             Err(refusal) => {
                 REFUSED_REQUESTS.fetch_add(1, Relaxed);
+                let answer = refusal.answer(request.uri().path());
                 discard_body(request).await;
-                refusal.into_response()
+                answer
             }
         };
         browser::forbid_embedding(response.headers_mut());

@@ -1,5 +1,8 @@
 //! The reasons for which the gate turns a request away.
 
+use std::collections::BTreeMap;
+
+use axum::Json;
 use axum::http::StatusCode;
 use axum::http::header::{CONNECTION, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::response::{IntoResponse, Response};
@@ -50,16 +53,18 @@ impl Refusal {
             Self::Busy => (StatusCode::SERVICE_UNAVAILABLE, "too many requests are being served at once".into()),
         }
     }
-}
 
-impl IntoResponse for Refusal {
-    fn into_response(self) -> Response {
+    /// The query API's errors are JSON, and all others text.
+    pub fn answer(self, path: &str) -> Response {
         let (status, message) = self.status_and_message();
         let header = match self {
             Self::NoCredential => (WWW_AUTHENTICATE, r#"Basic realm="reqpath""#),
             Self::TooFrequent { .. } | Self::Busy => (RETRY_AFTER, "1"),
             _ => (CONNECTION, "close"),
         };
-        (status, [header], message + "\n").into_response()
+        match path.starts_with("/api/v1/") {
+            true => (status, [header], Json(BTreeMap::from([("error", message)]))).into_response(),
+            false => (status, [header], message + "\n").into_response(),
+        }
     }
 }

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Router;
@@ -16,7 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::gate::HEAD_BYTES_MAX;
-use crate::{Gate, Keys};
+use crate::{Gate, Keys, REFUSED_REQUESTS};
 
 const CONNECTIONS_MAX: u64 = 16_384;
 /// Connections leave at least this many descriptors to files and peers.
@@ -31,6 +32,8 @@ const TAKEN_WITHIN: Duration = Duration::from_secs(30);
 const READ_BYTES: usize = 24 << 10;
 const TLS_HANDSHAKE_BYTE: u8 = 22;
 const USE_HTTPS: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\r\nthis node speaks only https\n";
+const SLOW_HEAD: &[u8] =
+    b"HTTP/1.1 408 Request Timeout\r\nconnection: close\r\n\r\nthe headers did not arrive whole and in time\n";
 
 pub struct Server {
     listener: TcpListener,
@@ -87,5 +90,41 @@ async fn answer(gate: &Gate, caller: IpAddr, stream: impl AsyncRead + AsyncWrite
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_WITHIN).max_buf_size(HEAD_BYTES_MAX);
-    http.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
+    let mut connection = http.serve_connection(TokioIo::new(stream), service);
+    let Err(error) = (&mut connection).await else { return Ok(()) };
+    // These never reach the gate. Hyper answers a head that is too large, and only closes one that is too slow.
+    let parts = connection.into_parts();
+    let is_too_slow = error.is_timeout() && !parts.read_buf.is_empty();
+    REFUSED_REQUESTS.fetch_add((is_too_slow || error.is_parse_too_large()).into(), Relaxed);
+    if is_too_slow {
+        let mut stream = parts.io.into_inner();
+        timeout(HANDSHAKE_WITHIN, async { stream.write_all(SLOW_HEAD).await.and(stream.flush().await) }).await??;
+    }
+    Err(io::Error::other(error))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn heads_that_never_reach_the_gate_are_answered_and_counted() {
+        let gate = Gate::new(Router::new(), None);
+        let cases = [
+            (format!("GET / HTTP/1.1\r\n{}\r\n", "a: b\r\n".repeat(120)), "HTTP/1.1 431", 1),
+            (format!("GET / HTTP/1.1\r\na: {}\r\n\r\n", "b".repeat(200_000)), "HTTP/1.1 431", 1),
+            ("GET / HTTP/1.1\r\n".into(), "HTTP/1.1 408", 1),
+            (String::new(), "", 0),
+        ];
+        for (head, status, count) in cases {
+            let ((mut caller, stream), before) = (tokio::io::duplex(1 << 20), REFUSED_REQUESTS.load(Relaxed));
+            caller.write_all(head.as_bytes()).await.unwrap();
+            assert!(answer(&gate, [127, 0, 0, 1].into(), stream).await.is_err());
+            let mut said = String::new();
+            caller.read_to_string(&mut said).await.unwrap();
+            assert_eq!((&said[..said.len().min(12)], REFUSED_REQUESTS.load(Relaxed) - before), (status, count));
+        }
+    }
 }

@@ -85,3 +85,10 @@ async fn a_flood_of_reads_is_refused_and_holds_up_nobody_else() {
     }
     assert_eq!(send(2, "GET /").await, 200);
 }
+
+#[tokio::test]
+async fn a_refusal_of_the_query_api_is_json_like_its_other_errors() {
+    let request = Request::get("/api/v1/status").header("host", "rebound.example").body(Body::empty()).unwrap();
+    let answer = gate().handle([127, 0, 0, 1].into(), request).await;
+    assert!(axum::body::to_bytes(answer.into_body(), 1000).await.unwrap().starts_with(br#"{"error":"#));
+}

@@ -1,7 +1,7 @@
 //! A trace as the tracer gave it. Loose on purpose, so that a broken trace is a fault and not a parse error.
 
-use reqpath_records::{SpanId, Trace};
-use serde::Deserialize;
+use reqpath_records::{Kind, Name, SpanId, Trace};
+use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -24,6 +24,20 @@ pub struct AnswerSpan {
     pub start_ns: i64,
     pub end_ns: Option<i64>,
     pub confidence: Option<f64>,
+    /// An answer need not repeat these of the record.
+    pub host: Option<Name>,
+    pub service: Option<Name>,
+    pub instance: Option<Name>,
+    pub kind: Option<Kind>,
+    pub method: Option<Name>,
+    pub status: Option<u16>,
+    #[serde(default, deserialize_with = "given")]
+    pub error: Option<Option<bool>>,
+}
+
+/// Tells a null from a field that is left out.
+fn given<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Option<bool>>, D::Error> {
+    Option::deserialize(field).map(Some)
 }
 
 impl AnswerTrace {
@@ -41,6 +55,13 @@ impl From<&Trace> for AnswerTrace {
             start_ns: placed.start_ns,
             end_ns: placed.end_ns,
             confidence: placed.inference.as_ref().map(|inference| inference.confidence.into()),
+            host: Some(placed.span.instance.host()),
+            service: Some(placed.span.instance.service()),
+            instance: Some(placed.span.instance.name()),
+            kind: Some(placed.span.kind),
+            method: Some(placed.span.method),
+            status: Some(placed.span.status),
+            error: Some(placed.span.error),
         });
         AnswerTrace {
             trace_id: trace.id.to_string(),

@@ -40,10 +40,14 @@ pub fn check_trace(trace: &AnswerTrace, key: &Key, is_share: bool, check: &mut i
     let is_misnamed = |id| (caller.is_none() && !is_share) || spans.contains_key(&id);
     check("caused_by names no span of another trace", trace.caused_by.is_some_and(is_misnamed));
     check("not a tree", !is_tree(&spans));
+    let confidences = spans.values().map(|span| span.confidence);
+    let mut confidences = confidences.chain([trace.confidence, trace.first_failure_confidence]).flatten();
+    check("confidence outside 0 to 1", confidences.any(|confidence| !(0.0..=1.0).contains(&confidence)));
     for span in spans.values() {
         let record = key.span(span.id);
         check("span that is not in the input", record.is_none() && !is_share);
         check("duration altered", record.is_some_and(|record| has_altered_duration(span, record)));
+        check("span altered", record.is_some_and(|record| !repeats(span, record)));
         if let Some(parent) = span.parent.and_then(|id| spans.get(&id)) {
             check_link(span, record, parent, key, check);
         }
@@ -51,6 +55,15 @@ pub fn check_trace(trace: &AnswerTrace, key: &Key, is_share: bool, check: &mut i
             check("detached from a parent that could hold it", trace.is_complete() && fits(root, caller));
         }
     }
+}
+
+fn repeats(span: &AnswerSpan, record: &Span) -> bool {
+    let names = [record.instance.host(), record.instance.service(), record.instance.name(), record.method];
+    let given = [span.host, span.service, span.instance, span.method];
+    given.into_iter().zip(names).all(|(given, name)| given.is_none_or(|given| given == name))
+        && span.kind.is_none_or(|kind| kind == record.kind)
+        && span.status.is_none_or(|status| status == record.status)
+        && span.error.is_none_or(|error| error == record.error)
 }
 
 fn has_altered_duration(span: &AnswerSpan, record: &Span) -> bool {

@@ -81,7 +81,13 @@ fn a_link_that_is_wrong_or_left_out_counts_against_accuracy_and_is_no_fault() {
 #[test]
 fn each_broken_promise_is_named() {
     type Damage = fn(&mut Vec<Value>);
-    let cases: [(&str, Damage); 14] = [
+    let cases: [(&str, Damage); 20] = [
+        ("span altered", |it| it[0]["spans"][1]["method"] = "GET /other".into()),
+        ("span altered", |it| it[0]["spans"][1]["service"] = "db".into()),
+        ("span altered", |it| it[0]["spans"][1]["host"] = "db".into()),
+        ("span altered", |it| it[0]["spans"][1]["status"] = 200.into()),
+        ("span altered", |it| it[0]["spans"][1]["error"] = Value::Null),
+        ("confidence outside 0 to 1", |it| it[1]["spans"][1]["confidence"] = 7.into()),
         ("unknown state", |it| it[0]["state"] = "done".into()),
         ("incomplete without a reason", |it| it[0]["state"] = "incomplete".into()),
         ("span missing", |it| it[1] = trace(&[(4, None)])),
