@@ -34,14 +34,14 @@ pub fn encode(traces: &[Trace]) -> Vec<EncodedSegment> {
         spans = if spans >= PART_SPANS { 0 } else { spans } + trace.spans.len();
         spans >= PART_SPANS
     };
-    traces.split_inclusive(is_full).map(encode_segment).collect()
+    traces.split_inclusive(is_full).map(|traces| encode_segment(traces, TraceSummary::of)).collect()
 }
 
-fn encode_segment(traces: &[&Trace]) -> EncodedSegment {
+pub(crate) fn encode_segment(traces: &[&Trace], summarize: impl Fn(&Trace) -> TraceSummary) -> EncodedSegment {
     let mut draft = Draft::default();
     let mut rows = vec![None; traces.len()];
     let part = encode_part(traces, |at| {
-        let summary = TraceSummary::of(traces[at]);
+        let summary = summarize(traces[at]);
         draft.cells.add(traces[at], &summary);
         rows[at] = Some(Row { summary, sequence: 0, sealed_ns: None, part: 0, body: 0..0 });
     });

@@ -69,6 +69,11 @@ impl Term {
         Self::new(Field::Client, xxh3_64(&octets) >> (u64::BITS - CLIENT_HASH_BITS))
     }
 
+    /// In no index. It stands for the rows of calls that release 0.1.0 wrote, whose clients only their bodies have.
+    pub fn unknown_client() -> Self {
+        Self::new(Field::Client, HASH_MAX)
+    }
+
     /// Eight terms to each doubling, in order.
     pub fn duration(duration_ns: i64) -> Self {
         Self::new(Field::Duration, u64::from((duration_ns.max(0) as f32).to_bits() >> 20))

@@ -80,6 +80,12 @@ pub(crate) struct Sort {
     sealed: bool,
 }
 
+impl Sort {
+    pub fn lacks_client(&self) -> bool {
+        self.client.is_none()
+    }
+}
+
 /// Every row has every field, at one width for the page, so a row is read without the others.
 #[derive(Clone, Copy)]
 enum Field {

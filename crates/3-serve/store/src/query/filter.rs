@@ -25,7 +25,6 @@ impl Filter {
             (service, None) => named(Field::Service, service),
         };
         let conditions = [
-            self.client.map(|client| Term::client(client).alone()),
             named(Field::FailureMethod, &self.failure_method),
             named(Field::FailureService, &self.failure_service),
             flag(Field::Failed, self.failed),
@@ -36,7 +35,8 @@ impl Filter {
             self.duration_ns().map(|bounds| Term::duration(bounds.min)..=Term::duration(bounds.max)),
             named(Field::EntryService, &self.entry_service),
         ];
-        conditions.into_iter().flatten().map(|terms| vec![terms]).collect()
+        let client = self.client.map(|client| vec![Term::client(client).alone(), Term::unknown_client().alone()]);
+        client.into_iter().chain(conditions.into_iter().flatten().map(|terms| vec![terms])).collect()
     }
 
     /// Checks all but what only spans can tell.

@@ -12,12 +12,12 @@ use reqpath_records::{Name, Trace};
 
 use super::cache::Cache;
 use super::sieve::Sieves;
-use crate::Segment;
 use crate::format::body::Dictionary;
 use crate::format::head::{Extent, Head, slice};
-use crate::format::index::{Terms, for_each_list};
+use crate::format::index::{Term, Terms, for_each_list};
 use crate::format::rows::{ROWS_PER_PAGE, Row, Selection, Sort, decode_rows};
 use crate::format::{Corrupt, read_page};
+use crate::{Segment, TraceSummary};
 
 /// Bodies that lie closer together than this are fetched in one read.
 const READ_GAP_BYTES: u32 = 64 << 10;
@@ -127,11 +127,13 @@ impl OpenSegment<'_> {
         self.reader.read(self.segment.blob, extent).await
     }
 
+    async fn sorts(&self) -> Result<Arc<Vec<Sort>>, ReadError> {
+        let (reader, decode) = (self.reader, |page: &[u8]| Ok(read_page::<Vec<Sort>>(page)?.0));
+        reader.cached(&reader.pages, self.segment.blob, &self.head.sorts, DECODED_BYTES_PER_BYTE, decode).await
+    }
+
     pub async fn unstamped_rows(&self, page: usize, selection: Selection<'_>) -> Result<Vec<Row>, ReadError> {
-        let decode = |page: &[u8]| Ok(read_page::<Vec<Sort>>(page)?.0);
-        let sorts =
-            self.reader.cached(&self.reader.pages, self.segment.blob, &self.head.sorts, DECODED_BYTES_PER_BYTE, decode);
-        let (sorts, page) = try_join(sorts, self.page(&self.head.rows[page].extent)).await?;
+        let (sorts, page) = try_join(self.sorts(), self.page(&self.head.rows[page].extent)).await?;
         Ok(decode_rows(&page, &sorts, selection)?)
     }
 
@@ -139,6 +141,27 @@ impl OpenSegment<'_> {
         let mut rows = self.unstamped_rows(page, selection).await?;
         rows.iter_mut().for_each(|row| _ = row.stamp(self.segment));
         Ok(rows)
+    }
+
+    /// Gives the rows that have [no client](Term::unknown_client) the one in their bodies.
+    pub async fn find_clients(&self, rows: &mut [Row]) -> Result<(), ReadError> {
+        let lacks = |row: &Row| row.summary.client.is_none();
+        let (lacking, mut clients) = (Vec::from_iter(rows.iter().filter(|row| lacks(row)).cloned()), Vec::new());
+        for near in lacking.chunk_by(are_near) {
+            clients.extend(self.traces(near).await?.iter().map(|trace| TraceSummary::of(trace).client));
+        }
+        rows.iter_mut().filter(|row| lacks(row)).zip(clients).for_each(|(row, client)| row.summary.client = client);
+        Ok(())
+    }
+
+    async fn add_rows_without_client(&self, bitmap: &mut [u8]) -> Result<(), ReadError> {
+        let pages = if self.sorts().await?.iter().any(Sort::lacks_client) { self.head.rows.len() } else { 0 };
+        for page in 0..pages {
+            for (number, row) in (page * ROWS_PER_PAGE..).zip(self.unstamped_rows(page, Selection::default()).await?) {
+                bitmap[number / 8] |= u8::from(row.summary.client.is_none()) << (number % 8);
+            }
+        }
+        Ok(())
     }
 
     /// A page that is kept as it is stored, since it is quick to decode.
@@ -171,6 +194,9 @@ impl OpenSegment<'_> {
                 first.is_some_and(|range| range.start() <= terms.end())
             };
             let mut met = vec![0; bytes];
+            if wanted(&Term::unknown_client().alone()) {
+                self.add_rows_without_client(&mut met).await?;
+            }
             for (terms, extent) in &self.head.index {
                 if wanted(terms) {
                     let page = self.page(extent).await?;

@@ -10,7 +10,7 @@ use reqpath_blobs::BlobId;
 
 use super::reader::{OpenSegment, ReadError, Reader};
 use crate::format::index::{Field, Term, Terms, for_each_list};
-use crate::format::rows::Selection;
+use crate::format::rows::{Row, Selection};
 use crate::{Filter, Segment, TraceSummary};
 
 /// Set in the keys of terms that few traces share, which would not add up across segments.
@@ -81,11 +81,14 @@ impl Sieve {
     }
 
     async fn of(open: &OpenSegment<'_>) -> Result<Self, ReadError> {
-        let mut rows = Vec::new();
+        let (mut rows, mut entries) = (Vec::new(), Vec::new());
         for page in 0..open.head.rows.len() {
-            rows.extend(open.rows(page, Selection::default()).await?.iter().map(|row| Marks::of(&row.summary)));
+            for Row { summary, .. } in open.rows(page, Selection::default()).await? {
+                let marks = Marks::of(&summary);
+                rows.push(marks);
+                entries.extend(summary.client.map_or(key_of(Term::unknown_client()), |_| None).map(|key| (key, marks)));
+            }
         }
-        let mut entries = Vec::new();
         for page in open.index_pages().await? {
             for_each_list(&page, |term, list| {
                 let Some(key) = key_of(term) else { return };

@@ -294,6 +294,17 @@ impl Task {
         Ok(())
     }
 
+    /// With all that its filter needs to check them.
+    async fn rows(&self, open: &OpenSegment<'_>, page: usize, selection: Selection<'_>) -> Result<Vec<Row>, ReadError> {
+        let mut rows = open.rows(page, selection).await?;
+        if let Work::Search { filter, .. } | Work::Export(ExportQuery { filter, .. }) = &self.0
+            && filter.client.is_some()
+        {
+            open.find_clients(&mut rows).await?;
+        }
+        Ok(rows)
+    }
+
     /// Adds the traces that pass the index, the check of their rows and the check of their spans, in order.
     async fn fetch(
         &self,
@@ -314,7 +325,7 @@ impl Task {
             }
             let ids = if let Work::LookUp(ids) = &self.0 { Some(&ids[..]) } else { None };
             let start_ns = if let Work::Export(query) = &self.0 { Some(query.filter.start_ns()) } else { None };
-            let mut rows = open.rows(number, Selection { ids, start_ns, ..selection }).await?;
+            let mut rows = self.rows(open, number, Selection { ids, start_ns, ..selection }).await?;
             rows.retain(&wants_row);
             let mut rows = &rows[..];
             // Each read's traces are added at once, so they count even if the task runs out of time before the next.
@@ -356,7 +367,8 @@ impl Task {
                 break;
             }
             let start_ns = Some(Bounds { min: oldest_ns.map_or(min, |oldest_ns| min.max(oldest_ns)), max });
-            let (before, rows) = (outcome.summaries.len(), open.rows(number, Selection { start_ns, ..selection }));
+            let (before, rows) =
+                (outcome.summaries.len(), self.rows(open, number, Selection { start_ns, ..selection }));
             let summaries = rows.await?.into_iter().map(|row| row.summary);
             let wanted =
                 |summary: &TraceSummary| filter.admits(summary) && after.is_none_or(|after| summary.cursor() < after);

@@ -7,9 +7,10 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use reqpath_blobs::BlobId;
-use reqpath_records::{TraceLine, files};
+use reqpath_records::{Endpoint, Kind, TraceLine, files};
 
 use super::*;
+use crate::format::draft::encode_segment;
 use crate::format::head::VERSION;
 
 const RELEASED: [u8; 2] = [1, 2];
@@ -51,6 +52,34 @@ fn segments_of_every_version_are_read_searched_summed_and_merged() {
             assert_eq!(rollups::lasting_part(stored), rollups::lasting_part(rollup.clone()));
             rig.merge_all();
         }
+    }
+}
+
+#[test]
+fn calls_whose_rows_have_no_client_are_found_by_it() {
+    let (mut rig, clients) = (Rig::new(3), [[192, 0, 2, 1], [192, 0, 2, 2]].map(std::net::IpAddr::from));
+    for _ in 0..2 {
+        let mut traces = Vec::from_iter((0..700).map(|_| rig.traffic.trace(START_NS)));
+        for (trace, &client) in traces.iter_mut().step_by(3).zip(clients.iter().cycle()) {
+            (trace.spans[0].span.kind, trace.spans[0].span.local) = (Kind::Client, Endpoint::new(client, 1));
+        }
+        traces.sort_by_key(|trace| trace.id);
+        let as_first_released = |trace: &Trace| {
+            let summary = TraceSummary::of(trace);
+            TraceSummary { client: summary.client.filter(|_| summary.entry.kind == Kind::Server), ..summary }
+        };
+        let segment = encode_segment(&Vec::from_iter(&traces), as_first_released);
+        let mut store = rig.store.backend().store.write();
+        let blob = store.put(segment.bytes);
+        store.table.add(blob, segment.summary, 0);
+        store.table.publish(0, START_NS);
+    }
+    let filter = Filter { client: Some(clients[0]), ..Filter::default() };
+    for _ in 0..2 {
+        let found = block_on(rig.store.search(&Search { filter: filter.clone(), limit: 2000, after: None })).unwrap();
+        assert_eq!((found.traces.len(), rig.export(&filter).len()), (234, 234));
+        rig.merge_all();
+        rig.make_sieves();
     }
 }
 
