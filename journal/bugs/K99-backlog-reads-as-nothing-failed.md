@@ -5,8 +5,7 @@
   while 3.9 million spans were pending and the lag was 2 to 3 s.
 - **Cause:** the lag was the horizon's age, and the horizon had passed the cut. Agents count as prompt once they have shipped.
 - **Fix:** the lag is also at least the age of the oldest overdue batch that is not wholly sealed. `coverage`, the
-  all-clear and `ReqpathLagging` all go by the lag.
+  all-clear and `ReqpathLagging` all go by the lag. Checkpoints keep each batch's cut, so a next owner counts it too,
+  as does the node that works out the books while the owner is away.
 - **Test:** `a_backlog_behind_the_horizon_counts_as_lag_until_it_is_sealed` in `crates/2-trace/pipeline/src/books/tests.rs`.
 - **Cost:** one host's backlog shows as the cluster's lag. Batches less than 10 s behind the horizon are not counted.
-- **Still open:** checkpoints are positional and do not keep the cut, so a backlog that changes owners in mid-drain is
-  not counted from then on.

@@ -108,6 +108,9 @@ pub struct AgentStatus {
     pub lag_ms: u64,
     pub ledger: Ledger,
     pub gaps: Vec<CaptureGap>,
+    /// The times within which spans were dropped or refused, or that lie between two starts of the agent.
+    #[serde(default)]
+    pub losses: Vec<CaptureGap>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -181,6 +181,8 @@ impl Shipper {
     pub fn note_gap(&self, gap: CaptureGap) {
         let [from_ns, until_ns] = [gap.from_ns, gap.until_ns].map(|ns| ns.clamp(-TIME_NS_MAX, TIME_NS_MAX));
         let gaps = &mut self.counts.lock().gaps;
+        // A lasting overload is one gap, which would otherwise push its own beginning out of the list.
+        let from_ns = gaps.pop_if(|last| last.until_ns == from_ns).map_or(from_ns, |last| last.from_ns);
         gaps.drain(..gaps.len().saturating_sub(REPORT_ITEMS_MAX - 1));
         gaps.push(CaptureGap { from_ns, until_ns });
     }

@@ -389,6 +389,11 @@ impl Assembler {
         self.shards.iter().map(|shard| shard.joiner.stubs()).sum()
     }
 
+    /// Whether a host's progress has come, and with it whatever its agent knows of its clock.
+    pub fn has_heard(&self, host: reqpath_records::Name) -> bool {
+        self.fleet.has_heard(host)
+    }
+
     pub fn clock_reports(&self) -> Vec<ClockReport> {
         self.fleet.clocks.reports()
     }

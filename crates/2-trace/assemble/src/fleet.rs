@@ -192,6 +192,10 @@ impl Fleet {
         }
     }
 
+    pub fn has_heard(&self, host: Name) -> bool {
+        self.hosts.get(&host).is_some_and(|host| host.first_heard_ns.is_some())
+    }
+
     /// Progress says that stubs have been sent, and in a new view some must be sent again.
     pub fn forget_progress(&mut self) {
         (self.all_reported_ns, self.laggard_horizon_ns) = (i64::MIN, i64::MIN);

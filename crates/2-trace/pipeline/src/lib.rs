@@ -21,6 +21,7 @@ mod linking;
 mod ordinals;
 mod pulse;
 mod receipt;
+mod reports;
 mod seal_stage;
 mod status;
 mod stay;
@@ -31,17 +32,16 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reqpath_assemble::{Assembler, ClockReport};
+use reqpath_assemble::Assembler;
 use reqpath_blobs::Blobs;
 use reqpath_catalog::Catalog;
-use reqpath_link::InstanceReport;
 use reqpath_platform::{NodeId, Platform, Service, owned};
-use reqpath_records::Name;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use crate::exchange::Exchange;
 use crate::linking::SharedLibrary;
+pub use crate::reports::Reports;
 pub use crate::status::Accounts;
 use crate::stay::Stay;
 use crate::stopwatch::Stopwatch;
@@ -129,21 +129,6 @@ impl Pipeline {
     /// The wall time spent so far in linking, as a mean over the cores, in assembling and in encoding segments.
     pub fn busy_times(&self) -> [Duration; 3] {
         self.0.busy_times()
-    }
-
-    /// Of this node's instances, as of their hosts' last steps.
-    pub fn instance_reports(&self) -> Vec<InstanceReport> {
-        self.0.stay().map(|stay| linking::reports(&stay)).unwrap_or_default()
-    }
-
-    /// Of one host's instances, with their plans.
-    pub async fn plans(&self, host: Name) -> Vec<InstanceReport> {
-        let Some(stay) = self.0.stay() else { return Vec::new() };
-        linking::plans(&stay, host).await
-    }
-
-    pub async fn clock_reports(&self) -> Vec<ClockReport> {
-        self.0.with_assembler(|assembler| assembler.clock_reports()).await
     }
 }
 

@@ -42,6 +42,7 @@ impl Accounts {
             is_closed: book.account.is_closed(),
             ledger: book.ledger(),
             gaps: book.account.gaps(),
+            losses: book.losses.periods.clone(),
         });
         let pending: u64 = books.hosts.values().map(|book| book.pending()).sum();
         // Books that lack receipts take sealed spans for pending.

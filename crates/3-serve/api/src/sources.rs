@@ -1,13 +1,13 @@
 //! What the routes read from, and how far its answers can be trusted just now.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
-use reqpath_records::status::{AgentState, Status};
-use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, Name, Reason, Stuck};
+use reqpath_records::status::{AgentState, AgentStatus, Status};
+use reqpath_records::{CaptureGap, FINAL_WITHIN_NS, MILLISECOND_NS, Name, Reason, Stuck};
 use reqpath_store::{Filter, Rollup, Traces};
-use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout};
@@ -119,6 +119,8 @@ pub(crate) struct Pulse {
     /// When a host's agent captured nothing, and when one was stopped or silent and not yet taken to be retired.
     gaps: Arc<[(Name, Period)]>,
     absences: Arc<[(Name, AgentState, Period)]>,
+    /// The times within which a host's spans were lost.
+    losses: Arc<[(Name, Period)]>,
     lag_ms: u64,
     is_live: bool,
     unknown: bool,
@@ -163,8 +165,10 @@ impl Pulse {
     fn of(status: &Status) -> Self {
         let lags_ms =
             |state| status.agents.iter().filter(|agent| agent.state == state).map(|agent| agent.lag_ms).collect();
-        let gaps = (status.agents.iter())
-            .flat_map(|agent| agent.gaps.iter().map(|gap| (agent.host, Period::around(gap.from_ns, gap.until_ns))));
+        let periods = |of: fn(&AgentStatus) -> &[CaptureGap]| {
+            let gaps = status.agents.iter().flat_map(|agent| of(agent).iter().map(|gap| (agent.host, gap)));
+            gaps.map(|(host, gap)| (host, Period::around(gap.from_ns, gap.until_ns))).collect()
+        };
         let now_ms = status.now_ns / MILLISECOND_NS;
         let gone = status.agents.iter().filter(|it| matches!(it.state, AgentState::Stopped | AgentState::Silent));
         let absences = gone.map(|agent| {
@@ -172,7 +176,8 @@ impl Pulse {
             (agent.host, agent.state, Period { since_ms, until_ms: now_ms.min(since_ms + RETIRED_AFTER_MS) })
         });
         Pulse {
-            gaps: gaps.collect(),
+            gaps: periods(|agent| &agent.gaps),
+            losses: periods(|agent| &agent.losses),
             absences: absences.collect(),
             now_ns: status.now_ns,
             late_by_ms: lags_ms(AgentState::Late),
@@ -199,19 +204,15 @@ impl Pulse {
         self.is_live && period.until_ns() >= self.now_ns - FINAL_WITHIN_NS
     }
 
-    /// The hosts on which nothing was captured for longer than this in the period, though their agents are not silent.
+    /// The hosts of which more of the period than this is missing, though their agents are not silent.
     fn uncaptured(&self, period: Period, tolerated_ms: i64) -> Option<String> {
-        let missed_ms = |gap: &Period| gap.overlap(period).map_or(0, Period::length_ms);
-        let gaps = self.gaps.iter().map(|(host, gap)| (missed_ms(gap), *host));
         let stops = self.absences.iter().filter(|(_, state, _)| *state == AgentState::Stopped);
         // An agent that has only just stopped is no further behind than a late one.
-        let stops = stops.filter(|(.., gap)| gap.length_ms() > BLIND_LAG_MS as i64);
-        let missed = gaps.chain(stops.map(|(host, _, gap)| (missed_ms(gap), *host))).filter(|it| it.0 > tolerated_ms);
-        let (longest_ms, host) = missed.clone().max()?;
-        let others = missed.map(|(_, host)| host).collect::<FxHashSet<_>>().len() as u64 - 1;
-        let others =
-            if others > 0 { format!(", and {} had gaps", counted(others, "other host")) } else { String::new() };
-        Some(format!("nothing was captured on {host} for {}{others}", duration(longest_ms * MILLISECOND_NS)))
+        let stops = stops.filter(|(.., gap)| gap.length_ms() > BLIND_LAG_MS as i64).map(|&(host, _, gap)| (host, gap));
+        let gaps = worst_host(self.gaps.iter().copied().chain(stops), period, tolerated_ms);
+        let losses = || worst_host(self.losses.iter().copied(), period, tolerated_ms);
+        gaps.map(|(host, time)| format!("nothing was captured on {host} for {time}"))
+            .or_else(|| losses().map(|(host, time)| format!("spans of {host} were lost within {time}")))
     }
 
     /// What is missing from the period, if that is enough to hide an incident.
@@ -256,6 +257,21 @@ impl Pulse {
         ];
         Coverage { partial_because: causes.into_iter().flatten().collect() }
     }
+}
+
+/// The host whose gaps together cover most of a period, if they cover more than is tolerated, and how much in words.
+fn worst_host(gaps: impl Iterator<Item = (Name, Period)>, period: Period, tolerated_ms: i64) -> Option<(Name, String)> {
+    let mut missed_ms = BTreeMap::<Name, i64>::new();
+    for (host, missed) in gaps.filter_map(|(host, gap)| Some((host, gap.overlap(period)?))) {
+        *missed_ms.entry(host).or_default() += missed.length_ms();
+    }
+    missed_ms.retain(|_, missed_ms| *missed_ms > tolerated_ms);
+    let (&host, &longest_ms) = missed_ms.iter().max_by_key(|&(_, missed_ms)| missed_ms)?;
+    let time = duration(longest_ms.min(period.length_ms()).saturating_mul(MILLISECOND_NS));
+    Some(match missed_ms.len() as u64 - 1 {
+        0 => (host, time),
+        others => (host, format!("{time}, and {} had gaps", counted(others, "other host"))),
+    })
 }
 
 /// Of all traces, those that lack the spans of the worst host.

@@ -194,6 +194,11 @@ impl Account {
         self.stream(id).map_or(0, |stream| stream.taken)
     }
 
+    /// When a stream was last heard, and how many spans it had dropped by then.
+    pub fn last_heard(&self, id: StreamId) -> Option<(i64, u64)> {
+        self.stream(id).map(|stream| (stream.heard_ns, sum(&stream.report.dropped)))
+    }
+
     fn stream(&self, id: StreamId) -> Option<&Stream> {
         self.streams.iter().rfind(|stream| stream.id == id)
     }

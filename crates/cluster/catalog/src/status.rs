@@ -26,6 +26,7 @@ pub struct HostAccount {
     pub is_closed: bool,
     pub ledger: Ledger,
     pub gaps: Vec<CaptureGap>,
+    pub losses: Vec<CaptureGap>,
 }
 
 /// All hosts' accounts, as of the draft's position in the feed or later.
@@ -85,7 +86,7 @@ impl DraftStatus {
     }
 
     fn agent_status(&self, account: HostAccount) -> AgentStatus {
-        let HostAccount { host, heard_ns, watermark_ns, is_closed, mut ledger, gaps } = account;
+        let HostAccount { host, heard_ns, watermark_ns, is_closed, mut ledger, gaps, mut losses } = account;
         let state = if is_closed {
             AgentState::Stopped
         } else if self.time_ns - heard_ns > SILENT_AFTER_NS {
@@ -101,7 +102,10 @@ impl DraftStatus {
         (ledger.in_traces, ledger.pending) = (sealed - ledger.expired, ledger.stored - sealed);
         let (node, ahead_ns) = (self.owners[Group::of(host).index()], self.time_ns - self.status.now_ns);
         let (heard_ns, lag_ms) = (heard_ns - ahead_ns, age_ms(self.time_ns, watermark_ns));
-        AgentStatus { host, state, node: node.map(|node| node.0), heard_ns, lag_ms, ledger, gaps }
+        for CaptureGap { from_ns, until_ns } in &mut losses {
+            (*from_ns, *until_ns) = (from_ns.saturating_sub(ahead_ns), until_ns.saturating_sub(ahead_ns));
+        }
+        AgentStatus { host, state, node: node.map(|node| node.0), heard_ns, lag_ms, ledger, gaps, losses }
     }
 }
 

@@ -1,5 +1,6 @@
 //! What the API reports about the cluster. Linkers and assemblers are asked on the nodes that run them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -11,18 +12,21 @@ use reqpath_access::REFUSED_REQUESTS;
 use reqpath_api::{Health, Measure, MeasureKind};
 use reqpath_assemble::ClockReport;
 use reqpath_blobs::Blobs;
-use reqpath_catalog::{Catalog, Worker};
+use reqpath_catalog::{Catalog, Group, Worker};
 use reqpath_ingest::Ingest;
 use reqpath_link::InstanceReport;
-use reqpath_pipeline::Pipeline;
+use reqpath_pipeline::{Pipeline, Reports};
 use reqpath_platform::{Handler, Network, Service, TRAFFIC, tagged};
 use reqpath_query::ClusterTraces;
 use reqpath_records::status::Status;
-use reqpath_records::{Name, SECOND_NS};
+use reqpath_records::{Name, SECOND_NS, Seats};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
+const WHOLE_WAIT: Duration = Duration::from_secs(2);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Question {
@@ -61,17 +65,27 @@ pub(crate) struct NodeHealth {
 }
 
 impl NodeHealth {
-    fn workers(&self) -> Vec<Worker> {
-        self.catalog.read(|state| state.roster.workers().map(|(_, worker)| worker.clone()).collect())
-    }
-
-    async fn ask<T: DeserializeOwned>(&self, workers: Vec<Worker>, question: Question) -> Result<Vec<T>, String> {
+    /// Asks the owners of these groups until they answer for all. A hand-over leaves some unanswered for a moment.
+    async fn ask<T: DeserializeOwned>(&self, groups: BTreeSet<Group>, question: Question) -> Result<Vec<T>, String> {
         let ask = async |worker: Worker| {
-            let answer =
-                self.network.ask::<_, Vec<T>>(&worker.address, Service::Reports, &question, ANSWER_LIMIT).await;
-            answer.map_err(|cause| format!("node {}: {cause}", worker.node))
+            let answer = self.network.ask::<_, Reports<T>>(&worker.address, Service::Reports, &question, ANSWER_LIMIT);
+            answer.await.map_err(|cause| format!("node {}: {cause}", worker.node))
         };
-        Ok(try_join_all(workers.into_iter().map(ask)).await?.into_iter().flatten().collect())
+        let began = Instant::now();
+        loop {
+            let owners: Vec<Worker> = self.catalog.read(|state| {
+                let seats: Seats = groups.iter().map(|&group| state.groups.get(group).owner).collect();
+                state.roster.workers().filter(|(seat, _)| seats.contains(*seat)).map(|(_, it)| it.clone()).collect()
+            });
+            let answers = try_join_all(owners.into_iter().map(ask)).await?;
+            if groups.iter().all(|group| answers.iter().any(|answer| answer.groups.contains(group))) {
+                return Ok(answers.into_iter().flat_map(|answer| answer.items).collect());
+            }
+            if began.elapsed() > WHOLE_WAIT {
+                return Err("some hosts are still being taken over by a node".into());
+            }
+            sleep(RETRY_AFTER).await;
+        }
     }
 }
 
@@ -85,17 +99,22 @@ impl Health for NodeHealth {
     }
 
     async fn instances(&self) -> Result<Vec<InstanceReport>, String> {
-        self.ask(self.workers(), Question::Instances).await
+        let mut reports: Vec<InstanceReport> = self.ask(Group::all().collect(), Question::Instances).await?;
+        // Two seats may both answer for a group that is being handed over.
+        reports.sort_by_key(|report| report.instance);
+        reports.dedup_by_key(|report| report.instance);
+        Ok(reports)
     }
 
     async fn plans(&self, host: Name) -> Result<Vec<InstanceReport>, String> {
-        let owner = self.catalog.read(|state| state.roster.worker(state.groups.of_host(host).owner).cloned());
-        self.ask(owner.into_iter().collect(), Question::Plans(host)).await
+        self.ask([Group::of(host)].into(), Question::Plans(host)).await
     }
 
-    /// Every assembler sees a sample of all calls, so any one will do.
+    /// Every assembler sees a sample of all calls, so any that knows a host will do.
     async fn clocks(&self) -> Result<Vec<ClockReport>, String> {
-        let reports = self.ask(self.workers().into_iter().take(1).collect(), Question::Clocks).await?;
+        let mut reports: Vec<ClockReport> = self.ask(Group::all().collect(), Question::Clocks).await?;
+        reports.sort_by_key(|report| report.host);
+        reports.dedup_by_key(|report| report.host);
         let ahead_ns = self.catalog.ahead_ns();
         let against_wall_time = |report: ClockReport| {
             let offset_ns = report.offset_ns.saturating_add(ahead_ns);

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::doubt::Doubt;
 use super::given_up::GivenUp;
+use super::losses::Losses;
 use crate::linking::Work;
 use crate::ordinals::Ordinals;
 
@@ -48,6 +49,8 @@ pub(crate) struct Book {
     pub models: Bytes,
     #[serde(skip)]
     pub robbed: Robbed,
+    #[serde(skip)]
+    pub losses: Losses,
     #[serde(skip)]
     pub work: Work,
 }
@@ -99,6 +102,7 @@ impl Book {
     pub(super) fn hear(&mut self, arrival: Arrival, Entered { position, blob, at, horizon_ns }: Entered) {
         self.account.follow_rewind(&arrival);
         self.doubt.hear(&arrival, &self.account, self.next_ordinal);
+        self.losses.hear(&arrival, &self.account, at.time_ns);
         self.heard = at;
         self.shipped_through_ns = arrival.backlog_since_ns.unwrap_or(i64::MAX).min(at.time_ns);
         let missing = self.account.hear(arrival.stream, arrival.report, at.time_ns);
@@ -107,6 +111,7 @@ impl Book {
             if !self.account.take(arrival.stream, &batch) {
                 continue;
             }
+            self.losses.take(arrival.stream, &batch, at.time_ns);
             let Taken::Stored { bytes, watermark_ns } = batch.taken else {
                 self.pass_over(u64::from(batch.spans).min(BATCH_SPANS_MAX as u64));
                 continue;

@@ -45,7 +45,7 @@ pub(crate) async fn load_accounts(context: &Context, resume: &Resume, groups: &[
     let mut books = load_checkpoint(context, resume, groups).await?;
     let (entries, end) = context.catalog.read(|state| (state.feed.since(books.packs_position), state.feed.end()));
     let packs = read_packs(context, &entries.context("the feed has moved on")?, &resume.readers).await?;
-    books.take_packs(packs, end, i64::MIN);
+    books.take_packs(packs, end, context.catalog.read(|state| state.roster.linked_ns()));
     Ok(books)
 }
 

@@ -7,6 +7,7 @@ mod book;
 mod doubt;
 mod given_up;
 mod load;
+mod losses;
 mod read;
 mod recount;
 mod released;

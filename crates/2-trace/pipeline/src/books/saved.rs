@@ -10,12 +10,13 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use reqpath_catalog::{Group, StreamMemo};
-use reqpath_link::Robbed;
+use reqpath_link::{InstanceReport, Robbed};
 use reqpath_platform::tagged;
 use reqpath_records::Name;
 use reqpath_records::status::Ledger;
 use serde::{Deserialize, Serialize};
 
+use super::losses::Losses;
 use super::{Book, Books};
 
 /// The first release's checkpoints had version 1.
@@ -31,16 +32,21 @@ struct Appendix {
     robbed: Robbed,
     /// How long before it was due each batch was cut.
     overdue_ns: Vec<i64>,
+    losses: Losses,
+    /// A next owner answers with these until its first step.
+    reports: Option<Vec<InstanceReport>>,
 }
 
 impl Appendix {
     fn of(book: &Book) -> Self {
         let overdue_ns = book.batches().map(|batch| batch.due_ns.saturating_sub(batch.cut_ns)).collect();
-        Appendix { streams: book.account.memo.clone(), robbed: book.robbed.clone(), overdue_ns }
+        let (losses, reports) = (book.losses.clone(), book.work.reports.clone());
+        Appendix { streams: book.account.memo.clone(), robbed: book.robbed.clone(), overdue_ns, losses, reports }
     }
 
     fn add_to(self, book: &mut Book) {
         (book.account.memo, book.robbed) = (self.streams, self.robbed);
+        (book.losses, book.work.reports) = (self.losses, self.reports);
         for (batch, overdue_ns) in book.unlinked.iter_mut().zip(self.overdue_ns.into_iter().chain(repeat(0))) {
             batch.cut_ns = batch.due_ns.saturating_sub(overdue_ns);
         }

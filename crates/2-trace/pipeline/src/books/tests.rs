@@ -9,7 +9,7 @@ use reqpath_records::{StreamId, StreamReport};
 
 use super::*;
 use crate::horizon::Horizon;
-use crate::linking::tests::call;
+use crate::linking::tests::{call, hanging};
 
 const BLOB: BlobId = BlobId { writer: NodeId(1), generation: 1, number: 1 };
 const START_NS: i64 = 1000 * SECOND_NS;
@@ -253,7 +253,8 @@ fn a_backlog_behind_the_horizon_counts_as_lag_until_it_is_sealed() {
     books.take_packs(reads, books.packs_position, START_NS);
     for (sealed, since_ns) in [(0..9, Some(cuts_ns[0])), (9..10, Some(cuts_ns[1])), (10..20, None)] {
         books.seal("a", sealed);
-        assert_eq!(books.hosts[&Name::new("a")].backlog_since_ns(), since_ns);
+        assert_eq!(books.book("a").backlog_since_ns(), since_ns);
+        assert_eq!(books.through_checkpoint().book("a").backlog_since_ns(), since_ns, "for a next owner");
     }
 }
 
@@ -309,4 +310,44 @@ fn the_running_stream_stays_open_and_whole_behind_any_number_of_old_ones() {
     books.ship(ended(arrival("h", 0, 1..3)));
     let ledger = books.ledger("h");
     assert_eq!((ledger.captured, ledger.stored, books.book("h").account.is_closed()), (730, 730, true));
+}
+
+#[test]
+fn each_kind_of_loss_gets_its_time_and_a_next_owner_knows_it() {
+    let mut books = Books::of_all();
+    let mut ship = |at_s: i64, stream, number: u64, change: fn(&mut Arrival)| {
+        let (mut arrival, cut_ns) = (arrival("h", stream, number..number + 1), START_NS + at_s * SECOND_NS);
+        (arrival.batches[0].cut_ns, arrival.batches[0].taken) =
+            (cut_ns, Taken::Stored { bytes: 0..1, watermark_ns: cut_ns });
+        change(&mut arrival);
+        books.enter(pack(), at(at_s as f64), Some(vec![arrival]));
+    };
+    let dropping = |it: &mut Arrival| {
+        it.report.captured += 7;
+        it.report.dropped.insert("spool_full".into(), 7);
+    };
+    ship(0, 1, 0, |_| {});
+    ship(10, 1, 1, |_| {});
+    ship(20, 1, 2, dropping);
+    ship(30, 1, 3, dropping);
+    ship(40, 2, 0, |_| {});
+    ship(50, 2, 1, |_| {});
+    ship(60, 2, 2, |it| it.batches[0].taken = Taken::Refused("malformed".into()));
+    ship(70, 2, 3, |_| {});
+    ship(80, 2, 9, |_| {});
+    let periods = books.through_checkpoint().book("h").losses.periods.clone();
+    let seconds = periods.iter().map(|it| [it.from_ns, it.until_ns].map(|ns| (ns - START_NS) / SECOND_NS));
+    assert_eq!(Vec::from_iter(seconds), [[10, 20], [30, 40], [50, 60], [70, 80]]);
+}
+
+#[test]
+fn a_next_owner_answers_with_the_last_reports_and_not_for_a_host_that_has_none() {
+    let mut books = Books::of_all();
+    books.ship(arrival("host", 1, 0..1));
+    assert!(!books.instance_reports(at(0.0)).groups.contains(&Group::of("host".into())));
+    books.book("host").work.reports = Some(vec![hanging()]);
+    let successor = books.through_checkpoint();
+    let reports = successor.instance_reports(at(5.0));
+    assert_eq!((reports.groups.len(), reports.items), (Group::all().count(), vec![hanging()]));
+    assert_eq!(successor.instance_reports(at(30.0)).items[0].stuck, [], "its agent has long been silent");
 }

@@ -17,9 +17,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use reqpath_catalog::Group;
-use reqpath_link::{InstanceReport, Library};
+use reqpath_link::Library;
 use reqpath_records::{Name, SECOND_NS};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use self::job::{Done, Job};
 use self::pace::Hurry;
@@ -39,7 +39,6 @@ const UNACCEPTED_FRAGMENTS_PER_CORE_MAX: usize = 100_000;
 /// A host that asks for more than its share may hold the horizon back this far, and is then left behind.
 const GREEDY_HOLD_NS_MAX: i64 = 2 * SECOND_NS;
 const LIBRARY_INTERVAL: Duration = Duration::from_secs(2);
-const PLANS_WAIT: Duration = Duration::from_secs(3);
 
 /// Steps read a copy, so that a long one keeps nobody from adding to the library.
 #[derive(Default)]
@@ -182,22 +181,4 @@ pub(crate) fn ready_to_leave(books: &Books) -> impl Iterator<Item = Group> + use
         ready.remove(&Group::of(host));
     }
     ready.into_iter()
-}
-
-pub(crate) fn reports(stay: &Stay) -> Vec<InstanceReport> {
-    stay.books.lock().hosts.values().flat_map(|book| book.work.reports.iter().cloned()).collect()
-}
-
-/// Waits for the end of the host's step, if it is in one.
-pub(crate) async fn plans(stay: &Stay, host: Name) -> Vec<InstanceReport> {
-    let began = Instant::now();
-    loop {
-        if let Some(plans) = stay.books.lock().hosts.get(&host).map_or(Some(Vec::new()), |book| book.work.plans()) {
-            return plans;
-        }
-        if began.elapsed() > PLANS_WAIT {
-            return stay.books.lock().hosts.get(&host).map(|book| book.work.reports.clone()).unwrap_or_default();
-        }
-        sleep(Duration::from_millis(5)).await;
-    }
 }

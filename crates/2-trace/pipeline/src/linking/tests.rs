@@ -1,4 +1,5 @@
-use reqpath_records::{Batch, Endpoint, Instance, Kind, Seats, Span, SpanId};
+use reqpath_link::InstanceReport;
+use reqpath_records::{Batch, Endpoint, Instance, Kind, Seats, Span, SpanId, Stuck};
 
 use super::job::Output;
 use super::work::Moment;
@@ -28,6 +29,22 @@ pub(crate) fn call(ordinal: u64) -> Span {
         thread: 0,
         end_thread: 0,
         shares: None,
+    }
+}
+
+/// Of an instance with a call that has been open for long.
+pub(crate) fn hanging() -> InstanceReport {
+    InstanceReport {
+        instance: call(0).instance,
+        expected_accuracy: None,
+        below_floor: false,
+        concurrency: 0.0,
+        stuck: Stuck::among(&[&call(0)], 2 * START_NS),
+        cut_short: false,
+        linked_calls: 0,
+        lone_calls: 0,
+        matcher_failures: 0,
+        plans: Vec::new(),
     }
 }
 
@@ -91,6 +108,15 @@ fn an_idle_host_gives_up_its_linker_and_its_models_after_ten_minutes() {
     book.rest_if_dormant(601 * SECOND_NS);
     let job = begin(&mut book);
     assert!(job.is_new && job.models.is_empty());
+}
+
+#[test]
+fn what_was_open_stays_so_when_a_silent_host_is_flushed() {
+    let mut book = Book::default();
+    for report in [hanging(), InstanceReport { stuck: Vec::new(), ..hanging() }] {
+        step(&mut book, Output { reports: Some(vec![report]), ..Output::default() });
+    }
+    assert_eq!(book.work.reports, Some(vec![hanging()]));
 }
 
 /// A backlog of 300 s with 1,000 spans in each, which has all arrived behind the horizon.

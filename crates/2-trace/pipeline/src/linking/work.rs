@@ -67,7 +67,8 @@ pub(crate) struct Work {
     /// It asks for more than its share, and gets what the other hosts leave.
     pub is_greedy: bool,
     pin: Pin,
-    pub(super) reports: Vec<InstanceReport>,
+    /// As of its last step, here or on an earlier owner.
+    pub reports: Option<Vec<InstanceReport>>,
 }
 
 impl Work {
@@ -92,9 +93,9 @@ impl Work {
     }
 
     /// `None` during a job.
-    pub(super) fn plans(&self) -> Option<Vec<InstanceReport>> {
+    pub fn plans(&self) -> Option<Vec<InstanceReport>> {
         let plans = self.linker.as_ref().map(|linker| linker.matcher.reports_with_plans());
-        (!self.running).then(|| plans.unwrap_or_default())
+        plans.or_else(|| (!self.running).then(|| self.reports.clone().unwrap_or_default()))
     }
 
     pub(super) fn has_waited(&self, now: Moment, time: Duration) -> bool {
@@ -223,7 +224,14 @@ impl Book {
             progress.lossy_ns = if work.progress.is_none() { self.lossy_ns } else { progress.lossy_ns };
         }
         work.progress = linked.as_ref().map(|linked| linked.progress.clone()).or(work.progress.take());
-        work.reports = reports.unwrap_or(std::mem::take(&mut work.reports));
+        if let Some(mut reports) = reports {
+            // Only a batch tells what is open. A flush has merely given up waiting for one.
+            for earlier in work.reports.iter_mut().flatten().filter(|it| batches == 0 && !it.stuck.is_empty()) {
+                let now = reports.iter_mut().find(|report| report.instance == earlier.instance);
+                now.into_iter().for_each(|report| report.stuck = std::mem::take(&mut earlier.stuck));
+            }
+            work.reports = Some(reports);
+        }
         if let Some(models) = models {
             (self.models, work.saved) = (models, Some(now.instant));
         }

@@ -78,6 +78,7 @@ impl Health for Cluster {
             lag_ms,
             ledger: Default::default(),
             gaps: vec![],
+            losses: vec![],
         };
         let mut status = Status { now_ns: NOW_NS, agents: vec![agent], ..Status::default() };
         status.unaccounted_hosts = self.unaccounted_hosts.clone();

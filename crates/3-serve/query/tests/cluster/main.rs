@@ -282,7 +282,15 @@ fn expiry_frees_the_disks_and_is_counted_for_each_host() {
             let draft = cluster.on(3, |node| async move { node.catalog.draft_status().await }).await.unwrap().unwrap();
             let stored = 2 * sealed.len() as u64;
             let (ledger, gaps) = (Ledger { stored, in_traces: stored, ..Ledger::default() }, Vec::new());
-            let host = HostAccount { host: "host".into(), heard_ns: 0, watermark_ns: 0, is_closed: true, ledger, gaps };
+            let host = HostAccount {
+                host: "host".into(),
+                heard_ns: 0,
+                watermark_ns: 0,
+                is_closed: true,
+                ledger,
+                gaps,
+                losses: Vec::new(),
+            };
             let status = draft.finish(Intake { hosts: vec![host], ..Intake::default() });
             let expired = 2 * (sealed.len() - kept) as u64;
             assert_eq!((status.ledger.expired, status.agents[0].ledger.expired), (expired, expired));

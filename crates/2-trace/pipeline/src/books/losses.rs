@@ -1,0 +1,68 @@
+//! When a host lost spans. Agents' counts have no times, so these come from what each arrival changes.
+
+use reqpath_catalog::{Account, Arrival, BatchArrival, Taken};
+use reqpath_records::{CaptureGap, SECOND_NS, StreamId};
+use serde::{Deserialize, Serialize};
+
+const PERIODS_MAX: usize = 32;
+/// To make room, a period this much older than the newest is forgotten. Otherwise the nearest two become one.
+const KEPT_NS: i64 = 24 * 3600 * SECOND_NS;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Losses {
+    /// In cluster time, in order and apart. Each holds a loss somewhere.
+    pub periods: Vec<CaptureGap>,
+    /// The stream of the last batch that was taken, and how far that reached.
+    reached: Option<(StreamId, i64)>,
+    /// Batches are missing after that.
+    has_hole: bool,
+}
+
+impl Losses {
+    /// To be called before the account hears the arrival.
+    pub(super) fn hear(&mut self, arrival: &Arrival, account: &Account, now_ns: i64) {
+        let first_cut_ns = arrival.batches.first().map_or(now_ns, |batch| batch.cut_ns);
+        let (heard_ns, dropped) = account.last_heard(arrival.stream).unwrap_or((first_cut_ns, 0));
+        if arrival.report.dropped.values().fold(0, |sum: u64, &count| sum.saturating_add(count)) > dropped {
+            self.note(heard_ns, now_ns);
+        }
+        self.has_hole |= arrival.report.acknowledged > account.taken(arrival.stream);
+    }
+
+    /// For a batch that is no repeat. Between two streams nothing was captured, or a spool was lost.
+    pub(super) fn take(&mut self, stream: StreamId, batch: &BatchArrival, now_ns: i64) {
+        let (until_ns, is_refused) = match batch.taken {
+            Taken::Greeting => return,
+            Taken::Stored { watermark_ns, .. } => (watermark_ns.min(now_ns), false),
+            Taken::Refused(_) => (batch.cut_ns.min(now_ns), true),
+        };
+        let has_hole = std::mem::take(&mut self.has_hole);
+        if let Some((earlier, from_ns)) = self.reached.replace((stream, until_ns))
+            && (has_hole || is_refused || earlier != stream)
+        {
+            self.note(from_ns, until_ns);
+        }
+    }
+
+    fn note(&mut self, mut from_ns: i64, mut until_ns: i64) {
+        if from_ns >= until_ns {
+            return;
+        }
+        let periods = &mut self.periods;
+        let first = periods.partition_point(|it| it.until_ns < from_ns);
+        for met in periods.drain(first..periods.partition_point(|it| it.from_ns <= until_ns)) {
+            (from_ns, until_ns) = (from_ns.min(met.from_ns), until_ns.max(met.until_ns));
+        }
+        periods.insert(first, CaptureGap { from_ns, until_ns });
+        if periods.len() <= PERIODS_MAX {
+            return;
+        }
+        let apart_ns = |earlier: usize, later: usize| periods[later].from_ns.saturating_sub(periods[earlier].until_ns);
+        let nearest = (0..PERIODS_MAX).min_by_key(|&at| apart_ns(at, at + 1));
+        match nearest.filter(|_| apart_ns(0, PERIODS_MAX) < KEPT_NS) {
+            Some(at) => periods[at].until_ns = periods.remove(at + 1).until_ns,
+            None => _ = periods.remove(0),
+        }
+    }
+}
