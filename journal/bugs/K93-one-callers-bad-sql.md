@@ -7,3 +7,5 @@
   cannot tell a bad query from a lost table.
 - **Test:** `a_database_that_fails_one_caller_alone_has_it_as_a_rival` in `crates/3-serve/api/tests/api/culprits.rs`.
 - **Cost:** A real fault that only one caller meets is hedged too.
+- **Why it names nobody surely:** the shop's incident that renames a view leaves the same records, and its culprit is the database:
+  one caller's `SELECT`s fail, and another's do not. Only the error's code would tell them apart, and records have none.

@@ -17,6 +17,8 @@ pub struct Linked {
     pub sealed_calls: Vec<Span>,
     /// The failed calls of this step's batches. A request that waited for one may leave before that call does.
     pub failed_calls: Vec<Span>,
+    /// The calls that outlived a failed request among the fragments, each after that request. Some are still open.
+    pub outliving_calls: Vec<(SpanId, Call)>,
     /// The requests among the fragments whose calls may have left without them, in order.
     pub robbed: Vec<SpanId>,
     /// The clocks that the host has had before a jump in this step.
@@ -35,8 +37,9 @@ impl Linked {
 
     /// Of a step that gave nothing else.
     pub fn with(progress: HostProgress) -> Self {
-        let (fragments, unfinished, sealed_calls, failed_calls, robbed, former_clocks) = Default::default();
-        Linked { fragments, unfinished, sealed_calls, failed_calls, robbed, former_clocks, progress }
+        let (fragments, unfinished, sealed_calls, failed_calls, outliving_calls, robbed, former_clocks) =
+            Default::default();
+        Linked { fragments, unfinished, sealed_calls, failed_calls, outliving_calls, robbed, former_clocks, progress }
     }
 }
 

@@ -5,8 +5,7 @@ mod repair;
 use reqpath_blame::Sharing;
 use reqpath_records::wire::{Reader, Writer};
 use reqpath_records::{
-    Cause, Fragment, HostProgress, Inference, Kind, Linked, Name, Parentless, REQUEST_NS_MAX, Reason, RunnerUp,
-    SECOND_NS,
+    Cause, Fragment, HostProgress, Inference, Kind, Linked, Name, Parentless, REQUEST_NS_MAX, Reason, SECOND_NS,
 };
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -127,7 +126,7 @@ impl Gatherer {
         let offset_ns = anchor.map_or_else(|| fleet.clocks.offset_ns(host, watermark_ns), |anchor| anchor.offset_ns);
         let has_losses = self.losses.hear(&linked.progress);
         let has_hush = self.hushes.hear(linked, &self.habits, fleet);
-        self.sharing.hear(&linked.failed_calls);
+        self.sharing.hear(linked);
         // A span ends before it arrives, whatever its clock says.
         let to_cluster_ns = |ns: i64| ns.saturating_sub(offset_ns).min(fleet.now_ns.saturating_add(SECOND_NS));
         let stride = linked.fragments.len() / SAMPLED_FRAGMENTS + 1;
@@ -201,11 +200,10 @@ impl Gatherer {
 
     fn hold(&mut self, fragment: &Fragment, offset_ns: i64, post: &mut Post) -> Home {
         let (marks, gap, cause) = known_place(fragment);
-        // A request has no link to be inferred, so its confidence travels in that place, with any failed call that it shared.
+        // A request has no link to be inferred, so its confidence travels in that place, with any call of another trace that it awaited.
         let (head, inference, calls) = match fragment {
             &Fragment::Request { ref request, ref calls, confidence } => {
-                let shared = self.sharing.explain(request, calls);
-                let shared = shared.map(|it| RunnerUp { parent: it.call, confidence: it.confidence });
+                let shared = self.sharing.explain(request, calls).map(|awaited| awaited.as_runner_up(request.id));
                 let inference = || Inference { confidence, runners_up: shared.into_iter().collect() };
                 (request, (confidence < 1.0 || shared.is_some()).then(inference), &calls[..])
             }

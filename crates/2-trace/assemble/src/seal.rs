@@ -1,6 +1,6 @@
 //! Lays a gathered tree out as a trace, depth first, with every child inside its parent.
 
-use reqpath_blame::{SharedCall, Walker};
+use reqpath_blame::{Awaited, Walker};
 use reqpath_records::{Cause, Kind, MILLISECOND_NS, PlacedSpan, Reason, SpanId, Trace, TraceId};
 
 use crate::fleet::Fleet;
@@ -191,12 +191,12 @@ impl<'a> Layout<'a> {
 
 /// The probability that the tree is exact. Processes are matched apart, so their requests' confidences multiply.
 /// Each arrives in its request's `inference`, and is taken out. So is the call that it `shared`, if any.
-fn take_confidence(spans: &mut [PlacedSpan], reasons: &[Reason], shared: &mut Vec<(SpanId, SharedCall)>) -> f32 {
+fn take_confidence(spans: &mut [PlacedSpan], reasons: &[Reason], shared: &mut Vec<(SpanId, Awaited)>) -> f32 {
     let mut of_requests = 1.0;
     for request in spans.iter_mut().filter(|placed| placed.span.kind == Kind::Server) {
         let Some(inference) = request.inference.take() else { continue };
         of_requests *= inference.confidence;
-        let call = inference.runners_up.first().map(|it| SharedCall { call: it.parent, confidence: it.confidence });
+        let call = inference.runners_up.first().map(|it| Awaited::of_runner_up(request.span.id, it));
         shared.extend(call.map(|call| (request.span.id, call)));
     }
     let of_root = spans[0].inference.as_ref().map_or(1.0, |link| link.confidence);

@@ -271,13 +271,14 @@ impl HostLinker {
     }
 
     fn collect(&mut self) -> Linked {
-        let (mut fragments, mut unfinished) = (Vec::new(), Vec::new());
+        let (mut fragments, mut unfinished, mut outliving_calls) = (Vec::new(), Vec::new(), Vec::new());
         let announce_before_ns = self.progress.watermark_ns.saturating_sub(ANNOUNCE_AFTER_NS);
         self.progress.linked_ns = self.progress.watermark_ns;
         for InstanceLinker { window, .. } in &mut self.instances {
             let earliest_ns = window.announce(announce_before_ns, &mut unfinished);
             self.progress.linked_ns = self.progress.linked_ns.min(earliest_ns);
             self.robbed.append(&mut window.robbed);
+            outliving_calls.append(&mut window.outliving_calls);
             if fragments.is_empty() {
                 fragments = std::mem::take(&mut window.fragments);
             } else {
@@ -286,7 +287,7 @@ impl HostLinker {
         }
         self.forget_gone_instances();
         let robbed = self.robbed.find(&mut fragments, self.progress.watermark_ns);
-        Linked { fragments, unfinished, robbed, ..Linked::with(self.progress.clone()) }
+        Linked { fragments, unfinished, outliving_calls, robbed, ..Linked::with(self.progress.clone()) }
     }
 
     fn forget_gone_instances(&mut self) {

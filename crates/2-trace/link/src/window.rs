@@ -98,6 +98,7 @@ pub struct Window {
     /// An empty list for the next request that gets calls.
     spare_calls: Vec<(Slot, Inference)>,
     pub fragments: Vec<Fragment>,
+    pub outliving_calls: Vec<(SpanId, Call)>,
     pub robbed: Robbed,
     pub tally: Tally,
 }
@@ -311,6 +312,10 @@ impl Window {
                     calls.push(Call { span: *self.span(call), inference });
                     self.mark_left(call);
                 } else {
+                    if request.failed() {
+                        let outliving = Call { span: *self.span(call), inference: inference.clone() };
+                        self.outliving_calls.push((request.id, outliving));
+                    }
                     self.send_alone(call, Solo::Detached { cause: Box::new(request), inference });
                 }
             }
@@ -372,8 +377,8 @@ impl Window {
                 }
             }
         }
-        let Window { fragments, tally, robbed, .. } = mem::take(self);
-        *self = Window { fragments, tally, robbed, ..Self::default() };
+        let Window { fragments, outliving_calls, tally, robbed, .. } = mem::take(self);
+        *self = Window { fragments, outliving_calls, tally, robbed, ..Self::default() };
     }
 
     pub fn open_requests(&self) -> Vec<Span> {

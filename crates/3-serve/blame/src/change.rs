@@ -1,6 +1,6 @@
 //! How a flow of spans differs between a symptom's hot steps and its calm ones.
 
-use reqpath_records::{Name, SECOND_NS};
+use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS};
 
 use crate::flow::Flow;
 use crate::steps::Contrast;
@@ -18,6 +18,9 @@ const RISEN_FACTOR: f64 = 2.0;
 /// A size of answer is new if it has become this many times as common, among enough earlier answers.
 const NEW_SIZE_FACTOR: f64 = 4.0;
 const SIZES_MIN: f64 = 12.0;
+const SLOWER_FACTOR: f64 = 2.0;
+const SLOWER_NS_MIN: f64 = 50.0 * MILLISECOND_NS as f64;
+const SLOWER_SPANS_MIN: f64 = 5.0;
 
 pub(crate) const BROKEN: [Trouble; 7] = {
     use Trouble::*;
@@ -52,6 +55,14 @@ impl Delay {
 pub(crate) fn deviations(rise_ns: f64, mean_ns: f64, now: &Durations, usual: &Durations) -> f64 {
     let variance = now.variance().max(usual.variance()).max((SPREAD_SHARE_MIN * mean_ns).powi(2));
     rise_ns / (variance / now.count.max(1.0) + usual.variance() / usual.count.max(1.0)).sqrt().max(1.0)
+}
+
+/// Whether the spans that went well take so much longer that users would notice, and chance cannot explain it.
+pub(crate) fn is_far_slower(now: &Figures, usual: &Figures) -> bool {
+    let ((count, mean_ns), (usual_count, usual_ns)) = (now.served(), usual.served());
+    count.min(usual_count) >= SLOWER_SPANS_MIN
+        && mean_ns >= (SLOWER_FACTOR * usual_ns).max(usual_ns + SLOWER_NS_MIN)
+        && deviations(mean_ns - usual_ns, usual_ns, &now.durations, &usual.durations) >= DEVIATIONS
 }
 
 /// Whether a count is too far above what was expected to be chance.
@@ -164,6 +175,12 @@ impl<'a> Change<'a> {
         let expected = self.expected(per_step);
         let lost = expected - (self.now.spans - self.now.troubled(&BROKEN).spans);
         if lost >= DEVIATIONS * expected.sqrt() { lost } else { 0.0 }
+    }
+
+    /// How many fewer spans than expected there are at all, if that is clear.
+    pub fn missing(&self, per_step: &[f64]) -> f64 {
+        let expected = self.expected(per_step);
+        Some(expected - self.now.spans).filter(|&missing| missing >= expected.sqrt()).unwrap_or(0.0)
     }
 
     /// Whether this many odd spans have taken the place of usual ones, and have not come on top of them.

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use crate::{Beyond, Listener, Party, Sheet, Site};
 
 #[derive(Default)]
-pub(crate) struct Directory {
+pub struct Directory {
     listeners: FxHashMap<Endpoint, Vec<(Listener, u64)>>,
     /// By caller and method: the busiest callee, with its calls.
     usual: FxHashMap<[Name; 2], (Name, f64)>,
@@ -34,7 +34,12 @@ impl Directory {
         (best.seen_by == caller || is_only || !address.ip().is_loopback()).then_some(best.service)
     }
 
-    pub fn party(&self, site: &Site) -> Party {
+    /// The service that was seen to answer at a call's address.
+    pub fn callee(&self, call: &Site) -> Option<Name> {
+        self.listener(call.service, call.address()?)
+    }
+
+    pub(crate) fn party(&self, site: &Site) -> Party {
         let usual = || self.usual.get(&[site.service, site.method]).map(|&(callee, _)| Party::Service(callee));
         match site.beyond {
             _ if site.kind == Kind::Server => Party::Service(site.service),

@@ -57,7 +57,7 @@ pub struct Evidence {
     pub(crate) is_live: bool,
     /// Indexes into `edges`.
     inbound: BTreeMap<Party, Vec<usize>>,
-    directory: Directory,
+    pub directory: Directory,
     fronts: Vec<Name>,
 }
 

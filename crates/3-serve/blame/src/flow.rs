@@ -2,8 +2,8 @@
 
 use reqpath_records::{Kind, Name, SECOND_NS, Stuck};
 
-use crate::change::DEVIATIONS;
-use crate::purpose::{is_blocking, sounds_patient};
+use crate::change::{DEVIATIONS, is_far_slower};
+use crate::purpose::{is_blocking, is_web, sounds_patient};
 use crate::{Beyond, Figures, Site, Steps, Timeline, Trouble};
 
 /// What usually lasts this long waits on purpose, or is too long for anyone to wait for. So does what sounds like a
@@ -189,7 +189,17 @@ impl Series {
         let mut samples = timeline.distant_samples().map(|sample| self.over(sample).durations);
         let was_quick = !sounds_patient(self.method)
             && samples.any(|it| it.count >= SAMPLE_SPANS_MIN && 4.0 * it.mean_ns() < PATIENT_FROM_NS);
-        self.is_patient =
-            is_blocking(self.method) || !was_quick && self.quick_ns().is_some_and(|quick_ns| quick_ns >= from_ns);
+        let is_long = !was_quick && self.quick_ns().is_some_and(|quick_ns| quick_ns >= from_ns);
+        // A database's query is no poll, however long it has always taken.
+        self.is_patient = is_blocking(self.method) || is_long && (is_web(self.method) || !self.has_slowed(timeline));
+    }
+
+    /// From any step of the period on, against the steps before or a distant sample.
+    fn has_slowed(&self, timeline: &Timeline) -> bool {
+        timeline.period.iter().any(|onset| {
+            let now = self.over(timeline.period.filter(|step| step >= onset));
+            let mut befores = timeline.distant_samples().chain([timeline.recent().filter(|step| step < onset)]);
+            befores.any(|before| is_far_slower(&now, &self.over(before)))
+        })
     }
 }

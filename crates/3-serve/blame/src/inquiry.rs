@@ -13,6 +13,9 @@ use crate::{Culprit, Doubt, Fault, Party, Site, Trouble, is_web};
 
 /// To go on to a service that no seen call leads to takes this many failures.
 const LEAP_FAILURES_MIN: f64 = 10.0;
+/// To keep own errors with a service whose callee fails too takes this many, and this many calls for each request.
+const OWN_FAILURES_MIN: f64 = 20.0;
+const UNSHARED_CALLS_MIN: f64 = 0.9;
 
 pub(crate) struct Inquiry<'a> {
     pub evidence: &'a Evidence,
@@ -24,6 +27,7 @@ impl Inquiry<'_> {
     pub fn after_failure(&self, site: &Site, reason: Name, requests: f64) -> Culprit {
         let (party, complaint) = (self.evidence.party(site), Complaint::Errors(requests));
         let fault = match reason.as_str() {
+            "timeout" if site.kind == Kind::Server => Fault::Errors,
             "timeout" if site.method.as_str() == "connect" => Fault::Refuses,
             "timeout" => Fault::Hangs,
             "refused" => Fault::Refuses,
@@ -36,6 +40,13 @@ impl Inquiry<'_> {
         };
         if site.kind == Kind::Server {
             let mut culprit = self.question(Culprit::new(party, fault, site.method), complaint);
+            if reason.as_str() == "own_error"
+                && culprit.party != party
+                && culprit.fault == Fault::Errors
+                && self.has_errors_besides(site, requests)
+            {
+                return self.convict(Culprit::new(party, fault, site.method), site.service, complaint);
+            }
             if culprit.party == party && reason.as_str() == "bad_gateway" {
                 // It says that an upstream failed it, as one does whose certificate has become invalid.
                 if let Some(edge) = self.only_stopped_edge(site.service, requests) {
@@ -65,6 +76,31 @@ impl Inquiry<'_> {
             _ => named,
         };
         self.cross(caller, edge, lead)
+    }
+
+    /// Whether a method's own errors are more than its service's calls can explain. Each failed call is needed for
+    /// another failure, hardly any is missing, and none is hidden or serves several requests.
+    fn has_errors_besides(&self, site: &Site, requests: f64) -> bool {
+        let (Some(served), Some(series)) =
+            (self.evidence.served.get(&site.service), self.evidence.series(site.service, site.method))
+        else {
+            return false;
+        };
+        let (hot, load) = (self.contrast.hot, self.load_of(site.service));
+        let mut amiss = 0.0;
+        for edge in self.evidence.edges_from(site.service) {
+            let change = self.change(edge);
+            let (broken, is_hidden) = (change.excess(&BROKEN), edge.is_unreadable() || !change.now.hidden.is_empty());
+            if is_hidden || broken > 0.0 && change.now.spans < UNSHARED_CALLS_MIN * series.over(hot).spans {
+                return false;
+            }
+            amiss += broken + change.excess(&[Trouble::Rejected]) + change.missing(&load);
+        }
+        let other_failures = served.over(hot).troubled(&BROKEN).spans - requests;
+        // With no other failures, the trouble was found some other way than by failed calls.
+        !self.contrast.calm.is_empty()
+            && requests.min(other_failures) >= OWN_FAILURES_MIN
+            && amiss - other_failures < 0.25 * requests
     }
 
     /// Calls are also cut short when a slower one before them has used up their request's time.

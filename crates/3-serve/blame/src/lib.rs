@@ -4,6 +4,7 @@
 //! (`slowness`), are only accusations. Each is followed down the graph of services (`inquiry`) for as long as a callee
 //! has changed in a way that explains it (`lead`), and `verdict` says which of the culprits is the news.
 
+mod attribution;
 mod change;
 mod company;
 mod conviction;
@@ -27,11 +28,13 @@ mod unusual;
 mod verdict;
 mod walk;
 
+pub use attribution::{Blame, Earlier};
 pub use culprit::{Culprit, Doubt, Fault};
+pub use directory::Directory;
 pub use evidence::{Evidence, Party, Timeline};
 pub use figures::{Accusation, Beyond, Durations, Figures, Listener, Sheet, Site, Troubled, size_class};
 pub use purpose::{is_probe, is_web};
-pub use sharing::{SharedCall, Sharing};
+pub use sharing::{Awaited, Sharing};
 pub use slowness::{Expense, Slowdown};
 pub use steps::Steps;
 pub use trouble::{Trouble, is_hidden};

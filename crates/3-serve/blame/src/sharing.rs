@@ -3,9 +3,14 @@
 //! One call may serve a batch, or fill a cache that several requests wait for, and it has at most one parent. The others
 //! were open throughout it, have no such call of their own, and fail straight after it. One request may do so by chance,
 //! so it counts only for a method whose failures keep doing it.
+//!
+//! A request's own call is in another trace too if it ends after the request, as when the error is sent before the call
+//! that timed out is closed.
 
-use reqpath_records::{Call, Instance, MILLISECOND_NS, Name, SECOND_NS, Span, SpanId};
+use reqpath_records::{Call, Instance, Linked, MILLISECOND_NS, Name, RunnerUp, SECOND_NS, Span, SpanId};
 use rustc_hash::FxHashMap;
+
+use crate::Trouble;
 
 const ENTRIES_MAX: usize = 1 << 18;
 /// A request may be this long in the matcher's hands.
@@ -20,12 +25,37 @@ const MISS: f32 = 0.35;
 const PROVEN_FROM: f32 = 4.0;
 const BALANCE_MIN: f32 = -8.0;
 const BALANCE_MAX: f32 = 32.0;
+/// A request was waiting for a call that it left open if nothing else had happened for this long.
+const WAITED_NS_MIN: i64 = 10 * MILLISECOND_NS;
 
-/// A failed call that a request waited for and does not hold.
+/// A call that a failed request waited for and does not hold.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct SharedCall {
-    pub call: SpanId,
-    pub confidence: f32,
+pub enum Awaited {
+    /// Another request's, which failed.
+    Shared { call: SpanId, confidence: f32 },
+    /// Its own, which it gave up straight after its answer.
+    GivenUp { confidence: f32 },
+    /// Its own, which went on. It may have been given up on all the same, or never have been waited for.
+    LeftOpen,
+}
+
+/// It travels to the seal in a request's runners-up, of which a request has no others.
+impl Awaited {
+    pub fn as_runner_up(self, request: SpanId) -> RunnerUp {
+        match self {
+            Awaited::Shared { call, confidence } => RunnerUp { parent: call, confidence },
+            Awaited::GivenUp { confidence } => RunnerUp { parent: request, confidence },
+            Awaited::LeftOpen => RunnerUp { parent: request, confidence: 0.0 },
+        }
+    }
+
+    pub fn of_runner_up(request: SpanId, &RunnerUp { parent, confidence }: &RunnerUp) -> Self {
+        match () {
+            () if parent != request => Awaited::Shared { call: parent, confidence },
+            () if confidence > 0.0 => Awaited::GivenUp { confidence },
+            () => Awaited::LeftOpen,
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -44,14 +74,20 @@ pub struct Sharing {
     call_count: usize,
     /// By service and method.
     balances: FxHashMap<[Name; 2], f32>,
+    /// Of the last step, by request.
+    outliving: FxHashMap<SpanId, Vec<Call>>,
 }
 
 impl Sharing {
-    /// Takes one host's failed calls, before the requests that ended with or after them.
-    pub fn hear(&mut self, failed_calls: &[Span]) {
+    /// Takes one host's step, before its requests.
+    pub fn hear(&mut self, Linked { failed_calls, outliving_calls, .. }: &Linked) {
         if self.call_count + self.balances.len() >= ENTRIES_MAX {
             *self = Sharing::default();
         }
+        self.outliving.clear();
+        outliving_calls
+            .iter()
+            .for_each(|(request, call)| self.outliving.entry(*request).or_default().push(call.clone()));
         for span in failed_calls {
             let calls = self.calls.entry(span.instance).or_default();
             let oldest_ns = failed_calls[0].last_ns().saturating_sub(REMEMBERED_NS);
@@ -63,11 +99,29 @@ impl Sharing {
     }
 
     #[inline]
-    pub fn explain(&mut self, request: &Span, calls: &[Call]) -> Option<SharedCall> {
-        (request.failed() && !calls.iter().any(|call| call.span.failed())).then(|| self.weigh(request, calls)).flatten()
+    pub fn explain(&mut self, request: &Span, calls: &[Call]) -> Option<Awaited> {
+        if !request.failed() {
+            return None;
+        }
+        let own = self.left_open(request, calls);
+        let may_share = !matches!(own, Some(Awaited::GivenUp { .. })) && !calls.iter().any(|call| call.span.failed());
+        may_share.then(|| self.weigh(request, calls)).flatten().or(own)
     }
 
-    fn weigh(&mut self, request: &Span, own_calls: &[Call]) -> Option<SharedCall> {
+    fn left_open(&self, request: &Span, own_calls: &[Call]) -> Option<Awaited> {
+        let (outliving, quiet_ns) = (self.outliving.get(&request.id)?, request.last_ns().saturating_sub(WAITED_NS_MIN));
+        let was_waiting = own_calls.iter().all(|call| call.span.last_ns() < quiet_ns);
+        let mut awaited = outliving.iter().filter(|call| was_waiting && call.span.start_ns < quiet_ns);
+        let is_given_up = |Call { span, .. }: &&Call| {
+            Trouble::of(span) == Some(Trouble::GaveUp) && span.last_ns().saturating_sub(request.last_ns()) <= LAG_NS_MAX
+        };
+        let given_up = awaited.clone().find(is_given_up);
+        given_up
+            .map(|call| Awaited::GivenUp { confidence: call.inference.confidence })
+            .or(awaited.next().map(|_| Awaited::LeftOpen))
+    }
+
+    fn weigh(&mut self, request: &Span, own_calls: &[Call]) -> Option<Awaited> {
         let (calls, end_ns) = (self.calls.get(&request.instance)?, request.end_ns?);
         let ended_by = |time_ns: i64| calls.partition_point(|call| call.end_ns <= time_ns);
         let recent = &calls[ended_by(end_ns.saturating_sub(LAG_NS_MAX))..ended_by(end_ns)];
@@ -82,6 +136,6 @@ impl Sharing {
         let is_telling = found.is_some_and(|(_, chance)| chance <= TELLING_CHANCE_MAX);
         *balance = (*balance + if is_telling { 1.0 } else { -MISS }).clamp(BALANCE_MIN, BALANCE_MAX);
         let (call, chance) = found.filter(|&(_, chance)| *balance >= PROVEN_FROM && chance <= PLAUSIBLE_CHANCE_MAX)?;
-        Some(SharedCall { call, confidence: 1.0 - chance })
+        Some(Awaited::Shared { call, confidence: 1.0 - chance })
     }
 }

@@ -1,10 +1,11 @@
 //! Whether every entry is as usual, which an all-clear needs. It goes by the entries' raw figures and asks nobody to
 //! be at fault, so what the detectors pass over is still seen.
 
-use reqpath_records::{MILLISECOND_NS, Name};
+use reqpath_records::Name;
 
-use crate::change::{DEVIATIONS, deviations, is_beyond};
+use crate::change::{DEVIATIONS, is_beyond, is_far_slower};
 use crate::flow::{Flow, Series};
+use crate::purpose::{is_blocking, sounds_patient};
 use crate::{Evidence, Steps, Timeline, Trouble};
 
 /// The end of a period is also judged by itself, from this length on, since the whole dilutes it.
@@ -15,8 +16,8 @@ const RISEN_SHARE_MIN: f64 = 0.05;
 const BROKEN_SHARE_MIN: f64 = 0.5;
 /// Rejections that come on top of the usual answers are a scanner's, unless they have this share.
 const SWAMPED_SHARE_MIN: f64 = 0.8;
-const SLOWER_FACTOR: f64 = 2.0;
-const SLOWER_NS_MIN: f64 = 50.0 * MILLISECOND_NS as f64;
+/// This many, that take the place of another method's answers, are no scanner's.
+const MOVED_MIN: f64 = 15.0;
 /// Traffic has gone if this share is left, of at least this many requests. Against another hour it takes a smaller
 /// share, since traffic has its day and night.
 const LEFT_SHARE_MAX: f64 = 0.2;
@@ -110,6 +111,9 @@ impl Comparison<'_> {
                 usual = service;
             }
         }
+        if self.turns_down_anothers_users(flow, series) {
+            return Some(Sign::TurnedDown { share: now.troubled(&TURNED_DOWN).spans / now.spans });
+        }
         if usual.spans < SPANS_MIN {
             return None;
         }
@@ -130,19 +134,42 @@ impl Comparison<'_> {
         {
             return Some(Sign::TurnedDown { share });
         }
-        if !series.is_patient
-            && count.min(usual_count) >= SPANS_MIN
-            && mean_ns >= (SLOWER_FACTOR * usual_ns).max(usual_ns + SLOWER_NS_MIN)
-            && deviations(mean_ns - usual_ns, usual_ns, &now.durations, &usual.durations) >= DEVIATIONS
-        {
+        // What only its length marks as a poll accuses nobody, but may as well be a slow route.
+        let waits = series.is_patient && (sounds_patient(series.method) || is_blocking(series.method));
+        if !waits && is_far_slower(&now, &usual) {
             return Some(Sign::Slower { mean_ns, usual_ns });
         }
         // A route that went hours ago was retired, and one whose traffic the others took was renamed.
-        let lost = |now: f64, before: f64| self.scaled(before) - now;
-        let is_made_up =
-            lost(flow.over(self.now).spans, flow.over(self.before).spans) < 0.5 * lost(now.spans, usual.spans);
-        let is_judged = !(self.is_distant() || series.is_patient || is_made_up);
-        self.fewer(|step| series.steps[step].served().0).filter(|_| is_judged)
+        let is_made_up = || {
+            let gained = flow.series.iter().map(|other| self.served(other)).map(|(now, expected)| {
+                if now - expected >= DEVIATIONS * (2.0 * expected).sqrt() { now - expected } else { 0.0 }
+            });
+            gained.sum::<f64>() >= 0.5 * (self.scaled(usual_count) - count)
+        };
+        let fewer = self.fewer(|step| series.steps[step].served().0);
+        fewer.filter(|_| !(self.is_distant() || series.is_patient || is_made_up()))
+    }
+
+    /// How many went well, and how many would have at the earlier rate.
+    fn served(&self, series: &Series) -> (f64, f64) {
+        (series.over(self.now).served().0, self.scaled(series.over(self.before).served().0))
+    }
+
+    /// Whether it gives little but rejections, which came as another method lost its answers: a route under a new name.
+    fn turns_down_anothers_users(&self, flow: &Flow, series: &Series) -> bool {
+        let [now, before] = [self.now, self.before].map(|steps| series.over(steps));
+        let (count, expected) = (now.troubled(&TURNED_DOWN).spans, self.scaled(before.troubled(&TURNED_DOWN).spans));
+        let has_lost = |other: &Series| {
+            let (served, usually) = self.served(other);
+            let is_clear = match self.is_distant() {
+                true => served <= DISTANT_LEFT_SHARE_MAX * usually,
+                false => served <= LEFT_SHARE_MAX * usually || usually - served >= DEVIATIONS * (2.0 * usually).sqrt(),
+            };
+            is_clear && !other.is_patient && usually - served >= 0.5 * (count - expected)
+        };
+        count >= MOVED_MIN.max(SWAMPED_SHARE_MIN * now.spans)
+            && is_beyond(count, expected)
+            && flow.series.iter().any(has_lost)
     }
 
     /// The earlier rate is that of a quiet step, so a burst that has passed is no loss.

@@ -13,7 +13,7 @@ use crate::culprit::{SURE_FROM, TOSS_UP};
 use crate::inquiry::Inquiry;
 use crate::slowness::{Expense, expenses};
 use crate::steps::Contrast;
-use crate::{Accusation, Culprit, Doubt, Evidence, Fault, Party, Site, Steps, Trouble, Unusual};
+use crate::{Accusation, Blame, Culprit, Doubt, Evidence, Fault, Party, Site, Steps, Trouble, Unusual};
 
 /// Steps are picked for their failures, so among them it takes this many as well.
 const BURST_FAILURES_MIN: f64 = 15.0;
@@ -89,7 +89,7 @@ pub struct Charge {
 
 pub struct Verdict {
     /// For each of the period's accusations.
-    pub culprits: Vec<Culprit>,
+    pub blames: Vec<Blame>,
     pub expenses: Vec<Expense>,
     pub headline: Option<Charge>,
     /// The largest other trouble of the period.
@@ -129,21 +129,19 @@ impl Case<'_> {
         let history: BTreeMap<_, _> = self.history.iter().map(|it| ((it.site, it.reason), &it.steps[..])).collect();
         let steps_of = |it: &Accusation| history.get(&(it.site, it.reason)).copied().unwrap_or_default();
         let left = self.left_early();
-        let examine = |it: &Accusation| {
-            let mut culprit = self.fleet.culprit(&it.site, it.reason, steps_of(it));
+        let mut blames = self.fleet.attribute(self.period.accusations, self.history);
+        for (it, Blame { culprit, .. }) in self.period.accusations.iter().zip(&mut blames) {
             if culprit.through.is_empty() && it.reason.as_str() == "own_error" && it.weight < 0.5 * it.requests {
                 culprit.doubt(Doubt::UnsureLinks, SURE_FROM);
             }
             if left >= LEFT_SHARE_MIN * it.requests && self.was_given_up(it) {
                 culprit.doubt(Doubt::UsersLeft, 0.0);
             }
-            culprit
-        };
-        let culprits: Vec<Culprit> = self.period.accusations.iter().map(examine).collect();
+        }
         let expenses = expenses(self.requests, self.fleet);
 
         let mut by_party = BTreeMap::<Party, Vec<(&Accusation, &Culprit)>>::new();
-        for (accusation, culprit) in self.period.accusations.iter().zip(&culprits) {
+        for (accusation, Blame { culprit, .. }) in self.period.accusations.iter().zip(&blames) {
             if culprit.doubts().any(|doubt| doubt == Doubt::UsersLeft) {
                 continue;
             }
@@ -216,7 +214,7 @@ impl Case<'_> {
         let besides = charges.into_iter().map(|(_, charge)| charge).find(|charge| Some(charge.culprit.party) != named);
         let (harmless, has_late_failures) = (self.harmless(), self.has_late_failures());
         let unusual = headline.is_none().then(|| self.requests.unusual(self.request_counts)).flatten();
-        Verdict { unusual, culprits, expenses, headline, besides, slight, added_share, has_late_failures, harmless }
+        Verdict { unusual, blames, expenses, headline, besides, slight, added_share, has_late_failures, harmless }
     }
 
     /// A whole period dilutes what began near its end, so each of its steps is tried as the onset.

@@ -5,13 +5,13 @@
 
 use reqpath_records::{FirstFailure, Kind, MILLISECOND_NS, Name, PlacedSpan, Span, SpanId};
 
-use crate::SharedCall;
+use crate::Awaited;
 use crate::experience::Experience;
 use crate::trouble::{Trouble, is_hidden};
 
 /// What a step through a hidden outcome leaves of the confidence, where nothing above it was seen to fail.
 const UNCONFIRMED: f32 = 0.8;
-/// A request that fails straight after a hidden answer is as likely to pass a failure on as to begin one.
+/// A request that fails straight after a hidden answer, or beside an open call, is as likely to pass a failure on as to begin one.
 const AFTER_HIDDEN: f32 = 0.5;
 const CANCELLED_WITHIN_NS: i64 = 10 * MILLISECOND_NS;
 
@@ -22,7 +22,7 @@ pub struct Walker {
 }
 
 /// Why a span was named as the first failure. A code that is not known here is returned as it is.
-pub fn explain_first_failure(reason: Name) -> &'static str {
+pub fn explain_first_failure(reason: Name, kind: Kind) -> &'static str {
     match reason.as_str() {
         "own_error" => "This request failed, and no failed call of its own explains that.",
         FirstFailure::SHARED_CALL => {
@@ -30,6 +30,9 @@ pub fn explain_first_failure(reason: Name) -> &'static str {
         }
         "hidden_outcome" => "This request failed after a call whose answer cannot be read, and may have been an error.",
         "bad_gateway" => "This request says that an upstream failed it, but none of its calls was seen to fail.",
+        "timeout" if kind == Kind::Server => {
+            "This request stopped waiting for a call, and closed it after its own answer."
+        }
         "timeout" => "The caller stopped waiting for this call.",
         "refused" => "Nothing was listening at the address.",
         "unreachable" => "The attempt to connect was never answered.",
@@ -43,20 +46,20 @@ pub fn explain_first_failure(reason: Name) -> &'static str {
 }
 
 impl Walker {
-    /// `spans` is in depth-first order. `shared` holds the requests that waited for a failed call of another trace.
+    /// `spans` is in depth-first order. `awaited` holds the requests that waited for a call of another trace.
     #[inline]
-    pub fn first_failure(&mut self, spans: &[PlacedSpan], shared: &[(SpanId, SharedCall)]) -> Option<FirstFailure> {
-        spans.iter().any(|placed| is_bad(&placed.span)).then(|| self.walk(spans, shared)).flatten()
+    pub fn first_failure(&mut self, spans: &[PlacedSpan], awaited: &[(SpanId, Awaited)]) -> Option<FirstFailure> {
+        spans.iter().any(|placed| is_bad(&placed.span)).then(|| self.walk(spans, awaited)).flatten()
     }
 
-    fn walk(&mut self, spans: &[PlacedSpan], shared: &[(SpanId, SharedCall)]) -> Option<FirstFailure> {
+    fn walk(&mut self, spans: &[PlacedSpan], awaited: &[(SpanId, Awaited)]) -> Option<FirstFailure> {
         let tree = Tree::new(spans, &self.experience);
-        let failure = (tree.fates[0] == Fate::Failed).then(|| self.descend(&tree, shared));
+        let failure = (tree.fates[0] == Fate::Failed).then(|| self.descend(&tree, awaited));
         self.learn(&tree);
         failure
     }
 
-    fn descend(&mut self, tree: &Tree, shared: &[(SpanId, SharedCall)]) -> FirstFailure {
+    fn descend(&mut self, tree: &Tree, awaited: &[(SpanId, Awaited)]) -> FirstFailure {
         let (mut at, mut confidence) = (0, if tree.span(0).failed() { 1.0 } else { UNCONFIRMED });
         loop {
             let span = tree.span(at);
@@ -64,10 +67,7 @@ impl Walker {
                 Kind::Server => tree.fatal_call(at, &self.experience).map(|(call, _)| call).ok_or("own_error"),
                 Kind::Client => tree.failed_callee(at),
             };
-            if let Some((_, shared)) = shared.iter().find(|(request, _)| *request == span.id && next.is_err()) {
-                let (reason, confidence) = (FirstFailure::SHARED_CALL.into(), confidence * shared.confidence);
-                return FirstFailure { span: at as u32, reason, confidence, shared_call: Some(shared.call) };
-            }
+            let awaited = awaited.iter().find(|(request, _)| *request == span.id).map(|&(_, awaited)| awaited);
             let reason = match next {
                 Ok(next) => {
                     let link = tree.spans[next].inference.as_ref().map_or(1.0, |link| link.confidence);
@@ -76,6 +76,14 @@ impl Walker {
                     }
                     (at, confidence) = (next, confidence * link);
                     continue;
+                }
+                Err(_) if let Some(Awaited::Shared { call, confidence: shared }) = awaited => {
+                    let (reason, confidence) = (FirstFailure::SHARED_CALL.into(), confidence * shared);
+                    return FirstFailure { span: at as u32, reason, confidence, shared_call: Some(call) };
+                }
+                Err(_) if let Some(Awaited::GivenUp { confidence: link }) = awaited => {
+                    confidence *= link;
+                    "timeout"
                 }
                 Err("own_error") if tree.last_calls(at).any(|call| is_hidden(tree.span(call))) => {
                     confidence *= AFTER_HIDDEN;
@@ -87,7 +95,8 @@ impl Walker {
                 }
                 Err("own_error") if Trouble::of(span) == Some(Trouble::Throttled) => "throttled",
                 Err("own_error") => {
-                    confidence *= self.experience.note_own_error(span);
+                    let rival = if awaited.is_some() { AFTER_HIDDEN } else { 1.0 };
+                    confidence *= rival * self.experience.note_own_error(span);
                     "own_error"
                 }
                 Err(reason) => reason,
@@ -201,7 +210,8 @@ impl<'a> Tree<'a> {
         failed.clone().next()?;
         let calls: Vec<usize> = self.children(request).collect();
         let not_passed = failed.clone().filter(|&call| self.is_last(request, call));
-        let rank = |call: usize| (is_routine(call), is_mild(call), self.fates[call] != Fate::Failed);
+        let is_relayed = |call| relays(self.span(request), self.span(call));
+        let rank = |call: usize| (is_routine(call), !is_relayed(call), is_mild(call), self.fates[call] != Fate::Failed);
         let last = not_passed.min_by_key(|&call| (rank(call), self.span(call).last_ns()));
         let is_made_good = |call: usize| {
             calls.iter().any(|&other| is_retry(self.span(call), self.span(other)) && self.fates[other] == Fate::Fine)
@@ -252,6 +262,11 @@ impl<'a> Tree<'a> {
 /// Whether an instance took no work at all. 14 is gRPC's code for that.
 fn is_unavailable(call: &Span) -> bool {
     matches!(call.status, 14 | 503) || matches!(Trouble::of(call), Some(Trouble::Refused | Trouble::Unreachable))
+}
+
+/// Whether a proxy passed its request on in this call, and gave its answer back.
+fn relays(request: &Span, call: &Span) -> bool {
+    call.failed() && call.status != 0 && (call.method, call.status) == (request.method, request.status)
 }
 
 /// Whether a call was given up straight after the answer to a parallel one.

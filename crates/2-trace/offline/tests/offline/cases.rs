@@ -209,3 +209,20 @@ fn own_errors_beside_failing_calls_stay_their_own() {
     let traces = rounds(false, |round| [true, round % 3 == 0, false, true]);
     assert!(traces.iter().filter_map(|trace| trace.first_failure).all(|failure| failure.shared_call.is_none()));
 }
+
+#[test]
+fn a_call_that_is_closed_just_after_its_request_failed_makes_that_a_timeout() {
+    for (is_given_up, expected) in [(true, ("timeout", true)), (false, ("own_error", false))] {
+        let mut scene = Scene::traffic(20, &[2]);
+        let request = scene.call(USER, 1, 21_000, 21_250).server;
+        let call = scene.call(1, 2, 21_001, if is_given_up { 21_251 } else { 21_900 });
+        let span = &mut scene.record(request).span;
+        (span.status, span.error) = (500, Some(true));
+        for id in [call.client, call.server].into_iter().filter(|_| is_given_up) {
+            let span = &mut scene.record(id).span;
+            (span.status, span.error, span.resp_bytes) = (0, Some(true), 0);
+        }
+        let failure = scene.reconstruct().trace_of(request).first_failure.unwrap();
+        assert_eq!((failure.reason.as_str(), failure.confidence > 0.5), expected);
+    }
+}

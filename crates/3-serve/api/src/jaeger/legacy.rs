@@ -8,6 +8,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use reqpath_assemble::explain_reason;
+use reqpath_blame::Directory;
 use reqpath_otlp::proto::common::v1::KeyValue;
 use reqpath_otlp::proto::common::v1::any_value::Value as Attribute;
 use reqpath_otlp::{resource_attributes, span_id};
@@ -86,7 +87,9 @@ async fn dependencies(sources: &Sources, parameters: Parameters) -> Result<Vec<V
         operations: true,
         ..RollupQuery::default()
     };
-    let edges = sources.traces.rollup(&query).await?.whole()?.edges.into_iter();
+    let (rollup, mut directory) = (sources.traces.rollup(&query).await?.whole()?, Directory::default());
+    directory.learn(&rollup.sheet);
+    let edges = rollup.calls.edges(|call| directory.callee(call)).into_iter();
     Ok(edges
         .filter_map(|edge| Some(json!({ "parent": edge.caller, "child": edge.callee?, "callCount": edge.load.count })))
         .collect())

@@ -8,6 +8,7 @@ use reqpath_store::SEARCH_LIMIT_MAX;
 use serde::Deserialize;
 use serde_json::Value;
 
+use crate::Length;
 use crate::problem::Problem;
 use crate::v1::Selection;
 
@@ -38,6 +39,7 @@ impl Parameters {
         self.all(names).next().map(|value| parse(names[0], value)).transpose()
     }
 
+    /// In Jaeger a limit or a greatest duration of zero is none.
     pub fn selection(&self) -> Result<Selection, Problem> {
         let limit = self.get::<usize>(&["limit", "searchdepth", "numtraces"])?;
         let mut selection = Selection {
@@ -46,7 +48,7 @@ impl Parameters {
             service: self.get(&["service", "servicename"])?,
             method: self.get(&["operation", "operationname"])?,
             min_duration: self.get(&["minduration", "durationmin"])?,
-            max_duration: self.get(&["maxduration", "durationmax"])?,
+            max_duration: self.get::<Length>(&["maxduration", "durationmax"])?.filter(|length| length.0 > 0),
             limit: limit.filter(|&limit| limit > 0).map(|limit| limit.min(SEARCH_LIMIT_MAX)),
             ..Selection::default()
         };

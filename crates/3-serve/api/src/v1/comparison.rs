@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use reqpath_blame::{Accusation, Culprit, Expense, Failed, Fault, Party};
-use reqpath_records::{Kind, Name, TraceId};
+use reqpath_blame::{Accusation, Blame, Expense, Failed, Fault, Party};
+use reqpath_records::{Kind, MILLISECOND_NS, Name, TraceId};
 use reqpath_store::{Rollup, Step};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::inquest::Inquest;
 use super::tally::Traffic;
 use super::{Place, wording};
 
@@ -110,17 +111,25 @@ fn by_key(rollup: &Rollup) -> FxHashMap<Key, &Accusation> {
     rollup.failures.iter().map(|it| ((it.site, it.reason), it)).collect()
 }
 
-/// `culprits` has one for each of the period's accusations.
+/// `blames` has one for each of the period's accusations.
 pub(super) fn failure_groups(
     now: &Tally,
-    culprits: &[Culprit],
+    blames: &[Blame],
     before: Option<&Tally>,
     chart: &Rollup,
+    inquest: &Inquest,
 ) -> Vec<FailureGroup> {
     let weight: f64 = now.requests.failures.iter().map(|accusation| accusation.weight).sum();
     let (earlier, charted) = (before.map(|before| (by_key(&before.requests), before.seconds)), by_key(chart));
     let mut groups = BTreeMap::new();
-    for (accusation, culprit) in now.requests.failures.iter().zip(culprits) {
+    let parts = now.requests.failures.iter().zip(blames).flat_map(|(accusation, blame)| {
+        blame.parts().enumerate().map(move |(number, part)| (accusation, blame, number > 0, part))
+    });
+    for (accusation, blame, is_earlier, (culprit, share)) in parts {
+        let onset = blame.earlier.as_ref().and_then(|earlier| inquest.last_of(earlier.steps));
+        let is_its = |time_ms: i64| is_earlier == onset.is_some_and(|before| time_ms < before.until_ms);
+        // Examples are the newest.
+        let examples = if is_earlier { &Vec::new() } else { &accusation.examples };
         let (key, named) = ((accusation.site, accusation.reason), Place::from(accusation.site));
         let group = groups.entry((culprit.party, culprit.method)).or_insert_with(|| FailureGroup {
             place: Place::of_culprit(culprit),
@@ -135,21 +144,25 @@ pub(super) fn failure_groups(
             per_second: 0.0,
             baseline_per_second: earlier.as_ref().map(|_| 0.0),
             steps: vec![0.0; chart.steps.len()],
-            examples: accusation.examples.clone(),
+            examples: examples.clone(),
         });
         // A trace that names the place itself is a clearer example than one that only leads there.
-        if named == group.place {
-            group.examples.clone_from(&accusation.examples);
+        if named == group.place && !is_earlier {
+            group.examples.clone_from(examples);
         }
-        group.requests += accusation.requests;
-        group.named_requests += if group.named == named { accusation.requests } else { 0.0 };
-        group.share += accusation.weight / weight.max(1e-9);
+        group.requests += share * accusation.requests;
+        group.named_requests += if group.named == named { share * accusation.requests } else { 0.0 };
+        group.share += share * accusation.weight / weight.max(1e-9);
         group.per_second = group.requests / now.seconds;
-        if let (Some(per_second), Some((earlier, seconds))) = (&mut group.baseline_per_second, &earlier) {
+        if let (Some(per_second), Some((earlier, seconds))) = (&mut group.baseline_per_second, &earlier)
+            && is_its(i64::MIN)
+        {
             *per_second += earlier.get(&key).map_or(0.0, |earlier| earlier.requests / seconds);
         }
         let steps = charted.get(&key).into_iter().flat_map(|charted| &charted.steps);
-        group.steps.iter_mut().zip(steps).for_each(|(sum, more)| *sum += more);
+        for (step, (sum, more)) in (0..).zip(group.steps.iter_mut().zip(steps)) {
+            *sum += if is_its((chart.from_ns + step * chart.step_ns) / MILLISECOND_NS) { *more } else { 0.0 };
+        }
     }
     let mut groups: Vec<_> = groups.into_values().collect();
     groups.sort_by(|a, b| b.share.total_cmp(&a.share));

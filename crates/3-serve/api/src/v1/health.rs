@@ -8,7 +8,7 @@ use reqpath_records::{MILLISECOND_NS, Name};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::problem::{Answer, Problem, Query};
+use crate::problem::{Answer, Nothing, Problem, Query};
 use crate::sources::{Shared, in_time};
 
 #[derive(Serialize, Deserialize, IntoParams)]
@@ -136,7 +136,7 @@ pub struct Clock {
 /// Each host's clock against cluster time, the furthest off first
 #[utoipa::path(get, path = "/api/v1/clocks",
     responses((status = OK, body = Vec<Clock>), (status = "default", body = Problem)))]
-pub(super) async fn clocks(State(sources): Shared) -> Answer<Vec<Clock>> {
+pub(super) async fn clocks(State(sources): Shared, _: Query<Nothing>) -> Answer<Vec<Clock>> {
     let mut reports = in_time(sources.health()?.clocks()).await?;
     reports.sort_by_key(|report| std::cmp::Reverse(report.offset_ns.unsigned_abs()));
     let clocks = reports.into_iter().map(|report| Clock {
@@ -172,6 +172,6 @@ impl ProcessUse {
 
 /// The CPU time and memory of the node that answers
 #[utoipa::path(get, path = "/api/v1/process", responses((status = OK, body = ProcessUse)))]
-pub(super) async fn process() -> Json<ProcessUse> {
+pub(super) async fn process(_: Query<Nothing>) -> Json<ProcessUse> {
     Json(ProcessUse::now())
 }

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use reqpath_blame::Party;
 use reqpath_records::Name;
-use reqpath_store::{OPERATION_GRAIN_NS, Rollup};
+use reqpath_store::{Edge, OPERATION_GRAIN_NS, Rollup};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -65,28 +65,31 @@ pub(super) async fn map(State(sources): Shared, Query(query): Query<MapQuery>) -
     let inquest = Inquest::hold(&sources, &mut scope, period, stored, &pulse).await?;
     let rollup = scope.rollup(&sources, whole(period, true)).await?;
     let seconds = seconds_covered(&rollup, stored);
-    let edges = rollup.edges.iter().map(|edge| MapEdge {
+    let edges = rollup.calls.edges(|call| inquest.fleet.directory.callee(call));
+    let services = services(&rollup, &edges, &inquest, seconds);
+    let edges = edges.iter().map(|edge| MapEdge {
         caller: edge.caller.to_string(),
         callee: edge.callee.map(|callee| callee.to_string()),
         traffic: Traffic::of(edge.load, seconds),
     });
     let mut coverage = pulse.coverage(asked, Some(&rollup), &scope.unread);
     coverage.partial_because.extend(sources.removals(pulse.now_ns).of_rollups(asked));
-    Ok(Json(ServiceMap { period, services: services(&rollup, &inquest, seconds), edges: edges.collect(), coverage }))
+    Ok(Json(ServiceMap { period, services, edges: edges.collect(), coverage }))
 }
 
-fn services(rollup: &Rollup, inquest: &Inquest, seconds: f64) -> Vec<MapService> {
+fn services(rollup: &Rollup, edges: &[Edge], inquest: &Inquest, seconds: f64) -> Vec<MapService> {
     let mut first_failures = FxHashMap::<Name, f64>::default();
-    for accusation in &rollup.failures {
-        let culprit = inquest.culprit(&accusation.site, accusation.reason);
-        let service = match culprit.party {
-            Party::Service(service) | Party::CalleeOf(service) => service,
-            Party::Address(_) => culprit.through.last().copied().unwrap_or(accusation.site.service),
-        };
-        *first_failures.entry(service).or_default() += accusation.requests;
+    for (accusation, blame) in rollup.failures.iter().zip(inquest.fleet.attribute(&rollup.failures, &inquest.history)) {
+        for (culprit, share) in blame.parts() {
+            let service = match culprit.party {
+                Party::Service(service) | Party::CalleeOf(service) => service,
+                Party::Address(_) => culprit.through.last().copied().unwrap_or(accusation.site.service),
+            };
+            *first_failures.entry(service).or_default() += accusation.requests * share;
+        }
     }
     let served: FxHashMap<_, _> = rollup.services.iter().map(|load| (load.service, load.load)).collect();
-    let in_edges = rollup.edges.iter().flat_map(|edge| edge.callee.into_iter().chain([edge.caller]));
+    let in_edges = edges.iter().flat_map(|edge| edge.callee.into_iter().chain([edge.caller]));
     let names: FxHashSet<Name> = served.keys().copied().chain(in_edges).chain(first_failures.keys().copied()).collect();
     let mut services: Vec<_> = (names.into_iter())
         .map(|name| MapService {

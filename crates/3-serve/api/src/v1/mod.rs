@@ -21,6 +21,7 @@ mod wording;
 
 use std::sync::Arc;
 
+use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
 use utoipa::OpenApi;
@@ -40,7 +41,7 @@ pub use selection::{Order, Selection};
 pub use tally::Place;
 pub use tree::{Link, SpanView, TraceView};
 
-use crate::problem::Problem;
+use crate::problem::{Nothing, Problem, Query};
 pub use crate::sources::Coverage;
 use crate::sources::Sources;
 
@@ -70,7 +71,11 @@ pub(crate) fn routes() -> Router<Arc<Sources>> {
     describe_responses(&mut description);
     let description = Arc::new(description);
     let unknown = || async { Problem::not_found("there is no such route; /api/v1/openapi.json lists them") };
-    router.route("/api/v1/openapi.json", get(|| async { Json(description) })).route("/api/v1/{*unknown}", get(unknown))
+    let only_get = || async { Problem { status: StatusCode::METHOD_NOT_ALLOWED, error: "all routes are GET".into() } };
+    router
+        .route("/api/v1/openapi.json", get(|_: Query<Nothing>| async { Json(description) }))
+        .route("/api/v1/{*unknown}", get(unknown))
+        .method_not_allowed_fallback(only_get)
 }
 
 /// OpenAPI requires a description of every response.

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Place;
-use crate::problem::{Answer, Problem, Query};
+use crate::problem::{Answer, Nothing, Problem, Query};
 use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
 
@@ -57,7 +57,7 @@ impl Sources {
 /// The names of all services in stored traces
 #[utoipa::path(get, path = "/api/v1/services",
     responses((status = OK, body = Vec<String>), (status = "default", body = Problem)))]
-pub(super) async fn services(State(sources): Shared) -> Answer<BTreeSet<Name>> {
+pub(super) async fn services(State(sources): Shared, _: Query<Nothing>) -> Answer<BTreeSet<Name>> {
     sources.service_names().await.map(Json)
 }
 

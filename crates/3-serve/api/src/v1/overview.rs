@@ -134,13 +134,15 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
     let mut verdict = case.decide();
     if scope.unread.cause().is_some() {
         let named = verdict.headline.iter_mut().map(|charge| &mut charge.culprit);
-        named.chain(&mut verdict.culprits).for_each(Culprit::doubt_for_lack_of_traces);
+        named
+            .chain(verdict.blames.iter_mut().map(|blame| &mut blame.culprit))
+            .for_each(Culprit::doubt_for_lack_of_traces);
     }
 
     let totals = now.totals();
     let baseline =
         baseline_period.zip(before.as_ref()).map(|(period, before)| Baseline { period, totals: before.totals() });
-    let mut failures = failure_groups(&now, &verdict.culprits, before.as_ref(), &chart);
+    let mut failures = failure_groups(&now, &verdict.blames, before.as_ref(), &chart, &inquest);
     let mut slowdowns = slowdowns(&verdict.expenses, inquest.timeline.period.sum(&inquest.request_counts));
     let removals = sources.removals(pulse.now_ns).of_rollups(asked);
     let counts = &now.requests.steps[0];

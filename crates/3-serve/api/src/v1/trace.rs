@@ -13,7 +13,7 @@ use super::inquest::{Inquest, Scope};
 use super::tree::CulpritView;
 use super::{Place, TraceView, wording};
 use crate::Period;
-use crate::problem::{Answer, Path, Problem};
+use crate::problem::{Answer, Nothing, Path, Problem, Query};
 use crate::reads::{Reads, Unread};
 use crate::sources::{Shared, Sources};
 
@@ -79,7 +79,7 @@ impl Sources {
 /// Its times are 64-bit integers, which JavaScript's `JSON.parse` rounds. The tree's are not.
 #[utoipa::path(get, path = "/api/v1/traces/{id}", params(("id" = String, Path, description = "32 hex digits")),
     responses((status = OK, body = Object), (status = "default", body = Problem)))]
-pub(super) async fn trace(State(sources): Shared, Path(id): Path<TraceId>) -> Answer<TraceLine> {
+pub(super) async fn trace(State(sources): Shared, Path(id): Path<TraceId>, _: Query<Nothing>) -> Answer<TraceLine> {
     Ok(Json(TraceLine::from(&sources.trace(id).await?)))
 }
 
@@ -88,7 +88,7 @@ pub(super) async fn trace(State(sources): Shared, Path(id): Path<TraceId>) -> An
 /// Its timed-out, fire-and-forget and late parts are in place, with the critical path and explanations in words.
 #[utoipa::path(get, path = "/api/v1/traces/{id}/tree", params(("id" = String, Path, description = "32 hex digits")),
     responses((status = OK, body = TraceView), (status = "default", body = Problem)))]
-pub(super) async fn tree(State(sources): Shared, Path(id): Path<TraceId>) -> Answer<TraceView> {
+pub(super) async fn tree(State(sources): Shared, Path(id): Path<TraceId>, _: Query<Nothing>) -> Answer<TraceView> {
     Ok(Json(sources.view(sources.trace(id).await?).await))
 }
 
@@ -96,7 +96,11 @@ pub(super) async fn tree(State(sources): Shared, Path(id): Path<TraceId>) -> Ans
 #[utoipa::path(get, path = "/api/v1/traces/{id}/runners-up/{span}",
     params(("id" = String, Path, description = "32 hex digits"), ("span" = String, Path, description = "16 hex digits")),
     responses((status = OK, body = TraceView), (status = "default", body = Problem)))]
-pub(super) async fn runner_up(State(sources): Shared, Path((id, span)): Path<(TraceId, SpanId)>) -> Answer<TraceView> {
+pub(super) async fn runner_up(
+    State(sources): Shared,
+    Path((id, span)): Path<(TraceId, SpanId)>,
+    _: Query<Nothing>,
+) -> Answer<TraceView> {
     let asked = sources.trace(id).await?;
     let names_it = |inference: &Inference| inference.runners_up.iter().any(|other| other.parent == span);
     let call = asked.spans.iter().find(|placed| placed.inference.as_ref().is_some_and(names_it));

@@ -173,7 +173,7 @@ impl TraceView {
             span: index_of[&(0, failure.span as usize)],
             place: Operation::of(&asked.spans[failure.span as usize].span).into(),
             reason: failure.reason.to_string(),
-            explanation: explain_first_failure(failure.reason).into(),
+            explanation: explain_first_failure(failure.reason, asked.spans[failure.span as usize].span.kind).into(),
             confidence: failure.confidence,
             address: Some(&asked.spans[failure.span as usize].span)
                 .filter(|it| it.kind == Kind::Client)

@@ -141,6 +141,42 @@ async fn a_small_route_that_is_turned_down_or_traffic_that_has_gone_gets_no_all_
 }
 
 #[tokio::test]
+async fn a_route_that_is_always_slow_gets_no_all_clear_when_it_becomes_far_slower() {
+    let reports = |report: fn(i64) -> Hop| {
+        incident(move |broken, tick| {
+            let report = (tick % 10 == 0 && tick < 9_750).then(|| report(if broken { 20_000 } else { 4_000 }));
+            report.into_iter().chain([home()])
+        })
+    };
+    let in_query = reports(|ms| hop("web", "POST /reports", 1).calling([hop("database", "SELECT", ms)]));
+    let in_itself = reports(|ms| hop("web", "POST /reports", ms));
+    assert_eq!(verdict(&in_query).await, "database slow");
+    assert!(verdict(&in_itself).await.starts_with("Requests to web POST /reports take"));
+    assert_eq!(verdict(&reports(|ms| hop("web", "GET /poll", ms))).await, "Calm");
+    assert_eq!(verdict(&reports(|_| hop("web", "POST /reports", 4_000))).await, "Calm");
+}
+
+#[tokio::test]
+async fn a_renamed_route_that_answers_only_404_gets_no_all_clear_and_a_scanner_does() {
+    let item =
+        |broken: bool| if broken { hop("web", "GET /v2/item", 5).status(404) } else { hop("web", "GET /item", 5) };
+    // It is rare, or the other traffic grows meanwhile.
+    for (every, growth) in [(25, 0), (10, 1)] {
+        let traces = incident(|broken, tick| {
+            (tick % every == 0)
+                .then(|| item(broken))
+                .into_iter()
+                .chain(vec![home(); if broken { 3 + growth } else { 3 }])
+        });
+        assert_eq!(verdict(&traces).await, "100% of the requests to web GET /v2/item are turned down");
+    }
+    let traces = lasting(|broken, number| if number % 4 == 0 { item(broken) } else { home() });
+    assert_ne!(verdict(&traces).await, "Calm");
+    let scanned = incident(|broken, _| broken.then(|| item(true)).into_iter().chain([item(false), home()]));
+    assert_eq!(verdict(&scanned).await, "Calm");
+}
+
+#[tokio::test]
 async fn a_renamed_route_a_burst_and_half_the_traffic_are_calm() {
     let renamed = incident(|broken, _| [hop("web", if broken { "GET /new" } else { "GET /" }, 5)]);
     let burst = incident(|_, tick| vec![home(); if (8_500..8_900).contains(&tick) { 20 } else { 1 }]);
@@ -183,6 +219,12 @@ fn gap(status: &mut Status, ago_s: i64) {
     status.agents[0].gaps.push(CaptureGap { from_ns, until_ns: from_ns + 20 * SECOND_NS });
 }
 
+/// A quarter of each second, as in an overload that comes and goes.
+fn flickers(ago_s: std::ops::Range<i64>) -> Vec<CaptureGap> {
+    let starts_ns = ago_s.rev().map(|ago_s| NOW_NS - ago_s * SECOND_NS);
+    starts_ns.map(|from_ns| CaptureGap { from_ns, until_ns: from_ns + SECOND_NS / 4 }).collect()
+}
+
 fn absent(status: &mut Status, state: AgentState, for_s: u64) {
     (status.agents[0].state, status.agents[0].lag_ms) = (state, for_s * 1000);
 }
@@ -195,6 +237,8 @@ async fn time_that_was_not_seen_gets_no_all_clear() {
         (Amended(|it| absent(it, AgentState::Stopped, 60)), "nothing was captured on web-host"),
         (Amended(|it| absent(it, AgentState::Silent, 60)), "silent"),
         (Amended(|it| absent(it, AgentState::Late, 60)), "late"),
+        (Amended(|it| it.agents[0].gaps = flickers(60..100)), "nothing was captured on web-host for 10"),
+        (Amended(|it| it.agents[0].losses = flickers(60..100)), "spans of web-host were lost within 10"),
         (Amended(|it| it.lag_ms = 80_000), "linking is 80 s behind"),
     ];
     for (health, why) in blind {
@@ -212,6 +256,7 @@ async fn old_gaps_retired_hosts_and_slight_lateness_are_calm() {
     let traces = incident(|_, _| [home()]);
     for health in [
         Amended(|it| gap(it, 400)),
+        Amended(|it| it.agents[0].losses = [flickers(400..500), flickers(60..61)].concat()),
         Amended(|it| absent(it, AgentState::Stopped, 3_600)),
         Amended(|it| absent(it, AgentState::Silent, 3_600)),
         Amended(|it| absent(it, AgentState::Late, 5)),

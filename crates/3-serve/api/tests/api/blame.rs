@@ -426,14 +426,16 @@ async fn rejections_matter_if_they_replace_answers() {
 
 #[tokio::test]
 async fn probes_and_polls_neither_hide_nor_invent_trouble() {
-    let scene = |cart_ms| {
+    let scene = |method, cart_ms| {
         move |broken, _| {
-            let poll = hop("queue", "GET /next", if broken { 30_000 } else { 5_000 });
+            let poll = hop("queue", method, if broken { 30_000 } else { 5_000 });
             [web([cart(if broken { cart_ms } else { 5 })]), poll, hop("reports", "GET /ready", 1).failing_if(broken)]
         }
     };
-    assert_eq!(verdict(scene(5)).await, "Calm");
-    assert_eq!(verdict(scene(50)).await, "cart slow");
+    assert_eq!(verdict(scene("GET /poll", 5)).await, "Calm");
+    // With no telling name it may also be a slow route.
+    assert_eq!(verdict(scene("GET /next", 5)).await, "Unknown");
+    assert_eq!(verdict(scene("GET /next", 50)).await, "cart slow");
 }
 
 #[tokio::test]

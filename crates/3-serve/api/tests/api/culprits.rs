@@ -73,6 +73,15 @@ fn a_dead_instance_that_is_always_got_past_is_not_the_first_failure() {
     assert_eq!(first_failures(&traces), ["cart"]);
 }
 
+#[test]
+fn the_answer_that_a_proxy_passes_back_outranks_a_refusal_beside_it() {
+    let traces = incident(|_, _| {
+        let calls = [cart(20).status(500), hop("dead", "", 0).refused().in_parallel()];
+        [hop("proxy", "GET /carts", 1).calling(calls).status(500)]
+    });
+    assert_eq!(first_failures(&traces), ["cart"]);
+}
+
 #[tokio::test]
 async fn a_slow_canary_is_no_flood() {
     let scene =
@@ -184,8 +193,7 @@ fn a_call_that_is_cancelled_by_its_siblings_rejection_is_not_the_first_failure()
 }
 
 #[tokio::test]
-#[should_panic(expected = "timeouts are on another callee's edge")]
-async fn known_issue_the_map_draws_a_timeout_on_the_edge_to_its_address() {
+async fn the_map_draws_a_timeout_on_the_edge_to_its_address() {
     let traces = incident(|broken, _| {
         let reports = hop("reports", "SELECT", 5);
         [web([database(1), database(1), if broken { reports.timed_out() } else { reports }]).failing_if(broken)]
@@ -207,4 +215,48 @@ async fn an_unseen_callees_row_has_its_usual_time_and_names_the_call_to_it() {
     let row = &client(&[&server.url]).overview(&OverviewQuery::default()).await.unwrap().slowdowns[0];
     assert_eq!((&row.place.service, row.named.to_string()), (&address_of("database"), "web → SELECT".into()));
     assert_eq!((row.mean_ns - row.added_ns + 500_000) / 1_000_000, 20);
+}
+
+/// Each culprit's failed requests, and its rate before the period.
+async fn failure_rows(traces: &[Trace]) -> Vec<(String, f64, bool)> {
+    let server = Server::with(traces, Cluster::default()).await;
+    let failures = client(&[&server.url]).overview(&OverviewQuery::default()).await.unwrap().failures.into_iter();
+    failures.map(|it| (it.place.service, it.requests.round(), it.baseline_per_second > Some(0.0))).collect()
+}
+
+#[tokio::test]
+async fn a_callee_that_breaks_later_is_not_charged_with_its_callers_earlier_errors() {
+    // After the onset, the caller's own errors go on as they were, or also come from calls that it no longer makes.
+    for (has_breaker, rows) in [(false, [300.0, 15.0]), (true, [605.0, 10.0])] {
+        let traces = play(400..1000, |tick| {
+            let is_broken = tick >= 9_100 && tick % 3 == 0;
+            let is_cut = has_breaker && tick >= 9_100 && tick % 3 == 1;
+            let fails = is_broken || is_cut || tick % 200 == 10 && tick % 3 != 0 || tick % 600 == 211;
+            [web((!is_cut).then(|| database(1).failing_if(is_broken))).failing_if(fails)]
+        });
+        let found = failure_rows(&traces).await;
+        assert_eq!(Vec::from_iter(found.iter().map(|it| (&it.0[..], it.2))), [("database", false), ("web", true)]);
+        assert!(found.iter().zip(rows).all(|(found, requests)| (found.1 - requests).abs() <= 5.0), "{found:?}");
+    }
+}
+
+/// A service and its callee each begin to fail a fifth of the requests.
+fn two_troubles(fails_before_calling: bool) -> Vec<Trace> {
+    incident(|broken, tick| {
+        let (own, passed_on) = (broken && tick % 5 == 0, broken && tick % 5 == 1);
+        [web((!(own && fails_before_calling)).then(|| cart(5).failing_if(passed_on))).failing_if(own || passed_on)]
+    })
+}
+
+#[tokio::test]
+async fn two_troubles_that_begin_together_are_two() {
+    assert_eq!(failure_rows(&two_troubles(false)).await.len(), 2);
+    assert!(verdict_on(&two_troubles(false)).await.ends_with('?'));
+}
+
+/// Such records are also those of a circuit breaker.
+#[tokio::test]
+#[should_panic(expected = "two troubles are taken for one")]
+async fn known_issue_errors_before_the_call_to_a_failing_callee_are_the_services_own() {
+    assert!(failure_rows(&two_troubles(true)).await.len() == 2, "two troubles are taken for one");
 }

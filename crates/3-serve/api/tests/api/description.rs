@@ -29,6 +29,7 @@ async fn every_described_route_answers_as_described() {
     assert!(paths.len() >= 13);
     for (path, item) in paths {
         let address = path.replace("{span}", &runner_up.to_string()).replace("{id}", &last.id.to_string());
+        assert!(server.json(&format!("{address}?colour=red"), 400).await["error"].is_string(), "{path}");
         let response = server.get(&address).await;
         assert_eq!(response.status(), 200, "{path}");
         let media_type = response.headers()["content-type"].to_str().unwrap();
@@ -58,6 +59,7 @@ async fn a_wrong_address_gets_a_plain_error() {
     let server = Server::with(&[], Cluster::default()).await;
     assert_eq!(server.json("/api/v1/traces/a64f", 400).await["error"], r#""a64f" is not an id of 32 hex digits"#);
     assert!(server.json("/api/v1/trace/a64f", 404).await["error"].as_str().unwrap().contains("openapi.json"));
+    assert!(server.json("/api/v1/export?order=slowest", 400).await["error"].is_string());
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@ use reqpath_records::{Name, Reason, SECOND_NS};
 use serde::{Deserialize, Serialize};
 
 use super::{Operation, Partial};
+use crate::rollup::Calls;
 
 pub const ROLLUP_STEPS_MAX: usize = 1_000;
 /// With [`RollupQuery::operations`], whose cells are many.
@@ -31,7 +32,7 @@ pub struct RollupQuery {
 
 /// Every list named `steps` has one item for each step. A request is a trace whose root was called from outside
 /// the monitored hosts, and is no health check.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Rollup {
     pub from_ns: i64,
     pub step_ns: i64,
@@ -48,8 +49,7 @@ pub struct Rollup {
     pub sheet: Sheet,
     /// Server spans by service, over the whole range and sorted by name.
     pub services: Vec<ServiceLoad>,
-    /// Client spans by caller and callee, likewise.
-    pub edges: Vec<Edge>,
+    pub calls: Calls,
     pub partial: Option<Partial>,
 }
 

@@ -1,5 +1,6 @@
 //! Roll-ups: tallies of facts about traces, grouped by time and root, which add up across segments.
 
+mod calls;
 mod count;
 mod pages;
 mod sums;
@@ -15,6 +16,7 @@ use crate::{Bounds, OPERATION_GRAIN_NS, Operation, TraceSummary};
 use count::Scratch;
 use tally::Tally;
 
+pub use calls::Calls;
 pub(crate) use window::Window;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use reqpath_blame::{Accusation, Beyond, Figures, Listener, Sheet, Site, Troubled
 use reqpath_records::{Kind, Name, Reason};
 use rustc_hash::FxHashMap;
 
-use super::{Fact, Group, Origin, Tally};
+use super::{Calls, Fact, Group, Origin, Tally};
 use crate::*;
 
 /// Each `Vec` has an item for each step.
@@ -104,7 +104,7 @@ impl Sums {
 
     pub fn answer(self, from_ns: i64, step_ns: i64, partial: Option<Partial>) -> Rollup {
         let step = |step: usize| Step { requests: self.requests[step].load(), ..self.counts[step].clone() };
-        let (services, edges) = self.graph();
+        let (services, calls) = self.graph();
         let figures = |(all, figures): (Tally, Figures)| Figures {
             spans: all.count as f64,
             durations: all.latency.durations(),
@@ -133,28 +133,21 @@ impl Sums {
             gaps: Vec::from_iter(self.gaps),
             sheet: Sheet { sites, listeners: Vec::from_iter(self.listeners), relays: Vec::from_iter(self.relays) },
             services,
-            edges,
+            calls: Calls { sites: calls, callees: self.callees },
             partial,
         }
     }
 
-    /// A call whose other side is missing goes to the service that most often answers that caller and method.
-    fn graph(&self) -> (Vec<ServiceLoad>, Vec<Edge>) {
-        let (mut services, mut edges) = (BTreeMap::<_, Tally>::new(), BTreeMap::<_, Tally>::new());
+    fn graph(&self) -> (Vec<ServiceLoad>, BTreeMap<Site, Tally>) {
+        let (mut services, mut calls) = (BTreeMap::<_, Tally>::new(), BTreeMap::<_, Tally>::new());
         for (site, steps) in self.sites.iter().filter(|(site, _)| !site.is_mark()) {
-            let usual = || Some(*self.callees.get(&[site.service, site.method])?.iter().max_by_key(|it| *it.1)?.0);
-            let sum = match site.beyond {
-                _ if site.kind == Kind::Server => services.entry(site.service).or_default(),
-                Beyond::Service(callee) => edges.entry((site.service, Some(callee))).or_default(),
-                Beyond::Missing | Beyond::MissingAt(_) => edges.entry((site.service, usual())).or_default(),
-                Beyond::Nothing | Beyond::UnobservedAt(_) => edges.entry((site.service, None)).or_default(),
+            let sum = match site.kind {
+                Kind::Server => services.entry(site.service).or_default(),
+                Kind::Client => calls.entry(*site).or_default(),
             };
             steps.iter().for_each(|(tally, _)| sum.merge(tally));
         }
-        (
-            services.into_iter().map(|(service, all)| ServiceLoad { service, load: all.load() }).collect(),
-            edges.into_iter().map(|((caller, callee), all)| Edge { caller, callee, load: all.load() }).collect(),
-        )
+        (services.into_iter().map(|(service, all)| ServiceLoad { service, load: all.load() }).collect(), calls)
     }
 }
 
