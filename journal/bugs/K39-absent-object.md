@@ -10,5 +10,5 @@
 
 **Cost and limits.** One `HEAD` for each blob that is admitted during a listing. The first sweep comes after 3 s instead of 10.
 
-**Damaged objects.** An independent tester (a model) then cut objects short instead of deleting them, and the cluster stopped in the same way. Any failed read now raises a doubt. The object's size settles it, or its
+**Damaged objects.** An independent tester (a model) then cut objects short instead of deleting them, and the cluster stopped in the same way. Any failed read now raises a doubt, and so does a wrong size in a listing: with reads alone, each write-off uncovered only the next few. The object's size settles it, or its
 checksums if those failed or it counts as lost. The test is `an_object_that_is_cut_short_or_altered_is_not_a_copy`.

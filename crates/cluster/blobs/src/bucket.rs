@@ -68,7 +68,7 @@ impl S3Config {
         registry.with_table(&mut |table| name = table.cluster_name.filter(|_| table.has_blobs_in_bucket()));
         // Settings that cannot be opened end the node when it starts its blobs.
         let (Some(name), Ok(bucket)) = (name, Bucket::open(self)) else { return Ok(()) };
-        let is_in_table = |id| {
+        let is_in_table = |(id, _)| {
             let mut is_held = false;
             registry.with_table(&mut |table| is_held = table.is_held_by(id, BUCKET) || table.is_lost(id));
             ready(is_held)
@@ -204,13 +204,15 @@ impl Folder<'_> {
         }
     }
 
-    /// In the order of their names. Pages are asked for as they are needed.
-    pub fn list(&self, after: Option<BlobId>) -> impl Stream<Item = io::Result<BlobId>> + use<> {
+    /// With their files' sizes, in the order of their names. Pages are asked for as they are needed.
+    pub fn list(&self, after: Option<BlobId>) -> impl Stream<Item = io::Result<(BlobId, u64)>> + use<> {
         let objects = match after {
             Some(id) => self.store.list_with_offset(Some(&self.path), &self.path(id)),
             None => self.store.list(Some(&self.path)),
         };
-        let id_of = |object: ObjectMeta| ready(Ok(object.location.filename().and_then(format::parse_file_name)));
+        let id_of = |object: ObjectMeta| {
+            ready(Ok(object.location.filename().and_then(format::parse_file_name).map(|id| (id, object.size))))
+        };
         objects.err_into().try_filter_map(id_of)
     }
 

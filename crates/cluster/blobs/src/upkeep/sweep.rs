@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::time::{sleep, timeout};
 
 use super::REMOVAL_GRACE;
+use crate::format::file_bytes;
 use crate::node::Node;
 use crate::table::Fate;
 use crate::{BUCKET, BlobId};
@@ -36,23 +37,26 @@ pub(super) async fn run(node: Arc<Node>) {
 
 async fn sweep(node: &Node, slice_after: &mut Option<BlobId>) -> std::io::Result<()> {
     let folder = node.bucket_folder()?;
-    let mut ids: Vec<BlobId> = folder.list(*slice_after).take(SLICE_OBJECTS).try_collect().await?;
-    let is_all = slice_after.is_none() && ids.len() < SLICE_OBJECTS;
-    *slice_after = ids.get(SLICE_OBJECTS - 1).copied();
+    let mut objects: Vec<_> = folder.list(*slice_after).take(SLICE_OBJECTS).try_collect().await?;
+    let is_all = slice_after.is_none() && objects.len() < SLICE_OBJECTS;
+    *slice_after = objects.get(SLICE_OBJECTS - 1).map(|&(id, _)| id);
     let mut covered = Vec::from_iter(is_all.then(|| BlobId::default()..BlobId::END));
     if !is_all {
         for (writer, recent) in node.table(|table| Vec::from_iter(table.recent_ids())) {
             let before = BlobId { generation: recent.start.generation.saturating_sub(1), ..recent.start };
-            let listed = folder.list(Some(before)).try_take_while(move |id| ready(Ok(id.writer == writer)));
-            ids.extend(listed.try_collect::<Vec<_>>().await?);
+            let listed = folder.list(Some(before)).try_take_while(move |(id, _)| ready(Ok(id.writer == writer)));
+            objects.extend(listed.try_collect::<Vec<_>>().await?);
             covered.push(recent);
         }
     }
+    let mut ids = Vec::from_iter(objects.iter().map(|&(id, _)| id));
     ids.sort_unstable();
     ids.dedup();
     node.table(|table| {
         let expected = covered.into_iter().flat_map(|ids| table.entries(ids, |copies| copies.holders == [BUCKET]));
         node.doubt_objects(ids.iter().copied().filter(|&id| table.is_lost(id)), true);
+        let is_cut = |&&(id, size): &&(BlobId, u64)| table.size(id).is_some_and(|bytes| file_bytes(bytes) != size);
+        node.doubt_objects(objects.iter().filter(is_cut).map(|&(id, _)| id), false);
         node.doubt_objects(expected.map(|(id, _)| id).filter(|id| ids.binary_search(id).is_err()), false);
     });
     node.table(|table| ids.retain(|&id| matches!(table.fate(id), Fate::Gone)));
