@@ -18,3 +18,5 @@ follows from its root, and the restored cluster knows nothing of the first one. 
 now also holds how many commits its table had. If that is fewer than the backup's, though the cursor is later, it goes back to the very start
 (`a_cursor_from_a_restore_of_an_older_backup_skips_nothing`). **Left:** if the first restored cluster made more commits than lay between the backups, the follower is told of a restore but goes back too little
 (`known_issue_nor_does_one_that_had_come_further_than_the_newer_backup`). An exact answer needs all of the giver's standstills in the cursor; going back to the start after every restore would resend all that is kept.
+
+The first form of that fix took a cursor from before clocks were set back for a later one, and the simulation's clock tests caught it. "Later" now means later than any time that the table has reached.

@@ -24,6 +24,7 @@ pub(crate) struct Standstill {
     /// As the table stood meanwhile.
     pub next_sequence: u64,
     pub spans_expired: u64,
+    pub reached_ns: i64,
 }
 
 impl Standstill {
@@ -53,7 +54,8 @@ impl Standstills {
         let Some(parting) = self.0.iter().chain([&present]).rfind(is_meanwhile) else { return cursor };
         // A later table with fewer commits came of an older backup, and nothing says where that one ended.
         let had_fewer = cursor.giver.is_some_and(|giver| giver.next_sequence < parting.next_sequence);
-        let shared_until = if had_fewer && cursor.given_ns > Some(parting.from_ns) { 1 } else { parting.next_sequence };
+        let shared_until =
+            if had_fewer && cursor.given_ns > Some(parting.reached_ns) { 1 } else { parting.next_sequence };
         let (sequence, id) = (cursor.sequence, cursor.id).min((shared_until, TraceId(0)));
         ExportCursor { sequence, id, spans_expired: cursor.spans_expired.min(parting.spans_expired), ..cursor }
     }

@@ -27,6 +27,9 @@ pub struct SegmentTable {
     clock: RetentionClock,
     #[serde(default)]
     standstills: Standstills,
+    /// The latest time of any publication, which clocks that are set back leave in the future.
+    #[serde(default)]
+    reached_ns: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -127,13 +130,20 @@ impl SegmentTable {
     pub fn publish(&mut self, through_index: u64, time_ns: i64) {
         self.standstills.note(self.standstill_until(time_ns));
         self.clock.advance_to(time_ns);
+        self.reached_ns = self.reached_ns.max(time_ns);
         self.reveal(through_index, Bounds::at(time_ns));
     }
 
     /// A new table has stood still for ever, so it does not take its predecessor's cursors for its own.
     fn standstill_until(&self, until_ns: i64) -> Standstill {
         let (from_ns, spans_expired) = (self.clock.cluster_ns().unwrap_or(i64::MIN), self.totals.spans_expired);
-        Standstill { from_ns, until_ns, next_sequence: self.next_sequence(), spans_expired }
+        Standstill {
+            from_ns,
+            until_ns,
+            next_sequence: self.next_sequence(),
+            spans_expired,
+            reached_ns: self.reached_ns,
+        }
     }
 
     pub fn clock(&self) -> &RetentionClock {
