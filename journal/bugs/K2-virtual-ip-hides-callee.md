@@ -1,5 +1,27 @@
-# K2: a late agent behind a partly monitored virtual IP (open)
+# K2: a late agent behind a partly monitored virtual IP
 
-**Found by** an independent tester (a model), on `5935a2f`.
+**Found by** an independent tester (a model).
 
-**Tried.** Excusing no straggler for an address that has led to agents. One dead agent was then blamed for at least half of all traces, which fails `unmonitored_hosts_and_a_dead_agent_delay_only_the_traces_that_blame_it`, so it was undone.
+**How it showed.** A host was put behind a virtual IP just as its agent fell 12 s behind. 100 complete traces lacked a stored callee, and 101 a stored
+caller.
+
+**Cause.** A late host was excused if it had never done such work, which is true of every new replica. Only hosts that had already answered behind the
+address counted as restarting.
+
+**Fix.** No host is excused behind an address that has led to an agent. Instead each of its connections is proven: once a call on it has met nobody
+and every host has reported past, it is known to lead to no agent, and a late host casts no doubt on it. A pause or a loss also counts on a host that
+is idle or runs a service seen behind the address. Behind an address that was proven to have no agent, calls wait for hosts whose first contact came
+after the proof, which is what happens when agents are first rolled out.
+
+**Tried.** Excusing no host, without proofs of connections. One dead agent was then blamed for over half of all traces, which fails
+`unmonitored_hosts_and_a_dead_agent_delay_only_the_traces_that_blame_it`. With the proofs that test passes unchanged.
+
+**Cost.** While any agent is over 7 s behind, or silent for up to 2 minutes, calls on new connections to the unmonitored part of such an address are
+`peer_unproven`. For 2 minutes after a host's first contact, calls to databases wait for it, about a second if it is prompt.
+
+**Test.** In `assemble`'s scenes: `a_late_host_that_is_put_behind_a_virtual_ip_is_doubted_on_new_connections_whatever_it_ran`,
+`a_first_connection_to_a_replica_whose_agent_restarts_is_not_complete` and `an_agent_that_is_installed_behind_a_proven_address_is_waited_for`. The
+tester's script now finds 0 and 0 in 1,743 traces.
+
+**Left.** A host that has been silent for 2 minutes, and an old host behind an address that has never led to an agent: see [the
+limits](../assembly-limits.md).

@@ -13,6 +13,8 @@ pub struct Linked {
     /// Spans that began before `progress.linked_ns` and are in no fragment yet, because they or their request are
     /// still open. Each is announced once, and comes in a fragment later unless its agent dies.
     pub unfinished: Vec<Span>,
+    /// Every [`ANNOUNCE_EVERY_NS`](Self::ANNOUNCE_EVERY_NS), all such spans of earlier steps that may still come.
+    pub still_unfinished: Vec<Span>,
     /// Calls that were sealed in an earlier view, and whose callees may be yet to come.
     pub sealed_calls: Vec<Span>,
     /// The failed calls of this step's batches. A request that waited for one may leave before that call does.
@@ -27,6 +29,9 @@ pub struct Linked {
 }
 
 impl Linked {
+    /// On the host's clock. A span that is not announced again has vanished, whichever linker knew of it.
+    pub const ANNOUNCE_EVERY_NS: i64 = 2 * crate::SECOND_NS;
+
     /// Of a host that has not been linked at all.
     pub fn empty(host: Name) -> Self {
         let (linked_ns, watermark_ns, addresses, anchor, lossy_ns, paused_ns, lulls, last) = Default::default();
@@ -37,9 +42,19 @@ impl Linked {
 
     /// Of a step that gave nothing else.
     pub fn with(progress: HostProgress) -> Self {
-        let (fragments, unfinished, sealed_calls, failed_calls, outliving_calls, robbed, former_clocks) =
-            Default::default();
-        Linked { fragments, unfinished, sealed_calls, failed_calls, outliving_calls, robbed, former_clocks, progress }
+        let (fragments, unfinished, sealed_calls, failed_calls, robbed, former_clocks) = Default::default();
+        let (still_unfinished, outliving_calls) = Default::default();
+        Linked {
+            fragments,
+            unfinished,
+            still_unfinished,
+            sealed_calls,
+            failed_calls,
+            outliving_calls,
+            robbed,
+            former_clocks,
+            progress,
+        }
     }
 }
 

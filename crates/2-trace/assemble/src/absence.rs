@@ -5,7 +5,7 @@
 
 use reqpath_records::{Kind, MILLISECOND_NS, Name, SECOND_NS, Span};
 
-use crate::connections::Connection;
+use crate::connections::{Connection, Peer};
 use crate::fleet::{Fleet, MARGIN_NS};
 use crate::lost_calls::LostCall;
 use crate::proof::Proof;
@@ -37,6 +37,8 @@ pub(crate) struct LoneSpan<'a> {
     owner: Option<Name>,
     /// No other host can hold the other side.
     is_direct: bool,
+    /// Its address has agents behind it, and its connection is proven to lead to none.
+    bypasses_agents: bool,
 }
 
 impl<'a> LoneSpan<'a> {
@@ -44,10 +46,12 @@ impl<'a> LoneSpan<'a> {
         let key = RouteKey::of(span);
         let route = fleet.routes.get(&key);
         let proof = route.map_or_else(|| fleet.routes.strangers_proof(&key), |route| &route.proof);
-        let connected = route.filter(|route| route.translated).and_then(|_| fleet.routes.connections.peer(span));
+        let peer = route.filter(|route| route.translated).and_then(|_| fleet.routes.connections.peer(span));
+        let connected = if let Some(Peer::Host(host)) = peer { Some(host) } else { None };
         let owner = connected.or_else(|| fleet.peer_owner(span));
         let has_answered = owner.is_some() && route.is_some_and(|route| route.has_joined() && !route.translated);
-        LoneSpan { span, fleet, key, route, proof, owner, is_direct: connected.is_some() || has_answered }
+        let (is_direct, bypasses_agents) = (connected.is_some() || has_answered, peer == Some(Peer::Unmonitored));
+        LoneSpan { span, fleet, key, route, proof, owner, is_direct, bypasses_agents }
     }
 
     pub fn judge(&self, past_deadline: bool) -> Absence {
@@ -67,6 +71,15 @@ impl<'a> LoneSpan<'a> {
             let is_learning =
                 self.route.is_none_or(|route| !route.has_joined()) || self.fleet.all_reported_ns == i64::MIN;
             return wait(if is_learning { behind_ns.min(RECHECK_NS) } else { behind_ns });
+        }
+        // An agent may just have been installed behind an address that had none.
+        if !past_deadline
+            && self.span.kind == Kind::Client
+            && self.is_proven()
+            && let behind_ns @ 1.. =
+                self.needed_ns().saturating_sub(self.fleet.recruits_reported_ns(self.proof.proven_ns))
+        {
+            return wait(behind_ns.min(RECHECK_NS));
         }
         match self.furthest_behind() {
             Some((_, host)) if past_deadline => Absence::Gap(self.fleet.blame(host)),
@@ -112,22 +125,20 @@ impl<'a> LoneSpan<'a> {
 
     /// A host that has not reported far enough to rule it out as the other side.
     fn unheard_candidate(&self) -> Option<Name> {
-        if !self.is_indirect() || self.is_user() || self.is_proven() {
+        if !self.is_indirect() || self.is_user() || self.is_proven() || self.bypasses_agents {
             return None;
         }
-        let (fleet, route) = (self.fleet, self.route.filter(|route| route.has_joined()));
-        let time_ns = self.began_by_ns();
+        let (fleet, time_ns) = (self.fleet, self.began_by_ns());
         let first_ns = self.proof.first_ns.map_or(time_ns, |first_ns| first_ns.min(time_ns));
-        // Any host may make its first call through a NAT that others use.
-        let can_rule_out = route.is_none() || self.span.kind == Kind::Client;
+        // Any host may be put behind a virtual IP that has agents, or make its first call through a NAT that others use.
+        let can_excuse = !self.route.is_some_and(Route::has_joined);
         let mut behind = fleet.stragglers.iter().take_while(|it| it.reached_ns < time_ns.saturating_add(MARGIN_NS));
         let candidate = behind.find(|it| {
             // A silent host may never report again, so it is enough that it saw the address in use and did no such work.
             let has_watched = it.is_silent && it.reached_ns.saturating_sub(first_ns) > WATCHED_NS_MIN;
-            let is_excused = has_watched && !fleet.roles.has_other_side(it.host, self.span)
-                || (can_rule_out || it.is_silent) && fleet.rules_out(it.host, self.span);
-            // A replica can get its first connection at any time.
-            !is_excused || route.is_some_and(|route| route.services.iter().any(|&of| fleet.roles.runs(it.host, of)))
+            let has_other_work =
+                has_watched && !fleet.roles.has_other_side(it.host, self.span) || fleet.rules_out(it.host, self.span);
+            !(can_excuse && has_other_work)
         });
         candidate.map(|it| it.host)
     }
@@ -135,16 +146,18 @@ impl<'a> LoneSpan<'a> {
     /// How long until it shows that no agent is at its connection's end. `None` if it never will, or need not.
     pub fn proof_due_ns(&self) -> Option<i64> {
         let is_call = !self.span.went_unanswered() && !self.span.is_blind_mark();
-        if !is_call || self.is_direct || self.is_at_front() {
+        let has_agents = self.route.is_some_and(|route| route.translated);
+        if !is_call || self.is_direct || self.is_at_front() && !has_agents {
             return None;
         }
+        let is_excused = |host| !has_agents && self.fleet.rules_out(host, self.span);
         let (fleet, needed_ns) = (self.fleet, self.needed_ns());
         let from_ns = fleet.clocks.correct(self.span.instance.host(), self.span.start_ns).saturating_sub(MARGIN_NS);
         if let due_ns @ 1.. = needed_ns.saturating_sub(fleet.all_reported_ns) {
             return Some(due_ns);
         }
         let mut behind = fleet.stragglers.iter().take_while(|it| it.reached_ns < needed_ns);
-        if let Some(it) = behind.find(|it| !fleet.rules_out(it.host, self.span)) {
+        if let Some(it) = behind.find(|it| !is_excused(it.host)) {
             return (!it.is_silent).then(|| needed_ns.saturating_sub(it.reached_ns));
         }
         let mut blind = fleet.blind.iter().filter(|(_, it)| it.from_ns <= needed_ns && from_ns <= it.until_ns);
@@ -153,12 +166,26 @@ impl<'a> LoneSpan<'a> {
 
     /// Whether it is worth looking at again after its verdict, to prove its connection.
     pub fn awaits_proof(&self) -> bool {
-        !self.is_user() && !self.proof.covers(self.span) && self.proof_due_ns().is_some_and(|due_ns| due_ns > 0)
+        let is_known = self.is_user() || self.is_proven() || self.bypasses_agents;
+        !is_known && self.proof_due_ns().is_some_and(|due_ns| due_ns > 0)
     }
 
-    /// From a host behind the address whose agent may have missed the other side.
+    /// For a span that is let go as unobserved, behind an address that has agents.
+    pub fn connection_lesson(&self) -> Option<RouteLesson> {
+        let is_proven = self.is_at_front() && (self.bypasses_agents || self.proof_due_ns() == Some(0));
+        let (key, connection) = (self.key, Connection::of(self.span));
+        is_proven.then_some(RouteLesson { key, connection, outcome: Outcome::Unmonitored })
+    }
+
+    /// From a host that is or may be behind the address, and whose agent may have missed the other side.
     fn blind_candidate(&self) -> Option<Gap> {
-        let mut hosts = self.route.filter(|_| self.is_indirect() && !self.span.went_unanswered())?.hosts();
+        let route = self.route.filter(|_| self.is_indirect() && !self.span.went_unanswered())?;
+        // A replica can get its first connection at any time.
+        let roles = &self.fleet.roles;
+        let may_be_replica =
+            |&host: &Name| roles.is_idle(host) || route.services.iter().any(|&of| roles.runs(host, of));
+        let newcomers = self.fleet.blind.iter().map(|it| it.0).filter(|_| route.has_joined() && !self.bypasses_agents);
+        let mut hosts = route.hosts().chain(newcomers.filter(may_be_replica));
         let time_ns = |ns| self.fleet.clocks.correct(self.span.instance.host(), ns);
         let (from_ns, until_ns) = (time_ns(self.span.start_ns), time_ns(self.span.last_ns()));
         hosts.find_map(|host| self.fleet.blindness(host, from_ns, until_ns))
@@ -168,7 +195,7 @@ impl<'a> LoneSpan<'a> {
     /// and a callee before its caller ends.
     fn began_by_ns(&self) -> i64 {
         let began_by_ns = if self.span.kind == Kind::Client { self.span.last_ns() } else { self.span.start_ns };
-        self.fleet.clocks.correct(self.span.instance.host(), began_by_ns).min(self.fleet.now_ns)
+        self.fleet.clocks.correct_at_latest(self.span.instance.host(), began_by_ns, self.fleet.now_ns)
     }
 
     /// How far a host must have reported to be ruled out.
@@ -205,6 +232,10 @@ impl<'a> LoneSpan<'a> {
         let lesson = |outcome| RouteLesson { key: self.key, connection: Connection::of(self.span), outcome };
         let is_unproven = || !self.proof.covers(self.span) && !self.is_at_front();
         match absence {
+            // Or a route with both kinds of peer would learn from its joins alone for as long as any host is late.
+            Absence::Gap(Gap::PeerUnproven(_)) if self.route.is_some_and(Route::has_both_kinds_of_peer) => {
+                sampled.then(|| lesson(Outcome::Missed { stranger: false, proven: false, time_ns: self.began_by_ns() }))
+            }
             Absence::Gap(Gap::PeerUnproven(_)) => {
                 self.proof.first_ns.is_none().then(|| lesson(Outcome::Unproven { time_ns: self.began_by_ns() }))
             }

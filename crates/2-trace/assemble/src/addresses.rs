@@ -63,7 +63,7 @@ impl Addresses {
 
     /// The host that had the address all through a period. An address that several had belongs to none of them,
     /// unless only the last to get it is still heard: a dead agent cannot say that its host has lost the address.
-    /// For the same reason it stays with the last when none is heard.
+    /// For the same reason it stays with the last when none is heard, unless that has stopped and another has not.
     pub fn owner(&self, at: Endpoint, from_ns: i64, until_ns: i64, is_heard: impl Fn(Name) -> bool) -> Option<Name> {
         let tenures = self.tenures.get(&at.octets)?.iter();
         let overlapping = tenures.filter(|tenure| tenure.from_ns <= until_ns && from_ns <= tenure.until_ns);
@@ -71,7 +71,7 @@ impl Addresses {
             let heard = overlapping.clone().filter(|tenure| is_heard(tenure.host));
             match heard.clone().next() {
                 Some(_) => only(heard).filter(|heard| overlapping.clone().all(|other| other.from_ns <= heard.from_ns)),
-                None => overlapping.clone().max_by_key(|tenure| (tenure.claimed_ns, tenure.host)),
+                None => overlapping.clone().max_by_key(|tenure| (tenure.until_ns, tenure.claimed_ns, tenure.host)),
             }
         })?;
         (tenure.from_ns <= from_ns && until_ns <= tenure.until_ns).then_some(tenure.host)
@@ -97,5 +97,7 @@ mod tests {
         addresses.know("old".into(), 100, &[(at.ip(), i64::MIN, i64::MAX)]);
         assert_eq!(addresses.owner(at, 300, 301, |_| false), Some("new".into()));
         assert_eq!(addresses.owner(at, 300, 301, |_| true), None);
+        addresses.know("new".into(), 200, &[(at.ip(), i64::MIN, 1000)]);
+        assert_eq!(addresses.owner(at, 300, 301, |_| false), Some("old".into()));
     }
 }

@@ -172,13 +172,14 @@ impl Assembler {
 
     /// What it has learned of silent hosts, and of addresses that are no host's own, for [`take_lore`](Self::take_lore).
     pub fn lore(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(LORE_VERSION, self.fleet.lore())).expect("lore serializes")
+        postcard::to_stdvec(&(LORE_VERSION, self.fleet.lore(), self.fleet.roll())).expect("lore serializes")
     }
 
     /// Lore that cannot be read is learned again.
     pub fn take_lore(&mut self, lore: &[u8]) {
-        if let Some(Ok(lore)) = lore.strip_prefix(&LORE_VERSION).map(postcard::from_bytes) {
+        if let Some(Ok((lore, rest))) = lore.strip_prefix(&LORE_VERSION).map(postcard::take_from_bytes) {
             self.fleet.take_lore(lore);
+            self.fleet.take_roll(postcard::from_bytes(rest).unwrap_or_default());
         }
     }
 

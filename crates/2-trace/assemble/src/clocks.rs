@@ -60,6 +60,8 @@ struct Clock {
     drift_ppm: f64,
     uncertainty_ns: i64,
     anchor: Option<ClockAnchor>,
+    /// Its anchor's offset before that last moved by over a second, and when that was heard. Spans of then may still come.
+    leapt_from: Option<(i64, i64)>,
     /// The hosts of one group have been compared by calls.
     group: Option<usize>,
     /// The time and offset from which drift is measured.
@@ -131,6 +133,18 @@ impl Clocks {
         host_ns.saturating_sub(self.offset_ns(host, host_ns))
     }
 
+    /// The latest cluster time that this can stand for, up to now, whether it was read before a leap or after.
+    pub(crate) fn correct_at_latest(&self, host: Name, host_ns: i64, now_ns: i64) -> i64 {
+        let present_ns = self.correct(host, host_ns);
+        let leap = self.clocks.get(&host).and_then(|clock| clock.leapt_from);
+        let former_ns =
+            leap.and_then(|(offset_ns, heard_ns)| Some(host_ns.saturating_sub(offset_ns)).filter(|&ns| ns <= heard_ns));
+        match former_ns {
+            Some(former_ns) if former_ns > present_ns || present_ns > now_ns.saturating_add(FAR_OFF_NS) => former_ns,
+            _ => present_ns.min(now_ns),
+        }
+    }
+
     pub(crate) fn uncertainty_ns(&self, host: Name) -> i64 {
         self.clocks.get(&host).map_or(UNKNOWN_UNCERTAINTY_NS, |clock| clock.uncertainty_ns)
     }
@@ -145,7 +159,10 @@ impl Clocks {
 
     pub fn anchor(&mut self, host: Name, anchor: ClockAnchor, now_ns: i64) {
         let clock = self.clocks.entry(host).or_default();
-        if clock.anchor.replace(anchor).is_some_and(|old| anchor.has_jumped_from(old)) {
+        if let Some(old) = clock.anchor.replace(anchor).filter(|&old| anchor.has_jumped_from(old)) {
+            if old.offset_ns.abs_diff(anchor.offset_ns) > FAR_OFF_NS as u64 {
+                clock.leapt_from = Some((old.offset_ns, now_ns));
+            }
             self.note_step(host, now_ns);
         }
         if let Some(clock) = self.clocks.get_mut(&host).filter(|clock| clock.group.is_none()) {
@@ -169,7 +186,21 @@ impl Clocks {
         self.drop_samples_of(host);
     }
 
+    /// It fits the clock that one of its hosts had before a leap, and not the present one.
+    fn is_outdated(&self, sample: &ClockSample) -> bool {
+        let [Some(caller), Some(callee)] = sample.hosts.map(|host| self.clocks.get(&host)) else { return false };
+        let fits = |caller_ns: i64, callee_ns: i64| {
+            callee_ns.saturating_sub(caller_ns).abs_diff(sample.offset_ns) < FAR_OFF_NS as u64 / 2
+        };
+        !fits(caller.offset_ns, callee.offset_ns)
+            && (caller.leapt_from.is_some_and(|(former_ns, _)| fits(former_ns, callee.offset_ns))
+                || callee.leapt_from.is_some_and(|(former_ns, _)| fits(caller.offset_ns, former_ns)))
+    }
+
     pub fn observe(&mut self, sample: ClockSample) {
+        if self.is_outdated(&sample) {
+            return;
+        }
         let best = self.fresh.entry(sample.hosts).or_insert(sample);
         if sample.uncertainty_ns < best.uncertainty_ns {
             *best = sample;
@@ -274,6 +305,19 @@ impl Clocks {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_call_from_before_a_leap_moves_no_clock() {
+        let (hosts, mut clocks) = (["a", "b"].map(Name::new), Clocks::default());
+        let anchor = |offset_ns| ClockAnchor { offset_ns, uncertainty_ns: 1 };
+        hosts.into_iter().for_each(|host| clocks.anchor(host, anchor(0), 0));
+        clocks.anchor(hosts[0], anchor(60 * SECOND_NS), 5 * SECOND_NS);
+        clocks.observe(ClockSample { hosts, offset_ns: 0, uncertainty_ns: 1 });
+        clocks.solve(6 * SECOND_NS);
+        assert_eq!(hosts.map(|host| clocks.offset_ns(host, 0)), [60 * SECOND_NS, 0]);
+        let at_latest_s = |host_s| clocks.correct_at_latest(hosts[0], host_s * SECOND_NS, 7 * SECOND_NS) / SECOND_NS;
+        assert_eq!([4, 66].map(at_latest_s), [4, 6]);
+    }
 
     #[test]
     fn a_host_without_a_clock_may_call_one_that_is_in_doubt() {

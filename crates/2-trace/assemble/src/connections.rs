@@ -1,4 +1,4 @@
-//! Which host is at the far end of a connection through a virtual IP or a NAT, as its joined calls have shown.
+//! Which host is at the far end of a connection through a virtual IP or a NAT, as its calls have shown.
 //!
 //! Such a connection keeps its peer, so a later call on it that meets nobody is a gap, whoever else is behind the address.
 
@@ -31,16 +31,23 @@ impl Connection {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Peer {
+    Host(Name),
+    /// A call on the connection met nobody, though every host had reported past it.
+    Unmonitored,
+}
+
 /// The newer generation first. Each peer is with the sequence number of its latest call.
 #[derive(Default)]
-pub(crate) struct Connections([FxHashMap<u64, (Name, u32)>; 2]);
+pub(crate) struct Connections([FxHashMap<u64, (Peer, u32)>; 2]);
 
 impl Connections {
-    pub fn learn(&mut self, Connection { ends, seq }: Connection, host: Name) {
+    pub fn learn(&mut self, Connection { ends, seq }: Connection, peer: Peer) {
         if self.0[0].len() >= CONNECTIONS_MAX {
             self.age();
         }
-        self.0[0].insert(ends, (host, seq));
+        self.0[0].insert(ends, (peer, seq));
     }
 
     /// Forgets those that have not been learned since it was last called.
@@ -49,9 +56,9 @@ impl Connections {
         self.0[0].clear();
     }
 
-    pub fn peer(&self, span: &Span) -> Option<Name> {
+    pub fn peer(&self, span: &Span) -> Option<Peer> {
         let connection = Connection::of(span);
-        let &(host, seq) = self.0.iter().find_map(|generation| generation.get(&connection.ends))?;
-        Connection { seq, ..connection }.goes_on_in(connection).then_some(host)
+        let &(peer, seq) = self.0.iter().find_map(|generation| generation.get(&connection.ends))?;
+        Connection { seq, ..connection }.goes_on_in(connection).then_some(peer)
     }
 }

@@ -1,7 +1,7 @@
 //! What a seat knows of all hosts. Shards only read it, and hand in lessons between passes.
 
 use reqpath_records::{Endpoint, KnownHost, MILLISECOND_NS, Name, SECOND_NS, Span};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::addresses::Addresses;
@@ -49,6 +49,8 @@ pub(crate) struct Fleet {
     pub is_caught_up: bool,
     /// How far all hosts had reported in this view when last found, but for those that are out of reach.
     pub all_reported_ns: i64,
+    /// The same for each host whose first contact was in the last two minutes, after the time of that.
+    recruits: Vec<(i64, i64)>,
     /// All that are seconds behind, the furthest first.
     pub stragglers: Vec<Straggler>,
     /// The times in which hosts may have missed spans, in cluster time.
@@ -70,6 +72,8 @@ pub(crate) struct Fleet {
     newcomers: Vec<(Name, i64)>,
     /// The latest first contact that has passed.
     grown_ns: i64,
+    /// The latest that it was told.
+    roll: Roll,
     tidy_ns: i64,
 }
 
@@ -97,6 +101,8 @@ struct Host {
     stopped: bool,
     /// By the catalog, in cluster time.
     gone_ns: Option<i64>,
+    /// Its first contact, once the catalog has told of it.
+    since_ns: Option<i64>,
 }
 
 impl Host {
@@ -111,6 +117,7 @@ impl Host {
         blind: Vec::new(),
         stopped: false,
         gone_ns: None,
+        since_ns: None,
     };
 
     /// When it left, if it will not be heard in this view: the horizon has passed all that it shipped.
@@ -150,6 +157,13 @@ pub(crate) struct Lore {
     silent_hosts: Vec<(Name, i64)>,
 }
 
+/// The hosts that a seat still waited for. A new process cannot tell by itself which have been dead for long.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Roll {
+    horizon_ns: Option<i64>,
+    hosts: FxHashSet<Name>,
+}
+
 #[derive(Default)]
 pub(crate) struct Lessons {
     pub clocks: Vec<ClockSample>,
@@ -171,6 +185,7 @@ impl Fleet {
             is_settled: false,
             is_caught_up: false,
             all_reported_ns: never,
+            recruits: Vec::new(),
             blind: Vec::new(),
             stragglers: Vec::new(),
             laggard_found_ns: never,
@@ -187,6 +202,7 @@ impl Fleet {
             hosts,
             newcomers: Vec::new(),
             grown_ns: never,
+            roll: Roll::default(),
             roles: Roles::default(),
             tidy_ns: never,
         }
@@ -208,6 +224,8 @@ impl Fleet {
         self.addresses.know(name, since_ns, &addresses);
         let host = self.hosts.entry(name).or_insert(Host::UNHEARD);
         (host.reached_ns, host.gone_ns) = (host.reached_ns.max(since_ns), gone_ns);
+        // Only a running agent changes what the catalog says.
+        self.roll.hosts.extend(host.since_ns.replace(since_ns).map(|_| name));
         if host.heard_ns == i64::MIN {
             // The last look for laggards did not count it.
             (self.all_reported_ns, self.laggard_horizon_ns) = (i64::MIN, i64::MIN);
@@ -234,6 +252,25 @@ impl Fleet {
             let host = self.hosts.entry(name).or_insert(Host::UNHEARD);
             (host.reached_ns, host.heard_ns) = (host.reached_ns.max(reached_ns), host.heard_ns.max(reached_ns));
         }
+    }
+
+    pub fn roll(&self) -> Roll {
+        let hosts = self.hosts.iter().filter(|&(&name, host)| !self.is_given_up(name, host)).map(|(&name, _)| name);
+        Roll { horizon_ns: Some(self.horizon_ns), hosts: hosts.collect() }
+    }
+
+    pub fn take_roll(&mut self, roll: Roll) {
+        if roll.horizon_ns > self.roll.horizon_ns {
+            self.roll = roll;
+        }
+    }
+
+    fn is_given_up(&self, name: Name, host: &Host) -> bool {
+        let was_given_up =
+            self.roll.horizon_ns.is_some_and(|ns| host.reached_ns < ns.saturating_sub(GIVEN_UP_AFTER_NS))
+                && (host.heard_ns == i64::MIN || self.is_quiet(host))
+                && !self.roll.hosts.contains(&name);
+        was_given_up || host.seen_ns <= self.uptime_ns - GIVEN_UP_AFTER_NS
     }
 
     fn is_straggler(&self, host: &Host) -> bool {
@@ -282,10 +319,9 @@ impl Fleet {
             self.hosts.entry(name).and_modify(|host| host.seen_ns = host.seen_ns.max(seen_ns));
             self.grown_ns = if since_ns <= self.now_ns { self.grown_ns.max(since_ns) } else { self.grown_ns };
         }
-        let expected =
-            self.hosts.iter().filter(|(_, it)| !it.stopped && it.seen_ns > self.uptime_ns - GIVEN_UP_AFTER_NS);
+        let expected = self.hosts.iter().filter(|&(&name, it)| !it.stopped && !self.is_given_up(name, it));
         let expected = expected.filter(|(_, it)| it.left_ns(self.horizon_ns).is_none());
-        let mut stragglers = Vec::new();
+        let (mut stragglers, mut recruits) = (Vec::new(), Vec::new());
         let is_growing = self.horizon_ns < self.grown_ns.saturating_add(NEWCOMERS_NS);
         let mut all_reported_ns = if is_growing || !self.is_caught_up { i64::MIN } else { i64::MAX };
         for (&name, host) in expected {
@@ -299,11 +335,14 @@ impl Fleet {
                 // One that is not quiet is about to be heard in this view, unless it is in a file and has not begun.
                 let is_awaited = !self.is_quiet(host) && (host.heard_ns > i64::MIN || host.reached_ns < self.now_ns);
                 let is_told = host.linked_ns > i64::MIN || is_awaited;
-                all_reported_ns = all_reported_ns.min(if is_told { host.reported_ns } else { host.reached_ns });
+                let reported_ns = if is_told { host.reported_ns } else { host.reached_ns };
+                all_reported_ns = all_reported_ns.min(reported_ns);
+                let since_ns = host.since_ns.filter(|&ns| ns > self.horizon_ns.saturating_sub(GIVEN_UP_AFTER_NS));
+                recruits.extend(since_ns.map(|since_ns| (since_ns, reported_ns)));
             }
         }
         stragglers.sort_unstable();
-        (self.stragglers, self.all_reported_ns) = (stragglers, all_reported_ns);
+        (self.stragglers, self.recruits, self.all_reported_ns) = (stragglers, recruits, all_reported_ns);
         let blind = self.hosts.iter().flat_map(|(&name, host)| host.blind_periods().map(move |it| (name, it)));
         let corrected = |(name, period): (Name, Blind)| {
             let [from_ns, until_ns] = [period.from_ns, period.until_ns].map(|ns| self.clocks.correct(name, ns));
@@ -313,6 +352,12 @@ impl Fleet {
         let oldest_ns = all_reported_ns.min(furthest_ns).saturating_sub(2 * WAIT_NS);
         let left = self.hosts.iter().filter_map(|(&name, it)| Some((name, after_stop(it.left_ns(self.horizon_ns)?))));
         self.blind = blind.map(corrected).chain(left).filter(|(_, period)| period.until_ns > oldest_ns).collect();
+    }
+
+    /// How far the hosts have reported that are new since this time.
+    pub fn recruits_reported_ns(&self, after_ns: Option<i64>) -> i64 {
+        let newer = self.recruits.iter().filter(|&&(since_ns, _)| Some(since_ns) > after_ns);
+        newer.map(|&(_, reported_ns)| reported_ns).min().unwrap_or(i64::MAX)
     }
 
     pub fn learn(&mut self, lessons: &mut Lessons) {
@@ -399,6 +444,13 @@ impl Fleet {
         Some(if period.is_pause { Gap::AgentSilent(name) } else { Gap::AgentDropped(name) })
     }
 
+    /// Whether a call of this service, that began between two cluster times, may have gone unrecorded at its callee.
+    pub fn may_have_missed_callee(&self, service: Name, from_ns: i64, until_ns: i64) -> bool {
+        let serves = |host| self.services.callees(service).iter().any(|&callee| self.roles.runs(host, callee));
+        let mut lossy = self.hosts.iter().filter(|(_, host)| !host.blind.is_empty());
+        lossy.any(|(&host, _)| serves(host) && self.blindness(host, from_ns, until_ns).is_some())
+    }
+
     /// Whether it is pointless to wait for the host's unfinished spans.
     pub fn has_stalled(&self, name: Name) -> bool {
         self.hosts.get(&name).is_none_or(|host| host.stopped || self.is_silent(host))
@@ -422,6 +474,18 @@ impl Fleet {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_new_process_does_not_wait_for_a_host_that_another_had_given_up() {
+        let mut fleet = Fleet { now_ns: 1000 * SECOND_NS, horizon_ns: 1000 * SECOND_NS, ..Fleet::new() };
+        for (name, since_ns) in [("dead", 0), ("late", 0), ("new", 990 * SECOND_NS)] {
+            fleet.know(KnownHost { name: name.into(), since_ns, gone_ns: None, addresses: Vec::new() });
+        }
+        fleet.take_roll(Roll { horizon_ns: Some(980 * SECOND_NS), hosts: ["late".into()].into_iter().collect() });
+        fleet.find_laggards();
+        assert_eq!(Vec::from_iter(fleet.stragglers.iter().map(|it| it.host.as_str())), ["late", "new"]);
+        assert_eq!(fleet.roll().hosts.len(), 2);
+    }
 
     #[test]
     fn a_new_process_does_not_wait_for_a_host_that_has_left() {

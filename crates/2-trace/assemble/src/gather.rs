@@ -129,6 +129,8 @@ impl Gatherer {
         self.sharing.hear(linked);
         // A span ends before it arrives, whatever its clock says.
         let to_cluster_ns = |ns: i64| ns.saturating_sub(offset_ns).min(fleet.now_ns.saturating_add(SECOND_NS));
+        // First, since a step that ends in a flush has some of them in its fragments too.
+        post.stubs(linked.unfinished.iter().chain(&linked.still_unfinished), Standing::Open);
         let stride = linked.fragments.len() / SAMPLED_FRAGMENTS + 1;
         let mut kept = self.kept.as_mut().map(|kept| kept.remove(&host).unwrap_or_default());
         for (index, fragment) in linked.fragments.iter().enumerate() {
@@ -158,7 +160,6 @@ impl Gatherer {
             }
         }
         self.kept.iter_mut().for_each(|all| all.extend(kept.take().map(|kept| (host, kept))));
-        post.stubs(&linked.unfinished, Standing::Open);
     }
 
     /// Lets go of the host's fragments whose spans are in committed traces.

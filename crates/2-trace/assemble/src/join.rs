@@ -4,7 +4,7 @@ mod alarms;
 mod search;
 mod table;
 
-use reqpath_records::{Cause, Kind, MILLISECOND_NS, REQUEST_NS_MAX, SECOND_NS, Span};
+use reqpath_records::{Cause, Kind, Linked, MILLISECOND_NS, REQUEST_NS_MAX, SECOND_NS, Span};
 
 use self::search::{Search, search};
 use self::table::{Slot, Table, Waiting};
@@ -24,6 +24,8 @@ const STUBS_PER_SEQ_MAX: usize = 64;
 const STUBS_KEPT_MAX: usize = 1 << 20;
 /// How long an answered stub stays for a partner that is known to be missing.
 const GAP_KEPT_NS: i64 = 120 * SECOND_NS;
+/// How long an open stub stays after it was last announced.
+const OPEN_KEPT_NS: i64 = REQUEST_NS_MAX + WAIT_NS;
 const FIRST_CHECK_NS: i64 = 400 * MILLISECOND_NS;
 /// About this many of a shard's letters in each pass teach the clocks and routes, which are updated on one thread.
 const SAMPLED_LETTERS: usize = 64;
@@ -191,7 +193,7 @@ impl Joining<'_> {
     fn deadline_ns(&self, stub: &Stub) -> i64 {
         let Fleet { now_ns, horizon_ns, .. } = self.fleet;
         if stub.spot.is_none() {
-            return now_ns.saturating_add(REQUEST_NS_MAX + WAIT_NS);
+            return now_ns.saturating_add(OPEN_KEPT_NS);
         }
         // A span ends before it arrives, whatever its clock says. One that arrives past its deadline gets a new one,
         // so that what was held up together is still assembled together.
@@ -233,6 +235,7 @@ impl Joining<'_> {
         }
         let lesson = lone.lesson(absence, self.joiner.is_sampled(span));
         self.joiner.lessons.routes.extend(lesson);
+        self.joiner.lessons.routes.extend((absence == Absence::Unobserved).then(|| lone.connection_lesson()).flatten());
         self.joiner.table[slot].awaits_proof = lone.awaits_proof();
         self.let_go(slot, absence, None);
     }
@@ -242,7 +245,10 @@ impl Joining<'_> {
         let lone = LoneSpan::new(&self.joiner.table[slot].stub.span, self.fleet);
         match lone.proof_due_ns() {
             Some(due_ns @ 1..) if lone.awaits_proof() => return self.wait(slot, due_ns.min(2 * SECOND_NS)),
-            Some(0) => self.joiner.lessons.routes.extend(lone.lesson(Absence::Unobserved, false)),
+            Some(0) => {
+                let lesson = lone.connection_lesson().or_else(|| lone.lesson(Absence::Unobserved, false));
+                self.joiner.lessons.routes.extend(lesson);
+            }
             _ => {}
         }
         self.joiner.table[slot].awaits_proof = false;
@@ -284,9 +290,20 @@ impl Joining<'_> {
             self.let_go(held, Absence::Gap(Gap::CalleeMissing(Some(host))), None);
         } else if is_past_deadline && self.fleet.has_stalled(host) {
             self.let_go(held, Absence::Gap(self.fleet.blame(host)), cause);
+        } else if is_past_deadline && self.has_vanished(open) {
+            let missing = if partner.kind == Kind::Client { Gap::CallerMissing } else { Gap::CalleeMissing };
+            self.let_go(held, Absence::Gap(missing(Some(host))), None);
         } else {
             self.wait(held, RECHECK_NS);
         }
+    }
+
+    /// Its host has reported on without announcing it again, as after a crash of its agent.
+    fn has_vanished(&self, open: Slot) -> bool {
+        let Waiting { stub, deadline_ns, .. } = &self.joiner.table[open];
+        let announced_ns = deadline_ns.saturating_sub(OPEN_KEPT_NS);
+        let reported_ns = self.fleet.reported_until_ns(stub.span.instance.host()).min(self.fleet.now_ns);
+        reported_ns.saturating_sub(announced_ns) > 2 * Linked::ANNOUNCE_EVERY_NS
     }
 
     /// Both sides are in fragments, so the call is decided for good.

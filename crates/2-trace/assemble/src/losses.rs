@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use reqpath_records::{HostProgress, MILLISECOND_NS, Name, REQUEST_NS_MAX, Span};
+use reqpath_records::{HostProgress, Instance, MILLISECOND_NS, Name, REQUEST_NS_MAX, Span};
 use rustc_hash::FxHashMap;
 
 use crate::WAIT_NS;
@@ -22,8 +22,8 @@ const SKEW_NS: i64 = 2 * MILLISECOND_NS;
 #[derive(Default)]
 pub(crate) struct Losses {
     hosts: FxHashMap<Name, Host>,
-    /// Each with its host, and the calls that would be its own.
-    held: Vec<(Home, Name, LostCall)>,
+    /// Each with its process, and the calls that would be its own.
+    held: Vec<(Home, Instance, LostCall)>,
 }
 
 /// Times are on its clock.
@@ -56,18 +56,23 @@ impl Losses {
         let known_since_ns = fleet.now_ns.saturating_sub(lost_calls::KEPT_NS - 2 * WAIT_NS).max(fleet.seated_ns);
         let can_tell = (known_since_ns..fleet.now_ns).contains(&from_ns) && habits.has_only_visible_calls(request);
         let calls = LostCall { address: request.local.octets, from_ns, until_ns: until_ns.min(fleet.now_ns) };
-        self.held.extend(can_tell.then_some((home, host, calls)));
+        self.held.extend(can_tell.then_some((home, request.instance, calls)));
         can_tell
     }
 
     /// Lets go the requests that need wait no longer, each with its host if it may still have lost a call.
     pub fn release(&mut self, fleet: &Fleet) -> Vec<(Home, Option<Name>)> {
         let mut released = Vec::new();
-        self.held.retain(|&(home, host, calls)| {
+        self.held.retain(|&(home, instance, calls)| {
+            let host = instance.host();
             let is_due = calls.until_ns.saturating_add(WAIT_NS) < fleet.horizon_ns;
             let notice_ns = if is_due { NOTICE_NS / 2 } else { NOTICE_NS };
             let is_noticed = calls.until_ns.saturating_add(notice_ns) < fleet.all_reported_ns;
-            let has_lost = || fleet.lost_calls.has_any(calls);
+            // A loss can take both sides of a call, above all if one agent records both.
+            let has_lost = || {
+                fleet.lost_calls.has_any(calls)
+                    || fleet.may_have_missed_callee(instance.service(), calls.from_ns, calls.until_ns)
+            };
             released.extend((is_due || is_noticed).then(|| (home, (!is_noticed || has_lost()).then_some(host))));
             !(is_due || is_noticed)
         });

@@ -20,12 +20,16 @@ pub(crate) struct Proof {
     is_whole: bool,
     /// The cluster time of the first span that met nobody, proven or not.
     pub first_ns: Option<i64>,
+    /// The cluster time of the first span that this process has seen proven. A host that came later may be behind the address.
+    #[serde(skip)]
+    pub proven_ns: Option<i64>,
     /// A span turned out to have been given up too soon, and the proof began again.
     was_wrong: bool,
 }
 
 impl Proof {
-    pub const NONE: &Proof = &Proof { connections: Vec::new(), is_whole: false, first_ns: None, was_wrong: false };
+    pub const NONE: &Proof =
+        &Proof { connections: Vec::new(), is_whole: false, first_ns: None, proven_ns: None, was_wrong: false };
 
     pub fn refute(&mut self) {
         *self = Proof { was_wrong: true, ..Proof::default() };
@@ -42,7 +46,8 @@ impl Proof {
         self.first_ns = self.first_ns.into_iter().chain([time_ns]).min();
     }
 
-    pub fn prove(&mut self, connection: Connection) {
+    pub fn prove(&mut self, connection: Connection, time_ns: i64) {
+        self.proven_ns.get_or_insert(time_ns);
         match self.connections.iter_mut().find(|known| known.goes_on_in(connection)) {
             Some(known) => *known = connection,
             None if self.is_whole => {}

@@ -32,6 +32,11 @@ impl Roles {
         self.services.get(&host).is_some_and(|services| services.contains(&service))
     }
 
+    /// It has had no span, so it may run anything.
+    pub fn is_idle(&self, host: Name) -> bool {
+        !self.services.contains_key(&host)
+    }
+
     /// Whether a service on the host has served what this span calls, or called what it serves.
     pub fn has_other_side(&self, host: Name, span: &Span) -> bool {
         let other = if span.kind == Kind::Client { Kind::Server } else { Kind::Client };

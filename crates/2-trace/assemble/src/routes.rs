@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::WAIT_NS;
 use crate::addresses::digest;
-use crate::connections::{Connection, Connections};
+use crate::connections::{Connection, Connections, Peer};
 use crate::proof::Proof;
 
 /// A route that is not learned costs time but no answer: its spans wait out their deadline.
@@ -81,17 +81,19 @@ pub(crate) enum Outcome {
     Missed { stranger: bool, proven: bool, time_ns: i64 },
     /// The span of this time met nobody, but some host had not reported that far.
     Unproven { time_ns: i64 },
+    /// Its address has agents behind it, and its connection is proven to lead to none.
+    Unmonitored,
 }
 
 impl Outcome {
     fn teach(&self, connection: Connection, proof: &mut Proof) {
         match *self {
             Outcome::Joined { mistaken: true, .. } => proof.refute(),
-            Outcome::Joined { .. } => {}
+            Outcome::Joined { .. } | Outcome::Unmonitored => {}
             Outcome::Missed { time_ns, .. } | Outcome::Unproven { time_ns } => proof.note_miss(time_ns),
         }
-        if let Outcome::Missed { proven: true, .. } = self {
-            proof.prove(connection);
+        if let Outcome::Missed { proven: true, time_ns, .. } = *self {
+            proof.prove(connection, time_ns);
         }
     }
 }
@@ -133,6 +135,10 @@ impl Route {
     /// All or some of its peers have no agent.
     pub fn often_misses(&self) -> bool {
         self.misses >= MISSES_TO_BELIEVE && self.misses * JOINS_PER_LOSS > self.joins
+    }
+
+    pub fn has_both_kinds_of_peer(&self) -> bool {
+        self.has_joined() && self.often_misses() && !self.always_joined
     }
 
     /// Its misses have not gone on for long.
@@ -179,7 +185,7 @@ impl Route {
                 (self.misses, self.joins_in_a_row.0) = (self.misses + 1, 0);
                 self.first_miss_ns.get_or_insert(time_ns);
             }
-            Outcome::Unproven { .. } => {}
+            Outcome::Unproven { .. } | Outcome::Unmonitored => {}
         }
         if self.joins + self.misses > COUNT_MAX {
             (self.joins, self.misses) = (self.joins / 2, self.misses / 2);
@@ -286,8 +292,11 @@ impl Routes {
     }
 
     pub fn learn(&mut self, RouteLesson { key, connection, outcome }: RouteLesson, time_ns: i64) {
+        if let Outcome::Unmonitored = outcome {
+            return self.connections.learn(connection, Peer::Unmonitored);
+        }
         if let Outcome::Joined { other, translated: true, .. } = outcome {
-            self.connections.learn(connection, other.host());
+            self.connections.learn(connection, Peer::Host(other.host()));
             self.fronts.insert(digest(key.address()));
         }
         if let Some(route) = self.routes.get_mut(&key) {

@@ -5,6 +5,7 @@ use rustc_hash::FxHashMap;
 
 /// A service that has served this long, and made no such call, is taken to make none.
 const LEAF_AFTER_NS: i64 = 5 * SECOND_NS;
+const CALLEES_MAX: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Services(FxHashMap<Name, Service>);
@@ -12,23 +13,29 @@ pub(crate) struct Services(FxHashMap<Name, Service>);
 struct Service {
     first_seen_ns: i64,
     last_seen_ns: i64,
-    calls: bool,
+    callees: Vec<Name>,
 }
 
 impl Services {
     pub fn learn(&mut self, [caller, callee]: [Name; 2], time_ns: i64) {
-        for (name, calls) in [(caller, true), (callee, false)] {
-            let new = Service { first_seen_ns: time_ns, last_seen_ns: time_ns, calls };
+        for (name, callee) in [(caller, Some(callee)), (callee, None)] {
+            let new = Service { first_seen_ns: time_ns, last_seen_ns: time_ns, callees: Vec::new() };
             let service = self.0.entry(name).or_insert(new);
-            (service.last_seen_ns, service.calls) = (time_ns, service.calls || calls);
+            service.last_seen_ns = time_ns;
+            let is_news = |callee: &Name| service.callees.len() < CALLEES_MAX && !service.callees.contains(callee);
+            service.callees.extend(callee.filter(is_news));
         }
+    }
+
+    pub fn callees(&self, name: Name) -> &[Name] {
+        self.0.get(&name).map_or(&[], |service| &service.callees)
     }
 
     /// No callee would ever show that one of its calls went unrecorded.
     pub fn is_leaf(&self, name: Name) -> bool {
         self.0
             .get(&name)
-            .is_some_and(|it| !it.calls && it.last_seen_ns.saturating_sub(it.first_seen_ns) > LEAF_AFTER_NS)
+            .is_some_and(|it| it.callees.is_empty() && it.last_seen_ns.saturating_sub(it.first_seen_ns) > LEAF_AFTER_NS)
     }
 
     pub fn forget_before(&mut self, time_ns: i64) {

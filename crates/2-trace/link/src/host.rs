@@ -39,6 +39,9 @@ const PARALLEL_SPANS_MIN: usize = 2000;
 /// An instance that has had no span for this long is taken to have gone. Its service's model outlives it in the library.
 const FORGOTTEN_AFTER_NS: i64 = 900 * SECOND_NS;
 
+/// Beyond this many spans, batches that wait for an anchor go by the host's earlier clock.
+const UNANCHORED_SPANS_MAX: usize = 1 << 19;
+
 /// Links the calls of every process on one host.
 pub struct HostLinker {
     options: Options,
@@ -50,6 +53,10 @@ pub struct HostLinker {
     /// It must outlive the linker, so whoever saves the models keeps this too.
     pub robbed: Robbed,
     anchored: Option<Anchored>,
+    /// Of an agent that was restarted and has had no answer yet. Only its first anchor tells which clock timed them.
+    unanchored: Vec<Batch>,
+    /// The watermark when all unfinished spans were last announced.
+    announced_ns: i64,
 }
 
 /// The newest batch that had an anchor.
@@ -76,10 +83,17 @@ fn lossy_period_ns(watermark_ns: i64, batches: &[Batch]) -> Option<(i64, i64)> {
 }
 
 /// The watermark is zero before the first batch.
-fn last_pause_ns(watermark_ns: i64, batches: &[Batch]) -> Option<(i64, i64)> {
-    let ends_ns = batches.iter().map(|batch| batch.watermark_ns);
-    let periods = std::iter::once(watermark_ns).chain(ends_ns.clone()).zip(ends_ns);
-    periods.filter(|&(from_ns, until_ns)| from_ns != 0 && until_ns.saturating_sub(from_ns) > PAUSE_NS_MIN).last()
+fn last_pause_ns(watermark_ns: i64, anchor: Option<ClockAnchor>, batches: &[Batch]) -> Option<(i64, i64)> {
+    let ends = batches.iter().map(|batch| (batch.watermark_ns, batch.anchor));
+    let periods = std::iter::once((watermark_ns, anchor)).chain(ends.clone()).zip(ends);
+    let pauses = periods.filter_map(|((from_ns, old), (until_ns, new))| {
+        let has_run_on = from_ns == 0 || (0..=PAUSE_NS_MIN).contains(&until_ns.saturating_sub(from_ns));
+        // An agent may come back under another clock.
+        let jump_ns = old.zip(new).map_or(0, |(old, new)| new.offset_ns.saturating_sub(old.offset_ns));
+        let from_ns = from_ns.saturating_add(jump_ns);
+        (!has_run_on && from_ns < until_ns).then_some((from_ns, until_ns))
+    });
+    pauses.last()
 }
 
 /// Judged by the batch itself, since a linker that has just been restored knows nothing of its instances' load.
@@ -115,6 +129,8 @@ impl HostLinker {
             progress,
             robbed: Robbed::default(),
             anchored: None,
+            unanchored: Vec::new(),
+            announced_ns: 0,
         }
     }
 
@@ -149,8 +165,21 @@ impl HostLinker {
     /// A calm host's are matched two or more at a time, so that fewer requests are met while open. While a host is new,
     /// busy or in doubt each batch is a round, and its links do not depend on how the steps were cut.
     pub fn step(&mut self, batches: &[Batch], library: &Library) -> Linked {
+        let has_had_anchor = self.anchored.is_some() || batches.iter().any(|batch| batch.anchor.is_some());
+        let is_undated = has_had_anchor && batches.last().is_none_or(|batch| batch.anchor.is_none());
+        if self.unanchored.is_empty() && !is_undated {
+            return self.link(batches, library);
+        }
+        self.unanchored.extend_from_slice(batches);
+        let spans: usize = self.unanchored.iter().map(|batch| 1 + batch.spans.len() + batch.open.len()).sum();
+        let due =
+            if is_undated && spans < UNANCHORED_SPANS_MAX { Vec::new() } else { std::mem::take(&mut self.unanchored) };
+        self.link(&due, library)
+    }
+
+    fn link(&mut self, batches: &[Batch], library: &Library) -> Linked {
         self.progress.lossy_ns = lossy_period_ns(self.progress.watermark_ns, batches);
-        self.progress.paused_ns = last_pause_ns(self.progress.watermark_ns, batches);
+        self.progress.paused_ns = last_pause_ns(self.progress.watermark_ns, self.progress.anchor, batches);
         Lull::follow(&mut self.progress.lulls, batches);
         let mut first = 0;
         for (index, batch) in batches.iter().enumerate() {
@@ -200,9 +229,11 @@ impl HostLinker {
 
     /// Emits all that is held, for an agent that has gone silent. It may come back.
     pub fn flush(&mut self) -> Linked {
+        let undated = std::mem::take(&mut self.unanchored);
+        self.progress.lossy_ns = lossy_period_ns(self.progress.watermark_ns, &undated);
+        undated.chunks(1).for_each(|batch| self.run_round(batch, batch[0].last, &Library::default()));
         let horizon = self.horizon(self.progress.watermark_ns, true);
         self.instances.iter_mut().for_each(|linker| linker.advance(&[], &[], horizon));
-        self.progress.lossy_ns = None;
         self.collect()
     }
 
@@ -272,6 +303,10 @@ impl HostLinker {
 
     fn collect(&mut self) -> Linked {
         let (mut fragments, mut unfinished, mut outliving_calls) = (Vec::new(), Vec::new(), Vec::new());
+        let mut still_unfinished = Vec::new();
+        if self.watermark_ns().abs_diff(self.announced_ns) >= Linked::ANNOUNCE_EVERY_NS as u64 {
+            (still_unfinished, self.announced_ns) = (self.unfinished(), self.watermark_ns());
+        }
         let announce_before_ns = self.progress.watermark_ns.saturating_sub(ANNOUNCE_AFTER_NS);
         self.progress.linked_ns = self.progress.watermark_ns;
         for InstanceLinker { window, .. } in &mut self.instances {
@@ -286,8 +321,17 @@ impl HostLinker {
             }
         }
         self.forget_gone_instances();
-        let robbed = self.robbed.find(&mut fragments, self.progress.watermark_ns);
-        Linked { fragments, unfinished, outliving_calls, robbed, ..Linked::with(self.progress.clone()) }
+        let held = self.instances.iter().filter(|_| !self.robbed.is_empty()).flat_map(|it| it.window.announced());
+        let oldest_open_ns = held.map(|span| span.start_ns).fold(self.progress.watermark_ns, i64::min);
+        let robbed = self.robbed.find(&mut fragments, oldest_open_ns);
+        Linked {
+            fragments,
+            unfinished,
+            still_unfinished,
+            outliving_calls,
+            robbed,
+            ..Linked::with(self.progress.clone())
+        }
     }
 
     fn forget_gone_instances(&mut self) {
@@ -324,6 +368,61 @@ mod tests {
         let mut successor = HostLinker { robbed: linker.robbed, ..HostLinker::new("host".into(), Options::default()) };
         let linked = successor.step(&[batch(1000, &[robbed, whole], &[])], &library);
         assert_eq!((linked.fragments.len(), linked.robbed), (2, vec![robbed.id]));
+    }
+
+    #[test]
+    fn an_open_call_is_announced_again_until_it_vanishes() {
+        let call = span(Kind::Client, 100 * MILLISECOND_NS, 60 * SECOND_NS);
+        let (mut linker, library) = (HostLinker::new("host".into(), Options::default()), Library::default());
+        let is_announced_again = |&second: &i64| {
+            let open = &[call][..usize::from(second < 6)];
+            !linker.step(&[batch(1000 * second, &[], open)], &library).still_unfinished.is_empty()
+        };
+        assert_eq!(Vec::from_iter((1..12).filter(is_announced_again)), [2, 4]);
+    }
+
+    #[test]
+    fn a_request_that_is_too_long_to_keep_its_calls_is_named_when_it_comes() {
+        let request = span(Kind::Server, 100 * MILLISECOND_NS, 2000 * SECOND_NS);
+        let call = span(Kind::Client, 101 * MILLISECOND_NS, 200 * MILLISECOND_NS);
+        let (mut linker, library) = (HostLinker::new("host".into(), Options::default()), Library::default());
+        linker.step(&[batch(500, &[call], &[request])], &library);
+        (1..2000).for_each(|second| drop(linker.step(&[batch(1000 * second, &[], &[request])], &library)));
+        let linked = linker.step(&[Batch { last: true, ..batch(2_001_000, &[request], &[]) }], &library);
+        assert_eq!(linked.robbed, [request.id]);
+    }
+
+    #[test]
+    fn a_request_is_named_if_a_call_left_while_it_was_open_and_unknown() {
+        let [robbed, whole] = [100, 600].map(|ms| span(Kind::Server, ms * MILLISECOND_NS, 900 * MILLISECOND_NS));
+        let call = span(Kind::Client, 101 * MILLISECOND_NS, 200 * MILLISECOND_NS);
+        let mut linker = HostLinker::new("host".into(), Options::default());
+        linker.robbed.note_unknown(&mut [Fragment::Lone { call, why: reqpath_records::Parentless::Background }]);
+        let last = Batch { last: true, ..batch(1000, &[robbed, whole], &[]) };
+        assert_eq!(linker.step(&[last], &Library::default()).robbed, [robbed.id]);
+    }
+
+    #[test]
+    fn a_restarted_agents_spans_wait_for_its_first_anchor() {
+        let anchored =
+            |ms, offset_ns| Batch { anchor: Some(ClockAnchor { offset_ns, uncertainty_ns: 1 }), ..batch(ms, &[], &[]) };
+        let undated = batch(90_000, &[span(Kind::Server, 89 * SECOND_NS, 89 * SECOND_NS + 1)], &[]);
+        let (mut linker, library) = (HostLinker::new("host".into(), Options::default()), Library::default());
+        linker.step(&[anchored(1000, -60 * SECOND_NS)], &library);
+        assert!(linker.step(std::slice::from_ref(&undated), &library).fragments.is_empty());
+        let linked = linker.step(&[anchored(90_250, 0)], &library);
+        assert_eq!((linked.fragments.len(), linked.progress.anchor.unwrap().offset_ns), (1, 0));
+        assert_eq!(linked.progress.paused_ns, Some((61 * SECOND_NS, 90 * SECOND_NS)));
+        linker.step(&[undated], &library);
+        assert_eq!(linker.flush().fragments.len(), 1);
+    }
+
+    #[test]
+    #[should_panic(expected = "they were dated without an anchor")]
+    fn known_issue_a_restarted_agents_spans_wait_for_its_first_anchor_on_a_new_owner() {
+        let undated = batch(90_000, &[span(Kind::Server, 89 * SECOND_NS, 89 * SECOND_NS + 1)], &[]);
+        let linked = HostLinker::new("host".into(), Options::default()).step(&[undated], &Library::default());
+        assert!(linked.fragments.is_empty(), "they were dated without an anchor");
     }
 
     #[test]

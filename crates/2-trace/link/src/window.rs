@@ -281,7 +281,11 @@ impl Window {
     /// Gives up the calls linked to a request that cannot be waited for.
     pub fn abandon_calls(&mut self, request: Slot) {
         let why = if self.phase(request) == Phase::Vanished { Parentless::NotRecorded } else { Parentless::NotFound };
-        for (call, _) in mem::take(&mut self.held[request as usize].calls) {
+        let Held { span, calls, .. } = &mut self.held[request as usize];
+        if !calls.is_empty() {
+            self.robbed.note(span);
+        }
+        for (call, _) in mem::take(calls) {
             self.send_alone(call, Solo::Lone(why));
         }
     }

@@ -166,6 +166,7 @@ impl Cluster {
         for (_, linked) in &mut lost.accepted {
             linked.fragments.retain(|fragment| !sealed.contains(&fragment.head().id));
             linked.unfinished.retain(|span| !sealed.contains(&span.id));
+            linked.still_unfinished.retain(|span| !sealed.contains(&span.id));
             relink(linked);
         }
         let shipped = lost.accepted.iter().filter(|(shipped_ns, _)| *shipped_ns <= self.now_ns);
@@ -280,7 +281,8 @@ impl Member {
         }
         open.into_values().for_each(|span| self.assembler.announce_again(self.view, &[span], &[]));
         for linked in progress.into_values() {
-            self.assembler.accept(&[&Linked { fragments: Vec::new(), unfinished: Vec::new(), ..linked.clone() }]);
+            let (fragments, unfinished, still_unfinished) = Default::default();
+            self.assembler.accept(&[&Linked { fragments, unfinished, still_unfinished, ..linked.clone() }]);
         }
         self.view = view.number;
     }

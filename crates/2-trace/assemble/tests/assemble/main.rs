@@ -3,5 +3,6 @@
 mod cluster;
 mod fleets;
 mod hostile;
+mod known_issues;
 mod oracle;
 mod scenes;

@@ -110,10 +110,11 @@ impl Oracle {
         }
         let linked_ns = watermark_ns - ANNOUNCE_AFTER_NS;
         let held = waiting.values().flatten().map(|call| call.span).chain(open);
-        let unfinished = held.filter(|span| span.start_ns < linked_ns && self.announced.insert(span.id)).collect();
+        let (unfinished, still_unfinished) =
+            held.filter(|span| span.start_ns < linked_ns).partition(|span| self.announced.insert(span.id));
         let lossy_ns = lossy.then_some((watermark_ns - reqpath_sim::BATCH_NS, watermark_ns));
         let progress =
             HostProgress { host, linked_ns, watermark_ns, addresses, anchor, lossy_ns, paused_ns: None, lulls, last };
-        Linked { fragments, unfinished, ..Linked::with(progress) }
+        Linked { fragments, unfinished, still_unfinished, ..Linked::with(progress) }
     }
 }

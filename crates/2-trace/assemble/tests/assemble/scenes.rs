@@ -12,7 +12,7 @@ use crate::cluster::{Cluster, Input};
 pub const START_NS: i64 = 1_800_000_000 * SECOND_NS;
 const BATCH_NS: i64 = 250 * MILLISECOND_NS;
 
-fn host_name(host: u8) -> Name {
+pub fn host_name(host: u8) -> Name {
     Name::new(&format!("h{host}"))
 }
 
@@ -53,7 +53,7 @@ pub fn request(request: Span, calls: &[Span]) -> Fragment {
     Fragment::Request { request, calls: calls.iter().copied().map(inferred).collect(), confidence: 1.0 }
 }
 
-fn lone(call: Span) -> Fragment {
+pub fn lone(call: Span) -> Fragment {
     Fragment::Lone { call, why: Parentless::Background }
 }
 
@@ -75,12 +75,12 @@ pub fn batch(host: u8, now_ns: i64, fragments: Vec<Fragment>) -> Input {
 }
 
 /// Hosts 1 to 4 have agents, which ship each fragment when it ends.
-fn assemble(fragments: Vec<Fragment>) -> Vec<Trace> {
+pub fn assemble(fragments: Vec<Fragment>) -> Vec<Trace> {
     assemble_with_loss(fragments, i64::MIN)
 }
 
 /// The batches that are cut at `lossy_ns` say that their agents lost something.
-fn assemble_with_loss(fragments: Vec<Fragment>, lossy_ns: i64) -> Vec<Trace> {
+pub fn assemble_with_loss(fragments: Vec<Fragment>, lossy_ns: i64) -> Vec<Trace> {
     assemble_edited(fragments, |progress| {
         progress.lossy_ns = (progress.watermark_ns == lossy_ns).then(|| (lossy_ns - BATCH_NS, lossy_ns));
         true
@@ -92,7 +92,7 @@ fn assemble_edited(fragments: Vec<Fragment>, edit: impl Fn(&mut HostProgress) ->
     assemble_inputs(shipped(fragments, edit))
 }
 
-fn shipped(mut fragments: Vec<Fragment>, edit: impl Fn(&mut HostProgress) -> bool) -> Vec<Input> {
+pub fn shipped(mut fragments: Vec<Fragment>, edit: impl Fn(&mut HostProgress) -> bool) -> Vec<Input> {
     let until_ns = fragments.iter().map(|fragment| fragment.head().last_ns()).max().unwrap() + 10 * SECOND_NS;
     let mut inputs = Vec::new();
     for now_ns in (START_NS..until_ns).step_by(BATCH_NS as usize) {
@@ -108,7 +108,15 @@ fn shipped(mut fragments: Vec<Fragment>, edit: impl Fn(&mut HostProgress) -> boo
     inputs
 }
 
-fn assemble_inputs(inputs: Vec<Input>) -> Vec<Trace> {
+/// What the host cuts during these seconds is shipped when they are over.
+pub fn hold_up(inputs: &mut [Input], host: u8, seconds: std::ops::Range<i64>) {
+    let [from_ns, until_ns] = [seconds.start, seconds.end].map(|second| START_NS + second * SECOND_NS);
+    let is_held_up = |it: &&mut Input| it.1.progress.host == host_name(host) && it.0 > from_ns;
+    inputs.iter_mut().filter(is_held_up).for_each(|it| it.0 = it.0.max(until_ns));
+    inputs.sort_by_key(|input| input.0);
+}
+
+pub fn assemble_inputs(inputs: Vec<Input>) -> Vec<Trace> {
     let mut cluster = Cluster::new(&[1, 2, 2], 0);
     cluster.start(inputs);
     cluster.finish();
@@ -117,7 +125,7 @@ fn assemble_inputs(inputs: Vec<Input>) -> Vec<Trace> {
 }
 
 /// Each trace's ids, then its reasons.
-fn outline(traces: &[Trace]) -> Vec<String> {
+pub fn outline(traces: &[Trace]) -> Vec<String> {
     let words = |trace: &Trace| {
         let ids = trace.spans.iter().map(|placed| placed.span.id.0.to_string());
         ids.chain(trace.reasons.iter().map(ToString::to_string)).collect::<Vec<_>>().join(" ")
@@ -125,7 +133,7 @@ fn outline(traces: &[Trace]) -> Vec<String> {
     traces.iter().map(words).collect()
 }
 
-fn behind_nat([client, server]: [Span; 2]) -> [Span; 2] {
+pub fn behind_nat([client, server]: [Span; 2]) -> [Span; 2] {
     let front = Endpoint::new(address(200), 80);
     [Span { peer: front, ..client }, Span { peer: Endpoint { port: server.id.0 as u16, ..front }, ..server }]
 }
@@ -200,10 +208,10 @@ fn calls_to_a_virtual_ip_while_its_agent_restarts_are_not_complete() {
 }
 
 /// A call's connection, and the host at its end if that has an agent.
-type Way = (u16, Option<u8>);
+pub type Way = (u16, Option<u8>);
 
 /// Host 1 calls a virtual IP every 20 ms for this long.
-fn through_virtual_ip(seconds: u32, way: impl Fn(u32) -> Way) -> Vec<Fragment> {
+pub fn through_virtual_ip(seconds: u32, way: impl Fn(u32) -> Way) -> Vec<Fragment> {
     let sides = |number: u32| {
         let ((port, callee), from_ms) = (way(number), i64::from(number) * 20);
         let [client, server] = call(number, 1, callee.unwrap_or(9), from_ms, from_ms + 5);
@@ -215,7 +223,7 @@ fn through_virtual_ip(seconds: u32, way: impl Fn(u32) -> Way) -> Vec<Fragment> {
     (1..50 * seconds).flat_map(sides).flatten().collect()
 }
 
-fn is_complete(traces: &[Trace], call: u32) -> bool {
+pub fn is_complete(traces: &[Trace], call: u32) -> bool {
     traces.iter().find(|trace| trace.root().span.id == SpanId(2 * u64::from(call))).unwrap().is_complete()
 }
 
@@ -242,6 +250,61 @@ fn a_late_replica_behind_a_virtual_ip_is_waited_for_though_its_first_connection_
             assert!(found.contains(&expected.into()), "{:?}", found.iter().find(|line| line.starts_with("4000")));
         }
     }
+}
+
+#[test]
+fn a_late_host_that_is_put_behind_a_virtual_ip_is_doubted_on_new_connections_whatever_it_ran() {
+    // Host 2 is held up from second 20 to 35, and gets call 1100. Connection 2 has always led to a host with no agent.
+    for has_other_work in [false, true] {
+        let way = |number| if number == 1100 { (1, Some(2)) } else { [(2, None), (3, Some(3))][number as usize % 2] };
+        let mut fragments = through_virtual_ip(30, way);
+        let [client, server] = call(5000, 3, 2, 0, 5).map(|span| Span { method: "GET /other".into(), ..span });
+        fragments.extend([lone(client), request(server, &[])].into_iter().filter(|_| has_other_work));
+        let mut inputs = shipped(fragments, |_| true);
+        hold_up(&mut inputs, 2, 20..35);
+        let warm = outline(&assemble_inputs(inputs)).into_iter().skip(100);
+        let marked = warm.filter(|line| line.contains(char::is_alphabetic));
+        assert_eq!(Vec::from_iter(marked), ["2200 peer_unproven:h2", "2201 sealed_apart late"]);
+    }
+}
+
+#[test]
+fn an_agent_that_is_installed_behind_a_proven_address_is_waited_for() {
+    let fragments = through_virtual_ip(30, |number| (number as u16, (number > 1000).then_some(2)));
+    let is_running = |it: &mut HostProgress| it.host != host_name(2) || it.watermark_ns >= START_NS + 20 * SECOND_NS;
+    let mut inputs = shipped(fragments, is_running);
+    hold_up(&mut inputs, 2, 20..22);
+    let traces = assemble_inputs(inputs);
+    assert!(traces.iter().all(Trace::is_complete));
+    assert_eq!(traces.iter().filter(|trace| trace.spans.len() == 2).count(), 499);
+}
+
+#[test]
+fn a_first_connection_to_a_replica_whose_agent_restarts_is_not_complete() {
+    let pause_ns = START_NS + 20 * SECOND_NS..START_NS + 23 * SECOND_NS;
+    let way = |number| if number == 1100 { (1, None) } else { [(2, None), (3, Some(3))][number as usize % 2] };
+    let traces = assemble_edited(through_virtual_ip(30, way), |progress| {
+        let is_restarted = progress.host == host_name(2);
+        progress.paused_ns =
+            (is_restarted && progress.watermark_ns == pause_ns.end).then_some((pause_ns.start, pause_ns.end));
+        !is_restarted || !(pause_ns.start + 1..pause_ns.end).contains(&progress.watermark_ns)
+    });
+    assert_eq!(Vec::from_iter(outline(&traces).into_iter().filter(|it| it.contains(':'))), ["2200 agent_silent:h2"]);
+}
+
+#[test]
+fn a_callee_waits_for_its_call_only_while_that_is_announced() {
+    // Call 1 vanishes after second 3. Call 2 waits for its request, which lasts 30 s.
+    let ([vanishing, first], [lasting, second]) = (call(1, 1, 2, 0, 6000), call(2, 1, 2, 0, 6000));
+    let long = request(call(3, 250, 1, 0, 30_000)[1], &[lasting]);
+    let mut inputs = shipped(vec![request(first, &[]), request(second, &[]), long], |_| true);
+    for (now_ns, linked) in inputs.iter_mut().filter(|it| it.1.progress.host == host_name(1)) {
+        let is_announced = |&(_, until_s): &(Span, i64)| *now_ns < START_NS + until_s * SECOND_NS;
+        let spans = [(Span { end_ns: None, ..vanishing }, 3), (lasting, 30)];
+        linked.still_unfinished = spans.into_iter().filter(is_announced).map(|it| it.0).collect();
+    }
+    let traces = assemble_inputs(inputs);
+    assert_eq!(outline(&traces), ["3 caller_missing:h1", "7 4 5"]);
 }
 
 #[test]
@@ -384,9 +447,26 @@ fn where_a_lost_call_would_show_only_the_request_that_was_open_then_is_marked() 
         );
         [Some(front), made_one.then(|| request(server, &[]))]
     };
-    let traces = assemble_with_loss((0..600).flat_map(visit).flatten().collect(), START_NS + 10_250 * MILLISECOND_NS);
+    let lossy_ns = START_NS + 10_250 * MILLISECOND_NS;
+    let traces = assemble_edited((0..600).flat_map(visit).flatten().collect(), |progress| {
+        let is_lossy = progress.host == host_name(1) && progress.watermark_ns == lossy_ns;
+        progress.lossy_ns = is_lossy.then_some((lossy_ns - BATCH_NS, lossy_ns));
+        true
+    });
     let marked = outline(&traces).into_iter().filter(|line| line.contains(':'));
     assert_eq!(Vec::from_iter(marked), ["2005 agent_dropped:h1", "2007 caller_missing:h1"]);
+}
+
+#[test]
+fn a_request_is_marked_if_both_sides_of_its_call_were_lost() {
+    let visit = |number: u32| {
+        let (from_ms, is_kept) = (20 * i64::from(number), number != 501);
+        let [client, server] = call(2 * number + 1, 1, 2, from_ms + 1, from_ms + 2);
+        let front = request(call(2 * number, 250, 1, from_ms, from_ms + 3)[1], &[client][..usize::from(is_kept)]);
+        [Some(front), is_kept.then(|| request(server, &[]))]
+    };
+    let traces = assemble_with_loss((0..600).flat_map(visit).flatten().collect(), START_NS + 10_250 * MILLISECOND_NS);
+    assert_eq!(Vec::from_iter(outline(&traces).into_iter().filter(|it| it.contains(':'))), ["2005 agent_dropped:h1"]);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use reqpath_link::{HostLinker, InstanceReport, Library, Options, Robbed};
-use reqpath_records::{Batch, Fragment, Linked, Name, Seat, Span, SpanId};
+use reqpath_records::{Batch, Fragment, HostProgress, Linked, Name, Seat, Span, SpanId};
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
@@ -19,6 +19,8 @@ pub(super) struct Linker {
     pub matcher: HostLinker,
     /// The spans that are in a fragment, here or on an earlier owner, or that were sealed before this linker began.
     pub finished: Ordinals,
+    /// It has had a batch. Survivors alone do not say which requests are open.
+    knows_open_spans: bool,
 }
 
 pub(super) struct Job {
@@ -96,7 +98,7 @@ pub(super) async fn run(context: &Arc<Context>, jobs: Vec<Job>) -> Vec<Done> {
 
 impl Linker {
     pub fn new(host: Name, finished: Ordinals) -> Box<Self> {
-        Box::new(Linker { matcher: HostLinker::new(host, Options::default()), finished })
+        Box::new(Linker { matcher: HostLinker::new(host, Options::default()), finished, knows_open_spans: false })
     }
 }
 
@@ -121,6 +123,7 @@ impl Job {
         }
         output.given_up.extend(batches.iter().flat_map(|batch| &batch.spans).filter(|span| span.went_unanswered()));
         output.heard_ns = batches.last().map(Batch::cluster_watermark_ns);
+        self.linker.knows_open_spans |= !batches.is_empty();
         if self.is_new {
             self.linker.matcher = self.restore();
             batches = self.only(batches, |ordinal| !self.linker.finished.contains(ordinal));
@@ -132,6 +135,9 @@ impl Job {
         if !batches.is_empty() || self.flushes || !self.redos.is_empty() {
             self.linker.matcher.set_effort(self.effort);
             let mut linked = link(&mut self.linker.matcher, &batches, self.flushes, library);
+            if !self.linker.knows_open_spans {
+                self.linker.matcher.robbed.note_unknown(&mut linked.fragments);
+            }
             linked
                 .fragments
                 .iter()
@@ -219,7 +225,8 @@ fn link(matcher: &mut HostLinker, batches: &[Batch], flushes: bool, library: &Li
     if flushes {
         let mut flushed = matcher.flush();
         linked.unfinished.append(&mut flushed.unfinished);
-        linked.progress = flushed.progress.clone();
+        let lossy_ns = flushed.progress.lossy_ns.or(linked.progress.lossy_ns);
+        linked.progress = HostProgress { lossy_ns, ..flushed.progress.clone() };
         add(&mut linked, flushed);
     }
     // The catalog tells every seat of addresses, and only when they change.

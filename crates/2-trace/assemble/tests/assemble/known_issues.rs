@@ -1,0 +1,123 @@
+//! The wrong answers among the limits in docs/assembly.md. journal/assembly-limits.md says why each remains.
+
+use reqpath_assemble::Assembler;
+use reqpath_records::{Fragment, KnownHost, MILLISECOND_NS, SECOND_NS, Span, SpanId, Trace};
+
+use crate::scenes::{
+    START_NS, Way, assemble, assemble_inputs, assemble_with_loss, batch, behind_nat, call, hold_up, host_name, lone,
+    request, shipped, through_virtual_ip,
+};
+
+fn trace_of(traces: &[Trace], span: u64) -> &Trace {
+    traces.iter().find(|trace| trace.spans.iter().any(|placed| placed.span.id == SpanId(span))).unwrap()
+}
+
+#[track_caller]
+fn assert_marked_unless_it_has(spans: usize, trace: &Trace) {
+    assert!(!trace.is_complete() || trace.spans.len() == spans, "a damaged trace is complete");
+}
+
+#[track_caller]
+fn assert_unmarked(trace: &Trace) {
+    assert!(trace.is_complete(), "a whole trace is marked");
+}
+
+/// One replica has no agent, and host 3 is the other.
+fn partly_monitored(number: u32) -> Way {
+    (number as u16, number.is_multiple_of(2).then_some(3))
+}
+
+/// Users' requests to host 1, every 20 ms. Each makes this many calls to a database.
+fn visits(calls: impl Fn(u32) -> u32) -> Vec<Fragment> {
+    let visit = |number: u32| {
+        let from_ms = 20 * i64::from(number);
+        let query = |turn| call(10 * number + turn, 1, 200, from_ms + 1, from_ms + 2)[0];
+        request(call(10 * number, 250, 1, from_ms, from_ms + 3)[1], &Vec::from_iter((1..=calls(number)).map(query)))
+    };
+    (0..600).map(visit).collect()
+}
+
+#[test]
+#[should_panic(expected = "a damaged trace is complete")]
+fn known_issue_an_old_host_that_is_put_behind_a_proven_address_is_not_missed() {
+    let mut inputs = shipped(through_virtual_ip(30, |it| (it as u16, (it == 1100).then_some(2))), |_| true);
+    hold_up(&mut inputs, 2, 21..24);
+    assert_marked_unless_it_has(2, trace_of(&assemble_inputs(inputs), 2200));
+}
+
+#[test]
+#[should_panic(expected = "a damaged trace is complete")]
+fn known_issue_a_host_that_is_silent_for_minutes_is_not_missed_behind_a_virtual_ip() {
+    let way = |number| if number == 7000 { (9000, Some(2)) } else { partly_monitored(number) };
+    let mut inputs = shipped(through_virtual_ip(141, way), |_| true);
+    hold_up(&mut inputs, 2, 5..150);
+    assert_marked_unless_it_has(2, trace_of(&assemble_inputs(inputs), 14_000));
+}
+
+#[test]
+#[should_panic(expected = "a damaged trace is complete")]
+fn known_issue_the_first_call_from_a_new_nat_address_is_not_taken_for_a_users() {
+    let [client, server] = behind_nat(call(1, 2, 1, 20_000, 20_010));
+    let users = (0..100).map(|user| request(call(100_000 + user, 100 + user as u8, 1, 0, 1)[1], &[]));
+    let mut inputs = shipped(users.chain([lone(client), request(server, &[])]).collect(), |_| true);
+    hold_up(&mut inputs, 2, 19..23);
+    assert_marked_unless_it_has(2, trace_of(&assemble_inputs(inputs), 3));
+}
+
+#[test]
+#[should_panic(expected = "a damaged trace is complete")]
+fn known_issue_a_call_to_a_host_before_its_first_contact_is_not_unobserved() {
+    let (mut assembler, mut sealed, [client, _]) = (Assembler::new(1, 0), Vec::new(), call(1, 1, 2, 0, 10));
+    assembler.know(KnownHost { name: host_name(1), since_ns: START_NS, gone_ns: None, addresses: Vec::new() });
+    for second in 1..10 {
+        let fragments = Vec::from_iter((second == 1).then(|| lone(client)));
+        let (now_ns, linked) = batch(1, START_NS + second * SECOND_NS, fragments);
+        assembler.accept(&[&linked]);
+        sealed.extend(assembler.step(now_ns, now_ns).sealed);
+    }
+    assert_marked_unless_it_has(2, &sealed[0]);
+}
+
+#[test]
+#[should_panic(expected = "a damaged trace is complete")]
+fn known_issue_an_unreported_loss_behind_a_partly_monitored_address_is_noticed() {
+    let mut fragments = through_virtual_ip(30, partly_monitored);
+    fragments.retain(|fragment| fragment.head().id != SpanId(2201));
+    assert_marked_unless_it_has(2, trace_of(&assemble(fragments), 2200));
+}
+
+#[test]
+#[should_panic(expected = "a damaged trace is complete")]
+fn known_issue_one_unreported_call_to_a_database_is_missed() {
+    assert_marked_unless_it_has(3, trace_of(&assemble(visits(|number| 2 - u32::from(number == 501))), 10_021));
+}
+
+#[test]
+#[should_panic(expected = "a damaged trace is complete")]
+fn known_issue_a_rare_call_in_a_lossy_batch_is_missed() {
+    // Request 501 made a second call, as one in ten does.
+    let traces = assemble_with_loss(visits(|it| 1 + u32::from(it % 10 == 0)), START_NS + 10_250 * MILLISECOND_NS);
+    assert_marked_unless_it_has(3, trace_of(&traces, 10_021));
+}
+
+#[test]
+#[should_panic(expected = "a whole trace is marked")]
+fn known_issue_a_request_that_lost_nothing_in_a_lossy_batch_is_complete() {
+    let traces = assemble_with_loss(visits(|number| number % 2), START_NS + 10_250 * MILLISECOND_NS);
+    assert_unmarked(trace_of(&traces, 10_041));
+}
+
+#[test]
+#[should_panic(expected = "a whole trace is marked")]
+fn known_issue_the_first_calls_to_a_partly_monitored_address_are_complete() {
+    assemble(through_virtual_ip(10, partly_monitored)).iter().for_each(assert_unmarked);
+}
+
+#[test]
+#[should_panic(expected = "a whole trace is marked")]
+fn known_issue_a_call_to_a_new_database_is_complete_while_another_agent_is_late() {
+    let query: Span = call(1, 1, 200, 5000, 5010)[0];
+    let mut inputs = shipped(vec![lone(query)], |_| true);
+    hold_up(&mut inputs, 2, 1..20);
+    assert_unmarked(&assemble_inputs(inputs)[0]);
+}
