@@ -28,6 +28,8 @@ pub(crate) struct Record {
     pub truth: Vec<TrueTrace>,
     pub concurrency: Concurrency,
     pub batches: BTreeMap<(Name, StreamId, u64), SentBatch>,
+    /// When each stream was first reported to have ended.
+    pub ends_ns: BTreeMap<(Name, StreamId), i64>,
     pub traces: FxHashMap<TraceId, Seen>,
     /// In order of first sight.
     pub trace_ids: Vec<TraceId>,
@@ -47,6 +49,8 @@ pub(crate) struct Agent {
     pub uncountable: u64,
     /// When a node first answered it.
     pub contact_ns: Option<i64>,
+    /// The watermarks and spans' ends that were read from a clock that had been set, each with by how much.
+    set_clock_ns: FxHashMap<i64, i64>,
 }
 
 pub(crate) struct SentBatch {
@@ -54,6 +58,9 @@ pub(crate) struct SentBatch {
     /// Both are empty if the batch could not be read.
     pub spans: Vec<Span>,
     pub open: Vec<Span>,
+    /// On its host's clock. A greeting has none.
+    pub watermark_ns: Option<i64>,
+    pub lossy: bool,
     pub sent_ns: i64,
     pub acknowledged_ns: Option<i64>,
 }
@@ -89,6 +96,7 @@ impl History {
             captured: 0,
             uncountable: 0,
             contact_ns: None,
+            set_clock_ns: FxHashMap::default(),
         };
         let agents = mesh.hosts().map(|host| (host.name, agent(host))).collect();
         History { clock, record: Arc::new(Mutex::new(Record { agents, ..Record::default() })) }
@@ -109,6 +117,12 @@ impl History {
     /// Call it before giving the shipper these spans, in a batch or as a count of dropped ones.
     pub fn captured(&self, host: Name, spans: u64) {
         self.record().agent(host).captured += spans;
+    }
+
+    /// The batch's times are this far ahead of its host's clock in the mesh.
+    pub fn note_set_clock(&self, batch: &Batch, by_ns: i64) {
+        let times_ns = batch.spans.iter().map(Span::last_ns).chain([batch.watermark_ns]);
+        self.record().agent(batch.host).set_clock_ns.extend(times_ns.map(|time_ns| (time_ns, by_ns)));
     }
 
     /// An agent crashed with these spans not yet in its spool.
@@ -188,11 +202,7 @@ impl Record {
 
     /// By the checker's clock, whatever the cluster made of the host's.
     pub fn true_end_ns(&self, span: &Span) -> i64 {
-        let to_true = |host_ns, guess_ns| match self.agents.get(&span.instance.host()) {
-            Some(agent) => host_ns - (agent.host.clock.at(guess_ns) - guess_ns),
-            None => host_ns,
-        };
-        to_true(span.last_ns(), to_true(span.last_ns(), span.last_ns()))
+        self.agents.get(&span.instance.host()).map_or(span.last_ns(), |agent| agent.true_ns(span.last_ns()))
     }
 
     pub fn seen(&self) -> impl Iterator<Item = &Seen> {
@@ -200,10 +210,21 @@ impl Record {
     }
 }
 
+impl Agent {
+    /// Of a watermark, or of a span's end.
+    pub fn true_ns(&self, host_ns: i64) -> i64 {
+        let host_ns = host_ns - self.set_clock_ns.get(&host_ns).unwrap_or(&0);
+        let to_true = |guess_ns| host_ns - (self.host.clock.at(guess_ns) - guess_ns);
+        to_true(to_true(host_ns))
+    }
+}
+
 impl SentBatch {
     fn new(batch: &EncodedBatch, sent_ns: i64) -> Self {
-        let (spans, open) = Batch::decode(&batch.body).map(|batch| (batch.spans, batch.open)).unwrap_or_default();
-        SentBatch { count: batch.spans.into(), spans, open, sent_ns, acknowledged_ns: None }
+        let read = Batch::decode(&batch.body).ok().filter(|read| !read.is_greeting());
+        let read = read.map(|it| (it.spans, it.open, Some(it.watermark_ns), it.lossy));
+        let (spans, open, watermark_ns, lossy) = read.unwrap_or_default();
+        SentBatch { count: batch.spans.into(), spans, open, watermark_ns, lossy, sent_ns, acknowledged_ns: None }
     }
 }
 
@@ -219,6 +240,9 @@ impl<T: Transport> Transport for Witness<T> {
         let sent_ns = self.history.now_ns();
         for batch in &shipment.batches {
             self.history.record().batches.entry(key(batch)).or_insert_with(|| SentBatch::new(batch, sent_ns));
+        }
+        if shipment.report.ended {
+            self.history.record().ends_ns.entry((shipment.host, shipment.stream)).or_insert(sent_ns);
         }
         let ack = self.transport.send(url, shipment).await?;
         let (now_ns, mut record) = (self.history.now_ns(), self.history.record());

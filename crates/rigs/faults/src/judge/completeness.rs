@@ -1,8 +1,8 @@
-//! A trace that is called complete lacks no side of a call that was stored, and takes no known host for unmonitored.
+//! A trace that is called complete lacks no call or side of a call that was stored, and takes no known host for unmonitored.
 
 use std::net::IpAddr;
 
-use reqpath_records::{Kind, Name, Span, SpanId, Trace};
+use reqpath_records::{Kind, Name, Reason, Span, SpanId, Trace};
 use rustc_hash::FxHashMap;
 
 use super::Breaches;
@@ -10,9 +10,7 @@ use super::Promise::Final;
 use crate::history::Record;
 
 pub(super) fn check(record: &Record, breaches: &mut Breaches) {
-    let traces = || record.seen().map(|seen| &seen.trace);
-    let stored: FxHashMap<SpanId, &Trace> =
-        traces().flat_map(|trace| trace.spans.iter().map(move |placed| (placed.span.id, trace))).collect();
+    let (traces, stored) = (|| record.seen().map(|seen| &seen.trace), traces_by_span(record));
     // Nobody can know of an agent before its first word.
     let is_known =
         |host: Name, at: &Span| record.agents[&host].contact_ns.is_some_and(|ns| ns < record.true_end_ns(at));
@@ -48,4 +46,42 @@ pub(super) fn check(record: &Record, breaches: &mut Breaches) {
             breaches.require(!is_monitored, Final, fault, || format!("{span:?} in {}", trace.id));
         }
     }
+}
+
+pub(super) fn check_calls(record: &Record, breaches: &mut Breaches) {
+    let stored = traces_by_span(record);
+    for truth in &record.truth {
+        let span_of = |id| truth.spans.iter().map(|it| &it.record.span).find(|span| span.id == id);
+        for made in truth.spans.iter().filter(|it| it.record.span.kind == Kind::Client) {
+            let (call, Some(request)) = (&made.record.span, made.parent.and_then(span_of)) else { continue };
+            let (Some(whole), Some(part)) = (stored.get(&request.id), stored.get(&call.id)) else { continue };
+            let lacks_call =
+                whole.is_complete() && call.last_ns() <= request.last_ns() && was_given_up(call, part, whole);
+            let example = || {
+                format!(
+                    "{request:?} in {} ({:?}) and {call:?} in {} {:?}",
+                    whole.id, whole.confidence, part.id, part.reasons
+                )
+            };
+            breaches.require(!lacks_call, Final, "a complete trace lacks a stored call", example);
+        }
+    }
+}
+
+/// The call was sealed without a parent, and not for a doubt that its request's trace owns up to. A matcher may give a call
+/// to a request that is then lost, or to none, and the fifth promise bounds that.
+fn was_given_up(call: &Span, own: &Trace, of_request: &Trace) -> bool {
+    let confidence = of_request.confidence.unwrap_or(1.0);
+    let is_unexplained = |reason: &Reason| match reason.code.as_str() {
+        "matcher_failed" => true,
+        "parent_missing" => confidence > 0.9,
+        "parent_not_found" => confidence > 0.99,
+        _ => false,
+    };
+    own.root().span.id == call.id && own.reasons.iter().any(is_unexplained)
+}
+
+fn traces_by_span(record: &Record) -> FxHashMap<SpanId, &Trace> {
+    let traces = record.seen().map(|seen| &seen.trace);
+    traces.flat_map(|trace| trace.spans.iter().map(move |placed| (placed.span.id, trace))).collect()
 }

@@ -1,5 +1,6 @@
 //! Holds a finished history against the promises.
 
+mod agents;
 mod completeness;
 mod durability;
 mod finality;
@@ -54,6 +55,10 @@ impl Breaches {
 #[derive(Clone, Debug)]
 pub struct Verdict {
     pub breaches: Breaches,
+    /// Calls that complete traces lack, and agents' states, against the truth. A drawn scenario makes these breaches.
+    pub misstatements: Breaches,
+    /// The same, unless a fault strikes a node, which can still be put down to an agent.
+    pub untrue_reasons: Breaches,
     pub acknowledged_spans: u64,
     pub traces: usize,
     /// Pages, look-ups, searches and ledgers that were answered.
@@ -82,12 +87,17 @@ pub fn judge(history: &History, kept: Kept) -> Verdict {
     retention::check(record, kept, &mut breaches);
     finality::check(record, kept, &written_off, &mut breaches);
     completeness::check(record, &mut breaches);
+    let (mut misstatements, mut untrue_reasons) = Default::default();
+    completeness::check_calls(record, &mut misstatements);
+    agents::check(record, &mut misstatements, &mut untrue_reasons);
     let accuracy = trees::check(record, &mut breaches);
     let (prompt_complete, prompt_misses) = recovery::prompt_complete(record);
     let acknowledged = record.batches.values().filter(|batch| batch.acknowledged_ns.is_some());
     let pages: usize = record.exports.iter().map(Vec::len).sum();
     Verdict {
         breaches,
+        misstatements,
+        untrue_reasons,
         acknowledged_spans: acknowledged.map(|batch| batch.count).sum(),
         traces: record.traces.len(),
         reads: pages + record.lookups.len() + record.searches.len() + record.statuses.len(),
@@ -98,13 +108,18 @@ pub fn judge(history: &History, kept: Kept) -> Verdict {
     }
 }
 
+/// A share of nothing is a dash.
+pub(crate) fn percent(share: Share) -> String {
+    if share.of == 0 { "-".into() } else { format!("{:.2}%", share.percent()) }
+}
+
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Verdict { acknowledged_spans, traces, reads, longest_acknowledgement, prompt_misses, .. } = self;
-        let (complete, links) = (self.prompt_complete.percent(), self.accuracy.share("inferred links").percent());
+        let [complete, links] = [self.prompt_complete, self.accuracy.share("inferred links")].map(percent);
         write!(f, "{acknowledged_spans} spans, {traces} traces, {reads} reads; ")?;
-        write!(f, "longest acknowledgement {longest_acknowledgement:.2?}; links {links:.2}%; ")?;
-        write!(f, "prompt requests complete {complete:.2}% {prompt_misses:?}")?;
+        write!(f, "longest acknowledgement {longest_acknowledgement:.2?}; links {links}; ")?;
+        write!(f, "prompt requests complete {complete} {prompt_misses:?}")?;
         for ((promise, fault), Breach { count, first }) in &self.breaches.0 {
             write!(f, "\n  promise {} broken, {count} x {fault}: {first}", *promise as u8)?;
         }

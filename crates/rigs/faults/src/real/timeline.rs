@@ -9,6 +9,7 @@ use reqpath_score::Share;
 use rustc_hash::FxHashMap;
 
 use crate::history::Record;
+use crate::judge::percent;
 use crate::judge::prompt_requests;
 
 const ROW_S: i64 = 5;
@@ -70,7 +71,6 @@ fn links(record: &Record) -> FxHashMap<SpanId, SpanId> {
 impl fmt::Display for Timeline {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "second     spans  longest ack  prompt complete  links right  busy links")?;
-        let percent = |share: Share| if share.of == 0 { "-".into() } else { format!("{:.2}%", share.percent()) };
         for (second, row) in &self.0 {
             let (spans, waited_s) = (row.spans, row.longest_acknowledgement.as_secs_f64());
             let [complete, links, busy] = [row.prompt_complete, row.links, row.busy_links].map(percent);

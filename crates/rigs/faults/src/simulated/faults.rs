@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::hardware::BLOB_FOLDER;
-use super::{Mishap, Rig, SECOND, Server};
+use super::{Rig, SECOND, Server};
 
 /// How long before it strikes a fault takes its copy of a disk, or measures the load.
 const LEAD_TIME: Duration = Duration::from_secs(4);
@@ -58,6 +58,15 @@ pub enum Fault {
     Drain,
     /// A spare joins, and the node is drained and removed.
     Replace,
+
+    /// One agent reaches no node for 5 to 10 s.
+    AgentCut,
+    /// One agent crashes every second or two, and each time loses its open spans.
+    AgentRestarts,
+    /// One agent restarts under a clock that has been set.
+    AgentClockStep,
+    /// A host that is soon gone reports the addresses of one that stays.
+    ReusedAddress,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -69,14 +78,21 @@ pub(super) enum Sort {
     /// A run has at most one of these, and three nodes or more. Two disks that forget can hold a blob's only copies,
     /// and two wrong clocks are a majority.
     Singular,
+    /// Only seeds from [`Scenario::TROUBLED_FROM`](super::Scenario::TROUBLED_FROM) draw these, on top of the others.
+    OfAgents,
 }
 
 impl Fault {
+    pub(super) fn spares_nodes(self) -> bool {
+        self.sort() == Sort::OfAgents || matches!(self, Fault::AgentCrash | Fault::AgentEmptyDisk | Fault::AgentOldDisk)
+    }
+
     pub(super) fn sort(self) -> Sort {
         match self {
             _ if self < Fault::Kill => Sort::Passing,
             _ if self < Fault::CorruptBlobs => Sort::Restart,
-            _ => Sort::Singular,
+            _ if self < Fault::AgentCut => Sort::Singular,
+            _ => Sort::OfAgents,
         }
     }
 }
@@ -194,6 +210,10 @@ impl Rig {
             Fault::AgentCrash => self.crash_agent(before.agent, lasting, None).await,
             Fault::AgentEmptyDisk => self.crash_agent(before.agent, lasting, Some(DiskImage::default())).await,
             Fault::AgentOldDisk => self.crash_agent(before.agent, lasting, Some(before.agent_disk)).await,
+            Fault::AgentCut => self.cut_agent(before.agent).await,
+            Fault::AgentRestarts => self.restart_agent_often(before.agent, lasting).await,
+            Fault::AgentClockStep => self.step_agents_clock(before.agent).await,
+            Fault::ReusedAddress => self.reuse_addresses(before.agent, lasting).await,
             Fault::Resends => switch(lasting, |on| self.set_resending(if on { 0.3 } else { 0.0 })).await,
             Fault::Unplugged => {
                 let door = switch(lasting, |on| target.door.lock().loses_requests = on);
@@ -270,12 +290,6 @@ impl Rig {
             (door.answer_loss, door.copying) = (chance, chance);
         }
     }
-
-    async fn crash_agent(&self, agent: usize, down_for: Duration, disk: Option<DiskImage>) {
-        // An agent that has finished has nothing left to lose.
-        let _ = self.fleet.agents[agent].1.send(Mishap { down_for, disk });
-        sleep(down_for).await;
-    }
 }
 
 pub(super) async fn during(lasting: Duration, begin: impl FnOnce(), end: impl FnOnce()) {
@@ -284,7 +298,7 @@ pub(super) async fn during(lasting: Duration, begin: impl FnOnce(), end: impl Fn
     end();
 }
 
-async fn switch(lasting: Duration, set: impl Fn(bool)) {
+pub(super) async fn switch(lasting: Duration, set: impl Fn(bool)) {
     during(lasting, || set(true), || set(false)).await;
 }
 

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use reqpath_agent::{Shipper, ShipperConfig, Transport, Urls};
 use reqpath_platform::simulation::{DiskImage, Host, World};
-use reqpath_records::Name;
+use reqpath_records::{Batch, Name};
 use reqpath_sim::{Handover, Mesh};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
@@ -23,10 +23,15 @@ use crate::History;
 const FEED_STEP: Duration = Duration::from_millis(50);
 
 /// The agent's host loses power, and is back after a while.
+#[derive(Default)]
 pub struct Mishap {
     pub down_for: Duration,
     /// What its disk then holds, if not what it held.
     pub disk: Option<DiskImage>,
+    /// It then knows nothing of the spans that had begun.
+    pub forgets_open_spans: bool,
+    /// Its clock is then set by this much.
+    pub clock_step_ns: i64,
 }
 
 pub struct Fleet {
@@ -49,6 +54,10 @@ struct Agent {
     in_hand: Cell<u64>,
     /// As of its latest batch.
     addresses: RefCell<Vec<IpAddr>>,
+    /// On the mesh's clock for its host. It has no span that began before this.
+    sees_from_ns: Cell<i64>,
+    /// How far its clock is ahead of that one.
+    set_by_ns: Cell<i64>,
 }
 
 impl Fleet {
@@ -73,6 +82,8 @@ impl Fleet {
                 spool_bytes_max,
                 in_hand: Cell::new(0),
                 addresses: addresses.remove(&host.name).unwrap_or_default().into(),
+                sees_from_ns: i64::MIN.into(),
+                set_by_ns: 0.into(),
             };
             let ((batches, to_ship), (mishaps, to_suffer)) = (unbounded_channel(), unbounded_channel());
             fleet.batches.get_mut().insert(host.name, batches);
@@ -122,15 +133,34 @@ impl Agent {
             sleep(mishap.down_for).await;
             while batches.try_recv().is_ok() {}
             missed_batches = true;
+            self.set_by_ns.update(|by_ns| by_ns + mishap.clock_step_ns);
+            if mishap.forgets_open_spans {
+                self.sees_from_ns.set(self.host.clock.at(self.world.now_ns() - self.host.late_ns));
+            }
+        }
+    }
+
+    /// Makes the mesh's batch what this run of the agent would have cut.
+    fn see(&self, batch: &mut Batch) {
+        let by_ns = self.set_by_ns.get();
+        for spans in [&mut batch.spans, &mut batch.open] {
+            spans.retain(|span| span.start_ns >= self.sees_from_ns.get());
+            for span in spans {
+                (span.start_ns, span.end_ns) = (span.start_ns + by_ns, span.end_ns.map(|end_ns| end_ns + by_ns));
+            }
+        }
+        batch.watermark_ns += by_ns;
+        if by_ns != 0 {
+            self.history.note_set_clock(batch, by_ns);
         }
     }
 
     async fn ship_all(&self, batches: &mut UnboundedReceiver<Handover>, mut missed_batches: bool) {
-        let (host, world) = (self.host, self.world.clone());
+        let (host, world, set_by_ns) = (self.host, self.world.clone(), self.set_by_ns.get());
         let config = ShipperConfig {
             host: host.name,
             urls: self.urls.clone(),
-            clock: Arc::new(move || host.clock.at(world.now_ns())),
+            clock: Arc::new(move || host.clock.at(world.now_ns()) + set_by_ns),
             disk: Some(self.machine.disk.clone()),
             tally: None,
             spool_bytes_max: self.spool_bytes_max,
@@ -140,6 +170,7 @@ impl Agent {
         let addresses = self.addresses.borrow().clone();
         shipper.greet(addresses).await;
         while let Some(Handover { mut batch, missed, .. }) = batches.recv().await {
+            self.see(&mut batch);
             self.addresses.borrow_mut().clone_from(&batch.addresses);
             self.in_hand.set(batch.spans.len() as u64 + missed);
             self.history.captured(host.name, self.in_hand.get());

@@ -1,5 +1,6 @@
 //! The shipped nodes and shippers on the simulated platform. A [`Scenario`] gives the same run every time.
 
+mod agent_faults;
 mod cluster;
 mod door;
 mod faults;
@@ -47,7 +48,12 @@ pub struct Rig {
 impl Scenario {
     /// Fails if the cluster does not come back.
     pub fn run(&self) -> Result<(Verdict, History)> {
-        self.run_with(async |_| Ok(()))
+        let (mut verdict, history) = self.run_with(async |_| Ok(()))?;
+        verdict.breaches.0.append(&mut verdict.misstatements.0);
+        if self.strikes.iter().all(|strike| strike.fault.spares_nodes()) {
+            verdict.breaches.0.append(&mut verdict.untrue_reasons.0);
+        }
+        Ok((verdict, history))
     }
 
     /// Runs `script` beside the traffic and the strikes.

@@ -37,6 +37,9 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// Seeds from here on add faults of agents and long requests to what they would otherwise draw.
+    pub const TROUBLED_FROM: u64 = 1_000_000;
+
     /// Three nodes, default settings and no fault.
     pub fn calm(seed: u64) -> Self {
         let (workload, limits) = (mesh(0.2, 5), Limits::default());
@@ -77,7 +80,44 @@ impl Scenario {
         }
         let mut scenario = Scenario { nodes, strikes, ..Scenario::calm(seed) };
         scenario.draw_settings(random);
+        if seed >= Self::TROUBLED_FROM {
+            scenario.draw_troubles(random);
+        }
         scenario
+    }
+
+    fn draw_troubles(&mut self, random: &mut SmallRng) {
+        // Faults of nodes make most traces late, and so would hide what is wrongly called complete.
+        if random.random() {
+            self.strikes.clear();
+        }
+        for _ in 0..random.random_range(1..=3) {
+            self.strikes.push(draw_strike(*of_sort(OfAgents).choose(random).unwrap(), 16 * SECOND, random));
+        }
+        if random.random() {
+            self.set_many_long_requests();
+        }
+        self.draw_stale_seals(random);
+    }
+
+    /// A seal must be held up while a seat is lost for its fences to matter, which single faults very seldom do.
+    fn draw_stale_seals(&mut self, random: &mut SmallRng) {
+        let at = random.random_range(6 * SECOND..=16 * SECOND);
+        let at_follower = |fault, at, lasting| Strike { aim: Aim::Follower, ..Strike::at_worst(fault, at, lasting) };
+        let strikes = match self.seed % 8 {
+            0 => Vec::from_iter((0..5).map(|turn| at_follower(Pause, at / 2 + turn * 6 * SECOND, 3 * SECOND))),
+            4 => vec![Strike::at_worst(Overload, at, 12 * SECOND), at_follower(Kill, at + 2 * SECOND, 20 * SECOND)],
+            _ => return,
+        };
+        self.strikes.retain(|strike| strike.fault.spares_nodes());
+        self.strikes.extend(strikes);
+        self.nodes = 4;
+    }
+
+    /// About 45 requests of 22 s are open at once, where there were two.
+    pub fn set_many_long_requests(&mut self) {
+        let text = self.workload.text().replace("users_per_s = 0.1", "users_per_s = 2");
+        self.workload = Workload::parse(&text, "mesh.toml".as_ref()).expect("the mesh is valid");
     }
 
     fn draw_settings(&mut self, random: &mut SmallRng) {

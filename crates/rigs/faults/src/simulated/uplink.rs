@@ -1,6 +1,6 @@
 //! What lies between the whole fleet and the nodes, as a balancer does. It can fail, and repeat what it carried.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use reqpath_agent::Transport;
-use reqpath_records::{Ack, Shipment};
+use reqpath_records::{Ack, Name, Shipment};
 
 use super::door::Wire;
 
@@ -20,17 +20,23 @@ pub struct Uplink(Arc<Shared>);
 struct Shared {
     wire: Wire,
     is_cut: AtomicBool,
+    cut_hosts: Mutex<BTreeSet<Name>>,
     latest: Mutex<VecDeque<(String, Shipment)>>,
 }
 
 impl Uplink {
     pub(super) fn new(wire: Wire) -> Self {
-        Uplink(Arc::new(Shared { wire, is_cut: false.into(), latest: Mutex::default() }))
+        Uplink(Arc::new(Shared { wire, is_cut: false.into(), cut_hosts: Mutex::default(), latest: Mutex::default() }))
     }
 
     /// Nodes still reach each other, and readers reach them.
     pub fn set_cut(&self, is_cut: bool) {
         self.0.is_cut.store(is_cut, Relaxed);
+    }
+
+    pub fn set_host_cut(&self, host: Name, is_cut: bool) {
+        let mut hosts = self.0.cut_hosts.lock();
+        _ = if is_cut { hosts.insert(host) } else { hosts.remove(&host) };
     }
 
     /// Delivers the latest shipments again, in order, even during a cut. Returns how many were answered.
@@ -46,8 +52,8 @@ impl Uplink {
 #[async_trait]
 impl Transport for Uplink {
     async fn send(&self, url: &str, shipment: &Shipment) -> Result<Ack, String> {
-        if self.0.is_cut.load(Relaxed) {
-            return Err("the fleet is cut off".into());
+        if self.0.is_cut.load(Relaxed) || self.0.cut_hosts.lock().contains(&shipment.host) {
+            return Err("the agent is cut off".into());
         }
         {
             let mut latest = self.0.latest.lock();

@@ -46,6 +46,11 @@ fn a_cluster_that_has_just_met_its_first_hosts_does_not_take_them_to_have_report
 }
 
 #[test]
+fn a_late_host_behind_a_virtual_ip_or_a_nat_is_not_taken_for_unmonitored() {
+    [50152, 50446, 50545].into_iter().for_each(|seed| drop(survive(&Scenario::drawn(seed))));
+}
+
+#[test]
 fn the_hosts_of_a_seat_that_is_lost_while_it_drains_move_with_its_loss() {
     survive(&Scenario::drawn(76478));
 }

@@ -1,11 +1,20 @@
 use reqpath_faults::simulated::{Scenario, run_seeds};
 
-#[test]
-fn every_promise_holds_under_every_fault() {
+fn survive_all(seeds: impl Iterator<Item = u64> + Send) {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let mut failures = Vec::new();
-    run_seeds((0..256).map(Scenario::drawn), threads, |_, outcome| failures.extend(outcome.err()));
+    run_seeds(seeds.map(Scenario::drawn), threads, |_, outcome| failures.extend(outcome.err()));
     assert!(failures.is_empty(), "{failures:#?}");
+}
+
+#[test]
+fn every_promise_holds_under_every_fault() {
+    survive_all(0..256);
+}
+
+#[test]
+fn every_promise_holds_when_agents_are_troubled_too() {
+    survive_all((Scenario::TROUBLED_FROM..).take(64));
 }
 
 #[test]

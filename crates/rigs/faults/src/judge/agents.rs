@@ -1,0 +1,114 @@
+//! What reasons and the status say of an agent agrees with what that agent sent, and when it was answered.
+
+use reqpath_records::status::{AgentState, Status};
+use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS, StreamId};
+use reqpath_sim::BATCH_NS;
+use rustc_hash::FxHashMap;
+
+use super::Breaches;
+use super::Promise::{Counted, Final};
+use crate::history::{Read, Record, SentBatch};
+
+/// An agent whose acknowledged batches never fall this far behind is prompt by any measure.
+const PROMPT_NS: i64 = 3 * SECOND_NS / 2;
+/// The status calls an agent late at 2 s. The rest is for cluster time.
+const BEHIND_NS: i64 = 4 * SECOND_NS;
+
+/// One agent's batches, each with its watermark in true time, in order of acknowledgement.
+struct Conduct<'a>(Vec<(&'a SentBatch, i64)>);
+
+impl Conduct<'_> {
+    fn acknowledged(&self) -> impl Iterator<Item = (i64, i64)> {
+        self.0.iter().filter_map(|&(batch, watermark_ns)| Some((batch.acknowledged_ns?, watermark_ns)))
+    }
+
+    fn was_prompt(&self, from_ns: i64, until_ns: i64) -> bool {
+        let mut reached_ns = i64::MIN;
+        for (at_ns, watermark_ns) in self.acknowledged() {
+            let has_paused = reached_ns < until_ns && reached_ns < watermark_ns - 3 * BATCH_NS / 2;
+            if at_ns > from_ns && (has_paused || reached_ns < at_ns.min(until_ns) - PROMPT_NS) {
+                return false;
+            }
+            reached_ns = reached_ns.max(watermark_ns);
+        }
+        reached_ns >= until_ns - PROMPT_NS
+    }
+
+    fn has_sent(&self, by_ns: i64, is_such: impl Fn(&SentBatch, i64) -> bool) -> bool {
+        self.0.iter().any(|&(batch, watermark_ns)| batch.sent_ns <= by_ns && is_such(batch, watermark_ns))
+    }
+}
+
+pub(super) fn check(record: &Record, of_states: &mut Breaches, of_reasons: &mut Breaches) {
+    let mut conducts: FxHashMap<Name, Conduct> = FxHashMap::default();
+    for (&(host, ..), batch) in &record.batches {
+        let watermark_ns = batch.watermark_ns.map(|ns| record.agents[&host].true_ns(ns));
+        conducts.entry(host).or_insert(Conduct(Vec::new())).0.extend(watermark_ns.map(|ns| (batch, ns)));
+    }
+    conducts.values_mut().for_each(|conduct| conduct.0.sort_by_key(|(batch, _)| batch.acknowledged_ns));
+    check_reasons(record, &conducts, of_reasons);
+    check_states(record, &conducts, of_states);
+}
+
+fn check_reasons(record: &Record, conducts: &FxHashMap<Name, Conduct>, breaches: &mut Breaches) {
+    for seen in record.seen() {
+        let (trace, root) = (&seen.trace, &seen.trace.root().span);
+        let ended_ns = record.true_end_ns(root);
+        let began_ns = ended_ns - (root.last_ns() - root.start_ns);
+        for reason in &trace.reasons {
+            let Some(conduct) = reason.subject.and_then(|host| conducts.get(&host)) else { continue };
+            let example = || format!("{reason} in {}, whose root ended at {ended_ns}", trace.id);
+            match reason.code.as_str() {
+                "agent_silent" | "agent_late" | "peer_unproven" => {
+                    let until_ns = seen.first_ns.min(ended_ns + FINAL_WITHIN_NS);
+                    let is_untrue = conduct.was_prompt(began_ns - SECOND_NS, until_ns);
+                    breaches.require(!is_untrue, Final, "a reason blames a prompt agent", example);
+                }
+                "agent_dropped" => {
+                    let has_lost = conduct.has_sent(seen.first_ns, |batch, _| batch.lossy);
+                    breaches.require(has_lost, Final, "a reason blames an agent that lost nothing", example);
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+fn check_states(record: &Record, conducts: &FxHashMap<Name, Conduct>, breaches: &mut Breaches) {
+    // A cluster that has just come back may answer as of an earlier time, and says so.
+    let is_current = |read: &&Read<Status>| (read.answer.now_ns - read.asked_ns).abs() < SECOND_NS;
+    for read in record.statuses.iter().filter(is_current) {
+        for agent in &read.answer.agents {
+            let Some(conduct) = conducts.get(&agent.host) else { continue };
+            let (asked_ns, answered_ns) = (read.asked_ns, read.answered_ns);
+            let (is_true, fault) = match agent.state {
+                AgentState::Prompt => {
+                    let has_greeted_lately =
+                        record.agents[&agent.host].contact_ns.is_none_or(|ns| ns > asked_ns - BEHIND_NS);
+                    let is_recent = |_: &SentBatch, watermark_ns| watermark_ns > asked_ns - BEHIND_NS;
+                    (
+                        has_greeted_lately || conduct.has_sent(answered_ns, is_recent),
+                        "an agent that is behind is shown as prompt",
+                    )
+                }
+                AgentState::Late | AgentState::Silent => (
+                    !conduct.was_prompt(asked_ns - BEHIND_NS, answered_ns),
+                    "a prompt agent is shown as late or silent",
+                ),
+                AgentState::Stopped => (has_stopped(record, agent.host, read), "a running agent is shown as stopped"),
+            };
+            let example = || format!("{} is {:?}, {} ms behind, at {asked_ns}", agent.host, agent.state, agent.lag_ms);
+            breaches.require(is_true, Counted, fault, example);
+        }
+    }
+}
+
+/// It has ended a stream, and none that goes on was heard just before. An agent that crashed ends its stream when it is back.
+fn has_stopped(record: &Record, host: Name, read: &Read<Status>) -> bool {
+    let has_ended = |stream| record.ends_ns.get(&(host, stream)).is_some_and(|&ns| ns <= read.answered_ns);
+    let is_recent = |ns| (read.asked_ns - PROMPT_NS..read.asked_ns).contains(&ns);
+    let runs_on = |(key, batch): (&(Name, StreamId, u64), &SentBatch)| {
+        key.0 == host && batch.acknowledged_ns.is_some_and(is_recent) && !has_ended(key.1)
+    };
+    record.ends_ns.keys().any(|&(of, stream)| of == host && has_ended(stream)) && !record.batches.iter().any(runs_on)
+}
