@@ -31,7 +31,7 @@ const CULPRITS_PERCENT_MIN: f64 = 90.0;
 const LINK_CALIBRATION_POINTS_MAX: f64 = 5.0;
 const TRACE_CALIBRATION_POINTS_MAX: f64 = 10.0;
 /// A wrong link can take the branch that lost a record out of its trace.
-const LOSSES_SHARE_MIN: f64 = 0.9;
+const LOSSES_SHARE_MIN: f64 = 0.95;
 /// The watched sample is smaller, so its links get their margin of error as slack, up to this.
 const WATCHED_POINTS_MAX: f64 = 10.0;
 /// A cluster can finish a late trace while it holds an answer back, so these bound the lateness that goes unseen.

@@ -194,6 +194,7 @@ fn so_does_a_tracer_that_leaves_out_or_misstates_what_no_link_shows() {
         (Run { flaw: Flaw::RefusesExportsAtFirst, ..USUAL }, "an export got no answer"),
         (Run { flaw: Flaw::DropsFailedCallees, ..USUAL }, "span that is in no trace"),
         (Run { flaw: Flaw::HidesLosses, ..untidy }, "requests that lost records"),
+        (Run { flaw: Flaw::HidesSomeLosses, ..untidy }, "requests that lost records"),
         (Run { flaw: Flaw::DropsBackgroundCalls, ..untidy }, "span that is in no trace"),
         (Run { flaw: Flaw::DropsDetachedParts, ..untidy }, "span that is in no trace"),
     ]);

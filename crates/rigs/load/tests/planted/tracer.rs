@@ -55,6 +55,7 @@ pub enum Flaw {
     ChangesConfidence,
     CriesWolf,
     HidesLosses,
+    HidesSomeLosses,
     DropsBackgroundCalls,
     DropsDetachedParts,
     DropsFailedCallees,
@@ -161,6 +162,10 @@ impl Tracer {
             }
             Flaw::BlamesTheEntry => right.iter_mut().flat_map(|it| &mut it.first_failure).for_each(|it| it.span = 0),
             Flaw::HidesLosses => right.iter_mut().for_each(|it| it.reasons.clear()),
+            Flaw::HidesSomeLosses => {
+                let damaged = right.iter_mut().filter(|it| !it.is_complete());
+                damaged.filter(|it| it.root().span.seq.is_multiple_of(4)).for_each(|it| it.reasons.clear())
+            }
             Flaw::DropsBackgroundCalls => {
                 right.retain(|it| it.root().span.kind == Kind::Server || it.caused_by.is_some())
             }
