@@ -13,7 +13,7 @@ use reqpath_capture::{Options, Report, Rules, Totals, file};
 use reqpath_offline::Recording;
 use reqpath_platform::LocalDisk;
 use reqpath_records::files::{self, FileError};
-use reqpath_records::{NAME_BYTES_MAX, Name, Record};
+use reqpath_records::{NAME_BYTES_MAX, Name, Recorder};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
@@ -125,8 +125,8 @@ pub fn read_recording(path: &Path, rules: Option<&Path>) -> Result<Recording> {
         let send = move |report| Ok(sender.send(report)?);
         let reading = scope.spawn(|| file::read(path, &options, &[], &AtomicBool::new(false), send));
         let mut totals = Totals::default();
-        let batches = received.into_iter().inspect(|report| totals.add(report)).map(|report| report.batch);
-        let recording = Recording::from_batches(path, batches)?;
+        let reports = received.into_iter().inspect(|report| totals.add(report));
+        let recording = Recording::from_batches(path, reports.map(|report| (report.batch, report.missed_since_ns)))?;
         reading.join().expect("reading does not panic")?;
         eprintln!("{totals}");
         Ok(recording)
@@ -206,9 +206,9 @@ async fn write(reports: &mut Reports, path: &Path, input: Option<&Path>) -> Resu
     input.map_or(Ok(()), |input| files::check_apart(input, path))?;
     // A source that cannot start leaves an earlier output alone.
     let mut next = reports.next().await?;
-    let mut output = files::create(path)?;
+    let (mut output, mut recorder) = (files::create(path)?, Recorder::default());
     while let Some(report) = next {
-        let lines = files::to_lines(report.batch.spans.iter().map(|&span| Record { span, shipped_ns: None }));
+        let lines = files::to_lines(recorder.records(&report.batch, report.missed_since_ns));
         let written = output.write_all(&lines);
         written.and_then(|()| output.flush()).map_err(|cause| FileError::new(path, None, cause))?;
         next = reports.next().await?;
@@ -255,7 +255,7 @@ async fn ship(reports: &mut Reports, shipper: &Shipper, is_live: bool) -> Result
     let mut signalled = reports.signalled.clone();
     let all_shipped = async {
         let mut has_greeted = false;
-        while let Some(Report { batch, unseen, gap }) = reports.next().await? {
+        while let Some(Report { batch, unseen, gap, .. }) = reports.next().await? {
             if !std::mem::replace(&mut has_greeted, true) {
                 shipper.greet(batch.addresses.clone()).await;
             }

@@ -30,7 +30,7 @@ pub use codec::{
 pub use fragment::{Call, FormerClock, Fragment, HostProgress, Inference, Linked, Parentless, RunnerUp};
 pub use lull::Lull;
 pub use name::{Instance, NAME_BYTES_MAX, Name};
-pub use record::Record;
+pub use record::{Record, Recorder};
 pub use shipment::{Ack, CaptureGap, EncodedBatch, SHIPMENT_BYTES_MAX, Shipment, StreamId, StreamReport};
 pub use span::{Endpoint, Kind, Span, SpanId};
 pub use stuck::Stuck;

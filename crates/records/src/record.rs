@@ -4,7 +4,7 @@ pub(crate) mod parse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Endpoint, Instance, Kind, Name, Span, SpanId, TIME_NS_MAX};
+use crate::{Batch, Endpoint, Instance, Kind, Name, Span, SpanId, TIME_NS_MAX};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "Line", into = "Line")]
@@ -12,6 +12,34 @@ pub struct Record {
     pub span: Span,
     /// When the agent sends this record, on the true timeline.
     pub shipped_ns: Option<i64>,
+    /// A period on the host's clock in which its agent lost data. Any one of the host's records may tell of it.
+    pub lossy_ns: Option<(i64, i64)>,
+}
+
+impl Record {
+    pub fn of(span: Span) -> Self {
+        Record { span, shipped_ns: None, lossy_ns: None }
+    }
+}
+
+/// Turns one agent's batches, in order, into records that keep its losses.
+#[derive(Default)]
+pub struct Recorder {
+    watermark_ns: Option<i64>,
+    /// It has not been told yet, for want of a span.
+    lossy_ns: Option<(i64, i64)>,
+}
+
+impl Recorder {
+    /// A lossy batch's loss may go back to `missed_since_ns`, if that is before the batch began.
+    pub fn records(&mut self, batch: &Batch, missed_since_ns: Option<i64>) -> Vec<Record> {
+        let began_ns = self.watermark_ns.replace(batch.watermark_ns).unwrap_or(-TIME_NS_MAX);
+        if batch.lossy {
+            let earlier_ns = self.lossy_ns.map(|untold| untold.0).into_iter().chain(missed_since_ns);
+            self.lossy_ns = Some((earlier_ns.fold(began_ns, i64::min), batch.watermark_ns));
+        }
+        batch.spans.iter().map(|&span| Record { lossy_ns: self.lossy_ns.take(), ..Record::of(span) }).collect()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,6 +74,8 @@ struct Line {
     shares: Option<SpanId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     shipped_ns: Option<i64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    lossy_ns: Option<(i64, i64)>,
 }
 
 impl TryFrom<Line> for Record {
@@ -80,12 +110,12 @@ impl TryFrom<Line> for Record {
             end_thread: thread(line.end_thread),
             shares: line.shares,
         };
-        Ok(Record { span, shipped_ns: line.shipped_ns })
+        Ok(Record { span, shipped_ns: line.shipped_ns, lossy_ns: line.lossy_ns })
     }
 }
 
 impl From<Record> for Line {
-    fn from(Record { span, shipped_ns }: Record) -> Self {
+    fn from(Record { span, shipped_ns, lossy_ns }: Record) -> Self {
         let known = |value: u32| (value != 0).then_some(u64::from(value));
         Line {
             id: span.id,
@@ -108,6 +138,7 @@ impl From<Record> for Line {
             end_thread: known(span.end_thread),
             shares: span.shares,
             shipped_ns,
+            lossy_ns,
         }
     }
 }

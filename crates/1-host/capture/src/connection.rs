@@ -32,12 +32,16 @@ pub(crate) struct Harvest {
     pub findings: Findings,
     /// Sent, but in no captured packet.
     pub missed_bytes: u64,
+    /// None of those was sent before this.
+    pub missed_since_ns: Option<i64>,
 }
 
 pub(crate) struct Connection {
     pub ends: Ends,
     pub conversation: Conversation,
     pub active_ns: i64,
+    /// When the last bytes that were read in order were seen.
+    read_ns: i64,
     /// A translated connection is seen twice. Each copy speaks only for the end that it is nearer to.
     pub muted: [bool; 2],
     /// The source and destination that the server's packets bear, if those are not `ends`.
@@ -77,6 +81,7 @@ impl Connection {
             ends,
             conversation: Conversation::new(client, ends, first.syn),
             active_ns: first.time_ns,
+            read_ns: first.time_ns,
             muted: [false; 2],
             replies_seen_as: None,
             rejection: None,
@@ -215,7 +220,7 @@ impl Connection {
         let proves_loss = has_data || segment.fin || segment.reset || self.directions[to].waiting_since_ns().is_some();
         if proves_loss && (self.owners.is_some() || has_data) && self.is_watched(identity) {
             if let Some(ack) = segment.ack {
-                let deliver = &mut deliverer(&mut self.conversation, sender.other(), harvest);
+                let deliver = &mut deliverer(&mut self.conversation, sender.other(), &mut self.read_ns, harvest);
                 self.directions[to].acknowledge(ack, segment.time_ns, deliver);
             }
             if has_data {
@@ -223,7 +228,8 @@ impl Connection {
                 let crossed = self.directions[to].is_beyond(ack);
                 let (bytes, missing, thread) = (segment.payload, segment.missing, identity.sending_thread(segment.seq));
                 let chunk = Chunk { bytes, missing, seen: true, seq, ack, crossed, time_ns, thread };
-                self.directions[from].push(chunk, &mut deliverer(&mut self.conversation, sender, harvest));
+                self.directions[from]
+                    .push(chunk, &mut deliverer(&mut self.conversation, sender, &mut self.read_ns, harvest));
             }
         }
         if segment.reset {
@@ -280,7 +286,8 @@ impl Connection {
 
     fn expire_holes(&mut self, now_ns: i64, harvest: &mut Harvest) {
         for side in [Side::First, Side::Second] {
-            self.directions[side as usize].expire(now_ns, &mut deliverer(&mut self.conversation, side, harvest));
+            self.directions[side as usize]
+                .expire(now_ns, &mut deliverer(&mut self.conversation, side, &mut self.read_ns, harvest));
         }
     }
 
@@ -358,9 +365,19 @@ impl Connection {
     }
 }
 
-fn deliverer<'a>(conversation: &'a mut Conversation, from: Side, harvest: &'a mut Harvest) -> impl FnMut(&Chunk) + 'a {
+fn deliverer<'a>(
+    conversation: &'a mut Conversation,
+    from: Side,
+    read_ns: &'a mut i64,
+    harvest: &'a mut Harvest,
+) -> impl FnMut(&Chunk) + 'a {
     move |chunk| {
-        harvest.missed_bytes += if chunk.seen { 0 } else { chunk.missing.into() };
+        if chunk.seen {
+            *read_ns = chunk.time_ns;
+        } else {
+            harvest.missed_bytes += u64::from(chunk.missing);
+            harvest.missed_since_ns = harvest.missed_since_ns.into_iter().chain([*read_ns]).min();
+        }
         conversation.feed(from, chunk, &mut harvest.findings);
     }
 }

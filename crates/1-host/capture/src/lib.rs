@@ -52,6 +52,8 @@ pub struct Report {
     pub unseen: Unseen,
     /// A time in which packets were dropped.
     pub gap: Option<CaptureGap>,
+    /// A hole in a connection shows only with its next packet, so the batch's loss may go back to this time.
+    pub missed_since_ns: Option<i64>,
 }
 
 /// The sum of some reports, which prints as one line.

@@ -44,6 +44,10 @@ pub(crate) struct Tracker<I> {
     watermark_ns: i64,
     unseen: Unseen,
     lossy: bool,
+    /// When a loss was last noticed. The watermark lags, so batches are lossy until it has passed that.
+    lossy_until_ns: i64,
+    /// The time of the latest packet.
+    handled_ns: i64,
     warned_servers: HashSet<Endpoint>,
     warnings_max: usize,
 }
@@ -61,7 +65,7 @@ impl<I: Identity> Tracker<I> {
             memory_bytes: 0,
             first_packets: HashMap::default(),
             translated_replies: HashMap::default(),
-            harvest: Harvest { findings: Findings::new(names), missed_bytes: 0 },
+            harvest: Harvest { findings: Findings::new(names), missed_bytes: 0, missed_since_ns: None },
             marks: Marks::default(),
             waiting: Vec::new(),
             reported_spans: 0,
@@ -69,6 +73,8 @@ impl<I: Identity> Tracker<I> {
             watermark_ns: 0,
             unseen: Unseen::new(),
             lossy: false,
+            lossy_until_ns: i64::MIN,
+            handled_ns: i64::MIN,
             warned_servers: HashSet::default(),
             warnings_max: WARNED_SERVERS_MAX,
         }
@@ -107,6 +113,7 @@ impl<I: Identity> Tracker<I> {
     }
 
     pub fn handle(&mut self, packet: &Packet) {
+        self.handled_ns = packet.time_ns;
         match packet.segment() {
             Ok(mut segment) => {
                 self.undo_translation(&mut segment);
@@ -297,7 +304,7 @@ impl<I: Identity> Tracker<I> {
         self.marks.forget_old(now_ns);
         self.closed.forget_old(now_ns);
         let newest_ns = self.waiting.iter().map(|span| span.last_ns() + 1).max().filter(|_| self.is_full());
-        self.report(newest_ns.unwrap_or(undecided_ns), open, false)
+        self.report(now_ns, newest_ns.unwrap_or(undecided_ns), open, false)
     }
 
     /// The last report, in which calls that are still open have no end.
@@ -305,12 +312,12 @@ impl<I: Identity> Tracker<I> {
         let all: Vec<_> = self.connections.keys().copied().collect();
         all.into_iter().for_each(|ends| _ = self.remove(ends));
         let newest_ns = self.waiting.iter().map(|span| span.last_ns() + 1).fold(now_ns, i64::max);
-        self.report(newest_ns, Vec::new(), true)
+        self.report(now_ns, newest_ns, Vec::new(), true)
     }
 
-    fn report(&mut self, watermark_ns: i64, mut open: Vec<Span>, last: bool) -> Report {
+    fn report(&mut self, now_ns: i64, watermark_ns: i64, mut open: Vec<Span>, last: bool) -> Report {
         let watermark_ns = self.watermark_ns.max(watermark_ns);
-        self.watermark_ns = watermark_ns;
+        let began_ns = std::mem::replace(&mut self.watermark_ns, watermark_ns);
         let later = self.waiting.extract_if(.., |span| span.last_ns() >= watermark_ns).collect();
         let mut spans = std::mem::replace(&mut self.waiting, later);
         self.reported_spans += spans.len();
@@ -330,9 +337,15 @@ impl<I: Identity> Tracker<I> {
         self.count("calls_past_name_limit", unnamed_calls);
         self.count_loss("evicted_connections", overfull_connections);
         self.count_loss("missed_bytes", missed_bytes);
-        let lossy = std::mem::take(&mut self.lossy);
+        self.lossy_until_ns = if self.lossy { now_ns.max(self.handled_ns) } else { self.lossy_until_ns };
+        let lossy = std::mem::take(&mut self.lossy) || began_ns < self.lossy_until_ns;
         let batch = Batch { spans, open, lossy, last, ..Batch::empty(self.host, watermark_ns) };
-        Report { batch, unseen: std::mem::take(&mut self.unseen), gap: None }
+        Report {
+            batch,
+            unseen: std::mem::take(&mut self.unseen),
+            gap: None,
+            missed_since_ns: self.harvest.missed_since_ns.take(),
+        }
     }
 }
 

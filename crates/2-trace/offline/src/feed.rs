@@ -1,7 +1,7 @@
 //! Plays the part of one host's agent: cuts its records into batches as the timeline advances.
 
 use anyhow::Result;
-use reqpath_records::{Batch, MILLISECOND_NS, Record, SECOND_NS, Span, TIME_NS_MAX};
+use reqpath_records::{Batch, KnownHost, MILLISECOND_NS, Record, SECOND_NS, Span, TIME_NS_MAX};
 
 use crate::host::{Host, Page, Period, by_start};
 use crate::spill::Spill;
@@ -13,8 +13,11 @@ const STRAGGLER_NS: i64 = 5_500 * MILLISECOND_NS;
 const ENDLESS_OPEN_NS: i64 = 2 * SECOND_NS;
 
 pub(crate) struct Feed<'a> {
+    /// Its present era, and those to come.
     pub host: &'a Host,
+    later_eras: &'a [Host],
     spill: &'a Spill,
+    /// Those that the watermark has not passed, in order of start.
     losses: &'a [Period],
     unloaded: &'a [Page],
     /// In order of start. The first `passed` had begun by the watermark, and have been dealt with.
@@ -25,6 +28,8 @@ pub(crate) struct Feed<'a> {
     /// On the host's clock.
     pub watermark_ns: i64,
     pub spans_cut: u64,
+    /// Its next batch is the first of a later era.
+    has_jumped: bool,
 }
 
 /// On the host's clock, when the agent is done with a span.
@@ -40,19 +45,35 @@ fn is_shipped(record: &Record, now_ns: i64) -> bool {
 }
 
 impl<'a> Feed<'a> {
-    pub fn new(host: &'a Host, spill: &'a Spill, losses: &'a [Period]) -> Self {
+    pub fn new(eras: &'a [Host], spill: &'a Spill) -> Self {
+        let (host, later_eras) = eras.split_first().expect("a host has an era");
         let (loaded, passed, begun, spans_cut) = Default::default();
         Feed {
             host,
+            later_eras,
             spill,
-            losses,
+            losses: &host.losses,
             unloaded: &host.pages,
             loaded,
             passed,
             begun,
             watermark_ns: host.active.from_ns,
             spans_cut,
+            has_jumped: false,
         }
+    }
+
+    /// A file holds every host from the start, however late its agent was.
+    pub fn known(&self) -> KnownHost {
+        let mut known = self.host.known();
+        known.addresses.extend(self.later_eras.iter().flat_map(|era| era.known().addresses));
+        known.addresses.sort_unstable();
+        // One host's tenures of an address must not look like rivals.
+        known.addresses.dedup_by(|later, earlier| {
+            earlier.2 = if later.0 == earlier.0 { earlier.2.max(later.2) } else { earlier.2 };
+            later.0 == earlier.0
+        });
+        known
     }
 
     /// Loaded, and not begun by the watermark.
@@ -65,24 +86,43 @@ impl<'a> Feed<'a> {
         if now_ns < self.host.first_heard_ns() && !last {
             return Ok(None);
         }
+        let Some(next) = self.later_eras.first().filter(|next| next.to_timeline(next.active.from_ns) < now_ns) else {
+            return self.cut_era(now_ns, last).map(Some);
+        };
+        // As when an agent is restarted under a new clock. A request's calls may lie on both sides of the jump.
+        let batch = self.cut_era(now_ns, true)?;
+        *self = Feed { spans_cut: self.spans_cut, ..Feed::new(self.later_eras, self.spill) };
+        self.has_jumped = true;
+        if last {
+            let mut rest = self.cut(now_ns.max(next.first_heard_ns()), true)?.expect("a last batch is always cut");
+            rest.spans.splice(..0, batch.spans);
+            return Ok(Some(rest));
+        }
+        Ok(Some(Batch { lossy: true, last: false, ..batch }))
+    }
+
+    fn cut_era(&mut self, now_ns: i64, last: bool) -> Result<Batch> {
         let host_now_ns = now_ns.saturating_add(self.host.offset_ns).clamp(-TIME_NS_MAX, TIME_NS_MAX);
         let from_ns = self.watermark_ns;
         self.load(if last { i64::MAX } else { host_now_ns })?;
         self.watermark_ns = from_ns.max(if last { host_now_ns } else { self.watermark_at(now_ns, host_now_ns) });
         let watermark_ns = self.watermark_ns;
-        let spans = self.take_due(
+        let mut spans = self.take_due(
             |record| last || record.span.start_ns < watermark_ns,
             |record| last || closes_ns(record) < watermark_ns && is_shipped(record, now_ns),
         );
+        // Only its ordinal tells which clock timed a span.
+        spans.iter_mut().zip(self.spans_cut..).for_each(|(span, ordinal)| span.ordinal = ordinal);
         self.spans_cut += spans.len() as u64;
         let open = self.begun.iter().map(|record| record.span);
         let open =
             open.filter(|span| span.end_ns.is_none() || span.last_ns() >= watermark_ns).map(while_open).collect();
         let addresses = self.host.addresses_during(Period { from_ns, until_ns: watermark_ns });
         let anchor = Some(self.host.anchor());
-        let later_losses = &self.losses[self.losses.partition_point(|loss| loss.until_ns <= from_ns)..];
-        let lossy = later_losses.first().is_some_and(|loss| loss.from_ns < watermark_ns);
-        Ok(Some(Batch { host: self.host.name, watermark_ns, spans, open, addresses, anchor, lossy, last }))
+        self.losses = &self.losses[self.losses.iter().take_while(|loss| loss.until_ns <= from_ns).count()..];
+        let has_lost = self.losses.first().is_some_and(|loss| loss.from_ns < watermark_ns);
+        let lossy = std::mem::take(&mut self.has_jumped) || has_lost;
+        Ok(Batch { host: self.host.name, watermark_ns, spans, open, addresses, anchor, lossy, last })
     }
 
     /// In order of end. Records are large, so only references to them are sorted.
@@ -144,7 +184,12 @@ impl<'a> Feed<'a> {
         let starts = starts.into_iter().chain(self.unloaded.first().map(|page| page.first_start_ns));
         let leaves_ns =
             |record: &Record| self.host.to_timeline(closes_ns(record)).max(record.shipped_ns.unwrap_or(i64::MIN));
-        starts.map(|start_ns| self.host.to_timeline(start_ns)).chain(self.begun.iter().map(leaves_ns)).min()
+        let jump_ns = self.later_eras.first().map(|next| next.to_timeline(next.active.from_ns));
+        starts
+            .map(|start_ns| self.host.to_timeline(start_ns))
+            .chain(self.begun.iter().map(leaves_ns))
+            .chain(jump_ns)
+            .min()
     }
 }
 

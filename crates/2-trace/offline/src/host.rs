@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv6Addr};
 
 use anyhow::Result;
 use bytes::Bytes;
-use reqpath_records::{Batch, ClockAnchor, KnownHost, MILLISECOND_NS, Name, Record, SECOND_NS, TIME_NS_MAX};
+use reqpath_records::{Batch, ClockAnchor, KnownHost, MILLISECOND_NS, Name, Record, SECOND_NS, Span, TIME_NS_MAX};
 
 use crate::spill::{Extent, Spill, SpillWriter};
 
@@ -19,7 +19,7 @@ const LATENESS_NS_MAX: i64 = 120 * SECOND_NS;
 /// An address is the host's for this long around its records, which covers the clocks' errors.
 const ADDRESS_MARGIN_NS: i64 = SECOND_NS / 2;
 
-/// Times are on the host's clock, except for those of shipping.
+/// One era of a host: a time in which its clock did not jump. Times are on that clock, except for those of shipping.
 pub(crate) struct Host {
     pub name: Name,
     /// Host time minus the file's timeline.
@@ -30,14 +30,18 @@ pub(crate) struct Host {
     pub addresses: BTreeMap<u128, Period>,
     pub active: Period,
     pub last_shipped_ns: Option<i64>,
+    /// When its agent lost data.
+    pub losses: Vec<Period>,
     /// The least time from a record's end to its shipping.
-    least_delay_ns: Option<i64>,
+    pub least_delay_ns: Option<i64>,
 }
 
 /// Records in order of start.
 pub(crate) struct Page {
     pub first_start_ns: i64,
     extent: Extent,
+    /// Its records that began at other times are another era's.
+    starts: Period,
 }
 
 #[derive(Clone, Copy)]
@@ -49,6 +53,10 @@ pub(crate) struct Period {
 impl Period {
     const NEVER: Period = Period { from_ns: i64::MAX, until_ns: i64::MIN };
     pub const ALWAYS: Period = Period { from_ns: i64::MIN, until_ns: i64::MAX };
+
+    pub fn contains(self, time_ns: i64) -> bool {
+        (self.from_ns..self.until_ns).contains(&time_ns)
+    }
 
     fn cover(&mut self, record: &Record) {
         self.from_ns = self.from_ns.min(record.span.start_ns);
@@ -64,13 +72,37 @@ pub(crate) fn by_start(one: &Record, other: &Record) -> Ordering {
 
 impl Host {
     pub fn new(name: Name) -> Self {
-        let (pages, addresses, last_shipped_ns, least_delay_ns) = Default::default();
-        Host { name, offset_ns: 0, spans: 0, pages, addresses, active: Period::NEVER, last_shipped_ns, least_delay_ns }
+        let (offset_ns, spans, pages, addresses, last_shipped_ns, losses, least_delay_ns) = Default::default();
+        Host {
+            name,
+            offset_ns,
+            spans,
+            pages,
+            addresses,
+            active: Period::NEVER,
+            last_shipped_ns,
+            losses,
+            least_delay_ns,
+        }
+    }
+
+    /// Of its records that began in this period.
+    pub fn era(&self, starts: Period, spill: &Spill) -> Result<Host> {
+        let mut era = Host { losses: self.losses.clone(), ..Host::new(self.name) };
+        for page in &self.pages {
+            let page = Page { starts, ..*page };
+            let records = Vec::from_iter(page.load(spill)?);
+            records.iter().for_each(|record| era.note(record));
+            era.pages.extend(records.first().map(|first| Page { first_start_ns: first.span.start_ns, ..page }));
+        }
+        era.pages.sort_unstable_by_key(|page| page.first_start_ns);
+        Ok(era)
     }
 
     pub fn note(&mut self, record: &Record) {
         self.spans += 1;
         self.active.cover(record);
+        self.losses.extend(record.lossy_ns.map(|(from_ns, until_ns)| Period { from_ns, until_ns }));
         self.addresses.entry(u128::from_be_bytes(record.span.local.octets)).or_insert(Period::NEVER).cover(record);
         // Which are kept must not depend on the order of the records.
         if self.addresses.len() > ADDRESSES_MAX {
@@ -103,7 +135,6 @@ impl Host {
         self.to_timeline(self.active.from_ns) + lateness_ns.clamp(0, LATENESS_NS_MAX)
     }
 
-    /// A file holds every host from the start, however late its agent was.
     pub fn known(&self) -> KnownHost {
         let time_ns = |ns: i64| ns.saturating_sub(self.offset_ns);
         let tenure = |(&address, used): (&u128, &Period)| {
@@ -141,16 +172,19 @@ impl Page {
             let (first_start_ns, host) = (page[0].0, page[0].1.span.instance.host());
             let batch = Batch { spans: page.iter().map(|(_, record)| record.span).collect(), ..Batch::empty(host, 0) };
             let shipped: Vec<_> = page.iter().map(|(start_ns, record)| Some(record.shipped_ns? - start_ns)).collect();
-            Ok(Page { first_start_ns, extent: spill.put(&(batch.encode(), shipped))? })
+            Ok(Page { first_start_ns, extent: spill.put(&(batch.encode(), shipped))?, starts: Period::ALWAYS })
         };
         [early, rest].into_iter().filter(|page| !page.is_empty()).map(store).collect()
     }
 
-    pub fn load(&self, spill: &Spill) -> Result<impl Iterator<Item = Record>> {
+    pub fn load(&self, spill: &Spill) -> Result<impl Iterator<Item = Record> + use<>> {
         let (batch, shipped): (Bytes, Vec<Option<i64>>) = spill.get(self.extent)?;
         let spans = Batch::decode_stored(&batch)?.spans.into_iter();
-        Ok(spans
-            .zip(shipped)
-            .map(|(span, since_ns)| Record { span, shipped_ns: since_ns.map(|ns| span.start_ns + ns) }))
+        let record = |(span, since_ns): (Span, Option<i64>)| Record {
+            shipped_ns: since_ns.map(|ns| span.start_ns + ns),
+            ..Record::of(span)
+        };
+        let starts = self.starts;
+        Ok(spans.zip(shipped).map(record).filter(move |record| starts.contains(record.span.start_ns)))
     }
 }

@@ -7,6 +7,7 @@ mod accuracy;
 mod feed;
 mod host;
 mod ids;
+mod jumps;
 mod offsets;
 mod progress;
 mod reconstruct;

@@ -80,7 +80,7 @@ pub fn reconstruct(recording: &Recording, options: Options, out: &Path) -> Resul
     let mut output = Output { path: out, file: files::create(out)?, summary: Summary::default() };
     let mut linking = Linking::new(recording, options)?;
     let mut assembler = Assembler::new(SHARDS, 0);
-    recording.feeds().for_each(|feed| assembler.know(feed.host.known()));
+    recording.feeds().for_each(|feed| assembler.know(feed.known()));
     let linkers = rayon::current_num_threads().min(recording.parallelism());
     let finishers = ThreadPoolBuilder::new().num_threads(linkers.div_ceil(LINKERS_PER_FINISHER)).build()?;
     let bar = progress::bar("reconstructing", recording.spans());
@@ -206,8 +206,10 @@ impl LinkedHost<'_> {
 }
 
 impl Output<'_> {
-    fn write(&mut self, traces: Vec<Trace>) -> Result<()> {
-        for trace in &traces {
+    fn write(&mut self, mut traces: Vec<Trace>) -> Result<()> {
+        for trace in &mut traces {
+            // Only a cluster's ordinals mean anything to a reader.
+            trace.spans.iter_mut().for_each(|placed| placed.span.ordinal = 0);
             self.summary.traces += 1;
             self.summary.spans += trace.spans.len() as u64;
             self.summary.incomplete += u64::from(!trace.is_complete());

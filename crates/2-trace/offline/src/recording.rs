@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use reqpath_records::files::{self, FileError};
 use reqpath_records::lines::{LineReader, Numbered};
-use reqpath_records::{Batch, Name, Record};
-use rustc_hash::FxHashMap;
+use reqpath_records::{Batch, Name, Record, Recorder};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::feed::Feed;
 use crate::host::{Host, Page, Period};
@@ -24,10 +24,9 @@ const PAGE_RECORDS: usize = 512;
 const LINE_BYTES_MAX: u64 = 1 << 20;
 
 pub struct Recording {
+    /// By name, and each host's eras in order.
     hosts: Vec<Host>,
     spill: Spill,
-    /// In order: when a capture missed something.
-    losses: Vec<Period>,
 }
 
 /// Takes records from many threads, in any order.
@@ -65,16 +64,10 @@ impl Recording {
         builder.finish(survey, source)
     }
 
-    /// For one agent's batches, in order. Unlike its records, they say when it missed something.
-    pub fn from_batches(source: &Path, batches: impl IntoIterator<Item = Batch>) -> Result<Self> {
-        let (mut losses, mut from_ns) = (Vec::new(), i64::MIN);
-        let spans = batches.into_iter().flat_map(|batch| {
-            losses.extend(batch.lossy.then_some(Period { from_ns, until_ns: batch.watermark_ns }));
-            from_ns = batch.watermark_ns;
-            batch.spans
-        });
-        let recording = Self::from_records(source, spans.map(|span| Record { span, shipped_ns: None }))?;
-        Ok(Recording { losses, ..recording })
+    /// For one agent's batches, in order, as a [`Recorder`] takes them.
+    pub fn from_batches(source: &Path, batches: impl IntoIterator<Item = (Batch, Option<i64>)>) -> Result<Self> {
+        let mut recorder = Recorder::default();
+        Self::from_records(source, batches.into_iter().flat_map(|(batch, since_ns)| recorder.records(&batch, since_ns)))
     }
 
     pub fn spans(&self) -> u64 {
@@ -87,7 +80,7 @@ impl Recording {
     }
 
     pub fn hosts(&self) -> usize {
-        self.hosts.len()
+        self.feeds().count()
     }
 
     /// From the first start to the last end or shipping, on one clock. `None` if there is no record.
@@ -99,7 +92,7 @@ impl Recording {
     }
 
     pub(crate) fn feeds(&self) -> impl Iterator<Item = Feed<'_>> {
-        self.hosts.iter().map(|host| Feed::new(host, &self.spill, &self.losses))
+        self.hosts.chunk_by(|one, next| one.name == next.name).map(|eras| Feed::new(eras, &self.spill))
     }
 }
 
@@ -144,10 +137,23 @@ impl Builder {
         }
         let mut hosts: Vec<Host> = hosts.into_values().map(|(host, _)| host).collect();
         hosts.sort_by_key(|host| host.name);
-        let clocks = calls.solve(hosts.iter().map(|host| (host.name, host.guess_clock())));
-        hosts.iter_mut().for_each(|host| host.offset_ns = clocks.offset_ns(host.name, host.active.from_ns));
-        keep_unshared_addresses_always(&mut hosts);
-        Ok(Recording { hosts, spill, losses: Vec::new() })
+        hosts.iter_mut().for_each(|host| host.losses.sort_unstable_by_key(|loss| loss.from_ns));
+        let offsets = calls.solve(hosts.iter().map(|host| (host.name, host.guess_clock())));
+        let mut eras = Vec::new();
+        for host in hosts {
+            match offsets.of(host.name)[..] {
+                [(_, offset_ns)] => eras.push(Host { offset_ns, ..host }),
+                ref several => {
+                    for &(starts, offset_ns) in several {
+                        eras.push(Host { offset_ns, ..host.era(starts, &spill)? });
+                    }
+                }
+            }
+        }
+        eras.retain(|era| era.spans > 0);
+        eras.sort_by_key(|era| (era.name, era.to_timeline(era.active.from_ns)));
+        keep_unshared_addresses_always(&mut eras);
+        Ok(Recording { hosts: eras, spill })
     }
 }
 
@@ -167,8 +173,10 @@ impl Survey {
 
 /// An agent reports its host's addresses even while they are idle.
 fn keep_unshared_addresses_always(hosts: &mut [Host]) {
-    let mut users: FxHashMap<u128, usize> = FxHashMap::default();
-    hosts.iter().flat_map(|host| host.addresses.keys()).for_each(|&address| *users.entry(address).or_default() += 1);
+    let mut users: FxHashMap<u128, FxHashSet<Name>> = FxHashMap::default();
+    for host in &*hosts {
+        host.addresses.keys().for_each(|&address| _ = users.entry(address).or_default().insert(host.name));
+    }
     let uses = hosts.iter_mut().flat_map(|host| &mut host.addresses);
-    uses.filter(|(address, _)| users[*address] == 1).for_each(|(_, used)| *used = Period::ALWAYS);
+    uses.filter(|(address, _)| users[*address].len() == 1).for_each(|(_, used)| *used = Period::ALWAYS);
 }

@@ -158,7 +158,7 @@ impl Agent {
         };
         self.is_reporting().then(|| {
             self.ended.push(span);
-            Record { span, shipped_ns: Some(self.handover_ns()) }
+            Record { span, shipped_ns: Some(self.handover_ns()), lossy_ns: None }
         })
     }
 

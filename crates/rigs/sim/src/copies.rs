@@ -178,7 +178,7 @@ impl Copies {
             }
             let model = model.get_or_insert_with(|| TrueTrace::of(journey, fleet.start_ns));
             let mut trace = TrueTrace { spans: Vec::with_capacity(model.spans.len()), ..*model };
-            for (it, &(call, Record { ref span, shipped_ns })) in model.spans.iter().zip(&journey.records) {
+            for (it, &(call, Record { ref span, shipped_ns, lossy_ns })) in model.spans.iter().zip(&journey.records) {
                 let [caller, callee] = steps[call as usize].map(|step| fleet.ahead(origin, step));
                 let cell = if span.kind == Kind::Client { caller } else { callee };
                 let twin = &fleet.hosts[cell as usize][layout.processes[process_of(span) as usize].machine];
@@ -187,8 +187,11 @@ impl Copies {
                     trace.lost_records = true;
                     continue;
                 }
-                let record =
-                    Record { span: fleet.copy(span, self.instance(layout, span, cell), twin, cell), shipped_ns };
+                let record = Record {
+                    span: fleet.copy(span, self.instance(layout, span, cell), twin, cell),
+                    shipped_ns,
+                    lossy_ns,
+                };
                 trace.spans.push(TrueSpan { record, parent: it.parent.map(|id| fleet.id(id, caller)), ..*it });
             }
             into.push(trace);

@@ -57,7 +57,7 @@ pub fn write_files(mesh: Mesh, pilot: Mesh, dir: &Path) -> Result<Written, FileE
 /// Records go in order of their ends, so that their place says nothing of their trace.
 fn encode(step: &Step, concurrency: &Concurrency) -> [Vec<u8>; 2] {
     let records = step.handovers.iter().flat_map(|handover| {
-        handover.batch.spans.iter().map(|&span| Record { span, shipped_ns: Some(handover.at_ns) })
+        handover.batch.spans.iter().map(|&span| Record { span, shipped_ns: Some(handover.at_ns), lossy_ns: None })
     });
     let mut records: Vec<Record> = records.collect();
     records.sort_by_cached_key(|record| record.span.end_ns);

@@ -4,7 +4,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use reqpath_capture::Options;
-use reqpath_records::{Kind, MILLISECOND_NS};
+use reqpath_records::{Batch, Kind, MILLISECOND_NS};
 
 use crate::recording::{CLIENT, Connection, Flag, Found, OK, Packet, Recording, SERVER, get, header};
 
@@ -296,4 +296,18 @@ fn an_icmp_error_that_comes_after_the_client_has_given_up_is_no_second_attempt()
     (0..31).for_each(|_| _ = recording.wait_ms(99).ask(""));
     recording.packets.push(Packet { time_ns: recording.now_ns, ..error });
     assert_eq!(recording.read().calls(), ["connect 65002 failed"]);
+}
+
+#[test]
+fn the_batch_that_covers_a_missed_call_is_lossy_though_the_watermark_lags() {
+    for before_ms in (0..250).step_by(25) {
+        let mut recording = Recording::connected();
+        recording.wait_ms(2000).ask(get("/a")).answer(OK).wait_ms(1000 + before_ms).ask(get("/b")).answer(OK);
+        let missed_ns = recording.wait_ms(100).now_ns;
+        recording.ask(get("/lost")).lose_last().answer(OK).lose_last().wait_ms(100);
+        (0..20).for_each(|_| _ = recording.ask(get("/c")).answer(OK).wait_ms(100));
+        let batches = recording.read().batches;
+        let is_near = |batch: &&Batch| batch.watermark_ns > missed_ns + 100 * MILLISECOND_NS;
+        assert!(batches.iter().find(is_near).unwrap().lossy, "{before_ms}");
+    }
 }

@@ -2,7 +2,7 @@
 
 use reqpath_records::{Endpoint, Kind, MILLISECOND_NS, Record, SECOND_NS, Trace};
 
-use crate::scene::{Scene, USER, address, at_ms};
+use crate::scene::{Outcome, Scene, USER, address, at_ms};
 
 fn reasons(trace: &Trace) -> Vec<String> {
     trace.reasons.iter().map(ToString::to_string).collect()
@@ -116,6 +116,32 @@ fn clocks_that_are_far_off_or_jump_are_flagged_and_harm_no_other_host() {
             assert!(placed.start_ns.abs_diff(placed.span.start_ns) < MILLISECOND_NS as u64, "{placed:?}");
         }
     }
+}
+
+#[test]
+fn a_clock_that_leaps_within_a_file_is_blamed_on_its_host_and_corrected() {
+    for (stepped, by_s) in [("h1", 3600), ("h1", -3600), ("h2", 3600), ("h2", -3600), ("h1", 12), ("h3", -30)] {
+        let mut scene = Scene::traffic(30, &[2, 3]);
+        scene.shift_clock(stepped, 15_100, 1000 * by_s);
+        let outcome = scene.reconstruct();
+        outcome.assert_all_complete(150, 5);
+        let flagged = outcome.summary.clocks.iter().filter(|clock| clock.far_off || clock.stepped_ns.is_some());
+        assert_eq!(Vec::from_iter(flagged.map(|clock| clock.host.as_str())), [stepped], "by {by_s} s");
+        for placed in outcome.traces.iter().flat_map(|trace| &trace.spans) {
+            assert!((at_ms(-1)..at_ms(30_000)).contains(&placed.start_ns), "{stepped} by {by_s} s: {placed:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "spans of the repeated seconds are misplaced")]
+fn known_issue_a_clock_that_is_set_back_into_its_own_records_is_corrected() {
+    let mut scene = Scene::traffic(60, &[2, 3]);
+    scene.shift_clock("h2", 30_100, -12_000);
+    let Outcome { traces, summary } = scene.reconstruct();
+    let flagged = summary.clocks.iter().filter(|clock| clock.far_off || clock.stepped_ns.is_some());
+    assert_eq!(Vec::from_iter(flagged.map(|clock| clock.host.as_str())), ["h2"]);
+    assert!(traces.iter().all(Trace::is_complete), "spans of the repeated seconds are misplaced");
 }
 
 #[test]

@@ -63,7 +63,7 @@ impl Scene {
                 end_thread: 0,
                 shares: None,
             };
-            self.records.extend((host < 100).then_some(Record { span, shipped_ns: None }));
+            self.records.extend((host < 100).then_some(Record::of(span)));
         }
         Sides { client: ids[0], server: ids[1] }
     }

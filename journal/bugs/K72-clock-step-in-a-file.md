@@ -1,0 +1,23 @@
+# K72: in a file, one host's clock step was blamed on others
+
+**Found by** an independent tester (a model).
+
+**How it showed.** With one host's times moved by an hour from the middle of a file, 4 of 14 hosts got others blamed and moved, and 5 got no warning.
+Up to 83% of traces were incomplete.
+
+**Cause.** Each pair of hosts had one median offset, and pairs fell on different sides of the step. In the assembler, a call from before a reported
+jump could still be taken as a sample of the new clock.
+
+**Fix.** `offline/src/jumps.rs` finds the pairs with two offsets, and whose clock it was. That host is split into eras, each with its own offset, and
+is played as an agent that restarts under a new clock. The assembler drops a sample that fits a host's former clock and not its present one, and rules
+other hosts out by the latest time that a span can have. Both hold in a cluster too.
+
+**Tried.** Counting only the neighbours that saw a jump blamed the caller in one scene, so a neighbour that saw none at that time now clears a host.
+With eras and without the assembler's part, 3 of 14 hosts still got a neighbour named. Now none does.
+
+**Cost.** The records of a host that jumped are read once more for each era.
+
+**Test.** `a_clock_that_leaps_within_a_file_is_blamed_on_its_host_and_corrected` and `a_call_from_before_a_leap_moves_no_clock`.
+
+**Left.** A clock that is set back into times that its records already have is named, but nothing in a record tells which pass it is from:
+`known_issue_a_clock_that_is_set_back_into_its_own_records_is_corrected`.
