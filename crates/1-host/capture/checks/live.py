@@ -82,6 +82,18 @@ def a_rejection_is_a_refusal(folder: Path) -> None:
     expect(found, {("127.0.0.1:81", 65001), ("[::1]:81", 65001)}, "refusals")
 
 
+def an_abandoned_attempt_ends_before_its_client(folder: Path) -> None:
+    host = Host("abandoning", folder)
+    host.run("nft", "--file", "-", input="table inet wall { chain in { type filter hook input priority 0; drop; }; }")
+    agent = host.start_agent(REQPATH, "--out", folder / "spans.jsonl")
+    host.run("curl", "--silent", "--connect-timeout", 3, "127.0.0.1:81", check=False)
+    left_ns = time.time_ns()
+    wait_for("a span", lambda: (folder / "spans.jsonl").read_text())
+    agent.stop()
+    found = [(span["status"], (span.get("end_ns") or left_ns) < left_ns) for span in read_spans(folder / "spans.jsonl")]
+    expect(found, [(65002, True)], "attempts, and whether each ended in time")
+
+
 def missing_capability_is_named(host: Host) -> None:
     agent = host.start("powerless", "setpriv", "--bounding-set=-net_raw", REQPATH, "agent", "--out", host.folder / "x")
     expect((agent.child.wait(), "CAP_NET_RAW" in agent.log.read_text()), (1, True), agent.log.read_text())
@@ -214,6 +226,7 @@ def main() -> None:
         "containers and address translation": lambda: containers_behind_a_virtual_address(hosts),
         "programs that share a host": lambda: programs_share_a_host(folder),
         "rejection": lambda: a_rejection_is_a_refusal(folder),
+        "an abandoned attempt": lambda: an_abandoned_attempt_ends_before_its_client(folder),
         "ledger": lambda: ledger_is_honest(folder),
         "a read-only disk": lambda: a_read_only_disk_stops_nothing(folder),
         "killed agent": lambda: a_killed_agent_loses_nothing_uncounted(folder),

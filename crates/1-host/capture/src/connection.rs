@@ -46,9 +46,11 @@ pub(crate) struct Connection {
     pub muted: [bool; 2],
     /// The source and destination that the server's packets bear, if those are not `ends`.
     pub replies_seen_as: Option<[Endpoint; 2]>,
-    /// When and how ICMP rejected its first SYN. Linux passes over an error that comes while `connect` still runs, as
-    /// that of the host's own firewall does. So the attempt has failed only if the SYN is not repeated.
-    rejection: Option<(i64, Breakdown)>,
+    /// When and how its attempt to connect seems to have failed, which holds unless the SYN is repeated or answered.
+    /// Linux passes over an ICMP error that comes while `connect` still runs, as that of the host's own firewall does.
+    failure: Option<(i64, Breakdown)>,
+    /// The time of the last report, if the client's socket was still trying then.
+    dialling_ns: Option<i64>,
     phase: Phase,
     syn_seq: Option<u32>,
     /// It has come further than an attempt to connect.
@@ -84,7 +86,8 @@ impl Connection {
             read_ns: first.time_ns,
             muted: [false; 2],
             replies_seen_as: None,
-            rejection: None,
+            failure: None,
+            dialling_ns: None,
             phase: if first.opens() { connecting } else { Phase::Open },
             syn_seq: first.opens().then_some(first.seq),
             opened: !first.opens(),
@@ -191,9 +194,9 @@ impl Connection {
         }
         self.active_ns = segment.time_ns;
         if let Phase::Connecting { since_ns, .. } = self.phase {
-            self.rejection.take_if(|(at_ns, _)| segment.time_ns - *at_ns > REPEAT_NS_MIN);
+            self.failure.take_if(|(at_ns, _)| segment.time_ns - *at_ns > REPEAT_NS_MIN);
             if let Some(breakdown) = segment.icmp_error.filter(|_| segment.time_ns - since_ns < REPEAT_NS_MIN) {
-                self.rejection.get_or_insert((segment.time_ns, breakdown));
+                self.failure.get_or_insert((segment.time_ns, breakdown));
                 // Its process may not last until the span ends.
                 self.owners(identity);
                 return self.open_connect_span(&mut harvest.findings);
@@ -256,7 +259,7 @@ impl Connection {
 
     /// An attempt that was refused or slow gives a span.
     fn end_connecting(&mut self, end_ns: Option<i64>, breakdown: Option<Breakdown>, findings: &mut Findings) {
-        self.rejection = None;
+        self.failure = None;
         if breakdown.is_some() {
             self.open_connect_span(findings);
         }
@@ -276,7 +279,7 @@ impl Connection {
     }
 
     pub fn close(&mut self, ending: Ending, harvest: &mut Harvest) {
-        if let Some((at_ns, breakdown)) = self.rejection {
+        if let Some((at_ns, breakdown)) = self.failure {
             self.end_connecting(Some(at_ns), Some(breakdown), &mut harvest.findings);
         }
         self.expire_holes(i64::MAX, harvest);
@@ -291,17 +294,29 @@ impl Connection {
         }
     }
 
+    /// A client that gives up an attempt to connect sends nothing, but its socket goes. The attempt ends when that was
+    /// last seen, and so within the request that made it.
+    pub fn watch_attempt(&mut self, now_ns: i64, identity: &mut dyn Identity) {
+        if matches!(self.phase, Phase::Connecting { .. }) && self.failure.is_none() {
+            let is_dialling = identity.is_dialling(self.pair());
+            let seen_ns = std::mem::replace(&mut self.dialling_ns, (is_dialling == Some(true)).then_some(now_ns));
+            let end_ns = seen_ns.filter(|_| is_dialling == Some(false)).map(|seen_ns| seen_ns.max(self.active_ns));
+            self.failure = end_ns.map(|end_ns| (end_ns, Breakdown::TimedOut));
+        }
+    }
+
     /// Does what the passing of time calls for, and says whether the connection is still worth keeping.
     pub fn tick(&mut self, now_ns: i64, harvest: &mut Harvest) -> bool {
         let idle_ns = now_ns - self.active_ns;
         match self.phase {
-            _ if self.rejected_ns().is_some_and(|at_ns| now_ns - at_ns > REPEAT_NS_MAX) => {
+            _ if self.failed_ns().is_some_and(|at_ns| now_ns - at_ns > REPEAT_NS_MAX) => {
                 self.close(Ending::Unwatched, harvest);
                 return false;
             }
-            // A client that gives up sends nothing. The sign is that its next SYN, due at twice the wait, never comes.
+            // The only other sign that a client has given up is that its next SYN, due at twice the wait, never comes.
             Phase::Connecting { since_ns, .. }
-                if idle_ns > (self.active_ns - since_ns) / 8 * 9 + SECOND_NS + SLOW_CONNECT_NS =>
+                if self.failure.is_none()
+                    && idle_ns > (self.active_ns - since_ns) / 8 * 9 + SECOND_NS + SLOW_CONNECT_NS =>
             {
                 self.end_connecting(None, Some(Breakdown::TimedOut), &mut harvest.findings);
                 // A router's ICMP error may yet quote its SYN.
@@ -351,8 +366,8 @@ impl Connection {
     }
 
     /// When its attempt to connect ended, unless that turns out to go on.
-    pub fn rejected_ns(&self) -> Option<i64> {
-        self.rejection.map(|(at_ns, _)| at_ns)
+    pub fn failed_ns(&self) -> Option<i64> {
+        self.failure.map(|(at_ns, _)| at_ns)
     }
 
     pub fn undecided_since_ns(&self) -> Option<i64> {

@@ -41,6 +41,11 @@ pub(crate) trait Identity {
         0
     }
 
+    /// Whether the client's socket is open at this moment, if that can be found out.
+    fn is_dialling(&mut self, _pair: Pair) -> Option<bool> {
+        None
+    }
+
     /// The instances whose processes may have been given another name since the last time.
     fn take_renamed(&mut self) -> Vec<Instance> {
         Vec::new()

@@ -280,6 +280,7 @@ impl<I: Identity> Tracker<I> {
         let renamed = self.identity.take_renamed();
         self.memory_bytes = 0;
         for connection in self.connections.values_mut() {
+            connection.watch_attempt(now_ns, &mut self.identity);
             let is_kept = connection.tick(now_ns, &mut self.harvest);
             collect(connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.waiting);
             self.memory_bytes += connection.memory_bytes();
@@ -291,7 +292,7 @@ impl<I: Identity> Tracker<I> {
             connection.review_owners(now_ns);
             // What has been undecided for too long no longer holds up the rest, and will come late.
             let since_ns = connection.undecided_since_ns().filter(|since_ns| now_ns - since_ns <= UNDECIDED_NS_MAX);
-            undecided_ns = undecided_ns.min(connection.rejected_ns().or(since_ns).unwrap_or(now_ns));
+            undecided_ns = undecided_ns.min(since_ns.into_iter().chain(connection.failed_ns()).min().unwrap_or(now_ns));
             if connection.conversation.open_calls().next().is_some() {
                 let owners = connection.owners_with_workers(&mut self.identity, false);
                 let calls = connection.conversation.open_calls();

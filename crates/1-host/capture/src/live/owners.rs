@@ -20,6 +20,7 @@ use super::holders::{LOOK_UP_TIME, RESERVE};
 use super::programs::{Member, Program};
 use super::senders::Senders;
 use super::servers::Servers;
+use super::sockets::Found;
 use super::{remember, ring};
 use crate::identity::{Identity, Owners, Pair};
 use crate::packet::{Link, Packet};
@@ -233,6 +234,14 @@ impl Identity for HostOwners {
 
     fn sending_thread(&self, seq: u32) -> u32 {
         self.senders.as_ref().map_or(0, |senders| senders.thread_of(seq))
+    }
+
+    fn is_dialling(&mut self, pair: Pair) -> Option<bool> {
+        let census = &mut self.state.lock().census;
+        (census.can_see(pair.client.ip()) && census.budget().share_left() > RESERVE).then(|| {
+            census.budget().spend(LOOK_UP_TIME);
+            census.connection(pair.client, pair.server) != Found::Gone
+        })
     }
 
     fn take_renamed(&mut self) -> Vec<Instance> {
