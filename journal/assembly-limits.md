@@ -15,7 +15,7 @@ was not built, and say so. Each test is expected to fail, and its name begins wi
 | An old host is put behind a proven address, and is slower than the caller | Up to the deadline this has a fix: every call to a database would wait for the slowest agent. Past it, one late agent would mark every such trace. Not built | `an_old_host_that_is_put_behind_a_proven_address_is_not_missed` |
 | The first call from a new NAT address to a public service | The same, for every user's request | `the_first_call_from_a_new_nat_address_is_not_taken_for_a_users` |
 | A host that is silent for over 2 minutes comes back with a callee | It cannot be told from a dead one, which would mark new connections until it is retired | `a_host_that_is_silent_for_minutes_is_not_missed_behind_a_virtual_ip` |
-| Batches with no anchor on a new owner | The books would have to keep that the host has had one. Not built | `a_restarted_agents_spans_wait_for_its_first_anchor_on_a_new_owner` |
+| Batches with no anchor, of a host that is not known to have had one | Waiting would stall any sender that never gives one. The agent would have to date its backlog when it ships it. Not built | `a_new_hosts_spans_wait_for_its_first_anchor` |
 
 ## Whole traces that are marked
 

@@ -16,4 +16,5 @@ clock.
 
 **Test.** `a_restarted_agents_spans_wait_for_its_first_anchor`. The tester's script finds 0 of 432, and 0 of 427 with the clock set ahead.
 
-**Left.** A linker that has seen no anchor of the host does not wait: `known_issue_a_restarted_agents_spans_wait_for_its_first_anchor_on_a_new_owner`.
+**Left.** The saved models tell a next owner to wait too. A host that is new, or whose models were dropped after 10 minutes of silence, is not waited for:
+`known_issue_a_new_hosts_spans_wait_for_its_first_anchor`.

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::horizon::Horizon;
 use crate::instance::InstanceLinker;
 use crate::model::Model;
-use crate::saved::{self, RestoreError};
+use crate::saved::{self, RestoreError, Saved};
 use crate::window::clamp_time;
 use crate::{InstanceReport, Library, Options, Robbed};
 
@@ -55,6 +55,8 @@ pub struct HostLinker {
     anchored: Option<Anchored>,
     /// Of an agent that was restarted and has had no answer yet. Only its first anchor tells which clock timed them.
     unanchored: Vec<Batch>,
+    /// Here or on an earlier owner. Until then nothing says that one will come.
+    has_had_anchor: bool,
     /// The watermark when all unfinished spans were last announced.
     announced_ns: i64,
 }
@@ -130,14 +132,16 @@ impl HostLinker {
             robbed: Robbed::default(),
             anchored: None,
             unanchored: Vec::new(),
+            has_had_anchor: false,
             announced_ns: 0,
         }
     }
 
     /// Starts from the models that [`save`](Self::save) wrote, with no spans in custody.
     pub fn restore(host: Name, options: Options, bytes: &[u8]) -> Result<Self, RestoreError> {
-        let mut linker = Self::new(host, options);
-        for (instance, model, idle_ns) in saved::decode(bytes)? {
+        let Saved { models, has_had_anchor } = saved::decode(bytes)?;
+        let mut linker = HostLinker { has_had_anchor, ..Self::new(host, options) };
+        for (instance, model, idle_ns) in models {
             linker.places.insert(instance, linker.instances.len());
             let mut restored = InstanceLinker::new(instance, options.matcher, model);
             restored.idle_ns = idle_ns;
@@ -148,7 +152,8 @@ impl HostLinker {
 
     /// The learned models, without any span.
     pub fn save(&self) -> Vec<u8> {
-        saved::encode(self.instances.iter().filter_map(|it| Some((it.instance, it.model()?, it.idle_ns))))
+        let models = self.instances.iter().filter_map(|it| Some((it.instance, it.model()?, it.idle_ns)));
+        saved::encode(models, self.has_had_anchor)
     }
 
     pub(crate) fn models(&self) -> impl Iterator<Item = (Instance, &Model)> {
@@ -165,8 +170,8 @@ impl HostLinker {
     /// A calm host's are matched two or more at a time, so that fewer requests are met while open. While a host is new,
     /// busy or in doubt each batch is a round, and its links do not depend on how the steps were cut.
     pub fn step(&mut self, batches: &[Batch], library: &Library) -> Linked {
-        let has_had_anchor = self.anchored.is_some() || batches.iter().any(|batch| batch.anchor.is_some());
-        let is_undated = has_had_anchor && batches.last().is_none_or(|batch| batch.anchor.is_none());
+        self.has_had_anchor |= batches.iter().any(|batch| batch.anchor.is_some());
+        let is_undated = self.has_had_anchor && batches.last().is_none_or(|batch| batch.anchor.is_none());
         if self.unanchored.is_empty() && !is_undated {
             return self.link(batches, library);
         }
@@ -413,13 +418,14 @@ mod tests {
         let linked = linker.step(&[anchored(90_250, 0)], &library);
         assert_eq!((linked.fragments.len(), linked.progress.anchor.unwrap().offset_ns), (1, 0));
         assert_eq!(linked.progress.paused_ns, Some((61 * SECOND_NS, 90 * SECOND_NS)));
-        linker.step(&[undated], &library);
-        assert_eq!(linker.flush().fragments.len(), 1);
+        let mut successor = HostLinker::restore("host".into(), Options::default(), &linker.save()).unwrap();
+        assert!(successor.step(&[undated], &library).fragments.is_empty());
+        assert_eq!(successor.flush().fragments.len(), 1);
     }
 
     #[test]
     #[should_panic(expected = "they were dated without an anchor")]
-    fn known_issue_a_restarted_agents_spans_wait_for_its_first_anchor_on_a_new_owner() {
+    fn known_issue_a_new_hosts_spans_wait_for_its_first_anchor() {
         let undated = batch(90_000, &[span(Kind::Server, 89 * SECOND_NS, 89 * SECOND_NS + 1)], &[]);
         let linked = HostLinker::new("host".into(), Options::default()).step(&[undated], &Library::default());
         assert!(linked.fragments.is_empty(), "they were dated without an anchor");
