@@ -117,7 +117,9 @@ impl Book {
                 continue;
             };
             let ordinals = self.next_ordinal..self.next_ordinal + u64::from(batch.spans);
-            (self.next_ordinal, self.watermark_ns) = (ordinals.end, watermark_ns);
+            // A node that was paused can commit a batch of an earlier stream long after. No clock may set it ahead.
+            (self.next_ordinal, self.watermark_ns) =
+                (ordinals.end, self.watermark_ns.max(watermark_ns).min(at.time_ns));
             let cut_ns = batch.cut_ns.min(at.time_ns);
             self.unlinked.push_back(Stored { position, blob, bytes, ordinals, due_ns: cut_ns.max(horizon_ns), cut_ns });
         }

@@ -88,6 +88,17 @@ fn a_repeat_is_dropped_and_a_new_stream_starts_again() {
 }
 
 #[test]
+fn a_belated_batch_of_an_earlier_stream_does_not_set_the_watermark_back() {
+    let mut books = Books::of_all();
+    for (stream, watermark_ns) in [(2, START_NS), (1, START_NS - 20 * SECOND_NS)] {
+        let mut shipped = arrival("h", stream, 0..1);
+        shipped.batches[0].taken = Taken::Stored { bytes: 0..1, watermark_ns };
+        books.ship(shipped);
+    }
+    assert_eq!(books.book("h").watermark_ns, START_NS);
+}
+
+#[test]
 fn refused_and_abandoned_spans_are_counted_by_reason() {
     let (mut books, mut shipped) = (Books::of_all(), arrival("h", 1, 0..5));
     shipped.batches.truncate(2);
