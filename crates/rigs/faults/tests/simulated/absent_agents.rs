@@ -39,7 +39,7 @@ fn agents_that_are_far_behind_from_their_start_are_known_from_their_first_contac
 #[test]
 #[should_panic(expected = "a reason blames a prompt agent")]
 fn known_issue_the_trouble_of_nodes_is_not_put_down_to_an_agent() {
-    for seed in [22, 49, 68, 15] {
+    for seed in [22, 49, 15, 68] {
         let untrue = Scenario::drawn(seed).run().unwrap().0.untrue_reasons;
         assert!(untrue.0.is_empty(), "{untrue:?}");
     }
