@@ -52,6 +52,8 @@ pub(crate) enum Request {
     Relayed(AppendEntriesRequest<Types>, NodeId),
     /// Gives the commands of each of these entries.
     Commands(Vec<LogId>),
+    /// Gives a [`Standing`] without history, but only over a path that carries full packets.
+    Probe(Bytes),
 }
 
 #[derive(Serialize, Deserialize)]

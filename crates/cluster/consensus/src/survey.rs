@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bytes::Bytes;
 use openraft::LogIdOptionExt;
 use reqpath_platform::NodeId;
 use tokio::time::Instant;
@@ -15,6 +16,8 @@ use crate::types::{Seat, Vote};
 use crate::voters::settled_voters;
 
 const ANSWER_LIMIT: Duration = Duration::from_millis(500);
+/// More than an Ethernet frame holds. A leader that gets only small packets would pass for sound, and take no command.
+const PROBE_BYTES: usize = 1600;
 /// A command takes about three round trips, so a leader slower than this is felt by every node.
 pub(crate) const PROMPT: Duration = Duration::from_millis(50);
 
@@ -88,9 +91,14 @@ impl Survey {
 
 impl Node {
     pub async fn survey(self: &Arc<Self>, addresses: BTreeSet<String>, with_history: bool) -> Survey {
+        let probed = self.leader_of_this_voter().filter(|_| !with_history);
         let asks = addresses.into_iter().map(async |address| {
+            let request = match probed.as_ref() == Some(&address) {
+                true => Request::Probe(Bytes::from_static(&[0; PROBE_BYTES])),
+                false => Request::Standing { with_history },
+            };
             let asked = Instant::now();
-            let answer = self.ask::<Standing>(&address, None, Request::Standing { with_history }, ANSWER_LIMIT).await;
+            let answer = self.ask::<Standing>(&address, None, request, ANSWER_LIMIT).await;
             (address, answer, asked..Instant::now())
         });
         let cluster = self.identity().map(|identity| identity.cluster);
@@ -114,6 +122,13 @@ impl Node {
             }
         }
         survey
+    }
+
+    fn leader_of_this_voter(&self) -> Option<String> {
+        let (session, leader) = (self.session().ok()?, (*self.leader.borrow())?);
+        let membership = session.membership();
+        let is_voter = membership.voter_ids().any(|voter| voter == session.identity.id);
+        membership.get_node(&leader).filter(|_| is_voter).map(|seat| self.address_of(leader, seat))
     }
 
     /// Asks every address that might belong to the cluster.

@@ -23,6 +23,18 @@ fn a_leader_that_nobody_can_call_hands_over() {
 }
 
 #[test]
+fn a_leader_that_gets_only_small_packets_hands_over() {
+    on_cluster(3, async |rig| {
+        sleep(2 * SECOND).await;
+        let leader = rig.leader().unwrap();
+        rig.world.network.lose_requests_from_size(&rig.hosts[leader].address, 1400);
+        for node in rig.others(leader) {
+            rig.wait_until("service", 8 * SECOND, async |rig| rig.commits(node).await).await;
+        }
+    });
+}
+
+#[test]
 fn a_newcomer_that_nobody_can_call_is_not_admitted() {
     on_cluster(1, async |mut rig| {
         let node = rig.add_host();

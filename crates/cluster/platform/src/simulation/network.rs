@@ -1,6 +1,6 @@
 //! Each request and each answer is delayed or lost by itself, so messages overtake each other more than TCP allows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -32,7 +32,8 @@ struct Faults {
     delay: Option<RangeInclusive<Duration>>,
     loss: f64,
     slow: BTreeMap<String, Duration>,
-    closed: BTreeSet<String>,
+    /// The size from which requests to an address are lost.
+    closed: BTreeMap<String, usize>,
     /// By sender and receiver.
     cuts: BTreeMap<(String, String), Cut>,
 }
@@ -92,7 +93,11 @@ impl SimNetwork {
 
     /// No call reaches this address, while its own calls are still answered.
     pub fn close_port(&self, address: &str) {
-        self.faults.lock().closed.insert(address.to_owned());
+        self.lose_requests_from_size(address, 0);
+    }
+
+    pub fn lose_requests_from_size(&self, address: &str, bytes: usize) {
+        self.faults.lock().closed.insert(address.to_owned(), bytes);
     }
 
     /// Ends every fault of the network.
@@ -149,7 +154,9 @@ impl SimNetwork {
             service: Some((service, class)),
             is_answer,
         };
-        let there = self.transit(from, to).filter(|_| !self.faults.lock().closed.contains(to))?;
+        let there = self
+            .transit(from, to)
+            .filter(|_| self.faults.lock().closed.get(to).is_none_or(|&bytes| request.len() < bytes))?;
         self.links.carry(flow(from, to, false), request.len(), || caller.strong_count() > 0).await?;
         sleep(there).await;
         let endpoint = self.endpoints.lock().get(to).cloned()?;
