@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from common import REQPATH, start_nginx
+from common import REQPATH, peak_memory_mib, start_nginx
 from harness import sandbox
 from harness.sandbox import Host, Process
 from harness.servers import start_redis
@@ -61,9 +61,9 @@ def measure(watched: Host, load: Callable[[], int], port: int, spans_each: int =
     requests = load()
     rate = requests / (time.monotonic() - began)
     seconds = cpu_seconds(agent)
-    peak_kib = int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{agent.child.pid}/status").read_text())[0])
+    peak_mib = peak_memory_mib(agent)
     totals = agent.stop().splitlines()[-1]
-    cost = f"{1e6 * seconds / requests / spans_each:.1f} µs a span, {peak_kib / 1024:.0f} MiB"
+    cost = f"{1e6 * seconds / requests / spans_each:.1f} µs a span, {peak_mib} MiB"
     return f"{cost} at {rate:.0f} requests/s ({requests} requests; {totals})"
 
 

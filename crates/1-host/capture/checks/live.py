@@ -10,9 +10,10 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from common import REQPATH, become_the_machine, expect, read_spans, run_all, start_nginx
+from common import REQPATH, become_the_machine, expect, peak_memory_mib, read_spans, run_all, start_nginx
 from harness import sandbox
 from harness.sandbox import Host, Process, Word, wait_for
+from harness.servers import start_redis
 
 SITE = 'server { listen 8000; location / { return 200 "ok"; } }'
 FETCH = "import sys, time, urllib.request as u; [(u.urlopen(sys.argv[1]).read(), time.sleep(0.3)) for _ in range(3)]"
@@ -158,6 +159,19 @@ def a_killed_agent_loses_nothing_uncounted(folder: Path) -> None:
     expect((list(ledger["dropped_by_reason"]), len(status["agents"][0]["gaps"])), (["agent_crashed"], 3), "losses")
 
 
+def deep_pipelines_fit_the_memory_limit(folder: Path) -> str:
+    """That of the files in deploy/."""
+    host = Host("flooded", folder)
+    start_redis(host)
+    options = ("--to", "127.0.0.1:7700", "--spool", folder / "flood", "--spool-mib", 32)
+    agent = host.start("flooded", REQPATH, "agent", *options).wait_to_say("capturing")
+    host.run("timeout", 15, "redis-benchmark", "-t", "get", "-P", 1000, "-n", 2 * 10**9, check=False)
+    peak_mib = peak_memory_mib(agent)
+    agent.stop()
+    expect(peak_mib < 256, True, f"{peak_mib} MiB")
+    return f"{peak_mib} MiB"
+
+
 def a_read_only_disk_stops_nothing(folder: Path) -> None:
     host, disk = Host("read-only", folder), folder / "read-only"
     disk.mkdir()
@@ -228,6 +242,7 @@ def main() -> None:
         "rejection": lambda: a_rejection_is_a_refusal(folder),
         "an abandoned attempt": lambda: an_abandoned_attempt_ends_before_its_client(folder),
         "ledger": lambda: ledger_is_honest(folder),
+        "deep pipelines": lambda: deep_pipelines_fit_the_memory_limit(folder),
         "a read-only disk": lambda: a_read_only_disk_stops_nothing(folder),
         "killed agent": lambda: a_killed_agent_loses_nothing_uncounted(folder),
     })  # fmt: skip
