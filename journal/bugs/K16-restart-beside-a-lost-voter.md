@@ -10,4 +10,4 @@
 would lose acknowledged spans with nothing to show it, and waiting loses none: agents spool, the node says whom it waits for, and `abandon-missing` ends the wait. Telling the two cases apart needs a counter that no
 rollback can reach, which a plain machine lacks.
 
-**Tests.** `two_voters_of_three_go_on_after_one_of_them_restarts` and `a_lone_node_restarts_while_the_node_that_it_was_told_of_has_yet_to_start`, both expected to fail. The other half of K16 is in [the upgrade](upgrade-from-5935a2f.md).
+**Tests.** `known_issue_two_voters_of_three_go_on_after_one_of_them_restarts` and `known_issue_a_lone_node_restarts_while_the_node_that_it_was_told_of_has_yet_to_start`, both expected to fail. The other half of K16 is in [the upgrade](upgrade-from-5935a2f.md).

@@ -9,4 +9,4 @@ know better. Agents that still run do: the ledger counts what they were told was
 
 **What was fixed.** An only founder of a cluster that has grown no longer founds again: see K20.
 
-**Test.** `two_disks_that_forget_together_are_noticed`, expected to fail.
+**Test.** `known_issue_two_disks_that_forget_together_are_noticed`, expected to fail.

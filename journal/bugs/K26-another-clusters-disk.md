@@ -13,4 +13,4 @@
 **Cost and limits.** If no founder answers as it starts, it still serves. Requiring an answer would stop clusters whose founders have all been removed.
 
 **A second way.** An independent tester (a model) put a founder on a trial's folder that had had the override, and 835 of 1,500 spans went astray. The node counted itself as a founder that answers for its own
-cluster. It no longer does: `so_does_a_founder_on_a_disk_that_has_had_the_override`. What is left is `a_node_on_another_clusters_disk_waits_while_no_founder_answers`, which is expected to fail.
+cluster. It no longer does: `so_does_a_founder_on_a_disk_that_has_had_the_override`. What is left is `known_issue_a_node_on_another_clusters_disk_waits_while_no_founder_answers`, which is expected to fail.

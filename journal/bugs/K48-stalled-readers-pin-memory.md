@@ -13,3 +13,5 @@
 **Cost.** Seven stalled readers of the largest page deny other large answers for up to 30 s. Small ones always pass. A client that pipes an answer into a pager is cut off after 30 s.
 
 **Test.** `answers_that_nobody_reads_are_bounded`. The time limit is the kernel's, and was seen only with the finder's script.
+
+**A route that the fix missed.** An independent tester (a model) took a node to 2.8 GB with 400 readers of `/api/v3/trace-summaries`, which fetches whole traces too. It now takes a turn like the other searches: `a_search_for_summaries_takes_a_turn`.

@@ -124,6 +124,18 @@ async fn a_saved_place_is_never_used_with_filters_that_would_skip_traces() {
 }
 
 #[tokio::test]
+async fn two_runs_never_share_a_saved_place() {
+    let (folder, from) = (tempfile::tempdir().unwrap(), serve(viewer()).await);
+    let to = http_collector(200, PROTOBUF, "").await;
+    let export = || run(folder.path(), format!("export --from {from} --otlp {to} --state state.json"));
+    let other_run = std::fs::File::create(folder.path().join("state.json.lock")).unwrap();
+    other_run.lock().unwrap();
+    assert!(said(&export().await).contains("another export is using state.json"));
+    other_run.unlock().unwrap();
+    assert!(export().await.status.success());
+}
+
+#[tokio::test]
 async fn relative_times_count_back_from_the_servers_present() {
     let output = run(Path::new("."), format!("export --from {} --since 5s --out -", serve(viewer()).await)).await;
     assert!(said(&output).contains("Exported 1 trace"), "{}", said(&output));

@@ -19,7 +19,7 @@ const UNSENT_BYTES_MAX: usize = 512 << 20;
 /// Smaller answers are bounded by the number of connections, and get through when the large ones have no room.
 const SMALL_BYTES_MAX: usize = 64 << 10;
 /// The routes that hold up to 200,000 spans while they make an answer, and how many do so at once. The others wait.
-const BULKY_ROUTES: [&str; 3] = ["/api/v1/export", "/api/traces", "/api/v3/traces"];
+const BULKY_ROUTES: [&str; 4] = ["/api/v1/export", "/api/traces", "/api/v3/traces", "/api/v3/trace-summaries"];
 const BULKY_AT_ONCE: usize = 16;
 
 /// Not those of queries' tasks, whose deadlines would pass while a large answer is encoded.
@@ -120,6 +120,15 @@ mod tests {
         };
         let (answer, ()) = tokio::join!(ask(&routes, "/"), meanwhile);
         assert_eq!(answer.status(), StatusCode::OK);
+    }
+
+    #[tokio::test]
+    async fn a_search_for_summaries_takes_a_turn() {
+        let (room, path) = (Room::default(), "/api/v3/trace-summaries");
+        let turns = room.turns.clone();
+        let routes = Router::new().route(path, get(async move || assert!(turns.available_permits() < BULKY_AT_ONCE)));
+        let routes = routes.route_layer(axum::middleware::from_fn_with_state(room, isolate));
+        assert_eq!(ask(&routes, path).await.status(), StatusCode::OK);
     }
 
     #[tokio::test]

@@ -148,7 +148,7 @@ impl Removals {
             (Some(since_ns), None) => (since_ns, " that did not fail"),
             (all, failed) => (all.or(failed)?, ""),
         };
-        Some(format!("retention has removed traces{which} from over {} ago", duration(self.now_ns - since_ns)))
+        Some(format!("retention has removed traces{which} from over {} ago", duration((self.now_ns - since_ns).max(0))))
     }
 
     /// The same for roll-ups, which last as long as failed traces do.

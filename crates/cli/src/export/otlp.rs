@@ -1,3 +1,4 @@
+use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -76,6 +77,7 @@ pub(super) async fn export(mut source: Source, options: Options) -> anyhow::Resu
         patience: (!source.follow).then_some(PATIENCE),
     })?;
     let state = options.state.as_deref();
+    let _lock = state.map(lock).transpose()?;
     let afresh = Progress { since: source.selection.since, ..Progress::default() };
     let mut began = state.map(load).transpose()?.flatten().unwrap_or(afresh);
     let (filters, sample) = (Some(Selection { since: None, ..source.selection.clone() }), Some(source.sample));
@@ -142,6 +144,14 @@ fn parse_headers(text: &str) -> anyhow::Result<HeaderMap> {
     };
     let pairs = text.split(',').filter(|pair| !pair.trim().is_empty());
     pairs.map(header).collect::<Option<_>>().context("the collector's headers are not a list of name=value")
+}
+
+/// Two runs from one place would each send everything. The state itself is replaced, so it cannot hold the lock.
+fn lock(state: &Path) -> anyhow::Result<File> {
+    let path = state.with_added_extension("lock");
+    let file = File::create(&path).with_context(|| format!("cannot write {}", path.display()))?;
+    file.try_lock().with_context(|| format!("another export is using {}", state.display()))?;
+    Ok(file)
 }
 
 fn load(path: &Path) -> anyhow::Result<Option<Progress>> {

@@ -10,7 +10,7 @@ const CHANGE: u64 = 1 << 60;
 
 #[test]
 #[should_panic(expected = "a committed change is gone")]
-fn two_disks_that_forget_together_are_noticed() {
+fn known_issue_two_disks_that_forget_together_are_noticed() {
     on_cluster(2, async |mut rig| {
         let old = Vec::<DiskImage>::from_iter(rig.hosts.iter().map(|host| host.disk.image()));
         let kept = rig.checker.length();
@@ -26,7 +26,7 @@ fn two_disks_that_forget_together_are_noticed() {
 
 #[test]
 #[should_panic(expected = "the cluster has stopped")]
-fn two_voters_of_three_go_on_after_one_of_them_restarts() {
+fn known_issue_two_voters_of_three_go_on_after_one_of_them_restarts() {
     on_cluster(3, async |mut rig| {
         rig.stop(2);
         sleep(5 * SECOND).await;
@@ -39,7 +39,7 @@ fn two_voters_of_three_go_on_after_one_of_them_restarts() {
 
 #[test]
 #[should_panic(expected = "the lone node waits")]
-fn a_lone_node_restarts_while_the_node_that_it_was_told_of_has_yet_to_start() {
+fn known_issue_a_lone_node_restarts_while_the_node_that_it_was_told_of_has_yet_to_start() {
     on_cluster(1, async |mut rig| {
         rig.stop(0);
         rig.founders.push("not-yet-started".into());
@@ -51,7 +51,7 @@ fn a_lone_node_restarts_while_the_node_that_it_was_told_of_has_yet_to_start() {
 
 #[test]
 #[should_panic(expected = "it serves the other cluster")]
-fn a_node_on_another_clusters_disk_waits_while_no_founder_answers() {
+fn known_issue_a_node_on_another_clusters_disk_waits_while_no_founder_answers() {
     on_cluster(1, async |mut rig| {
         let (trial_disk, node) = (rig.hosts[0].disk.image(), rig.add_host());
         rig.stop(0);
