@@ -50,19 +50,23 @@ tests:
       - { expr: count(ALERTS), eval_time: 12m, exp_samples: [{ labels: "{}", value: 3 }] }
       - { expr: count(ALERTS), eval_time: 20m, exp_samples: [] }
 
-  # No node gives a sample: in a job that once did, and in one that never has. Other programs' jobs are not ours.
+  # No node gives a sample: in a job that once did, in one that never has, and in one whose targets have gone.
+  # Other programs' jobs are not ours.
   - interval: 1m
     input_series:
       - { series: 'reqpath_cluster_reachable{job="tracing"}', values: 1x5 stale }
       - { series: 'up{job="tracing"}', values: 1x5 0x30 }
       - { series: 'up{job="reqpath"}', values: 0x35 }
       - { series: 'up{job="mail"}', values: 0x35 }
+      - { series: 'reqpath_cluster_reachable{job="discovered"}', values: 1x5 stale }
+      - { series: 'up{job="discovered"}', values: 1x5 stale }
     promql_expr_test:
       - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples:
           - { labels: '{job="tracing",alertname="ReqpathClusterUnreachable"}', value: 1 }
           - { labels: '{job="reqpath",alertname="ReqpathClusterUnreachable"}', value: 1 }
+          - { labels: '{job="discovered",alertname="ReqpathClusterUnreachable"}', value: 1 }
 
   # Losses during an outage of 20 minutes, in which the counters had no samples.
   - interval: 1m

@@ -70,12 +70,13 @@ groups:
           summary: A node is down or kept from work. The others have taken over its hosts.
 
       # Nodes that are down, or wait for a majority, give no samples. Their job is known by its name or its past.
+      # Service discovery also takes dead nodes off the list of targets, so for a day the past alone is enough.
       - alert: ReqpathClusterUnreachable
         expr: >-
           (
             max by (job) (up{job=~".*reqpath.*"})
             or max by (job) (up) and max by (job) (last_over_time(reqpath_cluster_reachable[7d]))
-            or max by (job) (reqpath_cluster_reachable)
+            or max by (job) (last_over_time(reqpath_cluster_reachable[1d]))
           )
           unless max by (job) (reqpath_cluster_reachable) == 1
         for: 1m
