@@ -17,3 +17,4 @@
 - **Cost:** none measured.
 - **Test:** `two_troubles_that_begin_together_are_two` and `known_issue_errors_before_the_call_to_a_failing_callee_are_the_services_own` in
   `crates/3-serve/api/tests/api/culprits.rs`.
+  The same file has `known_issue_packet_loss_at_a_caller_names_the_caller` and `known_issue_a_machine_that_is_short_of_cpu_gets_nobody_named_surely`.

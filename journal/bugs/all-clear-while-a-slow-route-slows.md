@@ -2,8 +2,9 @@
 
 - **Found by:** an independent tester (a model).
 - **How it showed:** a route that usually takes seconds took several times as long, and the overview was `calm`.
-- **Cause:** whatever usually lasts 3 s was taken for a long poll, and its time was ignored however it changed.
-- **Fix:** an entry that only its length marks as a poll is unusual once it takes twice as long, beyond chance, and the headline gives
+- **Cause:** whatever usually lasts 3 s was taken for a long poll, and its time was ignored however it changed. So was
+  a list like `GET /calendar/events` that usually lasts 100 ms.
+- **Fix:** an entry that only its length or only its name marks as a poll is unusual once it takes twice as long, beyond chance, or stops answering, and the headline gives
   its times. A database's query is no poll, so one that slows like that counts again, and its database is named.
 - **Tried:** counting HTTP methods again too, with a hedge. A poll whose events dry up was then accused, and its added seconds hid a real
   slowdown elsewhere.

@@ -8,7 +8,7 @@ use crate::{Beyond, Figures, Site, Steps, Timeline, Trouble};
 
 /// What usually lasts this long waits on purpose, or is too long for anyone to wait for. So does what sounds like a
 /// poll and usually lasts the shorter time.
-const PATIENT_FROM_NS: f64 = 3.0 * SECOND_NS as f64;
+pub(crate) const PATIENT_FROM_NS: f64 = 3.0 * SECOND_NS as f64;
 const POLL_FROM_NS: f64 = 0.1 * SECOND_NS as f64;
 const UNENDED_SECONDS_MIN: f64 = 4.0;
 /// A distant sample shows that a method can be quick if it has this many spans.

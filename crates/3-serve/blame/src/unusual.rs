@@ -4,7 +4,7 @@
 use reqpath_records::Name;
 
 use crate::change::{DEVIATIONS, is_beyond, is_far_slower};
-use crate::flow::{Flow, Series};
+use crate::flow::{Flow, PATIENT_FROM_NS, Series};
 use crate::purpose::{is_blocking, sounds_patient};
 use crate::{Evidence, Steps, Timeline, Trouble};
 
@@ -134,8 +134,8 @@ impl Comparison<'_> {
         {
             return Some(Sign::TurnedDown { share });
         }
-        // What only its length marks as a poll accuses nobody, but may as well be a slow route.
-        let waits = series.is_patient && (sounds_patient(series.method) || is_blocking(series.method));
+        // What only its length or only its name marks as a poll accuses nobody, but may as well be a slow route.
+        let waits = is_blocking(series.method) || sounds_patient(series.method) && usual_ns >= PATIENT_FROM_NS;
         if !waits && is_far_slower(&now, &usual) {
             return Some(Sign::Slower { mean_ns, usual_ns });
         }
@@ -147,7 +147,9 @@ impl Comparison<'_> {
             gained.sum::<f64>() >= 0.5 * (self.scaled(usual_count) - count)
         };
         let fewer = self.fewer(|step| series.steps[step].served().0);
-        fewer.filter(|_| !(self.is_distant() || series.is_patient || is_made_up()))
+        // Of long requests, the latest have not ended.
+        let is_long = waits || 4.0 * usual_ns / 1e9 > self.now.sum(&self.timeline.seconds);
+        fewer.filter(|_| !(self.is_distant() || is_long || is_made_up()))
     }
 
     /// How many went well, and how many would have at the earlier rate.

@@ -157,6 +157,26 @@ async fn a_route_that_is_always_slow_gets_no_all_clear_when_it_becomes_far_slowe
 }
 
 #[tokio::test]
+async fn a_list_that_is_named_like_a_stream_gets_no_all_clear_when_it_slows_or_stops_answering() {
+    let list = |later_ms: Option<i64>| {
+        incident(move |broken, _| {
+            let ms = if broken { later_ms } else { Some(200) };
+            ms.map(|ms| hop("web", "GET /calendar/events", ms)).into_iter().chain([home()])
+        })
+    };
+    assert!(verdict(&list(Some(6_000))).await.starts_with("Requests to web GET /calendar/events take"));
+    assert!(verdict(&list(None)).await.starts_with("Requests to web GET /calendar/events have fallen"));
+    assert_eq!(verdict(&list(Some(200))).await, "Calm");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a slow tail is calm")]
+async fn known_issue_a_few_very_slow_answers_get_no_all_clear() {
+    let traces = incident(|broken, tick| [hop("web", "POST /pay", if broken && tick % 40 == 0 { 5_000 } else { 300 })]);
+    assert!(verdict(&traces).await != "Calm", "a slow tail is calm");
+}
+
+#[tokio::test]
 async fn a_renamed_route_that_answers_only_404_gets_no_all_clear_and_a_scanner_does() {
     let item =
         |broken: bool| if broken { hop("web", "GET /v2/item", 5).status(404) } else { hop("web", "GET /item", 5) };

@@ -260,3 +260,24 @@ async fn two_troubles_that_begin_together_are_two() {
 async fn known_issue_errors_before_the_call_to_a_failing_callee_are_the_services_own() {
     assert!(failure_rows(&two_troubles(true)).await.len() == 2, "two troubles are taken for one");
 }
+
+/// Answers that must be sent again are late as the callee's agent sees them too.
+#[tokio::test]
+#[should_panic(expected = "the callee is named")]
+async fn known_issue_packet_loss_at_a_caller_names_the_caller() {
+    let scene = |broken, tick| {
+        let get = |ms| hop("cache", "GET", ms);
+        [web([get(if broken && tick % 8 == 0 { 200 } else { 1 })]), hop("admin", "GET /", 1).calling([get(1)])]
+    };
+    assert!(verdict(scene).await.starts_with("web"), "the callee is named");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the busiest process is named surely")]
+async fn known_issue_a_machine_that_is_short_of_cpu_gets_nobody_named_surely() {
+    let scene = |broken, _| match broken {
+        true => [hop("web", "GET /", 60).calling([cart(8), database(2)])],
+        false => [hop("web", "GET /", 10).calling([cart(5), database(1)])],
+    };
+    assert!(verdict(scene).await != "web slow", "the busiest process is named surely");
+}
