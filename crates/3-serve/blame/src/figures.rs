@@ -11,6 +11,8 @@ use crate::Trouble;
 const EXACT_BYTES_MAX: u32 = 128;
 const SIZE_GRAIN_BYTES: u32 = 8;
 const SIZE_CLASS_MAX: u32 = 240;
+/// About half a second, at the edge of a histogram's bucket.
+pub(crate) const TAIL_FROM_NS: f64 = 524_288_000.0;
 
 /// Where spans ran. As in a span, `service` is the side that recorded them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +46,8 @@ pub struct Figures {
     pub troubles: Vec<(Trouble, Troubled)>,
     /// Calls and roots whose outcome is hidden, by the [`size_class`] of their answers.
     pub hidden: Vec<f64>,
+    /// How many took [`TAIL_FROM_NS`] or longer, twice that or longer, and so on.
+    pub tail: Vec<f64>,
 }
 
 /// Sums over the spans that ended.
@@ -175,6 +179,16 @@ impl Figures {
         (count.max(0.0), ns / count.max(1.0))
     }
 
+    pub fn add_to_tail(&mut self, duration_ns: f64, spans: f64) {
+        let classes = ((duration_ns / TAIL_FROM_NS).log2() + 1.0) as usize;
+        self.tail.resize(self.tail.len().max(classes), 0.0);
+        self.tail[..classes].iter_mut().for_each(|count| *count += spans);
+    }
+
+    pub(crate) fn in_tail(&self, class: usize) -> f64 {
+        self.tail.get(class).copied().unwrap_or(0.0)
+    }
+
     pub fn add_trouble(&mut self, kind: Trouble, more: Troubled) {
         match self.troubles.binary_search_by_key(&kind, |&(kind, _)| kind) {
             Ok(at) => self.troubles[at].1 += more,
@@ -209,7 +223,9 @@ impl AddAssign<&Figures> for Figures {
         self.in_requests += more.in_requests;
         self.own_ns += more.own_ns;
         more.troubles.iter().for_each(|&(kind, more)| self.add_trouble(kind, more));
-        self.hidden.resize(self.hidden.len().max(more.hidden.len()), 0.0);
-        self.hidden.iter_mut().zip(&more.hidden).for_each(|(sum, more)| *sum += more);
+        for (sums, more) in [(&mut self.hidden, &more.hidden), (&mut self.tail, &more.tail)] {
+            sums.resize(sums.len().max(more.len()), 0.0);
+            sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+        }
     }
 }

@@ -4,9 +4,10 @@
 use reqpath_records::Name;
 
 use crate::change::{DEVIATIONS, is_beyond, is_far_slower};
+use crate::figures::TAIL_FROM_NS;
 use crate::flow::{Flow, PATIENT_FROM_NS, Series};
 use crate::purpose::{is_blocking, sounds_patient};
-use crate::{Evidence, Steps, Timeline, Trouble};
+use crate::{Evidence, Figures, Steps, Timeline, Trouble};
 
 /// The end of a period is also judged by itself, from this length on, since the whole dilutes it.
 const END_SECONDS_MIN: f64 = 30.0;
@@ -18,6 +19,9 @@ const BROKEN_SHARE_MIN: f64 = 0.5;
 const SWAMPED_SHARE_MIN: f64 = 0.8;
 /// This many, that take the place of another method's answers, are no scanner's.
 const MOVED_MIN: f64 = 15.0;
+/// Very slow answers are unusual from this share on, if they come in this many steps, which one pause does not.
+const TAIL_SHARE_MIN: f64 = 0.005;
+const TAIL_STEPS_MIN: usize = 3;
 /// Traffic has gone if this share is left, of at least this many requests. Against another hour it takes a smaller
 /// share, since traffic has its day and night.
 const LEFT_SHARE_MAX: f64 = 0.2;
@@ -40,6 +44,7 @@ pub enum Sign {
     TurnedDown { share: f64 },
     Open { requests: f64 },
     Slower { mean_ns: f64, usual_ns: f64 },
+    Stalling { requests: f64, from_ns: f64 },
     Fewer { share_left: f64 },
 }
 
@@ -139,6 +144,9 @@ impl Comparison<'_> {
         if !waits && is_far_slower(&now, &usual) {
             return Some(Sign::Slower { mean_ns, usual_ns });
         }
+        if let Some(sign) = self.stalling(series, &now, &usual).filter(|_| !waits && !series.is_patient) {
+            return Some(sign);
+        }
         // A route that went hours ago was retired, and one whose traffic the others took was renamed.
         let is_made_up = || {
             let gained = flow.series.iter().map(|other| self.served(other)).map(|(now, expected)| {
@@ -150,6 +158,18 @@ impl Comparison<'_> {
         // Of long requests, the latest have not ended.
         let is_long = waits || 4.0 * usual_ns / 1e9 > self.now.sum(&self.timeline.seconds);
         fewer.filter(|_| !(self.is_distant() || is_long || is_made_up()))
+    }
+
+    /// A few answers that take seconds barely move a mean. They are held against the earlier ones of half that time.
+    fn stalling(&self, series: &Series, now: &Figures, usual: &Figures) -> Option<Sign> {
+        let has_grown = |&class: &usize| {
+            let expected = now.spans * (usual.in_tail(class - 1) + 1.0) / usual.spans;
+            now.in_tail(class) >= SPANS_MIN.max(TAIL_SHARE_MIN * now.spans)
+                && is_beyond(now.in_tail(class), expected)
+                && self.now.filter(|step| series.steps[step].in_tail(class) > 0.0).len() >= TAIL_STEPS_MIN
+        };
+        let class = (1..now.tail.len()).rfind(has_grown)?;
+        Some(Sign::Stalling { requests: now.in_tail(class), from_ns: TAIL_FROM_NS * (class as f64).exp2() })
     }
 
     /// How many went well, and how many would have at the earlier rate.

@@ -95,6 +95,9 @@ fn describe(Unusual { entry, sign }: Unusual) -> String {
         Sign::Slower { mean_ns, usual_ns } => {
             format!("Requests{to} take {}, against {} before", duration(mean_ns as i64), duration(usual_ns as i64))
         }
+        Sign::Stalling { requests, from_ns } => {
+            format!("{}{to} took over {}, which is new", counted(requests as u64, "request"), duration(from_ns as i64))
+        }
         Sign::Fewer { share_left } => {
             format!("Requests{to} have fallen to {} of their usual rate", percent(share_left))
         }

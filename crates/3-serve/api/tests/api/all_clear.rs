@@ -170,10 +170,14 @@ async fn a_list_that_is_named_like_a_stream_gets_no_all_clear_when_it_slows_or_s
 }
 
 #[tokio::test]
-#[should_panic(expected = "a slow tail is calm")]
-async fn known_issue_a_few_very_slow_answers_get_no_all_clear() {
-    let traces = incident(|broken, tick| [hop("web", "POST /pay", if broken && tick % 40 == 0 { 5_000 } else { 300 })]);
-    assert!(verdict(&traces).await != "Calm", "a slow tail is calm");
+async fn a_few_very_slow_answers_get_no_all_clear_unless_they_are_usual_or_one_pause() {
+    let pay = |is_slow: fn(i64) -> bool| {
+        incident(move |_, tick| [hop("web", "POST /pay", if is_slow(tick) { 5_000 } else { 300 })])
+    };
+    let stalling = pay(|tick| tick >= ONSET && tick % 50 == 0);
+    assert!(verdict(&stalling).await.contains("requests to web POST /pay took over 4.19 s"));
+    assert_eq!(verdict(&pay(|tick| tick % 50 == 0)).await, "Calm");
+    assert_eq!(verdict(&pay(|tick| (9_500..9_506).contains(&tick))).await, "Calm");
 }
 
 #[tokio::test]

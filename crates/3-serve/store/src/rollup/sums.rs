@@ -105,10 +105,9 @@ impl Sums {
     pub fn answer(self, from_ns: i64, step_ns: i64, partial: Option<Partial>) -> Rollup {
         let step = |step: usize| Step { requests: self.requests[step].load(), ..self.counts[step].clone() };
         let (services, calls) = self.graph();
-        let figures = |(all, figures): (Tally, Figures)| Figures {
-            spans: all.count as f64,
-            durations: all.latency.durations(),
-            ..figures
+        let figures = |(all, mut figures): (Tally, Figures)| {
+            all.latency.values_ns().for_each(|(value_ns, count)| figures.add_to_tail(value_ns, count));
+            Figures { spans: all.count as f64, durations: all.latency.durations(), ..figures }
         };
         let mut sites: Vec<_> =
             self.sites.into_iter().map(|(site, steps)| (site, steps.into_iter().map(figures).collect())).collect();

@@ -116,10 +116,14 @@ impl Histogram {
         (self.first_bucket.into()..).zip(self.counts.iter().map(|&count| count as f64))
     }
 
+    /// Those that it has, each with its count.
+    pub fn values_ns(&self) -> impl Iterator<Item = (f64, f64)> {
+        self.buckets().filter(|&(_, count)| count > 0.0).map(|(bucket, count)| (middle_ns(bucket), count))
+    }
+
     pub fn durations(&self) -> Durations {
         let mut sums = Durations { ns: self.sum_us as f64 * 1000.0, ..Durations::default() };
-        for (bucket, count) in self.buckets().filter(|&(_, count)| count > 0.0) {
-            let value_ns = middle_ns(bucket);
+        for (value_ns, count) in self.values_ns() {
             sums +=
                 Durations { count, ns: 0.0, squares: count * value_ns * value_ns, logarithms: count * value_ns.ln() };
         }
