@@ -24,7 +24,8 @@ was not built, and say so. Each test is expected to fail, and its name begins wi
 | `agent_dropped` on a request that lost nothing | An agent knows that it lost packets, and not whose | `a_request_that_lost_nothing_in_a_lossy_batch_is_complete` |
 | `peer_unproven` while an agent is late | The late host may hold the other side. Excusing it was [K2](bugs/K2-virtual-ip-hides-callee.md) | `a_call_to_a_new_database_is_complete_while_another_agent_is_late` |
 | `callee_missing` on the first misses at a partly monitored address | They look like the first unreported losses at a fully monitored one | `the_first_calls_to_a_partly_monitored_address_are_complete` |
-| A node's trouble is put down to an agent | Assemblers are not told why a host has no progress. It needs a reason of its own. Not built | `the_trouble_of_nodes_is_not_put_down_to_an_agent` |
+| An outage of the nodes is put down to an agent | Assemblers are not told why a host has no progress. It needs a reason of its own. Not built | `no_reason_blames_a_prompt_agent` |
+| So is another host's leaping clock | A stub does not say which clock timed it, so hosts are awaited up to the later reading. Not built | The same |
 | `caller_missing` after a sector moves, and `calls_missing` after a skipped view | Sealed calls are not kept for the next seat. Not built | None |
 
 ## Where the promises end

@@ -16,5 +16,6 @@ before its new stream is heard. And any `parent_missing` call of a complete requ
 
 **Test.** `every_promise_holds_when_agents_are_troubled_too`, `scripts/plant-bugs`, and the flaw `HidesSomeLosses` in the tests of `bench`.
 
-**Left.** Reasons are untrue in about one seed in twenty that strike nodes, so those do not require it: `known_issue_the_trouble_of_nodes_is_not_put_down_to_an_agent`. Scripted scenarios and real
+**Left.** A reason is untrue in 1 of the first 256 seeds, so seeds that strike nodes do not require true ones, and in 1 of 264 from 1,000,000:
+`known_issue_no_reason_blames_a_prompt_agent`. Scripted scenarios and real
 processes do not require the new checks. `bench` judges the marking only from 20 damaged requests, and still asks for only 50% of links with `--timing-alone`.

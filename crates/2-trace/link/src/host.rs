@@ -86,7 +86,8 @@ fn lossy_period_ns(watermark_ns: i64, batches: &[Batch]) -> Option<(i64, i64)> {
 
 /// The watermark is zero before the first batch.
 fn last_pause_ns(watermark_ns: i64, anchor: Option<ClockAnchor>, batches: &[Batch]) -> Option<(i64, i64)> {
-    let ends = batches.iter().map(|batch| (batch.watermark_ns, batch.anchor));
+    let next_anchor = |index: usize| batches[index..].iter().find_map(|batch| batch.anchor);
+    let ends = batches.iter().enumerate().map(|(index, batch)| (batch.watermark_ns, next_anchor(index)));
     let periods = std::iter::once((watermark_ns, anchor)).chain(ends.clone()).zip(ends);
     let pauses = periods.filter_map(|((from_ns, old), (until_ns, new))| {
         let has_run_on = from_ns == 0 || (0..=PAUSE_NS_MIN).contains(&until_ns.saturating_sub(from_ns));

@@ -235,11 +235,13 @@ impl Book {
         if let Some(models) = models {
             (self.models, work.saved) = (models, Some(now.instant));
         }
-        self.linked.extend(self.unlinked.drain(..batches).filter(|batch| !batch.ordinals.is_empty()));
+        // Empty ones stay among the others, or a next owner would take their place for a pause of the agent.
+        self.linked.extend(self.unlinked.drain(..batches));
         for (ordinals, spans) in retired {
             self.linked.retain(|batch| batch.ordinals != ordinals);
             self.survivors.extend(spans.into_iter().filter(|span| !self.sealed.contains(span.ordinal)));
         }
+        while self.linked.pop_front_if(|batch| batch.ordinals.is_empty()).is_some() {}
         self.loans.retain(|loan| !redone.contains(&loan.lender));
         self.write_off(lost);
         let mut given_up = self.given_up.take(given_up, now.linked_ns);
