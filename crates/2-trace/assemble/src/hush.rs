@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use reqpath_records::{Call, Fragment, Linked, Lull, Name, SECOND_NS, Span};
+use reqpath_records::{Call, Fragment, Instance, Linked, Lull, Name, SECOND_NS, Span};
 use rustc_hash::FxHashMap;
 
 use crate::WAIT_NS;
@@ -30,7 +30,8 @@ const KEPT_NS: i64 = 20 * SECOND_NS;
 
 #[derive(Default)]
 pub(crate) struct Hushes {
-    watches: FxHashMap<Name, Vec<Watch>>,
+    /// By host and process. A host may have had tens of thousands of those lately.
+    watches: FxHashMap<Name, FxHashMap<Instance, Vec<Watch>>>,
     /// By host, in order of arrival.
     held: FxHashMap<Name, VecDeque<HeldRequest>>,
 }
@@ -43,6 +44,8 @@ struct Watch {
     /// Of the held requests that turned out to lack nothing, since the last that did.
     explained_surprise: f32,
     is_on_probation: bool,
+    /// The host's last step told of its lull.
+    is_current: bool,
 }
 
 struct HeldRequest {
@@ -62,7 +65,12 @@ fn surprise(Habit { stopped, went_on }: Habit) -> f32 {
 
 impl Watch {
     fn new(lull: Lull) -> Self {
-        Watch { lull, surprise: 0.0, waiting_surprise: 0.0, explained_surprise: 0.0, is_on_probation: false }
+        let (surprise, waiting_surprise, explained_surprise) = Default::default();
+        Watch { lull, surprise, waiting_surprise, explained_surprise, is_on_probation: false, is_current: true }
+    }
+
+    fn is_new(&self) -> bool {
+        self.lull.is_first && self.length_ns() < PROBATION_NS
     }
 
     fn is_of(&self, lull: Lull) -> bool {
@@ -115,40 +123,44 @@ impl Hushes {
     /// Returns whether any of this step's requests may be held.
     pub fn hear(&mut self, Linked { fragments, progress, .. }: &Linked, habits: &Habits, fleet: &Fleet) -> bool {
         let watches = self.watches.entry(progress.host).or_default();
-        watches.iter_mut().for_each(|watch| (watch.lull.has_ended, watch.is_on_probation) = (true, false));
-        let kept_ns = progress.watermark_ns.saturating_sub(KEPT_NS);
-        let is_current = |watch: &Watch| progress.lulls.iter().any(|&lull| watch.is_of(lull));
-        watches.retain(|watch| watch.is_hush() && watch.lull.until_ns > kept_ns || is_current(watch));
-        let mut weighed = Vec::new();
+        for watch in watches.values_mut().flatten() {
+            (watch.lull.has_ended, watch.is_on_probation, watch.is_current) = (true, false, false);
+        }
         for &lull in &progress.lulls {
+            let watches = watches.entry(lull.instance).or_insert_with(|| Vec::with_capacity(1));
             let place = watches.iter().position(|watch| watch.is_of(lull)).unwrap_or_else(|| {
                 watches.push(Watch::new(lull));
                 watches.len() - 1
             });
             let watch = &mut watches[place];
-            watch.lull = lull;
-            let is_new = lull.is_first && watch.length_ns() < PROBATION_NS;
-            let is_leaf = fleet.services.is_leaf(lull.instance.service());
-            watch.is_on_probation = is_new && !is_leaf;
-            // Most requests are served by processes that never make a call.
-            weighed.extend((is_new || !lull.is_first).then_some((lull.instance, place, is_leaf)));
+            (watch.lull, watch.is_current) = (lull, true);
+            watch.is_on_probation = watch.is_new() && !fleet.services.is_leaf(lull.instance.service());
         }
+        let kept_ns = progress.watermark_ns.saturating_sub(KEPT_NS);
+        watches.retain(|_, watches| {
+            watches.retain(|watch| watch.is_current || watch.is_hush() && watch.lull.until_ns > kept_ns);
+            !watches.is_empty()
+        });
         // A linker gives each process's fragments together.
         for run in fragments.chunk_by(|one, next| one.head().instance == next.head().instance) {
-            for &(_, place, is_leaf) in weighed.iter().filter(|it| it.0 == run[0].head().instance) {
+            let instance = run[0].head().instance;
+            // Most requests are served by processes that never make a call.
+            let is_weighed = |watch: &&mut Watch| watch.is_current && (watch.is_new() || !watch.lull.is_first);
+            for watch in watches.get_mut(&instance).into_iter().flatten().filter(is_weighed) {
+                let is_leaf = fleet.services.is_leaf(instance.service());
                 for fragment in run {
                     if let Fragment::Request { request, calls, .. } = fragment {
-                        watches[place].weigh(request, calls, habits, is_leaf);
+                        watch.weigh(request, calls, habits, is_leaf);
                     }
                 }
             }
         }
-        watches.iter().any(|watch| watch.is_hush() || watch.is_on_probation)
+        watches.values().flatten().any(|watch| watch.is_hush() || watch.is_on_probation)
     }
 
     /// The lull in which a request may have made calls that it does not show, and the surprise at its making no more.
     fn doubt(&self, request: &Span, calls: usize, habits: &Habits) -> Option<(Lull, f32)> {
-        let watches = self.watches.get(&request.instance.host())?.iter();
+        let watches = self.watches.get(&request.instance.host())?.get(&request.instance)?.iter();
         let mut around = watches.filter(|watch| watch.overlaps(request, request.start_ns));
         around.find_map(|watch| match habits.after(request, calls).map(surprise) {
             Some(surprise) => (watch.is_hush() && surprise > HELD_SURPRISE_MIN).then_some((watch.lull, surprise)),
@@ -179,7 +191,8 @@ impl Hushes {
         self.held.retain(|&host, queue| {
             let watches = self.watches.entry(host).or_default();
             while let Some(held) = queue.front() {
-                let watch = watches.iter_mut().find(|watch| watch.is_of(held.lull));
+                let watch =
+                    watches.get_mut(&held.lull.instance).into_iter().flatten().find(|watch| watch.is_of(held.lull));
                 let lacks_calls = watch.as_ref().is_some_and(|watch| watch.shows_waiting())
                     || fleet.unreported.touches(host, held.from_ns, held.until_ns);
                 if !lacks_calls && held.until_ns >= noticed_ns {
@@ -195,5 +208,37 @@ impl Hushes {
             false
         });
         released
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use reqpath_records::HostProgress;
+
+    use super::*;
+
+    /// It takes some milliseconds. Comparing every lull with every watch took a minute.
+    #[test]
+    fn a_host_with_very_many_processes_costs_no_more_than_in_proportion() {
+        let lull = |number: u32| {
+            let instance = Instance::named("big", "job", &format!("job-{number}"));
+            Lull { instance, from_ns: 0, until_ns: 1, is_first: true, has_ended: false }
+        };
+        let progress = HostProgress {
+            host: "big".into(),
+            linked_ns: 1,
+            watermark_ns: 1,
+            addresses: Vec::new(),
+            anchor: None,
+            lossy_ns: None,
+            paused_ns: None,
+            lulls: (0..70_000).map(lull).collect(),
+            last: false,
+        };
+        let (linked, mut hushes, began) = (Linked::with(progress), Hushes::default(), Instant::now());
+        assert!((0..10).all(|_| hushes.hear(&linked, &Habits::default(), &Fleet::new())));
+        assert!(began.elapsed() < Duration::from_secs(10));
     }
 }
