@@ -31,7 +31,9 @@ pub use fragment::{Call, FormerClock, Fragment, HostProgress, Inference, Linked,
 pub use lull::Lull;
 pub use name::{Instance, NAME_BYTES_MAX, Name};
 pub use record::{Record, Recorder};
-pub use shipment::{Ack, CaptureGap, EncodedBatch, SHIPMENT_BYTES_MAX, Shipment, StreamId, StreamReport};
+pub use shipment::{
+    AGENT_CRASHED, Ack, CaptureGap, EncodedBatch, SHIPMENT_BYTES_MAX, Shipment, StreamId, StreamReport,
+};
 pub use span::{Endpoint, Kind, Span, SpanId};
 pub use stuck::Stuck;
 pub use trace::{Cause, FirstFailure, PlacedSpan, Reason, Trace, TraceId};

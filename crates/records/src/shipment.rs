@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::Name;
 
 pub const SHIPMENT_BYTES_MAX: usize = 8 << 20;
+/// Why spans were dropped that a crash caught on their way to the spool.
+pub const AGENT_CRASHED: &str = "agent_crashed";
 
 impl Shipment {
     /// Where on a node's HTTP address shipments are posted, and as what.

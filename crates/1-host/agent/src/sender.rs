@@ -145,7 +145,7 @@ impl Sender {
     async fn handle_ack(&mut self, Request { node, numbers, report, sent }: Request, ack: &Ack) {
         self.nodes.answered(node, sent.elapsed(), ack.owner_url.as_deref());
         let sample = ClusterTime::from_round_trip(sent, Instant::now(), ack);
-        let stream_is_done = report.ended && numbers.is_none();
+        let stream_is_done = report.ended && numbers.is_none() && self.shared.state.lock().spool.is_oldest_due();
         let (order, spent_segments) = {
             let mut state = self.shared.state.lock();
             state.error = None;

@@ -11,8 +11,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use reqpath_platform::Disk;
 use reqpath_records::{
-    BATCH_ADDRESSES_MAX, Batch, CaptureGap, EncodedBatch, MILLISECOND_NS, NAME_BYTES_MAX, Name, REPORT_ITEMS_MAX,
-    StreamId, StreamReport, TIME_NS_MAX,
+    AGENT_CRASHED, BATCH_ADDRESSES_MAX, Batch, CaptureGap, EncodedBatch, MILLISECOND_NS, NAME_BYTES_MAX, Name,
+    REPORT_ITEMS_MAX, StreamId, StreamReport, TIME_NS_MAX,
 };
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -120,6 +120,10 @@ impl Shipper {
             None => Default::default(),
         };
         let entry = tally.as_ref().map_or_else(Entry::default, |tally| tally.entry());
+        let lossy = earlier.lost_in_crash(entry) > 0;
+        if let Some(log) = &log {
+            earlier.count_in_crashed_stream(entry, log).await;
+        }
         let lost = earlier.lost_in_crash(entry);
         let blind_since_ns = earlier.watermark_ns.max(Some(entry.watermark_ns).filter(|&ns| ns != 0));
         let mut random = SmallRng::seed_from_u64(seed ^ host.stable_hash());
@@ -134,11 +138,11 @@ impl Shipper {
 
         let mut sender = JoinSet::new();
         sender.spawn(reqpath_platform::owned(Sender::new(shared.clone(), transport, &urls, random).run()));
-        let (counts, tail) = (Mutex::default(), Tail { blind_since_ns, ..Tail::default() }.into());
+        let (counts, tail) = (Mutex::default(), Tail { blind_since_ns, lossy, ..Tail::default() }.into());
         let shipper = Shipper { shared, host, clock, spool_bytes_max, tally, counts, tail, _sender: sender };
         let mut accounted = 0;
         if lost > 0 {
-            shipper.count_dropped("agent_crashed", lost);
+            shipper.count_dropped(AGENT_CRASHED, lost);
             accounted = shipper.commit(&mut *shipper.tail.lock().await, None).await;
         }
         let watermark_ns = blind_since_ns.unwrap_or(0);

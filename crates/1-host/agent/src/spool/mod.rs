@@ -22,12 +22,20 @@ pub(crate) struct Spool {
     streams: VecDeque<Stream>,
     /// The running stream begins with a greeting, which has not had its turn.
     pub owes_greeting: bool,
-    is_greeting: bool,
+    turn: Option<Turn>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Turn {
+    Oldest,
+    Greeting,
+    /// Only the running stream's counts. Were the end of a crashed stream heard first, it would pass for a clean stop.
+    Introduction,
 }
 
 impl Spool {
     pub fn new(streams: Vec<Stream>) -> Self {
-        Spool { streams: streams.into(), owes_greeting: false, is_greeting: false }
+        Spool { streams: streams.into(), owes_greeting: false, turn: None }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -42,19 +50,30 @@ impl Spool {
         self.streams.back_mut().expect("the running stream is never removed")
     }
 
-    /// Settles which stream is `due` until the next answer: the oldest, but a greeting gets one turn ahead of it.
+    /// Settles which stream is `due` until the next answer: the oldest, but the running one is heard of first.
     pub fn begin_turn(&mut self) {
-        self.is_greeting = std::mem::take(&mut self.owes_greeting) && self.streams.len() > 1;
+        self.turn = Some(match (std::mem::take(&mut self.owes_greeting), self.turn) {
+            _ if self.streams.len() == 1 => Turn::Oldest,
+            (true, _) => Turn::Greeting,
+            (false, None) => Turn::Introduction,
+            (false, Some(_)) => Turn::Oldest,
+        });
+    }
+
+    pub fn is_oldest_due(&self) -> bool {
+        self.turn.is_none_or(|turn| turn == Turn::Oldest)
     }
 
     pub fn due(&mut self) -> &mut Stream {
-        if self.is_greeting { self.running() } else { &mut self.streams[0] }
+        if self.is_oldest_due() { &mut self.streams[0] } else { self.running() }
     }
 
     /// Of the stream that is due. No other batch may pass an older stream's.
     pub fn shipment(&mut self, bytes_max: usize) -> (Shipment, Vec<Option<Place>>) {
-        let bytes_max = if self.is_greeting { 0 } else { bytes_max };
-        self.due().shipment(bytes_max)
+        let bytes_max = if self.is_oldest_due() { bytes_max } else { 0 };
+        let (mut shipment, places) = self.due().shipment(bytes_max);
+        shipment.batches.retain(|_| self.turn != Some(Turn::Introduction));
+        (shipment, places)
     }
 
     /// False if only the running stream is left.

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use reqpath_records::{Batch, EncodedBatch, StreamReport};
+use reqpath_records::{AGENT_CRASHED, Batch, EncodedBatch, StreamReport};
 
 use super::frame::Frame;
 use super::log::{ALIAS, FOLDER, VERSION};
@@ -29,6 +29,20 @@ impl Recovered {
             _ => 0,
         };
         tally.made.saturating_sub(tally.accounted.max(captured))
+    }
+
+    /// Counts those spans in the stream that made them, if its counts on the disk are whole and can be added to. This
+    /// may be an old copy of the disk, and only there can the cluster set them against what the original has shipped.
+    pub async fn count_in_crashed_stream(&mut self, tally: Entry, log: &Log) {
+        let lost = self.lost_in_crash(tally);
+        let is_whole = |stream: &&mut Stream| stream.order == tally.order && stream.counts.captured >= tally.accounted;
+        let Some(stream) = self.streams.last_mut().filter(is_whole).filter(|_| lost > 0) else { return };
+        let mut counts = stream.counts.clone();
+        counts.captured += lost;
+        *counts.dropped.entry(AGENT_CRASHED.into()).or_default() += lost;
+        if log.write_counts(stream.order, &stream.frame(u64::MAX, counts.clone(), None)).await.is_ok() {
+            stream.counts = counts;
+        }
     }
 }
 

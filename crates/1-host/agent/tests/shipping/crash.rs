@@ -177,3 +177,31 @@ fn known_issue_a_power_loss_takes_spans_uncounted() {
         assert_eq!(rig.ingest().ledger().captured, 10, "spans that a power loss took are in no count");
     });
 }
+
+#[test]
+fn spans_that_a_crash_caught_are_counted_in_the_stream_that_made_them() {
+    run(1, |world| async move {
+        let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
+        let (shipper, tally) = boot(&rig, &folder).await;
+        tally.add(15);
+        shipper.ship(batch(0..10)).await;
+        rig.host.process().kill();
+        let report = boot(&rig, &folder).await.0.finish().await;
+        assert_eq!((report.captured, rig.ingest().ledger().captured), (0, 15));
+    });
+}
+
+#[test]
+fn a_new_start_is_heard_of_before_the_end_of_the_stream_that_crashed() {
+    run(1, |world| async move {
+        let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
+        boot(&rig, &folder).await.0.ship(batch(0..10)).await;
+        rig.host.process().kill();
+        let _silent = boot(&rig, &folder).await;
+        let ended = || Vec::from_iter(rig.ingest().streams.values().map(|stream| stream.report.ended));
+        while !ended().contains(&true) {
+            wait_ms(1).await;
+        }
+        assert!(ended().contains(&false), "the host seems to have stopped cleanly");
+    });
+}
