@@ -8,8 +8,8 @@
 
 **First try.** The status named those hosts in `unaccounted_hosts`, and the checker excused them. A program that reads `ledger` still got a wrong number with 200, and the checker had become looser (see K135).
 
-**Fix.** `GET /api/v1/status` answers 503 unless it is whole or `partial=true` is given. `reqpath status` and the UI ask for a part, and say what it lacks. Once blobs are lost, which lasts until a write-off and shows in `blobs_lost`, it answers as before.
+**Fix.** `GET /api/v1/status` answers 503 unless it is whole or `partial=true` is given. `reqpath status` and the UI ask for a part, and say what it lacks. That holds once blobs are lost too, which lasts until a write-off. `/metrics` goes on with those hosts' last counts (`last_counts.rs`).
 
-**Cost.** A program that polls the route sees 503 while both copies of a checkpoint are out of reach.
+**Cost.** A program that polls the route sees 503 while both copies of a checkpoint are out of reach or lost.
 
 **Tests.** `a_status_that_lacks_hosts_goes_only_to_those_who_ask_for_a_part`, and the checker's rule for ledgers on every seed.

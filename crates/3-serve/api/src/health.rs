@@ -14,10 +14,10 @@ pub trait Health: Send + Sync + 'static {
     /// It may lack hosts, which it then names.
     async fn status(&self) -> Result<Status, String>;
 
-    /// Fails rather than show less than is stored. Only a loss of blobs, which the status then reports, takes from it.
+    /// Fails rather than show less than is stored.
     async fn whole_status(&self) -> Result<Status, String> {
         let status = self.status().await?;
-        if status.unaccounted_hosts.is_empty() || status.storage.blobs_lost > 0 {
+        if status.unaccounted_hosts.is_empty() {
             return Ok(status);
         }
         let hosts = counted(status.unaccounted_hosts.len() as u64, "host");

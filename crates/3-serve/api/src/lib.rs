@@ -5,6 +5,7 @@ mod client;
 mod health;
 mod isolation;
 mod jaeger;
+mod last_counts;
 mod metrics;
 mod problem;
 mod reads;

@@ -54,7 +54,10 @@ async fn scrape(State(sources): Shared) -> Result<Response, Problem> {
     let mut page = Page(Registry::new_custom(Some("reqpath".into()), None).expect("the prefix is valid"));
     let reached = status.is_ok() && instances.is_ok() && clocks.is_ok();
     page.one(Level, "cluster_reachable", "Whether this node could gather the cluster's figures", f64::from(reached));
-    status.iter().for_each(|status| page.status(status));
+    if let Ok(status) = &status {
+        page.status(status);
+        sources.last_counts.lock().complete(status).iter().for_each(|ledger| page.ledger(ledger));
+    }
     instances.into_iter().for_each(|instances| page.instances(instances));
     clocks.iter().for_each(|clocks| page.clocks(clocks));
     page.process(ProcessUse::now());
@@ -132,16 +135,9 @@ impl Page {
             self.one(Level, name, help, value as f64);
         }
         let unaccounted = status.unaccounted_hosts.len() as f64;
-        self.one(
-            Level,
-            "hosts_unaccounted",
-            "Hosts whose counts are out of reach. The ledger is then left out",
-            unaccounted,
-        );
-        // A counter that falls is taken to have restarted.
-        if status.unaccounted_hosts.is_empty() {
-            self.ledger(&status.ledger);
-        }
+        self.one(Level, "hosts_unaccounted", "Hosts whose counts are out of reach", unaccounted);
+        self.one(Total, "spans_expired", "Spans that retention removed", status.ledger.expired as f64);
+        self.one(Level, "spans_in_traces", "Spans in stored final traces", status.ledger.in_traces as f64);
     }
 
     fn ledger(&mut self, ledger: &Ledger) {
@@ -150,10 +146,8 @@ impl Page {
             (Total, "spans_stored", "Spans that the cluster made durable", ledger.stored),
             (Total, "spans_dropped", "Spans that agents dropped", ledger.dropped),
             (Total, "spans_refused", "Spans that the cluster refused", ledger.refused),
-            (Total, "spans_expired", "Spans that retention removed", ledger.expired),
             (Level, "spans_in_flight", "Spans that agents still hold", ledger.in_flight),
             (Level, "spans_pending", "Stored spans that are not yet in a final trace", ledger.pending),
-            (Level, "spans_in_traces", "Spans in stored final traces", ledger.in_traces),
         ] {
             self.one(kind, name, help, spans as f64);
         }

@@ -13,6 +13,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, timeout};
 use utoipa::ToSchema;
 
+use crate::last_counts::LastCounts;
 use crate::metrics::RequestTimes;
 use crate::problem::Problem;
 use crate::reads::{Reads, Unread};
@@ -41,6 +42,7 @@ pub(crate) type Shared = State<Arc<Sources>>;
 pub(crate) struct Sources {
     pub traces: Reads,
     pub request_times: RequestTimes,
+    pub last_counts: parking_lot::Mutex<LastCounts>,
     /// As last found: the services whose calls stand in for their unreadable requests.
     pub fronts: parking_lot::Mutex<Vec<String>>,
     health: Option<Arc<dyn Health>>,
@@ -50,8 +52,8 @@ pub(crate) struct Sources {
 
 impl Sources {
     pub fn new(traces: Arc<dyn Traces>, health: Option<Arc<dyn Health>>) -> Self {
-        let (request_times, fronts, pulse, renewing) = Default::default();
-        Sources { traces: Reads::new(traces), health, request_times, fronts, pulse, renewing }
+        let (request_times, last_counts, fronts, pulse, renewing) = Default::default();
+        Sources { traces: Reads::new(traces), health, request_times, last_counts, fronts, pulse, renewing }
     }
 
     pub fn health(&self) -> Result<&dyn Health, Problem> {

@@ -66,6 +66,11 @@ impl Server {
         answer.await?
     }
 
+    /// From the status as an operator asks for it, which may lack hosts.
+    pub async fn partial_status(&self) -> Result<Status> {
+        timeout(READ_LIMIT, self.ask(async |node| node.health.status().await)).await?
+    }
+
     async fn ingest(&self, shipment: &Shipment) -> Result<Ack> {
         let request = shipment.encode();
         self.world.network.upload(shipment.host.as_str(), &self.host.address, request.len()).await;

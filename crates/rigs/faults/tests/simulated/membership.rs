@@ -52,7 +52,10 @@ fn founders_that_return_empty_after_growth_and_an_override_join_the_one_cluster(
             let members = server.catalog().context("a node is down")?.members().len();
             ensure!(members == rig.cluster.servers.len(), "{} has {members} members", server.host.address);
         }
-        if eventually("a status", 60 * SECOND, async || Ok(rig.cluster.any().status().await?)).await?.storage.blobs_lost
+        if eventually("a status", 60 * SECOND, async || rig.cluster.any().partial_status().await)
+            .await?
+            .storage
+            .blobs_lost
             > 0
         {
             rig.cluster.order(Order::WriteOff).await?;

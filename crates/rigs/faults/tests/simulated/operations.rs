@@ -63,7 +63,7 @@ async fn lose_a_majority_and_override(rig: &Rig) -> Result<()> {
     ensure!(rig.cluster.any().status().await.is_err(), "a minority answered");
     rig.cluster.order(Order::AbandonMissing).await?;
     sleep(10 * SECOND).await;
-    if rig.cluster.any().status().await?.storage.blobs_lost > 0 {
+    if rig.cluster.any().partial_status().await?.storage.blobs_lost > 0 {
         rig.cluster.order(Order::WriteOff).await?;
     }
     Ok(())
