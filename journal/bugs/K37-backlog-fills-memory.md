@@ -1,13 +1,15 @@
-# K37: a backlog behind the horizon fills the memory (partly fixed)
+# K37, K63: a backlog behind the horizon filled the memory, and broke traces up
 
 **Found by** an independent tester (a model), on `5935a2f`.
 
-**How it showed.** After agents were cut off from a sound cluster for 150 s, three nodes went from 900 to 3,745 MiB. Under a limit they died again after each restart.
+**How it showed.** After agents were cut off from a sound cluster for 150 s, three nodes went from 900 to 3,745 MiB. Under a limit they died again after each restart. On links of 50 kB/s, 734 of 6,680 requests were sealed in pieces, and up to 3,672 after an outage of the cluster.
 
-**Cause.** The whole backlog was due at once, so hosts were linked by name, and hardly a trace was whole before all were in memory.
+**Cause.** The horizon had passed the backlog, so nothing paced it. Worse, the backlog held the horizon still, and the assembler's alarms ring by that: every span that had to wait at all waited until the end. Batches that had queued for 12 s were then copied into the books as if of long requests. A late span got 7.2 s from its arrival, however far back its partner's host was. After an outage the horizon passed a slow agent at 1.25 times real time during each long shipment, and gave it nothing for being faster in between.
 
-**Fix.** Batches keep their cut, also in checkpoints. `linking/overdue.rs` links overdue ones in that order, and pauses a seat on which 200,000 spans have piled up. Push-back at ingest was not chosen, since it cannot free a cluster whose feed already holds the backlog.
+**Fix.** Overdue batches do not hold the horizon. Each seat's pulse says how far back its hosts are (its fronts), all such hosts are linked in step, and late spans' deadlines wait for the fronts (`linking/overdue.rs`). A seat pauses while old spans pile up, and a host's queue is limited. A slow agent earns credit, here and in the horizon.
 
-**Tests.** `a_backlog_behind_the_horizon_is_linked_in_order_of_time_and_within_a_bound`.
+**Tried.** Ordering by cut on each seat alone gave 873 to 2,680 MiB, and held 110 s of a 240 s cut in the simulation. Now that holds 5 s of traffic, after cuts of 240 s and of 1,200 s. The tester's script goes from 792 to 1,763 MiB, and 0 of 6,681 requests are in pieces. Without the horizon's credit, the outage still broke 1,105. Freezing the horizon while nobody is heard was not chosen: it leaves a dead fleet's last traces unsealed, and does nothing for half a fleet.
 
-**Cost and limits.** **It is not enough.** The tester's script still fails, at 873 to 2,680 MiB in one run on a busy machine. The simulated `known_issue_a_backlog_of_minutes_is_not_held_in_memory_at_once` holds 110 s of traffic with the change and 109 s without, though its 15,000 spans are far below the limit. Leads, from reading: a seat knows nothing of other seats' cuts or of hosts whose backlog has yet to arrive, and batches that have become survivors no longer count as piled up. The backlog waits in packs, on the nodes' disks. The simulated test first bounded the ledger's `pending`, which counts those spans too, and so says nothing of memory.
+**Cost.** A backlog drains at about ten times its own speed at most, after a wait of 3 s. Hosts within a minute of each other go at the pace of the slowest. An agent that ships less than 1.25 times as fast as time passes is left behind. Agents waste part of a narrow link on second requests: in the simulation a link of twice the need still broke 2,523 of 5,750 traces, and one of five times none.
+
+**Tests.** `fleet_cut.rs` in the fault simulation, and `a_backlog_behind_the_horizon_is_linked_in_order_of_time_and_within_a_bound`.

@@ -1,13 +1,21 @@
-# K4: spans are stored twice after a write-off (partly fixed)
+# K4: spans were stored twice after a write-off, and counted twice
 
 **Found by** an independent tester (a model), on `5935a2f`.
 
-**How it showed.** Blobs were written off and the last shipments came again: 109 and 52 spans were in two traces.
+**How it showed.** Blobs were written off and the last shipments came again: 109 and 52 spans were in two traces. Another tester found 3,600 captured, 2,514 stored and 2,346 dropped, once an agent had stopped before the write-off.
 
-**Cause of the part that is fixed.** Receipts may name the ordinals of a lost pack. When it was sent again, a new linker left those spans out, but a running one did not. Every job now does.
+**Causes and fixes.**
 
-**Test.** `a_pack_that_is_written_off_and_sent_again_puts_no_span_in_two_traces`, which stored 2 spans twice before.
+| Cause | Fix |
+| --- | --- |
+| A running linker did not leave out the sealed spans of a lost pack that was sent again | Every job does |
+| Spans were counted as missing by a report, and their batches' numbers still looked new | The account keeps how far it had counted, and when. A later arrival from before that point is dropped |
+| After a lost checkpoint, an ended stream was all counted as missing, and the feed's batches were then taken too | A batch from before the count is taken off it |
+| A lost checkpoint took a quiet agent's batch numbers with it: 276 spans twice in the simulation | Checkpoints tell the catalog how far quiet streams have come |
+| A new stream got the ordinals that receipts had given to a lost pack, so as many of its spans were left out | It skips them. If it is in the feed already, the stored traces are asked instead of the receipts |
 
-**Tried and undone.** Placing each arrival by its agent's counts, and dropping batches that were counted as missing. It did not help the simulated run, and with it the tester's script stored 259 spans twice. By reading, it would also drop pending batches of an agent that has ended, once their checkpoint is lost.
+**Tried.** Dropping by the agent's counts alone stored 259 spans twice, and would drop an ended agent's pending batches. The time of the count tells the two cases apart.
 
-**Left.** With three of six nodes gone, a checkpoint may be lost too. The batch numbers go with it, so a later repeat looks new. A report can also have a lost pack's spans counted as missing while their numbers still look new. And if an agent's spool is lost as well as its pack, its next spans get ordinals that receipts have used, and as many are left out.
+**Cost.** One entry in a checkpoint's command for each host that falls quiet. By reading, a repeat can still be stored twice if the lost pack held a stream's first spans, or if the lost checkpoint was taken within a second of its agent's last shipment. Neither has been reproduced.
+
+**Tests.** `write_off.rs` in the fault simulation, and in `books/tests.rs` the tests of missing spans, lost checkpoints and lost packs.

@@ -4,10 +4,12 @@
 
 **How it showed.** With three of six nodes paused for 20 s, 2,026 of 4,185 traces said `agent_silent`.
 
-**Cause.** A host whose blobs could not be read for 5 s stopped holding the horizon.
+**Cause.** A host whose blobs could not be read for 5 s stopped holding the horizon, and the assemblers knew only that they did not hear of it.
 
-**Fix.** It holds it for 2 minutes, unless a blob is lost for good.
+**Fix.** It holds the horizon for 2 minutes, unless a blob is lost for good. Pulses name the groups that cannot be read, and a trace that then lacks their spans says `out_of_reach`.
 
-**Tests.** Only the tester's two scripts, which now find no trace in pieces. No simulated run covers it yet.
+**Tried.** Holding only the traces that touch such a host was weighed and not built. Nothing would push the other agents back, so minutes of their spans would wait in memory, as in K37.
 
-**Cost and limits.** While all copies of a needed blob are out of reach, every trace is late, for up to 2 minutes. A longer fault still breaks traces up and blames agents.
+**Cost.** While all copies of a needed blob are out of reach, every trace is late, for up to 2 minutes. A longer fault breaks traces up, and they are marked.
+
+**Tests.** `out_of_reach.rs` in the fault simulation.

@@ -239,7 +239,7 @@ impl<'a> LoneSpan<'a> {
             Absence::Gap(Gap::PeerUnproven(_)) => {
                 self.proof.first_ns.is_none().then(|| lesson(Outcome::Unproven { time_ns: self.began_by_ns() }))
             }
-            Absence::Gap(Gap::AgentLate(_) | Gap::AgentSilent(_) | Gap::AgentDropped(_)) => None,
+            Absence::Gap(Gap::AgentLate(_) | Gap::AgentSilent(_) | Gap::AgentDropped(_) | Gap::OutOfReach(_)) => None,
             _ if self.span.went_unanswered() || self.span.is_blind_mark() || self.is_direct => None,
             _ => {
                 let is_news = || self.route.map_or_else(|| !self.is_user(), |it| !it.is_mature() || is_unproven());

@@ -170,6 +170,18 @@ impl Assembler {
         self.fleet.know(host);
     }
 
+    /// How far the hosts have come that are working off backlogs behind the horizon. No deadline of a span that came
+    /// late passes until they are past it.
+    pub fn await_backlogs(&mut self, fronts_ns: Vec<i64>) {
+        self.fleet.fronts_ns = fronts_ns;
+    }
+
+    /// The hosts whose spans the cluster cannot read, so that their agents are not blamed.
+    pub fn note_out_of_reach(&mut self, mut hosts: Vec<Name>) {
+        hosts.sort_unstable();
+        self.fleet.out_of_reach = hosts;
+    }
+
     /// What it has learned of silent hosts, and of addresses that are no host's own, for [`take_lore`](Self::take_lore).
     pub fn lore(&self) -> Vec<u8> {
         postcard::to_stdvec(&(LORE_VERSION, self.fleet.lore(), self.fleet.roll())).expect("lore serializes")

@@ -13,7 +13,7 @@ use crate::roles::Roles;
 use crate::routes::{RouteKey, RouteLesson, Routes};
 use crate::services::Services;
 use crate::unreported::Unreported;
-use crate::{ClockSample, Clocks, WAIT_NS};
+use crate::{BACKLOG_REACH_NS, ClockSample, Clocks, WAIT_NS};
 
 /// Added to the clocks' uncertainty wherever a time decides that something will not come. It covers a clock step
 /// that has not been noticed yet.
@@ -41,6 +41,10 @@ pub(crate) struct Fleet {
     pub now_ns: i64,
     /// The least of all seats' horizons. It stands still until each has been heard in a new view.
     pub horizon_ns: i64,
+    /// See [`Assembler::await_backlogs`](crate::Assembler::await_backlogs).
+    pub fronts_ns: Vec<i64>,
+    /// The hosts whose stored spans cannot be read, in order.
+    pub out_of_reach: Vec<Name>,
     /// Its first step in its present seat.
     pub seated_ns: i64,
     /// Every seat has been heard in the present view, so all stubs that are sent again have come.
@@ -182,6 +186,8 @@ impl Fleet {
         Fleet {
             now_ns: never,
             horizon_ns: never,
+            fronts_ns: Vec::new(),
+            out_of_reach: Vec::new(),
             is_settled: false,
             is_caught_up: false,
             all_reported_ns: never,
@@ -402,6 +408,11 @@ impl Fleet {
         self.lost_calls.tidy(self.horizon_ns);
     }
 
+    /// Whether a backlog that is being linked may still hold the other side of a span that ended then.
+    pub fn awaits_backlog(&self, ended_ns: i64) -> bool {
+        self.fronts_ns.iter().any(|&front_ns| (-WAIT_NS..BACKLOG_REACH_NS).contains(&ended_ns.saturating_sub(front_ns)))
+    }
+
     pub fn may_be_monitored(&self, endpoint: Endpoint) -> bool {
         self.addresses.may_be_known(endpoint) || self.routes.is_front(endpoint)
     }
@@ -466,6 +477,9 @@ impl Fleet {
 
     /// Why a host has not reported something.
     pub fn blame(&self, name: Name) -> Gap {
+        if self.out_of_reach.binary_search(&name).is_ok() {
+            return Gap::OutOfReach(name);
+        }
         let heard_lately = |host| self.is_heard_lately(host);
         if self.hosts.get(&name).is_some_and(heard_lately) { Gap::AgentLate(name) } else { Gap::AgentSilent(name) }
     }

@@ -26,6 +26,8 @@ const STUBS_KEPT_MAX: usize = 1 << 20;
 const GAP_KEPT_NS: i64 = 120 * SECOND_NS;
 /// How long an open stub stays after it was last announced.
 const OPEN_KEPT_NS: i64 = REQUEST_NS_MAX + WAIT_NS;
+/// No prompt agent's span is this old when it comes.
+const BACKLOGGED_AFTER_NS: i64 = 3 * SECOND_NS;
 const FIRST_CHECK_NS: i64 = 400 * MILLISECOND_NS;
 /// About this many of a shard's letters in each pass teach the clocks and routes, which are updated on one thread.
 const SAMPLED_LETTERS: usize = 64;
@@ -201,13 +203,24 @@ impl Joining<'_> {
         let deadline_ns = ended_ns.saturating_add(WAIT_NS);
         // A new seat has no horizon yet, and the first that it hears may be anything up to now.
         let passed_ns = if *horizon_ns == i64::MIN { now_ns } else { horizon_ns };
-        if deadline_ns > *passed_ns { deadline_ns } else { now_ns.saturating_add(WAIT_NS) }
+        let is_backlogged =
+            passed_ns.saturating_sub(ended_ns) > BACKLOGGED_AFTER_NS && self.fleet.awaits_backlog(ended_ns);
+        if deadline_ns > *passed_ns && !is_backlogged { deadline_ns } else { now_ns.saturating_add(WAIT_NS) }
+    }
+
+    /// One that was given a new deadline also waits for the backlogs of its time.
+    fn is_past_deadline(&self, slot: Slot) -> bool {
+        let waiting = &self.joiner.table[slot];
+        let ended_ns = waiting.stub.fragment_end_ns;
+        let came_late =
+            !waiting.is_open() && !waiting.answered && waiting.deadline_ns > ended_ns.saturating_add(WAIT_NS);
+        self.fleet.horizon_ns >= waiting.deadline_ns && !(came_late && self.fleet.awaits_backlog(ended_ns))
     }
 
     fn examine(&mut self, slot: Slot) {
+        let is_past_deadline = self.is_past_deadline(slot);
         let table = &mut self.joiner.table;
         let waiting = &table[slot];
-        let is_past_deadline = self.fleet.horizon_ns >= waiting.deadline_ns;
         let is_kept_for_partner = waiting.answered && waiting.partner.is_some();
         if is_past_deadline && (waiting.is_open() || waiting.answered) && !is_kept_for_partner {
             let partner = waiting.partner;
@@ -281,7 +294,7 @@ impl Joining<'_> {
         };
         // A call with no end yet may never be stored, so it cannot be named.
         let cause = (partner.kind == Kind::Client && partner.end_ns.is_some()).then(|| cause_of(partner));
-        let (host, is_past_deadline) = (partner.instance.host(), self.fleet.horizon_ns >= waiting.deadline_ns);
+        let (host, is_past_deadline) = (partner.instance.host(), self.is_past_deadline(held));
         // A callee that answered has ended, whatever its agent says.
         let is_overdue = cannot_fit && partner.end_ns.is_none() && !pair.client.failed();
         if cannot_fit && !is_overdue {

@@ -7,6 +7,8 @@ pub(crate) enum Gap {
     AgentLate(Name),
     AgentSilent(Name),
     AgentDropped(Name),
+    /// The cluster has the host's spans, and cannot read them.
+    OutOfReach(Name),
     /// The other side may be behind an address that is not known yet, on this host, which is behind.
     PeerUnproven(Name),
     /// With the host that should have recorded it, if there is only one.
@@ -28,7 +30,8 @@ pub(crate) enum Gap {
 impl Gap {
     /// A request whose caller's agent is behind says also that it is the caller that it lacks.
     pub fn lacking_caller(gap: Reason) -> Option<Reason> {
-        matches!(gap.code.as_str(), "agent_late" | "agent_silent").then(|| Gap::CallerMissing(gap.subject).into())
+        matches!(gap.code.as_str(), "agent_late" | "agent_silent" | "out_of_reach")
+            .then(|| Gap::CallerMissing(gap.subject).into())
     }
 }
 
@@ -38,6 +41,7 @@ impl From<Gap> for Reason {
             Gap::AgentLate(host) => ("agent_late", Some(host)),
             Gap::AgentSilent(host) => ("agent_silent", Some(host)),
             Gap::AgentDropped(host) => ("agent_dropped", Some(host)),
+            Gap::OutOfReach(host) => ("out_of_reach", Some(host)),
             Gap::PeerUnproven(host) => ("peer_unproven", Some(host)),
             Gap::CalleeMissing(host) => ("callee_missing", host),
             Gap::CallerMissing(host) => ("caller_missing", host),
@@ -67,6 +71,7 @@ pub fn explain_reason(reason: Reason) -> String {
         "agent_late" => format!("The agent on {host} had not caught up by the deadline."),
         "agent_silent" => format!("The agent on {host} was silent."),
         "agent_dropped" => format!("The agent on {host} lost data during this request."),
+        "out_of_reach" => format!("The cluster could not read the spans of {host}, since nodes were out of reach."),
         "peer_unproven" => format!("A call's other side may be on {host}, whose agent had not caught up."),
         "callee_missing" => format!("A call was made, but {host} has no record of serving it."),
         "caller_missing" => format!("This request was served, but {host} has no record of making it."),

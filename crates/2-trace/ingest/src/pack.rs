@@ -41,7 +41,11 @@ impl Parcel {
         let owner = state.groups.of_host(shipment.host).owner;
         let standing = state.roster.standing(owner);
         let limit_ns = standing.map_or(state.roster.linked_ns(), |it| it.linked_ns) + AHEAD_OF_LINKING_NS_MAX;
-        let limit_ns = limit_ns.min(standing.and_then(|it| it.takes_until_ns).unwrap_or(i64::MAX));
+        let limit_ns = standing
+            .and_then(|it| it.takes_until_ns)
+            .into_iter()
+            .chain(state.roster.swamped_until_ns())
+            .fold(limit_ns, i64::min);
         let cut_ns_max = match standing.is_some_and(|standing| standing.throttled.contains(&shipment.host)) {
             true => i64::MIN,
             false if limit_ns < now_ns => limit_ns,

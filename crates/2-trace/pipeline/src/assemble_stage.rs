@@ -39,6 +39,8 @@ pub(crate) enum Input {
     },
     /// All that this seat's hosts shipped up to then has come.
     Horizon(i64),
+    /// How far back its hosts with overdue batches are, after all that has come.
+    Fronts(Vec<i64>),
     /// From receipts.
     Sealed(SealedOrdinals),
     /// Trees that were not committed, because they drew on a seat that was lost.
@@ -115,6 +117,7 @@ impl Stage {
                     step.again.push((since_view, unfinished, sealed_calls));
                 }
                 Input::Horizon(horizon_ns) => self.horizon_ns = horizon_ns,
+                Input::Fronts(fronts_ns) => self.stay.assembled.lock().fronts_ns = fronts_ns,
                 Input::Sealed(sealed) => self.unreleased.extend(sealed),
                 Input::GatherAgain(origins) => step.origins.extend(origins),
                 Input::Flush(flushed) => step.flushes.push(flushed),
@@ -133,7 +136,10 @@ impl Stage {
         let hosts: Vec<KnownHost> = context.catalog.read(|state| state.hosts.changed_since(&mut self.address_changes));
         let (received, now_ns, linked_ns) =
             (context.exchange.take_letters(), context.catalog.now_ns(), self.horizon_ns);
+        let (fronts_ns, out_of_reach) = context.catalog.read(|it| (it.roster.fronts_ns(None), it.hosts_out_of_reach()));
         let work = move |assembler: &mut Assembler| {
+            assembler.await_backlogs(fronts_ns);
+            assembler.note_out_of_reach(out_of_reach);
             hosts.into_iter().for_each(|host| assembler.know(host));
             again.iter().for_each(|(since_view, open, sealed)| assembler.announce_again(*since_view, open, sealed));
             assembler.accept(&Vec::from_iter(&linked));

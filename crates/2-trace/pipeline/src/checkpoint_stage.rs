@@ -70,6 +70,7 @@ fn draft(stay: &Stay, lore: Vec<u8>) -> (Bytes, Progress) {
             book.lend(stay.seat);
         }
         book.forget_sealed(horizon_ns);
+        book.note_put_off();
         book.rest_if_dormant(horizon_ns);
         *costs.entry(Group::of(host)).or_default() += book.work.cost(horizon_ns);
     }
@@ -85,6 +86,7 @@ fn draft(stay: &Stay, lore: Vec<u8>) -> (Bytes, Progress) {
         handed_over,
         trusted: books.trusted(&doubted),
         long_gone: books.long_gone(now),
+        quiet: stay.context.catalog.read(|state| books.quiet_streams(state)),
     };
     (bytes, progress)
 }

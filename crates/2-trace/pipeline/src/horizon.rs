@@ -17,6 +17,7 @@ const STRAGGLER_HOLD_NS_MAX: i64 = 5 * SECOND_NS;
 const CATCHING_UP_NS: i64 = 4 * SECOND_NS;
 /// An agent this far behind the horizon has missed its traces' deadlines, so waiting for it gains nothing.
 const OUT_OF_REACH_NS: i64 = 7 * SECOND_NS;
+const CREDIT_NS: i64 = 10 * SECOND_NS;
 
 pub(crate) struct Horizon {
     pub shipped_ns: i64,
@@ -24,16 +25,19 @@ pub(crate) struct Horizon {
     /// For the other seats to compare theirs with.
     pub median: Option<Shipped>,
     uptime_ns: Option<i64>,
+    /// While it catches up: how far it goes whatever the slowest agent does.
+    floor_ns: i64,
 }
 
 impl Horizon {
     pub fn new(linked_ns: i64) -> Self {
-        Horizon { shipped_ns: linked_ns, linked_ns, median: None, uptime_ns: None }
+        Horizon { shipped_ns: linked_ns, linked_ns, median: None, uptime_ns: None, floor_ns: linked_ns }
     }
 
     /// Hosts that are taken over may not have shipped as far as this seat's own.
     pub fn fall_back_to(&mut self, linked_ns: i64) {
         self.shipped_ns = self.shipped_ns.min(linked_ns);
+        self.floor_ns = self.floor_ns.min(linked_ns);
     }
 
     /// The books must have been read up to `now`.
@@ -46,7 +50,7 @@ impl Horizon {
         if books.loading.values().any(|loading| !loading.is_stuck) {
             return;
         }
-        let counted = || books.hosts.values().filter(|book| !book.work.is_greedy);
+        let counted = || books.hosts.values().filter(|book| !book.work.is_greedy && !book.is_catching_up());
         let mut live: Vec<i64> = counted().filter(|book| book.is_live(now)).map(|it| it.shipped_through_ns).collect();
         live.sort_unstable();
         self.median = live.get(live.len() / 2).map(|&median_ns| Shipped { median_ns, agents: live.len() as u32 });
@@ -57,11 +61,20 @@ impl Horizon {
         }
         // When catching up it would leap over deadlines in moments, so it then passes the slowest agent only a little
         // faster than time does.
-        if now.time_ns.saturating_sub(self.shipped_ns) >= CATCHING_UP_NS {
+        let is_catching_up = now.time_ns.saturating_sub(self.shipped_ns) >= CATCHING_UP_NS;
+        if is_catching_up {
+            self.floor_ns = raise_floor(self.floor_ns.min(self.shipped_ns), step_ns, self.shipped_ns);
             let running = counted().filter(|book| !book.account.is_closed()).map(|book| book.shipped_through_ns);
             let slowest_ns = running.filter(|&ns| ns > self.shipped_ns - OUT_OF_REACH_NS).min().unwrap_or(i64::MAX);
-            most_ns = most_ns.min(slowest_ns.saturating_add(SHIPPING_SLACK_NS).max(self.shipped_ns + step_ns * 5 / 4));
+            most_ns = most_ns.min(slowest_ns.saturating_add(SHIPPING_SLACK_NS).max(self.floor_ns));
         }
         self.shipped_ns = self.shipped_ns.max(most_ns);
+        self.floor_ns = if is_catching_up { self.floor_ns } else { self.shipped_ns };
     }
+}
+
+/// An agent with a backlog is waited for while it ships a quarter faster than time passes. What it has gained beyond
+/// that is a credit, since one shipment on a narrow link takes seconds.
+pub(crate) fn raise_floor(floor_ns: i64, passed_ns: i64, reached_ns: i64) -> i64 {
+    (floor_ns + passed_ns * 5 / 4).max(reached_ns.saturating_sub(CREDIT_NS))
 }

@@ -16,6 +16,8 @@ use crate::stay::Assembled;
 const PROBE_LIMIT: Duration = Duration::from_millis(400);
 /// Copies of packs go before fragments, so on full links a long lead of the agents would starve the sealing.
 const CONGESTED_LEAD_NS: i64 = 3 * SECOND_NS;
+/// Any seat's hosts feed a seat's traces, so while one is swamped all agents are held to this lead.
+const SWAMPED_LEAD_NS: i64 = 2 * SECOND_NS;
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
 
 /// The share of the last window in which the busiest stage was computing, or writing what it had sealed.
@@ -56,13 +58,17 @@ pub(crate) async fn run(context: Arc<Context>, address: String, url: String) {
             cannot_reach,
             work: stay.map(|stay| {
                 let Assembled { view, linked_ns, slowest_ns, .. } = *stay.assembled.lock();
+                let fronts_ns = stay.assembled.lock().fronts_ns.clone();
                 Standing {
                     seat: stay.seat,
                     linked_ns,
                     view,
+                    fronts_ns,
+                    out_of_reach: stay.out_of_reach.lock().clone(),
                     shipped: stay.horizon.lock().median,
                     busy_percent: load.measure(&context),
                     throttled: stay.throttled.lock().clone(),
+                    swamped_until_ns: stay.sealing.is_swamped().then_some(slowest_ns + SWAMPED_LEAD_NS),
                     takes_until_ns: context.exchange.is_congested().then_some(slowest_ns + CONGESTED_LEAD_NS),
                 }
             }),

@@ -3,6 +3,10 @@
 //! A commit is tried until it succeeds. If a seat is lost meanwhile, the traces that draw on it are taken out first:
 //! their spans on that seat are linked again, perhaps differently, and the rest are gathered again.
 
+mod inflow;
+mod lot_size;
+
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +22,8 @@ use reqpath_store::EncodedSegment;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::inflow::Inflow;
+use self::lot_size::{LOT_SPANS_MAX, LotSize};
 use crate::assemble_stage::Input;
 use crate::receipt::Receipt;
 use crate::stay::Stay;
@@ -28,12 +34,12 @@ const SEAL_INTERVAL_MIN: Duration = Duration::from_millis(200);
 const SEAL_INTERVAL_MAX: Duration = Duration::from_millis(600);
 const SEAL_INTERVAL_PER_SEAT: Duration = Duration::from_millis(5);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
-const SEAL_SPANS_MAX: usize = 1_000_000;
 /// A larger lot becomes several segments, so that it is encoded on several cores.
 const TASK_SPANS_MAX: usize = 250_000;
 /// Past either of these the linkers stop feeding the assembler.
-const QUEUED_SPANS_MAX: usize = 2 * SEAL_SPANS_MAX;
+const QUEUED_SPANS_MAX: usize = 2 * LOT_SPANS_MAX;
 const QUEUED_FOR_MAX: Duration = Duration::from_secs(3);
+const SWAMPED_AFTER: Duration = Duration::from_millis(500);
 
 /// Traces between the assembler and their commit.
 #[derive(Default)]
@@ -43,7 +49,10 @@ pub(crate) struct SealQueue(Mutex<Queued>);
 struct Queued {
     lot: Lot,
     spans: usize,
-    since: Option<Instant>,
+    /// When traces were added, and how many of those are left.
+    added: VecDeque<(Instant, usize)>,
+    lot_size: LotSize,
+    inflow: Inflow,
 }
 
 /// The traces of one commit, each with its origin. Those of one tree are together.
@@ -61,14 +70,25 @@ struct EncodedLot {
     receipt: Receipt,
 }
 
+impl Queued {
+    fn waited(&self) -> Duration {
+        self.added.front().map_or(Duration::ZERO, |(since, _)| since.elapsed())
+    }
+
+    fn is_swamped(&self, after: Duration) -> bool {
+        self.waited() > after && self.spans > self.lot_size.spans && self.inflow.is_burst()
+    }
+}
+
 impl SealQueue {
     pub fn push(&self, traces: Vec<Trace>, origins: Vec<Origin>) {
+        let (mut queued, spans) = (self.0.lock(), traces.iter().map(|trace| trace.spans.len()).sum());
+        queued.inflow.note(spans, Instant::now());
         if !traces.is_empty() {
-            let mut queued = self.0.lock();
-            queued.spans += traces.iter().map(|trace| trace.spans.len()).sum::<usize>();
+            queued.spans += spans;
+            queued.added.push_back((Instant::now(), traces.len()));
             queued.lot.traces.extend(traces);
             queued.lot.origins.extend(origins);
-            queued.since.get_or_insert_with(Instant::now);
         }
     }
 
@@ -78,20 +98,28 @@ impl SealQueue {
 
     pub fn is_backed_up(&self) -> bool {
         let queued = self.0.lock();
-        queued.spans > QUEUED_SPANS_MAX || queued.since.is_some_and(|since| since.elapsed() > QUEUED_FOR_MAX)
+        queued.spans > QUEUED_SPANS_MAX || queued.waited() > QUEUED_FOR_MAX || queued.is_swamped(2 * SWAMPED_AFTER)
+    }
+
+    /// Whether a burst brings it more than it can write.
+    pub fn is_swamped(&self) -> bool {
+        self.0.lock().is_swamped(SWAMPED_AFTER)
     }
 
     fn take(&self) -> Option<Lot> {
         let queued = &mut *self.0.lock();
-        queued.since.take()?;
+        queued.added.front()?;
         let (Lot { traces, origins, .. }, mut spans, mut count) = (&mut queued.lot, 0, 0);
-        while count < traces.len() && (spans < SEAL_SPANS_MAX || origins[count] == origins[count - 1]) {
+        while count < traces.len() && (spans < queued.lot_size.spans || origins[count] == origins[count - 1]) {
             spans += traces[count].spans.len();
             count += 1;
         }
         let rest = Lot { traces: traces.split_off(count), origins: origins.split_off(count), ahead_ns: 0 };
         queued.spans -= spans;
-        queued.since = (!rest.traces.is_empty()).then(Instant::now);
+        while let Some((_, traces)) = queued.added.pop_front_if(|(_, traces)| *traces <= count) {
+            count -= traces;
+        }
+        queued.added.front_mut().into_iter().for_each(|(_, traces)| *traces -= count);
         Some(std::mem::replace(&mut queued.lot, rest))
     }
 }
@@ -203,7 +231,9 @@ async fn commit(stay: &Stay, mut encoded: EncodedLot, number: u64) -> Result<boo
             None => try_join_all(encoded.segments.iter().map(|it| context.blobs.put(vec![it.bytes.clone()]))).await,
         };
         let write = || try_join(write_segments(), context.blobs.put(vec![receipt.bytes.clone()]));
+        let writing = Instant::now();
         let (blobs, receipt_blob) = persist(write).await;
+        stay.sealing.0.lock().lot_size.note(encoded.receipt.spans as usize, writing.elapsed());
         context.exchange.post_sections(receipt_blob.id, |seat| receipt.section(seat));
         let segments = blobs.iter().cloned().zip(encoded.segments.iter().map(|segment| segment.summary)).collect();
         let (seat, spans, head) = (stay.seat, encoded.receipt.spans, receipt.head);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use reqpath_catalog::State;
+use reqpath_catalog::{Group, State};
 use reqpath_platform::owned;
 use reqpath_records::{Name, Seat};
 use tokio::sync::{Notify, mpsc};
@@ -30,6 +30,8 @@ pub(crate) struct Stay {
     pub assembled: Mutex<Assembled>,
     /// The hosts whose agents should keep their batches for now.
     pub throttled: Mutex<Vec<Name>>,
+    /// The groups whose blobs cannot be read.
+    pub out_of_reach: Mutex<Vec<Group>>,
     pub sealing: SealQueue,
     pub link_now: Notify,
     pub checkpoint_now: Notify,
@@ -39,11 +41,13 @@ pub(crate) struct Stay {
 }
 
 /// As of the assembler's last step.
+#[derive(Default)]
 pub(crate) struct Assembled {
     /// Its view, the horizon that it has been given in that, and the least of all seats' horizons.
     pub view: u64,
     pub linked_ns: i64,
     pub slowest_ns: i64,
+    pub fronts_ns: Vec<i64>,
     pub held_spans: u64,
     /// Those of which it keeps fragments that no receipt covers.
     pub hosts: Vec<Name>,
@@ -92,8 +96,9 @@ async fn work(context: &Arc<Context>, seat: Seat) -> Result<()> {
         seat,
         books: Books::at(position, position).into(),
         horizon: Horizon::new(linked_ns).into(),
-        assembled: Assembled { view: 0, linked_ns, slowest_ns: linked_ns, held_spans: 0, hosts: Vec::new() }.into(),
+        assembled: Assembled { linked_ns, slowest_ns: linked_ns, ..Assembled::default() }.into(),
         throttled: Mutex::default(),
+        out_of_reach: Mutex::default(),
         sealing: SealQueue::default(),
         link_now: Notify::new(),
         checkpoint_now: Notify::new(),

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use crate::BlobId;
 
 const BYTES_MAX: usize = 64 << 20;
-const BLOBS_MAX: usize = 1024;
+/// A node that is behind reads packs a minute late, and a small read from the disk costs a whole block.
+const BLOBS_MAX: usize = 8192;
 
 #[derive(Default)]
 pub(crate) struct Cache {

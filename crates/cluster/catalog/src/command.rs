@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use reqpath_blobs::{AdmitError, BlobCommand, NewBlob};
 use reqpath_platform::NodeId;
-use reqpath_records::{Name, Seat};
+use reqpath_records::{Name, Seat, StreamId, StreamReport};
 use reqpath_store::{SegmentCommand, SegmentSummary};
 use serde::{Deserialize, Serialize};
 
@@ -118,6 +118,15 @@ pub struct Standing {
     /// While its links are full: all its agents should keep the batches that were cut after this.
     #[serde(default)]
     pub takes_until_ns: Option<i64>,
+    /// While a burst brings it more than it can seal: the same for every seat's agents.
+    #[serde(default)]
+    pub swamped_until_ns: Option<i64>,
+    /// How far its hosts have come that are working off backlogs behind the horizon.
+    #[serde(default)]
+    pub fronts_ns: Vec<i64>,
+    /// Its groups whose blobs cannot be read. In order.
+    #[serde(default)]
+    pub out_of_reach: Vec<Group>,
 }
 
 /// How far the middle one of a seat's live agents has shipped.
@@ -170,4 +179,15 @@ pub struct Progress {
     /// Hosts whose times are no longer in doubt, and hosts to forget.
     pub trusted: Vec<Name>,
     pub long_gone: Vec<Name>,
+    #[serde(default)]
+    pub quiet: Vec<(Name, QuietStream)>,
+}
+
+/// How far a stream had come when its agent fell quiet. If the checkpoint is lost, no pack is left to tell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QuietStream {
+    pub id: StreamId,
+    /// All that was taken counts as acknowledged.
+    pub report: StreamReport,
+    pub heard_ns: i64,
 }

@@ -38,7 +38,7 @@ pub struct Host {
     addresses: Vec<(IpAddr, i64, i64)>,
     stopped_ns: Option<i64>,
     change: u64,
-    /// The last reports of its streams that have ended, which no agent would send again if its books were lost.
+    /// The last reports of its streams that have ended or fallen quiet, which no agent would send again if its books were lost.
     pub ended: Account,
     pub(crate) expired: u64,
     /// It may still go by a time from before that outage.

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use reqpath_records::status::Ledger;
-use reqpath_records::{CaptureGap, Name, SECOND_NS, StreamId, StreamReport};
+use reqpath_records::{AGENT_CRASHED, CaptureGap, Name, SECOND_NS, StreamId, StreamReport};
 use serde::{Deserialize, Serialize};
 
+use crate::command::QuietStream;
 use crate::pack::{Arrival, BatchArrival, Taken};
 
 /// Older streams are folded into one total.
@@ -13,7 +14,7 @@ const STREAMS_MAX: usize = 64;
 /// Of those, so many are still known if an old copy of the agent's disk sends them again.
 const FOLDED_STREAMS_MAX: usize = 4096;
 
-/// A stream left silent this long while another of its host ships has lost its spool.
+/// A stream left silent this long while a later one of its host ships has lost its spool.
 const ABANDONED_AFTER_NS: i64 = 60 * SECOND_NS;
 
 pub(crate) const MISSING: &str = "missing_after_acknowledgement";
@@ -40,9 +41,23 @@ pub struct Account {
 pub struct StreamMemo {
     /// The last that was heard before it had ended. The order of hearing does not tell, since it greets first.
     running: Option<StreamId>,
-    /// The latest cut of each stream that has been known from its first batch.
+    /// When such a stream last brought more than a greeting. Its agent had no earlier stream left to ship by then.
+    shipping_ns: Option<i64>,
+    /// The latest cut of each stream that has been known from its first batch, but for cuts that lay in the future.
     cuts_ns: Vec<(StreamId, i64)>,
+    /// Of those, the last batch's number and the latest cut. An agent goes by its host's clock until its first answer.
+    future_cuts_ns: Vec<(StreamId, u64, i64)>,
     folded: VecDeque<StreamId>,
+    missed: Vec<Missed>,
+}
+
+/// The latest time at which a stream's spans were counted as missing. Their batches' numbers are not known.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Missed {
+    stream: StreamId,
+    /// Its spans up to here were then taken or counted.
+    taken: u64,
+    at_ns: i64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +71,20 @@ pub(crate) struct Stream {
     pub broken_off: bool,
     report: StreamReport,
     heard_ns: i64,
+}
+
+impl StreamMemo {
+    fn note_cut(&mut self, id: StreamId, batch: &BatchArrival, now_ns: i64) {
+        if batch.number == 0 && self.cuts_ns.iter().all(|&(known, _)| known != id) {
+            self.cuts_ns.push((id, i64::MIN));
+        }
+        let Some((_, latest_ns)) = self.cuts_ns.iter_mut().find(|(known, _)| *known == id) else { return };
+        match self.future_cuts_ns.iter_mut().find(|(known, ..)| *known == id) {
+            _ if batch.cut_ns <= now_ns => *latest_ns = batch.cut_ns.max(*latest_ns),
+            Some((_, last, latest_ns)) => (*last, *latest_ns) = (batch.number.max(*last), batch.cut_ns.max(*latest_ns)),
+            None => self.future_cuts_ns.push((id, batch.number, batch.cut_ns)),
+        }
+    }
 }
 
 impl Stream {
@@ -73,7 +102,11 @@ impl Stream {
         let (moved, in_flight) = if self.broken_off { (self.in_flight(), 0) } else { (0, self.in_flight()) };
         add_count(&mut total.dropped, MISSING.into(), missing);
         total.captured = total.captured.saturating_add(self.report.captured.saturating_sub(moved));
-        add_counts(&mut total.dropped, &self.report.dropped);
+        // An old copy of the agent's disk takes spans for lost in a crash that the original went on to ship.
+        let mut dropped = self.report.dropped.clone();
+        let shipped = self.taken.saturating_sub(self.report.acknowledged.saturating_add(self.report.in_flight));
+        take_count(&mut dropped, AGENT_CRASHED.into(), shipped);
+        add_counts(&mut total.dropped, &dropped);
         add_counts(&mut total.unseen, &self.report.unseen);
         match lost_as {
             Some(reason) => add_count(&mut total.dropped, reason.into(), in_flight),
@@ -92,12 +125,50 @@ impl Account {
         if self.stream(id).is_none() && self.streams.len() >= STREAMS_MAX {
             self.fold_oldest();
         }
+        self.memo.shipping_ns = Some(self.shipping_ns());
         let stream = self.note_report(id, report, now_ns);
         let (missing, has_ended) = (stream.report.acknowledged.saturating_sub(stream.taken), stream.report.ended);
         (stream.taken, stream.broken_off) = (stream.taken + missing, false);
+        if missing > 0 {
+            let missed = Missed { stream: id, taken: stream.taken, at_ns: now_ns };
+            self.memo.missed.retain(|it| it.stream != id);
+            self.memo.missed.push(missed);
+        }
         add_count(&mut self.folded.dropped, MISSING.into(), missing);
         self.memo.running = if has_ended { self.memo.running } else { Some(id) };
         missing
+    }
+
+    /// The running stream, if it has come further than `known` says.
+    pub fn quiet_stream(&self, known: &Account) -> Option<QuietStream> {
+        let stream = self.stream(self.memo.running?).filter(|it| it.taken > known.taken(it.id) && !self.retired)?;
+        let (acknowledged, in_flight) = (stream.taken, stream.in_flight());
+        let report = StreamReport { acknowledged, in_flight, gaps: Vec::new(), ..stream.report.clone() };
+        Some(QuietStream { id: stream.id, report, heard_ns: stream.heard_ns })
+    }
+
+    pub(crate) fn note_quiet(&mut self, QuietStream { id, report, heard_ns }: QuietStream) {
+        let retired = self.retired;
+        self.hear(id, report, heard_ns + 1);
+        // The catalog does not keep the memo, so nothing may depend on it.
+        (self.retired, self.memo.running) = (retired, None);
+    }
+
+    /// For a host whose books are lost, from the last reports that the catalog has. All their spans count as missing.
+    pub fn after_loss(&self) -> Account {
+        let missed = |stream: &Stream| Missed { stream: stream.id, taken: stream.taken, at_ns: stream.heard_ns };
+        let memo = StreamMemo { missed: self.streams.iter().map(missed).collect(), ..StreamMemo::default() };
+        Account { memo, ..self.clone() }
+    }
+
+    /// Whether a batch that came then, after so many spans of its stream, repeats spans that were counted as missing.
+    /// Some of them may be in traces all the same.
+    pub fn was_given_up(&self, id: StreamId, batch: &BatchArrival, spans_before: u64, now_ns: i64) -> bool {
+        self.missed(id).is_some_and(|it| spans_before < it.taken && (batch.cut_ns..=now_ns).contains(&it.at_ns))
+    }
+
+    fn missed(&self, id: StreamId) -> Option<Missed> {
+        self.memo.missed.iter().copied().find(|missed| missed.stream == id)
     }
 
     fn fold_oldest(&mut self) {
@@ -106,6 +177,8 @@ impl Account {
         let stream = self.streams.remove(oldest);
         stream.add_to(&mut self.folded, Some("spool_lost"));
         self.memo.cuts_ns.retain(|&(id, _)| id != stream.id);
+        self.memo.future_cuts_ns.retain(|&(id, ..)| id != stream.id);
+        self.memo.missed.retain(|missed| missed.stream != stream.id);
         self.memo.folded.extend(stream.is_done().then_some(stream.id));
         self.memo.folded.drain(..self.memo.folded.len().saturating_sub(FOLDED_STREAMS_MAX));
     }
@@ -115,7 +188,11 @@ impl Account {
     pub fn follow_rewind(&mut self, Arrival { stream: id, report, batches, .. }: &Arrival) {
         let Some(&(_, latest_ns)) = self.memo.cuts_ns.iter().find(|(known, _)| known == id) else { return };
         let Some(stream) = self.streams.iter_mut().rfind(|stream| stream.id == *id) else { return };
-        let is_new = |batch: &BatchArrival| batch.number < stream.next_number && batch.cut_ns > latest_ns;
+        let is_new = |batch: &BatchArrival| {
+            let future =
+                self.memo.future_cuts_ns.iter().find(|&&(known, last, _)| known == *id && batch.number <= last);
+            batch.number < stream.next_number && batch.cut_ns > future.map_or(latest_ns, |it| it.2.max(latest_ns))
+        };
         let Some(first) = batches.iter().position(is_new) else { return };
         let before = batches[..first].iter().map(|batch| u64::from(batch.spans));
         let taken = before.fold(report.acknowledged, u64::saturating_add).min(stream.taken);
@@ -127,16 +204,23 @@ impl Account {
         add_counts(&mut self.folded.dropped, &dropped);
         self.folded.captured = self.folded.captured.saturating_add(sum(&dropped)).saturating_add(stream.taken - taken);
         (stream.next_number, stream.taken, stream.report) = (batches[first].number, taken, report.clone());
+        self.memo.missed.retain(|missed| missed.stream != *id);
     }
 
     /// For a stream that was just heard. Returns false if the batch is a repeat.
     pub fn take(&mut self, id: StreamId, batch: &BatchArrival) -> bool {
+        let missed = self.missed(id);
         let stream = self.streams.iter_mut().rfind(|stream| stream.id == id && batch.number >= stream.next_number);
         let Some(stream) = stream else { return false };
-        (stream.next_number, stream.taken) = (batch.number.saturating_add(1), stream.taken + u64::from(batch.spans));
-        match self.memo.cuts_ns.iter_mut().find(|(known, _)| *known == id) {
-            Some((_, latest_ns)) => *latest_ns = batch.cut_ns.max(*latest_ns),
-            None => self.memo.cuts_ns.extend((batch.number == 0).then_some((id, batch.cut_ns))),
+        stream.next_number = batch.number.saturating_add(1);
+        match missed.is_some_and(|missed| stream.heard_ns < missed.at_ns) {
+            // The feed is being read again after a loss, and still has this batch.
+            true => _ = take_count(&mut self.folded.dropped, MISSING.into(), batch.spans.into()),
+            false => stream.taken += u64::from(batch.spans),
+        }
+        self.memo.note_cut(id, batch, stream.heard_ns);
+        if !stream.report.ended && !matches!(batch.taken, Taken::Greeting) {
+            self.memo.shipping_ns = Some(stream.heard_ns);
         }
         match batch.taken {
             Taken::Stored { .. } | Taken::Greeting => self.stored += u64::from(batch.spans),
@@ -217,13 +301,17 @@ impl Account {
         self.streams.iter().flat_map(|stream| stream.report.gaps.iter().copied()).collect()
     }
 
+    /// Earlier releases went by any stream.
+    fn shipping_ns(&self) -> i64 {
+        self.memo.shipping_ns.unwrap_or_else(|| self.streams.iter().map(|stream| stream.heard_ns).max().unwrap_or(0))
+    }
+
     /// Spans that have expired count as in traces, since the catalog keeps their number.
     pub fn ledger(&self, pending: u64) -> Ledger {
-        let heard_ns = self.streams.iter().map(|stream| stream.heard_ns).max().unwrap_or(0);
-        let mut total = self.folded.clone();
+        let (mut total, shipping_ns) = (self.folded.clone(), self.shipping_ns());
         for stream in &self.streams {
             let waits_its_turn = Some(stream.id) == self.memo.running && !stream.report.ended;
-            let abandoned = !waits_its_turn && heard_ns - stream.heard_ns > ABANDONED_AFTER_NS;
+            let abandoned = !waits_its_turn && shipping_ns - stream.heard_ns > ABANDONED_AFTER_NS;
             stream.add_to(&mut total, self.retired.then_some("host_retired").or(abandoned.then_some("spool_lost")));
         }
         Ledger {
@@ -259,6 +347,13 @@ pub(crate) fn add_count(counts: &mut BTreeMap<Name, u64>, reason: Name, count: u
         let total = counts.entry(reason).or_default();
         *total = total.saturating_add(count);
     }
+}
+
+/// Returns how much of `count` there was to take.
+pub(crate) fn take_count(counts: &mut BTreeMap<Name, u64>, reason: Name, count: u64) -> u64 {
+    let total = counts.remove(&reason).unwrap_or(0);
+    add_count(counts, reason, total.saturating_sub(count));
+    total.min(count)
 }
 
 fn add_counts(counts: &mut BTreeMap<Name, u64>, more: &BTreeMap<Name, u64>) {

@@ -23,7 +23,7 @@ mod store;
 mod withheld;
 mod write_off;
 
-pub use command::{Command, Decision, Join, Progress, Pulse, Rejection, Reply, Seal, Shipped, Standing};
+pub use command::{Command, Decision, Join, Progress, Pulse, QuietStream, Rejection, Reply, Seal, Shipped, Standing};
 pub use controller::Controller;
 pub use cost::Cost;
 pub use feed::{Feed, FeedEntry, FeedItem};

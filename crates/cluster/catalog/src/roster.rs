@@ -147,6 +147,17 @@ impl Roster {
         medians.iter().map(|it| it.agents).position(is_middle).map(|index| medians[index].median_ns)
     }
 
+    /// While any seat is swamped: the latest cut that ingest takes.
+    pub fn swamped_until_ns(&self) -> Option<i64> {
+        self.seated.values().filter_map(|seated| seated.standing.swamped_until_ns).min()
+    }
+
+    /// Of all seats, or of all but one.
+    pub fn fronts_ns(&self, except: Option<Seat>) -> Vec<i64> {
+        let seated = self.seated().filter(|&(seat, _)| Some(seat) != except);
+        seated.flat_map(|(_, seated)| seated.standing.fronts_ns.iter().copied()).collect()
+    }
+
     pub fn knows(&self, node: NodeId, incarnation: u64) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.incarnation == incarnation)
     }

@@ -107,6 +107,18 @@ impl State {
         self.withheld.spans() == 0 && (!self.segments.has_unpublished() || self.shown_ns > time_ns)
     }
 
+    /// Those that their owners cannot link for want of blobs.
+    pub fn hosts_out_of_reach(&self) -> Vec<Name> {
+        if self.roster.seated().all(|(_, seated)| seated.standing.out_of_reach.is_empty()) {
+            return Vec::new();
+        }
+        let is_out_of_reach = |group: Group| {
+            let standing = self.roster.standing(self.groups.get(group).owner);
+            standing.is_some_and(|standing| standing.out_of_reach.binary_search(&group).is_ok())
+        };
+        self.hosts.iter().map(|(name, _)| name).filter(|&name| is_out_of_reach(Group::of(name))).collect()
+    }
+
     /// Whether the node has worked in this cluster, under any release.
     pub fn has_known(&self, node: NodeId) -> bool {
         self.roster.nodes().contains_key(&node) || self.released.as_ref().is_some_and(|released| released.knows(node))
@@ -216,6 +228,9 @@ impl State {
         self.groups.record(seat, blob.id, &progress, keeps, self.feed.end());
         for host in progress.trusted {
             self.hosts.get_mut(host).into_iter().for_each(|host| host.is_doubted = false);
+        }
+        for (host, stream) in progress.quiet {
+            self.hosts.add(host).ended.note_quiet(stream);
         }
         for host in progress.long_gone {
             self.hosts.forget(host);

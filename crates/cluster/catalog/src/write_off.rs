@@ -5,7 +5,7 @@ use reqpath_records::status::Ledger;
 use reqpath_store::{Segment, SegmentCommand};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{MISSING, WRITTEN_OFF, add_count};
+use crate::ledger::{MISSING, WRITTEN_OFF, add_count, take_count};
 use crate::released::Released;
 use crate::{Rejection, State};
 
@@ -37,10 +37,8 @@ impl WrittenOff {
         let mut unexplained = stored.saturating_sub(total.stored);
         total.stored += unexplained;
         let mut take_back = |total: &mut Ledger, reason: &str| {
-            let Some(given_up) = total.dropped_by_reason.remove(&reason.into()) else { return };
-            let sealed = given_up.min(unexplained);
+            let sealed = take_count(&mut total.dropped_by_reason, reason.into(), unexplained);
             (total.dropped, unexplained) = (total.dropped - sealed, unexplained - sealed);
-            add_count(&mut total.dropped_by_reason, reason.into(), given_up - sealed);
         };
         [WRITTEN_OFF, MISSING].into_iter().for_each(|reason| take_back(total, reason));
         *total = self.move_to_dropped(std::mem::take(total));

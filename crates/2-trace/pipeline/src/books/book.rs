@@ -70,6 +70,10 @@ pub(crate) struct Stored {
 }
 
 impl Stored {
+    pub fn spans(&self) -> u64 {
+        self.ordinals.end - self.ordinals.start
+    }
+
     pub fn is_overdue(&self) -> bool {
         self.due_ns.saturating_sub(self.cut_ns) > OVERDUE_NS_MIN
     }
@@ -105,13 +109,21 @@ impl Book {
         self.losses.hear(&arrival, &self.account, at.time_ns);
         self.heard = at;
         self.shipped_through_ns = arrival.backlog_since_ns.unwrap_or(i64::MAX).min(at.time_ns);
+        let mut spans_before = arrival.report.acknowledged;
         let missing = self.account.hear(arrival.stream, arrival.report, at.time_ns);
         self.pass_over(missing);
         for batch in arrival.batches {
-            if !self.account.take(arrival.stream, &batch) {
+            let was_given_up = self.account.was_given_up(arrival.stream, &batch, spans_before, at.time_ns);
+            spans_before = spans_before.saturating_add(batch.spans.into());
+            let is_new_start = batch.spans > 0 && self.next_ordinal > 0 && self.account.taken(arrival.stream) == 0;
+            if was_given_up || !self.account.take(arrival.stream, &batch) {
                 continue;
             }
             self.losses.take(arrival.stream, &batch, at.time_ns);
+            if is_new_start {
+                // Receipts have used the ordinals of a lost pack, whose stream has not said how many there were.
+                self.pass_over(self.sealed.end().saturating_sub(self.next_ordinal));
+            }
             let Taken::Stored { bytes, watermark_ns } = batch.taken else {
                 self.pass_over(u64::from(batch.spans).min(BATCH_SPANS_MAX as u64));
                 continue;

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
-use reqpath_catalog::{FeedEntry, Group, Resume, Start, State};
-use reqpath_records::{SECOND_NS, Seat};
+use reqpath_catalog::{Arrival, FeedEntry, FeedItem, Group, Resume, Start, State};
+use reqpath_records::{Name, SECOND_NS, Seat};
 
-use super::{Book, Books, Kept, read_packs, read_receipts, released, saved};
+use super::{Book, Books, Kept, Read, read_packs, read_receipts, released, saved};
 use crate::Context;
 use crate::fetch::fetch_all;
+use crate::receipt::SealedOrdinals;
 
 /// A batch may repeat one that was sealed this much earlier, which only a lost checkpoint knew.
 const REPEATED_WITHIN_NS: i64 = 60 * SECOND_NS;
@@ -67,10 +68,22 @@ async fn load_checkpoint(context: &Context, resume: &Resume, groups: &[(Group, u
         }
         &Start::Loss { next_ordinal } => context.catalog.read(|state| {
             let hosts = state.hosts.iter().filter(|&(name, _)| books.groups.contains_key(&Group::of(name)));
-            books.hosts.extend(hosts.map(|(name, host)| (name, Book::after_loss(host.ended.clone(), next_ordinal))));
+            books
+                .hosts
+                .extend(hosts.map(|(name, host)| (name, Book::after_loss(host.ended.after_loss(), next_ordinal))));
         }),
     }
     Ok(books)
+}
+
+/// Each with the pack's position. A stream's next report tells how many ordinals a lost pack took, but a new stream's
+/// does not, so the last owner's receipts may go by other ordinals than these books do.
+pub(super) fn restarted_after_a_lost_pack(packs: &[Read<Vec<Arrival>>]) -> BTreeMap<Name, u64> {
+    let is_lost = |read: &Read<_>| matches!(read.entry.item, FeedItem::Pack { .. }) && read.content.is_none();
+    let Some(lost) = packs.iter().position(is_lost) else { return BTreeMap::new() };
+    let arrivals = packs[lost..].iter().flat_map(|read| read.content.iter().flatten());
+    let first = arrivals.filter(|it| it.report.acknowledged == 0 && it.batches.iter().any(|batch| batch.spans > 0));
+    first.map(|arrival| (arrival.host, packs[lost].entry.position)).collect()
 }
 
 impl Books {
@@ -79,18 +92,40 @@ impl Books {
         let Some((first, last)) = entries.first().zip(entries.last()) else { return Ok(()) };
         ensure!(first.position <= self.receipts_position, "the feed has moved on");
         let from = |position| &entries[entries.partition_point(|entry| entry.position < position)..];
-        let (packs, receipts) = futures::try_join!(
+        let (packs, mut receipts) = futures::try_join!(
             read_packs(context, from(self.packs_position), seats),
             read_receipts(context, from(self.receipts_position), seats, |_| None),
         )?;
         let linked_ns = context.catalog.read(|state| state.roster.linked_ns());
+        let restarted = restarted_after_a_lost_pack(&packs);
         self.take_packs(packs, self.packs_position.max(last.position + 1), linked_ns);
+        let misnumbered = self.take_out_misnumbered(&mut receipts, &restarted);
         // The position moves on only if all goes well, since a failed turn is taken again.
         self.take_receipts(&receipts, self.receipts_position);
-        let lost = receipts.iter().filter(|receipt| receipt.content.is_none());
+        let lost = receipts.iter().filter(|it| it.content.is_none() || misnumbered.contains(&it.entry.position));
         self.do_without(context, Vec::from_iter(lost.map(|receipt| receipt.entry.clone())).as_slice(), 0).await?;
         self.receipts_position = self.receipts_position.max(last.position + 1);
         Ok(())
+    }
+
+    /// Takes out what receipts say of those hosts' batches after these positions, and returns which receipts said any.
+    pub(super) fn take_out_misnumbered(
+        &self,
+        receipts: &mut [Read<SealedOrdinals>],
+        hosts: &BTreeMap<Name, u64>,
+    ) -> Vec<u64> {
+        let mut positions = Vec::new();
+        for Read { entry, content } in receipts {
+            for (host, ordinals) in content.iter_mut().flatten() {
+                let Some((book, &position)) = self.hosts.get(host).zip(hosts.get(host)) else { continue };
+                let first = book.batches().find(|batch| batch.position > position);
+                let end = first.map_or(u64::MAX, |batch| batch.ordinals.start);
+                if ordinals.extract_if(.., |ordinal| *ordinal >= end).count() > 0 {
+                    positions.push(entry.position);
+                }
+            }
+        }
+        positions
     }
 
     /// For entries, in order, whose receipts cannot be used. Traces from `earlier_ns` before them are looked at too.

@@ -15,7 +15,7 @@ mod saved;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use reqpath_catalog::{FeedEntry, FeedItem, Group, Moment, add_intake};
+use reqpath_catalog::{FeedEntry, FeedItem, Group, Moment, QuietStream, State, add_intake};
 use reqpath_records::status::Ledger;
 use reqpath_records::{Name, SECOND_NS, Seats, Span};
 use rustc_hash::FxHashMap;
@@ -30,6 +30,7 @@ use crate::receipt::SealedOrdinals;
 
 /// An agent that is not heard for this much uptime no longer holds the horizon back.
 const HEARD_WITHIN_NS: i64 = 3 * SECOND_NS;
+const QUIET_AFTER_NS: i64 = SECOND_NS;
 const FORGOTTEN_AFTER_NS: i64 = 30 * 24 * 3600 * SECOND_NS;
 const RECEIPTS_COUNTED: usize = 4096;
 
@@ -133,6 +134,14 @@ impl Books {
     /// How many of these hosts' spans were sealed from this position of the feed on.
     pub fn sealed_since(&self, position: u64) -> u64 {
         self.receipts.iter().rev().take_while(|&&(at, _)| at >= position).map(|&(_, spans)| spans).sum()
+    }
+
+    /// What the catalog does not know of the streams that have fallen quiet.
+    pub fn quiet_streams(&self, state: &State) -> Vec<(Name, QuietStream)> {
+        let quiet = self.hosts.iter().filter(|(_, it)| state.now().uptime_ns - it.heard.uptime_ns > QUIET_AFTER_NS);
+        let news =
+            |(&host, book): (&Name, &Book)| Some((host, book.account.quiet_stream(&state.hosts.get(host)?.ended)?));
+        quiet.filter_map(news).collect()
     }
 
     /// The catalog is asked to forget these. Their books go when its entry is read, so that every reader agrees.

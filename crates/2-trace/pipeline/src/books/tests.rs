@@ -127,6 +127,97 @@ fn an_agent_with_an_old_disk_does_not_lower_the_counts() {
     assert_eq!((books.ledger("h").captured, books.ledger("h").stored), (50, 50));
 }
 
+#[test]
+fn an_old_disk_does_not_count_as_lost_in_a_crash_what_was_shipped() {
+    for (made, lost) in [(35, 0), (50, 0), (54, 4)] {
+        let (mut books, mut from_old_disk) = (Books::of_all(), arrival("h", 1, 1..2));
+        let dropped = [("agent_crashed".into(), made - 20)].into();
+        from_old_disk.report = StreamReport { ended: true, captured: made, dropped, ..from_old_disk.report };
+        [arrival("h", 1, 0..5), from_old_disk].into_iter().for_each(|arrival| books.ship(arrival));
+        assert_eq!((books.ledger("h").captured, books.ledger("h").dropped), (50 + lost, lost));
+    }
+}
+
+#[test]
+fn a_repeat_of_spans_that_were_counted_as_missing_is_dropped() {
+    let mut books = Books::of_all();
+    [0..1, 3..3, 1..3, 2..4].into_iter().for_each(|numbers| books.ship(arrival("h", 1, numbers)));
+    let ledger = books.ledger("h");
+    assert_eq!((books.ordinals("h"), ledger.captured, ledger.dropped), (vec![0, 30], 40, 20));
+}
+
+#[test]
+fn after_a_lost_checkpoint_an_ended_stream_keeps_what_the_feed_has_and_takes_no_repeat() {
+    let (mut books, mut ended) = (Books::of_all(), reqpath_catalog::Account::default());
+    ended.hear(StreamId(1), StreamReport { ended: true, ..arrival("h", 1, 5..5).report }, at(1.0).time_ns);
+    for (host, kept) in [("h", 3..5), ("quiet", 5..5)] {
+        books.hosts.insert(host.into(), Book::after_loss(ended.after_loss(), 1000));
+        books.ship(arrival(host, 1, kept));
+        books.enter(pack(), at(2.0), Some(vec![arrival(host, 1, 2..5)]));
+    }
+    let ledgers = ["h", "quiet"].map(|host| books.ledger(host)).map(|it| (it.captured, it.pending, it.dropped));
+    assert_eq!(ledgers, [(50, 20, 30), (50, 0, 50)]);
+}
+
+#[test]
+fn a_reverted_agent_is_noticed_though_its_clock_was_ahead_at_its_start() {
+    let (mut books, hour_ns) = (Books::of_all(), 3600 * SECOND_NS);
+    let mut ship = |number: u64, cut_ns: i64, at_s: f64| {
+        let mut arrival = arrival("h", 1, number..number + 1);
+        arrival.batches[0].cut_ns = START_NS + cut_ns;
+        books.enter(pack(), at(at_s), Some(vec![arrival]));
+        books.ledger("h").stored
+    };
+    let before = [ship(0, hour_ns, 0.0), ship(1, hour_ns + 1, 0.0), ship(2, 2, 1.0), ship(3, 3, 1.0)];
+    assert_eq!(before, [10, 20, 30, 40]);
+    assert_eq!([ship(0, hour_ns, 2.0), ship(1, hour_ns + 1, 2.0), ship(3, 3, 2.0)], [40; 3], "these are repeats");
+    assert_eq!(ship(3, 2 * SECOND_NS, 3.0), 50);
+}
+
+#[test]
+fn a_stream_that_waits_behind_an_old_one_is_not_taken_for_lost_after_a_further_restart() {
+    let mut books = Books::of_all();
+    let greeting = |stream, in_flight| {
+        let report = StreamReport { captured: in_flight, in_flight, ..Default::default() };
+        let batches = vec![BatchArrival { number: 0, spans: 0, cut_ns: 0, taken: Taken::Greeting }];
+        Arrival { report, batches, ..arrival("h", stream, 0..0) }
+    };
+    let mut old = arrival("h", 1, 0..1);
+    old.report.ended = true;
+    for (at_s, arrival) in [(0.0, greeting(2, 30)), (70.0, greeting(3, 0)), (80.0, old)] {
+        books.enter(pack(), at(at_s), Some(vec![arrival]));
+        assert_eq!(books.ledger("h").dropped, 0);
+    }
+    let mut running = arrival("h", 3, 0..1);
+    running.batches[0].number = 1;
+    books.enter(pack(), at(90.0), Some(vec![running]));
+    assert_eq!(books.ledger("h").dropped_by_reason, [("spool_lost".into(), 30)].into());
+}
+
+#[test]
+fn a_new_stream_does_not_get_the_ordinals_that_receipts_give_to_a_lost_pack() {
+    let mut books = Books::of_all();
+    books.ship(arrival("h", 1, 0..1));
+    books.enter(pack(), at(0.0), None);
+    books.seal("h", 0..17);
+    books.ship(arrival("h", 2, 0..1));
+    assert_eq!((books.ordinals("h"), books.ledger("h").pending), (vec![0, 17], 10));
+}
+
+#[test]
+fn receipts_are_not_believed_for_a_stream_that_began_after_a_lost_pack() {
+    let mut books = Books::of_all();
+    let shipped = [Some(vec![arrival("h", 1, 0..1)]), None, Some(vec![arrival("h", 2, 0..1)])];
+    let packs = Vec::from_iter(shipped.into_iter().flat_map(|arrivals| books.next(pack(), at(0.0), arrivals)));
+    let restarted = load::restarted_after_a_lost_pack(&packs);
+    books.take_packs(packs, 4, i64::MIN);
+    let sealed = Some(vec![("h".into(), Vec::from_iter(0..15))]);
+    let mut receipts = books.next(FeedItem::Receipt { blob: BLOB, head: 0..1 }, at(0.0), sealed);
+    assert_eq!(books.take_out_misnumbered(&mut receipts, &restarted), [4]);
+    books.take_receipts(&receipts, 5);
+    assert_eq!(books.ledger("h").pending, 10);
+}
+
 /// Its first owner may have read the pack, and its receipts go by the ordinals that it gave.
 #[test]
 fn a_lost_pack_costs_only_its_own_spans_and_moves_no_ordinal() {

@@ -104,7 +104,7 @@ impl Linker {
 
 impl Job {
     pub fn spans(&self) -> u64 {
-        self.batches.iter().map(|batch| batch.ordinals.end - batch.ordinals.start).sum()
+        self.batches.iter().map(Stored::spans).sum()
     }
 
     fn pieces(&self) -> impl Iterator<Item = Piece> {

@@ -8,6 +8,7 @@ mod pin;
 pub(crate) mod tests;
 mod work;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -56,7 +57,7 @@ impl SharedLibrary {
 }
 
 pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
-    let (mut running, mut told) = (FuturesUnordered::new(), None);
+    let (mut running, mut told, mut told_fronts_ns) = (FuturesUnordered::new(), None, Vec::new());
     let mut hurry = Hurry::new(Instant::now(), stay.context.busy_times()[0]);
     loop {
         let done: Vec<Done> = tokio::select! {
@@ -65,9 +66,15 @@ pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
             _ = timeout(TURN_INTERVAL_MAX, stay.link_now.notified()) => Vec::new(),
         };
         let now = moment(&stay);
+        let other_fronts_ns = stay.context.catalog.read(|state| state.roster.fronts_ns(Some(stay.seat)));
         let books = &mut *stay.books.lock();
         done.into_iter().for_each(|done| finish(&stay, books, done, now));
         announce_again(&stay, books);
+        let fronts_ns = overdue::pace(books, &other_fronts_ns, now);
+        if fronts_ns != told_fronts_ns {
+            stay.tell_assembler(Input::Fronts(fronts_ns.clone()));
+            told_fronts_ns = fronts_ns;
+        }
         // Each task first reads its batches, so a few more than the cores keep those busy.
         let room = (stay.context.cores() * 3 / 2 + 1).saturating_sub(running.len());
         running
@@ -77,8 +84,9 @@ pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
             stay.horizon.lock().linked_ns = horizon_ns;
             stay.tell_assembler(Input::Horizon(horizon_ns));
         }
-        let throttled = books.hosts.iter().filter(|(_, book)| book.is_over_its_share());
+        let throttled = books.hosts.iter().filter(|(_, book)| book.has_queued_enough());
         *stay.throttled.lock() = throttled.map(|(&host, _)| host).collect();
+        *stay.out_of_reach.lock() = out_of_reach(books, now);
         if !books.leaving.is_empty() && ready_to_leave(books).next().is_some() {
             stay.checkpoint_now.notify_one();
         }
@@ -110,13 +118,14 @@ fn choose(stay: &Stay, books: &mut Books, hurry: &mut Hurry, now: Moment, room: 
         return Vec::new();
     }
     pace::find_greedy(&mut books.hosts, cores, now);
-    let until_ns = [now.slowest_ns + AHEAD_OF_SLOWEST_NS_MAX, overdue::pace(books, now)];
+    let until_ns = now.slowest_ns + AHEAD_OF_SLOWEST_NS_MAX;
     let Books { hosts, leaving, seats, .. } = books;
     let is_leaving = |host| !leaving.is_empty() && leaving.contains(&Group::of(host));
     let due = hosts.iter_mut().filter(|(host, book)| book.is_due(now, until_ns, seats, is_leaving(**host)));
     let mut due: Vec<(&Name, &mut Book)> = due.collect();
     due.sort_unstable_by_key(|(host, book)| {
-        (book.work.is_greedy, book.overdue_since_ns().or(book.oldest_due_ns()), **host)
+        let overdue_ns = book.unlinked.front().filter(|_| book.is_catching_up()).map(|batch| batch.cut_ns);
+        (book.work.is_greedy, book.oldest_due_ns(), overdue_ns, **host)
     });
     let backlogs_ns = Vec::from_iter(due.iter().filter_map(|(_, book)| Some(now.shipped_ns - book.oldest_due_ns()?)));
     let effort_max = hurry.effort_max(now.instant, stay.context.busy_times()[0], &backlogs_ns, cores);
@@ -171,6 +180,13 @@ fn horizon_ns(stay: &Stay, books: &Books, now: Moment) -> Option<i64> {
     let others_ns = books.hosts.values().filter(counts).filter_map(Book::oldest_due_ns).fold(shipped_ns, i64::min);
     let greedy = books.hosts.values().filter(|book| book.work.is_greedy).filter_map(Book::oldest_due_ns);
     Some(greedy.filter(|&due_ns| others_ns - due_ns < GREEDY_HOLD_NS_MAX).fold(others_ns, i64::min))
+}
+
+/// In order. A host is named before the horizon leaves it behind, so that every seat knows of it by its first deadline.
+fn out_of_reach(books: &Books, now: Moment) -> Vec<Group> {
+    let failing = books.hosts.iter().filter(|(_, book)| book.work.has_failed_for(now, now.stuck_after / 2));
+    let stuck = books.loading.iter().filter(|(_, loading)| loading.is_stuck).map(|(&group, _)| group);
+    Vec::from_iter(BTreeSet::from_iter(failing.map(|(&host, _)| Group::of(host)).chain(stuck)))
 }
 
 /// The groups to hand over whose hosts have all stopped.

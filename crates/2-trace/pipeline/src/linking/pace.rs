@@ -149,7 +149,7 @@ pub(super) fn find_greedy(hosts: &mut FxHashMap<Name, Book>, cores: usize, now: 
     let newest_ns = hosts.values().map(|book| book.heard.time_ns).max();
     let behind_ns = others_ns.or(newest_ns).unwrap_or(0) - GREEDY_BEHIND_NS;
     for book in hosts.values_mut() {
-        let is_behind = book.oldest_due_ns().is_some_and(|due_ns| due_ns < behind_ns);
+        let is_behind = book.is_catching_up() || book.oldest_due_ns().is_some_and(|due_ns| due_ns < behind_ns);
         let goes_on = book.work.is_greedy && book.shipped_through_ns < behind_ns;
         let cannot_catch_up = is_behind && book.work.pace.effort <= EFFORT_MIN;
         let stays = book.work.is_greedy && book.work.is_running();

@@ -127,33 +127,34 @@ fn with_backlog() -> Book {
         bytes: 0..1,
         ordinals: second * 1000..(second + 1) * 1000,
         due_ns: START_NS,
-        cut_ns: second as i64 * SECOND_NS,
+        cut_ns: (100 + second as i64) * SECOND_NS,
     };
     let mut book = Book::default();
     book.unlinked = (0..300).map(batch).collect();
     book
 }
 
+/// The first host that is due takes each turn, for as long as any is. Returns how many seconds each has linked.
+fn link_backlogs(books: &mut Books, other_fronts_ns: &[i64], after_s: u64) -> Vec<usize> {
+    let now = Moment { instant: Instant::now() + Duration::from_secs(after_s), ..at(2 * START_NS) };
+    while let _ = overdue::pace(books, other_fronts_ns, now)
+        && let Some(book) = books.hosts.values_mut().find(|book| book.is_due(now, i64::MAX, &Seats::default(), false))
+    {
+        let output = Some(Output { batches: begin(book).batches.len(), ..Output::default() });
+        book.finish(Done { host: "a".into(), linker: None, output }, now);
+    }
+    books.hosts.values().map(|book| book.linked.len()).collect()
+}
+
 #[test]
 fn a_backlog_behind_the_horizon_is_linked_in_order_of_time_and_within_a_bound() {
     let mut books = Books::default();
     books.hosts.extend(["a", "b", "c"].map(|host| (Name::new(host), with_backlog())));
-    let (now, mut linked) = (Moment { shipped_ns: 2 * START_NS, ..at(START_NS) }, 0);
-    // The first host that is due takes each turn, and nothing is sealed.
-    while let until_ns = [i64::MAX, overdue::pace(&mut books, now)]
-        && let Some(book) = books.hosts.values_mut().find(|book| book.is_due(now, until_ns, &Seats::default(), false))
-    {
-        let batches = begin(book).batches.len();
-        book.finish(
-            Done { host: "a".into(), linker: None, output: Some(Output { batches, ..Output::default() }) },
-            now,
-        );
-        linked += batches;
-        let counts = Vec::from_iter(books.hosts.values().map(|book| book.linked.len()));
-        assert!(counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 7, "{counts:?}");
-    }
-    assert!((200..=240).contains(&linked), "{linked} s of spans are in memory");
+    assert_eq!(link_backlogs(&mut books, &[], 0), [3; 3], "more agents may be about to return");
+    assert_eq!(link_backlogs(&mut books, &[110 * SECOND_NS], 5), [13; 3], "another seat is behind");
+    let linked = link_backlogs(&mut books, &[10 * SECOND_NS], 6);
+    assert!(linked.iter().all(|seconds| (22..=28).contains(seconds)), "nothing is sealed, and yet {linked:?}");
     assert!(books.hosts.values().all(|book| book.oldest_due_ns() > Some(START_NS)), "the horizon cannot move");
-    books.hosts.values_mut().for_each(|book| book.sealed.insert_all(0..10_000));
-    assert!(overdue::pace(&mut books, now) > 0);
+    books.hosts.values_mut().for_each(|book| book.sealed.insert_all(0..20_000));
+    assert!(link_backlogs(&mut books, &[], 7).iter().all(|&seconds| seconds > 40));
 }

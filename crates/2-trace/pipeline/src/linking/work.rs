@@ -8,6 +8,7 @@ use reqpath_records::{HostProgress, Linked, MILLISECOND_NS, Name, REQUEST_NS_MAX
 use tokio::time::Instant;
 
 use super::job::{Done, Job, Linker, Output, Redo};
+use super::overdue::CatchUp;
 use super::pace::Pace;
 use super::pin::Pin;
 use crate::assemble_stage::Input;
@@ -61,7 +62,8 @@ pub(crate) struct Work {
     saved: Option<Instant>,
     /// Since when its batches cannot be read.
     failing: Option<Instant>,
-    /// Its [overdue](super::overdue) batches have had to wait, and hold the horizon no further back than this.
+    pub(super) catch_up: Option<CatchUp>,
+    /// Its [overdue](super::overdue) batches hold the horizon no further back than this.
     pub(super) put_off_until_ns: i64,
     pub(super) pace: Pace,
     /// It asks for more than its share, and gets what the other hosts leave.
@@ -80,12 +82,12 @@ impl Work {
         !self.running && (self.stopped || self.linker.is_none())
     }
 
-    pub(super) fn is_failing(&self) -> bool {
-        self.failing.is_some()
+    pub(super) fn is_stuck(&self, now: Moment) -> bool {
+        self.has_failed_for(now, now.stuck_after)
     }
 
-    pub(super) fn is_stuck(&self, now: Moment) -> bool {
-        self.failing.is_some_and(|since| now.instant - since > now.stuck_after)
+    pub(super) fn has_failed_for(&self, now: Moment, time: Duration) -> bool {
+        self.failing.is_some_and(|since| now.instant - since > time)
     }
 
     pub fn cost(&self, horizon_ns: i64) -> Cost {
@@ -116,8 +118,15 @@ impl Book {
         self.loans.iter().any(|loan| !seats.contains(loan.lender))
     }
 
-    pub(super) fn is_over_its_share(&self) -> bool {
-        self.work.is_greedy && self.unlinked.iter().map(spans_in).sum::<u64>() > GREEDY_SPANS_MAX
+    /// Whether its agent should keep its batches for now.
+    pub(super) fn has_queued_enough(&self) -> bool {
+        self.has_long_backlog()
+            || self.work.is_greedy && self.unlinked.iter().map(Stored::spans).sum::<u64>() > GREEDY_SPANS_MAX
+    }
+
+    /// So that a next owner does not hold the horizon for what this one has put off.
+    pub fn note_put_off(&mut self) {
+        self.unlinked.iter_mut().for_each(|batch| batch.due_ns = batch.due_ns.max(self.work.put_off_until_ns));
     }
 
     pub(super) fn has_been_flushed(&self) -> bool {
@@ -132,14 +141,8 @@ impl Book {
         self.linked.iter().take_while(move |batch| now.slowest_ns - batch.due_ns > SURVIVOR_AFTER_NS)
     }
 
-    /// No batch that is due after `until_ns` is linked yet, and no overdue one that was cut after `cut_until_ns`.
-    pub(super) fn is_due(
-        &self,
-        now: Moment,
-        [until_ns, cut_until_ns]: [i64; 2],
-        seats: &Seats,
-        is_leaving: bool,
-    ) -> bool {
+    /// No batch that is due after `until_ns` is linked yet.
+    pub(super) fn is_due(&self, now: Moment, until_ns: i64, seats: &Seats, is_leaving: bool) -> bool {
         let work = &self.work;
         if work.running || work.failing.is_some() && !work.has_waited(now, RETRY_AFTER) {
             return false;
@@ -150,7 +153,7 @@ impl Book {
         if work.is_greedy && now.time_ns - now.linked_ns > HURRY_NS && !work.has_waited(now, GREEDY_WAIT) {
             return false;
         }
-        self.oldest_due_ns().is_some_and(|due_ns| due_ns <= until_ns) && self.overdue_since_ns() <= Some(cut_until_ns)
+        self.oldest_due_ns().is_some_and(|due_ns| due_ns <= until_ns) && !self.is_held()
             || self.has_gone_silent(now)
             || self.has_lost_lender(seats)
             || work.is_due_to_save(now) && self.old_batches(now).next().is_some()
@@ -161,13 +164,13 @@ impl Book {
         let is_new = self.work.linker.is_none();
         let linker = self.work.linker.take().unwrap_or_else(|| Linker::new(host, self.spoken_for()));
         let (mut batches, mut spans) = (Vec::<Stored>::new(), 0);
-        for batch in self.unlinked.iter().filter(|_| !is_leaving) {
+        for batch in self.unlinked.iter().filter(|_| !is_leaving && (is_new || !self.is_held())) {
             let is_full = batches.first().is_some_and(|first| batch.cut_ns.saturating_sub(first.cut_ns) >= STEP_NS_MAX);
             // An open span is left out only if the batch in which it ends is read too.
             if (is_full || spans >= STEP_SPANS_MAX) && !(is_new && batch.ordinals.start < linker.finished.end()) {
                 break;
             }
-            spans += spans_in(batch);
+            spans += batch.spans();
             batches.push(batch.clone());
         }
         let lost = self.loans.iter().filter(|loan| !seats.contains(loan.lender) && !is_leaving);
@@ -236,7 +239,8 @@ impl Book {
             (self.models, work.saved) = (models, Some(now.instant));
         }
         // Empty ones stay among the others, or a next owner would take their place for a pause of the agent.
-        self.linked.extend(self.unlinked.drain(..batches));
+        let done = self.unlinked.drain(..batches);
+        self.linked.extend(done.map(|batch| Stored { due_ns: batch.due_ns.max(work.put_off_until_ns), ..batch }));
         for (ordinals, spans) in retired {
             self.linked.retain(|batch| batch.ordinals != ordinals);
             self.survivors.extend(spans.into_iter().filter(|span| !self.sealed.contains(span.ordinal)));
@@ -289,10 +293,6 @@ impl Book {
             self.work = Work { announced_view: self.work.announced_view, ..Work::default() };
         }
     }
-}
-
-fn spans_in(batch: &Stored) -> u64 {
-    batch.ordinals.end - batch.ordinals.start
 }
 
 /// For the hosts that are in no job. The others are announced when theirs ends.

@@ -40,7 +40,7 @@ impl Origin {
 fn lacks_caller(trace: &Trace, sites: &[Site]) -> bool {
     trace.reasons.iter().any(|reason| match reason.code.as_str() {
         "caller_missing" | "never_claimed" => true,
-        "agent_late" | "agent_silent" | "ambiguous_join" => {
+        "agent_late" | "agent_silent" | "out_of_reach" | "ambiguous_join" => {
             !sites.iter().any(|it| matches!(it.beyond, Beyond::MissingAt(_)))
         }
         _ => false,

@@ -18,6 +18,8 @@ use crate::shelf::Claim;
 const SETTLE: Duration = Duration::from_secs(45);
 /// A node with little data rests between passes, up to this long.
 const REST_MAX: Duration = Duration::from_secs(600);
+/// After each read while linking is behind, which needs the disk and the processor more.
+const BEHIND_PAUSE: Duration = Duration::from_millis(200);
 
 pub(super) async fn run(node: Arc<Node>) {
     let errands = Errands::new(&node);
@@ -36,6 +38,9 @@ pub(super) async fn run(node: Arc<Node>) {
                     errands.run(time_limit(bytes), async move |node| node.read_disk(id, piece).await).await.is_ok();
                 node.count("scrubbed_bytes", bytes);
                 throttle(began, bytes, node.config.scrub_bytes_per_second).await;
+                if node.registry.is_behind() {
+                    sleep(BEHIND_PAUSE).await;
+                }
                 if !is_sound {
                     replace_unreadable(&node, &errands, id).await;
                     break;

@@ -57,6 +57,7 @@ impl Health {
         let (&(least_ns, slowest), &(median_ns, _)) = linked.first().zip(linked.get(linked.len() / 2))?;
         let mut others = seated.filter(|seated| seated.worker.node != slowest);
         let others_cope = now.time_ns.saturating_sub(median_ns) < TRAILING_NS
+            && state.roster.swamped_until_ns().is_none()
             && others.all(|seated| seated.standing.busy_percent <= ROOMY_PERCENT_MAX);
         if linked.len() < 3 || median_ns.saturating_sub(least_ns) < TRAILING_NS || !others_cope {
             self.trailing = None;

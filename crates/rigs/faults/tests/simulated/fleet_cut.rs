@@ -1,31 +1,62 @@
 //! No agent reaches a node for minutes, while the cluster stays sound.
 
+use std::time::Duration;
+
 use reqpath_faults::simulated::{Rig, SECOND, Server};
-use reqpath_sim::Workload;
 use tokio::time::sleep;
 
-use crate::{WARM, prompt, survive_with};
+use crate::{WARM, lasting, survive_with};
 
-#[test]
-#[should_panic(expected = "the backlog was held at once")]
-fn known_issue_a_backlog_of_minutes_is_not_held_in_memory_at_once() {
-    let (cut, drain, mut scenario, mut most) = (240 * SECOND, 30 * SECOND, prompt(71, &[]), 0);
-    let text = scenario.workload.text().replace("waits = 8", "waits = 1");
-    scenario.workload = Workload::parse(&text, "test".as_ref()).unwrap();
-    let seconds = (WARM + cut + drain).as_secs_f64();
-    scenario.options.seconds = Some(seconds);
+/// Returns the most that was held, in seconds of traffic.
+fn cut_off_for(cut: Duration, seed: u64) -> f64 {
+    let (drain, mut most) = (cut / 4, 0);
+    let (scenario, seconds) = (lasting(WARM + cut + drain, seed), (WARM + cut + drain).as_secs_f64());
     let (verdict, _) = survive_with(&scenario, async |rig: &Rig| {
         sleep(WARM).await;
         rig.fleet.uplink.set_cut(true);
         sleep(cut).await;
         rig.fleet.uplink.set_cut(false);
-        for _ in 0..1000 {
-            sleep(drain / 1000).await;
+        for _ in 0..drain.as_millis() / 30 {
+            sleep(Duration::from_millis(30)).await;
             most = most.max(rig.cluster.servers.iter().map(Server::held_spans).sum());
         }
         Ok(())
     });
     let held_s = most as f64 * seconds / verdict.acknowledged_spans as f64;
     println!("at most {most} spans were held, or {held_s:.0} s of traffic");
-    assert!(held_s < 60.0, "the backlog was held at once");
+    held_s
+}
+
+#[test]
+fn a_backlog_of_minutes_is_not_held_in_memory_at_once() {
+    assert!(cut_off_for(240 * SECOND, 71) < 60.0);
+}
+
+#[test]
+fn a_cut_five_times_as_long_takes_no_more_memory() {
+    assert!(cut_off_for(1200 * SECOND, 72) < 60.0);
+}
+
+/// A third of the agents then have links that carry five times what they need.
+#[test]
+fn backlogs_that_are_shipped_at_unequal_speeds_leave_traces_whole() {
+    for (seed, is_outage) in [(73, false), (74, true)] {
+        let (_, history) = survive_with(&lasting(200 * SECOND, seed), async |rig: &Rig| {
+            sleep(WARM).await;
+            let narrow = || rig.fleet.agents.iter().step_by(3).map(|(host, _)| &host.capacity);
+            let needs = Vec::from_iter(narrow().map(|link| link.usage().sent as f64 / WARM.as_secs_f64()));
+            let stopped = || rig.cluster.servers.iter().filter(|_| is_outage);
+            rig.fleet.uplink.set_cut(true);
+            stopped().for_each(Server::kill);
+            sleep(120 * SECOND).await;
+            narrow().zip(needs).for_each(|(link, need)| link.limit_bandwidth(Some(5.0 * need)));
+            stopped().for_each(Server::release);
+            rig.fleet.uplink.set_cut(false);
+            Ok(())
+        });
+        let traces = history.traces();
+        let is_gap = |code: &str| ["agent_late", "agent_silent", "sealed_apart"].contains(&code);
+        let broken = traces.iter().filter(|trace| trace.reasons.iter().any(|it| is_gap(it.code.as_str()))).count();
+        assert!(broken < traces.len() / 100, "{broken} of {} traces are in pieces", traces.len());
+    }
 }

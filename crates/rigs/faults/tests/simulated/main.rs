@@ -3,6 +3,7 @@ mod clocks;
 mod fleet_cut;
 mod membership;
 mod operations;
+mod out_of_reach;
 mod overload;
 mod recovery;
 mod regressions;
@@ -16,7 +17,7 @@ use std::time::Duration;
 use reqpath_faults::simulated::{Rig, Scenario, Strike};
 use reqpath_faults::{History, Verdict};
 use reqpath_records::status::Ledger;
-use reqpath_sim::Options;
+use reqpath_sim::{Options, Workload};
 
 /// After the ten seconds in which a new cluster learns its fleet.
 const WARM: Duration = Duration::from_secs(15);
@@ -25,6 +26,15 @@ const WARM: Duration = Duration::from_secs(15);
 fn prompt(seed: u64, strikes: &[Strike]) -> Scenario {
     let options = Options { prompt_agents: true, ..Options::seeded(seed) };
     Scenario { options, strikes: strikes.into(), ..Scenario::calm(seed) }
+}
+
+/// The same with traffic for this long, and no long requests.
+fn lasting(traffic: Duration, seed: u64) -> Scenario {
+    let mut scenario = prompt(seed, &[]);
+    let text = scenario.workload.text().replace("waits = 8", "waits = 1");
+    scenario.workload = Workload::parse(&text, "test".as_ref()).unwrap();
+    scenario.options.seconds = Some(traffic.as_secs_f64());
+    scenario
 }
 
 fn survive(scenario: &Scenario) -> (Verdict, History) {

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use reqpath_faults::Verdict;
 use reqpath_faults::simulated::{Fault, Limits, Rig, SECOND, Scenario, Strike};
+use reqpath_records::FINAL_WITHIN_NS;
 use reqpath_sim::{Options, Window, Workload};
 use tokio::time::sleep;
 
-use crate::survive_with;
+use crate::{prompt, survive, survive_with};
 
 const USUAL_SPANS_PER_S: u64 = 6700;
 const ROW: Duration = Duration::from_secs(10);
@@ -82,6 +83,14 @@ fn a_burst_that_fills_the_links_leaves_a_backlog_that_drains() {
 #[test]
 fn a_burst_that_fills_the_processors_leaves_a_backlog_that_drains() {
     keeps_working(&with_burst(3.0, crowded(Limits { bandwidth: None, processor: Some(0.8e6) })));
+}
+
+#[test]
+#[should_panic(expected = "neither final nor marked")]
+fn known_issue_a_trace_is_final_or_marked_in_time_in_an_overload() {
+    let (_, history) = survive(&prompt(2, &[Strike::at_worst(Fault::Overload, 10 * SECOND, 25 * SECOND)]));
+    let waits_ns = history.traces().into_iter().map(|trace| trace.sealed_ns.unwrap() - trace.root().last_ns());
+    assert!(waits_ns.max() <= Some(FINAL_WITHIN_NS), "some trace was neither final nor marked");
 }
 
 #[test]

@@ -7,7 +7,7 @@ use reqpath_faults::Reader;
 use reqpath_faults::simulated::{Rig, SECOND, eventually};
 use reqpath_node::operator::Order;
 use reqpath_platform::Disk;
-use reqpath_records::status::{Ledger, Status};
+use reqpath_records::status::Ledger;
 use tokio::time::sleep;
 
 use crate::{WARM, closing_ledger, prompt};
@@ -41,6 +41,11 @@ async fn lose_a_pack_and_write_it_off(rig: &Rig) -> Result<(u64, u64)> {
 }
 
 async fn lose_and_write_off(rig: &Rig, path: &str) -> Result<()> {
+    lose(rig, path).await?;
+    rig.cluster.order(Order::WriteOff).await
+}
+
+async fn lose(rig: &Rig, path: &str) -> Result<()> {
     let servers = &rig.cluster.servers;
     let leader = rig.cluster.leader().and_then(|leader| leader.catalog()).context("no leader")?;
     let hosts = leader.read(|state| state.hosts.iter().count());
@@ -50,13 +55,12 @@ async fn lose_and_write_off(rig: &Rig, path: &str) -> Result<()> {
     }
     servers.iter().for_each(|server| server.release());
     let is_noticed = async || {
-        ensure!(rig.cluster.any().status().await?.storage.blobs_lost == 1, "not one blob is lost");
+        ensure!(rig.cluster.any().partial_status().await?.storage.blobs_lost == 1, "not one blob is lost");
         Ok(())
     };
     eventually("the loss to be noticed", 60 * SECOND, is_noticed).await?;
-    let status = rig.cluster.any().status().await?;
+    let status = rig.cluster.any().partial_status().await?;
     ensure!(status.agents.len() + status.unaccounted_hosts.len() == hosts, "a host is left out: {status:?}");
-    rig.cluster.order(Order::WriteOff).await?;
     Ok(())
 }
 
@@ -98,12 +102,7 @@ fn lose_no_span_with(seeds: std::ops::Range<u64>, choose: fn(&State) -> Option<B
         let ledger = closing_ledger(&history);
         println!("{ledger:?}\n{verdict}");
         assert_eq!((ledger.in_traces, counted_as_lost(&ledger)), (verdict.acknowledged_spans, 0));
-        // Until the write-off a status cannot count those hosts' spans. It must then say so, and be the only one short.
-        let says_so = |it: &&Status| it.storage.blobs_lost > 0 && !it.unaccounted_hosts.is_empty();
-        let declared = history.statuses().iter().filter(says_so).count() as u64;
-        for ((_, fault), breach) in &verdict.breaches.0 {
-            assert!(*fault == "the ledger lacks acknowledged spans" && breach.count <= declared, "{fault}");
-        }
+        assert!(verdict.is_clean());
     }
 }
 
@@ -118,13 +117,57 @@ fn writing_off_a_receipt_gives_up_no_span() {
 
 #[test]
 fn writing_off_a_checkpoint_gives_up_no_span() {
-    lose_no_span_with(58..61, |state| {
-        let unlent = state.groups.iter().filter(|_| state.groups.iter().all(|(_, it)| it.lenders.is_empty()));
-        unlent.map(|(_, holding)| &holding.resume.start).find_map(|start| match *start {
-            Start::Checkpoint { blob, .. } => Some(blob),
-            _ => None,
-        })
-    });
+    lose_no_span_with(58..61, checkpoint);
+}
+
+fn checkpoint(state: &State) -> Option<BlobId> {
+    let unlent = state.groups.iter().filter(|_| state.groups.iter().all(|(_, it)| it.lenders.is_empty()));
+    unlent.map(|(_, holding)| &holding.resume.start).find_map(|start| match *start {
+        Start::Checkpoint { blob, .. } => Some(blob),
+        _ => None,
+    })
+}
+
+async fn path_of_a_checkpoint(rig: &Rig) -> Result<String> {
+    let chosen = async || rig.cluster.leader().and_then(|it| it.catalog()?.read(checkpoint)).context("none");
+    Ok(format!("blobs/{}.v1", eventually("a checkpoint", 5 * SECOND, chosen).await?))
+}
+
+#[test]
+#[should_panic(expected = "the feed is not trimmed")]
+fn known_issue_a_lost_checkpoint_does_not_pin_the_other_hosts_packs() {
+    let mut is_pinned = false;
+    let script = async |rig: &Rig| {
+        sleep(10 * SECOND).await;
+        lose(rig, &path_of_a_checkpoint(rig).await?).await?;
+        let catalog = rig.cluster.any().catalog().context("it is down")?;
+        let position = catalog.read(|state| state.feed.end());
+        sleep(60 * SECOND).await;
+        is_pinned = catalog.read(|state| state.feed.since(position).is_some());
+        rig.cluster.order(Order::WriteOff).await
+    };
+    prompt(65, &[]).run_with(script).unwrap();
+    assert!(!is_pinned, "the feed is not trimmed");
+}
+
+#[test]
+fn a_repeat_after_a_lost_checkpoint_puts_no_span_in_two_traces() {
+    let script = async |rig: &Rig| {
+        sleep(WARM).await;
+        // The feed then has no batch left that would tell how far the agents had come.
+        rig.fleet.uplink.set_cut(true);
+        sleep(30 * SECOND).await;
+        lose_and_write_off(rig, &path_of_a_checkpoint(rig).await?).await?;
+        sleep(3 * SECOND).await;
+        ensure!(rig.fleet.uplink.repeat_latest().await > 0, "no repeat was answered");
+        rig.fleet.uplink.set_cut(false);
+        Ok(())
+    };
+    let (verdict, history) = prompt(66, &[]).run_with(script).unwrap();
+    let ledger = closing_ledger(&history);
+    println!("{ledger:?}\n{verdict}");
+    assert!(verdict.breaches.0.keys().all(|(_, fault)| OF_ANY_LOSS.contains(fault)), "more than a loss: {verdict}");
+    assert_eq!(ledger.in_traces + counted_as_lost(&ledger), verdict.acknowledged_spans);
 }
 
 #[test]

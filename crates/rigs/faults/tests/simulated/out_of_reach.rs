@@ -1,0 +1,43 @@
+//! Half of six nodes stop answering, and with them every copy of some blobs that are needed for linking.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::Context;
+use reqpath_faults::simulated::{Rig, SECOND, Scenario, Server};
+use tokio::time::sleep;
+
+use crate::{WARM, lasting, survive_with};
+
+/// Returns the reasons that traces were given.
+fn pause_half_for(pause: Duration, seed: u64) -> BTreeSet<String> {
+    let scenario = Scenario { nodes: 6, ..lasting(2 * WARM + pause, seed) };
+    let (_, history) = survive_with(&scenario, async |rig: &Rig| {
+        sleep(WARM).await;
+        let leader = rig.cluster.leader().and_then(Server::catalog).context("no leader")?;
+        let mut members = leader.members().to_vec();
+        // The catalog keeps its majority.
+        members.sort_by_key(|member| (member.voter, member.id == leader.id()));
+        let is_chosen = |server: &&Server| members[..3].iter().any(|member| member.address == server.host.address);
+        let paused = Vec::from_iter(rig.cluster.servers.iter().filter(is_chosen).map(|server| server.host.process()));
+        paused.iter().for_each(|process| process.pause());
+        sleep(pause).await;
+        paused.iter().for_each(|process| process.resume());
+        Ok(())
+    });
+    history.traces().iter().flat_map(|trace| &trace.reasons).map(|reason| reason.code.to_string()).collect()
+}
+
+#[test]
+fn blobs_that_are_out_of_reach_for_a_while_make_traces_late_and_not_broken() {
+    for seed in 81..84 {
+        let reasons = pause_half_for(20 * SECOND, seed);
+        assert!(["agent_silent", "agent_late", "out_of_reach"].iter().all(|&it| !reasons.contains(it)), "{reasons:?}");
+    }
+}
+
+#[test]
+fn no_agent_is_blamed_for_blobs_that_stay_out_of_reach() {
+    let reasons = pause_half_for(150 * SECOND, 84);
+    assert!(reasons.contains("out_of_reach") && !reasons.contains("agent_silent"), "{reasons:?}");
+}
