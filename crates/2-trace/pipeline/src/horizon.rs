@@ -6,7 +6,7 @@
 use reqpath_catalog::{Moment, Shipped};
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 
-use crate::books::Books;
+use crate::books::{Book, Books};
 
 const INTERVAL_NS: i64 = 100 * MILLISECOND_NS;
 /// How far an ordinary agent's shipments trail the clock.
@@ -25,13 +25,19 @@ pub(crate) struct Horizon {
     /// For the other seats to compare theirs with.
     pub median: Option<Shipped>,
     uptime_ns: Option<i64>,
-    /// While it catches up: how far it goes whatever the slowest agent does.
+    /// While it catches up: how far it goes whatever an agent with a backlog does.
     floor_ns: i64,
 }
 
 impl Horizon {
     pub fn new(linked_ns: i64) -> Self {
-        Horizon { shipped_ns: linked_ns, linked_ns, median: None, uptime_ns: None, floor_ns: linked_ns }
+        Horizon {
+            shipped_ns: linked_ns,
+            linked_ns,
+            median: None,
+            uptime_ns: None,
+            floor_ns: linked_ns + SHIPPING_SLACK_NS,
+        }
     }
 
     /// Hosts that are taken over may not have shipped as far as this seat's own.
@@ -63,13 +69,18 @@ impl Horizon {
         // faster than time does.
         let is_catching_up = now.time_ns.saturating_sub(self.shipped_ns) >= CATCHING_UP_NS;
         if is_catching_up {
-            self.floor_ns = raise_floor(self.floor_ns.min(self.shipped_ns), step_ns, self.shipped_ns);
-            let running = counted().filter(|book| !book.account.is_closed()).map(|book| book.shipped_through_ns);
-            let slowest_ns = running.filter(|&ns| ns > self.shipped_ns - OUT_OF_REACH_NS).min().unwrap_or(i64::MAX);
-            most_ns = most_ns.min(slowest_ns.saturating_add(SHIPPING_SLACK_NS).max(self.floor_ns));
+            let is_in_reach = |book: &&Book| book.shipped_through_ns > self.shipped_ns - OUT_OF_REACH_NS;
+            for book in counted().filter(|book| !book.account.is_closed()).filter(is_in_reach) {
+                let has_backlog = book.shipped_through_ns < book.heard.time_ns;
+                let least_ns = if has_backlog { self.floor_ns } else { self.shipped_ns + step_ns * 5 / 4 };
+                most_ns = most_ns.min(book.shipped_through_ns.saturating_add(SHIPPING_SLACK_NS).max(least_ns));
+            }
         }
         self.shipped_ns = self.shipped_ns.max(most_ns);
-        self.floor_ns = if is_catching_up { self.floor_ns } else { self.shipped_ns };
+        self.floor_ns = match is_catching_up {
+            true => raise_floor(self.floor_ns.min(self.shipped_ns), step_ns, self.shipped_ns),
+            false => self.shipped_ns + SHIPPING_SLACK_NS,
+        };
     }
 }
 
