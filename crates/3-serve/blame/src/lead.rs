@@ -2,12 +2,12 @@
 
 use reqpath_records::{MILLISECOND_NS, Name};
 
-use crate::change::{BROKEN, Change};
+use crate::change::{BROKEN, Change, DEVIATIONS};
 use crate::culprit::{NEARLY, SURE_FROM, TOSS_UP};
 use crate::evidence::Edge;
 use crate::inquiry::Inquiry;
 use crate::steps::Contrast;
-use crate::{Culprit, Doubt, Fault, Party, Trouble, is_probe};
+use crate::{Culprit, Doubt, Durations, Fault, Party, Trouble, is_probe};
 
 /// One failed call may have served a batch, so it explains up to this many failures.
 const FAILURES_PER_CALL_MAX: f64 = 50.0;
@@ -26,6 +26,7 @@ const SAMPLES_MIN: f64 = 5.0;
 const SAMPLED_FACTOR: f64 = 4.0;
 const SAMPLED_RISE_NS_MIN: f64 = 20.0 * MILLISECOND_NS as f64;
 const TRIPPED_FACTOR: f64 = 5.0;
+const STALL_NS_MIN: f64 = 250.0 * MILLISECOND_NS as f64;
 const MULTIPLIED_FACTOR: f64 = 5.0;
 /// The ages of open calls are newer than the last step by about this much.
 const OPEN_LAG_SECONDS: f64 = 5.0;
@@ -54,6 +55,16 @@ impl Lead {
     pub fn new(fault: Fault, complaint: Complaint) -> Self {
         Lead { fault, method: None, complaint, strength: 1.0, doubt: None }
     }
+}
+
+/// Whether a few very slow calls lie among usual ones, as in the step in which a breaker opened. If they are alike, the
+/// added time and the added squares give their size and their number.
+fn has_stalls(now: &Durations, usual: &Durations) -> bool {
+    let added_ns = now.ns - now.count * usual.mean_ns();
+    let each_ns = (now.squares - now.count * usual.squares / usual.count.max(1.0)) / added_ns;
+    added_ns > DEVIATIONS * (now.count * usual.variance()).sqrt()
+        && each_ns >= STALL_NS_MIN.max(2.0 * TRIPPED_FACTOR * usual.mean_ns())
+        && added_ns >= BROKEN_CALLS_MIN * each_ns
 }
 
 impl Inquiry<'_> {
@@ -124,7 +135,11 @@ impl Inquiry<'_> {
                 && now.mean_ns() >= TRIPPED_FACTOR * usual.mean_ns()
                 && added_ns >= now.count * SAMPLED_RISE_NS_MIN;
             let lead = Lead::new(Fault::Slow, Complaint::Waiting(added_ns));
-            (has_stopped && is_slow).then_some(Lead { method: Some(series.method), strength: 0.7, ..lead })
+            (has_stopped && (is_slow || has_stalls(&now, &usual))).then_some(Lead {
+                method: Some(series.method),
+                strength: 0.7,
+                ..lead
+            })
         })
     }
 

@@ -117,6 +117,18 @@ async fn a_spent_deadline_or_an_open_breaker_leads_to_the_slower_callee() {
 }
 
 #[tokio::test]
+async fn a_breaker_that_opens_in_the_middle_of_a_step_leads_to_the_slower_callee() {
+    let traces = play(400..1000, |tick| {
+        let is_broken = tick >= 9_150;
+        let is_tried = tick < 9_152 || tick % 300 == 0;
+        let charge = is_tried.then(|| hop("bank", "POST /charges", if is_broken { 900 } else { 10 }));
+        let rates = hop("web", "GET /rates", 1).calling([hop("bank", "GET /rates", 10)]);
+        vec![web(charge).failing_if(!is_tried); if is_broken && is_tried { 1 } else { 3 }].into_iter().chain([rates])
+    });
+    assert_eq!(verdict_on(&traces).await, "bank slow");
+}
+
+#[tokio::test]
 async fn users_who_go_away_accuse_nobody() {
     let scene = |_, tick| [if tick % 20 == 0 { web([cart(20).timed_out()]).status(0) } else { web([cart(60)]) }];
     assert_eq!(verdict(scene).await, "Unknown");
