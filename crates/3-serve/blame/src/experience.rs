@@ -3,7 +3,9 @@
 use reqpath_records::{Name, Span};
 use rustc_hash::FxHashMap;
 
-const ENTRIES_MAX: usize = 1 << 14;
+use crate::custom::Custom;
+
+pub(crate) const ENTRIES_MAX: usize = 1 << 14;
 /// An error is routine once requests have got past it this many times more often than they have not. The bounds say
 /// how long each verdict outlasts a change.
 const ROUTINE_FROM: i16 = 4;
@@ -14,13 +16,14 @@ const SETTLED_FROM: i16 = 128;
 const SETTLED_GAIN: i16 = 8;
 /// An error is fatal once requests have failed after it this many times more often than they have not.
 const FATAL_FROM: i16 = -3;
-const TEACHING_CONFIDENCE_MIN: f32 = 0.9;
+pub(crate) const TEACHING_CONFIDENCE_MIN: f32 = 0.9;
 /// In an incident even links that are called sure go astray this often.
 const STRAY_SHARE_MIN: f32 = 0.02;
 const FAILURES_REMEMBERED: f32 = 256.0;
 
 #[derive(Default)]
 pub(crate) struct Experience {
+    pub custom: Custom,
     /// How many more requests succeeded after an error than failed.
     balances: FxHashMap<Error, i16>,
     /// By service and method.
@@ -44,7 +47,7 @@ struct Failures {
     strays: f32,
 }
 
-fn operation(request: &Span) -> [Name; 2] {
+pub(crate) fn operation(request: &Span) -> [Name; 2] {
     [request.instance.service(), request.method]
 }
 

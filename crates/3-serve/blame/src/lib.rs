@@ -9,6 +9,7 @@ mod change;
 mod company;
 mod conviction;
 mod culprit;
+mod custom;
 mod directory;
 mod evidence;
 mod experience;

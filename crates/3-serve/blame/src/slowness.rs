@@ -21,6 +21,8 @@ const LASTING_SPANS_MIN: f64 = 30.0;
 const LASTING_SLOW_FACTOR: f64 = 3.0;
 /// A step is spoiled if the share of its spans that went badly is this much above the least.
 const SPOILED_SHARE: f64 = 0.15;
+/// Unless they move its mean by less than this.
+const SPOILED_FACTOR: f64 = 1.3;
 /// Roll-ups keep times to this.
 const RESOLUTION_NS: f64 = 1_000.0;
 const STEP_DEVIATIONS: f64 = 2.0;
@@ -79,8 +81,14 @@ fn spoiled(steps: &[Figures]) -> Steps {
     let share = |figures: &Figures| 1.0 - figures.served().0 / figures.durations.count.max(1.0);
     let busy = steps.iter().filter(|figures| figures.durations.count >= QUICK_SPANS_MIN);
     let least = busy.map(share).fold(1.0, f64::min);
+    let is_unmoved = |figures: &Figures| {
+        let (served, served_ns) = figures.served();
+        let factor = served_ns / figures.durations.mean_ns();
+        served >= QUICK_SPANS_MIN && factor.max(1.0 / factor) < SPOILED_FACTOR
+    };
     (0..steps.len())
         .filter(|&step| steps[step].durations.count > 0.0 && share(&steps[step]) > least + SPOILED_SHARE)
+        .filter(|&step| !is_unmoved(&steps[step]))
         .collect()
 }
 
@@ -241,9 +249,18 @@ fn extra_calls(requests: &Evidence, fleet: &Evidence, service: Name, series: &Se
         let (complaint, &(edge, change)) = (Complaint::Waiting(left_ns), grown.last().expect("one has grown"));
         let extra = |change: &Change| change.now.spans - change.expected(&load);
         // Calls that have only moved to a slower callee, as to a canary, are no flood.
-        let mut culprit = if changes.iter().map(extra).sum::<f64>() < 0.5 * extra(change) {
-            let doubt = (change.usual.spans > 0.0).then_some((Doubt::OtherEnd(accused.party), TOSS_UP));
-            inquiry.cross(accused, edge, Lead { doubt, ..Lead::new(Fault::Slow, complaint) })
+        // Those that have moved from a cache to a database are other calls.
+        let is_alike = |other: &&Change| {
+            other.flow.series.iter().any(|series| change.flow.series.iter().any(|it| it.method == series.method))
+        };
+        let others = changes.iter().filter(|other| change.usual.spans == 0.0 || is_alike(other));
+        let mut culprit = if others.map(extra).sum::<f64>() < 0.5 * extra(change) {
+            let caller = accused.party;
+            let mut culprit = inquiry.cross(accused, edge, Lead::new(Fault::Slow, complaint));
+            if change.usual.spans > 0.0 {
+                culprit.doubt(Doubt::OtherEnd(caller), TOSS_UP);
+            }
+            culprit
         } else {
             inquiry.question(accused, complaint)
         };

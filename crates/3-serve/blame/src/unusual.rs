@@ -15,7 +15,7 @@ const SPANS_MIN: f64 = 5.0;
 /// Errors or rejections are unusual if they have risen to this share. Errors are also if they have that one.
 const RISEN_SHARE_MIN: f64 = 0.05;
 const BROKEN_SHARE_MIN: f64 = 0.5;
-/// Rejections that come on top of the usual answers are a scanner's, unless they have this share.
+/// Rejections that come on top of the usual answers are a scanner's, unless they have this share or say "too many".
 const SWAMPED_SHARE_MIN: f64 = 0.8;
 /// This many, that take the place of another method's answers, are no scanner's.
 const MOVED_MIN: f64 = 15.0;
@@ -135,7 +135,9 @@ impl Comparison<'_> {
         }
         let ((count, mean_ns), (usual_count, usual_ns)) = (now.served(), usual.served());
         if let Some((extra, share)) = excess(&TURNED_DOWN)
-            && (share >= SWAMPED_SHARE_MIN || count <= self.scaled(usual_count) - 0.5 * extra)
+            && (share >= SWAMPED_SHARE_MIN
+                || count <= self.scaled(usual_count) - 0.5 * extra
+                || excess(&[Trouble::Throttled]).is_some())
         {
             return Some(Sign::TurnedDown { share });
         }

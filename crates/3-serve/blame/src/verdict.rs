@@ -24,6 +24,8 @@ const PLAIN_RISE_MIN: f64 = 30.0;
 const LOAD_MIN: f64 = 30.0;
 /// Users who go away explain failures if they are this part of them.
 const LEFT_SHARE_MIN: f64 = 0.8;
+/// The calls that they leave are more often long ones, so those may last this many times the usual.
+const LEFT_FACTOR_MAX: f64 = 1.5;
 /// Steady failures are still a finding if they are clearly above this share of requests.
 const STEADY_FAILED_SHARE_MIN: f64 = 0.01;
 /// Less will do to withhold the all-clear: this many failures, if they are that share, or are this share and have risen
@@ -242,11 +244,18 @@ impl Case<'_> {
         if early >= LEFT_SHARE_MIN * all { early } else { 0.0 }
     }
 
+    /// Whether the accused spans were given up, and no later than such spans usually end.
     fn was_given_up(&self, Accusation { site, reason, requests, .. }: &Accusation) -> bool {
-        let served = self.requests.series(site.service, site.method).filter(|_| site.kind == Kind::Server);
-        let gave_up =
-            served.map_or(0.0, |it| it.over(self.requests.timeline.period).troubled(&[Trouble::GaveUp]).spans);
-        reason.as_str() == "timeout" || gave_up >= LEFT_SHARE_MIN * requests
+        let flow = match site.kind {
+            Kind::Server => self.requests.served.get(&site.service),
+            Kind::Client if reason.as_str() != "timeout" => None,
+            Kind::Client => self.requests.edge(site.service, self.requests.party(site)).map(|edge| &edge.flow),
+        };
+        flow.into_iter().flat_map(|flow| &flow.series).filter(|series| series.method == site.method).any(|series| {
+            let figures = series.over(self.requests.timeline.period);
+            let (gave_up, served_ns) = (figures.troubled(&[Trouble::GaveUp]), figures.served().1);
+            gave_up.spans >= LEFT_SHARE_MIN * requests && gave_up.ns < LEFT_FACTOR_MAX * gave_up.spans * served_ns
+        })
     }
 
     /// Whether a culprit's own errors were about as common before the failures that it is accused of.

@@ -49,7 +49,11 @@ impl Walker {
     /// `spans` is in depth-first order. `awaited` holds the requests that waited for a call of another trace.
     #[inline]
     pub fn first_failure(&mut self, spans: &[PlacedSpan], awaited: &[(SpanId, Awaited)]) -> Option<FirstFailure> {
-        spans.iter().any(|placed| is_bad(&placed.span)).then(|| self.walk(spans, awaited)).flatten()
+        if spans.iter().any(|placed| is_bad(&placed.span)) {
+            return self.walk(spans, awaited);
+        }
+        self.experience.custom.sample(spans);
+        None
     }
 
     fn walk(&mut self, spans: &[PlacedSpan], awaited: &[(SpanId, Awaited)]) -> Option<FirstFailure> {
@@ -222,8 +226,9 @@ impl<'a> Tree<'a> {
         };
         let (mut attempt, fate) =
             last.filter(|&call| !is_routine(call)).map(|call| (call, self.fates[call])).or_else(passed)?;
+        let is_unexpected = |call| is_mild(call) && !experience.custom.expects(self.span(request), self.span(call));
         if let Some(&rejected) =
-            calls.iter().find(|&&call| is_mild(call) && cancels(self.span(call), self.span(attempt)))
+            calls.iter().find(|&&call| is_unexpected(call) && cancels(self.span(call), self.span(attempt)))
         {
             return Some((rejected, Fate::Suspect));
         }
@@ -234,6 +239,7 @@ impl<'a> Tree<'a> {
             let is_passed_on = is_unavailable(earlier) && later.method == self.span(request).method;
             earlier.last_ns() <= later.start_ns
                 && !is_passed_on
+                && !experience.custom.makes(self.span(request), later)
                 && earlier.peer != later.peer
                 && !is_retry(earlier, later)
                 && !is_mild(call)
@@ -250,7 +256,8 @@ impl<'a> Tree<'a> {
                 }
                 // A balancer gets past a dead instance every time, so that is not why the last attempt failed.
                 let earlier = self.span(call);
-                if !(is_unavailable(earlier) && !is_unavailable(last) && earlier.peer != last.peer) {
+                let is_got_past = is_routine(call) || relays(self.span(request), last);
+                if !(is_got_past && is_unavailable(earlier) && !is_unavailable(last) && earlier.peer != last.peer) {
                     attempt = call;
                 }
             }

@@ -293,3 +293,66 @@ async fn known_issue_a_machine_that_is_short_of_cpu_gets_nobody_named_surely() {
     };
     assert!(verdict(scene).await != "web slow", "the busiest process is named surely");
 }
+
+#[test]
+fn an_optional_callee_that_fails_during_an_outage_is_not_its_cause() {
+    let traces = incident(|broken, _| {
+        [web([hop("ads", "GET /ads", 3).failing_if(broken), cart(5).failing_if(broken)]).failing_if(broken)]
+    });
+    assert_eq!(first_failures(&traces), ["cart"]);
+}
+
+#[test]
+fn a_rejection_that_is_usual_cancels_nothing() {
+    let traces = incident(|broken, _| {
+        let call = if broken { cart(25).timed_out() } else { cart(4) };
+        [web([hop("promo", "GET /promo", 18).status(404), call.in_parallel()]).failing_if(broken)]
+    });
+    assert_eq!(first_failures(&traces), [address_of("cart")]);
+}
+
+#[test]
+fn a_dead_primary_is_the_first_failure_if_no_request_gets_past_it() {
+    let calls = [hop("primary", "", 0).refused(), hop("replica", "UPDATE", 1).status(500)];
+    assert_eq!(first_failures(&incident(|_, _| [web(calls.clone()).status(500)])), [address_of("primary")]);
+}
+
+#[tokio::test]
+async fn users_who_go_away_excuse_no_timeout_elsewhere() {
+    let scene = |broken, tick| {
+        let (leaves, stalls) = (tick % 4 == 0, broken && tick % 3 == 0);
+        let search = if leaves { hop("search", "GET /", 20).status(0) } else { hop("search", "GET /", 60) };
+        [search, web([if stalls { cart(100).timed_out() } else { cart(20) }]).failing_if(stalls)]
+    };
+    assert_eq!(verdict(scene).await, "cart hangs");
+}
+
+#[tokio::test]
+async fn a_callee_whose_rejections_end_as_it_slows_down_is_named() {
+    let scene =
+        |broken, tick| [web([if broken { cart(300) } else { cart(5).status(if tick % 3 == 0 { 404 } else { 200 }) }])];
+    assert_eq!(verdict(scene).await, "cart slow");
+}
+
+#[tokio::test]
+async fn calls_that_move_from_a_cache_to_its_database_are_the_callers_doing() {
+    let scene = |broken, tick| [web([if broken || tick % 20 == 0 { database(80) } else { hop("cache", "GET", 1) }])];
+    assert!(verdict(scene).await.starts_with("web floods"));
+}
+
+/// As many requests are served as before, and twice as many more get this status.
+async fn surge(status: u16) -> String {
+    verdict(|broken, _| vec![web([]).status(status); if broken { 2 } else { 0 }].into_iter().chain([web([])])).await
+}
+
+#[tokio::test]
+async fn a_surge_that_is_throttled_gets_no_all_clear() {
+    assert_eq!(surge(429).await, "Unknown");
+}
+
+/// Roll-ups do not tell a 401 from a scanner's 404.
+#[tokio::test]
+#[should_panic(expected = "taken for a scanner")]
+async fn known_issue_users_who_retry_after_a_401_get_no_all_clear() {
+    assert!(surge(401).await != "Calm", "they are taken for a scanner");
+}

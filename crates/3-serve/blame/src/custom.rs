@@ -1,0 +1,91 @@
+//! What requests do when all goes well, from a sample of the traces in which nothing failed.
+
+use reqpath_records::{Endpoint, Kind, Name, PlacedSpan, Span};
+use rustc_hash::FxHashMap;
+
+use crate::Trouble;
+use crate::experience::{ENTRIES_MAX, TEACHING_CONFIDENCE_MIN, operation};
+
+/// A prime, so that it keeps step with no round of requests.
+const STRIDE: u64 = 13;
+/// Less than this may be calls that were linked wrongly.
+const CALLS_MIN: f32 = 3.0;
+const SHARE_MIN: f32 = 0.05;
+const REQUESTS_REMEMBERED: f32 = 256.0;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Feature {
+    Method(Name),
+    Peer(Endpoint),
+    Answer(Name, u16),
+}
+
+#[derive(Default)]
+struct Counts {
+    requests: f32,
+    calls: FxHashMap<Feature, f32>,
+}
+
+#[derive(Default)]
+pub(crate) struct Custom {
+    traces: u64,
+    /// By service and method.
+    counts: FxHashMap<[Name; 2], Counts>,
+}
+
+impl Custom {
+    #[inline]
+    pub fn sample(&mut self, spans: &[PlacedSpan]) {
+        self.traces += 1;
+        if self.traces.is_multiple_of(STRIDE) {
+            self.learn(spans);
+        }
+    }
+
+    fn learn(&mut self, spans: &[PlacedSpan]) {
+        if self.counts.len() >= ENTRIES_MAX {
+            self.counts.clear();
+        }
+        for PlacedSpan { span, parent, inference, .. } in spans {
+            let request =
+                if span.kind == Kind::Server { Some(span) } else { parent.map(|it| &spans[it as usize].span) };
+            let Some(request) = request.filter(|request| Trouble::of(request).is_none()) else { continue };
+            let counts = self.counts.entry(operation(request)).or_default();
+            if span.kind == Kind::Server {
+                counts.count_request();
+            } else if inference.as_ref().is_some_and(|link| link.confidence >= TEACHING_CONFIDENCE_MIN) {
+                let answer = Trouble::of(span).map(|_| Feature::Answer(span.method, span.status));
+                for feature in [Feature::Method(span.method), Feature::Peer(span.peer)].into_iter().chain(answer) {
+                    *counts.calls.entry(feature).or_default() += 1.0;
+                }
+            }
+        }
+    }
+
+    /// Whether such requests make this call when they go well. A connect that failed is known by its address.
+    pub fn makes(&self, request: &Span, call: &Span) -> bool {
+        let is_connect = call.method.as_str() == "connect";
+        self.has(request, if is_connect { Feature::Peer(call.peer) } else { Feature::Method(call.method) })
+    }
+
+    /// Whether they go well with this rejection.
+    pub fn expects(&self, request: &Span, call: &Span) -> bool {
+        self.has(request, Feature::Answer(call.method, call.status))
+    }
+
+    fn has(&self, request: &Span, feature: Feature) -> bool {
+        let Some(Counts { requests, calls }) = self.counts.get(&operation(request)) else { return false };
+        calls.get(&feature).is_some_and(|&calls| calls >= CALLS_MIN.max(SHARE_MIN * requests))
+    }
+}
+
+impl Counts {
+    fn count_request(&mut self) {
+        if self.requests >= REQUESTS_REMEMBERED {
+            self.requests /= 2.0;
+            self.calls.values_mut().for_each(|calls| *calls /= 2.0);
+            self.calls.retain(|_, calls| *calls >= 1.0);
+        }
+        self.requests += 1.0;
+    }
+}
