@@ -2,11 +2,29 @@
 
 - **Found by:** an independent tester (a model).
 - **How it showed:** call, wait 2 s, call, at 250 requests a second: 48% of links, every trace sure, and no flag.
-- **Cause:** A step never seen tries only the next few calls, and a stray was named only by the event before it.
-- **Fix:** `belief/waits.rs` works back from a response that nothing explains, to a stray that returned just before. It does so once
-  such returns come before that method's responses far more often than after, which background work does not.
-- **Tests:** `a_call_after_a_long_wait_is_found_from_the_response` and, against adopting too much,
-  `background_work_beside_requests_that_end_in_a_wait_is_left_alone`, in `crates/2-trace/link/tests/link/waits.rs`.
-- **Result:** generated traffic at 250, 100 and 10 a second went from 46.6, 47.1 and 49.0% to 97.5, 98.9 and 99.6%.
-- **Tried and failed:** doing so in any crowd. A move of a process with 2,000 requests a second then got 88.9%, against a floor of 91.2%.
-- **Left:** it is off with over half a call in a typical gap, in a haze, behind a queue and while a model is strict. It finds a request's last call only.
+- **Cause:** A step never seen tries only the next few calls, and a stray was named only by the event before it. On a real event loop
+  the call was not even a stray: it often leaves beside another request's first call, so the plan grew prompt steps that took it up.
+- **Fix:** `belief/waits.rs` works back from a response that nothing explains, to a call that returned just before. It does so once
+  such returns come before that method's responses far more often than after, which background work does not. For a class that follows no input
+  promptly it ignores the claims of open requests, and `belief/last_calls.rs` drops the later steps of the plan and lets that class come only last
+  for 2,000 requests. A step with a wait no longer spends its 400 candidates on calls that end too early to be the last.
+- **Tests:** in `crates/2-trace/link/tests/link/waits.rs`, `a_call_after_a_long_wait_is_found_from_the_response`,
+  `a_call_after_a_wait_is_found_where_prompt_steps_would_take_it_up` and, against adopting too much,
+  `background_work_beside_requests_that_end_in_a_wait_is_left_alone`.
+- **Tried:** naming strays alone took generated traffic at 250, 100 and 10 a second from 47, 47 and 49% to 97.5, 98.9 and 99.6%, but the live
+  script stayed at 39 to 46% on a busy machine. The table is for the last 20 s of such a recording, from a cold start. Pairing its returns and responses in order gets 99.3%.
+
+| change | links right |
+| --- | --- |
+| naming strays alone | 42.5% |
+| ignoring open requests' claims | 48.9% |
+| and a late response 30 times less likely | 51.7%; dropped |
+| instead, teaching the prompt steps a twentieth as much | 62.7%, and 74.3% with lower thresholds; dropped |
+| instead, the class only last, for 500 requests | 83.4%: it was imposed again at once, and lost the plan again |
+| for 2,000 requests (kept) | 86.6%, and 97% from its twelfth second |
+
+  The lower thresholds for every class took the simulated Express of `stack.toml` from 90.9% to 78.3%, so they need a class that is seen to follow no input.
+  Allowing it in a haze gained 7 points on the whole recording, which began in an overload, and cost `production` 0.2.
+- **Cost:** no time that could be measured on a busy machine.
+- **Left:** it finds a request's last call only. At 98% right the live run had 70% of links sure, and was still flagged. A process that is
+  saturated as it starts takes 30 s to get there.

@@ -36,6 +36,8 @@ const WINDOWS_NS: [i64; 4] = [400_000, 1_500_000, 6_000_000, 24_000_000];
 const NEIGHBOURS_MAX: usize = 96;
 const SAMPLES_PER_ROUND_MAX: usize = 96;
 const SAMPLES_MAX: f32 = 3000.0;
+const UNPROMPTED_SAMPLES_MIN: f32 = 100.0;
+const UNPROMPTED_SHARE_MAX: f32 = 0.05;
 const KINDS_MAX: usize = 64;
 /// An excess counts only beyond this many standard deviations.
 const DEVIATIONS: f32 = 3.0;
@@ -100,6 +102,11 @@ impl Affinity {
             }
         }
         self.samples *= kept;
+    }
+
+    /// Whether its calls have been looked at, and seem to follow no input promptly.
+    pub fn is_unprompted(&self) -> bool {
+        self.samples > UNPROMPTED_SAMPLES_MIN && self.reactive_share < UNPROMPTED_SHARE_MAX
     }
 
     pub fn probability_after(&self, kind: InputKind) -> f32 {

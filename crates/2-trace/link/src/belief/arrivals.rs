@@ -1,15 +1,32 @@
-//! Lets an open request with no plan bid for the calls that promptly follow its arrival.
+//! Lets an open request with no plan bid for the calls that promptly follow its arrival, and those that promptly follow them.
 //!
 //! It cannot be searched until it responds. If it did not bid at all, an older request that ends first would take those
 //! calls for nothing. Where requests come at a fixed rate that teaches a wait of one period, which every later one confirms.
 
 use super::Belief;
+use super::board::Board;
 use super::lane::place_from;
+use crate::model::gaps::Gaps;
+use crate::window::Slot;
 
 /// How many calls after an arrival are bid for.
 const CALLS_MAX: usize = 4;
 /// A call is bid for if it is this much likelier to come so promptly than by chance. In a crowd, none is.
 const ODDS_MIN: f32 = 5.0;
+const LATER_CALLS_MAX: usize = 32;
+
+/// Bids for the calls that follow a request's first in turn, as long as each return is the sole cause of the next call.
+fn bid_for_later_calls(mut last: Slot, board: &mut Board, reaction: &Gaps) {
+    for _ in 0..LATER_CALLS_MAX {
+        let from_ns = board[last].end_ns;
+        let Some(&(start_ns, call)) = board.offers.get(place_from(&board.offers, from_ns)) else { return };
+        if board[call].sole_cause_ns != Some(from_ns) {
+            return;
+        }
+        board[call].arrival_bid += board.lane(call).share * reaction.density_at((start_ns - from_ns) as f32);
+        last = call;
+    }
+}
 
 impl Belief {
     /// Call it before the reserves are set.
@@ -30,6 +47,9 @@ impl Belief {
             let calls: Vec<_> = next.map(weigh).collect();
             // Each call is worth less to it the better the others would do.
             let all_odds: f32 = calls.iter().map(|&(.., odds)| odds).sum();
+            if let Some(&(first, ..)) = calls.first().filter(|&&(.., odds)| odds > ODDS_MIN) {
+                bid_for_later_calls(first, board, reaction);
+            }
             for (call, weight, odds) in calls.into_iter().filter(|&(.., odds)| odds > ODDS_MIN) {
                 board[call].arrival_bid += weight / (1.0 + (all_odds - odds).max(0.0));
             }

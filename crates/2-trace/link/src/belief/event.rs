@@ -51,6 +51,8 @@ pub struct Event {
     pub is_within_request: bool,
     /// A call: just one was. A request: it was that one, for some call.
     pub was_alone: bool,
+    /// The time of the only event that can have set a call off.
+    pub sole_cause_ns: Option<i64>,
     /// The part of the reserve that an earlier call of background work bids.
     pub job_bid: f32,
     /// The part that open requests with no plan bid.

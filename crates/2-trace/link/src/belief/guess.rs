@@ -2,6 +2,9 @@
 //!
 //! A plan is learned from requests that have ended, and an unwanted call is kept for only a few seconds. Without a
 //! guess, the first requests of a slow method would lose their calls, and teach that the method makes none.
+//!
+//! But an open stream beside background work looks much the same. So a request is guessed to wait again and again only for
+//! calls of a class that it has made promptly, or that other requests have shown to be theirs.
 
 use reqpath_records::{Inference, RunnerUp, SECOND_NS};
 
@@ -20,8 +23,19 @@ pub const GUESS_CONFIDENCE: f32 = 0.7;
 const GUESS_AFTER_NS: i64 = 5 * SECOND_NS;
 /// In a process that has served no more requests than this, any call may be a long request's.
 const UNLEARNED_REQUESTS_MAX: f32 = 30.0;
+/// Beyond each request's first, a class gets this many guesses that nothing confirms. They last until a polling request has
+/// ended, and shown that the calls were its own.
+const UNCONFIRMED_MAX: u32 = 8;
 /// Gaps up to this multiple of the process's ninth decile are prompt.
 const PROMPT_FACTOR: f32 = 8.0;
+
+/// The classes of the calls that one request has been given, as sets of `Class::bit`.
+#[derive(Clone, Copy, Default)]
+pub struct Guessed {
+    /// Before any wait that nothing confirms, and from the first such wait on.
+    anchored: u64,
+    unconfirmed: u64,
+}
 
 /// A way in which a request may have made a call.
 #[derive(Clone, Copy)]
@@ -30,6 +44,7 @@ struct Guess {
     trigger: Trigger,
     gap_ns: f32,
     weight: f32,
+    is_confirmed: bool,
 }
 
 impl Belief {
@@ -43,7 +58,10 @@ impl Belief {
             let call = self.board.offers[offer].1;
             let is_unwanted =
                 !self.board[call].decided && self.board[call].unclaimed() > 0.5 && self.board[call].root().is_none();
-            if is_unwanted && !self.is_background(call) && self.effort.can_afford(self.board.work) {
+            if is_unwanted
+                && (!self.is_background(call) || self.board.lane(call).is_confirmed(None))
+                && self.effort.can_afford(self.board.work)
+            {
                 self.board.work += places.len() as u64;
                 self.guess_parent(call, &places, window);
             }
@@ -83,7 +101,7 @@ impl Belief {
     }
 
     fn guess(&self, place: usize, call: Slot) -> Option<Guess> {
-        let (Track { root, lattice, .. }, event) = (&self.tracks[place], &self.board[call]);
+        let (Track { root, lattice, guessed, method, .. }, event) = (&self.tracks[place], &self.board[call]);
         if event.start_ns < self.board[root.last].start_ns || lattice.call_claims().iter().any(|it| it.belief > 0.5) {
             return None;
         }
@@ -94,27 +112,42 @@ impl Belief {
         let (gap_ns, prompt_ns) = ((event.start_ns - from_ns) as f32, PROMPT_FACTOR * gaps.quantile_ns(0.9));
         // A request that has made no call may be a tunnel, and never make one.
         let makes_calls = !root.is_at_start() || self.model.evidence.seen <= UNLEARNED_REQUESTS_MAX;
-        let may_have_waited =
-            trigger == Trigger::Join && makes_calls && !self.model.callee(event.class).was_ever_lone();
+        let (bit, is_shown) = (event.class.bit(), self.board.lane(call).is_confirmed(Some(*method)));
+        if !is_shown && self.is_background(call) {
+            return None;
+        }
+        let is_anchored = guessed.anchored & bit != 0 || guessed.unconfirmed == 0 && root.after == event.class;
+        let is_likely = !self.model.callee(event.class).was_ever_lone()
+            && (is_anchored
+                || guessed.unconfirmed & bit == 0
+                || self.board.lane(call).unconfirmed_guesses < UNCONFIRMED_MAX);
+        let may_have_waited = trigger == Trigger::Join && makes_calls && (is_likely || is_shown);
+        let is_confirmed = is_shown || is_anchored || gap_ns < prompt_ns && guessed.unconfirmed == 0;
         let weight = if gap_ns < prompt_ns { gaps.density_at(gap_ns) } else { 0.1 * gaps.density_at(prompt_ns) };
-        (gap_ns < prompt_ns || may_have_waited).then_some(Guess { place, trigger, gap_ns, weight })
+        (gap_ns < prompt_ns || may_have_waited).then_some(Guess { place, trigger, gap_ns, weight, is_confirmed })
     }
 
-    /// Teaches the step, and makes the request's path begin after it.
-    fn move_on(&mut self, Guess { place, trigger, gap_ns, .. }: Guess, call: Slot) {
+    /// Teaches the step if something confirms it, and makes the request's path begin after it.
+    fn move_on(&mut self, Guess { place, trigger, gap_ns, is_confirmed, .. }: Guess, call: Slot) {
         let (track, plans) = (&mut self.tracks[place], &mut self.model.plans);
         let (root, step) = (track.root, Step { trigger, class: self.board[call].class, is_aside: false });
         let general_key = StateKey::general(track.method, root.after);
         let (state, next) = (plans.find(general_key), plans.find(StateKey::general(track.method, step.class)));
-        plans.observe(&Observation {
-            state,
-            general_key,
-            step,
-            gap_ns,
-            outlived: false,
-            lagged_share: 0.0,
-            weight: 1.0,
-        });
+        if is_confirmed {
+            track.guessed.anchored |= step.class.bit();
+            plans.observe(&Observation {
+                state,
+                general_key,
+                step,
+                gap_ns,
+                outlived: false,
+                lagged_share: 0.0,
+                weight: 1.0,
+            });
+        } else {
+            track.guessed.unconfirmed |= step.class.bit();
+            self.board.lanes[usize::from(step.class.0)].unconfirmed_guesses += 1;
+        }
         let taken = Move {
             state,
             after: root.after,

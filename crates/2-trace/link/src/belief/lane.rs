@@ -5,11 +5,12 @@ use super::board::{Bracket, Witness};
 use super::event::Event;
 use super::haze::Haze;
 use super::presence::Presence;
+use super::prompts::Prompts;
 use super::share::Share;
 use super::strays::Strays;
 use super::timer::Timers;
 use super::waits::Landings;
-use crate::model::{Callee, LONE_SHARE_MIN, sharpen};
+use crate::model::{Callee, LONE_SHARE_MIN, Method, sharpen};
 use crate::window::Slot;
 
 /// Undecided calls in order of start.
@@ -22,6 +23,7 @@ const COLD_SHARE_MIN: f32 = 0.02;
 /// What stands for the request that a call names, whether or not its search finds the call.
 const NAMED_SHARE: f32 = 0.1;
 const LOST_DOUBT_MIN: f32 = 0.2;
+const CONFIRMED_RISK_MAX: f32 = 0.2;
 const BUCKETS_PER_OFFER: usize = 6;
 
 pub fn place_from(offers: &[(i64, Slot)], from_ns: i64) -> usize {
@@ -37,6 +39,8 @@ pub struct Lane {
     bucket_shift: u32,
     /// A fading count of its calls.
     pub count: f32,
+    /// All that there have been.
+    pub calls: u64,
     pub rate_per_ns: f32,
     /// Of all calls.
     pub share: f32,
@@ -46,8 +50,11 @@ pub struct Lane {
     pub affinity: Affinity,
     pub timers: Timers,
     pub presence: Presence,
+    pub prompts: Prompts,
     pub strays: Strays,
     pub landings: Landings,
+    /// Of its calls that were given to long requests for want of anything better.
+    pub unconfirmed_guesses: u32,
     /// Of its calls that are background work: those that another follows.
     pub continued: Share,
     pub bracket: Option<Bracket>,
@@ -103,6 +110,13 @@ impl Lane {
     /// The share of its strays that some request is taken to have made.
     pub fn prompted_share(&self) -> f32 {
         self.strays.prompted.leaning_on(0.05, 4.0).max(self.strays.led_share).max(self.presence.bound_share()).min(0.99)
+    }
+
+    /// Whether requests have shown that they make its calls, even if those were first taken for background work: the
+    /// requests of this method, or of any.
+    pub fn is_confirmed(&self, method: Option<Method>) -> bool {
+        self.presence.background_risk() < CONFIRMED_RISK_MAX
+            || self.landings.methods().any(|seen| method.is_none_or(|method| method == seen))
     }
 
     /// Calls that plainly follow inputs are not background work, however few of them are explained so far.

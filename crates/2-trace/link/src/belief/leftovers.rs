@@ -76,8 +76,9 @@ impl Belief {
             let call = &mut self.board.events[slot as usize];
             let callee = self.model.callee_mut(call.class);
             let (had_no_claim, is_tick) = (call.unclaimed() > 0.5, call.is_tick());
-            let is_bound = self.board.lanes[usize::from(call.class.0)].presence.bound_share() > 0.5;
-            let is_likely_lone = is_tick || !call.is_within_request || callee.is_background() && !is_bound;
+            let lane = &self.board.lanes[usize::from(call.class.0)];
+            let is_bound = lane.presence.bound_share() > 0.5 || lane.is_confirmed(None);
+            let is_likely_lone = !call.is_within_request || (is_tick || callee.is_background()) && !is_bound;
             let patience_ns = if is_likely_lone { BACKGROUND_PATIENCE_NS } else { PATIENCE_NS };
             let is_unwanted =
                 self.leaders[slot as usize][0].1 < 0.1 && horizon.watermark_ns - call.end_ns > patience_ns;

@@ -33,12 +33,14 @@ mod hedges;
 mod inputs;
 mod jobs;
 mod lane;
+mod last_calls;
 mod lattice;
 mod leftovers;
 mod links;
 mod order;
 mod pairs;
 mod presence;
+mod prompts;
 mod queue;
 mod rating;
 mod relearn;
@@ -55,6 +57,7 @@ mod timer;
 mod track;
 mod trellis;
 mod trial;
+mod volleys;
 mod waits;
 
 use std::cell::Cell;
@@ -132,6 +135,10 @@ pub struct Belief {
     searches: usize,
     /// A moving average of the share of time in which no request is open.
     idle_share: f32,
+    /// The last two arrivals, returns or responses of the rounds so far, each with whether it is an input.
+    last_events: [(i64, bool); 2],
+    /// By method: how many requests have arrived.
+    arrivals: Vec<u64>,
     // The rest are buffers.
     graph: Graph,
     sums: Sums,
@@ -233,9 +240,14 @@ impl Belief {
         self.board.admit(window, changes, &self.queue.waiting, &mut self.model, horizon.watermark_ns);
         self.runs.extend_heads(window, &mut self.board);
         for &slot in changes.admitted.iter().filter(|&&slot| window.span(slot).kind == Kind::Server) {
-            self.tracks.push(Track::new(slot, self.model.method_of(window.span(slot)), &mut self.board));
+            let method = self.model.method_of(window.span(slot));
+            self.arrivals.resize(self.model.methods.entries.len(), 0);
+            let turn = &mut self.arrivals[usize::from(method.0)];
+            *turn += 1;
+            self.tracks.push(Track::new(slot, method, *turn, &mut self.board));
         }
         self.note_presence(window, changes, from_ns);
+        self.note_prompts(window, changes);
         self.board.open_requests = self.tracks.iter().filter(|track| self.board[track.request].is_open()).count();
         if self.board.haze.is_thick {
             self.prepare_hazy_round(window, changes);

@@ -2,7 +2,8 @@
 //!
 //! A matcher that fails to find a call's request learns that such calls are background work, and then stops looking.
 //! But background work goes on while the process is idle, and a request's calls do not. In a process that is never idle,
-//! the same holds for the requests of one method.
+//! the same holds for the requests of one method. And where requests follow each other without a break, background work
+//! does not give each of them the same number of calls.
 
 use std::ops::RangeInclusive;
 
@@ -12,6 +13,7 @@ use super::Belief;
 use super::board::Board;
 use super::event::NEVER_NS;
 use super::search::TRAILING_NS;
+use super::share::Share;
 use super::track::Track;
 use crate::model::Method;
 use crate::window::{Changes, Window};
@@ -32,6 +34,20 @@ const CHANCE_SAMPLES: f32 = 6.0;
 /// With more requests in hand, none is taken to have had the process to itself.
 const SPARSE_REQUESTS_MAX: usize = 64;
 
+/// A class that is known from one busy period alone shows nothing once that is this long, since it may be a stream's.
+const ONLY_PERIOD_NS_MAX: i64 = 5_000_000_000;
+const MEMORY_OCCASIONS: f32 = 200.0;
+/// Background work gives two requests in a row different numbers of calls at least this often.
+const UNEVEN_CHANCE: f32 = 0.5;
+
+/// A request that had the process to itself, and its calls of one class.
+#[derive(Clone, Copy, Default)]
+struct Tenant {
+    method: Method,
+    turn: u64,
+    calls: u32,
+}
+
 /// For one class. Counts fade.
 #[derive(Default)]
 pub struct Presence {
@@ -39,6 +55,13 @@ pub struct Presence {
     /// Those that began outside every request, and how many would have by chance.
     outside: f32,
     expected: f32,
+    /// The same, with one call for each busy period. The last such period began then.
+    occasions: Share,
+    occasion_ns: i64,
+    has_recurred: bool,
+    /// The last two tenants. Of such pairs, how many background work would have made uneven, and how many were.
+    tenants: [Option<Tenant>; 2],
+    uneven: Share,
     /// It waits for a queue's next job.
     is_consumer: bool,
     /// The calls sampled. By method: how many began within one of its requests, and how many other moments did.
@@ -53,6 +76,13 @@ fn bound_share(expected_outside: f32, outside: f32) -> f32 {
     (expected_outside - 3.0 * outside).max(0.0) / (expected_outside + EXPECTED_CALLS_HALF)
 }
 
+/// The share of background work, given how many exceptions it would have made (`all`), and how many there were. With none,
+/// there is most likely none at all.
+fn background_risk(exceptions: Share) -> f32 {
+    let risk = (exceptions.part + 1.0) / (exceptions.all + 1.0);
+    (if exceptions.part < 0.5 { risk * risk } else { risk }).min(1.0)
+}
+
 impl Presence {
     pub fn of(method: Name) -> Self {
         let commands =
@@ -65,6 +95,11 @@ impl Presence {
         bound_share(self.expected, self.outside).max(self.method_share)
     }
 
+    /// That a call which began while just one request was open is background work all the same.
+    pub fn background_risk(&self) -> f32 {
+        background_risk(self.occasions).min(background_risk(self.uneven))
+    }
+
     /// The method whose requests are seen to make its calls, though no search finds them.
     pub fn bound_method(&self) -> Option<Method> {
         (self.method_share > 0.5).then_some(self.method)
@@ -74,10 +109,39 @@ impl Presence {
         self.is_consumer || self.outside >= OUTSIDE_CALLS_MIN.max(OUTSIDE_SHARE_MIN * self.calls)
     }
 
-    fn observe(&mut self, is_outside: bool, idle_share: f32) {
+    /// For a call that began while this request alone was open, or else for any other.
+    fn observe_tenant(&mut self, track: Option<&Track>) {
+        let new = track.map(|track| Tenant { method: track.method, turn: track.turn, calls: 1 });
+        if let (Some(last), Some(new)) = (&mut self.tenants[1], new)
+            && (last.method, last.turn) == (new.method, new.turn)
+        {
+            last.calls += 1;
+            return;
+        }
+        let is_even = matches!(self.tenants, [Some(a), Some(b)]
+            if (a.method, a.turn + 1, a.calls) == (b.method, b.turn, b.calls));
+        if self.uneven.all > 0.0 || self.tenants[0].is_some() || new.is_none() {
+            self.uneven.add_fading(UNEVEN_CHANCE, f32::from(!is_even), MEMORY_OCCASIONS);
+        }
+        self.tenants = [self.tenants[1], new];
+    }
+
+    /// `period_ns` is the start of the busy period in which the call began, if it did in one.
+    fn observe(&mut self, start_ns: i64, period_ns: Option<i64>, idle_share: f32) {
+        let is_outside = period_ns.is_none();
+        if period_ns.is_none_or(|period_ns| std::mem::replace(&mut self.occasion_ns, period_ns) != period_ns) {
+            self.has_recurred = self.calls > 0.0;
+            self.occasions.fade(1.0 - 1.0 / MEMORY_OCCASIONS);
+            self.occasions.add(idle_share, f32::from(is_outside));
+        }
         let kept = 1.0 - 1.0 / MEMORY_CALLS;
         (self.calls, self.expected) = (kept * self.calls + 1.0, kept * self.expected + idle_share);
         self.outside = (kept * self.outside + f32::from(is_outside)).max(1e-6);
+        if !self.has_recurred
+            && period_ns.is_some_and(|period_ns| start_ns.saturating_sub(period_ns) > ONLY_PERIOD_NS_MAX)
+        {
+            self.expected = 0.0;
+        }
     }
 
     /// Each sample is a call's start, and some other moment. `requests` are the methods and periods of those in hand.
@@ -107,12 +171,14 @@ impl Presence {
 /// Marks the new calls that began while just one request was open, and that request. `periods` are those of the tracks.
 fn note_lone_requests(board: &mut Board, tracks: &[Track], periods: &[(i64, i64)], changes: &Changes) {
     for &slot in &changes.admitted {
-        let call = &board[slot];
+        let call = board[slot];
         if call.class.is_response() {
             continue;
         }
         let mut open = tracks.iter().zip(periods).filter(|(_, (start, end))| (*start..=*end).contains(&call.start_ns));
-        if let (Some((track, _)), None) = (open.next(), open.next()) {
+        let tenant = open.next().map(|(track, _)| track).filter(|_| open.next().is_none());
+        board.lanes[usize::from(call.class.0)].presence.observe_tenant(tenant);
+        if let Some(track) = tenant {
             (board[slot].was_alone, board[track.request].was_alone) = (true, true);
         }
     }
@@ -146,7 +212,8 @@ impl Belief {
             // Requests that wait in a queue have no tracks yet.
             event.is_within_request = is_queued || begun.last().is_some_and(|period| start_ns <= period.1);
             if let Some(lane) = board.lanes.get_mut(usize::from(event.class.0)) {
-                lane.presence.observe(!event.is_within_request, self.idle_share);
+                let period_ns = event.is_within_request.then(|| begun.last().map_or(0, |period| period.0));
+                lane.presence.observe(start_ns, period_ns, self.idle_share);
             }
         }
         if !is_queued && from_ns < until_ns {

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use super::event::NEVER_NS;
 use super::lane::place_from;
 use super::share::Share;
+use super::volleys::{Place, Volleys};
 use crate::window::{Changes, Window, clamp_time};
 
 /// A burst begins within this long of the input that sets it off.
@@ -31,6 +32,7 @@ pub struct Rivals {
     /// The times of the recent inputs that set off bursts, in order, each with the thread that read it: returns,
     /// and arrivals.
     starters: [Vec<(i64, u32)>; 2],
+    pub volleys: Volleys,
     overlapped: Share,
     /// The starts and the ends of the requests in hand, each in order. Empty unless they share connections.
     periods_ns: [Vec<i64>; 2],
@@ -42,12 +44,13 @@ fn count_within(times_ns: &[i64], range: Range<i64>) -> usize {
 }
 
 impl Rivals {
-    /// Call it once a round, with the class's new calls in order of start.
-    pub fn observe(&mut self, calls: &[&Span], window: &Window, changes: &Changes) {
-        let Some(first) = calls.first() else { return };
+    /// Call it once a round, with the class's new calls in order of start. Returns their places in their volleys.
+    pub fn observe(&mut self, calls: &[&Span], window: &Window, changes: &Changes) -> Vec<Place> {
+        let Some(first) = calls.first() else { return Vec::new() };
         let starts_ns: Vec<i64> = calls.iter().map(|call| clamp_time(call.start_ns)).collect();
         let is_followed = |at_ns: i64| f32::from(count_within(&starts_ns, at_ns..at_ns + REACH_NS) > 0);
         self.starters.iter_mut().for_each(|it| it.retain(|&(at_ns, _)| at_ns >= starts_ns[0] - CHANCE_SHIFT_NS));
+        let known = self.starters.each_ref().map(Vec::len);
         let admitted = changes.admitted.iter().map(|&slot| window.span(slot));
         let arrivals = admitted.clone().filter(|span| span.kind == Kind::Server).map(|span| (span, span.start_ns));
         let others = admitted.chain(changes.closed.iter().map(|&slot| window.span(slot)));
@@ -71,6 +74,7 @@ impl Rivals {
             }
             self.periods_ns.iter_mut().for_each(|times_ns| times_ns.sort_unstable());
         }
+        self.volleys.cut(&starts_ns, (self.starters[0].len() - known[0]).max(self.starters[1].len() - known[1]))
     }
 
     /// `last` is the call before this one on its connection.

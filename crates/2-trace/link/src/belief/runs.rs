@@ -3,7 +3,7 @@
 //! A search cannot hold a path of thousands of calls, and would take them for background work. But such calls show
 //! whose they are without any plan: a loop keeps to one connection, and a fan-out leaves in one burst. Short runs of
 //! either kind are often chance, so a class is folded only while a good share of its calls come in long ones.
-//! A run that several requests could have made is left to the search, if that can hold it.
+//! A run that several requests could have made is cut into their `volleys`, or else left to the search, if that can hold it.
 
 use reqpath_records::{Endpoint, Kind, MILLISECOND_NS, Span, SpanId};
 use rustc_hash::FxHashMap;
@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use super::board::Board;
 use super::event::NEVER_NS;
 use super::rivals::Rivals;
+use super::volleys::Place;
 use crate::model::{Class, Model};
 use crate::window::{Changes, Phase, Slot, Window, clamp_time};
 
@@ -73,6 +74,8 @@ struct Habit {
     /// By thread.
     bursts: FxHashMap<u32, Run>,
     rivals: Rivals,
+    /// Of the round's calls that have yet to be folded.
+    places: std::vec::IntoIter<Place>,
 }
 
 /// What the followers of one call add to it.
@@ -125,7 +128,8 @@ impl Runs {
             self.habits.iter_mut().filter(|(_, it)| it.calls > BURST_CALLS_PER_REQUEST_MIN * it.requests)
         {
             let own = calls.iter().zip(&classes).filter(|(_, other)| *other == class);
-            habit.rivals.observe(&own.map(|(&call, _)| window.span(call)).collect::<Vec<_>>(), window, changes);
+            let own: Vec<&Span> = own.map(|(&call, _)| window.span(call)).collect();
+            habit.places = habit.rivals.observe(&own, window, changes).into_iter();
         }
         for (call, class) in calls.into_iter().zip(classes) {
             match self.head_for(call, class, window) {
@@ -190,12 +194,16 @@ impl Runs {
             let first = Run { head: own, last: own, calls: 1, began_ns: span.start_ns, shares: span.shares };
             run.map_or(first, |run| Run { last: own, calls: run.calls + 1, ..run })
         });
-        let rivals = match span.shares {
+        let mut rivals = match span.shares {
             Some(_) => [1; 2],
             None => [habit.rivals.of_burst(runs[0].began_ns, span), habit.rivals.of_loop(span)],
         };
         let can_search = habit.calls <= SEARCHED_CALLS_PER_NS_MAX * habit.elapsed_ns
             && habit.calls <= SEARCHED_CALLS_PER_REQUEST_MAX * habit.requests;
+        let place = habit.places.next().filter(|_| span.shares.is_none() && can_search);
+        if let Some(place) = place.filter(|_| habit.rivals.volleys.are_followed(rivals[0] > 1)) {
+            rivals[0] = if place == Place::Later { 1 } else { rivals[0].max(2) };
+        }
         let mut folded = None;
         for (kind, (per_request_min, confidence)) in
             [(BURST_CALLS_PER_REQUEST_MIN, BURST_CONFIDENCE), (LOOP_CALLS_PER_REQUEST_MIN, LOOP_CONFIDENCE)]

@@ -6,6 +6,7 @@ use super::board::Board;
 use super::cursor::Cursor;
 use super::effort::Scope;
 use super::event::NEVER_NS;
+use super::guess::Guessed;
 use super::lattice::Lattice;
 use crate::model::{Method, Model};
 use crate::window::Slot;
@@ -16,6 +17,8 @@ const OBVIOUS_UNEASE_MAX: f32 = 0.002;
 pub struct Track {
     pub request: Slot,
     pub method: Method,
+    /// Its number among the requests of its method.
+    pub turn: u64,
     /// Where its undecided part begins. Its slots are pinned.
     pub root: Cursor,
     pub lattice: Lattice,
@@ -32,11 +35,12 @@ pub struct Track {
     /// It was obvious, and needed no further search, when last looked at.
     pub is_content: bool,
     pub was_checked_for_waits: bool,
+    pub guessed: Guessed,
     pub has_left: bool,
 }
 
 impl Track {
-    pub fn new(request: Slot, method: Method, board: &mut Board) -> Self {
+    pub fn new(request: Slot, method: Method, turn: u64, board: &mut Board) -> Self {
         let root = Cursor::start(request);
         root.slots().for_each(|slot| board.pin(slot));
         let (lattice, is_truncated, closed_searches, searched_ns, is_content, has_left) = Default::default();
@@ -46,6 +50,8 @@ impl Track {
             was_checked_for_waits: false,
             request,
             method,
+            turn,
+            guessed: Guessed::default(),
             root,
             lattice,
             is_truncated,

@@ -14,21 +14,27 @@ use super::strays::CLAIMED_MAX;
 use super::track::Track;
 use crate::model::Method;
 use crate::model::plans::{Observation, StateKey, Step, Trigger};
+use crate::model::state::LAG_SHARE_PRIOR;
 use crate::window::Slot;
 
 /// A response is prompt within this multiple of the process's ninth decile of gaps, or of its median if that is less.
 const PROMPT_FACTORS: (f32, f32) = (2.0, 20.0);
+/// A call that must be the last returns within this many times that of the response.
+const LAST_CALL_PROMPTS: i64 = 2;
 /// How many returns on each side of a response are looked at.
 const RETURNS_MAX: usize = 8;
 const MEMORY_RETURNS: f32 = 300.0;
 /// An excess counts only beyond this many standard deviations.
 const DEVIATIONS: f32 = 3.0;
+// Pairs are for a class in general, and for one that follows no input promptly, and so has no likelier cause.
 /// A class's strays are named once this share of those near a method's responses are shown to set them off.
-const SHOWN_SHARE_MIN: f32 = 0.4;
+const SHOWN_SHARE_MIN: [f32; 2] = [0.4, 0.25];
+/// One clear case confirms a guess.
+const SEEN_RETURNS_MIN: f32 = 0.7;
 const CONFIDENCE_MIN: f32 = 0.5;
 const BOUND_SHARE_MIN: f32 = 0.7;
 /// With more calls in a typical gap, some stray returns just before any response.
-const CROWDING_MAX: f32 = 0.5;
+const CROWDING_MAX: [f32; 2] = [0.5, 1.5];
 
 /// For one class, by method: the strays that returned just before a late response, and just after. Background work has
 /// as many on both sides.
@@ -42,6 +48,16 @@ impl Landings {
         sides[usize::from(is_after)] += weight;
     }
 
+    pub fn forget(&mut self, method: Method) {
+        self.0.remove(&method);
+    }
+
+    /// The methods whose responses have followed such a return, and clearly more often than they have preceded one.
+    pub fn methods(&self) -> impl Iterator<Item = Method> {
+        let seen = self.0.iter().filter(|(_, [before, after])| *before > SEEN_RETURNS_MIN + DEVIATIONS * after);
+        seen.map(|(&method, _)| method)
+    }
+
     /// The least share of those before that set the response off.
     fn share(&self, method: Method) -> f32 {
         let [before, after] = self.0.get(&method).copied().unwrap_or_default();
@@ -52,14 +68,17 @@ impl Landings {
 impl Belief {
     /// Names such strays, and searches their requests again. Call it once claims are ranked.
     pub(super) fn explain_waits(&mut self) {
+        self.lift_last_calls();
         // There, long gaps are the process's and not the request's.
         if self.board.haze.is_thick || self.model.is_strict() || self.is_queued() {
             return;
         }
         let shapes = &self.model.shapes;
-        if self.board.calls_per_ns() * shapes.typical_ns > CROWDING_MAX {
+        let crowding = self.board.calls_per_ns() * shapes.typical_ns;
+        if crowding > CROWDING_MAX[usize::from(self.board.lanes.iter().any(|lane| lane.affinity.is_unprompted()))] {
             return;
         }
+        let is_sparse = crowding <= CROWDING_MAX[0];
         let prompt_ns = (PROMPT_FACTORS.0 * shapes.reaction.quantile_ns(0.9)).min(PROMPT_FACTORS.1 * shapes.typical_ns);
         let mut returns = None;
         for place in 0..self.tracks.len() {
@@ -72,26 +91,31 @@ impl Belief {
                 continue;
             }
             let has_landed = responds_late(track, prompt_ns) && {
-                let returns = returns.get_or_insert_with(|| self.stray_returns());
+                let returns = returns.get_or_insert_with(|| self.stray_returns(is_sparse));
                 self.name_last_call(place, returns, prompt_ns as i64)
             };
-            if (has_landed | self.name_bound_calls(place)) && self.effort.can_afford(self.board.work) {
+            if (has_landed | (is_sparse && self.name_bound_calls(place))) && self.effort.can_afford(self.board.work) {
                 self.search(place, Scope::Exploring);
             }
         }
     }
 
     fn is_nobodys(&self, call: Slot) -> bool {
-        let (event, claimed) = (&self.board[call], self.leaders[call as usize].iter().map(|it| it.1).sum::<f32>());
-        let is_spoken_for = event.decided || event.is_tick() || event.follows_background() || event.follows_arrival();
+        // A plan that lacks the true step grows one that takes such calls up, and an open request has yet to show that it is wrong.
+        let is_heard =
+            |request: Slot| !(self.board.lane(call).affinity.is_unprompted() && self.board[request].is_open());
+        let leaders = self.leaders[call as usize].iter().filter(|(request, _)| is_heard(*request));
+        let (event, claimed) = (&self.board[call], leaders.map(|it| it.1).sum::<f32>());
+        let is_spoken_for = event.decided || event.follows_background() || event.follows_arrival();
         claimed < CLAIMED_MAX && !is_spoken_for && event.root().is_none()
     }
 
     /// By their ends.
-    fn stray_returns(&mut self) -> Vec<(i64, Slot)> {
+    fn stray_returns(&mut self, is_sparse: bool) -> Vec<(i64, Slot)> {
         self.board.work += self.board.offers.len() as u64;
-        let strays =
-            self.board.offers.iter().filter(|&&(_, call)| !self.board[call].is_open() && self.is_nobodys(call));
+        let is_sought =
+            |call: Slot| !self.board[call].is_open() && (is_sparse || self.board.lane(call).affinity.is_unprompted());
+        let strays = self.board.offers.iter().filter(|&&(_, call)| is_sought(call) && self.is_nobodys(call));
         let mut returns: Vec<_> = strays.map(|&(_, call)| (self.board[call].end_ns, call)).collect();
         returns.sort_unstable();
         returns
@@ -117,14 +141,20 @@ impl Belief {
                 lane.landings.observe(*method, at_ns > end_ns, ratio / (1.0 + ratio));
             }
             let share = lane.landings.share(*method);
-            if at_ns <= end_ns && share > SHOWN_SHARE_MIN {
+            if at_ns <= end_ns && share > SHOWN_SHARE_MIN[usize::from(lane.affinity.is_unprompted())] {
                 let odds = ratio * share / (1.0 - share);
                 all_odds += odds;
                 best = best.filter(|best| best.0 >= odds).or(Some((odds, call)));
             }
         }
         let best = best.filter(|(odds, _)| *odds > CONFIDENCE_MIN * all_odds);
-        best.map(|(odds, call)| board.name_by_timing(call, *request, odds / all_odds)).is_some()
+        let Some((odds, call)) = best else { return false };
+        board.name_by_timing(call, *request, odds / all_odds);
+        let (method, class) = (*method, board[call].class);
+        self.teach_wait(place, call, odds / all_odds);
+        self.teach_landing(place, call, odds / all_odds);
+        self.impose_last_call(method, class, LAST_CALL_PROMPTS * prompt_ns);
+        true
     }
 
     /// Gives a request the strays that began while it had the process to itself, if their class is shown to be no
@@ -139,7 +169,8 @@ impl Belief {
         let mut has_named = false;
         for offer in first..end {
             let call = self.board.offers[offer].1;
-            let share = self.board.lane(call).presence.bound_share();
+            let presence = &self.board.lane(call).presence;
+            let share = presence.bound_share().max(1.0 - presence.background_risk());
             if self.board[call].was_alone && share > BOUND_SHARE_MIN && self.is_nobodys(call) {
                 self.board.name_by_timing(call, request, share);
                 self.teach_wait(place, call, share);
@@ -147,6 +178,24 @@ impl Belief {
             }
         }
         has_named
+    }
+
+    /// Teaches that the request responded once this call was back.
+    fn teach_landing(&mut self, place: usize, call: Slot, weight: f32) {
+        let (request, call) = (&self.board[self.tracks[place].request], &self.board[call]);
+        let general_key = StateKey::general(self.tracks[place].method, call.class);
+        let step = Step { trigger: Trigger::Join, class: request.class, is_aside: false };
+        let (state, gap_ns) = (self.model.plans.find(general_key), (request.end_ns - call.end_ns) as f32);
+        let lagged_share = LAG_SHARE_PRIOR;
+        self.model.plans.observe(&Observation {
+            state,
+            general_key,
+            step,
+            gap_ns,
+            outlived: false,
+            lagged_share,
+            weight,
+        });
     }
 
     /// A path with two waits never seen is too faint to teach either, so the first is taught directly.

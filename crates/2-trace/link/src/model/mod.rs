@@ -30,6 +30,7 @@ use named::Named;
 use plans::{Plans, Trigger};
 use shapes::{Shapes, WIDE};
 use spells::Spells;
+use state::State;
 use trouble::{ATTEMPTS, Trouble};
 
 const SAVED_PLANS_MAX: usize = 400;
@@ -292,6 +293,13 @@ impl Model {
         }
         self.delays = delays;
         self.expect_new_gaps();
+    }
+
+    /// States keep their numbers, which paths still hold.
+    pub fn forget_steps_after_first(&mut self, method: Method) {
+        let is_later = |state: &&mut State| state.key.method == method && state.key.after != Class::START;
+        self.plans.states[1..].iter_mut().filter(is_later).for_each(|state| state.fade(0.0));
+        self.plans.fit(&self.shapes, |other| (other == method).then_some(1.0));
     }
 
     pub fn forget_hint(&mut self, kind: usize) {

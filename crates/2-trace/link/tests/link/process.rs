@@ -211,6 +211,22 @@ impl Outcome<'_> {
         self.percent_right(|call| seconds.contains(&((call.start_ns - EPOCH_NS) as f64 / 1e9)))
     }
 
+    /// The percentage of the calls from this second on that are linked with a confidence of 0.9 or more.
+    pub fn percent_sure_from(&self, second: f64) -> f64 {
+        let is_counted = |span: &&Span| span.kind == Kind::Client && span.start_ns >= EPOCH_NS + ms(second * 1e3);
+        let calls = || self.process.spans.iter().filter(is_counted);
+        let sure = calls().filter(|call| self.links.get(&call.id).is_some_and(|(_, link)| link.confidence >= 0.9));
+        100.0 * sure.count() as f64 / calls().count() as f64
+    }
+
+    /// From this second on 99% of links are right and 90% sure, and in the end the instance is not flagged.
+    #[track_caller]
+    pub fn assert_right_and_sure_from(&self, second: f64) {
+        assert_at_least(self.percent_right_during(second..f64::MAX), 99.0);
+        assert_at_least(self.percent_sure_from(second), 90.0);
+        assert!(self.linker.reports().iter().all(|report| !report.below_floor), "flagged");
+    }
+
     pub fn percent(&self) -> f64 {
         self.percent_right(|_| true)
     }

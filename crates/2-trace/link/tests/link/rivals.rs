@@ -51,3 +51,21 @@ fn requests_that_fan_out_together_are_not_merged() {
     assert_sure_links_are_right(&process);
     assert_at_least(process.link().percent(), 80.0);
 }
+
+#[test]
+fn wide_fan_outs_that_one_thread_sends_in_turn_are_told_apart() {
+    let mut process = Process::new(3);
+    for page in 0..120 {
+        let at_ns = EPOCH_NS + page * ms(330.0) + process.about_ns(50.0);
+        let mut free_ns = at_ns;
+        for (method, delay_ms) in [("GET /cart", 0.0), ("GET /offers", 0.2)] {
+            process.serve_one(method, at_ns + ms(delay_ms), |handler| {
+                handler.now_ns = handler.now_ns.max(free_ns) + ms(0.2);
+                handler.fan_out(&["price"; 30], 20.0);
+            });
+            free_ns = process.spans[process.spans.len() - 1].start_ns;
+        }
+    }
+    assert_sure_links_are_right(&process);
+    assert_at_least(process.link().percent(), 95.0);
+}

@@ -114,7 +114,7 @@ impl Board {
             let lane = &mut self.lanes[usize::from(event.class.0)];
             lane.timers.begin(&model.callee(event.class).beats, || window.span(slot).instance, start_ns);
             event.turn = self.tracks_inputs.then(|| self.order.push(event.class, start_ns, window.span(slot).thread));
-            lane.count += 1.0;
+            (lane.count, lane.calls) = (lane.count + 1.0, lane.calls + 1);
             lane.offers.push((start_ns, slot));
             self.offers.push((start_ns, slot));
         }

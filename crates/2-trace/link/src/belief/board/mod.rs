@@ -13,8 +13,10 @@ use super::handover::Handovers;
 use super::haze::Haze;
 use super::inputs::Inputs;
 use super::lane::{Lane, Offers, place_from};
+use super::last_calls::LastCall;
 use super::order::Order;
 use super::pairs::Pairs;
+use crate::model::Method;
 use crate::model::hints::{Marks, Trio};
 use crate::window::{Slot, Window};
 pub use admission::{TIE_SPREAD_NS_MAX, TIE_STEP_NS};
@@ -43,6 +45,7 @@ pub struct Board {
     pub failures: Vec<(i64, Slot)>,
     /// In a haze, the calls on offer that have lately returned, by their ends.
     pub returns: Vec<(i64, Slot)>,
+    pub last_calls: Vec<LastCall>,
     /// By class.
     pub lanes: Vec<Lane>,
     pub inputs: Inputs,
@@ -89,6 +92,10 @@ impl std::ops::IndexMut<Slot> for Board {
 }
 
 impl Board {
+    pub fn last_call_of(&self, method: Method) -> Option<LastCall> {
+        self.last_calls.iter().copied().find(|last| last.method == method)
+    }
+
     pub fn set_reserves(&mut self, unbid_ns: i64, is_cold: bool) {
         self.unbid_ns = unbid_ns;
         self.reprice(1.0, is_cold);

@@ -8,6 +8,7 @@ mod scan;
 
 use super::board::Board;
 use super::effort::Breadth;
+use super::last_calls::LastCall;
 use super::track::Track;
 use crate::model::{Method, Model};
 use crate::window::Slot;
@@ -40,6 +41,7 @@ pub struct Search<'a> {
     likelihood_min: f32,
     /// In a haze, the earliest return that could have set off its response.
     landing_ns: Option<i64>,
+    last_call: Option<LastCall>,
     /// How many calls the paths in the beam have made.
     depth: usize,
 }
@@ -67,6 +69,7 @@ impl<'a> Search<'a> {
         track.note_search(is_closed, board.watermark_ns);
         let likelihood_min = breadth.likelihood_share_min / model.shapes.typical_ns;
         let landing_ns = if is_closed { model.spells.earliest_answered_ns(end_ns) } else { None };
+        let last_call = board.last_call_of(method).filter(|_| !board[request].failed);
         let mut search = Search {
             model,
             board,
@@ -78,6 +81,7 @@ impl<'a> Search<'a> {
             is_closed,
             likelihood_min,
             landing_ns,
+            last_call,
             depth: 0,
         };
         track.is_truncated = search.explore();

@@ -22,6 +22,8 @@ pub const TRAILING_NS: i64 = 2_000_000;
 const SLOW_OFFERS_MAX: usize = 400;
 /// How many calls that name others a scan looks past.
 const PASSED_OVER_MAX: usize = 200;
+/// Passing over a call that cannot be the step's is this much cheaper than trying one.
+const SKIPS_PER_WORK: usize = 8;
 /// The share of gaps before a named call that are waits of any length.
 const NAMED_WAIT_SHARE: f32 = 0.1;
 /// Of a path that passes over a call which evidence gives it.
@@ -133,6 +135,13 @@ impl<'a> Search<'a> {
                 }
                 continue;
             }
+            // The calls that start during a wait are too many to try, but few of them end in time to be a plan's last.
+            let ends_too_soon = odds.is_slow && self.landing_ns.is_none() && self.board[call].end_ns < ends_from_ns;
+            if ends_too_soon && !self.board[call].failed || self.is_ruled_out(call) {
+                place += 1;
+                self.board.work += u64::from(place.is_multiple_of(SKIPS_PER_WORK));
+                continue;
+            }
             // A packet counts once, or a long one would hide its last calls.
             count = count.wrapping_add(usize::from(count == usize::MAX || !self.board[call].is_tied));
             let gap_ns = (start_ns - opening.from_ns) as f32;
@@ -164,6 +173,16 @@ impl<'a> Search<'a> {
             }
         }
         until_ns
+    }
+
+    /// Whether the call may only be a request's last, and cannot be this one's.
+    #[inline(always)]
+    fn is_ruled_out(&self, call: Slot) -> bool {
+        let event = &self.board[call];
+        self.last_call.is_some_and(|last| {
+            let lands = self.is_closed && (self.end_ns - last.reach_ns..=self.end_ns).contains(&event.end_ns);
+            last.class == event.class && !lands && !event.is_witnessed()
+        })
     }
 
     /// A narrow search passes over a plan's last call if it succeeded too long before the response.
@@ -339,7 +358,12 @@ impl<'a> Search<'a> {
         // A process that calls itself sees both sides of the call.
         let is_itself =
             event.seq == request.seq && event.end_ns >= request.end_ns && event.start_ns - opening.from_ns < 1000;
-        if is_too_light || bound < self.likelihood_min && !odds.is_slow && !is_next || is_itself || event.is_gone() {
+        if is_too_light
+            || bound < self.likelihood_min && !odds.is_slow && !is_next
+            || is_itself
+            || event.is_gone()
+            || self.is_ruled_out(call)
+        {
             return;
         }
         self.board.work += 2;
