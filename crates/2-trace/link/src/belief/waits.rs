@@ -106,7 +106,9 @@ impl Belief {
             |request: Slot| !(self.board.lane(call).affinity.is_unprompted() && self.board[request].is_open());
         let leaders = self.leaders[call as usize].iter().filter(|(request, _)| is_heard(*request));
         let (event, claimed) = (&self.board[call], leaders.map(|it| it.1).sum::<f32>());
-        let is_spoken_for = event.decided || event.follows_background() || event.follows_arrival();
+        // The polls of a long request pass for a timer's ticks until it has ended.
+        let is_tick = event.is_tick() && self.board.lane(call).unconfirmed_guesses == 0;
+        let is_spoken_for = event.decided || is_tick || event.follows_background() || event.follows_arrival();
         claimed < CLAIMED_MAX && !is_spoken_for && event.root().is_none()
     }
 

@@ -12,6 +12,7 @@ mod haze;
 mod hedges;
 mod hints;
 mod honesty;
+mod known_issues;
 mod models;
 mod pace;
 mod pauses;

@@ -10,7 +10,7 @@ fn assert_sure_links_are_right(process: &Process) {
 }
 
 /// Two customers, whose requests each make 100 calls in turn on the process's one connection.
-fn loops(are_named: bool) -> Process {
+pub fn loops(are_named: bool) -> Process {
     let mut process = Process::new(1);
     for _customer in 0..2 {
         let mut at_ns = EPOCH_NS;
