@@ -1,0 +1,43 @@
+# K7: under 90% of links at 500 requests at once
+
+- **Found by:** the project's own measurements, and an independent tester (a model).
+- **How it showed:** from timing alone, real Flask got 80 to 84%, Express 72 to 76% when short of CPU, and `production`'s busy instances 69%. Long loops and wide
+  fan-outs got far less, and so did a process that started in an overload.
+- **Cause:** Where several calls start within one gap, a young plan grows steps that take up other requests' calls, and bids for one call at a time do not keep a run's order.
+  Wide fan-outs also reach the ceiling on work.
+- **Fix:** none. The fixes to [waits](K128-call-after-a-wait.md) and [new methods](K129-periodic-requests.md) took `production`'s busy instances from 69.0% to 72.6%.
+- **Tried:** whether more CPU buys it. Each row is one cold run, and each change only scaled a constant.
+
+| input | change | links right | µs a span |
+| --- | --- | --- | --- |
+| real Express that starts in an overload | none | 36.7% | 112 |
+| | four times the work, three times the beam | 40.7% | 381 |
+| | three times the sweeps | 32.6% | 143 |
+| | a strict model from one call in a gap | 37.5% | 136 |
+| | starting again at 90% of the first backlog | 26.0% | 155 |
+| loops of up to 12 | none | 74.4% | 173 |
+| | four times the work | 75.5% | 248 |
+| | and four times the sweeps | 56.6% | 366 |
+| | eight times the work, four times the beam | 70.2% | 518 |
+| 20 like calls in parallel | none | 16.8% | 24 |
+| | eight times the work | 47.1% | 197 |
+| | folding from 12 calls, with or without searching runs that have rivals | 16.8% | 23 to 29 |
+
+  None was kept. The one clear gain would take several cores for one process, which is matched on one thread. These are failed attempts and not bounds:
+  the signal [is there for Express](../matcher-counting.md), and [seems not to be for Go in a storm](../matcher-storm.md).
+- **Not tried:** real Flask, grpcio, a full pool, a slowed Java process and the storm itself. Flask gets 99.9% where the agent sees its threads.
+- **Cost:** none.
+- **Tests:** the four `known_issue_..._at_500_at_once` in `crates/2-trace/link/tests/link/known_issues.rs`. They are generated stand-ins.
+
+## The report's other leads
+
+| lead, generated | result |
+| --- | --- |
+| a plan gains a wait between two like calls | 99%, from 46% |
+| staggered sends, one request at a time | 100%; the loss did not repeat |
+| a slow export among quick requests | 95 to 98% of its calls, unsure |
+| periodic calls of 12 s | 100%, mostly unsure |
+| customers give up while the service goes on | 91%, and warned of. A quarter of the sure traces lack a call |
+| random background calls to a callee of the requests | 14 to 33% adopted |
+| a call 10 ms after the response | lost, in a sure trace: see [K8](K8-wrong-and-sure.md) |
+| overlapping requests that poll | 31 to 45%, unsure and warned of |
