@@ -251,8 +251,13 @@ impl<'a> LoneSpan<'a> {
         }
     }
 
+    /// Several monitored hosts claim its peer's address.
+    fn is_contested(&self) -> bool {
+        self.owner.is_none() && self.fleet.is_peer_contested(self.span)
+    }
+
     fn is_user(&self) -> bool {
-        let is_stranger = self.owner.is_none() && !self.route.is_some_and(Route::has_joined);
+        let is_stranger = self.owner.is_none() && !self.is_contested() && !self.route.is_some_and(Route::has_joined);
         is_stranger && self.fleet.routes.faces_outside(&self.key) && !self.fleet.routes.is_called(self.span.peer)
     }
 
@@ -275,6 +280,8 @@ impl<'a> LoneSpan<'a> {
     fn should_have_been_seen(&self) -> bool {
         let is_patient = self.route.is_none_or(|route| route.is_patient(self.fleet.horizon_ns));
         match self.route {
+            Some(route) if route.has_joined() && !route.translated && self.is_contested() => true,
+            route if !route.is_some_and(Route::has_joined) && self.is_contested() => is_patient,
             Some(route) if route.has_joined() => {
                 self.is_direct || !route.often_misses() || route.always_joined && is_patient
             }

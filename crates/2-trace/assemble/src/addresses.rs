@@ -77,6 +77,13 @@ impl Addresses {
         (tenure.from_ns <= from_ns && until_ns <= tenure.until_ns).then_some(tenure.host)
     }
 
+    /// Whether a few hosts other than this one had the address at that time, so that it is monitored whoever owns it.
+    pub fn is_contested(&self, at: Endpoint, time_ns: i64, asker: Name) -> bool {
+        let tenures = self.tenures.get(&at.octets).filter(|all| all.len() < TENURES_MAX).into_iter().flatten();
+        let mut holders = tenures.filter(|tenure| (tenure.from_ns..=tenure.until_ns).contains(&time_ns));
+        holders.clone().count() > 1 && holders.all(|tenure| tenure.host != asker)
+    }
+
     pub fn tidy(&mut self) {
         self.digests = self.tenures.keys().copied().map(digest).collect();
     }

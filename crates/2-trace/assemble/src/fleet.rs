@@ -435,6 +435,11 @@ impl Fleet {
         owner.or_else(|| (span.peer.octets == span.local.octets).then_some(host))
     }
 
+    pub fn is_peer_contested(&self, span: &Span) -> bool {
+        let host = span.instance.host();
+        self.addresses.is_contested(span.peer, self.clocks.correct(host, span.start_ns), host)
+    }
+
     /// The cluster time before which every span that began on the host has surely sent a stub.
     pub fn reported_until_ns(&self, name: Name) -> i64 {
         self.hosts.get(&name).map_or(i64::MIN, |host| host.reported_ns)

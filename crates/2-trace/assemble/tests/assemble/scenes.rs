@@ -280,6 +280,16 @@ fn an_agent_that_is_installed_behind_a_proven_address_is_waited_for() {
 }
 
 #[test]
+fn an_address_that_two_running_hosts_claim_is_not_unmonitored() {
+    let fragments = vec![lone(call(1, 1, 2, 5000, 5010)[0]), request(call(2, 2, 1, 5000, 5010)[1], &[])];
+    let traces = assemble_edited(fragments, |progress| {
+        progress.addresses.extend((progress.host == host_name(3)).then(|| address(2)));
+        true
+    });
+    assert_eq!(outline(&traces), ["2 callee_missing", "5 caller_missing"]);
+}
+
+#[test]
 fn a_first_connection_to_a_replica_whose_agent_restarts_is_not_complete() {
     let pause_ns = START_NS + 20 * SECOND_NS..START_NS + 23 * SECOND_NS;
     let way = |number| if number == 1100 { (1, None) } else { [(2, None), (3, Some(3))][number as usize % 2] };
