@@ -12,6 +12,6 @@
 
 **Cost.** A backlog drains at about ten times its own speed at most, after a wait of 3 s. Hosts within a minute of each other go at the pace of the slowest. An agent that ships less than 1.25 times as fast as time passes is left behind. Agents waste part of a narrow link on second requests: in the simulation a link of twice the need still broke 2,523 of 5,750 traces, and one of five times none.
 
-**Left.** After an outage of the whole cluster the horizon paces the backlog, and that still takes about three times the usual memory. On four overloaded cores, nodes that took 255 MiB and were killed at 768 MiB died 11 times in 120 s, and did not drain. No fix was tried. The leads of ingest and linking are in seconds and not in spans, and no pause for piled spans applies there.
+**Left.** After an outage of the whole cluster the horizon paces the backlog, and that still takes about three times the usual memory. On four overloaded cores, nodes that took 255 MiB and were killed at 768 MiB died 11 times in 120 s, and did not drain. With those cores to spare they drained in 30 s, at 644 MiB. No fix was tried. The leads of ingest and linking are in seconds and not in spans, and no pause for piled spans applies there.
 
 **Tests.** `fleet_cut.rs` in the fault simulation, and `a_backlog_behind_the_horizon_is_linked_in_order_of_time_and_within_a_bound`.
