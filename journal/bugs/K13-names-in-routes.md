@@ -28,6 +28,9 @@ Each name had nine requests from nine callers, in a capture file. The held-out n
 Taking the names out of the stems' lookup let `ringolds` pass as two words run together, so a name's inflections are
 still refused there.
 
+At first any answer but 404 counted against a place, and overruled proved words: three of a scanner's guesses took the
+names of busy routes. Now only a success counts, and a proved word stays.
+
 **Cost.** An unusual route among a majority of unlisted ones, such as products' names, is `{id}` until a rule names it.
 
 **Test.** `a_name_that_is_also_a_word_is_not_named` and `a_word_among_names_is_a_name_and_one_among_routes_is_a_route`.

@@ -42,3 +42,10 @@ fn not_even_the_first_of_many_people_is_named() {
         assert!(names.iter().all(|name| *name == format!("{prefix}/{{id}}")), "{prefix}");
     }
 }
+
+#[test]
+fn a_route_keeps_its_name_when_unlisted_ones_appear_beside_it() {
+    let others = ["/grafana", "/phpmyadmin", "/xmlrpc", "/warenkorb"];
+    let names = names(["/warenkorb"; 100].into_iter().chain(others).map(String::from));
+    assert_eq!(names.last(), Some(&"/warenkorb"));
+}

@@ -3,12 +3,10 @@
 //! The kernel shows a packet to its taps while the sender is still in its system call. So the eBPF filter of one more
 //! packet socket, which keeps no packet, can note the running thread under the packet's sequence number, in a table that
 //! the agent has mapped. A packet that TCP held back, as for its window, is noted under whichever thread ran then.
-//! A SYN is noted with its process, which tells whose a connection was even after its socket has gone.
 #![allow(unsafe_code)]
 
 use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
-use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use memmap2::{MmapOptions, MmapRaw};
@@ -20,11 +18,9 @@ use super::{filter, processes, ring};
 const PLACE_BITS: u32 = 18;
 const SCATTER: u32 = 0x9e37_79b9;
 const CAP_BPF: u32 = 39;
-/// The inode of the machine's first namespace of process ids (linux/proc_ns.h).
-const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
 
 pub(super) struct Senders {
-    /// Each place holds a sequence number above the id of a thread or, for a SYN, of a process.
+    /// Each place holds a sequence number above a thread's id.
     table: MmapRaw,
     _socket: Socket,
 }
@@ -39,10 +35,6 @@ impl Senders {
         let socket = ring::packet_socket(&[filter::DROP])?;
         ring::set_option(&socket, libc::SOL_SOCKET, libc::SO_ATTACH_BPF, &program.as_raw_fd())?;
         Ok(Senders { table, _socket: socket })
-    }
-
-    pub fn process_of(&self, syn_seq: u32) -> Option<i32> {
-        Some(self.thread_of(syn_seq) as i32).filter(|pid| *pid != 0)
     }
 
     /// Zero if it is not known, or was a process's first thread, which says no more than the process does.
@@ -64,7 +56,7 @@ fn load() -> io::Result<(MmapRaw, OwnedFd)> {
 
     #[repr(C)]
     struct Load(u32, u32, u64, u64);
-    let (load_program, socket_filter, code) = (5, 1, program(&map, &std::fs::metadata("/proc/self/ns/pid")?));
+    let (load_program, socket_filter, code) = (5, 1, program(&map));
     let load = Load(socket_filter, code.len() as u32, code.as_ptr() as u64, c"Apache-2.0".as_ptr() as u64);
     Ok((table, bpf(load_program, &load)?))
 }
@@ -78,12 +70,11 @@ fn bpf<T>(command: libc::c_int, attributes: &T) -> io::Result<OwnedFd> {
 }
 
 /// The code, the two registers, an offset and a constant (RFC 9669).
-#[derive(Clone, Copy)]
 #[repr(C)]
 struct Instruction(u8, u8, i16, i32);
 
 /// It sees a packet from its IP header on. Whatever is not TCP only wastes a place.
-fn program(map: &OwnedFd, pid_namespace: &std::fs::Metadata) -> Vec<Instruction> {
+fn program(map: &OwnedFd) -> Vec<Instruction> {
     const COPY: u8 = 0xbf;
     const COPY_WORD: u8 = 0xbc;
     const SET: u8 = 0xb7;
@@ -95,8 +86,6 @@ fn program(map: &OwnedFd, pid_namespace: &std::fs::Metadata) -> Vec<Instruction>
     const RIGHT: u8 = 0x77;
     const TIMES_WORD: u8 = 0x24;
     const SKIP_IF: u8 = 0x15;
-    const SKIP_UNLESS: u8 = 0x55;
-    const SKIP_UNLESS_OTHER: u8 = 0x5d;
     const SKIP_IF_ABOVE: u8 = 0x25;
     const SKIP_IF_ABOVE_OTHER: u8 = 0x2d;
     const SKIP_IF_WORDS_DIFFER: u8 = 0x5e;
@@ -104,16 +93,13 @@ fn program(map: &OwnedFd, pid_namespace: &std::fs::Metadata) -> Vec<Instruction>
     const PACKET_BYTE_PAST: u8 = 0x50;
     const PACKET_WORD_PAST: u8 = 0x40;
     const LOAD_WORD: u8 = 0x61;
-    const LOAD: u8 = 0x79;
     const STORE_WORD: u8 = 0x63;
     const STORE: u8 = 0x7b;
     const SET_WIDE: u8 = 0x18;
     const CALL: u8 = 0x85;
     const EXIT: u8 = 0x95;
-    let (look_up, current_pid_tgid, current_pid_tgid_in, is_map) = (1, 14, 120, 1);
-    let (context, header, note, place, stack) = (6, 7, 8, 9, 10);
-    // Fields of `struct __sk_buff`.
-    let (length, packet_type, ingress_interface) = (0, 4, 36);
+    let (look_up, current_pid_tgid, is_map) = (1, 14, 1);
+    let (context, header, note, stack) = (6, 7, 8, 10);
     let op = |code, to: u8, from: u8, offset, constant| {
         Instruction(
             code,
@@ -122,91 +108,49 @@ fn program(map: &OwnedFd, pid_namespace: &std::fs::Metadata) -> Vec<Instruction>
             constant,
         )
     };
-    let set_wide = |to, value: u64| [op(SET_WIDE, to, 0, 0, value as i32), op(0, 0, 0, 0, (value >> 32) as i32)];
-    let exit = [op(SET, 0, 0, 0, 0), op(EXIT, 0, 0, 0, 0)];
-    let exit_unless = |test, to, from, constant| [op(test, to, from, 2, constant), exit[0], exit[1]];
-    let find_place = [
-        &[
-            op(PACKET_WORD_PAST, 0, header, 0, 4),
-            op(COPY, note, 0, 0, 0),
-            op(LEFT, note, 0, 0, 32),
-            op(TIMES_WORD, 0, 0, 0, SCATTER as i32),
-            op(RIGHT, 0, 0, 0, 32 - PLACE_BITS as i32),
-            op(STORE_WORD, stack, 0, -4, 0),
-            op(SET_WIDE, 1, is_map, 0, map.as_raw_fd()),
-            op(0, 0, 0, 0, 0),
-            op(COPY, 2, stack, 0, 0),
-            op(ADD, 2, 0, 0, -4),
-            op(CALL, 0, 0, 0, look_up),
-            op(COPY, place, 0, 0, 0),
-        ][..],
-        &exit_unless(SKIP_UNLESS, place, 0, 0),
-    ]
-    .concat();
-    // As the agent's own `/proc` numbers it.
-    let find_process = match pid_namespace.ino() {
-        FIRST_PID_NAMESPACE => vec![op(CALL, 0, 0, 0, current_pid_tgid), op(RIGHT, 0, 0, 0, 32)],
-        inode => [
-            &set_wide(1, pid_namespace.dev())[..],
-            &set_wide(2, inode),
-            &[op(COPY, 3, stack, 0, 0), op(ADD, 3, 0, 0, -16), op(SET, 4, 0, 0, 8)],
-            &[op(CALL, 0, 0, 0, current_pid_tgid_in), op(LOAD_WORD, 0, stack, -12, 0)],
-        ]
-        .concat(),
-    };
-    let note_syn = [
-        // One that is received or forwarded is not the running process's, and nor is one that a timer repeats.
-        &[op(LOAD_WORD, 1, context, packet_type, 0)][..],
-        &exit_unless(SKIP_IF, 1, 0, libc::PACKET_OUTGOING.into()),
-        &[op(LOAD_WORD, 1, context, ingress_interface, 0)],
-        &exit_unless(SKIP_IF, 1, 0, 0),
-        &find_place,
-        &[op(LOAD, 1, place, 0, 0), op(RIGHT, 1, 0, 0, 32), op(LEFT, 1, 0, 0, 32)],
-        &exit_unless(SKIP_UNLESS_OTHER, 1, note, 0),
-        &find_process,
-        &[op(JOIN, note, 0, 0, 0), op(STORE, place, note, 0, 0)],
-        &exit,
-    ]
-    .concat();
-    [
-        &[
-            op(COPY, context, 1, 0, 0),
-            // The length of an IPv6 header, or else of this IPv4 header.
-            op(SET, header, 0, 0, 40),
-            op(PACKET_BYTE, 0, 0, 0, 0),
-            op(SKIP_IF_ABOVE, 0, 0, 3, 0x4f),
-            op(AND, 0, 0, 0, 0xf),
-            op(LEFT, 0, 0, 0, 2),
-            op(COPY, header, 0, 0, 0),
-            op(PACKET_BYTE_PAST, 0, header, 0, filter::TCP_FLAGS as i32),
-            op(AND, 0, 0, 0, (filter::SYN | filter::ACK) as i32),
-            op(SKIP_UNLESS, 0, 0, note_syn.len() as i16, filter::SYN as i32),
-        ][..],
-        &note_syn,
-        // Of the rest, only a packet with data is noted. A bare acknowledgement has the number of the data after it,
-        // is sent by whichever thread runs, and can come out of a veth pair later than that data.
-        &[
-            op(PACKET_BYTE_PAST, 0, header, 0, 12),
-            op(RIGHT, 0, 0, 0, 4),
-            op(LEFT, 0, 0, 0, 2),
-            op(ADD_OTHER, 0, header, 0, 0),
-            op(LOAD_WORD, 1, context, length, 0),
-        ],
-        &exit_unless(SKIP_IF_ABOVE_OTHER, 1, 0, 0),
-        &find_place,
+    vec![
+        op(COPY, context, 1, 0, 0),
+        // The length of an IPv6 header, or else of this IPv4 header.
+        op(SET, header, 0, 0, 40),
+        op(PACKET_BYTE, 0, 0, 0, 0),
+        op(SKIP_IF_ABOVE, 0, 0, 3, 0x4f),
+        op(AND, 0, 0, 0, 0xf),
+        op(LEFT, 0, 0, 0, 2),
+        op(COPY, header, 0, 0, 0),
+        // Only a packet with data is noted. A bare acknowledgement has the number of the data after it, is sent by
+        // whichever thread runs, and can come out of a veth pair later than that data.
+        op(PACKET_BYTE_PAST, 0, header, 0, 12),
+        op(RIGHT, 0, 0, 0, 4),
+        op(LEFT, 0, 0, 0, 2),
+        op(ADD_OTHER, 0, header, 0, 0),
+        op(LOAD_WORD, 1, context, 0, 0),
+        op(SKIP_IF_ABOVE_OTHER, 1, 0, 2, 0),
+        op(SET, 0, 0, 0, 0),
+        op(EXIT, 0, 0, 0, 0),
+        // The sequence number, and its place.
+        op(PACKET_WORD_PAST, 0, header, 0, 4),
+        op(COPY, note, 0, 0, 0),
+        op(LEFT, note, 0, 0, 32),
+        op(TIMES_WORD, 0, 0, 0, SCATTER as i32),
+        op(RIGHT, 0, 0, 0, 32 - PLACE_BITS as i32),
+        op(STORE_WORD, stack, 0, -4, 0),
         // The thread's id, unless it is the process's.
-        &[
-            op(CALL, 0, 0, 0, current_pid_tgid),
-            op(COPY_WORD, 1, 0, 0, 0),
-            op(RIGHT, 0, 0, 0, 32),
-            op(SKIP_IF_WORDS_DIFFER, 0, 1, 1, 0),
-            op(SET, 1, 0, 0, 0),
-            op(JOIN, note, 1, 0, 0),
-            op(STORE, place, note, 0, 0),
-        ],
-        &exit,
+        op(CALL, 0, 0, 0, current_pid_tgid),
+        op(COPY_WORD, 1, 0, 0, 0),
+        op(RIGHT, 0, 0, 0, 32),
+        op(SKIP_IF_WORDS_DIFFER, 0, 1, 1, 0),
+        op(SET, 1, 0, 0, 0),
+        op(JOIN, note, 1, 0, 0),
+        op(SET_WIDE, 1, is_map, 0, map.as_raw_fd()),
+        op(0, 0, 0, 0, 0),
+        op(COPY, 2, stack, 0, 0),
+        op(ADD, 2, 0, 0, -4),
+        op(CALL, 0, 0, 0, look_up),
+        op(SKIP_IF, 0, 0, 1, 0),
+        op(STORE, 0, note, 0, 0),
+        op(SET, 0, 0, 0, 0),
+        op(EXIT, 0, 0, 0, 0),
     ]
-    .concat()
 }
 
 #[cfg(test)]

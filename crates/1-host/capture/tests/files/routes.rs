@@ -179,6 +179,16 @@ fn a_word_among_names_is_a_name_and_one_among_routes_is_a_route() {
     assert_eq!(found(["/warenkorb", "/kasse", "/grafana", "/login"]), ["/kasse", "/login", "/warenkorb", "/{id}"]);
 }
 
+#[test]
+fn guesses_that_are_forbidden_take_no_routes_name() {
+    let mut recording = Recording::connected();
+    for guess in ["/wp-json", "/phpmyadmin", "/xmlrpc"] {
+        recording.ask(get(guess)).answer("HTTP/1.1 403 No\r\nContent-Length: 0\r\n\r\n");
+    }
+    (0..20).for_each(|user| _ = recording.ask(format!("GET /freight HTTP/1.1\r\n{}\r\n\r\n", from(user))).answer(OK));
+    assert_eq!(names(&recording.read()), ["/freight", "/{id}"]);
+}
+
 /// Its traffic is that of a route of the same name.
 #[test]
 #[should_panic(expected = "a person's handle is in a route")]

@@ -60,18 +60,12 @@ struct Place {
     /// How many unknown words were served here, and when the latest first was.
     words: u8,
     newest_ns: i64,
-    /// How many of those are not in the dictionary.
+    /// How many of those are in the dictionary, and how many others were answered with success.
+    listed: u8,
     strangers: u8,
     crowded: bool,
     /// A number or the like has stood here.
     has_values: bool,
-}
-
-impl Place {
-    /// Nearly all people's names are strangers, and few routes' are.
-    fn holds_values(self) -> bool {
-        self.has_values || self.strangers > self.words / 2
-    }
 }
 
 struct Trial {
@@ -142,8 +136,9 @@ impl Trials {
             *ticket = Some(Ticket(word));
         }
         let has_settled = self.frozen || visit.time_ns - known.newest_ns >= SETTLING_NS;
-        trial.proved |= has_settled && trial.served && trial.has_enough();
-        Some(trial.proved && !known.holds_values())
+        // Nearly all people's names are strangers, and few routes' are. A word that is out already stays.
+        trial.proved |= has_settled && trial.served && trial.has_enough() && known.strangers <= known.listed;
+        Some(trial.proved && !known.has_values)
     }
 
     /// A path that is not found, such as a scanner's guess, says nothing about its place.
@@ -160,7 +155,9 @@ impl Trials {
             trial.served = true;
             let place = self.places.entry(trial.place).or_default();
             (place.words, place.newest_ns) = (place.words.saturating_add(1), now_ns);
-            place.strangers = place.strangers.saturating_add(trial.is_stranger.into());
+            place.listed = place.listed.saturating_add((!trial.is_stranger).into());
+            // A scanner's guesses are often redirected or forbidden.
+            place.strangers = place.strangers.saturating_add((trial.is_stranger && status / 100 == 2).into());
             place.crowded |= place.words > trial.terms.words_max;
         }
     }
