@@ -8,7 +8,7 @@
 
 **Fix.** The agent notes itself as a caller of each address in `--to`. A thread looks the names up, so that slow DNS
 does not delay capture. A node beside the agent counts as a program, so that its refused connects are not a service's either.
-With `CAP_BPF` the SYN's own process is known (K14).
+They can still be stored as `unknown`'s.
 
 **Test.** "the agent's own calls" in `capture/checks/changes.py`.
 

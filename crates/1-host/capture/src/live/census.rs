@@ -217,17 +217,6 @@ impl Census {
         self.programs.of(pid, &self.addresses, false)
     }
 
-    /// Of a process of the watched namespace, if it still runs or has been seen before.
-    pub fn member_by_pid(&mut self, pid: i32) -> Option<Member> {
-        if let Some(member) = self.programs.known(pid) {
-            return Some(member);
-        }
-        let started = (self.budget().share_left() > 0.0).then(thread_time)?;
-        let member = (processes::network_of(pid) == self.network).then(|| self.member(pid)).flatten();
-        self.budget().spend(thread_time() - started);
-        member
-    }
-
     /// The eldest process that has a socket under the same descriptor as its known holder. A command that a server
     /// runs inherits it so, while a supervisor most often hands it over under another.
     pub fn first_holder(&mut self, inode: u64) -> Option<Member> {

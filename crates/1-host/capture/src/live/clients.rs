@@ -1,8 +1,5 @@
 //! Who made a connection. Only its own socket tells, and that may be gone within a millisecond, or within microseconds
-//! if it is refused. Where a look comes too late, the kernel's note of who sent the SYN tells. Without that, a program
-//! that is known to call that server is taken.
-
-use std::sync::Arc;
+//! if it is refused. Where a look comes too late, a program that is known to call that server is taken.
 
 use foldhash::HashMap;
 use reqpath_records::{Endpoint, Kind};
@@ -10,7 +7,6 @@ use reqpath_records::{Endpoint, Kind};
 use super::census::Census;
 use super::holders::{LOOK_UP_TIME, RESERVE};
 use super::programs::{Member, Program};
-use super::senders::Senders;
 use super::{processes, remember};
 use crate::identity::Pair;
 
@@ -28,13 +24,12 @@ pub(super) struct Clients {
     dialled: HashMap<Pair, Member>,
     /// Of each server, one process of each program that has called it, the latest first.
     callers: HashMap<Endpoint, Vec<Member>>,
-    senders: Option<Arc<Senders>>,
 }
 
 impl Clients {
     /// Pools that are older than the agent tell who calls whom, even if their server dies before they are used again.
-    pub fn new(census: &mut Census, senders: Option<Arc<Senders>>) -> Self {
-        let mut clients = Clients { senders, ..Clients::default() };
+    pub fn new(census: &mut Census) -> Self {
+        let mut clients = Clients::default();
         for (server, inode) in processes::outgoing_connections("thread-self") {
             census.socket_holder(inode, RESERVE).into_iter().for_each(|member| clients.note_caller(server, member));
         }
@@ -43,9 +38,7 @@ impl Clients {
 
     pub fn see_syn(&mut self, pair: Pair, census: &mut Census) {
         if !self.dialled.contains_key(&pair)
-            && let Some(member) = census
-                .holder(pair.client, pair.server, RESERVE)
-                .or_else(|| self.dialler(pair, census).and_then(|pid| census.member_by_pid(pid)))
+            && let Some(member) = census.holder(pair.client, pair.server, RESERVE)
         {
             remember(&mut self.dialled, pair, member);
             if census.is_own_address(pair.client.ip()) {
@@ -54,39 +47,21 @@ impl Clients {
         }
     }
 
-    /// The process that sent the SYN.
-    fn dialler(&self, pair: Pair, census: &Census) -> Option<i32> {
-        self.senders.as_ref()?.process_of(pair.syn_seq?).filter(|_| census.is_own_address(pair.client.ip()))
-    }
-
     pub fn find(&mut self, pair: Pair, opened: bool, census: &mut Census) -> Option<Caller> {
         let container = census.container(pair.client).map(|container| container.program);
         let has_guess = container.is_some() || self.callers.contains_key(&pair.server);
-        let dialler = self.dialler(pair, census);
-        let found = self.dialled.remove(&pair).or_else(|| {
-            let may_look = !has_guess || census.budget().share_left() > RESERVE;
-            let held = may_look.then(|| {
-                census.budget().spend(LOOK_UP_TIME);
-                census.holder(pair.client, pair.server, 0.0)
+        // A look that came late leaves its result here, and the process may have been named again since.
+        let dialled = self.dialled.remove(&pair);
+        let mut found = dialled.map(|member| census.member_at(pair.client, member.pid).unwrap_or(member));
+        if found.is_none() && (!has_guess || census.budget().share_left() > RESERVE) {
+            census.budget().spend(LOOK_UP_TIME);
+            found = census.holder(pair.client, pair.server, 0.0).or_else(|| {
+                let socket = opened.then(|| census.translated(pair, Kind::Client)).flatten();
+                census.socket_holder(socket.filter(|socket| socket.inode != 0)?.inode, 0.0)
             });
-            let member = held.flatten().or_else(|| match dialler {
-                Some(pid) => census.member_by_pid(pid),
-                None if may_look && opened => {
-                    let socket = census.translated(pair, Kind::Client).filter(|socket| socket.inode != 0)?;
-                    census.socket_holder(socket.inode, 0.0)
-                }
-                None => None,
-            })?;
-            if container.is_none() {
-                self.note_caller(pair.server, member);
-            }
-            Some(member)
-        });
+            found.into_iter().filter(|_| container.is_none()).for_each(|member| self.note_caller(pair.server, member));
+        }
         let Some(member) = found else {
-            if dialler.is_some_and(|pid| !processes::lives(pid)) {
-                let program = self.short_lived_caller(pair.server)?;
-                return Some(Caller { program, worker: 0, is_certain: false });
-            }
             // A program seldom calls itself, where a command that has gone since may well have.
             let sole = census.sole_program.filter(|_| !opened || !census.is_own_address(pair.server.ip()));
             let program = container.or_else(|| self.likely_caller(pair.server)).or(sole)?;
@@ -107,12 +82,6 @@ impl Clients {
         callers.truncate(CALLERS_MAX - 1);
         callers.insert(0, member);
         remember(&mut self.callers, server, callers);
-    }
-
-    /// A program whose processes come and go.
-    fn short_lived_caller(&self, server: Endpoint) -> Option<Program> {
-        let mut callers = self.callers.get(&server)?.iter();
-        callers.find(|caller| caller.worker() != 0 || !processes::lives(caller.pid)).map(|caller| caller.program)
     }
 
     /// A service that still runs is likelier than a command that has come and gone since.

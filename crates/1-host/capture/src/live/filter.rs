@@ -10,9 +10,9 @@ pub(super) const INTERFACES_MAX: usize = u8::MAX as usize;
 const IPV4_PROTOCOL: u32 = 9;
 const IPV6_NEXT_HEADER: u32 = 6;
 const IPV6_HEADER_BYTES: u32 = 40;
-pub(super) const TCP_FLAGS: u32 = 13;
-pub(super) const SYN: u32 = 0x02;
-pub(super) const ACK: u32 = 0x10;
+const TCP_FLAGS: u32 = 13;
+const SYN: u32 = 0x02;
+const ACK: u32 = 0x10;
 
 const fn statement(code: u32, value: u32) -> SockFilter {
     SockFilter::new(code as u16, 0, 0, value)

@@ -42,7 +42,7 @@ pub(super) struct HostOwners {
     state: Arc<Mutex<State>>,
     /// The furthest that any connection on each has come.
     interfaces: HashMap<u32, Handshake>,
-    senders: Option<Arc<Senders>>,
+    senders: Option<Senders>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,8 +57,7 @@ impl HostOwners {
         let senders = Senders::open().inspect_err(|cause| {
             tracing::warn!("threads are not told apart, which needs the capability CAP_BPF and Linux 6.10: {cause}");
         });
-        let senders = senders.ok().map(Arc::new);
-        let clients = Clients::new(&mut census, senders.clone());
+        let clients = Clients::new(&mut census);
         let state =
             Arc::new(Mutex::new(State { census, clients, servers: Servers::default(), guessed_connections: 0 }));
         type Watch = fn(&Socket, &Weak<Mutex<State>>);
@@ -70,7 +69,7 @@ impl HostOwners {
             let state = Arc::downgrade(&state);
             std::thread::Builder::new().name(name.into()).spawn(move || watch(&socket, &state))?;
         }
-        Ok(HostOwners { state, interfaces: HashMap::default(), senders })
+        Ok(HostOwners { state, interfaces: HashMap::default(), senders: senders.ok() })
     }
 
     /// The addresses that this agent speaks for.

@@ -86,10 +86,6 @@ impl Programs {
         self.renamed.extend(founders.filter_map(|member| member.program.instance()));
     }
 
-    pub fn known(&self, pid: i32) -> Option<Member> {
-        self.by_pid.get(&pid).map(|(member, _)| *member)
-    }
-
     /// For a family that may have begun to listen, so that rules on ports are tried again.
     pub fn review_ports(&mut self, founder: i32) {
         if self.options.rules.use_ports() {
@@ -99,8 +95,8 @@ impl Programs {
 
     /// `addresses` are those of its network namespace. `None` if the process has gone.
     pub fn of(&mut self, pid: i32, addresses: &[IpAddr], has_own_network: bool) -> Option<Member> {
-        if let Some(member) = self.known(pid) {
-            return Some(member);
+        if let Some((member, _)) = self.by_pid.get(&pid) {
+            return Some(*member);
         }
         let process = Process::new(pid).ok()?;
         let (founder, named) = match cluster_primary(&process).map(eldest_copy) {
