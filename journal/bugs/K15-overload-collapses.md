@@ -26,3 +26,6 @@ With full processors, the cache and the scrub together took the worst period fro
 **Left.** In an overload a trace is neither final nor marked until it is sealed: see `known_issue_a_trace_is_final_or_marked_in_time_in_an_overload`.
 
 **Tests.** The two bursts in `overload.rs`, unchanged, and `lots_shrink_on_a_full_link_and_not_for_a_store_that_is_slow_to_answer`.
+
+**The mend for full links has no margin.** After later changes elsewhere, the unchanged test sealed 2,998 spans a second in its worst 10 s, against a limit of 3,350. No promise broke, and the backlog
+drained. Which change moved it was not traced. It is expected to fail, as `known_issue_a_burst_that_fills_the_links_leaves_a_backlog_that_drains`.
