@@ -35,7 +35,8 @@ impl Kept {
             storage.and_then(|it| if has_failed { it.failed_kept_since_ns } else { it.all_kept_since_ns })
                 > Some(sealed_ns)
         };
-        at_ns + CLOCK_SLACK_NS > sealed_ns + kept.as_nanos() as i64 || (self.budget_bytes.is_some() && is_over_budget())
+        let age_ns = at_ns + CLOCK_SLACK_NS - sealed_ns;
+        age_ns > kept.as_nanos() as i64 || (age_ns > 0 && self.budget_bytes.is_some() && is_over_budget())
     }
 }
 
