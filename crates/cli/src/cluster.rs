@@ -51,10 +51,10 @@ enum Action {
     #[command(group = clap::ArgGroup::new("setting").required(true).multiple(true))]
     Retention {
         /// For every trace, such as 6h
-        #[arg(long, group = "setting", value_name = "AGE", value_parser = humantime::parse_duration)]
+        #[arg(long, group = "setting", value_name = "AGE", value_parser = reqpath_platform::duration::parse)]
         all: Option<Duration>,
         /// For failed traces and roll-ups, such as 14d
-        #[arg(long, group = "setting", value_name = "AGE", value_parser = humantime::parse_duration)]
+        #[arg(long, group = "setting", value_name = "AGE", value_parser = reqpath_platform::duration::parse)]
         failed: Option<Duration>,
         /// For all copies together, such as 500GB, or `default` for half of the nodes' disks
         #[arg(long, group = "setting", value_name = "SIZE", value_parser = parse_budget)]

@@ -23,10 +23,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let config = Config::load(&args.config)?;
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, FREED_MEMORY_KEPT_MS);
     // After a broken invariant the other nodes should take over, and they do so only when this one is gone.
+    // A reader's question would go to each of them in turn, so it fails alone.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        if !reqpath_link::is_panic_contained() {
+        if !reqpath_link::is_panic_contained() && !reqpath_platform::is_reading_thread() {
             std::process::exit(101);
         }
     }));

@@ -3,6 +3,7 @@
 mod assets;
 mod client;
 mod health;
+mod isolation;
 mod jaeger;
 mod metrics;
 mod problem;
@@ -41,6 +42,7 @@ fn routes(sources: Sources) -> Router {
         .merge(v1::routes())
         .merge(jaeger::routes())
         .merge(metrics::routes())
+        .route_layer(axum::middleware::from_fn_with_state(isolation::Room::default(), isolation::isolate))
         .route_layer(axum::middleware::from_fn_with_state(sources.clone(), metrics::time_request))
         .merge(assets::routes())
         .layer(CompressionLayer::new().quality(CompressionLevel::Fastest))

@@ -25,7 +25,7 @@ impl FromStr for Length {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let length = humantime::parse_duration(text).ok().filter(|length| *length <= LENGTH_MAX);
+        let length = reqpath_platform::duration::parse(text).ok().filter(|length| *length <= LENGTH_MAX);
         let length =
             length.ok_or_else(|| format!("{text:?} is not a duration such as 250ms or 2s, up to ten years"))?;
         Ok(Length(length.as_nanos() as i64))

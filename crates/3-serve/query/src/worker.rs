@@ -7,10 +7,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use reqpath_blobs::{BlobId, Blobs, Registry};
-use reqpath_platform::{Disk, Handler, owned, tagged};
+use reqpath_platform::{Disk, Handler, owned, reading_threads, tagged};
 use reqpath_store::{Effort, Outcome, Segment, Source, Task};
 use serde::{Deserialize, Serialize};
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Handle, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -22,6 +22,7 @@ pub(crate) const TASK_LIMIT: Duration = Duration::from_secs(4);
 /// A task's segments are dealt out to lanes that run at once.
 const LANES_MAX: usize = 4;
 const LANE_SEGMENTS_MIN: usize = 8;
+const FAILED: &str = "the query met a fault in reqpath, which a node's log describes";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -47,7 +48,7 @@ impl Handler for Server {
         };
         let (mut answering, runtime) = (JoinSet::new(), node.runtime());
         answering.spawn_on(owned(node.answer(task, listing)), &runtime);
-        answering.join_all().await.remove(0)
+        answering.join_next().await.expect("a task was started").map_err(|_| FAILED)?
     }
 
     fn is_cancellable(&self) -> bool {
@@ -98,19 +99,19 @@ impl Node {
             running.spawn_on(owned(self.clone().run_lane(task.clone(), share(lane), deadline)), &self.runtime());
         }
         let mut outcome = Outcome::default();
-        running.join_all().await.into_iter().for_each(|lane| outcome.merge(lane));
+        while let Some(lane) = running.join_next().await {
+            outcome.merge(lane.map_err(|_| FAILED)?);
+        }
         Ok(outcome)
     }
 
     /// Decoding takes milliseconds between reads, which would hold up ingest on the node's own async threads.
     pub(crate) fn runtime(&self) -> Handle {
         static THREADS: OnceLock<Runtime> = OnceLock::new();
-        let cores = self.platform.machine.cores();
-        if cores == 1 {
+        if self.platform.machine.cores() == 1 {
             return Handle::current();
         }
-        let start = || Builder::new_multi_thread().worker_threads(cores).thread_name("query").enable_all().build();
-        THREADS.get_or_init(|| start().expect("threads start")).handle().clone()
+        THREADS.get_or_init(|| reading_threads("query")).handle().clone()
     }
 
     /// Yields between segments, so that look-ups get their turn.

@@ -24,6 +24,9 @@ const FILES_KEPT_FREE: u64 = 512;
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(5);
 /// Also how long an idle connection is kept.
 const HEAD_WITHIN: Duration = Duration::from_secs(30);
+/// A reader that takes no byte of its answer for this long is cut off, which frees the answer.
+#[cfg(target_os = "linux")]
+const TAKEN_WITHIN: Duration = Duration::from_secs(30);
 /// A usual shipment. Left alone, rustls makes a system call for every 4 KiB.
 const READ_BYTES: usize = 24 << 10;
 const TLS_HANDSHAKE_BYTE: u8 = 22;
@@ -64,6 +67,8 @@ impl Server {
 
 async fn connect(gate: Arc<Gate>, caller: IpAddr, mut socket: TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(TAKEN_WITHIN))?;
     let Some(tls) = gate.keys().map(|keys| keys.https()) else { return answer(&gate, caller, socket).await };
     let mut first = [0];
     timeout(HANDSHAKE_WITHIN, socket.peek(&mut first)).await??;

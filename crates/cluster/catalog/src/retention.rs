@@ -5,15 +5,16 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use reqpath_platform::duration;
 use serde::{Deserialize, Serialize};
 
 /// What a node's file asks for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Retention {
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "duration::deserialize")]
     pub all: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "duration::deserialize")]
     pub failed: Duration,
     /// For all copies together. The default is half of what the nodes' disks offer, and no limit in a bucket.
     pub disk_budget: Option<ByteSize>,
@@ -29,9 +30,9 @@ impl Default for Retention {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct RetentionOrder {
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "duration::deserialize_optional")]
     pub all: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "duration::deserialize_optional")]
     pub failed: Option<Duration>,
     pub disk_budget: Option<Budget>,
 }

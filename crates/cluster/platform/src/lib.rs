@@ -6,6 +6,7 @@
 //! iterates a randomly seeded map.
 
 mod disk;
+pub mod duration;
 pub mod hedge;
 mod local;
 mod network;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use disk::Disk;
-pub use local::{LocalDisk, LocalMachine, PeerTls, TRAFFIC, TcpNetwork, listen};
+pub use local::{LocalDisk, LocalMachine, PeerTls, TRAFFIC, TcpNetwork, is_reading_thread, listen, reading_threads};
 pub use network::{Class, Handler, MESSAGE_BYTES_MAX, NetError, Network, Service};
 pub use task::{owned, spawn};
 

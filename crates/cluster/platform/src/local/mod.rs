@@ -4,6 +4,7 @@ mod client;
 mod disk;
 mod gate;
 mod machine;
+mod reading;
 mod server;
 mod shares;
 mod tcp;
@@ -13,6 +14,7 @@ mod wire;
 
 pub use disk::LocalDisk;
 pub use machine::LocalMachine;
+pub use reading::{is_reading_thread, reading_threads};
 pub use tcp::{TcpNetwork, listen};
 pub use tls::PeerTls;
 pub use traffic::TRAFFIC;
