@@ -83,24 +83,24 @@ fn plan(
     Ok((task, segments, page))
 }
 
-/// Ends the page where it is full, or before the first segment that could not be read.
+/// Ends the page where it is full, or where reading first broke off. A segment is read in order, so the traces that
+/// came of it before that leave no gap.
 fn fill(mut page: ExportPage, mut outcome: Outcome, query: &ExportQuery) -> Result<ExportPage, QueryError> {
     outcome.traces.sort_by_key(|(sequence, trace)| (*sequence, trace.id));
-    let first_unread = outcome.unread.iter().map(|segment| segment.first_sequence).min();
-    let readable = outcome.traces.partition_point(|&(sequence, _)| first_unread.is_none_or(|first| sequence < first));
-    if let Some(sequence) = first_unread {
-        if readable == 0 {
-            return Err(unavailable(outcome));
-        }
-        (page.next.sequence, page.caught_up) = (sequence, false);
+    let broken = outcome.unread.iter().map(|segment| segment.last_sequence).min();
+    let readable = outcome.traces.partition_point(|&(sequence, _)| broken.is_none_or(|last| sequence <= last));
+    if broken.is_some() && readable == 0 {
+        return Err(unavailable(outcome));
     }
     let mut spans = 0;
     for (sequence, trace) in outcome.traces.into_iter().take(readable) {
         spans += trace.spans.len();
-        let (id, carry) = trace.id.0.overflowing_add(1);
+        if spans >= query.spans || broken.is_some() {
+            let (id, carry) = trace.id.0.overflowing_add(1);
+            (page.next.sequence, page.next.id, page.caught_up) = (sequence + u64::from(carry), TraceId(id), false);
+        }
         page.traces.push(trace);
         if spans >= query.spans {
-            (page.next.sequence, page.next.id, page.caught_up) = (sequence + u64::from(carry), TraceId(id), false);
             break;
         }
     }

@@ -190,30 +190,30 @@ impl OpenSegment<'_> {
     }
 
     /// The published traces of these rows, which are in the segment's order.
+    /// In one read, so there must be rows, and each [near](are_near) the next.
     pub async fn traces(&self, rows: &[Row]) -> Result<Vec<Trace>, ReadError> {
-        let mut traces = Vec::with_capacity(rows.len());
-        let near = |row: &Row, next: &Row| {
-            row.part == next.part && next.body.start.wrapping_sub(row.body.end) < READ_GAP_BYTES
+        let (blob, part) = (self.segment.blob, self.head.part(rows[0].part)?);
+        let dictionary = self.reader.cached(
+            &self.reader.dictionaries,
+            blob,
+            &part.dictionary,
+            DECODED_BYTES_PER_BYTE,
+            Dictionary::decode,
+        );
+        let (start, end) = (u64::from(rows[0].body.start), u64::from(rows[rows.len() - 1].body.end));
+        let extent = part.bodies.start + start..part.bodies.start + end;
+        let (dictionary, bodies) = try_join(dictionary, self.read(&extent)).await?;
+        let trace = |row: &Row| {
+            let body = slice(&bodies, &(u64::from(row.body.start) - start..u64::from(row.body.end) - start))?;
+            let mut trace = dictionary.trace(row.summary.id, row.summary.spans, body)?;
+            row.sealed_ns.into_iter().for_each(|sealed_ns| trace.publish(sealed_ns));
+            Ok(trace)
         };
-        for run in rows.chunk_by(near).collect::<Vec<_>>() {
-            let (blob, part) = (self.segment.blob, self.head.part(run[0].part)?);
-            let dictionary = self.reader.cached(
-                &self.reader.dictionaries,
-                blob,
-                &part.dictionary,
-                DECODED_BYTES_PER_BYTE,
-                Dictionary::decode,
-            );
-            let (start, end) = (u64::from(run[0].body.start), u64::from(run[run.len() - 1].body.end));
-            let extent = part.bodies.start + start..part.bodies.start + end;
-            let (dictionary, bodies) = try_join(dictionary, self.read(&extent)).await?;
-            for row in run {
-                let body = slice(&bodies, &(u64::from(row.body.start) - start..u64::from(row.body.end) - start))?;
-                let mut trace = dictionary.trace(row.summary.id, row.summary.spans, body)?;
-                row.sealed_ns.into_iter().for_each(|sealed_ns| trace.publish(sealed_ns));
-                traces.push(trace);
-            }
-        }
-        Ok(traces)
+        rows.iter().map(trace).collect()
     }
+}
+
+/// Whether one read should fetch both bodies.
+pub(crate) fn are_near(row: &Row, next: &Row) -> bool {
+    row.part == next.part && next.body.start.wrapping_sub(row.body.end) < READ_GAP_BYTES
 }

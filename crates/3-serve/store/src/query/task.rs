@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::digest::digestible_batches;
-use super::reader::{OpenSegment, ReadError, Reader};
+use super::reader::{OpenSegment, ReadError, Reader, are_near};
 use super::sieve::Probe;
 use crate::format::draft::sorted;
 use crate::format::index::{Field, Term, Terms};
@@ -317,13 +317,16 @@ impl Task {
             let mut rows = open.rows(number, Selection { ids, start_ns, ..selection }).await?;
             rows.retain(&wants_row);
             let mut rows = &rows[..];
-            while !rows.is_empty() && !self.is_settled(open.segment, outcome) {
+            // Each read's traces are added at once, so they count even if the task runs out of time before the next.
+            while let Some(near) = rows.chunk_by(are_near).next()
+                && !self.is_settled(open.segment, outcome)
+            {
                 let mut spans_left = self.spans_left(outcome) as i64;
                 let fills = |row: &Row| {
                     spans_left -= i64::from(row.summary.spans);
                     spans_left <= 0
                 };
-                let taken = rows.split_inclusive(fills).next().unwrap_or(rows);
+                let taken = near.split_inclusive(fills).next().unwrap_or(near);
                 let traces = taken.iter().map(|row| row.sequence).zip(open.traces(taken).await?);
                 outcome.traces.extend(traces.filter(|(_, trace)| wants_trace(trace)));
                 rows = &rows[taken.len()..];

@@ -5,6 +5,7 @@ mod format;
 mod queries;
 mod retention;
 mod rollups;
+mod slow_store;
 mod traffic;
 
 use futures::executor::block_on;
