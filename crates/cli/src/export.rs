@@ -47,8 +47,10 @@ fn parse_share(text: &str) -> Result<f64, &'static str> {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let source =
-        Source { client: args.remote.client()?, selection: args.selection, follow: args.follow, sample: args.sample };
+    args.otlp.check(&args.selection)?;
+    let client = args.remote.client()?;
+    let selection = client.with_fixed_times(args.selection).await?;
+    let source = Source { client, selection, follow: args.follow, sample: args.sample };
     match args.out {
         Some(path) => file::export(source, path, args.parquet).await,
         None => otlp::export(source, args.otlp).await,

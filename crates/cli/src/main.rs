@@ -111,7 +111,7 @@ fn main() -> ExitCode {
     match run(Cli::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("reqpath: {error:#}");
+            terminal::print_error(&error);
             ExitCode::FAILURE
         }
     }

@@ -20,7 +20,12 @@ pub fn print_line(text: impl Display) -> anyhow::Result<()> {
 }
 
 pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
-    print_line(serde_json::to_string_pretty(value)?)
+    // Outside its strings JSON has no such letter but the newline, which it escapes inside them.
+    let escaped = |letter: char| match letter != '\n' && is_harmful(letter) {
+        true => format!("\\u{:04x}", u32::from(letter)),
+        false => letter.to_string(),
+    };
+    print_line(serde_json::to_string_pretty(value)?.chars().map(escaped).collect::<String>())
 }
 
 /// Lines whose cells are aligned. Names come from captured traffic, so their control characters are spelled out.
@@ -52,8 +57,18 @@ impl Page {
     }
 }
 
+pub fn print_error(error: &anyhow::Error) {
+    eprintln!("reqpath: {}", Vec::from_iter(format!("{error:#}").split('\n').map(harmless)).join("\n"));
+}
+
 fn harmless(text: &str) -> String {
     let spelled =
-        |letter: char| if letter.is_control() { letter.escape_default().collect() } else { letter.to_string() };
+        |letter: char| if is_harmful(letter) { letter.escape_default().collect() } else { letter.to_string() };
     text.chars().map(spelled).collect()
+}
+
+/// Control characters, the separators of lines and paragraphs, and those that turn the direction of writing.
+fn is_harmful(letter: char) -> bool {
+    letter.is_control()
+        || matches!(letter, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }

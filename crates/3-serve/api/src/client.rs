@@ -10,19 +10,23 @@ use futures::{FutureExt, StreamExt};
 use reqpath_agent::Urls;
 use reqpath_platform::hedge::{Budget, Health, Hedge};
 use reqpath_records::status::Status;
-use reqpath_records::{Trace, TraceId, TraceLine};
+use reqpath_records::{MILLISECOND_NS, Trace, TraceId, TraceLine};
 use reqpath_store::ExportPage;
 use reqwest::StatusCode;
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep};
+use tokio::time::error::Elapsed;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::problem::Problem;
-use crate::v1::{BINARY_PAGE, Found, InstanceHealth, Overview, OverviewQuery, ProcessUse, Selection, TraceView};
-use crate::wall_ns;
+use crate::v1::{
+    BINARY_PAGE, Found, InstanceHealth, Overview, OverviewQuery, ProcessUse, Selection, StatusQuery, TraceView,
+};
+use crate::{Length, Moment};
 
 const JSON: &str = "application/json";
+/// For an answer's head, and then for each further piece, so that a slow link only takes longer.
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 const PROBE_PAUSE: Duration = Duration::from_millis(150);
 const PROBE_LIMIT: Duration = Duration::from_millis(400);
@@ -64,6 +68,12 @@ impl From<reqwest::Error> for Miss {
     }
 }
 
+impl From<Elapsed> for Miss {
+    fn from(_: Elapsed) -> Self {
+        Miss::NoAnswer("operation timed out".into())
+    }
+}
+
 impl Client {
     pub fn new(http: reqwest::Client, urls: Urls) -> Self {
         Client { http, urls, current: Arc::default(), hedging: Arc::default() }
@@ -72,6 +82,11 @@ impl Client {
     /// The address of the node that answered last.
     pub fn url(&self) -> &str {
         &self.urls.as_slice()[self.current.load(Relaxed)]
+    }
+
+    /// For a person, who needs it most when part of the cluster is out of reach. It names the hosts that it lacks.
+    pub async fn partial_status(&self) -> Result<Status, ClientError> {
+        self.json("status", &StatusQuery { partial: true }).await
     }
 
     pub async fn status(&self) -> Result<Status, ClientError> {
@@ -108,10 +123,20 @@ impl Client {
         }
     }
 
-    /// Relative times are fixed now, so that they do not move from page to page.
+    /// Counts relative times back from the server's present, as a search does. This machine's clock may be wrong.
+    pub async fn with_fixed_times(&self, selection: Selection) -> Result<Selection, ClientError> {
+        if !selection.is_relative() {
+            return Ok(selection);
+        }
+        let newest = Selection { since: Some(Moment::Ago(Length(1))), limit: Some(1), ..Selection::default() };
+        let now_ns = patiently(&mut false, || self.search(&newest)).await?.period.until_ms * MILLISECOND_NS;
+        let [since, until] = [selection.since, selection.until].map(|time| Some(time?.fixed(now_ns)));
+        Ok(Selection { since, until, ..selection })
+    }
+
+    /// Relative times would move from page to page, so [fix them](Self::with_fixed_times) first.
     pub fn export(&self, selection: Selection) -> Export {
-        let [since, until] = [selection.since, selection.until].map(|time| Some(time?.fixed(wall_ns())));
-        Export { client: self.clone(), selection: Selection { since, until, ..selection }, has_begun: false }
+        Export { client: self.clone(), selection, has_listened: false }
     }
 
     async fn json<T: DeserializeOwned + Send>(
@@ -195,13 +220,16 @@ impl Client {
 }
 
 async fn ask(request: reqwest::RequestBuilder, media_type: &str) -> Result<Bytes, Miss> {
-    let response = request.header(ACCEPT, media_type).timeout(ANSWER_WITHIN).send().await?;
+    let mut response = timeout(ANSWER_WITHIN, request.header(ACCEPT, media_type).send()).await??;
     let (status, url) = (response.status(), response.url().origin().ascii_serialization());
     let is_as_asked = response.headers().get(CONTENT_TYPE).is_some_and(|given| given == media_type);
-    let body = response.bytes().await?;
+    let mut body = Vec::new();
+    while let Some(piece) = timeout(ANSWER_WITHIN, response.chunk()).await?? {
+        body.extend_from_slice(&piece);
+    }
     if status.is_success() {
-        let stranger = || format!("{url} is not a node of reqpath {}", env!("CARGO_PKG_VERSION"));
-        return if is_as_asked { Ok(body) } else { Err(Miss::Refused(status, stranger())) };
+        let stranger = || format!("{url} is not a node of reqpath, or runs another release than this command");
+        return if is_as_asked { Ok(body.into()) } else { Err(Miss::Refused(status, stranger())) };
     }
     let quoted = || String::from_utf8_lossy(&body).trim().chars().take(QUOTED_CHARACTERS_MAX).collect::<String>();
     let ours = serde_json::from_slice::<Problem>(&body).map(|problem| problem.error);
@@ -219,7 +247,7 @@ fn read_json<T: DeserializeOwned>(body: Bytes) -> Result<T, String> {
 pub struct Export {
     client: Client,
     selection: Selection,
-    has_begun: bool,
+    has_listened: bool,
 }
 
 impl Export {
@@ -227,21 +255,27 @@ impl Export {
     /// loses nothing. Past a page that is `caught_up`, it gives the traces that have become final since.
     pub async fn next_page(&mut self) -> Result<ExportPage, ClientError> {
         let read = |body: Bytes| postcard::from_bytes(&body).map_err(|cause| format!("unreadable page: {cause}"));
-        let give_up = Instant::now() + EXPORT_PATIENCE;
-        let page: ExportPage = loop {
-            match self.client.get("export", &self.selection, BINARY_PAGE, read).await {
-                // Addresses at which nothing has ever listened are more likely mistyped than recovering.
-                Err(ClientError::Unanswered { any_listening, .. })
-                    if (any_listening || self.has_begun) && Instant::now() < give_up =>
-                {
-                    self.has_begun = true;
-                    sleep(EXPORT_RETRY_PAUSE).await;
-                }
-                answer => break answer?,
-            }
-        };
-        self.has_begun = true;
+        let ask = || self.client.get("export", &self.selection, BINARY_PAGE, read);
+        let page: ExportPage = patiently(&mut self.has_listened, ask).await?;
         self.selection.after = Some(page.next.to_string());
         Ok(page)
+    }
+}
+
+/// Addresses at which nothing has ever listened are more likely mistyped than recovering, so they get no patience.
+async fn patiently<T, Answer>(has_listened: &mut bool, ask: impl Fn() -> Answer) -> Result<T, ClientError>
+where
+    Answer: Future<Output = Result<T, ClientError>>,
+{
+    let give_up = Instant::now() + EXPORT_PATIENCE;
+    loop {
+        let answer = ask().await;
+        *has_listened |= !matches!(answer, Err(ClientError::Unanswered { any_listening: false, .. }));
+        match answer {
+            Err(ClientError::Unanswered { .. }) if *has_listened && Instant::now() < give_up => {
+                sleep(EXPORT_RETRY_PAUSE).await;
+            }
+            answer => return answer,
+        }
     }
 }

@@ -6,10 +6,23 @@ use reqpath_link::InstanceReport;
 use reqpath_records::Name;
 use reqpath_records::status::Status;
 
+use crate::text::counted;
+
 /// All but `measures` speak for the whole cluster. An error says why there is no answer for now.
 #[async_trait]
 pub trait Health: Send + Sync + 'static {
+    /// It may lack hosts, which it then names.
     async fn status(&self) -> Result<Status, String>;
+
+    /// Fails rather than show less than is stored. Only a loss of blobs, which the status then reports, takes from it.
+    async fn whole_status(&self) -> Result<Status, String> {
+        let status = self.status().await?;
+        if status.unaccounted_hosts.is_empty() || status.storage.blobs_lost > 0 {
+            return Ok(status);
+        }
+        let hosts = counted(status.unaccounted_hosts.len() as u64, "host");
+        Err(format!("the counts of {hosts} are out of reach; `partial=true` gives the rest of the status"))
+    }
 
     /// Every instance, without its plans.
     async fn instances(&self) -> Result<Vec<InstanceReport>, String>;

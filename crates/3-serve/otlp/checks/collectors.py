@@ -67,6 +67,7 @@ def http_collector(inbox: Inbox) -> Iterator[list[str]]:
                 return self.send_error(404)
             mood, answer = inbox.take(request, self.headers["Authorization"])
             self.send_response(HTTP_STATUS.get(mood, 200))
+            self.send_header("Content-Type", "application/x-protobuf")
             self.end_headers()
             self.wfile.write(b"" if mood in HTTP_STATUS else answer.SerializeToString())
 

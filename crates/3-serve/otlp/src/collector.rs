@@ -10,11 +10,13 @@ use reqwest::Url;
 use reqwest::header::HeaderMap;
 use tokio::time::{Instant, sleep};
 
+use crate::failure::Failure;
 use crate::grpc::GrpcTransport;
 use crate::http::HttpTransport;
 use crate::{resource_spans, spans_of};
 
 pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(30);
+pub(crate) const ANSWER_BYTES_MAX: usize = 4 << 20;
 const BATCHES_AT_ONCE: usize = 4;
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const PAUSE_MAX: Duration = Duration::from_secs(15);
@@ -50,15 +52,6 @@ pub struct Delivery {
     pub accepted_spans: u64,
     /// Refused for good, and so lost to the collector.
     pub rejected_spans: u64,
-}
-
-pub(crate) enum Failure {
-    /// The same batch may be taken later.
-    Passing { cause: String, asked_pause: Option<Duration> },
-    /// This batch will never be taken.
-    Rejected(String),
-    /// No batch will be taken until the address or the credentials are put right, so none may be given up.
-    Unusable(String),
 }
 
 enum Transport {

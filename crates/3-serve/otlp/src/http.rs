@@ -1,16 +1,15 @@
 //! OTLP over HTTP, in protobuf.
 
-use std::time::{Duration, SystemTime};
-
 use opentelemetry_proto::tonic::collector::trace::v1::{ExportTraceServiceRequest, ExportTraceServiceResponse};
 use prost::Message;
-use reqwest::header::{CONTENT_TYPE, HeaderMap, RETRY_AFTER};
-use reqwest::{Client, Response, Url};
+use reqwest::header::{CONTENT_TYPE, HeaderMap};
+use reqwest::{Client, Url};
 
-use crate::collector::{ANSWER_WITHIN, Failure};
+use crate::collector::{ANSWER_BYTES_MAX, ANSWER_WITHIN};
+use crate::failure::Failure;
 
 const TRACES_PATH: &str = "/v1/traces";
-const ANSWER_BYTES_MAX: usize = 4 << 20;
+const PROTOBUF: &str = "application/x-protobuf";
 
 pub(crate) struct HttpTransport {
     client: Client,
@@ -30,7 +29,7 @@ impl HttpTransport {
 
     pub async fn send(&self, request: ExportTraceServiceRequest) -> Result<ExportTraceServiceResponse, Failure> {
         let no_reply = |error| Failure::Passing { cause: describe(error), asked_pause: None };
-        let post = self.client.post(self.url.clone()).header(CONTENT_TYPE, "application/x-protobuf");
+        let post = self.client.post(self.url.clone()).header(CONTENT_TYPE, PROTOBUF);
         let mut response = post.body(request.encode_to_vec()).send().await.map_err(no_reply)?;
         let mut body = Vec::new();
         while body.len() < ANSWER_BYTES_MAX
@@ -38,31 +37,23 @@ impl HttpTransport {
         {
             body.extend_from_slice(&chunk);
         }
-        let status = response.status();
-        let cause = || {
-            format!("{status} {}", tonic_types::Status::decode(&*body).unwrap_or_default().message)
-                .trim_end()
-                .to_owned()
-        };
+        let (status, headers) = (response.status(), response.headers());
+        // By OTLP's rules a collector's refusal is a `Status`, in the encoding of the request.
+        let is_protobuf =
+            headers.get(CONTENT_TYPE).is_some_and(|given| given.as_bytes().starts_with(PROTOBUF.as_bytes()));
+        let refusal = tonic_types::Status::decode(&*body).ok().filter(|_| is_protobuf);
+        let failure = || Failure::of_http(status, headers, refusal.as_ref().map(|refusal| &*refusal.message));
         match status.as_u16() {
             // Some collectors answer an empty JSON object whatever they were sent.
             200..300 if body.trim_ascii() == b"{}" => Ok(ExportTraceServiceResponse::default()),
             200..300 => Message::decode(&*body).map_err(|_| Failure::Unusable("its answer is not OTLP".into())),
-            429 | 502 | 503 | 504 => Err(Failure::Passing { cause: cause(), asked_pause: retry_after(&response) }),
             404 | 405 if !self.url.path().ends_with(TRACES_PATH) => Err(Failure::Unusable(format!(
                 "{}; an address with a path is used as it is, so add {TRACES_PATH} to a base address",
-                cause()
+                failure()
             ))),
-            300..=399 | 401 | 403 | 404 | 405 | 407 | 415 | 501 => Err(Failure::Unusable(cause())),
-            _ => Err(Failure::Rejected(cause())),
+            _ => Err(failure()),
         }
     }
-}
-
-fn retry_after(response: &Response) -> Option<Duration> {
-    let text = response.headers().get(RETRY_AFTER)?.to_str().ok()?;
-    let until_date = || httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).ok();
-    text.parse().ok().map(Duration::from_secs).or_else(until_date)
 }
 
 /// Without the address, which may hold a secret.

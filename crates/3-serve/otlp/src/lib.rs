@@ -2,6 +2,7 @@
 
 mod collector;
 mod convert;
+mod failure;
 mod grpc;
 mod http;
 

@@ -24,10 +24,9 @@ pub(super) async fn export(source: Source, path: PathBuf, parquet: bool) -> anyh
     ensure!(!is_table, "cannot write {name}: an export is JSON Lines, or Parquet if its name ends in .parquet");
     // The next page is fetched while this one is written.
     let (pages, arriving) = mpsc::channel(1);
-    let writing =
-        tokio::task::spawn_blocking(move || write(&path, parquet, arriving).context("cannot write the traces"));
+    let writing = tokio::task::spawn_blocking(move || write(&path, parquet, source.follow, arriving));
     let fetched = source.fetch(pages).await;
-    let tally = match writing.await? {
+    let tally = match writing.await?.context("cannot write the traces") {
         // A reader that has seen enough, such as `head`, is no error.
         Err(error) if error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::BrokenPipe) => {
             return Ok(());
@@ -44,15 +43,19 @@ pub(super) async fn export(source: Source, path: PathBuf, parquet: bool) -> anyh
     Ok(())
 }
 
-fn write(path: &Path, parquet: bool, mut pages: mpsc::Receiver<ExportPage>) -> anyhow::Result<Tally> {
+fn write(path: &Path, parquet: bool, follow: bool, mut pages: mpsc::Receiver<ExportPage>) -> anyhow::Result<Tally> {
     let mut tally = Tally::default();
     // An existing file is left alone until the cluster has answered.
     let Some(first) = pages.blocking_recv() else { return Ok(tally) };
-    let pages = std::iter::once(first).chain(std::iter::from_fn(|| pages.blocking_recv())).map(|page| {
+    let pages = std::iter::once(first).chain(std::iter::from_fn(|| pages.blocking_recv())).map_while(|page| {
+        tally.overtaken |= page.overtaken;
+        // A follower has no end at which it could tell of the gap, so it ends before it.
+        if page.overtaken && follow {
+            return None;
+        }
         tally.traces += page.traces.len() as u64;
         tally.spans += page.traces.iter().map(|trace| trace.spans.len() as u64).sum::<u64>();
-        tally.overtaken |= page.overtaken;
-        page.traces
+        Some(page.traces)
     });
     let mut file = files::create(path)?;
     if parquet { write_parquet(&mut file, pages) } else { write_lines(&mut file, pages) }?;

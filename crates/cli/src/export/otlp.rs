@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use percent_encoding::percent_decode_str;
+use reqpath_api::Moment;
 use reqpath_api::text::counted;
-use reqpath_api::{Moment, wall_ns};
+use reqpath_api::v1::Selection;
 use reqpath_otlp::{Collector, Protocol, Settings};
 use reqpath_store::ExportPage;
 use reqwest::Url;
@@ -40,11 +41,24 @@ pub(super) struct Options {
     state: Option<PathBuf>,
 }
 
+impl Options {
+    pub fn check(&self, selection: &Selection) -> anyhow::Result<()> {
+        ensure!(
+            self.state.is_none() || !matches!(selection.until, Some(Moment::Ago(_))),
+            "--state would move past the traces that a relative --until leaves out, and no later run would send them. \
+             Leave --until out: only final traces are exported"
+        );
+        Ok(())
+    }
+}
+
 /// Counts run on from one run to the next.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Progress {
     /// That of the first run. A relative time, taken anew, would skip what became final between runs.
     since: Option<Moment>,
+    /// The other filters. `after` has passed all that they leave out, so it is good for no others.
+    filters: Option<Selection>,
     after: Option<String>,
     accepted_spans: u64,
     rejected_spans: u64,
@@ -61,8 +75,15 @@ pub(super) async fn export(mut source: Source, options: Options) -> anyhow::Resu
         patience: (!source.follow).then_some(PATIENCE),
     })?;
     let state = options.state.as_deref();
-    let afresh = Progress { since: source.selection.since.map(|since| since.fixed(wall_ns())), ..Progress::default() };
-    let began = state.map(load).transpose()?.flatten().unwrap_or(afresh);
+    let afresh = Progress { since: source.selection.since, ..Progress::default() };
+    let mut began = state.map(load).transpose()?.flatten().unwrap_or(afresh);
+    let filters = Some(Selection { since: None, ..source.selection.clone() });
+    ensure!(
+        began.after.is_none() || began.filters.is_none() || began.filters == filters,
+        "the file given as --state belongs to an export with other filters, and has passed the traces that those left \
+         out. Give the same filters, which the file lists, or another file"
+    );
+    began.filters = filters;
     save(state, &began)?;
     (source.selection.since, source.selection.after) = (began.since, began.after.clone());
 

@@ -6,7 +6,6 @@ use reqpath_records::TraceLine;
 use reqpath_store::{ExportPage, ExportQuery};
 
 use super::Selection;
-use crate::Moment;
 use crate::problem::{Problem, Query};
 use crate::sources::Shared;
 
@@ -36,8 +35,7 @@ pub(super) async fn export(
     Query(selection): Query<Selection>,
 ) -> Result<Response, Problem> {
     // An export asks often, and with fixed times it need not wait for the cluster's status.
-    let is_relative = [selection.since, selection.until].iter().any(|time| matches!(time, Some(Moment::Ago(_))));
-    let now_ns = if is_relative { sources.pulse().await?.now_ns } else { 0 };
+    let now_ns = if selection.is_relative() { sources.pulse().await?.now_ns } else { 0 };
     let query = ExportQuery {
         filter: selection.filter(now_ns)?,
         after: selection.cursor()?.unwrap_or_default(),
@@ -45,7 +43,7 @@ pub(super) async fn export(
     };
     let page = sources.traces.export(&query).await?;
     let encode = if headers.get(ACCEPT).is_some_and(|accept| accept == BINARY_PAGE) { binary } else { lines };
-    Ok(tokio::task::spawn_blocking(move || encode(&page)).await.expect("encoding does not panic"))
+    Ok(encode(&page))
 }
 
 fn binary(page: &ExportPage) -> Response {

@@ -11,11 +11,21 @@ use utoipa::{IntoParams, ToSchema};
 use crate::problem::{Answer, Problem, Query};
 use crate::sources::{Shared, in_time};
 
+#[derive(Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct StatusQuery {
+    /// Answer even if some hosts' counts are out of reach. They are then named in `unaccounted_hosts`.
+    #[serde(default)]
+    pub partial: bool,
+}
+
 /// Nodes, agents, lag, storage and the ledger
-#[utoipa::path(get, path = "/api/v1/status",
+#[utoipa::path(get, path = "/api/v1/status", params(StatusQuery),
     responses((status = OK, body = Status), (status = "default", body = Problem)))]
-pub(super) async fn status(State(sources): Shared) -> Answer<Status> {
-    in_time(sources.health()?.status()).await.map(Json)
+pub(super) async fn status(State(sources): Shared, Query(asked): Query<StatusQuery>) -> Answer<Status> {
+    let health = sources.health()?;
+    in_time(if asked.partial { health.status() } else { health.whole_status() }).await.map(Json)
 }
 
 /// What the matcher says of one process, without knowing the truth.

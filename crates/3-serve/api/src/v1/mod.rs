@@ -31,6 +31,7 @@ use utoipa_axum::routes;
 pub use comparison::{FailureGroup, Slowdown};
 pub(crate) use export::BINARY_PAGE;
 pub use finding::{Finding, Mood};
+pub(crate) use health::StatusQuery;
 pub use health::{Clock, InstanceHealth, ProcessUse};
 pub use map::ServiceMap;
 pub use overview::{Overview, OverviewQuery};

@@ -9,7 +9,7 @@ use crate::problem::Problem;
 use crate::{Length, Moment};
 
 /// Which traces to search or export. The same words are parameters of the API and options of the commands.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams, clap::Args)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams, clap::Args)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Selection {
@@ -78,6 +78,10 @@ pub enum Order {
 }
 
 impl Selection {
+    pub(crate) fn is_relative(&self) -> bool {
+        [self.since, self.until].iter().any(|time| matches!(time, Some(Moment::Ago(_))))
+    }
+
     pub(crate) fn filter(&self, now_ns: i64) -> Result<Filter, Problem> {
         let Selection {
             service, method, entry_service, entry_method, instance, failure_service, failure_method, ..

@@ -1,11 +1,14 @@
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::StatusCode;
 use axum::middleware::map_response;
 use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
 use reqpath_api::v1::Selection;
 use reqpath_api::{ClientError, Export};
 use reqpath_records::{Trace, TraceLine};
@@ -78,6 +81,28 @@ async fn a_cluster_that_stays_away_is_an_error_and_not_an_end() {
 }
 
 #[tokio::test]
+async fn a_page_may_take_any_time_as_long_as_it_keeps_coming() {
+    let traces = traffic(0..5, |_, usual| usual);
+    let trickle = async |response: Response| {
+        let (head, body) = response.into_parts();
+        let body = to_bytes(body, usize::MAX).await.unwrap();
+        let pieces = Vec::from_iter(body.chunks(body.len() / 30).map(<[u8]>::to_vec));
+        let after_a_second = async |piece| {
+            tokio::time::advance(Duration::from_secs(1)).await;
+            Ok::<_, Infallible>(piece)
+        };
+        Response::from_parts(head, Body::from_stream(futures::stream::iter(pieces).then(after_a_second)))
+    };
+    let server = Server::of(node(&Arc::new(MemoryTraces::new(&traces))).layer(map_response(trickle))).await;
+    // While a blocking task lives, a paused clock moves only by hand.
+    let (_running, until_the_end) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || until_the_end.recv());
+    tokio::time::pause();
+    let mut export = client(&[&server.url]).export(Selection::default());
+    assert_eq!(until_caught_up(&mut export).await.unwrap(), traces);
+}
+
+#[tokio::test]
 async fn another_kind_of_server_is_told_from_an_empty_cluster() {
     let stranger = Server::of(Router::new().fallback(async || "hello")).await;
     let error = client(&[&stranger.url]).export(Selection::default()).next_page().await.unwrap_err();
@@ -102,4 +127,13 @@ async fn pages_of_json_lines_are_chained_by_their_headers() {
         }
     }
     assert_eq!(exported, traces[50..]);
+}
+
+#[tokio::test]
+async fn a_command_of_an_earlier_release_gets_no_page_that_it_would_misread() {
+    let earlier = "application/vnd.reqpath.page; version=0.1.0";
+    let server = Server::with(&[], Cluster::default()).await;
+    let request = reqpath_agent::http_client().unwrap().get(format!("{}/api/v1/export", server.url));
+    let answer = request.header("accept", earlier).send().await.unwrap();
+    assert_eq!(answer.headers()["content-type"], "application/jsonl");
 }

@@ -1,0 +1,157 @@
+//! `reqpath export` against servers that misbehave, and options that would make it skip traces.
+
+use std::path::Path;
+use std::process::Output;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use axum::Router;
+use axum::body::{Body, Bytes, to_bytes};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{self, StatusCode};
+use axum::middleware::map_response;
+use axum::response::Response;
+use reqpath_records::TraceLine;
+use reqpath_store::{ExportPage, MemoryTraces};
+use serde_json::Value;
+use tokio::net::TcpListener;
+
+const PAGE: &str = "<html><body>an error page</body></html>";
+const PROTOBUF: &str = "application/x-protobuf";
+/// A `google.rpc.Status` whose message clears a terminal.
+const REFUSAL: &str = "\x12\x06\x1b[2Jno";
+
+async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    (listener, url)
+}
+
+async fn serve(routes: Router) -> String {
+    let (listener, url) = listen().await;
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    url
+}
+
+/// Has one trace of one span, from long ago.
+fn viewer() -> Router {
+    let line = r#"{"trace_id":"00000000000000000000000000000001","state":"complete","first_failure":null,
+        "spans":[{"id":"0000000000000001","parent":null,"host":"h","service":"s","instance":"i","kind":"server",
+        "method":"GET /\u009b2J\u202e","start_ns":1500000000000000000,"end_ns":1500000000000000001,
+        "raw_start_ns":1500000000000000000,"raw_end_ns":1500000000000000001,"local":"10.0.0.1:80",
+        "peer":"10.0.0.2:9","seq":1,"status":200,"error":false}]}"#;
+    let trace = serde_json::from_str::<TraceLine>(line).unwrap().try_into().unwrap();
+    reqpath_api::router_without_cluster(Arc::new(MemoryTraces::new([trace])))
+}
+
+/// Gives this answer to the first request, and accepts all others.
+async fn http_collector(status: u16, media_type: &'static str, body: &'static str) -> String {
+    let requests = Arc::new(AtomicUsize::new(0));
+    let answer = async move |_: Bytes| match requests.fetch_add(1, Relaxed) {
+        0 => (StatusCode::from_u16(status).unwrap(), [(CONTENT_TYPE, media_type)], body),
+        _ => (StatusCode::OK, [(CONTENT_TYPE, PROTOBUF)], ""),
+    };
+    serve(Router::new().fallback(answer)).await
+}
+
+/// The same over gRPC. Its first answer has no gRPC status.
+async fn grpc_collector(status: u16, body: &'static str) -> String {
+    let (listener, url) = listen().await;
+    let mut first = Some((status, body));
+    tokio::spawn(async move {
+        loop {
+            let mut connection = h2::server::handshake(listener.accept().await.unwrap().0).await.unwrap();
+            let mut requests = Vec::new();
+            while let Some(Ok((request, mut answer))) = connection.accept().await {
+                let is_first = first.is_some();
+                let (status, body) = first.take().unwrap_or((200, "\0\0\0\0\0"));
+                let head = http::Response::builder().status(status).body(()).unwrap();
+                let mut rest = answer.send_response(head, false).unwrap();
+                rest.send_data(body.into(), is_first).unwrap();
+                if !is_first {
+                    rest.send_trailers(FromIterator::from_iter([("grpc-status".parse().unwrap(), 0.into())])).unwrap();
+                }
+                requests.push(request);
+            }
+        }
+    });
+    format!("{url} --grpc")
+}
+
+async fn run(folder: &Path, arguments: String) -> Output {
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_reqpath"));
+    command.current_dir(folder).args(arguments.split(' ')).env("NO_PROXY", "*").kill_on_drop(true);
+    command.output().await.unwrap()
+}
+
+fn said(output: &Output) -> String {
+    String::from_utf8_lossy(&output.stderr).into()
+}
+
+/// Whether the first of two runs succeeded, and how many spans were accepted and rejected after the second.
+async fn export_twice(collector: String) -> (bool, [u64; 2]) {
+    let (folder, from) = (tempfile::tempdir().unwrap(), serve(viewer()).await);
+    let export = || run(folder.path(), format!("export --from {from} --state state.json --otlp {collector}"));
+    let (first, second) = (export().await, export().await);
+    assert!(second.status.success(), "{}", said(&second));
+    let state: Value = serde_json::from_slice(&std::fs::read(folder.path().join("state.json")).unwrap()).unwrap();
+    (first.status.success(), ["accepted_spans", "rejected_spans"].map(|count| state[count].as_u64().unwrap()))
+}
+
+#[tokio::test]
+async fn only_the_collectors_own_refusal_gives_spans_up() {
+    for (status, passes) in [(400, false), (403, false), (408, true), (413, false), (500, true), (502, true)] {
+        assert_eq!(export_twice(http_collector(status, "text/html", PAGE).await).await, (passes, [1, 0]), "{status}");
+        assert_eq!(export_twice(grpc_collector(status, PAGE).await).await, (passes, [1, 0]), "gRPC, {status}");
+    }
+    assert_eq!(export_twice(http_collector(400, "text/plain", "").await).await, (false, [1, 0]));
+    assert_eq!(export_twice(grpc_collector(200, "").await).await, (true, [1, 0]));
+    assert_eq!(export_twice(http_collector(400, PROTOBUF, REFUSAL).await).await, (false, [0, 1]));
+}
+
+#[tokio::test]
+async fn a_saved_place_is_never_used_with_filters_that_would_skip_traces() {
+    let (folder, from) = (tempfile::tempdir().unwrap(), serve(viewer()).await);
+    let to = http_collector(200, PROTOBUF, "").await;
+    let export = |filter| run(folder.path(), format!("export --from {from} --otlp {to} --state state.json {filter}"));
+    assert!(said(&export("--until 10s").await).contains("a relative --until"));
+    assert!(export("--service other").await.status.success());
+    assert!(said(&export("--service s").await).contains("other filters"));
+    assert!(export("--service other --since 1h").await.status.success());
+}
+
+#[tokio::test]
+async fn relative_times_count_back_from_the_servers_present() {
+    let output = run(Path::new("."), format!("export --from {} --since 5s --out -", serve(viewer()).await)).await;
+    assert!(said(&output).contains("Exported 1 trace"), "{}", said(&output));
+}
+
+#[tokio::test]
+async fn a_follower_stops_where_retention_has_overtaken_it() {
+    static PAGES: AtomicUsize = AtomicUsize::new(0);
+    let overtake = async |response: Response| {
+        let (mut head, body) = response.into_parts();
+        let page: ExportPage = postcard::from_bytes(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
+        let number = PAGES.fetch_add(1, Relaxed);
+        head.headers.remove(http::header::CONTENT_LENGTH);
+        head.status = if number < 10 { head.status } else { StatusCode::GONE };
+        Response::from_parts(
+            head,
+            Body::from(postcard::to_stdvec(&ExportPage { overtaken: number == 1, ..page }).unwrap()),
+        )
+    };
+    let from = serve(viewer().layer(map_response(overtake))).await;
+    let output = run(Path::new("."), format!("export --from {from} --follow --out -")).await;
+    assert!(said(&output).contains("retention removed traces before it reached them. It wrote 1 trace"));
+    assert_eq!(output.status.code(), Some(1));
+}
+
+#[tokio::test]
+async fn text_from_a_name_or_a_collector_never_steers_the_terminal() {
+    let (from, to) = (serve(viewer()).await, http_collector(403, PROTOBUF, REFUSAL).await);
+    for command in ["search".into(), "search --json".into(), format!("export --otlp {to}")] {
+        let output = run(Path::new("."), format!("{command} --from {from}")).await;
+        let text = said(&output) + str::from_utf8(&output.stdout).unwrap();
+        assert!(text.contains("2J") && !text.contains(['\x1b', '\u{9b}', '\u{202e}']), "{text:?}");
+    }
+}
