@@ -24,7 +24,7 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let status = args.remote.client()?.status().await?;
+    let status = args.remote.client()?.partial_status().await?;
     let mut out = TabWriter::new(std::io::stdout().lock());
     if args.json {
         writeln!(out, "{}", serde_json::to_string(&status)?)?;

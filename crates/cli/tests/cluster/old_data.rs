@@ -23,6 +23,11 @@ fn the_first_release_keeps_its_traces_and_links_its_pending_spans() {
     check("tests/data/cluster-2");
 }
 
+#[test]
+fn the_second_release_keeps_its_traces_and_links_its_pending_spans() {
+    check("tests/data/cluster-3");
+}
+
 fn check(fixture: &str) {
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join(fixture);
     let read = |name| std::io::read_to_string(files::open(&fixture.join(name)).unwrap()).unwrap();

@@ -16,7 +16,7 @@ until "$reqpath" status >/dev/null 2>&1; do sleep 0.2; done
 "$reqpath" sim tiny --seed 1 --seconds 600 --load 0.1 --to "$REQPATH_FROM" &
 agents=$!
 until [[ -f node-1/consensus/snapshot ]]; do sleep 1; done
-sleep 5
+sleep 25
 "$reqpath" export --out "$fixture/traces.jsonl.zst"
 kill -KILL $agents
 sleep 0.3

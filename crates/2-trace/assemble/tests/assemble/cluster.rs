@@ -116,7 +116,7 @@ impl Cluster {
         }
     }
 
-    /// Spreads `inputs`, which are in order of time, over the members by host. All hosts are known from the start.
+    /// Spreads `inputs`, which are in order of time, over the members by host. Each host is known from its first.
     pub fn start(&mut self, inputs: Vec<Input>) {
         let (mut inputs, mut hosts, mut ordinals) = (inputs, FxHashMap::<Name, KnownHost>::default(), 0..);
         for fragment in inputs.iter_mut().flat_map(|(_, linked)| &mut linked.fragments) {
@@ -128,9 +128,8 @@ impl Cluster {
             let spans = [head].into_iter().chain(calls.iter_mut().map(|call| &mut call.span));
             spans.zip(&mut ordinals).for_each(|(span, ordinal)| span.ordinal = ordinal);
         }
-        let since_ns = inputs.first().map_or(0, |input| input.0);
-        for (_, Linked { progress, .. }) in &inputs {
-            let new = KnownHost { name: progress.host, since_ns, addresses: Vec::new() };
+        for (since_ns, Linked { progress, .. }) in &inputs {
+            let new = KnownHost { name: progress.host, since_ns: *since_ns, addresses: Vec::new() };
             let known = &mut hosts.entry(progress.host).or_insert(new).addresses;
             let tenures = progress.addresses.iter().map(|&address| (address, i64::MIN, i64::MAX));
             known.extend(Vec::from_iter(tenures.filter(|tenure| !known.contains(tenure))));
@@ -139,7 +138,7 @@ impl Cluster {
         for member in &mut self.members {
             self.known.iter().for_each(|host| member.assembler.know(host.clone()));
         }
-        self.now_ns = self.now_ns.max(since_ns);
+        self.now_ns = self.now_ns.max(inputs.first().map_or(0, |input| input.0));
         self.spread(inputs);
     }
 

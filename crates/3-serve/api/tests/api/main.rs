@@ -7,5 +7,6 @@ mod export;
 mod jaeger;
 mod overview;
 mod scene;
+mod status;
 mod support;
 mod traces;

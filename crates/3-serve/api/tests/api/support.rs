@@ -59,6 +59,7 @@ pub fn traffic(seconds: std::ops::Range<i64>, change: impl Fn(i64, Request) -> R
 pub struct Cluster {
     pub late_agent: bool,
     pub out_of_reach: bool,
+    pub unaccounted_hosts: Vec<Name>,
     /// By service.
     pub stuck: Vec<(&'static str, Stuck)>,
 }
@@ -77,6 +78,7 @@ impl Health for Cluster {
             gaps: vec![],
         };
         let mut status = Status { now_ns: NOW_NS, agents: vec![agent], ..Status::default() };
+        status.unaccounted_hosts = self.unaccounted_hosts.clone();
         status.ledger.unseen.insert("kernel_dropped_packets".into(), 1);
         if self.out_of_reach { Err("no leader".into()) } else { Ok(status) }
     }

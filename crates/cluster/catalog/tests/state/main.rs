@@ -1,5 +1,6 @@
 //! The catalog as a state machine, with no Raft and no nodes.
 
+mod first_tables;
 mod hosts;
 mod rig;
 mod settings;

@@ -11,28 +11,12 @@ pub(super) fn check(record: &Record, breaches: &mut Breaches) {
     let acknowledged =
         Running::of(record.batches.values().filter_map(|batch| Some((batch.acknowledged_ns?, batch.count))));
     for read in &record.statuses {
-        let Status { ledger, agents, unaccounted_hosts, storage, .. } = &read.answer;
+        let Status { ledger, agents, .. } = &read.answer;
         for ledger in agents.iter().map(|agent| &agent.ledger).chain([ledger]) {
             breaches.require(ledger.adds_up(), Counted, "a ledger does not add up", || format!("{ledger:?}"));
         }
         let taken = ledger.stored + ledger.refused;
-        let (mut least, most) = (acknowledged.before(read.asked_ns), sent.before(read.answered_ns + 1));
-        if !unaccounted_hosts.is_empty() {
-            let is_excused = storage.blobs_unreachable > 0;
-            breaches.require(is_excused, Counted, "hosts are left out for no reason", || format!("{storage:?}"));
-            // It answers for the other hosts, each by itself.
-            least = 0;
-            for &host in record.agents.keys().filter(|host| !unaccounted_hosts.contains(host)) {
-                let own = record.batches.iter().filter(|(key, _)| key.0 == host).map(|(_, batch)| batch);
-                let owed = own.filter(|it| it.acknowledged_ns.is_some_and(|ns| ns < read.asked_ns)).map(|it| it.count);
-                let shown =
-                    agents.iter().find(|agent| agent.host == host).map(|it| it.ledger.stored + it.ledger.refused);
-                let owed: u64 = owed.sum();
-                let counts = || format!("{shown:?} of {host} taken, and {owed} acknowledged");
-                breaches.require(shown.unwrap_or(0) >= owed, Durable, "the ledger lacks acknowledged spans", counts);
-                least += owed;
-            }
-        }
+        let (least, most) = (acknowledged.before(read.asked_ns), sent.before(read.answered_ns + 1));
         let counts = || format!("{taken} taken, {least} acknowledged and {most} sent at {}", read.asked_ns);
         breaches.require(taken >= least, Durable, "the ledger lacks acknowledged spans", counts);
         breaches.require(taken <= most, Counted, "the ledger has more than was sent", counts);

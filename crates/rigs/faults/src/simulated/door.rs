@@ -97,7 +97,7 @@ impl Reader for Server {
     }
 
     async fn status(&self) -> Result<Status> {
-        let status = timeout(READ_LIMIT, self.ask(async |node| node.health.status().await)).await??;
+        let status = timeout(READ_LIMIT, self.ask(async |node| node.health.whole_status().await)).await??;
         let nodes = || Vec::from_iter(status.nodes.iter().map(|it| (it.id, it.state, it.leader, it.hosts, it.lag_ms)));
         let (ledger, storage) = (&status.ledger, &status.storage);
         let (stored, pending, short) = (ledger.stored, ledger.pending, storage.blobs_short_of_copies);

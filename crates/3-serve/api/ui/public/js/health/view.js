@@ -16,7 +16,8 @@ import { healthVerdict, unaccounted } from "./verdict.js";
 /** @param {import("../address.js").Address} address */
 export async function healthView({ query }) {
   if (query.host) return plansView(query.host, query.instance);
-  const [status, instances, clocks] = await Promise.allSettled([get("status"), get("instances"), get("clocks")]);
+  const asked = /** @type {const} */ ([get("status", { partial: true }), get("instances"), get("clocks")]);
+  const [status, instances, clocks] = await Promise.allSettled(asked);
   if (status.status === "rejected") {
     if (!(status.reason instanceof ApiError && status.reason.status === 404)) throw status.reason;
     const advice = "These traces come from a file. Health shows a running cluster's ledger, agents and matchers.";
