@@ -8,11 +8,14 @@ use bytesize::ByteSize;
 use reqpath_catalog::{Budget, RetentionOrder};
 use reqpath_node::operator::{self, Order, Outcome};
 use reqpath_platform::NodeId;
+use reqwest::StatusCode;
 
 use crate::local_cluster::{DEFAULT_PORT, LocalCluster, interrupted};
 use crate::remote::Remote;
 
 const ORDER_LIMIT: Duration = Duration::from_secs(30);
+/// Longer than a node that is alive takes to survey the others.
+const CONSIDER_LIMIT: Duration = Duration::from_secs(15);
 const ORDER_ROUNDS: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -35,6 +38,8 @@ enum Action {
         #[arg(long, default_value_t = DEFAULT_PORT)]
         port: u16,
     },
+    /// Found a new cluster, once its nodes have started with the files of `reqpath init`
+    Found(Remote),
     /// Move a node's work and copies to the others, and wait until that is done
     Drain(OnNode),
     /// Give a drained node work again
@@ -105,6 +110,7 @@ fn parse_budget(text: &str) -> Result<Budget, String> {
 pub async fn run(args: Args) -> Result<()> {
     let (remote, order) = match args.action {
         Action::Up { nodes, dir, port } => return up(nodes, dir, port).await,
+        Action::Found(remote) => (remote, Order::Found),
         Action::Drain(on) => (on.remote, Order::Drain { node: NodeId(on.node) }),
         Action::Resume(on) => (on.remote, Order::Resume { node: NodeId(on.node) }),
         Action::Remove { on, force } => (on.remote, Order::Remove { node: NodeId(on.node), force }),
@@ -115,13 +121,18 @@ pub async fn run(args: Args) -> Result<()> {
         Action::AbandonMissing { remote, .. } => (remote, Order::AbandonMissing),
         Action::WriteOff { remote, .. } => (remote, Order::WriteOff),
     };
-    let mut outcome = give(&remote, &order).await?;
-    if outcome == Outcome::Draining {
-        eprintln!("Draining. It goes on even if you stop waiting.");
-    }
-    while outcome == Outcome::Draining {
-        tokio::time::sleep(POLL_INTERVAL).await;
-        outcome = give(&remote, &order).await?;
+    let mut outcome = match order {
+        Order::AbandonMissing => abandon_missing(&remote).await?,
+        _ => give(&remote, &order).await?,
+    };
+    if let (Outcome::Draining, Order::Drain { node } | Order::Remove { node, .. }) = (&outcome, &order) {
+        let remove = matches!(order, Order::Remove { .. });
+        let rest = if remove { ", but the removal then needs this command again" } else { "" };
+        eprintln!("Draining. That goes on even if you stop waiting{rest}.");
+        while outcome == Outcome::Draining {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            outcome = give(&remote, &Order::Finish { node: *node, remove }).await?;
+        }
     }
     match outcome {
         Outcome::Abandoned { nodes } => nodes.iter().for_each(|node| println!("Node {node} is no longer a member.")),
@@ -157,23 +168,44 @@ async fn up(nodes: u16, dir: PathBuf, port: u16) -> Result<()> {
     }
 }
 
-/// Asks each node in turn until one can answer, for long enough to outlast an election. The override is not repeated,
-/// since an election is just when it would no longer be refused.
+/// Asks each node in turn until one can answer, for long enough to outlast an election.
 async fn give(remote: &Remote, order: &Order) -> Result<Outcome> {
     let (http, mut causes, urls) = (remote.http()?, Vec::new(), remote.from.as_slice());
-    let rounds = if matches!(order, Order::AbandonMissing) { 1 } else { ORDER_ROUNDS };
     let first = remote.client()?.first_ready(0..urls.len()).await.unwrap_or(0);
-    for url in urls.iter().cycle().skip(first).take(rounds * urls.len()) {
+    for url in urls.iter().cycle().skip(first).take(ORDER_ROUNDS * urls.len()) {
         if causes.len() == urls.len() {
             causes.clear();
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        match http.post(format!("{url}{}", operator::PATH)).json(order).timeout(ORDER_LIMIT).send().await {
-            Ok(answer) if answer.status().is_success() => return Ok(answer.json().await?),
-            Ok(answer) if answer.status().is_client_error() => bail!("{}", answer.text().await?.trim()),
-            Ok(answer) => causes.push(format!("{url}: {}", answer.text().await?.trim())),
-            Err(cause) => causes.push(format!("{url}: {}", anyhow::Error::from(cause).root_cause())),
+        match send(&http, url, order, ORDER_LIMIT).await? {
+            Ok(outcome) => return Ok(outcome),
+            Err(cause) => causes.push(cause),
         }
     }
     bail!("no node could do it. {}", causes.join("; "))
+}
+
+/// A node that is cut off would obey, so all are asked before one is ordered, and one refusal ends it. The order is
+/// never repeated, since it may have been carried out.
+async fn abandon_missing(remote: &Remote) -> Result<Outcome> {
+    let (http, urls) = (remote.http()?, remote.from.as_slice());
+    let consider = urls.iter().map(|url| send(&http, url, &Order::ConsiderAbandoning, CONSIDER_LIMIT));
+    let answers = futures::future::try_join_all(consider).await?;
+    let Some(willing) = answers.iter().position(Result::is_ok) else {
+        bail!("no node could do it. {}", Vec::from_iter(answers.into_iter().filter_map(Result::err)).join("; "))
+    };
+    send(&http, &urls[willing], &Order::AbandonMissing, ORDER_LIMIT).await?.map_err(anyhow::Error::msg)
+}
+
+/// Fails if the order is refused. The inner error says why this node could not answer.
+async fn send(http: &reqwest::Client, url: &str, order: &Order, limit: Duration) -> Result<Result<Outcome, String>> {
+    match http.post(format!("{url}{}", operator::PATH)).json(order).timeout(limit).send().await {
+        Ok(answer) if answer.status().is_success() => Ok(Ok(answer.json().await?)),
+        Ok(answer) if answer.status() == StatusCode::UNPROCESSABLE_ENTITY => {
+            bail!("{url} does not know this order, so it runs another release than this command")
+        }
+        Ok(answer) if answer.status().is_client_error() => bail!("{}", answer.text().await?.trim()),
+        Ok(answer) => Ok(Err(format!("{url}: {}", answer.text().await?.trim()))),
+        Err(cause) => Ok(Err(format!("{url}: {}", anyhow::Error::from(cause).root_cause()))),
+    }
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use reqpath_access::{Authority, Role};
-use reqpath_node::Config;
+use reqpath_node::{Config, FOUNDING_MARK};
 use reqpath_records::Name;
 use reqwest::Url;
 
@@ -121,10 +121,13 @@ pub fn run(args: Args) -> Result<()> {
     let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
     made.with_context(|| format!("cannot create {}", dir.display()))?;
     authority.save(&path)?;
+    if is_new {
+        std::fs::write(dir.join(FOUNDING_MARK), "The first node deletes this file as it starts. Do not copy it.\n")?;
+    }
     write_credentials(dir, &authority, |file| !file.exists())?;
     for (number, node) in (1..).zip(&nodes).filter(|(number, _)| !node_file(dir, *number, "toml").exists()) {
-        configure(number, node, &nodes[..authority.founders], args.data.as_deref())
-            .save(&node_file(dir, number, "toml"))?;
+        let config = configure(number, node, &nodes[..authority.founders], args.data.as_deref());
+        config.save(&node_file(dir, number, "toml"))?;
     }
     let mut rezoned = Vec::new();
     for (number, node) in (1..).zip(&nodes) {
@@ -144,7 +147,7 @@ pub fn run(args: Args) -> Result<()> {
     if has_new_witness {
         print_line(
             "\nnode-1.toml has changed too. Once node 2 has started, copy it to its machine again: with the old file,\n\
-             node 1 could found a second cluster if it ever lost its disk. It needs no restart.",
+             node 1 would not know where to join if it ever lost its disk. It needs no restart.",
         )?;
     }
     Ok(())
@@ -241,8 +244,15 @@ fn explain(dir: &Path, nodes: &[Address], known: usize) -> Result<()> {
         ))?;
     }
     let urls: Vec<_> = nodes.iter().map(|node| format!("https://{}", node.with_port_offset(0))).collect();
+    if known == 0 {
+        print_line(format!(
+            "\nOnce all have started, found the cluster. Nodes that run from {dir} itself do that unasked:\n\n  \
+             reqpath cluster found --credentials operator.credentials --from {}",
+            urls[0]
+        ))?;
+    }
     print_line(format!(
-        "\nA new cluster is ready once all of its nodes have started. Then:\n\n  \
+        "\nThen:\n\n  \
          reqpath agent --credentials agent.credentials --to {}\n  \
          reqpath status --credentials reader.credentials --from {first}\n\n\
          For the UI, have the browser trust authority.pem, open {first}, and log in with any name and the\n\

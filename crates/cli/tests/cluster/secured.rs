@@ -57,6 +57,37 @@ fn a_secured_cluster_grows_and_changes_its_credentials_without_losing_a_span() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn one_init_founds_one_cluster_unasked() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let first = format!("127.{}.{low}.5", high | 1);
+    let ask =
+        |words: &str| run(dir, &format!("{words} --credentials operator.credentials --from https://{first}:7700"));
+    let says = |words: &str| {
+        eventually(|| {
+            Some(ask("status").unwrap_or_else(|it| it)).filter(|it| it.contains(words)).ok_or(words.to_owned())
+        })
+    };
+    run(dir, &format!("init {first} --dir .")).unwrap();
+    let node = start_node(dir, 1);
+    eventually(|| ask("status"));
+    drop(node);
+    std::fs::remove_dir_all(dir.join("node-1")).unwrap();
+    let _node = start_node(dir, 1);
+    says("reqpath cluster found");
+    ask("cluster found").unwrap();
+    eventually(|| ask("status"));
+    assert!(ask("cluster found").unwrap_err().contains("knows of a cluster already"));
+    assert!(
+        ask("cluster abandon-missing --accept-data-loss")
+            .unwrap_err()
+            .starts_with("reqpath: the cluster has a working")
+    );
+}
+
+#[test]
 fn init_writes_zones_for_new_nodes_and_known_ones() {
     let folder = tempfile::tempdir().unwrap();
     let zones =

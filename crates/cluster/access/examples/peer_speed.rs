@@ -23,7 +23,7 @@ impl Handler for Sink {
 async fn main() -> Result<()> {
     let file = tempfile::NamedTempFile::new()?.into_temp_path();
     Authority::new()?.issue_node("127.0.0.1")?.save(&file)?;
-    let keys = Keys::follow(&file)?;
+    let keys = Keys::follow(&file, "127.0.0.1")?;
     for (name, tls) in [("plain", None), ("TLS", Some(keys.peers()))] {
         let network = TcpNetwork::bind_with("127.0.0.1:0", tls).await?;
         network.serve(Service::Blobs, Arc::new(Sink));

@@ -7,10 +7,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use parking_lot::RwLock;
 use reqpath_platform::PeerTls;
+use rustls::client::verify_server_name;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
@@ -31,6 +32,7 @@ pub fn install_crypto() {
 
 pub struct Keys {
     path: PathBuf,
+    host: String,
     current: RwLock<Current>,
     peers: watch::Sender<PeerTls>,
 }
@@ -41,12 +43,13 @@ struct Current {
 }
 
 impl Keys {
-    /// Reads the file now, and again every second. A file that has become unusable changes nothing.
-    pub fn follow(path: &Path) -> Result<Arc<Self>> {
+    /// Reads the file now, and again every second. A file that has become unusable, or is not for this host, changes nothing.
+    pub fn follow(path: &Path, host: &str) -> Result<Arc<Self>> {
         let file = read(path)?;
-        let (https, peers) = tls(&file).with_context(|| path.display().to_string())?;
+        let (https, peers) = tls(&file, host).with_context(|| path.display().to_string())?;
         let current = RwLock::new(Current { file, https });
-        let keys = Arc::new(Self { path: path.to_owned(), current, peers: watch::Sender::new(peers) });
+        let keys =
+            Arc::new(Self { path: path.to_owned(), host: host.to_owned(), current, peers: watch::Sender::new(peers) });
         let followed = Arc::downgrade(&keys);
         std::thread::Builder::new().name("credentials".into()).spawn(move || keep_reloading(followed))?;
         Ok(keys)
@@ -69,7 +72,7 @@ impl Keys {
         let mut current = self.current.upgradable_read();
         let file = read(&self.path)?;
         if current.file != file {
-            let (https, peers) = tls(&file).with_context(|| self.path.display().to_string())?;
+            let (https, peers) = tls(&file, &self.host).with_context(|| self.path.display().to_string())?;
             current.with_upgraded(|current| *current = Current { file, https });
             self.peers.send_replace(peers);
             tracing::info!(file = %self.path.display(), "took up new credentials");
@@ -94,8 +97,10 @@ fn read(path: &Path) -> Result<NodeCredentials> {
     files::load(path, "a node's")
 }
 
-fn tls(file: &NodeCredentials) -> Result<(TlsAcceptor, PeerTls)> {
+fn tls(file: &NodeCredentials, host: &str) -> Result<(TlsAcceptor, PeerTls)> {
     let chain = files::certificates(&file.certificate).context("`certificate`")?;
+    let own = ParsedCertificate::try_from(chain.first().context("`certificate` is empty")?)?;
+    verify_server_name(&own, &host.try_into()?).with_context(|| format!("these are not the credentials of {host}"))?;
     let key = PrivateKeyDer::from_pem_slice(file.key.as_bytes()).context("`key`")?;
     let mut roots = RootCertStore::empty();
     files::certificates(&file.authorities)

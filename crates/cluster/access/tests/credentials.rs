@@ -33,7 +33,7 @@ impl Node {
         let folder = tempfile::tempdir().unwrap();
         let file = folder.path().join("node.credentials");
         authority.issue_node(host).unwrap().save(&file).unwrap();
-        let keys = Keys::follow(&file).unwrap();
+        let keys = Keys::follow(&file, host).unwrap();
         let network = TcpNetwork::bind_with("127.0.0.1:0", Some(keys.peers())).await.unwrap();
         network.serve(Service::Blobs, Arc::new(Echo));
         let server = Server::bind("127.0.0.1:0", Some(keys.clone())).await.unwrap();
@@ -179,4 +179,13 @@ async fn a_large_refused_upload_gets_its_reason() {
 async fn nothing_listens_off_loopback_without_credentials() {
     let refusals = [Server::bind("0.0.0.0:0", None).await.err(), TcpNetwork::bind("[::]:0").await.err()];
     assert!(refusals.iter().all(|refusal| refusal.as_ref().unwrap().to_string().contains("reqpath init")));
+}
+
+#[tokio::test]
+async fn another_nodes_credentials_are_not_taken_up() {
+    let authority = Authority::new().unwrap();
+    let node = Node::start(&authority, "127.0.0.1").await;
+    authority.issue_node("127.0.0.2").unwrap().save(&node.file).unwrap();
+    assert!(format!("{:#}", node.keys.reload().unwrap_err()).contains("not the credentials of 127.0.0.1"));
+    assert!(Keys::follow(&node.file, "127.0.0.1").is_err());
 }

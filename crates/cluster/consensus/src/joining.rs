@@ -1,23 +1,24 @@
 //! How a node with an empty disk gets an identity.
 //!
-//! It joins any cluster that it can find, under an id that was never used. Only when every founder says that it has
-//! never belonged to one does the first of them found a cluster, with itself as the only member. The others then join
-//! it like any new node.
+//! It joins any cluster that it can find, under an id that was never used. The first founder founds one, with itself as
+//! the only member, when every founder says that it has never belonged to one. It also needs leave to, since founders
+//! that have all lost their disks say the same. The others then join it like any new node.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use openraft::{ChangeMembers, EntryPayload};
 use reqpath_platform::NodeId;
 use tokio::time::{sleep, sleep_until};
 
-use crate::Unavailable;
 use crate::messages::Request;
 use crate::node::{Node, RETRY_PAUSE};
 use crate::session::Session;
 use crate::storage::Record;
 use crate::survey::Survey;
 use crate::types::{Entry, Identity, LogId, Seat, Vote};
+use crate::{OrderError, Unavailable};
 
 const ADMIT_LIMIT: Duration = Duration::from_secs(2);
 /// A lone founder knows nothing of nodes that joined later. They call it several times within this time.
@@ -60,7 +61,12 @@ impl Node {
             let admitted = self.ask(&leader, None, request, ADMIT_LIMIT).await;
             return Ok((admitted.map_err(|cause| format!("the leader has not admitted it: {cause}"))?, None));
         }
-        self.may_found(&survey)?;
+        self.could_found(&survey)?;
+        if !self.may_found.load(Relaxed) {
+            return Err("it has no data, and reaches no node that has. If the cluster is new, run `reqpath cluster \
+                        found`. Otherwise it joins once one of its founders, or the cluster's leader, is in reach"
+                .into());
+        }
         let identity = Identity { cluster: self.platform.machine.random(), id: NodeId(1), ticket: seat.ticket };
         tracing::info!("founding a new cluster");
         let entry = membership_entry(Vote::new(0, identity.id), 0, &[(identity.id, seat.clone())], 1);
@@ -82,7 +88,17 @@ impl Node {
         }
     }
 
-    fn may_found(&self, survey: &Survey) -> Result<(), String> {
+    pub async fn order_founding(self: Arc<Self>) -> Result<(), OrderError> {
+        let survey = self.survey_widely([]).await;
+        if let Some((address, _)) = survey.answers.iter().find(|(_, standing)| !standing.is_new) {
+            return Err(OrderError::Refused(format!("{address} knows of a cluster already, so none is founded")));
+        }
+        self.could_found(&survey).map_err(Unavailable)?;
+        self.may_found.store(true, Relaxed);
+        Ok(())
+    }
+
+    fn could_found(&self, survey: &Survey) -> Result<(), String> {
         let founders = &self.config.founders;
         if survey.answers.values().any(|standing| !standing.is_new) {
             return Err("it waits to join, but the cluster has no leader that it can reach".into());
@@ -110,11 +126,15 @@ pub(crate) fn membership_entry(author: Vote, index: u64, seats: &[(NodeId, Seat)
 impl Session {
     pub async fn admit(
         &self,
-        node: &Node,
+        node: &Arc<Node>,
         seat: Seat,
         wanted: Option<NodeId>,
         founders: u64,
     ) -> Result<Identity, Unavailable> {
+        // A member counts for copies and majorities from the start, so one that cannot be called would stop the others.
+        if let Some(cause) = node.survey([seat.address.clone()].into(), false).await.failures.remove(&seat.address) {
+            return Err(Unavailable(format!("it cannot be reached at its `peer_address`: {cause}")));
+        }
         let _changing = self.changing.lock().await;
         node.machine.wait_until_applied(self.read_index().await?).await;
         let (known, used) = node.machine.read(|image| (image.books.membership.clone(), image.books.ids_used.clone()));

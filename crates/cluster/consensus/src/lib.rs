@@ -13,6 +13,7 @@ mod messages;
 mod node;
 mod proposals;
 mod recovery;
+mod reigns;
 mod relay;
 mod replica;
 mod runtime;
@@ -27,5 +28,5 @@ mod transport;
 mod types;
 mod voters;
 
-pub use replica::{Config, Member, Replica, Unavailable};
+pub use replica::{Config, Member, OrderError, Replica, Unavailable};
 pub use state::{Applied, State};

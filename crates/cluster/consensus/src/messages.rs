@@ -7,6 +7,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError, ConflictHint, TransferLe
 use reqpath_platform::{NodeId, tagged};
 use serde::{Deserialize, Serialize};
 
+use crate::reigns::Reigns;
 use crate::types::{Identity, LogId, Membership, Seat, SnapshotMeta, Types, Vote};
 
 pub(crate) fn encode(message: &impl Serialize) -> Bytes {
@@ -34,7 +35,7 @@ pub(crate) enum Request {
         wanted: Option<NodeId>,
         founders: u64,
     },
-    /// Asks the leader to commit an entry now. Gives its [`Floor`], or `None` to a node that has no seat.
+    /// Asks the leader to commit an entry now. Gives it as [`Fresh`], or `None` to a node that has no seat.
     Refresh,
     /// Gives a [`Written`], or `None` if the node does not lead and so did nothing.
     Propose(Vec<Bytes>),
@@ -89,6 +90,13 @@ impl From<Rejection> for AppendError<Types> {
 }
 
 #[derive(Serialize, Deserialize)]
+pub(crate) struct Fresh {
+    pub log: LogId,
+    #[serde(default)]
+    pub reigns: Reigns,
+}
+
+#[derive(Serialize, Deserialize)]
 pub(crate) struct SnapshotPiece {
     pub vote: Vote,
     pub meta: SnapshotMeta,
@@ -121,6 +129,12 @@ pub(crate) struct Standing {
     pub median_ns: Option<i64>,
     pub time_floor_ns: Option<i64>,
     pub asker_is_removed: bool,
+    /// It serves, and its own last survey got no answer from the asker.
+    #[serde(default)]
+    pub misses_asker: bool,
+    /// As its own configuration gives it.
+    #[serde(default)]
+    pub address: String,
     pub history: Option<History>,
 }
 

@@ -29,6 +29,9 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// Every start waits a little; only a longer wait is worth a line in the log.
 const QUIET_WAIT: Duration = Duration::from_secs(5);
 
+const PARTED: &str = "its disk holds a history that the cluster has given up, as by a restore from a backup. \
+                      Empty its data folder, and it joins as a new node";
+
 pub(crate) struct Node {
     pub platform: Platform,
     pub config: Config,
@@ -42,6 +45,7 @@ pub(crate) struct Node {
     pub readiness: watch::Sender<Result<(), String>>,
     /// The disk belonged to a cluster once, so this node may join one but never found one.
     pub has_past: AtomicBool,
+    pub may_found: AtomicBool,
     /// Once it has, its id must not change.
     pub has_served: AtomicBool,
     /// Where nodes were last heard from, which overrules the membership when a node has moved.
@@ -62,6 +66,7 @@ impl Node {
     pub fn open(platform: Platform, config: Config, kind: Kind) -> Arc<Self> {
         let node = Arc::new(Self {
             machine: Machine::new(platform.clone(), kind),
+            may_found: AtomicBool::new(config.may_found),
             platform,
             config,
             started: Instant::now(),
@@ -115,8 +120,9 @@ impl Node {
                     self.log.replace(Default::default());
                     loss = Some(format!("node {} was removed from the cluster", identity.id));
                 }
-                Err(End::Removed) => return self.wait_because("it was removed; a restart makes it join as a new node"),
-                Err(End::Failed(cause)) => return self.wait_because(format!("Raft has stopped: {cause}")),
+                Err(End::Removed) => return self.stop_because("it was removed; a restart makes it join as a new node"),
+                Err(End::Parted) => return self.stop_because(PARTED),
+                Err(End::Failed(cause)) => return self.stop_because(&format!("Raft has stopped: {cause}")),
             }
         }
     }
@@ -148,6 +154,11 @@ impl Node {
             last_warning.clone_from(&reason);
         }
         self.readiness.send_modify(|readiness| *readiness = Err(reason));
+    }
+
+    fn stop_because(&self, reason: &str) {
+        tracing::warn!("this node cannot serve: {reason}");
+        self.readiness.send_modify(|readiness| *readiness = Err(reason.into()));
     }
 
     pub fn identity(&self) -> Option<Identity> {
@@ -211,5 +222,7 @@ impl Node {
 /// Why a node stops taking part under its id.
 pub(crate) enum End {
     Removed,
+    /// Its disk holds a history that the cluster does not.
+    Parted,
     Failed(String),
 }

@@ -15,6 +15,8 @@ use crate::messages::Request;
 use crate::node::Node;
 use crate::proposals::ANSWER_LIMIT;
 use crate::state::{Applied, Kind, State};
+use crate::takeover::TERM_LEAP;
+use crate::types::LogId;
 
 const COMMAND_BYTES_MAX: usize = 8 << 20;
 const REMOVE_LIMIT: Duration = Duration::from_secs(5);
@@ -28,11 +30,14 @@ pub struct Config {
     pub founders: Vec<String>,
     /// Voters are spread over zones. A node that names none is taken to fail alone.
     pub zone: Option<String>,
+    /// Whether the first founder may found a cluster without [an order](Replica::found).
+    pub may_found: bool,
 }
 
 impl Config {
-    pub(crate) fn voters_at_founding(&self) -> usize {
-        self.founders.len().min(3)
+    /// Whether founders have yet to become voters. An override ends the wait for them.
+    pub(crate) fn is_founding(&self, voters_most: usize, last: Option<LogId>) -> bool {
+        voters_most < self.founders.len().min(3) && last.is_none_or(|last| last.leader_id.term < TERM_LEAP)
     }
 }
 
@@ -52,6 +57,15 @@ impl Unavailable {
     pub(crate) fn because(reason: impl ToString) -> Self {
         Self(reason.to_string())
     }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OrderError {
+    /// The order would do harm, so no other node must be given it either.
+    #[error("{0}")]
+    Refused(String),
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
 }
 
 /// One node's copy of a replicated state. It runs until its process ends.
@@ -195,8 +209,18 @@ impl<S: State> Replica<S> {
 
     /// The operator's override: removes every member that does not answer now, without their consent, and returns
     /// their ids. Whatever only they had is lost, and if they still run they may go on as a cluster of their own.
-    /// Refuses while a leader has a majority.
-    pub async fn abandon_missing(&self) -> Result<Vec<NodeId>, Unavailable> {
+    /// Refuses while a majority works.
+    pub async fn abandon_missing(&self) -> Result<Vec<NodeId>, OrderError> {
         self.node.spawn(self.node.clone().order_takeover()).await.map_err(Unavailable::because)?
+    }
+
+    /// Refuses as the override would, and changes nothing.
+    pub async fn consider_abandoning(&self) -> Result<(), OrderError> {
+        self.node.spawn(self.node.clone().survey_for_takeover()).await.map_err(Unavailable::because)?.map(drop)
+    }
+
+    /// The operator's word that the cluster is new. Only the first founder takes it.
+    pub async fn found(&self) -> Result<(), OrderError> {
+        self.node.spawn(self.node.clone().order_founding()).await.map_err(Unavailable::because)?
     }
 }

@@ -50,12 +50,12 @@ impl Node {
             Some(member) => Ok(member),
         };
         Ok(match (request, member) {
-            (Request::Standing { with_history }, _) => encode(&self.standing(with_history, is_removed)),
+            (Request::Standing { with_history }, _) => encode(&self.standing(with_history, colleague)),
             (Request::Admit { seat, wanted, founders }, _) => {
                 encode(&self.session()?.admit(&self, seat, wanted, founders).await?)
             }
             (_, Err(refusal)) => return Err(Unavailable::because(refusal)),
-            (Request::Refresh, Ok(member)) => encode(&self.session()?.refresh(member, from_address).await?),
+            (Request::Refresh, Ok(member)) => encode(&self.session()?.refresh(&self, member, from_address).await?),
             (Request::Propose(commands), _) => encode(&self.write_as_leader(commands).await?),
             (Request::ReadIndex, _) => encode(&self.read_index().await.ok()),
             (Request::Remove(id), _) => encode(&self.session()?.remove(&self, id).await?),

@@ -1,5 +1,6 @@
 //! A running Raft instance, held to its node's floor.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -77,13 +78,18 @@ impl Node {
         let membership = session.membership();
         let voters: Vec<_> = membership.voter_ids().collect();
         let asked = membership.nodes().filter(|(id, _)| voters.contains(id) || voters.contains(&session.identity.id));
-        let survey = self.survey(asked.map(|(id, seat)| self.address_of(*id, seat)).collect(), false).await;
+        // A node that is a majority by itself could begin to serve before it had heard from any founder.
+        let founders = self.config.founders.iter().filter(|_| membership.nodes().count() == 1).cloned();
+        let survey =
+            self.survey(asked.map(|(id, seat)| self.address_of(*id, seat)).chain(founders).collect(), false).await;
         if survey.says_removed() {
             return Err(End::Removed);
         }
         self.round_trips.lock().clone_from(&survey.round_trips);
         if membership.get_node(&session.identity.id).is_none() && !session.raft.is_leader() {
             self.wait_because("it is being removed");
+        } else if let Err(reason) = self.check_founders(&membership, &survey) {
+            self.wait_because(reason);
         } else if !self.has_served.load(Relaxed)
             && let Err(reason) = self.check_seated(session.identity.id, &membership)
         {
@@ -92,11 +98,24 @@ impl Node {
             self.machine.clock().settle(&voters);
             self.open_for_service();
         }
+        if session.raft.is_leader() {
+            self.call_former_founders(&membership);
+        }
         if self.machine.is_snapshot_due() {
             drop(session.raft.trigger().snapshot().await);
         }
         steward.tend(self, session, membership, &survey).await;
         Ok(())
+    }
+
+    /// A founder that returns empty knows only the other founders, which may be empty too. A call tells it where to join.
+    fn call_former_founders(self: &Arc<Self>, membership: &Membership) {
+        let is_former = |founder: &&String| membership.nodes().all(|(_, seat)| seat.address != **founder);
+        let (node, former) =
+            (self.clone(), BTreeSet::from_iter(self.config.founders.iter().filter(is_former).cloned()));
+        if !former.is_empty() {
+            self.spawn(async move { node.survey(former, false).await });
+        }
     }
 
     /// Commands wait for the founders, so that none is ever acknowledged by fewer voters than were asked for. And a
@@ -107,7 +126,7 @@ impl Node {
         let has_predecessor = applied.nodes().any(|(other, seat)| *other != id && seat.address == self.config.address);
         let is_vote_due = !applied.voter_ids().any(|voter| voter == id)
             && settled_voters(&applied) < voters_for(applied.nodes().count());
-        if voters_most < self.config.voters_at_founding() {
+        if self.config.is_founding(voters_most, *applied.log_id()) {
             Err("it waits for the other founders to join")
         } else if applied != *surveyed || applied.get_joint_config().len() > 1 || has_predecessor || is_vote_due {
             Err("it waits for the voters to be changed")

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::CORRECTION_NS_MAX;
+use crate::reigns::Reigns;
 use crate::types::{Entry, LogId, Membership};
 use crate::voters::settled_voters;
 
@@ -99,8 +100,12 @@ fn decode<S: State>(bytes: &[u8]) -> Result<Image, Unreadable> {
     let (mut books, (state, ahead_ns)): (Books, (S, i64)) = if tagged::is_tagged(bytes) {
         tagged::decode(bytes)?
     } else {
-        let (books, rest) = postcard::take_from_bytes(bytes).map_err(Unreadable::because)?;
-        (books, S::read_first_form(rest)?)
+        let ((last, applied, membership, ids_used, voters_most), rest) =
+            postcard::take_from_bytes(bytes).map_err(Unreadable::because)?;
+        (
+            Books { last, applied, membership, ids_used, voters_most, reigns: Reigns::default() },
+            S::read_first_form(rest)?,
+        )
     };
     books.applied.ahead_ns = ahead_ns;
     state.check_release()?;
@@ -146,6 +151,8 @@ pub(crate) struct Books {
     pub ids_used: BTreeSet<NodeId>,
     /// The most voters that the cluster ever had, which tells whether its founding was completed.
     pub voters_most: usize,
+    #[serde(default)]
+    pub reigns: Reigns,
 }
 
 impl Books {
@@ -181,6 +188,7 @@ impl Image {
                 books.voters_most = books.voters_most.max(settled_voters(&books.membership));
             }
         }
+        books.reigns.note(books.last, entry);
         books.last = Some(entry.log_id);
         Ok(replies)
     }

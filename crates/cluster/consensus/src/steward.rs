@@ -1,5 +1,5 @@
 //! The leader's care for the membership: it promotes learners, replaces dead voters, removes ids whose address has
-//! passed to another node, and steps aside for a voter that is better placed.
+//! passed to another node, puts wrong addresses right, and steps aside for a voter that is better placed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,13 +14,15 @@ use crate::messages::Reach;
 use crate::node::Node;
 use crate::session::{SURVEY_PAUSE, Session};
 use crate::survey::{PROMPT, Survey};
-use crate::types::Membership;
+use crate::types::{Membership, Seat};
 use crate::voters::{Claim, choose_voters};
 
 /// Longer than a restart takes.
 const REPLACE_VOTER_AFTER: Duration = Duration::from_secs(10);
 /// Longer than the voters' surveys can disagree about a node that has just died or started.
 const STEP_ASIDE_AFTER: Duration = Duration::from_millis(1500);
+/// The same when the voters miss the leader, which under load they may do for a few surveys.
+const UNREACHED_FOR: Duration = Duration::from_secs(3);
 /// With round trips this long to every node, commands miss their time limit. Two surveys are then proof enough.
 const CRIPPLING: Duration = Duration::from_millis(200);
 /// A member further behind than this would hold up commits as a voter.
@@ -35,6 +37,7 @@ const CHANGE_LIMIT: Duration = Duration::from_secs(2);
 pub(crate) struct Steward {
     unfit_since: BTreeMap<NodeId, Instant>,
     outdone_since: Option<Instant>,
+    unreached_since: Option<Instant>,
     /// The members that have missed every survey since then.
     missed: BTreeSet<NodeId>,
 }
@@ -61,7 +64,8 @@ impl Steward {
             return;
         }
         let claims = self.claims(node, session, &membership, survey);
-        if let Some(successor) = self.successor(node, session, &claims, survey) {
+        let successor = self.successor(node, session, &claims, survey);
+        if let Some(successor) = successor.or_else(|| self.successor_in_reach(&claims, survey)) {
             tracing::info!(%successor, "handing the catalog's leadership to a node that is better placed");
             return drop(session.raft.trigger().transfer_leader(successor).await);
         }
@@ -71,7 +75,11 @@ impl Steward {
         });
         let leaving = superseded.map(|(id, _)| *id).collect();
         if let Ok(_changing) = session.changing.try_lock() {
-            let outcome = timeout(CHANGE_LIMIT, session.reshape(node, membership, claims, leaving)).await;
+            let tend = async {
+                let membership = session.correct_addresses(membership, survey).await?;
+                session.reshape(node, membership, claims, leaving).await
+            };
+            let outcome = timeout(CHANGE_LIMIT, tend).await;
             tracing::trace!(?outcome, "tended the membership");
         }
     }
@@ -128,9 +136,36 @@ impl Steward {
         self.outdone_since.take_if(|since| is_unfit || since.elapsed() >= wait)?;
         better.map(|(_, id)| id)
     }
+
+    /// A leader whose own calls get through holds its majority even if nobody can call it, and so nothing commits.
+    fn successor_in_reach(&mut self, claims: &[(Claim, NodeId)], survey: &Survey) -> Option<NodeId> {
+        let fit_voters = claims.iter().filter(|(claim, _)| *claim == Claim::FitVoter);
+        let missing =
+            fit_voters.filter_map(|&(_, id)| survey.of(id).filter(|it| it.misses_asker).map(|it| (it.reach, id)));
+        let missing = Vec::from_iter(missing.map(|(reach, id)| (reach.answered, id)));
+        let voters = claims.iter().filter(|(claim, _)| !matches!(claim, Claim::FitLearner | Claim::UnfitLearner));
+        let is_unreached = 2 * missing.len() > voters.count();
+        let best = missing.into_iter().max().filter(|(answered, _)| is_unreached && 2 * answered > claims.len());
+        self.unreached_since = best.map(|_| self.unreached_since.unwrap_or_else(Instant::now));
+        self.unreached_since.take_if(|since| since.elapsed() >= UNREACHED_FOR)?;
+        best.map(|(_, id)| id)
+    }
 }
 
 impl Session {
+    /// A copy of a member's disk can claim its seat for another address while the member is paused.
+    async fn correct_addresses(&self, membership: Membership, survey: &Survey) -> Result<Membership, Unavailable> {
+        let serving = survey.members().filter(|(_, at, standing)| standing.is_fit && standing.address == *at);
+        let misplaced = BTreeMap::from_iter(serving.filter_map(|(id, at, _)| {
+            let seat = membership.get_node(&id).filter(|seat| seat.address != at)?;
+            Some((id, Seat { address: at.into(), ticket: seat.ticket }))
+        }));
+        if misplaced.is_empty() {
+            return Ok(membership);
+        }
+        self.change(&membership, ChangeMembers::SetNodes(misplaced)).await
+    }
+
     pub async fn remove(&self, node: &Arc<Node>, id: NodeId) -> Result<(), Unavailable> {
         let _changing = self.changing.lock().await;
         self.read_index().await?;

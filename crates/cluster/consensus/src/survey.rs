@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::messages::{Floor, History, Reach, Request, Standing};
 use crate::node::Node;
-use crate::types::{Seat, Vote};
+use crate::types::{Identity, Seat, Vote};
 use crate::voters::settled_voters;
 
 const ANSWER_LIMIT: Duration = Duration::from_millis(500);
@@ -71,12 +71,16 @@ impl Survey {
         self.histories().filter_map(|(.., history)| history.floor.vote).max_by_key(|vote| vote.leader_id)
     }
 
+    pub fn is_of_another_cluster(&self, address: &str) -> bool {
+        let identity = self.answers.get(address).and_then(|standing| standing.identity);
+        identity.is_some_and(|other| Some(other.cluster) != self.cluster)
+    }
+
     /// Why an address tells us nothing of our cluster, unless it does. An empty disk tells us that its node is gone.
     pub fn silence(&self, address: &str) -> Option<String> {
-        match self.answers.get(address).map(|standing| standing.identity) {
+        match self.answers.get(address) {
             None => Some(self.failures.get(address).map_or(address.to_owned(), |why| format!("{address} ({why})"))),
-            Some(Some(other)) if Some(other.cluster) != self.cluster => Some(format!("{address} (in another cluster)")),
-            Some(_) => None,
+            Some(_) => self.is_of_another_cluster(address).then(|| format!("{address} (in another cluster)")),
         }
     }
 }
@@ -128,8 +132,9 @@ impl Node {
         self.addresses.lock().get(&id).unwrap_or(&seat.address).clone()
     }
 
-    pub fn standing(&self, with_history: bool, asker_is_removed: bool) -> Standing {
+    pub fn standing(&self, with_history: bool, asker: Option<Identity>) -> Standing {
         let (identity, session) = (self.identity(), self.session().ok());
+        let is_missed = |asker: Identity| !self.round_trips.lock().contains_key(&asker.id);
         Standing {
             identity,
             is_new: identity.is_none() && !self.has_past.load(Relaxed) && self.addresses.lock().is_empty(),
@@ -141,7 +146,9 @@ impl Node {
             wall_ns: self.platform.machine.wall_ns(),
             median_ns: self.machine.clock().median_ns(),
             time_floor_ns: self.machine.clock().floor_ns(),
-            asker_is_removed,
+            asker_is_removed: asker.is_some_and(|asker| self.machine.read(|image| image.books.is_removed(asker.id))),
+            misses_asker: self.has_served.load(Relaxed) && asker.is_some_and(is_missed),
+            address: self.config.address.clone(),
             history: with_history.then(|| self.history()),
         }
     }

@@ -8,18 +8,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
-use reqpath_platform::NodeId;
+use reqpath_platform::{NodeId, OTHER_PROTOCOL};
 
-use crate::Unavailable;
 use crate::joining::membership_entry;
 use crate::messages::Request;
 use crate::node::Node;
 use crate::storage::Record;
-use crate::types::{Identity, Seat, Vote};
+use crate::survey::Survey;
+use crate::types::{Identity, Membership, Seat, Vote};
 use crate::voters::voters_for;
+use crate::{OrderError, Unavailable};
 
 /// More elections than the missing nodes can have held among themselves.
-const TERM_LEAP: u64 = 1 << 24;
+pub(crate) const TERM_LEAP: u64 = 1 << 24;
 const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
@@ -28,20 +29,41 @@ pub(crate) struct Takeover {
     pub term: u64,
 }
 
+fn no_data() -> Unavailable {
+    Unavailable::because("this node has no data; send the override to one that has")
+}
+
+/// Those voters can elect a leader, even if they have none just now or it is slow to say so.
+fn has_fit_majority(membership: &Membership, survey: &Survey) -> bool {
+    membership.get_joint_config().iter().all(|voters| {
+        2 * voters.iter().filter(|&&id| survey.of(id).is_some_and(|standing| standing.is_fit)).count() > voters.len()
+    })
+}
+
 impl Node {
-    /// Returns the members that are given up.
-    pub async fn order_takeover(self: Arc<Self>) -> Result<Vec<NodeId>, Unavailable> {
-        let no_data = || Unavailable::because("this node has no data; send the override to one that has");
+    /// Fails if anything that this node can reach shows that the cluster lives.
+    pub async fn survey_for_takeover(self: Arc<Self>) -> Result<Survey, OrderError> {
+        let refuse = |reason| Err(OrderError::Refused(format!("{reason}, so nothing is overridden")));
         let first = self.survey_widely([]).await;
         let members = first.best_history().ok_or_else(no_data)?.1.membership.nodes();
         let survey = self.survey_widely(members.map(|(_, seat)| seat.address.clone()).collect::<Vec<_>>()).await;
+        if has_fit_majority(&survey.best_history().ok_or_else(no_data)?.1.membership, &survey) {
+            return refuse("the cluster has a working majority".into());
+        }
         for (id, address, _) in survey.members() {
             if let Ok(Some::<u64>(_)) = self.ask(address, Some(id), Request::ReadIndex, ANSWER_LIMIT).await {
-                return Err(Unavailable::because(format!(
-                    "node {id} leads a working majority, so nothing is overridden"
-                )));
+                return refuse(format!("node {id} leads a working majority"));
             }
         }
+        match survey.failures.iter().find(|(_, cause)| cause.contains(OTHER_PROTOCOL)) {
+            Some((address, _)) => refuse(format!("{address} runs, but with another release")),
+            None => Ok(survey),
+        }
+    }
+
+    /// Returns the members that are given up.
+    pub async fn order_takeover(self: Arc<Self>) -> Result<Vec<NodeId>, OrderError> {
+        let survey = self.clone().survey_for_takeover().await?;
         let (heir, best) = survey.best_history().ok_or_else(no_data)?;
         let mut seats = BTreeMap::new();
         for (id, address, standing) in survey.members() {

@@ -11,6 +11,9 @@ use reqpath_catalog::Retention;
 use reqpath_records::Name;
 use serde::{Deserialize, Serialize};
 
+/// `init` leaves this file beside a new cluster's others. It lets the first founder found the cluster, once.
+pub const FOUNDING_MARK: &str = "not-yet-founded";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -31,6 +34,9 @@ pub struct Config {
     pub retention: Option<Retention>,
     #[serde(default)]
     pub blobs: BlobsConfig,
+    /// `None` for a node without credentials, whose whole cluster is on this machine.
+    #[serde(skip)]
+    pub founding_mark: Option<PathBuf>,
 }
 
 impl Config {
@@ -48,7 +54,19 @@ impl Config {
             zone: None,
             retention: None,
             blobs: BlobsConfig::default(),
+            founding_mark: None,
         }
+    }
+
+    /// Uses the leave up, since the same files start a founder that has lost its disk.
+    pub(crate) fn take_leave_to_found(&self) -> bool {
+        let is_first = self.founders.first() == Some(&self.peer_address);
+        self.founding_mark.as_ref().is_none_or(|mark| is_first && std::fs::remove_file(mark).is_ok())
+    }
+
+    /// As certificates name it.
+    pub(crate) fn peer_host(&self) -> &str {
+        self.peer_address.rsplit_once(':').map_or(&*self.peer_address, |(host, _)| host).trim_matches(['[', ']'])
     }
 
     pub fn load(path: &Path) -> Result<Self> {
@@ -60,6 +78,7 @@ impl Config {
             let folder = path.parent().unwrap_or(Path::new(""));
             config.data = folder.join(config.data);
             config.credentials = config.credentials.map(|file| folder.join(file));
+            config.founding_mark = config.credentials.as_ref().map(|_| folder.join(FOUNDING_MARK));
             Ok(config)
         };
         read().with_context(|| path.display().to_string())

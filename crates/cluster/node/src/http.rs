@@ -28,7 +28,7 @@ struct Front {
 /// Returns only with the reason why the node cannot go on.
 pub async fn serve(config: Config) -> Result<()> {
     let disk = LocalDisk::open(&config.data).with_context(|| format!("cannot open {}", config.data.display()))?;
-    let keys = config.credentials.as_deref().map(Keys::follow).transpose()?;
+    let keys = config.credentials.as_deref().map(|file| Keys::follow(file, config.peer_host())).transpose()?;
     let network = TcpNetwork::bind_with(&config.peer_listen, keys.as_ref().map(|keys| keys.peers())).await?;
     let server = Server::bind(&config.listen, keys).await?;
     let platform = Platform { machine: Arc::new(LocalMachine), network: Arc::new(network), disk: Arc::new(disk) };

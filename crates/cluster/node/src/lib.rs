@@ -10,6 +10,6 @@ mod membership;
 mod node;
 pub mod operator;
 
-pub use config::Config;
+pub use config::{Config, FOUNDING_MARK};
 pub use http::serve;
 pub use node::Node;

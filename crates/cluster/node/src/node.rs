@@ -31,6 +31,7 @@ impl Node {
             address: config.peer_address.clone(),
             founders: config.founders.clone(),
             zone: config.zone.map(|zone| zone.to_string()),
+            may_found: config.take_leave_to_found(),
         };
         Catalog::new(Replica::open(platform.clone(), config))
     }

@@ -1,5 +1,7 @@
 //! What an operator can tell a running cluster to do.
 
+use std::time::Duration;
+
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
@@ -7,15 +9,19 @@ use axum::{Json, Router};
 use reqpath_catalog::{
     Catalog, Command, ProposeError, Rejection, Reply, RetentionOrder, SettingsCommand, State as Cluster,
 };
+use reqpath_consensus::OrderError;
 use reqpath_platform::NodeId;
 use reqpath_records::Name;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
 use crate::http::unavailable;
 use crate::membership::is_drained;
 
 /// Takes an [`Order`] as JSON and answers with an [`Outcome`].
 pub const PATH: &str = "/api/operator";
+const SERVES_WITHIN: Duration = Duration::from_secs(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "order", rename_all = "snake_case", deny_unknown_fields)]
@@ -31,9 +37,18 @@ pub enum Order {
         node: NodeId,
         force: bool,
     },
+    /// Waits on with a drain, or a removal, that has begun. Unlike giving that again, it undoes no `Resume`.
+    Finish {
+        node: NodeId,
+        remove: bool,
+    },
     RetireHost {
         host: String,
     },
+    /// Founds a new cluster.
+    Found,
+    /// Changes nothing, and is refused if `AbandonMissing` would be. Each node must be asked this first.
+    ConsiderAbandoning,
     /// Goes on without the nodes that do not answer.
     AbandonMissing,
     /// Goes on without the blobs that no member has.
@@ -49,7 +64,7 @@ pub enum Order {
 #[serde(tag = "outcome", rename_all = "snake_case")]
 pub enum Outcome {
     Done,
-    /// Give the order again to see it finished.
+    /// Give [`Order::Finish`] to see it finished.
     Draining,
     Abandoned {
         nodes: Vec<NodeId>,
@@ -72,15 +87,26 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
         Order::Drain { node } => drain(catalog, node).await,
         Order::Resume { node } => commit(catalog, Command::Drain(node, false)).await,
         // An order is given again when its answer is lost.
-        Order::Remove { node, .. } if catalog.was_removed(node) => Ok(Outcome::Done),
+        Order::Remove { node, .. } | Order::Finish { node, .. } if catalog.was_removed(node) => Ok(Outcome::Done),
         Order::Remove { node, force } => {
             if force && catalog.readiness().is_ok() && catalog.members().iter().all(|member| member.id != node) {
                 return Err((StatusCode::CONFLICT, Rejection::UnknownNode.to_string()));
             }
-            if !force && drain(catalog, node).await? == Outcome::Draining {
+            if !force && !is_idle_member(catalog, node).await? && drain(catalog, node).await? == Outcome::Draining {
                 return Ok(Outcome::Draining);
             }
-            catalog.remove(node).await.map(|()| Outcome::Done).map_err(unavailable)
+            remove(catalog, node).await
+        }
+        Order::Finish { node, remove: is_removal } => {
+            catalog.barrier().await.map_err(unavailable)?;
+            if catalog.read(|state| state.roster.nodes().get(&node).is_some_and(|node| !node.draining)) {
+                return Err((StatusCode::CONFLICT, format!("node {node} has been resumed meanwhile")));
+            }
+            match (is_drained(catalog, node), is_removal) {
+                (false, _) => Ok(Outcome::Draining),
+                (true, false) => Ok(Outcome::Done),
+                (true, true) => remove(catalog, node).await,
+            }
         }
         Order::RetireHost { host } => {
             let host = Name::existing(&host).ok_or((StatusCode::CONFLICT, Rejection::UnknownHost.to_string()))?;
@@ -98,10 +124,54 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
             }
             commit(catalog, Command::Settings(SettingsCommand::Retain(retention))).await
         }
+        Order::Found => {
+            catalog.found().await.map_err(refusal)?;
+            once_serving(catalog, &[]).await.map(|()| Outcome::Done)
+        }
+        Order::ConsiderAbandoning => catalog.consider_abandoning().await.map(|()| Outcome::Done).map_err(refusal),
         Order::AbandonMissing => {
-            catalog.abandon_missing().await.map(|nodes| Outcome::Abandoned { nodes }).map_err(unavailable)
+            let nodes = catalog.abandon_missing().await.map_err(refusal)?;
+            once_serving(catalog, &nodes).await.map(|()| Outcome::Abandoned { nodes })
         }
     }
+}
+
+fn refusal(error: OrderError) -> Refusal {
+    match error {
+        OrderError::Refused(reason) => (StatusCode::CONFLICT, reason),
+        OrderError::Unavailable(cause) => unavailable(cause),
+    }
+}
+
+/// The order has been taken, so a failure is a conflict: another node must not be given it too.
+async fn once_serving(catalog: &Catalog, without: &[NodeId]) -> Result<(), Refusal> {
+    let began = Instant::now();
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let are_gone = || catalog.members().iter().all(|member| !without.contains(&member.id));
+        match catalog.barrier().await {
+            Ok(()) if are_gone() => return Ok(()),
+            outcome if began.elapsed() > SERVES_WITHIN => {
+                let cause = outcome.err().map_or("the missing nodes are still members".into(), |cause| cause.0);
+                return Err((
+                    StatusCode::CONFLICT,
+                    format!("the order was taken, but the node does not serve: {cause}"),
+                ));
+            }
+            _ => {}
+        }
+    }
+}
+
+/// It joined and never asked for work, so there is nothing to drain.
+async fn is_idle_member(catalog: &Catalog, node: NodeId) -> Result<bool, Refusal> {
+    catalog.barrier().await.map_err(unavailable)?;
+    let is_member = catalog.members().iter().any(|member| member.id == node);
+    Ok(is_member && !catalog.read(|state| state.has_known(node)) && is_drained(catalog, node))
+}
+
+async fn remove(catalog: &Catalog, node: NodeId) -> Result<Outcome, Refusal> {
+    catalog.remove(node).await.map(|()| Outcome::Done).map_err(unavailable)
 }
 
 async fn drain(catalog: &Catalog, node: NodeId) -> Result<Outcome, Refusal> {

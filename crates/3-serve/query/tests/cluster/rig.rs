@@ -38,7 +38,12 @@ fn address(index: usize) -> String {
 }
 
 async fn start_node(platform: Platform, address: String, retention: Retention) -> Arc<Node> {
-    let config = Config { address: address.clone(), founders: (0..NODES).map(self::address).collect(), zone: None };
+    let config = Config {
+        address: address.clone(),
+        founders: (0..NODES).map(self::address).collect(),
+        zone: None,
+        may_found: true,
+    };
     let catalog = Catalog::new(Replica::start(platform.clone(), config).await);
     let blobs = Blobs::start(platform.clone(), Arc::new(catalog.clone()), BlobsConfig::default()).await.unwrap();
     let join =

@@ -216,7 +216,7 @@ fn the_override_goes_on_without_the_missing_nodes_and_they_can_join_again() {
         on_cluster(3, async |mut rig| {
             let survivors: Vec<_> = (0..3).filter(|node| !lost.contains(node)).collect();
             let refusal = rig.replicas[&survivors[0]].abandon_missing().await.unwrap_err();
-            assert!(refusal.0.contains("working majority"));
+            assert!(refusal.to_string().contains("working majority"));
             // The override may lose what only the missing nodes had, but nothing that a survivor has applied.
             rig.checker.forget_after(rig.replicas[&survivors[0]].applied().borrow().index);
             lost.iter().for_each(|node| rig.stop(*node));

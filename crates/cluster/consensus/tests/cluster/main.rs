@@ -3,10 +3,12 @@
 mod coming_back;
 mod load;
 mod membership;
+mod one_history;
 mod random_faults;
 mod releases;
 mod rig;
 mod service;
+mod sound_majority;
 
 /// Runs a story on a running cluster, with several seeds.
 fn on_cluster<F: Future<Output = ()>>(nodes: usize, story: impl Fn(rig::Rig) -> F) {

@@ -18,3 +18,4 @@ pub use reading::{is_reading_thread, reading_threads};
 pub use tcp::{TcpNetwork, listen};
 pub use tls::PeerTls;
 pub use traffic::TRAFFIC;
+pub use wire::OTHER_PROTOCOL;

@@ -18,6 +18,8 @@ use crate::{Class, MESSAGE_BYTES_MAX, Service};
 const MAGIC: [u8; 8] = *b"\0reqpath";
 /// Changes with the framing alone. Messages are tagged, so that releases can differ in them.
 const PROTOCOL_VERSION: u8 = 2;
+/// In the error of a call to a node that is alive, but of a release that this one cannot talk to.
+pub const OTHER_PROTOCOL: &str = "it speaks protocol";
 /// Small frames share a system call; parts larger than this go straight between their memory and the socket.
 const BUFFER_BYTES: usize = 32 << 10;
 /// Calls that one connection carries at once.
@@ -55,7 +57,7 @@ pub(super) async fn read_greeting(socket: &mut TcpStream) -> io::Result<Channel>
         [.., PROTOCOL_VERSION, channel] => {
             postcard::from_bytes(&[channel & 15, channel >> 4]).map_err(|_| invalid("unknown service"))
         }
-        [.., version, _] => Err(invalid(format!("it speaks protocol {version}, and this node {PROTOCOL_VERSION}"))),
+        [.., version, _] => Err(invalid(format!("{OTHER_PROTOCOL} {version}, and this node {PROTOCOL_VERSION}"))),
     }
 }
 

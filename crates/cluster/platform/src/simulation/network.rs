@@ -1,6 +1,6 @@
 //! Each request and each answer is delayed or lost by itself, so messages overtake each other more than TCP allows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -32,6 +32,7 @@ struct Faults {
     delay: Option<RangeInclusive<Duration>>,
     loss: f64,
     slow: BTreeMap<String, Duration>,
+    closed: BTreeSet<String>,
     /// By sender and receiver.
     cuts: BTreeMap<(String, String), Cut>,
 }
@@ -89,6 +90,11 @@ impl SimNetwork {
         self.faults.lock().cuts.insert((from.to_owned(), to.to_owned()), Cut { since: Instant::now(), flap });
     }
 
+    /// No call reaches this address, while its own calls are still answered.
+    pub fn close_port(&self, address: &str) {
+        self.faults.lock().closed.insert(address.to_owned());
+    }
+
     /// Ends every fault of the network.
     pub fn heal(&self) {
         *self.faults.lock() = Faults::default();
@@ -143,7 +149,7 @@ impl SimNetwork {
             service: Some((service, class)),
             is_answer,
         };
-        let there = self.transit(from, to)?;
+        let there = self.transit(from, to).filter(|_| !self.faults.lock().closed.contains(to))?;
         self.links.carry(flow(from, to, false), request.len(), || caller.strong_count() > 0).await?;
         sleep(there).await;
         let endpoint = self.endpoints.lock().get(to).cloned()?;

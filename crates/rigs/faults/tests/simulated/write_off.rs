@@ -7,7 +7,7 @@ use reqpath_faults::Reader;
 use reqpath_faults::simulated::{Rig, SECOND, eventually};
 use reqpath_node::operator::Order;
 use reqpath_platform::Disk;
-use reqpath_records::status::Ledger;
+use reqpath_records::status::{Ledger, Status};
 use tokio::time::sleep;
 
 use crate::{WARM, closing_ledger, prompt};
@@ -97,7 +97,12 @@ fn lose_no_span_with(seeds: std::ops::Range<u64>, choose: fn(&State) -> Option<B
         let ledger = closing_ledger(&history);
         println!("{ledger:?}\n{verdict}");
         assert_eq!((ledger.in_traces, counted_as_lost(&ledger)), (verdict.acknowledged_spans, 0));
-        assert!(verdict.is_clean());
+        // Until the write-off a status cannot count those hosts' spans. It must then say so, and be the only one short.
+        let says_so = |it: &&Status| it.storage.blobs_lost > 0 && !it.unaccounted_hosts.is_empty();
+        let declared = history.statuses().iter().filter(says_so).count() as u64;
+        for ((_, fault), breach) in &verdict.breaches.0 {
+            assert!(*fault == "the ledger lacks acknowledged spans" && breach.count <= declared, "{fault}");
+        }
     }
 }
 
