@@ -10,12 +10,12 @@ requests called complete. No checker held a complete request against its calls, 
 **Fix.** Seeds from 1,000,000 add faults of single agents and long requests, and a quarter of them hold up seals. Each of the two bugs was caught by 1 of the first 8 seeds that aim at it,
 so `scripts/plant-bugs` runs 256 seeds for them. Earlier seeds draw what they did. The checker has the three new checks, which
 [docs/guarantees.md](../../docs/guarantees.md#how-it-is-tested) describes. A share of nothing prints as a dash. `bench` asks for 95% less two deviations, which is at least 85%.
+With `--timing-alone` it asked for 50% of links, and now has the usual floors, so it fails where [timing alone misses the promise](K7-under-90-at-500.md).
 
 **Tried.** Three first forms of the checks were wrong. A restart of under a second passed as prompt, though `agent_silent` is then true. An agent that ends a crashed stream was not allowed to show as stopped
 before its new stream is heard. And any `parent_missing` call of a complete request counted, even where its confidence was 0.003 and the matcher had given the call to a request that was lost.
 
-**Test.** `every_promise_holds_when_agents_are_troubled_too`, `scripts/plant-bugs`, and the flaw `HidesSomeLosses` in the tests of `bench`.
+**Test.** `every_promise_holds_when_agents_are_troubled_too`, `scripts/plant-bugs`, and the flaws `HidesSomeLosses`, and `SwapsCalls` from timing alone, in the tests of `bench`.
 
-**Left.** A reason is untrue in 1 of the first 256 seeds, so seeds that strike nodes do not require true ones, and in 1 of 264 from 1,000,000:
-`known_issue_no_reason_blames_a_prompt_agent`. Scripted scenarios and real
-processes do not require the new checks. `bench` judges the marking only from 20 damaged requests, and still asks for only 50% of links with `--timing-alone`.
+**Left.** Seeds that strike nodes print untrue reasons and do not fail by them: see [K12](K12-untrue-reasons.md). Scripted scenarios and real
+processes do not require the new checks. `bench` judges the marking only from 20 damaged requests.

@@ -23,8 +23,8 @@ const EXCUSED_MARGIN: f64 = 1.5;
 const DELIVERED_PERCENT_MIN: f64 = 99.9;
 /// The fifth promise. It is also the least that anything rated sure claims for itself.
 const SURE_PERCENT: f64 = 90.0;
-/// For links that are not promised, with evidence and without.
-const LINKS_PERCENT_MIN: [f64; 2] = [80.0, 50.0];
+/// For links that are not promised.
+const LINKS_PERCENT_MIN: f64 = 80.0;
 const JOINS_PERCENT_MIN: f64 = 99.9;
 const CULPRITS_PERCENT_MIN: f64 = 90.0;
 /// The mean distance between confidence and accuracy.
@@ -226,8 +226,7 @@ impl Outcome {
         let share = |name: &str| score.shares.get(name).copied().unwrap_or_default();
         let links = [share("inferred links"), marks.calls.share];
         let busy = [share("inferred links: busy"), marks.busy_calls.share];
-        let unpromised = LINKS_PERCENT_MIN[usize::from(self.timing_alone)] - slack;
-        let promised = if self.timing_alone { unpromised } else { SURE_PERCENT - slack };
+        let (promised, unpromised) = (SURE_PERCENT - slack, LINKS_PERCENT_MIN - slack);
         // The promise is for busy instances. In a run with none, all instances stand in for them.
         let links_min = if busy[0].of < JUDGED_MIN { promised } else { unpromised };
         let [by_window, by_service, failures] = [&score.sure_links, &score.sure_links_by_service, &score.sure_failures]

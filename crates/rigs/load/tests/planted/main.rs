@@ -65,6 +65,7 @@ struct Run {
     leader_lost_at_s: Option<f64>,
     searches_per_s: f64,
     incident: &'static str,
+    timing_alone: bool,
 }
 
 const USUAL: Run = Run {
@@ -76,12 +77,14 @@ const USUAL: Run = Run {
     leader_lost_at_s: None,
     searches_per_s: 30.0,
     incident: "1..3",
+    timing_alone: false,
 };
 /// With a small sample, and searches that come after some deadlines.
 const LONG: Run = Run { sample: 0.2, seconds: 14.0, ..USUAL };
 
 /// Runs each part against one tracer, and adds them up.
-async fn run(Run { flaw, sample, parts, seconds, more, leader_lost_at_s, searches_per_s, incident }: Run) -> Outcome {
+async fn run(case: Run) -> Outcome {
+    let Run { flaw, sample, parts, seconds, more, leader_lost_at_s, searches_per_s, incident, timing_alone } = case;
     let mut text = format!("{WORKLOAD}{more}");
     if flaw == Flaw::DelaysOneCell {
         text = text.replace("cells = 2", "cells = 17").replace("users_per_s = 100", "users_per_s = 20");
@@ -114,7 +117,7 @@ async fn run(Run { flaw, sample, parts, seconds, more, leader_lost_at_s, searche
             sample: Some(sample),
             drain: Duration::from_secs(17),
             rogue: None,
-            timing_alone: false,
+            timing_alone,
             leader_lost_at_s,
         };
         bench.run()
@@ -186,6 +189,7 @@ fn so_does_a_tracer_that_leaves_out_or_misstates_what_no_link_shows() {
     let untidy = Run { more: UNTIDY, ..USUAL };
     each_fails(&[
         (Run { flaw: Flaw::ChangesConfidence, ..USUAL }, "final traces changed or went"),
+        (Run { flaw: Flaw::SwapsCalls, timing_alone: true, ..USUAL }, "under 90% of inferred links"),
         (Run { flaw: Flaw::CriesWolf, ..USUAL }, "first failure in a request that went well"),
         (Run { flaw: Flaw::BlamesTheEntry, sample: 0.3, ..USUAL }, "first failures' services"),
         (Run { flaw: Flaw::InventsSpans, parts: 2, ..USUAL }, "span that no agent sent"),
