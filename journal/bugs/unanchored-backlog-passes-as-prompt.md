@@ -16,5 +16,10 @@ clock.
 
 **Test.** `a_restarted_agents_spans_wait_for_its_first_anchor`. The tester's script finds 0 of 432, and 0 of 427 with the clock set ahead.
 
-**Left.** The saved models tell a next owner to wait too. A host that is new, or whose models were dropped after 10 minutes of silence, is not waited for:
+**New hosts.** The linker does not wait for a host that has never had an anchor. So the agent now dates these batches itself: it remembers the monotonic time of each cut, sends only its greeting until it has an answer,
+and adds the anchor as it sends. That is also right if the clock was set in between. `cut_ns` stays as it was, since a repeat is told by it, so ingest no longer takes it on trust to
+[learn the time](../cluster-time.md). Making the linker wait for every new host was rejected: a fleet that starts before its cluster would have all its backlogs held in memory. It costs one more encoding of each such batch.
+The test is `batches_that_were_cut_before_any_answer_get_the_anchor_of_the_clock_that_timed_them`.
+
+**Left.** An agent that restarts before any answer, or is of an earlier release, on a host that is new or whose models were dropped after 10 minutes of silence:
 `known_issue_a_new_hosts_spans_wait_for_its_first_anchor`.

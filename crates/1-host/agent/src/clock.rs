@@ -3,7 +3,9 @@
 //! The estimate hangs on the monotonic clock, not the host's, so a step of the host's clock shows in the very next
 //! anchor without waiting for a round trip.
 
-use reqpath_records::{Ack, ClockAnchor};
+use std::collections::BTreeMap;
+
+use reqpath_records::{Ack, BATCH_BYTES_MAX, Batch, ClockAnchor, EncodedBatch};
 use tokio::time::Instant;
 
 /// Two quartz clocks are taken to drift apart by at most one part in this many (200 ppm).
@@ -34,16 +36,65 @@ impl ClusterTime {
     }
 
     pub fn anchor(self, host_now_ns: i64) -> ClockAnchor {
-        let now = self.advanced_to(Instant::now());
-        ClockAnchor { offset_ns: host_now_ns.saturating_sub(now.cluster_ns), uncertainty_ns: now.uncertainty_ns }
+        self.anchor_at(Instant::now(), host_now_ns)
+    }
+
+    fn anchor_at(self, at: Instant, host_ns: i64) -> ClockAnchor {
+        let then = self.advanced_to(at);
+        ClockAnchor { offset_ns: host_ns.saturating_sub(then.cluster_ns), uncertainty_ns: then.uncertainty_ns }
     }
 
     fn advanced_to(self, at: Instant) -> Self {
-        let elapsed_ns = (at - self.at).as_nanos() as i64;
+        let elapsed_ns = (at - self.at).as_nanos() as i64 - (self.at - at).as_nanos() as i64;
         ClusterTime {
             at,
             cluster_ns: self.cluster_ns.saturating_add(elapsed_ns),
-            uncertainty_ns: self.uncertainty_ns + elapsed_ns / DRIFT_DIVISOR,
+            uncertainty_ns: self.uncertainty_ns + elapsed_ns.abs() / DRIFT_DIVISOR,
         }
+    }
+}
+
+/// The batches that were cut before any answer, which get their anchors when they are sent.
+///
+/// Their `cut_ns` stays the host's own time, since a node tells a repeat by it, and the spool's files have it so.
+#[derive(Default)]
+pub(crate) struct Undated {
+    /// When the host's clock showed each `cut_ns`. It may have been set since.
+    cuts: BTreeMap<i64, Instant>,
+    /// By the first answer, so that a batch is the same each time that it is sent.
+    time: Option<ClusterTime>,
+}
+
+impl Undated {
+    pub fn note(&mut self, cut_ns: i64, at: Instant) {
+        self.cuts.insert(cut_ns, at);
+    }
+
+    pub fn forget(&mut self) {
+        self.cuts.clear();
+    }
+
+    pub fn hear(&mut self, time: ClusterTime) {
+        self.time.get_or_insert(time);
+    }
+
+    /// Until the first answer only one batch leaves, which is the greeting.
+    pub fn hold_back(&self, batches: &mut Vec<EncodedBatch>) {
+        if self.time.is_none() && batches.iter().any(|batch| self.cuts.contains_key(&batch.cut_ns)) {
+            batches.truncate(1);
+        }
+    }
+
+    pub fn anchor(&self, batch: &EncodedBatch) -> Option<ClockAnchor> {
+        Some(self.time?.anchor_at(*self.cuts.get(&batch.cut_ns)?, batch.cut_ns))
+    }
+}
+
+/// A body that cannot be read, or has no room, is left as it is.
+pub(crate) fn add_anchor(batch: &mut EncodedBatch, anchor: ClockAnchor) {
+    let undated = Batch::decode_stored(&batch.body).ok().filter(|it| it.anchor.is_none() && !it.is_greeting());
+    let dated = undated.map(|undated| Batch { anchor: Some(anchor), ..undated }.encode());
+    if let Some(body) = dated.filter(|body| body.len() <= BATCH_BYTES_MAX) {
+        batch.body = body;
     }
 }

@@ -14,7 +14,7 @@ use reqpath_records::{Ack, Shipment, StreamReport};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Urls;
-use crate::clock::ClusterTime;
+use crate::clock::{ClusterTime, add_anchor};
 use crate::nodes::{Nodes, Place};
 use crate::shipper::Shared;
 
@@ -130,7 +130,8 @@ impl Sender {
     async fn next_shipment(&self) -> (Shipment, StreamReport) {
         let (order, report, (mut shipment, places)) = {
             let mut state = self.shared.state.lock();
-            let shipment = state.spool.shipment(self.request_bytes);
+            let mut shipment = state.spool.shipment(self.request_bytes);
+            state.undated.hold_back(&mut shipment.0.batches);
             let stream = state.spool.due();
             (stream.order, stream.report(), shipment)
         };
@@ -138,6 +139,8 @@ impl Sender {
             if let (Some(log), Some(place)) = (&self.shared.log, place) {
                 batch.body = log.read_body(order, place).await;
             }
+            let anchor = self.shared.state.lock().undated.anchor(batch);
+            anchor.into_iter().for_each(|anchor| add_anchor(batch, anchor));
         }
         (shipment, report)
     }
@@ -149,6 +152,7 @@ impl Sender {
         let (order, spent_segments) = {
             let mut state = self.shared.state.lock();
             state.error = None;
+            state.undated.hear(sample);
             state.cluster_time = Some(state.cluster_time.map_or(sample, |known| known.refine(sample)));
             let stream = state.spool.due();
             stream.confirmed = Some(report);

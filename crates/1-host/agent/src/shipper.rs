@@ -11,13 +11,14 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use reqpath_platform::Disk;
 use reqpath_records::{
-    AGENT_CRASHED, BATCH_ADDRESSES_MAX, Batch, CaptureGap, EncodedBatch, MILLISECOND_NS, NAME_BYTES_MAX, Name,
-    REPORT_ITEMS_MAX, StreamId, StreamReport, TIME_NS_MAX,
+    AGENT_CRASHED, BATCH_ADDRESSES_MAX, Batch, CaptureGap, ClockAnchor, EncodedBatch, MILLISECOND_NS, NAME_BYTES_MAX,
+    Name, REPORT_ITEMS_MAX, StreamId, StreamReport, TIME_NS_MAX,
 };
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
-use crate::clock::ClusterTime;
+use crate::clock::{ClusterTime, Undated};
 use crate::sender::Sender;
 use crate::split::{self, Piece};
 use crate::spool::{Entry, Log, Place, Queued, Spool, Stream, Tally, recover};
@@ -88,8 +89,18 @@ pub(crate) struct Shared {
 pub(crate) struct State {
     pub spool: Spool,
     pub cluster_time: Option<ClusterTime>,
+    pub undated: Undated,
     pub error: Option<String>,
     pub finished: bool,
+}
+
+impl State {
+    fn anchor(&mut self, host_now_ns: i64) -> Option<ClockAnchor> {
+        if self.spool.running().is_empty() {
+            self.undated.forget();
+        }
+        self.cluster_time.map(|time| time.anchor(host_now_ns))
+    }
 }
 
 /// What the previous write left for the next.
@@ -133,7 +144,8 @@ impl Shipper {
             .max(entry.order.saturating_add(u64::from(tally.is_some())))
             .max((clock() / MILLISECOND_NS).max(0) as u64);
         earlier.streams.push(Stream::new(order, host, StreamId(random.random())));
-        let state = State { spool: Spool::new(earlier.streams), cluster_time: None, error: None, finished: false };
+        let (spool, undated) = (Spool::new(earlier.streams), Undated::default());
+        let state = State { spool, cluster_time: None, undated, error: None, finished: false };
         let shared = Arc::new(Shared { state: state.into(), log, spooled: Notify::new(), acknowledged: Notify::new() });
 
         let mut sender = JoinSet::new();
@@ -221,11 +233,11 @@ impl Shipper {
         let dropped = self.counts.lock().dropped.values().sum();
         batch.lossy |= dropped > std::mem::replace(&mut tail.dropped_flagged, dropped);
         batch.lossy |= std::mem::take(&mut tail.lossy);
-        let host_now_ns = (self.clock)();
-        batch.anchor = self.shared.state.lock().cluster_time.map(|time| time.anchor(host_now_ns));
+        let (host_now_ns, now) = ((self.clock)(), Instant::now());
+        batch.anchor = self.shared.state.lock().anchor(host_now_ns);
         let cut_ns = (host_now_ns - batch.anchor.map_or(0, |anchor| anchor.offset_ns)).clamp(-TIME_NS_MAX, TIME_NS_MAX);
 
-        let (watermark_ns, last) = (batch.watermark_ns, batch.last);
+        let (watermark_ns, last, is_undated) = (batch.watermark_ns, batch.last, batch.anchor.is_none());
         self.end_blindness(tail, watermark_ns);
         let mut pieces = Vec::new();
         split::encode(batch, tail.watermark_ns.replace(watermark_ns).unwrap_or(i64::MIN), &mut pieces);
@@ -240,6 +252,9 @@ impl Shipper {
                 self.wait_until(has_room).await;
             } else if !has_room(&self.shared.state.lock()) {
                 break;
+            }
+            if is_undated {
+                self.shared.state.lock().undated.note(cut_ns, now);
             }
             self.commit(tail, pieces.next().map(|piece| (piece, cut_ns))).await;
         }

@@ -119,9 +119,12 @@ impl Ingest {
         let time_ns = || batch.cut_ns.saturating_add(received.elapsed().as_nanos() as i64);
         if time_ns() > self.catalog.now_ns()
             && self.catalog.read(|state| state.hosts.may_vouch(host, time_ns()))
-            && let Ok((Batch { anchor: Some(anchor), .. }, _)) = Batch::check(&batch.body)
+            && let Ok((read @ Batch { anchor: Some(anchor), .. }, _)) = Batch::check(&batch.body)
         {
-            self.catalog.note_time_reached(time_ns().saturating_sub(anchor.uncertainty_ns.max(0)));
+            // A batch that got its anchor only when it was sent was cut by its host's own clock.
+            let doubt_ns = anchor.offset_ns.min(batch.cut_ns.saturating_sub(read.cluster_watermark_ns())).max(0);
+            let doubt_ns = doubt_ns.saturating_add(anchor.uncertainty_ns.max(0));
+            self.catalog.note_time_reached(time_ns().saturating_sub(doubt_ns));
         }
     }
 

@@ -124,3 +124,27 @@ fn the_anchor_brackets_the_true_offset_even_just_after_a_step() {
         }
     });
 }
+
+#[test]
+fn batches_that_were_cut_before_any_answer_get_the_anchor_of_the_clock_that_timed_them() {
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        rig.ingest().silent.extend(URLS.map(Into::into));
+        let shipper = rig.boot(ROOMY).await;
+        shipper.greet(Vec::new()).await;
+        for step_ns in [60 * SECOND_NS, -80 * SECOND_NS] {
+            rig.host.jump_clock(step_ns);
+            ship_steadily(&shipper, 5).await;
+        }
+        rig.ingest().silent.clear();
+        rig.finish(&shipper).await;
+        let ingest = rig.ingest();
+        let batches = Vec::from_iter(ingest.batches.iter().filter(|batch| !batch.is_greeting()));
+        assert_eq!(batches.len(), 100);
+        for (batch, offset_s) in batches.into_iter().zip([[60; 50], [-20; 50]].concat()) {
+            let anchor = batch.anchor.expect("it has an anchor");
+            assert!((anchor.offset_ns - offset_s * SECOND_NS).abs() <= anchor.uncertainty_ns, "{anchor:?}");
+            assert!(anchor.uncertainty_ns < 20 * MILLISECOND_NS);
+        }
+    });
+}
