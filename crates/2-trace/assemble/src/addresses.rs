@@ -1,12 +1,13 @@
 //! Which monitored host had an address at which time.
 
+use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
 use std::net::IpAddr;
 
 use reqpath_records::{Endpoint, Name};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-/// Past this many hosts, an address such as a container bridge's says nothing about who is behind it.
+/// The latest are kept. With this many hosts at once, an address such as a container bridge's says nothing about who is behind it.
 const TENURES_MAX: usize = 8;
 
 #[derive(Default)]
@@ -24,6 +25,12 @@ struct Tenure {
     until_ns: i64,
     /// As `from_ns`, or the host's first contact if that is later.
     claimed_ns: i64,
+}
+
+impl Tenure {
+    fn recency(&self) -> impl Ord + use<> {
+        (self.until_ns, self.claimed_ns, self.host)
+    }
 }
 
 fn octets(ip: IpAddr) -> [u8; 16] {
@@ -48,10 +55,10 @@ impl Addresses {
         for &(ip, from_ns, until_ns) in addresses {
             self.digests.insert(digest(octets(ip)));
             let tenures = self.tenures.entry(octets(ip)).or_default();
-            if tenures.len() == TENURES_MAX {
-                tenures.remove(0);
-            }
             tenures.push(Tenure { host, from_ns, until_ns, claimed_ns: from_ns.max(since_ns) });
+            // A new process is told of hosts in any order.
+            tenures.sort_unstable_by_key(|tenure| Reverse(tenure.recency()));
+            tenures.truncate(TENURES_MAX);
         }
     }
 
@@ -71,7 +78,7 @@ impl Addresses {
             let heard = overlapping.clone().filter(|tenure| is_heard(tenure.host));
             match heard.clone().next() {
                 Some(_) => only(heard).filter(|heard| overlapping.clone().all(|other| other.from_ns <= heard.from_ns)),
-                None => overlapping.clone().max_by_key(|tenure| (tenure.until_ns, tenure.claimed_ns, tenure.host)),
+                None => overlapping.clone().max_by_key(|tenure| tenure.recency()),
             }
         })?;
         (tenure.from_ns <= from_ns && until_ns <= tenure.until_ns).then_some(tenure.host)
@@ -79,9 +86,9 @@ impl Addresses {
 
     /// Whether a few hosts other than this one had the address at that time, so that it is monitored whoever owns it.
     pub fn is_contested(&self, at: Endpoint, time_ns: i64, asker: Name) -> bool {
-        let tenures = self.tenures.get(&at.octets).filter(|all| all.len() < TENURES_MAX).into_iter().flatten();
+        let tenures = self.tenures.get(&at.octets).into_iter().flatten();
         let mut holders = tenures.filter(|tenure| (tenure.from_ns..=tenure.until_ns).contains(&time_ns));
-        holders.clone().count() > 1 && holders.all(|tenure| tenure.host != asker)
+        (2..TENURES_MAX).contains(&holders.clone().count()) && holders.all(|tenure| tenure.host != asker)
     }
 
     pub fn tidy(&mut self) {
@@ -106,5 +113,22 @@ mod tests {
         assert_eq!(addresses.owner(at, 300, 301, |_| true), None);
         addresses.know("new".into(), 200, &[(at.ip(), i64::MIN, 1000)]);
         assert_eq!(addresses.owner(at, 300, 301, |_| false), Some("old".into()));
+    }
+
+    #[test]
+    fn an_address_that_many_hosts_have_had_stays_with_the_running_ones_in_any_order() {
+        let at = Endpoint::new([192, 0, 2, 1].into(), 80);
+        // The earlier hosts stopped, or died and never gave the address up.
+        for (have_died, place) in [(false, 0), (false, 12), (true, 0), (true, 12)] {
+            let (mut addresses, mut hosts) = (Addresses::default(), Vec::from_iter(0..24));
+            hosts.insert(place, 100);
+            for since_ns in hosts {
+                let until_ns = if have_died || since_ns == 100 { i64::MAX } else { since_ns + 1 };
+                addresses.know(Name::new(&format!("h{since_ns}")), since_ns, &[(at.ip(), i64::MIN, until_ns)]);
+            }
+            assert_eq!(addresses.owner(at, 300, 301, |host| host.as_str() == "h100"), Some("h100".into()));
+            addresses.know("rival".into(), 200, &[(at.ip(), i64::MIN, i64::MAX)]);
+            assert!(have_died || addresses.is_contested(at, 300, "asker".into()));
+        }
     }
 }
