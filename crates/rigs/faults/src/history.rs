@@ -39,6 +39,15 @@ pub(crate) struct Record {
     pub statuses: Vec<Read<Status>>,
     /// For each node, its status and the number of its export once all was over.
     pub audits: Vec<(Status, usize)>,
+    pub accepted_loss: Option<AcceptedLoss>,
+}
+
+/// An operator has given data up. The reads in the record are those made since.
+pub(crate) struct AcceptedLoss {
+    /// The traces that were shown before, and not yet since.
+    pub unseen: BTreeMap<TraceId, Seen>,
+    /// Those that were first shown before this were not given up.
+    pub owed_before_ns: i64,
 }
 
 pub(crate) struct Agent {
@@ -139,6 +148,13 @@ impl History {
         agent.uncountable = agent.captured - acknowledged;
     }
 
+    /// An order has given up some spans, and perhaps traces that were first shown after this time. Every watcher must begin again.
+    pub fn accept_loss(&self, owed_before_ns: i64) {
+        let record = &mut *self.record();
+        record.accepted_loss = Some(AcceptedLoss { unseen: record.traces.drain().collect(), owed_before_ns });
+        (record.trace_ids, record.exports, record.lookups, record.searches, record.statuses) = Default::default();
+    }
+
     /// A transport that records every shipment and acknowledgement that passes through it.
     pub fn witness(&self, transport: impl Transport) -> Arc<dyn Transport> {
         Arc::new(Witness { history: self.clone(), transport })
@@ -190,6 +206,10 @@ impl Record {
     }
 
     pub fn see(&mut self, trace: Trace, now_ns: i64) {
+        if let Some(seen) = self.accepted_loss.as_mut().and_then(|loss| loss.unseen.remove(&trace.id)) {
+            self.trace_ids.push(trace.id);
+            self.traces.insert(trace.id, seen);
+        }
         match self.traces.get_mut(&trace.id) {
             Some(seen) if seen.trace != trace => _ = seen.changed_to.get_or_insert(trace),
             Some(_) => {}

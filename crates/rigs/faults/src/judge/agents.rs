@@ -1,7 +1,7 @@
 //! What reasons and the status say of an agent agrees with what that agent sent, and when it was answered.
 
 use reqpath_records::status::{AgentState, Status};
-use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS, StreamId};
+use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS, SpanId, StreamId};
 use reqpath_sim::BATCH_NS;
 use rustc_hash::FxHashMap;
 
@@ -51,16 +51,21 @@ pub(super) fn check(record: &Record, of_states: &mut Breaches, of_reasons: &mut 
 }
 
 fn check_reasons(record: &Record, conducts: &FxHashMap<Name, Conduct>, breaches: &mut Breaches) {
+    // A part of a request can wait for the rest, and is then marked if an agent falls silent before the request ends.
+    let ends =
+        record.truth.iter().flat_map(|truth| truth.spans.iter().map(|it| (it.record.span.id, truth.root_end_ns)));
+    let request_ends_ns: FxHashMap<SpanId, i64> = ends.collect();
     for seen in record.seen() {
         let (trace, root) = (&seen.trace, &seen.trace.root().span);
         let ended_ns = record.true_end_ns(root);
         let began_ns = ended_ns - (root.last_ns() - root.start_ns);
+        let awaited_ns = request_ends_ns.get(&root.id).map_or(ended_ns, |&ns| ns.max(ended_ns));
         for reason in &trace.reasons {
             let Some(conduct) = reason.subject.and_then(|host| conducts.get(&host)) else { continue };
             let example = || format!("{reason} in {}, whose root ended at {ended_ns}", trace.id);
             match reason.code.as_str() {
                 "agent_silent" | "agent_late" | "peer_unproven" => {
-                    let until_ns = seen.first_ns.min(ended_ns + FINAL_WITHIN_NS);
+                    let until_ns = seen.first_ns.min(awaited_ns + FINAL_WITHIN_NS);
                     let is_untrue = conduct.was_prompt(began_ns - SECOND_NS, until_ns);
                     breaches.require(!is_untrue, Final, "a reason blames a prompt agent", example);
                 }

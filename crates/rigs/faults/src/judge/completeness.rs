@@ -68,6 +68,27 @@ pub(super) fn check_calls(record: &Record, breaches: &mut Breaches) {
     }
 }
 
+/// A request that says that its caller has no record of the call is right, unless it also says that the agent was behind.
+pub(super) fn check_denials(record: &Record, breaches: &mut Breaches) {
+    let stored = traces_by_span(record);
+    for served in record.truth.iter().flat_map(|truth| &truth.spans) {
+        let request = &served.record.span;
+        let Some(trace) = stored.get(&request.id).filter(|it| it.root().span.id == request.id) else { continue };
+        let has = |code: &str| trace.reasons.iter().any(|reason| reason.code.as_str() == code);
+        let denies = has("caller_missing") && !["agent_late", "agent_silent", "out_of_reach"].into_iter().any(has);
+        let call = served.parent.and_then(|call| stored.get(&call)).filter(|_| denies);
+        let example = || {
+            format!(
+                "{request:?} in {} {:?}, called in {:?}",
+                trace.id,
+                trace.reasons,
+                call.map(|it| (it.id, &it.reasons))
+            )
+        };
+        breaches.require(call.is_none(), Final, "a reason denies a stored call", example);
+    }
+}
+
 /// The call was sealed without a parent, and not for a doubt that its request's trace owns up to. A matcher may give a call
 /// to a request that is then lost, or to none, and the fifth promise bounds that.
 fn was_given_up(call: &Span, own: &Trace, of_request: &Trace) -> bool {

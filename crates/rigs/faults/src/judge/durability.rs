@@ -33,17 +33,44 @@ pub(super) fn check(record: &Record, kept: Kept, breaches: &mut Breaches) -> FxH
         }
         // A trace may expire before any reader gets to it, and then only the ledger can speak for its spans.
         let ledger = &status.ledger;
-        let are_expired = unseen.len() as u64 <= ledger.expired.saturating_sub(gone_spans);
+        let given_up = if record.accepted_loss.is_some() { lost_spans(status) } else { 0 };
+        let are_expired = unseen.len() as u64 <= ledger.expired.saturating_sub(gone_spans) + given_up;
         breaches.require(are_expired, Durable, "acknowledged spans are in no trace", lost);
         let agrees = ledger.in_traces == left_spans && ledger.expired + written_off_spans >= gone_spans;
         let counts = || format!("{left_spans} spans exported and {gone_spans} gone, against {ledger:?}");
         breaches.require(agrees, Counted, "the ledger disagrees with the export", counts);
     }
+    check_accepted_loss(record, breaches);
     written_off
 }
 
+/// No more is gone than the order gave up, and each span that is gone is counted once.
+fn check_accepted_loss(record: &Record, breaches: &mut Breaches) {
+    let Some(loss) = &record.accepted_loss else { return };
+    for (id, seen) in &loss.unseen {
+        let fault = "a trace is gone that no order gave up";
+        breaches.require(seen.first_ns >= loss.owed_before_ns, Durable, fault, || id.to_string());
+    }
+    let batches = record.batches.values().filter(|batch| batch.acknowledged_ns.is_some());
+    let acknowledged: u64 = batches.map(|batch| batch.count).sum();
+    for (status, _) in &record.audits {
+        let ledger = &status.ledger;
+        let is_exact = ledger.in_traces + ledger.expired + lost_spans(status) == acknowledged;
+        let counts = || format!("{acknowledged} acknowledged, against {ledger:?}");
+        breaches.require(is_exact, Counted, "an accepted loss is miscounted", counts);
+    }
+}
+
+fn lost_spans(status: &Status) -> u64 {
+    written_off_spans(status) + dropped_spans(status, "missing_after_acknowledgement")
+}
+
+fn dropped_spans(status: &Status, reason: &str) -> u64 {
+    status.ledger.dropped_by_reason.get(&reason.into()).copied().unwrap_or(0)
+}
+
 pub(super) fn written_off_spans(status: &Status) -> u64 {
-    status.ledger.dropped_by_reason.get(&"written_off".into()).copied().unwrap_or(0)
+    dropped_spans(status, "written_off")
 }
 
 fn place_spans(record: &Record, breaches: &mut Breaches) -> FxHashSet<SpanId> {

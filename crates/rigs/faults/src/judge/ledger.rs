@@ -18,7 +18,9 @@ pub(super) fn check(record: &Record, breaches: &mut Breaches) {
         let taken = ledger.stored + ledger.refused;
         let (least, most) = (acknowledged.before(read.asked_ns), sent.before(read.answered_ns + 1));
         let counts = || format!("{taken} taken, {least} acknowledged and {most} sent at {}", read.asked_ns);
-        breaches.require(taken >= least, Durable, "the ledger lacks acknowledged spans", counts);
+        // An accepted loss is counted only as agents report, so it is the closing ledger that must be exact.
+        let has_all = taken >= least || record.accepted_loss.is_some();
+        breaches.require(has_all, Durable, "the ledger lacks acknowledged spans", counts);
         breaches.require(taken <= most, Counted, "the ledger has more than was sent", counts);
     }
     for (status, _) in &record.audits {

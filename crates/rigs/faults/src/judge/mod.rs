@@ -89,6 +89,7 @@ pub fn judge(history: &History, kept: Kept) -> Verdict {
     completeness::check(record, &mut breaches);
     let (mut misstatements, mut untrue_reasons) = Default::default();
     completeness::check_calls(record, &mut misstatements);
+    completeness::check_denials(record, &mut untrue_reasons);
     agents::check(record, &mut misstatements, &mut untrue_reasons);
     let accuracy = trees::check(record, &mut breaches);
     let (prompt_complete, prompt_misses) = recovery::prompt_complete(record);
@@ -122,6 +123,9 @@ impl fmt::Display for Verdict {
         write!(f, "prompt requests complete {complete} {prompt_misses:?}")?;
         for ((promise, fault), Breach { count, first }) in &self.breaches.0 {
             write!(f, "\n  promise {} broken, {count} x {fault}: {first}", *promise as u8)?;
+        }
+        for ((_, fault), Breach { count, first }) in &self.untrue_reasons.0 {
+            write!(f, "\n  {count} x {fault}: {first}")?;
         }
         Ok(())
     }

@@ -39,6 +39,8 @@ pub struct Server {
     /// How many faults keep it from being started. A spare, or a node that has left, has one.
     held_down: Mutex<usize>,
     was_removed: AtomicBool,
+    /// As its file has them now.
+    founders: Mutex<Vec<String>>,
 }
 
 #[derive(Clone, Default)]
@@ -66,6 +68,7 @@ impl Cluster {
             running: Arc::default(),
             held_down: Mutex::new(1),
             was_removed: AtomicBool::new(false),
+            founders: addresses[..scenario.nodes].to_vec().into(),
         };
         let servers: Vec<_> = addresses.iter().enumerate().map(server).collect();
         for server in &servers {
@@ -97,6 +100,20 @@ impl Cluster {
     pub fn any(&self) -> &Server {
         let servers = self.in_service();
         servers.get(self.world.dice.below(servers.len().max(1))).copied().unwrap_or(&self.servers[0])
+    }
+
+    /// Starts the first spare that has never run, with the files that `init` would leave.
+    pub(super) async fn add_node(&self) -> Result<()> {
+        let spare = {
+            let mut known = self.servers[0].founders.lock();
+            let spare = self.servers.get(known.len()).context("no spare is left")?;
+            known.push(spare.host.address.clone());
+            spare
+        };
+        // A founder whose address has gone out of use gives its place to a living node.
+        *spare.founders.lock() = self.in_service().iter().map(|server| server.host.address.clone()).collect();
+        spare.release();
+        spare.wait_until_ready().await
     }
 
     /// The network can only be healed as a whole, so the faults that go on are then put back.
@@ -196,7 +213,8 @@ impl Server {
     fn start(&self) {
         self.door.lock().has_power = true;
         let (process, platform) = self.host.boot();
-        let (platform, config) = (hardware::wrap(platform, self.dials.clone()), self.config.clone());
+        let platform = hardware::wrap(platform, self.dials.clone());
+        let config = Config { founders: self.founders.lock().clone(), ..self.config.clone() };
         let catalog = process.enter(|| Node::open_catalog(&platform, &config));
         self.running.lock().catalog = Some(catalog.clone());
         let running = self.running.clone();

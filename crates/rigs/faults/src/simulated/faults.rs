@@ -67,6 +67,14 @@ pub enum Fault {
     AgentClockStep,
     /// A host that is soon gone reports the addresses of one that stays.
     ReusedAddress,
+
+    /// Nodes are added, most voters are lost, and the rest go on by the override.
+    GrowthThenOverride,
+    /// Nodes are added, and a backup from before or after that is restored.
+    GrowthThenRestore,
+    WriteOffThenResend,
+    /// Three times a node is added, removed, lost or given a new disk, under a disk budget.
+    NewMembers,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -80,6 +88,8 @@ pub(super) enum Sort {
     Singular,
     /// Only seeds from [`Scenario::TROUBLED_FROM`](super::Scenario::TROUBLED_FROM) draw these, on top of the others.
     OfAgents,
+    /// Each seed from [`Scenario::ORDEALS_FROM`](super::Scenario::ORDEALS_FROM) has one.
+    Ordeal,
 }
 
 impl Fault {
@@ -92,7 +102,8 @@ impl Fault {
             _ if self < Fault::Kill => Sort::Passing,
             _ if self < Fault::CorruptBlobs => Sort::Restart,
             _ if self < Fault::AgentCut => Sort::Singular,
-            _ => Sort::OfAgents,
+            _ if self < Fault::GrowthThenOverride => Sort::OfAgents,
+            _ => Sort::Ordeal,
         }
     }
 }
@@ -214,6 +225,10 @@ impl Rig {
             Fault::AgentRestarts => self.restart_agent_often(before.agent, lasting).await,
             Fault::AgentClockStep => self.step_agents_clock(before.agent).await,
             Fault::ReusedAddress => self.reuse_addresses(before.agent, lasting).await,
+            Fault::GrowthThenOverride => self.grow_and_override(lasting).await?,
+            Fault::GrowthThenRestore => self.grow_and_restore(lasting).await?,
+            Fault::WriteOffThenResend => self.write_off_and_resend(lasting).await?,
+            Fault::NewMembers => self.change_members(lasting).await?,
             Fault::Resends => switch(lasting, |on| self.set_resending(if on { 0.3 } else { 0.0 })).await,
             Fault::Unplugged => {
                 let door = switch(lasting, |on| target.door.lock().loses_requests = on);

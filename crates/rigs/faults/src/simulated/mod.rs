@@ -7,6 +7,7 @@ mod faults;
 mod fleet;
 mod hardware;
 mod operator;
+mod ordeals;
 mod scenario;
 mod seeds;
 mod traffic;
@@ -20,6 +21,7 @@ use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use reqpath_platform::simulation::{World, run};
 use reqpath_sim::{Mesh, Options};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 pub use cluster::{Cluster, Server};
@@ -43,6 +45,7 @@ pub struct Rig {
     pub cluster: Arc<Cluster>,
     pub fleet: Fleet,
     pub history: History,
+    reads_begin_again: Notify,
 }
 
 impl Scenario {
@@ -69,9 +72,8 @@ impl Scenario {
         let clock = world.clone();
         let history = History::new(Arc::new(move || clock.now_ns()), &mesh);
         let (fleet, agents) = Fleet::new(&cluster, &history, &mesh, self.spool_bytes_max);
-        let rig = Rig { world, cluster, fleet, history };
+        let rig = Rig { world, cluster, fleet, history, reads_begin_again: Notify::new() };
 
-        let watchers = join_all(rig.cluster.servers.iter().map(|server| watch(&rig.history, server, self.seed)));
         let disturb = async {
             let strikes = try_join_all(self.strikes.iter().map(|strike| rig.strike(strike)));
             futures::try_join!(strikes, script(&rig), rig.fleet.feed(mesh).map(Ok))?;
@@ -80,7 +82,7 @@ impl Scenario {
         let recovery = tokio::select! {
             biased;
             recovery = disturb => recovery,
-            _ = futures::future::join(watchers, agents) => unreachable!("watchers never stop"),
+            _ = futures::future::join(rig.watch(self.seed), agents) => unreachable!("watchers never stop"),
         };
         let verdict = judge(&rig.history, self.kept());
         recovery.map_err(|stuck| anyhow!("{stuck:#}; {verdict}"))?;
@@ -89,6 +91,16 @@ impl Scenario {
 }
 
 impl Rig {
+    async fn watch(&self, seed: u64) {
+        loop {
+            tokio::select! {
+                biased;
+                () = self.reads_begin_again.notified() => {}
+                _ = join_all(self.cluster.servers.iter().map(|server| watch(&self.history, server, seed))) => {}
+            }
+        }
+    }
+
     async fn settle(&self) -> Result<()> {
         eventually("the end of shipping", SETTLE_LIMIT, async || self.fleet.check_finished()).await?;
         let servers = self.cluster.servers.iter().filter(|server| server.is_in_service());

@@ -39,6 +39,8 @@ pub struct Scenario {
 impl Scenario {
     /// Seeds from here on add faults of agents and long requests to what they would otherwise draw.
     pub const TROUBLED_FROM: u64 = 1_000_000;
+    /// Seeds from here on draw an operator's ordeal instead.
+    pub const ORDEALS_FROM: u64 = 10_000_000;
 
     /// Three nodes, default settings and no fault.
     pub fn calm(seed: u64) -> Self {
@@ -61,6 +63,9 @@ impl Scenario {
     /// at a follower, both mid-commit and not. Up to four more overlap with it.
     pub fn drawn(seed: u64) -> Self {
         let random = &mut SmallRng::seed_from_u64(seed);
+        if seed >= Self::ORDEALS_FROM {
+            return Scenario::draw_ordeal(seed, random);
+        }
         // A pause has two turns.
         let all = [of_sort(Passing), vec![Pause], of_sort(Restart), of_sort(Singular)].concat();
         let (fault, turn) = (all[seed as usize % all.len()], seed as usize / all.len());
@@ -82,6 +87,25 @@ impl Scenario {
         scenario.draw_settings(random);
         if seed >= Self::TROUBLED_FROM {
             scenario.draw_troubles(random);
+        }
+        scenario
+    }
+
+    /// No agent dies or loses its spool, since only an agent's own count tells of what the cluster has forgotten.
+    fn draw_ordeal(seed: u64, random: &mut SmallRng) -> Self {
+        let ordeals = of_sort(Ordeal);
+        let (fault, at) = (ordeals[seed as usize % ordeals.len()], random.random_range(3 * SECOND..=20 * SECOND));
+        let lasting = *[SECOND / 10, SECOND, 3 * SECOND, 8 * SECOND].choose(random).unwrap();
+        let mut strikes = vec![Strike { at, lasting, ..draw_strike(fault, at, random) }];
+        if random.random() {
+            strikes.push(draw_strike(*[Resends, Resends, LossyNetwork].choose(random).unwrap(), at, random));
+        }
+        let nodes = *[1, 2, 3, 3, 3, 4, 5].choose(random).unwrap();
+        let mut scenario = Scenario { nodes, strikes, ..Scenario::calm(seed) };
+        scenario.options.prompt_agents = random.random();
+        scenario.options.seconds = Some(60.0);
+        if fault == NewMembers {
+            scenario.retention.disk_budget = ["210 kB", "400 kB", "100 MB"].choose(random).unwrap().parse().ok();
         }
         scenario
     }
@@ -147,6 +171,9 @@ impl Scenario {
     }
 
     pub(super) fn spares(&self) -> usize {
+        if self.strikes.iter().any(|strike| strike.fault.sort() == Ordeal) {
+            return super::ordeals::SPARES;
+        }
         usize::from(self.strikes.iter().any(|strike| matches!(strike.fault, AddNode | Replace | LostAndReplaced)))
     }
 

@@ -18,6 +18,11 @@ fn every_promise_holds_when_agents_are_troubled_too() {
 }
 
 #[test]
+fn an_operators_ordeals_lose_only_what_was_given_up() {
+    survive_all((Scenario::ORDEALS_FROM..).take(16));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in [2, 25] {
         let [one, other] = [(); 2].map(|()| Scenario::drawn(seed).run().unwrap().1);

@@ -1,0 +1,215 @@
+//! What an operator does in several steps, each as docs/cluster.md tells it. The dice choose among the ways that it allows.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use rand::seq::SliceRandom;
+use rand::{SeedableRng, rngs::SmallRng};
+use reqpath_node::operator::{Order, obey};
+use reqpath_platform::Disk;
+use reqpath_platform::simulation::DiskImage;
+use reqpath_records::SECOND_NS;
+use reqpath_records::status::NodeState;
+use tokio::time::sleep;
+
+use super::hardware::BLOB_FOLDER;
+use super::{Rig, SECOND, SETTLE_LIMIT, Server, eventually};
+use crate::Reader;
+
+/// No ordeal adds more nodes.
+pub(super) const SPARES: usize = 3;
+/// How long the operator keeps looking for blobs that no node has.
+const LOOKS_FOR_LOST_BLOBS: u32 = 15;
+
+struct Backup<'a> {
+    disks: Vec<(&'a Server, DiskImage)>,
+    is_of_all_nodes: bool,
+    /// It has every trace that was shown before this.
+    whole_until_ns: i64,
+}
+
+impl Rig {
+    pub(super) async fn grow_and_override(&self, pause: Duration) -> Result<()> {
+        self.grow().await?;
+        sleep(pause).await;
+        let is_voter = |server: &&Server| {
+            server.catalog().is_some_and(|it| it.members().iter().any(|member| member.id == it.id() && member.voter))
+        };
+        let mut lost = self.shuffled(self.cluster.in_service());
+        // The founders are often the voters, and then only added nodes may be left.
+        let spared = lost.pop();
+        lost.retain(is_voter);
+        let voters = lost.len() + usize::from(spared.is_some_and(|it| is_voter(&it)));
+        lost.truncate(voters / 2 + 1 + self.world.dice.below(2));
+        if lost.len() < voters.div_ceil(2) {
+            return Ok(());
+        }
+        // What was committed a moment ago may not have reached the nodes that are left.
+        let copied_until_ns = self.history.now_ns() - 2 * SECOND_NS;
+        lost.iter().for_each(|server| server.lose_power());
+        sleep(5 * SECOND).await;
+        self.cluster.order(Order::AbandonMissing).await?;
+        if self.world.dice.chance(0.7) {
+            lost.iter().for_each(|server| server.host.disk.restore(DiskImage::default()));
+            self.start_all(&lost).await?;
+        }
+        let has_written_off = self.write_off_what_is_lost().await?;
+        // Every blob has two copies, so one lost disk takes none.
+        self.go_on_after_loss(if has_written_off && lost.len() > 1 { i64::MIN } else { copied_until_ns });
+        Ok(())
+    }
+
+    pub(super) async fn grow_and_restore(&self, pause: Duration) -> Result<()> {
+        let early = if self.world.dice.chance(0.6) { Some(self.back_up().await?) } else { None };
+        self.grow().await?;
+        let backup = match early {
+            Some(backup) => backup,
+            None => self.back_up().await?,
+        };
+        sleep(pause).await;
+        let mut others = self.cluster.in_service();
+        for server in &others {
+            server.lose_power();
+            server.host.disk.restore(DiskImage::default());
+        }
+        sleep(SECOND).await;
+        for (server, image) in backup.disks {
+            others.retain(|other| !std::ptr::eq(*other, server));
+            server.host.disk.restore(image);
+            server.release();
+        }
+        if !backup.is_of_all_nodes {
+            self.cluster.order(Order::AbandonMissing).await?;
+        }
+        self.start_all(&others).await?;
+        self.write_off_what_is_lost().await?;
+        self.go_on_after_loss(backup.whole_until_ns);
+        Ok(())
+    }
+
+    /// Every copy of a few blobs is lost, and shipments from before that come again after the write-off.
+    pub(super) async fn write_off_and_resend(&self, quiet: Duration) -> Result<()> {
+        let (dice, uplink, servers) = (&self.world.dice, &self.fleet.uplink, self.cluster.in_service());
+        let blobs = || {
+            let paths = servers.iter().flat_map(|server| server.host.disk.paths());
+            BTreeSet::from_iter(paths.filter(|path| path.starts_with(BLOB_FOLDER)))
+        };
+        let older = if dice.chance(0.7) { blobs() } else { Default::default() };
+        sleep(SECOND / 2).await;
+        // No later report then tells the owners what the blobs held.
+        uplink.set_cut(true);
+        sleep(dice.duration(Duration::ZERO..=quiet)).await;
+        servers.iter().for_each(|server| server.kill());
+        for path in self.shuffled(blobs().difference(&older).collect()).into_iter().take(1 + dice.below(3)) {
+            try_join_all(servers.iter().map(|server| server.host.disk.remove(path))).await?;
+        }
+        self.start_all(&servers).await?;
+        uplink.set_cut(dice.chance(0.7));
+        self.write_off_what_is_lost().await?;
+        self.go_on_after_loss(i64::MIN);
+        uplink.repeat_latest().await;
+        uplink.set_cut(false);
+        Ok(())
+    }
+
+    pub(super) async fn change_members(&self, pause: Duration) -> Result<()> {
+        for _ in 0..SPARES {
+            self.wait_until_whole().await?;
+            let (server, nodes) = (self.cluster.any(), self.cluster.in_service().len());
+            let node = server.catalog().context("the node is down")?.id();
+            match self.world.dice.below(4) {
+                0 if nodes > 1 => {
+                    self.cluster.order(Order::Remove { node, force: false }).await?;
+                    server.dismantle();
+                }
+                1 if nodes > 2 => {
+                    server.dismantle();
+                    self.cluster.order(Order::Remove { node, force: true }).await?;
+                }
+                2 if nodes > 2 => {
+                    server.lose_power();
+                    server.host.disk.restore(DiskImage::default());
+                    self.start_all(&[server]).await?;
+                }
+                _ => self.cluster.add_node().await?,
+            }
+            sleep(self.world.dice.duration(Duration::ZERO..=pause)).await;
+        }
+        Ok(())
+    }
+
+    async fn grow(&self) -> Result<()> {
+        for _ in 0..=self.world.dice.below(SPARES) {
+            self.wait_until_whole().await?;
+            self.cluster.add_node().await?;
+        }
+        Ok(())
+    }
+
+    async fn back_up(&self) -> Result<Backup<'_>> {
+        let whole_until_ns = self.wait_until_whole().await?;
+        let mut servers = self.shuffled(self.cluster.in_service());
+        let nodes = servers.len();
+        if nodes <= 3 && self.world.dice.chance(0.7) {
+            servers.truncate(1);
+        }
+        servers.iter().for_each(|server| server.kill());
+        let disks = Vec::from_iter(servers.iter().map(|&server| (server, server.host.disk.image())));
+        sleep(SECOND).await;
+        self.start_all(&servers).await?;
+        Ok(Backup { is_of_all_nodes: disks.len() == nodes, disks, whole_until_ns })
+    }
+
+    /// Until a status shows every node at work and no blob short of copies. Returns when that was asked for.
+    async fn wait_until_whole(&self) -> Result<i64> {
+        let is_whole = async || {
+            let asked_ns = self.history.now_ns();
+            let status = self.cluster.any().status().await?;
+            let states = Vec::from_iter(status.nodes.iter().map(|node| node.state));
+            ensure!(states.len() == self.cluster.in_service().len(), "the members are {states:?}");
+            ensure!(states.iter().all(|&state| state == NodeState::Working), "the nodes are {states:?}");
+            ensure!(status.storage.blobs_short_of_copies == 0, "blobs are short of copies");
+            Ok(asked_ns)
+        };
+        eventually("a whole cluster", SETTLE_LIMIT, is_whole).await
+    }
+
+    async fn start_all(&self, servers: &[&Server]) -> Result<()> {
+        servers.iter().for_each(|server| server.release());
+        try_join_all(servers.iter().map(|server| server.wait_until_ready())).await.map(drop)
+    }
+
+    /// Returns whether anything was.
+    async fn write_off_what_is_lost(&self) -> Result<bool> {
+        let has_written_off = AtomicBool::new(false);
+        // The order is refused if the blob has gone out of use meanwhile, so only the next status tells that it is done.
+        let write_off = async || {
+            let server = self.cluster.any();
+            if server.partial_status().await?.storage.blobs_lost == 0 {
+                return Ok(());
+            }
+            has_written_off.store(true, Relaxed);
+            let catalog = server.catalog().context("the node is down")?;
+            let answer = server.serve(async move { obey(&catalog, Order::WriteOff).await }).await?;
+            bail!("blobs are lost, and a write-off gives {answer:?}")
+        };
+        for _ in 0..LOOKS_FOR_LOST_BLOBS {
+            eventually("a write-off", SETTLE_LIMIT, &write_off).await?;
+            sleep(SECOND).await;
+        }
+        Ok(has_written_off.into_inner())
+    }
+
+    fn go_on_after_loss(&self, owed_before_ns: i64) {
+        self.history.accept_loss(owed_before_ns);
+        self.reads_begin_again.notify_one();
+    }
+
+    fn shuffled<T>(&self, mut items: Vec<T>) -> Vec<T> {
+        items.shuffle(&mut SmallRng::seed_from_u64(self.world.dice.random()));
+        items
+    }
+}
