@@ -79,7 +79,7 @@ after the load had ended. I did not find out why.
 An independent reading of the protocol and the code found no way to seal a span twice or never. It made 15 findings, and 11 are mended. These remain:
 
 - A seat that gets a letter of an unknown format resigns, so two builds whose letters differ cannot assemble together.
-- A seat that skips a view may mark `calls_missing` where nothing is missing.
+- A seat that skips a view may mark `calls_missing` where nothing is missing. That was [mended later](bugs/K12-untrue-reasons.md).
 - A seat that adopts hosts reads every receipt, which is N² in all.
 - After a pack is written off, a repeat of its batch can shift a host's ordinals.
 

@@ -23,5 +23,9 @@ after the proof, which is what happens when agents are first rolled out.
 `a_first_connection_to_a_replica_whose_agent_restarts_is_not_complete` and `an_agent_that_is_installed_behind_a_proven_address_is_waited_for`. The
 tester's script now finds 0 and 0 in 1,743 traces.
 
-**Left.** A host that has been silent for 2 minutes, and an old host behind an address that has never led to an agent: see [the
-limits](../assembly-limits.md).
+**Proven addresses and users.** A span there was let go at once, so an old host that was newly put behind the address, or made the first call through a NAT, was missed if its batch was merely the later one.
+Now the spans on a connection wait for every host that is shipping, until one of them has waited and met nobody. Waiting only for hosts that had served the method was rejected: a process that moves to a host has served nothing there.
+On `production`, whose connections last, the median time to final went from 2.23 to 2.30 s, and as many traces were complete. Where each call or user has a new connection, every such trace
+waits for the slowest agent, and is held in memory that long. The tests are in `known_issues.rs`, each beside what is left.
+
+**Left.** A host that is silent for 3.6 s behind such an address, or for 2 minutes behind any: see [the limits](../assembly-limits.md).

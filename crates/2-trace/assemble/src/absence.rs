@@ -5,6 +5,7 @@
 
 use reqpath_records::{Kind, MILLISECOND_NS, Name, SECOND_NS, Span};
 
+use crate::WAIT_NS;
 use crate::connections::{Connection, Peer};
 use crate::fleet::{Fleet, MARGIN_NS};
 use crate::lost_calls::LostCall;
@@ -39,6 +40,8 @@ pub(crate) struct LoneSpan<'a> {
     is_direct: bool,
     /// Its address has agents behind it, and its connection is proven to lead to none.
     bypasses_agents: bool,
+    /// Its other side may have been given up at its deadline, and forgotten since.
+    is_too_late: bool,
 }
 
 impl<'a> LoneSpan<'a> {
@@ -51,7 +54,15 @@ impl<'a> LoneSpan<'a> {
         let owner = connected.or_else(|| fleet.peer_owner(span));
         let has_answered = owner.is_some() && route.is_some_and(|route| route.has_joined() && !route.translated);
         let (is_direct, bypasses_agents) = (connected.is_some() || has_answered, peer == Some(Peer::Unmonitored));
-        LoneSpan { span, fleet, key, route, proof, owner, is_direct, bypasses_agents }
+        LoneSpan { span, fleet, key, route, proof, owner, is_direct, bypasses_agents, is_too_late: false }
+    }
+
+    /// For one whose fragment ended then, at a seat that knows only the spans that were let go since a later time.
+    pub fn after(self, ended_ns: i64, remembered_ns: i64) -> Self {
+        let deadline_ns = ended_ns.saturating_add(WAIT_NS);
+        // A peer that is as far behind has not had its side given up.
+        let is_peer_ahead = || self.owner.is_none_or(|host| self.fleet.reported_until_ns(host) > deadline_ns);
+        LoneSpan { is_too_late: deadline_ns < remembered_ns && is_peer_ahead(), ..self }
     }
 
     pub fn judge(&self, past_deadline: bool) -> Absence {
@@ -93,6 +104,8 @@ impl<'a> LoneSpan<'a> {
             None if let Some(host) = self.renumbered_peer() => Absence::Gap(Gap::Renumbered(host)),
             None if !self.should_have_been_seen() => Absence::Unobserved,
             None if self.span.went_unanswered() => Absence::Elsewhere,
+            None if self.is_too_late && self.span.kind == Kind::Client => Absence::Gap(Gap::SealedApart),
+            None if self.is_too_late => Absence::Gap(Gap::CallerApart),
             None if self.span.kind == Kind::Client => Absence::Gap(Gap::CalleeMissing(self.owner)),
             None => Absence::Gap(Gap::CallerMissing(self.owner)),
         }
@@ -113,12 +126,21 @@ impl<'a> LoneSpan<'a> {
         self.proof.covers(self.span) && !self.is_at_front()
     }
 
+    /// Only other connections say that its peer has no agent. A host may have been put behind the address since.
+    fn goes_by_others(&self) -> bool {
+        self.proof.is_whole && !self.is_at_front() || self.is_user()
+    }
+
+    fn is_untried(&self) -> bool {
+        self.fleet.routes.tried.peer(self.span).is_none() && self.goes_by_others()
+    }
+
     /// Behind an address that has agents, or that is not proven to have none, any host may turn up.
     fn may_be_met_by_any_host(&self) -> bool {
         match self.route {
             _ if self.is_direct => false,
-            None if self.is_user() => self.fleet.routes.is_behind_nat(&self.key),
-            Some(route) if route.often_misses() => !self.is_user() && !self.is_proven(),
+            None if self.is_user() => self.fleet.routes.is_behind_nat(&self.key) || self.is_untried(),
+            Some(route) if route.often_misses() => !self.is_user() && !self.is_proven() || self.is_untried(),
             _ => true,
         }
     }
@@ -170,10 +192,13 @@ impl<'a> LoneSpan<'a> {
         !is_known && self.proof_due_ns().is_some_and(|due_ns| due_ns > 0)
     }
 
-    /// For a span that is let go as unobserved, behind an address that has agents.
+    /// For a span that is let go as unobserved.
     pub fn connection_lesson(&self) -> Option<RouteLesson> {
         let is_proven = self.is_at_front() && (self.bypasses_agents || self.proof_due_ns() == Some(0));
         let (key, connection) = (self.key, Connection::of(self.span));
+        if self.goes_by_others() && !self.fleet.routes.tried.is_fresh(self.span) {
+            return Some(RouteLesson { key, connection, outcome: Outcome::Tried });
+        }
         is_proven.then_some(RouteLesson { key, connection, outcome: Outcome::Unmonitored })
     }
 
@@ -204,11 +229,15 @@ impl<'a> LoneSpan<'a> {
         self.began_by_ns().saturating_add(uncertainty_ns.saturating_add(MARGIN_NS))
     }
 
+    /// Its other side would be here by now. In a new view, stubs are sent again or withdrawn until every seat is heard.
+    fn would_have_met(&self) -> bool {
+        self.fleet.is_settled && !self.is_too_late && self.furthest_behind().is_none()
+    }
+
     /// The host that sent this request and has reported past it. It may be asked many times.
     pub fn missing_call(&self) -> Option<(Name, LostCall)> {
         let caller = self.owner.filter(|_| self.span.kind == Kind::Server && !self.span.is_blind_mark())?;
-        let is_missing =
-            self.should_have_been_seen() && self.furthest_behind().is_none() && self.renumbered_peer().is_none();
+        let is_missing = self.should_have_been_seen() && self.would_have_met() && self.renumbered_peer().is_none();
         is_missing.then(|| {
             let (time_ns, error_ns) = (self.began_by_ns(), self.fleet.clocks.uncertainty_ns(self.span.instance.host()));
             let (from_ns, until_ns) = (time_ns.saturating_sub(error_ns), time_ns.saturating_add(error_ns));
@@ -220,7 +249,7 @@ impl<'a> LoneSpan<'a> {
     pub fn unjoined_end(&self) -> Option<End> {
         let is_call = !self.span.went_unanswered() && !self.span.is_blind_mark();
         let has_never_joined = self.owner.is_some() && !self.route.is_some_and(Route::has_joined);
-        (has_never_joined && is_call && self.furthest_behind().is_none()).then(|| End::of(self.span))
+        (has_never_joined && is_call && self.would_have_met()).then(|| End::of(self.span))
     }
 
     fn renumbered_peer(&self) -> Option<Name> {
@@ -240,6 +269,7 @@ impl<'a> LoneSpan<'a> {
                 self.proof.first_ns.is_none().then(|| lesson(Outcome::Unproven { time_ns: self.began_by_ns() }))
             }
             Absence::Gap(Gap::AgentLate(_) | Gap::AgentSilent(_) | Gap::AgentDropped(_) | Gap::OutOfReach(_)) => None,
+            Absence::Gap(Gap::SealedApart | Gap::CallerApart) => None,
             _ if self.span.went_unanswered() || self.span.is_blind_mark() || self.is_direct => None,
             _ => {
                 let is_news = || self.route.map_or_else(|| !self.is_user(), |it| !it.is_mature() || is_unproven());

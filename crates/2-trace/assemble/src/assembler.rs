@@ -136,7 +136,7 @@ impl Assembler {
             shard.start_afresh(Post::new(place(me, number), self.stay.view.clone()));
         });
         self.fleet.forget_progress();
-        (self.fleet.horizon_ns, self.fleet.seated_ns) = (i64::MIN, i64::MAX);
+        (self.fleet.horizon_ns, self.fleet.seated_ns, self.fleet.views) = (i64::MIN, i64::MAX, Vec::new());
     }
 
     /// Repairs what the lost seats and the moved sectors touched. Exactly the fragments that were committed before the
@@ -231,7 +231,10 @@ impl Assembler {
             .into_iter()
             .for_each(|(host, ordinals)| by_shard[self.shard_of(host)].entry(host).or_default().push(ordinals));
         for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, sealed)| {
-            sealed.into_iter().for_each(|(host, sealed)| shard.gatherer.release(host, &sealed, shard.post.place));
+            let glossary = self.stay.glossaries.at(shard.post.place);
+            sealed
+                .into_iter()
+                .for_each(|(host, sealed)| shard.gatherer.release(host, &sealed, glossary, &mut shard.post));
         });
         let kept = self.shards.iter().flat_map(|shard| &shard.gatherer.kept).flatten();
         kept.filter(|(_, fragments)| !fragments.is_empty()).map(|(&host, _)| host).collect()
@@ -296,6 +299,9 @@ impl Assembler {
         (self.fleet.now_ns, self.fleet.horizon_ns) = (now_ns, self.fleet.horizon_ns.max(least_ns.unwrap_or(i64::MIN)));
         (self.fleet.is_settled, self.fleet.is_caught_up) = (are_all_heard, least_ns >= Some(self.fleet.horizon_ns));
         self.fleet.seated_ns = self.fleet.seated_ns.min(if are_all_heard { now_ns } else { i64::MAX });
+        if are_all_heard {
+            self.fleet.note_view(self.stay.view.number);
+        }
         let mut progress = std::mem::take(&mut self.stay.own_progress);
         self.stay.other_progress.iter_mut().chain(&mut progress).for_each(|progress| self.fleet.hear(progress));
         self.stay.other_progress.clear();

@@ -56,6 +56,12 @@ impl Connections {
         self.0[0].clear();
     }
 
+    /// Whether it would outlast the next [`age`](Self::age).
+    pub fn is_fresh(&self, span: &Span) -> bool {
+        let connection = Connection::of(span);
+        self.0[0].get(&connection.ends).is_some_and(|&(_, seq)| Connection { seq, ..connection }.goes_on_in(connection))
+    }
+
     pub fn peer(&self, span: &Span) -> Option<Peer> {
         let connection = Connection::of(span);
         let &(peer, seq) = self.0.iter().find_map(|generation| generation.get(&connection.ends))?;

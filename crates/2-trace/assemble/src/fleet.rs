@@ -47,6 +47,8 @@ pub(crate) struct Fleet {
     pub out_of_reach: Vec<Name>,
     /// Its first step in its present seat.
     pub seated_ns: i64,
+    /// Each view of its present seat, with the horizon when all seats had been heard in it.
+    pub views: Vec<(u64, i64)>,
     /// Every seat has been heard in the present view, so all stubs that are sent again have come.
     pub is_settled: bool,
     /// And none is still linking again what it took over, so a host that is not heard is really quiet.
@@ -203,6 +205,7 @@ impl Fleet {
             unreported,
             lost_calls: LostCalls::default(),
             seated_ns: never,
+            views: Vec::new(),
             renumbering: Renumbering::default(),
             addresses,
             hosts,
@@ -406,6 +409,19 @@ impl Fleet {
         self.routes.tidy(self.horizon_ns, is_silent);
         self.unreported.tidy(self.horizon_ns);
         self.lost_calls.tidy(self.horizon_ns);
+    }
+
+    /// The horizon when this seat took a sector over in that view. Only the seat before knew the spans that were let go by then.
+    pub fn took_over_ns(&self, view: u64) -> i64 {
+        self.views.iter().find(|&&(number, _)| number >= view).map_or(self.horizon_ns, |&(_, horizon_ns)| horizon_ns)
+    }
+
+    pub fn note_view(&mut self, view: u64) {
+        if self.horizon_ns > i64::MIN && self.views.last().is_none_or(|&(last, _)| last < view) {
+            self.views.push((view, self.horizon_ns));
+            // No stub is remembered from so long ago anyway.
+            self.views.dedup_by(|later, _| later.1 < self.horizon_ns.saturating_sub(FORGET_AFTER_NS));
+        }
     }
 
     /// Whether a backlog that is being linked may still hold the other side of a span that ended then.

@@ -21,7 +21,7 @@ use crate::reasons::Gap;
 use crate::shelf::{Answer, Held, Label, Marks, Shelf};
 use crate::tree::PackedTree;
 use crate::warm::warm;
-use crate::wire::{Core, PieceParts, read_delivery, write_details};
+use crate::wire::{Core, Glossary, PieceParts, read_delivery, write_details};
 
 /// No ancestor stays open this long, so a fragment that is still unclaimed is part of a cycle.
 const UNCLAIMED_NS_MAX: i64 = REQUEST_NS_MAX + 60 * SECOND_NS;
@@ -163,12 +163,13 @@ impl Gatherer {
     }
 
     /// Lets go of the host's fragments whose spans are in committed traces.
-    pub fn release(&mut self, host: Name, sealed: &[Vec<u64>], place: u32) {
+    pub fn release(&mut self, host: Name, sealed: &[Vec<u64>], glossary: &Glossary, post: &mut Post) {
         let Some(mut kept) = self.kept.as_mut().and_then(|kept| kept.remove(&host)) else { return };
-        let ordinals = sealed.iter().flatten().copied();
+        let (ordinals, place) = (sealed.iter().flatten().copied(), post.place);
         let homes: Vec<Home> = take_sealed(&mut kept, ordinals).map(|serial| Home { place, serial }).collect();
         for (index, &home) in homes.iter().enumerate() {
             homes.get(index + 2 * FRAGMENTS_AHEAD).into_iter().for_each(|&later| self.shelf.warm(later, 1));
+            self.withdraw(home, glossary, post);
             self.let_go(home);
         }
         if let Some(all) = self.kept.as_mut().filter(|_| !kept.is_empty()) {

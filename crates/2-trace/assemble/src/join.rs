@@ -96,12 +96,14 @@ impl Joining<'_> {
         }
     }
 
-    /// Keeps a span that has had its verdict, so that its partner can still name it.
+    /// Keeps a span that has had its verdict, so that its partner can still name it. One that still waits is withdrawn.
     pub fn take_sealed(&mut self, stub: &Stub) {
         let table = &mut self.joiner.table;
         let sharing: Vec<Slot> = table.with_seq(stub.span.seq).map(|(slot, _)| slot).collect();
-        let is_known = sharing.iter().any(|&other| identity(&table[other].stub.span) == identity(&stub.span));
-        if sharing.len() < STUBS_PER_SEQ_MAX && !is_known {
+        if let Some(&known) = sharing.iter().find(|&&other| identity(&table[other].stub.span) == identity(&stub.span)) {
+            let waiting = &mut table[known];
+            waiting.answered |= !waiting.is_open();
+        } else if sharing.len() < STUBS_PER_SEQ_MAX {
             sharing.iter().for_each(|&other| table[other].has_company = true);
             let slot = table.insert(stub, self.fleet.now_ns.saturating_add(GAP_KEPT_NS), !sharing.is_empty());
             table[slot].answered = true;
@@ -238,8 +240,10 @@ impl Joining<'_> {
     }
 
     fn examine_alone(&mut self, slot: Slot, is_past_deadline: bool) {
-        let span = &self.joiner.table[slot].stub.span;
-        let lone = LoneSpan::new(span, self.fleet);
+        let Stub { span, fragment_end_ns, .. } = &self.joiner.table[slot].stub;
+        let took_over_ns = self.fleet.took_over_ns(self.post.last_move(span));
+        let remembered_ns = took_over_ns.max(self.fleet.horizon_ns.saturating_sub(GAP_KEPT_NS));
+        let lone = LoneSpan::new(span, self.fleet).after(*fragment_end_ns, remembered_ns);
         let absence = lone.judge(is_past_deadline);
         self.joiner.lessons.missing_calls.extend(lone.missing_call());
         self.joiner.lessons.unjoined_ends.extend(lone.unjoined_end());

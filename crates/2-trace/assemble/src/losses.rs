@@ -1,7 +1,7 @@
 //! Which requests may have lost a call, at the home of their host's fragments.
 //!
 //! An agent knows that it lost something during a batch, but not what. A lost request shows as its caller's missing
-//! callee. A lost call leaves no mark in its parent, except that the parent has fewer calls than its kind often has.
+//! callee. A lost call leaves no mark in its parent, except that the parent has fewer calls than its kind can have.
 //! Few such requests did lose one. So if its callee would show, the request is held until it is known whether one does.
 
 use std::collections::VecDeque;
@@ -83,9 +83,9 @@ impl Losses {
         self.held.clear();
     }
 
-    /// Whether it was open during a loss, and requests like it often make more calls: a third as often as this many.
+    /// Whether it was open during a loss, and any request like it has made more calls.
     pub fn may_have_lost_call(&self, request: &Span, calls: usize, habits: &Habits) -> bool {
-        self.overlaps(request) && habits.after(request, calls).is_none_or(|habit| 3 * habit.went_on >= habit.stopped)
+        self.overlaps(request) && habits.after(request, calls).is_none_or(|habit| habit.went_on > 0)
     }
 }
 

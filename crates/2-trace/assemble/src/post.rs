@@ -88,7 +88,12 @@ impl Post {
 
     /// Whether the span's sector has changed hands after that view.
     pub fn has_moved(&self, span: &Span, since_view: u64) -> bool {
-        self.view.joins_since[SeqHash::of(span.seq).sector()] > since_view
+        self.last_move(span) > since_view
+    }
+
+    /// The view in which the span's sector last changed hands.
+    pub fn last_move(&self, span: &Span) -> u64 {
+        self.view.joins_since[SeqHash::of(span.seq).sector()]
     }
 
     #[inline]

@@ -17,7 +17,7 @@ pub(crate) struct Proof {
     /// Those that are proven, until there are enough.
     #[serde(skip)]
     connections: Vec<Connection>,
-    is_whole: bool,
+    pub is_whole: bool,
     /// The cluster time of the first span that met nobody, proven or not.
     pub first_ns: Option<i64>,
     /// The cluster time of the first span that this process has seen proven. A host that came later may be behind the address.

@@ -23,6 +23,8 @@ pub(crate) enum Gap {
     EndNotSeen(Name),
     /// The trace that this one belongs with had been sealed.
     SealedApart,
+    /// The same for a request whose call is no longer remembered, and so cannot be named.
+    CallerApart,
     AmbiguousJoin,
     NeverClaimed,
 }
@@ -52,6 +54,7 @@ impl From<Gap> for Reason {
             Gap::MatcherFailed(host) => ("matcher_failed", Some(host)),
             Gap::EndNotSeen(host) => ("end_not_seen", Some(host)),
             Gap::SealedApart => ("sealed_apart", None),
+            Gap::CallerApart => ("caller_apart", None),
             Gap::AmbiguousJoin => ("ambiguous_join", None),
             Gap::NeverClaimed => ("never_claimed", None),
         };
@@ -84,6 +87,7 @@ pub fn explain_reason(reason: Reason) -> String {
         "matcher_failed" => format!("Matching failed for a process on {host}, so its calls were left unlinked."),
         "end_not_seen" => format!("The agent on {host} never saw a request end."),
         "sealed_apart" => "Part of this call tree could not be joined in time, and is a trace of its own.".into(),
+        "caller_apart" => "This request came too late to be joined to its call, which may be in another trace.".into(),
         "ambiguous_join" => "Several calls looked alike, so their two sides were not joined.".into(),
         "never_claimed" => "The links above this request form a cycle, which was cut here.".into(),
         "late" => "The trace became final more than 10 s after its root ended, or may have during an outage.".into(),

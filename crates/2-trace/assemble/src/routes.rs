@@ -83,13 +83,15 @@ pub(crate) enum Outcome {
     Unproven { time_ns: i64 },
     /// Its address has agents behind it, and its connection is proven to lead to none.
     Unmonitored,
+    /// It is a user's or its address is proven, and it has waited for all hosts.
+    Tried,
 }
 
 impl Outcome {
     fn teach(&self, connection: Connection, proof: &mut Proof) {
         match *self {
             Outcome::Joined { mistaken: true, .. } => proof.refute(),
-            Outcome::Joined { .. } | Outcome::Unmonitored => {}
+            Outcome::Joined { .. } | Outcome::Unmonitored | Outcome::Tried => {}
             Outcome::Missed { time_ns, .. } | Outcome::Unproven { time_ns } => proof.note_miss(time_ns),
         }
         if let Outcome::Missed { proven: true, time_ns, .. } = *self {
@@ -185,7 +187,7 @@ impl Route {
                 (self.misses, self.joins_in_a_row.0) = (self.misses + 1, 0);
                 self.first_miss_ns.get_or_insert(time_ns);
             }
-            Outcome::Unproven { .. } | Outcome::Unmonitored => {}
+            Outcome::Unproven { .. } | Outcome::Unmonitored | Outcome::Tried => {}
         }
         if self.joins + self.misses > COUNT_MAX {
             (self.joins, self.misses) = (self.joins / 2, self.misses / 2);
@@ -215,6 +217,9 @@ pub(crate) struct Routes {
     fronts: FxHashSet<u32>,
     #[serde(skip)]
     pub connections: Connections,
+    /// Of users and of proven addresses: those on which a span has waited for all hosts, and met nobody.
+    #[serde(skip)]
+    pub tried: Connections,
 }
 
 impl Routes {
@@ -295,6 +300,9 @@ impl Routes {
         if let Outcome::Unmonitored = outcome {
             return self.connections.learn(connection, Peer::Unmonitored);
         }
+        if let Outcome::Tried = outcome {
+            return self.tried.learn(connection, Peer::Unmonitored);
+        }
         if let Outcome::Joined { other, translated: true, .. } = outcome {
             self.connections.learn(connection, Peer::Host(other.host()));
             self.fronts.insert(digest(key.address()));
@@ -343,6 +351,7 @@ impl Routes {
             route.taught_ns.saturating_add(ROUTE_KEPT_NS) > time_ns
         });
         self.connections.age();
+        self.tried.age();
         self.fronts =
             self.routes.iter().filter(|(_, it)| it.translated).map(|(key, _)| digest(key.address())).collect();
         self.called = self.routes.keys().filter_map(RouteKey::callee_address).collect();

@@ -83,6 +83,21 @@ impl Gatherer {
         post.resent += 1;
     }
 
+    /// For a fragment that is committed after its stubs were sent again. A seat that skips this view will have let the
+    /// other sides go before it repairs, and those stubs would pass for calls that were lost.
+    pub(super) fn withdraw(&mut self, home: Home, glossary: &Glossary, post: &mut Post) {
+        if self.repairs.resent.is_empty() {
+            return;
+        }
+        let Some(Held { label, answers, spans }) = self.shelf.get(home) else { return };
+        let numbers = u32::from(!label.marks.contains(Marks::HAS_REQUEST))..=answers.len() as u32;
+        let was_resent = |number: &u32| self.repairs.resent.contains_key(&(home.serial, *number));
+        if numbers.clone().any(|number| was_resent(&number)) {
+            let spans = read_spans(spans, glossary).expect("it was written here");
+            post.stubs(numbers.zip(&spans).filter(|(number, _)| was_resent(number)).map(|it| it.1), Standing::Sealed);
+        }
+    }
+
     /// The tree that it was sent to has been abandoned, or will be.
     pub(super) fn unsend(&mut self, home: Home, post: &mut Post) {
         if let Some(Held { label, .. }) = self.shelf.get(home).filter(|held| held.label.marks.contains(Marks::SENT)) {

@@ -1,11 +1,14 @@
-//! The wrong answers among the limits in docs/assembly.md. journal/assembly-limits.md says why each remains.
+//! The wrong answers among the limits in docs/assembly.md, each beside the nearest case that is right.
+//! journal/assembly-limits.md says why each remains.
+
+use std::ops::Range;
 
 use reqpath_assemble::Assembler;
 use reqpath_records::{Fragment, KnownHost, MILLISECOND_NS, SECOND_NS, Span, SpanId, Trace};
 
 use crate::scenes::{
     START_NS, Way, assemble, assemble_inputs, assemble_with_loss, batch, behind_nat, call, hold_up, host_name, lone,
-    request, shipped, through_virtual_ip,
+    outline, request, shipped, through_virtual_ip,
 };
 
 fn trace_of(traces: &[Trace], span: u64) -> &Trace {
@@ -37,12 +40,32 @@ fn visits(calls: impl Fn(u32) -> u32) -> Vec<Fragment> {
     (0..600).map(visit).collect()
 }
 
+/// Host 2 gets call 1100, in second 22, while its agent is held up.
+fn put_behind_a_proven_address(held_up_s: Range<i64>) -> Trace {
+    let mut inputs = shipped(through_virtual_ip(30, |it| (it as u16, (it == 1100).then_some(2))), |_| true);
+    hold_up(&mut inputs, 2, held_up_s);
+    trace_of(&assemble_inputs(inputs), 2200).clone()
+}
+
+#[test]
+fn an_old_host_that_is_put_behind_a_proven_address_is_waited_for() {
+    assert_eq!(outline(&[put_behind_a_proven_address(21..24)]), ["2200 2201"]);
+}
+
 #[test]
 #[should_panic(expected = "a damaged trace is complete")]
-fn known_issue_an_old_host_that_is_put_behind_a_proven_address_is_not_missed() {
-    let mut inputs = shipped(through_virtual_ip(30, |it| (it as u16, (it == 1100).then_some(2))), |_| true);
-    hold_up(&mut inputs, 2, 21..24);
-    assert_marked_unless_it_has(2, trace_of(&assemble_inputs(inputs), 2200));
+fn known_issue_a_silent_host_that_is_put_behind_a_proven_address_is_not_missed() {
+    assert_marked_unless_it_has(2, &put_behind_a_proven_address(21..35));
+}
+
+#[test]
+fn only_the_first_calls_on_a_connection_to_a_proven_address_wait_for_a_late_host() {
+    let mut inputs = shipped(through_virtual_ip(100, |number| (number as u16 % 40, None)), |_| true);
+    inputs.iter_mut().filter(|it| it.1.progress.host == host_name(2)).skip(1).for_each(|it| it.0 += 5 * SECOND_NS);
+    inputs.sort_by_key(|input| input.0);
+    for trace in &assemble_inputs(inputs)[2500..] {
+        assert!(trace.is_complete() && trace.sealed_ns.unwrap() - trace.root().last_ns() < 3 * SECOND_NS);
+    }
 }
 
 #[test]
@@ -54,14 +77,24 @@ fn known_issue_a_host_that_is_silent_for_minutes_is_not_missed_behind_a_virtual_
     assert_marked_unless_it_has(2, trace_of(&assemble_inputs(inputs), 14_000));
 }
 
-#[test]
-#[should_panic(expected = "a damaged trace is complete")]
-fn known_issue_the_first_call_from_a_new_nat_address_is_not_taken_for_a_users() {
+/// Host 2 calls a public service in second 20, while its agent is held up.
+fn first_call_through_a_nat(held_up_s: Range<i64>) -> Trace {
     let [client, server] = behind_nat(call(1, 2, 1, 20_000, 20_010));
     let users = (0..100).map(|user| request(call(100_000 + user, 100 + user as u8, 1, 0, 1)[1], &[]));
     let mut inputs = shipped(users.chain([lone(client), request(server, &[])]).collect(), |_| true);
-    hold_up(&mut inputs, 2, 19..23);
-    assert_marked_unless_it_has(2, trace_of(&assemble_inputs(inputs), 3));
+    hold_up(&mut inputs, 2, held_up_s);
+    trace_of(&assemble_inputs(inputs), 3).clone()
+}
+
+#[test]
+fn the_first_call_from_a_new_nat_address_is_not_taken_for_a_users() {
+    assert_eq!(outline(&[first_call_through_a_nat(19..22)]), ["2 3"]);
+}
+
+#[test]
+#[should_panic(expected = "a damaged trace is complete")]
+fn known_issue_a_silent_hosts_first_call_from_a_new_nat_address_is_not_taken_for_a_users() {
+    assert_marked_unless_it_has(2, &first_call_through_a_nat(19..29));
 }
 
 #[test]
@@ -93,10 +126,17 @@ fn known_issue_one_unreported_call_to_a_database_is_missed() {
 }
 
 #[test]
-#[should_panic(expected = "a damaged trace is complete")]
-fn known_issue_a_rare_call_in_a_lossy_batch_is_missed() {
+fn a_rare_call_in_a_lossy_batch_is_missed() {
     // Request 501 made a second call, as one in ten does.
     let traces = assemble_with_loss(visits(|it| 1 + u32::from(it % 10 == 0)), START_NS + 10_250 * MILLISECOND_NS);
+    assert_marked_unless_it_has(3, trace_of(&traces, 10_021));
+}
+
+#[test]
+#[should_panic(expected = "a damaged trace is complete")]
+fn known_issue_the_first_call_of_its_kind_in_a_lossy_batch_is_missed() {
+    // Request 501 made a second call, as none had before.
+    let traces = assemble_with_loss(visits(|_| 1), START_NS + 10_250 * MILLISECOND_NS);
     assert_marked_unless_it_has(3, trace_of(&traces, 10_021));
 }
 
@@ -120,4 +160,25 @@ fn known_issue_a_call_to_a_new_database_is_complete_while_another_agent_is_late(
     let mut inputs = shipped(vec![lone(query)], |_| true);
     hold_up(&mut inputs, 2, 1..20);
     assert_unmarked(&assemble_inputs(inputs)[0]);
+}
+
+#[test]
+#[should_panic(expected = "a whole trace is marked")]
+fn known_issue_a_new_process_does_not_doubt_a_host_that_died_later_than_the_call() {
+    // Host 2 reports until second 10, when the node restarts. Host 1 is 5 s late, and has a call of second 6.
+    let known = |host| KnownHost { name: host_name(host), since_ns: START_NS, gone_ns: None, addresses: Vec::new() };
+    let (mut assembler, mut sealed) = (Assembler::new(1, 0), Vec::new());
+    for second in 1..20 {
+        let now_ns = START_NS + second * SECOND_NS;
+        if second == 11 {
+            let lore = std::mem::replace(&mut assembler, Assembler::new(1, 0)).lore();
+            assembler.take_lore(&lore);
+        }
+        [1, 2].into_iter().filter(|_| second % 10 == 1).for_each(|host| assembler.know(known(host)));
+        let calls = Vec::from_iter((second == 12).then(|| lone(call(1, 1, 200, 6000, 6010)[0])));
+        assembler.accept(&[&batch(1, now_ns - 5 * SECOND_NS, calls).1]);
+        assembler.accept(&[&batch(2, now_ns, Vec::new()).1][..usize::from(second <= 10)]);
+        sealed.extend(assembler.step(now_ns, now_ns).sealed);
+    }
+    assert_unmarked(&sealed[0]);
 }

@@ -4,5 +4,6 @@ mod cluster;
 mod fleets;
 mod hostile;
 mod known_issues;
+mod moves;
 mod oracle;
 mod scenes;

@@ -39,7 +39,7 @@ impl Origin {
 /// Whether a monitored host called the root. Some reasons fit a gap on either side, and a missing callee explains them.
 fn lacks_caller(trace: &Trace, sites: &[Site]) -> bool {
     trace.reasons.iter().any(|reason| match reason.code.as_str() {
-        "caller_missing" | "never_claimed" => true,
+        "caller_missing" | "caller_apart" | "never_claimed" => true,
         "agent_late" | "agent_silent" | "out_of_reach" | "ambiguous_join" => {
             !sites.iter().any(|it| matches!(it.beyond, Beyond::MissingAt(_)))
         }

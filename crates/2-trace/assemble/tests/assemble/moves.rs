@@ -1,0 +1,84 @@
+//! Work that moves between seats, or spans that come very late, get no reason that blames an agent for a loss.
+
+use std::collections::BTreeSet;
+
+use reqpath_records::{Fragment, MILLISECOND_NS, SECOND_NS, Trace};
+
+use crate::cluster::Cluster;
+use crate::scenes::{START_NS, assemble_inputs, call, hold_up, host_name, lone, request, shipped};
+
+fn reasons(traces: &[Trace]) -> Vec<String> {
+    let all = traces.iter().flat_map(|trace| &trace.reasons).map(ToString::to_string);
+    BTreeSet::from_iter(all).into_iter().collect()
+}
+
+/// For ten seconds host 1 calls host 2 every 20 ms. Then host 3 has a user, so that batches go on until this second.
+fn calls(until_s: i64) -> Vec<Fragment> {
+    let sides = |number: u32| {
+        let [client, server] = call(number, 1, 2, 20 * i64::from(number), 20 * i64::from(number) + 5);
+        [lone(client), request(server, &[])]
+    };
+    (0..500).flat_map(sides).chain([request(call(9000, 250, 3, 1000 * until_s, 1000 * until_s)[1], &[])]).collect()
+}
+
+#[test]
+fn a_late_side_whose_sector_has_moved_does_not_say_that_the_other_is_missing() {
+    let of_late_callees = ["agent_silent:h2", "caller_apart", "late", "sealed_apart"];
+    let of_late_callers = ["agent_silent:h1", "caller_missing:h1", "late", "sealed_apart"];
+    for (late, expected) in [(2, of_late_callees), (1, of_late_callers)] {
+        let (mut inputs, mut cluster) = (shipped(calls(40), |_| true), Cluster::new(&[1, 1], 0));
+        hold_up(&mut inputs, late, 5..30);
+        cluster.start(inputs);
+        cluster.run_until(START_NS + 25 * SECOND_NS);
+        cluster.grow();
+        cluster.finish();
+        cluster.sealed.retain(|trace| trace.root().start_ns < START_NS + 20 * SECOND_NS);
+        assert_eq!(reasons(&cluster.sealed), expected);
+    }
+}
+
+#[test]
+fn nor_does_one_that_comes_minutes_after_the_other() {
+    let mut inputs = shipped(calls(150), |_| true);
+    hold_up(&mut inputs, 2, 5..145);
+    let mut traces = assemble_inputs(inputs);
+    traces.pop();
+    assert_eq!(reasons(&traces), ["agent_silent:h2", "caller_apart", "late"]);
+}
+
+#[test]
+fn a_call_that_was_lost_just_before_its_sector_moved_is_still_missing() {
+    let mut fragments = calls(10);
+    fragments.retain(|it| it.head().instance.host() != host_name(1) || it.head().seq < 400);
+    let mut cluster = Cluster::new(&[1, 1], 0);
+    cluster.start(shipped(fragments, |_| true));
+    cluster.run_until(START_NS + 10 * SECOND_NS);
+    cluster.grow();
+    cluster.finish();
+    assert_eq!(reasons(&cluster.sealed), ["caller_missing:h1"]);
+}
+
+#[test]
+fn calls_that_are_committed_while_a_seat_skips_a_view_are_not_missing() {
+    // Every other request makes a call.
+    let visit = |number: u32| {
+        let from_ms = 5 * i64::from(number);
+        let [client, server] = call(2 * number + 1, 1, 2 + (number % 3) as u8, from_ms + 1, from_ms + 2);
+        let front = request(call(2 * number, 250, 1, from_ms, from_ms + 3)[1], &[client][..number as usize % 2]);
+        [Some(front), (number % 2 == 1).then(|| request(server, &[]))]
+    };
+    let inputs = shipped((0..3000).flat_map(visit).flatten().collect(), |_| true);
+    for seed in 0..40 {
+        let mut cluster = Cluster::new(&[1, 1, 1], seed);
+        cluster.start(inputs.clone());
+        for at_ms in [10_000, 10_500] {
+            cluster.run_until(START_NS + (at_ms + 20 * seed as i64) * MILLISECOND_NS);
+            // Only the news of the view is slow.
+            let prompt_ns = std::mem::replace(&mut cluster.message_delay_ns_max, 800 * MILLISECOND_NS);
+            cluster.grow();
+            cluster.message_delay_ns_max = prompt_ns;
+        }
+        cluster.finish();
+        assert_eq!(reasons(&cluster.sealed), [""; 0], "seed {seed}");
+    }
+}
