@@ -10,6 +10,8 @@ tests:
       - { series: 'reqpath_lag_seconds{job="ill",instance="b"}', values: 31x15 }
       - { series: 'reqpath_blobs_short_of_copies{job="ill"}', values: 4x15 }
       - { series: 'reqpath_blobs_unreachable{job="ill"}', values: 1x15 }
+      - { series: 'reqpath_store_failing{job="ill"}', values: 1x15 }
+      - { series: 'reqpath_hosts_unaccounted{job="unread"}', values: 2x15 }
       - { series: 'reqpath_instance_expected_accuracy_ratio{job="ill",service="cart"}', values: 0.925x15 }
       - { series: 'reqpath_agents{job="ill",state="silent"}', values: 2x15 }
       - { series: 'reqpath_nodes{job="ill",state="down"}', values: 1x15 }
@@ -22,6 +24,7 @@ tests:
       - { series: 'reqpath_unseen_total{job="well",reason="kernel_dropped_packets"}', values: 40x3 stale _x8 40x2 }
       - { series: 'reqpath_lag_seconds{job="well"}', values: 0x14 30 }
       - { series: 'reqpath_blobs_short_of_copies{job="well"}', values: 0x10 9x4 }
+      - { series: 'reqpath_store_failing{job="well"}', values: 0x14 1 }
       - { series: 'reqpath_nodes{job="well",state="draining"}', values: 1x15 }
       - { series: 'reqpath_cluster_reachable{job="well",instance="a"}', values: 1x15 }
       - { series: 'reqpath_cluster_reachable{job="well",instance="b"}', values: 0x15 }
@@ -34,6 +37,8 @@ tests:
           - { labels: '{job="ill",alertname="ReqpathLagging"}', value: 1 }
           - { labels: '{job="ill",alertname="ReqpathCopiesMissing"}', value: 1 }
           - { labels: '{job="ill",alertname="ReqpathDataUnreachable"}', value: 1 }
+          - { labels: '{job="unread",alertname="ReqpathDataUnreachable"}', value: 1 }
+          - { labels: '{job="ill",alertname="ReqpathStoreFailing"}', value: 1 }
           - { labels: '{job="ill",alertname="ReqpathLowAccuracy"}', value: 1 }
           - { labels: '{job="ill",alertname="ReqpathAgentsSilent"}', value: 1 }
           - { labels: '{job="ill",alertname="ReqpathNodeNotWorking"}', value: 1 }

@@ -42,11 +42,18 @@ groups:
           summary: Stored files have been short of copies for 10 minutes. Bring back or replace the missing node.
 
       - alert: ReqpathDataUnreachable
-        expr: max by (job) (reqpath_blobs_unreachable) > 0
+        expr: max by (job) (reqpath_blobs_unreachable) > 0 or max by (job) (reqpath_hosts_unaccounted) > 0
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: Stored files have no copy on a live node. Bring a missing node back with its disk.
+          summary: Stored files are out of reach. Bring back the S3 store, or a missing node with its disk.
+
+      - alert: ReqpathStoreFailing
+        expr: max by (job) (reqpath_store_failing) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The S3 store fails a node's requests. `reqpath status` on that node says how.
 
       - alert: ReqpathLowAccuracy
         expr: min by (job, service) (reqpath_instance_expected_accuracy_ratio) < 0.93

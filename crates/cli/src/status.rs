@@ -74,6 +74,9 @@ fn write_nodes(out: &mut impl Write, status: &Status) -> std::io::Result<()> {
     let storage = &status.storage;
     let (blobs, short, unreachable) = (storage.blobs, storage.blobs_short_of_copies, storage.blobs_unreachable);
     writeln!(out, "\n{}: {short} short of copies, {unreachable} out of reach", counted(blobs, "blob"))?;
+    if let Some(fault) = &storage.store_fault {
+        writeln!(out, "The S3 store is failing, so spans wait with their agents: {}", fault.escape_debug())?;
+    }
     if storage.blobs_lost > 0 {
         let lost = counted(storage.blobs_lost, "blob");
         writeln!(out, "No node has {lost}, and linking may wait for them. To go on: reqpath cluster write-off")?;

@@ -81,11 +81,13 @@ impl Pipeline {
         let began = Instant::now();
         loop {
             let lists_hosts = self.0.catalog.read(|state| state.has_moved_on());
-            let draft = self.0.catalog.draft_status().await.map_err(|cause| cause.to_string())?;
+            let mut draft = self.0.catalog.draft_status().await.map_err(|cause| cause.to_string())?;
+            draft.status.storage.store_fault = self.0.blobs.store_fault();
             let intake = self.gather(&draft, &ask).await;
             // An operator needs the status most when blobs are out of reach, but that often passes in moments.
             let StorageStatus { blobs_lost, blobs_unreachable, .. } = draft.status.storage;
             let lacks_blobs = blobs_lost > 0 || blobs_unreachable > 0 && began.elapsed() > WHOLE_WAIT;
+            let lacks_blobs = lacks_blobs || draft.status.storage.store_fault.is_some();
             if lists_hosts && (intake.unknown.is_empty() || lacks_blobs) {
                 return Ok(draft.finish(intake));
             }

@@ -127,6 +127,11 @@ impl Blobs {
         self.node.found_full.lock().is_some_and(|found| found.elapsed() < FULL_FOR)
     }
 
+    /// Why the S3-compatible store fails this node's writes or reads, if it has for some seconds.
+    pub fn store_fault(&self) -> Option<String> {
+        self.node.store_writes.cause().or_else(|| self.node.store_reads.cause())
+    }
+
     /// Never returns bytes that fail their checksum. Works from the moment that `put` returns, on any node.
     pub async fn read(&self, id: BlobId, range: Range<u64>) -> Result<Bytes, BlobError> {
         self.node.read(self.class, id, range).await

@@ -12,6 +12,7 @@ mod format;
 mod id;
 mod newest;
 mod node;
+mod outage;
 mod placement;
 mod protocol;
 mod put;

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::bucket::{Bucket, Folder};
 use crate::cache::Cache;
+use crate::outage::Outage;
 use crate::shelf::Shelf;
 use crate::{BlobId, BlobTable, BlobsConfig, Registry};
 
@@ -27,6 +28,8 @@ pub(crate) struct Node {
     pub config: BlobsConfig,
     pub shelf: Shelf,
     pub bucket: Option<Bucket>,
+    pub store_writes: Outage,
+    pub store_reads: Outage,
     /// Objects about which the store and the table seem to disagree.
     /// With whether only reading it can settle the doubt.
     pub doubted_objects: Mutex<BTreeMap<BlobId, bool>>,
@@ -58,6 +61,8 @@ impl Node {
             config,
             shelf,
             bucket,
+            store_writes: Outage::default(),
+            store_reads: Outage::default(),
             found_full: Mutex::default(),
             doubted_objects: Mutex::default(),
             cache,

@@ -158,7 +158,8 @@ impl Node {
     ) -> Result<(), String> {
         let (id, bytes) = (file.id, file.bytes());
         if peer.id == BUCKET {
-            return async { self.bucket_folder()?.write(file).await }.await.map_err(|cause| cause.to_string());
+            let write = async { self.bucket_folder()?.write(file).await };
+            return self.store_writes.watch(write, &[]).await.map_err(|cause| cause.to_string());
         }
         if peer.id == self.id {
             let (node, file) = (self.clone(), file.clone());

@@ -1,5 +1,6 @@
 //! Reading a range of a blob from the nearest sound copy.
 
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -134,8 +135,9 @@ impl Node {
     async fn read_source(&self, class: Class, source: &Peer, id: BlobId, range: Range<u64>) -> Result<Bytes, String> {
         if source.id == BUCKET {
             let read = async { self.bucket_folder()?.read(id, self.table(|table| table.size(id)), range).await };
-            read.await.map_err(|cause| {
-                self.doubt_objects([id], cause.kind() == std::io::ErrorKind::InvalidData);
+            let about_the_object = [ErrorKind::NotFound, ErrorKind::InvalidData, ErrorKind::UnexpectedEof];
+            self.store_reads.watch(read, &about_the_object).await.map_err(|cause| {
+                self.doubt_objects([id], cause.kind() == ErrorKind::InvalidData);
                 cause.to_string()
             })
         } else if source.id == self.id {

@@ -1,0 +1,95 @@
+//! Whether the S3-compatible store is failing. No catalog knows that, so each node goes by its own requests.
+
+use std::io;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+/// A request that is dropped sooner has only lost a race with another source.
+const SILENCE_MIN: Duration = Duration::from_secs(2);
+/// Requests must have gone unanswered for this long.
+const FAILING_FOR_MIN: Duration = Duration::from_secs(10);
+/// After this long without a request, nothing is known.
+const REMEMBERED_FOR: Duration = Duration::from_secs(60);
+
+/// Of one sort of request, since a store may answer reads and refuse writes.
+#[derive(Default)]
+pub(crate) struct Outage(Mutex<Option<Unanswered>>);
+
+/// The requests since the last that the store answered.
+struct Unanswered {
+    first: Instant,
+    last: Instant,
+    cause: String,
+}
+
+/// A request to a store that hangs never ends, but is dropped.
+struct Waiting<'a>(&'a Outage, Option<Instant>);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        if self.1.is_some_and(|began| began.elapsed() >= SILENCE_MIN) {
+            self.0.note("it gives no answer".into());
+        }
+    }
+}
+
+impl Outage {
+    /// Errors of the kinds in `answers` come from a store that works.
+    pub async fn watch<T>(
+        &self,
+        request: impl Future<Output = io::Result<T>>,
+        answers: &[io::ErrorKind],
+    ) -> io::Result<T> {
+        let mut waiting = Waiting(self, Some(Instant::now()));
+        let outcome = request.await;
+        waiting.1 = None;
+        match &outcome {
+            Err(cause) if !answers.contains(&cause.kind()) => self.note(cause.to_string()),
+            _ => *self.0.lock() = None,
+        }
+        outcome
+    }
+
+    fn note(&self, cause: String) {
+        let (mut known, now) = (self.0.lock(), Instant::now());
+        let first = known.take().filter(|it| now - it.last < REMEMBERED_FOR).map_or(now, |it| it.first);
+        *known = Some(Unanswered { first, last: now, cause });
+    }
+
+    pub fn cause(&self) -> Option<String> {
+        let is_lasting = |it: &&Unanswered| it.last - it.first >= FAILING_FOR_MIN && it.last.elapsed() < REMEMBERED_FOR;
+        self.0.lock().as_ref().filter(is_lasting).map(|it| it.cause.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_is_failing_once_its_errors_or_its_silence_have_lasted_and_until_it_answers() {
+        let outage = Outage::default();
+        let hang = async |seconds| {
+            _ = timeout(Duration::from_secs(seconds), outage.watch(pending::<io::Result<()>>(), &[])).await
+        };
+        let fail =
+            async |cause: io::Error| _ = outage.watch(ready(Err::<(), _>(cause)), &[io::ErrorKind::NotFound]).await;
+        hang(6).await;
+        sleep(Duration::from_secs(20)).await;
+        hang(1).await;
+        assert_eq!(outage.cause(), None);
+        hang(6).await;
+        assert_eq!(outage.cause().unwrap(), "it gives no answer");
+        fail(io::Error::other("refused")).await;
+        assert_eq!(outage.cause().unwrap(), "refused");
+        fail(io::ErrorKind::NotFound.into()).await;
+        fail(io::Error::other("refused")).await;
+        assert_eq!(outage.cause(), None);
+    }
+}
