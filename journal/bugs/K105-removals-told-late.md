@@ -6,6 +6,6 @@
 
 **Fix.** The search, the overview and the map ask the node's own catalog after their reading.
 
-**Test.** `removals_since_the_last_status_are_told`.
+**Test.** `removals_since_the_last_status_are_told`, and `what_retention_removes_during_a_read_is_told`, in which the read itself moves retention on, so that it needs no luck.
 
 **Cost and limits.** One look at the catalog for each answer.

@@ -18,10 +18,10 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::{Parameters, declaring, trace_id};
-use crate::Moment;
 use crate::problem::{Path, Problem, Query};
 use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
+use crate::{Moment, Period};
 
 const USUAL_LOOKBACK_MS: i64 = 24 * 3_600_000;
 
@@ -31,10 +31,7 @@ pub(super) fn routes() -> Router<Arc<Sources>> {
         .route("/api/services/{service}/operations", get(operations))
         .route("/api/traces", get(traces))
         .route("/api/traces/{id}", get(trace))
-        .route(
-            "/api/dependencies",
-            get(async |State(sources): Shared, Query(asked)| reply(dependencies(&sources, asked).await)),
-        )
+        .route("/api/dependencies", get(dependencies))
 }
 
 fn reply(answer: Result<impl Serialize, Problem>) -> Response {
@@ -77,8 +74,17 @@ async fn search(sources: &Sources, parameters: Parameters) -> Result<(Vec<Trace>
     Ok((traces, partial_because))
 }
 
-async fn dependencies(sources: &Sources, parameters: Parameters) -> Result<Vec<Value>, Problem> {
-    let now_ns = sources.pulse().await?.now_ns;
+async fn dependencies(State(sources): Shared, Query(parameters): Query<Parameters>) -> Response {
+    match edges(&sources, parameters).await {
+        Ok((edges, partial_because)) => declaring(&partial_because, reply(Ok(edges))),
+        Err(problem) => reply(Err::<(), _>(problem)),
+    }
+}
+
+/// With why some calls may be missing.
+async fn edges(sources: &Sources, parameters: Parameters) -> Result<(Vec<Value>, Vec<String>), Problem> {
+    let pulse = sources.pulse().await?;
+    let now_ns = pulse.now_ns;
     let until_ns = parameters.get::<Moment>(&["endts"])?.map_or(now_ns, |end| end.unix_ns(now_ns));
     let lookback_ns = parameters.get(&["lookback"])?.unwrap_or(USUAL_LOOKBACK_MS).saturating_mul(MILLISECOND_NS);
     let query = RollupQuery {
@@ -90,9 +96,12 @@ async fn dependencies(sources: &Sources, parameters: Parameters) -> Result<Vec<V
     let (rollup, mut directory) = (sources.traces.rollup(&query).await?.whole()?, Directory::default());
     directory.learn(&rollup.sheet);
     let edges = rollup.calls.edges(|call| directory.callee(call)).into_iter();
-    Ok(edges
-        .filter_map(|edge| Some(json!({ "parent": edge.caller, "child": edge.callee?, "callCount": edge.load.count })))
-        .collect())
+    let edges = edges
+        .filter_map(|edge| Some(json!({ "parent": edge.caller, "child": edge.callee?, "callCount": edge.load.count })));
+    let period = Period::around(query.from_ns, until_ns);
+    let mut partial_because = pulse.coverage(period, Some(&rollup), &Unread::default()).partial_because;
+    partial_because.extend(sources.removals(now_ns).of_rollups(period));
+    Ok((edges.collect(), partial_because))
 }
 
 #[derive(Serialize)]
