@@ -2,19 +2,16 @@
 
 - **Found by:** the shop's scoreboard, and a model's field cases.
 
-| Incident | Now |
-| --- | --- |
-| A failed batch's members name their own request | Mended earlier: 99.1% of 336 failures are placed in the callee, and the headline names it |
-| Two troubles that begin together are taken for one | Mended where the service fails after its calls. Open where it fails before them |
-| Packet loss into Express names Redis | Open. It hedges, and names the other as the rival |
-| A machine that is short of CPU gets its busiest process named | Open. It hedges only if unrelated services slow down too |
+| Incident | Cause | Now |
+| --- | --- | --- |
+| A failed batch's members name their own request | One call has one parent | Mended earlier: 99.1% of 336 failures are placed in the callee, and the headline names it |
+| Two troubles that begin together are taken for one | A callee's failed calls were held against the caller's own errors, though each was already another request's first failure. Any missing call passed for a breaker's | The errors stay with the caller if its failed and rejected calls are all needed for other failures. Missing calls count only if a method of the callee fails 30% of those that are made; below that the caller is named, with a hedge |
+| Packet loss into Express names Redis | Answers that are sent again are late at the callee's tap too. It took two slower siblings to suspect the caller | Stalls as long as a retransmission (160 to 450 ms) are a third sign, and two name the caller, with a hedge. That sign alone hedges on the callee, which was sure |
+| A machine that is short of CPU gets its busiest process named | Only unrelated services counted as company, and an entry has none | It hedges if three quarters of all other services take half as long again in themselves, or if others together add 70% as much time |
 
-- **Cause of the second:** a callee's failed calls were held against the caller's own errors, though each was already the first
-  failure of another request.
-- **Fix:** the errors stay with the caller if all its failed, rejected and missing calls, less its other failures, are under a quarter as many, and calls are not shared.
-- **Why the rest stays:** a service that fails before it calls leaves a circuit breaker's records, and that must lead to the callee (K87).
-  Records hold no retransmissions and no CPU time. [The trials](../blame.md) have what was tried for those two.
-- **Cost:** none measured.
-- **Test:** `two_troubles_that_begin_together_are_two` and `known_issue_errors_before_the_call_to_a_failing_callee_are_the_services_own` in
-  `crates/3-serve/api/tests/api/culprits.rs`.
-  The same file has `known_issue_packet_loss_at_a_caller_names_the_caller` and `known_issue_a_machine_that_is_short_of_cpu_gets_nobody_named_surely`.
+- **Tried:** hedging whenever nearly all others are slower also hedged a caller whose stalls slow its three callees, so among fewer than five they must have an eighth of its factor.
+  Asking that of any number missed a tester's starved Express, which was 200 times slower beside seven services that were 1.5 to 12 times slower. [The earlier trials](../blame.md) have the rest.
+- **Why the rest stays:** a service that fails before it calls a callee that fails often leaves a circuit breaker's records, and that must lead to the callee (K87).
+  Records hold no CPU time, so a process that starves alone looks like one that burns CPU.
+- **Cost:** a breaker that opens under 30% of errors gets its caller named, with the callee as rival. A callee whose own stalls last 160 to 450 ms is hedged.
+- **Test:** in `crates/3-serve/api/tests/api/culprits.rs`, from `two_troubles_that_begin_together_are_two` to `a_service_that_adds_only_half_the_time_is_not_named_surely`. Two of them are known issues.

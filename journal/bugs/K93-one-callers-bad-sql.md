@@ -9,3 +9,5 @@
 - **Cost:** A real fault that only one caller meets is hedged too.
 - **Why it names nobody surely:** the shop's incident that renames a view leaves the same records, and its culprit is the database:
   one caller's `SELECT`s fail, and another's do not. Only the error's code would tell them apart, and records have none.
+  Most codes would not either: a mistyped column and a dropped one both give PostgreSQL's 42703.
+  `known_issue_one_callers_bad_queries_name_that_caller` is expected to fail.

@@ -13,5 +13,4 @@
 | `calm` while traffic tripled and 66% got 429 | Rejections on top of the usual answers were a scanner's | Not throttled ones |
 
 - **Cost:** the walk learns from one good trace in 13, where it read none. A scraper that is throttled gives `unknown`.
-- **Still open:** users who retry after a 401 until they get through. Roll-ups keep one kind for 401 and 404, so they look like a scanner, which must stay calm.
-- **Test:** the last eight in `crates/3-serve/api/tests/api/culprits.rs`, of which `known_issue_users_who_retry_after_a_401_get_no_all_clear` is expected to fail.
+- **Test:** one for each row, in `crates/3-serve/api/tests/api/culprits.rs`.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use crate::change::Change;
 use crate::steps::Contrast;
-use crate::{Case, Charge, Expense, Fault, Party};
+use crate::{Case, Charge, Expense, Fault, Party, Symptom};
 
 /// Others keep it company if they are slower by the square root of its factor, or by this.
 const COMPANY_FACTOR_MAX: f64 = 3.0;
@@ -20,6 +20,15 @@ const SLOW_BYSTANDERS_MIN: usize = 3;
 const SLOW_BYSTANDERS_SHARE_MIN: f64 = 0.25;
 const BYSTANDER_FACTOR: f64 = 2.0;
 const BYSTANDER_SPANS_MIN: f64 = 20.0;
+/// Callers and callees count too if this share of all other services take this factor longer in themselves.
+const EVERYONE_SHARE_MIN: f64 = 0.75;
+const EVERYONE_FACTOR: f64 = 1.5;
+/// Unless the accused's own factor is this many times theirs, since a stalling caller's bursts slow its callees too.
+const LEAD_FACTOR_MAX: f64 = 8.0;
+/// A starved process's queue has any factor, so among this many that is not asked.
+const CROWD_MIN: usize = 5;
+/// Nor does it stand out if all others together add this much of what it adds.
+const OTHERS_SHARE_MAX: f64 = 0.7;
 
 #[derive(Clone, Copy, Default)]
 struct Rise {
@@ -74,4 +83,34 @@ impl Case<'_> {
         let slower = factors.iter().filter(|&&factor| factor >= BYSTANDER_FACTOR).count();
         slower >= SLOW_BYSTANDERS_MIN && slower as f64 >= SLOW_BYSTANDERS_SHARE_MIN * factors.len() as f64
     }
+
+    /// Whether nearly all other services are slower in themselves. It needs no bystanders, of which an entry has none.
+    pub(crate) fn is_everyone_slower(&self, Charge { culprit, hot, .. }: &Charge) -> bool {
+        let Party::Service(service) = culprit.party else { return false };
+        let calm = self.fleet.timeline.recent().filter(|step| Some(step) < hot.first());
+        let factor_of = |flow| {
+            let Change { now, usual, .. } = Change::new(flow, Contrast { hot: *hot, calm });
+            (now.in_requests.min(usual.in_requests) >= BYSTANDER_SPANS_MIN && usual.own_ns > 0.0)
+                .then(|| (now.own_ns / now.in_requests) / (usual.own_ns / usual.in_requests))
+        };
+        let Some(own) = self.fleet.served.get(&service).and_then(factor_of) else { return false };
+        let others = self.fleet.served.iter().filter(|&(&other, _)| other != service);
+        let factors: Vec<f64> = others.filter_map(|(_, flow)| factor_of(flow)).collect();
+        let least =
+            if factors.len() >= CROWD_MIN { EVERYONE_FACTOR } else { EVERYONE_FACTOR.max(own / LEAD_FACTOR_MAX) };
+        let slower = factors.iter().filter(|&&factor| factor >= least).count();
+        matches!(culprit.fault, Fault::Slow | Fault::Hangs)
+            && slower >= COMPANIONS_MIN
+            && slower as f64 >= EVERYONE_SHARE_MIN * factors.len() as f64
+    }
+}
+
+/// Whether other parties together add nearly as much time as the charged one, though none of them stands out.
+pub(crate) fn shares_added_time(Charge { symptom, culprit, amount, hot }: &Charge, expenses: &[Expense]) -> bool {
+    let is_anothers = |expense: &&Expense| match &expense.slowdown {
+        Some(slowdown) => slowdown.culprit.party != culprit.party && !(slowdown.hot & *hot).is_empty(),
+        None => expense.callee != culprit.party,
+    };
+    let others_ns: f64 = expenses.iter().filter(is_anothers).map(|expense| expense.added_ns).sum();
+    *symptom == Symptom::Slowness && others_ns >= OTHERS_SHARE_MAX * amount
 }

@@ -47,7 +47,9 @@ impl Inquiry<'_> {
                 culprit.doubt(Doubt::Uncalled(callee), TOSS_UP);
             } else if let Complaint::Errors(requests) = complaint {
                 if change.now.hidden.iter().sum::<f64>() >= 0.5 * requests {
-                    culprit.doubt(Doubt::Hidden(callee), if change.new_sizes().is_some() { NEARLY } else { TOSS_UP });
+                    // Only traces that end at the service itself can show that it failed before those calls.
+                    let is_clear = change.new_sizes().is_some() && culprit.through.is_empty();
+                    culprit.doubt(Doubt::Hidden(callee), if is_clear { NEARLY } else { TOSS_UP });
                 } else if self.lost_calls(edge) >= 0.5 * requests && self.has_stopped(edge) {
                     culprit.doubt(Doubt::Uncalled(callee), TOSS_UP);
                 }
@@ -55,8 +57,10 @@ impl Inquiry<'_> {
         }
         let callers = self.evidence.edges_to(culprit.party).filter(|_| culprit.fault == Fault::Slow);
         let worst = callers.max_by_key(|edge| self.change(edge).delay().added_ns as u64);
-        if let Some(edge) = worst.filter(|edge| self.may_be_resending(edge)) {
-            if self.has_slow_siblings(edge) {
+        if let Some(edge) = worst
+            && let Some(is_likely) = self.is_resending(edge)
+        {
+            if is_likely {
                 culprit.through.retain(|&passer| passer != edge.caller);
                 culprit.doubt(Doubt::OtherEnd(culprit.party), TOSS_UP);
                 return Culprit { party: Party::Service(edge.caller), fault: Fault::Network, ..culprit };

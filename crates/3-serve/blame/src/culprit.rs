@@ -41,6 +41,8 @@ pub enum Doubt {
     Hidden(Party),
     /// Its own answers cannot be read, and are judged by their sizes.
     JudgedBySize,
+    /// Its answers are no errors, but this party fails after those of an unusual size.
+    OddSizes(Party),
     /// The calls to it cannot be read, and are judged by a sample of their timing.
     Sampled,
     /// Its agent did not report most of its requests.
@@ -100,8 +102,9 @@ impl Doubt {
     pub fn rival(self) -> Option<Party> {
         use Doubt::*;
         match self {
-            Unreadable(party) | Hidden(party) | AlsoSlow(party) | AlsoFailing(party) | Uncalled(party)
-            | MaybeBehind(party) | Upstream(party) | Uncompared(party) | OtherEnd(party) | Shared(party) => Some(party),
+            Unreadable(party) | OddSizes(party) | Hidden(party) | AlsoSlow(party) | AlsoFailing(party)
+            | Uncalled(party) | MaybeBehind(party) | Upstream(party) | Uncompared(party) | OtherEnd(party)
+            | Shared(party) => Some(party),
             JudgedBySize | Sampled | Unreported | Unobserved | Proxied(_) | UnsureLinks | Gateway | Unconnected(_)
             | BadRequests | InCompany | UnseenUpstream | OutOfReach | Unchanged | UsersLeft => None,
         }

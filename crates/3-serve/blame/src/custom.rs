@@ -3,14 +3,16 @@
 use reqpath_records::{Endpoint, Kind, Name, PlacedSpan, Span};
 use rustc_hash::FxHashMap;
 
-use crate::Trouble;
 use crate::experience::{ENTRIES_MAX, TEACHING_CONFIDENCE_MIN, operation};
+use crate::{Trouble, is_web};
 
 /// A prime, so that it keeps step with no round of requests.
 const STRIDE: u64 = 13;
 /// Less than this may be calls that were linked wrongly.
 const CALLS_MIN: f32 = 3.0;
 const SHARE_MIN: f32 = 0.05;
+/// It takes this many answers to know their sizes.
+const SIZES_MIN: f32 = 12.0;
 const REQUESTS_REMEMBERED: f32 = 256.0;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -18,6 +20,8 @@ enum Feature {
     Method(Name),
     Peer(Endpoint),
     Answer(Name, u16),
+    /// By [`size_step`].
+    Size(Name, u32),
 }
 
 #[derive(Default)]
@@ -55,7 +59,10 @@ impl Custom {
                 counts.count_request();
             } else if inference.as_ref().is_some_and(|link| link.confidence >= TEACHING_CONFIDENCE_MIN) {
                 let answer = Trouble::of(span).map(|_| Feature::Answer(span.method, span.status));
-                for feature in [Feature::Method(span.method), Feature::Peer(span.peer)].into_iter().chain(answer) {
+                let size = size_step(span).map(|step| Feature::Size(span.method, step));
+                for feature in
+                    [Feature::Method(span.method), Feature::Peer(span.peer)].into_iter().chain(answer).chain(size)
+                {
                     *counts.calls.entry(feature).or_default() += 1.0;
                 }
             }
@@ -73,10 +80,26 @@ impl Custom {
         self.has(request, Feature::Answer(call.method, call.status))
     }
 
+    /// Whether the call went well on its face, but none of about its answer's size is known from such requests.
+    pub fn lacks_size(&self, request: &Span, call: &Span) -> bool {
+        let (Some(Counts { calls, .. }), Some(step)) = (self.counts.get(&operation(request)), size_step(call)) else {
+            return false;
+        };
+        let count = |step| calls.get(&Feature::Size(call.method, step)).copied().unwrap_or(0.0);
+        (0..=2 * u32::BITS).map(count).sum::<f32>() >= SIZES_MIN
+            && (step.saturating_sub(1)..=step + 1).all(|it| count(it) == 0.0)
+    }
+
     fn has(&self, request: &Span, feature: Feature) -> bool {
         let Some(Counts { requests, calls }) = self.counts.get(&operation(request)) else { return false };
         calls.get(&feature).is_some_and(|&calls| calls >= CALLS_MIN.max(SHARE_MIN * requests))
     }
+}
+
+/// Two steps to each doubling, for an HTTP or gRPC call that went well.
+fn size_step(call: &Span) -> Option<u32> {
+    let is_read = call.error == Some(false) && Trouble::of(call).is_none() && is_web(call.method);
+    u64::from(call.resp_bytes).pow(2).checked_ilog2().filter(|_| is_read)
 }
 
 impl Counts {

@@ -183,7 +183,7 @@ impl Evidence {
         })
     }
 
-    fn is_entry(&self, service: Name, series: &Series) -> bool {
+    pub(crate) fn is_entry(&self, service: Name, series: &Series) -> bool {
         let in_requests = |steps: &[Figures]| steps.iter().map(|figures| figures.in_requests).sum::<f64>();
         let inner = self.edges_to(Party::Service(service)).filter(|edge| !self.fronts.contains(&edge.caller));
         let (mut calls, mut all_calls) = (0.0, 0.0);

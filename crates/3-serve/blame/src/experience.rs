@@ -19,13 +19,15 @@ const FATAL_FROM: i16 = -3;
 pub(crate) const TEACHING_CONFIDENCE_MIN: f32 = 0.9;
 /// In an incident even links that are called sure go astray this often.
 const STRAY_SHARE_MIN: f32 = 0.02;
+/// Odd answers are no chance once this many of a method's failures, and this share, have followed one.
+const ODD_MIN: f32 = 3.0;
+const ODD_SHARE_MIN: f32 = 0.3;
 const FAILURES_REMEMBERED: f32 = 256.0;
 
 #[derive(Default)]
 pub(crate) struct Experience {
     pub custom: Custom,
-    /// How many more requests succeeded after an error than failed.
-    balances: FxHashMap<Error, i16>,
+    balances: FxHashMap<Error, Balance>,
     /// By service and method.
     failures: FxHashMap<[Name; 2], Failures>,
 }
@@ -39,10 +41,20 @@ struct Error {
     is_last: bool,
 }
 
+/// How many more requests succeeded after an error than failed.
+#[derive(Default)]
+struct Balance {
+    all: i16,
+    /// Without the failures that another call's error may explain as well.
+    alone: i16,
+}
+
 #[derive(Default)]
 struct Failures {
     all: f32,
     own: f32,
+    /// Those that came straight after an answer of an odd size.
+    odd: f32,
     /// How many failed calls are expected to have been linked to the wrong request.
     strays: f32,
 }
@@ -58,24 +70,35 @@ impl Error {
 }
 
 impl Experience {
-    pub fn note_error(&mut self, request: &Span, call: &Span, is_last: bool, link_confidence: f32) {
+    pub fn note_error(&mut self, request: &Span, call: &Span, is_last: bool, has_rival: bool, link_confidence: f32) {
         if self.balances.len() >= ENTRIES_MAX {
             self.balances.clear();
         }
         if link_confidence >= TEACHING_CONFIDENCE_MIN {
             let balance = self.balances.entry(Error::new(request, call, is_last)).or_default();
-            let gain = if *balance >= SETTLED_FROM { SETTLED_GAIN } else { 1 };
-            *balance = (*balance + if request.failed() { -1 } else { gain }).clamp(BALANCE_MIN, BALANCE_MAX);
+            let count = |balance: &mut i16| {
+                let gain = if *balance >= SETTLED_FROM { SETTLED_GAIN } else { 1 };
+                *balance = (*balance + if request.failed() { -1 } else { gain }).clamp(BALANCE_MIN, BALANCE_MAX);
+            };
+            count(&mut balance.all);
+            if !(has_rival && request.failed()) {
+                count(&mut balance.alone);
+            }
         }
     }
 
     pub fn is_routine(&self, request: &Span, call: &Span, is_last: bool) -> bool {
-        self.balances.get(&Error::new(request, call, is_last)).is_some_and(|&balance| balance >= ROUTINE_FROM)
+        self.balances.get(&Error::new(request, call, is_last)).is_some_and(|balance| balance.alone >= ROUTINE_FROM)
     }
 
     /// Whether requests fail after this error, though they go on to make other calls.
     pub fn is_fatal(&self, request: &Span, call: &Span) -> bool {
-        self.balances.get(&Error::new(request, call, false)).is_some_and(|&balance| balance <= FATAL_FROM)
+        self.balances.get(&Error::new(request, call, false)).is_some_and(|balance| balance.all <= FATAL_FROM)
+    }
+
+    /// Whether requests fail after this error when no other call does.
+    pub fn is_fatal_alone(&self, request: &Span, call: &Span, is_last: bool) -> bool {
+        self.balances.get(&Error::new(request, call, is_last)).is_some_and(|balance| balance.alone <= FATAL_FROM)
     }
 
     pub fn note_passed_on(&mut self, request: &Span, link_confidence: f32) {
@@ -89,13 +112,21 @@ impl Experience {
         failures.own / (failures.own + failures.strays)
     }
 
+    /// Returns whether such failures keep following odd answers.
+    pub fn note_odd_answer(&mut self, request: &Span) -> bool {
+        let failures = self.failures.entry(operation(request)).or_default();
+        failures.odd += 1.0;
+        failures.odd >= ODD_MIN.max(ODD_SHARE_MIN * failures.all)
+    }
+
     fn failures_of(&mut self, request: &Span) -> &mut Failures {
         if self.failures.len() >= ENTRIES_MAX {
             self.failures.clear();
         }
         let failures = self.failures.entry(operation(request)).or_default();
         if failures.all >= FAILURES_REMEMBERED {
-            *failures = Failures { all: failures.all / 2.0, own: failures.own / 2.0, strays: failures.strays / 2.0 };
+            let Failures { all, own, odd, strays } = failures;
+            [all, own, odd, strays].into_iter().for_each(|count| *count /= 2.0);
         }
         failures.all += 1.0;
         failures

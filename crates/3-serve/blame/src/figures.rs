@@ -5,7 +5,7 @@ use std::ops::AddAssign;
 use reqpath_records::{Endpoint, Kind, Name, PlacedSpan, TraceId};
 use serde::{Deserialize, Serialize};
 
-use crate::Trouble;
+use crate::{Answer, Trouble};
 
 /// Hidden answers are told apart by size: short ones, as errors are, to the byte, and others more coarsely.
 const EXACT_BYTES_MAX: u32 = 128;
@@ -48,6 +48,8 @@ pub struct Figures {
     pub hidden: Vec<f64>,
     /// How many took [`TAIL_FROM_NS`] or longer, twice that or longer, and so on.
     pub tail: Vec<f64>,
+    /// Those that went to users, by their [`Answer`]. Older roll-ups have none.
+    pub answers: [f64; Answer::SORTS],
 }
 
 /// Sums over the spans that ended.
@@ -179,6 +181,10 @@ impl Figures {
         (count.max(0.0), ns / count.max(1.0))
     }
 
+    pub(crate) fn answered(&self, sorts: &[Answer]) -> f64 {
+        sorts.iter().map(|&sort| self.answers[sort as usize]).sum()
+    }
+
     pub fn add_to_tail(&mut self, duration_ns: f64, spans: f64) {
         let classes = ((duration_ns / TAIL_FROM_NS).log2() + 1.0) as usize;
         self.tail.resize(self.tail.len().max(classes), 0.0);
@@ -222,6 +228,7 @@ impl AddAssign<&Figures> for Figures {
         self.durations += more.durations;
         self.in_requests += more.in_requests;
         self.own_ns += more.own_ns;
+        self.answers.iter_mut().zip(more.answers).for_each(|(sum, more)| *sum += more);
         more.troubles.iter().for_each(|&(kind, more)| self.add_trouble(kind, more));
         for (sums, more) in [(&mut self.hidden, &more.hidden), (&mut self.tail, &more.tail)] {
             sums.resize(sums.len().max(more.len()), 0.0);

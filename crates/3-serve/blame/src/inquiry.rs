@@ -5,7 +5,7 @@ use reqpath_records::{Kind, Name, SECOND_NS};
 use crate::change::{BROKEN, Change, is_beyond};
 use crate::culprit::{NEARLY, SURE_FROM, TOSS_UP};
 use crate::evidence::{Edge, Evidence};
-use crate::flow::Flow;
+use crate::flow::{Flow, Series};
 use crate::lead::{Complaint, Lead};
 use crate::purpose::is_proxy;
 use crate::steps::Contrast;
@@ -16,6 +16,8 @@ const LEAP_FAILURES_MIN: f64 = 10.0;
 /// To keep own errors with a service whose callee fails too takes this many, and this many calls for each request.
 const OWN_FAILURES_MIN: f64 = 20.0;
 const UNSHARED_CALLS_MIN: f64 = 0.9;
+/// A breaker may have opened on a callee that fails this share of the calls that are made. Most open at half.
+const TRIPPING_SHARE_MIN: f64 = 0.3;
 
 pub(crate) struct Inquiry<'a> {
     pub evidence: &'a Evidence,
@@ -43,9 +45,19 @@ impl Inquiry<'_> {
             if reason.as_str() == "own_error"
                 && culprit.party != party
                 && culprit.fault == Fault::Errors
-                && self.has_errors_besides(site, requests)
+                && let Some(skipped) = self.errors_besides(site, requests)
             {
-                return self.convict(Culprit::new(party, fault, site.method), site.service, complaint);
+                let mut own = self.convict(Culprit::new(party, fault, site.method), site.service, complaint);
+                // Some breakers open on a few errors in a row.
+                if skipped >= 0.25 * requests {
+                    own.doubt(Doubt::AlsoFailing(culprit.party), TOSS_UP);
+                }
+                return own;
+            }
+            // An error may be as long as a success, so sizes that are as ever clear no callee.
+            if culprit.party == party && reason.as_str() == "hidden_outcome" {
+                let hidden = Vec::from_iter(culprit.doubts().filter(|doubt| matches!(doubt, Doubt::Hidden(_))));
+                hidden.into_iter().for_each(|doubt| culprit.doubt(doubt, TOSS_UP));
             }
             if culprit.party == party && reason.as_str() == "bad_gateway" {
                 // It says that an upstream failed it, as one does whose certificate has become invalid.
@@ -72,35 +84,45 @@ impl Inquiry<'_> {
                 caller.doubt(Doubt::OtherEnd(party), SURE_FROM);
                 return self.question(caller, complaint);
             }
+            _ if reason.as_str() == "odd_answer" => {
+                Lead { doubt: Some((Doubt::OddSizes(caller.party), TOSS_UP)), ..named }
+            }
             Fault::Hangs | Fault::Rejects | Fault::Network => self.lead(edge, complaint).unwrap_or(named),
             _ => named,
         };
         self.cross(caller, edge, lead)
     }
 
-    /// Whether a method's own errors are more than its service's calls can explain. Each failed call is needed for
-    /// another failure, hardly any is missing, and none is hidden or serves several requests.
-    fn has_errors_besides(&self, site: &Site, requests: f64) -> bool {
-        let (Some(served), Some(series)) =
-            (self.evidence.served.get(&site.service), self.evidence.series(site.service, site.method))
-        else {
-            return false;
-        };
+    /// `Some` if a method's own errors are more than its service's calls can explain: each failed call is needed for
+    /// another failure, none is hidden or serves several requests, and no breaker is likely to have stopped any. It holds
+    /// the calls that are missing all the same.
+    fn errors_besides(&self, site: &Site, requests: f64) -> Option<f64> {
+        let (served, series) =
+            (self.evidence.served.get(&site.service)?, self.evidence.series(site.service, site.method)?);
         let (hot, load) = (self.contrast.hot, self.load_of(site.service));
-        let mut amiss = 0.0;
+        let (mut amiss, mut skipped) = (0.0, 0.0);
         for edge in self.evidence.edges_from(site.service) {
             let change = self.change(edge);
             let (broken, is_hidden) = (change.excess(&BROKEN), edge.is_unreadable() || !change.now.hidden.is_empty());
-            if is_hidden || broken > 0.0 && change.now.spans < UNSHARED_CALLS_MIN * series.over(hot).spans {
-                return false;
+            if is_hidden || broken > 0.0 && change.expected(&load) < UNSHARED_CALLS_MIN * series.over(hot).spans {
+                return None;
             }
-            amiss += broken + change.excess(&[Trouble::Rejected]) + change.missing(&load);
+            // A breaker may guard one method alone.
+            let has_tripped = |series: &Series| {
+                let now = series.over(hot);
+                let was_called = series.over(change.usual_steps).spans > 0.0;
+                (was_called || now.spans > 0.0) && now.troubled(&BROKEN).spans >= TRIPPING_SHARE_MIN * now.spans
+            };
+            let may_have_tripped = change.flow.series.iter().any(has_tripped);
+            *(if may_have_tripped { &mut amiss } else { &mut skipped }) += change.missing(&load);
+            amiss += broken + change.excess(&[Trouble::Rejected]);
         }
         let other_failures = served.over(hot).troubled(&BROKEN).spans - requests;
         // With no other failures, the trouble was found some other way than by failed calls.
-        !self.contrast.calm.is_empty()
+        let are_besides = !self.contrast.calm.is_empty()
             && requests.min(other_failures) >= OWN_FAILURES_MIN
-            && amiss - other_failures < 0.25 * requests
+            && amiss - other_failures < 0.25 * requests;
+        are_besides.then_some(skipped)
     }
 
     /// Calls are also cut short when a slower one before them has used up their request's time.
@@ -139,14 +161,27 @@ impl Inquiry<'_> {
             self.weigh_other_callers(&mut accused);
             return accused;
         };
-        // A callee whose calls cannot be read is judged by its own calls.
+        // A callee whose calls or answers cannot be read is judged by its own calls.
+        let hides_errors = |edge: &Edge| match complaint {
+            Complaint::Errors(requests) => self.change(edge).now.hidden.iter().sum::<f64>() >= 0.5 * requests,
+            Complaint::Waiting(_) => false,
+        };
         let own = self.evidence.edges_from(service).iter();
-        let behind = own.clone().filter(|edge| edge.is_unreadable()).flat_map(|edge| match edge.callee {
+        let onward = |edge: &Edge| match edge.callee {
             Party::Service(callee) => self.evidence.edges_from(callee),
             _ => &[],
+        };
+        let behind = own.clone().filter(|edge| edge.is_unreadable()).flat_map(onward);
+        let lead = self.best_lead(&accused, own.clone().chain(behind), complaint).or_else(|| {
+            let (edge, lead) =
+                self.best_lead(&accused, own.filter(|edge| hides_errors(edge)).flat_map(onward), complaint)?;
+            let doubt = Some((Doubt::OtherEnd(accused.party), TOSS_UP));
+            (lead.fault != Fault::Slow && lead.strength >= 0.5).then_some((edge, Lead { doubt, ..lead }))
         });
-        let lead = self.best_lead(&accused, own.chain(behind), complaint);
-        if let Some((edge, lead)) = lead.or_else(|| self.slowing_together(&accused, service, complaint)) {
+        let together = || self.slowing_together(&accused, service, complaint);
+        if let Some((edge, lead)) =
+            lead.or_else(|| together().filter(|(edge, lead)| self.can_hold_up(&accused, edge, lead)))
+        {
             return self.cross(accused, edge, lead);
         }
         let is_beside =
@@ -210,7 +245,16 @@ impl Inquiry<'_> {
         let leads = leads.filter(|(edge, lead)| {
             !matches!(accused.fault, Fault::Unreachable | Fault::Hangs) || !self.never_arrives(edge, lead)
         });
+        let leads = leads.filter(|(edge, lead)| self.can_hold_up(accused, edge, lead));
         leads.max_by(|(_, a), (_, b)| a.strength.total_cmp(&b.strength))
+    }
+
+    /// Requests that never end have added no time, so the slightest slowdown would seem to take all of it. Slower calls
+    /// explain them only if they keep a connection busy.
+    fn can_hold_up(&self, accused: &Culprit, edge: &Edge, lead: &Lead) -> bool {
+        let (Fault::Slow, Complaint::Waiting(added_ns)) = (lead.fault, lead.complaint) else { return true };
+        let is_stuck = accused.fault == Fault::Hangs && self.holds_requests(accused.party);
+        !is_stuck || edge.is_unreadable() || self.could_fill_a_pool(added_ns)
     }
 
     /// Moves the blame along a troubled edge.

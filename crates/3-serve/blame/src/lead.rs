@@ -57,14 +57,17 @@ impl Lead {
     }
 }
 
-/// Whether a few very slow calls lie among usual ones, as in the step in which a breaker opened. If they are alike, the
-/// added time and the added squares give their size and their number.
+/// Whether a few very slow calls lie among usual ones, as in the step in which a breaker opened.
 fn has_stalls(now: &Durations, usual: &Durations) -> bool {
+    stall_ns(now, usual).is_some_and(|each_ns| each_ns >= STALL_NS_MIN.max(2.0 * TRIPPED_FACTOR * usual.mean_ns()))
+}
+
+/// If some calls are slower and those are alike, the added time and the added squares give their size and their number.
+pub(crate) fn stall_ns(now: &Durations, usual: &Durations) -> Option<f64> {
     let added_ns = now.ns - now.count * usual.mean_ns();
     let each_ns = (now.squares - now.count * usual.squares / usual.count.max(1.0)) / added_ns;
-    added_ns > DEVIATIONS * (now.count * usual.variance()).sqrt()
-        && each_ns >= STALL_NS_MIN.max(2.0 * TRIPPED_FACTOR * usual.mean_ns())
-        && added_ns >= BROKEN_CALLS_MIN * each_ns
+    (added_ns > DEVIATIONS * (now.count * usual.variance()).sqrt() && added_ns >= BROKEN_CALLS_MIN * each_ns)
+        .then_some(each_ns)
 }
 
 impl Inquiry<'_> {

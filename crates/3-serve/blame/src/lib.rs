@@ -4,6 +4,7 @@
 //! (`slowness`), are only accusations. Each is followed down the graph of services (`inquiry`) for as long as a callee
 //! has changed in a way that explains it (`lead`), and `verdict` says which of the culprits is the news.
 
+mod answer;
 mod attribution;
 mod change;
 mod company;
@@ -29,6 +30,7 @@ mod unusual;
 mod verdict;
 mod walk;
 
+pub use answer::Answer;
 pub use attribution::{Blame, Earlier};
 pub use culprit::{Culprit, Doubt, Fault};
 pub use directory::Directory;

@@ -40,6 +40,25 @@ const BLOCKING_COMMANDS: [&str; 11] = [
     "XREADGROUP",
 ];
 
+const ERROR_WORDS: [&str; 15] = [
+    "blocked",
+    "denied",
+    "error",
+    "expired",
+    "failed",
+    "failure",
+    "fallback",
+    "forbidden",
+    "maintenance",
+    "offline",
+    "oops",
+    "outage",
+    "sorry",
+    "unauthorized",
+    "unavailable",
+];
+const LOGIN_WORDS: [&str; 7] = ["auth", "authorize", "captcha", "login", "logon", "signin", "sso"];
+
 const PROXIES: [&str; 8] = ["apache2", "caddy", "envoy", "haproxy", "httpd", "nginx", "openresty", "traefik"];
 
 /// By the name that an agent gives it, such as `nginx` or `cart-envoy`.
@@ -72,11 +91,29 @@ pub(crate) fn is_blocking(method: Name) -> bool {
 
 /// Whether it is named like a long poll or a stream. `GET /events` may also be a plain list.
 pub(crate) fn sounds_patient(method: Name) -> bool {
+    ends_in(method, &WAITING_WORDS)
+}
+
+/// Whether it is named like a page to which users are sent when they cannot be served.
+pub(crate) fn sounds_like_an_error(method: Name) -> bool {
+    ends_in(method, &ERROR_WORDS)
+}
+
+pub(crate) fn sounds_like_a_login(method: Name) -> bool {
+    ends_in(method, &LOGIN_WORDS) || method.as_str().contains("/sign-in") || method.as_str().contains("/sign_in")
+}
+
+/// HTTP's, and nothing for other protocols.
+pub(crate) fn verb(method: Name) -> &'static str {
+    method.as_str().split_once(' ').map_or("", |(verb, _)| verb)
+}
+
+/// Whether the last fixed part of its path has one of these words.
+fn ends_in(method: Name, words: &[&str]) -> bool {
     let last = method.as_str().rsplit('/').find(|part| !part.is_empty() && !part.starts_with('{')).unwrap_or_default();
     let starts = last.char_indices().filter(|&(at, letter)| at == 0 || !letter.is_lowercase()).map(|(at, _)| at);
     let ends = starts.clone().skip(1).chain([last.len()]);
-    is_web(method)
-        && starts.zip(ends).any(|(from, to)| is_among(last[from..to].trim_matches(['-', '_']), &WAITING_WORDS))
+    is_web(method) && starts.zip(ends).any(|(from, to)| is_among(last[from..to].trim_matches(['-', '_']), words))
 }
 
 /// HTTP or gRPC, and not a database's command.

@@ -3,13 +3,15 @@
 //! A slow callee fills its caller's pool or backlog, so the caller waits far longer than its calls take. But so does a
 //! caller that stalls, which then sends its calls in bursts that slow its callees down.
 
-use reqpath_records::Name;
+use std::ops::Range;
+
+use reqpath_records::{MILLISECOND_NS, Name};
 
 use crate::change::{Change, Delay};
 use crate::culprit::TOSS_UP;
 use crate::evidence::Edge;
 use crate::inquiry::Inquiry;
-use crate::lead::{Complaint, Lead};
+use crate::lead::{Complaint, Lead, stall_ns};
 use crate::{Culprit, Doubt, Fault, Party};
 
 /// Slower calls can fill a pool or a backlog only if they keep about one more connection or worker busy.
@@ -23,6 +25,8 @@ const JOINT_PART_MIN: f64 = 0.7;
 const BURST_FACTOR_MAX: f64 = 20.0;
 const SLOWER_FACTOR: f64 = 1.3;
 const CALLS_TO_COMPARE: f64 = 50.0;
+/// Linux sends a lost packet again after 200 ms, and a second time after 400 more. Sums give a size only roughly.
+const RESENT_NS: Range<f64> = 160.0 * MILLISECOND_NS as f64..450.0 * MILLISECOND_NS as f64;
 
 impl Inquiry<'_> {
     /// Calls that take the added time themselves, or are slow enough to make requests queue for them.
@@ -82,18 +86,21 @@ impl Inquiry<'_> {
             && !self.is_one_of_a_burst(edge, delay.factor())
     }
 
-    /// A callee that is slow for one caller alone, and only in a few of its calls, may be sending its answers again to a
-    /// host that loses packets.
-    pub fn may_be_resending(&self, edge: &Edge) -> bool {
+    /// A callee that is slow in only a few of its calls may be sending its answers again to a host that loses packets.
+    /// `Some` if there is a sign of that, with whether there are two, which makes it likelier than not.
+    pub fn is_resending(&self, edge: &Edge) -> Option<bool> {
         let change = self.change(edge);
-        let (delay, typical_factor) =
-            (change.delay(), change.now.durations.typical_ns() / change.usual.durations.typical_ns());
-        self.is_only_for_caller(edge, delay) && typical_factor < delay.factor() / QUEUEING_FACTOR
-    }
-
-    /// A host that loses packets holds up the answers of most of its callees.
-    pub fn has_slow_siblings(&self, edge: &Edge) -> bool {
-        self.slower_siblings(edge, SLOWER_FACTOR..f64::MAX) >= 2
+        let (delay, now, usual) = (change.delay(), &change.now.durations, &change.usual.durations);
+        if now.typical_ns() / usual.typical_ns() >= delay.factor() / QUEUEING_FACTOR {
+            return None;
+        }
+        let mut callers = self.evidence.edges_to(edge.callee).filter(|other| other.caller != edge.caller);
+        let spares_others = self.is_only_for_caller(edge, delay);
+        let waits_for_timer = stall_ns(now, usual).is_some_and(|each_ns| RESENT_NS.contains(&each_ns))
+            && (spares_others || callers.all(|other| self.change(other).delay().factor() < SUSPICIOUS_FACTOR));
+        let has_slow_siblings = self.slower_siblings(edge, SLOWER_FACTOR..f64::MAX) >= 2;
+        let signs = [spares_others, waits_for_timer, has_slow_siblings].into_iter().filter(|&sign| sign).count();
+        (spares_others || waits_for_timer).then_some(signs >= 2)
     }
 
     /// No request queues for calls that none makes, such as a consumer's fetches, which last longer when work dries up.
@@ -109,7 +116,7 @@ impl Inquiry<'_> {
     }
 
     /// How many of the caller's other busy edges are slower by such a factor, if at least half of them are.
-    fn slower_siblings(&self, edge: &Edge, factors: std::ops::Range<f64>) -> usize {
+    fn slower_siblings(&self, edge: &Edge, factors: Range<f64>) -> usize {
         let busy = self.siblings(edge).map(|other| self.change(other)).filter(|it| it.now.spans >= CALLS_TO_COMPARE);
         let all: Vec<f64> = busy.map(|it| it.now.durations.mean_ns() / it.usual.durations.mean_ns().max(1.0)).collect();
         let slower = all.iter().filter(|factor| factors.contains(factor)).count();

@@ -50,6 +50,10 @@ impl Steps {
         self.0 & self.0 >> 1 != 0
     }
 
+    pub fn has_gaps(self) -> bool {
+        self.first().zip(self.last()).is_some_and(|(first, last)| last - first >= self.len())
+    }
+
     pub fn sum(self, values: &[f64]) -> f64 {
         self.iter().filter_map(|step| values.get(step)).sum()
     }

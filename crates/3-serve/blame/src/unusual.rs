@@ -3,11 +3,12 @@
 
 use reqpath_records::Name;
 
-use crate::change::{DEVIATIONS, is_beyond, is_far_slower};
+use crate::change::{Change, DEVIATIONS, is_beyond, is_far_slower};
 use crate::figures::TAIL_FROM_NS;
 use crate::flow::{Flow, PATIENT_FROM_NS, Series};
-use crate::purpose::{is_blocking, sounds_patient};
-use crate::{Evidence, Figures, Steps, Timeline, Trouble};
+use crate::purpose::{is_blocking, is_web, sounds_like_a_login, sounds_like_an_error, sounds_patient, verb};
+use crate::steps::Contrast;
+use crate::{Answer, Evidence, Figures, Steps, Timeline, Trouble};
 
 /// The end of a period is also judged by itself, from this length on, since the whole dilutes it.
 const END_SECONDS_MIN: f64 = 30.0;
@@ -15,7 +16,7 @@ const SPANS_MIN: f64 = 5.0;
 /// Errors or rejections are unusual if they have risen to this share. Errors are also if they have that one.
 const RISEN_SHARE_MIN: f64 = 0.05;
 const BROKEN_SHARE_MIN: f64 = 0.5;
-/// Rejections that come on top of the usual answers are a scanner's, unless they have this share or say "too many".
+/// "Not found" on top of the usual answers is said to a scanner, unless it has this share.
 const SWAMPED_SHARE_MIN: f64 = 0.8;
 /// This many, that take the place of another method's answers, are no scanner's.
 const MOVED_MIN: f64 = 15.0;
@@ -27,6 +28,10 @@ const TAIL_STEPS_MIN: usize = 3;
 const LEFT_SHARE_MAX: f64 = 0.2;
 const DISTANT_LEFT_SHARE_MAX: f64 = 0.04;
 const EXPECTED_MIN: f64 = 50.0;
+/// A route under a new name takes as long as it did, within this factor.
+const RENAMED_FACTOR_MAX: f64 = 2.0;
+/// An error page's or a login's requests are unusual if they have risen to this share of their service's.
+const DIVERTED_SHARE_MIN: f64 = 0.01;
 
 const FAILED: [Trouble; 3] = [Trouble::Error, Trouble::Dropped, Trouble::GaveUp];
 const TURNED_DOWN: [Trouble; 2] = [Trouble::Throttled, Trouble::Rejected];
@@ -40,12 +45,39 @@ pub struct Unusual {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Sign {
-    Failing { share: f64 },
-    TurnedDown { share: f64 },
-    Open { requests: f64 },
-    Slower { mean_ns: f64, usual_ns: f64 },
-    Stalling { requests: f64, from_ns: f64 },
-    Fewer { share_left: f64 },
+    Failing {
+        share: f64,
+    },
+    TurnedDown {
+        share: f64,
+    },
+    Redirected {
+        share: f64,
+    },
+    NoLongerRedirected {
+        share: f64,
+    },
+    /// Of its service's requests, this share now goes to what sounds like an error page or a login.
+    Diverted {
+        share: f64,
+    },
+    NewSizes {
+        share: f64,
+    },
+    Open {
+        requests: f64,
+    },
+    Slower {
+        mean_ns: f64,
+        usual_ns: f64,
+    },
+    Stalling {
+        requests: f64,
+        from_ns: f64,
+    },
+    Fewer {
+        share_left: f64,
+    },
 }
 
 /// Some of the period's steps, and earlier ones to compare them with.
@@ -60,13 +92,32 @@ impl Evidence {
     /// The first sign that something is not as usual. `request_counts` is by step.
     pub(crate) fn unusual(&self, request_counts: &[f64]) -> Option<Unusual> {
         let comparisons = comparisons(&self.timeline);
-        let at_entry = self.entries().find_map(|(service, flow, series)| {
+        let at_entries = self.entries().filter_map(|(service, flow, series)| {
             let changed = || comparisons.iter().find_map(|it| it.sign(flow, series));
             let sign = broken(series, &self.timeline).or_else(|| open(series, &self.timeline)).or_else(changed)?;
             Some(Unusual { entry: Some((service, series.method)), sign })
         });
+        // An entry that cannot be read mixes all routes, which the service behind it tells apart. It may retry a failure.
+        let in_answers = self.answering().filter_map(|(service, flow, series)| {
+            let is_behind = !self.is_entry(service, series);
+            let sign = comparisons.iter().find_map(|it| {
+                let sign = is_behind.then(|| it.sign(flow, series)).flatten();
+                sign.filter(|sign| !matches!(sign, Sign::Failing { .. }))
+                    .or_else(|| it.other_answers(series))
+                    .or_else(|| it.diverted(flow, series))
+            })?;
+            Some(Unusual { entry: Some((service, series.method)), sign })
+        });
+        // That traffic has gone says least, since another entry may show where to.
+        let found = at_entries.chain(in_answers).min_by_key(|unusual| matches!(unusual.sign, Sign::Fewer { .. }));
         let fewer = || comparisons.iter().find_map(|it| it.fewer(|step| request_counts[step]));
-        at_entry.or_else(|| fewer().map(|sign| Unusual { entry: None, sign }))
+        found.or_else(|| fewer().map(|sign| Unusual { entry: None, sign }))
+    }
+
+    /// The methods whose answers are the first on users' way that can be read.
+    fn answering(&self) -> impl Iterator<Item = (Name, &Flow, &Series)> {
+        let all = self.served.iter().flat_map(|(&service, flow)| flow.series.iter().map(move |it| (service, flow, it)));
+        all.filter(|(.., series)| series.steps.iter().any(|figures| figures.answers != [0.0; _]))
     }
 }
 
@@ -141,6 +192,11 @@ impl Comparison<'_> {
         {
             return Some(Sign::TurnedDown { share });
         }
+        if !now.hidden.is_empty()
+            && let Some(sign) = self.new_sizes(flow)
+        {
+            return Some(sign);
+        }
         // What only its length or only its name marks as a poll accuses nobody, but may as well be a slow route.
         let waits = is_blocking(series.method) || sounds_patient(series.method) && usual_ns >= PATIENT_FROM_NS;
         if !waits && is_far_slower(&now, &usual) {
@@ -149,17 +205,76 @@ impl Comparison<'_> {
         if let Some(sign) = self.stalling(series, &now, &usual).filter(|_| !waits && !series.is_patient) {
             return Some(sign);
         }
-        // A route that went hours ago was retired, and one whose traffic the others took was renamed.
+        // A route that went hours ago was retired, and one whose traffic its like took was renamed.
         let is_made_up = || {
-            let gained = flow.series.iter().map(|other| self.served(other)).map(|(now, expected)| {
-                if now - expected >= DEVIATIONS * (2.0 * expected).sqrt() { now - expected } else { 0.0 }
-            });
+            let gained = flow.series.iter().map(|other| self.taken_over(other, series.method, usual_ns));
             gained.sum::<f64>() >= 0.5 * (self.scaled(usual_count) - count)
         };
         let fewer = self.fewer(|step| series.steps[step].served().0);
         // Of long requests, the latest have not ended.
         let is_long = waits || 4.0 * usual_ns / 1e9 > self.now.sum(&self.timeline.seconds);
         fewer.filter(|_| !(self.is_distant() || is_long || is_made_up()))
+    }
+
+    /// Hidden answers of a size that was rare, in place of usual ones. Pages change their sizes over hours.
+    fn new_sizes(&self, flow: &Flow) -> Option<Sign> {
+        let change = Change::new(flow, Contrast { hot: self.now, calm: self.before });
+        let (count, expected) = (change.new_sizes()?, change.expected(&self.timeline.seconds));
+        let is_clear = count >= MOVED_MIN.max(RISEN_SHARE_MIN * expected) && change.are_displaced_by(count, expected);
+        (is_clear && !self.is_distant()).then(|| Sign::NewSizes { share: count / change.now.spans })
+    }
+
+    /// How many requests a route has gained, if it may be another under a new name: it has at least doubled, and does like work.
+    fn taken_over(&self, heir: &Series, method: Name, usual_ns: f64) -> f64 {
+        let ((count, expected), factor) = (self.served(heir), heir.over(self.now).served().1 / usual_ns);
+        // All routes become one as an entry turns to TLS.
+        let is_alike = is_web(heir.method) != is_web(method)
+            || verb(heir.method) == verb(method) && factor.max(1.0 / factor) <= RENAMED_FACTOR_MAX;
+        let usually = self.quiet_rate(|step| heir.steps[step].served().0) * self.now.sum(&self.timeline.seconds);
+        if is_alike && usually <= 0.5 * count { (count - expected).max(0.0) } else { 0.0 }
+    }
+
+    /// Whether a sort of answer that is no error has taken a larger share. Users who try again hide that from the count of
+    /// good answers.
+    fn other_answers(&self, series: &Series) -> Option<Sign> {
+        use Answer::*;
+        let (now, usual) = (series.over(self.now), series.over(self.before));
+        let risen = |sort: Answer, among: &[Answer]| {
+            let ([count, usual_count], all) = ([&now, &usual].map(|it| it.answered(&[sort])), now.answered(among));
+            let expected = all * (usual_count + 1.0) / usual.answered(among);
+            // A share that was large cannot double.
+            let is_clear = is_beyond(count, expected) || is_beyond(all - expected, all - count + 1.0);
+            let is_known = usual.answered(among) >= SPANS_MIN;
+            (is_known
+                && count >= SPANS_MIN.max(RISEN_SHARE_MIN * all)
+                && is_clear
+                && count - expected >= RISEN_SHARE_MIN * all)
+                .then(|| count / all)
+        };
+        // A form that is accepted redirects, and one that is not is shown again.
+        let shown_again = || risen(Served, &[Served, Redirected]).filter(|_| verb(series.method) == "POST");
+        (risen(Declined, &[Served, Redirected, Declined]).map(|share| Sign::TurnedDown { share }))
+            .or_else(|| risen(Redirected, &[Served, Redirected]).map(|share| Sign::Redirected { share }))
+            .or_else(|| shown_again().map(|share| Sign::NoLongerRedirected { share }))
+    }
+
+    /// Whether users end up on an error page, or at the login in place of other pages. Logins have their hours.
+    fn diverted(&self, flow: &Flow, series: &Series) -> Option<Sign> {
+        let is_login = sounds_like_a_login(series.method) && !self.is_distant();
+        if !is_login && !sounds_like_an_error(series.method) {
+            return None;
+        }
+        let shown = |figures: Figures| figures.answered(&[Answer::Served, Answer::Redirected, Answer::Other]);
+        let [count, usual_count] = [self.now, self.before].map(|steps| shown(series.over(steps)));
+        let [all, usual_all] = [self.now, self.before].map(|steps| shown(flow.over(steps)));
+        let expected = (all - count).max(1.0) * (usual_count + 1.0) / (usual_all - usual_count).max(1.0);
+        let has_risen = count >= MOVED_MIN.max(DIVERTED_SHARE_MIN * all)
+            && is_beyond(count, expected)
+            && is_beyond(count, self.scaled(usual_count + 1.0));
+        let others_lost = self.scaled(usual_all - usual_count) - (all - count);
+        let replaces = others_lost >= (0.25 * (count - expected)).max(2.0 * (all - count).sqrt());
+        (usual_all >= EXPECTED_MIN && has_risen && (replaces || !is_login))
+            .then(|| Sign::Diverted { share: count / all })
     }
 
     /// A few answers that take seconds barely move a mean. They are held against the earlier ones of half that time.
@@ -197,12 +312,16 @@ impl Comparison<'_> {
     }
 
     /// The earlier rate is that of a quiet step, so a burst that has passed is no loss.
-    fn fewer(&self, count: impl Fn(usize) -> f64) -> Option<Sign> {
+    fn quiet_rate(&self, count: impl Fn(usize) -> f64) -> f64 {
         let seconds = &self.timeline.seconds;
         let mut rates: Vec<f64> = self.before.iter().map(|step| count(step) / seconds[step].max(1.0)).collect();
         rates.sort_by(f64::total_cmp);
-        let (length, seen) = (self.now.sum(seconds), self.now.iter().map(count).sum::<f64>());
-        let expected = rates[rates.len() / 4] * length;
+        rates[rates.len() / 4]
+    }
+
+    fn fewer(&self, count: impl Fn(usize) -> f64) -> Option<Sign> {
+        let (length, seen) = (self.now.sum(&self.timeline.seconds), self.now.iter().map(&count).sum::<f64>());
+        let expected = self.quiet_rate(count) * length;
         let share_max = if self.is_distant() { DISTANT_LEFT_SHARE_MAX } else { LEFT_SHARE_MAX };
         (length >= END_SECONDS_MIN && expected >= EXPECTED_MIN && seen <= share_max * expected)
             .then(|| Sign::Fewer { share_left: seen / expected })

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use reqpath_records::{Kind, Name};
 
 use crate::change::{DEVIATIONS, is_a_rise, is_beyond};
+use crate::company::shares_added_time;
 use crate::culprit::{SURE_FROM, TOSS_UP};
 use crate::inquiry::Inquiry;
 use crate::slowness::{Expense, expenses};
@@ -208,7 +209,10 @@ impl Case<'_> {
             culprit.doubt(Doubt::AlsoSlow(slow.culprit.party), TOSS_UP);
         }
         if let Some(charge) = &mut headline
-            && (self.factor_in_company(charge, &expenses).is_some() || self.has_slow_bystanders(charge))
+            && (self.factor_in_company(charge, &expenses).is_some()
+                || self.has_slow_bystanders(charge)
+                || self.is_everyone_slower(charge)
+                || shares_added_time(charge, &expenses))
         {
             charge.culprit.doubt(Doubt::InCompany, TOSS_UP);
         }

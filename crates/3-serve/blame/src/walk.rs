@@ -30,6 +30,9 @@ pub fn explain_first_failure(reason: Name, kind: Kind) -> &'static str {
         }
         "hidden_outcome" => "This request failed after a call whose answer cannot be read, and may have been an error.",
         "bad_gateway" => "This request says that an upstream failed it, but none of its calls was seen to fail.",
+        "odd_answer" => {
+            "The request failed straight after this call, whose answer is no error but has an unusual size."
+        }
         "timeout" if kind == Kind::Server => {
             "This request stopped waiting for a call, and closed it after its own answer."
         }
@@ -98,6 +101,16 @@ impl Walker {
                     "bad_gateway"
                 }
                 Err("own_error") if Trouble::of(span) == Some(Trouble::Throttled) => "throttled",
+                Err("own_error")
+                    if let Some(call) =
+                        tree.last_calls(at).find(|&it| self.experience.custom.lacks_size(span, tree.span(it)))
+                        && self.experience.note_odd_answer(span) =>
+                {
+                    let link = tree.spans[call].inference.as_ref().map_or(1.0, |link| link.confidence);
+                    self.experience.note_passed_on(span, link);
+                    (at, confidence) = (call, confidence * link * AFTER_HIDDEN);
+                    "odd_answer"
+                }
                 Err("own_error") => {
                     let rival = if awaited.is_some() { AFTER_HIDDEN } else { 1.0 };
                     confidence *= rival * self.experience.note_own_error(span);
@@ -121,7 +134,8 @@ impl Walker {
                     && self.experience.is_routine(served, &placed.span, is_last)
                     && tree.fatal_call(request, &self.experience).is_some_and(|(call, _)| call != at);
                 if !is_excused {
-                    self.experience.note_error(served, &placed.span, is_last, link.confidence);
+                    let has_rival = served.failed() && tree.has_rival(request, at, &self.experience);
+                    self.experience.note_error(served, &placed.span, is_last, has_rival, link.confidence);
                 }
             }
         }
@@ -188,6 +202,19 @@ impl<'a> Tree<'a> {
         self.children(request).filter(move |&call| self.is_last(request, call))
     }
 
+    /// Whether another callee's failure, which is not known to be harmless, may be why the request failed.
+    fn has_rival(&self, request: usize, call: usize, experience: &Experience) -> bool {
+        let (served, own) = (self.span(request), self.span(call));
+        self.children(request).filter(|&other| self.fates[other] == Fate::Failed).any(|other| {
+            let rival = self.span(other);
+            rival.peer != own.peer
+                && (rival.method != own.method || rival.peer.port != own.peer.port)
+                && !is_retry(own, rival)
+                && !is_retry(rival, own)
+                && !experience.is_routine(served, rival, self.is_last(request, other))
+        })
+    }
+
     /// The callee whose failure the call passed on, or why the chain ends at the call.
     fn failed_callee(&self, call: usize) -> Result<usize, &'static str> {
         let (span, callee) = (self.span(call), self.children(call).next());
@@ -215,7 +242,11 @@ impl<'a> Tree<'a> {
         let calls: Vec<usize> = self.children(request).collect();
         let not_passed = failed.clone().filter(|&call| self.is_last(request, call));
         let is_relayed = |call| relays(self.span(request), self.span(call));
-        let rank = |call: usize| (is_routine(call), !is_relayed(call), is_mild(call), self.fates[call] != Fate::Failed);
+        let is_proven =
+            |call| experience.is_fatal_alone(self.span(request), self.span(call), self.is_last(request, call));
+        let rank = |call: usize| {
+            (is_routine(call), !is_relayed(call), is_mild(call), self.fates[call] != Fate::Failed, !is_proven(call))
+        };
         let last = not_passed.min_by_key(|&call| (rank(call), self.span(call).last_ns()));
         let is_made_good = |call: usize| {
             calls.iter().any(|&other| is_retry(self.span(call), self.span(other)) && self.fates[other] == Fate::Fine)
@@ -232,14 +263,14 @@ impl<'a> Tree<'a> {
         {
             return Some((rejected, Fate::Suspect));
         }
-        // What is called once a request is lost, such as an error page, may fail as well.
+        // What is called once a request is lost, such as an error page, may fail as well. So may an optional call.
         let is_its_cause = |&call: &usize| {
             let (earlier, later) = (self.span(call), self.span(attempt));
             // A proxy that passes the request on has got past the instances that were unavailable, on any port.
             let is_passed_on = is_unavailable(earlier) && later.method == self.span(request).method;
             earlier.last_ns() <= later.start_ns
                 && !is_passed_on
-                && !experience.custom.makes(self.span(request), later)
+                && (!experience.custom.makes(self.span(request), later) || is_proven(call) && !is_proven(attempt))
                 && earlier.peer != later.peer
                 && !is_retry(earlier, later)
                 && !is_mild(call)

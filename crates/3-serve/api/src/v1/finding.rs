@@ -89,6 +89,12 @@ fn describe(Unusual { entry, sign }: Unusual) -> String {
     match sign {
         Sign::Failing { share } => format!("{} of the requests{to} fail", percent(share)),
         Sign::TurnedDown { share } => format!("{} of the requests{to} are turned down", percent(share)),
+        Sign::Redirected { share } => format!("{} of the requests{to} are redirected, which is new", percent(share)),
+        Sign::NoLongerRedirected { share } => {
+            format!("{} of the requests{to} are not redirected, which is new", percent(share))
+        }
+        Sign::Diverted { share } => format!("Requests{to} have risen to {} of that service's", percent(share)),
+        Sign::NewSizes { share } => format!("{} of the requests{to} get answers of a new size", percent(share)),
         Sign::Open { requests } => {
             format!("{}{to} have been open for unusually long", counted(requests as u64, "request"))
         }
@@ -165,9 +171,11 @@ impl Grounds<'_> {
             figures,
             (!through.is_empty()).then(|| format!("It shows as trouble in {}.", through.join(", then "))),
             (!unsaid.is_empty()).then(|| format!("Note that {}.", unsaid.join("; "))),
-            ended
-                .filter(|&ms| ms >= QUIET_MS_MIN)
-                .map(|ms| format!("It was over {} before the period's end.", duration(ms * MILLISECOND_NS))),
+            // A pause is no end, as between the crashes of a loop, and nor is a fall from a peak.
+            ended.filter(|&ms| ms >= QUIET_MS_MIN).map(|ms| {
+                let state = if charge.hot.has_gaps() { "comes and goes, and has" } else { "has" };
+                format!("It {state} eased or paused for the period's last {}.", duration(ms * MILLISECOND_NS))
+            }),
             self.verdict
                 .besides
                 .as_ref()

@@ -26,6 +26,7 @@ pub(super) fn doubt(doubt: Doubt) -> String {
         Doubt::Unreadable(callee) => format!("its calls to {callee} cannot be read"),
         Doubt::Hidden(callee) => format!("the answers that it gets from {callee} cannot be read"),
         Doubt::JudgedBySize => "its answers cannot be read, and are judged by their sizes".into(),
+        Doubt::OddSizes(caller) => format!("its answers only have an unusual size, and {caller} may mishandle them"),
         Doubt::Sampled => "the calls to it cannot be read, and are judged by a sample of their timing".into(),
         Doubt::Gateway => "its answers blame an upstream whose calls were not seen to fail".into(),
         Doubt::Unconnected(service) => {

@@ -210,6 +210,64 @@ async fn a_renamed_route_a_burst_and_half_the_traffic_are_calm() {
     }
 }
 
+#[tokio::test]
+async fn answers_of_another_sort_get_no_all_clear() {
+    let scene = |method, [before, after]: [u16; 2], every: i64, is_hidden: bool| {
+        incident(move |broken, tick| {
+            let page = hop("web", method, 5).status(if broken && tick % every == 0 { after } else { before });
+            [page, home()].map(|it| if is_hidden { hop("edge", "", 1).hidden(300).calling([it]) } else { it })
+        })
+    };
+    for is_hidden in [false, true] {
+        let redirected = verdict(&scene("GET /cart", [200, 302], 5, is_hidden)).await;
+        assert!(redirected.ends_with("to web GET /cart are redirected, which is new"), "{redirected}");
+    }
+    let form = verdict(&scene("POST /orders", [303, 200], 1, false)).await;
+    assert!(form.ends_with("to web POST /orders are not redirected, which is new"), "{form}");
+    for usual in [[302, 302], [302, 200], [200, 304]] {
+        assert_eq!(verdict(&scene("GET /cart", usual, 1, false)).await, "Calm");
+    }
+    assert_ne!(verdict(&lasting(|broken, _| home().status(if broken { 302 } else { 200 }))).await, "Calm");
+}
+
+#[tokio::test]
+async fn traffic_that_moves_to_an_unlike_route_gets_no_all_clear() {
+    let moved = |method, ms, every: i64| {
+        incident(move |broken, tick| {
+            let has_moved = broken && tick % every == 0;
+            [if has_moved { hop("web", method, ms) } else { hop("web", "GET /cart", 20) }, home(), home()]
+        })
+    };
+    // To a page that is in use, does less, has another verb, or is named for trouble. Only that shows a part's move.
+    for (method, ms, every) in
+        [("GET /", 20, 1), ("GET /help", 1, 1), ("POST /help", 20, 1), ("GET /error", 20, 5), ("GET /login", 20, 2)]
+    {
+        assert_ne!(verdict(&moved(method, ms, every)).await, "Calm", "{method}");
+    }
+    assert_eq!(verdict(&moved("GET /v2/cart", 25, 1)).await, "Calm");
+    let morning =
+        incident(|broken, _| vec![hop("web", "GET /login", 5); if broken { 4 } else { 1 }].into_iter().chain([home()]));
+    assert_eq!(verdict(&morning).await, "Calm");
+}
+
+#[tokio::test]
+async fn an_entry_that_cannot_be_read_gets_no_all_clear_when_it_answers_a_route_itself() {
+    let edge = |bytes| hop("edge", "", 1).hidden(bytes);
+    let scene = |bytes, is_passed_on: bool| {
+        play(400..1000, move |tick| {
+            let pay = hop("web", "POST /pay", 5);
+            let pay = if tick >= 9_500 { edge(bytes) } else { edge(300).calling(is_passed_on.then_some(pay)) };
+            [pay, edge(300).calling([home()]), edge(300).calling([home()])]
+        })
+    };
+    assert!(verdict(&scene(300, true)).await.starts_with("Requests to web POST /pay have fallen"));
+    assert_ne!(verdict(&scene(90, false)).await, "Calm");
+    assert_eq!(verdict(&scene(300, false)).await, "Calm");
+    let turned_to_tls =
+        incident(|broken, _| [if broken { edge(300) } else { hop("edge", "GET /", 1) }.calling([home()])]);
+    assert_eq!(verdict(&turned_to_tls).await, "Calm");
+}
+
 /// A sound cluster with a changed status. If that has no agents, its linkers do not answer either.
 struct Amended(fn(&mut Status));
 

@@ -59,8 +59,15 @@ async fn a_hidden_answer_is_judged_by_its_size() {
     };
     assert_eq!(verdict(with_bytes(90)).await, "payments errors");
     let unchanged = finding_in(&incident(with_bytes(300)), Cluster::default()).await;
-    assert_eq!(outline(&unchanged), "web errors");
+    assert_eq!((outline(&unchanged), &unchanged.rivals[..]), ("web errors?".into(), &["payments".into()][..]));
     assert!(unchanged.headline.ends_with("the answers that it gets from payments cannot be read"), "{unchanged:?}");
+}
+
+#[tokio::test]
+async fn behind_a_hidden_answer_of_the_usual_size_the_next_callees_sizes_are_asked() {
+    let bank = |broken| hop("bank", "", 5).hidden(if broken { 90 } else { 300 });
+    let scene = |broken, _| [web([hop("payments", "", 1).hidden(160).calling([bank(broken)])]).failing_if(broken)];
+    assert_eq!(verdict(scene).await, "bank errors?");
 }
 
 #[tokio::test]

@@ -266,32 +266,115 @@ async fn two_troubles_that_begin_together_are_two() {
     assert!(verdict_on(&two_troubles(false)).await.ends_with('?'));
 }
 
+#[tokio::test]
+async fn errors_before_the_call_to_a_callee_that_fails_too_seldom_for_a_breaker_are_the_services_own() {
+    assert_eq!(failure_rows(&two_troubles(true)).await.len(), 2, "two troubles are taken for one");
+    assert!(verdict_on(&two_troubles(true)).await.ends_with('?'));
+}
+
 /// Such records are also those of a circuit breaker.
 #[tokio::test]
 #[should_panic(expected = "two troubles are taken for one")]
-async fn known_issue_errors_before_the_call_to_a_failing_callee_are_the_services_own() {
-    assert!(failure_rows(&two_troubles(true)).await.len() == 2, "two troubles are taken for one");
+async fn known_issue_errors_before_the_call_to_a_callee_that_fails_often_are_the_services_own() {
+    let traces = incident(|broken, tick| {
+        let (own, passed_on) = (broken && tick % 5 == 0, broken && tick % 5 >= 3);
+        [web((!own).then(|| cart(5).failing_if(passed_on))).failing_if(own || passed_on)]
+    });
+    assert!(failure_rows(&traces).await.len() == 2, "two troubles are taken for one");
+}
+
+/// Such records are also those of a table that is lost.
+#[tokio::test]
+#[should_panic(expected = "the database is named")]
+async fn known_issue_one_callers_bad_queries_name_that_caller() {
+    let other = || hop("admin", "GET /", 1).calling([database(1)]);
+    let scene = |broken, _| [web([database(1).failing_if(broken)]).failing_if(broken), other()];
+    assert!(verdict(scene).await.starts_with("web"), "the database is named");
+}
+
+/// Such records are also those of a service that burns CPU.
+#[tokio::test]
+#[should_panic(expected = "the busiest process is named surely")]
+async fn known_issue_a_process_that_starves_while_others_hardly_slow_is_not_named_surely() {
+    let scene = |broken, _| match broken {
+        true => [hop("web", "GET /", 600).calling([cart(8), database(2)])],
+        false => [hop("web", "GET /", 10).calling([cart(5), database(1)])],
+    };
+    assert!(verdict(scene).await != "web slow", "the busiest process is named surely");
 }
 
 /// Answers that must be sent again are late as the callee's agent sees them too.
 #[tokio::test]
-#[should_panic(expected = "the callee is named")]
-async fn known_issue_packet_loss_at_a_caller_names_the_caller() {
-    let scene = |broken, tick| {
-        let get = |ms| hop("cache", "GET", ms);
-        [web([get(if broken && tick % 8 == 0 { 200 } else { 1 })]), hop("admin", "GET /", 1).calling([get(1)])]
+async fn packet_loss_at_a_caller_names_the_caller() {
+    let scene = |stall_ms, has_other_caller: bool| {
+        move |broken, tick| {
+            let get = |ms| hop("cache", "GET", ms);
+            let other = has_other_caller.then(|| hop("admin", "GET /", 1).calling([get(1)]));
+            other.into_iter().chain([web([get(if broken && tick % 8 == 0 { stall_ms } else { 1 })])])
+        }
     };
-    assert!(verdict(scene).await.starts_with("web"), "the callee is named");
+    assert_eq!(verdict(scene(200, true)).await, "web network?");
+    assert_eq!(verdict(scene(200, false)).await, "cache slow?");
+    // These stalls are no retransmission's.
+    assert_eq!(verdict(scene(2_000, true)).await, "cache slow?");
+    assert_eq!(verdict(scene(2_000, false)).await, "cache slow");
 }
 
 #[tokio::test]
-#[should_panic(expected = "the busiest process is named surely")]
-async fn known_issue_a_machine_that_is_short_of_cpu_gets_nobody_named_surely() {
-    let scene = |broken, _| match broken {
-        true => [hop("web", "GET /", 60).calling([cart(8), database(2)])],
-        false => [hop("web", "GET /", 10).calling([cart(5), database(1)])],
+async fn a_machine_that_is_short_of_cpu_gets_nobody_named_surely() {
+    let scene = |cart_ms, database_ms| {
+        move |broken, _| match broken {
+            true => [hop("web", "GET /", 60).calling([cart(cart_ms), database(database_ms)])],
+            false => [hop("web", "GET /", 10).calling([cart(5), database(1)])],
+        }
     };
-    assert!(verdict(scene).await != "web slow", "the busiest process is named surely");
+    assert_eq!(verdict(scene(8, 2)).await, "web slow?");
+    assert_eq!(verdict(scene(8, 1)).await, "web slow");
+}
+
+#[tokio::test]
+async fn a_service_that_adds_only_half_the_time_is_not_named_surely() {
+    let scene = |others_ms: i64| {
+        move |broken, _| {
+            let others =
+                ["a", "bb", "ccc", "dddd"].map(|name| hop(name, "GET /x", if broken { others_ms } else { 30 }));
+            [hop("web", "GET /", if broken { 160 } else { 10 })
+                .calling(others.into_iter().chain([cart(5), database(1)]))]
+        }
+    };
+    assert_eq!(verdict(scene(60)).await, "web slow?");
+    assert_eq!(verdict(scene(35)).await, "web slow");
+}
+
+#[tokio::test]
+async fn failures_that_keep_following_answers_of_a_new_size_point_at_their_sender() {
+    let scene = |bad_bytes: fn(i64) -> u32| {
+        move |broken, tick| {
+            let fails = broken && tick % 3 == 0;
+            [web([cart(5).sized(if fails { bad_bytes(tick) } else { [400, 6_000][tick as usize % 2] })])
+                .failing_if(fails)]
+        }
+    };
+    let finding = finding_in(&incident(scene(|_| 130)), Cluster::default()).await;
+    assert_eq!((outline(&finding), finding.rivals), ("cart errors?".into(), vec!["web".into()]));
+    assert_eq!(verdict(scene(|_| 450)).await, "web errors");
+    assert_eq!(first_failures(&incident(scene(|tick| if tick % 30 == 0 { 130 } else { 400 }))), ["web"]);
+}
+
+#[tokio::test]
+async fn a_callee_that_was_a_little_slower_does_not_explain_a_frozen_caller() {
+    let traces = incident(|broken, tick| {
+        let queries = vec![database(if tick >= ONSET - 100 { 4 } else { 1 }); 5];
+        [if broken && tick > ONSET + 20 {
+            web([cart(2000).timed_out()]).status(504)
+        } else {
+            web([cart(1).calling(queries)])
+        }]
+    });
+    let open =
+        Stuck { kind: Kind::Server, method: "GET /carts".into(), peer: None, count: 8, oldest_age_ns: 38 * SECOND_NS };
+    let cluster = Cluster { stuck: vec![("cart", open)], ..Cluster::default() };
+    assert_eq!(outline(&finding_in(&traces, cluster).await), "cart hangs");
 }
 
 #[test]
@@ -300,6 +383,26 @@ fn an_optional_callee_that_fails_during_an_outage_is_not_its_cause() {
         [web([hop("ads", "GET /ads", 3).failing_if(broken), cart(5).failing_if(broken)]).failing_if(broken)]
     });
     assert_eq!(first_failures(&traces), ["cart"]);
+}
+
+#[test]
+fn an_optional_callee_is_not_named_wherever_it_is_called_and_however_many_requests_fail() {
+    // Its errors begin 10 s after the cart's, or with them if some requests get through to show that they are harmless.
+    for (failing_of_five, ads_from) in [(3, ONSET), (4, ONSET + 100), (5, ONSET + 100)] {
+        for order in ["before", "beside", "after"] {
+            let traces = incident(|broken, tick| {
+                let fails = broken && tick % 5 < failing_of_five;
+                let (ads, cart) = (hop("ads", "GET /ads", 3).failing_if(tick >= ads_from), cart(5).failing_if(fails));
+                let calls = match order {
+                    "before" => [ads, cart],
+                    "beside" => [cart, ads.in_parallel()],
+                    _ => [cart, ads],
+                };
+                [web(calls).failing_if(fails)]
+            });
+            assert_eq!(first_failures(&traces), ["cart"], "{failing_of_five} {order}");
+        }
+    }
 }
 
 #[test]
@@ -350,9 +453,20 @@ async fn a_surge_that_is_throttled_gets_no_all_clear() {
     assert_eq!(surge(429).await, "Unknown");
 }
 
-/// Roll-ups do not tell a 401 from a scanner's 404.
 #[tokio::test]
-#[should_panic(expected = "taken for a scanner")]
-async fn known_issue_users_who_retry_after_a_401_get_no_all_clear() {
-    assert!(surge(401).await != "Calm", "they are taken for a scanner");
+async fn users_who_retry_after_a_rejection_get_no_all_clear_and_a_scanner_does() {
+    for status in [400, 401, 403, 409] {
+        assert_eq!(surge(status).await, "Unknown");
+    }
+    assert_eq!(surge(404).await, "Calm");
+}
+
+#[tokio::test]
+async fn a_pause_between_crashes_is_not_called_the_end() {
+    let traces = play(400..1000, |tick| {
+        let is_down = tick >= 7_000 && (400..600).contains(&(tick % 800));
+        [web([if is_down { cart(0).refused() } else { cart(5) }]).failing_if(is_down)]
+    });
+    let detail = finding_in(&traces, Cluster::default()).await.detail;
+    assert!(detail.contains("It comes and goes") && !detail.contains("was over"), "{detail}");
 }

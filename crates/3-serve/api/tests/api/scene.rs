@@ -14,8 +14,9 @@ pub struct Hop {
     own_ms: i64,
     transit_ms: i64,
     status: u16,
-    /// The answer's size, if it cannot be read.
-    hidden_bytes: Option<u32>,
+    /// The answer's size, and whether it cannot be read.
+    bytes: u32,
+    is_hidden: bool,
     /// Whether the request itself was recorded, and not only the call.
     is_seen: bool,
     calls: Vec<Hop>,
@@ -30,7 +31,8 @@ pub fn hop(service: &'static str, method: &'static str, own_ms: i64) -> Hop {
         own_ms,
         transit_ms: 0,
         status: 200,
-        hidden_bytes: None,
+        bytes: 0,
+        is_hidden: false,
         is_seen: true,
         calls: Vec::new(),
         is_parallel: false,
@@ -63,7 +65,11 @@ impl Hop {
     }
 
     pub fn hidden(self, bytes: u32) -> Self {
-        Hop { method: "TLS", status: 0, hidden_bytes: Some(bytes), ..self }
+        Hop { method: "TLS", status: 0, bytes, is_hidden: true, ..self }
+    }
+
+    pub fn sized(self, bytes: u32) -> Self {
+        Hop { bytes, ..self }
     }
 
     pub fn without_callee(self) -> Self {
@@ -93,9 +99,9 @@ impl Hop {
                 "parent": parent.replace(spans.len()), "confidence": (is_client && !spans.is_empty()).then_some(1.0),
                 "host": service, "service": service, "instance": service, "kind": kind, "method": self.method,
                 "local": ends[usize::from(is_client)], "peer": ends[usize::from(!is_client)], "seq": 1,
-                "start_ns": start_ns, "status": self.status, "opaque": self.hidden_bytes.is_some(),
-                "error": self.hidden_bytes.is_none().then_some(self.status == 0 || self.status >= 500),
-                "resp_bytes": self.hidden_bytes.unwrap_or(0),
+                "start_ns": start_ns, "status": self.status, "opaque": self.is_hidden,
+                "error": (!self.is_hidden).then_some(self.status == 0 || self.status >= 500),
+                "resp_bytes": self.bytes,
             }));
         };
         let arrived_ns = start_ns + self.transit_ms * MILLISECOND_NS;

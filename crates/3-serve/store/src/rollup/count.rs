@@ -1,8 +1,8 @@
-//! Counts one trace into the cells. A span that went well costs one look-up.
+//! Counts one trace into the cells. A span that went well costs one look-up, and an entry's two.
 
 use std::cmp::Reverse;
 
-use reqpath_blame::{Beyond, Listener, Site, Trouble, is_hidden, is_web, size_class};
+use reqpath_blame::{Answer, Beyond, Listener, Site, Trouble, is_hidden, is_web, size_class};
 use reqpath_records::{Endpoint, Kind, Name, PlacedSpan, Reason, Trace};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -101,6 +101,9 @@ impl Cells {
             };
             tally.count_one(span.failed(), duration_ns);
             tally.amount = tally.amount.saturating_add(microseconds(own_ns));
+            if let Some(answer) = Answer::to_user(placed, &trace.spans) {
+                facts.entry(Fact::Answers(*site)).or_default().latency.add_to(answer as u8);
+            }
             if let Some(trouble) = Trouble::of(span) {
                 let tally = facts.entry(Fact::Trouble(*site, trouble)).or_default();
                 let request = placed.parent.map(|parent| &trace.spans[parent as usize].span);

@@ -68,6 +68,8 @@ enum Fact {
     HiddenRequests,
     /// Traces that lack a host's spans.
     Gap(Reason),
+    /// Requests whose answers went to users. The histogram is of those answers' sorts.
+    Answers(Site),
 }
 
 #[derive(Clone, Default)]

@@ -46,7 +46,13 @@ impl Sums {
                 counts[step] += count;
                 all.merge(tally);
             }
-            Fact::HiddenRequests | Fact::Failure(..) | Fact::Slowest(_) => {}
+            Fact::Answers(site) if is_request => {
+                let answers = &mut self.site(site, step).1.answers;
+                for (sort, count) in tally.latency.buckets() {
+                    answers.get_mut(sort).into_iter().for_each(|sum| *sum += count);
+                }
+            }
+            Fact::HiddenRequests | Fact::Answers(_) | Fact::Failure(..) | Fact::Slowest(_) => {}
             Fact::Spans(site) => {
                 if let Beyond::Service(callee) = site.beyond {
                     self.add_callee([site.service, site.method], callee, tally.count);
