@@ -83,14 +83,14 @@ The last column also takes plurals of coined words, a change made after seeing G
 are nearly all plain words, such as `raven` and `butcher`; a few, such as `latesha`, are two route words run together. The routes
 that are lost are products (`dependabot`), words that are also names (`grant`) and long runs (`submitservicejob`).
 
-`dictionary/english.txt` is SCOWL's English, American and British words up to size 40, of four lower-case letters or more. Left out
+`dictionary/english.txt` is SCOWL's English, American and British words up to size 40, of four lower-case letters or more, and up to size 60 of five or more. Left out
 are its capitalised words and proper names up to size 80, the given names of Debian's `miscfiles`, regular inflections, and most
 words in -ly, -ness and -iest. `names.txt` is those of the names that the rules still spelled, such as `car` + `roll`, less
 products and words like `romanization`. `dictionary/other.txt` is model-written.
 
 `names.txt` also has each listed or spelled word that is a given name or one of the 20,000 commonest family names of the
 US Census of 1990, or a name in Faker, less about 100 that are likelier as routes. [K13](bugs/K13-names-in-routes.md) has
-the figures since.
+the figures since, and [trade words](bugs/trade-words.md) those for the larger dictionary.
 
 ## Other protocols
 

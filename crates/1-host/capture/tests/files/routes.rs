@@ -180,6 +180,12 @@ fn a_word_among_names_is_a_name_and_one_among_routes_is_a_route() {
 }
 
 #[test]
+fn the_words_of_a_trade_are_routes() {
+    let paths = ["/consignments", "/demurrage", "/garnishments", "/pallets", "/triage", "/waybills"];
+    assert_eq!(behind_proxy((0..500).map(|index| (paths[index % 6].into(), from(index % 49)))), paths);
+}
+
+#[test]
 fn guesses_that_are_forbidden_take_no_routes_name() {
     let mut recording = Recording::connected();
     for guess in ["/wp-json", "/phpmyadmin", "/xmlrpc"] {
