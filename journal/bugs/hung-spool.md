@@ -12,7 +12,11 @@ Batches then ship from memory, as with any failing disk. The tally is written by
 wait for up to 1 s. Once the disk answers, the batches that it missed are written. The first fix left them in memory,
 and a clean restart then lost 1,000 of 2,000 spans.
 
-**Test.** `a_disk_that_hangs_holds_up_neither_the_source_nor_the_shipping`,
+A write that hung may land after all, so its batch is then in two segments. The next start could read it from the
+earlier one, and remove that before the batch had been sent. A segment now stays until all its batches are acknowledged.
+
+**Test.** `a_write_that_hung_and_landed_late_costs_no_batch`,
+`a_disk_that_hangs_holds_up_neither_the_source_nor_the_shipping`,
 `batches_that_a_disk_missed_are_written_once_it_works_again` and
 `errands_are_skipped_while_one_hangs_and_resume_after_it`.
 

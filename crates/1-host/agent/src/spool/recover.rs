@@ -53,6 +53,8 @@ struct Found {
     /// A quiet host's spool holds over a million, so this becomes the stream's queue without a copy.
     batches: Vec<Queued>,
     segments: Vec<u64>,
+    /// The number that follows each one's last batch. A write that hung and landed late leaves batches in two.
+    ends: BTreeMap<u64, u64>,
 }
 
 pub(crate) async fn recover(log: &Log) -> io::Result<Recovered> {
@@ -113,6 +115,7 @@ impl Found {
                 continue;
             }
             if let (Some(segment), Some(batch)) = (segment, frame.shipment.batches.pop()) {
+                self.ends.insert(segment, batch.number.saturating_add(1));
                 let (body_bytes, place) = (batch.body.len(), Some(Place { segment, range }));
                 let batch = EncodedBatch { body: Bytes::new(), ..batch };
                 self.batches.push(Queued { batch, body_bytes, place });
@@ -145,7 +148,8 @@ impl Found {
         stream.restore(self.batches);
         self.segments.sort_unstable();
         let ends = self.segments.iter().skip(1).copied().chain([next_number]);
-        stream.segments = self.segments.iter().copied().zip(ends).collect();
+        let end = |(segment, end): (u64, u64)| (segment, end.max(self.ends.get(&segment).copied().unwrap_or(0)));
+        stream.segments = self.segments.iter().copied().zip(ends).map(end).collect();
         stream.alias = self.alias;
         // Batches from before an alias began were acknowledged, though no frame may say so yet.
         stream.acknowledge(0);

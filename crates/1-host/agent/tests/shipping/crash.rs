@@ -205,3 +205,26 @@ fn a_new_start_is_heard_of_before_the_end_of_the_stream_that_crashed() {
         assert!(ended().contains(&false), "the host seems to have stopped cleanly");
     });
 }
+
+#[test]
+fn a_write_that_hung_and_landed_late_costs_no_batch() {
+    for before in 1..6 {
+        run(1, |world| async move {
+            let rig = Rig::new(world);
+            rig.ingest().unable_to_commit = true;
+            let shipper = rig.boot(ROOMY).await;
+            // Each is large enough for a request of its own.
+            for round in 0..before + 3 {
+                if round == before {
+                    rig.host.disk.stall(Duration::from_secs(5));
+                }
+                shipper.ship(batch(round * 20_000..round * 20_000 + 20_000)).await;
+                wait_ms(if round == before { 5000 } else { 250 }).await;
+            }
+            rig.host.process().kill();
+            rig.ingest().unable_to_commit = false;
+            rig.finish(&*rig.boot(ROOMY).await).await;
+            assert_eq!(rig.ingest().ledger().stored, (before + 3) * 20_000, "after {before}");
+        });
+    }
+}
