@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::bail;
 use reqpath_api::v1::Selection;
-use reqpath_api::{Export, text};
+use reqpath_api::{Export, Moment, text};
 use reqpath_records::{MILLISECOND_NS, Trace};
 use reqpath_store::ExportPage;
 use tokio::sync::mpsc;
@@ -16,8 +16,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::local_cluster::interrupted;
 use crate::remote::Remote;
+use crate::terminal::{harmless, partial_notice};
 
 const FOLLOW_PAUSE: Duration = Duration::from_millis(200);
+const COVERAGE_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -75,6 +77,7 @@ impl Source {
     }
 
     async fn fetch_pages(&self, mut export: Export, pages: &mpsc::Sender<ExportPage>) -> anyhow::Result<()> {
+        self.tell_of_gaps().await;
         loop {
             let mut page = export.next_page().await?;
             if let Some(before_ns) = page.removed_before_ns {
@@ -95,6 +98,16 @@ impl Source {
             if caught_up {
                 tokio::time::sleep(FOLLOW_PAUSE).await;
             }
+        }
+    }
+
+    /// What an agent missed is in no trace, so only a search's coverage shows it. A run that resumes has been told.
+    async fn tell_of_gaps(&self) {
+        let Selection { since, until, after: None, .. } = self.selection else { return };
+        let period =
+            Selection { since: since.or(Some(Moment::UnixNs(0))), until, limit: Some(1), ..Selection::default() };
+        if let Ok(Ok(found)) = tokio::time::timeout(COVERAGE_WAIT, self.client.search(&period)).await {
+            partial_notice(&found.coverage).into_iter().for_each(|notice| eprintln!("{}", harmless(&notice)));
         }
     }
 

@@ -32,6 +32,10 @@ pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
 #[derive(Default)]
 pub struct Page(String);
 
+pub fn partial_notice(Coverage { partial_because }: &Coverage) -> Option<String> {
+    (!partial_because.is_empty()).then(|| format!("This may be partial: {}.", partial_because.join("; ")))
+}
+
 impl Page {
     pub fn line(&mut self, text: impl AsRef<str>) {
         self.row([text]);
@@ -44,9 +48,7 @@ impl Page {
     }
 
     pub fn note_coverage(&mut self, coverage: &Coverage) {
-        if !coverage.partial_because.is_empty() {
-            self.line(format!("This may be partial: {}.", coverage.partial_because.join("; ")));
-        }
+        partial_notice(coverage).into_iter().for_each(|notice| self.line(notice));
     }
 
     pub fn print(self) -> anyhow::Result<()> {
@@ -61,7 +63,7 @@ pub fn print_error(error: &anyhow::Error) {
     eprintln!("reqpath: {}", Vec::from_iter(format!("{error:#}").split('\n').map(harmless)).join("\n"));
 }
 
-fn harmless(text: &str) -> String {
+pub fn harmless(text: &str) -> String {
     let spelled =
         |letter: char| if is_harmful(letter) { letter.escape_default().collect() } else { letter.to_string() };
     text.chars().map(spelled).collect()

@@ -209,12 +209,11 @@ impl Account {
 
     /// For a stream that was just heard. Returns false if the batch is a repeat.
     pub fn take(&mut self, id: StreamId, batch: &BatchArrival) -> bool {
-        let missed = self.missed(id);
+        let is_read_again = self.stream(id).is_some_and(|stream| self.is_read_again(stream));
         let stream = self.streams.iter_mut().rfind(|stream| stream.id == id && batch.number >= stream.next_number);
         let Some(stream) = stream else { return false };
         stream.next_number = batch.number.saturating_add(1);
-        match missed.is_some_and(|missed| stream.heard_ns < missed.at_ns) {
-            // The feed is being read again after a loss, and still has this batch.
+        match is_read_again {
             true => _ = take_count(&mut self.folded.dropped, MISSING.into(), batch.spans.into()),
             false => stream.taken += u64::from(batch.spans),
         }
@@ -227,6 +226,20 @@ impl Account {
             Taken::Refused(reason) => self.refuse(reason, batch.spans.into()),
         }
         true
+    }
+
+    /// Of a damaged batch's spans, after which its agent counts `spans_through` in the stream. The last of several
+    /// damaged batches bears the spans of all, and the earlier ones may have been taken before the damage.
+    pub fn unaccounted(&self, id: StreamId, spans: u32, spans_through: u64) -> u32 {
+        match self.stream(id).filter(|stream| !self.is_read_again(stream)) {
+            Some(stream) => spans_through.saturating_sub(stream.taken).min(spans.into()) as u32,
+            None => spans,
+        }
+    }
+
+    /// The feed is being read again after a loss, and still has batches that were counted as missing.
+    fn is_read_again(&self, stream: &Stream) -> bool {
+        self.missed(stream.id).is_some_and(|missed| stream.heard_ns < missed.at_ns)
     }
 
     pub fn write_off(&mut self, spans: u64) {

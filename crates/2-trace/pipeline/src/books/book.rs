@@ -112,9 +112,12 @@ impl Book {
         let mut spans_before = arrival.report.acknowledged;
         let missing = self.account.hear(arrival.stream, arrival.report, at.time_ns);
         self.pass_over(missing);
-        for batch in arrival.batches {
+        for mut batch in arrival.batches {
             let was_given_up = self.account.was_given_up(arrival.stream, &batch, spans_before, at.time_ns);
             spans_before = spans_before.saturating_add(batch.spans.into());
+            if matches!(batch.taken, Taken::Refused(_)) && !was_given_up {
+                batch.spans = self.account.unaccounted(arrival.stream, batch.spans, spans_before);
+            }
             let is_new_start = batch.spans > 0 && self.next_ordinal > 0 && self.account.taken(arrival.stream) == 0;
             if was_given_up || !self.account.take(arrival.stream, &batch) {
                 continue;

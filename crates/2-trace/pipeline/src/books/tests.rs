@@ -112,6 +112,29 @@ fn refused_and_abandoned_spans_are_counted_by_reason() {
 }
 
 #[test]
+fn damaged_batches_that_had_been_taken_before_are_not_refused_too() {
+    for (damaged, taken, per_shipment) in [([1, 2, 3], 3, 6), ([0, 2, 4], 3, 1), ([1, 2, 3], 1, 2), ([1, 2, 3], 5, 6)] {
+        let mut books = Books::of_all();
+        books.ship(arrival("h", 1, 0..taken));
+        // The agent knows only their sum, which it gives to the last.
+        let mut batches = arrival("h", 1, 0..6).batches;
+        for (number, spans) in damaged.into_iter().zip([0, 0, 30]) {
+            (batches[number].spans, batches[number].taken) = (spans, Taken::Refused("malformed".into()));
+        }
+        let mut acknowledged = 0;
+        for batches in batches.chunks(per_shipment) {
+            let report =
+                StreamReport { captured: 60, acknowledged, in_flight: 60 - acknowledged, ..Default::default() };
+            books.ship(Arrival { report, batches: batches.to_vec(), ..arrival("h", 1, 0..0) });
+            acknowledged += batches.iter().map(|batch| u64::from(batch.spans)).sum::<u64>();
+        }
+        let lost = 10 * damaged.iter().filter(|&&number| number as u64 >= taken).count() as u64;
+        let ledger = books.ledger("h");
+        assert_eq!((ledger.stored, ledger.refused, ledger.in_flight), (60 - lost, lost, 0));
+    }
+}
+
+#[test]
 fn spans_acknowledged_before_a_restore_are_counted_as_lost() {
     let mut books = Books::of_all();
     books.ship(arrival("h", 1, 3..4));
