@@ -8,13 +8,30 @@ calls. Overlapping calls on a TLS connection that is older than the agent give f
 **Cause.** The socket was gone before the agent looked, and the caller was guessed. An old TLS connection shows neither
 its handshake nor its content.
 
+**Fix, for TLS.** Two requests look like one in two parts, and two responses like one in two parts, but both together are
+rare unless calls overlap. On that sign an old connection gives marks in place of spans, and is counted, until 16 turns
+have been plain or a second silent. These are 3,000 calls with random gaps and durations, answered in any order:
+
+| Mean gap and duration | True and false spans before | After |
+| --- | --- | --- |
+| 2 s, 50 ms | 2,896 and 39 | 2,840 and 1 |
+| 200 ms, 50 ms | 2,178 and 289 | 192 and 6 |
+| 50 ms, 50 ms | 1,114 and 766 | 0 and 0 |
+| 10 ms, 50 ms | 291 and 1,279 | 0 and 0 |
+| 2 ms, 20 ms | 134 and 1,393 | 6 and 104 |
+
+**Cost.** True spans near a sign are lost with the false ones. So are those of a connection whose two ends both pause
+within their messages.
+
 **Open.** A fix for the owner was built and undone. The eBPF filter that notes threads also noted the process that ran
 when each SYN passed, and 400 of 400 brief connections then had their owner. But a SYN that waits in a send queue passes
 under another process. On a shaped link an independent tester (a model) saw up to 397 of 9,600 calls vanish uncounted,
 and others go to bystanders. A forking server also gained a second name. A counted guess is the lesser fault.
 
-**Tried.** For TLS, two requests that overlap have the same records as one request in two parts. Giving no spans until a
+**Tried.** Calls that overlap evenly have the very records of calls that take turns, after one request in two parts. Either half of
+the sign alone would silence every client or server that writes a header and then a body. Giving no spans until a
 connection has proved itself would blind the agent to every database pool after its own restart, and was not built.
 
-**Test.** "brief connections" in `capture/checks/owners.py`, and
-`known_issue_overlapping_calls_on_an_old_tls_connection_give_a_false_span`. Both expect the fault.
+**Test.** `overlapping_calls_on_an_old_tls_connection_give_no_span_until_they_take_turns_again`. "brief connections" in
+`capture/checks/owners.py` and `known_issue_calls_that_overlap_evenly_on_an_old_tls_connection_give_false_spans` expect
+the faults that are left.

@@ -7,6 +7,7 @@
 | Lead | Result | Test |
 | --- | --- | --- |
 | A late timer made one slow connect into several, already "timed out" | The wait for the next SYN allows for an eighth more | `an_attempt_whose_syns_come_late_on_a_coarse_timer_is_one_attempt` |
+| `UNSUBSCRIBE a b` has two replies, so a pipeline's later calls got each other's outcomes | One reply is awaited for each channel | `an_unsubscribe_has_a_reply_for_each_channel` |
 | `h2c` anywhere in a 101, as in a WebSocket's key, began HTTP/2 | Only the `Upgrade` header counts | `a_websockets_key_does_not_pass_for_an_upgrade_to_http2` |
 | RESP 3 answers `UNSUBSCRIBE` with a push, so later replies were shifted | That push is its answer | `the_push_that_answers_an_unsubscribe_shifts_no_later_reply` |
 | A container's oldest process was its lowest id | Start times are compared | None |

@@ -9,6 +9,7 @@ const SERVER_HELLO: u8 = 2;
 const PROTOCOLS_EXTENSION: u32 = 16;
 const PRE_SHARED_KEY_EXTENSION: u32 = 41;
 const VERSIONS_EXTENSION: u32 = 43;
+const RESUMPTION_MODES_EXTENSION: u32 = 45;
 const AES_256_SUITE: &[u8] = &[0x13, 0x02];
 
 /// A TLS 1.3 server's first hidden message has 6 bytes, 4 more if it was asked for by name, and 7 more than the name of
@@ -23,7 +24,7 @@ const TINY_CONTROL_BYTES: [usize; 2] = [9, 13];
 /// Both ends acknowledge the other's settings within this many turns of the two together.
 const OPENING_TURNS: u8 = 6;
 /// Java adds this to every record.
-const PADDING_BYTES: usize = 16;
+pub(crate) const PADDING_BYTES: usize = 16;
 /// What OpenSSL's message holds besides its ticket, without and with early data, and the block that a ticket grows by.
 const TICKET_WRAPPING_BYTES: [usize; 2] = [25, 33];
 const TICKET_BLOCK_BYTES: usize = 16;
@@ -43,7 +44,9 @@ pub(crate) enum Http2 {
 pub(crate) struct Alpn {
     pub http2: Http2,
     /// The server of TLS 1.3 has taken up an earlier session.
-    is_resumed: bool,
+    pub is_resumed: bool,
+    /// The client has said that it would use a ticket.
+    takes_tickets: bool,
     /// The size of the ticket that the client offered for that.
     ticket_bytes: usize,
     finished_bytes: usize,
@@ -61,6 +64,7 @@ impl Alpn {
             (Role::Client, Some(&CLIENT_HELLO), Some(hello)) => {
                 let first_identity = hello.extension(PRE_SHARED_KEY_EXTENSION).and_then(|body| body.get(2..4));
                 (self.http2, self.ticket_bytes) = (hello.http2(), first_identity.map_or(0, big_endian) as usize);
+                self.takes_tickets = hello.extension(RESUMPTION_MODES_EXTENSION).is_some();
             }
             (Role::Server, Some(&SERVER_HELLO), Some(hello)) if hello.extension(VERSIONS_EXTENSION).is_none() => {
                 self.http2 = hello.http2();
@@ -77,6 +81,11 @@ impl Alpn {
     pub fn fits_new_ticket(&self, bytes: usize) -> bool {
         let fits = |wrapping: &usize| [0, TICKET_BLOCK_BYTES].contains(&bytes.abs_diff(self.ticket_bytes + wrapping));
         self.is_resumed && TICKET_WRAPPING_BYTES.iter().any(fits)
+    }
+
+    /// Whether a server whose Finished hides this much is Java's, which goes on to send one ticket of any size.
+    pub fn promises_ticket(&self, finished_bytes: usize) -> bool {
+        self.takes_tickets && finished_bytes == self.finished_bytes + PADDING_BYTES
     }
 
     /// Takes the size of what a TLS 1.3 record hides.

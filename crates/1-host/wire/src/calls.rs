@@ -7,6 +7,7 @@ use reqpath_records::{Breakdown, Endpoint, Instance, MILLISECOND_NS, Name};
 use crate::opening::Greeters;
 use crate::probation::Probation;
 use crate::routes::{Caller, Ticket, Visit};
+use crate::tickets::Tickets;
 use crate::values::{Scanner, Searched, Shared, Values};
 use crate::{Names, Position, Role};
 
@@ -43,9 +44,13 @@ pub struct Call {
     pub(crate) stage: Stage,
     /// When the latest part of its response passed.
     pub(crate) heard_ns: i64,
-    /// A stream has delivered data, or a login has been asked for its password. Both give their status only at the
-    /// end, so this is their one sign of health.
+    /// A stream has delivered data, or a login has been accepted. Both give their status only at the end, so this is
+    /// their one sign of health.
     pub(crate) has_streamed: bool,
+    /// A login has been asked for a password, and has not sent one.
+    pub(crate) is_challenged: bool,
+    /// An opaque request has a size that no known goodbye has.
+    pub(crate) is_no_last_word: bool,
     pub(crate) is_behind_shifted: bool,
     pub(crate) ticket: Option<Ticket>,
 }
@@ -88,6 +93,8 @@ impl Call {
     pub(crate) fn outcome_if_left(&self, role: Role, now_ns: i64) -> Option<bool> {
         let has_waited = role == Role::Client && now_ns - self.heard_ns > QUIET_NS;
         match (self.error.or(self.has_streamed.then_some(false)), self.stage) {
+            // A probe such as `pg_isready` leaves there, and so does a client that has no password.
+            (None, _) if self.is_challenged && !has_waited => None,
             (None, _) => self.outcome_if_cut(),
             (Some(false), Stage::Answering) if has_waited => Some(true),
             (Some(false), _) if has_waited => None,
@@ -127,6 +134,7 @@ pub struct Findings {
     /// Calls that began before this time may have been reported as open.
     pub(crate) reported_ns: i64,
     pub(crate) greeters: Greeters,
+    pub(crate) tickets: Tickets,
     values: Values,
     begun: u64,
 }
@@ -181,6 +189,8 @@ impl Findings {
             stage: Stage::Asked,
             heard_ns: 0,
             has_streamed: false,
+            is_challenged: false,
+            is_no_last_word: false,
             is_behind_shifted: false,
             ticket: None,
         }

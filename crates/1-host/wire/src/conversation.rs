@@ -65,6 +65,8 @@ pub struct Conversation {
     client_left: bool,
     /// The server will send no more, so no call can be answered.
     server_left: bool,
+    /// The server had no such connection when the client last spoke.
+    was_forgotten: bool,
     unreadable: bool,
     is_recognised: bool,
     last_speaker: Option<Side>,
@@ -90,6 +92,7 @@ impl Conversation {
             may_be_shifted: false,
             client_left: false,
             server_left: false,
+            was_forgotten: false,
             unreadable: false,
             is_recognised: false,
             last_speaker: None,
@@ -112,7 +115,7 @@ impl Conversation {
 
     /// Whether it carries calls that give no spans, because they overlap or are too many.
     pub fn is_unreadable(&self) -> bool {
-        self.unreadable
+        self.unreadable || matches!(&self.state, State::Reading { protocol, .. } if protocol.is_passing_over())
     }
 
     /// Whether its protocol is known, if only as TLS.
@@ -369,6 +372,11 @@ impl Conversation {
         self.opening.take_if(|opening| matches!(opening, Opening::Awaited(_)));
     }
 
+    /// For a reset that acknowledges nothing, which is how a host answers for a socket that it does not have.
+    pub fn note_forgotten(&mut self, by: Side) {
+        self.was_forgotten = by != self.client;
+    }
+
     pub fn end(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
         self.end_opening(ending, now_ns, findings);
         self.fail_late_calls(findings);
@@ -391,7 +399,11 @@ impl Conversation {
         calls.end_probation();
         calls.finish_settling();
         if ending != Ending::Unwatched {
-            let is_small = |call: &Call| call.opaque && call.req_bytes <= GOODBYE_BYTES_MAX;
+            // What the server never got cannot be why it closed, so only the sizes of known goodbyes pass for one.
+            let was_unheard = self.server_left || self.was_forgotten;
+            let is_small = |call: &Call| {
+                call.opaque && call.req_bytes <= GOODBYE_BYTES_MAX && !(was_unheard && call.is_no_last_word)
+            };
             calls.take_back(|call| is_small(call) && now_ns - call.start_ns < WATERMARK_LAG_NS);
         }
         if ending == Ending::Closed(self.client) {

@@ -49,6 +49,11 @@ pub(crate) trait Protocol: Send {
         false
     }
 
+    /// Whether it makes no calls for the time being, because they overlap.
+    fn is_passing_over(&self) -> bool {
+        false
+    }
+
     /// What it holds beyond a small fixed size.
     fn heap_bytes(&self) -> usize {
         0

@@ -17,6 +17,7 @@ const CANCEL_REQUEST: u32 = 80_877_102;
 const SSL_REQUEST: u32 = 80_877_103;
 const GSS_REQUEST: u32 = 80_877_104;
 const VERSION_3: std::ops::Range<u32> = 0x3_0000..0x3_0100;
+const AUTHENTICATION_OK: &[u8] = &[0; 4];
 
 /// The client's messages that are each answered, and the server's messages that complete such an answer.
 const ASKING_TYPES: &[u8] = b"PBDEC";
@@ -147,11 +148,12 @@ impl Postgres {
             }
             b'C' => first.strip_prefix(b"S").into_iter().for_each(|statement| self.prepared.remove(statement)),
             b'S' => self.gathering = false,
+            b'p' => calls.open.back_mut().into_iter().for_each(|login| login.is_challenged = false),
             _ => {}
         }
     }
 
-    fn server_message(&mut self, kind: u8, calls: &mut Calls) {
+    fn server_message(&mut self, kind: u8, body: &[u8], calls: &mut Calls) {
         // Notices, notifications and changed settings may come at any time.
         if b"NAS".contains(&kind) {
             return;
@@ -170,8 +172,8 @@ impl Postgres {
         match kind {
             b'E' => call.error = Some(true),
             _ if self.ends_call => call.error = call.error.or(Some(false)),
-            // A probe such as `pg_isready` leaves once it is asked for a password.
-            b'R' => call.has_streamed = true,
+            b'R' if body.starts_with(AUTHENTICATION_OK) => call.has_streamed = true,
+            b'R' => call.is_challenged = true,
             // The server ignores a Sync while it takes in a COPY, so the client sends another.
             b'G' => self.gathering = !self.simple,
             // Replication streams both ways for ever.
@@ -206,7 +208,7 @@ impl Protocol for Postgres {
         let Some(length) = message_bytes(head.bytes, types) else { return Step::Invalid };
         if role == Role::Server {
             self.ends_call = false;
-            self.server_message(kind, calls);
+            self.server_message(kind, &head.bytes[HEADER_BYTES..], calls);
         } else if head.cut || head.bytes.len() >= length.min(sql::STATEMENT_HEAD_BYTES) {
             self.client_message(kind, &head.bytes[HEADER_BYTES..length.min(head.bytes.len())], head, calls);
         } else {

@@ -1,12 +1,12 @@
 //! TLS, which is never decrypted. Its record headers tell the handshake and the goodbyes from the calls.
 
-use reqpath_records::MILLISECOND_NS;
-
-use crate::alpn::{Alpn, Http2};
+use crate::alpn::{Alpn, Http2, PADDING_BYTES};
 use crate::calls::{Calls, QUIET_NS, Stage};
 use crate::framer::{Head, Protocol, Step};
+use crate::overlap::{Overlap, PARTS_APART_NS};
 use crate::probation::Probation;
-use crate::turns::{FULL_PACKET_BYTES, Turns, give_up_as_multiplexed};
+use crate::tickets::Issuer;
+use crate::turns::{FULL_PACKET_BYTES, LAST_WORD_BYTES_MAX, Turns};
 use crate::{Call, Role, UNDECIDED_NS_MAX, big_endian};
 
 const HEADER_BYTES: usize = 5;
@@ -23,8 +23,13 @@ const FINISHED_BYTES: [usize; 2] = [4 + 32 + OVERHEAD_BYTES, 4 + 48 + OVERHEAD_B
 /// EncryptedExtensions and Finished.
 const RESUMED_FLIGHT_RECORDS: u8 = 2;
 
-/// The parts of one request are written closer together than this, or differ in size by more.
-const PARTS_APART_NS: i64 = MILLISECOND_NS;
+/// An alert, and the last word of PostgreSQL and MySQL.
+const GOODBYE_BYTES: [usize; 2] = [2, 5];
+/// TLS 1.2 adds this much to a record with AES-GCM. With CBC a record is made of whole blocks.
+const GCM_OVERHEAD_BYTES: usize = 24;
+const CBC_BLOCK_BYTES: usize = 16;
+
+/// The parts of one request differ in size by more than this.
 const ALIKE_BYTES: u32 = 4;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -39,23 +44,35 @@ enum Phase {
     },
     /// The server of TLS 1.3 may send session tickets, which look like the first response.
     Tickets {
-        /// The size and time of what may have been the first.
-        first: Option<(usize, i64)>,
+        /// What may have been the first.
+        first: Option<FirstRecord>,
     },
     #[default]
     Talking,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct FirstRecord {
+    body_bytes: usize,
+    time_ns: i64,
+    is_taken_for_ticket: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Tls {
     phase: Phase,
+    /// Its handshake or an alert has shown that it is of TLS 1.3.
+    is_tls13: bool,
     alpn: Alpn,
     has_asked: bool,
     /// How many hidden records the server sent before the client's Finished.
     flight_records: u8,
+    /// The size of the last of those.
+    finished_bytes: usize,
     /// The server's passing record, if it is part of a response: its length, and the pause that ends that response.
     passing: Option<(u64, i64)>,
     turns: Turns,
+    overlap: Overlap,
 }
 
 pub(crate) fn sniff(bytes: &[u8], wire_bytes: usize) -> Option<Option<Role>> {
@@ -101,7 +118,67 @@ impl Tls {
             (phase, kind) => (phase, kind == APPLICATION_DATA),
         };
         self.phase = phase;
+        self.is_tls13 |= matches!(phase, Phase::Tickets { .. });
         is_request
+    }
+
+    fn may_be_last_word(&self, body_bytes: usize) -> bool {
+        let hides_goodbye = |overhead: usize| GOODBYE_BYTES.iter().any(|bytes| bytes + overhead == body_bytes);
+        body_bytes <= OVERHEAD_BYTES + LAST_WORD_BYTES_MAX
+            || hides_goodbye(OVERHEAD_BYTES + PADDING_BYTES)
+            || !self.is_tls13 && (hides_goodbye(GCM_OVERHEAD_BYTES) || body_bytes.is_multiple_of(CBC_BLOCK_BYTES))
+    }
+
+    fn issuer(&self, calls: &Calls) -> Issuer {
+        (calls.ends[Role::Server as usize], self.alpn.is_resumed)
+    }
+
+    /// Whether the server's first record after the handshake is a ticket.
+    fn is_ticket(&self, body_bytes: usize, calls: &mut Calls) -> bool {
+        // On a resumed session OpenSSL sends one. Go sends it in its flight, and Node sends none.
+        let is_of_openssl = self.flight_records <= RESUMED_FLIGHT_RECORDS
+            && self.alpn.fits_new_ticket(body_bytes.saturating_sub(OVERHEAD_BYTES));
+        let is_of_java = self.flight_records >= RESUMED_FLIGHT_RECORDS
+            && self.alpn.promises_ticket(self.finished_bytes.saturating_sub(OVERHEAD_BYTES));
+        let (issuer, fits) = (self.issuer(calls), is_of_openssl || is_of_java);
+        let tickets = &mut calls.findings.tickets;
+        if calls.open.is_empty() || calls.crossed {
+            tickets.note_sent(issuer, body_bytes);
+        }
+        let is_ticket = tickets.expects(issuer, body_bytes, fits);
+        if !is_ticket && self.alpn.is_resumed && self.flight_records == RESUMED_FLIGHT_RECORDS {
+            tickets.note_withheld(issuer);
+        }
+        is_ticket
+    }
+
+    /// A client that speaks again after a pause has had its answer, so that was no ticket. Its time may be behind the
+    /// watermark by now.
+    fn doubt_ticket(&mut self, now_ns: i64, calls: &mut Calls) {
+        if let Phase::Tickets { first: Some(FirstRecord { body_bytes, time_ns, is_taken_for_ticket: true }) } =
+            self.phase
+            && now_ns - time_ns > QUIET_NS
+            && let Some(call) = calls.open.front_mut()
+            && call.start_ns <= time_ns
+            && u64::from(call.req_bytes) < FULL_PACKET_BYTES
+        {
+            call.add_bytes(Role::Server, (HEADER_BYTES + body_bytes) as u64);
+            call.settle(time_ns, 0);
+            call.end_ns.take_if(|_| time_ns < calls.findings.reported_ns);
+            calls.findings.tickets.note_withheld(self.issuer(calls));
+        }
+    }
+
+    /// Whether a record is among calls that overlap.
+    fn passes_over(&mut self, role: Role, length: usize, head: &Head, calls: &mut Calls) -> bool {
+        self.overlap.begin_record(role, length as u64, head.at.time_ns);
+        if self.overlap.is_under_way() {
+            self.turns.take_back(calls);
+            calls.open.iter_mut().for_each(|call| call.end_ns = None);
+            calls.abandon_from(0);
+            calls.count_unparsed(length as u64);
+        }
+        self.overlap.is_under_way()
     }
 
     /// If a server's record may belong to a response, the pause that ends that response.
@@ -109,16 +186,20 @@ impl Tls {
         match self.phase {
             Phase::Talking => Some(QUIET_NS),
             Phase::Tickets { first: None } => {
-                self.phase = Phase::Tickets { first: Some((body_bytes, calls.now_ns)) };
-                // On a resumed session OpenSSL sends one ticket. Go sends it in its flight, and Node sends none.
-                let is_ticket = self.flight_records <= RESUMED_FLIGHT_RECORDS
-                    && self.alpn.fits_new_ticket(body_bytes.saturating_sub(OVERHEAD_BYTES));
-                (!calls.open.is_empty() && !is_ticket).then_some(UNDECIDED_NS_MAX)
+                let is_taken_for_ticket = self.is_ticket(body_bytes, calls);
+                let first = FirstRecord { body_bytes, time_ns: calls.now_ns, is_taken_for_ticket };
+                self.phase = Phase::Tickets { first: Some(first) };
+                (!calls.open.is_empty() && !is_taken_for_ticket).then_some(UNDECIDED_NS_MAX)
             }
-            Phase::Tickets { first: Some((first_bytes, first_ns)) } => {
+            Phase::Tickets { first: Some(first) } => {
                 self.phase = Phase::Talking;
+                let is_later = calls.now_ns - first.time_ns > QUIET_NS;
+                if is_later && calls.open.front().is_none_or(Call::is_settling) {
+                    // What was taken for the response was not all of it.
+                    calls.findings.tickets.note_sent(self.issuer(calls), first.body_bytes);
+                }
                 // OpenSSL sends two tickets of one size. The first was taken for a response, so that is undone.
-                if first_bytes != body_bytes || body_bytes > 2048 || calls.now_ns - first_ns > QUIET_NS {
+                if first.body_bytes != body_bytes || body_bytes > 2048 || is_later {
                     return Some(QUIET_NS);
                 }
                 let call = calls.open.front_mut()?;
@@ -126,7 +207,7 @@ impl Tls {
                 None
             }
             _ => {
-                self.flight_records = self.flight_records.saturating_add(1);
+                (self.flight_records, self.finished_bytes) = (self.flight_records.saturating_add(1), body_bytes);
                 None
             }
         }
@@ -158,10 +239,13 @@ impl Protocol for Tls {
             APPLICATION_DATA => self.alpn.read_hidden(role, body_bytes.saturating_sub(OVERHEAD_BYTES)),
             _ => {}
         }
+        let is_data = record[0] == APPLICATION_DATA && !is_alert;
+        self.is_tls13 |= record[0] == APPLICATION_DATA && is_alert;
         if self.alpn.http2 == Http2::Certain {
-            give_up_as_multiplexed(calls);
+            self.turns.give_up(calls);
+        } else if self.alpn.http2 == Http2::Unseen && is_data && self.passes_over(role, length, head, calls) {
+            self.passing = None;
         } else if role == Role::Server {
-            let is_data = record[0] == APPLICATION_DATA && !is_alert;
             let quiet_ns = if is_data { self.server_record(body_bytes, calls) } else { None };
             self.passing = quiet_ns.map(|quiet_ns| (length as u64, quiet_ns));
         } else if self.client_record(record, body_bytes, head.at.time_ns) && !is_alert {
@@ -169,17 +253,19 @@ impl Protocol for Tls {
             if is_first && matches!(self.alpn.http2, Http2::Possible | Http2::Unseen) {
                 *calls.probation = Some(Probation::begin(head.at.time_ns));
             }
+            self.doubt_ticket(head.at.time_ns, calls);
             match calls.open.front() {
                 Some(call) if call.is_settling() => self.phase = Phase::Talking,
                 Some(call) if is_second_request(call, length, head) => self.turns.note_overlap(),
                 _ => {}
             }
-            self.turns.request("TLS".into(), head.at, length as u64, calls);
+            self.turns.request("TLS".into(), head.at, length as u64, self.may_be_last_word(body_bytes), calls);
         }
         Step::Unit(length as u64)
     }
 
     fn tail(&mut self, role: Role, calls: &mut Calls) {
+        self.overlap.end_record(role, calls.now_ns);
         if let (Role::Client, Phase::Finishing { until_ns }) = (role, &mut self.phase) {
             *until_ns = calls.now_ns;
         }
@@ -194,5 +280,9 @@ impl Protocol for Tls {
             Role::Client => {}
             Role::Server => calls.lose_answers(packet_seen),
         }
+    }
+
+    fn is_passing_over(&self) -> bool {
+        self.overlap.is_under_way()
     }
 }

@@ -14,22 +14,26 @@ const OPENING_BYTES: usize = 12;
 const ALIKE_BYTES_MIN: usize = 8;
 /// What follows a packet of this size is likely to be more of the same message.
 pub(crate) const FULL_PACKET_BYTES: u64 = 1200;
+/// The longest last word of PostgreSQL, MySQL, memcached, SMTP, MQTT, LDAP and WebSocket.
+pub(crate) const LAST_WORD_BYTES_MAX: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Turns {
     crossings: u8,
+    is_counted: bool,
 }
 
 impl Turns {
-    pub fn request(&mut self, method: Name, at: Position, bytes: u64, calls: &mut Calls) {
+    pub fn request(&mut self, method: Name, at: Position, bytes: u64, may_be_last_word: bool, calls: &mut Calls) {
         if calls.open.front().is_none_or(|call| call.is_settling()) {
             self.crossings = self.crossings.saturating_add(calls.crossed.into());
             if self.crossings >= CROSSINGS_MAX {
-                return give_up_as_multiplexed(calls);
+                return self.give_up(calls);
             }
             calls.begin(method, at).opaque = true;
         }
         calls.add_bytes(Role::Client, bytes);
+        calls.open.back_mut().into_iter().for_each(|call| call.is_no_last_word |= !may_be_last_word);
     }
 
     /// Notes a sign that a second request was sent before the first was answered.
@@ -42,15 +46,20 @@ impl Turns {
         call.add_bytes(Role::Server, bytes);
         call.settle(calls.now_ns, quiet_ns);
     }
-}
 
-pub(crate) fn give_up_as_multiplexed(calls: &mut Calls) {
-    match calls.probation.take() {
-        Some(_) => calls.open.clear(),
-        None => calls.take_back(|_| true),
+    /// Forgets the open calls, which overlap. One that a report has listed stays.
+    pub fn take_back(&mut self, calls: &mut Calls) {
+        match calls.probation.take() {
+            Some(_) => calls.open.clear(),
+            None => calls.take_back(|_| true),
+        }
+        calls.findings.losses.multiplexed_connections += u64::from(!std::mem::replace(&mut self.is_counted, true));
     }
-    calls.findings.losses.multiplexed_connections += 1;
-    calls.handover = Some(Handover::GiveUp);
+
+    pub fn give_up(&mut self, calls: &mut Calls) {
+        self.take_back(calls);
+        calls.handover = Some(Handover::GiveUp);
+    }
 }
 
 /// Traffic that no parser knows. It gives calls only once it has been answered and is plainly not noise.
@@ -88,16 +97,18 @@ impl UnknownProtocol {
                 (Role::Client, unproven) => self.unproven = unproven.map(|(at, earlier)| (at, earlier + bytes)),
                 (Role::Server, Some((at, asked))) if self.is_structured() => {
                     self.trusted = true;
-                    self.turns.request("TCP".into(), at, asked, calls);
+                    self.turns.request("TCP".into(), at, asked, false, calls);
                 }
                 (Role::Server, _) => {}
             }
         }
         match role {
             // Which answer is whose cannot be told. A stream that is never answered is not worth a warning.
-            Role::Server if self.overlapped && (self.trusted || self.is_structured()) => give_up_as_multiplexed(calls),
+            Role::Server if self.overlapped && (self.trusted || self.is_structured()) => self.turns.give_up(calls),
             _ if !self.trusted => calls.count_unparsed(bytes),
-            Role::Client => self.turns.request("TCP".into(), chunk.start(), bytes, calls),
+            Role::Client => {
+                self.turns.request("TCP".into(), chunk.start(), bytes, bytes <= LAST_WORD_BYTES_MAX as u64, calls);
+            }
             Role::Server => self.turns.response(bytes, QUIET_NS, calls),
         }
         calls.search(role, |scanner| scanner.text(chunk.bytes));

@@ -247,8 +247,33 @@ fn a_probe_that_leaves_when_postgres_asks_for_a_password_has_not_failed() {
         let mut recording = Recording::connected();
         recording.ask(b"\0\0\0\x10\0\x03\0\0user\0a\0\0").wait_ms(wait_ms).answer(postgres(b'R', &[0, 0, 0, 3]));
         let found = recording.send(CLIENT, flag, b"").send(SERVER, Flag::Fin, b"").read();
-        assert_eq!(found.calls(), ["login 0 ok"]);
-        assert_eq!(found.spans(Kind::Server)[0].error, Some(false));
+        assert_eq!(found.calls(), ["login 0 ended"]);
+        assert_eq!(found.spans(Kind::Server)[0].error, None);
+    }
+}
+
+#[test]
+fn a_login_that_is_left_is_healthy_only_if_it_was_accepted() {
+    let play = |code: u8, password: &[u8], wait_ms| {
+        let mut recording = Recording::connected();
+        recording.ask(b"\0\0\0\x10\0\x03\0\0user\0a\0\0").answer(postgres(b'R', &[0, 0, 0, code])).ask(password);
+        recording.wait_ms(wait_ms).send(CLIENT, Flag::Fin, b"").send(SERVER, Flag::Fin, b"").read().calls()
+    };
+    assert_eq!(play(0, b"", 0), ["login 0 ok"]);
+    assert_eq!(play(10, b"", 0), ["login 0 ended"]);
+    assert_eq!(play(3, &postgres(b'p', b"secret\0"), 100), ["login 0 failed"]);
+    assert_eq!(play(3, b"", 2000), ["login 0 failed"]);
+}
+
+#[test]
+fn an_unsubscribe_has_a_reply_for_each_channel() {
+    for kind in ["*", ">"] {
+        let (mut recording, reply) =
+            (Recording::connected(), format!("{kind}3\r\n$11\r\nunsubscribe\r\n$1\r\na\r\n:0\r\n"));
+        recording.ask([redis(&["UNSUBSCRIBE", "a", "b"]), redis(&["INCR"]), redis(&["PING"])].concat());
+        recording.answer(">2\r\n$10\r\ninvalidate\r\n_\r\n").answer(reply.repeat(2)).answer("-ERR no\r\n+PONG\r\n");
+        let found = recording.ask(redis(&["UNSUBSCRIBE", "a", "b"])).answer("+QUEUED\r\n").read();
+        assert_eq!(found.calls(), ["UNSUBSCRIBE 0 ok", "INCR 0 failed", "PING 0 ok", "UNSUBSCRIBE 0 ok"]);
     }
 }
 

@@ -245,31 +245,108 @@ fn http2_inside_old_tls_shows_by_both_ends_control_frames() {
 
 /// The hellos of a session that is taken up with a ticket of 208 bytes.
 fn resumed() -> Recording {
+    resume(Recording::connected())
+}
+
+fn resume(mut recording: Recording) -> Recording {
     let offer = [&[0, 41], &counted(2, &counted(2, &[counted(2, &[9; 208]), vec![0; 4]].concat()))[..]].concat();
-    let mut recording = Recording::connected();
     recording.ask(hello(1, b"\0\x02\x13\x02\x01\0", &offer));
     recording.answer(hello(2, b"\x13\x02\0", b"\0\x2b\0\x02\x03\x04\0\x29\0\x02\0\0"));
     recording
 }
 
-fn durations_ms_without_a_new_ticket(response_bytes: usize) -> Vec<i64> {
-    let mut recording = resumed();
+/// A further session with the same server, up to the client's Finished.
+fn resume_again(mut recording: Recording) -> Recording {
+    let client = format!("198.18.0.1:{}", recording.on.ends[CLIENT].port() + 1);
+    recording.connect(Connection::new(&client, "198.18.0.2:8080"));
+    let mut recording = resume(recording);
     recording.answer([data(23), data(69)].concat()).ask([record(20, &[1]), data(69)].concat());
-    (0..2).for_each(|_| _ = recording.ask(data(100)).wait_ms(9).answer(data(response_bytes)).wait_ms(2000));
-    recording.read().durations_ms(Kind::Client)
+    recording
+}
+
+/// Two calls on each of these sessions, which bring no ticket.
+fn without_new_tickets(responses_bytes: &[usize], pause_ms: i64) -> Recording {
+    responses_bytes.iter().fold(Recording::midway(), |recording, bytes| {
+        let mut recording = resume_again(recording);
+        (0..2).for_each(|_| _ = recording.ask(data(100)).wait_ms(9).answer(data(*bytes)).wait_ms(pause_ms));
+        recording
+    })
 }
 
 #[test]
 fn a_resumed_session_that_brings_no_ticket_keeps_its_first_response() {
     for bytes in [141, 249, 251, 900] {
-        assert_eq!(durations_ms_without_a_new_ticket(bytes), [10, 10], "{bytes}");
+        assert_eq!(without_new_tickets(&[bytes], 2000).read().durations_ms(Kind::Client), [10, 10], "{bytes}");
     }
 }
 
 #[test]
+fn a_response_of_just_a_tickets_size_is_told_by_what_its_server_did_before() {
+    assert_eq!(without_new_tickets(&[141, 250], 0).read().durations_ms(Kind::Client), [10; 4]);
+    let found = without_new_tickets(&[250, 250], 2000).read();
+    assert_eq!((&*found.calls()[0], &found.durations_ms(Kind::Client)[1..]), ("TLS 0 endless", &[10; 3][..]));
+}
+
+#[test]
+fn a_server_that_begins_to_send_tickets_is_believed_again() {
+    let mut recording = resume_again(without_new_tickets(&[141], 0));
+    recording.answer(data(250)).ask(data(100)).answer(data(141));
+    let mut recording = resume_again(recording);
+    recording.ask(data(100)).answer(data(250)).ask(data(900)).wait_ms(1497).answer(data(141));
+    assert_eq!(recording.read().durations_ms(Kind::Client), [10, 10, 1, 1500]);
+}
+
+#[test]
 #[should_panic(expected = "a response is taken for a ticket")]
-fn known_issue_a_first_response_of_just_a_tickets_size_is_lost_on_a_resumed_session() {
-    assert_eq!(durations_ms_without_a_new_ticket(250), [10, 10], "a response is taken for a ticket");
+fn known_issue_a_new_servers_first_response_of_just_a_tickets_size_is_joined_to_a_prompt_next_call() {
+    let durations_ms = without_new_tickets(&[250], 0).read().durations_ms(Kind::Client);
+    assert_eq!(durations_ms, [10, 10], "a response is taken for a ticket");
+}
+
+/// A call of 1.5 s on each of three connections to a server whose flight is one record, as Java's `SSLEngine` sends it.
+fn durations_ms_with_lone_tickets(is_first_unasked: bool) -> Vec<i64> {
+    let mut recording = Recording::midway();
+    for port in 40_000..40_003 {
+        recording.connect(Connection::new(&format!("198.18.0.1:{port}"), "198.18.0.2:8080"));
+        recording.ask(hello(1, b"\0\x02\x13\x02\x01\0", &[])).answer(hello(2, b"\x13\x02\0", b"\0\x2b\0\x02\x03\x04"));
+        recording.answer(data(1300)).ask([record(20, &[1]), data(69)].concat());
+        match is_first_unasked && port == 40_000 {
+            true => recording.answer(data(1200)).ask(data(100)).wait_ms(1),
+            false => recording.ask(data(100)).answer(data(1200)),
+        };
+        recording.wait_ms(1498).answer(data(250));
+    }
+    recording.read().durations_ms(Kind::Client)
+}
+
+#[test]
+fn any_other_lone_ticket_is_known_by_its_size_once_it_has_shown_itself() {
+    assert_eq!(durations_ms_with_lone_tickets(true), [1500; 3]);
+    assert_eq!(durations_ms_with_lone_tickets(false)[1..], [1500; 2]);
+}
+
+#[test]
+#[should_panic(expected = "a ticket is taken for a response")]
+fn known_issue_a_lone_ticket_of_a_new_size_makes_a_slow_call_look_instant() {
+    assert_eq!(durations_ms_with_lone_tickets(false), [1500; 3], "a ticket is taken for a response");
+}
+
+#[test]
+fn the_lone_ticket_of_java_is_no_response() {
+    let takes_tickets = b"\0\x2d\0\x02\x01\x01";
+    for (offer, tickets) in [(&takes_tickets[..], &[1200][..]), (b"", &[])] {
+        let mut recording = Recording::connected();
+        recording.ask(hello(1, b"\0\x02\x13\x02\x01\0", offer)).answer(hello(
+            2,
+            b"\x13\x02\0",
+            b"\0\x2b\0\x02\x03\x04",
+        ));
+        recording.answer([data(65), data(900), data(297), data(85)].concat());
+        recording.ask([record(20, &[1]), data(69), data(100)].concat());
+        tickets.iter().for_each(|bytes| _ = recording.answer(data(*bytes)));
+        let found = recording.wait_ms(1499).answer(data(250)).ask(data(100)).answer(data(250)).read();
+        assert_eq!(found.durations_ms(Kind::Client), [1500 + tickets.len() as i64, 1]);
+    }
 }
 
 #[test]
@@ -289,7 +366,32 @@ fn a_goodbye_after_the_servers_close_is_no_call() {
 fn a_request_that_passes_for_a_goodbye_is_counted() {
     let mut recording = tls13(&[]);
     recording.ask(data(100)).answer(data(300)).wait_ms(2000).send(SERVER, Flag::Fin, b"");
-    assert_eq!(recording.ask(data(31)).send(SERVER, Flag::Reset, b"").read().unseen("unparsed_bytes"), 36);
+    assert_eq!(recording.ask(data(22)).send(SERVER, Flag::Reset, b"").read().unseen("unparsed_bytes"), 27);
+}
+
+#[test]
+fn a_short_request_on_a_connection_that_the_server_has_left_is_a_call() {
+    // PostgreSQL's `BEGIN`, `BEGIN;` and `SELECT 1`, and Redis's `GET a`.
+    for bytes in [11, 12, 14, 20] {
+        for mut recording in [tls13(&[]), Recording::midway()] {
+            recording.ask(data(100)).answer(data(300)).wait_ms(2000).answer(data(19)).send(SERVER, Flag::Fin, b"");
+            let found = recording.wait_ms(900).ask(data(17 + bytes)).send(SERVER, Flag::BareReset, b"").read();
+            assert_eq!(found.calls(), ["TLS 0 ended", "TLS 65004 ended"], "{bytes}");
+            assert_eq!(found.spans(Kind::Server).len(), 1);
+        }
+    }
+    let after = |mut recording: Recording, bytes, flag| {
+        recording.ask(data(100)).answer(data(300)).wait_ms(2000).ask(data(bytes));
+        recording.send(SERVER, flag, b"").read().calls().split_off(1)
+    };
+    assert_eq!(after(tls13(&[]), 31, Flag::BareReset), ["TLS 65003 ended"]);
+    assert_eq!(after(tls12("http/1.1"), 24 + 12, Flag::BareReset), ["TLS 65003 ended"]);
+    for goodbye in [16 + 5, 24 + 5, 48, 64] {
+        assert_eq!(after(tls12("http/1.1"), goodbye, Flag::BareReset), [""; 0]);
+    }
+    for flag in [Flag::Fin, Flag::Reset] {
+        assert_eq!(after(tls13(&[]), 31, flag), [""; 0], "the server may have closed because of it");
+    }
 }
 
 #[test]
@@ -346,9 +448,37 @@ fn an_opening_that_a_frozen_server_leaves_unanswered_is_a_failed_attempt_to_conn
 }
 
 #[test]
+fn overlapping_calls_on_an_old_tls_connection_give_no_span_until_they_take_turns_again() {
+    for lead_ms in [0, 700, 730] {
+        let mut recording = Recording::midway();
+        recording.ask(data(100)).answer(data(300)).wait_ms(lead_ms);
+        recording.ask(data(90)).wait_ms(19).ask(data(400)).wait_ms(19).answer(data(300)).wait_ms(19).answer(data(200));
+        recording.ask(data(500)).wait_ms(3).answer(data(300)).wait_ms(2000);
+        let found = recording.ask(data(100)).wait_ms(6).answer(data(300)).read();
+        let mut durations_ms = found.durations_ms(Kind::Client);
+        // The first may be lost, and one that was listed as open has no end.
+        durations_ms.retain(|ms| *ms > 1);
+        assert_eq!((durations_ms, found.unseen("multiplexed_connections")), (vec![7], 1), "after {lead_ms} ms");
+        assert_eq!(found.select(|span| span.is_blind_mark()).len(), 2);
+    }
+}
+
+#[test]
+fn a_request_or_a_response_in_slow_parts_on_an_old_tls_connection_is_one_call() {
+    let (mut asking, mut answering) = (Recording::midway(), Recording::midway());
+    for _ in 0..20 {
+        asking.ask(data(200)).wait_ms(39).ask(data(60)).answer([data(150), data(80)].concat());
+        answering.ask([data(200), data(60)].concat()).answer(data(150)).wait_ms(39).answer(data(80));
+    }
+    assert_eq!([asking, answering].map(|it| it.read().durations_ms(Kind::Client)), [[41; 20]; 2]);
+}
+
+#[test]
 #[should_panic(expected = "a span is no call's")]
-fn known_issue_overlapping_calls_on_an_old_tls_connection_give_a_false_span() {
+fn known_issue_calls_that_overlap_evenly_on_an_old_tls_connection_give_false_spans() {
     let mut recording = Recording::midway();
-    recording.ask(data(90)).wait_ms(19).ask(data(400)).wait_ms(19).answer(data(300)).wait_ms(19).answer(data(200));
-    assert!(recording.read().durations_ms(Kind::Client).iter().all(|ms| *ms == 40), "a span is no call's");
+    recording.ask(data(90)).wait_ms(19);
+    // Each is answered 30 ms after it was sent, and so after the next.
+    (0..5).for_each(|call| _ = recording.ask(data(200 + 50 * call)).wait_ms(9).answer(data(300)).wait_ms(9));
+    assert!(recording.read().durations_ms(Kind::Client).iter().all(|ms| *ms == 30), "a span is no call's");
 }

@@ -29,6 +29,8 @@ pub enum Flag {
     Ack,
     Fin,
     Reset,
+    /// From a host that has no such connection.
+    BareReset,
 }
 
 #[derive(Clone)]
@@ -109,6 +111,7 @@ impl Recording {
             Flag::Ack => (tcp.ack(ack), 0),
             Flag::Fin => (tcp.fin().ack(ack), 1),
             Flag::Reset => (tcp.rst().ack(ack), 0),
+            Flag::BareReset => (tcp.rst(), 0),
         };
         let mut ip = Vec::new();
         tcp.write(&mut ip, payload).unwrap();

@@ -172,6 +172,15 @@ fn an_icmp_error_fails_an_attempt_to_connect() {
 }
 
 #[test]
+#[should_panic(expected = "an attempt is dated late")]
+fn known_issue_an_attempt_that_shows_only_in_an_icmp_error_is_dated_at_that() {
+    let mut recording = Recording::midway();
+    let syn = recording.send(CLIENT, Flag::Syn, b"").packets.remove(0);
+    recording.packets.push(Packet { time_ns: syn.time_ns + 3_000_000_000, ..icmp_error(1, &syn) });
+    assert_eq!(recording.read().spans(Kind::Client)[0].start_ns, syn.time_ns, "an attempt is dated late");
+}
+
+#[test]
 fn the_status_says_which_end_broke_a_call_and_how() {
     for (from, flag, call) in [
         (SERVER, Flag::Reset, "GET / 65003 failed"),

@@ -193,7 +193,8 @@ impl Redis {
                 return Err(Step::Invalid);
             }
             if !line.is_empty() {
-                self.begin_call(name(first_word(line)), head, calls);
+                let words = line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty()).count();
+                self.begin_call(name(first_word(line)), words as u64, head, calls);
             }
             return Ok((end as u64 + 1, 0));
         }
@@ -210,12 +211,12 @@ impl Redis {
         }
         match mode {
             Some(Replies::Off | Replies::SkipNext) => self.unanswered = true,
-            _ => self.begin_call(method, head, calls),
+            _ => self.begin_call(method, words, head, calls),
         }
         Ok(unit)
     }
 
-    fn begin_call(&mut self, method: Name, head: &Head, calls: &mut Calls) {
+    fn begin_call(&mut self, method: Name, words: u64, head: &Head, calls: &mut Calls) {
         self.unanswered = self.replies != Replies::On && method.as_str() != "RESET";
         if self.replies == Replies::SkipNext || !self.unanswered {
             self.replies = Replies::On;
@@ -227,6 +228,10 @@ impl Redis {
             let is_call = self.has_replied || !calls.reversed;
             let call = calls.begin(method, head.at);
             (call.for_client, call.for_server) = (is_call, is_call);
+            // Its tag counts the replies that it still awaits, where each channel gets one.
+            if method.as_str().ends_with("UNSUBSCRIBE") {
+                call.tag = words.saturating_sub(1).max(1) as u32;
+            }
         }
     }
 
@@ -238,13 +243,15 @@ impl Redis {
             return Ok(unit);
         }
         self.has_replied = true;
-        // In RESP 3 a push is the only answer to these.
-        let is_unsubscribing = || calls.open.front().is_some_and(|call| call.method.as_str().ends_with("UNSUBSCRIBE"));
-        self.pushing = head.bytes[0] == b'>' && !is_unsubscribing();
+        // In RESP 3 a channel's reply is a push.
+        let is_of_channel =
+            matches!(head.bytes, [b'*' | b'>', b'3', b'\r', ..]) && calls.open.front().is_some_and(|call| call.tag > 0);
+        self.pushing = head.bytes[0] == b'>' && !is_of_channel;
         if !self.pushing
             && let Some(call) = calls.begin_answer()
         {
             call.error = Some(is_failure(call.method, head.bytes));
+            call.tag = if is_of_channel { call.tag - 1 } else { 0 };
         }
         Ok(unit)
     }
@@ -283,7 +290,8 @@ impl Protocol for Redis {
     }
 
     fn tail(&mut self, role: Role, calls: &mut Calls) {
-        if role == Role::Server && self.remaining[role as usize] == 0 && !self.pushing {
+        let is_whole = role == Role::Server && self.remaining[role as usize] == 0 && !self.pushing;
+        if is_whole && calls.answering().is_some_and(|call| call.tag == 0) {
             calls.finish_answer();
         }
     }
