@@ -17,7 +17,7 @@ use reqpath_records::{NAME_BYTES_MAX, Name, Recorder};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
-/// While this many reports wait for a slow disk, packets wait in the kernel's ring, which counts what it drops.
+/// While this many full reports wait for a slow disk, packets wait in the kernel's ring, which counts what it drops.
 /// Under deep pipelines each takes 30 MiB.
 const WAITING_REPORTS_MAX: usize = 1;
 /// How long a stopping agent waits for the cluster before it leaves the rest in the spool.
@@ -66,8 +66,15 @@ pub struct Args {
 
 type Sink<'a> = &'a mut dyn FnMut(Report) -> Result<()>;
 
-/// Runs on a thread of its own until the flag is set or its input ends.
-type Source = Box<dyn FnOnce(&AtomicBool, Option<&Tally>, Sink) -> Result<()> + Send>;
+#[derive(Default)]
+struct Flags {
+    stop: AtomicBool,
+    /// The earlier reports have been dealt with.
+    awaits_report: AtomicBool,
+}
+
+/// Runs on a thread of its own until it is told to stop or its input ends.
+type Source = Box<dyn FnOnce(&Flags, Option<&Tally>, Sink) -> Result<()> + Send>;
 
 pub fn run(args: Args) -> Result<()> {
     let rules = args.rules.as_deref().map(Rules::read).transpose()?.unwrap_or_default();
@@ -134,7 +141,7 @@ pub fn read_recording(path: &Path, rules: Option<&Path>) -> Result<Recording> {
 }
 
 fn file_source(path: PathBuf, options: Options, local: Vec<IpAddr>) -> Source {
-    Box::new(move |stop, _, sink| file::read(&path, &options, &local, stop, sink))
+    Box::new(move |flags, _, sink| file::read(&path, &options, &local, &flags.stop, sink))
 }
 
 #[cfg(target_os = "linux")]
@@ -146,13 +153,14 @@ fn live_source(options: Options, args: &Args) -> Result<(Source, HostClock)> {
     let clock = SteadyClock::start();
     let scope = Scope { namespace: args.netns.clone(), interfaces: args.interfaces.clone() };
     let nodes = args.to.clone().filter(|_| scope.namespace.is_none());
-    let source: Source = Box::new(move |stop, tally, sink| {
+    let source: Source = Box::new(move |flags, tally, sink| {
         let capture = Capture::open(&options, &scope, clock)?;
         if let Some(nodes) = nodes {
             capture.leave_out_own_calls(move || nodes.resolve())?;
         }
         eprintln!("reqpath: capturing as host {}", options.host);
-        capture.run(stop, |spans| tally.into_iter().for_each(|tally| tally.add(spans)), sink)
+        let tell = |spans| tally.into_iter().for_each(|tally| tally.add(spans));
+        capture.run(&flags.stop, tell, || flags.awaits_report.load(Ordering::Relaxed), sink)
     });
     Ok((source, Arc::new(move || clock.now_ns())))
 }
@@ -166,6 +174,7 @@ fn live_source(_: Options, _: &Args) -> Result<(Source, HostClock)> {
 struct Reports {
     received: mpsc::Receiver<Result<Report>>,
     signalled: tokio::sync::watch::Receiver<()>,
+    flags: Arc<Flags>,
     ended: bool,
     totals: Totals,
 }
@@ -175,22 +184,22 @@ impl Reports {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let (sender, received) = mpsc::channel(WAITING_REPORTS_MAX);
         let (tell, signalled) = tokio::sync::watch::channel(());
-        let stop = Arc::new(AtomicBool::new(false));
-        let stopping = stop.clone();
+        let flags = Arc::new(Flags::default());
+        let (of_signals, of_source) = (flags.clone(), flags.clone());
         tokio::spawn(async move {
             loop {
                 tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
-                stop.store(true, Ordering::Relaxed);
+                of_signals.stop.store(true, Ordering::Relaxed);
                 tell.send_replace(());
             }
         });
         std::thread::Builder::new().name("capture".into()).spawn(move || {
             let mut send = |report| sender.blocking_send(Ok(report)).map_err(|_| anyhow!("the agent is stopping"));
-            if let Err(cause) = source(&stopping, tally.as_deref(), &mut send) {
+            if let Err(cause) = source(&of_source, tally.as_deref(), &mut send) {
                 drop(sender.blocking_send(Err(cause)));
             }
         })?;
-        Ok(Reports { received, signalled, ended: false, totals: Totals::default() })
+        Ok(Reports { received, signalled, flags, ended: false, totals: Totals::default() })
     }
 
     async fn next(&mut self) -> Result<Option<Report>> {
@@ -198,7 +207,9 @@ impl Reports {
             eprintln!("reqpath: {}", self.totals);
             return Ok(None);
         }
+        self.flags.awaits_report.store(true, Ordering::Relaxed);
         let report = self.received.recv().await.context("the capture thread has died")??;
+        self.flags.awaits_report.store(false, Ordering::Relaxed);
         self.ended = report.batch.last;
         self.totals.add(&report);
         Ok(Some(report))

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from common import REQPATH, become_the_machine, expect, read_spans, run_all
 from harness import sandbox
-from harness.sandbox import Host, Word, wait_for
+from harness.sandbox import Host, Process, Word, wait_for
 from harness.servers import start_redis
 
 # The agent looks at all processes every 5 s.
@@ -36,6 +36,11 @@ server.socket.set_inheritable(True)
 if "has-helper" in sys.argv:
     subprocess.Popen(["curl", "--silent", "127.0.0.1:%d" % deaf.getsockname()[1]], close_fds=False)
 server.serve_forever()
+"""
+SLOW_SYNC = """
+#include <unistd.h>
+int fsync(int file) { return usleep(600000); }
+int fdatasync(int file) { return usleep(600000); }
 """
 
 
@@ -124,6 +129,49 @@ def a_neighbour_on_a_named_interface_is_dead(host: Host) -> None:
     expect([span["status"] for span in read_spans(host.folder / "spans.jsonl")], [65002], "attempts")
 
 
+def a_client_gives_up_on_a_dead_neighbour(host: Host) -> None:
+    with serving(host, {}):
+        began_ns = time.time_ns()
+        host.run("curl", "--silent", "--connect-timeout", 2, "198.18.0.78", check=False)
+        left_ns = time.time_ns()
+        wait_for("the kernel to give up", lambda: "FAILED" in host.run("ip", "neighbour", "show", "198.18.0.78"))
+    found = [
+        (span["service"], span["status"], began_ns < span["start_ns"] < span.get("end_ns", 0) < left_ns)
+        for span in read_spans(host.folder / "spans.jsonl")
+    ]
+    expect(found, [("curl", 65002, True)], "attempts, and whether each lies within its client's life")
+
+
+def a_neighbour_answers_late(hosts: dict[str, Host]) -> None:
+    client = hosts["client"]
+    # The kernel asks once a second, and by default only three times.
+    client.run("sysctl", "net.ipv4.neigh.eth0.mcast_solicit=9")
+    with serving(client, {}):
+        curl = client.start("patient", "curl", "--silent", "--fail", "198.18.0.79:8000/orders")
+        wait_for("the kernel to ask", lambda: client.run("ip", "neighbour", "show", "198.18.0.79"))
+        hosts["server"].ip("address add 198.18.0.79/32 dev eth0")
+        expect(curl.child.wait(), 0, "curl's status")
+    client.run("sysctl", "net.ipv4.neigh.eth0.mcast_solicit=3")
+    found = [(span["method"], span.get("error")) for span in read_spans(client.folder / "spans.jsonl")]
+    expect(found, [("connect", False), ("GET /orders", False)], "spans")
+
+
+def a_nodes_peer_is_down(folder: Path) -> None:
+    host, config = Host("beside", folder), folder / "node.toml"
+    host.serve("beside", 8000, sys.executable, folder / "orders.py")
+    peers = [f"127.0.0.1:{port}" for port in (7750, 7751, 7752)]
+    settings = {"data": str(folder / "node"), "url": "http://127.0.0.1:7700", "listen": "127.0.0.1:7700"}
+    settings |= {"peer_address": peers[0], "peer_listen": peers[0]}
+    config.write_text("".join(f"{key} = {value!r}\n" for key, value in settings.items()) + f"founders = {peers}\n")
+    config.chmod(0o600)
+    node = host.serve("node", 7750, REQPATH, "node", "--config", config)
+    with serving(host, {}):
+        host.run("curl", "--silent", "127.0.0.1:81", check=False)
+        time.sleep(3)
+    node.child.kill()
+    expect([span["peer"] for span in read_spans(folder / "spans.jsonl")], ["127.0.0.1:81"], "refused attempts")
+
+
 def the_agents_node_is_down(folder: Path) -> None:
     host = Host("alone", folder)
     host.serve("alone", 8000, sys.executable, folder / "orders.py")
@@ -132,6 +180,44 @@ def the_agents_node_is_down(folder: Path) -> None:
     time.sleep(3)
     summary = agent.stop()
     expect(": 0 spans captured" in summary, True, json.dumps(summary))
+
+
+def a_spool_is_lost(folder: Path) -> None:
+    host = Host("forgetful", folder)
+    host.serve("forgetful", 8000, sys.executable, folder / "orders.py")
+    host.serve("cluster", 7700, REQPATH, "cluster", "up", "--nodes", 1, "--dir", folder / "cluster")
+
+    def says(text: str, *command: Word) -> None:
+        # An export's notices go to its standard error.
+        ask = ("sh", "-c", '"$@" 2>&1', "sh", REQPATH, *command)
+        wait_for(f"{command[0]} to say {text!r}", lambda: text in host.run(*ask, check=False))
+
+    def start(spool: str) -> Process:
+        command = (REQPATH, "agent", "--to", "127.0.0.1:7700", "--spool", folder / spool)
+        return host.start(spool, *command).wait_to_say("capturing")
+
+    first = start("first")
+    call(host, "127.0.0.1")
+    says("GET /orders", "search")
+    first.child.kill()
+    first.child.wait()
+    second = start("second")
+    for command in [("search",), ("failures",), ("export", "--out", folder / "traces.jsonl")]:
+        says("were lost within", *command)
+    second.stop()
+
+
+def the_spools_disk_is_slow(folder: Path) -> None:
+    host = Host("sluggish", folder)
+    sandbox.run("cc", "-shared", "-fPIC", "-xc", "-o", folder / "slow.so", "-", input=SLOW_SYNC)
+    host.serve("sluggish", 8000, sys.executable, folder / "orders.py")
+    command = (REQPATH, "agent", "--to", "127.0.0.1:7700", "--spool", folder / "slow-spool")
+    agent = host.start("agent", "env", f"LD_PRELOAD={folder}/slow.so", *command).wait_to_say("capturing")
+    host.run("curl", "--silent", "--rate", "50/s", "127.0.0.1:8000/orders?[1-1000]")
+    agent.child.terminate()
+    agent.child.wait()
+    summary = agent.log.read_text()
+    expect((": 2000 spans captured" in summary, "kernel_dropped" in summary), (True, False), summary)
 
 
 def a_pod_starts_by_script_and_restarts(hosts: dict[str, Host]) -> None:
@@ -164,11 +250,16 @@ def main() -> None:
         "a new address": lambda: an_address_moves_in(hosts),
         "an address that leaves": lambda: an_address_moves_away(hosts),
         "a dead neighbour": lambda: a_neighbour_on_a_named_interface_is_dead(hosts["client"]),
+        "a dead neighbour, given up": lambda: a_client_gives_up_on_a_dead_neighbour(hosts["client"]),
+        "a late neighbour": lambda: a_neighbour_answers_late(hosts),
         "an interface made again": lambda: an_interface_is_made_again(hosts),
         "an inherited listener": lambda: a_command_inherits_the_listener(hosts),
         "a lasting helper": lambda: a_helper_older_than_the_agent_holds_the_listener(folder),
         "a late listener": lambda: a_service_calls_before_it_listens(folder),
         "the agent's own calls": lambda: the_agents_node_is_down(folder),
+        "a node's own calls": lambda: a_nodes_peer_is_down(folder),
+        "a lost spool": lambda: a_spool_is_lost(folder),
+        "a slow disk": lambda: the_spools_disk_is_slow(folder),
         "a pod's start and restart": lambda: a_pod_starts_by_script_and_restarts(hosts),
     })  # fmt: skip
 

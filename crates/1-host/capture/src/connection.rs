@@ -15,6 +15,8 @@ const PROVISIONAL_OWNERS_NS: i64 = SECOND_NS;
 /// A first SYN is repeated after a second, on a timer that may be late by an eighth.
 const REPEAT_NS_MIN: i64 = 500 * MILLISECOND_NS;
 const REPEAT_NS_MAX: i64 = 1200 * MILLISECOND_NS;
+/// The kernel waits 3 s for a neighbour, unless it is told otherwise.
+pub(crate) const UNSENT_NS_MAX: i64 = 10 * SECOND_NS;
 
 /// The lower endpoint is [`Side::First`].
 pub(crate) type Ends = [Endpoint; 2];
@@ -51,6 +53,10 @@ pub(crate) struct Connection {
     failure: Option<(i64, Breakdown)>,
     /// The time of the last report, if the client's socket was still trying then.
     dialling_ns: Option<i64>,
+    /// The socket's going is what `failure` rests on.
+    is_abandoned: bool,
+    /// It is known only from its socket, and `syn_seq` is made up.
+    is_unsent: bool,
     phase: Phase,
     syn_seq: Option<u32>,
     /// It has come further than an attempt to connect.
@@ -88,6 +94,8 @@ impl Connection {
             replies_seen_as: None,
             failure: None,
             dialling_ns: None,
+            is_abandoned: false,
+            is_unsent: false,
             phase: if first.opens() { connecting } else { Phase::Open },
             syn_seq: first.opens().then_some(first.seq),
             opened: !first.opens(),
@@ -101,6 +109,23 @@ impl Connection {
 
     pub fn numbers(&self) -> Numbers {
         Numbers { syn_seq: self.syn_seq, next: self.directions.each_ref().map(Reassembly::next) }
+    }
+
+    /// For an attempt that is known only from its socket, which may not last until the span ends.
+    pub fn await_syn(&mut self, identity: &mut dyn Identity) {
+        (self.is_unsent, self.dialling_ns) = (true, Some(self.active_ns));
+        self.owners(identity);
+    }
+
+    pub fn take_number(&mut self, syn_seq: u32) {
+        if std::mem::take(&mut self.is_unsent) {
+            self.syn_seq = Some(syn_seq);
+        }
+    }
+
+    /// Whether this SYN is of an attempt whose socket has gone.
+    pub fn has_abandoned(&self, syn: &Segment) -> bool {
+        self.is_abandoned && self.failure.is_some() && self.syn_seq == Some(syn.seq)
     }
 
     /// The mark that a segment of an unreadable connection gives, if any.
@@ -236,6 +261,9 @@ impl Connection {
             }
         }
         if segment.reset {
+            if segment.ack.is_none() {
+                self.conversation.note_forgotten(sender);
+            }
             return self.close(Ending::Reset(sender), harvest);
         }
         if segment.fin {
@@ -302,6 +330,7 @@ impl Connection {
             let seen_ns = std::mem::replace(&mut self.dialling_ns, (is_dialling == Some(true)).then_some(now_ns));
             let end_ns = seen_ns.filter(|_| is_dialling == Some(false)).map(|seen_ns| seen_ns.max(self.active_ns));
             self.failure = end_ns.map(|end_ns| (end_ns, Breakdown::TimedOut));
+            self.is_abandoned = end_ns.is_some();
         }
     }
 
@@ -316,6 +345,7 @@ impl Connection {
             // The only other sign that a client has given up is that its next SYN, due at twice the wait, never comes.
             Phase::Connecting { since_ns, .. }
                 if self.failure.is_none()
+                    && !(self.is_unsent && self.dialling_ns.is_some() && idle_ns < UNSENT_NS_MAX)
                     && idle_ns > (self.active_ns - since_ns) / 8 * 9 + SECOND_NS + SLOW_CONNECT_NS =>
             {
                 self.end_connecting(None, Some(Breakdown::TimedOut), &mut harvest.findings);

@@ -15,6 +15,7 @@ mod reassembly;
 mod rules;
 mod tracker;
 mod tunnel;
+mod unsent;
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -6,11 +6,12 @@ use foldhash::{HashMap, HashSet};
 use reqpath_records::{Batch, Breakdown, Endpoint, Kind, Name, Span, SpanId};
 use reqpath_wire::{Call, Ending, Findings, Losses, Names, Side, UNDECIDED_NS_MAX};
 
-use crate::closed::Closed;
+use crate::closed::{Closed, Numbers};
 use crate::connection::{Connection, Ends, Harvest, ends_and_sender};
 use crate::identity::{Identity, Owners};
 use crate::marks::Marks;
 use crate::packet::{Packet, Segment, Skipped};
+use crate::unsent::{Attempt, Unsent};
 use crate::{Options, Report, Unseen};
 
 /// For the connections and all that they hold: about 50,000 ordinary ones.
@@ -29,6 +30,7 @@ pub(crate) struct Tracker<I> {
     /// Remote peers choose the keys, so the hash is seeded.
     connections: HashMap<Ends, Box<Connection>>,
     closed: Closed,
+    unsent: Unsent,
     memory_bytes: usize,
     /// The sequence and acknowledgement numbers that began recent connections, and on which interface.
     first_packets: HashMap<(u32, Option<u32>), (Ends, Side, u32)>,
@@ -62,6 +64,7 @@ impl<I: Identity> Tracker<I> {
             first_id,
             connections: HashMap::default(),
             closed: Closed::default(),
+            unsent: Unsent::default(),
             memory_bytes: 0,
             first_packets: HashMap::default(),
             translated_replies: HashMap::default(),
@@ -117,6 +120,9 @@ impl<I: Identity> Tracker<I> {
         match packet.segment() {
             Ok(mut segment) => {
                 self.undo_translation(&mut segment);
+                if segment.opens() {
+                    self.claim_unsent(&segment);
+                }
                 if self.is_wanted(&segment) {
                     self.handle_segment(&segment);
                 }
@@ -157,10 +163,36 @@ impl<I: Identity> Tracker<I> {
         }
     }
 
+    #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
+    pub fn see_unsent(&mut self, attempt: &Attempt) {
+        let syn = Segment { time_ns: attempt.since_ns.max(self.watermark_ns), ..attempt.syn() };
+        let (ends, _) = ends_and_sender(&syn);
+        if self.is_wanted(&syn) && !self.connections.contains_key(&ends) && self.unsent.add(ends, &syn) {
+            self.open(&syn);
+            self.connections.get_mut(&ends).expect("it was just opened").await_syn(&mut self.identity);
+        }
+    }
+
+    /// Gives an attempt that was known only from its socket its true number. Says whether there was one.
+    fn claim_unsent(&mut self, syn: &Segment) -> bool {
+        let (ends, _) = ends_and_sender(syn);
+        let is_known = self.unsent.remove(ends);
+        if is_known && let Some(connection) = self.connections.get_mut(&ends) {
+            connection.take_number(syn.seq);
+        }
+        is_known
+    }
+
     /// A SYN that its own host rejects, or cannot deliver, is seen nowhere but in the rejection.
     fn reject(&mut self, syn: &Segment, breakdown: Breakdown) {
         let (ends, _) = ends_and_sender(syn);
-        if self.is_wanted(syn) {
+        if self.claim_unsent(syn) && !self.connections.contains_key(&ends) {
+            return self.closed.add(ends, Numbers { syn_seq: Some(syn.seq), next: [None; 2] });
+        }
+        // That nobody was found may be told seconds after the client has given up.
+        let is_late =
+            breakdown == Breakdown::TimedOut && self.connections.get(&ends).is_some_and(|it| it.has_abandoned(syn));
+        if self.is_wanted(syn) && !is_late {
             self.handle_segment(syn);
             if self.connections.get(&ends).is_some_and(|connection| !connection.has_opened()) {
                 let (source, destination, icmp_error) = (syn.destination, syn.source, Some(breakdown));
@@ -304,6 +336,7 @@ impl<I: Identity> Tracker<I> {
         self.first_packets.retain(|_, (ends, ..)| self.connections.get(ends).is_some_and(|it| !it.has_opened()));
         self.marks.forget_old(now_ns);
         self.closed.forget_old(now_ns);
+        self.unsent.forget_old(now_ns);
         let newest_ns = self.waiting.iter().map(|span| span.last_ns() + 1).max().filter(|_| self.is_full());
         self.report(now_ns, newest_ns.unwrap_or(undecided_ns), open, false)
     }

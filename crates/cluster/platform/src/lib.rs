@@ -20,7 +20,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use disk::Disk;
-pub use local::{LocalDisk, LocalMachine, PeerTls, TRAFFIC, TcpNetwork, is_reading_thread, listen, reading_threads};
+pub use local::{
+    LocalDisk, LocalMachine, PeerTls, TRAFFIC, TcpNetwork, is_dialled_by_node, is_reading_thread, listen,
+    reading_threads,
+};
 pub use network::{Class, Handler, MESSAGE_BYTES_MAX, NetError, Network, Service};
 pub use task::{owned, spawn};
 

@@ -191,7 +191,7 @@ impl Census {
             }
         }
         let members = self.pids.iter().filter(|&&pid| !STAND_INS.contains(&processes::short_name(pid).as_str()));
-        // The agent knows its own calls, but a node beside it makes others.
+        // The agent knows its own calls, but another `reqpath` command beside it makes others.
         let members = members.filter(|&&pid| pid != std::process::id() as i32);
         let mut programs = members.filter_map(|&pid| Some(self.programs.of(pid, &self.addresses, false)?.program));
         self.sole_program =

@@ -1,6 +1,8 @@
 //! Who made a connection. Only its own socket tells, and that may be gone within a millisecond, or within microseconds
 //! if it is refused. Where a look comes too late, a program that is known to call that server is taken.
 
+use std::net::SocketAddr;
+
 use foldhash::HashMap;
 use reqpath_records::{Endpoint, Kind};
 
@@ -62,6 +64,10 @@ impl Clients {
             found.into_iter().filter(|_| container.is_none()).for_each(|member| self.note_caller(pair.server, member));
         }
         let Some(member) = found else {
+            let server = SocketAddr::new(pair.server.ip(), pair.server.port);
+            if !opened && container.is_none() && reqpath_platform::is_dialled_by_node(server) {
+                return Some(Caller { program: Program::Tracer, worker: 0, is_certain: true });
+            }
             // A program seldom calls itself, where a command that has gone since may well have.
             let sole = census.sole_program.filter(|_| !opened || !census.is_own_address(pair.server.ip()));
             let program = container.or_else(|| self.likely_caller(pair.server)).or(sole)?;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use nix::time::{ClockId, clock_gettime};
+use nix::time::{ClockId, clock_getres, clock_gettime};
 
 /// A smaller change may be only the error of reading two clocks in turn.
 const NOISE_NS: i64 = 20_000;
@@ -17,6 +17,11 @@ fn read_ns(clock: ClockId) -> i64 {
 /// The CPU time of the calling thread.
 pub(super) fn thread_time() -> Duration {
     Duration::from_nanos(read_ns(ClockId::CLOCK_THREAD_CPUTIME_ID) as u64)
+}
+
+/// The step in which the kernel's timers count.
+pub(super) fn tick_ns() -> i64 {
+    Duration::from(clock_getres(ClockId::CLOCK_MONOTONIC_COARSE).expect("Linux has this clock")).as_nanos() as i64
 }
 
 fn wall_minus_boot_ns() -> i64 {

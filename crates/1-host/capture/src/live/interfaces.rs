@@ -7,9 +7,10 @@ use std::os::fd::AsRawFd;
 use anyhow::{Context, Result, bail, ensure};
 use nix::net::if_::if_nametoindex;
 use nix::sys::socket::{NetlinkAddr, bind};
-use socket2::{Domain, Socket, Type};
+use socket2::Socket;
 
 use super::filter::INTERFACES_MAX;
+use super::netlink;
 use crate::packet::Packet;
 
 /// No interface has this index.
@@ -71,8 +72,7 @@ pub(super) fn addresses_on(is_wanted: impl Fn(&str) -> bool) -> Vec<IpAddr> {
 }
 
 fn subscribe() -> io::Result<Socket> {
-    let kind = Type::DGRAM.nonblocking();
-    let socket = Socket::new(Domain::from(libc::AF_NETLINK), kind, Some(libc::NETLINK_ROUTE.into()))?;
+    let socket = netlink::open(libc::NETLINK_ROUTE)?;
     let groups = libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR;
     bind(socket.as_raw_fd(), &NetlinkAddr::new(0, groups as u32))?;
     Ok(socket)

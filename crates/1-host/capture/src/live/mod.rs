@@ -9,6 +9,8 @@ mod holders;
 mod interfaces;
 mod names;
 mod naming;
+mod neighbours;
+mod netlink;
 mod owners;
 mod processes;
 mod programs;
@@ -34,6 +36,7 @@ use self::census::Census;
 use self::clock::Restamper;
 pub use self::clock::SteadyClock;
 use self::interfaces::Interfaces;
+use self::neighbours::Neighbours;
 use self::owners::HostOwners;
 use self::ring::{BLOCK_TIMEOUT_MS, Ring};
 use crate::packet::Packet;
@@ -56,6 +59,7 @@ pub struct Scope {
 pub struct Capture {
     ring: Ring,
     interfaces: Interfaces,
+    neighbours: Neighbours,
     /// For the SYNs and for their answers.
     handshakes: [Socket; 2],
     enters_containers: bool,
@@ -95,6 +99,7 @@ impl Capture {
         Ok(Capture {
             ring,
             interfaces,
+            neighbours: Neighbours::open().context("cannot look up neighbours")?,
             handshakes,
             enters_containers,
             tracker,
@@ -107,11 +112,13 @@ impl Capture {
     }
 
     /// Reports at once, then four times a second until `stop` is set, and once more after that. Ahead of the reports,
-    /// `tally` is told by how much the number of spans that have begun has changed.
+    /// `tally` is told by how much the number of spans that have begun has changed. A sink that is not ready gets fewer
+    /// and larger reports, since packets would be dropped while this waited for it.
     pub fn run(
         mut self,
         stop: &AtomicBool,
         tally: impl Fn(i64),
+        is_sink_ready: impl Fn() -> bool,
         mut sink: impl FnMut(Report) -> Result<()>,
     ) -> Result<()> {
         let mut tallied = 0;
@@ -121,13 +128,18 @@ impl Capture {
         };
         let mut cut_ns = None;
         while !stop.load(Ordering::Relaxed) {
-            if cut_ns.is_none_or(|cut_ns| self.handled_ns - cut_ns >= BATCH_NS) || self.tracker.is_full() {
+            if cut_ns.is_none_or(|cut_ns| self.handled_ns - cut_ns >= BATCH_NS && is_sink_ready())
+                || self.tracker.is_full()
+            {
                 cut_ns = Some(self.handled_ns);
                 let report = self.report(Tracker::cut)?;
                 tell(&self.tracker);
                 sink(report)?;
             }
             self.read_block()?;
+            if self.neighbours.is_due(self.clock.now_ns()) {
+                self.find_unsent_attempts();
+            }
             tell(&self.tracker);
         }
         let stopped_ns = self.clock.now_ns();
@@ -192,6 +204,12 @@ impl Capture {
         Ok(())
     }
 
+    fn find_unsent_attempts(&mut self) {
+        for attempt in self.neighbours.waiting_attempts(&self.interfaces.indexes, self.clock) {
+            self.tracker.see_unsent(&attempt);
+        }
+    }
+
     fn report(&mut self, cut: fn(&mut Tracker<HostOwners>, i64) -> Report) -> Result<Report> {
         let dropped = self.ring.take_dropped().context("cannot read the count of dropped packets")?;
         let until_ns = self.clock.now_ns();
@@ -199,6 +217,7 @@ impl Capture {
         self.tracker.count_loss("kernel_dropped_packets", dropped);
         self.tracker.count("connections_with_guessed_owner", self.tracker.identity.take_guessed());
         self.tracker.count("programs_past_name_limit", self.tracker.identity.take_unnamed());
+        self.find_unsent_attempts();
         let mut report = cut(&mut self.tracker, self.handled_ns);
         report.batch.addresses = self.tracker.identity.addresses();
         report.gap = (dropped > 0).then_some(CaptureGap { from_ns, until_ns });

@@ -7,12 +7,14 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use nix::sched::{CloneFlags, setns};
 use reqpath_records::Endpoint;
-use socket2::{Domain, Socket, Type};
+use socket2::Socket;
 
+use super::netlink::{self, HEADER_BYTES};
 use super::ring::word;
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const TCP_ESTABLISHED: u8 = 1;
+const TCP_SYN_SENT: u8 = 2;
 const TCP_SYN_RECV: u8 = 3;
 const TCP_CLOSE: u8 = 7;
 const TCP_CLOSE_WAIT: u8 = 8;
@@ -22,12 +24,12 @@ const CONNECTION_STATES: u32 = 0x1ffe & !(1 << TCP_CLOSE | 1 << TCP_LISTEN);
 /// How many clients' ports are tried to learn whether several sockets share a port, and then to find them all.
 const FIRST_PROBES: u16 = 10;
 const PROBES_MAX: u16 = 200;
-const HEADER_BYTES: usize = 16;
-const REQUEST_BYTES: usize = HEADER_BYTES + 56;
 /// Offsets into an answer, a header and then `struct inet_diag_msg`.
 const ANSWER_STATE: usize = HEADER_BYTES + 1;
+const ANSWER_REPEATS: usize = HEADER_BYTES + 3;
 const ANSWER_PORTS: usize = HEADER_BYTES + 4;
 const ANSWER_ADDRESSES: usize = HEADER_BYTES + 8;
+const ANSWER_TIMER_MS: usize = HEADER_BYTES + 52;
 const ANSWER_INODE: usize = HEADER_BYTES + 68;
 
 /// What has become of a connection's socket.
@@ -53,8 +55,7 @@ pub(super) struct Sockets(Socket);
 
 impl Sockets {
     pub fn open() -> io::Result<Self> {
-        let kind = Type::DGRAM.nonblocking();
-        Socket::new(Domain::from(libc::AF_NETLINK), kind, Some(libc::NETLINK_SOCK_DIAG.into())).map(Sockets)
+        netlink::open(libc::NETLINK_SOCK_DIAG).map(Sockets)
     }
 
     /// For another process's network namespace, which lives at least as long as this. It needs `CAP_SYS_ADMIN`.
@@ -97,25 +98,35 @@ impl Sockets {
 
     /// The connections with these local and remote ports, of which zero fits any. The kernel walks its whole table.
     pub fn list(&self, local_port: u16, remote_port: u16) -> Vec<Listed> {
-        let (mut listed, mut answers) = (Vec::new(), vec![0; 32 << 10]);
-        // A socket of IPv6 may hold a connection of IPv4.
-        for any in [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()] {
-            let [local, remote] = [local_port, remote_port].map(|port| Endpoint::new(any, port));
-            drop(self.0.send(&request(local, remote, libc::NLM_F_DUMP)));
-            // Each read has the kernel prepare the next, so nothing waits only at the end.
-            while let Ok(length @ 1..) = (&self.0).read(&mut answers) {
-                let mut rest = &answers[..length];
-                while is_socket(rest) {
-                    listed.push(Listed::read(rest));
-                    rest = rest.get((word(rest, 0) as usize).next_multiple_of(4).max(HEADER_BYTES)..).unwrap_or(&[]);
-                }
-            }
-        }
+        let mut listed = Vec::new();
+        self.walk(local_port, remote_port, CONNECTION_STATES, |answer| listed.push(Listed::read(answer)));
         listed
     }
 
+    /// Hands over each attempt to connect that has not yet repeated its SYN, with the milliseconds until it will. The
+    /// kernel walks its whole table.
+    pub fn first_attempts(&self, mut take: impl FnMut(Listed, u32)) {
+        self.walk(0, 0, 1 << TCP_SYN_SENT, |answer| {
+            if answer[ANSWER_REPEATS] == 0 {
+                take(Listed::read(answer), word(answer, ANSWER_TIMER_MS));
+            }
+        });
+    }
+
+    fn walk(&self, local_port: u16, remote_port: u16, states: u32, mut take: impl FnMut(&[u8])) {
+        // A socket of IPv6 may hold a connection of IPv4.
+        for any in [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()] {
+            let [local, remote] = [local_port, remote_port].map(|port| Endpoint::new(any, port));
+            netlink::dump(&self.0, &request(local, remote, states, libc::NLM_F_DUMP), |answer| {
+                if is_socket(answer) {
+                    take(answer);
+                }
+            });
+        }
+    }
+
     fn find(&self, local: Endpoint, remote: Endpoint) -> Option<(u8, u64)> {
-        self.0.send(&request(local, remote, 0)).ok()?;
+        self.0.send(&request(local, remote, CONNECTION_STATES, 0)).ok()?;
         // The kernel has answered by the time that `send` returns.
         let mut answer = [0; 1024];
         let length = (&self.0).read(&mut answer).ok()?;
@@ -124,7 +135,7 @@ impl Sockets {
 }
 
 fn is_socket(answer: &[u8]) -> bool {
-    answer.len() >= ANSWER_INODE + 4 && answer[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes()
+    answer.len() >= ANSWER_INODE + 4 && netlink::is_of_kind(answer, SOCK_DIAG_BY_FAMILY)
 }
 
 impl Listed {
@@ -141,23 +152,19 @@ impl Listed {
     }
 }
 
-/// A `struct nlmsghdr` and a `struct inet_diag_req_v2`.
-fn request(local: Endpoint, remote: Endpoint, flags: libc::c_int) -> Vec<u8> {
+/// A `struct inet_diag_req_v2`.
+fn request(local: Endpoint, remote: Endpoint, states: u32, flags: libc::c_int) -> Vec<u8> {
     let is_ipv4 = local.ip().is_ipv4();
     let address = |mut endpoint: Endpoint| {
         endpoint.octets.rotate_left(if is_ipv4 { 12 } else { 0 });
         endpoint.octets
     };
     let family = if is_ipv4 { libc::AF_INET } else { libc::AF_INET6 };
-    let (number_and_sender, any_interface, no_cookie) = ([0; 8], [0; 4], [0xff; 8]);
+    let (any_interface, no_cookie) = ([0; 4], [0xff; 8]);
     let parts: [&[u8]; _] = [
-        &(REQUEST_BYTES as u32).to_ne_bytes(),
-        &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
-        &((libc::NLM_F_REQUEST | flags) as u16).to_ne_bytes(),
-        &number_and_sender,
         &[family as u8, libc::IPPROTO_TCP as u8, 0, 0],
         // Only a list heeds these.
-        &CONNECTION_STATES.to_ne_bytes(),
+        &states.to_ne_bytes(),
         &local.port.to_be_bytes(),
         &remote.port.to_be_bytes(),
         &address(local),
@@ -165,5 +172,5 @@ fn request(local: Endpoint, remote: Endpoint, flags: libc::c_int) -> Vec<u8> {
         &any_interface,
         &no_cookie,
     ];
-    parts.concat()
+    netlink::request(SOCK_DIAG_BY_FAMILY, flags, &parts)
 }

@@ -13,6 +13,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
 use super::gate::{Gate, Pass};
+use super::notices;
 use super::server::Server;
 use super::tcp::runtime_for;
 use super::tls::Security;
@@ -114,7 +115,9 @@ async fn connect(
     security: &mut Security,
     gate: &Arc<Gate>,
 ) -> io::Result<(Pass, Box<dyn Stream>)> {
-    let (peers, began) = (Vec::from_iter(tokio::net::lookup_host(address).await?), Instant::now());
+    let peers = Vec::from_iter(tokio::net::lookup_host(address).await?);
+    peers.iter().copied().for_each(notices::announce);
+    let began = Instant::now();
     let mut socket = TcpStream::connect(&peers[..]).await?;
     gate.note_round_trip(address, began.elapsed());
     wire::tune(&socket)?;

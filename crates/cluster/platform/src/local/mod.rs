@@ -4,6 +4,7 @@ mod client;
 mod disk;
 mod gate;
 mod machine;
+mod notices;
 mod reading;
 mod server;
 mod shares;
@@ -14,6 +15,7 @@ mod wire;
 
 pub use disk::LocalDisk;
 pub use machine::LocalMachine;
+pub use notices::is_dialled_by_node;
 pub use reading::{is_reading_thread, reading_threads};
 pub use tcp::{TcpNetwork, listen};
 pub use tls::PeerTls;

@@ -1,0 +1,60 @@
+//! Attempts to connect that are known only from their sockets, and so have a made-up sequence number. Their SYN shows
+//! later: on the wire if its machine answers after all, or else inside the kernel's ICMP message.
+
+use foldhash::HashMap;
+use reqpath_records::Endpoint;
+
+use crate::connection::{Ends, UNSENT_NS_MAX};
+use crate::packet::Segment;
+
+const ATTEMPTS_MAX: usize = 16_384;
+
+#[cfg_attr(not(target_os = "linux"), allow(dead_code))]
+pub(crate) struct Attempt {
+    pub client: Endpoint,
+    pub server: Endpoint,
+    pub inode: u64,
+    pub since_ns: i64,
+}
+
+impl Attempt {
+    pub fn syn(&self) -> Segment<'static> {
+        Segment {
+            source: self.client,
+            destination: self.server,
+            seq: self.inode as u32,
+            ack: None,
+            syn: true,
+            fin: false,
+            reset: false,
+            icmp_error: None,
+            payload: &[],
+            missing: 0,
+            interface: 0,
+            time_ns: self.since_ns,
+        }
+    }
+}
+
+/// The made-up number of each whose SYN has not shown yet, and when it began.
+#[derive(Default)]
+pub(crate) struct Unsent(HashMap<Ends, (u32, i64)>);
+
+impl Unsent {
+    /// False if it is known already, or there is no room.
+    pub fn add(&mut self, ends: Ends, syn: &Segment) -> bool {
+        let is_new = self.0.len() < ATTEMPTS_MAX && self.0.get(&ends).is_none_or(|&(seq, _)| seq != syn.seq);
+        if is_new {
+            self.0.insert(ends, (syn.seq, syn.time_ns));
+        }
+        is_new
+    }
+
+    pub fn remove(&mut self, ends: Ends) -> bool {
+        !self.0.is_empty() && self.0.remove(&ends).is_some()
+    }
+
+    pub fn forget_old(&mut self, now_ns: i64) {
+        self.0.retain(|_, (_, since_ns)| now_ns - *since_ns < UNSENT_NS_MAX);
+    }
+}
