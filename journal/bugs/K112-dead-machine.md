@@ -16,7 +16,9 @@ report asks the kernel for neighbours that have not answered. While there are an
 them, up to every 40 ms. The timer for a socket's next SYN gives its age.
 
 **Tried.** The quoted SYN's timestamp has a secret offset, and so has its sequence number. With a look only at each report,
-47 of 50 were right.
+47 of 50 were right. A SYN still waits after its client has given up, so a machine that came back gave such attempts a
+false end or a second span. Of 900 attempts with limits of 0.6 to 8 s across a machine's return, none now has two spans.
+They begin 7 ms late at the median and 18 ms at worst, and 14 end after their client had left.
 
 The first fix had two faults. A router's message that came after the attempt had timed out made a second
 span, so such attempts are now remembered. And an error does not always end an attempt: Linux passes over one that comes

@@ -53,8 +53,8 @@ pub(crate) struct Connection {
     failure: Option<(i64, Breakdown)>,
     /// The time of the last report, if the client's socket was still trying then.
     dialling_ns: Option<i64>,
-    /// The socket's going is what `failure` rests on.
-    is_abandoned: bool,
+    /// When the socket was found to have gone, if `failure` rests on that.
+    abandoned_ns: Option<i64>,
     /// It is known only from its socket, and `syn_seq` is made up.
     is_unsent: bool,
     phase: Phase,
@@ -94,7 +94,7 @@ impl Connection {
             replies_seen_as: None,
             failure: None,
             dialling_ns: None,
-            is_abandoned: false,
+            abandoned_ns: None,
             is_unsent: false,
             phase: if first.opens() { connecting } else { Phase::Open },
             syn_seq: first.opens().then_some(first.seq),
@@ -123,9 +123,9 @@ impl Connection {
         }
     }
 
-    /// Whether this SYN is of an attempt whose socket has gone.
-    pub fn has_abandoned(&self, syn: &Segment) -> bool {
-        self.is_abandoned && self.failure.is_some() && self.syn_seq == Some(syn.seq)
+    /// When the socket of this SYN's attempt was found to have gone.
+    pub fn abandoned_ns(&self, syn: &Segment) -> Option<i64> {
+        self.abandoned_ns.filter(|_| self.failure.is_some() && self.syn_seq == Some(syn.seq))
     }
 
     /// The mark that a segment of an unreadable connection gives, if any.
@@ -330,7 +330,7 @@ impl Connection {
             let seen_ns = std::mem::replace(&mut self.dialling_ns, (is_dialling == Some(true)).then_some(now_ns));
             let end_ns = seen_ns.filter(|_| is_dialling == Some(false)).map(|seen_ns| seen_ns.max(self.active_ns));
             self.failure = end_ns.map(|end_ns| (end_ns, Breakdown::TimedOut));
-            self.is_abandoned = end_ns.is_some();
+            self.abandoned_ns = end_ns.map(|_| now_ns);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use foldhash::{HashMap, HashSet};
-use reqpath_records::{Batch, Breakdown, Endpoint, Kind, Name, Span, SpanId};
+use reqpath_records::{Batch, Breakdown, Endpoint, Kind, MILLISECOND_NS, Name, Span, SpanId};
 use reqpath_wire::{Call, Ending, Findings, Losses, Names, Side, UNDECIDED_NS_MAX};
 
 use crate::closed::{Closed, Numbers};
@@ -20,6 +20,8 @@ const MEMORY_BYTES_MAX: usize = 40 << 20;
 const WAITING_SPANS_MAX: usize = 50_000;
 const FIRST_PACKETS_MAX: usize = 16_384;
 const WARNED_SERVERS_MAX: usize = 100;
+/// A look at a socket is up to about this far ahead of the packets.
+const RING_LAG_NS: i64 = 100 * MILLISECOND_NS;
 
 pub(crate) struct Tracker<I> {
     pub identity: I,
@@ -173,25 +175,31 @@ impl<I: Identity> Tracker<I> {
         }
     }
 
-    /// Gives an attempt that was known only from its socket its true number. Says whether there was one.
-    fn claim_unsent(&mut self, syn: &Segment) -> bool {
-        let (ends, _) = ends_and_sender(syn);
-        let is_known = self.unsent.remove(ends);
-        if is_known && let Some(connection) = self.connections.get_mut(&ends) {
-            connection.take_number(syn.seq);
+    /// Gives an attempt that was known only from its socket its true number. Its SYN waits for the neighbour even if
+    /// the client has given up, and whatever becomes of it then is no second attempt.
+    fn claim_unsent(&mut self, syn: &Segment) {
+        let (ends, client) = ends_and_sender(syn);
+        if !self.unsent.remove(ends) {
+            return;
         }
-        is_known
+        if let Some(connection) = self.connections.get_mut(&ends) {
+            connection.take_number(syn.seq);
+            if connection.abandoned_ns(syn).is_none_or(|abandoned_ns| syn.time_ns - abandoned_ns < RING_LAG_NS) {
+                return;
+            }
+            self.remove(ends);
+        }
+        let next = [Side::First, Side::Second].map(|side| (side == client).then_some(syn.seq.wrapping_add(1)));
+        self.closed.add(ends, Numbers { syn_seq: Some(syn.seq), next });
     }
 
     /// A SYN that its own host rejects, or cannot deliver, is seen nowhere but in the rejection.
     fn reject(&mut self, syn: &Segment, breakdown: Breakdown) {
         let (ends, _) = ends_and_sender(syn);
-        if self.claim_unsent(syn) && !self.connections.contains_key(&ends) {
-            return self.closed.add(ends, Numbers { syn_seq: Some(syn.seq), next: [None; 2] });
-        }
+        self.claim_unsent(syn);
         // That nobody was found may be told seconds after the client has given up.
-        let is_late =
-            breakdown == Breakdown::TimedOut && self.connections.get(&ends).is_some_and(|it| it.has_abandoned(syn));
+        let is_abandoned = self.connections.get(&ends).is_some_and(|it| it.abandoned_ns(syn).is_some());
+        let is_late = is_abandoned && breakdown == Breakdown::TimedOut;
         if self.is_wanted(syn) && !is_late {
             self.handle_segment(syn);
             if self.connections.get(&ends).is_some_and(|connection| !connection.has_opened()) {

@@ -107,8 +107,9 @@ impl Sockets {
     /// kernel walks its whole table.
     pub fn first_attempts(&self, mut take: impl FnMut(Listed, u32)) {
         self.walk(0, 0, 1 << TCP_SYN_SENT, |answer| {
-            if answer[ANSWER_REPEATS] == 0 {
-                take(Listed::read(answer), word(answer, ANSWER_TIMER_MS));
+            // The timer is not set while `connect` still runs.
+            if let (0, timer_ms @ 1..) = (answer[ANSWER_REPEATS], word(answer, ANSWER_TIMER_MS)) {
+                take(Listed::read(answer), timer_ms);
             }
         });
     }
