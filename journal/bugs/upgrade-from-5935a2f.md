@@ -16,4 +16,4 @@ is code only for old programs. Neither was built.
 
 **Cost.** This upgrade needs a stop of all nodes, during which agents spool. That part of K16 stays open.
 
-**Test.** The network's tests cover the refusal of another version. No test in the project runs a build of `5935a2f`.
+**Test.** `known_issue_a_node_of_the_last_release_is_called_during_an_upgrade` is expected to fail. No test in the project runs a build of `5935a2f`.

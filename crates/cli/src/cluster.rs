@@ -121,10 +121,14 @@ pub async fn run(args: Args) -> Result<()> {
         Order::AbandonMissing => override_if_none_refuses(&remote).await?,
         _ => give(&remote, &order).await?,
     };
-    if let (Outcome::Draining, Order::Drain { node } | Order::Remove { node, .. }) = (&outcome, &order) {
+    if let (Outcome::Draining { .. }, Order::Drain { node } | Order::Remove { node, .. }) = (&outcome, &order) {
         eprintln!("Draining. The drain goes on even if you stop waiting.");
         let finish = Order::FinishDrain { node: *node, then_remove: matches!(order, Order::Remove { .. }) };
-        while outcome == Outcome::Draining {
+        let mut told = None;
+        while let Outcome::Draining { obstacle } = outcome {
+            if let Some(obstacle) = obstacle.filter(|it| told.as_ref() != Some(it)) {
+                eprintln!("{}", told.insert(obstacle));
+            }
             tokio::time::sleep(POLL_INTERVAL).await;
             outcome = give(&remote, &finish).await?;
         }
@@ -135,7 +139,7 @@ pub async fn run(args: Args) -> Result<()> {
             println!("Spans of lost traces, now counted as dropped: {spans}");
             println!("Lost spans that were not yet in a trace follow as linking goes on; see `reqpath status`.");
         }
-        Outcome::Done | Outcome::Draining => {}
+        Outcome::Done | Outcome::Draining { .. } => {}
     }
     println!("Done.");
     Ok(())

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use reqpath_blobs::Registry;
 use reqpath_catalog::{DraftStatus, Group, HostAccount, Intake, Worker, add_intake};
 use reqpath_records::status::{Ledger, Status, StorageStatus};
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,8 @@ use crate::books::{Books, load_accounts, resumes};
 
 /// An owner that pulses is waited for this long, since working out its books here would only add to its trouble.
 const ANSWER_LIMIT: Duration = Duration::from_secs(4);
+/// Books that wait for a blob may wait for minutes, and the rest of the status is needed most meanwhile.
+const BLOB_WAIT: Duration = Duration::from_secs(1);
 const WHOLE_WAIT: Duration = Duration::from_secs(2);
 const RECEIPTS_WAIT: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -58,19 +61,25 @@ impl Pipeline {
     pub async fn accounts(&self, position: u64) -> Accounts {
         let (Some(stay), began) = (self.0.stay(), Instant::now()) else { return Accounts::default() };
         loop {
+            let is_patient = began.elapsed() < BLOB_WAIT;
             let is_done = |books: &Books| {
-                let is_loading = books.loading.values().any(|loading| !loading.is_stuck);
+                let is_loading = is_patient && books.loading.values().any(|loading| !loading.is_stuck);
                 let has_receipts = books.receipts_position >= position || began.elapsed() > RECEIPTS_WAIT;
                 books.packs_position >= position && has_receipts && !is_loading
             };
             if let Some(books) = Some(stay.books.lock()).filter(|books| is_done(books)) {
                 return Accounts::of(&books, position);
             }
-            if began.elapsed() > ANSWER_LIMIT {
+            if began.elapsed() > ANSWER_LIMIT || !is_patient && self.has_blobs_out_of_reach() {
                 return Accounts::default();
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    fn has_blobs_out_of_reach(&self) -> bool {
+        let peers = self.0.catalog.peers();
+        self.0.catalog.read(|state| state.blobs.totals(&peers).blobs_unreachable > 0)
     }
 
     /// `ask` gives a node's [`accounts`](Self::accounts).

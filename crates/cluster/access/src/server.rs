@@ -9,10 +9,12 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
+use axum::http::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -57,18 +59,23 @@ impl Server {
     /// Serves the routes behind a [`Gate`].
     pub async fn serve(mut self, router: Router) -> Infallible {
         let (gate, mut connections) = (Arc::new(Gate::new(router, self.keys)), JoinSet::new());
+        let places = Arc::new(Semaphore::new(self.connections_max));
         loop {
             while connections.try_join_next().is_some() {}
-            if connections.len() >= self.connections_max {
-                connections.join_next().await;
-            }
-            let (socket, caller) = axum::serve::Listener::accept(&mut self.listener).await;
-            connections.spawn(connect(gate.clone(), caller.ip(), socket));
+            let place = places.clone().acquire_owned().await.expect("it is never closed");
+            let (socket, address) = axum::serve::Listener::accept(&mut self.listener).await;
+            connections.spawn(connect(gate.clone(), Caller { address: address.ip(), place }, socket));
         }
     }
 }
 
-async fn connect(gate: Arc<Gate>, caller: IpAddr, mut socket: TcpStream) -> io::Result<()> {
+struct Caller {
+    address: IpAddr,
+    /// One of the connections that the node has descriptors for.
+    place: OwnedSemaphorePermit,
+}
+
+async fn connect(gate: Arc<Gate>, caller: Caller, mut socket: TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(TAKEN_WITHIN))?;
@@ -84,9 +91,15 @@ async fn connect(gate: Arc<Gate>, caller: IpAddr, mut socket: TcpStream) -> io::
         .await
 }
 
-async fn answer(gate: &Gate, caller: IpAddr, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+async fn answer(gate: &Gate, caller: Caller, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+    let caller = &caller;
     let service = hyper::service::service_fn(|request: hyper::Request<_>| async move {
-        Ok::<_, Infallible>(gate.handle(caller, request.map(Body::new)).await)
+        let mut response = gate.handle(caller.address, request.map(Body::new)).await;
+        // Agents are never idle, so those that wait for a place would wait for ever.
+        if caller.place.semaphore().available_permits() == 0 {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        Ok::<_, Infallible>(response)
     });
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_WITHIN).max_buf_size(HEAD_BYTES_MAX);
@@ -105,9 +118,27 @@ async fn answer(gate: &Gate, caller: IpAddr, stream: impl AsyncRead + AsyncWrite
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncReadExt;
+    use tokio::io::{AsyncBufReadExt, AsyncReadExt};
 
     use super::*;
+
+    #[tokio::test]
+    async fn callers_that_are_never_idle_take_turns_at_too_few_places() {
+        let server = Server { connections_max: 3, ..Server::bind("127.0.0.1:0", None).await.unwrap() };
+        let address = server.address().unwrap();
+        tokio::spawn(server.serve(Router::new()));
+        let (mut sockets, mut closed) = (Vec::new(), Vec::new());
+        for _ in 0..6 {
+            let mut socket = BufReader::new(TcpStream::connect(address).await.unwrap());
+            socket.write_all(b"GET / HTTP/1.1\r\nhost: localhost\r\n\r\n").await.unwrap();
+            let mut head = String::new();
+            let read = async { while socket.read_line(&mut head).await.unwrap() > 2 {} };
+            timeout(HEAD_WITHIN / 2, read).await.expect("a place is made before any connection times out");
+            closed.push(head.contains("connection: close"));
+            sockets.push(socket);
+        }
+        assert_eq!((closed[0], closed[5]), (false, true));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn heads_that_never_reach_the_gate_are_answered_and_counted() {
@@ -121,7 +152,8 @@ mod tests {
         for (head, status, count) in cases {
             let ((mut caller, stream), before) = (tokio::io::duplex(1 << 20), REFUSED_REQUESTS.load(Relaxed));
             caller.write_all(head.as_bytes()).await.unwrap();
-            assert!(answer(&gate, [127, 0, 0, 1].into(), stream).await.is_err());
+            let place = Arc::new(Semaphore::new(2)).try_acquire_owned().unwrap();
+            assert!(answer(&gate, Caller { address: [127, 0, 0, 1].into(), place }, stream).await.is_err());
             let mut said = String::new();
             caller.read_to_string(&mut said).await.unwrap();
             assert_eq!((&said[..said.len().min(12)], REFUSED_REQUESTS.load(Relaxed) - before), (status, count));

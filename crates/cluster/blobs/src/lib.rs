@@ -26,4 +26,4 @@ pub use blobs::{BLOB_BYTES_MAX, BlobError, Blobs, BlobsConfig, DiskSpace};
 pub use bucket::{BUCKET, S3Config};
 pub use id::{BlobId, NewBlob};
 pub use registry::{Peer, Registry};
-pub use table::{AdmitError, BlobCommand, BlobTable, COPIES};
+pub use table::{AdmitError, BlobCommand, BlobTable, COPIES, lacks_takers};

@@ -273,6 +273,11 @@ pub(crate) fn is_each_a_holder(peers: &[Peer]) -> bool {
     peers.len() <= COPIES
 }
 
+/// Whether a drain must wait for a node to return, or to be added or removed.
+pub fn lacks_takers(peers: &[Peer]) -> bool {
+    peers.iter().filter(|peer| peer.takes_copies()).count() < copies_wanted(peers)
+}
+
 pub(crate) fn copies_wanted(peers: &[Peer]) -> usize {
     peers.iter().filter(|peer| !peer.draining).count().clamp(1, COPIES)
 }

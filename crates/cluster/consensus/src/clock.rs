@@ -16,6 +16,8 @@ use crate::state::Applied;
 const SECOND_NS: i64 = 1_000_000_000;
 /// A reading is off by up to half its round trip, so a slow one replaces only an older one that it rules out.
 const ROUND_TRIP_TRUSTED: Duration = Duration::from_millis(50);
+/// A voter that has been silent for this long no longer counts. Its clock may have been wrong, and put right since.
+const READING_LIFE_NS: i64 = 10 * SECOND_NS;
 /// Time stands still through corrections up to this size. A larger one means that most voters' clocks were set back.
 pub(crate) const CORRECTION_NS_MAX: i64 = SECOND_NS / 4;
 /// A monotonic clock is taken to gain on the median by at most one part in this many.
@@ -143,7 +145,9 @@ impl Clock {
     /// is known only to lie in a range, as it does between two middle clocks.
     pub fn settle(&self, voters: &[NodeId]) {
         let mut readings = self.readings.lock();
-        let mut clocks: Vec<i64> = voters.iter().filter_map(|voter| readings.by_node.get(voter).copied()).collect();
+        let is_fresh = |voter: &&NodeId| readings.read_at_ns.get(voter) > Some(&(self.elapsed_ns() - READING_LIFE_NS));
+        let mut clocks =
+            Vec::from_iter(voters.iter().filter(is_fresh).filter_map(|it| readings.by_node.get(it).copied()));
         clocks.sort_unstable();
         let minority = voters.len() / 2;
         let known = readings.median.or(readings.hearsay).or(clocks.get(clocks.len().saturating_sub(1) / 2).copied());
@@ -221,6 +225,18 @@ mod tests {
         }
         survey(&clock, prompt, |_, own_ns| true_ns(own_ns) - SECOND_NS).await;
         assert!(clock.now(|| 0).ahead_ns >= SECOND_NS);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_dead_voters_wrong_clock_gives_no_majority_to_another() {
+        let (clock, hour_ns) = (Clock::new(), 3600 * SECOND_NS);
+        survey(&clock, Duration::ZERO, |voter, ns| if voter == VOTERS[0] { ns + hour_ns } else { ns }).await;
+        sleep(Duration::from_secs(60)).await;
+        for (voter, wrong_ns) in [(VOTERS[1], hour_ns), (VOTERS[2], 0)] {
+            clock.sample(voter, START_NS + clock.elapsed_ns() + wrong_ns, None, Instant::now()..Instant::now());
+        }
+        clock.settle(&VOTERS);
+        assert_eq!(clock.median_ns(), Some(START_NS + clock.elapsed_ns()));
     }
 
     #[tokio::test(start_paused = true)]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use reqpath_blobs::Registry;
+use reqpath_blobs::{Registry, lacks_takers};
 use reqpath_catalog::{Catalog, Command, ProposeError};
 use reqpath_platform::NodeId;
 
@@ -36,5 +36,14 @@ pub(crate) fn is_drained(catalog: &Catalog, node: NodeId) -> bool {
     let peers = catalog.peers();
     catalog.read(|state| {
         state.roster.workers().all(|(_, worker)| worker.node != node) && state.blobs.is_drained(node, &peers)
+    })
+}
+
+pub(crate) fn obstacle_to_draining(catalog: &Catalog) -> Option<String> {
+    let peers = catalog.peers();
+    let down = Vec::from_iter(peers.iter().filter(|peer| !peer.up && !peer.draining).map(|peer| peer.id.to_string()));
+    lacks_takers(&peers).then(|| match down.join(", ") {
+        none if none.is_empty() => "No node is left to take its copies. Add or resume one.".into(),
+        down => format!("Too few nodes can take its copies. Add one, or start or remove those that are down: {down}."),
     })
 }

@@ -13,7 +13,7 @@ use reqpath_records::Name;
 use serde::{Deserialize, Serialize};
 
 use crate::http::unavailable;
-use crate::membership::{forget_departed_nodes, is_drained};
+use crate::membership::{forget_departed_nodes, is_drained, obstacle_to_draining};
 
 /// Takes an [`Order`] as JSON and answers with an [`Outcome`].
 pub const PATH: &str = "/api/operator";
@@ -58,7 +58,10 @@ pub enum Order {
 pub enum Outcome {
     Done,
     /// `FinishDrain` sees it finished.
-    Draining,
+    Draining {
+        /// What it waits for, if it cannot end by itself.
+        obstacle: Option<String>,
+    },
     Abandoned {
         nodes: Vec<NodeId>,
     },
@@ -86,8 +89,11 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
                 return Err((StatusCode::CONFLICT, Rejection::UnknownNode.to_string()));
             }
             check_room_without(catalog, node)?;
-            if !force && !has_never_worked(catalog, node).await? && drain(catalog, node).await? == Outcome::Draining {
-                return Ok(Outcome::Draining);
+            if !force
+                && !has_never_worked(catalog, node).await?
+                && let draining @ Outcome::Draining { .. } = drain(catalog, node).await?
+            {
+                return Ok(draining);
             }
             catalog.remove(node).await.map(|()| Outcome::Done).map_err(unavailable)
         }
@@ -97,7 +103,7 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
                 return Err((StatusCode::CONFLICT, format!("node {node} was resumed, so it stays")));
             }
             match (is_drained(catalog, node), then_remove) {
-                (false, _) => Ok(Outcome::Draining),
+                (false, _) => Ok(draining(catalog)),
                 (true, false) => Ok(Outcome::Done),
                 (true, true) => Box::pin(obey(catalog, Order::Remove { node, force: false })).await,
             }
@@ -154,7 +160,11 @@ async fn has_never_worked(catalog: &Catalog, node: NodeId) -> Result<bool, Refus
 
 async fn drain(catalog: &Catalog, node: NodeId) -> Result<Outcome, Refusal> {
     commit(catalog, Command::Drain(node, true)).await?;
-    Ok(if is_drained(catalog, node) { Outcome::Done } else { Outcome::Draining })
+    Ok(if is_drained(catalog, node) { Outcome::Done } else { draining(catalog) })
+}
+
+fn draining(catalog: &Catalog) -> Outcome {
+    Outcome::Draining { obstacle: obstacle_to_draining(catalog) }
 }
 
 async fn commit(catalog: &Catalog, command: Command) -> Result<Outcome, Refusal> {

@@ -1,7 +1,6 @@
 //! A real node, and a store of the test's own that loses an object and gets it back.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,19 +17,22 @@ const ID: BlobId = BlobId { writer: NodeId(9), generation: 1, number: 20 };
 /// Only so that a failing test ends.
 const HANG: Duration = Duration::from_secs(300);
 
-async fn serve(listener: TcpListener, has_object: Arc<AtomicBool>) {
+/// The blob is empty, so any other contents are damage.
+const SOUND: Option<&str> = Some("");
+
+async fn serve(listener: TcpListener, stored: Arc<Mutex<Option<&'static str>>>) {
     loop {
         let (mut socket, mut head) = (BufReader::new(listener.accept().await.unwrap().0), String::new());
         while socket.read_line(&mut head).await.unwrap() > 2 {}
-        let object = format!(
-            "<Contents><Key>f/{ID}.v1</Key><Size>0</Size><LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
-        );
-        let (status, body) = match (!head.contains("list-type"), has_object.load(SeqCst)) {
-            (true, _) if !head.contains(&format!("{ID}.v1")) => ("404 Not Found", String::new()),
-            (true, true) => ("200 OK", String::new()),
-            (true, false) => ("404 Not Found", String::new()),
-            (false, true) => ("200 OK", format!("<ListBucketResult>{object}</ListBucketResult>")),
-            (false, false) => ("200 OK", "<ListBucketResult></ListBucketResult>".into()),
+        let (status, body) = match (head.contains("list-type"), *stored.lock()) {
+            (false, Some(contents)) if head.contains(&format!("{ID}.v1")) => ("200 OK", contents.to_owned()),
+            (false, _) => ("404 Not Found", String::new()),
+            (true, Some(contents)) => {
+                let (size, time) = (contents.len(), "<LastModified>2020-01-01T00:00:00Z</LastModified>");
+                let object = format!("<Contents><Key>f/{ID}.v1</Key><Size>{size}</Size>{time}</Contents>");
+                ("200 OK", format!("<ListBucketResult>{object}</ListBucketResult>"))
+            }
+            (true, None) => ("200 OK", "<ListBucketResult></ListBucketResult>".into()),
         };
         let answer = format!("HTTP/1.1 {status}\r\nContent-Length: {}\r\nConnection: close\r\n\r\n{body}", body.len());
         socket.write_all(answer.as_bytes()).await.unwrap();
@@ -41,9 +43,9 @@ async fn serve(listener: TcpListener, has_object: Arc<AtomicBool>) {
 fn an_absent_object_is_lost_until_the_store_has_it_again() {
     let dice = run(1, |world| async move { world.dice });
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let (listener, has_object) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::<AtomicBool>::default());
+        let (listener, stored) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(Mutex::new(None)));
         let address = listener.local_addr().unwrap();
-        tokio::spawn(serve(listener, has_object.clone()));
+        tokio::spawn(serve(listener, stored.clone()));
         let mut catalog = Catalog::default();
         catalog.peers.push(Peer { id: NodeId(0), address: String::new(), zone: None, up: true, draining: false });
         catalog.table.apply(BlobCommand::OpenGeneration { writer: ID.writer, generation: ID.generation });
@@ -62,15 +64,16 @@ fn an_absent_object_is_lost_until_the_store_has_it_again() {
         let config = BlobsConfig { s3: Some(toml::from_str(&text).unwrap()), ..BlobsConfig::default() };
         let registry = Arc::new(Replica::new(NodeId(0), catalog.clone(), dice));
         for is_there in [true, false] {
-            has_object.store(is_there, SeqCst);
+            *stored.lock() = SOUND.filter(|_| is_there);
             reqpath_blobs::Registry::barrier(&*registry).await.unwrap();
             assert_eq!(config.s3.as_ref().unwrap().check_holds_blobs(&*registry).await.is_ok(), is_there);
         }
         let _blobs = Blobs::start(platform, registry, config).await.unwrap();
-        for is_there in [false, true] {
-            has_object.store(is_there, SeqCst);
+        // Nothing reads the blob, so only the listing can show its wrong size.
+        for contents in [None, SOUND, Some("cut")] {
+            *stored.lock() = contents;
             let noticed = async {
-                while catalog.lock().table.is_lost(ID) == is_there {
+                while catalog.lock().table.is_lost(ID) == (contents == SOUND) {
                     sleep(Duration::from_millis(50)).await;
                 }
             };

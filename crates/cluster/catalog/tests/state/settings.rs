@@ -70,3 +70,10 @@ fn an_order_outlasts_files_and_leaves_the_other_settings_alone() {
     rig.introduce(2, false, keeping(1000));
     assert_eq!((rig.kept(2).all, rig.kept(2).failed), (HOUR, 1000 * HOUR));
 }
+
+#[test]
+fn only_a_node_that_an_earlier_release_left_is_believed_about_its_store() {
+    let mut rig = Rig::with_nodes(2);
+    rig.introduce(2, true, None);
+    assert_eq!([1, 2, 3].map(|node| rig.state.has_worked_with_unknown_store(NodeId(node))), [true, false, false]);
+}

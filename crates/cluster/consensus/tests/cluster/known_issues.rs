@@ -1,5 +1,6 @@
 //! Each test asserts what should hold, and is expected to fail until its issue in the README is mended.
 
+use reqpath_platform::NodeId;
 use reqpath_platform::simulation::DiskImage;
 use tokio::time::sleep;
 
@@ -50,11 +51,26 @@ fn known_issue_a_lone_node_restarts_while_the_node_that_it_was_told_of_has_yet_t
 }
 
 #[test]
+#[should_panic(expected = "it stays out of service")]
+fn known_issue_a_node_that_cannot_call_the_leader_serves_under_another() {
+    on_cluster(3, async |rig| {
+        let leader = rig.leader().unwrap();
+        let node = rig.others(leader)[0];
+        rig.world.network.close_port_to(&rig.hosts[node].address, &rig.hosts[leader].address);
+        sleep(20 * SECOND).await;
+        assert!(rig.commits(node).await, "it stays out of service");
+    });
+}
+
+/// It looks just like a node that has outlived its founders.
+#[test]
 #[should_panic(expected = "it serves the other cluster")]
-fn known_issue_a_node_on_another_clusters_disk_waits_while_no_founder_answers() {
-    on_cluster(1, async |mut rig| {
+fn known_issue_a_node_on_the_disk_of_another_cluster_that_has_shrunk_waits_while_no_founder_answers() {
+    on_cluster(2, async |mut rig| {
+        rig.replicas[&0].remove(NodeId(2)).await.unwrap();
+        sleep(3 * SECOND).await;
+        (0..2).for_each(|node| rig.stop(node));
         let (trial_disk, node) = (rig.hosts[0].disk.image(), rig.add_host());
-        rig.stop(0);
         rig.restart_with(node, trial_disk);
         sleep(10 * SECOND).await;
         assert!(rig.replicas[&node].readiness().is_err(), "it serves the other cluster");

@@ -1,6 +1,7 @@
 //! One founding makes one cluster with one history, whatever is emptied, restored or overridden.
 
 use reqpath_consensus::NotOverridden;
+use reqpath_platform::NodeId;
 use reqpath_platform::simulation::DiskImage;
 use tokio::time::sleep;
 
@@ -107,6 +108,30 @@ fn a_node_on_the_disk_of_another_cluster_waits() {
         rig.restart_with(node, trial_disk);
         sleep(10 * SECOND).await;
         assert!(waits_because(&rig, node, "another cluster") && !rig.commits(node).await);
+    });
+}
+
+#[test]
+fn a_node_on_the_disk_of_another_cluster_waits_while_no_founder_answers() {
+    on_cluster(1, async |mut rig| {
+        let (trial_disk, node) = (rig.hosts[0].disk.image(), rig.add_host());
+        rig.stop(0);
+        rig.restart_with(node, trial_disk);
+        sleep(10 * SECOND).await;
+        assert!(waits_because(&rig, node, "It waits for host-0"));
+    });
+}
+
+#[test]
+fn a_node_that_has_outlived_its_founder_restarts_alone() {
+    on_cluster(1, async |mut rig| {
+        grow(&mut rig, 1).await;
+        rig.replicas[&1].remove(NodeId(1)).await.unwrap();
+        sleep(3 * SECOND).await;
+        (0..2).for_each(|node| rig.stop(node));
+        rig.start(1);
+        sleep(10 * SECOND).await;
+        assert!(rig.commits(1).await);
     });
 }
 

@@ -1,6 +1,6 @@
 //! Each request and each answer is delayed or lost by itself, so messages overtake each other more than TCP allows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -34,6 +34,8 @@ struct Faults {
     slow: BTreeMap<String, Duration>,
     /// The size from which requests to an address are lost.
     closed: BTreeMap<String, usize>,
+    /// By caller and callee.
+    closed_to: BTreeSet<(String, String)>,
     /// By sender and receiver.
     cuts: BTreeMap<(String, String), Cut>,
 }
@@ -96,6 +98,11 @@ impl SimNetwork {
         self.lose_requests_from_size(address, 0);
     }
 
+    /// The same for one caller.
+    pub fn close_port_to(&self, caller: &str, address: &str) {
+        self.faults.lock().closed_to.insert((caller.to_owned(), address.to_owned()));
+    }
+
     pub fn lose_requests_from_size(&self, address: &str, bytes: usize) {
         self.faults.lock().closed.insert(address.to_owned(), bytes);
     }
@@ -156,7 +163,8 @@ impl SimNetwork {
         };
         let there = self
             .transit(from, to)
-            .filter(|_| self.faults.lock().closed.get(to).is_none_or(|&bytes| request.len() < bytes))?;
+            .filter(|_| self.faults.lock().closed.get(to).is_none_or(|&bytes| request.len() < bytes))
+            .filter(|_| !self.faults.lock().closed_to.contains(&(from.to_owned(), to.to_owned())))?;
         self.links.carry(flow(from, to, false), request.len(), || caller.strong_count() > 0).await?;
         sleep(there).await;
         let endpoint = self.endpoints.lock().get(to).cloned()?;

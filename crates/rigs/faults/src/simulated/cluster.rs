@@ -137,7 +137,7 @@ impl Cluster {
             let is_member = |node| catalog.readiness().is_err() || catalog.members().iter().any(|it| it.id == node);
             let was_done = matches!(order, Order::Remove { node, .. } if !is_member(node));
             match server.serve(async move { obey(&catalog, order).await }).await? {
-                Ok(Outcome::Draining) => bail!("it is still draining"),
+                Ok(Outcome::Draining { obstacle }) => bail!("it is still draining. {}", obstacle.unwrap_or_default()),
                 Err((_, cause)) if !was_done => bail!(cause),
                 _ => Ok(()),
             }

@@ -1,6 +1,6 @@
 //! What an operator does to a running cluster, and what it does for itself.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use reqpath_faults::simulated::{Fault, Rig, SECOND, Scenario, Strike, eventually};
 use reqpath_faults::{Promise, Reader};
 use reqpath_node::operator::Order;
@@ -118,4 +118,18 @@ fn a_write_off_straight_after_a_forced_removal_sees_the_loss() {
     };
     let (verdict, _) = Scenario { nodes: 8, ..prompt(28, &[]) }.run_with(script).unwrap();
     assert!(verdict.breaches.0.keys().all(|(promise, _)| *promise == Promise::Durable), "{verdict}");
+}
+
+#[test]
+fn a_drain_that_waits_for_a_dead_node_names_it() {
+    survive_with(&Scenario { nodes: 4, ..prompt(27, &[]) }, async |rig| {
+        sleep(WARM).await;
+        let id = |index: usize| rig.cluster.servers[index].catalog().map(|it| it.id()).context("it is down");
+        let (dead, node) = (id(2)?, id(3)?);
+        rig.cluster.servers[2].kill();
+        let stuck = format!("{:#}", rig.cluster.order(Order::Drain { node }).await.err().context("it was drained")?);
+        ensure!(stuck.contains(&format!("those that are down: {dead}.")), "{stuck}");
+        rig.cluster.servers[2].release();
+        rig.cluster.order(Order::Drain { node }).await
+    });
 }

@@ -3,14 +3,26 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, Result, ensure};
 use reqpath_faults::simulated::{Rig, SECOND, Scenario, Server};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{WARM, lasting, survive_with};
 
 /// Returns the reasons that traces were given.
 fn pause_half_for(pause: Duration, seed: u64) -> BTreeSet<String> {
+    let wait = async |_: &Rig| {
+        sleep(pause).await;
+        Ok(())
+    };
+    pause_half_while(wait, pause, seed)
+}
+
+fn pause_half_while(
+    watch: impl AsyncFnOnce(&Rig) -> Result<()> + Send,
+    pause: Duration,
+    seed: u64,
+) -> BTreeSet<String> {
     let scenario = Scenario { nodes: 6, ..lasting(2 * WARM + pause, seed) };
     let (_, history) = survive_with(&scenario, async |rig: &Rig| {
         sleep(WARM).await;
@@ -21,7 +33,7 @@ fn pause_half_for(pause: Duration, seed: u64) -> BTreeSet<String> {
         let is_chosen = |server: &&Server| members[..3].iter().any(|member| member.address == server.host.address);
         let paused = Vec::from_iter(rig.cluster.servers.iter().filter(is_chosen).map(|server| server.host.process()));
         paused.iter().for_each(|process| process.pause());
-        sleep(pause).await;
+        watch(rig).await?;
         paused.iter().for_each(|process| process.resume());
         Ok(())
     });
@@ -40,4 +52,24 @@ fn blobs_that_are_out_of_reach_for_a_while_make_traces_late_and_not_broken() {
 fn no_agent_is_blamed_for_blobs_that_stay_out_of_reach() {
     let reasons = pause_half_for(150 * SECOND, 84);
     assert!(reasons.contains("out_of_reach") && !reasons.contains("agent_silent"), "{reasons:?}");
+}
+
+#[test]
+fn the_status_answers_within_its_routes_limit_while_blobs_are_out_of_reach() {
+    let mut unaccounted = 0;
+    for seed in 81..84 {
+        let watch = async |rig: &Rig| {
+            let leader = rig.cluster.leader().context("no leader")?;
+            sleep(6 * SECOND).await;
+            for _ in 0..6 {
+                let status = timeout(4 * SECOND, leader.partial_status()).await.context("no status")??;
+                ensure!(status.storage.blobs_unreachable > 0, "all blobs are in reach");
+                unaccounted += status.unaccounted_hosts.len();
+                sleep(2 * SECOND).await;
+            }
+            Ok(())
+        };
+        pause_half_while(watch, 30 * SECOND, seed);
+    }
+    assert!(unaccounted > 0, "no host's books ever waited for a blob");
 }

@@ -1,0 +1,9 @@
+# Leads on the cluster that needed no change, or got none
+
+All are from independent testers (models). Those that became fixes have files of their own.
+
+| Lead | What came of it |
+| --- | --- |
+| Blob requests name the node but not the cluster, so two clusters with the same ids at the same addresses might count each other's copies | By reading only. Off loopback the peer port needs a certificate of the cluster's own authority, and each `init` makes a new one. It takes two clusters from one `init`, which is K20 |
+| A member that is down is removed if stale DNS leads its name to another member | By reading only. The caller checks the name in the certificate, so the other member is not heard |
+| A node that cannot call the leader, though it can call the others, stays out of service | True, and `/ready` says so; the majority serves. Handing over for one voter was not built: under load single surveys go unanswered, and each change of leader delays acknowledgements. `known_issue_a_node_that_cannot_call_the_leader_serves_under_another` |

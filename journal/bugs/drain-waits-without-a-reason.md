@@ -1,0 +1,13 @@
+# A drain waited for a dead node without saying so
+
+**Found by** an independent tester (a model), as a lead from reading.
+
+**How it showed.** With one of four nodes down, `drain` and `remove` of another printed "Draining" and nothing more, for ever.
+
+**Cause.** Three copies are wanted, and only two nodes can take them. Waiting is right, since going on would leave two copies unasked, but the answer had no room for a reason.
+
+**Fix.** The answer names the obstacle, and the command prints it: the nodes that are down, or that no node is left.
+
+**Cost.** None.
+
+**Test.** `a_drain_that_waits_for_a_dead_node_names_it`.
