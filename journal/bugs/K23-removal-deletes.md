@@ -13,3 +13,12 @@
 **Two more ways,** which an independent tester (a model) found. A dead member held an upgraded cluster at level 1, where the budget still follows the disks, and removing it deleted 222,897 of 1,296,912 spans. The
 same refusal now stops that. And growing from one node to three under a given budget deletes half or more. That is kept: the budget is for all copies together, and the bytes really held then pass it. The manual says to
 raise it first.
+
+**And two after that,** from another independent tester (a model).
+
+| Find | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Five nodes were upgraded with one dead, which takes the override. 309,343 of 1.66 million spans expired | At level 1 the budget followed the members, and only `remove` was guarded | What is held when the first upgraded node speaks is granted, and until then whatever is held | `what_was_held_at_an_upgrade_stays_though_a_member_is_given_up_first` |
+| Under a given budget no removal was refused. The drain filled the other disks, and ingest stopped | The check compared budgets, and a given one ignores the disks | It also holds the traces against nine tenths of the disks that would be left | `a_removal_that_would_fill_the_other_disks_is_known_under_a_given_budget_too` |
+
+Suspending the budget until level 2 was the tester's suggestion. A dead member can hold a cluster at level 1 for good, and its disks would then fill.

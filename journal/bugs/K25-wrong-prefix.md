@@ -26,3 +26,7 @@ file had the same wrong prefix, all nodes were let in, found every blob absent (
 | A node that waited said only that it was starting | `/ready` gives the cause | `a_node_that_waits_for_its_store_leads_the_others` |
 
 A member that is down now holds back a move to the store until it returns or is removed.
+
+**At the upgrade.** Believing a node that an earlier release left opened another way, which an independent tester (a model) found: the first file to be checked won, though it alone had a wrong prefix. The two right nodes were kept from
+work, and the advised write-off deleted 300 of 300 traces. Members that have not yet told their store now count as unheard, and a node that has not looked for the blobs needs most files on its side. The test is
+`at_an_upgrade_most_files_choose_the_store_and_not_the_first`. On S3 the first start after the upgrade therefore waits for over half of all nodes.

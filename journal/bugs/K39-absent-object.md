@@ -12,3 +12,6 @@
 
 **Damaged objects.** An independent tester (a model) then cut objects short instead of deleting them, and the cluster stopped in the same way. Any failed read now raises a doubt, and so does a wrong size in a listing: with reads alone, each write-off uncovered only the next few. The object's size settles it, or its
 checksums if those failed or it counts as lost. The test is `an_object_that_is_cut_short_or_altered_is_not_a_copy`.
+
+**An absent bucket.** An independent tester (a model) started the store without its volume. Every request got 404, all blobs counted as lost, and the advised write-off cost 500 of 500 traces, which came back with the volume. Objects now count as
+absent only if a listing of the bucket succeeds after their 404s, which is one more request for each round of doubts. The same test covers it.

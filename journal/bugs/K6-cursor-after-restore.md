@@ -20,3 +20,8 @@ now also holds how many commits its table had. If that is fewer than the backup'
 (`known_issue_nor_does_one_that_had_come_further_than_the_newer_backup`). An exact answer needs all of the giver's standstills in the cursor; going back to the start after every restore would resend all that is kept.
 
 The first form of that fix took a cursor from before clocks were set back for a later one, and the simulation's clock tests caught it. "Later" now means later than any time that the table has reached.
+
+**An earlier clock.** An independent tester (a model) restored a backup on a machine whose clock showed a time before the follower's last page, and 528 of 1,200 traces were skipped, untold. The cursor lay in no standstill.
+A cursor that is over a second later than any time that the table has reached now goes back to the very start (`nor_does_one_that_is_dated_after_the_restored_clusters_clocks`). So does one that comes in the milliseconds
+before a restored cluster's first pulse, which costs repeats and no loss. **Left:** a follower that stays away until the new clock has passed its cursor. Holding the cursor's count of commits against the segments' stamps would
+show that, but stamps repeat after any step back of the clocks, so sound cursors would be rewound too.

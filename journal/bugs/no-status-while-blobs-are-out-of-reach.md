@@ -11,6 +11,9 @@ the route's limit. The simulation missed it because its door allows a read longe
 
 **Tried.** One limit of 1 s for everything was rejected on paper: an overloaded owner that is always over 1 s behind the feed would never give its accounts, since each new try asks for a later position.
 
+**What it uncovered.** `a_repeat_after_a_lost_checkpoint_puts_no_span_in_two_traces` then failed: three statuses counted 898 sealed spans as missing. Each had begun before the write-off and got its owners' accounts after it, so it did
+not know that it had to correct them. A status now corrects them whenever a blob was lost as it began.
+
 **Cost.** None seen.
 
 **Test.** `the_status_answers_within_its_routes_limit_while_blobs_are_out_of_reach`.

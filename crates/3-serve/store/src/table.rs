@@ -128,9 +128,13 @@ impl SegmentTable {
 
     /// Makes the segments committed up to this index visible, stamped with this time.
     pub fn publish(&mut self, through_index: u64, time_ns: i64) {
-        self.standstills.note(self.standstill_until(time_ns));
+        let step = self.standstill_until(time_ns);
+        self.standstills.note(step);
         self.clock.advance_to(time_ns);
-        self.reached_ns = self.reached_ns.max(time_ns);
+        // An outage that no clock measured counts as a day for one publication, which is no time that was reached.
+        if !step.is_long() {
+            self.reached_ns = self.reached_ns.max(time_ns);
+        }
         self.reveal(through_index, Bounds::at(time_ns));
     }
 

@@ -26,7 +26,7 @@ use crate::{BlobId, Peer, Registry};
 pub const BUCKET: NodeId = NodeId(u64::MAX);
 
 const REMOVALS_AT_ONCE: usize = 64;
-const LISTING_LIMIT: Duration = Duration::from_secs(30);
+pub(crate) const LISTING_LIMIT: Duration = Duration::from_secs(30);
 const RETRIES: usize = 3;
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 

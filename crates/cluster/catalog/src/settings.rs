@@ -85,6 +85,9 @@ impl Settings {
         let was_granting = self.has_second_level();
         match command {
             SettingsCommand::Introduce(node, profile) => {
+                if profile.level >= 2 {
+                    self.granted_bytes = self.granted(trace_bytes);
+                }
                 let implies_defaults = self.profiles.is_empty() || profile.is_original && self.profile(node).is_none();
                 let asked = profile.retention.clone().or(implies_defaults.then(Retention::default));
                 asked.iter().for_each(|asked| self.retention.lengthen(asked));
@@ -102,6 +105,12 @@ impl Settings {
             let inherited_bytes = if was_granting { 0 } else { trace_bytes.min(disks.pooled() / 2) };
             self.granted_bytes = self.granted_bytes.max(disks.placeable() / 2).max(inherited_bytes);
         }
+    }
+
+    /// Level 1 granted nothing, so what it held at the upgrade stands in, however many members are left.
+    fn granted(&self, trace_bytes: u64) -> u64 {
+        let is_upgraded = self.has_second_level() || self.profiles.values().any(|profile| profile.level >= 2);
+        if is_upgraded { self.granted_bytes } else { trace_bytes }
     }
 
     fn granted_after(&self, order: RetentionOrder) -> u64 {
@@ -124,18 +133,19 @@ impl Settings {
 impl State {
     pub fn kept(&self, members: &[Member]) -> Kept {
         let has_heard_all = !members.is_empty() && self.settings.unheard(members).next().is_none();
-        self.settings.retention.kept(self.room(members, self.settings.granted_bytes), has_heard_all)
+        self.settings.retention.kept(self.granted_room(members), has_heard_all)
     }
 
     pub fn kept_after(&self, order: RetentionOrder, members: &[Member]) -> Kept {
         self.kept(members).with(order, self.room(members, self.settings.granted_after(order)))
     }
 
-    /// The budget that would be left without this node, if traces would go because of that.
+    /// What the budget and the disks would allow without this node, if that is too little for the traces.
     pub fn budget_too_small_without(&self, node: NodeId, members: &[Member]) -> Option<u64> {
         let rest = Vec::from_iter(members.iter().filter(|member| member.id != node).cloned());
-        let of_one_copy = |members: &[Member]| self.kept(members).bytes / copies_among(members.len()) as u64;
-        (of_one_copy(&rest) < of_one_copy(members).min(self.segments.totals().bytes)).then(|| self.kept(&rest).bytes)
+        let allowed = |members: &[Member]| self.kept(members).bytes.min(self.granted_room(members).brim_bytes);
+        let of_one_copy = |members: &[Member]| allowed(members) / copies_among(members.len()) as u64;
+        (of_one_copy(&rest) < of_one_copy(members).min(self.segments.totals().bytes)).then(|| allowed(&rest))
     }
 
     /// The budget, divided by as many copies as the traces really have.
@@ -143,6 +153,10 @@ impl State {
         let (budget, bytes) = (self.kept(members).bytes, self.segments.totals().bytes);
         let held_bytes = self.blobs.bytes_held(bytes, copies_among(members.len()));
         (u128::from(budget) * u128::from(bytes)).checked_div(held_bytes.into()).map_or(budget, |bytes| bytes as u64)
+    }
+
+    fn granted_room(&self, members: &[Member]) -> Room {
+        self.room(members, self.settings.granted(self.segments.totals().bytes))
     }
 
     /// A node that is down still counts, so that an outage deletes nothing.
@@ -158,7 +172,7 @@ impl State {
         let (kept, settings) = (self.kept(members), &self.settings);
         let awaited = settings.unheard(members).filter(|_| !settings.retention.is_all_ordered());
         let awaited_nodes: Vec<u64> = awaited.map(|id| id.0).collect();
-        let room = self.room(members, settings.granted_bytes);
+        let room = self.granted_room(members);
         let disagrees = |id: &NodeId| {
             let file = settings.profile(*id).and_then(|profile| profile.retention.as_ref());
             awaited_nodes.is_empty() && file.is_some_and(|file| kept.with(file.into(), room) != kept)

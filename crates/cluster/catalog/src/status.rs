@@ -65,7 +65,9 @@ impl DraftStatus {
         let (mut total, mut hosts_by_node) = (self.status.ledger.clone(), BTreeMap::new());
         add_intake(&mut total, &intake.forgotten);
         intake.hosts.iter().for_each(|host| add_intake(&mut total, &host.ledger));
-        let is_in_doubt = self.written_off.has_pending_spans || !intake.unknown.is_empty();
+        // The owners' accounts are newer than this draft, and may be from after a write-off.
+        let may_be_written_off = self.written_off.has_pending_spans || self.status.storage.blobs_lost > 0;
+        let is_in_doubt = may_be_written_off || !intake.unknown.is_empty();
         let stored = if is_in_doubt { self.sealed + intake.were_pending } else { 0 };
         total.pending = total.stored.max(stored).saturating_sub(self.sealed) + self.withheld;
         self.written_off.restore_sealed(&mut total, stored);

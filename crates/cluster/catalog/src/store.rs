@@ -26,9 +26,14 @@ pub struct Store {
 }
 
 impl State {
-    /// Releases at level 1 do not say. Its file is then believed, or a lost bucket could never be written off.
+    /// Releases at level 1 do not say.
+    fn has_told_its_store(&self, node: NodeId) -> bool {
+        self.settings.profile(node).is_some_and(|profile| profile.level >= 2)
+    }
+
+    /// Most files are then believed without a look, or a lost bucket could never be written off.
     pub fn has_worked_with_unknown_store(&self, node: NodeId) -> bool {
-        self.has_known(node) && self.settings.profile(node).is_none_or(|profile| profile.level < 2)
+        self.has_known(node) && !self.has_told_its_store(node)
     }
 
     /// The members whose files must name a store before the first blob may go there. From then on, one whose file
@@ -42,7 +47,14 @@ impl State {
     /// Says why a node whose file names this place, or none, must not work.
     ///
     /// A place that is in use stands against any number of newcomers. Until one is, most of those that name one decide.
-    pub fn check_store(&self, node: NodeId, place: Option<&str>, members: &[Member]) -> Result<(), String> {
+    /// A node that `has_looked` for the cluster's blobs there need not wait for the others.
+    pub fn check_store(
+        &self,
+        node: NodeId,
+        place: Option<&str>,
+        has_looked: bool,
+        members: &[Member],
+    ) -> Result<(), String> {
         let others = || members.iter().map(|member| member.id).filter(|&id| id != node);
         let Some(place) = place else {
             let refusal = "the cluster's blobs are in an S3-compatible store, and this node's file has no [blobs.s3]";
@@ -56,11 +68,11 @@ impl State {
         let mut votes = BTreeMap::<&str, usize>::new();
         stores().for_each(|store| *votes.entry(&store.place).or_default() += 1);
         let own = 1 + votes.remove(place).unwrap_or(0);
-        let unheard = others().filter(|&id| self.settings.profile(id).is_none()).count();
+        let unheard = others().filter(|&id| !self.has_told_its_store(id)).count();
         match votes.into_iter().max_by_key(|&(_, votes)| votes) {
             Some((_, rivals)) if own > rivals + unheard => Ok(()),
             Some((rival, _)) => Err(differs(rival)),
-            None if own > unheard || self.blobs.has_blobs_in_bucket() => Ok(()),
+            None if own > unheard || has_looked && self.blobs.has_blobs_in_bucket() => Ok(()),
             None => Err("the node waits to hear which store the other nodes' files name".into()),
         }
     }
@@ -91,9 +103,10 @@ impl Catalog {
     /// Returns once the node may work with the store in its profile, and marks that as used.
     pub async fn agree_on_store(&self, profile: &mut Profile, s3: Option<&S3Config>) {
         let (id, place) = (self.id(), profile.store.as_ref().map(|store| store.place.clone()));
+        let looks = !self.read(|state| state.has_worked_with_unknown_store(id));
         let check = || {
             let members = self.members();
-            self.read(|state| state.check_store(id, place.as_deref(), &members))
+            self.read(|state| state.check_store(id, place.as_deref(), looks, &members))
         };
         let known = self.read(|state| state.settings.profile(id)?.store.clone());
         profile.store = known.filter(|known| Some(&known.place) == place.as_ref()).or(profile.store.take());
@@ -101,7 +114,7 @@ impl Catalog {
             return;
         }
         // Every file may have the same mistake. This comes first, so that the profile keeps the place that was used.
-        if let Some(s3) = s3.filter(|_| !self.read(|state| state.has_worked_with_unknown_store(id))) {
+        if let Some(s3) = s3.filter(|_| looks) {
             self.wait_until_sound(|| s3.check_holds_blobs(self)).await;
         }
         // Of two nodes that start at once, one at least must see the other's profile.

@@ -48,6 +48,22 @@ fn a_cursor_from_an_undone_history_skips_nothing() {
     }
 }
 
+#[test]
+fn nor_does_one_that_is_dated_after_the_restored_clusters_clocks() {
+    run(46, |world| async move {
+        let (mut cluster, mut follower) = (Cluster::start(world, Retention::default()).await, Follower::default());
+        let backup = restart(&mut cluster, None).await;
+        seal_many(&mut cluster, 10).await;
+        follower.catch_up(&cluster, 0).await;
+        cluster.hosts.iter().for_each(|host| host.jump_clock(-600 * SECOND.as_nanos() as i64));
+        restart(&mut cluster, Some(backup)).await;
+        let sealed = seal_many(&mut cluster, 30).await;
+        follower.expects_rewind = true;
+        follower.catch_up(&cluster, 1).await;
+        assert!(sealed.iter().all(|trace| follower.seen.contains_key(&trace.id)));
+    });
+}
+
 /// An older backup is restored, makes this many commits, and gives way to a newer one, which is 20 commits further.
 fn follow_across_two_restores(commits: usize) {
     run(45, move |world| async move {

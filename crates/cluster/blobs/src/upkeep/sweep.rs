@@ -19,13 +19,16 @@ const PAUSE: Duration = Duration::from_secs(10);
 /// Hours of the peak are millions of objects, so a sweep lists the recent ones, which change most, and so many others.
 const SLICE_OBJECTS: usize = 20_000;
 const SWEEP_LIMIT: Duration = Duration::from_secs(300);
+/// In case the store fails the first node, the others take turns at every sixth sweep.
+const STAND_IN_ROUNDS: usize = 6;
 
-/// One node does it, to save requests. It would be safe for all to.
+/// The first node that is up does most of it, to save requests. It would be safe for all to.
 pub(super) async fn run(node: Arc<Node>) {
     let mut slice_after = None;
-    for pause in std::iter::once(FIRST_PAUSE).chain(std::iter::repeat(PAUSE)) {
+    for (round, pause) in std::iter::once(FIRST_PAUSE).chain(std::iter::repeat(PAUSE)).enumerate() {
         sleep(pause).await;
-        if node.registry.peers().iter().find(|peer| peer.up).is_some_and(|first| first.id == node.id) {
+        let up = Vec::from_iter(node.registry.peers().into_iter().filter(|peer| peer.up));
+        if up.iter().position(|peer| peer.id == node.id).is_some_and(|rank| has_turn(rank, up.len(), round)) {
             let swept = timeout(SWEEP_LIMIT, sweep(&node, &mut slice_after)).await;
             if let Err(cause) = swept.unwrap_or_else(|late| Err(late.into())) {
                 tracing::warn!(%cause, "cannot clean the S3-compatible store");
@@ -33,6 +36,10 @@ pub(super) async fn run(node: Arc<Node>) {
             }
         }
     }
+}
+
+fn has_turn(rank: usize, nodes: usize, round: usize) -> bool {
+    rank == 0 || round % (STAND_IN_ROUNDS * (nodes - 1)) == STAND_IN_ROUNDS * (rank - 1)
 }
 
 async fn sweep(node: &Node, slice_after: &mut Option<BlobId>) -> std::io::Result<()> {
@@ -64,4 +71,14 @@ async fn sweep(node: &Node, slice_after: &mut Option<BlobId>) -> std::io::Result
     folder.remove(&ids).await?;
     node.count("removed_copies", ids.len() as u64);
     Ok(())
+}
+
+#[test]
+fn some_node_beside_the_first_sweeps_in_every_sixth_round() {
+    for nodes in [2, 3, 60] {
+        for round in 0..1000 {
+            let stand_ins = (1..nodes).filter(|&rank| has_turn(rank, nodes, round)).count();
+            assert_eq!(stand_ins, usize::from(round % 6 == 0));
+        }
+    }
 }

@@ -14,17 +14,20 @@ use tokio::time::{sleep, timeout};
 use crate::catalog::{Catalog, Replica};
 
 const ID: BlobId = BlobId { writer: NodeId(9), generation: 1, number: 20 };
+const DATA: BlobId = BlobId { number: 21, ..ID };
 /// Only so that a failing test ends.
 const HANG: Duration = Duration::from_secs(300);
 
 /// The blob is empty, so any other contents are damage.
 const SOUND: Option<&str> = Some("");
+const NO_BUCKET: Option<&str> = Some("every request gets 404");
 
 async fn serve(listener: TcpListener, stored: Arc<Mutex<Option<&'static str>>>) {
     loop {
         let (mut socket, mut head) = (BufReader::new(listener.accept().await.unwrap().0), String::new());
         while socket.read_line(&mut head).await.unwrap() > 2 {}
         let (status, body) = match (head.contains("list-type"), *stored.lock()) {
+            (_, NO_BUCKET) => ("404 Not Found", String::new()),
             (false, Some(contents)) if head.contains(&format!("{ID}.v1")) => ("200 OK", contents.to_owned()),
             (false, _) => ("404 Not Found", String::new()),
             (true, Some(contents)) => {
@@ -54,6 +57,7 @@ fn an_absent_object_is_lost_until_the_store_has_it_again() {
             // Older ones, which a lifecycle rule has taken.
             catalog.table.admit(&NewBlob { id: BlobId { number, ..ID }, bytes: 0, copies: vec![BUCKET] }).unwrap();
         }
+        catalog.table.admit(&NewBlob { id: DATA, bytes: 1, copies: vec![BUCKET] }).unwrap();
         catalog.table.admit(&NewBlob { id: ID, bytes: 0, copies: vec![BUCKET] }).unwrap();
         let (catalog, folder) = (Arc::new(Mutex::new(catalog)), tempfile::tempdir().unwrap());
 
@@ -68,7 +72,11 @@ fn an_absent_object_is_lost_until_the_store_has_it_again() {
             reqpath_blobs::Registry::barrier(&*registry).await.unwrap();
             assert_eq!(config.s3.as_ref().unwrap().check_holds_blobs(&*registry).await.is_ok(), is_there);
         }
-        let _blobs = Blobs::start(platform, registry, config).await.unwrap();
+        *stored.lock() = NO_BUCKET;
+        let blobs = Blobs::start(platform, registry, config).await.unwrap();
+        assert!(blobs.read(DATA, 0..1).await.is_err());
+        sleep(Duration::from_secs(3)).await;
+        assert!(!catalog.lock().table.has_lost_any(), "a bucket that is away has not lost its objects");
         // Nothing reads the blob, so only the listing can show its wrong size.
         for contents in [None, SOUND, Some("cut")] {
             *stored.lock() = contents;

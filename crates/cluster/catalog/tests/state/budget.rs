@@ -37,7 +37,7 @@ impl Rig {
     }
 
     fn may_work(&self, node: u64, place: Option<&str>, ids: &[u64]) -> bool {
-        self.state.check_store(NodeId(node), place, &members(ids)).is_ok()
+        self.state.check_store(NodeId(node), place, true, &members(ids)).is_ok()
     }
 }
 
@@ -135,4 +135,50 @@ fn most_founders_choose_the_store_and_no_newcomers_change_it() {
     rig.offer(1, 600, Some(("b/p", true)));
     (4..=6).for_each(|node| rig.offer(node, 600, Some(("b/", false))));
     assert!(!rig.may_work(6, Some("b/"), &[1, 2, 3, 4, 5, 6]));
+}
+
+#[test]
+fn at_an_upgrade_most_files_choose_the_store_and_not_the_first() {
+    let mut rig = Rig::with_nodes(3);
+    for node in 1..=3 {
+        let released = Profile { level: 1, ..Profile::default() };
+        rig.apply(Command::Settings(SettingsCommand::Introduce(NodeId(node), released))).unwrap();
+    }
+    rig.hold(1000, &[BUCKET]);
+    let may_work =
+        |rig: &Rig, node, place| rig.state.check_store(NodeId(node), Some(place), false, &members(&[1, 2, 3])).is_ok();
+    rig.offer(1, 600, Some(("b/typo", false)));
+    assert!(!may_work(&rig, 1, "b/typo"));
+    [2, 3].into_iter().for_each(|node| rig.offer(node, 600, Some(("b/p", false))));
+    assert!(may_work(&rig, 2, "b/p") && !may_work(&rig, 1, "b/typo"));
+}
+
+#[test]
+fn a_removal_that_would_fill_the_other_disks_is_known_under_a_given_budget_too() {
+    let mut rig = with_disks(&[600; 4]);
+    let blob = rig.blob().id;
+    rig.state.segments.add(blob, SegmentSummary { bytes: 650, ..SegmentSummary::default() }, 0);
+    for (budget, too_small) in [(2000, Some(1620)), (1620, None)] {
+        let order = RetentionOrder { disk_budget: Some(Budget::Bytes(budget)), ..RetentionOrder::default() };
+        rig.apply(Command::Settings(SettingsCommand::Retain(order))).unwrap();
+        assert_eq!(rig.state.budget_too_small_without(NodeId(4), &members(&[1, 2, 3, 4])), too_small);
+    }
+}
+
+#[test]
+fn what_was_held_at_an_upgrade_stays_though_a_member_is_given_up_first() {
+    let mut rig = Rig::with_nodes(0);
+    for node in 1..=5 {
+        let released = Profile { level: 1, capacity_bytes: Some(600), ..Profile::default() };
+        rig.apply(Command::Settings(SettingsCommand::Introduce(NodeId(node), released))).unwrap();
+    }
+    let blob = rig.blob().id;
+    rig.state.segments.add(blob, SegmentSummary { bytes: 480, ..SegmentSummary::default() }, 0);
+    rig.apply(Command::ForgetNode(NodeId(5))).unwrap();
+    for node in 1..=4 {
+        assert_eq!(rig.budget(&[1, 2, 3, 4]), 3 * 480);
+        rig.offer(node, 600, None);
+    }
+    rig.apply(Command::Settings(SettingsCommand::RaiseLevel(LEVEL))).unwrap();
+    assert_eq!(rig.budget(&[1, 2, 3, 4]), 3 * 480);
 }
