@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use reqpath_blobs::BUCKET;
 use reqpath_catalog::{Command, Join, PULSE_INTERVAL, ProposeError, Pulse, Rejection, Standing};
 use reqpath_platform::NodeId;
 use reqpath_records::SECOND_NS;
@@ -48,7 +49,8 @@ pub(crate) async fn run(context: Arc<Context>, address: String, url: String) {
     let mut load = Load { since: Instant::now(), busy_times: busy_times(&context), percent: 0 };
     loop {
         let (node, incarnation, stay) = (context.node, context.incarnation(), context.stay());
-        let cannot_reach = if stay.is_some() { context.exchange.cannot_reach() } else { probe(&context).await };
+        let mut cannot_reach = if stay.is_some() { context.exchange.cannot_reach() } else { probe(&context).await };
+        cannot_reach.extend(context.blobs.store_write_fault().map(|_| BUCKET));
         let applied = *context.catalog.applied().borrow();
         let pulse = Pulse {
             node,

@@ -132,6 +132,11 @@ impl Blobs {
         self.node.store_writes.cause().or_else(|| self.node.store_reads.cause())
     }
 
+    /// The same of its writes alone. It is tried again until it takes one, so this ends soon after the fault.
+    pub fn store_write_fault(&self) -> Option<String> {
+        self.node.store_writes.cause()
+    }
+
     /// Never returns bytes that fail their checksum. Works from the moment that `put` returns, on any node.
     pub async fn read(&self, id: BlobId, range: Range<u64>) -> Result<Bytes, BlobError> {
         self.node.read(self.class, id, range).await

@@ -13,12 +13,13 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reqpath_platform::owned;
+use reqpath_platform::{Class, owned};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::BlobCommand;
 use crate::node::Node;
+use crate::shelf::Claim;
 
 const TICK: Duration = Duration::from_secs(1);
 /// For readers that chose a blob just before its release.
@@ -34,8 +35,19 @@ pub(crate) fn start(node: &Arc<Node>) -> JoinSet<()> {
     if node.bucket.is_some() {
         tasks.spawn(owned(absence::run(node.clone())));
         tasks.spawn(owned(sweep::run(node.clone())));
+        tasks.spawn(owned(keep_trying_failed_store(node.clone())));
     }
     tasks
+}
+
+/// A node that its store fails gets no work, and so would never find out that it is mended. The blobs are never admitted.
+async fn keep_trying_failed_store(node: Arc<Node>) {
+    loop {
+        sleep(TICK).await;
+        if node.store_writes.cause().is_some() {
+            let _ = node.put(Class::Bulk, Claim::Freeing, Vec::new()).await;
+        }
+    }
 }
 
 /// Whether this node's table has caught up. Upkeep that fails is simply done again later.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use reqpath_blobs::BUCKET;
 use reqpath_platform::NodeId;
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 
@@ -9,6 +10,8 @@ use crate::{Bar, State};
 
 /// How long complaints must last, so that both ends of each broken path have been heard.
 const COMPLAINTS_SETTLE_NS: i64 = 600 * MILLISECOND_NS;
+/// If the store fails all, each has found that out within this time of the first.
+const STORE_COMPLAINTS_SETTLE_NS: i64 = 8 * SECOND_NS;
 /// A seat trails when it is this far behind the median seat, and that one is no further behind the clock than this.
 const TRAILING_NS: i64 = 2 * SECOND_NS;
 const TRAILING_FOR_NS_MAX: i64 = 3 * SECOND_NS;
@@ -41,7 +44,8 @@ impl Health {
         if self.view.is_none_or(|(seen, _)| seen != view) {
             (self.view, self.trailing) = (Some((view, now_ns)), None);
         }
-        let node = most_cut_off(state).or_else(|| self.too_slow(state)).or_else(|| fallen_silent(state))?;
+        let node = most_cut_off(state).or_else(|| self.too_slow(state)).or_else(|| fallen_silent(state));
+        let node = node.or_else(|| without_store(state))?;
         let last = state.roster.nodes().get(&node)?.bar;
         let length_ns = if now_ns - last.until_ns < BAR_NS_MAX { 2 * last.length_ns } else { 0 };
         let length_ns = length_ns.clamp(BAR_NS_MIN, BAR_NS_MAX);
@@ -75,6 +79,15 @@ impl Health {
 /// It loses its seat in any case. The bar keeps one that comes and goes from getting another at its next pulse.
 fn fallen_silent(state: &State) -> Option<NodeId> {
     state.roster.workers().map(|(_, worker)| worker.node).find(|&node| !state.roster.is_alive(node, state.now))
+}
+
+/// A worker that cannot write to the S3-compatible store, though half or more can. What it links would never be sealed.
+fn without_store(state: &State) -> Option<NodeId> {
+    let workers = state.roster.workers().filter_map(|(_, worker)| state.roster.nodes().get_key_value(&worker.node));
+    let (failed, served): (Vec<_>, Vec<_>) = workers.partition(|(_, node)| node.cannot_reach.contains(&BUCKET));
+    let has_lasted = |since_ns| state.now.uptime_ns - since_ns > STORE_COMPLAINTS_SETTLE_NS;
+    let (id, _) = failed.iter().find(|(_, node)| node.complaining_since_ns.is_some_and(has_lasted))?;
+    (failed.len() <= served.len()).then_some(**id)
 }
 
 /// The live worker at the end of the most broken paths between workers. One that has stopped pulsing comes first,

@@ -6,6 +6,7 @@ mod spread;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use reqpath_blobs::BUCKET;
 use reqpath_platform::NodeId;
 use reqpath_records::{SEATS, SECOND_NS, Seat};
 
@@ -54,7 +55,7 @@ impl Controller {
         let is_seated = |id: &NodeId| seated.contains(id);
         let waiting = roster.nodes().iter().filter(|(id, node)| node.is_alive(now) && !is_seated(id));
         let is_welcome = |&(&id, node): &(&NodeId, &Node)| {
-            let is_connected = !node.cannot_reach.iter().any(is_seated);
+            let is_connected = !node.cannot_reach.iter().any(|peer| is_seated(peer) || *peer == BUCKET);
             is_connected && !node.draining && barred != Some(id) && now.uptime_ns >= node.bar.until_ns
         };
         let mut newcomers = Vec::from_iter(waiting.clone().filter(is_welcome));

@@ -92,6 +92,23 @@ fn a_node_cut_off_from_its_peers_stays_out_until_it_reaches_them() {
 }
 
 #[test]
+fn a_node_that_the_store_fails_stays_out_until_it_is_served_unless_the_store_fails_all() {
+    for (failed, left) in [(&[1][..], &[2, 3][..]), (&[1, 2, 3], &[1, 2, 3])] {
+        let mut rig = Rig::with_nodes(3);
+        let fails = |nodes: &'static [u64]| {
+            |pulse: &mut Pulse| {
+                pulse.cannot_reach.extend(nodes.contains(&pulse.node.0).then_some(reqpath_blobs::BUCKET))
+            }
+        };
+        rig.run(4000, &[1, 2, 3], fails(&[1]));
+        rig.run(20_000, &[1, 2, 3], fails(failed));
+        assert_eq!(rig.workers(), left);
+        rig.run(200, &[1, 2, 3], |_| {});
+        assert_eq!(rig.workers().len(), 3);
+    }
+}
+
+#[test]
 fn a_trailing_node_is_benched_only_if_it_is_not_catching_up_and_the_others_have_room() {
     let workers_after = |speed_percent: i64, busy_percent| {
         let mut rig = Rig::with_nodes(3);
