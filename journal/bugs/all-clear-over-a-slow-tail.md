@@ -7,3 +7,4 @@
   An entry is unusual if clearly more exceed a time than used to exceed half of it, in three steps or more. Nobody is named for that alone.
 - **Cost:** none measured. A stall that lasts under 20 s is still passed over, so that one pause of a process is no finding.
 - **Test:** `a_few_very_slow_answers_get_no_all_clear_unless_they_are_usual_or_one_pause` in `crates/3-serve/api/tests/api/all_clear.rs`.
+- **Later:** with ten minutes of history a step is 40 s, so three steps kept the all-clear for over a minute. Two that make 50 s now do.

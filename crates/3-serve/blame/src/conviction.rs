@@ -1,5 +1,7 @@
 //! What speaks against blaming a service that no callee excuses: all that could not be seen around it.
 
+use std::ops::Range;
+
 use reqpath_records::Name;
 
 use crate::change::{BROKEN, Change};
@@ -7,13 +9,17 @@ use crate::culprit::{NEARLY, TOSS_UP};
 use crate::evidence::Edge;
 use crate::inquiry::Inquiry;
 use crate::lead::{BROKEN_CALLS_MIN, Complaint};
-use crate::purpose::is_proxy;
+use crate::purpose::{is_proxy, is_web, verb};
 use crate::{Culprit, Doubt, Fault, Party, Trouble};
 
 /// A caller floods a callee that serves this many times its usual rate, if it sends most of the rise.
 const FLOOD_FACTOR: f64 = 2.5;
 const KEPT_SHARE_MIN: f64 = 0.15;
 const SPARED_CALLS_MIN: f64 = 20.0;
+/// A proxy makes about one call for each request.
+const PASSED_ON_EACH: Range<f64> = 0.8..1.2;
+/// Only some spans are slow if their mean has grown this much more than the typical one.
+const UNEVEN_FACTOR: f64 = 1.5;
 
 impl Inquiry<'_> {
     pub fn convict(&self, mut culprit: Culprit, service: Name, complaint: Complaint) -> Culprit {
@@ -29,6 +35,12 @@ impl Inquiry<'_> {
         self.weigh_other_callers(&mut culprit);
         if !self.is_reported(culprit.party) && culprit.fault != Fault::Hangs && !edges.is_empty() {
             culprit.doubt(Doubt::Unreported, TOSS_UP);
+        }
+        if culprit.fault == Fault::Slow
+            && culprit.through.is_empty()
+            && self.may_wait_for_users(service, culprit.method)
+        {
+            culprit.doubt(Doubt::SlowUsers, TOSS_UP);
         }
         let is_waiting = matches!(culprit.fault, Fault::Hangs | Fault::Slow);
         let is_frozen = culprit.fault == Fault::Hangs && !self.evidence.is_live && !self.shows_strain(culprit.party);
@@ -108,6 +120,22 @@ impl Inquiry<'_> {
         if expected >= SPARED_CALLS_MIN && others.map(|it| it.2).sum::<f64>() <= 0.1 * expected {
             culprit.doubt(Doubt::OtherEnd(Party::Service(caller)), TOSS_UP);
         }
+    }
+
+    /// A request lasts from its first packet to its answer's last, so an entry's own time includes its users' links. They are
+    /// a likely cause at a proxy, which has little else to do, and where only some uploads are slow.
+    fn may_wait_for_users(&self, service: Name, method: Name) -> bool {
+        let Some(series) = self.evidence.series(service, method).filter(|it| self.evidence.is_entry(service, it))
+        else {
+            return false;
+        };
+        let [now, usual] = [self.contrast.hot, self.contrast.calm].map(|steps| series.over(steps));
+        let sent = self.evidence.edges_from(service).iter().flat_map(|edge| &edge.flow.series);
+        let passed_on = sent.filter(|call| call.method == method || !is_web(method) && is_web(call.method));
+        let calls_each = passed_on.map(|call| call.over(self.contrast.hot).spans).sum::<f64>() / now.spans;
+        let (now, usual) = (now.durations, usual.durations);
+        let are_some_slow = now.mean_ns() / usual.mean_ns() >= UNEVEN_FACTOR * now.typical_ns() / usual.typical_ns();
+        PASSED_ON_EACH.contains(&calls_each) || matches!(verb(method), "POST" | "PUT" | "PATCH") && are_some_slow
     }
 
     /// How many requests a proxy is not seen to pass on, if the troubled ones may be among them. It has little to do

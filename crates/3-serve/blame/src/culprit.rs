@@ -82,6 +82,8 @@ pub enum Doubt {
     Unchanged,
     /// The requests were given up by their users, sooner than they usually end.
     UsersLeft,
+    /// It is an entry, and may only be waiting for what its users send or take.
+    SlowUsers,
 }
 
 #[derive(Clone, Debug)]
@@ -106,7 +108,7 @@ impl Doubt {
             | Uncalled(party) | MaybeBehind(party) | Upstream(party) | Uncompared(party) | OtherEnd(party)
             | Shared(party) => Some(party),
             JudgedBySize | Sampled | Unreported | Unobserved | Proxied(_) | UnsureLinks | Gateway | Unconnected(_)
-            | BadRequests | InCompany | UnseenUpstream | OutOfReach | Unchanged | UsersLeft => None,
+            | BadRequests | InCompany | UnseenUpstream | OutOfReach | Unchanged | UsersLeft | SlowUsers => None,
         }
     }
 }

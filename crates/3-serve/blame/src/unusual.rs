@@ -23,6 +23,8 @@ const MOVED_MIN: f64 = 15.0;
 /// Very slow answers are unusual from this share on, if they come in this many steps, which one pause does not.
 const TAIL_SHARE_MIN: f64 = 0.005;
 const TAIL_STEPS_MIN: usize = 3;
+/// A pause seldom lies across the edge of two steps that are this long together.
+const TAIL_SECONDS_MIN: f64 = 50.0;
 /// Traffic has gone if this share is left, of at least this many requests. Against another hour it takes a smaller
 /// share, since traffic has its day and night.
 const LEFT_SHARE_MAX: f64 = 0.2;
@@ -281,9 +283,11 @@ impl Comparison<'_> {
     fn stalling(&self, series: &Series, now: &Figures, usual: &Figures) -> Option<Sign> {
         let has_grown = |&class: &usize| {
             let expected = now.spans * (usual.in_tail(class - 1) + 1.0) / usual.spans;
+            let steps = self.now.filter(|step| series.steps[step].in_tail(class) > 0.0);
+            let are_long = steps.len() > 1 && steps.sum(&self.timeline.seconds) >= TAIL_SECONDS_MIN;
             now.in_tail(class) >= SPANS_MIN.max(TAIL_SHARE_MIN * now.spans)
                 && is_beyond(now.in_tail(class), expected)
-                && self.now.filter(|step| series.steps[step].in_tail(class) > 0.0).len() >= TAIL_STEPS_MIN
+                && (steps.len() >= TAIL_STEPS_MIN || are_long)
         };
         let class = (1..now.tail.len()).rfind(has_grown)?;
         Some(Sign::Stalling { requests: now.in_tail(class), from_ns: TAIL_FROM_NS * (class as f64).exp2() })

@@ -177,6 +177,9 @@ async fn a_few_very_slow_answers_get_no_all_clear_unless_they_are_usual_or_one_p
     let stalling = pay(|tick| tick >= ONSET && tick % 50 == 0);
     assert!(verdict(&stalling).await.contains("requests to web POST /pay took over 4.19 s"));
     assert_eq!(verdict(&pay(|tick| tick % 50 == 0)).await, "Calm");
+    // With more history the steps are longer, and a minute is only two.
+    let login = |tick| hop("web", "POST /login", if tick >= 9_400 && tick % 80 == 0 { 4_000 } else { 300 });
+    assert_ne!(verdict(&play(0..1000, |tick| (tick % 10 == 0).then(|| login(tick)))).await, "Calm");
     assert_eq!(verdict(&pay(|tick| (9_500..9_506).contains(&tick))).await, "Calm");
 }
 

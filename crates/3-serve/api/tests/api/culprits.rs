@@ -377,6 +377,23 @@ async fn a_callee_that_was_a_little_slower_does_not_explain_a_frozen_caller() {
     assert_eq!(outline(&finding_in(&traces, cluster).await), "cart hangs");
 }
 
+#[tokio::test]
+async fn an_entry_that_may_be_waiting_for_its_users_is_not_named_surely() {
+    let scene = |method, callee_method, every: i64| {
+        move |broken, tick: i64| {
+            [hop("edge", method, if broken && tick % every == 0 { 900 } else { 1 }).calling([hop(
+                "web",
+                callee_method,
+                20,
+            )])]
+        }
+    };
+    assert_eq!(verdict(scene("GET /video", "GET /video", 1)).await, "edge slow?");
+    assert_eq!(verdict(scene("POST /photos", "PUT /files", 3)).await, "edge slow?");
+    assert_eq!(verdict(scene("POST /photos", "PUT /files", 1)).await, "edge slow");
+    assert_eq!(verdict(scene("GET /photos", "GET /files", 3)).await, "edge slow");
+}
+
 #[test]
 fn an_optional_callee_that_fails_during_an_outage_is_not_its_cause() {
     let traces = incident(|broken, _| {
