@@ -61,8 +61,12 @@ impl Span {
 
     /// Whether it is a call whose caller gave up or lost the connection.
     pub fn went_unanswered(&self) -> bool {
-        let is_silent = (self.status == 0 && self.resp_bytes == 0) || Breakdown::of(self.status).is_some();
-        self.failed() && self.kind == Kind::Client && is_silent
+        self.kind == Kind::Client && self.lacks_answer()
+    }
+
+    /// The same, for either side.
+    pub fn lacks_answer(&self) -> bool {
+        self.failed() && ((self.status == 0 && self.resp_bytes == 0) || Breakdown::of(self.status).is_some())
     }
 }
 

@@ -2,9 +2,11 @@
 
 use reqpath_records::{Instance, Kind, Span, Stuck};
 
+use crate::abandoned::Abandoned;
 use crate::containment::{contain, unmatch};
 use crate::greedy::Greedy;
 use crate::horizon::Horizon;
+use crate::late_calls::LateCalls;
 use crate::model::Model;
 use crate::report::describe_plans;
 use crate::tiers::Tiers;
@@ -45,6 +47,8 @@ pub struct InstanceLinker {
     pub instance: Instance,
     pub window: Window,
     engine: Engine,
+    late_calls: LateCalls,
+    abandoned: Abandoned,
     concurrency: f32,
     stuck: Vec<Stuck>,
     overflowed: bool,
@@ -62,7 +66,20 @@ impl InstanceLinker {
             Matcher::Greedy => Engine::Greedy(Greedy::default()),
         };
         let (window, concurrency, stuck, overflowed, idle_ns, failures, failed_ns) = Default::default();
-        InstanceLinker { instance, window, engine, concurrency, stuck, overflowed, idle_ns, failures, failed_ns }
+        let (late_calls, abandoned) = Default::default();
+        InstanceLinker {
+            instance,
+            window,
+            engine,
+            late_calls,
+            abandoned,
+            concurrency,
+            stuck,
+            overflowed,
+            idle_ns,
+            failures,
+            failed_ns,
+        }
     }
 
     /// Takes the service's model if it is much better informed, and no span in custody depends on the present one.
@@ -108,6 +125,11 @@ impl InstanceLinker {
             tiers.start_again();
             self.window.tally.forget_doubt();
         }
+        if let Engine::Belief(_) = self.engine {
+            let (fragments, tally) = (&mut self.window.fragments[earlier_fragments..], &mut self.window.tally);
+            self.late_calls.follow(finished, fragments, tally, horizon.watermark_ns);
+            self.abandoned.follow(finished, fragments);
+        }
         // A request that was open then has lost its earlier calls.
         if let Some(failed_ns) = self.failed_ns.filter(|&failed_ns| failed_ns <= horizon.watermark_ns) {
             unmatch(&mut self.window.fragments, earlier_fragments, failed_ns);
@@ -135,7 +157,8 @@ impl InstanceLinker {
     pub fn report(&self, with_plans: bool) -> InstanceReport {
         let tally = &self.window.tally;
         let expected_accuracy = match &self.engine {
-            Engine::Belief(tiers) => Some(tiers.expected_accuracy()).filter(|&it| tally.linked_calls > 0 || it < 1.0),
+            Engine::Belief(tiers) => Some(tiers.expected_accuracy() * self.late_calls.accuracy_factor())
+                .filter(|&it| tally.linked_calls > 0 || it < 1.0),
             Engine::Greedy(_) => (tally.linked_calls > 0).then_some(tally.confidence),
         };
         InstanceReport {

@@ -12,8 +12,11 @@
 //! - `routine` is the cheap one, for a process that has settled. It only follows what is known, and hands the process
 //!   back when that stops fitting.
 //!
+//! What either gives is then mended for `late_calls` and `abandoned` requests, whose calls come after they have left.
+//!
 //! It reads no clock, socket or disk, and the same batches at the same effort always give the same fragments.
 
+mod abandoned;
 mod belief;
 mod bidding;
 mod containment;
@@ -21,6 +24,7 @@ mod greedy;
 mod horizon;
 mod host;
 mod instance;
+mod late_calls;
 mod library;
 mod model;
 mod report;

@@ -6,7 +6,7 @@ from flask_service import make_app, make_pool, query
 from staging import THREADS, staged
 
 app = make_app(__name__)
-pool = make_pool("database:5432", THREADS // 2)
+pool = make_pool("database:5432", min(THREADS // 2, 32))
 
 
 def row_of(public_id: int) -> int:

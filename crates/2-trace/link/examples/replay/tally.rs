@@ -9,7 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::recording::Host;
 
-pub const HEADING: &str = "                            spans  ns/span  right   said  error  sure worst | exact  said error | \
+pub const HEADING: &str = "                            spans  ns/span  right   said  error  sure worst | exact  said error  sure right | \
                            held ms, mean p99 | flagged  background, incident, failed";
 pub const SURE: f32 = 0.9;
 /// The worst of an instance's 5 s counts if it has this many sure links.
@@ -132,6 +132,8 @@ struct Row {
     windows: FxHashMap<(Instance, i64), Mean>,
     exact: Mean,
     requests: Ratings,
+    /// Of the requests that are rated sure: the exact ones.
+    sure_exact: Mean,
     held_ns: Vec<i64>,
     /// Background work, links in an incident, and links of failed requests.
     special: [Mean; 3],
@@ -146,7 +148,7 @@ impl Row {
         let p99_ms = self.held_ns.get(self.held_ns.len() * 99 / 100).unwrap_or(&0) / 1_000_000;
         let special = self.special.map(|it| if it.1 > 0.0 { format!("{:6.2}", it.percent()) } else { "     -".into() });
         format!(
-            "{name:<24.24} {:8} {:8.0} {:6.2} {:6.2} {:5.1} {:6.0} {worst:5.0} | {:5.1} {:5.1} {:5.1} | {mean_ms:12} {p99_ms:4} | {:7.0} {}\n",
+            "{name:<24.24} {:8} {:8.0} {:6.2} {:6.2} {:5.1} {:6.0} {worst:5.0} | {:5.1} {:5.1} {:5.1} {:5.0} {:5.1} | {mean_ms:12} {p99_ms:4} | {:7.0} {}\n",
             self.cpu_ns.1,
             self.cpu_ns.0 / self.cpu_ns.1,
             self.right.percent(),
@@ -156,6 +158,8 @@ impl Row {
             self.exact.percent(),
             self.requests.0.percent(),
             self.requests.error(),
+            100.0 * self.sure_exact.1 / self.exact.1,
+            self.sure_exact.percent(),
             self.flagged.percent(),
             special.join(" "),
         )
@@ -189,6 +193,9 @@ pub fn report<'a>(
                 if span.kind == Kind::Server {
                     row.exact.add(!spoiled.contains(&span.id));
                     row.requests.add(fate.confidence, !spoiled.contains(&span.id));
+                    if fate.confidence >= SURE {
+                        row.sure_exact.add(!spoiled.contains(&span.id));
+                    }
                     row.held_ns.push(fate.held_ns);
                 } else if answer.is_judged {
                     let kinds = [answer.parent.is_none(), answer.is_in_incident, answer.has_failed];

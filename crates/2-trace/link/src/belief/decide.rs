@@ -152,7 +152,8 @@ impl Belief {
     /// Soft bids overstate the belief in no parent, which is rare unless the step or the class is odd.
     fn outweighs_no_parent(&self, claim: Claim, request: Slot) -> bool {
         let call = &self.board[claim.call];
-        if call.is_witnessed() && call.root().is_some_and(|root| self.belief_in_root(root, request) == 0.0) {
+        let is_anothers = call.root().is_some_and(|root| self.belief_in_root(root, request) == 0.0);
+        if call.is_witnessed() && is_anothers || call.is_kept {
             return claim.confidence(&self.board) > 0.5;
         }
         let weight = if call.unusual || call.is_tick() || call.follows_background() {
@@ -183,7 +184,8 @@ impl Belief {
                 return;
             }
             let mut path: Vec<_> = track.lattice.likely_path().filter(|arc| arc.claim > 0).copied().collect();
-            let old_calls = path.iter().take_while(|arc| board[arc.taken.message].start_ns < old_ns).count();
+            let is_due = |call: &Event| call.start_ns < old_ns && !call.is_kept;
+            let old_calls = path.iter().take_while(|arc| is_due(&board[arc.taken.message])).count();
             path.truncate(old_calls.max(if path.len() == DEPTH_MAX { DEPTH_MAX * 3 / 4 } else { 0 }));
             if path.is_empty() {
                 return;

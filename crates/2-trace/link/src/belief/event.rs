@@ -5,7 +5,7 @@ use super::board::{Name, Witness};
 use super::inputs::InputId;
 use super::order::TurnId;
 use crate::bidding;
-use crate::model::Class;
+use crate::model::{Class, Method};
 use crate::window::Slot;
 
 /// The end of a span that has none yet, or never will.
@@ -46,11 +46,15 @@ pub struct Event {
     pub kind: InputKind,
     /// It was sent in the same instant as the call before it.
     pub is_tied: bool,
+    /// It waits for its thread's next response.
+    pub is_kept: bool,
     pub class: Class,
     /// Some request was open when it began.
     pub is_within_request: bool,
     /// A call: just one was. A request: it was that one, for some call.
     pub was_alone: bool,
+    /// That request's method.
+    pub tenant: Option<Method>,
     /// The time of the only event that can have set a call off.
     pub sole_cause_ns: Option<i64>,
     /// The part of the reserve that an earlier call of background work bids.
@@ -79,6 +83,11 @@ impl Event {
     /// The request or the earlier call that its evidence is trusted to name.
     pub fn root(&self) -> Option<Slot> {
         self.name.filter(|name| name.error.is_some()).map(|name| name.root)
+    }
+
+    /// Whether it has a trusted name, or is about to.
+    pub fn is_named(&self) -> bool {
+        self.root().is_some() || self.is_kept
     }
 
     /// Whether more than its timing names its request.
@@ -142,6 +151,6 @@ impl Event {
     }
 
     pub fn is_stray(&self) -> bool {
-        !self.decided && (self.unusual || self.unclaimed() > STRAY_UNCLAIMED_MIN)
+        !self.decided && !self.is_kept && (self.unusual || self.unclaimed() > STRAY_UNCLAIMED_MIN)
     }
 }

@@ -57,7 +57,7 @@ impl Belief {
         for offer in 0..if places.is_empty() { 0 } else { old_calls } {
             let call = self.board.offers[offer].1;
             let is_unwanted =
-                !self.board[call].decided && self.board[call].unclaimed() > 0.5 && self.board[call].root().is_none();
+                !self.board[call].decided && self.board[call].unclaimed() > 0.5 && !self.board[call].is_named();
             if is_unwanted
                 && (!self.is_background(call) || self.board.lane(call).is_confirmed(None))
                 && self.effort.can_afford(self.board.work)

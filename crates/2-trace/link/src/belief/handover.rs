@@ -28,7 +28,8 @@ const WAITING_MAX: usize = 1 << 14;
 /// A pool has a limit once it has handed over so many connections in a row while full, without opening another.
 const HANDOVERS_MIN: u32 = 15;
 /// A worker keeps its own connection until it has responded. A pool has passed it on by then, at least this often.
-const PASSED_ON_SHARE_MIN: f32 = 0.35;
+/// The share wanders, and a queue that is lost once stays lost, so the second holds once the first has been passed.
+const PASSED_ON_SHARE_MIN: [f32; 2] = [0.35, 0.15];
 
 #[derive(Default)]
 struct Pool {
@@ -42,6 +43,7 @@ struct Pool {
     /// Fading counts of the responses that followed a return while it was full, and of those that found it taken again.
     responses: f32,
     passed_on: f32,
+    passes_on: bool,
     /// A connection that still counts as such if it is taken by this time.
     due: Option<(u16, i64)>,
 }
@@ -55,14 +57,15 @@ impl Pool {
     }
 
     fn is_limited(&self) -> bool {
-        self.handovers >= HANDOVERS_MIN && self.passed_on > PASSED_ON_SHARE_MIN * (self.responses + 2.0)
+        self.handovers >= HANDOVERS_MIN && self.passes_on
     }
 }
 
 #[derive(Default)]
 pub struct Handovers {
     watched_until_ns: i64,
-    /// A moving average of the open requests less the open calls.
+    /// The open requests less the open calls, at the message in hand, and a moving average of that.
+    surplus: i64,
     usual_surplus: f32,
     pools: FxHashMap<Endpoint, Pool>,
     /// The times of the inputs that have had no answer, oldest first.
@@ -108,7 +111,12 @@ impl Handovers {
         messages.sort_unstable();
         let prompt_ns = ((PROMPT_GAPS * typical_ns) as i64).clamp(MILLISECOND_NS / 2, 5 * MILLISECOND_NS);
         let mut calls = 0.0;
-        for (at_ns, is_end, slot) in messages {
+        let step = |&(_, is_end, slot): &(i64, bool, Slot)| {
+            if (window.span(slot).kind == Kind::Server) != is_end { 1 } else { -1 }
+        };
+        self.surplus = window.open_surplus() - messages.iter().map(step).sum::<i64>();
+        for message @ (at_ns, is_end, slot) in messages {
+            self.surplus += step(&message);
             match (window.span(slot).kind, is_end) {
                 (Kind::Server, false) => self.unanswered.push_back(at_ns),
                 (Kind::Server, true)
@@ -163,12 +171,12 @@ impl Handovers {
         let has_waiters = self.unanswered.front().is_some_and(|&input_ns| input_ns < at_ns - prompt_ns);
         let is_queue = self.queued_for == Some(span.peer);
         (self.last_return, self.failed_ns) = (None, if span.failed() { at_ns } else { self.failed_ns });
+        let mut has_spare = false;
         if let Some(pool) = self.pools.get_mut(&span.peer) {
             if pool.is_full(at_ns, prompt_ns, self.unanswered.len()) {
                 self.last_return = has_waiters.then_some((span.peer, span.local.port, at_ns));
             } else if is_queue {
-                // Nobody waits for a pool that has a connection to spare.
-                self.unanswered.retain(|&input_ns| input_ns >= at_ns - prompt_ns);
+                has_spare = true;
             }
             if span.went_unanswered() {
                 pool.connections.remove(&span.local.port);
@@ -179,6 +187,19 @@ impl Handovers {
             }
         }
         self.unanswered.push_back(at_ns);
+        if has_spare {
+            self.forget_waiters(at_ns, prompt_ns);
+        }
+    }
+
+    /// Nobody waits for a pool that has a connection to spare. But a pause makes one look so, and each waiter that is
+    /// forgotten shifts every later link. So after a short idle time as many stay as there are requests with no call out.
+    fn forget_waiters(&mut self, at_ns: i64, prompt_ns: i64) {
+        let pool = self.queued_for.and_then(|peer| self.pools.get(&peer)).filter(|it| it.handovers >= HANDOVERS_MIN);
+        let may_have_paused = pool.is_some_and(|it| it.free.front().is_none_or(|it| at_ns - it.1 < PAUSE_NS_MAX));
+        let kept = if may_have_paused { self.surplus.max(0) as usize } else { 0 };
+        let old = self.unanswered.partition_point(|&input_ns| input_ns < at_ns - prompt_ns);
+        self.unanswered.drain(..old.min(self.unanswered.len().saturating_sub(kept)));
     }
 
     /// Returns when the call was asked for, if it waited.
@@ -201,9 +222,10 @@ impl Handovers {
         };
         pool.free.iter().rposition(|&(port, _)| port == span.local.port).map(|place| pool.free.remove(place));
         pool.passed_on += f32::from(pool.due.take_if(|due| due.0 == span.local.port).is_some_and(|due| at_ns < due.1));
+        pool.passes_on = pool.passed_on > PASSED_ON_SHARE_MIN[usize::from(pool.passes_on)] * (pool.responses + 2.0);
         if !is_full {
             if self.queued_for == Some(span.peer) {
-                self.unanswered.retain(|&input_ns| input_ns >= at_ns - prompt_ns);
+                self.forget_waiters(at_ns, prompt_ns);
             }
             return None;
         }
@@ -228,7 +250,7 @@ impl Handovers {
             !pool.connections.is_empty()
         });
         if !self.pools.values().any(|pool| pool.is_full(now_ns, prompt_ns, self.unanswered.len())) {
-            self.unanswered.retain(|&input_ns| input_ns >= now_ns - prompt_ns);
+            self.forget_waiters(now_ns, prompt_ns);
         }
         self.unanswered.drain(..self.unanswered.len().saturating_sub(WAITING_MAX));
     }

@@ -5,6 +5,8 @@ use super::share::Share;
 /// Counts fade over this long, or over this many if that is longer.
 const MEMORY_NS: f32 = 1e9;
 const MEMORY_COUNT: f32 = 40.0;
+/// A long request is right or wrong as a whole, so the counts of calls cover this many requests too.
+const MEMORY_REQUESTS: f32 = 12.0;
 /// A few tell little, so each share starts from none in this many.
 const PRIOR_COUNT: f32 = 3.0;
 /// With more wrong links or surprise, a process cannot tell background work from calls that it has lost.
@@ -18,6 +20,8 @@ pub struct Health {
     wrong_links: Share,
     /// Of the requests decided: those with a surprising move or no search.
     surprised_requests: Share,
+    /// For each request: its links.
+    length: Share,
 }
 
 /// What counts keep over this time.
@@ -29,9 +33,11 @@ impl Health {
     /// Call it once a round.
     pub fn pass(&mut self, elapsed_ns: f32) {
         let kept = kept_over(elapsed_ns);
-        for share in [&mut self.lost_calls, &mut self.wrong_links, &mut self.surprised_requests] {
-            share.fade_down_to(kept, MEMORY_COUNT);
-        }
+        let calls = MEMORY_COUNT.max(MEMORY_REQUESTS * self.length.leaning_on(0.0, 1.0));
+        self.lost_calls.fade_down_to(kept, calls);
+        self.wrong_links.fade_down_to(kept, calls);
+        self.surprised_requests.fade_down_to(kept, MEMORY_COUNT);
+        self.length.fade_down_to(kept, MEMORY_COUNT);
     }
 
     pub fn note_link(&mut self, confidence: f32) {
@@ -43,7 +49,8 @@ impl Health {
         self.lost_calls.add(1.0, 1.0);
     }
 
-    pub fn note_request(&mut self, is_surprised: bool) {
+    pub fn note_request(&mut self, is_surprised: bool, links: usize) {
+        self.length.add(1.0, links as f32);
         self.surprised_requests.add(1.0, f32::from(is_surprised));
     }
 

@@ -60,6 +60,8 @@ pub struct Lane {
     pub bracket: Option<Bracket>,
     /// By witness: of its named calls that a search claimed, those that it gave to another request.
     pub overruled: [Share; Witness::Timing as usize],
+    /// Of its links to requests that had ended: those to the request that the call's thread answered next.
+    pub of_workers: Share,
 }
 
 impl Lane {
@@ -141,7 +143,7 @@ impl Lane {
                 let event = &mut events[slot as usize];
                 event.heat = if event.heat > 1e-3 { event.heat * heat_kept } else { 0.0 };
                 let unnamed = self.rate_per_ns * (self.lone_share.max(unbid_share) + event.heat);
-                event.reserve = match event.is_witnessed() {
+                event.reserve = match event.is_witnessed() || event.is_kept {
                     true => self.rate_per_ns * NAMED_SHARE,
                     false => unnamed + event.timer_bid + event.job_bid + event.arrival_bid,
                 };
@@ -155,10 +157,8 @@ impl Lane {
 }
 
 fn unclaimed_share(offers: &[(i64, Slot)], events: &[Event]) -> f32 {
-    let priced = offers
-        .iter()
-        .map(|&(_, slot)| &events[slot as usize])
-        .filter(|event| event.reserve > 0.0 && event.root().is_none());
+    let priced =
+        offers.iter().map(|&(_, slot)| &events[slot as usize]).filter(|event| event.reserve > 0.0 && !event.is_named());
     sharpen(priced.map(Event::unclaimed).sum::<f32>() / (offers.len() as f32 + 10.0), 1.0)
 }
 

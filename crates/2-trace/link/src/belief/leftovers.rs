@@ -52,7 +52,11 @@ impl Belief {
         let (event, lane) = (&self.board[call], self.board.lane(call));
         let is_waiting = self.is_queued() || self.board.handovers.is_common();
         let is_searched_well = self.health.is_well_explained() && !self.effort.is_cut_short() && !is_waiting;
-        let may_be_background = self.model.callee(event.class).may_be_background();
+        let callee = self.model.callee(event.class);
+        // Even a small share of a class is background work if that much of it goes on while the process is idle.
+        let goes_on_idle =
+            lane.presence.free_share() > 0.5 * callee.lone_share() && event.start_ns > self.going_on_until_ns;
+        let may_be_background = callee.may_be_background() || goes_on_idle;
         let is_apart = may_be_background && lane.prompted_share() < 0.5;
         let is_plain = event.is_tick() || is_apart && is_rare(lane) || !event.is_within_request && may_be_background;
         is_plain || is_searched_well && (is_apart || event.follows_background())
@@ -80,13 +84,15 @@ impl Belief {
             let is_bound = lane.presence.bound_share() > 0.5 || lane.is_confirmed(None);
             let is_likely_lone = !call.is_within_request || (is_tick || callee.is_background()) && !is_bound;
             let patience_ns = if is_likely_lone { BACKGROUND_PATIENCE_NS } else { PATIENCE_NS };
-            let is_unwanted =
-                self.leaders[slot as usize][0].1 < 0.1 && horizon.watermark_ns - call.end_ns > patience_ns;
+            let is_unwanted = !call.is_kept
+                && self.leaders[slot as usize][0].1 < 0.1
+                && horizon.watermark_ns - call.end_ns > patience_ns;
             let is_overdue = !(0..2 * UNDECIDED_NS_MAX).contains(&(horizon.watermark_ns - start_ns));
             if is_unwanted || is_overdue || earliest_ns.is_none_or(|earliest_ns| start_ns < earliest_ns) {
                 call.decided = true;
                 if !is_background {
                     (0..=window.followers_of(slot)).for_each(|_| self.health.note_lost_call());
+                    call.tenant.into_iter().for_each(|method| self.rater.note_own_leftover(method));
                 }
                 if !is_background || !is_likely_lone {
                     self.rater

@@ -20,6 +20,7 @@ impl Belief {
     }
 
     fn give(&mut self, call: Slot, request: Slot, inference: Inference, window: &mut Window) {
+        self.board.note_given(call, request);
         let event = &mut self.board[call];
         (event.decided, event.parent, event.confidence) = (true, Some(request), inference.confidence);
         self.model.callee_mut(event.class).observe(false);

@@ -74,7 +74,7 @@ use decide::Leaders;
 use effort::{Effort, Load};
 pub use event::NEVER_NS;
 use false_start::FalseStart;
-pub use health::Health;
+pub use health::{Health, kept_over};
 use hedges::Hedges;
 pub use inputs::Inputs;
 use lattice::Sums;
@@ -137,6 +137,8 @@ pub struct Belief {
     idle_share: f32,
     /// The last two arrivals, returns or responses of the rounds so far, each with whether it is an input.
     last_events: [(i64, bool); 2],
+    /// Until then the handler of an abandoned request may be making calls.
+    going_on_until_ns: i64,
     /// By method: how many requests have arrived.
     arrivals: Vec<u64>,
     // The rest are buffers.

@@ -7,7 +7,7 @@
 
 use std::ops::RangeInclusive;
 
-use reqpath_records::{Name, Span};
+use reqpath_records::{Kind, Name, Span};
 
 use super::Belief;
 use super::board::Board;
@@ -15,8 +15,9 @@ use super::event::NEVER_NS;
 use super::search::TRAILING_NS;
 use super::share::Share;
 use super::track::Track;
+use crate::abandoned::{GOES_ON_NS, is_abandoned};
 use crate::model::Method;
-use crate::window::{Changes, Window};
+use crate::window::{Changes, Phase, Window};
 
 const MEMORY_CALLS: f32 = 2000.0;
 /// Calls come in bursts, so it takes this many that should have been outside to make it half sure that none are.
@@ -105,6 +106,11 @@ impl Presence {
         (self.method_share > 0.5).then_some(self.method)
     }
 
+    /// The share of its calls that those outside every request show to be background work.
+    pub fn free_share(&self) -> f32 {
+        if self.is_free() { self.outside / (self.expected + 1.0) } else { 0.0 }
+    }
+
     pub fn is_free(&self) -> bool {
         self.is_consumer || self.outside >= OUTSIDE_CALLS_MIN.max(OUTSIDE_SHARE_MIN * self.calls)
     }
@@ -180,6 +186,7 @@ fn note_lone_requests(board: &mut Board, tracks: &[Track], periods: &[(i64, i64)
         board.lanes[usize::from(call.class.0)].presence.observe_tenant(tenant);
         if let Some(track) = tenant {
             (board[slot].was_alone, board[track.request].was_alone) = (true, true);
+            board[slot].tenant = Some(track.method);
         }
     }
 }
@@ -193,6 +200,11 @@ impl Belief {
             requests.map(|span| (span.start_ns, span.end_ns.unwrap_or(NEVER_NS).saturating_add(TRAILING_NS))).collect();
         if periods.len() <= SPARSE_REQUESTS_MAX {
             note_lone_requests(board, &self.tracks, &periods, changes);
+        }
+        let ended = changes.admitted.iter().chain(&changes.closed).filter(|&&it| window.phase(it) != Phase::Open);
+        let abandoned = ended.map(|&it| window.span(it)).filter(|it| it.kind == Kind::Server && is_abandoned(it));
+        if abandoned.count() > 0 {
+            self.going_on_until_ns = board.watermark_ns + GOES_ON_NS;
         }
         periods.sort();
         periods.dedup_by(|later, earlier| {

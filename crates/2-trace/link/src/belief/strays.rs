@@ -131,7 +131,7 @@ impl Belief {
         let is_stray = |call: &Slot| {
             let (event, claimed) = (&board[*call], self.leaders[*call as usize].iter().map(|it| it.1).sum::<f32>());
             let is_spoken_for = event.decided || event.is_tick() || event.follows_background();
-            claimed < CLAIMED_MAX && !is_spoken_for && event.root().is_none()
+            claimed < CLAIMED_MAX && !is_spoken_for && !event.is_named()
         };
         let offers = board.offers[place_from(&board.offers, from_ns)..].iter();
         let old = offers.take_while(|(start_ns, _)| *start_ns < board.watermark_ns - YOUNG_NS);

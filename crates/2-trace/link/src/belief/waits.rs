@@ -109,7 +109,7 @@ impl Belief {
         // The polls of a long request pass for a timer's ticks until it has ended.
         let is_tick = event.is_tick() && self.board.lane(call).unconfirmed_guesses == 0;
         let is_spoken_for = event.decided || is_tick || event.follows_background() || event.follows_arrival();
-        claimed < CLAIMED_MAX && !is_spoken_for && event.root().is_none()
+        claimed < CLAIMED_MAX && !is_spoken_for && !event.is_named()
     }
 
     /// By their ends.

@@ -153,3 +153,37 @@ fn a_workers_calls_stay_with_its_request_however_long_that_takes() {
     });
     assert_at_least(process.link().percent(), 99.0);
 }
+
+/// One thread reads the requests, and a pool serves them: a query, and then a wait of this long. Those that have queued are
+/// taken up in no strict order.
+fn thread_pool(threads: usize, per_second: f64, wait_ms: f64, seconds: f64) -> Process {
+    let (mut process, mut free_ns) = (Process::new(8), vec![EPOCH_NS; threads]);
+    let draw = |_| EPOCH_NS + ms(process.rng.random_range(0.0..1e3 * seconds));
+    let mut arrivals_ns: Vec<i64> = (0..(per_second * seconds) as usize).map(draw).collect();
+    arrivals_ns.sort_unstable();
+    let mut queue = Vec::new();
+    while !(arrivals_ns.is_empty() && queue.is_empty()) {
+        let thread = (0..threads).min_by_key(|&thread| free_ns[thread]).unwrap();
+        let arrived = arrivals_ns.partition_point(|&at_ns| at_ns <= free_ns[thread]).max(usize::from(queue.is_empty()));
+        queue.extend(arrivals_ns.drain(..arrived));
+        let arrived_ns = queue.remove(process.rng.random_range(0..queue.len()));
+        let (taken_ns, id) = (arrived_ns.max(free_ns[thread]), 100 + thread as u32);
+        free_ns[thread] = process.serve_one("GET /product", arrived_ns, |handler| {
+            (handler.request().thread, handler.request().end_thread) = (7, id);
+            handler.now_ns = taken_ns + handler.process.about_ns(4.0);
+            handler.call("SELECT", 20.0).thread = id;
+            handler.wait(wait_ms);
+        });
+    }
+    process
+}
+
+#[test]
+fn a_pools_thread_names_its_request_though_the_queue_keeps_no_order() {
+    assert_at_least(thread_pool(16, 200.0, 60.0, 12.0).link().percent(), 99.0);
+}
+
+#[test]
+fn calls_are_kept_for_a_pools_thread_through_a_long_wait_at_500_at_once() {
+    assert_at_least(thread_pool(1000, 80.0, 6000.0, 25.0).link().percent(), 97.0);
+}

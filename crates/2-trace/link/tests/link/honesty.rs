@@ -7,7 +7,7 @@ use reqpath_link::{HostLinker, Library, Options};
 use reqpath_records::{Fragment, Kind, Parentless, SECOND_NS, Span};
 
 use crate::evidence::prefork;
-use crate::process::{BATCH_NS, EPOCH_NS, Outcome, Process, ms, serve_shop};
+use crate::process::{BATCH_NS, EPOCH_NS, Outcome, Process, assert_at_least, ms, serve_shop};
 
 fn prefork_without_ids() -> Process {
     let mut process = prefork();
@@ -147,4 +147,38 @@ fn a_mark_for_unreadable_calls_is_never_linked() {
     process.serve("GET /page", 50.0, 0.0..3.0, |handler| handler.call("unreadable", 5.0).opaque = true);
     assert!(process.spans.iter().filter(|span| span.kind == Kind::Client).all(Span::is_blind_mark));
     assert!(process.link().links.is_empty());
+}
+
+#[test]
+fn a_little_background_work_to_a_callee_of_the_requests_raises_no_lasting_flag() {
+    let mut process = Process::new(8);
+    process.serve("GET /page", 5.0, 0.0..120.0, |handler| _ = handler.call("query", 10.0));
+    for _ in 0..140 {
+        let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..12e4));
+        process.background("query", at_ns);
+    }
+    let mut linker = HostLinker::new("host".into(), Options::default());
+    let flag = |batch| {
+        linker.step(batch, &Library::default());
+        linker.reports().iter().any(|report| report.below_floor)
+    };
+    let flags = process.batches().chunks(1).map(flag).collect::<Vec<_>>().split_off(240);
+    assert_at_least(process.link().percent(), 97.0);
+    let flagged = flags.iter().filter(|&&is_flagged| is_flagged).count();
+    assert!(10 * flagged < flags.len(), "flagged in {flagged} rounds of {}", flags.len());
+}
+
+#[test]
+fn requests_that_only_wait_are_not_sure_of_the_background_work_that_they_adopt() {
+    for seed in 0..12 {
+        let (mut process, mut at_ns) = (Process::new(seed), EPOCH_NS);
+        while at_ns < EPOCH_NS + ms(6e4) {
+            at_ns = process.serve_one("GET /poll", at_ns, |handler| handler.wait(300.0)) + ms(0.5);
+        }
+        for _ in 0..180 {
+            let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..6e4));
+            process.background("query", at_ns);
+        }
+        assert!(process.link().percent_sure_from(0.0) < 2.0, "seed {seed}");
+    }
 }

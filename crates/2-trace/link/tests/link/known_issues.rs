@@ -1,7 +1,6 @@
 //! Traffic on which a promise is still broken. Each test states the promise, and is expected to fail.
 
 use rand::Rng;
-use reqpath_records::Fragment;
 
 use crate::process::{EPOCH_NS, Handler, Process, assert_at_least, ms, serve_shop};
 
@@ -68,36 +67,16 @@ fn known_issue_loops_that_share_a_connection_are_told_apart() {
     assert_at_least(crate::rivals::loops(false).link().percent(), 90.0);
 }
 
-/// Half of the calls are sent 10 ms after their request's response.
-fn with_late_calls() -> Process {
+/// Nothing tells such calls from a timer's that keeps step with the requests.
+#[test]
+#[should_panic(expected = "is below 90%")]
+fn known_issue_a_periodic_request_that_lacks_its_late_call_is_not_sure() {
     let mut process = Process::new(1);
-    process.serve("POST /order", 10.0, 0.0..30.0, |handler| {
-        handler.call("store", 10.0);
-        handler.send_at(handler.now_ns + ms(10.0), "audit", 5.0);
-    });
-    process
-}
-
-#[test]
-#[should_panic(expected = "sure requests lack a call")]
-fn known_issue_a_request_that_lacks_a_late_call_is_not_sure() {
-    let process = with_late_calls();
-    let outcome = process.link();
-    let is_sure = |fragment: &&Fragment| match fragment {
-        Fragment::Request { request, confidence, .. } => {
-            request.start_ns > EPOCH_NS + ms(10_000.0) && *confidence >= 0.9
-        }
-        _ => false,
-    };
-    let sure: Vec<_> = outcome.fragments.iter().filter(is_sure).map(|fragment| Some(fragment.head().id)).collect();
-    let lacking = process.truth.iter().filter(|(call, request)| sure.contains(request) && !outcome.is_right(**call));
-    assert!(10 * lacking.count() <= sure.len(), "sure requests lack a call");
-}
-
-#[test]
-#[should_panic(expected = "not flagged")]
-fn known_issue_an_instance_that_loses_its_late_calls_is_flagged() {
-    let process = with_late_calls();
-    let outcome = process.link();
-    assert!(outcome.percent() >= 90.0 || outcome.linker.reports()[0].below_floor, "under 90% and not flagged");
+    for second in 0..100 {
+        process.serve_one("POST /sync", EPOCH_NS + ms(1e3 * f64::from(second)), |handler| {
+            handler.call("store", 1.0);
+            handler.send_at(handler.now_ns + ms(10.0), "audit", 5.0);
+        });
+    }
+    assert_at_least(process.link().percent_exact_if_sure_from(30.0), 90.0);
 }

@@ -13,6 +13,7 @@ mod hedges;
 mod hints;
 mod honesty;
 mod known_issues;
+mod late;
 mod models;
 mod pace;
 mod pauses;

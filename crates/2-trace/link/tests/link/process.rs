@@ -1,6 +1,6 @@
 //! A toy process that writes spans and remembers the truth, and an agent that feeds them to a linker.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -28,6 +28,8 @@ pub struct Process {
 pub struct Handler<'a> {
     pub process: &'a mut Process,
     pub now_ns: i64,
+    /// When its customer gave up, if so.
+    pub left_ns: Option<i64>,
     request: usize,
 }
 
@@ -102,10 +104,13 @@ impl Process {
     /// Returns the time of the response.
     pub fn serve_one(&mut self, method: &str, now_ns: i64, handle: impl Fn(&mut Handler)) -> i64 {
         let request = self.add(Kind::Server, method, now_ns, now_ns);
-        let mut handler = Handler { process: self, now_ns, request };
+        let mut handler = Handler { process: self, now_ns, left_ns: None, request };
         handle(&mut handler);
         handler.react();
         handler.request().end_ns = Some(handler.now_ns);
+        if let end_ns @ Some(_) = handler.left_ns {
+            *handler.request() = Span { end_ns, status: 0, error: Some(true), ..*handler.request() };
+        }
         handler.now_ns
     }
 
@@ -217,6 +222,26 @@ impl Outcome<'_> {
         let calls = || self.process.spans.iter().filter(is_counted);
         let sure = calls().filter(|call| self.links.get(&call.id).is_some_and(|(_, link)| link.confidence >= 0.9));
         100.0 * sure.count() as f64 / calls().count() as f64
+    }
+
+    /// Those that began from this second on, with their confidences.
+    pub fn requests_from(&self, second: f64) -> impl Iterator<Item = (&Span, f32)> {
+        self.fragments.iter().filter_map(move |fragment| match fragment {
+            Fragment::Request { request, confidence, .. } if request.start_ns >= EPOCH_NS + ms(second * 1e3) => {
+                Some((request, *confidence))
+            }
+            _ => None,
+        })
+    }
+
+    /// Of those that are rated 0.9 or more, the percentage that have just their own calls. It is 100 if none is.
+    pub fn percent_exact_if_sure_from(&self, second: f64) -> f64 {
+        let wrong = self.process.truth.iter().filter(|(call, _)| !self.is_right(**call));
+        let owners = wrong.flat_map(|(call, &request)| [request, self.links.get(call).map(|link| link.0)]);
+        let spoiled: BTreeSet<SpanId> = owners.flatten().collect();
+        let sure: Vec<_> = self.requests_from(second).filter(|(_, confidence)| *confidence >= 0.9).collect();
+        let inexact = sure.iter().filter(|(request, _)| spoiled.contains(&request.id)).count();
+        100.0 - 100.0 * inexact as f64 / sure.len().max(1) as f64
     }
 
     /// From this second on 99% of links are right and 90% sure, and in the end the instance is not flagged.

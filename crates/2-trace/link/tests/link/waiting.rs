@@ -8,12 +8,12 @@ use reqpath_records::Kind;
 
 use crate::process::{EPOCH_NS, Process, assert_at_least, ms};
 
-/// Ten connections, about nine of them busy, which `holds` says whether a request keeps after each of its calls.
-fn pooled(methods: &[&str], holds: bool) -> Process {
+/// Ten connections, which `holds` says whether a request keeps after each of its calls. With a call every 2.5 ms, about nine are busy.
+fn pooled(methods: &[&str], holds: bool, interval_ms: f64) -> Process {
     let (mut process, mut wants) = (Process::new(1), BinaryHeap::new());
     let mut at_ns = EPOCH_NS;
     while at_ns < EPOCH_NS + ms(20_000.0) {
-        at_ns -= ms(2.5 * methods.len() as f64 * process.rng.random::<f64>().ln());
+        at_ns -= ms(interval_ms * methods.len() as f64 * process.rng.random::<f64>().ln());
         wants.push(Reverse((at_ns, process.add(Kind::Server, "POST /order", at_ns, 0), 0)));
     }
     let mut freed_ns = [0; 10];
@@ -37,12 +37,12 @@ fn pooled(methods: &[&str], holds: bool) -> Process {
 
 #[test]
 fn a_call_that_waited_for_a_connection_belongs_to_the_request_that_waited() {
-    assert_at_least(pooled(&["SELECT", "SELECT", "UPDATE"], false).link().percent(), 95.0);
+    assert_at_least(pooled(&["SELECT", "SELECT", "UPDATE"], false, 2.5).link().percent(), 95.0);
 }
 
 #[test]
 fn only_the_first_call_of_a_transaction_waits() {
-    assert_at_least(pooled(&["BEGIN", "UPDATE", "COMMIT"], true).link().percent(), 95.0);
+    assert_at_least(pooled(&["BEGIN", "UPDATE", "COMMIT"], true, 2.5).link().percent(), 95.0);
 }
 
 #[test]
@@ -68,4 +68,21 @@ fn calls_written_in_one_packet_go_to_their_requests_in_order() {
         arrived_ns = now_ns + process.about_ns(3.0);
     }
     assert_at_least(process.link().percent_right_during(2.0..10.0), 97.0);
+}
+
+#[test]
+fn a_pools_queue_is_followed_through_a_pause() {
+    let mut process = pooled(&["SELECT", "SELECT", "UPDATE"], false, 2.1);
+    // At some moments the process stops for 40 ms, in the first 5 of which inputs still come.
+    for from_ns in [16, 12, 8, 4].map(|second| EPOCH_NS + ms(1e3 * f64::from(second))) {
+        let delayed = |at_ns: i64, is_input: bool| {
+            at_ns + if at_ns >= from_ns + if is_input { ms(5.0) } else { 0 } { ms(40.0) } else { 0 }
+        };
+        for span in &mut process.spans {
+            let is_request = span.kind == Kind::Server;
+            span.start_ns = delayed(span.start_ns, is_request);
+            span.end_ns = span.end_ns.map(|end_ns| delayed(end_ns, !is_request).max(span.start_ns));
+        }
+    }
+    assert_at_least(process.link().percent(), 90.0);
 }

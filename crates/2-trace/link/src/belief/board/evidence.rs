@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 
 use super::Board;
 use crate::belief::event::Event;
+use crate::belief::lane::Lane;
 use crate::belief::share::Share;
 use crate::window::{Changes, Phase, Slot, Window};
 
@@ -32,6 +33,12 @@ const WORKER_IDLE_NS_MAX: i64 = 10 * SECOND_NS;
 const MEMORY_REQUESTS: f32 = 200.0;
 /// The calls of a request this old are named before it ends, since timing alone would soon decide them.
 const LONG_REQUEST_NS: i64 = 2 * SECOND_NS;
+/// A class's calls are kept for their threads once this share of its links have gone to the thread's next response.
+const KEPT_SHARE_MIN: f32 = 0.7;
+/// Soon after this a call is overdue, and timing must decide it.
+const KEPT_NS_MAX: i64 = 19 * SECOND_NS;
+/// How much less likely that makes a request that has ended.
+const KEPT_RATIO: f32 = 0.01;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Witness {
@@ -85,8 +92,26 @@ struct Worker {
     calls: VecDeque<(Slot, SpanId)>,
     /// The latest start among the requests that it has answered.
     started_ns: i64,
+    /// When it last responded.
+    answered_ns: i64,
+    /// When its last call ended.
+    returned_ns: i64,
+    /// It has had two calls out at once before ever responding, as a thread for I/O has.
+    sends_for_others: bool,
     /// The requests that it has read and not answered.
     open: Vec<(Slot, SpanId)>,
+}
+
+impl Worker {
+    /// Whether it answered a later request while it had this one in hand. A pool's threads are handed requests that have
+    /// queued in no strict order, so there an earlier arrival proves nothing if calls were made since the last response.
+    fn was_overtaken(&self, request: &Span, window: &Window) -> bool {
+        let is_fresh =
+            |&(call, id): &(Slot, SpanId)| window.span(call).id != id || window.span(call).start_ns > self.answered_ns;
+        let was_handed_over =
+            sender(request) != request.thread && !self.calls.is_empty() && self.calls.iter().all(is_fresh);
+        request.start_ns < self.started_ns && !was_handed_over
+    }
 }
 
 #[derive(Default)]
@@ -96,10 +121,17 @@ pub struct Evidence {
     is_shared: bool,
     workers: FxHashMap<u32, Worker>,
     overtaking: Share,
+    keeps_calls: bool,
     /// By connection: the call that opened its transaction.
     transactions: FxHashMap<u32, (Slot, SpanId)>,
     /// By the slot of a root: the calls that are trusted to be its own, in order of start.
     chains: Vec<Vec<Slot>>,
+}
+
+impl Evidence {
+    fn are_workers_serial(&self) -> bool {
+        self.overtaking.part <= OVERTAKING_SHARE_MAX * self.overtaking.all
+    }
 }
 
 impl Board {
@@ -125,6 +157,31 @@ impl Board {
             }
         }
         self.follow_transactions(window, first_offer);
+        self.keep_calls_for_threads();
+    }
+
+    /// A pool's thread names its request only by responding. Until then its calls are no other request's, and no strays.
+    fn keep_calls_for_threads(&mut self) {
+        let is_kept = |lane: &Lane| {
+            let is_trusted = error_of(lane.overruled[Witness::Worker as usize]).is_some();
+            is_trusted && self.evidence.are_workers_serial() && lane.of_workers.leaning_on(0.0, 1.0) > KEPT_SHARE_MIN
+        };
+        let classes: Vec<bool> = self.lanes.iter().map(is_kept).collect();
+        if !std::mem::replace(&mut self.evidence.keeps_calls, classes.contains(&true)) && !self.evidence.keeps_calls {
+            return;
+        }
+        for &(start_ns, call) in &self.offers {
+            let (event, thread) = (&mut self.events[call as usize], self.marks[call as usize].thread);
+            let worker = self.evidence.workers.get(&thread);
+            let may_respond =
+                worker.is_none_or(|it| it.answered_ns < start_ns && (it.answered_ns > 0 || !it.sends_for_others));
+            let is_awaited = may_respond && self.watermark_ns - start_ns < KEPT_NS_MAX;
+            event.is_kept = classes[usize::from(event.class.0)]
+                && thread != 0
+                && is_awaited
+                && !event.is_witnessed()
+                && !event.is_tick();
+        }
     }
 
     /// Gives a call the request of an earlier span.
@@ -160,20 +217,22 @@ impl Board {
             let (span, evidence) = (window.span(slot), &mut self.evidence);
             let worker = evidence.workers.entry(sender(span)).or_default();
             if span.kind == Kind::Client {
+                worker.sends_for_others |= worker.answered_ns == 0 && span.start_ns < worker.returned_ns;
+                worker.returned_ns = span.last_ns();
                 worker.calls.push_back((slot, span.id));
                 continue;
             }
             if worker.started_ns != 0 {
-                evidence.overtaking.add_fading(1.0, f32::from(span.start_ns < worker.started_ns), MEMORY_REQUESTS);
+                evidence.overtaking.add_fading(1.0, f32::from(worker.was_overtaken(span, window)), MEMORY_REQUESTS);
             }
-            worker.started_ns = worker.started_ns.max(span.start_ns);
+            (worker.started_ns, worker.answered_ns) = (worker.started_ns.max(span.start_ns), span.last_ns());
             let is_own = |&(call, id): &(Slot, SpanId)| {
                 window.span(call).id == id && window.span(call).start_ns >= span.start_ns
             };
             made.extend(worker.calls.drain(..).filter(is_own).map(|(call, _)| (call, slot)));
         }
         self.follow_long_requests(window, changes, &mut made);
-        if self.evidence.overtaking.part <= OVERTAKING_SHARE_MAX * self.evidence.overtaking.all {
+        if self.evidence.are_workers_serial() {
             made.into_iter().for_each(|(call, request)| self.name(call, request, Witness::Worker));
         }
     }
@@ -258,7 +317,17 @@ impl Board {
             Some(Name { witness: Witness::Timing, .. }) => 1.0,
             Some(Name { root, error: Some(_), .. }) if roots.contains(&root) => NAMED_RATIO,
             Some(Name { error: Some(error), .. }) => error,
+            _ if self[call].is_kept && !self[roots[0]].is_open() => KEPT_RATIO,
             _ => 1.0,
+        }
+    }
+
+    /// The call has been given to this request.
+    pub fn note_given(&mut self, call: Slot, request: Slot) {
+        let Event { name, class, .. } = self[call];
+        let is_workers = name.is_some_and(|name| name.witness == Witness::Worker && name.root == request);
+        if !self[request].is_open() {
+            self.lanes[usize::from(class.0)].of_workers.add_fading(1.0, f32::from(is_workers), MEMORY_CALLS);
         }
     }
 

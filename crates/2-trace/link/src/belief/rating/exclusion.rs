@@ -11,6 +11,17 @@ use crate::window::{Slot, Window};
 const LINKS_MAX: usize = 16;
 
 impl Belief {
+    /// A request that has the process to itself fits any call between two waits, and has no rival. So such a link is only as
+    /// sure as it is that the class is no background work.
+    pub(super) fn limit_by_presence(&self, call: Slot, request: Slot) -> f32 {
+        let (event, support) = (&self.board[call], self.rater.supports[call as usize]);
+        if !event.was_alone || event.is_witnessed_for(request) || support.reached == 0.0 || support.left == 0.0 {
+            return 1.0;
+        }
+        let weakness = (support.weakness / support.reached).min(support.next_weakness / support.left);
+        1.0 - self.board.lane(call).presence.background_risk() / (1.0 + (-weakness).exp())
+    }
+
     /// For each of a request's links, in their order. It is empty if none is rated so.
     pub(super) fn rate_by_exclusion(&self, request: Slot, window: &Window) -> Vec<f32> {
         let links = window.links_of(request);

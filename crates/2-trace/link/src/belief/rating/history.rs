@@ -9,6 +9,8 @@ const COUNTS_MEMORY_REQUESTS: f32 = 100.0;
 /// A method makes a kind of call once if its mean count, with the calls left over, is this near to one. Wrong links move calls between its requests,
 /// but leave the mean alone.
 const ONCE_MARGIN: f32 = 0.12;
+/// With more, the calls are a loop's.
+const OPTIONAL_COUNT_MAX: f32 = 2.0;
 const LEFTOVERS_MEMORY_CALLS: f32 = 2000.0;
 const COUNT_FORGOTTEN: f32 = 1e-3;
 
@@ -19,6 +21,8 @@ pub struct MethodHistory {
     pub lost_paths: Share,
     pub misfits: Share,
     pub leftovers: Share,
+    /// The same for the calls that began while one of its requests alone was open.
+    pub own_leftovers: Share,
     requests: f32,
     /// The mean count of each class in a request.
     counts: Vec<(Class, f32)>,
@@ -64,8 +68,16 @@ impl History {
     pub fn pass(&mut self, kept: f32, surplus: i64) {
         self.backlog += (1.0 - kept) * (surplus.max(0) as f32 - self.backlog);
         let methods = self.methods.iter_mut();
-        let methods = methods
-            .flat_map(|it| [&mut it.doubt, &mut it.weakness, &mut it.lost_paths, &mut it.misfits, &mut it.leftovers]);
+        let methods = methods.flat_map(|it| {
+            [
+                &mut it.doubt,
+                &mut it.weakness,
+                &mut it.lost_paths,
+                &mut it.misfits,
+                &mut it.leftovers,
+                &mut it.own_leftovers,
+            ]
+        });
         let classes = self.classes.iter_mut().flat_map(|it| [&mut it.doubt, &mut it.contested, &mut it.unwanted]);
         methods
             .chain(classes)
@@ -88,6 +100,25 @@ impl History {
     pub fn note_call(&mut self, class: Class, is_unwanted: bool) {
         self.class(class).unwanted.add(1.0, f32::from(is_unwanted));
         self.unwanted.add(1.0, f32::from(is_unwanted));
+    }
+
+    /// The chance that a request lacks a call which its method seems to make only sometimes. Each wrong or lost call of that
+    /// class is one that a request lacks, and a plan that often misses the step takes it for optional.
+    pub fn risk_of_shortfall(&self, method: Method, classes: impl Iterator<Item = Class> + Clone) -> f32 {
+        let counts = self.methods.get(usize::from(method.0)).map_or(&[][..], |it| &it.counts);
+        let risks = counts.iter().filter(|(_, count)| (ONCE_MARGIN..OPTIONAL_COUNT_MAX).contains(count)).map(
+            |&(class, usual)| {
+                let shortfall = usual - classes.clone().filter(|&it| it == class).count() as f32;
+                let doubt =
+                    self.classes.get(usize::from(class.0)).map_or(0.0, |it| mean(it.doubt) + mean(it.leftovers));
+                if (ONCE_MARGIN..1.0 - ONCE_MARGIN).contains(&shortfall) {
+                    doubt * usual / (1.0 - shortfall)
+                } else {
+                    0.0
+                }
+            },
+        );
+        risks.sum::<f32>().min(1.0)
     }
 
     /// Learns from a request's calls. Returns by how many it differs in the classes that its method calls once.

@@ -32,6 +32,11 @@ impl Rater {
         method.into_iter().for_each(|method| self.history.method(method).leftovers.add(0.0, 1.0));
     }
 
+    /// For a call that is lost, and began while a request of this method alone was open.
+    pub fn note_own_leftover(&mut self, method: Method) {
+        self.history.method(method).own_leftovers.add(0.0, 1.0);
+    }
+
     /// For a link that no path makes.
     pub fn note_unsupported(&mut self, call: Slot) {
         self.supports[call as usize] = Support::default();
@@ -50,7 +55,7 @@ impl Belief {
             let call = self.board.offers[place].1;
             let event = &self.board[call];
             if !event.decided {
-                let is_wanted = event.root().is_some() || event.follows_arrival() || event.unclaimed() < 0.5;
+                let is_wanted = event.is_named() || event.follows_arrival() || event.unclaimed() < 0.5;
                 self.rater
                     .history
                     .unclaimed
@@ -137,12 +142,14 @@ impl Belief {
         }
         let (span, is_unsearched) = (window.span(request), track.closed_searches == 0 && !board.offers.is_empty());
         let classes = links.iter().map(|(call, _)| board[window.head_of(*call)].class);
+        let shortfall = history.risk_of_shortfall(method, classes.clone());
         let misfits = if span.failed() { 0.0 } else { history.count_misfits(method, classes) };
         history.leftovers.add(1.0, 0.0);
         history.method(method).leftovers.add(1.0, 0.0);
+        history.method(method).own_leftovers.add(1.0, 0.0);
         history.method(method).lost_paths.add(1.0, lattice.lost.min(1.0));
         let is_unexplained = is_unsearched || lattice.surprise > 0.5;
-        self.health.note_request(is_unexplained && board.chain(request).is_empty());
+        self.health.note_request(is_unexplained && board.chain(request).is_empty(), links.len());
         let length = log_count(links.len() as f32);
         let signs = RequestSigns {
             length,
@@ -165,6 +172,6 @@ impl Belief {
             rivals: log_share(rivals),
             ..WholeSigns::default()
         };
-        self.rater.leaving.push(Leaving { request, method, signs, whole });
+        self.rater.leaving.push(Leaving { request, method, signs, whole, shortfall });
     }
 }

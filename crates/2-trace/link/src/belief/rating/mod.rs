@@ -55,6 +55,8 @@ struct Leaving {
     method: Method,
     signs: RequestSigns,
     whole: WholeSigns,
+    /// The chance that it lacks a call which passes for optional.
+    shortfall: f32,
 }
 
 #[derive(Default)]
@@ -89,7 +91,7 @@ impl Belief {
         let mut leaving = std::mem::take(&mut self.rater.leaving);
         let crossings = find_crossings(&mut self.rater.reactions, &self.model.shapes);
         self.rater.reactions.clear();
-        for (Leaving { request, method, signs, whole }, owner) in leaving.drain(..).zip(0..) {
+        for (Leaving { request, method, signs, whole, shortfall }, owner) in leaving.drain(..).zip(0..) {
             let (crossings, mut worst_swap) = (crossings_of(&crossings, owner), 0.0_f32);
             for &(call, _) in window.links_of(request).iter().filter(|(call, _)| window.head_of(*call) == *call) {
                 let odds = odds_of_swap(crossings, self.board[call].start_ns);
@@ -110,7 +112,11 @@ impl Belief {
             let links = window.links_of(request).len();
             let stake = Stake::of(links, self.model.is_new(method), self.health.expected_accuracy());
             let confidence = self.rate(request, (of_process, signs, whole), stake, window);
-            window.release(request, confidence);
+            // Calls that were lost while a request of its method had the process to itself were such requests' own.
+            let confidence = confidence.min((-mean(self.rater.history.method(method).own_leftovers)).exp());
+            let confidence = confidence.min(1.0 - LACKING_PER_DOUBT * shortfall);
+            let limited = Stake::of_whole(self.health.expected_accuracy()).limit(confidence);
+            window.release(request, if self.rater.is_unheard { confidence } else { limited });
         }
         self.rater.leaving = leaving;
     }
@@ -137,6 +143,7 @@ impl Belief {
             let confidence = self.rater.self_check.corrections.links.apply(confidence);
             let confidence =
                 if self.board[head].is_witnessed_for(request) { confidence } else { of_order * confidence };
+            let confidence = confidence.min(self.limit_by_presence(head, request));
             let confidence = confidence.max(by_exclusion.get(place).copied().unwrap_or(0.0));
             #[cfg(feature = "signs")]
             trail::note(&self.rater, window.span(call).id, &link_signs.values());

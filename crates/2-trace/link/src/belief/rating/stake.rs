@@ -11,6 +11,8 @@ const PER_LINK: f32 = 0.05;
 const OF_LINKS_MAX: f32 = 5.0;
 const PER_LINK_AND_ERROR: f32 = 5.0;
 const HARMLESS_ERROR: f32 = 0.03;
+const PER_ERROR_OF_WHOLE: f32 = 10.0;
+const HARMLESS_ERROR_OF_WHOLE: f32 = 0.15;
 /// A request this long can spoil its seconds alone. If its method has no plan yet, each link adds this much.
 const LONG_LINKS_MIN: usize = 40;
 const PER_PLANLESS_LINK: f32 = 0.25;
@@ -26,6 +28,11 @@ impl Stake {
         };
         let error = (1.0 - expected_accuracy - HARMLESS_ERROR).max(0.0);
         Stake(1.0 + of_links + PER_LINK_AND_ERROR * links as f32 * error)
+    }
+
+    /// For a request as a whole. Where many links are wrong, its method's plan may lack a call that others always take.
+    pub fn of_whole(expected_accuracy: f32) -> Self {
+        Stake(1.0 + PER_ERROR_OF_WHOLE * (1.0 - expected_accuracy - HARMLESS_ERROR_OF_WHOLE).max(0.0))
     }
 
     pub fn limit(self, confidence: f32) -> f32 {
