@@ -193,7 +193,7 @@ impl<'a> Change<'a> {
     pub fn gave_up_early(&self) -> bool {
         let early = self.flow.series.iter().filter_map(|series| {
             let gave_up = series.over(self.contrast.hot).troubled(&[Trouble::GaveUp]);
-            let usual = series.over(self.usual_steps).durations;
+            let usual = series.over(self.usual_steps).without_given_up();
             (gave_up.ns <= gave_up.spans * (usual.mean_ns() + 2.0 * usual.variance().sqrt())).then_some(gave_up.spans)
         });
         2.0 * early.sum::<f64>() > self.now.troubled(&[Trouble::GaveUp]).spans

@@ -181,6 +181,12 @@ impl Figures {
         (count.max(0.0), ns / count.max(1.0))
     }
 
+    /// Those that were given up are taken to be alike, as a timeout makes them.
+    pub(crate) fn without_given_up(&self) -> Durations {
+        let (Troubled { spans, ns, .. }, all) = (self.troubled(&[Trouble::GaveUp]), self.durations);
+        Durations { count: all.count - spans, ns: all.ns - ns, squares: all.squares - ns * ns / spans.max(1.0), ..all }
+    }
+
     pub(crate) fn answered(&self, sorts: &[Answer]) -> f64 {
         sorts.iter().map(|&sort| self.answers[sort as usize]).sum()
     }

@@ -394,6 +394,15 @@ async fn an_entry_that_may_be_waiting_for_its_users_is_not_named_surely() {
     assert_eq!(verdict(scene("GET /photos", "GET /files", 3)).await, "edge slow");
 }
 
+#[tokio::test]
+async fn earlier_timeouts_do_not_make_a_timeout_a_usual_time() {
+    let scene = |broken, tick: i64| {
+        let request = move |stalls| web([if stalls { cart(2_000).timed_out() } else { cart(20) }]).failing_if(stalls);
+        (0..if broken { 15 } else { 1 }).map(move |member| request((tick + member) % 3 == 0))
+    };
+    assert_eq!(verdict(scene).await, "cart hangs");
+}
+
 #[test]
 fn an_optional_callee_that_fails_during_an_outage_is_not_its_cause() {
     let traces = incident(|broken, _| {
