@@ -1,6 +1,7 @@
 """Checks whose a span is where a socket alone does not tell: short connections, translation and rewritten titles."""
 
 import os
+import re
 import sys
 from collections import Counter
 from pathlib import Path
@@ -58,6 +59,8 @@ def known_issue_brief_connections_lose_their_process(host: Host) -> str:
     expect(found.total(), 400, f"spans in {found}")
     calls = ["orders client GET /orders", "stock client GET /stock", "billing client connect", "search client connect"]
     right = (found & Counter(dict.fromkeys(calls, 100))).total()
+    guessed = sum(map(int, re.findall(r"(\d+) connections_with_guessed_owner", agent.log.read_text())))
+    expect(guessed >= 400 - right, True, f"{guessed} counted guesses cover {400 - right} wrong owners")
     expect(right < 400, True, "the known issue still shows")
     return f"known issue: {right} of 400 spans have their process"
 

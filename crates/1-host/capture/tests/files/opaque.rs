@@ -380,9 +380,15 @@ fn a_short_request_on_a_connection_that_the_server_has_left_is_a_call() {
             assert_eq!(found.spans(Kind::Server).len(), 1);
         }
     }
+    let mut recording = tls13(&[]);
+    recording.ask(data(100)).answer(data(300)).wait_ms(2000).send(SERVER, Flag::Fin, b"");
+    assert_eq!(recording.ask(data(31)).send(SERVER, Flag::Reset, b"").read().calls()[1..], ["TLS 65004 ended"]);
     let after = |mut recording: Recording, bytes, flag| {
         recording.ask(data(100)).answer(data(300)).wait_ms(2000).ask(data(bytes));
-        recording.send(SERVER, flag, b"").read().calls().split_off(1)
+        let found = recording.send(SERVER, flag, b"").read();
+        let calls = found.calls().split_off(1);
+        assert_eq!(found.unseen("unparsed_bytes"), if calls.is_empty() { 5 + bytes as u64 } else { 0 });
+        calls
     };
     assert_eq!(after(tls13(&[]), 31, Flag::BareReset), ["TLS 65003 ended"]);
     assert_eq!(after(tls12("http/1.1"), 24 + 12, Flag::BareReset), ["TLS 65003 ended"]);
