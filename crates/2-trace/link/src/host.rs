@@ -277,6 +277,7 @@ impl HostLinker {
         for span in &newest.open {
             self.arrivals_of(span.instance, &mut arrivals).open.push(span);
         }
+        self.robbed.note_unlisted(batches);
         let horizon = self.horizon(newest.watermark_ns, is_final);
         let moved_ns = if self.rounds == 0 { 0 } else { horizon.watermark_ns - clamp_time(self.progress.watermark_ns) };
         let advance = |(linker, arrivals): (&mut InstanceLinker, &Arrivals)| {

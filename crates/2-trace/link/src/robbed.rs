@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use reqpath_records::{Fragment, Instance, Parentless, REQUEST_NS_MAX, Span, SpanId};
+use reqpath_records::{Batch, Fragment, Instance, Kind, Parentless, REQUEST_NS_MAX, Span, SpanId};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 /// Beyond this the oldest are forgotten. Most never come, since their agent has died or dropped them.
@@ -21,6 +22,18 @@ fn key_of(instance: Instance) -> SpanId {
 impl Robbed {
     pub(crate) fn note(&mut self, request: &Span) {
         self.0.insert(request.id, request.start_ns);
+    }
+
+    /// For the batches of one round, of which the matchers see only the last one's open spans. A request that an earlier
+    /// one lists, and that has neither ended nor stayed open, is out of their sight when its calls come.
+    pub(crate) fn note_unlisted(&mut self, batches: &[Batch]) {
+        let Some((newest, earlier @ [_, ..])) = batches.split_last() else { return };
+        let is_request = |span: &&Span| span.kind == Kind::Server;
+        let listed = earlier.iter().flat_map(|batch| &batch.open).filter(is_request);
+        let mut unlisted: FxHashMap<SpanId, &Span> = listed.map(|request| (request.id, request)).collect();
+        let seen = batches[1..].iter().flat_map(|batch| &batch.spans).chain(&newest.open);
+        seen.filter(is_request).for_each(|request| _ = unlisted.remove(&request.id));
+        unlisted.into_values().for_each(|request| self.note(request));
     }
 
     /// For the fragments of a linker that was given calls, and no list of the requests that were open.

@@ -11,7 +11,7 @@ use reqpath_blobs::BlobId;
 use reqpath_catalog::{Account, Arrival, Moment, Taken};
 use reqpath_link::Robbed;
 use reqpath_records::status::Ledger;
-use reqpath_records::{BATCH_SPANS_MAX, SECOND_NS, Seat, Span};
+use reqpath_records::{BATCH_SPANS_MAX, SECOND_NS, Seat, Span, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::doubt::Doubt;
@@ -67,6 +67,8 @@ pub(crate) struct Stored {
     pub due_ns: i64,
     #[serde(skip)]
     pub cut_ns: i64,
+    #[serde(skip)]
+    pub stream: StreamId,
 }
 
 impl Stored {
@@ -136,7 +138,8 @@ impl Book {
             (self.next_ordinal, self.watermark_ns) =
                 (ordinals.end, self.watermark_ns.max(watermark_ns).min(at.time_ns));
             let cut_ns = batch.cut_ns.min(at.time_ns);
-            self.unlinked.push_back(Stored { position, blob, bytes, ordinals, due_ns: cut_ns.max(horizon_ns), cut_ns });
+            let (due_ns, stream) = (cut_ns.max(horizon_ns), arrival.stream);
+            self.unlinked.push_back(Stored { position, blob, bytes, ordinals, due_ns, cut_ns, stream });
         }
     }
 

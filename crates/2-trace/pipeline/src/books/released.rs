@@ -50,7 +50,8 @@ pub(super) fn book_of(host: LeftHost, checkpoint: Option<Bytes>, due_ns: i64) ->
         given_up = (!rest.is_empty()).then(|| postcard::from_bytes::<GivenUp>(rest)).transpose()?;
     }
     // Position 0 is before all of the present feed, and keeps the old blobs from being released.
-    let stored = |((blob, bytes), ordinals)| Stored { position: 0, blob, bytes, ordinals, due_ns, cut_ns: due_ns };
+    let (position, cut_ns, stream) = (0, due_ns, Default::default());
+    let stored = |((blob, bytes), ordinals)| Stored { position, blob, bytes, ordinals, due_ns, cut_ns, stream };
     let batches = host.batches.into_iter().map(stored).filter(|batch| batch.ordinals.start >= first_ordinal);
     Ok(Book {
         next_ordinal: host.next_ordinal,

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use reqpath_catalog::{Group, StreamMemo};
 use reqpath_link::{InstanceReport, Robbed};
 use reqpath_platform::tagged;
-use reqpath_records::Name;
 use reqpath_records::status::Ledger;
+use reqpath_records::{Name, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::losses::Losses;
@@ -32,6 +32,8 @@ struct Appendix {
     robbed: Robbed,
     /// How long before it was due each batch was cut.
     overdue_ns: Vec<i64>,
+    /// Of each batch, unless all are of one.
+    batch_streams: Vec<StreamId>,
     losses: Losses,
     /// A next owner answers with these until its first step.
     reports: Option<Vec<InstanceReport>>,
@@ -41,7 +43,12 @@ impl Appendix {
     fn of(book: &Book) -> Self {
         let overdue_ns = book.batches().map(|batch| batch.due_ns.saturating_sub(batch.cut_ns)).collect();
         let (losses, reports) = (book.losses.clone(), book.work.reports.clone());
-        Appendix { streams: book.account.memo.clone(), robbed: book.robbed.clone(), overdue_ns, losses, reports }
+        let mut batch_streams = Vec::from_iter(book.batches().map(|batch| batch.stream));
+        if batch_streams.windows(2).all(|pair| pair[0] == pair[1]) {
+            batch_streams.clear();
+        }
+        let (streams, robbed) = (book.account.memo.clone(), book.robbed.clone());
+        Appendix { streams, robbed, overdue_ns, batch_streams, losses, reports }
     }
 
     fn add_to(self, book: &mut Book) {
@@ -50,6 +57,7 @@ impl Appendix {
         for (batch, overdue_ns) in book.unlinked.iter_mut().zip(self.overdue_ns.into_iter().chain(repeat(0))) {
             batch.cut_ns = batch.due_ns.saturating_sub(overdue_ns);
         }
+        book.unlinked.iter_mut().zip(self.batch_streams).for_each(|(batch, stream)| batch.stream = stream);
     }
 }
 

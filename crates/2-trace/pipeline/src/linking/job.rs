@@ -9,6 +9,7 @@ use reqpath_records::{Batch, Fragment, HostProgress, Linked, Name, Seat, Span, S
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
+use super::namesakes::Namesakes;
 use super::pace::Effort;
 use crate::Context;
 use crate::books::Stored;
@@ -21,6 +22,7 @@ pub(super) struct Linker {
     pub finished: Ordinals,
     /// It has had a batch. Survivors alone do not say which requests are open.
     knows_open_spans: bool,
+    namesakes: Namesakes,
 }
 
 pub(super) struct Job {
@@ -98,7 +100,8 @@ pub(super) async fn run(context: &Arc<Context>, jobs: Vec<Job>) -> Vec<Done> {
 
 impl Linker {
     pub fn new(host: Name, finished: Ordinals) -> Box<Self> {
-        Box::new(Linker { matcher: HostLinker::new(host, Options::default()), finished, knows_open_spans: false })
+        let matcher = HostLinker::new(host, Options::default());
+        Box::new(Linker { matcher, finished, knows_open_spans: false, namesakes: Namesakes::default() })
     }
 }
 
@@ -116,7 +119,7 @@ impl Job {
         let (began, mut output) = (Instant::now(), Output { batches: self.batches.len(), ..Output::default() });
         let mut batches = Vec::new();
         for stored in &self.batches {
-            match decode(stored, &mut bodies) {
+            match decode_for_linking(stored, &mut bodies, &mut self.linker.namesakes) {
                 Some(batch) => batches.push(batch),
                 None => output.lost.extend(stored.ordinals.clone()),
             }
@@ -186,7 +189,8 @@ impl Job {
 
     /// The host's own linker is past these spans, so they get one of their own.
     fn redo(&self, redo: &Redo, bodies: &mut Bodies, library: &Library, output: &mut Output) -> Linked {
-        let batches = redo.batches.iter().filter_map(|stored| decode(stored, bodies)).collect();
+        let mut namesakes = Namesakes::default();
+        let batches = redo.batches.iter().filter_map(|it| decode_for_linking(it, bodies, &mut namesakes)).collect();
         let mut batches = self.only(batches, |ordinal| redo.ordinals.binary_search(&ordinal).is_ok());
         let ids: FxHashSet<SpanId> = batches.iter().flat_map(|batch| &batch.spans).map(|span| span.id).collect();
         batches.iter_mut().for_each(|batch| batch.open.retain(|span| ids.contains(&span.id)));
@@ -217,6 +221,12 @@ fn decode(stored: &Stored, bodies: &mut Bodies) -> Option<Batch> {
     let body = bodies.next().expect("each batch was fetched")?;
     let mut batch = Batch::decode_stored(&body).expect("ingest read this batch, and blobs are checksummed");
     batch.spans.iter_mut().zip(stored.ordinals.clone()).for_each(|(span, ordinal)| span.ordinal = ordinal);
+    Some(batch)
+}
+
+fn decode_for_linking(stored: &Stored, bodies: &mut Bodies, namesakes: &mut Namesakes) -> Option<Batch> {
+    let mut batch = decode(stored, bodies)?;
+    namesakes.merge(stored.stream, &mut batch);
     Some(batch)
 }
 

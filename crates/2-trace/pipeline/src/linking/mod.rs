@@ -1,6 +1,7 @@
 //! Runs each host's linker whenever it has a batch, oldest first. Steps grow with a backlog. No host waits for another.
 
 mod job;
+mod namesakes;
 mod overdue;
 mod pace;
 mod pin;

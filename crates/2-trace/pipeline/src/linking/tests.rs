@@ -128,6 +128,7 @@ fn with_backlog() -> Book {
         ordinals: second * 1000..(second + 1) * 1000,
         due_ns: START_NS,
         cut_ns: (100 + second as i64) * SECOND_NS,
+        stream: Default::default(),
     };
     let mut book = Book::default();
     book.unlinked = (0..300).map(batch).collect();

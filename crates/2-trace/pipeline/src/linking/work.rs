@@ -19,7 +19,7 @@ use crate::stay::Stay;
 const STEP_NS_MAX: i64 = SECOND_NS;
 const STEP_SPANS_MAX: u64 = 50_000;
 /// Long enough for an agent to find another node, and too long for any trace that waits on it to be on time.
-const SILENT_AFTER_NS: i64 = 6500 * MILLISECOND_NS;
+pub(super) const SILENT_AFTER_NS: i64 = 6500 * MILLISECOND_NS;
 /// A batch of a backlog reaches up to 12 s past the horizon. One that claims more has a wrong clock.
 const AHEAD_OF_HORIZON_NS_MAX: i64 = 15 * SECOND_NS;
 /// A span that is unsealed after the slowest seat has linked this far past it belongs to a long request.
