@@ -1,7 +1,7 @@
 //! One host's turn on a thread: reads its batches, links them, and does what else needs its linker.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use reqpath_link::{HostLinker, InstanceReport, Library, Options, Robbed};
@@ -41,6 +41,8 @@ pub(super) struct Job {
     /// Those whose unsealed spans become survivors.
     pub old_batches: Vec<Stored>,
     pub saves: bool,
+    /// Set once its batches have been read and it has a thread.
+    pub computing_since: Arc<OnceLock<Instant>>,
 }
 
 /// A loan whose lender was lost.
@@ -81,6 +83,7 @@ pub(super) async fn run(context: &Arc<Context>, jobs: Vec<Job>) -> Vec<Done> {
     let (mut fetched, shared) = (fetch_each(context, &pieces).await.into_iter(), context.clone());
     let run_all = move || {
         let (began, library) = (Instant::now(), shared.library.copy());
+        jobs.iter().for_each(|job| _ = job.computing_since.set(began));
         let run = |job: Job| {
             let fetched: Vec<_> = fetched.by_ref().take(job.pieces().count()).collect();
             match fetched.into_iter().collect::<Result<Vec<_>, _>>() {

@@ -34,7 +34,7 @@ const GREEDY_CORES_MIN: f32 = 0.9;
 const GREEDY_SHARE_MIN: f32 = 0.45;
 /// And is, if it costs more than all the node's other hosts or, at its least effort, is this far behind them.
 const GREEDY_BEHIND_NS: i64 = 3 * SECOND_NS;
-/// So is one whose step has lasted this long while cores are idle. Its cost is known only when that ends.
+/// So is one whose step has computed this long while cores are idle. Its cost is known only when that ends.
 const GREEDY_STEP: Duration = Duration::from_secs(3);
 
 /// While a node hurries, its hosts have at most this effort, which about halves their cost for 0.2 points of links.
@@ -138,7 +138,7 @@ impl Pace {
 
 pub(super) fn find_greedy(hosts: &mut FxHashMap<Name, Book>, cores: usize, now: Moment) {
     let has_idle_cores = hosts.values().filter(|book| book.work.is_running()).count() < cores;
-    let overruns = |book: &Book| has_idle_cores && book.work.is_running() && book.work.has_waited(now, GREEDY_STEP);
+    let overruns = |book: &Book| has_idle_cores && book.work.has_computed_for(now, GREEDY_STEP);
     let cores_min = GREEDY_CORES_MIN.min(GREEDY_SHARE_MIN * cores as f32);
     let is_large = |book: &Book| book.work.pace.cores() > cores_min;
     if !hosts.values().any(|book| book.work.is_greedy || is_large(book) || overruns(book)) {

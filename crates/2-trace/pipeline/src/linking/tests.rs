@@ -159,3 +159,17 @@ fn a_backlog_behind_the_horizon_is_linked_in_order_of_time_and_within_a_bound() 
     books.hosts.values_mut().for_each(|book| book.sealed.insert_all(0..20_000));
     assert!(link_backlogs(&mut books, &[], 7).iter().all(|&seconds| seconds > 40));
 }
+
+#[test]
+fn a_host_that_waits_for_a_blob_is_not_left_behind_as_greedy() {
+    let (mut books, host) = (Books::default(), Name::new("host"));
+    let job = begin(books.hosts.entry(host).or_insert_with(with_backlog));
+    let mut is_greedy_later = || {
+        let later = Moment { instant: Instant::now() + Duration::from_secs(4), ..at(START_NS) };
+        pace::find_greedy(&mut books.hosts, 8, later);
+        books.hosts[&host].work.is_greedy
+    };
+    assert!(!is_greedy_later());
+    job.computing_since.set(Instant::now()).unwrap();
+    assert!(is_greedy_later());
+}

@@ -1,5 +1,6 @@
 //! What an owner keeps in memory for one host, and how a job is made from its book and entered in it.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use reqpath_catalog::Cost;
@@ -59,6 +60,7 @@ pub(crate) struct Work {
     /// How far its last batch reached, until it has been flushed.
     heard_ns: Option<i64>,
     began: Option<Instant>,
+    computing_since: Arc<OnceLock<Instant>>,
     saved: Option<Instant>,
     /// Since when its batches cannot be read.
     failing: Option<Instant>,
@@ -100,7 +102,12 @@ impl Work {
         plans.or_else(|| (!self.running).then(|| self.reports.clone().unwrap_or_default()))
     }
 
-    pub(super) fn has_waited(&self, now: Moment, time: Duration) -> bool {
+    /// Waiting for a blob does not count, since that is no fault of the host.
+    pub(super) fn has_computed_for(&self, now: Moment, time: Duration) -> bool {
+        self.running && self.computing_since.get().is_some_and(|&since| now.instant - since >= time)
+    }
+
+    fn has_waited(&self, now: Moment, time: Duration) -> bool {
         self.began.is_none_or(|began| now.instant - began >= time)
     }
 
@@ -194,7 +201,9 @@ impl Book {
             batches,
             redos,
             saves,
+            computing_since: Arc::default(),
         };
+        self.work.computing_since = job.computing_since.clone();
         (self.work.running, self.work.stopped, self.work.began) = (true, is_leaving, Some(now.instant));
         job
     }
