@@ -156,7 +156,7 @@ impl Stage {
         tracing::trace!(?took, lag_ms, sent_bytes, sealed = step.sealed.len(), "assembled");
         step.outgoing.into_iter().for_each(|(peer, message)| context.exchange.post_letters(peer, message));
         context.resent_letters.fetch_add(step.resent, Relaxed);
-        stay.sealing.push(step.sealed, step.origins);
+        stay.sealing.push(step.sealed, step.origins, slowest_ns);
         let mut assembled = stay.assembled.lock();
         (assembled.view, assembled.linked_ns) = (new_view.unwrap_or(assembled.view), linked_ns);
         (assembled.slowest_ns, assembled.held_spans) = (assembled.slowest_ns.max(slowest_ns), held_spans as u64);

@@ -49,10 +49,16 @@ pub(crate) struct SealQueue(Mutex<Queued>);
 struct Queued {
     lot: Lot,
     spans: usize,
-    /// When traces were added, and how many of those are left.
-    added: VecDeque<(Instant, usize)>,
+    added: VecDeque<Added>,
     lot_size: LotSize,
     inflow: Inflow,
+}
+
+/// The traces of one step of the assembler.
+struct Added {
+    at: Instant,
+    horizon_ns: i64,
+    traces_left: usize,
 }
 
 /// The traces of one commit, each with its origin. Those of one tree are together.
@@ -72,7 +78,7 @@ struct EncodedLot {
 
 impl Queued {
     fn waited(&self) -> Duration {
-        self.added.front().map_or(Duration::ZERO, |(since, _)| since.elapsed())
+        self.added.front().map_or(Duration::ZERO, |added| added.at.elapsed())
     }
 
     fn is_swamped(&self, after: Duration) -> bool {
@@ -81,12 +87,12 @@ impl Queued {
 }
 
 impl SealQueue {
-    pub fn push(&self, traces: Vec<Trace>, origins: Vec<Origin>) {
+    pub fn push(&self, traces: Vec<Trace>, origins: Vec<Origin>, horizon_ns: i64) {
         let (mut queued, spans) = (self.0.lock(), traces.iter().map(|trace| trace.spans.len()).sum());
         queued.inflow.note(spans, Instant::now());
         if !traces.is_empty() {
             queued.spans += spans;
-            queued.added.push_back((Instant::now(), traces.len()));
+            queued.added.push_back(Added { at: Instant::now(), horizon_ns, traces_left: traces.len() });
             queued.lot.traces.extend(traces);
             queued.lot.origins.extend(origins);
         }
@@ -94,6 +100,11 @@ impl SealQueue {
 
     pub fn spans(&self) -> usize {
         self.0.lock().spans
+    }
+
+    /// The horizon at which the first of them was assembled.
+    pub fn oldest_horizon_ns(&self) -> Option<i64> {
+        self.0.lock().added.front().map(|added| added.horizon_ns)
     }
 
     pub fn is_backed_up(&self) -> bool {
@@ -116,10 +127,10 @@ impl SealQueue {
         }
         let rest = Lot { traces: traces.split_off(count), origins: origins.split_off(count), ahead_ns: 0 };
         queued.spans -= spans;
-        while let Some((_, traces)) = queued.added.pop_front_if(|(_, traces)| *traces <= count) {
-            count -= traces;
+        while let Some(taken) = queued.added.pop_front_if(|added| added.traces_left <= count) {
+            count -= taken.traces_left;
         }
-        queued.added.front_mut().into_iter().for_each(|(_, traces)| *traces -= count);
+        queued.added.front_mut().into_iter().for_each(|added| added.traces_left -= count);
         Some(std::mem::replace(&mut queued.lot, rest))
     }
 }

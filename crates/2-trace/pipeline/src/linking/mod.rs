@@ -20,7 +20,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use reqpath_catalog::Group;
 use reqpath_link::Library;
-use reqpath_records::{Name, SECOND_NS};
+use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS};
 use tokio::time::{Instant, timeout};
 
 use self::job::{Done, Job};
@@ -37,6 +37,10 @@ const TASK_SPANS_MIN: u64 = 2_000;
 const TASK_HOSTS_MAX: usize = 64;
 /// Fragments wait in memory for the slowest seat's, so this bounds the memory.
 const AHEAD_OF_SLOWEST_NS_MAX: i64 = 10 * SECOND_NS;
+/// A backlog comes faster than it can be committed. So a seat that is late, and holds this many spans, links only so far
+/// past the slowest seat and past the traces that wait for its own commit.
+const CROWDED_SPANS_PER_CORE: usize = 5_000;
+const CROWDED_LEAD_NS: i64 = 3 * SECOND_NS;
 const UNACCEPTED_FRAGMENTS_PER_CORE_MAX: usize = 100_000;
 /// A host that asks for more than its share may hold the horizon back this far, and is then left behind.
 const GREEDY_HOLD_NS_MAX: i64 = 2 * SECOND_NS;
@@ -119,7 +123,7 @@ fn choose(stay: &Stay, books: &mut Books, hurry: &mut Hurry, now: Moment, room: 
         return Vec::new();
     }
     pace::find_greedy(&mut books.hosts, cores, now);
-    let until_ns = now.slowest_ns + AHEAD_OF_SLOWEST_NS_MAX;
+    let until_ns = links_until_ns(stay, now);
     let Books { hosts, leaving, seats, .. } = books;
     let is_leaving = |host| !leaving.is_empty() && leaving.contains(&Group::of(host));
     let due = hosts.iter_mut().filter(|(host, book)| book.is_due(now, until_ns, seats, is_leaving(**host)));
@@ -145,6 +149,15 @@ fn choose(stay: &Stay, books: &mut Books, hurry: &mut Hurry, now: Moment, room: 
         tasks.last_mut().expect("one was added").push(job);
     }
     tasks
+}
+
+fn links_until_ns(stay: &Stay, now: Moment) -> i64 {
+    let assembling = stay.assembled.lock().held_spans as usize;
+    let held = assembling + stay.unaccepted_fragments.load(Relaxed) + stay.sealing.spans();
+    if now.time_ns - now.slowest_ns > FINAL_WITHIN_NS && held > CROWDED_SPANS_PER_CORE * stay.context.cores() {
+        return stay.sealing.oldest_horizon_ns().into_iter().fold(now.slowest_ns, i64::min) + CROWDED_LEAD_NS;
+    }
+    now.slowest_ns + AHEAD_OF_SLOWEST_NS_MAX
 }
 
 fn finish(stay: &Stay, books: &mut Books, done: Done, now: Moment) {

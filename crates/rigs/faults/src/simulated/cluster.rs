@@ -171,6 +171,16 @@ impl Server {
         self.running.lock().node.as_ref().map_or(0, |node| node.pipeline.held_spans().0)
     }
 
+    /// In traces that wait for its next commit.
+    pub fn sealing_spans(&self) -> u64 {
+        self.running.lock().node.as_ref().map_or(0, |node| node.pipeline.held_spans().1)
+    }
+
+    /// Each piece of work on its processor then takes this long.
+    pub fn slow_compute(&self, delay: Duration) {
+        self.dials.lock().compute_delay = delay;
+    }
+
     /// Or until the operator has removed it.
     pub async fn wait_until_ready(&self) -> Result<()> {
         let readiness = async || {

@@ -270,11 +270,11 @@ impl Rig {
         let delay =
             |part, most| if parts == part || parts == 3 { dice.duration(most / 10..=most) } else { Duration::ZERO };
         let (compute, disk, network) = (delay(0, 2 * SECOND), delay(1, SECOND / 2), delay(2, SECOND / 3));
-        target.dials.lock().compute_delay = compute;
+        target.slow_compute(compute);
         target.host.disk.set_latency(Duration::ZERO..=disk + 2 * MILLISECOND);
         let address = target.host.address.clone();
         self.cluster.harm_network(lasting, move |it| it.slow_down(&address, network)).await;
-        target.dials.lock().compute_delay = Duration::ZERO;
+        target.slow_compute(Duration::ZERO);
         target.host.disk.set_latency(Duration::ZERO..=2 * MILLISECOND);
     }
 

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use reqpath_faults::Verdict;
-use reqpath_faults::simulated::{Fault, Limits, Rig, SECOND, Scenario, Strike};
+use reqpath_faults::simulated::{Fault, Limits, Rig, SECOND, Scenario, Server, Strike};
 use reqpath_records::FINAL_WITHIN_NS;
 use reqpath_sim::{Options, Window, Workload};
 use tokio::time::sleep;
@@ -100,4 +100,25 @@ fn a_leader_lost_while_links_are_half_full_costs_little() {
     let strikes = vec![Strike::at_worst(Fault::Lost, 25 * SECOND, SECOND)];
     let scenario = Scenario { strikes, ..crowded(Limits { bandwidth: Some(1.2e6), processor: None }) };
     assert!(keeps_working(&scenario).prompt_complete.percent() >= 99.0);
+}
+
+#[test]
+fn catching_up_after_an_outage_holds_few_seconds_of_traffic_in_memory() {
+    let (mut scenario, mut most) = (Scenario { nodes: 3, ..crowded(Limits::default()) }, 0);
+    scenario.options.seconds = Some(75.0);
+    survive_with(&scenario, async |rig| {
+        let servers = &rig.cluster.servers;
+        sleep(15 * SECOND).await;
+        servers.iter().for_each(Server::kill);
+        sleep(60 * SECOND).await;
+        servers.iter().for_each(Server::release);
+        servers[0].slow_compute(SECOND / 10);
+        for _ in 0..1000 {
+            sleep(SECOND / 25).await;
+            most = most.max(servers.iter().map(|server| server.held_spans() + server.sealing_spans()).sum());
+        }
+        Ok(())
+    });
+    println!("most {most}");
+    assert!(most < 10 * USUAL_SPANS_PER_S, "{most} spans were held");
 }
