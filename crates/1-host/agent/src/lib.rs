@@ -5,6 +5,7 @@
 mod clock;
 mod http;
 mod nodes;
+mod request_size;
 mod sender;
 mod shipper;
 mod split;

@@ -16,14 +16,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::Urls;
 use crate::clock::{ClusterTime, add_anchor};
 use crate::nodes::{Nodes, Place};
+use crate::request_size::RequestSize;
 use crate::shipper::Shared;
 
-/// A request's size falls to this after a failure or push-back, and then to a quarter each time, down to one batch.
-/// Otherwise a fleet's vain attempts would take several times the network that its spans do. It doubles with each
-/// request that is taken whole.
-const REQUEST_BYTES_WARY: usize = 64 << 10;
-const REQUEST_BYTES_MIN: usize = 1 << 10;
-const REQUEST_BYTES_MAX: usize = 2 << 20;
 /// After push-back, or when every node has failed.
 const PAUSE: Duration = Duration::from_millis(400);
 /// How long news of acknowledgements waits for a batch to travel with.
@@ -50,13 +45,13 @@ pub(crate) struct Sender {
     transport: Arc<dyn Transport>,
     nodes: Nodes,
     random: SmallRng,
-    request_bytes: usize,
+    size: RequestSize,
 }
 
 impl Sender {
     pub fn new(shared: Arc<Shared>, transport: Arc<dyn Transport>, urls: &Urls, mut random: SmallRng) -> Self {
         let nodes = Nodes::new(urls, &mut random);
-        Sender { shared, transport, nodes, random, request_bytes: REQUEST_BYTES_WARY }
+        Sender { shared, transport, nodes, random, size: RequestSize::new() }
     }
 
     pub async fn run(mut self) {
@@ -84,7 +79,7 @@ impl Sender {
                     Ok(ack) => return (request, ack),
                     Err(cause) => next_at = Instant::now() + self.handle_failure(&request, cause),
                 },
-                () = sleep_until(next_at), if self.nodes.can_ask_another() => self.send_less(),
+                () = sleep_until(next_at), if self.nodes.can_ask_another() => self.size.fall(),
             }
         }
     }
@@ -130,7 +125,7 @@ impl Sender {
     async fn next_shipment(&self) -> (Shipment, StreamReport) {
         let (order, report, (mut shipment, places)) = {
             let mut state = self.shared.state.lock();
-            let mut shipment = state.spool.shipment(self.request_bytes);
+            let mut shipment = state.spool.shipment(self.size.bytes);
             state.undated.hold_back(&mut shipment.0.batches);
             let stream = state.spool.due();
             (stream.order, stream.report(), shipment)
@@ -146,7 +141,8 @@ impl Sender {
     }
 
     async fn handle_ack(&mut self, Request { node, numbers, report, sent }: Request, ack: &Ack) {
-        self.nodes.answered(node, sent.elapsed(), ack.owner_url.as_deref());
+        let took = sent.elapsed();
+        self.nodes.answered(node, took, ack.owner_url.as_deref());
         let sample = ClusterTime::from_round_trip(sent, Instant::now(), ack);
         let stream_is_done = report.ended && numbers.is_none() && self.shared.state.lock().spool.is_oldest_due();
         let (order, spent_segments) = {
@@ -171,15 +167,11 @@ impl Sender {
         self.shared.acknowledged.notify_waiters();
 
         if numbers.is_some_and(|numbers| ack.next_number < numbers.end) {
-            self.send_less();
+            self.size.fall();
             sleep(self.pause()).await;
         } else {
-            self.request_bytes = (2 * self.request_bytes).clamp(REQUEST_BYTES_WARY / 8, REQUEST_BYTES_MAX);
+            self.size.rise(took, self.nodes.head_start(self.size.bytes));
         }
-    }
-
-    fn send_less(&mut self) {
-        self.request_bytes = (self.request_bytes / 4).clamp(REQUEST_BYTES_MIN, REQUEST_BYTES_WARY);
     }
 
     async fn retire_stream(&self, order: u64) {
@@ -196,7 +188,7 @@ impl Sender {
         let (error, took) = (format!("{}: {cause}", self.nodes.url(request.node)), request.sent.elapsed());
         tracing::debug!(error, ?took, "a shipment failed");
         self.nodes.failed(request.node, took);
-        self.send_less();
+        self.size.fall();
         if self.nodes.all_are_failing() && warning_is_due() {
             tracing::warn!(error, "no node takes shipments; still trying");
         }

@@ -37,9 +37,18 @@ fn a_cut_five_times_as_long_takes_no_more_memory() {
     assert!(cut_off_for(1200 * SECOND, 72) < 60.0);
 }
 
-/// A third of the agents then have links that carry five times what they need.
 #[test]
 fn backlogs_that_are_shipped_at_unequal_speeds_leave_traces_whole() {
+    return_on_narrow_links(5.0);
+}
+
+#[test]
+fn a_backlog_on_a_link_of_twice_the_need_leaves_traces_whole() {
+    return_on_narrow_links(2.0);
+}
+
+/// A third of the agents then have links that carry so many times what they need.
+fn return_on_narrow_links(times: f64) {
     for (seed, is_outage) in [(73, false), (74, true)] {
         let (_, history) = survive_with(&lasting(200 * SECOND, seed), async |rig: &Rig| {
             sleep(WARM).await;
@@ -49,7 +58,7 @@ fn backlogs_that_are_shipped_at_unequal_speeds_leave_traces_whole() {
             rig.fleet.uplink.set_cut(true);
             stopped().for_each(Server::kill);
             sleep(120 * SECOND).await;
-            narrow().zip(needs).for_each(|(link, need)| link.limit_bandwidth(Some(5.0 * need)));
+            narrow().zip(needs).for_each(|(link, need)| link.limit_bandwidth(Some(times * need)));
             stopped().for_each(Server::release);
             rig.fleet.uplink.set_cut(false);
             Ok(())
