@@ -75,10 +75,8 @@ fn limits_with_room_to_spare_cost_nothing() {
     assert!(keeps_working(&scenario).prompt_complete.percent() >= 99.0);
 }
 
-/// The backlog drains, but in one period of 10 s too slowly.
 #[test]
-#[should_panic(expected = "spans a second were sealed")]
-fn known_issue_a_burst_that_fills_the_links_leaves_a_backlog_that_drains() {
+fn a_burst_that_fills_the_links_leaves_a_backlog_that_drains() {
     keeps_working(&with_burst(4.0, crowded(Limits { bandwidth: Some(1e6), processor: None })));
 }
 
@@ -119,6 +117,5 @@ fn catching_up_after_an_outage_holds_few_seconds_of_traffic_in_memory() {
         }
         Ok(())
     });
-    println!("most {most}");
     assert!(most < 10 * USUAL_SPANS_PER_S, "{most} spans were held");
 }
