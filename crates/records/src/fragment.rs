@@ -23,7 +23,7 @@ pub struct Linked {
     pub outliving_calls: Vec<(SpanId, Call)>,
     /// The requests among the fragments whose calls may have left without them, in order.
     pub robbed: Vec<SpanId>,
-    /// The clocks that the host has had before a jump in this step.
+    /// The clocks that the host has had before, oldest first, if any may be news. A linker leaves this to its owner.
     pub former_clocks: Vec<FormerClock>,
     pub progress: HostProgress,
 }
@@ -59,11 +59,16 @@ impl Linked {
 }
 
 /// Times cannot tell which clock a span was timed by, since one that is set back repeats them.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FormerClock {
     /// It timed the spans before this ordinal, back to the clock before it.
     pub until_ordinal: u64,
     pub offset_ns: i64,
+}
+
+impl FormerClock {
+    /// For each host.
+    pub const KEPT_MAX: usize = 16;
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rayon::prelude::*;
 use reqpath_records::wire::Writer;
-use reqpath_records::{KnownHost, Linked, Name, Seat, Span, Trace, View};
+use reqpath_records::{FormerClock, KnownHost, Linked, Name, Seat, Span, Trace, View};
 use rustc_hash::FxHashMap;
 
 use crate::fleet::Fleet;
@@ -14,7 +14,9 @@ use crate::mail::{LANES, SeqHash, Standing, place, seat_at, shard_at};
 use crate::post::{Outbox, Post};
 use crate::progress::Progress;
 use crate::shard::{Shard, letters_in};
-use crate::wire::envelope::{Envelope, LETTERS, LOST_CALLS, MISSING_CALLS, MalformedMessage, NEWS, PROGRESS, Part};
+use crate::wire::envelope::{
+    Envelope, FORMER_CLOCKS, LETTERS, LOST_CALLS, MISSING_CALLS, MalformedMessage, NEWS, PROGRESS, Part,
+};
 use crate::wire::letters::Parcel;
 use crate::wire::{Glossaries, Glossary, Told};
 use crate::{ClockReport, Origin};
@@ -61,6 +63,8 @@ struct Stay {
     /// Not yet known to the fleet: from this seat's linkers, and from other seats'.
     own_progress: Vec<Progress>,
     other_progress: Vec<Progress>,
+    /// What the other seats have yet to hear.
+    former_clocks: Vec<(Name, FormerClock)>,
     /// The progress that each seat has told in the present view, this one included.
     told: BTreeMap<Seat, Told>,
     /// For the next step to return.
@@ -90,6 +94,7 @@ impl Stay {
             own_letters,
             own_progress,
             other_progress,
+            former_clocks: Vec::new(),
             told,
             done,
         }
@@ -204,7 +209,10 @@ impl Assembler {
         let mut by_shard = vec![Vec::new(); self.shards.len()];
         for &linked in linked {
             by_shard[self.shard_of(linked.progress.host)].push(linked);
-            linked.former_clocks.iter().for_each(|&former| self.fleet.clocks.note_former(linked.progress.host, former));
+            for &former in &linked.former_clocks {
+                self.fleet.clocks.note_former(linked.progress.host, former);
+                self.stay.former_clocks.push((linked.progress.host, former));
+            }
             self.stay.own_progress.push(Progress::of(&linked.progress));
         }
         let work = linked.iter().map(|linked| 2 * linked.fragments.len() + linked.unfinished.len()).sum();
@@ -273,6 +281,10 @@ impl Assembler {
                 LOST_CALLS => {
                     let calls: Vec<_> = postcard::from_bytes(bytes).map_err(MalformedMessage::undecodable)?;
                     calls.into_iter().for_each(|call| _ = self.fleet.lost_calls.note(call));
+                }
+                FORMER_CLOCKS => {
+                    let clocks: Vec<_> = postcard::from_bytes(bytes).map_err(MalformedMessage::undecodable)?;
+                    clocks.into_iter().for_each(|(host, former)| self.fleet.clocks.note_former(host, former));
                 }
                 NEWS => {
                     let news: Glossary = postcard::from_bytes(bytes).map_err(MalformedMessage::undecodable)?;
@@ -367,8 +379,14 @@ impl Assembler {
         let missing_calls = encode_unless(missing_calls.is_empty(), &missing_calls);
         let lost_calls = std::mem::take(&mut self.fleet.lost_calls.news);
         let lost_calls = encode_unless(lost_calls.is_empty(), &lost_calls);
-        let for_all =
-            [Part::of(PROGRESS, &hosts.0), Part::of(MISSING_CALLS, &missing_calls), Part::of(LOST_CALLS, &lost_calls)];
+        let former_clocks = std::mem::take(&mut self.stay.former_clocks);
+        let former_clocks = encode_unless(former_clocks.is_empty(), &former_clocks);
+        let for_all = [
+            Part::of(PROGRESS, &hosts.0),
+            Part::of(MISSING_CALLS, &missing_calls),
+            Part::of(LOST_CALLS, &lost_calls),
+            Part::of(FORMER_CLOCKS, &former_clocks),
+        ];
         let is_for_all = horizon_moved || for_all.iter().any(|part| !part.bytes.is_empty());
         let has_news = |&seat: &Seat| is_for_all || self.bytes_for(seat) > 0;
         let peers: Vec<Seat> = self.peers().filter(has_news).collect();

@@ -26,7 +26,6 @@ const UNCERTAINTY_NS_MIN: i64 = MILLISECOND_NS;
 const UNKNOWN_UNCERTAINTY_NS: i64 = 500 * MILLISECOND_NS;
 /// Samples from before a jump keep arriving for as long as agents may be late.
 const UNSETTLED_NS: i64 = 10 * SECOND_NS;
-const FORMER_CLOCKS_MAX: usize = 16;
 const FAR_OFF_NS: i64 = SECOND_NS;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,7 +68,7 @@ struct Clock {
     stepped_ns: Option<i64>,
     /// Most of its samples contradicted the previous solution too.
     was_doubted: bool,
-    /// Oldest first. Only the seat that links the host knows them, and it seals the traces that begin there.
+    /// Oldest first. Every seat is told, since one that has handed the host over still seals traces that begin there.
     former: Vec<FormerClock>,
 }
 
@@ -118,9 +117,9 @@ impl Clocks {
 
     pub(crate) fn note_former(&mut self, host: Name, former: FormerClock) {
         let known = &mut self.clocks.entry(host).or_default().former;
-        // A new linker reads some batches again.
+        // A next owner tells them again.
         known.retain(|known| known.until_ordinal < former.until_ordinal);
-        known.drain(..known.len().saturating_sub(FORMER_CLOCKS_MAX - 1));
+        known.drain(..known.len().saturating_sub(FormerClock::KEPT_MAX - 1));
         known.push(former);
     }
 

@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use reqpath_records::{
-    Batch, ClockAnchor, FormerClock, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS, Span,
+    Batch, ClockAnchor, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS, Span,
 };
 use rustc_hash::FxHashMap;
 
@@ -15,8 +15,6 @@ use crate::{InstanceReport, Library, Options, Robbed};
 
 /// How often a node steps its linkers. Matching two batches together costs a fifth less than matching each as it comes.
 pub const STEP_NS: i64 = 500 * MILLISECOND_NS;
-/// Between the watermarks of a running agent's batches.
-const BATCH_GAP_NS_MAX: i64 = SECOND_NS;
 /// Batches closer together than this are matched as one round.
 const ROUND_NS_MIN: i64 = 200 * MILLISECOND_NS;
 /// The same for a calm host, and for one that is hurried too. The longer the round, the later a slowdown is noticed.
@@ -52,22 +50,12 @@ pub struct HostLinker {
     progress: HostProgress,
     /// It must outlive the linker, so whoever saves the models keeps this too.
     pub robbed: Robbed,
-    anchored: Option<Anchored>,
     /// Of an agent that was restarted and has had no answer yet. Only its first anchor tells which clock timed them.
     unanchored: Vec<Batch>,
     /// Here or on an earlier owner. Until then nothing says that one will come.
     has_had_anchor: bool,
     /// The watermark when all unfinished spans were last announced.
     announced_ns: i64,
-}
-
-/// The newest batch that had an anchor.
-#[derive(Clone, Copy)]
-struct Anchored {
-    anchor: ClockAnchor,
-    watermark_ns: i64,
-    /// The ordinal after its spans.
-    until_ordinal: u64,
 }
 
 /// One instance's share of a round.
@@ -131,7 +119,6 @@ impl HostLinker {
             places: FxHashMap::default(),
             progress,
             robbed: Robbed::default(),
-            anchored: None,
             unanchored: Vec::new(),
             has_had_anchor: false,
             announced_ns: 0,
@@ -198,22 +185,7 @@ impl HostLinker {
             }
         }
         let failed = batches.iter().flat_map(|batch| &batch.spans).filter(|it| it.failed() && it.kind == Kind::Client);
-        let former_clocks = batches.iter().filter_map(|batch| self.follow_clock(batch)).collect();
-        Linked { failed_calls: failed.copied().collect(), former_clocks, ..self.collect() }
-    }
-
-    fn follow_clock(&mut self, batch: &Batch) -> Option<FormerClock> {
-        let until_ordinal = self.anchored.map_or(0, |last| last.until_ordinal);
-        let now = Anchored {
-            anchor: batch.anchor?,
-            watermark_ns: batch.watermark_ns,
-            until_ordinal: batch.spans.last().map_or(until_ordinal, |span| span.ordinal + 1),
-        };
-        let old = self.anchored.replace(now)?;
-        // If the host's own times ran on as usual, it is its reckoning of cluster time that has moved.
-        let has_run_on = (0..BATCH_GAP_NS_MAX).contains(&now.watermark_ns.saturating_sub(old.watermark_ns));
-        let has_jumped = now.anchor.has_jumped_from(old.anchor) && !has_run_on;
-        has_jumped.then_some(FormerClock { until_ordinal, offset_ns: old.anchor.offset_ns })
+        Linked { failed_calls: failed.copied().collect(), ..self.collect() }
     }
 
     fn is_round_full(&self, newest: &Batch, moved_ns: i64, left_ns: i64) -> bool {
@@ -432,20 +404,5 @@ mod tests {
         let undated = batch(90_000, &[span(Kind::Server, 89 * SECOND_NS, 89 * SECOND_NS + 1)], &[]);
         let linked = HostLinker::new("host".into(), Options::default()).step(&[undated], &Library::default());
         assert!(linked.fragments.is_empty(), "they were dated without an anchor");
-    }
-
-    #[test]
-    fn a_jump_of_the_anchor_within_a_step_leaves_the_former_clock_behind() {
-        let with_clock = |ordinal: u64, offset_ns| Batch {
-            anchor: Some(ClockAnchor { offset_ns, uncertainty_ns: 1 }),
-            ..batch(
-                1000 + offset_ns / MILLISECOND_NS,
-                &[Span { ordinal, ..span(Kind::Server, ordinal as i64, 9) }],
-                &[],
-            )
-        };
-        let batches = [with_clock(0, 60 * SECOND_NS), with_clock(1, 60 * SECOND_NS), with_clock(2, 0)];
-        let linked = HostLinker::new("host".into(), Options::default()).step(&batches, &Library::default());
-        assert_eq!(linked.former_clocks, [FormerClock { until_ordinal: 2, offset_ns: 60 * SECOND_NS }]);
     }
 }

@@ -75,13 +75,12 @@ fn draft(stay: &Stay, lore: Vec<u8>) -> (Bytes, Progress) {
         *costs.entry(Group::of(host)).or_default() += book.work.cost(horizon_ns);
     }
     let (bytes, head) = books.encode(lore);
-    let oldest = books.hosts.values().filter_map(|book| book.batches().next()).map(|batch| batch.position);
     let cost = |group| costs.get(group).copied().unwrap_or_default();
     let progress = Progress {
         head,
         packs_position: books.packs_position,
         receipts_position: books.receipts_position,
-        oldest_position: oldest.fold(books.receipts_position, u64::min),
+        oldest_position: books.oldest_position(now),
         groups: books.groups.iter().map(|(group, kept)| (*group, kept.tenure, cost(group))).collect(),
         handed_over,
         trusted: books.trusted(&doubted),

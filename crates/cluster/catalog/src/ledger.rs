@@ -49,6 +49,8 @@ pub struct StreamMemo {
     future_cuts_ns: Vec<(StreamId, u64, i64)>,
     folded: VecDeque<StreamId>,
     missed: Vec<Missed>,
+    /// Of the latest time that a stream went back: the number that it went on from, and a time that no cut was before.
+    rewound: Option<(StreamId, u64, i64)>,
 }
 
 /// The latest time at which a stream's spans were counted as missing. Their batches' numbers are not known.
@@ -183,9 +185,16 @@ impl Account {
         self.memo.folded.drain(..self.memo.folded.len().saturating_sub(FOLDED_STREAMS_MAX));
     }
 
+    /// Whether it was sent before its agent's machine went back to a snapshot, and held up on its way. Its batches were
+    /// taken then or counted as lost, and nobody waits for the answer.
+    pub fn is_from_before_rewind(&self, Arrival { stream, batches, .. }: &Arrival) -> bool {
+        let Some((_, number, since_ns)) = self.memo.rewound.filter(|(id, ..)| id == stream) else { return false };
+        batches.last().is_some_and(|last| last.number >= number) && batches.iter().all(|batch| batch.cut_ns < since_ns)
+    }
+
     /// To be called before an arrival is heard. An old number with a later cut than any is no repeat: the agent's
     /// machine has gone back to a snapshot. The stream then goes back too, and what it had beyond that is folded.
-    pub fn follow_rewind(&mut self, Arrival { stream: id, report, batches, .. }: &Arrival) {
+    pub fn follow_rewind(&mut self, Arrival { stream: id, report, batches, .. }: &Arrival, now_ns: i64) {
         let Some(&(_, latest_ns)) = self.memo.cuts_ns.iter().find(|(known, _)| known == id) else { return };
         let Some(stream) = self.streams.iter_mut().rfind(|stream| stream.id == *id) else { return };
         let is_new = |batch: &BatchArrival| {
@@ -205,6 +214,7 @@ impl Account {
         self.folded.captured = self.folded.captured.saturating_add(sum(&dropped)).saturating_add(stream.taken - taken);
         (stream.next_number, stream.taken, stream.report) = (batches[first].number, taken, report.clone());
         self.memo.missed.retain(|missed| missed.stream != *id);
+        self.memo.rewound = Some((*id, batches[first].number, batches[first].cut_ns.min(now_ns)));
     }
 
     /// For a stream that was just heard. Returns false if the batch is a repeat.
@@ -281,6 +291,11 @@ impl Account {
         stream.broken_off |= stream.report.acknowledged > stream.taken;
         stream.heard_ns = now_ns;
         stream
+    }
+
+    /// Whether a stream that had more to ship has not been heard since then.
+    pub fn has_broken_off_before(&self, time_ns: i64) -> bool {
+        self.streams.iter().any(|stream| !stream.is_done() && stream.heard_ns <= time_ns)
     }
 
     pub fn next_number(&self, id: StreamId) -> u64 {

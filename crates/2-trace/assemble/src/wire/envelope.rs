@@ -29,6 +29,8 @@ pub(crate) const NEWS: u64 = 2;
 pub(crate) const LETTERS: u64 = 3;
 /// [Lost calls](crate::lost_calls) that the sender has found.
 pub(crate) const LOST_CALLS: u64 = 4;
+/// Of the sender's hosts.
+pub(crate) const FORMER_CLOCKS: u64 = 5;
 
 #[derive(Debug, thiserror::Error)]
 #[error("an assembler's message is malformed: {0}")]

@@ -15,6 +15,7 @@ use reqpath_records::{BATCH_SPANS_MAX, SECOND_NS, Seat, Span, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::doubt::Doubt;
+use super::former_clocks::FormerClocks;
 use super::given_up::GivenUp;
 use super::losses::Losses;
 use crate::linking::Work;
@@ -47,6 +48,14 @@ pub(crate) struct Book {
     /// On its own clock, from its first recent loss to its last.
     pub lossy_ns: Option<(i64, i64)>,
     pub models: Bytes,
+    /// Of its last arrival, unless a checkpoint had that.
+    #[serde(skip)]
+    pub(super) heard_position: Option<u64>,
+    /// Since when receipts name ordinals that no batch here has, as they do after a pack is lost.
+    #[serde(skip)]
+    pub(super) overrun_ns: Option<i64>,
+    #[serde(skip)]
+    pub former_clocks: FormerClocks,
     #[serde(skip)]
     pub robbed: Robbed,
     #[serde(skip)]
@@ -106,10 +115,13 @@ impl Book {
 
     /// Takes the batches that are not repeats.
     pub(super) fn hear(&mut self, arrival: Arrival, Entered { position, blob, at, horizon_ns }: Entered) {
-        self.account.follow_rewind(&arrival);
+        if self.account.is_from_before_rewind(&arrival) {
+            return;
+        }
+        self.account.follow_rewind(&arrival, at.time_ns);
         self.doubt.hear(&arrival, &self.account, self.next_ordinal);
         self.losses.hear(&arrival, &self.account, at.time_ns);
-        self.heard = at;
+        (self.heard, self.heard_position) = (at, Some(position));
         self.shipped_through_ns = arrival.backlog_since_ns.unwrap_or(i64::MAX).min(at.time_ns);
         let mut spans_before = arrival.report.acknowledged;
         let missing = self.account.hear(arrival.stream, arrival.report, at.time_ns);
@@ -120,12 +132,12 @@ impl Book {
             if matches!(batch.taken, Taken::Refused(_)) && !was_given_up {
                 batch.spans = self.account.unaccounted(arrival.stream, batch.spans, spans_before);
             }
-            let is_new_start = batch.spans > 0 && self.next_ordinal > 0 && self.account.taken(arrival.stream) == 0;
+            let is_new_start = batch.spans > 0 && self.account.taken(arrival.stream) == 0;
             if was_given_up || !self.account.take(arrival.stream, &batch) {
                 continue;
             }
             self.losses.take(arrival.stream, &batch, at.time_ns);
-            if is_new_start {
+            if is_new_start && !self.repeats_lost_pack(batch.cut_ns) {
                 // Receipts have used the ordinals of a lost pack, whose stream has not said how many there were.
                 self.pass_over(self.sealed.end().saturating_sub(self.next_ordinal));
             }
@@ -141,6 +153,19 @@ impl Book {
             let (due_ns, stream) = (cut_ns.max(horizon_ns), arrival.stream);
             self.unlinked.push_back(Stored { position, blob, bytes, ordinals, due_ns, cut_ns, stream });
         }
+    }
+
+    /// For a stream's first spans: whether a lost pack held them too, so that they must get the same ordinals again.
+    fn repeats_lost_pack(&self, cut_ns: i64) -> bool {
+        self.overrun_ns.is_some_and(|at_ns| cut_ns <= at_ns && !self.account.has_broken_off_before(at_ns))
+    }
+
+    /// Takes what a receipt of that time says.
+    pub(super) fn seal(&mut self, ordinals: &[u64], at_ns: i64) {
+        let was_overrun = self.sealed.end() > self.next_ordinal;
+        ordinals.iter().for_each(|&ordinal| self.sealed.insert(ordinal));
+        let earlier_ns = self.overrun_ns.filter(|_| was_overrun);
+        self.overrun_ns = (self.sealed.end() > self.next_ordinal).then(|| earlier_ns.unwrap_or(at_ns));
     }
 
     /// When its oldest overdue batch was cut that is not yet wholly in traces.
@@ -212,6 +237,8 @@ impl Book {
         // A later batch stays, since a new linker learns from it which of the spans listed as open are sealed.
         while self.linked.pop_front_if(|batch| sealed.count_missing(batch.ordinals.clone()) == 0).is_some() {}
         self.survivors.retain(|span| !sealed.contains(span.ordinal));
+        let first_pending = sealed.missing(0..self.next_ordinal).next();
+        self.former_clocks.forget_before(first_pending.unwrap_or(self.next_ordinal));
         self.loans.retain_mut(|loan| {
             loan.ordinals.retain(|&ordinal| !sealed.contains(ordinal));
             !loan.ordinals.is_empty()

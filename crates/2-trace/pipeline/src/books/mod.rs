@@ -5,6 +5,7 @@
 
 mod book;
 mod doubt;
+mod former_clocks;
 mod given_up;
 mod load;
 mod losses;
@@ -23,6 +24,7 @@ use rustc_hash::FxHashMap;
 use self::book::Entered;
 pub(crate) use self::book::{Book, Loan, Stored};
 use self::doubt::Doubt;
+pub(crate) use self::former_clocks::Dated;
 pub(crate) use self::load::{load, load_accounts, resumes};
 pub(crate) use self::read::{Read, read_packs, read_receipts};
 use crate::fetch::Piece;
@@ -76,6 +78,10 @@ impl Book {
         now.uptime_ns - self.heard.uptime_ns < HEARD_WITHIN_NS && !self.account.is_closed()
     }
 
+    fn is_quiet(&self, now: Moment) -> bool {
+        now.time_ns - self.heard.time_ns > QUIET_AFTER_NS
+    }
+
     fn is_long_gone(&self, now: Moment) -> bool {
         now.uptime_ns - self.heard.uptime_ns > FORGOTTEN_AFTER_NS && self.pending() == 0
     }
@@ -122,7 +128,7 @@ impl Books {
             let mut spans = 0;
             for (host, ordinals) in content.iter().flatten() {
                 let Some(book) = self.hosts.get_mut(host) else { continue };
-                ordinals.iter().for_each(|&ordinal| book.sealed.insert(ordinal));
+                book.seal(ordinals, entry.at.time_ns);
                 spans += ordinals.len() as u64;
             }
             self.receipts.push_back((entry.position, spans));
@@ -136,9 +142,17 @@ impl Books {
         self.receipts.iter().rev().take_while(|&&(at, _)| at >= position).map(|&(_, spans)| spans).sum()
     }
 
+    /// From where the feed must be kept. Should their checkpoint be lost, a host's last arrival tells how far its stream
+    /// had come, until it has fallen quiet and the catalog is told.
+    pub fn oldest_position(&self, now: Moment) -> u64 {
+        let batches = self.hosts.values().filter_map(|book| book.batches().next()).map(|batch| batch.position);
+        let arrivals = self.hosts.values().filter(|book| !book.is_quiet(now)).filter_map(|book| book.heard_position);
+        batches.chain(arrivals).fold(self.receipts_position, u64::min)
+    }
+
     /// What the catalog does not know of the streams that have fallen quiet.
     pub fn quiet_streams(&self, state: &State) -> Vec<(Name, QuietStream)> {
-        let quiet = self.hosts.iter().filter(|(_, it)| state.now().uptime_ns - it.heard.uptime_ns > QUIET_AFTER_NS);
+        let quiet = self.hosts.iter().filter(|(_, book)| book.is_quiet(state.now()));
         let news =
             |(&host, book): (&Name, &Book)| Some((host, book.account.quiet_stream(&state.hosts.get(host)?.ended)?));
         quiet.filter_map(news).collect()

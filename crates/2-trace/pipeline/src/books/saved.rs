@@ -16,6 +16,7 @@ use reqpath_records::status::Ledger;
 use reqpath_records::{Name, StreamId};
 use serde::{Deserialize, Serialize};
 
+use super::former_clocks::FormerClocks;
 use super::losses::Losses;
 use super::{Book, Books};
 
@@ -35,6 +36,8 @@ struct Appendix {
     /// Of each batch, unless all are of one.
     batch_streams: Vec<StreamId>,
     losses: Losses,
+    overrun_ns: Option<i64>,
+    former_clocks: FormerClocks,
     /// A next owner answers with these until its first step.
     reports: Option<Vec<InstanceReport>>,
 }
@@ -48,12 +51,14 @@ impl Appendix {
             batch_streams.clear();
         }
         let (streams, robbed) = (book.account.memo.clone(), book.robbed.clone());
-        Appendix { streams, robbed, overdue_ns, batch_streams, losses, reports }
+        let (overrun_ns, former_clocks) = (book.overrun_ns, book.former_clocks.clone());
+        Appendix { streams, robbed, overdue_ns, batch_streams, losses, overrun_ns, former_clocks, reports }
     }
 
     fn add_to(self, book: &mut Book) {
         (book.account.memo, book.robbed) = (self.streams, self.robbed);
         (book.losses, book.work.reports) = (self.losses, self.reports);
+        (book.overrun_ns, book.former_clocks) = (self.overrun_ns, self.former_clocks);
         for (batch, overdue_ns) in book.unlinked.iter_mut().zip(self.overdue_ns.into_iter().chain(repeat(0))) {
             batch.cut_ns = batch.due_ns.saturating_sub(overdue_ns);
         }

@@ -37,7 +37,7 @@ fn pack() -> FeedItem {
 }
 
 impl Books {
-    fn of_all() -> Self {
+    pub fn of_all() -> Self {
         Books { groups: Group::all().map(|group| (group, Kept::default())).collect(), ..Books::at(1, 1) }
     }
 
@@ -228,6 +228,30 @@ fn a_new_stream_does_not_get_the_ordinals_that_receipts_give_to_a_lost_pack() {
 }
 
 #[test]
+fn a_streams_first_spans_get_their_ordinals_again_if_a_lost_pack_held_them() {
+    for (first_cut_s, ordinals, pending) in [(999, vec![0, 10], 3), (1001, vec![0, 17], 10)] {
+        let mut books = Books::of_all();
+        [0..1, 1..1].into_iter().for_each(|numbers| books.ship(ended(arrival("h", 1, numbers))));
+        books.enter(pack(), at(0.0), None);
+        books.seal("h", 0..17);
+        let mut books = books.through_checkpoint();
+        books.enter(pack(), at(9.0), Some(vec![cut_from(first_cut_s, arrival("h", 2, 0..1))]));
+        assert_eq!((books.ordinals("h"), books.ledger("h").pending), (ordinals, pending));
+    }
+}
+
+#[test]
+fn the_feed_keeps_a_hosts_last_arrival_until_the_catalog_is_told_of_it() {
+    let mut books = Books::of_all();
+    [0..1, 1..2].into_iter().for_each(|numbers| books.ship(arrival("h", 1, numbers)));
+    books.seal("h", 0..20);
+    let book = books.book("h");
+    book.linked = std::mem::take(&mut book.unlinked);
+    book.forget_sealed(START_NS);
+    assert_eq!([0.9, 1.1].map(|at_s| books.oldest_position(at(at_s))), [2, 4]);
+}
+
+#[test]
 fn receipts_are_not_believed_for_a_stream_that_began_after_a_lost_pack() {
     let mut books = Books::of_all();
     let shipped = [Some(vec![arrival("h", 1, 0..1)]), None, Some(vec![arrival("h", 2, 0..1)])];
@@ -395,7 +419,7 @@ fn ended(mut arrival: Arrival) -> Arrival {
 }
 
 impl Books {
-    fn through_checkpoint(&self) -> Books {
+    pub fn through_checkpoint(&self) -> Books {
         let (bytes, head) = self.encode(Vec::new());
         let mut books = Books::of_all();
         for (group, part) in saved::decode_head(&bytes[head.start as usize..]).unwrap().1 {
@@ -417,6 +441,18 @@ fn a_stream_that_goes_back_to_a_snapshot_has_its_new_batches_stored() {
     books.ship(cut_from(102, arrival("h", 1, 4..7)));
     let ledger = books.ledger("h");
     assert_eq!((ledger.captured, ledger.stored, ledger.dropped, ledger.in_flight), (100, 100, 0, 0));
+}
+
+#[test]
+fn a_shipment_that_is_held_up_across_a_revert_changes_nothing() {
+    let mut books = Books::of_all();
+    books.ship(cut_from(0, arrival("h", 1, 0..8)));
+    books.ship(cut_from(100, arrival("h", 1, 2..4)));
+    let mut books = books.through_checkpoint();
+    [7..8, 6..9, 8..9].into_iter().for_each(|it| books.ship(cut_from(it.start as i64, arrival("h", 1, it))));
+    books.ship(cut_from(102, arrival("h", 1, 4..9)));
+    let ledger = books.ledger("h");
+    assert_eq!((ledger.captured, ledger.stored, ledger.dropped, ledger.in_flight), (150, 150, 0, 0));
 }
 
 #[test]

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use super::namesakes::Namesakes;
 use super::pace::Effort;
 use crate::Context;
-use crate::books::Stored;
+use crate::books::{Dated, Stored};
 use crate::fetch::{Piece, fetch_each};
 use crate::ordinals::Ordinals;
 
@@ -70,6 +70,7 @@ pub(super) struct Output {
     pub redone: Vec<Seat>,
     pub retired: Vec<(Range<u64>, Vec<Span>)>,
     pub given_up: Vec<Span>,
+    pub dated: Vec<Dated>,
     pub models: Option<Bytes>,
     pub reports: Option<Vec<InstanceReport>>,
     pub effort: Effort,
@@ -123,7 +124,10 @@ impl Job {
         let mut batches = Vec::new();
         for stored in &self.batches {
             match decode_for_linking(stored, &mut bodies, &mut self.linker.namesakes) {
-                Some(batch) => batches.push(batch),
+                Some(batch) => {
+                    output.dated.extend(Dated::of(stored, &batch));
+                    batches.push(batch);
+                }
                 None => output.lost.extend(stored.ordinals.clone()),
             }
         }

@@ -1,9 +1,10 @@
 use reqpath_link::InstanceReport;
-use reqpath_records::{Batch, Endpoint, Instance, Kind, Seats, Span, SpanId, Stuck};
+use reqpath_records::{Batch, ClockAnchor, Endpoint, FormerClock, Instance, Kind, Linked, Seats, Span, SpanId, Stuck};
 
 use super::job::Output;
 use super::work::Moment;
 use super::*;
+use crate::books::Dated;
 
 const START_NS: i64 = 1000 * SECOND_NS;
 
@@ -172,4 +173,25 @@ fn a_host_that_waits_for_a_blob_is_not_left_behind_as_greedy() {
     assert!(!is_greedy_later());
     job.computing_since.set(Instant::now()).unwrap();
     assert!(is_greedy_later());
+}
+
+#[test]
+fn a_next_owner_tells_of_a_former_clock_once_the_batches_of_the_jump_are_gone() {
+    let told = |book: &mut Book, batches: &[(usize, i64)]| {
+        let dated = batches.iter().filter_map(|&(number, offset_ns)| {
+            let anchor = Some(ClockAnchor { offset_ns, uncertainty_ns: 1 });
+            let batch = Batch { anchor, ..Batch::empty("host".into(), START_NS + offset_ns) };
+            Dated::of(&with_backlog().unlinked[number], &batch)
+        });
+        let (Job { host, linker, .. }, linked) = (begin(book), Some(Linked::empty("host".into())));
+        let output = Some(Output { linked, dated: dated.collect(), ..Output::default() });
+        book.finish(Done { host, linker: Some(linker), output }, at(START_NS)).0.unwrap().former_clocks
+    };
+    let (mut books, host, offset_ns) = (Books::of_all(), Name::new("host"), 60 * SECOND_NS);
+    let (book, former) = (books.hosts.entry(host).or_default(), [FormerClock { until_ordinal: 2000, offset_ns }]);
+    assert_eq!(told(book, &[(0, offset_ns), (1, offset_ns), (2, 0)]), former);
+    assert_eq!(told(book, &[(3, 0)]), []);
+    for again in [&[(4, 0)][..], &[(1, offset_ns), (2, 0)]] {
+        assert_eq!(told(books.through_checkpoint().hosts.get_mut(&host).unwrap(), again), former);
+    }
 }

@@ -211,13 +211,17 @@ impl Book {
     /// Returns what to give the assembler: the step's output, and the given-up calls in it that were sealed already.
     pub(super) fn finish(&mut self, Done { linker, output, .. }: Done, now: Moment) -> (Option<Linked>, Vec<Span>) {
         (self.work.linker, self.work.running) = (linker, false);
-        let Some(Output { mut linked, batches, heard_ns, lost, redone, retired, given_up, models, reports, effort }) =
-            output
-        else {
+        let Some(output) = output else {
             self.work.failing.get_or_insert(now.instant);
             return (None, Vec::new());
         };
+        let Output { mut linked, batches, heard_ns, lost, redone, retired, given_up, dated, models, reports, effort } =
+            output;
         let work = &mut self.work;
+        let jumps = dated.into_iter().filter(|&batch| self.former_clocks.follow(batch)).count();
+        if let Some(linked) = linked.as_mut().filter(|_| jumps > 0 || work.progress.is_none()) {
+            linked.former_clocks.clone_from(&self.former_clocks.clocks);
+        }
         work.failing = None;
         work.pace.note(effort);
         if let Some(last) = batches.checked_sub(1) {
