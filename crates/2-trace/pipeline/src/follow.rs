@@ -1,13 +1,12 @@
 //! Keeps a seat's books level with the catalog: its view, the groups that it owns, and the feed.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use futures::FutureExt;
-use reqpath_catalog::{FeedEntry, FeedItem, Group, Holding, Moment, Resume, Worker};
+use reqpath_catalog::{FeedEntry, FeedItem, Group, Holding, Moment, Worker};
 use reqpath_records::{SECOND_NS, Seat, Seats, View};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -153,11 +152,7 @@ impl Follower {
         books.keep_only(|group, tenure| holding(group).is_some_and(|holding| holding.tenure == tenure));
         books.leaving = owned.iter().filter(|(_, holding)| holding.heir.is_some()).map(|&(group, _)| group).collect();
         let is_new = |(group, _): &&(Group, _)| !books.groups.contains_key(group) && !books.loading.contains_key(group);
-        let mut by_start = BTreeMap::<&Resume, Vec<(Group, u64)>>::new();
-        for (group, holding) in owned.iter().filter(is_new) {
-            by_start.entry(&holding.resume).or_default().push((*group, holding.tenure));
-        }
-        for groups in by_start.into_values() {
+        for (_, groups) in resumes(owned.iter().filter(is_new).map(|(group, holding)| (*group, holding))) {
             books.loading.extend(groups.iter().map(|&(group, tenure)| (group, Loading { tenure, is_stuck: false })));
             self.adoptions.spawn(reqpath_platform::owned(load_patiently(self.stay.clone(), groups)));
             self.stay.horizon.lock().fall_back_to(linked_ns);
@@ -232,7 +227,7 @@ async fn load_patiently(stay: Arc<Stay>, groups: Vec<(Group, u64)>) -> Vec<(Book
     loop {
         let resumes = context.catalog.read(|state| {
             let kept = groups.iter().filter(|&&(group, tenure)| state.groups.get(group).tenure == tenure);
-            resumes(state, kept.map(|&(group, _)| group))
+            resumes(kept.map(|&(group, _)| (group, state.groups.get(group))))
         });
         let loads = resumes.iter().map(async |(resume, groups)| {
             let books = load(context, resume, groups).await?;

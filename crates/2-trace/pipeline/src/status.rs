@@ -142,7 +142,7 @@ impl Pipeline {
         let resumes = context.catalog.read(|state| {
             let is_away = |owner| state.roster.worker(owner).is_none_or(|worker| !state.is_pulsing(worker));
             let owner_is_away = |&group: &Group| is_away(state.groups.get(group).owner);
-            resumes(state, unknown.iter().copied().filter(owner_is_away))
+            resumes(unknown.iter().copied().filter(owner_is_away).map(|group| (group, state.groups.get(group))))
         });
         let loads =
             resumes.iter().map(|(resume, groups)| timeout(ANSWER_LIMIT, load_accounts(context, resume, groups)));

@@ -93,6 +93,13 @@ impl Default for Groups {
     }
 }
 
+impl Resume {
+    /// Groups that have the same can be taken up together, whichever seats they have passed through since.
+    pub fn point(&self) -> (&Start, u64, u64) {
+        (&self.start, self.packs_position, self.receipts_position)
+    }
+}
+
 impl Holding {
     /// The seats that need the receipts for its hosts.
     pub fn keepers(&self) -> impl Iterator<Item = Seat> {

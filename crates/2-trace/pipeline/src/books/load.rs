@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
-use reqpath_catalog::{Arrival, FeedEntry, FeedItem, Group, Resume, Start, State};
+use reqpath_catalog::{Arrival, FeedEntry, FeedItem, Group, Holding, Resume, Start, State};
 use reqpath_records::{Name, SECOND_NS, Seat};
 
 use super::{Book, Books, Kept, Read, read_packs, read_receipts, released, saved};
@@ -15,14 +15,18 @@ use crate::receipt::SealedOrdinals;
 /// A batch may repeat one that was sealed this much earlier, which only a lost checkpoint knew.
 const REPEATED_WITHIN_NS: i64 = 60 * SECOND_NS;
 
-/// The groups that resume alike, each with its tenure.
-pub(crate) fn resumes(state: &State, groups: impl Iterator<Item = Group>) -> BTreeMap<Resume, Vec<(Group, u64)>> {
-    let mut by_resume = BTreeMap::<Resume, Vec<_>>::new();
-    for group in groups {
-        let holding = state.groups.get(group);
-        by_resume.entry(holding.resume.clone()).or_default().push((group, holding.tenure));
+/// The groups that resume from one point, each with its tenure, and with the readers of them all.
+///
+/// After many lost seats hardly two groups have had the same owners, and each load reads the whole feed.
+pub(crate) fn resumes<'a>(holdings: impl Iterator<Item = (Group, &'a Holding)>) -> Vec<(Resume, Vec<(Group, u64)>)> {
+    let mut by_point = BTreeMap::new();
+    for (group, Holding { resume, tenure, .. }) in holdings {
+        let (joint, groups) = by_point.entry(resume.point()).or_insert_with(|| (resume.clone(), Vec::new()));
+        let more = Vec::from_iter(resume.readers.iter().filter(|seat| !joint.readers.contains(seat)));
+        joint.readers.extend(more);
+        groups.push((group, *tenure));
     }
-    by_resume
+    by_point.into_values().collect()
 }
 
 /// The books are read up to what was the end of the feed at some moment of the call.
