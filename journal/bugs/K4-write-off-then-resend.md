@@ -13,9 +13,11 @@
 | After a lost checkpoint, an ended stream was all counted as missing, and the feed's batches were then taken too | A batch from before the count is taken off it |
 | A lost checkpoint took a quiet agent's batch numbers with it: 276 spans twice in the simulation | Checkpoints tell the catalog how far quiet streams have come |
 | A new stream got the ordinals that receipts had given to a lost pack, so as many of its spans were left out | It skips them. If it is in the feed already, the stored traces are asked instead of the receipts |
+| But if the lost pack held that very stream's first spans, their repeat got new ordinals, and the sealed ones were stored twice (by reading) | It keeps the ordinals if it was cut before those receipts, and no other stream broke off then |
+| A checkpoint within a second of an agent's last shipment neither told the catalog nor kept that pack, if all of it was sealed (by reading) | The feed keeps each host's last arrival until the catalog is told |
 
 **Tried.** Dropping by the agent's counts alone stored 259 spans twice, and would drop an ended agent's pending batches. The time of the count tells the two cases apart.
 
-**Cost.** One entry in a checkpoint's command for each host that falls quiet. By reading, a repeat can still be stored twice if the lost pack held a stream's first spans, or if the lost checkpoint was taken within a second of its agent's last shipment. Neither has been reproduced.
+**Cost.** One entry in a checkpoint's command for each host that falls quiet. Packs are kept for at least a second. Where lost packs held the end of one stream and the first spans of the next, a repeat of the latter gets new ordinals, since the old ones could hide spans that were never sealed.
 
-**Tests.** `write_off.rs` in the fault simulation, and in `books/tests.rs` the tests of missing spans, lost checkpoints and lost packs.
+**Tests.** `write_off.rs` in the fault simulation, and in `books/tests.rs` the tests of missing spans, lost checkpoints and lost packs, and `the_feed_keeps_a_hosts_last_arrival_until_the_catalog_is_told_of_it`.

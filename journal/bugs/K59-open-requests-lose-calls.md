@@ -8,8 +8,13 @@
 
 **Fix.** The linker remembers the requests that it let go of (`Robbed`), checkpoints keep them, and they are marked `calls_missing` with no confidence.
 
-**Left.** Two agents that run under one name share a linker, and still get requests sealed complete without calls: 73 of 476.
+**Two agents under one name** still got 73 of 476 such requests after that. They share a linker, and each batch lists only its own agent's open spans. A round of several batches goes by the last
+one's list, so a request could end without ever having been seen open. Now each batch also lists what the other agents last had open, and takes the slowest one's watermark (`linking/namesakes.rs`).
+All 478 requests of the script are whole. A request that one batch of a round lists and the last does not is marked in any case.
 
-**Tests.** `a_request_whose_call_left_without_it_is_named_when_it_comes`, `a_request_whose_calls_were_given_up_is_not_complete`.
+**Tried.** A linker for each stream was weighed and not built: progress, clocks and addresses all go by the host's name, and a stream's first batch does not tell a restart from a namesake.
+Marking alone left 2 of 80 requests short in the unit test, since the matcher learned from the robbed ones.
 
-**Cost and limits.** A request that made no call is marked too. If the owner dies between the flush and the checkpoint that this asks for, the mark can be lost.
+**Tests.** `a_request_whose_call_left_without_it_is_named_when_it_comes`, `a_request_whose_calls_were_given_up_is_not_complete`, and those in `namesakes.rs`.
+
+**Cost and limits.** A request that made no call is marked too. If the owner dies between the flush and the checkpoint that this asks for, the mark can be lost. Namesakes share one clock offset, and when one dies the other's spans wait for 6.5 s.

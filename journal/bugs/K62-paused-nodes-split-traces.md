@@ -12,4 +12,8 @@
 
 **Cost.** While all copies of a needed blob are out of reach, every trace is late, for up to 2 minutes. A longer fault breaks traces up, and they are marked.
 
-**Tests.** `out_of_reach.rs` in the fault simulation.
+**A second way.** The script still showed now and then: 446 of 1,678 traces said `agent_silent`, and most were not even late, so the horizon had not been held. A host whose step has lasted 3 s while cores
+are idle is taken to ask for more than its share, and is left behind. A step includes the read of its batches, and a read from paused nodes takes longer than that. Only the time after the read counts now. The simulation
+could not show this, since its nodes have one core and a running step leaves none idle. A wrong guess on the way was that replayed batches passed for a backlog.
+
+**Tests.** `out_of_reach.rs` in the fault simulation, and `a_host_that_waits_for_a_blob_is_not_left_behind_as_greedy`.

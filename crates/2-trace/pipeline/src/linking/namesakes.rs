@@ -96,12 +96,16 @@ mod tests {
     }
 
     /// How many requests have all their calls, how many others are marked, and how many are neither.
-    fn link(merges: bool, batches_per_step: usize) -> [usize; 3] {
+    fn link(ahead_ms: i64, batches_per_step: usize) -> [usize; 3] {
         let (mut namesakes, mut counts) = (Namesakes::default(), [0; 3]);
         let mut linker = HostLinker::new("host".into(), Options::default());
         let batches = Vec::from_iter((0..140).flat_map(|number| [(0, number), (1, number)]).map(|(agent, number)| {
-            let mut batch = batch(agent, number);
-            namesakes.merge(StreamId(agent * u64::from(merges)), &mut batch);
+            let (mut batch, ahead_ns) = (batch(agent, number), agent as i64 * ahead_ms * MILLISECOND_NS);
+            batch.watermark_ns += ahead_ns;
+            for span in batch.spans.iter_mut().chain(&mut batch.open) {
+                (span.start_ns, span.end_ns) = (span.start_ns + ahead_ns, span.end_ns.map(|ns| ns + ahead_ns));
+            }
+            namesakes.merge(StreamId(agent), &mut batch);
             batch
         }));
         for linked in batches.chunks(batches_per_step).map(|step| linker.step(step, &Library::default())) {
@@ -116,14 +120,17 @@ mod tests {
     #[test]
     fn two_agents_under_one_name_keep_their_requests_whole() {
         for batches_per_step in [1, 2, 3, 8] {
-            let [whole, _, wrong] = link(true, batches_per_step);
+            let [whole, _, wrong] = link(0, batches_per_step);
             assert!(whole >= 78 && wrong == 0, "{whole} are whole, and {wrong} lack calls unmarked");
         }
     }
 
     #[test]
-    fn requests_are_marked_if_their_agents_cannot_be_told_apart() {
-        assert_eq!([1, 2, 3, 8].map(|batches_per_step| link(false, batches_per_step)[2]), [0; 4]);
+    fn their_requests_are_whole_or_marked_however_far_their_clocks_are_apart() {
+        for ahead_ms in [-60_000, -3000, 400, 3000, 6400, 60_000] {
+            let counts = [1, 2, 3, 8].map(|batches_per_step| link(ahead_ms, batches_per_step));
+            assert!(counts.iter().all(|&[.., wrong]| wrong == 0), "{ahead_ms} ms: {counts:?}");
+        }
     }
 
     #[test]
