@@ -9,11 +9,11 @@
 **Fix.** The linker remembers the requests that it let go of (`Robbed`), checkpoints keep them, and they are marked `calls_missing` with no confidence.
 
 **Two agents under one name** still got 73 of 476 such requests after that. They share a linker, and each batch lists only its own agent's open spans. A round of several batches goes by the last
-one's list, so a request could end without ever having been seen open. Now each batch also lists what the other agents last had open, and takes the slowest one's watermark (`linking/namesakes.rs`).
+one's list, so a request could end without ever having been seen open. Now each batch goes as far as the slowest agent has come, with what each had finished and had open by then (`linking/namesakes.rs`).
 All 478 requests of the script are whole. A request that one batch of a round lists and the last does not is marked in any case.
 
 **Tried.** A linker for each stream was weighed and not built: progress, clocks and addresses all go by the host's name, and a stream's first batch does not tell a restart from a namesake.
-Marking alone left 2 of 80 requests short in the unit test, since the matcher learned from the robbed ones.
+Marking alone left 2 of 80 requests short in the unit test, since the matcher learned from the robbed ones. Joining only the open lists, without holding back the faster agent's spans, left 37 of 80 short with clocks 3 s apart.
 
 **Tests.** `a_request_whose_call_left_without_it_is_named_when_it_comes`, `a_request_whose_calls_were_given_up_is_not_complete`, and those in `namesakes.rs`.
 

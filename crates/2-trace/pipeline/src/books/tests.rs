@@ -517,9 +517,12 @@ fn a_next_owner_answers_with_the_last_reports_and_not_for_a_host_that_has_none()
 fn groups_that_have_passed_through_different_seats_are_loaded_together() {
     let mut holdings = Vec::from_iter(State::default().groups.iter().map(|(group, it)| (group, it.clone())));
     for (number, (_, holding)) in (0..).zip(&mut holdings) {
-        holding.resume.readers.extend([number % 64, number / 64].map(reqpath_records::Seat));
+        holding.resume.readers = [number % 64, 64 + number / 64].map(reqpath_records::Seat).into();
         holding.resume.packs_position += u64::from(number == 7);
     }
     let loads = resumes(holdings.iter().map(|(group, holding)| (*group, holding)));
-    assert_eq!(Vec::from_iter(loads.iter().map(|(it, groups)| (it.readers.len(), groups.len()))), [(64, 4095), (2, 1)]);
+    assert_eq!(
+        Vec::from_iter(loads.iter().map(|(it, groups)| (it.readers.len(), groups.len()))),
+        [(128, 4095), (2, 1)]
+    );
 }

@@ -121,12 +121,13 @@ impl Job {
 
     fn run(mut self, mut bodies: Bodies, library: &Library, context: &Context) -> Done {
         let (began, mut output) = (Instant::now(), Output { batches: self.batches.len(), ..Output::default() });
-        let mut batches = Vec::new();
+        let (mut batches, mut sources) = (Vec::new(), Vec::new());
         for stored in &self.batches {
-            match decode_for_linking(stored, &mut bodies, &mut self.linker.namesakes) {
+            match decode(stored, &mut bodies) {
                 Some(batch) => {
                     output.dated.extend(Dated::of(stored, &batch));
                     batches.push(batch);
+                    sources.push((stored.stream, stored.cut_ns));
                 }
                 None => output.lost.extend(stored.ordinals.clone()),
             }
@@ -144,6 +145,7 @@ impl Job {
         output.effort = Effort::over(&batches, self.effort);
         if !batches.is_empty() || self.flushes || !self.redos.is_empty() {
             self.linker.matcher.set_effort(self.effort);
+            self.linker.namesakes.merge_all(&sources, &mut batches, self.flushes);
             let mut linked = link(&mut self.linker.matcher, &batches, self.flushes, library);
             if !self.linker.knows_open_spans {
                 self.linker.matcher.robbed.note_unknown(&mut linked.fragments);
@@ -196,11 +198,13 @@ impl Job {
 
     /// The host's own linker is past these spans, so they get one of their own.
     fn redo(&self, redo: &Redo, bodies: &mut Bodies, library: &Library, output: &mut Output) -> Linked {
-        let mut namesakes = Namesakes::default();
-        let batches = redo.batches.iter().filter_map(|it| decode_for_linking(it, bodies, &mut namesakes)).collect();
+        let read =
+            redo.batches.iter().filter_map(|stored| Some(((stored.stream, stored.cut_ns), decode(stored, bodies)?)));
+        let (sources, batches): (Vec<_>, _) = read.unzip();
         let mut batches = self.only(batches, |ordinal| redo.ordinals.binary_search(&ordinal).is_ok());
         let ids: FxHashSet<SpanId> = batches.iter().flat_map(|batch| &batch.spans).map(|span| span.id).collect();
         batches.iter_mut().for_each(|batch| batch.open.retain(|span| ids.contains(&span.id)));
+        Namesakes::default().merge_all(&sources, &mut batches, true);
         let linked = link(&mut self.restore(), &batches, true, library);
         let found: FxHashSet<u64> =
             linked.fragments.iter().flat_map(Fragment::spans).map(|span| span.ordinal).collect();
@@ -228,12 +232,6 @@ fn decode(stored: &Stored, bodies: &mut Bodies) -> Option<Batch> {
     let body = bodies.next().expect("each batch was fetched")?;
     let mut batch = Batch::decode_stored(&body).expect("ingest read this batch, and blobs are checksummed");
     batch.spans.iter_mut().zip(stored.ordinals.clone()).for_each(|(span, ordinal)| span.ordinal = ordinal);
-    Some(batch)
-}
-
-fn decode_for_linking(stored: &Stored, bodies: &mut Bodies, namesakes: &mut Namesakes) -> Option<Batch> {
-    let mut batch = decode(stored, bodies)?;
-    namesakes.merge(stored.stream, &mut batch);
     Some(batch)
 }
 

@@ -20,7 +20,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use reqpath_catalog::Group;
 use reqpath_link::Library;
-use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS};
+use reqpath_records::{Name, SECOND_NS};
 use tokio::time::{Instant, timeout};
 
 use self::job::{Done, Job};
@@ -154,7 +154,7 @@ fn choose(stay: &Stay, books: &mut Books, hurry: &mut Hurry, now: Moment, room: 
 fn links_until_ns(stay: &Stay, now: Moment) -> i64 {
     let assembling = stay.assembled.lock().held_spans as usize;
     let held = assembling + stay.unaccepted_fragments.load(Relaxed) + stay.sealing.spans();
-    if now.time_ns - now.slowest_ns > FINAL_WITHIN_NS && held > CROWDED_SPANS_PER_CORE * stay.context.cores() {
+    if now.is_late() && held > CROWDED_SPANS_PER_CORE * stay.context.cores() {
         return stay.sealing.oldest_horizon_ns().into_iter().fold(now.slowest_ns, i64::min) + CROWDED_LEAD_NS;
     }
     now.slowest_ns + AHEAD_OF_SLOWEST_NS_MAX

@@ -1,5 +1,8 @@
 //! Agents that run side by side under one name, as on a cloned machine. Each batch speaks only for its own agent, so it
-//! is made to speak for all: it lists the others' open spans too, and its watermark is the slowest one's.
+//! is made to speak for all: it goes as far as the slowest has come, with what each had finished and had open by then.
+
+use std::collections::VecDeque;
+use std::mem::take;
 
 use reqpath_records::{Batch, Span, StreamId};
 
@@ -7,6 +10,11 @@ use super::work::SILENT_AFTER_NS;
 
 /// The linker marks the open requests of any more, as it does those of a silent one.
 const AGENTS_MAX: usize = 16;
+/// Over twice what an agent cuts before the slowest counts as silent.
+const WAITING_BATCHES_MAX: usize = 64;
+
+/// A batch's stream, and when it was cut.
+pub(super) type Source = (StreamId, i64);
 
 #[derive(Default)]
 pub(super) struct Namesakes {
@@ -14,46 +22,99 @@ pub(super) struct Namesakes {
     agents: Vec<Agent>,
     /// One was heard again after another. A restarted agent's streams only follow each other.
     take_turns: bool,
-    /// A loss counts until the common watermark has passed it.
-    lossy_until_ns: Option<i64>,
 }
 
+#[derive(Default)]
 struct Agent {
     stream: StreamId,
-    first_ns: i64,
-    watermark_ns: i64,
+    /// When it cut its first and its latest batch, in cluster time.
+    cuts_ns: (i64, i64),
+    /// Its latest watermark.
+    heard_ns: i64,
+    has_stopped: bool,
+    /// Of the last batch that was passed on.
+    passed_ns: i64,
     open: Vec<Span>,
+    is_lossy: bool,
+    /// Those that are ahead of another agent.
+    waiting: VecDeque<Batch>,
+}
+
+impl Agent {
+    fn pass_on(&mut self, until_ns: i64, to: &mut Batch) {
+        to.lossy |= self.is_lossy;
+        while (self.passed_ns < until_ns || self.waiting.len() > WAITING_BATCHES_MAX)
+            && let Some(batch) = self.waiting.pop_front()
+        {
+            to.spans.extend(batch.spans);
+            to.lossy |= batch.lossy;
+            (self.passed_ns, self.open, self.is_lossy) = (batch.watermark_ns, batch.open, batch.lossy);
+        }
+    }
 }
 
 impl Namesakes {
-    /// For each of a host's batches, in order.
-    pub fn merge(&mut self, stream: StreamId, batch: &mut Batch) {
-        let watermark_ns = batch.watermark_ns;
-        self.agents.retain(|agent| watermark_ns.abs_diff(agent.watermark_ns) < SILENT_AFTER_NS as u64);
-        let before = self.agents.iter().position(|agent| agent.stream == stream).map(|place| {
-            // A node that was paused can commit an ended stream's batch long after, but that is from before the others.
-            let first_ns = self.agents[place].first_ns;
-            let overlaps = |other: &Agent| other.first_ns < watermark_ns && first_ns < other.watermark_ns;
-            self.take_turns |= self.agents[place + 1..].iter().any(overlaps);
-            self.agents.remove(place)
-        });
-        self.agents.drain(..self.agents.len().saturating_sub(AGENTS_MAX - 1));
+    /// For a host's next batches, each with its [source](Source). If it `flushes`, nothing is left waiting.
+    pub fn merge_all(&mut self, sources: &[Source], batches: &mut Vec<Batch>, flushes: bool) {
+        sources.iter().zip(&mut *batches).for_each(|(&source, batch)| self.merge(source, batch));
+        batches.extend(flushes.then(|| self.flush()).flatten());
+    }
+
+    fn merge(&mut self, source: Source, batch: &mut Batch) {
+        let heard_ns = batch.watermark_ns;
+        let is_apart = |agent: &mut Agent| heard_ns.abs_diff(agent.heard_ns) >= SILENT_AFTER_NS as u64;
+        let mut gone = Vec::from_iter(self.agents.extract_if(.., is_apart));
+        let mut agent = self.take_out(source);
+        gone.extend(self.agents.drain(..self.agents.len().saturating_sub(AGENTS_MAX - 1)));
         self.take_turns &= !self.agents.is_empty();
-        // Copying the list is wasted on the usual host, whose agent is alone.
-        let open = if self.agents.is_empty() { Vec::new() } else { batch.open.clone() };
-        let first_ns = before.map_or(watermark_ns, |agent| agent.first_ns);
-        let agent = (!batch.last).then_some(Agent { stream, first_ns, watermark_ns, open });
+        (agent.heard_ns, agent.has_stopped) = (heard_ns, batch.last);
         if self.take_turns {
-            self.lossy_until_ns = self.lossy_until_ns.max(batch.lossy.then_some(watermark_ns));
-            batch.last = false;
-            for other in &self.agents {
-                batch.open.extend_from_slice(&other.open);
-                batch.watermark_ns = batch.watermark_ns.min(other.watermark_ns);
-            }
+            let (spans, open, lossy) = (take(&mut batch.spans), take(&mut batch.open), take(&mut batch.lossy));
+            agent.waiting.push_back(Batch { spans, open, lossy, ..Batch::empty(batch.host, heard_ns) });
+        } else {
+            agent.is_lossy = false;
+            agent.pass_on(i64::MAX, batch);
+            // Copying the list is wasted on the usual host, whose agent is alone.
+            (agent.passed_ns, agent.open) =
+                (heard_ns, if self.agents.is_empty() { vec![] } else { batch.open.clone() });
         }
-        batch.lossy |= self.lossy_until_ns.is_some();
-        self.lossy_until_ns.take_if(|until_ns| !self.take_turns || *until_ns <= batch.watermark_ns);
-        self.agents.extend(agent);
+        self.agents.push(agent);
+        gone.iter_mut().for_each(|agent| agent.pass_on(i64::MAX, batch));
+        if self.take_turns {
+            self.speak_for_all(batch);
+        }
+    }
+
+    fn take_out(&mut self, (stream, cut_ns): Source) -> Agent {
+        let Some(place) = self.agents.iter().position(|agent| agent.stream == stream) else {
+            return Agent { stream, cuts_ns: (cut_ns, cut_ns), ..Agent::default() };
+        };
+        let mut agent = self.agents.remove(place);
+        agent.cuts_ns.1 = cut_ns;
+        // A node that was paused can commit an ended stream's batch long after, but that is from before the others.
+        let overlaps = |other: &Agent| other.cuts_ns.0 <= cut_ns && agent.cuts_ns.0 <= other.cuts_ns.1;
+        self.take_turns |= self.agents[place..].iter().any(overlaps);
+        agent
+    }
+
+    fn speak_for_all(&mut self, batch: &mut Batch) {
+        let slowest_ns = self.agents.iter().filter(|agent| !agent.has_stopped).map(|agent| agent.heard_ns).min();
+        (batch.watermark_ns, batch.last) = (slowest_ns.unwrap_or(batch.watermark_ns), slowest_ns.is_none());
+        for agent in &mut self.agents {
+            agent.pass_on(slowest_ns.unwrap_or(i64::MAX), batch);
+            batch.open.extend_from_slice(&agent.open);
+        }
+    }
+
+    fn flush(&mut self) -> Option<Batch> {
+        let waiting = self.agents.iter().filter_map(|agent| agent.waiting.back());
+        let mut batch =
+            waiting.max_by_key(|batch| batch.watermark_ns).map(|it| Batch::empty(it.host, it.watermark_ns))?;
+        for agent in &mut self.agents {
+            agent.pass_on(i64::MAX, &mut batch);
+            batch.open.extend_from_slice(&agent.open);
+        }
+        Some(batch)
     }
 }
 
@@ -67,7 +128,7 @@ mod tests {
 
     const START_MS: i64 = 1_000_000;
 
-    /// One request at a time, of 730 ms with eight calls.
+    /// One request at a time, of about 730 ms with eight calls.
     fn spans(agent: u64) -> Vec<Span> {
         let instance = Instance::named("host", "shop", &format!("shop-{agent}"));
         let span = |number: i64, kind, from_ms: i64, length_ms: i64| {
@@ -75,11 +136,18 @@ mod tests {
             let (id, end_ns) = (SpanId(agent << 32 | number as u64), Some(start_ns + length_ms * MILLISECOND_NS));
             Span { id, instance, kind, start_ns, end_ns, error: Some(false), status: 200, ..call(number as u64) }
         };
-        let request = move |number: i64| {
-            let calls = (0..8).map(move |it| span(9 * number + it + 1, Kind::Client, number * 740 + 1 + it * 91, 90));
-            calls.chain([span(9 * number, Kind::Server, number * 740, 730)])
-        };
-        (0..40).flat_map(request).collect()
+        let (mut spans, mut at_ms) = (Vec::new(), 0);
+        for number in 0..40 {
+            let from_ms = at_ms;
+            for call in 9 * number + 1..9 * number + 9 {
+                let length_ms = 60 + call * call * 7919 % 61;
+                spans.push(span(call, Kind::Client, at_ms + 1, length_ms));
+                at_ms += 1 + length_ms;
+            }
+            spans.push(span(9 * number, Kind::Server, from_ms, at_ms + 1 - from_ms));
+            at_ms += 10;
+        }
+        spans
     }
 
     fn batch(agent: u64, number: i64) -> Batch {
@@ -105,10 +173,12 @@ mod tests {
             for span in batch.spans.iter_mut().chain(&mut batch.open) {
                 (span.start_ns, span.end_ns) = (span.start_ns + ahead_ns, span.end_ns.map(|ns| ns + ahead_ns));
             }
-            namesakes.merge(StreamId(agent), &mut batch);
+            namesakes.merge((StreamId(agent), batch.watermark_ns - ahead_ns), &mut batch);
             batch
         }));
-        for linked in batches.chunks(batches_per_step).map(|step| linker.step(step, &Library::default())) {
+        let rest = namesakes.flush();
+        let steps = batches.chunks(batches_per_step).chain([rest.as_slice()]);
+        for linked in steps.map(|step| linker.step(step, &Library::default())) {
             for fragment in &linked.fragments {
                 let Fragment::Request { request, calls, .. } = fragment else { continue };
                 counts[if linked.robbed.contains(&request.id) { 1 } else { 2 * usize::from(calls.len() < 8) }] += 1;
@@ -127,10 +197,9 @@ mod tests {
 
     #[test]
     fn their_requests_are_whole_or_marked_however_far_their_clocks_are_apart() {
-        for ahead_ms in [-60_000, -3000, 400, 3000, 6400, 60_000] {
-            let counts = [1, 2, 3, 8].map(|batches_per_step| link(ahead_ms, batches_per_step));
-            assert!(counts.iter().all(|&[.., wrong]| wrong == 0), "{ahead_ms} ms: {counts:?}");
-        }
+        let aheads_ms = [-60_000, -6500, -3000, -700, 400, 3000, 6300, 60_000];
+        let counts = aheads_ms.map(|ahead_ms| [1, 2, 3, 8].map(|batches_per_step| link(ahead_ms, batches_per_step)));
+        assert!(counts.iter().flatten().all(|&[whole, marked, _]| whole + marked == 80), "{counts:?}");
     }
 
     #[test]
@@ -138,7 +207,7 @@ mod tests {
         let mut namesakes = Namesakes::default();
         for (stream, number) in [(1, 0), (1, 1), (2, 4), (2, 5), (3, 7), (3, 8), (1, 2), (3, 9)] {
             let mut merged = batch(0, number);
-            namesakes.merge(StreamId(stream), &mut merged);
+            namesakes.merge((StreamId(stream), merged.watermark_ns), &mut merged);
             assert_eq!(merged, batch(0, number));
         }
     }

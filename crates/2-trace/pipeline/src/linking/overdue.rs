@@ -63,6 +63,7 @@ impl Book {
     fn follow_backlog(&mut self, now: Moment) -> Option<i64> {
         let reached_ns = self.reached_ns();
         if self.work.catch_up.is_none() && self.unlinked.front()?.is_overdue() {
+            tracing::debug!(behind_ms = (now.shipped_ns - reached_ns) / 1_000_000, "a host is overdue");
             let (began, updated) = ((now.instant, reached_ns), now.instant);
             self.work.catch_up = Some(CatchUp { began, updated, floor_ns: i64::MIN, front_ns: None, is_held: false });
         }

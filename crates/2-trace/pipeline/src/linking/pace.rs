@@ -36,6 +36,9 @@ const GREEDY_SHARE_MIN: f32 = 0.45;
 const GREEDY_BEHIND_NS: i64 = 3 * SECOND_NS;
 /// So is one whose step has computed this long while cores are idle. Its cost is known only when that ends.
 const GREEDY_STEP: Duration = Duration::from_secs(3);
+/// While traces are late anyway, a host must seem greedy for this long. A backlog is linked at many times its own speed,
+/// so after one slow step on a busy machine the horizon would have passed the host for good.
+const GREEDY_WHILE_LATE: Duration = Duration::from_secs(15);
 
 /// While a node hurries, its hosts have at most this effort, which about halves their cost for 0.2 points of links.
 const HURRIED_EFFORT: f32 = 0.5;
@@ -141,20 +144,27 @@ pub(super) fn find_greedy(hosts: &mut FxHashMap<Name, Book>, cores: usize, now: 
     let overruns = |book: &Book| has_idle_cores && book.work.has_computed_for(now, GREEDY_STEP);
     let cores_min = GREEDY_CORES_MIN.min(GREEDY_SHARE_MIN * cores as f32);
     let is_large = |book: &Book| book.work.pace.cores() > cores_min;
-    if !hosts.values().any(|book| book.work.is_greedy || is_large(book) || overruns(book)) {
+    if !hosts.values().any(|book| book.work.seems_greedy_since.is_some() || is_large(book) || overruns(book)) {
         return;
     }
     let total: f32 = hosts.values().map(|book| book.work.pace.cores()).sum();
     let others_ns = hosts.values().filter(|book| !is_large(book)).filter_map(Book::oldest_due_ns).min();
     let newest_ns = hosts.values().map(|book| book.heard.time_ns).max();
     let behind_ns = others_ns.or(newest_ns).unwrap_or(0) - GREEDY_BEHIND_NS;
-    for book in hosts.values_mut() {
+    for (host, book) in hosts {
         let is_behind = book.is_catching_up() || book.oldest_due_ns().is_some_and(|due_ns| due_ns < behind_ns);
         let goes_on = book.work.is_greedy && book.shipped_through_ns < behind_ns;
         let cannot_catch_up = is_behind && book.work.pace.effort <= EFFORT_MIN;
         let stays = book.work.is_greedy && book.work.is_running();
         let takes_too_much = is_large(book) && (2.0 * book.work.pace.cores() > total || cannot_catch_up || goes_on);
-        book.work.is_greedy = stays || takes_too_much || overruns(book);
+        let since =
+            (stays || takes_too_much || overruns(book)).then(|| book.work.seems_greedy_since.unwrap_or(now.instant));
+        let is_sure = |since| book.work.is_greedy || !now.is_late() || now.instant - since >= GREEDY_WHILE_LATE;
+        let is_greedy = since.is_some_and(is_sure);
+        if is_greedy && !book.work.is_greedy {
+            tracing::debug!(%host, cores = book.work.pace.cores(), "left behind as greedy");
+        }
+        (book.work.is_greedy, book.work.seems_greedy_since) = (is_greedy, since);
     }
 }
 

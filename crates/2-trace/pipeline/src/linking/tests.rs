@@ -195,3 +195,15 @@ fn a_next_owner_tells_of_a_former_clock_once_the_batches_of_the_jump_are_gone() 
         assert_eq!(told(books.through_checkpoint().hosts.get_mut(&host).unwrap(), again), former);
     }
 }
+
+#[test]
+fn one_slow_step_does_not_leave_a_host_behind_in_a_backlog() {
+    let (mut books, host) = (Books::default(), Name::new("host"));
+    begin(books.hosts.entry(host).or_insert_with(with_backlog)).computing_since.set(Instant::now()).unwrap();
+    let is_greedy_after = |seconds| {
+        let (instant, slowest_ns) = (Instant::now() + Duration::from_secs(seconds), START_NS / 2);
+        pace::find_greedy(&mut books.hosts, 8, Moment { instant, slowest_ns, ..at(START_NS) });
+        books.hosts[&host].work.is_greedy
+    };
+    assert_eq!([4, 10, 20].map(is_greedy_after), [false, false, true]);
+}

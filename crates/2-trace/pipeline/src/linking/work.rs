@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use reqpath_catalog::Cost;
 use reqpath_link::{InstanceReport, Robbed};
-use reqpath_records::{HostProgress, Linked, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS, Seat, Seats, Span};
+use reqpath_records::{
+    FINAL_WITHIN_NS, HostProgress, Linked, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS, Seat, Seats, Span,
+};
 use tokio::time::Instant;
 
 use super::job::{Done, Job, Linker, Output, Redo};
@@ -47,6 +49,13 @@ pub(super) struct Moment {
     pub stuck_after: Duration,
 }
 
+impl Moment {
+    /// Whether the traces that are being assembled are late, as they are in a backlog.
+    pub fn is_late(self) -> bool {
+        self.time_ns - self.slowest_ns > FINAL_WITHIN_NS
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Work {
     /// Away during a job.
@@ -70,6 +79,7 @@ pub(crate) struct Work {
     pub(super) pace: Pace,
     /// It asks for more than its share, and gets what the other hosts leave.
     pub is_greedy: bool,
+    pub(super) seems_greedy_since: Option<Instant>,
     pin: Pin,
     /// As of its last step, here or on an earlier owner.
     pub reports: Option<Vec<InstanceReport>>,
