@@ -10,4 +10,4 @@
 
 **Tests.** `a_stream_that_goes_back_to_a_snapshot_has_its_new_batches_stored`.
 
-**Cost and limits.** It rests on the agent's reckoning of cluster time. Batches that it cuts after the revert and before any answer has put that right can still pass for repeats. Streams that began before the upgrade are not protected.
+**Cost and limits.** It rests on the agent's reckoning of cluster time. Batches that it cuts after the revert and before any answer has put that right can still pass for repeats, and so can those of a copy that runs beside the original (two `known_issue` tests in `books/tests.rs`). Streams that began before the upgrade are not protected.

@@ -443,6 +443,31 @@ fn a_stream_that_goes_back_to_a_snapshot_has_its_new_batches_stored() {
     assert_eq!((ledger.captured, ledger.stored, ledger.dropped, ledger.in_flight), (100, 100, 0, 0));
 }
 
+/// Until its first answer it reckons cluster time on from the snapshot's.
+#[test]
+#[should_panic(expected = "neither stored nor counted")]
+fn known_issue_a_reverted_agents_batches_are_stored_before_its_first_answer() {
+    let mut books = Books::of_all();
+    books.ship(cut_from(0, arrival("h", 1, 0..8)));
+    let mut after_revert = cut_from(2, arrival("h", 1, 2..3));
+    after_revert.batches[0].cut_ns += 1;
+    [after_revert, cut_from(100, arrival("h", 1, 3..4))].into_iter().for_each(|arrival| books.ship(arrival));
+    assert_eq!(books.ledger("h").captured, 100, "some spans are neither stored nor counted");
+}
+
+#[test]
+#[should_panic(expected = "neither stored nor counted")]
+fn known_issue_a_running_agent_and_its_clone_both_have_their_spans_stored() {
+    let mut books = Books::of_all();
+    books.ship(cut_from(0, arrival("h", 1, 0..1)));
+    for number in 1..5 {
+        let [original, mut clone] = [(); 2].map(|()| cut_from(number as i64, arrival("h", 1, number..number + 1)));
+        clone.batches[0].cut_ns -= 1;
+        [original, clone].into_iter().for_each(|arrival| books.ship(arrival));
+    }
+    assert_eq!(books.ledger("h").captured, 90, "some spans are neither stored nor counted");
+}
+
 #[test]
 fn a_shipment_that_is_held_up_across_a_revert_changes_nothing() {
     let mut books = Books::of_all();

@@ -64,7 +64,11 @@ impl Namesakes {
         let heard_ns = batch.watermark_ns;
         let is_apart = |agent: &mut Agent| heard_ns.abs_diff(agent.heard_ns) >= SILENT_AFTER_NS as u64;
         let mut gone = Vec::from_iter(self.agents.extract_if(.., is_apart));
-        let mut agent = self.take_out(source);
+        let (took_turns, mut agent) = (self.take_turns, self.take_out(source));
+        if self.take_turns && !took_turns {
+            // The linker has had these too early. It marks the requests when they go missing.
+            self.agents.iter_mut().filter(|it| it.passed_ns > heard_ns).for_each(|it| it.open.clear());
+        }
         gone.extend(self.agents.drain(..self.agents.len().saturating_sub(AGENTS_MAX - 1)));
         self.take_turns &= !self.agents.is_empty();
         (agent.heard_ns, agent.has_stopped) = (heard_ns, batch.last);

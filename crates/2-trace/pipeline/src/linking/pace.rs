@@ -219,8 +219,8 @@ mod tests {
     fn a_host_that_overloads_its_thread_gives_up_work_until_that_is_over() {
         let mut pace = Pace::default();
         let (least, backlog_s) = run(&mut pace, 1.5, 0.5, 50);
-        assert!(least < 0.67 && backlog_s < 1.5, "{least} {backlog_s}");
-        run(&mut pace, 0.3, 0.5, 12);
+        assert!((0.35..0.67).contains(&least) && backlog_s < 1.5, "{least} {backlog_s}");
+        run(&mut pace, 0.3, 0.5, 5);
         assert_eq!(pace.effort, 1.0);
     }
 }

@@ -144,6 +144,8 @@ fn link_backlogs(books: &mut Books, other_fronts_ns: &[i64], after_s: u64) -> Ve
     {
         let output = Some(Output { batches: begin(book).batches.len(), ..Output::default() });
         book.finish(Done { host: "a".into(), linker: None, output }, now);
+        let counts = Vec::from_iter(books.hosts.values().map(|book| book.linked.len()));
+        assert!(counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 7, "{counts:?}");
     }
     books.hosts.values().map(|book| book.linked.len()).collect()
 }
