@@ -27,5 +27,13 @@ With full processors, the cache and the scrub together took the worst period fro
 
 **Tests.** The two bursts in `overload.rs`, unchanged, and `lots_shrink_on_a_full_link_and_not_for_a_store_that_is_slow_to_answer`.
 
-**The mend for full links has no margin.** After later changes elsewhere, the unchanged test sealed 2,998 spans a second in its worst 10 s, against a limit of 3,350. No promise broke, and the backlog
-drained. Which change moved it was not traced. It is expected to fail, as `known_issue_a_burst_that_fills_the_links_leaves_a_backlog_that_drains`.
+**At first the mend for full links had no margin.** The unchanged test later sealed 2,998 spans a second in its worst 10 s, and then 6,679 after a change that only moved some bytes of a segment. Linking
+still ran 10 s ahead of the slowest seat and of the commits, so fragments took the links from segments in uneven waves. The shorter lead of a late seat (K37) applies here too:
+
+| Seed | Worst 10 s, before | After | Seconds 40 to 50, before | After |
+| --- | --- | --- | --- | --- |
+| 1 | 2,998 | 10,406 | 2,998 | 11,101 |
+| 2 | 5,364 | 6,078 | 5,364 | 7,707 |
+| 3 | 5,736 | 5,736 | 8,019 | 7,817 |
+
+The lead is not cut until traces are late, so seconds 30 to 40 gain little.

@@ -1,4 +1,4 @@
-# K37, K63: a backlog behind the horizon filled the memory, and broke traces up (K37 partly fixed)
+# K37, K63: a backlog behind the horizon filled the memory, and broke traces up
 
 **Found by** an independent tester (a model), on `5935a2f`.
 
@@ -10,8 +10,22 @@
 
 **Tried.** Ordering by cut on each seat alone gave 873 to 2,680 MiB, and held 110 s of a 240 s cut in the simulation. Now that holds 5 s of traffic, after cuts of 240 s and of 1,200 s. The tester's script goes from 792 to 1,763 MiB, and 0 of 6,681 requests are in pieces. Without the horizon's credit, the outage still broke 1,105. Freezing the horizon while nobody is heard was not chosen: it leaves a dead fleet's last traces unsealed, and does nothing for half a fleet.
 
-**Cost.** A backlog drains at about ten times its own speed at most, after a wait of 3 s. Hosts within a minute of each other go at the pace of the slowest. An agent that ships less than 1.25 times as fast as time passes is left behind. Agents waste part of a narrow link on second requests: in the simulation a link of twice the need still broke 2,523 of 5,750 traces, and one of five times none.
+**Cost.** A backlog drains at about ten times its own speed at most, after a wait of 3 s. Hosts within a minute of each other go at the pace of the slowest. An agent that ships less than 1.25 times as fast as time passes is left behind.
 
-**Left.** After an outage of the whole cluster the horizon paces the backlog, and that still takes about three times the usual memory. On four overloaded cores, nodes that took 255 MiB and were killed at 768 MiB died 11 times in 120 s, and did not drain. With those cores to spare they drained in 30 s, at 644 MiB. No fix was tried. The leads of ingest and linking are in seconds and not in spans, and no pause for piled spans applies there.
+## After an outage of all nodes
 
-**Tests.** `fleet_cut.rs` in the fault simulation, and `a_backlog_behind_the_horizon_is_linked_in_order_of_time_and_within_a_bound`.
+There the horizon paces the backlog. On overloaded cores, nodes that took 321 MiB and were killed at 768 MiB died 48 times in 120 s, and did not drain.
+
+| Cause | Fix |
+| --- | --- |
+| Linking ran 10 s ahead of the slowest seat, and up to 2 million spans ahead of the commits. Of a heap of 294 MiB, 89 were traces that waited for their commit, and only 27 fragments. Each kill left more behind the horizon, to be linked again at once | A late seat that holds over 5,000 spans a core links 3 s past the slowest seat, and 3 s past its own waiting traces |
+| One slow step on a busy machine made a host pass for greedy, and a horizon that runs at several times real time passed it for good. Its traces broke up, and waited in memory for their deadlines | While traces are late, a host must seem greedy for 15 s |
+| An agent doubled its requests until one outlasted 1.5 s, and then asked a second node over the same full link. A link of twice the need broke 2,523 of 5,750 traces in the simulation | Requests stop growing at what the link carries in about a second. Now under 1% are broken |
+
+**Tried.** The assembler's fragments were the first guess, and the heap's profile showed otherwise. A limit on a commit's spans was not chosen, since it would cap the throughput of large nodes and slow stores.
+In the simulation, with one slow node, the nodes held 110,110 spans at most before, and 40,233 now.
+
+**Cost.** A large backlog drains at about five times its own speed at most. A host that really is greedy holds a late cluster for 15 s more.
+
+**Tests.** `fleet_cut.rs` and `catching_up_after_an_outage_holds_few_seconds_of_traffic_in_memory` in the fault simulation, `a_backlog_behind_the_horizon_is_linked_in_order_of_time_and_within_a_bound`,
+`one_slow_step_does_not_leave_a_host_behind_in_a_backlog` and `requests_fit_a_narrow_link_and_grow_on_a_slow_cluster`.
