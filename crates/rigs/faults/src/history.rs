@@ -44,10 +44,10 @@ pub(crate) struct Record {
 
 /// An operator has given data up. The reads in the record are those made since.
 pub(crate) struct AcceptedLoss {
-    /// The traces that were shown before, and not yet since.
+    /// The traces that the catalog still knows to have been shown, and that have not been shown again.
     pub unseen: BTreeMap<TraceId, Seen>,
-    /// Those that were first shown before this were not given up.
-    pub owed_before_ns: i64,
+    /// Any of those may have been in a blob that was written off.
+    pub may_lack_traces: bool,
 }
 
 pub(crate) struct Agent {
@@ -148,10 +148,11 @@ impl History {
         agent.uncountable = agent.captured - acknowledged;
     }
 
-    /// An order has given up some spans, and perhaps traces that were first shown after this time. Every watcher must begin again.
-    pub fn accept_loss(&self, owed_before_ns: i64) {
+    /// An order has given up some spans, and what was first shown after this time. Every watcher must begin again.
+    pub fn accept_loss(&self, kept_until_ns: i64, may_lack_traces: bool) {
         let record = &mut *self.record();
-        record.accepted_loss = Some(AcceptedLoss { unseen: record.traces.drain().collect(), owed_before_ns });
+        let unseen = record.traces.drain().filter(|(_, seen)| seen.first_ns < kept_until_ns).collect();
+        record.accepted_loss = Some(AcceptedLoss { unseen, may_lack_traces });
         (record.trace_ids, record.exports, record.lookups, record.searches, record.statuses) = Default::default();
     }
 

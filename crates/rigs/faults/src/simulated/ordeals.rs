@@ -58,7 +58,7 @@ impl Rig {
         }
         let has_written_off = self.write_off_what_is_lost().await?;
         // Every blob has two copies, so one lost disk takes none.
-        self.go_on_after_loss(if has_written_off && lost.len() > 1 { i64::MIN } else { copied_until_ns });
+        self.go_on_after_loss(copied_until_ns, has_written_off && lost.len() > 1);
         Ok(())
     }
 
@@ -86,7 +86,7 @@ impl Rig {
         }
         self.start_all(&others).await?;
         self.write_off_what_is_lost().await?;
-        self.go_on_after_loss(backup.whole_until_ns);
+        self.go_on_after_loss(backup.whole_until_ns, false);
         Ok(())
     }
 
@@ -108,8 +108,8 @@ impl Rig {
         }
         self.start_all(&servers).await?;
         uplink.set_cut(dice.chance(0.7));
-        self.write_off_what_is_lost().await?;
-        self.go_on_after_loss(i64::MIN);
+        let has_written_off = self.write_off_what_is_lost().await?;
+        self.go_on_after_loss(i64::MAX, has_written_off);
         uplink.repeat_latest().await;
         uplink.set_cut(false);
         Ok(())
@@ -203,8 +203,8 @@ impl Rig {
         Ok(has_written_off.into_inner())
     }
 
-    fn go_on_after_loss(&self, owed_before_ns: i64) {
-        self.history.accept_loss(owed_before_ns);
+    fn go_on_after_loss(&self, kept_until_ns: i64, may_lack_traces: bool) {
+        self.history.accept_loss(kept_until_ns, may_lack_traces);
         self.reads_begin_again.notify_one();
     }
 
