@@ -25,6 +25,8 @@ pub struct Linked {
     pub robbed: Vec<SpanId>,
     /// The clocks that the host has had before, oldest first, if any may be news. A linker leaves this to its owner.
     pub former_clocks: Vec<FormerClock>,
+    /// Nothing tells which clock timed some of the fragments, so they may be any age.
+    pub is_undated: bool,
     pub progress: HostProgress,
 }
 
@@ -53,6 +55,7 @@ impl Linked {
             outliving_calls,
             robbed,
             former_clocks,
+            is_undated: false,
             progress,
         }
     }

@@ -139,6 +139,7 @@ impl Gatherer {
                 warm(&calls[..calls.len().min(FRAGMENTS_AHEAD)]);
             }
             let home = self.hold(fragment, offset_ns, post);
+            self.note(home, linked.is_undated.then(|| Gap::Late.into()), None);
             kept.iter_mut().for_each(|kept| kept.push((fragment.head().ordinal, home.serial)));
             let Fragment::Request { request, calls, .. } = fragment else { continue };
             if linked.robbed.binary_search(&request.id).is_ok() {

@@ -27,6 +27,8 @@ pub(crate) enum Gap {
     CallerApart,
     AmbiguousJoin,
     NeverClaimed,
+    /// Its age is not known.
+    Late,
 }
 
 impl Gap {
@@ -57,6 +59,7 @@ impl From<Gap> for Reason {
             Gap::CallerApart => ("caller_apart", None),
             Gap::AmbiguousJoin => ("ambiguous_join", None),
             Gap::NeverClaimed => ("never_claimed", None),
+            Gap::Late => ("late", None),
         };
         Reason { code: code.into(), subject }
     }

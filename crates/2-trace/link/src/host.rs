@@ -167,7 +167,7 @@ impl HostLinker {
         let spans: usize = self.unanchored.iter().map(|batch| 1 + batch.spans.len() + batch.open.len()).sum();
         let due =
             if is_undated && spans < UNANCHORED_SPANS_MAX { Vec::new() } else { std::mem::take(&mut self.unanchored) };
-        self.link(&due, library)
+        Linked { is_undated: is_undated && !due.is_empty(), ..self.link(&due, library) }
     }
 
     fn link(&mut self, batches: &[Batch], library: &Library) -> Linked {
@@ -212,7 +212,7 @@ impl HostLinker {
         undated.chunks(1).for_each(|batch| self.run_round(batch, batch[0].last, &Library::default()));
         let horizon = self.horizon(self.progress.watermark_ns, true);
         self.instances.iter_mut().for_each(|linker| linker.advance(&[], &[], horizon));
-        self.collect()
+        Linked { is_undated: !undated.is_empty(), ..self.collect() }
     }
 
     /// Every span that was announced as unfinished and still is.
@@ -394,7 +394,8 @@ mod tests {
         assert_eq!(linked.progress.paused_ns, Some((61 * SECOND_NS, 90 * SECOND_NS)));
         let mut successor = HostLinker::restore("host".into(), Options::default(), &linker.save()).unwrap();
         assert!(successor.step(&[undated], &library).fragments.is_empty());
-        assert_eq!(successor.flush().fragments.len(), 1);
+        let flushed = successor.flush();
+        assert_eq!((flushed.fragments.len(), flushed.is_undated, linked.is_undated), (1, true, false));
     }
 
     #[test]

@@ -161,6 +161,13 @@ fn a_request_whose_calls_were_given_up_is_not_complete() {
 }
 
 #[test]
+fn a_request_that_cannot_be_dated_does_not_pass_as_in_time() {
+    let mut inputs = shipped(vec![request(call(1, 250, 1, 0, 10)[1], &[])], |_| true);
+    inputs.iter_mut().for_each(|(_, linked)| linked.is_undated = true);
+    assert_eq!(outline(&assemble_inputs(inputs)), ["3 late"]);
+}
+
+#[test]
 fn a_backlog_is_dated_by_the_clock_that_timed_it() {
     let ahead = |span: Span| Span {
         start_ns: span.start_ns + 60 * SECOND_NS,
@@ -465,6 +472,12 @@ fn where_a_lost_call_would_show_only_the_request_that_was_open_then_is_marked() 
     });
     let marked = outline(&traces).into_iter().filter(|line| line.contains(':'));
     assert_eq!(Vec::from_iter(marked), ["2005 agent_dropped:h1", "2007 caller_missing:h1"]);
+    // If the callee's host lost data too, any request of then that shows no call may have lost both sides of one.
+    let traces = assemble_with_loss((0..600).flat_map(visit).flatten().collect(), lossy_ns);
+    let marked = outline(&traces).into_iter().filter(|line| line.contains(':'));
+    let mut expected = Vec::from_iter((500..=512).step_by(2).map(|it| format!("{} agent_dropped:h1", 4 * it + 1)));
+    expected.splice(1..1, ["2005 agent_dropped:h1", "2007 caller_missing:h1"].map(String::from));
+    assert_eq!(Vec::from_iter(marked), expected);
 }
 
 #[test]

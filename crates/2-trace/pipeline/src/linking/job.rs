@@ -224,6 +224,7 @@ fn keep_wanted(batches: &mut [Batch], is_wanted: impl Fn(u64) -> bool) {
 fn add(linked: &mut Linked, more: Linked) {
     linked.fragments.extend(more.fragments);
     linked.outliving_calls.extend(more.outliving_calls);
+    linked.is_undated |= more.is_undated;
     linked.robbed.extend(more.robbed);
     linked.robbed.sort_unstable();
 }
