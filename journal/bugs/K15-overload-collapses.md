@@ -23,7 +23,8 @@ With full processors, the cache and the scrub together took the worst period fro
 
 **Cost.** In a burst, batches go to agents' spools sooner.
 
-**Left.** In an overload a trace is neither final nor marked until it is sealed: see `known_issue_a_trace_is_final_or_marked_in_time_in_an_overload`.
+**Left.** In an overload a trace is neither final nor marked until it is sealed: see `known_issue_a_trace_is_final_or_marked_in_time_in_an_overload`. Sealing it at its deadline would break it up, and there is no place to mark a
+trace that is not assembled yet. One hot host holds the horizon for the first 3 s of a long step: see `known_issue_one_hot_host_does_not_delay_the_others`. No fix was tried for either.
 
 **Tests.** The two bursts in `overload.rs`, unchanged, and `lots_shrink_on_a_full_link_and_not_for_a_store_that_is_slow_to_answer`.
 

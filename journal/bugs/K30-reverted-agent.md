@@ -11,3 +11,7 @@
 **Tests.** `a_stream_that_goes_back_to_a_snapshot_has_its_new_batches_stored`.
 
 **Cost and limits.** It rests on the agent's reckoning of cluster time. Batches that it cuts after the revert and before any answer has put that right can still pass for repeats, and so can those of a copy that runs beside the original (two `known_issue` tests in `books/tests.rs`). Streams that began before the upgrade are not protected.
+
+**Weighed for those, on paper.** Only a batch's own cut tells a repeat from a new batch with its number, and a snapshot can be of any age, so the cluster would have to keep every batch's cut. The agent
+learns of the leap from its first answer, but not which of its batches it cut before the snapshot, so sending them again in a new stream could store some twice. Opening a new stream at such a leap, for
+later batches only, would end the loss of a copy that runs beside its original. That is not built.

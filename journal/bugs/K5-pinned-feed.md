@@ -8,4 +8,4 @@
 
 **Tried.** Only on paper. Pushing that group's agents back frees nothing, since the other hosts' packs lie behind the same position. A fix needs entries that name groups, and trimming from the middle. The tables of names between seats also still never shrink.
 
-**Test.** `known_issue_a_lost_checkpoint_does_not_pin_the_other_hosts_packs`, which is expected to fail.
+**Tests.** `known_issue_a_lost_checkpoint_does_not_pin_the_other_hosts_packs` and `known_issue_a_new_seat_is_not_told_the_names_of_long_gone_processes`, which are expected to fail.

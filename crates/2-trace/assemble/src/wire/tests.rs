@@ -98,3 +98,26 @@ fn so_is_a_field_that_it_adds_to_a_span() {
     read_details(input, &mut Base::default(), &mut read).unwrap();
     assert_eq!((read.id, read.end_ns, read.req_bytes, input.number()), (span.id, span.end_ns, 7, Ok(42)));
 }
+
+#[test]
+#[should_panic(expected = "processes that ended a day ago")]
+fn known_issue_a_new_seat_is_not_told_the_names_of_long_gone_processes() {
+    let accept = |assembler: &mut Assembler, numbers: std::ops::Range<u32>| {
+        let (mut linked, why) = (Linked::empty("a".into()), reqpath_records::Parentless::Background);
+        linked.fragments.extend(numbers.map(|number| {
+            let instance = reqpath_records::Instance::named("a", "a", &format!("pod-{number}"));
+            reqpath_records::Fragment::Lone { call: Span { instance, ..call(number)[0] }, why }
+        }));
+        assembler.accept(&[&linked]);
+    };
+    let (mut assembler, later_ns) = (Assembler::new(1, 0), NOW_NS + 24 * 3600 * SECOND_NS);
+    accept(&mut assembler, 0..1000);
+    (NOW_NS..=later_ns).step_by(600 * SECOND_NS as usize).for_each(|now_ns| drop(assembler.step(now_ns, now_ns)));
+    let (seats, sectors) = ([Seat(0), Seat(1)].into_iter().collect(), (0..SECTORS).map(|sector| (sector, Seat(1))));
+    assembler.enter_view(View::alone(Seat(0)).next(seats, sectors).into());
+    accept(&mut assembler, 1000..1001);
+    let messages = assembler.step(later_ns, later_ns).outgoing;
+    let parts = messages.iter().flat_map(|(_, message)| Envelope::open(message).unwrap().parts);
+    let bytes: usize = parts.filter(|part| part.kind == NEWS).map(|part| part.bytes.len()).sum();
+    assert!(bytes < 1000, "{bytes} bytes name processes that ended a day ago");
+}

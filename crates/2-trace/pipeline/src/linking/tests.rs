@@ -209,3 +209,14 @@ fn one_slow_step_does_not_leave_a_host_behind_in_a_backlog() {
     };
     assert_eq!([4, 10, 20].map(is_greedy_after), [false, false, true]);
 }
+
+/// A step cannot be cut short, and its cost is known only when it ends.
+#[test]
+#[should_panic(expected = "holds every deadline")]
+fn known_issue_one_hot_host_does_not_delay_the_others() {
+    let (mut books, host) = (Books::default(), Name::new("host"));
+    let (job, began) = (begin(books.hosts.entry(host).or_insert_with(with_backlog)), Instant::now());
+    job.computing_since.set(began).unwrap();
+    pace::find_greedy(&mut books.hosts, 8, Moment { instant: began + Duration::from_millis(2900), ..at(START_NS) });
+    assert!(books.hosts[&host].work.is_greedy, "it still holds every deadline, with seven cores idle");
+}
