@@ -37,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the customers' requests")
     parser.add_argument("--seconds", type=float, help="from the onset to the end, instead of each run's `during_s`")
     parser.add_argument("--report-only", action="store_true", help="fail only if a run could not be staged")
+    parser.add_argument("--excuse-starved", action="store_true", help="skip the floors that a starved web may miss")
     parser.add_argument("--stage-into", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_intermixed_args()
     options.program = options.program.resolve()
@@ -117,7 +118,8 @@ def score_links(options: argparse.Namespace, into: Path) -> bool:
             run = Run.read(folder)
             timing, evidence = pool.map(recording.score_again, repeat(folder), repeat(options.program), [False, True])
             live = {} if options.again else {"live cluster": run.live_score}
-            passed &= report.print_links(run, {report.TIMING_ALONE: timing, "all evidence": evidence} | live)
+            scores = {report.TIMING_ALONE: timing, "all evidence": evidence} | live
+            passed &= report.print_links(run, scores, options.excuse_starved)
     return passed
 
 

@@ -23,5 +23,6 @@ The first form of that fix took a cursor from before clocks were set back for a 
 
 **An earlier clock.** An independent tester (a model) restored a backup on a machine whose clock showed a time before the follower's last page, and 528 of 1,200 traces were skipped, untold. The cursor lay in no standstill.
 A cursor that is over a second later than any time that the table has reached now goes back to the very start (`nor_does_one_that_is_dated_after_the_restored_clusters_clocks`). So does one that comes in the milliseconds
-before a restored cluster's first pulse, which costs repeats and no loss. **Left:** a follower that stays away until the new clock has passed its cursor. Holding the cursor's count of commits against the segments' stamps would
+before a restored cluster's first pulse, which costs repeats and no loss. The first try did nothing, as the day that stands for an unmeasured outage counted as reached. The second left out the end of every standstill, and the simulation's clock tests
+caught a sound cursor being rewound. Only steps of about a day or more are left out now. **Left:** a follower that stays away until the new clock has passed its cursor. Holding the cursor's count of commits against the segments' stamps would
 show that, but stamps repeat after any step back of the clocks, so sound cursors would be rewound too.

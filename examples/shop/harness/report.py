@@ -53,7 +53,7 @@ def percent(counts: Mapping[str, int], part: str, whole: str) -> str:
     return f"{counts.get(part, 0) / counts[whole]:.2%}" if counts.get(whole) else "-"
 
 
-def print_links(run: Run, scores: dict[str, Score]) -> bool:
+def print_links(run: Run, scores: dict[str, Score], excuses_starved: bool) -> bool:
     print(f"\n{run.name}: {run.at_once:.0f} requests at once in web; {run.during}. {run.void}")
     if run.core_wait is not None:
         print(f"Web waited for a core {run.core_wait:.0%} as long as it ran.")
@@ -70,7 +70,7 @@ def print_links(run: Run, scores: dict[str, Score]) -> bool:
         if shared := run.shared_values.get(service):
             row += f"{shared[0]:13.0%}{shared[1]:9.0%}"
         print(row)
-    is_starved = run.slow_reaction_ms > STARVED_REACTION_MS
+    is_starved = excuses_starved and run.slow_reaction_ms > STARVED_REACTION_MS
     if is_starved:
         print("SKIPPED: the floors for web and for whole traces, as the machine was short of CPU")
     missed = missed_floors(scores, is_starved)

@@ -30,8 +30,9 @@ pub(crate) struct Standstill {
 }
 
 impl Standstill {
-    pub fn is_long(&self) -> bool {
-        self.length_ns() >= LENGTH_NS_MIN
+    /// An outage that no clock measured counts as a day, for one publication.
+    pub fn may_be_unmeasured(&self) -> bool {
+        self.length_ns() >= 23 * 3600 * SECOND_NS as u64
     }
 
     fn length_ns(&self) -> u64 {
@@ -45,7 +46,7 @@ impl Standstills {
         if step.until_ns < step.from_ns {
             // These times will come again, and then belong to this history.
             self.0.iter_mut().for_each(|earlier| earlier.until_ns = earlier.until_ns.min(step.until_ns));
-        } else if step.is_long() {
+        } else if step.length_ns() >= LENGTH_NS_MIN {
             self.0.push(step);
         }
         if self.0.len() > KEPT_MAX {

@@ -131,8 +131,7 @@ impl SegmentTable {
         let step = self.standstill_until(time_ns);
         self.standstills.note(step);
         self.clock.advance_to(time_ns);
-        // An outage that no clock measured counts as a day for one publication, which is no time that was reached.
-        if !step.is_long() {
+        if !step.may_be_unmeasured() {
             self.reached_ns = self.reached_ns.max(time_ns);
         }
         self.reveal(through_index, Bounds::at(time_ns));

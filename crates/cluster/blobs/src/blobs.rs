@@ -137,6 +137,11 @@ impl Blobs {
         self.node.store_writes.cause()
     }
 
+    /// Why no put has succeeded for some seconds, on the nodes or in a store.
+    pub fn put_fault(&self) -> Option<String> {
+        self.store_write_fault().map(|fault| format!("the S3 store fails it: {fault}")).or(self.node.puts.cause())
+    }
+
     /// Never returns bytes that fail their checksum. Works from the moment that `put` returns, on any node.
     pub async fn read(&self, id: BlobId, range: Range<u64>) -> Result<Bytes, BlobError> {
         self.node.read(self.class, id, range).await

@@ -30,6 +30,8 @@ pub(crate) struct Node {
     pub bucket: Option<Bucket>,
     pub store_writes: Outage,
     pub store_reads: Outage,
+    /// Full disks are left out.
+    pub puts: Outage,
     /// Objects about which the store and the table seem to disagree.
     /// With whether only reading it can settle the doubt.
     pub doubted_objects: Mutex<BTreeMap<BlobId, bool>>,
@@ -63,6 +65,7 @@ impl Node {
             bucket,
             store_writes: Outage::default(),
             store_reads: Outage::default(),
+            puts: Outage::default(),
             found_full: Mutex::default(),
             doubted_objects: Mutex::default(),
             cache,

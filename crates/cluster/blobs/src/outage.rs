@@ -1,4 +1,4 @@
-//! Whether the S3-compatible store is failing. No catalog knows that, so each node goes by its own requests.
+//! Whether the S3-compatible store, or storing as a whole, is failing. No catalog knows that, so each node goes by its own requests.
 
 use std::io;
 use std::time::Duration;
@@ -47,12 +47,16 @@ impl Outage {
         waiting.1 = None;
         match &outcome {
             Err(cause) if !answers.contains(&cause.kind()) => self.note(cause.to_string()),
-            _ => *self.0.lock() = None,
+            _ => self.end(),
         }
         outcome
     }
 
-    fn note(&self, cause: String) {
+    pub fn end(&self) {
+        *self.0.lock() = None;
+    }
+
+    pub fn note(&self, cause: String) {
         let (mut known, now) = (self.0.lock(), Instant::now());
         let first = known.take().filter(|it| now - it.last < REMEMBERED_FOR).map_or(now, |it| it.first);
         *known = Some(Unanswered { first, last: now, cause });

@@ -42,10 +42,12 @@ impl Node {
         let stopping = |_| Err(BlobError::Unavailable("cannot store a blob: the node is stopping".into()));
         let copies = reached.await.unwrap_or_else(stopping).inspect_err(|error| {
             self.count("failed_puts", 1);
-            if matches!(error, BlobError::Full(_)) {
-                *self.found_full.lock() = Some(Instant::now());
+            match error {
+                BlobError::Full(_) => *self.found_full.lock() = Some(Instant::now()),
+                _ => self.puts.note(error.to_string()),
             }
         })?;
+        self.puts.end();
         self.count("put_bytes", bytes);
         Ok(NewBlob { id, bytes, copies })
     }

@@ -85,8 +85,8 @@ impl Node {
                 "the nodes' disks are full: add room, or lower the budget with `reqpath cluster retention`".into()
             );
         }
-        if let Some(fault) = self.blobs.store_write_fault() {
-            return Err(format!("the S3 store fails this node's writes: {fault}"));
+        if let Some(fault) = self.blobs.put_fault() {
+            return Err(format!("this node can store nothing: {fault}"));
         }
         if self.pipeline.has_joined() { Ok(()) } else { Err("the node is asking for work".into()) }
     }

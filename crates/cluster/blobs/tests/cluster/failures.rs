@@ -38,6 +38,22 @@ fn a_put_is_refused_as_full_only_if_full_disks_alone_prevent_it() {
 }
 
 #[test]
+fn puts_that_keep_failing_are_named_until_one_succeeds() {
+    run(1, |world| async move {
+        let cluster = Cluster::start(world, 3).await;
+        cluster.hosts.iter().for_each(|host| host.disk.set_failing(true));
+        for has_lasted in [false, true] {
+            assert!(cluster.put(0, &content(0, 10)).await.is_err());
+            assert_eq!(cluster.nodes[0].put_fault().is_some(), has_lasted);
+            wait(11).await;
+        }
+        cluster.hosts.iter().for_each(|host| host.disk.set_failing(false));
+        cluster.put(0, &content(0, 10)).await.unwrap();
+        assert_eq!(cluster.nodes[0].put_fault(), None);
+    });
+}
+
+#[test]
 fn a_draining_node_of_three_still_gets_every_blob() {
     run(1, |world| async move {
         let cluster = Cluster::start(world, 3).await;
