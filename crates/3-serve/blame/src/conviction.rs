@@ -16,6 +16,7 @@ use crate::{Culprit, Doubt, Fault, Party, Trouble};
 const FLOOD_FACTOR: f64 = 2.5;
 const KEPT_SHARE_MIN: f64 = 0.15;
 const SPARED_CALLS_MIN: f64 = 20.0;
+const TWIN_SHARE: Range<f64> = 0.95..1.05;
 /// A proxy makes about one call for each request.
 const PASSED_ON_EACH: Range<f64> = 0.8..1.2;
 /// Only some spans are slow if their mean has grown this much more than the typical one.
@@ -28,6 +29,9 @@ impl Inquiry<'_> {
             && let Some(edge) = edges.iter().find(|edge| self.is_suspiciously_slow(edge))
         {
             culprit.doubt(Doubt::AlsoSlow(edge.callee), TOSS_UP);
+        }
+        if let Some(twin) = self.twin(service).filter(|_| matches!(complaint, Complaint::Errors(_))) {
+            culprit.doubt(Doubt::Shared(twin), TOSS_UP);
         }
         if matches!(culprit.fault, Fault::Refuses | Fault::Unreachable | Fault::Impatient | Fault::Floods) {
             return culprit;
@@ -105,6 +109,23 @@ impl Inquiry<'_> {
             return caller;
         }
         culprit
+    }
+
+    /// Another callee of its caller that has begun to fail as often, and that no request gets past either. A trace names only
+    /// one of the two, and none shows which the request could have done without.
+    fn twin(&self, service: Name) -> Option<Party> {
+        let fatal = |edge: &Edge| {
+            let (change, kinds) = (self.change(edge), [Trouble::Error, Trouble::Refused]);
+            let is_usual_call =
+                change.usual.in_requests > 0.0 && change.now.spans <= 2.0 * change.expected(&self.load_of(edge.caller));
+            if is_usual_call { change.excess(&kinds) - change.now.troubled(&kinds).passed } else { 0.0 }
+        };
+        let edges = self.evidence.edges_to(Party::Service(service)).map(|edge| (edge, fatal(edge)));
+        let (edge, failed) = edges.max_by(|a, b| a.1.total_cmp(&b.1)).filter(|it| it.1 >= SPARED_CALLS_MIN)?;
+        let is_apart =
+            |other: &&Edge| !matches!(other.callee, Party::Service(it) if self.evidence.reaches(it, service));
+        let mut others = self.evidence.edges_from(edge.caller).iter().filter(is_apart);
+        others.find(|other| TWIN_SHARE.contains(&(fatal(other) / failed))).map(|other| other.callee)
     }
 
     /// A callee that fails one caller, and serves others' calls of the same method as ever, may be sent bad queries.

@@ -431,6 +431,19 @@ fn an_optional_callee_is_not_named_wherever_it_is_called_and_however_many_reques
     }
 }
 
+#[tokio::test]
+async fn of_two_callees_that_always_fail_together_neither_is_named_surely() {
+    let scene = |ads_from| {
+        move |broken, tick| {
+            [web([cart(5).failing_if(broken), hop("ads", "GET /ads", 3).failing_if(tick >= ads_from)])
+                .failing_if(broken)]
+        }
+    };
+    let finding = finding_in(&incident(scene(ONSET)), Cluster::default()).await;
+    assert_eq!((outline(&finding), finding.rivals), ("ads errors?".into(), vec!["cart".into()]));
+    assert_eq!(verdict(scene(ONSET + 100)).await, "cart errors");
+}
+
 #[test]
 fn a_rejection_that_is_usual_cancels_nothing() {
     let traces = incident(|broken, _| {

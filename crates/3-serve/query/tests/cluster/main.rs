@@ -188,9 +188,12 @@ fn digests_outlast_a_restart_of_all_nodes_unless_damaged_and_go_with_their_trace
                 cluster.hosts[*digester].disk.corrupt(path);
             }
             cluster.nodes = futures::future::join_all((0..NODES).map(|index| cluster.boot(index))).await;
-            sleep(2 * SECOND).await;
+            // The first turn of warming comes after 2 s, and no query has asked for a digest yet.
+            sleep(3 * SECOND).await;
+            let restored = cluster.nodes[*digester].traces.backend().counters().remove("digests_restored");
+            assert_eq!(restored.unwrap_or(0), u64::from(!is_damaged));
             assert_sums_agree(&cluster, 1, &follower.seen).await;
-            sleep(10 * SECOND).await;
+            sleep(9 * SECOND).await;
             let counters = cluster.nodes[*digester].traces.backend().counters();
             let counts = ["digests_restored", "digests_made"].map(|name| counters.get(name).copied().unwrap_or(0));
             assert_eq!(counts, [!is_damaged, is_damaged].map(u64::from));
