@@ -10,11 +10,10 @@
 
 **Test.** `a_node_on_the_disk_of_another_cluster_waits`.
 
-**While no founder answers,** it at first still served, since requiring an answer would stop clusters whose founders have all been removed. But a node that is not among its own founders can only have joined
-others, so a disk that has never had a second voter cannot be its own. It now waits for the founders then (`a_node_on_the_disk_of_another_cluster_waits_while_no_founder_answers`), and one that has outlived them does not
-(`a_node_that_has_outlived_its_founder_restarts_alone`).
+**Cost and limits.** If no founder answers as it starts, it still serves. Requiring an answer would stop clusters whose founders have all been removed.
 
-**Cost and limits.** A one-node cluster whose `peer_address` is changed must have `founders` changed with it. The disk of another cluster that has shrunk to one node, or had the override, is still served if no founder answers.
+**Tried for that.** `2da912f` made a node wait for its founders if it is not among them and its disk has never had a second voter. An independent tester (a model) then moved a one-node cluster to a new name as the manual says, and it never
+served: its files and disk are just the same. That is the ordinary case, so the rule was undone.
 
 **A second way.** An independent tester (a model) put a founder on a trial's folder that had had the override, and 835 of 1,500 spans went astray. The node counted itself as a founder that answers for its own
-cluster. It no longer does: `so_does_a_founder_on_a_disk_that_has_had_the_override`. What is left is `known_issue_a_node_on_the_disk_of_another_cluster_that_has_shrunk_waits_while_no_founder_answers`.
+cluster. It no longer does: `so_does_a_founder_on_a_disk_that_has_had_the_override`. What is left is `known_issue_a_node_on_another_clusters_disk_waits_while_no_founder_answers`.

@@ -21,8 +21,14 @@ now also holds how many commits its table had. If that is fewer than the backup'
 
 The first form of that fix took a cursor from before clocks were set back for a later one, and the simulation's clock tests caught it. "Later" now means later than any time that the table has reached.
 
-**An earlier clock.** An independent tester (a model) restored a backup on a machine whose clock showed a time before the follower's last page, and 528 of 1,200 traces were skipped, untold. The cursor lay in no standstill.
-A cursor that is over a second later than any time that the table has reached now goes back to the very start (`nor_does_one_that_is_dated_after_the_restored_clusters_clocks`). So does one that comes in the milliseconds
-before a restored cluster's first pulse, which costs repeats and no loss. The first try did nothing, as the day that stands for an unmeasured outage counted as reached. The second left out the end of every standstill, and the simulation's clock tests
-caught a sound cursor being rewound. Only steps of about a day or more are left out now. **Left:** a follower that stays away until the new clock has passed its cursor. Holding the cursor's count of commits against the segments' stamps would
-show that, but stamps repeat after any step back of the clocks, so sound cursors would be rewound too.
+**An earlier clock (open).** An independent tester (a model) restored a backup on a machine whose clock showed a time before the follower's last page, and 528 of 1,200 traces were skipped, untold. The cursor lies in no standstill.
+`known_issue_nor_does_one_that_is_dated_after_the_restored_clusters_clocks` is expected to fail. The idea of all three tries was that a cursor later than any time that the table has reached goes back to the very start.
+
+| Try | What happened |
+| --- | --- |
+| As it stands | Nothing: the day that stands for an unmeasured outage counted as reached |
+| The end of a standstill is not reached (`381f57f`) | The simulation's clock tests caught a sound cursor being rewound. Another tester showed a running follower getting every stored trace again in 3 of 8 ordinary restores, and in 2 of 8 mere reboots onto a clock 3 s earlier |
+| Only the end of one of about a day is not (`1e73055`) | That mends what the simulation caught, and by reading neither of the tester's cases |
+
+The window before a restored cluster's first pulse, which had been judged to be milliseconds, is just where a follower that keeps retrying lands. The fix was undone, as that is far more common than the bug. A sound one
+needs the node's own time in the decision and no cursor dated by the made-up day, and would still miss a follower that stays away until the new clock has passed its cursor.

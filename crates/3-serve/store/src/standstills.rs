@@ -10,8 +10,6 @@ use crate::ExportCursor;
 
 /// A running cluster publishes several times a second, and no restore is this quick.
 const LENGTH_NS_MIN: u64 = SECOND_NS as u64;
-/// Less may be another cluster's cursor, which is refused.
-const FUTURE_NS_MIN: i64 = SECOND_NS;
 /// Beyond this the shortest is forgotten.
 const KEPT_MAX: usize = 256;
 
@@ -30,11 +28,6 @@ pub(crate) struct Standstill {
 }
 
 impl Standstill {
-    /// An outage that no clock measured counts as a day, for one publication.
-    pub fn may_be_unmeasured(&self) -> bool {
-        self.length_ns() >= 23 * 3600 * SECOND_NS as u64
-    }
-
     fn length_ns(&self) -> u64 {
         self.until_ns.max(self.from_ns).abs_diff(self.from_ns)
     }
@@ -61,11 +54,8 @@ impl Standstills {
         let Some(parting) = self.0.iter().chain([&present]).rfind(is_meanwhile) else { return cursor };
         // A later table with fewer commits came of an older backup, and nothing says where that one ended.
         let had_fewer = cursor.giver.is_some_and(|giver| giver.next_sequence < parting.next_sequence);
-        // Nor does anything say which standstill was the restore, if the clocks have not yet reached the cursor's time.
-        let is_from_the_future =
-            cursor.given_ns > Some(present.reached_ns.max(present.from_ns).saturating_add(FUTURE_NS_MIN));
-        let is_placeless = is_from_the_future || had_fewer && cursor.given_ns > Some(parting.reached_ns);
-        let shared_until = if is_placeless { 1 } else { parting.next_sequence };
+        let shared_until =
+            if had_fewer && cursor.given_ns > Some(parting.reached_ns) { 1 } else { parting.next_sequence };
         let (sequence, id) = (cursor.sequence, cursor.id).min((shared_until, TraceId(0)));
         ExportCursor { sequence, id, spans_expired: cursor.spans_expired.min(parting.spans_expired), ..cursor }
     }

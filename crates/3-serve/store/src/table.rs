@@ -128,12 +128,9 @@ impl SegmentTable {
 
     /// Makes the segments committed up to this index visible, stamped with this time.
     pub fn publish(&mut self, through_index: u64, time_ns: i64) {
-        let step = self.standstill_until(time_ns);
-        self.standstills.note(step);
+        self.standstills.note(self.standstill_until(time_ns));
         self.clock.advance_to(time_ns);
-        if !step.may_be_unmeasured() {
-            self.reached_ns = self.reached_ns.max(time_ns);
-        }
+        self.reached_ns = self.reached_ns.max(time_ns);
         self.reveal(through_index, Bounds::at(time_ns));
     }
 

@@ -130,10 +130,8 @@ impl Node {
         let is_growing = settled_voters(membership) < voters_for(membership.nodes().count()).min(3);
         // A lone voter's disk may be an old copy, and only the nodes in its list can say so.
         let has_served = *voters_most > 1 && self.has_commands();
-        // A node that is no founder has joined others, so a disk that never had company is another cluster's.
-        let voters_due =
-            self.config.voters_at_founding().max(1 + usize::from(!founders.contains(&self.config.address)));
-        let is_founding = *voters_most < voters_due && !has_served && !follows_override(floor.log);
+        let is_founding =
+            *voters_most < self.config.voters_at_founding() && !has_served && !follows_override(floor.log);
         let needed =
             membership.nodes().filter(|(id, _)| is_growing || membership.voter_ids().any(|voter| voter == **id));
         let unheard = needed.filter(|(id, _)| survey.of(**id).is_none()).map(|(_, seat)| &seat.address);

@@ -1,6 +1,5 @@
 //! Each test asserts what should hold, and is expected to fail until its issue in the README is mended.
 
-use reqpath_platform::NodeId;
 use reqpath_platform::simulation::DiskImage;
 use tokio::time::sleep;
 
@@ -62,15 +61,13 @@ fn known_issue_a_node_that_cannot_call_the_leader_serves_under_another() {
     });
 }
 
-/// It looks just like a node that has outlived its founders.
+/// It looks just like a one-node cluster that has moved to a new name.
 #[test]
 #[should_panic(expected = "it serves the other cluster")]
-fn known_issue_a_node_on_the_disk_of_another_cluster_that_has_shrunk_waits_while_no_founder_answers() {
-    on_cluster(2, async |mut rig| {
-        rig.replicas[&0].remove(NodeId(2)).await.unwrap();
-        sleep(3 * SECOND).await;
-        (0..2).for_each(|node| rig.stop(node));
+fn known_issue_a_node_on_another_clusters_disk_waits_while_no_founder_answers() {
+    on_cluster(1, async |mut rig| {
         let (trial_disk, node) = (rig.hosts[0].disk.image(), rig.add_host());
+        rig.stop(0);
         rig.restart_with(node, trial_disk);
         sleep(10 * SECOND).await;
         assert!(rig.replicas[&node].readiness().is_err(), "it serves the other cluster");

@@ -112,17 +112,6 @@ fn a_node_on_the_disk_of_another_cluster_waits() {
 }
 
 #[test]
-fn a_node_on_the_disk_of_another_cluster_waits_while_no_founder_answers() {
-    on_cluster(1, async |mut rig| {
-        let (trial_disk, node) = (rig.hosts[0].disk.image(), rig.add_host());
-        rig.stop(0);
-        rig.restart_with(node, trial_disk);
-        sleep(10 * SECOND).await;
-        assert!(waits_because(&rig, node, "It waits for host-0"));
-    });
-}
-
-#[test]
 fn a_node_that_has_outlived_its_founder_restarts_alone() {
     on_cluster(1, async |mut rig| {
         grow(&mut rig, 1).await;
