@@ -3,11 +3,13 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
 use reqpath_records::{Batch, ClockAnchor, KnownHost, MILLISECOND_NS, Name, Record, SECOND_NS, Span, TIME_NS_MAX};
 
+use crate::repeats::Strays;
 use crate::spill::{Extent, Spill, SpillWriter};
 
 /// Records that began this long before most of their page get a page of their own, or all of it would be loaded early.
@@ -42,6 +44,7 @@ pub(crate) struct Page {
     extent: Extent,
     /// Its records that began at other times are another era's.
     starts: Period,
+    strays: Option<Arc<Strays>>,
 }
 
 #[derive(Clone, Copy)]
@@ -87,10 +90,10 @@ impl Host {
     }
 
     /// Of its records that began in this period.
-    pub fn era(&self, starts: Period, spill: &Spill) -> Result<Host> {
+    pub fn era(&self, starts: Period, strays: &Arc<Strays>, spill: &Spill) -> Result<Host> {
         let mut era = Host { losses: self.losses.clone(), ..Host::new(self.name) };
         for page in &self.pages {
-            let page = Page { starts, ..*page };
+            let page = Page { starts, strays: Some(strays.clone()), ..*page };
             let records = Vec::from_iter(page.load(spill)?);
             records.iter().for_each(|record| era.note(record));
             era.pages.extend(records.first().map(|first| Page { first_start_ns: first.span.start_ns, ..page }));
@@ -172,7 +175,12 @@ impl Page {
             let (first_start_ns, host) = (page[0].0, page[0].1.span.instance.host());
             let batch = Batch { spans: page.iter().map(|(_, record)| record.span).collect(), ..Batch::empty(host, 0) };
             let shipped: Vec<_> = page.iter().map(|(start_ns, record)| Some(record.shipped_ns? - start_ns)).collect();
-            Ok(Page { first_start_ns, extent: spill.put(&(batch.encode(), shipped))?, starts: Period::ALWAYS })
+            Ok(Page {
+                first_start_ns,
+                extent: spill.put(&(batch.encode(), shipped))?,
+                starts: Period::ALWAYS,
+                strays: None,
+            })
         };
         [early, rest].into_iter().filter(|page| !page.is_empty()).map(store).collect()
     }
@@ -184,7 +192,9 @@ impl Page {
             shipped_ns: since_ns.map(|ns| span.start_ns + ns),
             ..Record::of(span)
         };
-        let starts = self.starts;
-        Ok(spans.zip(shipped).map(record).filter(move |record| starts.contains(record.span.start_ns)))
+        let (starts, strays) = (self.starts, self.strays.clone());
+        let era_ns =
+            move |span: &Span| strays.as_ref().and_then(|it| it.get(&span.id)).copied().unwrap_or(span.start_ns);
+        Ok(spans.zip(shipped).map(record).filter(move |record| starts.contains(era_ns(&record.span))))
     }
 }

@@ -12,6 +12,7 @@ mod offsets;
 mod progress;
 mod reconstruct;
 mod recording;
+mod repeats;
 mod replay;
 mod spill;
 

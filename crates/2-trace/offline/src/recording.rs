@@ -16,6 +16,7 @@ use crate::host::{Host, Page, Period};
 use crate::ids::{Ids, Repeat};
 use crate::offsets::CallSample;
 use crate::progress;
+use crate::repeats::find_strays;
 use crate::spill::{Spill, SpillWriter};
 
 /// Each host has up to this many in memory, first while the file is read and then while its batches are cut.
@@ -139,15 +140,19 @@ impl Builder {
         hosts.sort_by_key(|host| host.name);
         hosts.iter_mut().for_each(|host| host.losses.sort_unstable_by_key(|loss| loss.from_ns));
         let offsets = calls.solve(hosts.iter().map(|host| (host.name, host.guess_clock())));
-        let mut eras = Vec::new();
+        let (mut eras, mut jumped) = (Vec::new(), Vec::new());
         for host in hosts {
             match offsets.of(host.name)[..] {
                 [(_, offset_ns)] => eras.push(Host { offset_ns, ..host }),
-                ref several => {
-                    for &(starts, offset_ns) in several {
-                        eras.push(Host { offset_ns, ..host.era(starts, &spill)? });
-                    }
-                }
+                _ => jumped.push(host),
+            }
+        }
+        let steady = eras.len();
+        for host in jumped {
+            let several = offsets.of(host.name);
+            let strays = find_strays(&host, &several, &eras[..steady], &spill)?.into();
+            for (starts, offset_ns) in several {
+                eras.push(Host { offset_ns, ..host.era(starts, &strays, &spill)? });
             }
         }
         eras.retain(|era| era.spans > 0);

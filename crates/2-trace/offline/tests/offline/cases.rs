@@ -133,15 +133,26 @@ fn a_clock_that_leaps_within_a_file_is_blamed_on_its_host_and_corrected() {
     }
 }
 
-#[test]
-#[should_panic(expected = "spans of the repeated seconds are misplaced")]
-fn known_issue_a_clock_that_is_set_back_into_its_own_records_is_corrected() {
+/// Host 1 has the users, who have no agent.
+fn assert_sorted_after_setting_back(host: &str, by_s: i64) {
     let mut scene = Scene::traffic(60, &[2, 3]);
-    scene.shift_clock("h2", 30_100, -12_000);
+    scene.shift_clock(host, 30_100, -1000 * by_s);
     let Outcome { traces, summary } = scene.reconstruct();
     let flagged = summary.clocks.iter().filter(|clock| clock.far_off || clock.stepped_ns.is_some());
-    assert_eq!(Vec::from_iter(flagged.map(|clock| clock.host.as_str())), ["h2"]);
+    assert_eq!(Vec::from_iter(flagged.map(|clock| clock.host.as_str())), [host]);
+    assert!(traces.iter().all(|it| !it.is_complete() || it.spans.len() == 5), "a damaged trace is complete");
     assert!(traces.iter().all(Trace::is_complete), "spans of the repeated seconds are misplaced");
+}
+
+#[test]
+fn a_clock_that_is_set_back_into_its_own_records_is_corrected_by_their_other_sides() {
+    [2, 5, 12, 25].into_iter().for_each(|by_s| assert_sorted_after_setting_back("h2", by_s));
+}
+
+#[test]
+#[should_panic(expected = "a damaged trace is complete")]
+fn known_issue_a_clock_that_is_set_back_into_records_with_no_other_side_is_corrected() {
+    assert_sorted_after_setting_back("h1", 12);
 }
 
 #[test]

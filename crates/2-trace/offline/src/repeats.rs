@@ -1,0 +1,57 @@
+//! Sorts the spans of the seconds that a clock repeated when it was set back.
+//!
+//! Their own times fit both passes, but the other side of a call fits only one. A process is sorted only if all its
+//! spans of then have one, or a request would be parted from its calls with nothing to show for it.
+
+use anyhow::Result;
+use reqpath_records::{SECOND_NS, Span, SpanId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::host::{Host, Period};
+use crate::spill::Spill;
+
+/// Between the starts of a call's two sides. It is half of the least jump.
+const TRANSIT_NS_MAX: u64 = SECOND_NS as u64 / 2;
+
+/// For spans that began in another era's period: a time in their own era's.
+pub(crate) type Strays = FxHashMap<SpanId, i64>;
+
+/// `eras` are the host's, with their offsets. `others` are the hosts whose clocks did not jump.
+pub(crate) fn find_strays(host: &Host, eras: &[(Period, i64)], others: &[Host], spill: &Spill) -> Result<Strays> {
+    let mut strays = Strays::default();
+    for pair in eras.windows(2).filter(|pair| pair[0].1 > pair[1].1) {
+        let (parting_ns, back_ns) = (pair[0].0.until_ns, pair[0].1.saturating_sub(pair[1].1));
+        let near = Period { from_ns: parting_ns.saturating_sub(back_ns), until_ns: parting_ns.saturating_add(back_ns) };
+        let mut spans = Vec::new();
+        for page in &host.pages {
+            spans.extend(page.load(spill)?.map(|record| record.span).filter(|span| near.contains(span.start_ns)));
+        }
+        let passes = find_passes(&spans, [pair[0].1, pair[1].1], others, spill)?;
+        let of_pass = |pass| spans.iter().zip(&passes).filter(move |(_, it)| **it == pass).map(|(span, _)| span);
+        let from_ns = of_pass(Some(1)).map(|span| span.start_ns).fold(parting_ns, i64::min);
+        let until_ns = of_pass(Some(0)).map(Span::last_ns).fold(parting_ns, i64::max);
+        let unsorted = of_pass(None).filter(|span| from_ns <= span.last_ns() && span.start_ns <= until_ns);
+        let unsorted = FxHashSet::from_iter(unsorted.map(|span| span.instance));
+        for (pass, time_ns) in [(0, parting_ns - 1), (1, parting_ns)] {
+            let is_stray = |span: &&Span| !pair[pass].0.contains(span.start_ns) && !unsorted.contains(&span.instance);
+            strays.extend(of_pass(Some(pass)).filter(is_stray).map(|span| (span.id, time_ns)));
+        }
+    }
+    Ok(strays)
+}
+
+/// For each span, the offset under which it meets its other side, if it does.
+fn find_passes(spans: &[Span], offsets_ns: [i64; 2], others: &[Host], spill: &Spill) -> Result<Vec<Option<usize>>> {
+    let by_seq: FxHashMap<_, _> = spans.iter().enumerate().map(|(index, span)| (span.seq, index)).collect();
+    let mut passes = vec![None; spans.len()];
+    for (host, page) in others.iter().flat_map(|host| host.pages.iter().map(move |page| (host, page))) {
+        for other in page.load(spill)?.map(|record| record.span) {
+            let Some(&index) = by_seq.get(&other.seq).filter(|&&index| spans[index].kind != other.kind) else {
+                continue;
+            };
+            let offset_ns = spans[index].start_ns.saturating_sub(host.to_timeline(other.start_ns));
+            passes[index] = offsets_ns.iter().position(|ns| ns.abs_diff(offset_ns) < TRANSIT_NS_MAX).or(passes[index]);
+        }
+    }
+    Ok(passes)
+}
