@@ -132,9 +132,20 @@ impl Clocks {
         host_ns.saturating_sub(self.offset_ns(host, host_ns))
     }
 
+    /// Just after a jump, by the anchor alone. A late agent's calls from before the jump can then pull the offset back.
+    fn correct_by_new_anchor(&self, host: Name, host_ns: i64, now_ns: i64) -> Option<i64> {
+        let anchor = self.clocks.get(&host).filter(|clock| clock.is_unsettled(now_ns))?.anchor?;
+        Some(host_ns.saturating_sub(anchor.offset_ns))
+    }
+
+    pub(crate) fn correct_at_earliest(&self, host: Name, host_ns: i64, now_ns: i64) -> i64 {
+        self.correct(host, host_ns).min(self.correct_by_new_anchor(host, host_ns, now_ns).unwrap_or(i64::MAX))
+    }
+
     /// The latest cluster time that this can stand for, up to now, whether it was read before a leap or after.
     pub(crate) fn correct_at_latest(&self, host: Name, host_ns: i64, now_ns: i64) -> i64 {
-        let present_ns = self.correct(host, host_ns);
+        let by_anchor_ns = self.correct_by_new_anchor(host, host_ns, now_ns);
+        let present_ns = self.correct(host, host_ns).max(by_anchor_ns.unwrap_or(i64::MIN));
         let leap = self.clocks.get(&host).and_then(|clock| clock.leapt_from);
         let former_ns =
             leap.and_then(|(offset_ns, heard_ns)| Some(host_ns.saturating_sub(offset_ns)).filter(|&ns| ns <= heard_ns));
@@ -304,6 +315,21 @@ impl Clocks {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_call_from_before_a_small_step_rules_no_host_out_too_soon() {
+        for offset_ns in [-400 * MILLISECOND_NS, 400 * MILLISECOND_NS] {
+            let (hosts, mut clocks, now_ns) = (["a", "b"].map(Name::new), Clocks::default(), 6 * SECOND_NS);
+            let anchor = |offset_ns| ClockAnchor { offset_ns, uncertainty_ns: 1 };
+            hosts.into_iter().for_each(|host| clocks.anchor(host, anchor(0), 0));
+            clocks.anchor(hosts[0], anchor(offset_ns), SECOND_NS);
+            clocks.observe(ClockSample { hosts, offset_ns: 0, uncertainty_ns: 1 });
+            clocks.solve(now_ns);
+            let (true_ns, host_ns) = (5 * SECOND_NS, 5 * SECOND_NS + offset_ns);
+            assert!(clocks.correct_at_earliest(hosts[0], host_ns, now_ns) <= true_ns);
+            assert!(clocks.correct_at_latest(hosts[0], host_ns, now_ns) >= true_ns);
+        }
+    }
 
     #[test]
     fn a_call_from_before_a_leap_moves_no_clock() {

@@ -309,7 +309,10 @@ impl Fleet {
             host.first_heard_ns.get_or_insert(self.uptime_ns);
         }
         (host.linked_ns, host.earlier_linked_ns, host.stopped) = (linked_ns, linked_ns, last);
-        let surely_ns = self.clocks.correct(name, linked_ns).saturating_sub(self.clocks.uncertainty_ns(name));
+        let surely_ns = self
+            .clocks
+            .correct_at_earliest(name, linked_ns, self.now_ns)
+            .saturating_sub(self.clocks.uncertainty_ns(name));
         host.reported_ns = if last { i64::MAX } else { surely_ns };
         let linked_ns = linked_ns.saturating_sub(anchor.map_or(0, |anchor| anchor.offset_ns));
         host.reached_ns = host.reached_ns.max(if last { self.now_ns } else { linked_ns.min(self.now_ns) });
