@@ -26,5 +26,6 @@
   The lower thresholds for every class took the simulated Express of `stack.toml` from 90.9% to 78.3%, so they need a class that is seen to follow no input.
   Allowing it in a haze gained 7 points on the whole recording, which began in an overload, and cost `production` 0.2.
 - **Cost:** no time that could be measured on a busy machine.
-- **Left:** it finds a request's last call only. At 98% right the live run had 70% of links sure, and was still flagged. A process that is
+- **Left:** it finds a request's last call only. At 99% right a live run has 75% of links sure, and is still flagged: the beliefs themselves are that low, since they
+  trust the event loop's order too little (`known_issue_an_event_loop_that_waits_before_its_last_call_is_not_flagged`). A process that is
   saturated as it starts takes 30 s to get there.

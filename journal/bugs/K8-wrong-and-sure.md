@@ -1,17 +1,33 @@
 # K8: wrong links and traces are rated sure
 
-- **Found by:** the project's own measurements, and an independent tester (a model).
+- **Found by:** the project's own measurements, and independent testers (models).
 - **How it showed:** sure links were 47% right in the worst 5 s of `production`, traces were 10 to 30 points too sure, and the flag missed instances at 85 to 90%.
-  On a real process with 40% of its links right, all 141 sure traces were wrong.
-- **Cause:** [The fitted formula](../matcher-rating.md) replaced the caps behind the first figure, and the worst 5 s of `production` is 92% on the documented seed. But a request
-  whose own links were all sure stayed sure, though the calls that others had wrongly taken were someone's.
-- **Fix:** A request's confidence is at most one less half the doubt in its method's links (`belief/rating/mod.rs`).
-- **Tried:** this ceiling was measured only together with the other fixes to links. With them the error of traces' confidence went from 2.8 to 1.5 points on `production`, and from
-  2.5 to 0.6 with all evidence. It rose from 2.2 to 3.7 on `marrowgate`, and from 1.5 to 1.9 on `incident`. With all evidence the worst 5 s fell from 95% to 92%, and why was not found.
-  The weights were not fitted again.
-- **Cost:** good traces of a doubtful method are rated lower.
-- **Left:** a call sent over 2 ms after the response passes for background work, in a sure trace and with no flag. The same holds for the calls that a request makes after its customer has given up.
-  Not measured again: the shop's saturated Express, the fleet with heavy tails, the 2 s recording of a cold Java process, and the flag's misses. On one of two seeds, requests that only wait, one after
-  another, adopted nearly all random background calls.
-- **Tests:** `known_issue_a_request_that_lacks_a_late_call_is_not_sure` and `known_issue_an_instance_that_loses_its_late_calls_is_flagged` in
-  `crates/2-trace/link/tests/link/known_issues.rs`. The ceiling has no test of its own.
+- **Cause:** [The fitted formula](../matcher-rating.md) sees only the rivals that a search saw, and traffic like that in its fit. [Late calls](late-calls.md), [bursts](bursts-too-sure.md) and
+  [a full pool](full-pool-loses-its-queue.md) have their own files. The table has the rest.
+- **Fix:** a limit for each, beside the formula. The weights were not fitted again. Each figure is of one input.
+
+| cause | limit | before | after |
+| --- | --- | --- | --- |
+| Calls that others wrongly took were someone's | A request is at most one less half the doubt in its method's links | error of traces 2.8 on `production` | 1.5, with other fixes |
+| A customer gives up, and the handler goes on | It falls with the calls that are left over after such requests (`abandoned.rs`) | 89% of sure requests exact | 100% |
+| A plan that often misses a step takes it for optional | A request without that call bears its class's doubt | 78%, in real Express with shared values | 94% |
+| In a process at 37%, one method's plan lacked a call | The worse the process, the less risk a sure request may have | 1% of about 400 sure requests | hardly any is sure |
+| A lone request that only waits fits any background call | Such a link is no surer than it is that the class is no background work | 16% of adopted calls sure | none |
+| Calls that are lost while one request is open | They count against that method's requests | not measured alone | |
+
+  Three changes are to the flag. A class with a small share of background work is known by what goes on while the process is idle: a process with every link right was flagged 67% of the time, and now
+  0 to 24%. A young process remembers only a quarter of its links, which took a recording of [periodic requests](K129-periodic-requests.md) from 45% to 8%. And it remembers 12 requests at least.
+- **Tried:** timing alone, or with all evidence, after all of these but the last two changes to the flag and the limit for bursts. `production` has heavy tails.
+
+| input | sure links right, worst 5 s | sure requests exact | 5 s under 90% and not flagged |
+| --- | --- | --- | --- |
+| `production`, two new seeds | 91%, 92%; 83%, 94% | 99.8% or more | 6 of 313, 2 of 328 |
+| four recordings of real stacks from `5aeb9ab` | 93% or more | 99.2% or more | 1 of 23 |
+| four runs of the shop at about 500 or more at once, short of CPU | 80% or more | 99% or more | 0 of 67, in two of them |
+| real nginx that retries past a refused connect | 99% | 98% | none under 90% |
+
+  Behind nginx 3% of links are wrong, mostly connects that two requests made within microseconds. Nothing was changed for that, as the ratings say so.
+- **Cost:** good traces of a doubtful method or process are rated lower.
+- **Left:** one rare method of `production`, whose hundred like calls follow no event promptly, loses them for background work, and half of its requests are sure. The flag misses about one bad
+  5 s in 50, mostly of such methods. A 2 s recording of a cold Java process was not measured again.
+- **Tests:** `crates/2-trace/link/tests/link/late.rs` and `honesty.rs`. `.ci/checks/accuracy` holds the recording of Express.

@@ -39,9 +39,7 @@ impl Belief {
 fn check(track: &Track, model: &Model, board: &Board, audit: &mut Audit) {
     for arc in track.lattice.arcs.iter().filter(|arc| arc.belief > BELIEF_MIN && arc.claim > 0) {
         let taken = &arc.taken;
-        let rows = &model.plans.state(model.plans.state(taken.state).general).rows;
-        if let Some(hints) = rows.iter().find(|row| row.step == taken.step).and_then(|row| row.hints.as_ref())
-            && hints.is_exact
+        if let Some(hints) = model.exact_hints(taken.state, taken.step)
             && let Some(decoy) = board.decoy_for(taken.message)
         {
             hints.audit(board.trio(track.request, taken.source, taken.message), decoy, arc.belief, audit);

@@ -7,6 +7,8 @@ const MEMORY_NS: f32 = 1e9;
 const MEMORY_COUNT: f32 = 40.0;
 /// A long request is right or wrong as a whole, so the counts of calls cover this many requests too.
 const MEMORY_REQUESTS: f32 = 12.0;
+/// A quiet process's first links are unsure, and would keep it flagged for a minute. So it remembers only this share of all.
+const YOUNG_MEMORY_SHARE: f32 = 0.25;
 /// A few tell little, so each share starts from none in this many.
 const PRIOR_COUNT: f32 = 3.0;
 /// With more wrong links or surprise, a process cannot tell background work from calls that it has lost.
@@ -22,6 +24,8 @@ pub struct Health {
     surprised_requests: Share,
     /// For each request: its links.
     length: Share,
+    /// All that there have been.
+    links: u64,
 }
 
 /// What counts keep over this time.
@@ -34,6 +38,7 @@ impl Health {
     pub fn pass(&mut self, elapsed_ns: f32) {
         let kept = kept_over(elapsed_ns);
         let calls = MEMORY_COUNT.max(MEMORY_REQUESTS * self.length.leaning_on(0.0, 1.0));
+        let calls = calls.min(PRIOR_COUNT + YOUNG_MEMORY_SHARE * self.links as f32);
         self.lost_calls.fade_down_to(kept, calls);
         self.wrong_links.fade_down_to(kept, calls);
         self.surprised_requests.fade_down_to(kept, MEMORY_COUNT);
@@ -43,6 +48,7 @@ impl Health {
     pub fn note_link(&mut self, confidence: f32) {
         self.lost_calls.add(1.0, 0.0);
         self.wrong_links.add(1.0, 1.0 - confidence);
+        self.links += 1;
     }
 
     pub fn note_lost_call(&mut self) {

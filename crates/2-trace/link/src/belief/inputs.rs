@@ -1,6 +1,7 @@
 //! A process's recent inputs in order of arrival, each with the messages believed to answer it.
 
 use super::affinity::InputKind;
+use super::share::Share;
 use crate::model::forecast::{Blend, Forecast};
 use crate::model::lag::{self, Lag, NEIGHBOURS, Neighbour};
 
@@ -175,6 +176,23 @@ impl Inputs {
                 self.blended.clear_around(id);
             }
         }
+    }
+
+    /// The inputs of the same kind that waited together with this one, and those of them that were answered out of turn.
+    pub fn rivals(&self, id: InputId) -> Share {
+        let is_answered = |id: &InputId| self.holds(*id) && self.answered.from(*id) & 1 == 1;
+        let mut rivals = Share::default();
+        let Some(own) = Some(id).filter(is_answered).map(|id| self.inputs[self.place(id)]) else { return rivals };
+        for step in [1, u32::MAX] {
+            let near = (1..=SEARCH_PLACES).map(|distance| id.wrapping_add(distance.wrapping_mul(step)));
+            for other in near.filter(is_answered).map(|id| &self.inputs[self.place(id)]) {
+                let later_ns = (other.arrived_ns - own.arrived_ns) as f32;
+                if other.kind == own.kind && (-other.gap_ns..own.gap_ns).contains(&later_ns) {
+                    rivals.add(1.0, f32::from((later_ns + other.gap_ns > own.gap_ns) != (step == 1)));
+                }
+            }
+        }
+        rivals
     }
 
     /// Makes all forecasts afresh, as after a change of the model.

@@ -259,6 +259,12 @@ impl Model {
         Class(self.callees.place(if is_full { Name::existing(&text).unwrap_or(call.method) } else { Name::new(&text) }))
     }
 
+    /// Those of a step, if one of them all but rules out the calls that contradict it.
+    pub fn exact_hints(&self, state: plans::StateId, step: plans::Step) -> Option<&hints::Hints> {
+        let row = self.plans.state(self.plans.state(state).general).rows.iter().find(|row| row.step == step)?;
+        row.hints.as_deref().filter(|hints| hints.is_exact)
+    }
+
     /// Says whether the shared lag is worth following: calls at this rate overlap their gaps, or links are in doubt.
     pub fn follow_lag_if_needed(&mut self, calls_per_ns: f32, doubt: Option<f32>) -> bool {
         let long_gap_ns = if self.evidence.seen < 100.0 { 2e6 } else { self.shapes.reaction.quantile_ns(0.97) };

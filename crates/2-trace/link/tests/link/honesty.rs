@@ -157,15 +157,8 @@ fn a_little_background_work_to_a_callee_of_the_requests_raises_no_lasting_flag()
         let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..12e4));
         process.background("query", at_ns);
     }
-    let mut linker = HostLinker::new("host".into(), Options::default());
-    let flag = |batch| {
-        linker.step(batch, &Library::default());
-        linker.reports().iter().any(|report| report.below_floor)
-    };
-    let flags = process.batches().chunks(1).map(flag).collect::<Vec<_>>().split_off(240);
     assert_at_least(process.link().percent(), 97.0);
-    let flagged = flags.iter().filter(|&&is_flagged| is_flagged).count();
-    assert!(10 * flagged < flags.len(), "flagged in {flagged} rounds of {}", flags.len());
+    assert!(process.flagged_share_from(60.0) < 0.1);
 }
 
 #[test]
@@ -181,4 +174,24 @@ fn requests_that_only_wait_are_not_sure_of_the_background_work_that_they_adopt()
         }
         assert!(process.link().percent_sure_from(0.0) < 2.0, "seed {seed}");
     }
+}
+
+#[test]
+fn requests_that_arrive_ten_at_once_are_not_sure_of_calls_that_they_may_have_traded() {
+    let (mut process, mut at_ns) = (Process::new(9), EPOCH_NS);
+    process.gap_ms = 0.5;
+    for _ in 0..120 {
+        at_ns += process.about_ns(400.0);
+        for place in 0..10 {
+            process.serve_one("GET /page", at_ns + ms(0.03) * place, |handler| {
+                for (method, median_ms) in [("auth", 5.0), ("items", 20.0), ("price", 15.0)] {
+                    handler.call(method, median_ms);
+                }
+            });
+        }
+    }
+    let outcome = process.link();
+    assert!(outcome.percent() < 90.0 && outcome.linker.reports()[0].below_floor);
+    assert_at_least(100.0 * f64::from(sure_shares(&outcome).1), 95.0);
+    assert_at_least(outcome.percent_exact_if_sure_from(0.0), 90.0);
 }

@@ -1,6 +1,7 @@
 //! Traffic on which a promise is still broken. Each test states the promise, and is expected to fail.
 
 use rand::Rng;
+use reqpath_records::Span;
 
 use crate::process::{EPOCH_NS, Handler, Process, assert_at_least, ms, serve_shop};
 
@@ -79,4 +80,31 @@ fn known_issue_a_periodic_request_that_lacks_its_late_call_is_not_sure() {
         });
     }
     assert_at_least(process.link().percent_exact_if_sure_from(30.0), 90.0);
+}
+
+/// Its order makes the links right, and the ratings do not trust that enough.
+#[test]
+#[should_panic(expected = "flagged")]
+fn known_issue_an_event_loop_that_waits_before_its_last_call_is_not_flagged() {
+    let mut process = Process::new(1);
+    process.gap_ms = 1.5;
+    process.serve("GET /checkout", 250.0, 0.0..20.0, |handler| {
+        handler.call("stock", 4.0);
+        handler.now_ns += ms(handler.process.rng.random_range(1500.0..2500.0));
+        handler.call("order", 4.0);
+    });
+    // Each request is three spans. Arrivals are answered in turn, and so are the last returns.
+    let mut requests: Vec<&mut [Span]> = process.spans.chunks_mut(3).collect();
+    let mut times_ns: Vec<i64> = requests.iter().map(|spans| spans[1].start_ns).collect();
+    times_ns.sort_unstable();
+    for (spans, start_ns) in requests.iter_mut().zip(times_ns) {
+        (spans[1].start_ns, spans[1].end_ns) = (start_ns, Some(start_ns + ms(4.0)));
+    }
+    requests.sort_by_key(|spans| spans[2].end_ns);
+    let mut times_ns: Vec<_> = requests.iter().map(|spans| spans[0].end_ns).collect();
+    times_ns.sort_unstable();
+    requests.iter_mut().zip(times_ns).for_each(|(spans, end_ns)| spans[0].end_ns = end_ns);
+    let flagged = process.flagged_share_from(10.0);
+    assert_at_least(process.link().percent_right_during(10.0..20.0), 97.0);
+    assert!(flagged < 0.1, "flagged in {flagged} of its rounds");
 }

@@ -134,6 +134,18 @@ impl Process {
         self.link_with(HostLinker::new("host".into(), Options::default()), &Library::default())
     }
 
+    /// The share of the rounds from this second on in which it is flagged.
+    pub fn flagged_share_from(&self, second: f64) -> f64 {
+        let mut linker = HostLinker::new("host".into(), Options::default());
+        let flag = |batch| {
+            linker.step(batch, &Library::default());
+            linker.reports().iter().any(|report| report.below_floor)
+        };
+        let flags =
+            self.batches().chunks(1).map(flag).collect::<Vec<_>>().split_off((ms(second * 1e3) / BATCH_NS) as usize);
+        flags.iter().filter(|&&is_flagged| is_flagged).count() as f64 / flags.len() as f64
+    }
+
     pub fn link_with(&self, mut linker: HostLinker, library: &Library) -> Outcome<'_> {
         let fragments: Vec<Fragment> =
             self.batches().chunks(1).flat_map(|batch| linker.step(batch, library).fragments).collect();

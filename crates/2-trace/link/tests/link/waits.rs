@@ -92,3 +92,19 @@ fn requests_that_poll_keep_their_calls() {
     }
     assert_at_least(process.link().percent_right_during(60.0..1000.0), 97.0);
 }
+
+#[test]
+fn a_quiet_process_is_not_flagged_for_long_by_its_first_links() {
+    for seed in 1..=3 {
+        let (mut process, mut at_ns) = (Process::new(seed), EPOCH_NS);
+        while at_ns < EPOCH_NS + ms(60_000.0) {
+            at_ns = ms(400.0)
+                + process.serve_one("PUT /upload", at_ns, |handler| {
+                    handler.wait(150.0);
+                    handler.call("store", 4.0);
+                    handler.wait(150.0);
+                });
+        }
+        assert_eq!(process.flagged_share_from(15.0), 0.0, "seed {seed}");
+    }
+}

@@ -172,6 +172,8 @@ impl Belief {
             rivals: log_share(rivals),
             ..WholeSigns::default()
         };
-        self.rater.leaving.push(Leaving { request, method, signs, whole, shortfall });
+        let others = signs.exposure * board.calls_per_ns() / (links.len() as f32).max(1.0);
+        let trades = self.rater.bursts.trades(request, lattice, board, &self.model, others);
+        self.rater.leaving.push(Leaving { request, method, signs, whole, shortfall, trades });
     }
 }

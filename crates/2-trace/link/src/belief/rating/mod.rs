@@ -6,6 +6,7 @@
 //! `scripts/fit_ratings.py` fits to recordings whose truth is known. Where a process can be imitated, a `mock` of it
 //! measures what the formula leaves. In a quiet process a link may be surer by `exclusion`. No rating changes a link.
 
+mod bursts;
 mod correction;
 mod exclusion;
 mod history;
@@ -24,6 +25,7 @@ use reqpath_records::Inference;
 use super::Belief;
 use crate::model::Method;
 use crate::window::{Slot, Window};
+use bursts::{Bursts, Trades};
 use history::{History, mean};
 use mock::SelfCheck;
 use signs::{LinkSigns, ProcessSigns, RequestSigns, WholeSigns, log_count, log_odds_against, log_share};
@@ -57,6 +59,7 @@ struct Leaving {
     whole: WholeSigns,
     /// The chance that it lacks a call which passes for optional.
     shortfall: f32,
+    trades: Trades,
 }
 
 #[derive(Default)]
@@ -69,6 +72,7 @@ pub struct Rater {
     reactions: Vec<Reaction>,
     /// Calls that began before this have been counted as wanted or not.
     counted_ns: i64,
+    bursts: Bursts,
     self_check: SelfCheck,
     /// Its links are thrown away, as in a trial or a mock.
     pub is_unheard: bool,
@@ -91,7 +95,7 @@ impl Belief {
         let mut leaving = std::mem::take(&mut self.rater.leaving);
         let crossings = find_crossings(&mut self.rater.reactions, &self.model.shapes);
         self.rater.reactions.clear();
-        for (Leaving { request, method, signs, whole, shortfall }, owner) in leaving.drain(..).zip(0..) {
+        for (Leaving { request, method, signs, whole, shortfall, trades }, owner) in leaving.drain(..).zip(0..) {
             let (crossings, mut worst_swap) = (crossings_of(&crossings, owner), 0.0_f32);
             for &(call, _) in window.links_of(request).iter().filter(|(call, _)| window.head_of(*call) == *call) {
                 let odds = odds_of_swap(crossings, self.board[call].start_ns);
@@ -111,7 +115,7 @@ impl Belief {
             };
             let links = window.links_of(request).len();
             let stake = Stake::of(links, self.model.is_new(method), self.health.expected_accuracy());
-            let confidence = self.rate(request, (of_process, signs, whole), stake, window);
+            let confidence = self.rate(request, (of_process, signs, whole), stake, &trades, window);
             // Calls that were lost while a request of its method had the process to itself were such requests' own.
             let confidence = confidence.min((-mean(self.rater.history.method(method).own_leftovers)).exp());
             let confidence = confidence.min(1.0 - LACKING_PER_DOUBT * shortfall);
@@ -127,6 +131,7 @@ impl Belief {
         request: Slot,
         signs: (ProcessSigns, RequestSigns, WholeSigns),
         stake: Stake,
+        trades: &Trades,
         window: &mut Window,
     ) -> f32 {
         let (of_process, signs, whole) = signs;
@@ -141,8 +146,11 @@ impl Belief {
             let link_signs = self.signs_of_link(head, request, belief, head != call);
             let confidence = shared.plus(link_signs.values(), &weights::LINK_BY_LINK).probability();
             let confidence = self.rater.self_check.corrections.links.apply(confidence);
-            let confidence =
-                if self.board[head].is_witnessed_for(request) { confidence } else { of_order * confidence };
+            let confidence = if self.board[head].is_witnessed_for(request) {
+                confidence
+            } else {
+                (of_order * confidence).min(trades.limit(self.board[head].start_ns))
+            };
             let confidence = confidence.min(self.limit_by_presence(head, request));
             let confidence = confidence.max(by_exclusion.get(place).copied().unwrap_or(0.0));
             #[cfg(feature = "signs")]

@@ -53,4 +53,10 @@ mod tests {
         }
         assert_eq!(Stake::of(500, true, 0.99).limit(0.99), UNSURE_MAX);
     }
+
+    #[test]
+    fn a_request_of_a_process_that_is_mostly_wrong_is_sure_only_with_little_risk() {
+        assert_eq!([0.9, 0.4].map(|accuracy| Stake::of_whole(accuracy).limit(0.95)), [0.95, UNSURE_MAX]);
+        assert_eq!(Stake::of_whole(0.4).limit(0.995), 0.995);
+    }
 }
