@@ -5,7 +5,8 @@
   fan-outs got far less, and so did a process that started in an overload.
 - **Cause:** Where several calls start within one gap, a young plan grows steps that take up other requests' calls, and bids for one call at a time do not keep a run's order.
   Wide fan-outs also reach the ceiling on work.
-- **Fix:** none. The fixes to [waits](K128-call-after-a-wait.md) and [new methods](K129-periodic-requests.md) took `production`'s busy instances from 69.0% to 72.6%.
+- **Fix:** with the evidence that an agent gives by default, real Express, Flask and grpcio now keep the promise, and so does [a full pool](full-pool-loses-its-queue.md) from timing alone.
+  Flask needed [a fix](thread-pool-loses-its-evidence.md). There is none for the rest from timing alone. The fixes to [waits](K128-call-after-a-wait.md) and [new methods](K129-periodic-requests.md) took `production`'s busy instances from 69.0% to 72.6%.
 - **Tried:** whether more CPU buys it. Each row is one cold run, and each change only scaled a constant.
 
 | input | change | links right | µs a span |
@@ -25,7 +26,16 @@
 
   None was kept. The one clear gain would take several cores for one process, which is matched on one thread. These are failed attempts and not bounds:
   the signal [is there for Express](../matcher-counting.md), and [seems not to be for Go in a storm](../matcher-storm.md).
-- **Not tried:** real Flask, grpcio, a full pool, a slowed Java process and the storm itself. Flask gets 99.9% where the agent sees its threads.
+- **Measured:** one run of the shop on five busy cores, which is kept in `examples/shop/recorded` and which CI holds to the promise. From timing alone all three were flagged 90% of the time or more, and their sure links were 99% right.
+
+| service | at once | with evidence | timing alone |
+| --- | --- | --- | --- |
+| Express | 996 | 94.3% | 56% |
+| Flask | 694 | 99.5% | 58% |
+| grpcio | 544 | 100% | 78% |
+
+  Flask and grpcio make one call and then wait for seconds, so only the gap after the arrival speaks for a link, and on that machine it was several milliseconds.
+- **Not tried:** anything new for those from timing alone, for a slowed Java process or for the storm. Their bounds are in [matcher-haze.md](../matcher-haze.md) and [matcher-storm.md](../matcher-storm.md).
 - **Cost:** none.
 - **Tests:** the four `known_issue_..._at_500_at_once` in `crates/2-trace/link/tests/link/known_issues.rs`. They are generated stand-ins.
 
@@ -37,7 +47,7 @@
 | staggered sends, one request at a time | 100%; the loss did not repeat |
 | a slow export among quick requests | 95 to 98% of its calls, unsure |
 | periodic calls of 12 s | 100%, mostly unsure |
-| customers give up while the service goes on | 91%, and warned of. A quarter of the sure traces lack a call |
+| customers give up while the service goes on | 91%, and warned of. Their traces are [not sure](K8-wrong-and-sure.md) |
 | random background calls to a callee of the requests | 14 to 33% adopted |
-| a call 10 ms after the response | lost, in a sure trace: see [K8](K8-wrong-and-sure.md) |
+| a call 10 ms after the response | [linked](late-calls.md) |
 | overlapping requests that poll | 31 to 45%, unsure and warned of |
