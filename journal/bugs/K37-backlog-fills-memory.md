@@ -25,6 +25,9 @@ There the horizon paces the backlog. On overloaded cores, nodes that took 321 Mi
 **Tried.** The assembler's fragments were the first guess, and the heap's profile showed otherwise. A limit on a commit's spans was not chosen, since it would cap the throughput of large nodes and slow stores.
 In the simulation, with one slow node, the nodes held 110,110 spans at most before, and 40,233 now.
 
+With the first fix alone the script drained with no kill, but at 757 MiB, and with some hosts left behind. Why they were was not logged; the second row is by reading. With all three it drained at 517 MiB from 231
+on four busy cores, and at 515 from 221 on two that four other loops shared.
+
 **Cost.** A large backlog drains at about five times its own speed at most. A host that really is greedy holds a late cluster for 15 s more.
 
 **Tests.** `fleet_cut.rs` and `catching_up_after_an_outage_holds_few_seconds_of_traffic_in_memory` in the fault simulation, `a_backlog_behind_the_horizon_is_linked_in_order_of_time_and_within_a_bound`,

@@ -321,8 +321,10 @@ impl Account {
 
     /// The agent said that it was stopping, and has shipped everything.
     pub fn is_closed(&self) -> bool {
-        let running = self.memo.running.and_then(|id| self.stream(id));
-        self.retired || running.into_iter().chain(self.streams.last()).map(Stream::is_done).min() == Some(true)
+        // A slow node can commit an earlier start's greeting after the present one's.
+        let newest = self.memo.cuts_ns.iter().max_by_key(|&&(_, cut_ns)| cut_ns).map(|&(id, _)| id);
+        let present = [self.memo.running, newest].into_iter().filter_map(|id| self.stream(id?));
+        self.retired || present.chain(self.streams.last()).map(Stream::is_done).min() == Some(true)
     }
 
     pub fn gaps(&self) -> Vec<CaptureGap> {

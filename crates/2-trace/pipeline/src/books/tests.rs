@@ -481,6 +481,16 @@ fn a_shipment_that_is_held_up_across_a_revert_changes_nothing() {
 }
 
 #[test]
+fn an_earlier_start_that_is_first_heard_after_the_present_one_does_not_close_the_host() {
+    let mut books = Books::of_all();
+    [cut_from(9, arrival("h", 2, 0..1)), cut_from(8, arrival("h", 1, 0..1))].into_iter().for_each(|it| books.ship(it));
+    for (stream, is_closed) in [(1, false), (2, true)] {
+        books.ship(ended(arrival("h", stream, 1..1)));
+        assert_eq!(books.book("h").account.is_closed(), is_closed);
+    }
+}
+
+#[test]
 fn the_running_stream_stays_open_and_whole_behind_any_number_of_old_ones() {
     let mut books = Books::of_all();
     let mut greeting = arrival("h", 0, 0..3);
