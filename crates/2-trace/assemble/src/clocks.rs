@@ -132,6 +132,12 @@ impl Clocks {
         host_ns.saturating_sub(self.offset_ns(host, host_ns))
     }
 
+    /// The offset from before the host's last leap, if this time may have been read then.
+    pub(crate) fn offset_before_leap_ns(&self, host: Name, host_ns: i64) -> Option<i64> {
+        let (offset_ns, heard_ns) = self.clocks.get(&host)?.leapt_from?;
+        (host_ns.saturating_sub(offset_ns) <= heard_ns).then_some(offset_ns)
+    }
+
     /// Just after a jump, by the anchor alone. A late agent's calls from before the jump can then pull the offset back.
     fn correct_by_new_anchor(&self, host: Name, host_ns: i64, now_ns: i64) -> Option<i64> {
         let anchor = self.clocks.get(&host).filter(|clock| clock.is_unsettled(now_ns))?.anchor?;
@@ -146,9 +152,7 @@ impl Clocks {
     pub(crate) fn correct_at_latest(&self, host: Name, host_ns: i64, now_ns: i64) -> i64 {
         let by_anchor_ns = self.correct_by_new_anchor(host, host_ns, now_ns);
         let present_ns = self.correct(host, host_ns).max(by_anchor_ns.unwrap_or(i64::MIN));
-        let leap = self.clocks.get(&host).and_then(|clock| clock.leapt_from);
-        let former_ns =
-            leap.and_then(|(offset_ns, heard_ns)| Some(host_ns.saturating_sub(offset_ns)).filter(|&ns| ns <= heard_ns));
+        let former_ns = self.offset_before_leap_ns(host, host_ns).map(|offset_ns| host_ns.saturating_sub(offset_ns));
         match former_ns {
             Some(former_ns) if former_ns > present_ns || present_ns > now_ns.saturating_add(FAR_OFF_NS) => former_ns,
             _ => present_ns.min(now_ns),

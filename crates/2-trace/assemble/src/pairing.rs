@@ -69,7 +69,10 @@ impl<'a> Pair<'a> {
 
     /// How far outside the client span the server span begins, by corrected time.
     pub fn apart_ns(self, fleet: &Fleet) -> i64 {
-        let begins_ns = self.on_client_clock(self.server.start_ns, fleet);
+        self.outside_ns(self.on_client_clock(self.server.start_ns, fleet))
+    }
+
+    fn outside_ns(self, begins_ns: i64) -> i64 {
         let client_end_ns = self.client.end_ns.map_or(i64::MAX, |_| self.client.last_ns());
         self.client.start_ns.saturating_sub(begins_ns).max(begins_ns.saturating_sub(client_end_ns)).max(0)
     }
@@ -97,9 +100,17 @@ impl<'a> Pair<'a> {
         !Pair { server: &so_far, ..self }.fits(fleet)
     }
 
+    /// Either side may have been timed before its clock leapt, so it goes by the offsets that bring the two closest.
     fn on_client_clock(self, server_ns: i64, fleet: &Fleet) -> i64 {
-        let client_offset_ns = fleet.clocks.offset_ns(self.client.instance.host(), self.client.start_ns);
-        fleet.clocks.correct(self.server.instance.host(), server_ns).saturating_add(client_offset_ns)
+        let offsets_ns = |span: &Span, time_ns| {
+            let (host, clocks) = (span.instance.host(), &fleet.clocks);
+            [clocks.offset_ns(host, time_ns)].into_iter().chain(clocks.offset_before_leap_ns(host, span.start_ns))
+        };
+        let of_client = offsets_ns(self.client, self.client.start_ns);
+        let gaps_ns = offsets_ns(self.server, server_ns)
+            .flat_map(|server_ns| of_client.clone().map(move |client_ns| server_ns.saturating_sub(client_ns)));
+        let gap_ns = gaps_ns.min_by_key(|&gap_ns| self.outside_ns(self.server.start_ns.saturating_sub(gap_ns)));
+        server_ns.saturating_sub(gap_ns.expect("each clock has an offset"))
     }
 
     fn uncertainty_ns(self, fleet: &Fleet) -> i64 {

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use reqpath_assemble::Assembler;
-use reqpath_records::{Fragment, KnownHost, MILLISECOND_NS, SECOND_NS, Span, SpanId, Trace};
+use reqpath_records::{ClockAnchor, Fragment, KnownHost, MILLISECOND_NS, SECOND_NS, Span, SpanId, Trace};
 
 use crate::scenes::{
     START_NS, Way, assemble, assemble_inputs, assemble_with_loss, batch, behind_nat, call, hold_up, host_name, lone,
@@ -181,4 +181,32 @@ fn known_issue_a_new_process_does_not_doubt_a_host_that_died_later_than_the_call
         sealed.extend(assembler.step(now_ns, now_ns).sealed);
     }
     assert_unmarked(&sealed[0]);
+}
+
+/// The caller's agent is held up, while the callee's clock is set by this much in each of these seconds.
+fn call_through_a_nat_before_leaps(by_s: i64, seconds: &[i64]) -> Trace {
+    let [client, server] = behind_nat(call(1, 1, 2, 1000, 1010));
+    let mut inputs = shipped(vec![lone(client), request(server, &[])], |progress| {
+        let leaps = seconds.iter().filter(|&second| progress.watermark_ns > START_NS + second * SECOND_NS).count();
+        let offset_ns = if progress.host == host_name(2) { leaps as i64 * by_s * SECOND_NS } else { 0 };
+        progress.anchor = Some(ClockAnchor { offset_ns, uncertainty_ns: 1 });
+        progress.linked_ns += offset_ns;
+        progress.watermark_ns += offset_ns;
+        true
+    });
+    hold_up(&mut inputs, 1, 1..5);
+    assemble_inputs(inputs).remove(0)
+}
+
+#[test]
+fn a_call_through_a_nat_is_joined_though_one_sides_clock_has_leapt_since() {
+    for by_s in [-3600, -2, 20] {
+        assert_eq!(call_through_a_nat_before_leaps(by_s, &[3]).spans.len(), 2, "by {by_s} s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "its sides were not joined")]
+fn known_issue_a_call_through_a_nat_is_joined_though_one_sides_clock_has_leapt_twice() {
+    assert_eq!(call_through_a_nat_before_leaps(20, &[2, 3]).spans.len(), 2, "its sides were not joined");
 }
