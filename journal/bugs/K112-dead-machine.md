@@ -20,6 +20,9 @@ them, up to every 40 ms. The timer for a socket's next SYN gives its age.
 false end or a second span. Of 900 attempts with limits of 0.6 to 8 s across a machine's return, none now has two spans.
 They begin 7 ms late at the median and 18 ms at worst, and 14 end after their client had left.
 
+Behind the host's own source NAT the SYN leaves under another address, so a tester saw 146 successful connects get a failed
+span. An attempt whose machine answers while its SYN has not shown now has no outcome.
+
 The first fix had two faults. A router's message that came after the attempt had timed out made a second
 span, so such attempts are now remembered. And an error does not always end an attempt: Linux passes over one that comes
 while `connect` still runs, and repeats the SYN. An attempt that then succeeded had failed in its span. Now the error
@@ -30,7 +33,7 @@ up to 2% of a core while one is silent.
 
 **Test.** `an_icmp_error_fails_an_attempt_to_connect`,
 `an_attempt_that_goes_on_after_an_icmp_error_ends_as_its_next_syn_does`,
-`an_icmp_error_that_comes_after_the_client_has_given_up_is_no_second_attempt`, and the three checks of neighbours in
+`an_icmp_error_that_comes_after_the_client_has_given_up_is_no_second_attempt`, and the four checks of neighbours in
 `capture/checks/changes.py`.
 
 **Left.** Where no look saw the socket, as in a file, a container or behind the host's NAT, the span has no length and is

@@ -9,19 +9,20 @@ calls. Overlapping calls on a TLS connection that is older than the agent give f
 its handshake nor its content.
 
 **Fix, for TLS.** Two requests look like one in two parts, and two responses like one in two parts, but both together are
-rare unless calls overlap. On that sign an old connection gives marks in place of spans, and is counted, until 16 turns
+rare unless calls overlap. Each must also have more records than that end's shortest turn: without that, Python's client
+and server, which always write a head and then a body, lost 200 of 200 spans. On that sign an old connection gives marks in place of spans, and is counted, until 16 turns
 have been plain or a second silent. These are 3,000 calls with random gaps and durations, answered in any order:
 
 | Mean gap and duration | True and false spans before | After |
 | --- | --- | --- |
 | 2 s, 50 ms | 2,896 and 39 | 2,840 and 1 |
-| 200 ms, 50 ms | 2,178 and 289 | 192 and 6 |
+| 200 ms, 50 ms | 2,178 and 289 | 204 and 7 |
 | 50 ms, 50 ms | 1,114 and 766 | 0 and 0 |
 | 10 ms, 50 ms | 291 and 1,279 | 0 and 0 |
 | 2 ms, 20 ms | 134 and 1,393 | 6 and 104 |
 
-**Cost.** True spans near a sign are lost with the false ones. So are those of a connection whose two ends both pause
-within their messages.
+**Cost.** True spans near a sign are lost with the false ones. So are those of a connection whose two ends both write
+only some messages in parts, with pauses.
 
 **Open.** A fix for the owner was built and undone. The eBPF filter that notes threads also noted the process that ran
 when each SYN passed, and 400 of 400 brief connections then had their owner. But a SYN that waits in a send queue passes

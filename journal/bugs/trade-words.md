@@ -7,7 +7,8 @@
 **Cause.** K13's dictionary stopped at SCOWL's size 40, which lacks the first two. They then counted as people's names,
 and outnumbered the third at its place.
 
-**Fix.** The dictionary goes up to size 60, less every name that SCOWL, the US Census or Faker knows. It also has 69
+**Fix.** The dictionary goes up to size 60, less every name that SCOWL, the US Census, Faker, mimesis or gender-guesser
+knows. A tester found `caner` and `davit` before the last two were used; the table is from then. It also has 69
 model-written terms of logistics.
 
 **Tried.** These are words that may be named, by a script that follows the agent's rules. The two lists of trade words

@@ -142,18 +142,33 @@ def a_client_gives_up_on_a_dead_neighbour(host: Host) -> None:
     expect(found, [("curl", 65002, True)], "attempts, and whether each lies within its client's life")
 
 
-def a_neighbour_answers_late(hosts: dict[str, Host]) -> None:
+def call_late_neighbour(hosts: dict[str, Host], address: str) -> list[tuple[str, bool | None]]:
     client = hosts["client"]
     # The kernel asks once a second, and by default only three times.
     client.run("sysctl", "net.ipv4.neigh.eth0.mcast_solicit=9")
     with serving(client, {}):
-        curl = client.start("patient", "curl", "--silent", "--fail", "198.18.0.79:8000/orders")
-        wait_for("the kernel to ask", lambda: client.run("ip", "neighbour", "show", "198.18.0.79"))
-        hosts["server"].ip("address add 198.18.0.79/32 dev eth0")
+        curl = client.start("patient", "curl", "--silent", "--fail", f"{address}:8000/orders")
+        wait_for("the kernel to ask", lambda: client.run("ip", "neighbour", "show", address))
+        hosts["server"].ip(f"address add {address}/32 dev eth0")
         expect(curl.child.wait(), 0, "curl's status")
+        # An attempt that seems to have been given up is reported this much later.
+        time.sleep(2)
     client.run("sysctl", "net.ipv4.neigh.eth0.mcast_solicit=3")
-    found = [(span["method"], span.get("error")) for span in read_spans(client.folder / "spans.jsonl")]
-    expect(found, [("connect", False), ("GET /orders", False)], "spans")
+    return [(span["method"], span.get("error")) for span in read_spans(client.folder / "spans.jsonl")]
+
+
+def a_neighbour_answers_late(hosts: dict[str, Host]) -> None:
+    expect(call_late_neighbour(hosts, "198.18.0.79"), [("connect", False), ("GET /orders", False)], "spans")
+
+
+def a_neighbour_answers_late_behind_translation(hosts: dict[str, Host]) -> None:
+    client = hosts["client"]
+    client.ip("address add 198.18.0.97/32 dev eth0")
+    chain = "type nat hook postrouting priority 100; ip daddr 198.18.0.80 snat to 198.18.0.97"
+    client.run("nft", "--file", "-", input=f"table ip source {{ chain out {{ {chain}; }}; }}")
+    failures = [error for _, error in call_late_neighbour(hosts, "198.18.0.80") if error]
+    client.run("nft", "delete", "table", "ip", "source")
+    expect(failures, [], "failed spans")
 
 
 def a_nodes_peer_is_down(folder: Path) -> None:
@@ -252,6 +267,7 @@ def main() -> None:
         "a dead neighbour": lambda: a_neighbour_on_a_named_interface_is_dead(hosts["client"]),
         "a dead neighbour, given up": lambda: a_client_gives_up_on_a_dead_neighbour(hosts["client"]),
         "a late neighbour": lambda: a_neighbour_answers_late(hosts),
+        "a late neighbour, behind translation": lambda: a_neighbour_answers_late_behind_translation(hosts),
         "an interface made again": lambda: an_interface_is_made_again(hosts),
         "an inherited listener": lambda: a_command_inherits_the_listener(hosts),
         "a lasting helper": lambda: a_helper_older_than_the_agent_holds_the_listener(folder),

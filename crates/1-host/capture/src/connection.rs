@@ -117,6 +117,20 @@ impl Connection {
         self.owners(identity);
     }
 
+    /// The server, while its SYN has not shown.
+    pub fn unsent_to(&self) -> Option<Endpoint> {
+        self.is_unsent.then(|| self.pair().server)
+    }
+
+    /// Its machine answers, so its SYN has left under a translated address, as a connection of its own. It has failed
+    /// only if it had been given up by `back_ns`.
+    pub fn withdraw(&mut self, back_ns: i64, harvest: &mut Harvest) {
+        if self.abandoned_ns.is_none_or(|abandoned_ns| abandoned_ns > back_ns) {
+            self.failure = None;
+        }
+        self.close(Ending::Unwatched, harvest);
+    }
+
     pub fn take_number(&mut self, syn_seq: u32) {
         if std::mem::take(&mut self.is_unsent) {
             self.syn_seq = Some(syn_seq);

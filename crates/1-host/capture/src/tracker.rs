@@ -124,6 +124,8 @@ impl<I: Identity> Tracker<I> {
                 self.undo_translation(&mut segment);
                 if segment.opens() {
                     self.claim_unsent(&segment);
+                } else if segment.syn || segment.reset {
+                    self.unsent.hear(&segment);
                 }
                 if self.is_wanted(&segment) {
                     self.handle_segment(&segment);
@@ -320,6 +322,10 @@ impl<I: Identity> Tracker<I> {
         let renamed = self.identity.take_renamed();
         self.memory_bytes = 0;
         for connection in self.connections.values_mut() {
+            let back_since_ns = connection.unsent_to().and_then(|server| self.unsent.back_since_ns(server));
+            if let Some(since_ns) = back_since_ns.filter(|since_ns| now_ns - since_ns > RING_LAG_NS) {
+                connection.withdraw(since_ns - RING_LAG_NS, &mut self.harvest);
+            }
             connection.watch_attempt(now_ns, &mut self.identity);
             let is_kept = connection.tick(now_ns, &mut self.harvest);
             collect(connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.waiting);

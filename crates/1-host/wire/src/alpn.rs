@@ -46,7 +46,7 @@ pub(crate) struct Alpn {
     /// The server of TLS 1.3 has taken up an earlier session.
     pub is_resumed: bool,
     /// The client has said that it would use a ticket.
-    takes_tickets: bool,
+    pub takes_tickets: bool,
     /// The size of the ticket that the client offered for that.
     ticket_bytes: usize,
     finished_bytes: usize,

@@ -1,41 +1,39 @@
 //! What servers of TLS 1.3 have been seen to send first after a handshake. A lone session ticket that crosses the first
 //! request looks like its response.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reqpath_records::Endpoint;
 
 const ENTRIES_MAX: usize = 4096;
-
-/// A server, and whether the session is a resumed one.
-pub(crate) type Issuer = (Endpoint, bool);
+/// One odd session must not decide for a whole server.
+const TICKETLESS_SESSIONS_MIN: u8 = 4;
 
 #[derive(Default)]
 pub(crate) struct Tickets {
-    sizes: BTreeSet<(Issuer, usize)>,
-    /// By the latest evidence, these send none.
-    withheld: BTreeSet<Issuer>,
+    sizes: BTreeSet<(Endpoint, usize)>,
+    /// How many resumed sessions in a row have brought no record of a ticket's size.
+    ticketless: BTreeMap<Endpoint, u8>,
 }
 
 impl Tickets {
-    /// `fits` says that the handshake has foretold a ticket of this size.
-    pub fn expects(&self, issuer: Issuer, bytes: usize, fits: bool) -> bool {
-        (fits || self.sizes.contains(&(issuer, bytes))) && !self.withheld.contains(&issuer)
+    pub fn has_size(&self, server: Endpoint, bytes: usize) -> bool {
+        self.sizes.contains(&(server, bytes))
     }
 
-    pub fn note_sent(&mut self, issuer: Issuer, bytes: usize) {
-        self.withheld.remove(&issuer);
-        remember(&mut self.sizes, (issuer, bytes));
+    pub fn note_size(&mut self, server: Endpoint, bytes: usize) {
+        if self.sizes.len() >= ENTRIES_MAX {
+            self.sizes.clear();
+        }
+        self.sizes.insert((server, bytes));
     }
 
-    pub fn note_withheld(&mut self, issuer: Issuer) {
-        remember(&mut self.withheld, issuer);
+    /// Whether a resumed session's first record is a new ticket, given whether it `fits` the size of one.
+    pub fn is_renewal(&mut self, server: Endpoint, fits: bool) -> bool {
+        let sessions = self.ticketless.remove(&server).unwrap_or(0);
+        if !fits && self.ticketless.len() < ENTRIES_MAX {
+            self.ticketless.insert(server, sessions.saturating_add(1));
+        }
+        fits && sessions < TICKETLESS_SESSIONS_MIN
     }
-}
-
-fn remember<T: Ord>(set: &mut BTreeSet<T>, entry: T) {
-    if set.len() >= ENTRIES_MAX {
-        set.clear();
-    }
-    set.insert(entry);
 }

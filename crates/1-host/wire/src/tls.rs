@@ -5,7 +5,6 @@ use crate::calls::{Calls, QUIET_NS, Stage};
 use crate::framer::{Head, Protocol, Step};
 use crate::overlap::{Overlap, PARTS_APART_NS};
 use crate::probation::Probation;
-use crate::tickets::Issuer;
 use crate::turns::{FULL_PACKET_BYTES, LAST_WORD_BYTES_MAX, Turns};
 use crate::{Call, Role, UNDECIDED_NS_MAX, big_endian};
 
@@ -22,6 +21,8 @@ const ALERT_BYTES: usize = 2 + OVERHEAD_BYTES;
 const FINISHED_BYTES: [usize; 2] = [4 + 32 + OVERHEAD_BYTES, 4 + 48 + OVERHEAD_BYTES];
 /// EncryptedExtensions and Finished.
 const RESUMED_FLIGHT_RECORDS: u8 = 2;
+/// Java's ticket holds the whole session. The first part of a slow response is mostly smaller.
+const JAVA_TICKET_BYTES_MIN: usize = 800;
 
 /// An alert, and the last word of PostgreSQL and MySQL.
 const GOODBYE_BYTES: [usize; 2] = [2, 5];
@@ -44,18 +45,11 @@ enum Phase {
     },
     /// The server of TLS 1.3 may send session tickets, which look like the first response.
     Tickets {
-        /// What may have been the first.
-        first: Option<FirstRecord>,
+        /// The size and time of what may have been the first.
+        first: Option<(usize, i64)>,
     },
     #[default]
     Talking,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct FirstRecord {
-    body_bytes: usize,
-    time_ns: i64,
-    is_taken_for_ticket: bool,
 }
 
 #[derive(Default)]
@@ -129,44 +123,25 @@ impl Tls {
             || !self.is_tls13 && (hides_goodbye(GCM_OVERHEAD_BYTES) || body_bytes.is_multiple_of(CBC_BLOCK_BYTES))
     }
 
-    fn issuer(&self, calls: &Calls) -> Issuer {
-        (calls.ends[Role::Server as usize], self.alpn.is_resumed)
+    /// Whether the server's flight was one record, as from Java's `SSLEngine`, and a ticket is to be expected.
+    fn may_send_lone_ticket(&self) -> bool {
+        self.flight_records == 1 && self.alpn.takes_tickets
     }
 
     /// Whether the server's first record after the handshake is a ticket.
     fn is_ticket(&self, body_bytes: usize, calls: &mut Calls) -> bool {
-        // On a resumed session OpenSSL sends one. Go sends it in its flight, and Node sends none.
-        let is_of_openssl = self.flight_records <= RESUMED_FLIGHT_RECORDS
-            && self.alpn.fits_new_ticket(body_bytes.saturating_sub(OVERHEAD_BYTES));
+        let (server, tickets) = (calls.ends[Role::Server as usize], &mut calls.findings.tickets);
+        if self.may_send_lone_ticket() && calls.open.is_empty() {
+            tickets.note_size(server, body_bytes);
+        }
+        let is_known = self.may_send_lone_ticket() && tickets.has_size(server, body_bytes);
         let is_of_java = self.flight_records >= RESUMED_FLIGHT_RECORDS
             && self.alpn.promises_ticket(self.finished_bytes.saturating_sub(OVERHEAD_BYTES));
-        let (issuer, fits) = (self.issuer(calls), is_of_openssl || is_of_java);
-        let tickets = &mut calls.findings.tickets;
-        if calls.open.is_empty() || calls.crossed {
-            tickets.note_sent(issuer, body_bytes);
-        }
-        let is_ticket = tickets.expects(issuer, body_bytes, fits);
-        if !is_ticket && self.alpn.is_resumed && self.flight_records == RESUMED_FLIGHT_RECORDS {
-            tickets.note_withheld(issuer);
-        }
-        is_ticket
-    }
-
-    /// A client that speaks again after a pause has had its answer, so that was no ticket. Its time may be behind the
-    /// watermark by now.
-    fn doubt_ticket(&mut self, now_ns: i64, calls: &mut Calls) {
-        if let Phase::Tickets { first: Some(FirstRecord { body_bytes, time_ns, is_taken_for_ticket: true }) } =
-            self.phase
-            && now_ns - time_ns > QUIET_NS
-            && let Some(call) = calls.open.front_mut()
-            && call.start_ns <= time_ns
-            && u64::from(call.req_bytes) < FULL_PACKET_BYTES
-        {
-            call.add_bytes(Role::Server, (HEADER_BYTES + body_bytes) as u64);
-            call.settle(time_ns, 0);
-            call.end_ns.take_if(|_| time_ns < calls.findings.reported_ns);
-            calls.findings.tickets.note_withheld(self.issuer(calls));
-        }
+        // On a resumed session OpenSSL sends one. Go sends it in its flight, and Node sends none.
+        let is_of_openssl = self.alpn.is_resumed
+            && self.flight_records <= RESUMED_FLIGHT_RECORDS
+            && tickets.is_renewal(server, self.alpn.fits_new_ticket(body_bytes.saturating_sub(OVERHEAD_BYTES)));
+        is_known || is_of_java || is_of_openssl
     }
 
     /// Whether a record is among calls that overlap.
@@ -186,20 +161,17 @@ impl Tls {
         match self.phase {
             Phase::Talking => Some(QUIET_NS),
             Phase::Tickets { first: None } => {
-                let is_taken_for_ticket = self.is_ticket(body_bytes, calls);
-                let first = FirstRecord { body_bytes, time_ns: calls.now_ns, is_taken_for_ticket };
-                self.phase = Phase::Tickets { first: Some(first) };
-                (!calls.open.is_empty() && !is_taken_for_ticket).then_some(UNDECIDED_NS_MAX)
+                self.phase = Phase::Tickets { first: Some((body_bytes, calls.now_ns)) };
+                (!self.is_ticket(body_bytes, calls) && !calls.open.is_empty()).then_some(UNDECIDED_NS_MAX)
             }
-            Phase::Tickets { first: Some(first) } => {
+            Phase::Tickets { first: Some((first_bytes, first_ns)) } => {
                 self.phase = Phase::Talking;
-                let is_later = calls.now_ns - first.time_ns > QUIET_NS;
-                if is_later && calls.open.front().is_none_or(Call::is_settling) {
-                    // What was taken for the response was not all of it.
-                    calls.findings.tickets.note_sent(self.issuer(calls), first.body_bytes);
+                let is_later = calls.now_ns - first_ns > QUIET_NS;
+                if is_later && self.may_send_lone_ticket() && first_bytes >= JAVA_TICKET_BYTES_MIN {
+                    calls.findings.tickets.note_size(calls.ends[Role::Server as usize], first_bytes);
                 }
                 // OpenSSL sends two tickets of one size. The first was taken for a response, so that is undone.
-                if first.body_bytes != body_bytes || body_bytes > 2048 || is_later {
+                if first_bytes != body_bytes || body_bytes > 2048 || is_later {
                     return Some(QUIET_NS);
                 }
                 let call = calls.open.front_mut()?;
@@ -253,7 +225,6 @@ impl Protocol for Tls {
             if is_first && matches!(self.alpn.http2, Http2::Possible | Http2::Unseen) {
                 *calls.probation = Some(Probation::begin(head.at.time_ns));
             }
-            self.doubt_ticket(head.at.time_ns, calls);
             match calls.open.front() {
                 Some(call) if call.is_settling() => self.phase = Phase::Talking,
                 Some(call) if is_second_request(call, length, head) => self.turns.note_overlap(),

@@ -282,34 +282,52 @@ fn a_resumed_session_that_brings_no_ticket_keeps_its_first_response() {
 
 #[test]
 fn a_response_of_just_a_tickets_size_is_told_by_what_its_server_did_before() {
-    assert_eq!(without_new_tickets(&[141, 250], 0).read().durations_ms(Kind::Client), [10; 4]);
-    let found = without_new_tickets(&[250, 250], 2000).read();
-    assert_eq!((&*found.calls()[0], &found.durations_ms(Kind::Client)[1..]), ("TLS 0 endless", &[10; 3][..]));
+    assert_eq!(without_new_tickets(&[141, 141, 141, 141, 250], 0).read().durations_ms(Kind::Client), [10; 10]);
 }
 
 #[test]
-fn a_server_that_begins_to_send_tickets_is_believed_again() {
-    let mut recording = resume_again(without_new_tickets(&[141], 0));
-    recording.answer(data(250)).ask(data(100)).answer(data(141));
-    let mut recording = resume_again(recording);
-    recording.ask(data(100)).answer(data(250)).ask(data(900)).wait_ms(1497).answer(data(141));
-    assert_eq!(recording.read().durations_ms(Kind::Client), [10, 10, 1, 1500]);
+fn neither_an_odd_session_nor_a_late_body_makes_a_ticket_a_response() {
+    let mut recording = without_new_tickets(&[141], 0);
+    for _ in 0..2 {
+        recording = resume_again(recording);
+        recording.ask(data(100)).answer(data(250)).wait_ms(400).ask(data(900)).wait_ms(1097).answer(data(141));
+    }
+    assert_eq!(recording.read().durations_ms(Kind::Client), [10, 10, 1500, 1500]);
+}
+
+#[test]
+fn a_response_that_a_notice_follows_teaches_no_tickets_size() {
+    for (flight, response_bytes) in [(&[23, 900, 281, 69][..], 900), (&[1300], 450)] {
+        let mut recording = Recording::midway();
+        full_handshake(&mut recording, 40_000, flight).ask(data(100)).answer(data(response_bytes));
+        recording.wait_ms(2000).answer(data(120));
+        full_handshake(&mut recording, 40_001, flight);
+        (0..2).for_each(|_| _ = recording.ask(data(100)).answer(data(response_bytes)));
+        assert_eq!(recording.read().durations_ms(Kind::Client), [1; 3]);
+    }
 }
 
 #[test]
 #[should_panic(expected = "a response is taken for a ticket")]
-fn known_issue_a_new_servers_first_response_of_just_a_tickets_size_is_joined_to_a_prompt_next_call() {
-    let durations_ms = without_new_tickets(&[250], 0).read().durations_ms(Kind::Client);
+fn known_issue_a_first_response_of_just_a_tickets_size_is_lost_on_a_resumed_session() {
+    let durations_ms = without_new_tickets(&[250], 2000).read().durations_ms(Kind::Client);
     assert_eq!(durations_ms, [10, 10], "a response is taken for a ticket");
+}
+
+/// With a client that takes tickets, and the sizes of the server's hidden records.
+fn full_handshake<'a>(recording: &'a mut Recording, port: u16, flight: &[usize]) -> &'a mut Recording {
+    recording.connect(Connection::new(&format!("198.18.0.1:{port}"), "198.18.0.2:8080"));
+    recording.ask(hello(1, b"\0\x02\x13\x02\x01\0", b"\0\x2d\0\x02\x01\x01"));
+    recording.answer(hello(2, b"\x13\x02\0", b"\0\x2b\0\x02\x03\x04"));
+    recording.answer(flight.iter().flat_map(|bytes| data(*bytes)).collect::<Vec<_>>());
+    recording.ask([record(20, &[1]), data(69)].concat())
 }
 
 /// A call of 1.5 s on each of three connections to a server whose flight is one record, as Java's `SSLEngine` sends it.
 fn durations_ms_with_lone_tickets(is_first_unasked: bool) -> Vec<i64> {
     let mut recording = Recording::midway();
     for port in 40_000..40_003 {
-        recording.connect(Connection::new(&format!("198.18.0.1:{port}"), "198.18.0.2:8080"));
-        recording.ask(hello(1, b"\0\x02\x13\x02\x01\0", &[])).answer(hello(2, b"\x13\x02\0", b"\0\x2b\0\x02\x03\x04"));
-        recording.answer(data(1300)).ask([record(20, &[1]), data(69)].concat());
+        full_handshake(&mut recording, port, &[1300]);
         match is_first_unasked && port == 40_000 {
             true => recording.answer(data(1200)).ask(data(100)).wait_ms(1),
             false => recording.ask(data(100)).answer(data(1200)),
@@ -477,6 +495,22 @@ fn a_request_or_a_response_in_slow_parts_on_an_old_tls_connection_is_one_call() 
         answering.ask([data(200), data(60)].concat()).answer(data(150)).wait_ms(39).answer(data(80));
     }
     assert_eq!([asking, answering].map(|it| it.read().durations_ms(Kind::Client)), [[41; 20]; 2]);
+}
+
+#[test]
+fn ends_that_always_write_in_two_parts_take_turns_on_an_old_tls_connection() {
+    for has_gets in [false, true] {
+        let mut recording = Recording::midway();
+        for call in 0..30 {
+            recording.ask(data(200));
+            if !has_gets || call % 3 == 1 {
+                recording.wait_ms(3).ask(data(60));
+            }
+            recording.answer(data(150)).wait_ms(39).answer(data(80));
+        }
+        let found = recording.read();
+        assert_eq!((found.calls().len(), found.unseen("multiplexed_connections")), (30, 0));
+    }
 }
 
 #[test]

@@ -167,7 +167,7 @@ fn a_word_that_one_program_follows_with_many_ids_is_a_route() {
 
 #[test]
 fn a_name_that_is_also_a_word_is_not_named() {
-    for name in ["raven", "butcher", "willow", "latesha", "sizemore", "rivers", "raven.butcher"] {
+    for name in ["raven", "butcher", "willow", "latesha", "sizemore", "rivers", "raven.butcher", "davit", "caner"] {
         assert_eq!(behind_proxy((0..200).map(|index| (format!("/{name}"), from(index % 49)))), ["/{id}"], "{name}");
     }
 }
