@@ -17,4 +17,5 @@
 
   Real synchronous workers have a share of 0.1. A first limit of 0.25 gained up to 0.6 points here, but took generated workers for a pool.
 - **Cost:** 2 points in the second row, where the pool fills and drains several times a second.
-- **Test:** `a_pools_queue_is_followed_through_a_pause`.
+- **Left:** a generated pool that stays overloaded gets 75% after a pause of 85 ms, from 8%, and 50 to 73% with a pause every 2 s. Why was not found.
+- **Tests:** `a_pools_queue_is_followed_after_a_pause`, and `known_issue_an_overloaded_pool_keeps_nine_links_in_ten_after_a_long_pause`.

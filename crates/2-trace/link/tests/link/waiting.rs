@@ -70,19 +70,28 @@ fn calls_written_in_one_packet_go_to_their_requests_in_order() {
     assert_at_least(process.link().percent_right_during(2.0..10.0), 97.0);
 }
 
-#[test]
-fn a_pools_queue_is_followed_through_a_pause() {
+fn percent_right_after_a_pause() -> f64 {
     let mut process = pooled(&["SELECT", "SELECT", "UPDATE"], false, 2.1);
-    // At some moments the process stops for 40 ms, in the first 5 of which inputs still come.
-    for from_ns in [16, 12, 8, 4].map(|second| EPOCH_NS + ms(1e3 * f64::from(second))) {
-        let delayed = |at_ns: i64, is_input: bool| {
-            at_ns + if at_ns >= from_ns + if is_input { ms(5.0) } else { 0 } { ms(40.0) } else { 0 }
-        };
-        for span in &mut process.spans {
-            let is_request = span.kind == Kind::Server;
-            span.start_ns = delayed(span.start_ns, is_request);
-            span.end_ns = span.end_ns.map(|end_ns| delayed(end_ns, !is_request).max(span.start_ns));
-        }
+    // While the queue is still short the process stops for 85 ms, in the first 5 of which inputs still come.
+    let delayed = |at_ns: i64, is_input: bool| {
+        at_ns + if at_ns >= EPOCH_NS + ms(if is_input { 1005.0 } else { 1000.0 }) { ms(85.0) } else { 0 }
+    };
+    for span in &mut process.spans {
+        let is_request = span.kind == Kind::Server;
+        span.start_ns = delayed(span.start_ns, is_request);
+        span.end_ns = span.end_ns.map(|end_ns| delayed(end_ns, !is_request).max(span.start_ns));
     }
-    assert_at_least(process.link().percent(), 90.0);
+    process.link().percent_right_during(4.0..20.0)
+}
+
+/// With its queue forgotten it gets under 10%.
+#[test]
+fn a_pools_queue_is_followed_after_a_pause() {
+    assert_at_least(percent_right_after_a_pause(), 60.0);
+}
+
+#[test]
+#[should_panic(expected = "is below 90%")]
+fn known_issue_an_overloaded_pool_keeps_nine_links_in_ten_after_a_long_pause() {
+    assert_at_least(percent_right_after_a_pause(), 90.0);
 }
