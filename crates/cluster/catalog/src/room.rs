@@ -11,10 +11,12 @@ pub(crate) struct Room {
     pub default_bytes: u64,
     /// Beyond this the disks are all but full.
     pub brim_bytes: u64,
+    /// Beyond this a drain would fill the smaller ones.
+    pub placeable_bytes: u64,
 }
 
 impl Room {
-    pub const UNLIMITED: Room = Room { default_bytes: u64::MAX, brim_bytes: u64::MAX };
+    pub const UNLIMITED: Room = Room { default_bytes: u64::MAX, brim_bytes: u64::MAX, placeable_bytes: u64::MAX };
 }
 
 pub(crate) fn copies_among(members: usize) -> usize {
@@ -46,7 +48,8 @@ impl Disks {
     pub fn room(&self, granted_bytes: u64) -> Room {
         let of_all_copies = |bytes: u64| bytes.saturating_mul(copies_among(self.0.len()) as u64);
         let brim_bytes = of_all_copies(self.pooled().max(self.0[0]) / 10 * 9);
-        Room { default_bytes: of_all_copies(granted_bytes).min(brim_bytes), brim_bytes }
+        let placeable_bytes = of_all_copies(self.placeable() / 10 * 9);
+        Room { default_bytes: of_all_copies(granted_bytes).min(brim_bytes), brim_bytes, placeable_bytes }
     }
 
     fn pooled_up_to(&self, bytes_max: u64) -> u64 {

@@ -182,3 +182,11 @@ fn what_was_held_at_an_upgrade_stays_though_a_member_is_given_up_first() {
     rig.apply(Command::Settings(SettingsCommand::RaiseLevel(LEVEL))).unwrap();
     assert_eq!(rig.budget(&[1, 2, 3, 4]), 3 * 480);
 }
+
+#[test]
+fn a_removal_that_leaves_one_large_disk_goes_by_the_small_ones() {
+    let mut rig = with_disks(&[1000, 300, 300, 1000]);
+    let (blob, all) = (rig.blob().id, members(&[1, 2, 3, 4]));
+    rig.state.segments.add(blob, SegmentSummary { bytes: 360, ..SegmentSummary::default() }, 0);
+    assert_eq!([4, 3].map(|node| rig.state.budget_too_small_without(NodeId(node), &all)), [Some(810), None]);
+}
