@@ -12,6 +12,17 @@
 
 **Cost.** A backlog drains at about ten times its own speed at most, after a wait of 3 s. Hosts within a minute of each other go at the pace of the slowest. An agent that ships less than 1.25 times as fast as time passes is left behind.
 
+**Left.** On real processes the memory is not flat. At 60,000 spans a second, three nodes together took:
+
+| Run | Before | Peak |
+| --- | --- | --- |
+| A cut of 150 s | 871 MiB | 1,766 |
+| A cut of 1,500 s, with 94 million spans, all stored | 784 | 2,539 |
+| No cut, stopped after 41 million spans | | 1,220 |
+
+After the long cut they were at 1,450 MiB within 7 s, rose slowly for 60 million spans, and stayed between 2,300 and 2,540 for the rest. Pending spans stayed under 20 million. The rise was not profiled. Merges of larger
+segments and the allocator's free lists are the guesses. That run was made before the changes below, which do not pace overdue batches.
+
 ## After an outage of all nodes
 
 There the horizon paces the backlog. On overloaded cores, nodes that took 321 MiB and were killed at 768 MiB died 48 times in 120 s, and did not drain.
