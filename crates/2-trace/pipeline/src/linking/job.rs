@@ -22,6 +22,8 @@ pub(super) struct Linker {
     pub finished: Ordinals,
     /// It has had a batch. Survivors alone do not say which requests are open.
     knows_open_spans: bool,
+    /// Its agent's newest batch had none. The batches that are made here, as for survivors, never have one.
+    lacks_anchor: bool,
     namesakes: Namesakes,
 }
 
@@ -105,7 +107,13 @@ pub(super) async fn run(context: &Arc<Context>, jobs: Vec<Job>) -> Vec<Done> {
 impl Linker {
     pub fn new(host: Name, finished: Ordinals) -> Box<Self> {
         let matcher = HostLinker::new(host, Options::default());
-        Box::new(Linker { matcher, finished, knows_open_spans: false, namesakes: Namesakes::default() })
+        Box::new(Linker {
+            matcher,
+            finished,
+            knows_open_spans: false,
+            lacks_anchor: false,
+            namesakes: Namesakes::default(),
+        })
     }
 }
 
@@ -135,6 +143,7 @@ impl Job {
         output.given_up.extend(batches.iter().flat_map(|batch| &batch.spans).filter(|span| span.went_unanswered()));
         output.heard_ns = batches.last().map(Batch::cluster_watermark_ns);
         self.linker.knows_open_spans |= !batches.is_empty();
+        self.linker.lacks_anchor = batches.last().map_or(self.linker.lacks_anchor, |batch| batch.anchor.is_none());
         if self.is_new {
             self.linker.matcher = self.restore();
             batches = self.only(batches, |ordinal| !self.linker.finished.contains(ordinal));
@@ -158,6 +167,7 @@ impl Job {
             for redo in &self.redos {
                 add(&mut linked, self.redo(redo, &mut bodies, library, &mut output));
             }
+            linked.is_undated &= self.linker.lacks_anchor;
             (output.linked, output.reports) = (Some(linked), Some(self.linker.matcher.reports()));
         }
         output.effort.took = began.elapsed();
