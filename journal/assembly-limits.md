@@ -23,6 +23,7 @@ was not built, and say so. Each test is expected to fail, and its name begins wi
 | --- | --- | --- |
 | `agent_dropped` on a request that lost nothing | An agent knows that it lost packets, and not whose | `a_request_that_lost_nothing_in_a_lossy_batch_is_complete` |
 | `peer_unproven` while an agent is late | The late host may hold the other side. Excusing it was [K2](bugs/K2-virtual-ip-hides-callee.md) | `a_call_to_a_new_database_is_complete_while_another_agent_is_late` |
+| `caller_missing` names the other host that claims a silent host's address | They are those of a dead host whose address was reused. Seeds 3,300,018 and 3,300,050 have it | `a_silent_hosts_call_is_not_put_down_to_another_that_claims_its_address` |
 | `callee_missing` on the first misses at a partly monitored address | They look like the first unreported losses at a fully monitored one | `the_first_calls_to_a_partly_monitored_address_are_complete` |
 | `peer_unproven` for an agent that died just as all nodes restarted | A checkpoint says how far a host had come only if it was silent by then. Saying it of all would rule hosts out before their spans are linked again, which risks a false `complete`. Not built | `a_new_process_does_not_doubt_a_host_that_died_later_than_the_call` |
 

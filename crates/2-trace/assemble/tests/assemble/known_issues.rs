@@ -210,3 +210,16 @@ fn a_call_through_a_nat_is_joined_though_one_sides_clock_has_leapt_since() {
 fn known_issue_a_call_through_a_nat_is_joined_though_one_sides_clock_has_leapt_twice() {
     assert_eq!(call_through_a_nat_before_leaps(20, &[2, 3]).spans.len(), 2, "its sides were not joined");
 }
+
+#[test]
+#[should_panic(expected = "the wrong host is blamed")]
+fn known_issue_a_silent_hosts_call_is_not_put_down_to_another_that_claims_its_address() {
+    let [client, server] = call(1, 2, 1, 10_000, 10_010);
+    let mut inputs = shipped(vec![lone(client), request(server, &[])], |progress| {
+        progress.addresses.extend((progress.host == host_name(3)).then(|| client.local.ip()));
+        true
+    });
+    hold_up(&mut inputs, 2, 1..30);
+    let reasons = trace_of(&assemble_inputs(inputs), 3).reasons.clone();
+    assert!(reasons.iter().all(|reason| reason.subject != Some(host_name(3))), "the wrong host is blamed");
+}
