@@ -26,6 +26,6 @@ tester's script now finds 0 and 0 in 1,743 traces.
 **Proven addresses and users.** A span there was let go at once, so an old host that was newly put behind the address, or made the first call through a NAT, was missed if its batch was merely the later one.
 Now the spans on a connection wait for every host that is shipping, until one of them has waited and met nobody. Waiting only for hosts that had served the method was rejected: a process that moves to a host has served nothing there.
 On `production`, whose connections last, the median time to final went from 2.23 to 2.30 s, and as many traces were complete. Where each call or user has a new connection, every such trace
-waits for the slowest agent, and is held in memory that long. The tests are in `known_issues.rs`, each beside what is left.
+waits for the slowest agent, and is held in memory that long. A tester measured a median of 1.3 s for 0.6 s with prompt agents, and 7.1 s for 1.2 s beside one that was 5 or 6 s late. With a node paused too, 6 of 780 traces were once `late`. The tests are in `known_issues.rs`, each beside what is left.
 
 **Left.** A host that is silent for 3.6 s behind such an address, or for 2 minutes behind any: see [the limits](../assembly-limits.md).
