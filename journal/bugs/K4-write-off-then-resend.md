@@ -18,6 +18,6 @@
 
 **Tried.** Dropping by the agent's counts alone stored 259 spans twice, and would drop an ended agent's pending batches. The time of the count tells the two cases apart.
 
-**Cost.** One entry in a checkpoint's command for each host that falls quiet. Packs are kept for at least a second. Where lost packs held the end of one stream and the first spans of the next, a repeat of the latter gets new ordinals, since the old ones could hide spans that were never sealed.
+**Cost.** One entry in a checkpoint's command for each host that falls quiet. Packs are kept for at least a second. Where lost packs held the end of one stream and the first spans of the next, a repeat of the latter gets new ordinals, since the old ones could hide spans that were never sealed. Its sealed spans are then stored twice: `known_issue_so_do_they_if_it_also_held_the_end_of_the_stream_before`.
 
 **Tests.** `write_off.rs` in the fault simulation, and in `books/tests.rs` the tests of missing spans, lost checkpoints and lost packs, and `the_feed_keeps_a_hosts_last_arrival_until_the_catalog_is_told_of_it`.

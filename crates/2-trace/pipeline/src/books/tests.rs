@@ -240,6 +240,18 @@ fn a_streams_first_spans_get_their_ordinals_again_if_a_lost_pack_held_them() {
     }
 }
 
+/// The lost pack held the first stream's last report and the second one's first batch, of which seven spans are sealed.
+#[test]
+#[should_panic(expected = "sealed spans are linked again")]
+fn known_issue_so_do_they_if_it_also_held_the_end_of_the_stream_before() {
+    let mut books = Books::of_all();
+    books.ship(arrival("h", 1, 0..1));
+    books.enter(pack(), at(0.0), None);
+    books.seal("h", 0..17);
+    books.enter(pack(), at(9.0), Some(vec![cut_from(999, arrival("h", 2, 0..1))]));
+    assert_eq!(books.ledger("h").pending, 3, "sealed spans are linked again");
+}
+
 #[test]
 fn the_feed_keeps_a_hosts_last_arrival_until_the_catalog_is_told_of_it() {
     let mut books = Books::of_all();
