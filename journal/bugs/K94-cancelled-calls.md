@@ -13,3 +13,4 @@
   `crates/3-serve/api/tests/api/culprits.rs`, and `a_call_that_is_closed_just_after_its_request_failed_makes_that_a_timeout` in
   `crates/2-trace/offline/tests/offline/cases.rs`.
 - **Cost:** The first failure is the request, since the call is in another trace. An own error beside a slow call that nobody awaits is rated lower.
+- **On a busy machine** the cancelling took over 10 ms in 30 of 219 traces, which named the cancelled call surely. Such a timeout now has half the confidence.

@@ -116,6 +116,10 @@ impl Walker {
                     confidence *= rival * self.experience.note_own_error(span);
                     "own_error"
                 }
+                Err("timeout") if tree.may_be_cancelled(at, &self.experience) => {
+                    confidence *= AFTER_HIDDEN;
+                    "timeout"
+                }
                 Err(reason) => reason,
             };
             return FirstFailure { span: at as u32, reason: reason.into(), confidence, shared_call: None };
@@ -212,6 +216,17 @@ impl<'a> Tree<'a> {
                 && !is_retry(own, rival)
                 && !is_retry(rival, own)
                 && !experience.is_routine(served, rival, self.is_last(request, other))
+        })
+    }
+
+    /// Whether a parallel call got an unusual rejection while this one was open. A busy process is slow to cancel.
+    fn may_be_cancelled(&self, call: usize, experience: &Experience) -> bool {
+        let Some(request) = self.spans[call].parent.map(|parent| parent as usize) else { return false };
+        let open_ns = self.span(call).start_ns..self.span(call).last_ns();
+        self.children(request).map(|other| self.span(other)).any(|other| {
+            Trouble::of(other) == Some(Trouble::Rejected)
+                && open_ns.contains(&other.last_ns())
+                && !experience.custom.expects(self.span(request), other)
         })
     }
 

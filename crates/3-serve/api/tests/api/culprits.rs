@@ -202,6 +202,7 @@ fn a_call_that_is_cancelled_by_its_siblings_rejection_is_not_the_first_failure()
     };
     assert_eq!(first_failures(&scene(5)), [address_of("auth")]);
     assert_eq!(first_failures(&scene(500)), [address_of("cart")]);
+    assert!(scene(30).iter().all(|trace| trace.first_failure.is_some_and(|failure| failure.confidence <= 0.5)));
 }
 
 #[tokio::test]
