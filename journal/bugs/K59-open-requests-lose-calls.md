@@ -18,3 +18,7 @@ Marking alone left 2 of 80 requests short in the unit test, since the matcher le
 **Tests.** `a_request_whose_call_left_without_it_is_named_when_it_comes`, `a_request_whose_calls_were_given_up_is_not_complete`, and those in `namesakes.rs`.
 
 **Cost and limits.** A request that made no call is marked too. If the owner dies between the flush and the checkpoint that this asks for, the mark can be lost. Namesakes share one clock offset, and when one dies the other's spans wait for 6.5 s.
+
+**Namesakes that stall.** An independent tester (a model) made one of two such agents 4 s late, and had the other cut 3 s as one batch: 25 traces in 10 stalls were complete without their calls. A batch was passed on whole as soon as
+the slowest agent had reached its beginning, so the linker got calls from seconds past its watermark. It is now split at that watermark, into the batches that its agent would have cut. The test is
+`also_if_one_is_late_and_the_other_stalls_and_cuts_seconds_at_once`: 4 of 80 requests lacked calls before, and none does now.

@@ -44,13 +44,25 @@ impl Agent {
     fn pass_on(&mut self, until_ns: i64, to: &mut Batch) {
         to.lossy |= self.is_lossy;
         while (self.passed_ns < until_ns || self.waiting.len() > WAITING_BATCHES_MAX)
-            && let Some(batch) = self.waiting.pop_front()
+            && let Some(mut batch) = self.waiting.pop_front()
         {
+            if batch.watermark_ns > until_ns && self.waiting.len() < WAITING_BATCHES_MAX {
+                let earlier = split_off_until(&mut batch, until_ns);
+                self.waiting.push_front(std::mem::replace(&mut batch, earlier));
+            }
             to.spans.extend(batch.spans);
             to.lossy |= batch.lossy;
             (self.passed_ns, self.open, self.is_lossy) = (batch.watermark_ns, batch.open, batch.lossy);
         }
     }
+}
+
+/// The batch that its agent would have cut at an earlier time. One that stalled may cover seconds.
+fn split_off_until(batch: &mut Batch, until_ns: i64) -> Batch {
+    let spans = batch.spans.extract_if(.., |span| span.last_ns() < until_ns).collect();
+    let begun = batch.spans.iter().chain(&batch.open).filter(|span| span.start_ns < until_ns);
+    let open = begun.map(|span| Span { end_ns: None, ordinal: 0, ..*span }).collect();
+    Batch { spans, open, lossy: batch.lossy, ..Batch::empty(batch.host, until_ns) }
 }
 
 impl Namesakes {
@@ -169,10 +181,15 @@ mod tests {
 
     /// How many requests have all their calls, how many others are marked, and how many are neither.
     fn link(ahead_ms: i64, batches_per_step: usize) -> [usize; 3] {
+        let in_turn = (0..140).flat_map(|number| [0, 1].map(|agent| (agent, batch(agent, number))));
+        link_shipped(in_turn, ahead_ms, batches_per_step)
+    }
+
+    fn link_shipped(shipped: impl Iterator<Item = (u64, Batch)>, ahead_ms: i64, batches_per_step: usize) -> [usize; 3] {
         let (mut namesakes, mut counts) = (Namesakes::default(), [0; 3]);
         let mut linker = HostLinker::new("host".into(), Options::default());
-        let batches = Vec::from_iter((0..140).flat_map(|number| [(0, number), (1, number)]).map(|(agent, number)| {
-            let (mut batch, ahead_ns) = (batch(agent, number), agent as i64 * ahead_ms * MILLISECOND_NS);
+        let batches = Vec::from_iter(shipped.map(|(agent, mut batch)| {
+            let ahead_ns = agent as i64 * ahead_ms * MILLISECOND_NS;
             batch.watermark_ns += ahead_ns;
             for span in batch.spans.iter_mut().chain(&mut batch.open) {
                 (span.start_ns, span.end_ns) = (span.start_ns + ahead_ns, span.end_ns.map(|ns| ns + ahead_ns));
@@ -204,6 +221,19 @@ mod tests {
         let aheads_ms = [-60_000, -6500, -3000, -700, 400, 3000, 6300, 60_000];
         let counts = aheads_ms.map(|ahead_ms| [1, 2, 3, 8].map(|batches_per_step| link(ahead_ms, batches_per_step)));
         assert!(counts.iter().flatten().all(|&[whole, marked, _]| whole + marked == 80), "{counts:?}");
+    }
+
+    #[test]
+    fn also_if_one_is_late_and_the_other_stalls_and_cuts_seconds_at_once() {
+        let mut shipped = Vec::new();
+        for number in 0..160 {
+            shipped.extend((number >= 16).then(|| (0, batch(0, number - 16))));
+            let first = if number % 24 == 23 { number - 11 } else { number };
+            let spans = (first..=number).flat_map(|number| batch(1, number).spans).collect();
+            shipped.extend((!(12..23).contains(&(number % 24))).then(|| (1, Batch { spans, ..batch(1, number) })));
+        }
+        let counts = [1, 2, 8].map(|batches_per_step| link_shipped(shipped.iter().cloned(), 0, batches_per_step));
+        assert!(counts.iter().all(|&[whole, marked, _]| whole + marked == 80), "requests lack calls: {counts:?}");
     }
 
     #[test]
