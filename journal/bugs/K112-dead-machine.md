@@ -28,12 +28,15 @@ span, so such attempts are now remembered. And an error does not always end an a
 while `connect` still runs, and repeats the SYN. An attempt that then succeeded had failed in its span. Now the error
 for a first SYN counts only if no second follows.
 
+Our own check of real clients then once gave a connect two failed spans, on a busy machine. 120 more rounds did not. The guess is a socket that passed over its errors and met the next ones 4 s later, when its connection
+had been forgotten. A firewall that drops ICMP made that happen in 4 runs of 4. Quoted SYNs are now remembered for over a minute, and a look does not reopen an attempt that has just ended.
+
 **Cost.** After such an error the host's watermark waits up to 1.2 s. One list of neighbours for each report, and
 up to 2% of a core while one is silent.
 
 **Test.** `an_icmp_error_fails_an_attempt_to_connect`,
 `an_attempt_that_goes_on_after_an_icmp_error_ends_as_its_next_syn_does`,
-`an_icmp_error_that_comes_after_the_client_has_given_up_is_no_second_attempt`, and the four checks of neighbours in
+`an_icmp_error_that_comes_after_the_client_has_given_up_is_no_second_attempt`, and the five checks of neighbours in
 `capture/checks/changes.py`.
 
 **Left.** Where no look saw the socket, as in a file, a container or behind the host's NAT, the span has no length and is

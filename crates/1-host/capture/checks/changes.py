@@ -142,6 +142,17 @@ def a_client_gives_up_on_a_dead_neighbour(host: Host) -> None:
     expect(found, [("curl", 65002, True)], "attempts, and whether each lies within its client's life")
 
 
+def a_socket_passes_over_the_error_for_a_dead_neighbour(host: Host) -> None:
+    """The kernel does that by chance while the socket is locked. Here a firewall keeps every error from it."""
+    host.run("nft", "table ip deaf { chain input { type filter hook input priority 0; ip protocol icmp drop; }; }")
+    try:
+        with serving(host, {}):
+            host.run("curl", "--silent", "--connect-timeout", 8, "198.18.0.81", check=False)
+    finally:
+        host.run("nft", "delete table ip deaf")
+    expect([span["status"] for span in read_spans(host.folder / "spans.jsonl")], [65002], "attempts")
+
+
 def call_late_neighbour(hosts: dict[str, Host], address: str) -> list[tuple[str, bool | None]]:
     client = hosts["client"]
     # The kernel asks once a second, and by default only three times.
@@ -266,6 +277,7 @@ def main() -> None:
         "an address that leaves": lambda: an_address_moves_away(hosts),
         "a dead neighbour": lambda: a_neighbour_on_a_named_interface_is_dead(hosts["client"]),
         "a dead neighbour, given up": lambda: a_client_gives_up_on_a_dead_neighbour(hosts["client"]),
+        "a dead neighbour, unheard": lambda: a_socket_passes_over_the_error_for_a_dead_neighbour(hosts["client"]),
         "a late neighbour": lambda: a_neighbour_answers_late(hosts),
         "a late neighbour, behind translation": lambda: a_neighbour_answers_late_behind_translation(hosts),
         "an interface made again": lambda: an_interface_is_made_again(hosts),

@@ -11,8 +11,6 @@ use crate::connection::Ends;
 use crate::packet::Segment;
 use crate::reassembly::is_foreign;
 
-/// Each is kept for one to two generations.
-const GENERATION_NS: i64 = 2 * SECOND_NS;
 const GENERATION_ENTRIES_MAX: usize = 50_000;
 
 /// A connection's sequence numbers.
@@ -24,6 +22,11 @@ pub(crate) struct Numbers {
 }
 
 impl Numbers {
+    pub fn after_syn(syn: &Segment, client: Side) -> Self {
+        let next = [Side::First, Side::Second].map(|side| (side == client).then_some(syn.seq.wrapping_add(1)));
+        Numbers { syn_seq: Some(syn.seq), next }
+    }
+
     /// False if the segment belongs to a later connection between the same ports.
     pub fn fit(self, segment: &Segment, sender: Side) -> bool {
         if segment.opens() {
@@ -33,15 +36,16 @@ impl Numbers {
     }
 }
 
+/// Each is kept for one to two generations of so many seconds.
 #[derive(Default)]
-pub(crate) struct Closed {
+pub(crate) struct Closed<const GENERATION_S: i64> {
     /// By the hash of their ends, the newer generation first.
     generations: [HashMap<u64, Numbers>; 2],
     hasher: RandomState,
     turned_ns: i64,
 }
 
-impl Closed {
+impl<const GENERATION_S: i64> Closed<GENERATION_S> {
     pub fn add(&mut self, ends: Ends, numbers: Numbers) {
         if self.generations[0].len() >= GENERATION_ENTRIES_MAX {
             self.turn();
@@ -49,16 +53,24 @@ impl Closed {
         self.generations[0].insert(self.hasher.hash_one(ends), numbers);
     }
 
-    pub fn holds(&self, ends: Ends, segment: &Segment, sender: Side) -> bool {
+    fn get(&self, ends: Ends) -> Option<&Numbers> {
         let key = self.hasher.hash_one(ends);
-        let Some(numbers) = self.generations.iter().find_map(|all| all.get(&key)) else { return false };
+        self.generations.iter().find_map(|all| all.get(&key))
+    }
+
+    pub fn knows(&self, ends: Ends) -> bool {
+        self.get(ends).is_some()
+    }
+
+    pub fn holds(&self, ends: Ends, segment: &Segment, sender: Side) -> bool {
+        let Some(numbers) = self.get(ends) else { return false };
         // A client may repeat a SYN that was rejected, and be accepted after all.
         let is_first_acceptance = segment.syn && numbers.next[sender as usize].is_none();
         numbers.fit(segment, sender) && !is_first_acceptance
     }
 
     pub fn forget_old(&mut self, now_ns: i64) {
-        if now_ns.saturating_sub(self.turned_ns) >= GENERATION_NS {
+        if now_ns.saturating_sub(self.turned_ns) >= GENERATION_S * SECOND_NS {
             self.turned_ns = now_ns;
             self.turn();
         }

@@ -22,6 +22,8 @@ const FIRST_PACKETS_MAX: usize = 16_384;
 const WARNED_SERVERS_MAX: usize = 100;
 /// A look at a socket is up to about this far ahead of the packets.
 const RING_LAG_NS: i64 = 100 * MILLISECOND_NS;
+/// A new socket that waits for a neighbour is seen sooner.
+const FOUND_WITHIN_NS: i64 = 450 * MILLISECOND_NS;
 
 pub(crate) struct Tracker<I> {
     pub identity: I,
@@ -31,7 +33,9 @@ pub(crate) struct Tracker<I> {
     first_id: u64,
     /// Remote peers choose the keys, so the hash is seeded.
     connections: HashMap<Ends, Box<Connection>>,
-    closed: Closed,
+    closed: Closed<2>,
+    /// The attempts that an ICMP error has quoted. One that passes over it repeats its SYN, up to about a minute apart.
+    rejected: Closed<70>,
     unsent: Unsent,
     memory_bytes: usize,
     /// The sequence and acknowledgement numbers that began recent connections, and on which interface.
@@ -66,6 +70,7 @@ impl<I: Identity> Tracker<I> {
             first_id,
             connections: HashMap::default(),
             closed: Closed::default(),
+            rejected: Closed::default(),
             unsent: Unsent::default(),
             memory_bytes: 0,
             first_packets: HashMap::default(),
@@ -168,10 +173,12 @@ impl<I: Identity> Tracker<I> {
     }
 
     #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
-    pub fn see_unsent(&mut self, attempt: &Attempt) {
+    pub fn see_unsent(&mut self, attempt: &Attempt, now_ns: i64) {
         let syn = Segment { time_ns: attempt.since_ns.max(self.watermark_ns), ..attempt.syn() };
         let (ends, _) = ends_and_sender(&syn);
-        if self.is_wanted(&syn) && !self.connections.contains_key(&ends) && self.unsent.add(ends, &syn) {
+        // A socket that passed over its ICMP error goes on trying, and has had its span.
+        let has_ended = now_ns - attempt.since_ns > FOUND_WITHIN_NS && self.closed.knows(ends);
+        if self.is_wanted(&syn) && !self.connections.contains_key(&ends) && self.unsent.add(ends, &syn) && !has_ended {
             self.open(&syn);
             self.connections.get_mut(&ends).expect("it was just opened").await_syn(&mut self.identity);
         }
@@ -191,18 +198,19 @@ impl<I: Identity> Tracker<I> {
             }
             self.remove(ends);
         }
-        let next = [Side::First, Side::Second].map(|side| (side == client).then_some(syn.seq.wrapping_add(1)));
-        self.closed.add(ends, Numbers { syn_seq: Some(syn.seq), next });
+        self.closed.add(ends, Numbers::after_syn(syn, client));
     }
 
     /// A SYN that its own host rejects, or cannot deliver, is seen nowhere but in the rejection.
     fn reject(&mut self, syn: &Segment, breakdown: Breakdown) {
-        let (ends, _) = ends_and_sender(syn);
+        let (ends, client) = ends_and_sender(syn);
         self.claim_unsent(syn);
+        let has_had_span = !self.connections.contains_key(&ends) && self.rejected.holds(ends, syn, client);
+        self.rejected.add(ends, Numbers::after_syn(syn, client));
         // That nobody was found may be told seconds after the client has given up.
         let is_abandoned = self.connections.get(&ends).is_some_and(|it| it.abandoned_ns(syn).is_some());
         let is_late = is_abandoned && breakdown == Breakdown::TimedOut;
-        if self.is_wanted(syn) && !is_late {
+        if self.is_wanted(syn) && !is_late && !has_had_span {
             self.handle_segment(syn);
             if self.connections.get(&ends).is_some_and(|connection| !connection.has_opened()) {
                 let (source, destination, icmp_error) = (syn.destination, syn.source, Some(breakdown));
@@ -350,6 +358,7 @@ impl<I: Identity> Tracker<I> {
         self.first_packets.retain(|_, (ends, ..)| self.connections.get(ends).is_some_and(|it| !it.has_opened()));
         self.marks.forget_old(now_ns);
         self.closed.forget_old(now_ns);
+        self.rejected.forget_old(now_ns);
         self.unsent.forget_old(now_ns);
         let newest_ns = self.waiting.iter().map(|span| span.last_ns() + 1).max().filter(|_| self.is_full());
         self.report(now_ns, newest_ns.unwrap_or(undecided_ns), open, false)

@@ -206,7 +206,7 @@ impl Capture {
 
     fn find_unsent_attempts(&mut self) {
         for attempt in self.neighbours.waiting_attempts(&self.interfaces.indexes, self.clock) {
-            self.tracker.see_unsent(&attempt);
+            self.tracker.see_unsent(&attempt, self.clock.now_ns());
         }
     }
 

@@ -29,3 +29,10 @@ fn a_seed_replays_exactly() {
         assert!(one.traces() == other.traces() && one.statuses() == other.statuses());
     }
 }
+
+/// A request ends just before its agent restarts on a stepped clock.
+#[test]
+#[should_panic(expected = "a complete trace lacks a stored call")]
+fn known_issue_a_request_keeps_its_last_call_across_its_agents_restart() {
+    survive_all([3_300_106].into_iter());
+}
