@@ -41,6 +41,7 @@ cluster had passed it. The docs only said to drop the cursor.
 | The restore takes a new cluster id, which cursors carry | a restore is unpacking a folder: no command runs, and the nodes cannot tell it from a restart |
 | A hash of the commits so far | tells that histories differ, but not where they part, and merging erases the commits |
 | Sequence numbers leap with the clock at each outage | nothing is skipped, but the follower is not told that what it has is gone |
-| The cursor is dated, and the table notes when it stood still (chosen) | a cursor dated within a standstill is from another history, and the standstill says where the two part |
+| The cursor is dated, and the table notes when it stood still (built; last at `5ea3ba6`) | right for one restore under right clocks. It skipped traces under an earlier clock, and after two restores |
+| The cursor names the stretches between restarts that its history went through (chosen) | needs no clock to be right, and holds for any number of restores. A cursor grows to about 300 characters |
 
-It needs clocks that are not set back across the restore. A cursor of release 0.1.0 has no date, and gains one with its next page.
+[K6](bugs/K6-cursor-after-restore.md) has both. A cursor of an earlier release names no stretch, and gains them with its next page.

@@ -6,29 +6,23 @@
 
 **Cause.** A cursor was only a number in a sequence that a restore winds back.
 
-**Fix.** A cursor carries its time, and the table remembers when it stood still. A cursor that is dated within a standstill comes from a lost history, so it goes
-back to where the backup ended, and the page says `Reqpath-Rewound`.
+**Fix.** The table's history is a list of legs. One begins whenever a node joins, and whenever the table's time goes back or leaps by 3 s, as after a snapshot with memory. It is named by that nanosecond. A cursor lists up to 16 legs of
+its own history, each with its end. Two histories that share a leg are the same up to the earlier of its two ends, so the cursor goes back there and the page says `Reqpath-Rewound`. If they share none, it goes back to the table's first leg.
+A cursor that was never in a lost history always has its newest leg in the table, and stays where it is.
 
-**Cost and limits.** The table keeps its 256 longest standstills. A trace that became final after the backup may come again with the same id and other contents: its id
-follows from its root, and the restored cluster knows nothing of the first one. The follower is told so.
+**Tried first: dates.** A cursor carried its time, and the table remembered when it had stood still. That mended the script, and independent testers (models) then broke it twice.
 
-**Test.** `a_cursor_from_an_undone_history_skips_nothing`.
+| Case | Skipped | What was tried |
+| --- | --- | --- |
+| An older backup is restored, then a newer one | 378 traces | The cursor also held its table's count of commits. That failed if the first restored cluster outran the second backup |
+| The restored machine's clock is before the follower's last page | 528 of 1,200 | A cursor later than any time that the table had reached went back to the start (`381f57f`, `1e73055`). A running follower then got every trace again in 3 of 8 ordinary restores and 2 of 8 reboots, so it was undone |
 
-**Two restores.** An independent tester (a model) restored an older backup and then a newer one. A cursor from between them skipped 378 traces, untold, since it was taken to share all of the newer backup's history. A cursor
-now also holds how many commits its table had. If that is fewer than the backup's, though the cursor is later, it goes back to the very start
-(`a_cursor_from_a_restore_of_an_older_backup_skips_nothing`). **Left:** if the first restored cluster made more commits than lay between the backups, the follower is told of a restore but goes back too little
-(`known_issue_nor_does_one_that_had_come_further_than_the_newer_backup`). An exact answer needs all of the giver's standstills in the cursor; going back to the start after every restore would resend all that is kept.
+Each patch guessed at history from clocks. The mistake was to use times for their order; legs use them only as names.
 
-The first form of that fix took a cursor from before clocks were set back for a later one, and the simulation's clock tests caught it. "Later" now means later than any time that the table has reached.
+**Considered.** A leg for each Raft leader is as exact, but needs a hook in the consensus, and misses a snapshot with memory. Listing the 16 newest legs would lose the backup's leg in one rolling restart of a large cluster, so the cursor lists
+those that are longest for their age. Dropping legs that made no commit would let nodes that replayed an earlier release's log from different snapshots disagree on the newest.
 
-**An earlier clock (open).** An independent tester (a model) restored a backup on a machine whose clock showed a time before the follower's last page, and 528 of 1,200 traces were skipped, untold. The cursor lies in no standstill.
-`known_issue_nor_does_one_that_is_dated_after_the_restored_clusters_clocks` is expected to fail. The idea of all three tries was that a cursor later than any time that the table has reached goes back to the very start.
+**Cost and limits.** A cursor has up to about 300 characters. If the backup's leg is not among its 16, the follower goes further back than it need, and is told. The table keeps 4,096 legs. A cursor of an earlier release is taken on trust once. A trace
+that became final after the backup may come again with the same id and other contents: its id follows from its root, and the restored cluster knows nothing of the first one. The follower is told so.
 
-| Try | What happened |
-| --- | --- |
-| As it stands | Nothing: the day that stands for an unmeasured outage counted as reached |
-| The end of a standstill is not reached (`381f57f`) | The simulation's clock tests caught a sound cursor being rewound. Another tester showed a running follower getting every stored trace again in 3 of 8 ordinary restores, and in 2 of 8 mere reboots onto a clock 3 s earlier |
-| Only the end of one of about a day is not (`1e73055`) | That mends what the simulation caught, and by reading neither of the tester's cases |
-
-The window before a restored cluster's first pulse, which had been judged to be milliseconds, is just where a follower that keeps retrying lands. The fix was undone, as that is far more common than the bug. A sound one
-needs the node's own time in the decision and no cursor dated by the made-up day, and would still miss a follower that stays away until the new clock has passed its cursor.
+**Tests.** `a_cursor_from_an_undone_history_skips_nothing` and its neighbours, two of which were expected to fail until this fix. `after_any_restores_a_cursor_skips_nothing_and_without_one_repeats_nothing` holds about 45,000 pairs of histories against each other.

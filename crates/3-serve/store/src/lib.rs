@@ -4,6 +4,7 @@
 mod api;
 mod critical_path;
 mod format;
+mod history;
 mod memory;
 mod merge;
 mod pieces;
@@ -13,7 +14,6 @@ mod retention_clock;
 mod rollup;
 mod runs;
 mod scan;
-mod standstills;
 mod summary;
 mod table;
 #[cfg(test)]

@@ -6,13 +6,16 @@
 use std::ops::Range;
 
 use reqpath_blobs::{BlobId, NewBlob};
-use reqpath_records::{Name, Trace, TraceId};
+use reqpath_records::{Name, SECOND_NS, Trace, TraceId};
 use serde::{Deserialize, Serialize};
 
 use crate::api::Giver;
+use crate::history::{History, Leg};
 use crate::runs::{Run, Runs};
-use crate::standstills::{Standstill, Standstills};
 use crate::{Bounds, Coverage, ExportCursor, RetentionClock, SegmentSummary};
+
+/// A running cluster publishes several times a second, and even a change of its leader takes less than this.
+const STEADY_STEP_NS: Range<i64> = 0..3 * SECOND_NS;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SegmentTable {
@@ -26,10 +29,7 @@ pub struct SegmentTable {
     dropped_at: u64,
     clock: RetentionClock,
     #[serde(default)]
-    standstills: Standstills,
-    /// The latest time of any publication, which clocks that are set back leave in the future.
-    #[serde(default)]
-    reached_ns: i64,
+    history: History,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -128,22 +128,23 @@ impl SegmentTable {
 
     /// Makes the segments committed up to this index visible, stamped with this time.
     pub fn publish(&mut self, through_index: u64, time_ns: i64) {
-        self.standstills.note(self.standstill_until(time_ns));
+        // A machine that goes back to a snapshot with its memory shows only in the time.
+        let step_ns = self.clock.cluster_ns().map(|last_ns| time_ns.saturating_sub(last_ns));
+        if step_ns.is_some_and(|step_ns| !STEADY_STEP_NS.contains(&step_ns)) {
+            self.note_restart(time_ns);
+        }
         self.clock.advance_to(time_ns);
-        self.reached_ns = self.reached_ns.max(time_ns);
         self.reveal(through_index, Bounds::at(time_ns));
     }
 
-    /// A new table has stood still for ever, so it does not take its predecessor's cursors for its own.
-    fn standstill_until(&self, until_ns: i64) -> Standstill {
-        let (from_ns, spans_expired) = (self.clock.cluster_ns().unwrap_or(i64::MIN), self.totals.spans_expired);
-        Standstill {
-            from_ns,
-            until_ns,
-            next_sequence: self.next_sequence(),
-            spans_expired,
-            reached_ns: self.reached_ns,
-        }
+    /// To be called whenever a node starts, since that may be from a backup.
+    pub fn note_restart(&mut self, time_ns: i64) {
+        self.history.begin(Leg { began_ns: time_ns, ..self.present() });
+    }
+
+    fn present(&self) -> Leg {
+        let began_ns = self.clock.cluster_ns().unwrap_or(0);
+        Leg { began_ns, next_sequence: self.next_sequence(), spans_expired: self.totals.spans_expired }
     }
 
     pub fn clock(&self) -> &RetentionClock {
@@ -273,14 +274,17 @@ impl SegmentTable {
     }
 
     pub(crate) fn cursor_at(&self, sequence: u64, cluster: u64) -> ExportCursor {
-        let giver = Some(Giver { cluster, next_sequence: self.next_sequence() });
-        let (spans_expired, given_ns) = (self.totals.spans_expired, self.clock.cluster_ns());
-        ExportCursor { sequence, id: TraceId(0), spans_expired, given_ns, giver }
+        let present = self.present();
+        let giver = Some(Giver { cluster, given_ns: present.began_ns, trail: self.history.trail(present) });
+        ExportCursor { sequence, id: TraceId(0), spans_expired: present.spans_expired, giver }
     }
 
-    /// Moves a cursor back if it has gone into a history that a restore has undone.
-    pub(crate) fn place(&self, cursor: ExportCursor) -> ExportCursor {
-        self.standstills.place(cursor, self.standstill_until(i64::MAX))
+    /// Moves a cursor back if it has gone into a history that a restore has undone, or is of a cluster that this one
+    /// has replaced. `None` if it is of one that has run beside this.
+    pub(crate) fn place(&self, cursor: ExportCursor, cluster: u64) -> Option<ExportCursor> {
+        let is_foreign = |giver: Giver| giver.cluster != cluster && !self.history.is_all_after(giver.given_ns);
+        let placed = self.history.place(cursor, self.present());
+        (!cursor.giver.is_some_and(is_foreign) && placed.sequence <= self.next_sequence()).then_some(placed)
     }
 
     /// Whether retention has removed traces ahead of the cursor since it was given out.

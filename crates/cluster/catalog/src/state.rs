@@ -129,7 +129,10 @@ impl State {
             self.move_on();
         }
         match command {
-            Command::Join(join) => self.roster.join(join, self.now),
+            Command::Join(join) => {
+                self.segments.note_restart(at.wall_ns());
+                self.roster.join(join, self.now);
+            }
             Command::Pulse(pulse) => {
                 self.publish(pulse.applied_index, at);
                 self.shown_ns = self.shown_ns.max(pulse.applied_ns);

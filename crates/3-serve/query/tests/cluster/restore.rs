@@ -49,8 +49,7 @@ fn a_cursor_from_an_undone_history_skips_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "traces are skipped")]
-fn known_issue_nor_does_one_that_is_dated_after_the_restored_clusters_clocks() {
+fn nor_does_one_that_is_dated_after_the_restored_clusters_clocks() {
     run(46, |world| async move {
         let (mut cluster, mut follower) = (Cluster::start(world, Retention::default()).await, Follower::default());
         let backup = restart(&mut cluster, None).await;
@@ -87,8 +86,7 @@ fn a_cursor_from_a_restore_of_an_older_backup_skips_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "traces were skipped")]
-fn known_issue_nor_does_one_that_had_come_further_than_the_newer_backup() {
+fn nor_does_one_that_had_come_further_than_the_newer_backup() {
     follow_across_two_restores(30);
 }
 

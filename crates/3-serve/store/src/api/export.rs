@@ -2,6 +2,7 @@ use reqpath_records::{Trace, TraceId};
 use serde::{Deserialize, Serialize};
 
 use super::Filter;
+use crate::history::Trail;
 
 pub const EXPORT_SPANS_MAX: usize = 200_000;
 
@@ -23,9 +24,7 @@ pub struct ExportCursor {
     pub(crate) id: TraceId,
     /// The table's count when the cursor was made, by which later expiry is told from earlier.
     pub(crate) spans_expired: u64,
-    /// The table's time when the cursor was made. Those of release 0.1.0 have none.
-    pub(crate) given_ns: Option<i64>,
-    /// Only one that has a time can have this.
+    /// A cursor that names none is taken on trust.
     pub(crate) giver: Option<Giver>,
 }
 
@@ -33,32 +32,38 @@ pub struct ExportCursor {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Giver {
     pub cluster: u64,
-    pub next_sequence: u64,
+    pub given_ns: i64,
+    pub trail: Trail,
 }
 
 impl Default for ExportCursor {
     fn default() -> Self {
-        ExportCursor { sequence: 0, id: TraceId(0), spans_expired: 0, given_ns: None, giver: None }
+        ExportCursor { sequence: 0, id: TraceId(0), spans_expired: 0, giver: None }
     }
 }
 
 impl ExportCursor {
     pub(super) fn text(&self) -> String {
-        let given = self.given_ns.map(|given_ns| format!(".{given_ns}")).unwrap_or_default();
-        let giver = self.given_ns.and(self.giver).map(|it| format!(".{}.{}", it.cluster, it.next_sequence));
-        format!("{}.{}.{}{given}{}", self.sequence, self.id, self.spans_expired, giver.unwrap_or_default())
+        let mut fields = vec![self.sequence.to_string(), self.id.to_string(), self.spans_expired.to_string()];
+        if let Some(Giver { cluster, given_ns, trail }) = &self.giver {
+            fields.extend([given_ns.to_string(), cluster.to_string()].into_iter().chain(trail.fields()));
+        }
+        fields.join(".")
     }
 
     pub(super) fn from_fields(fields: &[&str]) -> Option<Self> {
         let (&[sequence, id, spans_expired], origin) = fields.split_first_chunk()?;
         let giver = match origin {
-            [] | [_] => None,
-            [_, cluster, next] => Some(Giver { cluster: cluster.parse().ok()?, next_sequence: next.parse().ok()? }),
-            _ => return None,
+            [] => None,
+            [_] => return None,
+            [given_ns, cluster, trail @ ..] => Some(Giver {
+                cluster: cluster.parse().ok()?,
+                given_ns: given_ns.parse().ok()?,
+                trail: Trail::from_fields(trail)?,
+            }),
         };
-        let given_ns = origin.first().map(|given| given.parse()).transpose().ok()?;
         let (sequence, spans_expired) = (sequence.parse().ok()?, spans_expired.parse().ok()?);
-        Some(ExportCursor { sequence, id: id.parse().ok()?, spans_expired, given_ns, giver })
+        Some(ExportCursor { sequence, id: id.parse().ok()?, spans_expired, giver })
     }
 }
 

@@ -52,14 +52,11 @@ fn plan(
     query: &ExportQuery,
     reach: usize,
 ) -> Result<(Task, Vec<Segment>, ExportPage), QueryError> {
-    let after = table.place(query.after);
-    // A predecessor's cursor has been placed at the very beginning, and passes over nothing.
-    let is_foreign =
-        after.giver.is_some_and(|it| it.cluster != cluster) && (after.sequence, after.id) > (1, TraceId(0));
-    if is_foreign || after.sequence > table.next_sequence() {
+    let Some(after) = table.place(query.after, cluster) else {
         return Err(QueryError::Invalid("the cursor is another cluster's, so begin again without it".into()));
-    }
-    let task = Task(Work::Export(ExportQuery { after, ..query.clone() }));
+    };
+    let task =
+        Task(Work::Export { filter: query.filter.clone(), from: (after.sequence, after.id), spans: query.spans });
     let mut ahead = table.covering_from(after.sequence, |coverage| task.concerns(coverage));
     let (mut segments, mut spans) = (Vec::new(), 0);
     while spans < (query.spans * reach) as u64

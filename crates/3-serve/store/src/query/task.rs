@@ -13,9 +13,7 @@ use crate::format::draft::sorted;
 use crate::format::index::{Field, Term, Terms};
 use crate::format::rows::{Row, Selection};
 use crate::rollup::{Cells, Window};
-use crate::{
-    Bounds, Coverage, ExportQuery, Filter, Operation, Partial, Run, SearchCursor, Segment, SegmentTable, TraceSummary,
-};
+use crate::{Bounds, Coverage, Filter, Operation, Partial, Run, SearchCursor, Segment, SegmentTable, TraceSummary};
 
 /// A trace's effects are listed up to this many.
 pub(super) const EFFECTS_MAX: usize = 1_000;
@@ -45,7 +43,12 @@ pub(super) enum Work {
         limit: usize,
         after: Option<SearchCursor>,
     },
-    Export(ExportQuery),
+    Export {
+        filter: Filter,
+        /// The first sequence number and id to give out.
+        from: (u64, TraceId),
+        spans: usize,
+    },
     Rollup(Window),
     /// With the table's first run that may still lack its digest.
     Operations(u64),
@@ -152,7 +155,7 @@ impl Task {
 
     /// Whether it gives nearly every trace that it reads. Those are ten times smaller before they are decoded.
     pub fn gives_all(&self) -> bool {
-        matches!(&self.0, Work::Export(query) if query.filter.conditions(false).is_empty())
+        matches!(&self.0, Work::Export { filter, .. } if filter.conditions(false).is_empty())
     }
 
     /// Whether a segment or a page that covers this much can matter.
@@ -169,7 +172,7 @@ impl Task {
                 coverage.start_ns.overlaps(filter.start_ns())
                     && after.is_none_or(|after| coverage.start_ns.min <= after.start_ns)
             }
-            Work::Export(query) => coverage.start_ns.overlaps(query.filter.start_ns()),
+            Work::Export { filter, .. } => coverage.start_ns.overlaps(filter.start_ns()),
             Work::Rollup(window) => coverage.start_ns.overlaps(window.start_ns()),
             Work::Operations(_) => true,
         }
@@ -194,9 +197,7 @@ impl Task {
     /// Leaves out the segments that this reader knows to hold nothing for it.
     pub fn sift(&self, reader: &Reader, segments: &[Segment]) -> Vec<Segment> {
         let probe = match &self.0 {
-            Work::Search { filter, .. } | Work::Export(ExportQuery { filter, .. }) => {
-                Probe::new(&filter.conditions(false), filter)
-            }
+            Work::Search { filter, .. } | Work::Export { filter, .. } => Probe::new(&filter.conditions(false), filter),
             Work::Effects { spans, .. } => Probe::new(&[causes(spans)], &Filter::default()),
             _ => return segments.to_vec(),
         };
@@ -242,13 +243,13 @@ impl Task {
             Work::Effects { .. } => outcome.traces.len() > EFFECTS_MAX || self.spans_left(outcome) == 0,
             Work::Holder { .. } => !outcome.traces.is_empty(),
             Work::Search { limit, .. } => outcome.keep_newest(*limit) > Some(segment.summary.coverage.start_ns.max),
-            Work::Export(_) => self.spans_left(outcome) == 0,
+            Work::Export { .. } => self.spans_left(outcome) == 0,
             Work::Rollup(_) | Work::Operations(_) => false,
         }
     }
 
     fn spans_left(&self, outcome: &Outcome) -> usize {
-        let spans_max = if let Work::Export(query) = &self.0 { query.spans } else { ANSWER_SPANS_MAX };
+        let spans_max = if let Work::Export { spans, .. } = self.0 { spans } else { ANSWER_SPANS_MAX };
         spans_max.saturating_sub(outcome.spans())
     }
 
@@ -266,10 +267,8 @@ impl Task {
                 let holds = |trace: &Trace| trace.spans.iter().any(|placed| placed.span.id == *span);
                 self.fetch(open, &[terms], outcome, |row| self.concerns(&row.summary.coverage()), holds).await
             }
-            Work::Export(ExportQuery { filter, after, .. }) => {
-                let wanted = |row: &Row| {
-                    (row.sequence, row.summary.id) >= (after.sequence, after.id) && filter.admits(&row.summary)
-                };
+            Work::Export { filter, from, .. } => {
+                let wanted = |row: &Row| (row.sequence, row.summary.id) >= *from && filter.admits(&row.summary);
                 self.fetch(open, &filter.conditions(open.segment.hides_lateness()), outcome, wanted, |_| true).await
             }
             Work::Search { filter, limit, after } => self.search(open, filter, *limit, *after, outcome).await,
@@ -297,7 +296,7 @@ impl Task {
     /// With all that its filter needs to check them.
     async fn rows(&self, open: &OpenSegment<'_>, page: usize, selection: Selection<'_>) -> Result<Vec<Row>, ReadError> {
         let mut rows = open.rows(page, selection).await?;
-        if let Work::Search { filter, .. } | Work::Export(ExportQuery { filter, .. }) = &self.0
+        if let Work::Search { filter, .. } | Work::Export { filter, .. } = &self.0
             && filter.client.is_some()
         {
             open.find_clients(&mut rows).await?;
@@ -317,14 +316,14 @@ impl Task {
         let matching = open.matching(conditions).await?;
         for (number, page) in open.head.rows.iter().enumerate() {
             let last = (page.last.0.max(open.segment.first_sequence), page.last.1);
-            let exported = matches!(&self.0, Work::Export(query) if last < (query.after.sequence, query.after.id));
+            let exported = matches!(&self.0, Work::Export { from, .. } if last < *from);
             let selection = (!exported && self.concerns(&page.coverage)).then(|| matching.in_page(number));
             let Some(selection) = selection.flatten() else { continue };
             if self.is_settled(open.segment, outcome) {
                 break;
             }
             let ids = if let Work::LookUp(ids) = &self.0 { Some(&ids[..]) } else { None };
-            let start_ns = if let Work::Export(query) = &self.0 { Some(query.filter.start_ns()) } else { None };
+            let start_ns = if let Work::Export { filter, .. } = &self.0 { Some(filter.start_ns()) } else { None };
             let mut rows = self.rows(open, number, Selection { ids, start_ns, ..selection }).await?;
             rows.retain(&wants_row);
             let mut rows = &rows[..];

@@ -52,6 +52,9 @@ impl Rig {
 
     fn commit(&mut self, mut traces: Vec<Trace>) {
         let mut store = self.store.backend().store.write();
+        if self.published.is_empty() {
+            store.table.note_restart(self.now_ns);
+        }
         store.commit(&traces);
         store.table.publish(0, self.now_ns);
         traces.sort_by_key(|trace| trace.id);
