@@ -124,7 +124,8 @@ pub fn run(args: Args) -> Result<()> {
     write_credentials(dir, &authority, |file| !file.exists())?;
     for (number, node) in (1..).zip(&nodes).filter(|(number, _)| !node_file(dir, *number, "toml").exists()) {
         let file = node_file(dir, number, "toml");
-        configure(number, node, &nodes[..authority.founders], args.data.as_deref()).save(&file)?;
+        let config = configure(number, node, &nodes[..authority.founders], args.data.as_deref());
+        Config { origin: authority.origin, ..config }.save(&file)?;
         if known > 0 && number > 1 {
             copy_blobs_table(&node_file(dir, number - 1, "toml"), &file)?;
         }

@@ -17,6 +17,8 @@ pub struct Authority {
     pub nodes: Vec<String>,
     /// How many of them the cluster started with.
     pub founders: usize,
+    /// For their files. Earlier releases drew none.
+    pub origin: Option<u32>,
     current: Generation,
     /// Trusted already, but not yet shown by nodes.
     next: Option<Generation>,
@@ -67,7 +69,8 @@ impl Generation {
 
 impl Authority {
     pub fn new() -> Result<Self> {
-        Ok(Self { nodes: Vec::new(), founders: 0, current: Generation::new()?, next: None, previous: None })
+        let (origin, current) = (Some(rand::random()), Generation::new()?);
+        Ok(Self { nodes: Vec::new(), founders: 0, origin, current, next: None, previous: None })
     }
 
     pub fn load(path: &Path) -> Result<Self> {

@@ -54,7 +54,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         platforms.push(Platform { machine: Arc::new(LocalMachine), network: Arc::new(network), disk });
     }
     let start = |(platform, address)| {
-        Replica::<Table>::start(platform, Config { address, founders: founders.clone(), zone: None })
+        Replica::<Table>::start(platform, Config { address, founders: founders.clone(), ..Config::default() })
     };
     let replicas = futures::future::join_all(platforms.into_iter().zip(founders.clone()).map(start)).await;
     while replicas[0].read(|table| table.next) < ROWS {

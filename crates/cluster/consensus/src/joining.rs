@@ -73,7 +73,8 @@ impl Node {
             return Ok((admitted.map_err(|cause| format!("the leader has not admitted it: {cause}"))?, None));
         }
         self.may_found(&survey)?;
-        let identity = Identity { cluster: self.platform.machine.random(), id: NodeId(1), ticket: seat.ticket };
+        let cluster = self.config.cluster_number(self.platform.machine.random());
+        let identity = Identity { cluster, id: NodeId(1), ticket: seat.ticket };
         tracing::info!("founding a new cluster");
         let entry = membership_entry(Vote::new(0, identity.id), 0, &[(identity.id, seat.clone())], 1);
         Ok((identity, Some(Record::Entry(entry))))

@@ -126,6 +126,17 @@ impl Node {
         if membership.get_node(&identity.id).is_none() {
             return Err("it waits for the voters to elect a leader".into());
         }
+        // Only its number tells a trial's folder from that of a lone node which has moved to a new name.
+        if self.config.cluster_number(identity.cluster) != identity.cluster
+            && membership.nodes().count() == 1
+            && !founders.contains(&self.config.address)
+        {
+            return Err(
+                "its data folder is of a cluster that was not founded from these files. Move the folder away, \
+                        or, if it is your cluster's, delete `origin` from this node's file"
+                    .into(),
+            );
+        }
         // A copy of the disk from a time when voters were still being added does not know them all.
         let is_growing = settled_voters(membership) < voters_for(membership.nodes().count()).min(3);
         // A lone voter's disk may be an old copy, and only the nodes in its list can say so.

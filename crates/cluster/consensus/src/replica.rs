@@ -21,7 +21,7 @@ const COMMAND_BYTES_MAX: usize = 8 << 20;
 const OVERRIDE_LIMIT: Duration = Duration::from_secs(15);
 const REMOVE_LIMIT: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Config {
     /// Where the other nodes reach this one.
     pub address: String,
@@ -31,9 +31,15 @@ pub struct Config {
     pub founders: Vec<String>,
     /// Voters are spread over zones. A node that names none is taken to fail alone.
     pub zone: Option<String>,
+    /// Drawn with the configuration. It becomes the upper half of the number of any cluster that is founded from that.
+    pub origin: Option<u32>,
 }
 
 impl Config {
+    pub(crate) fn cluster_number(&self, random: u64) -> u64 {
+        self.origin.map_or(random, |origin| u64::from(origin) << 32 | u64::from(random as u32))
+    }
+
     pub(crate) fn voters_at_founding(&self) -> usize {
         self.founders.len().min(3)
     }

@@ -24,6 +24,8 @@ pub struct Config {
     pub peer_listen: String,
     /// The peer addresses of the nodes that the cluster started with, in the same order in every node's file.
     pub founders: Vec<String>,
+    /// A number that all files of one `init` share, and that the cluster takes at its founding.
+    pub origin: Option<u32>,
     /// The node's credentials, relative to the file. Without them it listens only on loopback.
     pub credentials: Option<PathBuf>,
     /// Nodes that can fail together, such as those in one rack or availability zone, give the same name.
@@ -44,6 +46,7 @@ impl Config {
             peer_listen: peer_address.clone(),
             peer_address,
             founders,
+            origin: None,
             credentials: None,
             zone: None,
             retention: None,

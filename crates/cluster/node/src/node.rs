@@ -31,6 +31,7 @@ impl Node {
         let config = reqpath_consensus::Config {
             address: config.peer_address.clone(),
             founders: config.founders.clone(),
+            origin: config.origin,
             zone: config.zone.map(|zone| zone.to_string()),
         };
         Catalog::new(Replica::open(platform.clone(), config))

@@ -42,7 +42,8 @@ fn address(index: usize) -> String {
 }
 
 async fn start_node(platform: Platform, address: String, retention: Retention, shape: Arc<Mutex<Shape>>) -> Arc<Node> {
-    let config = Config { address: address.clone(), founders: (0..NODES).map(self::address).collect(), zone: None };
+    let config =
+        Config { address: address.clone(), founders: (0..NODES).map(self::address).collect(), ..Config::default() };
     let catalog = Catalog::new(Replica::start(platform.clone(), config).await);
     let on_volume = Platform { disk: Arc::new(Volume(platform.disk.clone(), shape)), ..platform.clone() };
     let blobs = Blobs::start(on_volume, Arc::new(catalog.clone()), BlobsConfig::default()).await.unwrap();

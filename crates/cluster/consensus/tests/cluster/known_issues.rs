@@ -61,7 +61,7 @@ fn known_issue_a_node_that_cannot_call_the_leader_serves_under_another() {
     });
 }
 
-/// It looks just like a one-node cluster that has moved to a new name.
+/// With no `origin` in its file, it looks just like a one-node cluster that has moved to a new name.
 #[test]
 #[should_panic(expected = "it serves the other cluster")]
 fn known_issue_a_node_on_another_clusters_disk_waits_while_no_founder_answers() {

@@ -168,3 +168,20 @@ fn a_learner_that_missed_a_restore_never_serves_its_history() {
         });
     }
 }
+
+#[test]
+fn its_origin_tells_a_trials_disk_from_a_moved_nodes_while_no_founder_answers() {
+    for (origin, serves) in [(7, true), (8, false)] {
+        reqpath_platform::simulation::run(1, move |world| async move {
+            let mut rig = Rig { origin: Some(7), ..Rig::stopped(world, 1) };
+            rig.start(0);
+            rig.settle().await;
+            let (disk, node) = (rig.hosts[0].disk.image(), rig.add_host());
+            rig.stop(0);
+            (rig.origin, rig.checker) = (Some(origin), Default::default());
+            rig.restart_with(node, disk);
+            sleep(10 * SECOND).await;
+            assert_eq!(rig.replicas[&node].readiness().is_ok(), serves);
+        });
+    }
+}

@@ -62,7 +62,9 @@ impl State for Newer {
 fn start<S: State>(hosts: &[Arc<Host>], node: usize) -> Replica<S> {
     let (process, platform) = hosts[node].boot();
     let founders = hosts.iter().map(|host| host.address.clone()).collect();
-    process.enter(|| Replica::open(platform, Config { address: hosts[node].address.clone(), founders, zone: None }))
+    process.enter(|| {
+        Replica::open(platform, Config { address: hosts[node].address.clone(), founders, ..Config::default() })
+    })
 }
 
 #[test]

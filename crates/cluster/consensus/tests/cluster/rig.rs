@@ -94,13 +94,22 @@ pub struct Rig {
     pub founders: Vec<String>,
     /// By node. Those beyond it have none.
     pub zones: Vec<String>,
+    pub origin: Option<u32>,
 }
 
 impl Rig {
     pub fn stopped(world: World, nodes: usize) -> Self {
         let founders: Vec<_> = (0..nodes).map(|node| format!("host-{node}")).collect();
         let hosts = founders.iter().map(|address| world.host(address)).collect();
-        Self { world, hosts, replicas: BTreeMap::new(), checker: Checker::default(), founders, zones: Vec::new() }
+        Self {
+            world,
+            hosts,
+            replicas: BTreeMap::new(),
+            checker: Checker::default(),
+            founders,
+            zones: Vec::new(),
+            origin: None,
+        }
     }
 
     pub async fn running(world: World, nodes: usize) -> Self {
@@ -117,6 +126,7 @@ impl Rig {
             address: self.hosts[node].address.clone(),
             founders: self.founders.clone(),
             zone: self.zones.get(node).cloned(),
+            origin: self.origin,
         };
         let replica = process.enter(|| Replica::open(platform, config));
         for is_writer in [true, false] {
