@@ -22,5 +22,8 @@ With eras and without the assembler's part, 3 of 14 hosts still got a neighbour 
 **Repeated seconds.** A clock that is set back into times that its records already have gave half of those spans the wrong era. `offline/src/repeats.rs` now asks the other side of each call, which fits only one offset.
 It costs one more reading of the file's records for each such jump. The test is `a_clock_that_is_set_back_into_its_own_records_is_corrected_by_their_other_sides`.
 
-**Left.** A user's request, or a call to a database, has no other side, and lines may come in any order, so nothing tells which pass it is from. Such a process is left as it was. In the test 8 of its 300 requests then pass
-as complete without all their calls. Counting the repeated seconds as a loss was tried, and some still did: `known_issue_a_clock_that_is_set_back_into_records_with_no_other_side_is_corrected`.
+**Processes that cannot be sorted.** A user's request, or a call to a database, has no other side, and lines may come in any order, so nothing tells which pass it is from. In the test 8 of 300 requests then passed
+as complete without all their calls. Counting the repeated seconds as a loss was tried, and some still did, since a loss marks only a request with fewer calls than usual. Now every request of such a process in the
+repeated seconds is marked `calls_missing`. The test is `requests_of_repeated_seconds_that_cannot_be_sorted_are_marked_and_no_others`, which was seen to fail first.
+
+**Left.** Those requests are still split, and half are misdated: `known_issue_a_clock_that_is_set_back_into_records_with_no_other_side_is_corrected`.

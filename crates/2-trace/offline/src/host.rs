@@ -9,7 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use reqpath_records::{Batch, ClockAnchor, KnownHost, MILLISECOND_NS, Name, Record, SECOND_NS, Span, TIME_NS_MAX};
 
-use crate::repeats::Strays;
+use crate::repeats::{Strays, Unsorted};
 use crate::spill::{Extent, Spill, SpillWriter};
 
 /// Records that began this long before most of their page get a page of their own, or all of it would be loaded early.
@@ -36,6 +36,7 @@ pub(crate) struct Host {
     pub losses: Vec<Period>,
     /// The least time from a record's end to its shipping.
     pub least_delay_ns: Option<i64>,
+    pub unsorted: Unsorted,
 }
 
 /// Records in order of start.
@@ -59,6 +60,10 @@ impl Period {
 
     pub fn contains(self, time_ns: i64) -> bool {
         (self.from_ns..self.until_ns).contains(&time_ns)
+    }
+
+    pub fn overlaps(self, span: &Span) -> bool {
+        self.from_ns <= span.last_ns() && span.start_ns <= self.until_ns
     }
 
     fn cover(&mut self, record: &Record) {
@@ -86,6 +91,7 @@ impl Host {
             last_shipped_ns,
             losses,
             least_delay_ns,
+            unsorted: Unsorted::default(),
         }
     }
 

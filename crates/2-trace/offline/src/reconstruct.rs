@@ -190,7 +190,7 @@ impl LinkedHost<'_> {
         for left in (0..step_ns / BATCH_NS).rev() {
             batches.extend(self.feed.cut(now_ns - left * BATCH_NS, last && left == 0)?);
         }
-        Ok((!batches.is_empty()).then(|| self.linker.step(&batches, library)))
+        Ok((!batches.is_empty()).then(|| self.feed.host.unsorted.mark(self.linker.step(&batches, library))))
     }
 
     fn rehearse(&mut self, library: &Library) -> Result<()> {

@@ -150,9 +150,10 @@ impl Builder {
         let steady = eras.len();
         for host in jumped {
             let several = offsets.of(host.name);
-            let strays = find_strays(&host, &several, &eras[..steady], &spill)?.into();
+            let (strays, unsorted) = find_strays(&host, &several, &eras[..steady], &spill)?;
+            let strays = strays.into();
             for (starts, offset_ns) in several {
-                eras.push(Host { offset_ns, ..host.era(starts, &strays, &spill)? });
+                eras.push(Host { offset_ns, unsorted: unsorted.clone(), ..host.era(starts, &strays, &spill)? });
             }
         }
         eras.retain(|era| era.spans > 0);

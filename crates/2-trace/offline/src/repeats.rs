@@ -1,10 +1,11 @@
 //! Sorts the spans of the seconds that a clock repeated when it was set back.
 //!
 //! Their own times fit both passes, but the other side of a call fits only one. A process is sorted only if all its
-//! spans of then have one, or a request would be parted from its calls with nothing to show for it.
+//! spans of then have one, or a request would be parted from its calls with nothing to show for it. Otherwise its
+//! requests of then are marked.
 
 use anyhow::Result;
-use reqpath_records::{SECOND_NS, Span, SpanId};
+use reqpath_records::{Fragment, Instance, Linked, SECOND_NS, Span, SpanId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::host::{Host, Period};
@@ -16,9 +17,34 @@ const TRANSIT_NS_MAX: u64 = SECOND_NS as u64 / 2;
 /// For spans that began in another era's period: a time in their own era's.
 pub(crate) type Strays = FxHashMap<SpanId, i64>;
 
+/// The processes that could not be sorted, each with the times on its clock that may have come twice.
+#[derive(Clone, Default)]
+pub(crate) struct Unsorted(FxHashMap<Instance, Vec<Period>>);
+
+impl Unsorted {
+    /// A request of then may have lost its calls to the other pass, or been given that one's.
+    pub fn mark(&self, mut linked: Linked) -> Linked {
+        for fragment in if self.0.is_empty() { &mut [] } else { &mut linked.fragments[..] } {
+            if let Fragment::Request { request, confidence, .. } = fragment
+                && self.0.get(&request.instance).is_some_and(|all| all.iter().any(|period| period.overlaps(request)))
+            {
+                *confidence = 0.0;
+                linked.robbed.push(request.id);
+            }
+        }
+        linked.robbed.sort_unstable();
+        linked
+    }
+}
+
 /// `eras` are the host's, with their offsets. `others` are the hosts whose clocks did not jump.
-pub(crate) fn find_strays(host: &Host, eras: &[(Period, i64)], others: &[Host], spill: &Spill) -> Result<Strays> {
-    let mut strays = Strays::default();
+pub(crate) fn find_strays(
+    host: &Host,
+    eras: &[(Period, i64)],
+    others: &[Host],
+    spill: &Spill,
+) -> Result<(Strays, Unsorted)> {
+    let (mut strays, mut all_unsorted) = (Strays::default(), Unsorted::default());
     for pair in eras.windows(2).filter(|pair| pair[0].1 > pair[1].1) {
         let (parting_ns, back_ns) = (pair[0].0.until_ns, pair[0].1.saturating_sub(pair[1].1));
         let near = Period { from_ns: parting_ns.saturating_sub(back_ns), until_ns: parting_ns.saturating_add(back_ns) };
@@ -30,14 +56,19 @@ pub(crate) fn find_strays(host: &Host, eras: &[(Period, i64)], others: &[Host], 
         let of_pass = |pass| spans.iter().zip(&passes).filter(move |(_, it)| **it == pass).map(|(span, _)| span);
         let from_ns = of_pass(Some(1)).map(|span| span.start_ns).fold(parting_ns, i64::min);
         let until_ns = of_pass(Some(0)).map(Span::last_ns).fold(parting_ns, i64::max);
-        let unsorted = of_pass(None).filter(|span| from_ns <= span.last_ns() && span.start_ns <= until_ns);
-        let unsorted = FxHashSet::from_iter(unsorted.map(|span| span.instance));
+        // Those times came twice, and so did as many more as the clock went back, on either side.
+        let repeated = Period {
+            from_ns: from_ns.min(until_ns.saturating_sub(back_ns)),
+            until_ns: until_ns.max(from_ns.saturating_add(back_ns)),
+        };
+        let unsorted = FxHashSet::from_iter(of_pass(None).filter(|it| repeated.overlaps(it)).map(|it| it.instance));
+        unsorted.iter().for_each(|&instance| all_unsorted.0.entry(instance).or_default().push(repeated));
         for (pass, time_ns) in [(0, parting_ns - 1), (1, parting_ns)] {
             let is_stray = |span: &&Span| !pair[pass].0.contains(span.start_ns) && !unsorted.contains(&span.instance);
             strays.extend(of_pass(Some(pass)).filter(is_stray).map(|span| (span.id, time_ns)));
         }
     }
-    Ok(strays)
+    Ok((strays, all_unsorted))
 }
 
 /// For each span, the offset under which it meets its other side, if it does.

@@ -150,7 +150,19 @@ fn a_clock_that_is_set_back_into_its_own_records_is_corrected_by_their_other_sid
 }
 
 #[test]
-#[should_panic(expected = "a damaged trace is complete")]
+fn requests_of_repeated_seconds_that_cannot_be_sorted_are_marked_and_no_others() {
+    for by_s in [2, 5, 12, 25] {
+        let mut scene = Scene::traffic(60, &[2, 3]);
+        scene.shift_clock("h1", 30_100, -1000 * by_s);
+        let traces = scene.reconstruct().traces;
+        let complete = Vec::from_iter(traces.iter().filter(|trace| trace.is_complete()));
+        assert!(complete.iter().all(|trace| trace.spans.len() == 5), "by {by_s} s");
+        assert!(complete.len() as i64 >= 5 * (60 - 2 * by_s - 2), "by {by_s} s only {}", complete.len());
+    }
+}
+
+#[test]
+#[should_panic(expected = "spans of the repeated seconds are misplaced")]
 fn known_issue_a_clock_that_is_set_back_into_records_with_no_other_side_is_corrected() {
     assert_sorted_after_setting_back("h1", 12);
 }
