@@ -27,6 +27,8 @@ pub struct Linked {
     pub former_clocks: Vec<FormerClock>,
     /// Nothing tells which clock timed some of the fragments, so they may be any age.
     pub is_undated: bool,
+    /// Its agent has fallen silent and these are what was held, so the progress is no sign of life.
+    pub is_flush: bool,
     pub progress: HostProgress,
 }
 
@@ -56,6 +58,7 @@ impl Linked {
             robbed,
             former_clocks,
             is_undated: false,
+            is_flush: false,
             progress,
         }
     }

@@ -213,7 +213,7 @@ impl Assembler {
                 self.fleet.clocks.note_former(linked.progress.host, former);
                 self.stay.former_clocks.push((linked.progress.host, former));
             }
-            self.stay.own_progress.push(Progress::of(&linked.progress));
+            self.stay.own_progress.extend((!linked.is_flush).then(|| Progress::of(&linked.progress)));
         }
         let work = linked.iter().map(|linked| 2 * linked.fragments.len() + linked.unfinished.len()).sum();
         for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, linked)| {

@@ -1,9 +1,7 @@
 //! One host: routes its batches to its instances, and keeps the promise about progress.
 
 use rayon::prelude::*;
-use reqpath_records::{
-    Batch, ClockAnchor, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS, Span,
-};
+use reqpath_records::{Batch, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS, Span};
 use rustc_hash::FxHashMap;
 
 use crate::horizon::Horizon;
@@ -56,6 +54,8 @@ pub struct HostLinker {
     has_had_anchor: bool,
     /// The watermark when all unfinished spans were last announced.
     announced_ns: i64,
+    /// The spans that were open when its agent fell silent. They stay announced until it is back.
+    left_open: Vec<Span>,
 }
 
 /// One instance's share of a round.
@@ -65,24 +65,32 @@ struct Arrivals<'a> {
     open: Vec<&'a Span>,
 }
 
+/// For each batch: the watermark before it, and by how much the host's clock has been set since.
+fn beginnings_ns<'a>(before: &HostProgress, batches: &'a [Batch]) -> impl Iterator<Item = (i64, i64)> + use<'a> {
+    let next_anchor = |index: usize| batches[index..].iter().find_map(|batch| batch.anchor);
+    let ends = batches.iter().enumerate().map(move |(index, batch)| (batch.watermark_ns, next_anchor(index)));
+    let periods = std::iter::once((before.watermark_ns, before.anchor)).chain(ends.clone()).zip(ends);
+    periods.map(|((from_ns, old), (_, new))| {
+        let jump = old.zip(new).filter(|&(old, new)| new.has_jumped_from(old));
+        (from_ns, jump.map_or(0, |(old, new)| new.offset_ns.saturating_sub(old.offset_ns)))
+    })
+}
+
 /// A step can hold many seconds of batches, and a loss in one says nothing against the others.
-fn lossy_period_ns(watermark_ns: i64, batches: &[Batch]) -> Option<(i64, i64)> {
+fn lossy_period_ns(before: &HostProgress, batches: &[Batch]) -> Option<(i64, i64)> {
     let (first, last) = (batches.iter().position(|batch| batch.lossy)?, batches.iter().rfind(|batch| batch.lossy)?);
-    let from_ns = batches[..first].last().map_or(watermark_ns, |batch| batch.watermark_ns);
-    Some((from_ns.min(last.watermark_ns), last.watermark_ns))
+    let (from_ns, jump_ns) = beginnings_ns(before, batches).nth(first)?;
+    Some((from_ns.saturating_add(jump_ns.min(0)).min(last.watermark_ns), last.watermark_ns))
 }
 
 /// The watermark is zero before the first batch.
-fn last_pause_ns(watermark_ns: i64, anchor: Option<ClockAnchor>, batches: &[Batch]) -> Option<(i64, i64)> {
-    let next_anchor = |index: usize| batches[index..].iter().find_map(|batch| batch.anchor);
-    let ends = batches.iter().enumerate().map(|(index, batch)| (batch.watermark_ns, next_anchor(index)));
-    let periods = std::iter::once((watermark_ns, anchor)).chain(ends.clone()).zip(ends);
-    let pauses = periods.filter_map(|((from_ns, old), (until_ns, new))| {
-        let has_run_on = from_ns == 0 || (0..=PAUSE_NS_MIN).contains(&until_ns.saturating_sub(from_ns));
-        // An agent may come back under another clock.
-        let jump_ns = old.zip(new).map_or(0, |(old, new)| new.offset_ns.saturating_sub(old.offset_ns));
-        let from_ns = from_ns.saturating_add(jump_ns);
-        (!has_run_on && from_ns < until_ns).then_some((from_ns, until_ns))
+fn last_pause_ns(before: &HostProgress, batches: &[Batch]) -> Option<(i64, i64)> {
+    let pauses = beginnings_ns(before, batches).zip(batches).filter_map(|((from_ns, jump_ns), batch)| {
+        // An agent may come back under another clock. If its times run on, it is cluster time that has moved.
+        let (set_from_ns, until_ns) = (from_ns.saturating_add(jump_ns), batch.watermark_ns);
+        let runs_on = |from_ns: i64| (0..=PAUSE_NS_MIN).contains(&until_ns.saturating_sub(from_ns));
+        let has_run_on = from_ns == 0 || runs_on(from_ns) || runs_on(set_from_ns);
+        (!has_run_on && set_from_ns < until_ns).then_some((set_from_ns, until_ns))
     });
     pauses.last()
 }
@@ -122,6 +130,7 @@ impl HostLinker {
             unanchored: Vec::new(),
             has_had_anchor: false,
             announced_ns: 0,
+            left_open: Vec::new(),
         }
     }
 
@@ -171,8 +180,8 @@ impl HostLinker {
     }
 
     fn link(&mut self, batches: &[Batch], library: &Library) -> Linked {
-        self.progress.lossy_ns = lossy_period_ns(self.progress.watermark_ns, batches);
-        self.progress.paused_ns = last_pause_ns(self.progress.watermark_ns, self.progress.anchor, batches);
+        self.progress.lossy_ns = lossy_period_ns(&self.progress, batches);
+        self.progress.paused_ns = last_pause_ns(&self.progress, batches);
         Lull::follow(&mut self.progress.lulls, batches);
         let mut first = 0;
         for (index, batch) in batches.iter().enumerate() {
@@ -208,16 +217,24 @@ impl HostLinker {
     /// Emits all that is held, for an agent that has gone silent. It may come back.
     pub fn flush(&mut self) -> Linked {
         let undated = std::mem::take(&mut self.unanchored);
-        self.progress.lossy_ns = lossy_period_ns(self.progress.watermark_ns, &undated);
+        self.progress.lossy_ns = lossy_period_ns(&self.progress, &undated);
         undated.chunks(1).for_each(|batch| self.run_round(batch, batch[0].last, &Library::default()));
         let horizon = self.horizon(self.progress.watermark_ns, true);
+        self.left_open.extend(self.instances.iter().flat_map(|linker| linker.window.open_spans()));
+        self.left_open.sort_unstable_by_key(|span| span.id);
         self.instances.iter_mut().for_each(|linker| linker.advance(&[], &[], horizon));
-        Linked { is_undated: !undated.is_empty(), ..self.collect() }
+        let is_undated = !undated.is_empty();
+        // Progress now passes them, and their other sides must not take them for lost.
+        Linked { is_undated, is_flush: !is_undated, unfinished: self.left_open.clone(), ..self.collect() }
     }
 
     /// Every span that was announced as unfinished and still is.
     pub fn unfinished(&self) -> Vec<Span> {
-        self.instances.iter().flat_map(|linker| linker.window.announced()).collect()
+        self.instances
+            .iter()
+            .flat_map(|linker| linker.window.announced())
+            .chain(self.left_open.iter().copied())
+            .collect()
     }
 
     /// Whether a process that is past its cold start is in a haze, behind a queue, or below the floor.
@@ -265,6 +282,7 @@ impl HostLinker {
             self.instances.iter_mut().zip(&arrivals).for_each(advance);
         }
         self.rounds += 1;
+        self.left_open = Vec::new();
         self.progress.watermark_ns = newest.watermark_ns;
         self.progress.addresses.clone_from(&newest.addresses);
         self.progress.anchor = newest.anchor;
@@ -327,7 +345,7 @@ impl HostLinker {
 
 #[cfg(test)]
 mod tests {
-    use reqpath_records::Fragment;
+    use reqpath_records::{ClockAnchor, Fragment};
 
     use super::*;
     use crate::testing::span;

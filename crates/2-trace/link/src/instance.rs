@@ -8,6 +8,7 @@ use crate::greedy::Greedy;
 use crate::horizon::Horizon;
 use crate::late_calls::LateCalls;
 use crate::model::Model;
+use crate::orphans::Orphans;
 use crate::report::describe_plans;
 use crate::tiers::Tiers;
 use crate::window::{Changes, Window};
@@ -49,6 +50,7 @@ pub struct InstanceLinker {
     engine: Engine,
     late_calls: LateCalls,
     abandoned: Abandoned,
+    orphans: Orphans,
     concurrency: f32,
     stuck: Vec<Stuck>,
     overflowed: bool,
@@ -66,13 +68,14 @@ impl InstanceLinker {
             Matcher::Greedy => Engine::Greedy(Greedy::default()),
         };
         let (window, concurrency, stuck, overflowed, idle_ns, failures, failed_ns) = Default::default();
-        let (late_calls, abandoned) = Default::default();
+        let (late_calls, abandoned, orphans) = Default::default();
         InstanceLinker {
             instance,
             window,
             engine,
             late_calls,
             abandoned,
+            orphans,
             concurrency,
             stuck,
             overflowed,
@@ -125,10 +128,12 @@ impl InstanceLinker {
             tiers.start_again();
             self.window.tally.forget_doubt();
         }
-        if let Engine::Belief(_) = self.engine {
+        if let Engine::Belief(tiers) = &self.engine {
             let (fragments, tally) = (&mut self.window.fragments[earlier_fragments..], &mut self.window.tally);
             self.late_calls.follow(finished, fragments, tally, horizon.watermark_ns);
             self.abandoned.follow(finished, fragments);
+            let reach_ns = || tiers.belief.model.shapes.reaction.quantile_ns(0.99) as i64;
+            self.orphans.follow(fragments, horizon.watermark_ns, reach_ns, &mut self.window.robbed);
         }
         // A request that was open then has lost its earlier calls.
         if let Some(failed_ns) = self.failed_ns.filter(|&failed_ns| failed_ns <= horizon.watermark_ns) {

@@ -27,6 +27,7 @@ mod instance;
 mod late_calls;
 mod library;
 mod model;
+mod orphans;
 mod report;
 mod robbed;
 mod routine;

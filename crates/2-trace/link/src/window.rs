@@ -97,6 +97,8 @@ pub struct Window {
     open_surplus: i64,
     /// An empty list for the next request that gets calls.
     spare_calls: Vec<(Slot, Inference)>,
+    /// The earliest start among the open spans that were dropped unannounced, since progress was last told.
+    dropped_ns: Option<i64>,
     pub fragments: Vec<Fragment>,
     pub outliving_calls: Vec<(SpanId, Call)>,
     pub robbed: Robbed,
@@ -381,12 +383,18 @@ impl Window {
                 }
             }
         }
+        let dropped = self.held.iter().filter(|held| held.is_waiting() && !held.announced);
+        let dropped_ns = dropped.map(|held| held.span.start_ns).chain(self.dropped_ns).min();
         let Window { fragments, outliving_calls, tally, robbed, .. } = mem::take(self);
-        *self = Window { fragments, outliving_calls, tally, robbed, ..Self::default() };
+        *self = Window { dropped_ns, fragments, outliving_calls, tally, robbed, ..Self::default() };
+    }
+
+    pub fn open_spans(&self) -> impl Iterator<Item = Span> {
+        self.open.values().map(|&slot| *self.span(slot))
     }
 
     pub fn open_requests(&self) -> Vec<Span> {
-        self.open.values().map(|&slot| *self.span(slot)).filter(|span| span.kind == Kind::Server).collect()
+        self.open_spans().filter(|span| span.kind == Kind::Server).collect()
     }
 
     /// Notes those of these requests in whose time a call began that has left without a parent since this place.
@@ -398,7 +406,7 @@ impl Window {
 
     /// Announces the waiting spans that began before `before_ns`, and gives the earliest start among the others.
     pub fn announce(&mut self, before_ns: i64, unfinished: &mut Vec<Span>) -> i64 {
-        let mut earliest_ns = i64::MAX;
+        let mut earliest_ns = self.dropped_ns.take().unwrap_or(i64::MAX);
         for held in self.held.iter_mut().filter(|held| held.is_waiting() && !held.announced) {
             if held.span.start_ns < before_ns {
                 held.announced = true;

@@ -19,6 +19,7 @@ mod pace;
 mod pauses;
 mod periodic;
 mod process;
+mod restarts;
 mod reuse;
 mod rivals;
 mod runs;

@@ -251,6 +251,7 @@ fn link(matcher: &mut HostLinker, batches: &[Batch], flushes: bool, library: &Li
     if flushes {
         let mut flushed = matcher.flush();
         linked.unfinished.append(&mut flushed.unfinished);
+        linked.is_flush = flushed.is_flush;
         let lossy_ns = flushed.progress.lossy_ns.or(linked.progress.lossy_ns);
         linked.progress = HostProgress { lossy_ns, ..flushed.progress.clone() };
         add(&mut linked, flushed);

@@ -1,0 +1,70 @@
+//! What the linker tells when an agent falls silent, restarts or has its clock set.
+
+use reqpath_link::{HostLinker, Library, Options};
+use reqpath_records::{
+    Batch, ClockAnchor, Fragment, Kind, Linked, MILLISECOND_NS, Parentless, SECOND_NS, Span, SpanId,
+};
+
+use crate::process::Process;
+
+/// Its id is its start.
+fn span(kind: Kind, start_ns: i64, end_ns: i64) -> Span {
+    let mut process = Process::new(0);
+    let place = process.add(kind, "GET /", 0, 0);
+    Span { id: SpanId(start_ns as u64), seq: start_ns as u32, start_ns, end_ns: Some(end_ns), ..process.spans[place] }
+}
+
+fn batch(watermark_ms: i64, spans: &[Span], open: &[Span]) -> Batch {
+    let open = open.iter().map(|&span| Span { end_ns: None, ..span }).collect();
+    Batch { spans: spans.into(), open, ..Batch::empty("host".into(), watermark_ms * MILLISECOND_NS) }
+}
+
+#[test]
+fn progress_passes_no_open_call_that_was_let_go_unannounced() {
+    let call = span(Kind::Client, 900 * MILLISECOND_NS, 60 * SECOND_NS);
+    let is_told = |it: &Linked| it.progress.linked_ns <= call.start_ns || it.unfinished.len() == 1;
+    let (mut linker, library) = (HostLinker::new("host".into(), Options::default()), Library::default());
+    assert!(is_told(&linker.step(&[batch(1250, &[], &[call])], &library)));
+    assert!(is_told(&linker.flush()));
+    assert_eq!(linker.unfinished().len(), 1, "a new view is told again");
+    linker.step(&[batch(2000, &[], &[])], &library);
+    assert_eq!(linker.unfinished(), []);
+    let after_a_step_back = linker.step(&[batch(1250, &[], &[call])], &library);
+    assert!(is_told(&after_a_step_back));
+}
+
+#[test]
+fn a_clocks_step_is_no_pause_and_hides_no_loss() {
+    for by_ms in [-20_000, 20_000] {
+        let anchored = |ms, offset_ms| Batch {
+            anchor: Some(ClockAnchor { offset_ns: offset_ms * MILLISECOND_NS, uncertainty_ns: 1 }),
+            ..batch(ms + offset_ms, &[], &[])
+        };
+        let (mut linker, library) = (HostLinker::new("host".into(), Options::default()), Library::default());
+        linker.step(&[anchored(60_000, 0)], &library);
+        let progress = linker.step(&[Batch { lossy: true, ..anchored(60_500, by_ms) }], &library).progress;
+        assert_eq!(progress.paused_ns, None);
+        assert!(progress.lossy_ns.unwrap().0 <= (60_000 + by_ms) * MILLISECOND_NS);
+    }
+}
+
+#[test]
+fn a_request_is_named_if_it_answers_on_a_call_that_went_to_one_that_vanished() {
+    let at = |kind, from_us: i64, until_us: i64| span(kind, 1000 * from_us, 1000 * until_us);
+    let (mut linker, library) = (HostLinker::new("host".into(), Options::default()), Library::default());
+    // One kind of request calls at once, and answers as soon as that is answered. The other only waits.
+    for from_us in (0..100).map(|number| 250_000 * number + 1000) {
+        let spans = [at(Kind::Client, from_us + 100, from_us + 9900), at(Kind::Server, from_us, from_us + 10_000)];
+        let leaf = Span { method: "GET /other".into(), ..at(Kind::Server, from_us + 20_000, from_us + 129_000) };
+        linker.step(&[batch(from_us / 1000 + 249, &[spans[0], spans[1], leaf], &[])], &library);
+    }
+    // The first made the call, as none of its kind had before.
+    let [waiting, other] = [(25_001_000, 25_110_000), (25_002_000, 25_200_000)].map(|it| at(Kind::Server, it.0, it.1));
+    let [waiting, other] = [waiting, other].map(|span| Span { method: "GET /other".into(), ..span });
+    let (vanishing, call) = (at(Kind::Server, 25_100_000, 0), at(Kind::Client, 25_100_100, 25_109_900));
+    let steps = [batch(25_105, &[], &[waiting, other, vanishing, call]), batch(26_500, &[call, waiting, other], &[])];
+    let linked = steps.map(|batch| linker.step(&[batch], &library));
+    let mut fragments = linked.iter().flat_map(|it| &it.fragments);
+    assert!(fragments.any(|it| *it == Fragment::Lone { call, why: Parentless::NotRecorded }));
+    assert_eq!(Vec::from_iter(linked.into_iter().flat_map(|it| it.robbed)), [waiting.id]);
+}
