@@ -21,5 +21,6 @@ truly said `agent_silent`. The checker looked at the agent only until 10 s after
 
 **Cost.** One more reason. A call that really was lost, and whose callee is that late, is no longer called missing.
 
-**Test.** `moves.rs` in `assemble`. The checker holds `agent_silent`, `agent_late`, `agent_dropped` and `peer_unproven` against what agents sent. It reports an untrue `caller_missing` without failing, as about 2% of the seeds with troubled agents still have one. The rest are expected to
+**Test.** `moves.rs` in `assemble`. The checker holds `agent_silent`, `agent_late`, `agent_dropped` and `peer_unproven` against what agents sent. It holds `caller_missing` against the stored calls. The causes that it found are [a flush](flush-passes-open-calls.md),
+[a shared address](contested-address.md), [a clock's step](clock-step-reads-as-a-pause.md) and [a host that had stopped](long-request-forgets-its-callee.md). The rest are expected to
 fail, and are listed with the limits.

@@ -28,4 +28,8 @@ Now the spans on a connection wait for every host that is shipping, until one of
 On `production`, whose connections last, the median time to final went from 2.23 to 2.30 s, and as many traces were complete. Where each call or user has a new connection, every such trace
 waits for the slowest agent, and is held in memory that long. A tester measured a median of 1.3 s for 0.6 s with prompt agents, and 7.1 s for 1.2 s beside one that was 5 or 6 s late. With a node paused too, 6 of 780 traces were once `late`. The tests are in `known_issues.rs`, each beside what is left.
 
-**Left.** A host that is silent for 3.6 s behind such an address, or for 2 minutes behind any: see [the limits](../assembly-limits.md).
+**A host that falls silent.** It was waited for only 3.6 s, so an agent that was held up for 4 or 5 s was missed, though one that is steadily 5 s late was not. Such a span now waits until the host is 7.2 s behind, unless all that the host runs has other work.
+Waiting for every silent host was tried: one dead agent then delayed 7% of the other traces by over 3 s, and `unmonitored_hosts_and_a_dead_agent_delay_only_the_traces_that_blame_it` allows 1%.
+The two scenes hold their host up for 4 and 5 s too, and were seen to fail first.
+
+**Left.** A host that is over 7 s behind at such an address, or silent for 2 minutes behind any. No fix is possible: see [the limits](../assembly-limits.md).

@@ -3,6 +3,8 @@
 //! The safe answer is to wait out the deadline. A span is let go sooner only when it is known who could hold the other
 //! side, and all of them have reported past it.
 
+use std::cell::LazyCell;
+
 use reqpath_records::{Kind, MILLISECOND_NS, Name, SECOND_NS, Span};
 
 use crate::WAIT_NS;
@@ -57,12 +59,20 @@ impl<'a> LoneSpan<'a> {
         LoneSpan { span, fleet, key, route, proof, owner, is_direct, bypasses_agents, is_too_late: false }
     }
 
-    /// For one whose fragment ended then, at a seat that knows only the spans that were let go since a later time.
-    pub fn after(self, ended_ns: i64, remembered_ns: i64) -> Self {
+    /// For one whose fragment ended then, at a seat that took its sector over then, and keeps a gap's spans that long.
+    pub fn after(self, fragment_end_ns: i64, took_over_ns: i64, kept_ns: i64) -> Self {
+        let (fleet, host) = (self.fleet, self.span.instance.host());
+        // The other side of a long request's call has a deadline of its own, which holds if the call is not announced in time.
+        let ended_ns = fleet.clocks.correct_at_latest(host, self.span.last_ns(), fleet.now_ns).min(fragment_end_ns);
         let deadline_ns = ended_ns.saturating_add(WAIT_NS);
+        // Nothing waits for a host before its first contact, and what is let go as unobserved is soon forgotten.
+        let was_unknown = Some(ended_ns) < fleet.first_contact_ns(host);
+        let may_be_forgotten = deadline_ns < took_over_ns
+            || fragment_end_ns.saturating_add(WAIT_NS) < fleet.horizon_ns.saturating_sub(kept_ns)
+            || was_unknown && (ended_ns < took_over_ns || deadline_ns < fleet.horizon_ns);
         // A peer that is as far behind has not had its side given up.
-        let is_peer_ahead = || self.owner.is_none_or(|host| self.fleet.reported_until_ns(host) > deadline_ns);
-        LoneSpan { is_too_late: deadline_ns < remembered_ns && is_peer_ahead(), ..self }
+        let is_peer_ahead = || self.owner.is_none_or(|host| fleet.reported_until_ns(host) > deadline_ns);
+        LoneSpan { is_too_late: may_be_forgotten && is_peer_ahead(), ..self }
     }
 
     pub fn judge(&self, past_deadline: bool) -> Absence {
@@ -92,8 +102,12 @@ impl<'a> LoneSpan<'a> {
         {
             return wait(behind_ns.min(RECHECK_NS));
         }
+        if !past_deadline && self.awaits_silent_host() {
+            return wait(RECHECK_NS / 2);
+        }
+        let apart = if self.span.kind == Kind::Client { Gap::SealedApart } else { Gap::CallerApart };
         match self.furthest_behind() {
-            Some((_, host)) if past_deadline => Absence::Gap(self.fleet.blame(host)),
+            Some(_) if past_deadline => Absence::Gap(self.culprit().map_or(apart, |host| self.fleet.blame(host))),
             Some((behind_ns, _)) => wait(behind_ns),
             None if let Some(host) = self.unheard_candidate() => match past_deadline {
                 true => Absence::Gap(Gap::PeerUnproven(host)),
@@ -102,10 +116,14 @@ impl<'a> LoneSpan<'a> {
             None if let Some(gap) = self.blind_candidate() => Absence::Gap(gap),
             None if self.could_not_be_joined() => Absence::Gap(Gap::AmbiguousJoin),
             None if let Some(host) = self.renumbered_peer() => Absence::Gap(Gap::Renumbered(host)),
+            None if self.is_too_late && self.may_have_led_to_agent() => Absence::Gap(apart),
             None if !self.should_have_been_seen() => Absence::Unobserved,
             None if self.span.went_unanswered() => Absence::Elsewhere,
-            None if self.is_too_late && self.span.kind == Kind::Client => Absence::Gap(Gap::SealedApart),
-            None if self.is_too_late => Absence::Gap(Gap::CallerApart),
+            None if let Some(host) = self.fleet.lagging_claimant(self.span, self.needed_ns()) => match past_deadline {
+                true => Absence::Gap(self.fleet.blame(host)),
+                false => Absence::Wait(RECHECK_NS / 2),
+            },
+            None if self.is_too_late => Absence::Gap(apart),
             None if self.span.kind == Kind::Client => Absence::Gap(Gap::CalleeMissing(self.owner)),
             None => Absence::Gap(Gap::CallerMissing(self.owner)),
         }
@@ -122,6 +140,12 @@ impl<'a> LoneSpan<'a> {
         self.route.is_some_and(Route::has_joined) || self.owner.is_none() && is_from_proxy()
     }
 
+    /// Its address has agents behind it, and nothing says that its connection leads past them.
+    fn may_have_led_to_agent(&self) -> bool {
+        let has_agents = self.route.is_some_and(|route| route.translated && route.has_joined());
+        has_agents && !self.bypasses_agents && !self.span.went_unanswered()
+    }
+
     fn is_proven(&self) -> bool {
         self.proof.covers(self.span) && !self.is_at_front()
     }
@@ -133,6 +157,15 @@ impl<'a> LoneSpan<'a> {
 
     fn is_untried(&self) -> bool {
         self.fleet.routes.tried.peer(self.span).is_none() && self.goes_by_others()
+    }
+
+    /// A host that has just fallen silent may only be late. Nothing marks such a span, so it waits for one that could be its peer.
+    fn awaits_silent_host(&self) -> bool {
+        let (fleet, reach_ns) = (self.fleet, self.fleet.horizon_ns.saturating_sub(WAIT_NS));
+        let mut in_reach = fleet.stragglers.iter().rev().take_while(|it| it.reached_ns >= reach_ns);
+        in_reach.any(|it| it.reached_ns < self.needed_ns() && !fleet.roles.rule_out(it.host, self.span))
+            && !self.is_direct
+            && self.is_untried()
     }
 
     /// Behind an address that has agents, or that is not proven to have none, any host may turn up.
@@ -291,14 +324,23 @@ impl<'a> LoneSpan<'a> {
         is_stranger && self.fleet.routes.faces_outside(&self.key) && !self.fleet.routes.is_called(self.span.peer)
     }
 
-    /// Of the hosts that are known to be able to hold the other side, the one that is furthest from having reported it.
-    fn furthest_behind(&self) -> Option<(i64, Name)> {
+    /// The hosts that are known to be able to hold the other side and have not reported it, each with how far behind it is.
+    fn hosts_behind(&self) -> impl Iterator<Item = (i64, Name)> {
         let behind_route = self.route.filter(|_| self.is_indirect());
-        let mut hosts = self.owner.into_iter().chain(behind_route.into_iter().flat_map(Route::hosts)).peekable();
-        hosts.peek()?;
-        let needed_ns = self.needed_ns();
-        let behind = hosts.map(|host| (needed_ns.saturating_sub(self.fleet.reported_until_ns(host)), host));
-        behind.max_by_key(|&(behind_ns, _)| behind_ns).filter(|&(behind_ns, _)| behind_ns > 0)
+        let hosts = self.owner.into_iter().chain(behind_route.into_iter().flat_map(Route::hosts));
+        let needed_ns = LazyCell::new(|| self.needed_ns());
+        let behind = hosts.map(move |host| (needed_ns.saturating_sub(self.fleet.reported_until_ns(host)), host));
+        behind.filter(|&(behind_ns, _)| behind_ns > 0)
+    }
+
+    fn furthest_behind(&self) -> Option<(i64, Name)> {
+        self.hosts_behind().max_by_key(|&(behind_ns, _)| behind_ns)
+    }
+
+    /// One that has left since is not at fault. Its side, if it had one, was sealed without this.
+    fn culprit(&self) -> Option<Name> {
+        let at_fault = self.hosts_behind().filter(|&(_, host)| !self.fleet.has_left_after(host, self.began_by_ns()));
+        at_fault.max_by_key(|&(behind_ns, _)| behind_ns).map(|(_, host)| host)
     }
 
     /// Through a NAT only their times tell that two spans are one call, and this one's clock has just jumped.

@@ -86,9 +86,14 @@ impl Addresses {
 
     /// Whether a few hosts other than this one had the address at that time, so that it is monitored whoever owns it.
     pub fn is_contested(&self, at: Endpoint, time_ns: i64, asker: Name) -> bool {
+        let mut holders = self.holders(at, time_ns);
+        (2..TENURES_MAX).contains(&holders.clone().count()) && holders.all(|host| host != asker)
+    }
+
+    /// The hosts that claim the address at that time, the latest first.
+    pub fn holders(&self, at: Endpoint, time_ns: i64) -> impl Iterator<Item = Name> + Clone {
         let tenures = self.tenures.get(&at.octets).into_iter().flatten();
-        let mut holders = tenures.filter(|tenure| (tenure.from_ns..=tenure.until_ns).contains(&time_ns));
-        (2..TENURES_MAX).contains(&holders.clone().count()) && holders.all(|tenure| tenure.host != asker)
+        tenures.filter(move |tenure| (tenure.from_ns..=tenure.until_ns).contains(&time_ns)).map(|tenure| tenure.host)
     }
 
     pub fn tidy(&mut self) {

@@ -59,8 +59,10 @@ struct Clock {
     drift_ppm: f64,
     uncertainty_ns: i64,
     anchor: Option<ClockAnchor>,
-    /// Its anchor's offset before that last moved by over a second, and when that was heard. Spans of then may still come.
-    leapt_from: Option<(i64, i64)>,
+    /// Its anchor's offsets before that moved by over a second, each with when that was heard. Spans of then may still come.
+    leapt_from: Vec<(i64, i64)>,
+    /// It has been told of former clocks since its last anchor.
+    has_new_former: bool,
     /// The hosts of one group have been compared by calls.
     group: Option<usize>,
     /// The time and offset from which drift is measured.
@@ -70,6 +72,14 @@ struct Clock {
     was_doubted: bool,
     /// Oldest first. Every seat is told, since one that has handed the host over still seals traces that begin there.
     former: Vec<FormerClock>,
+}
+
+fn is_leap(from_offset_ns: i64, to_offset_ns: i64) -> bool {
+    from_offset_ns.abs_diff(to_offset_ns) > FAR_OFF_NS as u64
+}
+
+fn is_near(one_offset_ns: i64, other_offset_ns: i64) -> bool {
+    one_offset_ns.abs_diff(other_offset_ns) < ClockAnchor::STEP_NS_MIN as u64
 }
 
 impl Clock {
@@ -90,6 +100,22 @@ impl Clock {
         }
         if elapsed_ns >= DRIFT_BASELINE_NS_MAX {
             self.baseline = Some((from_ns + elapsed_ns / 2, from_offset_ns + gained_ns / 2));
+        }
+    }
+
+    fn note_leap(&mut self, from_offset_ns: i64, now_ns: i64) {
+        self.leapt_from.retain(|&(offset_ns, _)| !is_near(offset_ns, from_offset_ns));
+        self.leapt_from.drain(..self.leapt_from.len().saturating_sub(FormerClock::KEPT_MAX - 1));
+        self.leapt_from.push((from_offset_ns, now_ns));
+    }
+
+    /// A seat that is new has not heard the anchors that they had.
+    fn note_former_leaps(&mut self, present: ClockAnchor, now_ns: i64) {
+        for FormerClock { offset_ns, .. } in self.former.clone() {
+            let is_known = self.leapt_from.iter().any(|&(known_ns, _)| is_near(known_ns, offset_ns));
+            if !is_known && is_leap(offset_ns, present.offset_ns) {
+                self.note_leap(offset_ns, now_ns);
+            }
         }
     }
 
@@ -116,7 +142,8 @@ impl Clocks {
     }
 
     pub(crate) fn note_former(&mut self, host: Name, former: FormerClock) {
-        let known = &mut self.clocks.entry(host).or_default().former;
+        let Clock { former: known, has_new_former, .. } = self.clocks.entry(host).or_default();
+        *has_new_former = true;
         // A next owner tells them again.
         known.retain(|known| known.until_ordinal < former.until_ordinal);
         known.drain(..known.len().saturating_sub(FormerClock::KEPT_MAX - 1));
@@ -132,10 +159,10 @@ impl Clocks {
         host_ns.saturating_sub(self.offset_ns(host, host_ns))
     }
 
-    /// The offset from before the host's last leap, if this time may have been read then.
-    pub(crate) fn offset_before_leap_ns(&self, host: Name, host_ns: i64) -> Option<i64> {
-        let (offset_ns, heard_ns) = self.clocks.get(&host)?.leapt_from?;
-        (host_ns.saturating_sub(offset_ns) <= heard_ns).then_some(offset_ns)
+    /// The offsets from before the host's leaps under which this time may have been read.
+    pub(crate) fn offsets_before_leaps_ns(&self, host: Name, host_ns: i64) -> impl Iterator<Item = i64> + Clone {
+        let leaps = self.clocks.get(&host).into_iter().flat_map(|clock| &clock.leapt_from);
+        leaps.filter(move |&&(offset_ns, heard_ns)| host_ns.saturating_sub(offset_ns) <= heard_ns).map(|leap| leap.0)
     }
 
     /// Just after a jump, by the anchor alone. A late agent's calls from before the jump can then pull the offset back.
@@ -152,7 +179,8 @@ impl Clocks {
     pub(crate) fn correct_at_latest(&self, host: Name, host_ns: i64, now_ns: i64) -> i64 {
         let by_anchor_ns = self.correct_by_new_anchor(host, host_ns, now_ns);
         let present_ns = self.correct(host, host_ns).max(by_anchor_ns.unwrap_or(i64::MIN));
-        let former_ns = self.offset_before_leap_ns(host, host_ns).map(|offset_ns| host_ns.saturating_sub(offset_ns));
+        let former_ns =
+            self.offsets_before_leaps_ns(host, host_ns).min().map(|offset_ns| host_ns.saturating_sub(offset_ns));
         match former_ns {
             Some(former_ns) if former_ns > present_ns || present_ns > now_ns.saturating_add(FAR_OFF_NS) => former_ns,
             _ => present_ns.min(now_ns),
@@ -173,9 +201,12 @@ impl Clocks {
 
     pub fn anchor(&mut self, host: Name, anchor: ClockAnchor, now_ns: i64) {
         let clock = self.clocks.entry(host).or_default();
+        if std::mem::take(&mut clock.has_new_former) {
+            clock.note_former_leaps(anchor, now_ns);
+        }
         if let Some(old) = clock.anchor.replace(anchor).filter(|&old| anchor.has_jumped_from(old)) {
-            if old.offset_ns.abs_diff(anchor.offset_ns) > FAR_OFF_NS as u64 {
-                clock.leapt_from = Some((old.offset_ns, now_ns));
+            if is_leap(old.offset_ns, anchor.offset_ns) {
+                clock.note_leap(old.offset_ns, now_ns);
             }
             self.note_step(host, now_ns);
         }
@@ -207,8 +238,8 @@ impl Clocks {
             callee_ns.saturating_sub(caller_ns).abs_diff(sample.offset_ns) < FAR_OFF_NS as u64 / 2
         };
         !fits(caller.offset_ns, callee.offset_ns)
-            && (caller.leapt_from.is_some_and(|(former_ns, _)| fits(former_ns, callee.offset_ns))
-                || callee.leapt_from.is_some_and(|(former_ns, _)| fits(caller.offset_ns, former_ns)))
+            && (caller.leapt_from.iter().any(|&(former_ns, _)| fits(former_ns, callee.offset_ns))
+                || callee.leapt_from.iter().any(|&(former_ns, _)| fits(caller.offset_ns, former_ns)))
     }
 
     pub fn observe(&mut self, sample: ClockSample) {

@@ -459,6 +459,24 @@ impl Fleet {
         self.addresses.is_contested(span.peer, self.clocks.correct(host, span.start_ns), host)
     }
 
+    /// A host that claims the address of the span's peer, and may yet report the other side, which began by this time.
+    pub fn lagging_claimant(&self, span: &Span, time_ns: i64) -> Option<Name> {
+        let is_awaited = |name, host: &Host| !self.is_given_up(name, host) && host.left_ns(self.horizon_ns).is_none();
+        let lags =
+            |&name: &Name| self.hosts.get(&name).is_some_and(|it| it.reported_ns < time_ns && is_awaited(name, it));
+        self.addresses.holders(span.peer, time_ns).find(lags)
+    }
+
+    /// Whether the host ran past this time and left, having shipped all, before this view could hear it.
+    pub fn has_left_after(&self, name: Name, time_ns: i64) -> bool {
+        let left_ns = self.hosts.get(&name).and_then(|host| host.left_ns(self.horizon_ns));
+        left_ns > Some(time_ns) && self.out_of_reach.binary_search(&name).is_err()
+    }
+
+    pub fn first_contact_ns(&self, name: Name) -> Option<i64> {
+        self.hosts.get(&name)?.since_ns
+    }
+
     /// The cluster time before which every span that began on the host has surely sent a stub.
     pub fn reported_until_ns(&self, name: Name) -> i64 {
         self.hosts.get(&name).map_or(i64::MIN, |host| host.reported_ns)

@@ -242,8 +242,7 @@ impl Joining<'_> {
     fn examine_alone(&mut self, slot: Slot, is_past_deadline: bool) {
         let Stub { span, fragment_end_ns, .. } = &self.joiner.table[slot].stub;
         let took_over_ns = self.fleet.took_over_ns(self.post.last_move(span));
-        let remembered_ns = took_over_ns.max(self.fleet.horizon_ns.saturating_sub(GAP_KEPT_NS));
-        let lone = LoneSpan::new(span, self.fleet).after(*fragment_end_ns, remembered_ns);
+        let lone = LoneSpan::new(span, self.fleet).after(*fragment_end_ns, took_over_ns, GAP_KEPT_NS);
         let absence = lone.judge(is_past_deadline);
         self.joiner.lessons.missing_calls.extend(lone.missing_call());
         self.joiner.lessons.unjoined_ends.extend(lone.unjoined_end());

@@ -104,7 +104,7 @@ impl<'a> Pair<'a> {
     fn on_client_clock(self, server_ns: i64, fleet: &Fleet) -> i64 {
         let offsets_ns = |span: &Span, time_ns| {
             let (host, clocks) = (span.instance.host(), &fleet.clocks);
-            [clocks.offset_ns(host, time_ns)].into_iter().chain(clocks.offset_before_leap_ns(host, span.start_ns))
+            [clocks.offset_ns(host, time_ns)].into_iter().chain(clocks.offsets_before_leaps_ns(host, span.start_ns))
         };
         let of_client = offsets_ns(self.client, self.client.start_ns);
         let gaps_ns = offsets_ns(self.server, server_ns)

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use reqpath_assemble::Assembler;
-use reqpath_records::{ClockAnchor, Fragment, KnownHost, MILLISECOND_NS, SECOND_NS, Span, SpanId, Trace};
+use reqpath_records::{ClockAnchor, FormerClock, Fragment, KnownHost, MILLISECOND_NS, SECOND_NS, Span, SpanId, Trace};
 
 use crate::scenes::{
     START_NS, Way, assemble, assemble_inputs, assemble_with_loss, batch, behind_nat, call, hold_up, host_name, lone,
@@ -49,7 +49,9 @@ fn put_behind_a_proven_address(held_up_s: Range<i64>) -> Trace {
 
 #[test]
 fn an_old_host_that_is_put_behind_a_proven_address_is_waited_for() {
-    assert_eq!(outline(&[put_behind_a_proven_address(21..24)]), ["2200 2201"]);
+    for held_up_s in [21..24, 21..26] {
+        assert_eq!(outline(&[put_behind_a_proven_address(held_up_s)]), ["2200 2201"]);
+    }
 }
 
 #[test]
@@ -88,7 +90,9 @@ fn first_call_through_a_nat(held_up_s: Range<i64>) -> Trace {
 
 #[test]
 fn the_first_call_from_a_new_nat_address_is_not_taken_for_a_users() {
-    assert_eq!(outline(&[first_call_through_a_nat(19..22)]), ["2 3"]);
+    for held_up_s in [19..22, 19..23, 19..24] {
+        assert_eq!(outline(&[first_call_through_a_nat(held_up_s)]), ["2 3"]);
+    }
 }
 
 #[test]
@@ -206,20 +210,47 @@ fn a_call_through_a_nat_is_joined_though_one_sides_clock_has_leapt_since() {
 }
 
 #[test]
-#[should_panic(expected = "its sides were not joined")]
-fn known_issue_a_call_through_a_nat_is_joined_though_one_sides_clock_has_leapt_twice() {
-    assert_eq!(call_through_a_nat_before_leaps(20, &[2, 3]).spans.len(), 2, "its sides were not joined");
+fn a_call_through_a_nat_is_joined_though_one_sides_clock_has_leapt_twice() {
+    assert_eq!(call_through_a_nat_before_leaps(20, &[2, 3]).spans.len(), 2);
 }
 
 #[test]
-#[should_panic(expected = "the wrong host is blamed")]
-fn known_issue_a_silent_hosts_call_is_not_put_down_to_another_that_claims_its_address() {
-    let [client, server] = call(1, 2, 1, 10_000, 10_010);
+fn a_call_through_a_nat_is_joined_by_a_seat_that_never_heard_the_clock_that_timed_it() {
+    for by_ns in [-20 * SECOND_NS, 20 * SECOND_NS] {
+        let [client, server] = behind_nat(call(1, 1, 2, 1000, 1010));
+        let mut inputs = shipped(vec![lone(client), request(server, &[])], |progress| {
+            let offset_ns = if progress.host == host_name(2) { by_ns } else { 0 };
+            progress.anchor = Some(ClockAnchor { offset_ns, uncertainty_ns: 1 });
+            progress.linked_ns += offset_ns;
+            progress.watermark_ns += offset_ns;
+            true
+        });
+        let (_, linked) = inputs.iter_mut().find(|it| it.1.fragments.iter().any(|it| *it.head() == server)).unwrap();
+        linked.former_clocks.push(FormerClock { until_ordinal: 2, offset_ns: 0 });
+        assert_eq!(outline(&assemble_inputs(inputs)), ["2 3"], "by {by_ns} ns");
+    }
+}
+
+/// Host 2 calls in second 10 or 140. Host 3 claims its address too.
+fn call_from_a_shared_address(at_s: i64, held_up_s: Range<i64>) -> Trace {
+    let [client, server] = call(1, 2, 1, 1000 * at_s, 1000 * at_s + 10);
     let mut inputs = shipped(vec![lone(client), request(server, &[])], |progress| {
         progress.addresses.extend((progress.host == host_name(3)).then(|| client.local.ip()));
         true
     });
-    hold_up(&mut inputs, 2, 1..30);
-    let reasons = trace_of(&assemble_inputs(inputs), 3).reasons.clone();
+    hold_up(&mut inputs, 2, held_up_s);
+    trace_of(&assemble_inputs(inputs), 3).clone()
+}
+
+#[test]
+fn a_silent_hosts_call_is_not_put_down_to_another_that_claims_its_address() {
+    assert_eq!(outline(&[call_from_a_shared_address(10, 1..30)]), ["3 agent_silent:h2 caller_missing:h2"]);
+    assert_eq!(outline(&[call_from_a_shared_address(10, 1..15)]), ["2 3"]);
+}
+
+#[test]
+#[should_panic(expected = "the wrong host is blamed")]
+fn known_issue_nor_is_that_of_one_that_is_silent_for_minutes() {
+    let reasons = call_from_a_shared_address(140, 1..160).reasons;
     assert!(reasons.iter().all(|reason| reason.subject != Some(host_name(3))), "the wrong host is blamed");
 }

@@ -2,10 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use reqpath_records::{Fragment, MILLISECOND_NS, SECOND_NS, Trace};
+use reqpath_assemble::Assembler;
+use reqpath_records::{Fragment, KnownHost, Linked, MILLISECOND_NS, SECOND_NS, Span, SpanId, Trace};
 
 use crate::cluster::Cluster;
-use crate::scenes::{START_NS, assemble_inputs, call, hold_up, host_name, lone, request, shipped};
+use crate::scenes::{
+    START_NS, assemble_inputs, batch, call, hold_up, host_name, lone, outline, request, shipped, through_virtual_ip,
+};
 
 fn reasons(traces: &[Trace]) -> Vec<String> {
     let all = traces.iter().flat_map(|trace| &trace.reasons).map(ToString::to_string);
@@ -81,4 +84,62 @@ fn calls_that_are_committed_while_a_seat_skips_a_view_are_not_missing() {
         cluster.finish();
         assert_eq!(reasons(&cluster.sealed), [""; 0], "seed {seed}");
     }
+}
+
+#[test]
+fn a_long_request_is_not_complete_without_a_callee_that_was_given_up_and_forgotten() {
+    // Half of the address's connections lead to no agent. Calls 1000 to 1019 have requests that last until second 45.
+    let mut fragments = through_virtual_ip(50, |number| (number as u16, number.is_multiple_of(2).then_some(3)));
+    let mut early_calls = Vec::new();
+    for fragment in &mut fragments {
+        if let Fragment::Lone { call: early @ Span { seq: 1000..1020, .. }, .. } = *fragment {
+            *fragment = request(call(9000 + early.seq, 250, 1, 19_000, 45_000)[1], &[early]);
+            early_calls.push(early);
+        }
+    }
+    let (mut inputs, mut cluster) = (shipped(fragments, |_| true), Cluster::new(&[1, 1], 0));
+    let is_open = |ns: i64| (START_NS + 21 * SECOND_NS..START_NS + 45 * SECOND_NS).contains(&ns);
+    for (_, linked) in inputs.iter_mut().filter(|it| it.1.progress.host == host_name(1) && is_open(it.0)) {
+        linked.still_unfinished.clone_from(&early_calls);
+    }
+    hold_up(&mut inputs, 1, 19..30);
+    cluster.start(inputs);
+    cluster.run_until(START_NS + 35 * SECOND_NS);
+    cluster.grow();
+    cluster.finish();
+    for number in (1000..1020).step_by(2) {
+        let trace = cluster.sealed.iter().find(|it| it.root().span.id == SpanId(2 * (9000 + number) + 1)).unwrap();
+        assert_eq!(reasons(std::slice::from_ref(trace)), ["sealed_apart"]);
+    }
+}
+
+#[test]
+fn a_host_that_stopped_after_a_call_is_not_blamed_by_a_seat_that_never_heard_it() {
+    // Host 2 stops in second 20, and the seat begins in second 40.
+    for (at_s, expected) in [(10, "2 sealed_apart"), (25, "2 agent_silent:h2")] {
+        let (mut assembler, mut sealed) = (Assembler::new(1, 0), Vec::new());
+        let client = call(1, 1, 2, 1000 * at_s, 1000 * at_s + 10)[0];
+        let (gone_ns, addresses) = (Some(START_NS + 20 * SECOND_NS), vec![(client.peer.ip(), i64::MIN, i64::MAX)]);
+        assembler.know(KnownHost { name: host_name(2), since_ns: START_NS, gone_ns, addresses });
+        for second in 40..55 {
+            let calls = Vec::from_iter((second == 41).then(|| lone(client)));
+            let (now_ns, linked) = batch(1, START_NS + second * SECOND_NS, calls);
+            assembler.accept(&[&linked]);
+            sealed.extend(assembler.step(now_ns, now_ns).sealed);
+        }
+        assert_eq!(outline(&sealed), [expected]);
+    }
+}
+
+#[test]
+fn what_a_linker_lets_go_of_a_silent_agent_is_no_sign_of_life() {
+    // Host 1 falls silent in second 5 with a call open, and is flushed in second 11.
+    let [client, server] = call(1, 1, 2, 4900, 5100);
+    let mut inputs =
+        shipped(vec![request(server, &[])], |it| it.host != host_name(1) || it.linked_ns <= START_NS + 4 * SECOND_NS);
+    let (_, last) = batch(1, START_NS + 6 * SECOND_NS, Vec::new());
+    let unfinished = vec![Span { end_ns: None, ..client }];
+    inputs.push((START_NS + 11 * SECOND_NS, Linked { unfinished, is_flush: true, ..last }));
+    inputs.sort_by_key(|input| input.0);
+    assert_eq!(outline(&assemble_inputs(inputs)), ["3 agent_silent:h1 caller_missing:h1"]);
 }
