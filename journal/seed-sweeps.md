@@ -12,14 +12,15 @@ The aim was 5,000. A busy machine gave about 1,100, over four versions of the co
 
 | Seed | Cause | State |
 | --- | --- | --- |
-| 10,000,129 | The checker's: a trace that was first shown after a backup gets a new stamp after the restore | Mended |
+| 10,000,129 | The checker's: a trace that was first shown after a backup gets a new stamp after the restore | Mended. It is compared without its stamp |
 | 3,100,034 | [A small step of a clock](bugs/small-step-gives-calls-up.md) | Mended |
 | 3,100,080 | [A leap and a NAT](bugs/leap-parts-a-call-through-a-nat.md) | Mended |
-| 3,300,018 and 3,300,050 | [A silent host at a shared address](assembly-limits.md) | Open. Now only reported |
-| 3,300,138 | One untrue `caller_missing` after a clock's step. Not traced | Open. Now only reported |
-| 3,300,106 | A request ended just before its agent restarted, and is complete at a confidence of 0.96 without a call that says `parent_missing`. It fails on `81dd92a` too. Not traced further | Open, and expected to fail in `seeds.rs` |
-| 10,001,015 | A long request's callee was sealed in the fleet's first seconds, while first contacts were held up by listed nodes that were off. It looks like the limit of a first contact, which was not confirmed | Open |
+| 3,300,018 and 3,300,050 | [A silent host at a shared address](bugs/contested-address.md) | Mended |
+| 3,300,138 | [A flush passed an open call](bugs/flush-passes-open-calls.md) | Mended |
+| 3,300,106 | [A call went to a request that vanished](bugs/call-given-to-a-vanished-request.md) | Mended |
+| 10,001,015 and 620,023 | [A long request's callee was forgotten](bugs/long-request-forgets-its-callee.md) | Mended |
+| 3,300,169 | [A clock's step passed for a pause](bugs/clock-step-reads-as-a-pause.md) | Mended |
 
-Seeds that strike nodes do not fail by untrue reasons. On `f654eb2`, 620,023 and 3,300,169 had one that blames a prompt agent, and 19 seeds had an untrue `caller_missing`. Those were not traced.
+Seeds that strike nodes print untrue reasons, and do not fail by them. 620,023 and 3,300,169 were such.
 
 The ordeals found no fault in the cluster or the ledger.

@@ -48,6 +48,8 @@ pub(crate) struct AcceptedLoss {
     pub unseen: BTreeMap<TraceId, Seen>,
     /// Any of those may have been in a blob that was written off.
     pub may_lack_traces: bool,
+    /// Those that were first shown later. Each may be gone, or be shown again under a new stamp.
+    pub forgotten: BTreeMap<TraceId, Seen>,
 }
 
 pub(crate) struct Agent {
@@ -77,7 +79,7 @@ pub(crate) struct SentBatch {
 pub(crate) struct Seen {
     pub trace: Trace,
     pub first_ns: i64,
-    /// The first later read that differed.
+    /// The first other read that differed.
     pub changed_to: Option<Trace>,
 }
 
@@ -151,8 +153,8 @@ impl History {
     /// An order has given up some spans, and what was first shown after this time. Every watcher must begin again.
     pub fn accept_loss(&self, kept_until_ns: i64, may_lack_traces: bool) {
         let record = &mut *self.record();
-        let unseen = record.traces.drain().filter(|(_, seen)| seen.first_ns < kept_until_ns).collect();
-        record.accepted_loss = Some(AcceptedLoss { unseen, may_lack_traces });
+        let (unseen, forgotten) = record.traces.drain().partition(|(_, seen)| seen.first_ns < kept_until_ns);
+        record.accepted_loss = Some(AcceptedLoss { unseen, may_lack_traces, forgotten });
         (record.trace_ids, record.exports, record.lookups, record.searches, record.statuses) = Default::default();
     }
 
@@ -215,8 +217,10 @@ impl Record {
             Some(seen) if seen.trace != trace => _ = seen.changed_to.get_or_insert(trace),
             Some(_) => {}
             None => {
+                let earlier = self.accepted_loss.as_mut().and_then(|loss| loss.forgotten.remove(&trace.id));
+                let changed_to = earlier.map(|seen| seen.trace).filter(|it| unstamped(it) != unstamped(&trace));
                 self.trace_ids.push(trace.id);
-                self.traces.insert(trace.id, Seen { trace, first_ns: now_ns, changed_to: None });
+                self.traces.insert(trace.id, Seen { trace, first_ns: now_ns, changed_to });
             }
         }
     }
@@ -229,6 +233,12 @@ impl Record {
     pub fn seen(&self) -> impl Iterator<Item = &Seen> {
         self.trace_ids.iter().map(|id| &self.traces[id])
     }
+}
+
+/// A stamp also decides whether it is late.
+fn unstamped(trace: &Trace) -> Trace {
+    let reasons = trace.reasons.iter().copied().filter(|reason| reason.code.as_str() != "late").collect();
+    Trace { sealed_ns: None, reasons, ..trace.clone() }
 }
 
 impl Agent {

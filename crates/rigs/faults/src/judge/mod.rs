@@ -59,8 +59,6 @@ pub struct Verdict {
     pub misstatements: Breaches,
     /// The same, unless a fault strikes a node, which can still be put down to an agent.
     pub untrue_reasons: Breaches,
-    /// Stored calls that a reason calls missing. They are only reported, since a shared address still causes some.
-    pub denials: Breaches,
     pub acknowledged_spans: u64,
     pub traces: usize,
     /// Pages, look-ups, searches and ledgers that were answered.
@@ -89,9 +87,9 @@ pub fn judge(history: &History, kept: Kept) -> Verdict {
     retention::check(record, kept, &mut breaches);
     finality::check(record, kept, &written_off, &mut breaches);
     completeness::check(record, &mut breaches);
-    let (mut misstatements, mut untrue_reasons, mut denials) = Default::default();
+    let (mut misstatements, mut untrue_reasons) = Default::default();
     completeness::check_calls(record, &mut misstatements);
-    completeness::check_denials(record, &mut denials);
+    completeness::check_denials(record, &mut untrue_reasons);
     agents::check(record, &mut misstatements, &mut untrue_reasons);
     let accuracy = trees::check(record, &mut breaches);
     let (prompt_complete, prompt_misses) = recovery::prompt_complete(record);
@@ -101,7 +99,6 @@ pub fn judge(history: &History, kept: Kept) -> Verdict {
         breaches,
         misstatements,
         untrue_reasons,
-        denials,
         acknowledged_spans: acknowledged.map(|batch| batch.count).sum(),
         traces: record.traces.len(),
         reads: pages + record.lookups.len() + record.searches.len() + record.statuses.len(),
@@ -127,7 +124,7 @@ impl fmt::Display for Verdict {
         for ((promise, fault), Breach { count, first }) in &self.breaches.0 {
             write!(f, "\n  promise {} broken, {count} x {fault}: {first}", *promise as u8)?;
         }
-        for ((_, fault), Breach { count, first }) in self.untrue_reasons.0.iter().chain(&self.denials.0) {
+        for ((_, fault), Breach { count, first }) in &self.untrue_reasons.0 {
             write!(f, "\n  {count} x {fault}: {first}")?;
         }
         Ok(())

@@ -30,9 +30,11 @@ fn a_seed_replays_exactly() {
     }
 }
 
-/// A request ends just before its agent restarts on a stepped clock.
+/// Each once had a damaged trace that was complete, or an untrue reason. journal/seed-sweeps.md has their causes.
 #[test]
-#[should_panic(expected = "a complete trace lacks a stored call")]
-fn known_issue_a_request_keeps_its_last_call_across_its_agents_restart() {
-    survive_all([3_300_106].into_iter());
+fn seeds_that_once_failed_pass_with_true_reasons() {
+    for seed in [620_023, 3_300_018, 3_300_050, 3_300_106, 3_300_138, 3_300_169, 10_000_129, 10_001_015] {
+        let verdict = Scenario::drawn(seed).run().unwrap().0;
+        assert!(verdict.is_clean() && verdict.untrue_reasons.0.is_empty(), "seed {seed}: {verdict}");
+    }
 }
