@@ -10,3 +10,6 @@
   from the router.
 - **Cost:** While any segment's names are out of reach, the lists of names answer 503, and so do Jaeger's v3 searches
   that reach such a segment.
+- **Later:** a reviewer (a model) found that the test excused any status that had `Reqpath-Partial`. With seats out of reach, Jaeger's v3 search said 404 "No traces found"
+  under that header. It now answers 200 with no spans, since a late agent must cause no 503. The test takes only 200 as a declared part, and also asks four searches
+  for what is unsealed. It was seen to fail first.

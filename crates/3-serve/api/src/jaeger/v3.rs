@@ -70,8 +70,9 @@ async fn summaries(State(sources): Shared, Query(parameters): Query<Parameters>)
 
 async fn traces(State(sources): Shared, Query(parameters): Query<Parameters>) -> Answer<Response> {
     let (traces, partial_because) = search(&sources, &parameters).await?;
-    if traces.is_empty() {
-        return Ok(declaring(&partial_because, V3Problem(Problem::not_found("No traces found"))));
+    // That there are none can be said only of a whole search.
+    if traces.is_empty() && partial_because.is_empty() {
+        return Err(Problem::not_found("No traces found").into());
     }
     Ok(declaring(&partial_because, otlp(&traces)))
 }

@@ -132,7 +132,7 @@ async fn answer(server: &Server, address: &str) -> (u16, bool, String) {
     let response = server.get(address).await;
     let (status, has_header) = (response.status().as_u16(), response.headers().contains_key("reqpath-partial"));
     let text = response.text().await.unwrap();
-    (status, has_header || status == 200 && text.contains("\"partial_because\":[\""), text)
+    (status, status == 200 && (has_header || text.contains("\"partial_because\":[\"")), text)
 }
 
 #[tokio::test]
@@ -160,14 +160,22 @@ async fn no_route_is_short_and_silent() {
         assert!((whole_status == 200 || path.contains('*')) && !is_part, "{path}: {whole_status} {whole}");
         // The status says so by its lag. An export is of final traces, and its cursor leads to those that follow.
         let is_declared = is_declared
-            || path == "/api/v1/status" && seats == Seats::Behind
-            || path == "/api/v1/export" && given.lines().count() == sealed.len();
-        let names_blobs = readable_from == 0 || given.contains("traces are out of reach");
+            || status == 200 && path == "/api/v1/status" && seats == Seats::Behind
+            || status == 200 && path == "/api/v1/export" && given.lines().count() == sealed.len();
+        let needs_no_blob = path.ends_with("=20s") && seats != Seats::Reached;
+        let names_blobs = readable_from == 0 || needs_no_blob || given.contains("traces are out of reach");
         let is_honest = status == 503 || is_declared && names_blobs || given == whole;
         (!is_honest).then(|| format!("{path} with {readable_from} and {seats:?}: {status} {given:.200}"))
     };
     // The process's own figures change by themselves.
     let paths = paths.into_iter().filter(|&path| path != "/api/v1/process");
+    // These searches find nothing but what is unsealed.
+    let paths = paths.chain([
+        "/api/v1/traces?since=20s",
+        "/api/traces?start=20s",
+        "/api/v3/traces?start_time_min=20s",
+        "/api/v3/trace-summaries?start_time_min=20s",
+    ]);
     let checks =
         paths.flat_map(|path| faults.iter().map(move |&fault| (path, fault))).map(|(path, fault)| check(path, fault));
     let silent: Vec<String> = join_all(checks).await.into_iter().flatten().collect();
