@@ -1,5 +1,5 @@
 use reqpath_api::v1::{Mood, Overview, OverviewQuery};
-use reqpath_records::{FirstFailure, PlacedSpan, Trace, TraceId};
+use reqpath_records::{Cause, FirstFailure, PlacedSpan, Trace, TraceId};
 
 use crate::support::{Cluster, NOW_NS, Request, Server, client, traffic};
 
@@ -115,6 +115,17 @@ async fn calls_with_no_parent_or_caller_are_counted_apart_from_requests() {
     unanswered.spans.pop();
     let incident = overview(&loose.chain(failed[1..].iter().cloned()).chain([unanswered]).collect::<Vec<_>>()).await;
     assert_eq!((incident.totals.requests.calls, incident.failures[0].requests), (100, 99.0));
+}
+
+#[tokio::test]
+async fn a_callee_that_outlasts_its_call_counts_among_the_loose_calls() {
+    let abandoned = traffic(990..1000, |_, usual| usual).into_iter().map(|request| {
+        let call = &request.spans[1].span;
+        let caused_by = Some(Cause { span: call.id, instance: call.instance });
+        Trace { caused_by, ..cut_off(&request, 2, None) }
+    });
+    let found = overview(&abandoned.chain(traffic(700..1000, |_, usual| usual)).collect::<Vec<_>>()).await;
+    assert_eq!((found.totals.requests.calls, found.totals.loose_calls, found.loose.len()), (3_000, 100, 1));
 }
 
 #[tokio::test]

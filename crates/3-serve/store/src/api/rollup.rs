@@ -24,7 +24,7 @@ pub struct RollupQuery {
     pub entry_method: Option<String>,
     /// Also fill `sheet`, `services` and `edges`, at [`OPERATION_GRAIN_NS`] instead of [`REQUEST_GRAIN_NS`].
     pub operations: bool,
-    /// Leave `entries` and `loose` empty, which makes many steps much cheaper.
+    /// Leave `entries` empty and `loose` short, which makes many steps much cheaper.
     pub without_entries: bool,
     /// Services whose own requests cannot be read, so that their calls count as requests.
     pub fronts: Vec<String>,

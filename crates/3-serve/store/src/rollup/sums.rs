@@ -90,14 +90,11 @@ impl Sums {
         if let Origin::Relayed(service, is_web) = group.origin {
             *self.relays.entry(service).or_default() |= is_web;
         }
-        match (group.origin, group.entry) {
-            (Origin::AbandonedBy(caller), Some(entry)) => {
-                self.add_callee([caller, entry.method], entry.service, tally.count)
-            }
-            (_, Some(entry)) if is_request => self.entries.entry(entry).or_default().merge(tally),
-            (_, Some(entry)) => self.loose.entry(entry).or_default().merge(tally),
-            (_, None) => {}
+        let Some(entry) = group.entry else { return };
+        if let Origin::AbandonedBy(caller) = group.origin {
+            self.add_callee([caller, entry.method], entry.service, tally.count);
         }
+        if is_request { &mut self.entries } else { &mut self.loose }.entry(entry).or_default().merge(tally);
     }
 
     fn add_callee(&mut self, call: [Name; 2], callee: Name, calls: u64) {
