@@ -53,7 +53,7 @@ struct Balance {
 struct Failures {
     all: f32,
     own: f32,
-    /// Those that came straight after an answer of an odd size.
+    /// Those that came straight after an answer of an odd size, or an unusual rejection.
     odd: f32,
     /// How many failed calls are expected to have been linked to the wrong request.
     strays: f32,

@@ -6,7 +6,7 @@ use crate::change::{BROKEN, Change, is_beyond};
 use crate::culprit::{NEARLY, SURE_FROM, TOSS_UP};
 use crate::evidence::{Edge, Evidence};
 use crate::flow::{Flow, Series};
-use crate::lead::{Complaint, Lead};
+use crate::lead::{BROKEN_CALLS_MIN, Complaint, Lead};
 use crate::purpose::is_proxy;
 use crate::steps::Contrast;
 use crate::{Culprit, Doubt, Fault, Party, Site, Trouble, is_web};
@@ -87,7 +87,16 @@ impl Inquiry<'_> {
             _ if reason.as_str() == "odd_answer" => {
                 Lead { doubt: Some((Doubt::OddSizes(caller.party), TOSS_UP)), ..named }
             }
-            Fault::Hangs | Fault::Rejects | Fault::Network => self.lead(edge, complaint).unwrap_or(named),
+            Fault::Rejects if self.rejects_as_ever(edge) => {
+                let served = self.evidence.served.get(&site.service).map(|flow| Change::new(flow, self.contrast));
+                let method = served.and_then(|served| served.worst_method(&BROKEN)).unwrap_or(site.method);
+                return self.question(Culprit { method, ..caller }, complaint);
+            }
+            Fault::Rejects => {
+                let doubt = Some((Doubt::OtherEnd(caller.party), TOSS_UP));
+                self.lead(edge, complaint).unwrap_or(Lead { doubt, ..named })
+            }
+            Fault::Hangs | Fault::Network => self.lead(edge, complaint).unwrap_or(named),
             _ => named,
         };
         self.cross(caller, edge, lead)
@@ -123,6 +132,13 @@ impl Inquiry<'_> {
             && requests.min(other_failures) >= OWN_FAILURES_MIN
             && amiss - other_failures < 0.25 * requests;
         are_besides.then_some(skipped)
+    }
+
+    /// Whether its calls were turned down about as often while no request failed for it.
+    fn rejects_as_ever(&self, edge: &Edge) -> bool {
+        let (change, kinds) = (self.change(edge), [Trouble::Rejected]);
+        let [now, usual] = [&change.now, &change.usual].map(|figures| figures.troubled(&kinds).spans);
+        usual >= BROKEN_CALLS_MIN && now / change.now.spans <= 1.5 * usual / change.usual.spans
     }
 
     /// Calls are also cut short when a slower one before them has used up their request's time.

@@ -75,6 +75,7 @@ impl Walker {
                 Kind::Client => tree.failed_callee(at),
             };
             let awaited = awaited.iter().find(|(request, _)| *request == span.id).map(|&(_, awaited)| awaited);
+            let odd = (next == Err("own_error")).then(|| tree.odd_answer(at, &self.experience)).flatten();
             let reason = match next {
                 Ok(next) => {
                     let link = tree.spans[next].inference.as_ref().map_or(1.0, |link| link.confidence);
@@ -96,23 +97,23 @@ impl Walker {
                     confidence *= AFTER_HIDDEN;
                     "hidden_outcome"
                 }
-                Err("own_error") if matches!(span.status, 502 | 504) => {
-                    confidence *= AFTER_HIDDEN;
-                    "bad_gateway"
-                }
                 Err("own_error") if Trouble::of(span) == Some(Trouble::Throttled) => "throttled",
                 Err("own_error")
-                    if let Some(call) =
-                        tree.last_calls(at).find(|&it| self.experience.custom.lacks_size(span, tree.span(it)))
+                    if let Some((call, reason)) = odd
                         && self.experience.note_odd_answer(span) =>
                 {
                     let link = tree.spans[call].inference.as_ref().map_or(1.0, |link| link.confidence);
                     self.experience.note_passed_on(span, link);
                     (at, confidence) = (call, confidence * link * AFTER_HIDDEN);
-                    "odd_answer"
+                    reason
+                }
+                Err("own_error") if is_gateway_error(span) => {
+                    confidence *= AFTER_HIDDEN;
+                    "bad_gateway"
                 }
                 Err("own_error") => {
-                    let rival = if awaited.is_some() { AFTER_HIDDEN } else { 1.0 };
+                    let rival =
+                        if awaited.is_some() || matches!(odd, Some((_, "rejected"))) { AFTER_HIDDEN } else { 1.0 };
                     confidence *= rival * self.experience.note_own_error(span);
                     "own_error"
                 }
@@ -219,6 +220,16 @@ impl<'a> Tree<'a> {
         })
     }
 
+    /// A last call whose answer is no error, but is not known from requests that go well. With the reason for naming it.
+    fn odd_answer(&self, request: usize, experience: &Experience) -> Option<(usize, &'static str)> {
+        let (served, custom) = (self.span(request), &experience.custom);
+        let is_rejected = |call: &Span| Trouble::of(call) == Some(Trouble::Rejected) && !call.failed();
+        let is_new_rejection = |&call: &usize| is_rejected(self.span(call)) && !custom.expects(served, self.span(call));
+        let has_new_size = |&call: &usize| !is_gateway_error(served) && custom.lacks_size(served, self.span(call));
+        let rejected = self.last_calls(request).find(is_new_rejection).map(|call| (call, "rejected"));
+        rejected.or_else(|| self.last_calls(request).find(has_new_size).map(|call| (call, "odd_answer")))
+    }
+
     /// Whether a parallel call got an unusual rejection while this one was open. A busy process is slow to cancel.
     fn may_be_cancelled(&self, call: usize, experience: &Experience) -> bool {
         let Some(request) = self.spans[call].parent.map(|parent| parent as usize) else { return false };
@@ -310,6 +321,10 @@ impl<'a> Tree<'a> {
         }
         Some((attempt, fate))
     }
+}
+
+fn is_gateway_error(request: &Span) -> bool {
+    matches!(request.status, 502 | 504)
 }
 
 /// Whether an instance took no work at all. 14 is gRPC's code for that.

@@ -362,6 +362,34 @@ async fn failures_that_keep_following_answers_of_a_new_size_point_at_their_sende
     assert_eq!(first_failures(&incident(scene(|tick| if tick % 30 == 0 { 130 } else { 400 }))), ["web"]);
 }
 
+/// 16 is gRPC's UNAUTHENTICATED.
+#[tokio::test]
+async fn failures_that_keep_following_a_new_rejection_point_at_that_call() {
+    for (rejection, failure) in [(16, 500), (401, 502)] {
+        let traces = incident(|broken, _| match broken {
+            true => [web([cart(5).status(rejection)]).status(failure)],
+            false => [web([cart(5)])],
+        });
+        assert_eq!(
+            (first_failures(&traces), verdict_on(&traces).await),
+            (vec![address_of("cart")], "cart rejects?".into())
+        );
+        let failures = traces.iter().filter_map(|trace| trace.first_failure);
+        assert!(failures.into_iter().all(|failure| failure.confidence <= 0.5));
+    }
+}
+
+#[tokio::test]
+async fn a_service_that_begins_to_fail_on_rejections_that_it_always_got_is_named() {
+    for every in [2, 30] {
+        let traces = play(400..1000, |tick| match tick % every {
+            0 => [web([cart(5).status(404)]).failing_if(tick >= 8_500)],
+            _ => [web([cart(5)])],
+        });
+        assert_eq!(verdict_on(&traces).await, "web errors", "{every}");
+    }
+}
+
 #[tokio::test]
 async fn a_callee_that_was_a_little_slower_does_not_explain_a_frozen_caller() {
     let traces = incident(|broken, tick| {
