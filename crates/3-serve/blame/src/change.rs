@@ -4,7 +4,7 @@ use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS};
 
 use crate::flow::Flow;
 use crate::steps::Contrast;
-use crate::{Durations, Figures, Steps, Trouble};
+use crate::{Durations, Evidence, Figures, Steps, Trouble, is_probe, is_web};
 
 /// A difference counts at this many standard deviations. It is high because many flows each have their chance.
 pub(crate) const DEVIATIONS: f64 = 4.0;
@@ -18,6 +18,8 @@ const RISEN_FACTOR: f64 = 2.0;
 /// A size of answer is new if it has become this many times as common, among enough earlier answers.
 const NEW_SIZE_FACTOR: f64 = 4.0;
 const SIZES_MIN: f64 = 12.0;
+/// An entry passes its requests on if it makes this many calls for each.
+const PASSED_ON_MIN: f64 = 0.8;
 const SLOWER_FACTOR: f64 = 2.0;
 const SLOWER_NS_MIN: f64 = 50.0 * MILLISECOND_NS as f64;
 const SLOWER_SPANS_MIN: f64 = 5.0;
@@ -201,13 +203,38 @@ impl<'a> Change<'a> {
 
     /// The hidden answers whose size used to be rare. `None` if too few sizes are known.
     pub fn new_sizes(&self) -> Option<f64> {
+        self.new_by_size().map(|new| new.iter().sum())
+    }
+
+    /// Whether half of them have about one size, as an error page has.
+    fn has_one_new_size(&self) -> bool {
+        let new = self.new_by_size().unwrap_or_default();
+        let all: f64 = new.iter().sum();
+        new.len() < 2 || new.windows(2).any(|pair| 2.0 * (pair[0] + pair[1]) >= all)
+    }
+
+    fn new_by_size(&self) -> Option<Vec<f64>> {
         let [now, usual] = [&self.now, &self.usual].map(|figures| figures.hidden.iter().skip(1).sum::<f64>());
         let usual_at = |class: usize| self.usual.hidden.get(class).copied().unwrap_or(0.0);
         let new = self.now.hidden.iter().enumerate().skip(1).map(|(class, &count)| {
             let expected = (usual_at(class) + 0.5) * now / usual;
             if count >= NEW_SIZE_FACTOR * expected && is_beyond(count, expected + 0.5) { count - expected } else { 0.0 }
         });
-        (usual >= SIZES_MIN).then(|| new.sum())
+        (usual >= SIZES_MIN).then(|| new.collect())
+    }
+
+    /// The hidden answers of an entry that may be its own errors, and how many answers were expected. Those of many sizes are no
+    /// error page, if it passes its requests on as ever to where their answers can be read. It has begun to compress them, say.
+    pub fn odd_answers(&self, evidence: &Evidence, service: Name) -> Option<(f64, f64)> {
+        let (count, expected) = (self.new_sizes()?, self.expected(&evidence.timeline.seconds));
+        let calls = evidence.edges_from(service).iter().flat_map(|edge| &edge.flow.series);
+        let read = calls.filter(|call| is_web(call.method) && !is_probe(call.method));
+        let each = |steps, all: &Figures| read.clone().map(|it| it.over(steps).served().0).sum::<f64>() / all.spans;
+        let is_repacked = || {
+            let (now, usual) = (each(self.contrast.hot, &self.now), each(self.usual_steps, &self.usual));
+            !self.has_one_new_size() && usual >= PASSED_ON_MIN && (usual - now) * self.now.spans < 0.25 * count
+        };
+        (self.are_displaced_by(count, expected) && !is_repacked()).then_some((count, expected))
     }
 
     /// The method with the most of these troubles, or else the busiest. A connect is not one.
@@ -216,7 +243,7 @@ impl<'a> Change<'a> {
             let troubled = self.contrast.hot.iter().map(|step| steps[step].troubled(kinds).spans).sum::<f64>();
             (troubled as u64, steps.iter().map(|figures| figures.spans).sum::<f64>() as u64)
         };
-        let rank = |method: Name| (method.as_str() != "connect", !crate::is_probe(method));
+        let rank = |method: Name| (method.as_str() != "connect", !is_probe(method));
         let worst = self.flow.series.iter().max_by_key(|it| (rank(it.method), it.stuck() as u64, count(&it.steps)));
         worst.map(|series| series.method)
     }

@@ -11,8 +11,8 @@ use crate::{Answer, Trouble};
 const EXACT_BYTES_MAX: u32 = 128;
 const SIZE_GRAIN_BYTES: u32 = 8;
 const SIZE_CLASS_MAX: u32 = 240;
-/// About half a second, at the edge of a histogram's bucket.
-pub(crate) const TAIL_FROM_NS: f64 = 524_288_000.0;
+/// About an eighth of a second, at the edge of a histogram's bucket.
+pub(crate) const TAIL_FROM_NS: f64 = 131_072_000.0;
 
 /// Where spans ran. As in a span, `service` is the side that recorded them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]

@@ -23,7 +23,9 @@ mod purpose;
 mod queueing;
 mod sharing;
 mod slowness;
+mod stalls;
 mod steps;
+mod succession;
 mod symptoms;
 mod trouble;
 mod unusual;
@@ -39,6 +41,7 @@ pub use figures::{Accusation, Beyond, Durations, Figures, Listener, Sheet, Site,
 pub use purpose::{is_probe, is_web};
 pub use sharing::{Awaited, Sharing};
 pub use slowness::{Expense, Slowdown};
+pub use stalls::Stalls;
 pub use steps::Steps;
 pub use trouble::{Trouble, is_hidden};
 pub use unusual::{Sign, Unusual};

@@ -108,6 +108,17 @@ pub(crate) fn verb(method: Name) -> &'static str {
     method.as_str().split_once(' ').map_or("", |(verb, _)| verb)
 }
 
+/// Whether two paths differ only in a version, such as `/api/v2` or gRPC's `shop.v1beta1`.
+pub(crate) fn is_same_resource(one: Name, other: Name) -> bool {
+    let is_version =
+        |part: &str| part.strip_prefix('v').is_some_and(|rest| rest.starts_with(|it: char| it.is_ascii_digit()));
+    let parts = |method: Name| {
+        let path = &method.as_str()[verb(method).len()..];
+        path.split([' ', '/', '.']).filter(move |&part| !matches!(part, "" | "api") && !is_version(part))
+    };
+    is_web(one) && is_web(other) && parts(one).eq(parts(other))
+}
+
 /// Whether the last fixed part of its path has one of these words.
 fn ends_in(method: Name, words: &[&str]) -> bool {
     let last = method.as_str().rsplit('/').find(|part| !part.is_empty() && !part.starts_with('{')).unwrap_or_default();

@@ -171,8 +171,8 @@ impl Case<'_> {
         let contrast = Contrast { hot, calm: timeline.recent() - hot };
         let odd = self.requests.served.iter().filter_map(|(&service, flow)| {
             let change = flow.steps.iter().any(|it| !it.hidden.is_empty()).then(|| Change::new(flow, contrast))?;
-            let (count, expected) = (change.new_sizes()?, change.expected(&timeline.seconds));
-            (count >= TURNED_DOWN_MIN.max(0.05 * expected) && change.are_displaced_by(count, expected)).then(|| {
+            let (count, expected) = change.odd_answers(self.requests, service)?;
+            (count >= TURNED_DOWN_MIN.max(0.05 * expected)).then(|| {
                 let mut accused = Culprit::new(Party::Service(service), Fault::Errors, change.worst_method(&[])?);
                 accused.doubt(Doubt::JudgedBySize, TOSS_UP);
                 Some((

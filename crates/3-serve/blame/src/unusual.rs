@@ -4,9 +4,8 @@
 use reqpath_records::Name;
 
 use crate::change::{Change, DEVIATIONS, is_beyond, is_far_slower};
-use crate::figures::TAIL_FROM_NS;
 use crate::flow::{Flow, PATIENT_FROM_NS, Series};
-use crate::purpose::{is_blocking, is_web, sounds_like_a_login, sounds_like_an_error, sounds_patient, verb};
+use crate::purpose::{is_blocking, sounds_like_a_login, sounds_like_an_error, sounds_patient, verb};
 use crate::steps::Contrast;
 use crate::{Answer, Evidence, Figures, Steps, Timeline, Trouble};
 
@@ -20,18 +19,11 @@ const BROKEN_SHARE_MIN: f64 = 0.5;
 const SWAMPED_SHARE_MIN: f64 = 0.8;
 /// This many, that take the place of another method's answers, are no scanner's.
 const MOVED_MIN: f64 = 15.0;
-/// Very slow answers are unusual from this share on, if they come in this many steps, which one pause does not.
-const TAIL_SHARE_MIN: f64 = 0.005;
-const TAIL_STEPS_MIN: usize = 3;
-/// A pause seldom lies across the edge of two steps that are this long together.
-const TAIL_SECONDS_MIN: f64 = 50.0;
 /// Traffic has gone if this share is left, of at least this many requests. Against another hour it takes a smaller
 /// share, since traffic has its day and night.
 const LEFT_SHARE_MAX: f64 = 0.2;
 const DISTANT_LEFT_SHARE_MAX: f64 = 0.04;
 const EXPECTED_MIN: f64 = 50.0;
-/// A route under a new name takes as long as it did, within this factor.
-const RENAMED_FACTOR_MAX: f64 = 2.0;
 /// An error page's or a login's requests are unusual if they have risen to this share of their service's.
 const DIVERTED_SHARE_MIN: f64 = 0.01;
 
@@ -84,18 +76,19 @@ pub enum Sign {
 
 /// Some of the period's steps, and earlier ones to compare them with.
 #[derive(Clone, Copy)]
-struct Comparison<'a> {
-    timeline: &'a Timeline,
-    now: Steps,
-    before: Steps,
+pub(crate) struct Comparison<'a> {
+    pub evidence: &'a Evidence,
+    pub timeline: &'a Timeline,
+    pub now: Steps,
+    pub before: Steps,
 }
 
 impl Evidence {
     /// The first sign that something is not as usual. `request_counts` is by step.
     pub(crate) fn unusual(&self, request_counts: &[f64]) -> Option<Unusual> {
-        let comparisons = comparisons(&self.timeline);
+        let comparisons = comparisons(self);
         let at_entries = self.entries().filter_map(|(service, flow, series)| {
-            let changed = || comparisons.iter().find_map(|it| it.sign(flow, series));
+            let changed = || comparisons.iter().find_map(|it| it.sign(service, flow, series));
             let sign = broken(series, &self.timeline).or_else(|| open(series, &self.timeline)).or_else(changed)?;
             Some(Unusual { entry: Some((service, series.method)), sign })
         });
@@ -103,7 +96,7 @@ impl Evidence {
         let in_answers = self.answering().filter_map(|(service, flow, series)| {
             let is_behind = !self.is_entry(service, series);
             let sign = comparisons.iter().find_map(|it| {
-                let sign = is_behind.then(|| it.sign(flow, series)).flatten();
+                let sign = is_behind.then(|| it.sign(service, flow, series)).flatten();
                 sign.filter(|sign| !matches!(sign, Sign::Failing { .. }))
                     .or_else(|| it.other_answers(series))
                     .or_else(|| it.diverted(flow, series))
@@ -117,19 +110,20 @@ impl Evidence {
     }
 
     /// The methods whose answers are the first on users' way that can be read.
-    fn answering(&self) -> impl Iterator<Item = (Name, &Flow, &Series)> {
+    pub(crate) fn answering(&self) -> impl Iterator<Item = (Name, &Flow, &Series)> {
         let all = self.served.iter().flat_map(|(&service, flow)| flow.series.iter().map(move |it| (service, flow, it)));
         all.filter(|(.., series)| series.steps.iter().any(|figures| figures.answers != [0.0; _]))
     }
 }
 
-fn comparisons(timeline: &Timeline) -> Vec<Comparison<'_>> {
+pub(crate) fn comparisons(evidence: &Evidence) -> Vec<Comparison<'_>> {
+    let timeline = &evidence.timeline;
     let ends = timeline.period.iter().map(|onset| timeline.period.filter(|step| step >= onset));
     let ends = ends.filter(|&end| end == timeline.period || end.sum(&timeline.seconds) >= END_SECONDS_MIN);
     let against = |now: Steps| {
         let earlier = timeline.recent().filter(|step| Some(step) < now.first());
         let distant = timeline.distant_samples().chain([earlier]);
-        distant.filter(|before| !before.is_empty()).map(move |before| Comparison { timeline, now, before })
+        distant.filter(|before| !before.is_empty()).map(move |before| Comparison { evidence, timeline, now, before })
     };
     ends.flat_map(against).collect()
 }
@@ -159,14 +153,14 @@ impl Comparison<'_> {
         count * self.now.sum(&self.timeline.seconds) / self.before.sum(&self.timeline.seconds).max(1.0)
     }
 
-    fn sign(&self, flow: &Flow, series: &Series) -> Option<Sign> {
+    fn sign(&self, service: Name, flow: &Flow, series: &Series) -> Option<Sign> {
         let (now, mut usual) = (series.over(self.now), series.over(self.before));
         // A method that has taken over from another, as under a new name, is held to its service's figures.
         if usual.spans == 0.0 && !self.is_distant() {
-            let service = flow.over(self.before);
+            let all = flow.over(self.before);
             let others = flow.over(self.now).spans - now.spans;
-            if now.spans >= EXPECTED_MIN && others <= self.scaled(service.spans) - 0.5 * now.spans {
-                usual = service;
+            if now.spans >= EXPECTED_MIN && others <= self.scaled(all.spans) - 0.5 * now.spans {
+                usual = all;
             }
         }
         if self.turns_down_anothers_users(flow, series) {
@@ -195,7 +189,7 @@ impl Comparison<'_> {
             return Some(Sign::TurnedDown { share });
         }
         if !now.hidden.is_empty()
-            && let Some(sign) = self.new_sizes(flow)
+            && let Some(sign) = self.new_sizes(service, flow)
         {
             return Some(sign);
         }
@@ -204,36 +198,19 @@ impl Comparison<'_> {
         if !waits && is_far_slower(&now, &usual) {
             return Some(Sign::Slower { mean_ns, usual_ns });
         }
-        if let Some(sign) = self.stalling(series, &now, &usual).filter(|_| !waits && !series.is_patient) {
-            return Some(sign);
-        }
-        // A route that went hours ago was retired, and one whose traffic its like took was renamed.
-        let is_made_up = || {
-            let gained = flow.series.iter().map(|other| self.taken_over(other, series.method, usual_ns));
-            gained.sum::<f64>() >= 0.5 * (self.scaled(usual_count) - count)
-        };
         let fewer = self.fewer(|step| series.steps[step].served().0);
         // Of long requests, the latest have not ended.
         let is_long = waits || 4.0 * usual_ns / 1e9 > self.now.sum(&self.timeline.seconds);
-        fewer.filter(|_| !(self.is_distant() || is_long || is_made_up()))
+        // A route that went hours ago was retired.
+        fewer.filter(|_| !(self.is_distant() || is_long || self.has_heirs(service, flow, series)))
     }
 
     /// Hidden answers of a size that was rare, in place of usual ones. Pages change their sizes over hours.
-    fn new_sizes(&self, flow: &Flow) -> Option<Sign> {
+    fn new_sizes(&self, service: Name, flow: &Flow) -> Option<Sign> {
         let change = Change::new(flow, Contrast { hot: self.now, calm: self.before });
-        let (count, expected) = (change.new_sizes()?, change.expected(&self.timeline.seconds));
-        let is_clear = count >= MOVED_MIN.max(RISEN_SHARE_MIN * expected) && change.are_displaced_by(count, expected);
+        let (count, expected) = change.odd_answers(self.evidence, service)?;
+        let is_clear = count >= MOVED_MIN.max(RISEN_SHARE_MIN * expected);
         (is_clear && !self.is_distant()).then(|| Sign::NewSizes { share: count / change.now.spans })
-    }
-
-    /// How many requests a route has gained, if it may be another under a new name: it has at least doubled, and does like work.
-    fn taken_over(&self, heir: &Series, method: Name, usual_ns: f64) -> f64 {
-        let ((count, expected), factor) = (self.served(heir), heir.over(self.now).served().1 / usual_ns);
-        // All routes become one as an entry turns to TLS.
-        let is_alike = is_web(heir.method) != is_web(method)
-            || verb(heir.method) == verb(method) && factor.max(1.0 / factor) <= RENAMED_FACTOR_MAX;
-        let usually = self.quiet_rate(|step| heir.steps[step].served().0) * self.now.sum(&self.timeline.seconds);
-        if is_alike && usually <= 0.5 * count { (count - expected).max(0.0) } else { 0.0 }
     }
 
     /// Whether a sort of answer that is no error has taken a larger share. Users who try again hide that from the count of
@@ -279,22 +256,8 @@ impl Comparison<'_> {
             .then(|| Sign::Diverted { share: count / all })
     }
 
-    /// A few answers that take seconds barely move a mean. They are held against the earlier ones of half that time.
-    fn stalling(&self, series: &Series, now: &Figures, usual: &Figures) -> Option<Sign> {
-        let has_grown = |&class: &usize| {
-            let expected = now.spans * (usual.in_tail(class - 1) + 1.0) / usual.spans;
-            let steps = self.now.filter(|step| series.steps[step].in_tail(class) > 0.0);
-            let are_long = steps.len() > 1 && steps.sum(&self.timeline.seconds) >= TAIL_SECONDS_MIN;
-            now.in_tail(class) >= SPANS_MIN.max(TAIL_SHARE_MIN * now.spans)
-                && is_beyond(now.in_tail(class), expected)
-                && (steps.len() >= TAIL_STEPS_MIN || are_long)
-        };
-        let class = (1..now.tail.len()).rfind(has_grown)?;
-        Some(Sign::Stalling { requests: now.in_tail(class), from_ns: TAIL_FROM_NS * (class as f64).exp2() })
-    }
-
     /// How many went well, and how many would have at the earlier rate.
-    fn served(&self, series: &Series) -> (f64, f64) {
+    pub(crate) fn served(&self, series: &Series) -> (f64, f64) {
         (series.over(self.now).served().0, self.scaled(series.over(self.before).served().0))
     }
 
@@ -316,7 +279,7 @@ impl Comparison<'_> {
     }
 
     /// The earlier rate is that of a quiet step, so a burst that has passed is no loss.
-    fn quiet_rate(&self, count: impl Fn(usize) -> f64) -> f64 {
+    pub(crate) fn quiet_rate(&self, count: impl Fn(usize) -> f64) -> f64 {
         let seconds = &self.timeline.seconds;
         let mut rates: Vec<f64> = self.before.iter().map(|step| count(step) / seconds[step].max(1.0)).collect();
         rates.sort_by(f64::total_cmp);

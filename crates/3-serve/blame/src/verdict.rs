@@ -14,7 +14,7 @@ use crate::culprit::{SURE_FROM, TOSS_UP};
 use crate::inquiry::Inquiry;
 use crate::slowness::{Expense, expenses};
 use crate::steps::Contrast;
-use crate::{Accusation, Blame, Culprit, Doubt, Evidence, Fault, Party, Site, Steps, Trouble, Unusual};
+use crate::{Accusation, Blame, Culprit, Doubt, Evidence, Fault, Party, Site, Stalls, Steps, Trouble, Unusual};
 
 /// Steps are picked for their failures, so among them it takes this many as well.
 const BURST_FAILURES_MIN: f64 = 15.0;
@@ -105,6 +105,8 @@ pub struct Verdict {
     pub has_late_failures: bool,
     /// What stands in the way of an all-clear, if there is no headline.
     pub unusual: Option<Unusual>,
+    /// If nothing does, stalls that will if they are more than one pause. It may take shorter steps to tell.
+    pub stalls: Vec<Stalls>,
     /// A caller, and a callee that has begun to fail many of its calls, with their share.
     pub harmless: Option<(Name, Party, f64)>,
 }
@@ -220,7 +222,19 @@ impl Case<'_> {
         let besides = charges.into_iter().map(|(_, charge)| charge).find(|charge| Some(charge.culprit.party) != named);
         let (harmless, has_late_failures) = (self.harmless(), self.has_late_failures());
         let unusual = headline.is_none().then(|| self.requests.unusual(self.request_counts)).flatten();
-        Verdict { unusual, blames, expenses, headline, besides, slight, added_share, has_late_failures, harmless }
+        let stalls = if headline.is_none() && unusual.is_none() { self.requests.stalls() } else { Vec::new() };
+        Verdict {
+            unusual,
+            stalls,
+            blames,
+            expenses,
+            headline,
+            besides,
+            slight,
+            added_share,
+            has_late_failures,
+            harmless,
+        }
     }
 
     /// A whole period dilutes what began near its end, so each of its steps is tried as the onset.

@@ -132,6 +132,7 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
         baseline: before.as_ref().map(Tally::failed),
     };
     let mut verdict = case.decide();
+    verdict.unusual = verdict.unusual.or(inquest.recurring(&sources, &scope, &verdict.stalls).await?);
     if scope.unread.cause().is_some() {
         let named = verdict.headline.iter_mut().map(|charge| &mut charge.culprit);
         named

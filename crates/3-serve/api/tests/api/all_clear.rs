@@ -254,6 +254,80 @@ async fn traffic_that_moves_to_an_unlike_route_gets_no_all_clear() {
 }
 
 #[tokio::test]
+async fn a_route_that_lives_on_under_a_new_version_or_verb_is_calm() {
+    let moved = async |from, to, ms| {
+        verdict(&incident(move |broken, _| [if broken { hop("web", to, ms) } else { hop("web", from, 20) }, home()]))
+            .await
+    };
+    for (from, to) in [
+        ("GET /search", "GET /api/v2/search"),
+        ("GET /search", "POST /search"),
+        ("POST /orders/{id}", "PATCH /orders/{id}"),
+        ("/shop.v1.Stock/Reserve", "/shop.v2beta1.Stock/Reserve"),
+    ] {
+        assert_eq!(moved(from, to, 3).await, "Calm", "{to}");
+    }
+    // A form that is no longer sent, and users who are sent back to a list.
+    for (from, to) in [("POST /orders", "GET /orders"), ("GET /orders/{id}", "GET /orders")] {
+        assert_ne!(moved(from, to, 3).await, "Calm", "{to}");
+    }
+    // The other verb was in use, so this is no new name.
+    let retried = incident(|broken, _| {
+        [hop("web", if broken { "POST /cart" } else { "PUT /cart" }, 5), hop("web", "POST /cart", 5)]
+    });
+    assert_ne!(verdict(&retried).await, "Calm");
+}
+
+#[tokio::test]
+async fn a_route_that_is_merged_into_a_busier_one_is_calm_only_if_its_calls_go_on() {
+    let merged = async |old: Option<Hop>, kept: Option<Hop>| {
+        let page =
+            |method, call: &Option<Hop>| hop("edge", method, 1).calling([hop("web", method, 20).calling(call.clone())]);
+        let (old, kept) = (page("GET /search", &old), page("GET /products", &kept));
+        verdict(&incident(|broken, _| [if broken { &kept } else { &old }, &kept, &kept].map(Hop::clone))).await
+    };
+    let [items, ranks, query] = [("catalog", "GET /items"), ("index", "GET /ranks"), ("database", "SELECT")]
+        .map(|(to, method)| Some(hop(to, method, 2)));
+    assert_eq!(merged(items.clone(), items.clone()).await, "Calm");
+    // Other work, or nothing that shows it to be the same.
+    for (old, kept) in [(&ranks, &items), (&None, &items), (&items, &None), (&query, &query), (&None, &None)] {
+        assert!(merged(old.clone(), kept.clone()).await.contains("GET /search have fallen"));
+    }
+}
+
+/// With ten minutes of history, a step is 40 s long.
+#[tokio::test]
+async fn stalls_that_recur_within_one_step_get_no_all_clear() {
+    let orders = async |stall_ms: fn(i64) -> i64| {
+        let order = |tick| hop("web", "GET /orders", 40 + stall_ms(tick));
+        verdict(&play(0..1000, |tick| (tick % 4 == 0).then(|| order(tick)))).await
+    };
+    fn left_ms(tick: i64, every: i64) -> i64 {
+        100 * (10 - tick % every).max(0)
+    }
+    assert!(orders(|tick| if tick >= 9_640 { left_ms(tick, 80) } else { 0 }).await.contains("GET /orders took over"));
+    assert_ne!(orders(|tick| if (9_400..9_800).contains(&tick) && tick % 80 == 0 { 1_200 } else { 0 }).await, "Calm");
+    // They are usual, or one pause, short or long.
+    assert_eq!(orders(|tick| left_ms(tick, 80)).await, "Calm");
+    assert_eq!(orders(|tick| if tick >= 9_800 { left_ms(tick - 9_800, 1_000) } else { 0 }).await, "Calm");
+    assert_eq!(orders(|tick| if (9_800..9_830).contains(&tick) { 100 * (9_830 - tick) } else { 0 }).await, "Calm");
+}
+
+#[tokio::test]
+async fn answers_that_an_unreadable_entry_begins_to_compress_are_calm() {
+    let scene = async |new_bytes: fn(i64) -> i64, is_passed_on: bool| {
+        let edge =
+            |bytes: i64, is_passed_on: bool| hop("edge", "", 1).hidden(bytes as u32).calling(is_passed_on.then(home));
+        let page = |broken, tick| if broken { edge(new_bytes(tick), is_passed_on) } else { edge(2_000, true) };
+        verdict(&play(400..1000, |tick| [page(tick >= 9_000, tick), edge(9_000, true)])).await
+    };
+    assert_eq!(scene(|tick| 600 + tick % 90, true).await, "Calm");
+    // Its own error page has one size, or takes the place of its call.
+    assert_ne!(scene(|_| 600, true).await, "Calm");
+    assert_ne!(scene(|tick| 600 + tick % 90, false).await, "Calm");
+}
+
+#[tokio::test]
 async fn an_entry_that_cannot_be_read_gets_no_all_clear_when_it_answers_a_route_itself() {
     let edge = |bytes| hop("edge", "", 1).hidden(bytes);
     let scene = |bytes, is_passed_on: bool| {
