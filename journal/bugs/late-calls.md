@@ -22,7 +22,6 @@
   class and method. In a crowd the matcher takes a third of such calls for ones that another request did not await, so those are moved too.
 - **Cost:** a process with irregular background work keeps its last 10 s of responses, up to 8,192.
 - **Left:** the first 20 or so calls, also after a move to another node; a lag of over 2 s or 64 responses; and periodic requests, whose late call cannot be told from a timer's.
-- **Tests:** `crates/2-trace/link/tests/link/late.rs`, and `known_issue_a_periodic_request_that_lacks_its_late_call_is_not_sure`.
+- **Tests:** `crates/2-trace/link/tests/link/late.rs`, which has a `known_issue` test for the first calls, for the whole run's flag and for a lag of 3 s, and `known_issue_a_periodic_request_that_lacks_its_late_call_is_not_sure`.
 
-**What the fix broke (open).** An independent tester (a model) generated a background job that waits for a lock which requests hold 45% of the time, and calls 2.5 to 4 ms after their response. 192 of its 301 calls got a
-`caused_by`, 175 of them rated sure, where none did before. By timing such a call does follow a response. No fix has been tried, and it has no test yet.
+The fix took [a job that waits for a lock](job-behind-a-lock.md) for a late call.

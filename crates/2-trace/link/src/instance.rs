@@ -130,7 +130,7 @@ impl InstanceLinker {
         }
         if let Engine::Belief(tiers) = &self.engine {
             let (fragments, tally) = (&mut self.window.fragments[earlier_fragments..], &mut self.window.tally);
-            self.late_calls.follow(finished, fragments, tally, horizon.watermark_ns);
+            self.late_calls.follow([finished, open], fragments, tally, horizon.watermark_ns);
             self.abandoned.follow(finished, fragments);
             let reach_ns = || tiers.belief.model.shapes.reaction.quantile_ns(0.99) as i64;
             self.orphans.follow(fragments, horizon.watermark_ns, reach_ns, &mut self.window.robbed);

@@ -48,16 +48,22 @@ pub struct Lags {
     chance: f32,
     /// The calls that such responses are shown to have set off.
     pub calls: f32,
+    /// The matcher has linked calls that came just after such responses.
+    pub is_trailed: bool,
 }
 
 impl Default for Lags {
     fn default() -> Self {
         let sums = vec![[0.0; 2]; stretches().count()];
-        Lags { counts: [[0.0; 2]; BINS], sums, is_shown: [false; BINS], chance: 0.0, calls: 0.0 }
+        Lags { counts: [[0.0; 2]; BINS], sums, is_shown: [false; BINS], chance: 0.0, calls: 0.0, is_trailed: false }
     }
 }
 
 impl Lags {
+    pub fn is_followed(&self) -> bool {
+        self.calls > 0.0 || self.is_trailed
+    }
+
     pub fn count(&mut self, bin: usize, is_after: bool) {
         self.counts[bin][usize::from(is_after)] += 1.0;
     }
@@ -74,7 +80,10 @@ impl Lags {
         }
         let total = |of: &dyn Fn(usize) -> f32| (0..BINS).filter(|&bin| self.is_shown[bin]).map(of).sum::<f32>();
         let (before, after) = (total(&|bin| self.counts[bin][0]), total(&|bin| self.counts[bin][1]));
-        (self.chance, self.calls) = ((after + 1.0) / total(&width).max(1.0), (before - after).max(0.0));
+        // A job that calls only while the process is idle has no response soon after it, so the near bins alone understate chance.
+        let overall = self.counts.iter().map(|it| it[1]).sum::<f32>() / (0..BINS).map(width).sum::<f32>();
+        self.chance = ((after + 1.0) / total(&width).max(1.0)).max(overall);
+        self.calls = (before - after.max(overall * total(&width))).max(0.0);
     }
 
     /// How much likelier than chance it is that a response set off a call this long after it.

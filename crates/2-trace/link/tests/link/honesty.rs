@@ -161,18 +161,22 @@ fn a_little_background_work_to_a_callee_of_the_requests_raises_no_lasting_flag()
     assert!(process.flagged_share_from(60.0) < 0.1);
 }
 
+pub fn waiting_beside_background_work(seed: u64) -> Process {
+    let (mut process, mut at_ns) = (Process::new(seed), EPOCH_NS);
+    while at_ns < EPOCH_NS + ms(6e4) {
+        at_ns = process.serve_one("GET /poll", at_ns, |handler| handler.wait(300.0)) + ms(0.5);
+    }
+    for _ in 0..180 {
+        let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..6e4));
+        process.background("query", at_ns);
+    }
+    process
+}
+
 #[test]
 fn requests_that_only_wait_are_not_sure_of_the_background_work_that_they_adopt() {
     for seed in 0..12 {
-        let (mut process, mut at_ns) = (Process::new(seed), EPOCH_NS);
-        while at_ns < EPOCH_NS + ms(6e4) {
-            at_ns = process.serve_one("GET /poll", at_ns, |handler| handler.wait(300.0)) + ms(0.5);
-        }
-        for _ in 0..180 {
-            let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..6e4));
-            process.background("query", at_ns);
-        }
-        assert!(process.link().percent_sure_from(0.0) < 2.0, "seed {seed}");
+        assert!(waiting_beside_background_work(seed).link().percent_sure_from(0.0) < 2.0, "seed {seed}");
     }
 }
 

@@ -108,3 +108,24 @@ fn known_issue_an_event_loop_that_waits_before_its_last_call_is_not_flagged() {
     assert_at_least(process.link().percent_right_during(10.0..20.0), 97.0);
     assert!(flagged < 0.1, "flagged in {flagged} of its rounds");
 }
+
+#[test]
+#[should_panic(expected = "is below 95%")]
+fn known_issue_background_calls_to_a_callee_of_the_requests_are_left_alone() {
+    let mut process = Process::new(8);
+    process.serve("GET /page", 20.0, 0.0..120.0, |handler| {
+        handler.call("query", 10.0);
+        handler.wait(100.0);
+    });
+    for _ in 0..300 {
+        let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..12e4));
+        process.background("query", at_ns);
+    }
+    assert_at_least(process.link().percent_right(|call| process.truth[&call.id].is_none()), 95.0);
+}
+
+#[test]
+#[should_panic(expected = "is below 90%")]
+fn known_issue_background_calls_beside_requests_that_only_wait_are_left_alone() {
+    assert_at_least(crate::honesty::waiting_beside_background_work(0).link().percent(), 90.0);
+}

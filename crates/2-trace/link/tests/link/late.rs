@@ -1,11 +1,13 @@
 //! Calls that come after their request has left, and background work that must not be taken for them.
 
+use std::ops::Range;
+
 use rand::Rng;
 
-use crate::process::{EPOCH_NS, Process, assert_at_least, ms};
+use crate::process::{EPOCH_NS, Outcome, Process, assert_at_least, ms};
 
 /// Half of the calls are sent after their request's response, by so many milliseconds.
-fn with_late_calls(per_second: f64, lag_ms: std::ops::Range<f64>) -> Process {
+fn with_late_calls(per_second: f64, lag_ms: Range<f64>) -> Process {
     let mut process = Process::new(1);
     process.serve("POST /order", per_second, 0.0..40.0, |handler| {
         handler.call("store", 10.0);
@@ -23,6 +25,42 @@ fn a_call_that_is_sent_after_the_response_goes_to_its_request() {
     assert_at_least(outcome.percent_sure_from(10.0), 90.0);
     assert_at_least(outcome.percent_exact_if_sure_from(10.0), 90.0);
     assert!(!outcome.linker.reports()[0].below_floor);
+}
+
+/// Every request sends a call this long after its response.
+fn with_constant_lag(per_second: f64, seconds: f64, lag_ms: f64) -> Process {
+    let mut process = Process::new(1);
+    process.serve("POST /order", per_second, 0.0..seconds, |handler| {
+        handler.call("store", 10.0);
+        handler.send_at(handler.now_ns + ms(lag_ms), "audit", 5.0);
+    });
+    process
+}
+
+#[test]
+fn a_request_that_lacks_a_late_call_is_not_sure() {
+    assert_at_least(with_constant_lag(10.0, 30.0, 10.0).link().percent_exact_if_sure_from(10.0), 90.0);
+}
+
+/// Those of its first ten seconds are lost.
+#[test]
+#[should_panic(expected = "not flagged")]
+fn known_issue_an_instance_that_loses_its_late_calls_is_flagged() {
+    let process = with_constant_lag(10.0, 30.0, 10.0);
+    let outcome = process.link();
+    assert!(outcome.percent() >= 90.0 || outcome.linker.reports()[0].below_floor, "under 90% and not flagged");
+}
+
+#[test]
+#[should_panic(expected = "is below 90%")]
+fn known_issue_the_first_requests_that_lack_a_late_call_are_not_sure() {
+    assert_at_least(with_constant_lag(0.3, 60.0, 10.0).link().percent_exact_if_sure_from(0.0), 90.0);
+}
+
+#[test]
+#[should_panic(expected = "is below 90%")]
+fn known_issue_a_request_whose_call_is_seconds_late_is_not_sure() {
+    assert_at_least(with_constant_lag(1.0, 300.0, 3000.0).link().percent_exact_if_sure_from(150.0), 90.0);
 }
 
 #[test]
@@ -61,6 +99,98 @@ fn jobs_at_random_times_are_left_alone_and_cost_no_confidence() {
         assert_at_least(outcome.percent_right(|call| call.method.as_str() == "row"), 97.0);
         assert!(!outcome.linker.reports()[0].below_floor);
     }
+}
+
+/// Requests hold a lock, one at a time, for 100 ms. A job wants it about once a second, gets it when no request does, and calls so much later.
+fn with_a_job_behind_a_lock(seed: u64, per_second: f64, lag_ms: Range<f64>) -> Process {
+    let (mut process, mut held_ns) = (Process::new(seed), Vec::<Range<i64>>::new());
+    let (mut at_ns, end_ns) = (EPOCH_NS, EPOCH_NS + ms(2e5));
+    while at_ns < end_ns {
+        at_ns -= ms(1e3 / per_second * process.rng.random::<f64>().ln());
+        let from_ns = held_ns.last().map_or(at_ns, |last| at_ns.max(last.end + ms(0.1)));
+        let until_ns = process.serve_one("GET /page", from_ns, |handler| {
+            handler.request().start_ns = at_ns;
+            handler.call("query", 88.0);
+        });
+        held_ns.push(from_ns..until_ns);
+    }
+    at_ns = EPOCH_NS;
+    while at_ns < end_ns {
+        at_ns += ms(process.rng.random_range(700.0..1300.0));
+        let wait =
+            |at_ns, held: &Range<i64>| if (held.start - ms(0.2)..held.end).contains(&at_ns) { held.end } else { at_ns };
+        at_ns = held_ns.iter().fold(at_ns, wait);
+        let lag_ns = ms(process.rng.random_range(lag_ms.clone()));
+        process.background("sync", at_ns + lag_ns);
+    }
+    process
+}
+
+/// Of the background calls: the percentage that were given to a request with this confidence or more.
+fn percent_adopted(process: &Process, outcome: &Outcome, least: f32) -> f64 {
+    let calls = || process.truth.iter().filter(|(_, request)| request.is_none());
+    let adopted = calls().filter(|(call, _)| outcome.links.get(call).is_some_and(|link| link.1.confidence >= least));
+    100.0 * adopted.count() as f64 / calls().count() as f64
+}
+
+#[test]
+fn a_job_that_waits_for_a_lock_of_the_requests_is_seldom_adopted_and_not_surely() {
+    for (per_second, lag_ms) in [(4.0, 2.5..4.0), (7.0, 2.5..4.0), (4.0, 0.1..0.5), (4.0, 10.0..40.0)] {
+        let (mut adopted, mut sure) = (0.0, 0.0);
+        for seed in 0..10 {
+            let process = with_a_job_behind_a_lock(seed, per_second, lag_ms.clone());
+            let outcome = process.link();
+            adopted += percent_adopted(&process, &outcome, 0.0) / 10.0;
+            sure += percent_adopted(&process, &outcome, 0.9) / 10.0;
+        }
+        assert!(adopted < 10.0 && sure < 1.0, "{per_second} a second, {lag_ms:?} ms: {adopted}%, and {sure}% surely");
+    }
+}
+
+/// A job always waits for a thread of a full pool, and calls this long after it. The records are just those of requests of which
+/// one in ten sends a call after its response.
+fn with_a_job_behind_a_full_pool(lag_ms: Range<f64>) -> Process {
+    let mut process = Process::new(5);
+    process.serve("GET /page", 20.0, 0.0..100.0, |handler| {
+        handler.call("query", 500.0);
+        if handler.chance(0.1) {
+            let lag_ns = ms(handler.process.rng.random_range(lag_ms.clone()));
+            handler.process.background("sync", handler.now_ns + lag_ns);
+        }
+    });
+    process
+}
+
+#[test]
+fn a_job_that_always_waits_is_in_no_sure_link() {
+    let process = with_a_job_behind_a_full_pool(3.0..4.0);
+    assert!(percent_adopted(&process, &process.link(), 0.9) < 1.0);
+}
+
+#[test]
+#[should_panic(expected = "surely adopted")]
+fn known_issue_a_job_that_always_waits_and_then_calls_at_once_is_in_no_sure_link() {
+    let process = with_a_job_behind_a_full_pool(0.3..0.6);
+    assert!(percent_adopted(&process, &process.link(), 0.9) < 10.0, "surely adopted");
+}
+
+#[test]
+fn late_calls_of_only_some_requests_are_sure_beside_a_job_that_waits_for_nothing() {
+    let mut process = Process::new(4);
+    process.serve("POST /order", 4.0, 0.0..200.0, |handler| {
+        handler.call("store", 88.0);
+        if handler.chance(0.3) {
+            let lag_ns = ms(handler.process.rng.random_range(3.0..4.0));
+            handler.send_at(handler.now_ns + lag_ns, "audit", 5.0);
+        }
+    });
+    for _ in 0..40 {
+        let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..2e5));
+        process.background("audit", at_ns);
+    }
+    let outcome = process.link();
+    assert_at_least(outcome.percent_right_during(60.0..200.0), 97.0);
+    assert_at_least(outcome.percent_sure_from(60.0), 90.0);
 }
 
 /// A third of the customers give up. The handler goes on, or is cancelled.
