@@ -53,7 +53,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: The S3 store fails a node's requests. `reqpath status` on that node says how.
+          summary: The disks or the S3 store fail a node's blobs. `reqpath status` on that node says how.
 
       - alert: ReqpathLowAccuracy
         expr: min by (job, service) (reqpath_instance_expected_accuracy_ratio) < 0.93

@@ -8,6 +8,8 @@
 
 **Fix.** The answer names the obstacle, and the command prints it: the nodes that are down, or that no node is left.
 
+The first form said nothing once any blob was in an S3 store, though older ones on the disks still needed takers; another tester showed that. It now goes by whether this node's own copies are placed.
+
 **Cost.** None.
 
 **Test.** `a_drain_that_waits_for_a_dead_node_names_it`.

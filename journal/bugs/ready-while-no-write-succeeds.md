@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `puts_that_keep_failing_are_named_until_one_succeeds`.
+
+**The status.** Another independent tester (a model) found that only `/ready` told of it. `storage.store_fault`, and so the metric and the alert, now cover failing puts on disks too, and the node keeps trying an empty put so that this ends with the fault.

@@ -82,7 +82,7 @@ impl Source {
             let mut page = export.next_page().await?;
             if let Some(before_ns) = page.removed_before_ns {
                 let time = text::time(before_ns / MILLISECOND_NS);
-                eprintln!("This is partial: retention has removed traces from before {time}.");
+                eprintln!("This is partial: a write-off or retention has removed traces from before {time}.");
             }
             if page.rewound {
                 eprintln!(

@@ -10,6 +10,7 @@ use futures::future::select_all;
 use reqpath_agent::{Urls, http_client};
 use reqpath_node::Config;
 use tokio::process::{Child, ChildStdin, Command};
+use tokio::signal::unix::{SignalKind, signal};
 
 pub const DEFAULT_PORT: u16 = 7700;
 /// Nodes reach each other on the ports this far above their HTTP ports.
@@ -140,9 +141,14 @@ async fn wait_until_ready(urls: Urls) -> Result<()> {
 
 /// Returns at Ctrl-C or a request to terminate.
 pub async fn interrupted() -> Result<()> {
-    let mut terminate = tokio::signal::unix::signal(tokio::signal::unix::SignalKind::terminate())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    // Listening for it would undo `nohup`.
+    let ignored = procfs::process::Process::myself().and_then(|process| process.status()).map(|it| it.sigign);
+    let heeds_hangup = ignored.is_ok_and(|ignored| ignored & 1 << (SignalKind::hangup().as_raw_value() - 1) == 0);
+    let mut hangup = heeds_hangup.then(|| signal(SignalKind::hangup())).transpose()?;
     tokio::select! {
         interrupt = tokio::signal::ctrl_c() => Ok(interrupt?),
         _ = terminate.recv() => Ok(()),
+        Some(()) = async { hangup.as_mut()?.recv().await } => Ok(()),
     }
 }

@@ -75,7 +75,7 @@ fn write_nodes(out: &mut impl Write, status: &Status) -> std::io::Result<()> {
     let (blobs, short, unreachable) = (storage.blobs, storage.blobs_short_of_copies, storage.blobs_unreachable);
     writeln!(out, "\n{}: {short} short of copies, {unreachable} out of reach", counted(blobs, "blob"))?;
     if let Some(fault) = &storage.store_fault {
-        writeln!(out, "The S3 store is failing, so spans wait with their agents: {}", fault.escape_debug())?;
+        writeln!(out, "Storage is failing on this node, so spans may have to wait: {}", fault.escape_debug())?;
     }
     if storage.blobs_lost > 0 {
         let lost = counted(storage.blobs_lost, "blob");

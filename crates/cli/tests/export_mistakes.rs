@@ -4,6 +4,7 @@ use std::path::Path;
 use std::process::Output;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, Bytes, to_bytes};
@@ -141,24 +142,79 @@ async fn relative_times_count_back_from_the_servers_present() {
     assert!(said(&output).contains("Exported 1 trace"), "{}", said(&output));
 }
 
+/// Its second page is overtaken, and it refuses to give more than ten.
+async fn overtaking_viewer() -> String {
+    let pages = Arc::new(AtomicUsize::new(0));
+    let overtake = move |response: Response| {
+        let pages = pages.clone();
+        async move {
+            let (mut head, body) = response.into_parts();
+            let body = to_bytes(body, usize::MAX).await.unwrap();
+            if head.headers[CONTENT_TYPE] == "application/json" {
+                return Response::from_parts(head, body.into());
+            }
+            let (page, number) = (postcard::from_bytes(&body).unwrap(), pages.fetch_add(1, Relaxed));
+            head.headers.remove(http::header::CONTENT_LENGTH);
+            head.status = if number < 10 { head.status } else { StatusCode::GONE };
+            let page = ExportPage { overtaken: number == 1, ..page };
+            Response::from_parts(head, Body::from(postcard::to_stdvec(&page).unwrap()))
+        }
+    };
+    serve(viewer().layer(map_response(overtake))).await
+}
+
 #[tokio::test]
 async fn a_follower_stops_where_retention_has_overtaken_it() {
-    static PAGES: AtomicUsize = AtomicUsize::new(0);
-    let overtake = async |response: Response| {
-        let (mut head, body) = response.into_parts();
-        let page: ExportPage = postcard::from_bytes(&to_bytes(body, usize::MAX).await.unwrap()).unwrap();
-        let number = PAGES.fetch_add(1, Relaxed);
-        head.headers.remove(http::header::CONTENT_LENGTH);
-        head.status = if number < 10 { head.status } else { StatusCode::GONE };
-        Response::from_parts(
-            head,
-            Body::from(postcard::to_stdvec(&ExportPage { overtaken: number == 1, ..page }).unwrap()),
-        )
-    };
-    let from = serve(viewer().layer(map_response(overtake))).await;
+    let from = overtaking_viewer().await;
     let output = run(Path::new("."), format!("export --from {from} --follow --out -")).await;
     assert!(said(&output).contains("retention removed traces before it reached them. It wrote 1 trace"));
     assert_eq!(output.status.code(), Some(1));
+}
+
+#[tokio::test]
+async fn so_does_one_that_sends_to_a_collector() {
+    let (from, to) = (overtaking_viewer().await, http_collector(200, PROTOBUF, "").await);
+    let output = run(Path::new("."), format!("export --from {from} --follow --otlp {to}")).await;
+    assert!(said(&output).contains("retention removed traces before they were sent; 1 span"), "{}", said(&output));
+    assert_eq!(output.status.code(), Some(1));
+}
+
+#[tokio::test]
+async fn a_state_that_is_a_link_is_kept_in_its_target() {
+    let (folder, from) = (tempfile::tempdir().unwrap(), serve(viewer()).await);
+    let to = http_collector(200, PROTOBUF, "").await;
+    std::os::unix::fs::symlink("kept.json", folder.path().join("link.json")).unwrap();
+    for (state, accepted) in [("link.json", "1 span"), ("kept.json", "0 spans")] {
+        let output = run(folder.path(), format!("export --from {from} --otlp {to} --state {state}")).await;
+        assert!(said(&output).contains(accepted), "{}", said(&output));
+    }
+    assert!(folder.path().join("link.json").is_symlink());
+}
+
+#[tokio::test]
+async fn a_closed_terminal_ends_a_follower_properly_unless_it_runs_under_nohup() {
+    use nix::sys::signal::{Signal, kill};
+    let from = serve(viewer()).await;
+    for (wrapper, ends) in [("env --default-signal=HUP", true), ("nohup", false)] {
+        let folder = tempfile::tempdir().unwrap();
+        let (file, mut words) = (folder.path().join("t.parquet"), wrapper.split(' '));
+        let mut command = tokio::process::Command::new(words.next().unwrap());
+        command.args(words).arg(env!("CARGO_BIN_EXE_reqpath")).args(["export", "--follow", "--from", &from, "--out"]);
+        let mut follower =
+            command.arg(&file).current_dir(&folder).env("NO_PROXY", "*").kill_on_drop(true).spawn().unwrap();
+        while !file.exists() {
+            assert!(follower.try_wait().unwrap().is_none());
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        let id = nix::unistd::Pid::from_raw(follower.id().unwrap() as i32);
+        kill(id, Signal::SIGHUP).unwrap();
+        if !ends {
+            assert!(tokio::time::timeout(Duration::from_secs(1), follower.wait()).await.is_err());
+            kill(id, Signal::SIGTERM).unwrap();
+        }
+        assert!(follower.wait().await.unwrap().success());
+        assert!(std::fs::read(file).unwrap().ends_with(b"PAR1"));
+    }
 }
 
 #[tokio::test]

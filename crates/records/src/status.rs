@@ -133,10 +133,10 @@ pub struct StorageStatus {
     pub blobs_unreachable: u64,
     /// Of those, the ones that no member holds, so that bringing a node back will not help.
     pub blobs_lost: u64,
-    /// Why the S3-compatible store fails the requests of the node that answers. Null unless it does.
+    /// Why the node that answers cannot store blobs, or read them from the S3-compatible store. Null unless so.
     #[serde(default)]
     pub store_fault: Option<String>,
-    /// Retention has removed no trace that became final from this time on. Null until it first removes one.
+    /// Neither retention nor a write-off has removed a trace that became final from this time on. Null until one does.
     pub all_kept_since_ns: Option<i64>,
     /// The same for failed traces.
     pub failed_kept_since_ns: Option<i64>,

@@ -54,6 +54,14 @@ pub struct Client {
     hedging: Arc<(Health<usize>, Budget)>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fitness {
+    Silent,
+    /// It may still answer reads, as when it can only not store.
+    Unready,
+    Ready,
+}
+
 enum Miss {
     Refused(StatusCode, String),
     NotListening(String),
@@ -196,14 +204,15 @@ impl Client {
         Err(ClientError::Unanswered { causes, any_listening })
     }
 
-    /// Waits until the node that was asked last is not ready, and another is.
+    /// Waits until the node that was asked last is less fit than another.
     async fn find_stand_in(&self, latest: &AtomicUsize, others: Vec<usize>) -> Option<usize> {
         while !others.is_empty() {
             sleep(PROBE_PAUSE).await;
-            if self.first_ready([latest.load(Relaxed)]).await.is_none()
-                && let Some(index) = self.first_ready(others.iter().copied()).await
-            {
-                return Some(index);
+            let asked = self.probe(latest.load(Relaxed)).await;
+            for wanted in [Fitness::Ready, Fitness::Unready].into_iter().filter(|&wanted| wanted > asked) {
+                if let Some(index) = self.first_with(wanted, others.iter().copied()).await {
+                    return Some(index);
+                }
             }
         }
         None
@@ -211,11 +220,20 @@ impl Client {
 
     /// Of these places in the list of addresses, the first whose node says promptly that it can serve.
     pub async fn first_ready(&self, places: impl IntoIterator<Item = usize>) -> Option<usize> {
-        let probe = |index: usize| {
-            let answer = self.http.get(format!("{}/ready", self.urls.as_slice()[index])).timeout(PROBE_LIMIT).send();
-            answer.map(move |answer| answer.is_ok_and(|answer| !answer.status().is_server_error()).then_some(index))
-        };
+        self.first_with(Fitness::Ready, places).await
+    }
+
+    async fn first_with(&self, wanted: Fitness, places: impl IntoIterator<Item = usize>) -> Option<usize> {
+        let probe = |index| self.probe(index).map(move |fitness| (fitness >= wanted).then_some(index));
         FuturesUnordered::from_iter(places.into_iter().map(probe)).filter_map(std::future::ready).next().await
+    }
+
+    async fn probe(&self, index: usize) -> Fitness {
+        match self.http.get(format!("{}/ready", self.urls.as_slice()[index])).timeout(PROBE_LIMIT).send().await {
+            Err(_) => Fitness::Silent,
+            Ok(answer) if answer.status().is_server_error() => Fitness::Unready,
+            Ok(_) => Fitness::Ready,
+        }
     }
 }
 

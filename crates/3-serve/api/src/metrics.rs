@@ -135,7 +135,12 @@ impl Page {
             self.one(Level, name, help, value as f64);
         }
         let is_failing = f64::from(storage.store_fault.is_some());
-        self.one(Level, "store_failing", "Whether the S3-compatible store fails this node's requests", is_failing);
+        self.one(
+            Level,
+            "store_failing",
+            "Whether the disks or the S3-compatible store fail this node's blobs",
+            is_failing,
+        );
         let unaccounted = status.unaccounted_hosts.len() as f64;
         self.one(Level, "hosts_unaccounted", "Hosts whose counts are out of reach", unaccounted);
         self.one(Total, "spans_expired", "Spans that retention removed", status.ledger.expired as f64);

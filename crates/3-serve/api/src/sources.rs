@@ -146,11 +146,11 @@ impl Removals {
     /// Says so if a search that went back to this time passed traces that retention has removed.
     pub fn of_search(&self, from_ns: i64, filter: &Filter) -> Option<String> {
         let [all, failed] = self.kept_since_ns.map(|since_ns| since_ns.filter(|&since_ns| since_ns > from_ns));
-        let (since_ns, which) = match (all.filter(|_| !filter.wants_only_failed()), failed) {
-            (Some(since_ns), None) => (since_ns, " that did not fail"),
-            (all, failed) => (all.or(failed)?, ""),
+        let (since_ns, removal) = match (all.filter(|_| !filter.wants_only_failed()), failed) {
+            (Some(since_ns), None) => (since_ns, "retention has removed traces that did not fail"),
+            (all, failed) => (all.or(failed)?, "a write-off or retention has removed traces"),
         };
-        Some(format!("retention has removed traces{which} from over {} ago", duration((self.now_ns - since_ns).max(0))))
+        Some(format!("{removal} from over {} ago", duration((self.now_ns - since_ns).max(0))))
     }
 
     /// The same for roll-ups, which last as long as failed traces do.

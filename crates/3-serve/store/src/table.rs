@@ -27,6 +27,9 @@ pub struct SegmentTable {
     /// The greatest number of a dropped segment, and `spans_expired` just after the last drop.
     dropped_sequence: u64,
     dropped_at: u64,
+    /// The latest stamp of a dropped trace.
+    #[serde(default)]
+    dropped_sealed_ns: Option<i64>,
     clock: RetentionClock,
     #[serde(default)]
     history: History,
@@ -215,6 +218,7 @@ impl SegmentTable {
             self.visible.replace(&inputs, None);
             self.dropped_sequence = self.dropped_sequence.max(last.last_sequence);
             self.dropped_at = self.totals.spans_expired;
+            self.dropped_sealed_ns = self.dropped_sealed_ns.max(inputs.iter().map(|it| it.sealed_ns.max).max());
         }
         Effects { admit: command.new_blobs().cloned().collect(), release: command.inputs, expired: command.expired }
     }
@@ -304,7 +308,10 @@ impl SegmentTable {
         let thinned_sequence = newest.map_or(0, |newest| newest.last_sequence);
         [thinned_sequence.max(self.dropped_sequence), self.dropped_sequence].map(|sequence| {
             let next = self.visible.within(sequence + 1..u64::MAX).next();
-            (sequence > 0).then(|| next.map_or(now_ns, |next| next.sealed_ns.min).saturating_add(1))
+            // A write-off leaves a hole, and the next segment moves further off with each merge across it.
+            let is_in_hole = self.touching(sequence..sequence + 1).any(|it| it.last_sequence > sequence);
+            let until_ns = self.dropped_sealed_ns.filter(|_| is_in_hole).or(next.map(|next| next.sealed_ns.min));
+            (sequence > 0).then(|| until_ns.unwrap_or(now_ns).saturating_add(1))
         })
     }
 

@@ -37,7 +37,7 @@ pub(super) async fn export(source: Source, path: PathBuf, parquet: bool) -> anyh
     fetched.with_context(|| format!("the export is incomplete, after {written}"))?;
     ensure!(
         !tally.overtaken,
-        "the export is incomplete: retention removed traces before it reached them. It wrote {written}"
+        "the export is incomplete: a write-off or retention removed traces before it reached them. It wrote {written}"
     );
     eprintln!("Exported {written}.");
     Ok(())

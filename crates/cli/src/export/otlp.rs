@@ -22,6 +22,8 @@ use crate::local_cluster::interrupted;
 const PATIENCE: Duration = Duration::from_secs(60);
 /// How long an interrupted run goes on with what it has fetched, so that the next one need not repeat a part of it.
 const GRACE: Duration = Duration::from_secs(5);
+/// As in Linux, which ends a loop of links there.
+const LINKS_MAX: usize = 40;
 
 #[derive(clap::Args)]
 pub(super) struct Options {
@@ -76,7 +78,8 @@ pub(super) async fn export(mut source: Source, options: Options) -> anyhow::Resu
         batch_spans: options.batch_spans as usize,
         patience: (!source.follow).then_some(PATIENCE),
     })?;
-    let state = options.state.as_deref();
+    let state = options.state.and_then(target_of_links);
+    let state = state.as_deref();
     let _lock = state.map(lock).transpose()?;
     let afresh = Progress { since: source.selection.since, ..Progress::default() };
     let mut began = state.map(load).transpose()?.flatten().unwrap_or(afresh);
@@ -94,7 +97,7 @@ pub(super) async fn export(mut source: Source, options: Options) -> anyhow::Resu
     let (pages, arriving) = mpsc::channel(1);
     let delivering = async {
         tokio::select! {
-            delivered = deliver(&collector, arriving, &mut progress, state) => delivered,
+            delivered = deliver(&collector, arriving, &mut progress, state, source.follow) => delivered,
             _ = async { (interrupted().await, tokio::time::sleep(GRACE).await) } => Err(anyhow!("interrupted")),
         }
     };
@@ -105,7 +108,7 @@ pub(super) async fn export(mut source: Source, options: Options) -> anyhow::Resu
     ensure!(rejected_spans == 0, "the collector accepted {accepted} and rejected {rejected_spans}");
     ensure!(
         progress.times_overtaken == began.times_overtaken,
-        "retention removed traces before they were sent; {accepted} were"
+        "a write-off or retention removed traces before they were sent; {accepted} were"
     );
     eprintln!("The collector accepted {accepted}.");
     Ok(())
@@ -116,19 +119,21 @@ async fn deliver(
     mut pages: mpsc::Receiver<ExportPage>,
     progress: &mut Progress,
     state: Option<&Path>,
+    follow: bool,
 ) -> anyhow::Result<()> {
     while let Some(page) = pages.recv().await {
         let before = progress.clone();
         let delivery = collector.deliver(&page.traces).await?;
-        if page.overtaken {
-            tracing::warn!("retention removed traces before they were sent");
-        }
         progress.after = Some(page.next.to_string());
         progress.accepted_spans += delivery.accepted_spans;
         progress.rejected_spans += delivery.rejected_spans;
         progress.times_overtaken += u64::from(page.overtaken);
         if *progress != before {
             save(state, progress)?;
+        }
+        // A follower has no end at which it could tell of the gap. Its next run begins beyond it.
+        if page.overtaken && follow {
+            break;
         }
     }
     Ok(())
@@ -144,6 +149,12 @@ fn parse_headers(text: &str) -> anyhow::Result<HeaderMap> {
     };
     let pairs = text.split(',').filter(|pair| !pair.trim().is_empty());
     pairs.map(header).collect::<Option<_>>().context("the collector's headers are not a list of name=value")
+}
+
+/// Saving replaces a file, and would replace a link to it instead. The file need not exist yet.
+fn target_of_links(path: PathBuf) -> Option<PathBuf> {
+    let target = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    std::iter::successors(Some(path), target).take(LINKS_MAX).last()
 }
 
 /// Two runs from one place would each send everything. The state itself is replaced, so it cannot hold the lock.

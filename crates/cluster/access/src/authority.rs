@@ -50,19 +50,26 @@ pub fn is_host(host: &str) -> bool {
     rustls::pki_types::ServerName::try_from(host).is_ok()
 }
 
-fn authority_params(name: &str) -> CertificateParams {
-    let mut params = CertificateParams::default();
+/// The library's own begin in 1975, and a machine that has lost the time starts in 1970.
+fn timeless_params(hosts: Vec<String>) -> Result<CertificateParams> {
+    let mut params = CertificateParams::new(hosts)?;
+    params.not_before = rcgen::date_time_ymd(1970, 1, 1);
+    Ok(params)
+}
+
+fn authority_params(name: &str) -> Result<CertificateParams> {
+    let mut params = timeless_params(Vec::new())?;
     params.distinguished_name.push(DnType::CommonName, name);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    params
+    Ok(params)
 }
 
 impl Generation {
     fn new() -> Result<Self> {
         let (name, key) = (format!("reqpath cluster {:08x}", rand::random::<u32>()), KeyPair::generate()?);
         let token = |role: Role| (role, format!("reqpath_{}_{}", role.name(), hex::encode(rand::random::<[u8; 32]>())));
-        let certificate = authority_params(&name).self_signed(&key)?.pem();
+        let certificate = authority_params(&name)?.self_signed(&key)?.pem();
         Ok(Self { name, certificate, key: key.serialize_pem(), tokens: Role::ALL.map(token).into() })
     }
 }
@@ -111,12 +118,12 @@ impl Authority {
     /// `host` is a DNS name or an IP address. The certificate never expires, so that no date or wrong clock can stop
     /// a cluster; [`rotate`](Self::rotate) withdraws it.
     pub fn issue_node(&self, host: &str) -> Result<NodeCredentials> {
-        let mut params = CertificateParams::new([host.to_owned()])?;
+        let mut params = timeless_params(vec![host.to_owned()])?;
         params.distinguished_name.push(DnType::CommonName, "reqpath node");
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
-        let issuer = Issuer::new(authority_params(&self.current.name), KeyPair::from_pem(&self.current.key)?);
+        let issuer = Issuer::new(authority_params(&self.current.name)?, KeyPair::from_pem(&self.current.key)?);
         let key = KeyPair::generate()?;
         let tokens = self.trusted().flat_map(|generation| &generation.tokens);
         Ok(NodeCredentials {
@@ -125,5 +132,27 @@ impl Authority {
             authorities: self.certificates(),
             token_digests: tokens.map(|(role, token)| (files::digest(token), *role)).collect(),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::pki_types::pem::PemObject;
+    use rustls::pki_types::{CertificateDer, UnixTime};
+    use rustls::server::WebPkiClientVerifier;
+
+    use super::*;
+
+    #[test]
+    fn a_nodes_certificate_holds_from_the_first_second_of_1970() {
+        let issued = Authority::new().unwrap().issue_node("127.0.0.1").unwrap();
+        let parse = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(parse(&issued.authorities)).unwrap();
+        #[expect(deprecated, reason = "it is the provider that nodes use")]
+        let provider = rustls::crypto::ring::default_provider();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.into()).build().unwrap();
+        let now = UnixTime::since_unix_epoch(std::time::Duration::ZERO);
+        verifier.verify_client_cert(&parse(&issued.certificate), &[], now).unwrap();
     }
 }

@@ -127,12 +127,13 @@ impl Blobs {
         self.node.found_full.lock().is_some_and(|found| found.elapsed() < FULL_FOR)
     }
 
-    /// Why the S3-compatible store fails this node's writes or reads, if it has for some seconds.
+    /// Why some of this node's puts, or its reads from the S3-compatible store, have failed for some seconds.
     pub fn store_fault(&self) -> Option<String> {
-        self.node.store_writes.cause().or_else(|| self.node.store_reads.cause())
+        let of_reads = || self.node.store_reads.cause().map(|cause| format!("the S3 store fails reads: {cause}"));
+        self.put_fault().or_else(|| self.node.store_writes_by_size.cause()).or_else(of_reads)
     }
 
-    /// The same of its writes alone. It is tried again until it takes one, so this ends soon after the fault.
+    /// Why the store takes none of its writes. It is tried again until it takes one, so this ends soon after the fault.
     pub fn store_write_fault(&self) -> Option<String> {
         self.node.store_writes.cause()
     }

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::bucket::{Bucket, Folder};
 use crate::cache::Cache;
-use crate::outage::Outage;
+use crate::outage::{Outage, OutagesBySize};
 use crate::shelf::Shelf;
 use crate::{BlobId, BlobTable, BlobsConfig, Registry};
 
@@ -29,6 +29,7 @@ pub(crate) struct Node {
     pub shelf: Shelf,
     pub bucket: Option<Bucket>,
     pub store_writes: Outage,
+    pub store_writes_by_size: OutagesBySize,
     pub store_reads: Outage,
     /// Full disks are left out.
     pub puts: Outage,
@@ -64,6 +65,7 @@ impl Node {
             shelf,
             bucket,
             store_writes: Outage::default(),
+            store_writes_by_size: OutagesBySize::default(),
             store_reads: Outage::default(),
             puts: Outage::default(),
             found_full: Mutex::default(),

@@ -68,6 +68,26 @@ impl Outage {
     }
 }
 
+/// Of writes, by the power of two of their size. A store, or a proxy before it, may refuse only large ones.
+#[derive(Default)]
+pub(crate) struct OutagesBySize([Outage; 32]);
+
+impl OutagesBySize {
+    pub async fn watch(&self, bytes: u64, write: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+        let size = (bytes.max(1).ilog2() as usize).min(self.0.len() - 1);
+        self.0[size].watch(write, &[]).await.inspect(|()| self.0[..size].iter().for_each(Outage::end))
+    }
+
+    pub fn end(&self) {
+        self.0.iter().for_each(Outage::end);
+    }
+
+    pub fn cause(&self) -> Option<String> {
+        let (size, cause) = self.0.iter().enumerate().find_map(|(size, outage)| Some((size, outage.cause()?)))?;
+        Some(format!("the S3 store fails writes of over {} bytes: {cause}", 1_u64 << size))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::future::{pending, ready};
@@ -75,6 +95,20 @@ mod tests {
     use tokio::time::{sleep, timeout};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn small_writes_that_pass_do_not_hide_large_ones_that_fail() {
+        let outages = OutagesBySize::default();
+        for _ in 0..2 {
+            assert_eq!(outages.cause(), None);
+            outages.watch(3 << 20, ready(Err(io::Error::other("too large")))).await.unwrap_err();
+            outages.watch(1000, ready(Ok(()))).await.unwrap();
+            sleep(FAILING_FOR_MIN).await;
+        }
+        assert_eq!(outages.cause().unwrap(), "the S3 store fails writes of over 2097152 bytes: too large");
+        outages.watch(5 << 20, ready(Ok(()))).await.unwrap();
+        assert_eq!(outages.cause(), None);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_store_is_failing_once_its_errors_or_its_silence_have_lasted_and_until_it_answers() {

@@ -151,6 +151,18 @@ impl Node {
         Placement::new(&peers).ranked(id, grade).into_iter().cloned().collect()
     }
 
+    async fn store_in_bucket(&self, file: &BlobFile) -> std::io::Result<()> {
+        let was_down = self.store_writes.cause().is_some();
+        let write = self.store_writes.watch(async { self.bucket_folder()?.write(file).await }, &[]);
+        self.store_writes_by_size.watch(file.bytes(), write).await?;
+        // What failed along with every write may not be asked again for a while.
+        if was_down {
+            self.store_writes_by_size.end();
+            self.store_reads.end();
+        }
+        Ok(())
+    }
+
     async fn store_on(
         self: &Arc<Self>,
         class: Class,
@@ -160,8 +172,7 @@ impl Node {
     ) -> Result<(), String> {
         let (id, bytes) = (file.id, file.bytes());
         if peer.id == BUCKET {
-            let write = async { self.bucket_folder()?.write(file).await };
-            return self.store_writes.watch(write, &[]).await.map_err(|cause| cause.to_string());
+            return self.store_in_bucket(file).await.map_err(|cause| cause.to_string());
         }
         if peer.id == self.id {
             let (node, file) = (self.clone(), file.clone());

@@ -39,11 +39,15 @@ pub(crate) fn is_drained(catalog: &Catalog, node: NodeId) -> bool {
     })
 }
 
-pub(crate) fn obstacle_to_draining(catalog: &Catalog) -> Option<String> {
+pub(crate) fn obstacle_to_draining(catalog: &Catalog, node: NodeId) -> Option<String> {
     let peers = catalog.peers();
     let down = Vec::from_iter(peers.iter().filter(|peer| !peer.up && !peer.draining).map(|peer| peer.id.to_string()));
-    (lacks_takers(&peers) && !catalog.read(|state| state.blobs.has_blobs_in_bucket())).then(|| match down.join(", ") {
-        none if none.is_empty() => "No node is left to take its copies. Add or resume one.".into(),
-        down => format!("Too few nodes can take its copies. Add one, or start or remove those that are down: {down}."),
+    (lacks_takers(&peers) && !catalog.read(|state| state.blobs.is_drained(node, &peers))).then(|| {
+        match down.join(", ") {
+            none if none.is_empty() => "No node is left to take its copies. Add or resume one.".into(),
+            down => {
+                format!("Too few nodes can take its copies. Add one, or start or remove those that are down: {down}.")
+            }
+        }
     })
 }

@@ -103,7 +103,7 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
                 return Err((StatusCode::CONFLICT, format!("node {node} was resumed, so it stays")));
             }
             match (is_drained(catalog, node), then_remove) {
-                (false, _) => Ok(draining(catalog)),
+                (false, _) => Ok(draining(catalog, node)),
                 (true, false) => Ok(Outcome::Done),
                 (true, true) => Box::pin(obey(catalog, Order::Remove { node, force: false })).await,
             }
@@ -160,11 +160,11 @@ async fn has_never_worked(catalog: &Catalog, node: NodeId) -> Result<bool, Refus
 
 async fn drain(catalog: &Catalog, node: NodeId) -> Result<Outcome, Refusal> {
     commit(catalog, Command::Drain(node, true)).await?;
-    Ok(if is_drained(catalog, node) { Outcome::Done } else { draining(catalog) })
+    Ok(if is_drained(catalog, node) { Outcome::Done } else { draining(catalog, node) })
 }
 
-fn draining(catalog: &Catalog) -> Outcome {
-    Outcome::Draining { obstacle: obstacle_to_draining(catalog) }
+fn draining(catalog: &Catalog, node: NodeId) -> Outcome {
+    Outcome::Draining { obstacle: obstacle_to_draining(catalog, node) }
 }
 
 async fn commit(catalog: &Catalog, command: Command) -> Result<Outcome, Refusal> {

@@ -35,3 +35,12 @@ async fn a_node_that_is_slow_but_alive_is_left_to_answer() {
     client(&[&one.url, &other.url]).status().await.unwrap();
     assert_eq!(asked.load(Relaxed), 1);
 }
+
+#[tokio::test]
+async fn a_silent_node_is_passed_over_for_one_that_only_reads() {
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let routes = Router::new().route("/api/v1/status", get(async || Json(Status::default())));
+    let reader = Server::of(routes.route("/ready", get(async || axum::http::StatusCode::SERVICE_UNAVAILABLE))).await;
+    let client = client(&[&format!("http://{}", silent.local_addr().unwrap()), &reader.url]);
+    tokio::time::timeout(Duration::from_secs(10), client.status()).await.unwrap().unwrap();
+}

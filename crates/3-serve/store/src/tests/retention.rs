@@ -286,3 +286,15 @@ fn thinning_a_large_segment_reads_little_of_it_and_keeps_the_same() {
     assert!(sparse.bytes == whole.bytes && sparse.summary.traces > 0);
     assert!(source.1.into_inner() < segment.summary.bytes / 2);
 }
+
+#[test]
+fn what_is_kept_after_a_write_off_stays_kept_through_a_merge_across_it() {
+    let mut rig = Rig::filled(33);
+    let lost = rig.table().visible().nth(2).unwrap();
+    rig.apply(rig.prepare(&Job { action: Action::Drop, inputs: vec![lost] }));
+    let before = rig.table().kept_since_ns(rig.now_ns);
+    rig.apply(rig.prepare(&Job { action: Action::Merge, inputs: rig.table().visible().take(10).collect() }));
+    for (since_ns, before_ns) in rig.table().kept_since_ns(rig.now_ns).into_iter().zip(before) {
+        assert!(since_ns > Some(lost.sealed_ns.max) && since_ns <= before_ns);
+    }
+}

@@ -44,7 +44,7 @@ pub(crate) fn start(node: &Arc<Node>) -> JoinSet<()> {
 async fn keep_trying_failed_store(node: Arc<Node>) {
     loop {
         sleep(TICK).await;
-        if node.store_writes.cause().is_some() {
+        if node.store_writes.cause().or(node.puts.cause()).is_some() {
             let _ = node.put(Class::Bulk, Claim::Freeing, Vec::new()).await;
         }
     }

@@ -45,6 +45,7 @@ fn puts_that_keep_failing_are_named_until_one_succeeds() {
         for has_lasted in [false, true] {
             assert!(cluster.put(0, &content(0, 10)).await.is_err());
             assert_eq!(cluster.nodes[0].put_fault().is_some(), has_lasted);
+            assert_eq!(cluster.nodes[0].store_fault().is_some(), has_lasted);
             wait(11).await;
         }
         cluster.hosts.iter().for_each(|host| host.disk.set_failing(false));

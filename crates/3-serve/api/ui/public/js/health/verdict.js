@@ -58,7 +58,7 @@ function troublesOf({ nodes, agents, storage, ledger, lag_ms, now_ns }, instance
   const troubles = tallies
     .filter(([found]) => found > 0)
     .map(([found, noun, state]) => `${counted(found, noun)} ${state}`);
-  if (storage.store_fault) troubles.unshift("The S3 store is failing");
+  if (storage.store_fault) troubles.unshift("Storage is failing");
   return lag_ms > LAG_MS_MAX ? [...troubles, `linking ${duration(lag_ms * 1e6)} behind`] : troubles;
 }
 
