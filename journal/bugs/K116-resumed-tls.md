@@ -34,3 +34,5 @@ PostgreSQL's logins for tickets, after one session had timed out.
 calls joined to the next. The same packets are a ticket's between the two parts of one request:
 `known_issue_a_first_response_of_just_a_tickets_size_is_lost_on_a_resumed_session`. The first ticket of each size can
 still pass for a response: `known_issue_a_lone_ticket_of_a_new_size_makes_a_slow_call_look_instant`.
+Its packets are those of a server that sends no ticket, answers at once and says more later. They part only at that later record,
+after the span has had to be reported. That record is counted as `unparsed_bytes`.

@@ -29,10 +29,13 @@ when each SYN passed, and 400 of 400 brief connections then had their owner. But
 under another process. On a shaped link an independent tester (a model) saw up to 397 of 9,600 calls vanish uncounted,
 and others go to bystanders. A forking server also gained a second name. A counted guess is the lesser fault.
 
-**Tried.** Calls that overlap evenly have the very records of calls that take turns, after one request in two parts. Either half of
+**Tried.** Calls that overlap evenly have the very records of calls that take turns, after one request in two parts.
+Two that overlap from the first bytes seen have those of one call whose ends always write a head and then a body. No rule on
+packets can be right for both of either pair. A count of such turns would be a count of Python's every call. Either half of
 the sign alone would silence every client or server that writes a header and then a body. Giving no spans until a
 connection has proved itself would blind the agent to every database pool after its own restart, and was not built.
 
 **Test.** `overlapping_calls_on_an_old_tls_connection_give_no_span_until_they_take_turns_again`. "brief connections" in
-`capture/checks/owners.py` and `known_issue_calls_that_overlap_evenly_on_an_old_tls_connection_give_false_spans` expect
+`capture/checks/owners.py`, `known_issue_calls_that_overlap_evenly_on_an_old_tls_connection_give_false_spans` and
+`known_issue_calls_that_overlap_from_the_first_bytes_seen_of_an_old_tls_connection_give_a_false_span` expect
 the faults that are left.

@@ -83,9 +83,14 @@ impl Alpn {
         self.is_resumed && TICKET_WRAPPING_BYTES.iter().any(fits)
     }
 
+    /// Whether a hidden message has the size of Java's Finished.
+    pub fn is_padded_finished(&self, bytes: usize) -> bool {
+        self.finished_bytes > 0 && bytes == self.finished_bytes + PADDING_BYTES
+    }
+
     /// Whether a server whose Finished hides this much is Java's, which goes on to send one ticket of any size.
     pub fn promises_ticket(&self, finished_bytes: usize) -> bool {
-        self.takes_tickets && finished_bytes == self.finished_bytes + PADDING_BYTES
+        self.takes_tickets && self.is_padded_finished(finished_bytes)
     }
 
     /// Takes the size of what a TLS 1.3 record hides.
@@ -93,7 +98,7 @@ impl Alpn {
         let is_first = !std::mem::replace(&mut self.has_spoken[role as usize], true);
         let begins_turn = self.speaker.replace(role) != Some(role);
         self.turns = self.turns.saturating_add(begins_turn.into());
-        if is_first && role == Role::Client && bytes == self.finished_bytes + PADDING_BYTES {
+        if is_first && role == Role::Client && self.is_padded_finished(bytes) {
             self.client_padding_bytes = PADDING_BYTES;
         }
         let bytes = bytes.saturating_sub(if role == Role::Client { self.client_padding_bytes } else { 0 });

@@ -19,6 +19,8 @@ const APPLICATION_DATA: u8 = 23;
 const OVERHEAD_BYTES: usize = 17;
 const ALERT_BYTES: usize = 2 + OVERHEAD_BYTES;
 const FINISHED_BYTES: [usize; 2] = [4 + 32 + OVERHEAD_BYTES, 4 + 48 + OVERHEAD_BYTES];
+/// Java's `SSLSocket` may send this in a packet of its own, and its Finished in the next.
+const PADDED_EMPTY_CERTIFICATE_BYTES: usize = 8 + PADDING_BYTES + OVERHEAD_BYTES;
 /// EncryptedExtensions and Finished.
 const RESUMED_FLIGHT_RECORDS: u8 = 2;
 /// Java's ticket holds the whole session. The first part of a slow response is mostly smaller.
@@ -59,6 +61,8 @@ pub(crate) struct Tls {
     is_tls13: bool,
     alpn: Alpn,
     has_asked: bool,
+    /// The client's Finished was Java's.
+    client_pads: bool,
     /// How many hidden records the server sent before the client's Finished.
     flight_records: u8,
     /// The size of the last of those.
@@ -103,17 +107,28 @@ impl Tls {
             (Phase::Hello, CHANGE_CIPHER_SPEC) => (Phase::CipherChanged, false),
             (_, HANDSHAKE) if is_client_hello(record) => (Phase::Hello, false),
             (Phase::CipherChanged, HANDSHAKE) => (Phase::Talking, false),
+            (Phase::CipherChanged, APPLICATION_DATA) if body_bytes == PADDED_EMPTY_CERTIFICATE_BYTES => {
+                (Phase::CipherChanged, false)
+            }
             (Phase::Finishing { until_ns }, APPLICATION_DATA) if until_ns != now_ns => {
                 (Phase::Tickets { first: None }, !finished)
             }
             (Phase::Hello | Phase::CipherChanged | Phase::Finishing { .. }, APPLICATION_DATA) => {
-                (if finished { Phase::Tickets { first: None } } else { Phase::Finishing { until_ns: now_ns } }, false)
+                self.client_pads = self.alpn.is_padded_finished(body_bytes.saturating_sub(OVERHEAD_BYTES));
+                let is_last = finished || self.client_pads;
+                (if is_last { Phase::Tickets { first: None } } else { Phase::Finishing { until_ns: now_ns } }, false)
             }
             (phase, kind) => (phase, kind == APPLICATION_DATA),
         };
         self.phase = phase;
         self.is_tls13 |= matches!(phase, Phase::Tickets { .. });
         is_request
+    }
+
+    /// Whether a client's record is Java's alert, unless it may be the end of a request.
+    fn is_padded_goodbye(&self, body_bytes: usize, calls: &Calls) -> bool {
+        let is_between_calls = calls.open.front().is_none_or(Call::is_settling);
+        self.client_pads && body_bytes == ALERT_BYTES + PADDING_BYTES && is_between_calls
     }
 
     fn may_be_last_word(&self, body_bytes: usize) -> bool {
@@ -220,6 +235,10 @@ impl Protocol for Tls {
         } else if role == Role::Server {
             let quiet_ns = if is_data { self.server_record(body_bytes, calls) } else { None };
             self.passing = quiet_ns.map(|quiet_ns| (length as u64, quiet_ns));
+        } else if self.is_padded_goodbye(body_bytes, calls) {
+            // Some servers answer it.
+            calls.finish_settling();
+            calls.count_unparsed(length as u64);
         } else if self.client_record(record, body_bytes, head.at.time_ns) && !is_alert {
             let is_first = !std::mem::replace(&mut self.has_asked, true);
             if is_first && matches!(self.alpn.http2, Http2::Possible | Http2::Unseen) {

@@ -367,6 +367,56 @@ fn the_lone_ticket_of_java_is_no_response() {
     }
 }
 
+/// Two calls by Java's `SSLSocket`, whose flight and first request come in packets with records of these sizes.
+fn calls_of_java(packets: &[&[usize]]) -> Recording {
+    let mut recording = hellos(&[], b"\0\x2b\0\x02\x03\x04");
+    recording.answer([data(55), data(844), data(297), data(85)].concat()).ask(record(20, &[1]));
+    for sizes in packets {
+        recording.ask(sizes.iter().flat_map(|bytes| data(*bytes)).collect::<Vec<_>>());
+    }
+    recording.wait_ms(19).answer(data(73)).ask(data(85)).wait_ms(29).answer(data(73));
+    recording
+}
+
+#[test]
+fn the_padded_finished_of_java_ends_its_flight_and_is_no_call() {
+    // 41 is an empty certificate, and 844 and 297 are a certificate and its proof. `SSLEngine` joins those to the Finished.
+    for packets in [
+        &[&[85, 96][..]][..],
+        &[&[85], &[85]],
+        &[&[41, 85, 96]],
+        &[&[41], &[85], &[96]],
+        &[&[844, 297, 85, 96]],
+        &[&[1160], &[96]],
+    ] {
+        assert_eq!(calls_of_java(packets).read().durations_ms(Kind::Client), [20, 30], "{packets:?}");
+    }
+}
+
+/// These are also the records of a flight in one record, and then a request in three.
+#[test]
+#[should_panic(expected = "a certificate's proof is taken for a request")]
+fn known_issue_a_flight_with_a_certificate_in_a_packet_for_each_record_begins_the_first_call() {
+    let durations_ms = calls_of_java(&[&[844], &[297], &[85], &[96]]).read().durations_ms(Kind::Client);
+    assert_eq!(durations_ms, [20, 30], "a certificate's proof is taken for a request");
+}
+
+#[test]
+fn the_padded_goodbye_of_java_is_no_call_if_it_is_answered_or_the_close_is_slow() {
+    for wait_ms in [0, 600] {
+        let mut recording = calls_of_java(&[&[85], &[96]]);
+        recording.ask(data(35)).answer(data(120)).ask(data(35)).wait_ms(wait_ms).send(CLIENT, Flag::Fin, b"");
+        let found = recording.read();
+        assert_eq!((found.durations_ms(Kind::Client), found.unseen("unparsed_bytes")), (vec![20, 30], 205));
+    }
+    let mut recording = tls13_sized(&[], 900, 85);
+    recording.ask(data(96)).answer(data(73)).ask(data(35)).answer(data(120)).wait_ms(600);
+    assert_eq!(recording.read().durations_ms(Kind::Client), [1], "after a first call that no ticket came with");
+    let mut recording = calls_of_java(&[&[85], &[96]]);
+    let found = recording.ask(data(200)).ask(data(35)).wait_ms(8).answer(data(73)).read();
+    assert_eq!((found.durations_ms(Kind::Client), found.unseen("unparsed_bytes")), (vec![20, 30, 10], 0), "a body");
+}
+
 #[test]
 fn a_goodbye_after_the_servers_close_is_no_call() {
     // TLS 1.3's alert, Java's two padded ones, and PostgreSQL's or MySQL's last word.
@@ -521,4 +571,13 @@ fn known_issue_calls_that_overlap_evenly_on_an_old_tls_connection_give_false_spa
     // Each is answered 30 ms after it was sent, and so after the next.
     (0..5).for_each(|call| _ = recording.ask(data(200 + 50 * call)).wait_ms(9).answer(data(300)).wait_ms(9));
     assert!(recording.read().durations_ms(Kind::Client).iter().all(|ms| *ms == 30), "a span is no call's");
+}
+
+/// These are also the records of the first call of ends that always write in two parts.
+#[test]
+#[should_panic(expected = "a span is no call's")]
+fn known_issue_calls_that_overlap_from_the_first_bytes_seen_of_an_old_tls_connection_give_a_false_span() {
+    let mut recording = Recording::midway();
+    recording.ask(data(90)).wait_ms(19).ask(data(400)).wait_ms(19).answer(data(300)).wait_ms(19).answer(data(200));
+    assert!(recording.read().durations_ms(Kind::Client).iter().all(|ms| *ms == 40), "a span is no call's");
 }
