@@ -28,17 +28,48 @@ span, so such attempts are now remembered. And an error does not always end an a
 while `connect` still runs, and repeats the SYN. An attempt that then succeeded had failed in its span. Now the error
 for a first SYN counts only if no second follows.
 
-Our own check of real clients then once gave a connect two failed spans, on a busy machine. 120 more rounds did not. The guess is a socket that passed over its errors and met the next ones 4 s later, when its connection
-had been forgotten. A firewall that drops ICMP made that happen in 4 runs of 4. Quoted SYNs are now remembered for over a minute, and a look does not reopen an attempt that has just ended.
+Our own check of real clients then once gave a connect two failed spans, on a busy machine. Quoted SYNs are now remembered
+for over a minute. That was built on a wrong guess, a locked socket that passes over its error, but it mends the true cause.
+The kernel gives up on a neighbour after 3 s, just when a SYN is repeated. If the repeat falls between the error's making and
+its delivery, it waits for the next search and is quoted again 3 s after its socket has gone. These are 7,000 attempts to 100
+dead neighbours from two cores, with both builds watching:
+
+| What the kernel did | Attempts | With two spans before | After |
+| --- | --- | --- | --- |
+| Quoted the SYN at the attempt's end only | 6,607 | 0 | 0 |
+| Dropped it unquoted, so that the attempt lasted 6 s | 141 | 0 | 0 |
+| Quoted it again 3 s after the end | 252 | 86 | 0 |
+| Passed over an error, or counted `LockDroppedIcmps` | 0 | | |
+
+A firewall that drops ICMP does keep errors from sockets, and the agent sees them first. Behind a router a tester got 28 to 31
+failed spans for 10 attempts, and a failed span for 5 of 10 that later succeeded. Now an error ends an attempt only if its socket
+is not seen to go on, and a repeated SYN on the wire does not reopen one. Both runs give 10 true spans.
+
+The same tester found that a call on an open connection waits for the neighbour too: 21 of 30 had no span or count. Its packet
+is quoted in the kernel's message, and is now counted as `undelivered_packets`. A span from that would be up to 3 s late, and
+so lie in another request.
+
+In a container not even the message shows, as that passes over the container's own loopback: 3 of 3 attempts had no span or
+count. Only its repeated ARP requests and neighbour solicitations reach the host, and they are now counted. Its sockets could be
+read from `/proc/PID/net/tcp`, but that walks the kernel's whole table for each container at each look. Once the budget ran out,
+an attempt whose machine came back would get a false failure, so that was not built.
 
 **Cost.** After such an error the host's watermark waits up to 1.2 s. One list of neighbours for each report, and
 up to 2% of a core while one is silent.
 
 **Test.** `an_icmp_error_fails_an_attempt_to_connect`,
 `an_attempt_that_goes_on_after_an_icmp_error_ends_as_its_next_syn_does`,
-`an_icmp_error_that_comes_after_the_client_has_given_up_is_no_second_attempt`, and the five checks of neighbours in
-`capture/checks/changes.py`.
+`an_icmp_error_that_comes_after_the_client_has_given_up_is_no_second_attempt`, `a_syn_that_shows_again_long_after_its_icmp_error_is_no_second_attempt`,
+`a_request_that_shows_only_in_an_icmp_error_is_counted`, and the six checks of neighbours in `capture/checks/changes.py`.
+The last two tests and two of the checks were seen to fail first.
 
-**Left.** Where no look saw the socket, as in a file, a container or behind the host's NAT, the span has no length and is
-dated at the message. No packet holds the earlier time:
-`known_issue_an_attempt_that_shows_only_in_an_icmp_error_is_dated_at_that`.
+**Left.** Where no look saw the socket, as in a file, or behind a dead gateway or the host's NAT, the span has no length and is
+dated at the message. No packet holds the earlier time, since ARP dates only the first attempt of each search:
+`known_issue_an_attempt_that_shows_only_in_an_icmp_error_is_dated_at_that`. Behind a gateway that came back, 1 of 60 attempts
+had failed though its span did not, probably as its repeated SYN was answered after its socket had gone.
+Where the socket cannot be seen, an attempt that passes over an error fails at that error, whatever follows.
+Behind the host's source NAT, an attempt whose SYN is on the wire just as its neighbour is lost is seen under both addresses. One or two
+of 440 then had two failed spans, or a failed one though they succeeded. That has no test.
+
+The two counts give no spans and mark no trace: `known_issue_a_request_that_shows_only_in_an_icmp_error_has_no_span`, and
+"a container's dead neighbour" in `changes.py`.

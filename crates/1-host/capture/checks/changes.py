@@ -1,6 +1,7 @@
 """Checks that a live agent follows what changes under it: addresses, interfaces, programs and listeners."""
 
 import json
+import re
 import sys
 import time
 from collections import Counter
@@ -143,14 +144,48 @@ def a_client_gives_up_on_a_dead_neighbour(host: Host) -> None:
 
 
 def a_socket_passes_over_the_error_for_a_dead_neighbour(host: Host) -> None:
-    """The kernel does that by chance while the socket is locked. Here a firewall keeps every error from it."""
+    """A firewall keeps every error from it."""
     host.run("nft", "table ip deaf { chain input { type filter hook input priority 0; ip protocol icmp drop; }; }")
     try:
         with serving(host, {}):
             host.run("curl", "--silent", "--connect-timeout", 8, "198.18.0.81", check=False)
+            wait_for("a span", lambda: (host.folder / "spans.jsonl").read_text())
     finally:
         host.run("nft", "delete table ip deaf")
-    expect([span["status"] for span in read_spans(host.folder / "spans.jsonl")], [65002], "attempts")
+    spans = read_spans(host.folder / "spans.jsonl")
+    found = [(span["status"], span.get("end_ns", 0) - span["start_ns"] > 4e9) for span in spans]
+    expect(found, [(65002, True)], "attempts, and whether each outlasted its first error")
+
+
+def a_client_gives_up_while_the_path_is_cut(hosts: dict[str, Host]) -> None:
+    """Its FIN waits behind its request. Another client waits until the path is back."""
+    client, server, spans = hosts["client"], hosts["server"], hosts["client"].folder / "spans.jsonl"
+    requests = "tcp dport 8000 tcp flags & psh == psh drop"
+    server.run("nft", f"table ip cut {{ chain input {{ type filter hook input priority 0; {requests}; }}; }}")
+    with serving(client, {}):
+        patient = client.start("patient", "curl", "--silent", "--fail", "server:8000/items")
+        client.run("curl", "--silent", "--max-time", 3, "server:8000/orders", check=False)
+        left_ns = time.time_ns()
+        time.sleep(2)
+        server.run("nft", "delete table ip cut")
+        expect(patient.child.wait(), 0, "curl's status")
+    found = {(span["method"], span.get("error"), span.get("end_ns", left_ns) < left_ns) for span in read_spans(spans)}
+    expect(
+        found, {("GET /orders", True, True), ("GET /items", False, False)}, "failed, and ended before the first left"
+    )
+
+
+def a_containers_neighbour_is_dead(hosts: dict[str, Host]) -> None:
+    """Known issue: its attempts have no spans. They are counted."""
+    pod, machine = hosts["pod"], hosts[sandbox.SWITCH]
+    pod.ip("address add fd00::3/64 dev eth0 nodad")
+    pod.ip("neighbour flush all")
+    for address, count in [("server", []), ("198.18.0.82", ["2"]), ("[fd00::82]", ["2"])]:
+        agent = machine.start_agent(REQPATH, "--out", machine.folder / "spans.jsonl")
+        pod.run("curl", "--silent", f"{address}:8000/orders", check=False)
+        summary = agent.stop()
+        expect(re.findall(r"(\d+) (?:unanswered_neighbour_requests|unreadable_packets)", summary), count, summary)
+        expect(": 0 spans" in summary, bool(count), summary)
 
 
 def call_late_neighbour(hosts: dict[str, Host], address: str) -> list[tuple[str, bool | None]]:
@@ -278,6 +313,7 @@ def main() -> None:
         "a dead neighbour": lambda: a_neighbour_on_a_named_interface_is_dead(hosts["client"]),
         "a dead neighbour, given up": lambda: a_client_gives_up_on_a_dead_neighbour(hosts["client"]),
         "a dead neighbour, unheard": lambda: a_socket_passes_over_the_error_for_a_dead_neighbour(hosts["client"]),
+        "a cut path": lambda: a_client_gives_up_while_the_path_is_cut(hosts),
         "a late neighbour": lambda: a_neighbour_answers_late(hosts),
         "a late neighbour, behind translation": lambda: a_neighbour_answers_late_behind_translation(hosts),
         "an interface made again": lambda: an_interface_is_made_again(hosts),
@@ -289,6 +325,7 @@ def main() -> None:
         "a lost spool": lambda: a_spool_is_lost(folder),
         "a slow disk": lambda: the_spools_disk_is_slow(folder),
         "a pod's start and restart": lambda: a_pod_starts_by_script_and_restarts(hosts),
+        "a container's dead neighbour": lambda: a_containers_neighbour_is_dead(hosts),
     })  # fmt: skip
 
 

@@ -15,6 +15,8 @@ const PROVISIONAL_OWNERS_NS: i64 = SECOND_NS;
 /// A first SYN is repeated after a second, on a timer that may be late by an eighth.
 const REPEAT_NS_MIN: i64 = 500 * MILLISECOND_NS;
 const REPEAT_NS_MAX: i64 = 1200 * MILLISECOND_NS;
+/// Linux first repeats data after this long. From then on it sends nothing else, not even a FIN, until it hears back.
+const FIRST_TIMEOUT_NS: i64 = 200 * MILLISECOND_NS;
 /// The kernel waits 3 s for a neighbour, unless it is told otherwise.
 pub(crate) const UNSENT_NS_MAX: i64 = 10 * SECOND_NS;
 
@@ -55,6 +57,8 @@ pub(crate) struct Connection {
     dialling_ns: Option<i64>,
     /// When the socket was found to have gone, if `failure` rests on that.
     abandoned_ns: Option<i64>,
+    /// While the client has sent data and the server nothing since, when the client is last known to have waited.
+    unheard_ns: Option<i64>,
     /// It is known only from its socket, and `syn_seq` is made up.
     is_unsent: bool,
     phase: Phase,
@@ -95,6 +99,7 @@ impl Connection {
             failure: None,
             dialling_ns: None,
             abandoned_ns: None,
+            unheard_ns: None,
             is_unsent: false,
             phase: if first.opens() { connecting } else { Phase::Open },
             syn_seq: first.opens().then_some(first.seq),
@@ -240,6 +245,11 @@ impl Connection {
                 self.owners(identity);
                 return self.open_connect_span(&mut harvest.findings);
             }
+            // The error is captured before the host's firewall, which may keep it from the socket.
+            if segment.icmp_error.is_some() && identity.is_dialling(self.pair()) == Some(true) {
+                self.dialling_ns = Some(segment.time_ns);
+                return;
+            }
         }
         if !segment.opens() {
             if !self.opened && !segment.reset {
@@ -259,6 +269,11 @@ impl Connection {
         }
         // A bare acknowledgement may have overtaken its data on the way into a merged file, so it proves no loss.
         let has_data = segment.wire_bytes() > 0 && !segment.reset;
+        if sender != self.conversation.client() {
+            self.unheard_ns = None;
+        } else if has_data {
+            self.unheard_ns.get_or_insert(segment.time_ns + FIRST_TIMEOUT_NS);
+        }
         let proves_loss = has_data || segment.fin || segment.reset || self.directions[to].waiting_since_ns().is_some();
         if proves_loss && (self.owners.is_some() || has_data) && self.is_watched(identity) {
             if let Some(ack) = segment.ack {
@@ -339,6 +354,11 @@ impl Connection {
     /// A client that gives up an attempt to connect sends nothing, but its socket goes. The attempt ends when that was
     /// last seen, and so within the request that made it.
     pub fn watch_attempt(&mut self, now_ns: i64, identity: &mut dyn Identity) {
+        // A repeated SYN does not show while it waits for a neighbour.
+        if self.is_failure_due(now_ns) && self.abandoned_ns.is_none() && identity.is_dialling(self.pair()) == Some(true)
+        {
+            self.failure = None;
+        }
         if matches!(self.phase, Phase::Connecting { .. }) && self.failure.is_none() {
             let is_dialling = identity.is_dialling(self.pair());
             let seen_ns = std::mem::replace(&mut self.dialling_ns, (is_dialling == Some(true)).then_some(now_ns));
@@ -348,18 +368,31 @@ impl Connection {
         }
     }
 
+    /// No packet shows that a client gives up a call while the path is cut, but its socket does. The call ends when the
+    /// client was last seen to wait, as an attempt does.
+    pub fn watch_unheard_call(&mut self, now_ns: i64, identity: &mut dyn Identity, findings: &mut Findings) {
+        let Some(waited_ns) = self.unheard_ns.filter(|waited_ns| *waited_ns < now_ns) else { return };
+        self.unheard_ns = Some(now_ns);
+        let client = self.conversation.client();
+        let is_waiting =
+            !self.told_ended[client as usize] && self.conversation.open_calls().any(|call| call.for_client);
+        if is_waiting && identity.has_left_unheard(self.pair()) {
+            self.conversation.end(Ending::Closed(client), waited_ns, findings);
+        }
+    }
+
     /// Does what the passing of time calls for, and says whether the connection is still worth keeping.
     pub fn tick(&mut self, now_ns: i64, harvest: &mut Harvest) -> bool {
         let idle_ns = now_ns - self.active_ns;
         match self.phase {
-            _ if self.failed_ns().is_some_and(|at_ns| now_ns - at_ns > REPEAT_NS_MAX) => {
+            _ if self.is_failure_due(now_ns) => {
                 self.close(Ending::Unwatched, harvest);
                 return false;
             }
             // The only other sign that a client has given up is that its next SYN, due at twice the wait, never comes.
             Phase::Connecting { since_ns, .. }
                 if self.failure.is_none()
-                    && !(self.is_unsent && self.dialling_ns.is_some() && idle_ns < UNSENT_NS_MAX)
+                    && !(self.dialling_ns.is_some() && idle_ns < UNSENT_NS_MAX)
                     && idle_ns > (self.active_ns - since_ns) / 8 * 9 + SECOND_NS + SLOW_CONNECT_NS =>
             {
                 self.end_connecting(None, Some(Breakdown::TimedOut), &mut harvest.findings);
@@ -412,6 +445,10 @@ impl Connection {
     /// When its attempt to connect ended, unless that turns out to go on.
     pub fn failed_ns(&self) -> Option<i64> {
         self.failure.map(|(at_ns, _)| at_ns)
+    }
+
+    fn is_failure_due(&self, now_ns: i64) -> bool {
+        self.failed_ns().is_some_and(|at_ns| now_ns - at_ns > REPEAT_NS_MAX)
     }
 
     pub fn undecided_since_ns(&self) -> Option<i64> {

@@ -46,6 +46,11 @@ pub(crate) trait Identity {
         None
     }
 
+    /// Whether the client's socket is known to have been closed while it still held bytes that were not acknowledged.
+    fn has_left_unheard(&mut self, _pair: Pair) -> bool {
+        false
+    }
+
     /// The instances whose processes may have been given another name since the last time.
     fn take_renamed(&mut self) -> Vec<Instance> {
         Vec::new()

@@ -105,8 +105,8 @@ impl<'a> Packet<'a> {
         })
     }
 
-    /// The SYN that this ICMP message quotes, if it says that the attempt has failed (RFC 792, 1812 and 4443).
-    pub fn rejected_syn(&self) -> Option<(Segment<'a>, Breakdown)> {
+    /// The segment that this ICMP message quotes, if it says that it cannot be delivered (RFC 792, 1812 and 4443).
+    pub fn rejected_segment(&self) -> Option<(Segment<'a>, Breakdown)> {
         let (ip_bytes, interface) = self.below_link()?;
         let (ip, _) = LaxIpSlice::from_slice(ip_bytes).ok()?;
         let breakdown = match (ip.payload().ip_number, ip.payload().payload) {
@@ -120,11 +120,7 @@ impl<'a> Packet<'a> {
             _ => return None,
         };
         let bytes = ip.payload().payload.get(ICMP_HEADER_BYTES..)?;
-        Packet { link: Link::Raw, bytes, interface, ..*self }
-            .segment()
-            .ok()
-            .filter(Segment::opens)
-            .map(|syn| (syn, breakdown))
+        Some((Packet { link: Link::Raw, bytes, interface, ..*self }.segment().ok()?, breakdown))
     }
 
     /// The IP packet, and the best that the frame tells of its interface.

@@ -34,7 +34,8 @@ pub(crate) struct Tracker<I> {
     /// Remote peers choose the keys, so the hash is seeded.
     connections: HashMap<Ends, Box<Connection>>,
     closed: Closed<2>,
-    /// The attempts that an ICMP error has quoted. One that passes over it repeats its SYN, up to about a minute apart.
+    /// The attempts that an ICMP error has quoted. A SYN that was repeated just then is quoted again seconds later, and
+    /// a socket that passes over the error repeats its SYN up to about a minute apart.
     rejected: Closed<70>,
     unsent: Unsent,
     memory_bytes: usize,
@@ -136,7 +137,14 @@ impl<I: Identity> Tracker<I> {
                     self.handle_segment(&segment);
                 }
             }
-            Err(Skipped::NotTcp) => packet.rejected_syn().into_iter().for_each(|(syn, how)| self.reject(&syn, how)),
+            Err(Skipped::NotTcp) => match packet.rejected_segment() {
+                Some((syn, how)) if syn.opens() => self.reject(&syn, how),
+                // It may have waited for a dead neighbour, and so be on no wire. When it was sent is unknown.
+                Some((data, Breakdown::TimedOut)) if data.wire_bytes() > 0 && self.is_wanted(&data) => {
+                    self.count("undelivered_packets", 1);
+                }
+                _ => {}
+            },
             Err(Skipped::Unreadable) => self.count("unreadable_packets", 1),
             Err(Skipped::Encrypted) => self.count("encrypted_tunnel_packets", 1),
         }
@@ -205,18 +213,17 @@ impl<I: Identity> Tracker<I> {
     fn reject(&mut self, syn: &Segment, breakdown: Breakdown) {
         let (ends, client) = ends_and_sender(syn);
         self.claim_unsent(syn);
-        let has_had_span = !self.connections.contains_key(&ends) && self.rejected.holds(ends, syn, client);
-        self.rejected.add(ends, Numbers::after_syn(syn, client));
         // That nobody was found may be told seconds after the client has given up.
         let is_abandoned = self.connections.get(&ends).is_some_and(|it| it.abandoned_ns(syn).is_some());
         let is_late = is_abandoned && breakdown == Breakdown::TimedOut;
-        if self.is_wanted(syn) && !is_late && !has_had_span {
+        if self.is_wanted(syn) && !is_late {
             self.handle_segment(syn);
             if self.connections.get(&ends).is_some_and(|connection| !connection.has_opened()) {
                 let (source, destination, icmp_error) = (syn.destination, syn.source, Some(breakdown));
                 self.handle_segment(&Segment { source, destination, syn: false, reset: true, icmp_error, ..*syn });
             }
         }
+        self.rejected.add(ends, Numbers::after_syn(syn, client));
     }
 
     fn handle_segment(&mut self, segment: &Segment) {
@@ -224,7 +231,8 @@ impl<I: Identity> Tracker<I> {
         let connection = match self.connections.get_mut(&ends) {
             Some(connection) if connection.numbers().fit(segment, sender) => connection,
             _ if (segment.syn || (segment.wire_bytes() > 0 && !segment.reset))
-                && !self.closed.holds(ends, segment, sender) =>
+                && !self.closed.holds(ends, segment, sender)
+                && !(segment.opens() && self.rejected.holds(ends, segment, sender)) =>
             {
                 self.open(segment);
                 self.connections.get_mut(&ends).expect("it was just opened")
@@ -335,6 +343,7 @@ impl<I: Identity> Tracker<I> {
                 connection.withdraw(since_ns - RING_LAG_NS, &mut self.harvest);
             }
             connection.watch_attempt(now_ns, &mut self.identity);
+            connection.watch_unheard_call(now_ns, &mut self.identity, &mut self.harvest.findings);
             let is_kept = connection.tick(now_ns, &mut self.harvest);
             collect(connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.waiting);
             self.memory_bytes += connection.memory_bytes();

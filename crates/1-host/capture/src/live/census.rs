@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use reqpath_records::{Endpoint, Kind};
 
 use super::clock::thread_time;
-use super::holders::{Budget, Holders};
+use super::holders::{Budget, Holders, LOOK_UP_TIME, RESERVE};
 use super::naming::is_sidecar;
 use super::programs::{Member, Program, Programs};
 use super::sockets::{Found, Listed, Sockets};
@@ -113,9 +113,21 @@ impl Census {
         self.containers.get(&end.ip()).filter(|_| !self.is_own_address(end.ip()))
     }
 
+    fn sockets_at(&self, local: Endpoint) -> Option<&Sockets> {
+        self.container(local).map_or(Some(&self.sockets), |container| container.sockets.as_deref())
+    }
+
     pub fn connection(&self, local: Endpoint, remote: Endpoint) -> Found {
-        let sockets = self.container(local).map_or(Some(&self.sockets), |container| container.sockets.as_deref());
-        sockets.map_or(Found::Gone, |sockets| sockets.connection(local, remote))
+        self.sockets_at(local).map_or(Found::Gone, |sockets| sockets.connection(local, remote))
+    }
+
+    /// For a look at a client's socket that can be done without.
+    pub fn spare_look(&mut self, client: Endpoint) -> Option<&Sockets> {
+        if !self.can_see(client.ip()) || self.budget().share_left() <= RESERVE {
+            return None;
+        }
+        self.budget().spend(LOOK_UP_TIME);
+        self.sockets_at(client)
     }
 
     /// The socket at one end of a connection whose server's address this host translates. The client's is the same on

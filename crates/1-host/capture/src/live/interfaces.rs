@@ -53,12 +53,12 @@ impl Interfaces {
         self.indexes.iter().filter(|index| **index != ABSENT && !earlier.contains(index)).count() as u64
     }
 
-    /// False for the host's own rejection of a SYN that was to leave by another interface.
+    /// False for the host's own rejection of a segment that was to leave by another interface.
     pub fn cover(&self, packet: &Packet) -> bool {
         // The filter lets no other TCP through, and the ring may hold packets of an interface that has gone since.
         self.indexes.is_empty()
             || self.indexes.contains(&packet.interface)
-            || packet.rejected_syn().is_none_or(|(syn, _)| self.addresses.contains(&syn.source.ip()))
+            || packet.rejected_segment().is_none_or(|(segment, _)| self.addresses.contains(&segment.source.ip()))
     }
 }
 

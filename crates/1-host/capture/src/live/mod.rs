@@ -19,6 +19,7 @@ mod scripts;
 mod senders;
 mod servers;
 mod sockets;
+mod solicitations;
 
 use std::fs::File;
 use std::io;
@@ -39,6 +40,7 @@ use self::interfaces::Interfaces;
 use self::neighbours::Neighbours;
 use self::owners::HostOwners;
 use self::ring::{BLOCK_TIMEOUT_MS, Ring};
+use self::solicitations::Solicitations;
 use crate::packet::Packet;
 use crate::tracker::Tracker;
 use crate::{BATCH_NS, Options, Report};
@@ -60,6 +62,7 @@ pub struct Capture {
     ring: Ring,
     interfaces: Interfaces,
     neighbours: Neighbours,
+    solicitations: Solicitations,
     /// For the SYNs and for their answers.
     handshakes: [Socket; 2],
     enters_containers: bool,
@@ -100,6 +103,7 @@ impl Capture {
             ring,
             interfaces,
             neighbours: Neighbours::open().context("cannot look up neighbours")?,
+            solicitations: Solicitations::default(),
             handshakes,
             enters_containers,
             tracker,
@@ -193,7 +197,11 @@ impl Capture {
                 if self.addresses_changed_ns.take_if(|changed_ns| time_ns >= *changed_ns).is_some() {
                     self.tracker.identity.forget_departed_addresses();
                 }
-                if self.interfaces.cover(&packet) {
+                let repeater = self.solicitations.repeater(packet.bytes, time_ns);
+                if repeater.is_some_and(|address| self.tracker.identity.is_container(address)) {
+                    self.tracker.count("unanswered_neighbour_requests", 1);
+                }
+                if !solicitations::is_arp(packet.bytes) && self.interfaces.cover(&packet) {
                     self.tracker.identity.see_interface(&packet);
                     self.tracker.handle(&Packet { time_ns, ..packet });
                 }

@@ -93,6 +93,10 @@ impl HostOwners {
         }
     }
 
+    pub fn is_container(&self, address: IpAddr) -> bool {
+        self.state.lock().census.container(Endpoint::new(address, 0)).is_some()
+    }
+
     pub fn see_new_addresses(&self) {
         self.state.lock().census.add_new_addresses();
     }
@@ -237,10 +241,12 @@ impl Identity for HostOwners {
 
     fn is_dialling(&mut self, pair: Pair) -> Option<bool> {
         let census = &mut self.state.lock().census;
-        (census.can_see(pair.client.ip()) && census.budget().share_left() > RESERVE).then(|| {
-            census.budget().spend(LOOK_UP_TIME);
-            census.connection(pair.client, pair.server) != Found::Gone
-        })
+        Some(census.spare_look(pair.client)?.connection(pair.client, pair.server) != Found::Gone)
+    }
+
+    fn has_left_unheard(&mut self, pair: Pair) -> bool {
+        let census = &mut self.state.lock().census;
+        census.spare_look(pair.client).is_some_and(|sockets| sockets.is_left_unheard(pair.client, pair.server))
     }
 
     fn take_renamed(&mut self) -> Vec<Instance> {

@@ -16,6 +16,7 @@ const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const TCP_ESTABLISHED: u8 = 1;
 const TCP_SYN_SENT: u8 = 2;
 const TCP_SYN_RECV: u8 = 3;
+const TCP_FIN_WAIT1: u8 = 4;
 const TCP_CLOSE: u8 = 7;
 const TCP_CLOSE_WAIT: u8 = 8;
 const TCP_LISTEN: u8 = 10;
@@ -30,6 +31,7 @@ const ANSWER_REPEATS: usize = HEADER_BYTES + 3;
 const ANSWER_PORTS: usize = HEADER_BYTES + 4;
 const ANSWER_ADDRESSES: usize = HEADER_BYTES + 8;
 const ANSWER_TIMER_MS: usize = HEADER_BYTES + 52;
+const ANSWER_UNACKNOWLEDGED: usize = HEADER_BYTES + 60;
 const ANSWER_INODE: usize = HEADER_BYTES + 68;
 
 /// What has become of a connection's socket.
@@ -96,6 +98,15 @@ impl Sockets {
         }
     }
 
+    /// Whether its process has closed it, and more than its FIN has yet to be acknowledged.
+    pub fn is_left_unheard(&self, local: Endpoint, remote: Endpoint) -> bool {
+        let is_so = |answer: &[u8]| {
+            (answer[ANSWER_STATE], word(answer, ANSWER_INODE)) == (TCP_FIN_WAIT1, 0)
+                && word(answer, ANSWER_UNACKNOWLEDGED) > 1
+        };
+        self.ask(local, remote, is_so) == Some(true)
+    }
+
     /// The connections with these local and remote ports, of which zero fits any. The kernel walks its whole table.
     pub fn list(&self, local_port: u16, remote_port: u16) -> Vec<Listed> {
         let mut listed = Vec::new();
@@ -127,11 +138,15 @@ impl Sockets {
     }
 
     fn find(&self, local: Endpoint, remote: Endpoint) -> Option<(u8, u64)> {
+        self.ask(local, remote, |answer| (answer[ANSWER_STATE], word(answer, ANSWER_INODE).into()))
+    }
+
+    fn ask<T>(&self, local: Endpoint, remote: Endpoint, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
         self.0.send(&request(local, remote, CONNECTION_STATES, 0)).ok()?;
         // The kernel has answered by the time that `send` returns.
         let mut answer = [0; 1024];
         let length = (&self.0).read(&mut answer).ok()?;
-        is_socket(&answer[..length]).then(|| (answer[ANSWER_STATE], word(&answer, ANSWER_INODE).into()))
+        is_socket(&answer[..length]).then(|| read(&answer))
     }
 }
 

@@ -307,6 +307,66 @@ fn an_icmp_error_that_comes_after_the_client_has_given_up_is_no_second_attempt()
     assert_eq!(recording.read().calls(), ["connect 65002 failed"]);
 }
 
+/// Lets the time pass with packets of another connection.
+fn idle(recording: &mut Recording, tenths_of_seconds: u32) {
+    let own = std::mem::replace(&mut recording.on, Connection::new("198.18.0.1:40001", "198.18.0.3:80"));
+    (0..tenths_of_seconds).for_each(|_| _ = recording.wait_ms(99).ask(""));
+    recording.on = own;
+}
+
+/// A SYN that is repeated just as the kernel gives up on a neighbour waits for the next search, and outlives its socket.
+/// One whose error a firewall drops goes on being repeated.
+#[test]
+fn a_syn_that_shows_again_long_after_its_icmp_error_is_no_second_attempt() {
+    for is_on_the_wire in [false, true] {
+        let mut recording = Recording::midway();
+        let syn = recording.send(CLIENT, Flag::Syn, b"").packets[0].clone();
+        for wait in [10, 31, 80, 160] {
+            idle(&mut recording, wait);
+            let shown = [is_on_the_wire.then(|| syn.clone()), Some(icmp_error(1, &syn))];
+            let time_ns = recording.now_ns;
+            recording.packets.extend(shown.into_iter().flatten().map(|packet| Packet { time_ns, ..packet }));
+        }
+        assert_eq!(recording.read().calls(), ["connect 65002 failed"], "{is_on_the_wire}");
+        idle(&mut recording, 80);
+        recording.packets.push(Packet { time_ns: recording.now_ns, ..syn });
+        let found = recording.send(SERVER, Flag::SynAck, b"").ask(get("/a")).answer(OK).read();
+        assert_eq!(found.calls().last().unwrap(), "GET /a 200 ok");
+    }
+}
+
+/// A call on an open connection, which waits in its host for a dead neighbour.
+fn undelivered_call() -> Found {
+    let mut recording = Recording::connected();
+    let request = recording.ask(get("/a")).packets.pop().unwrap();
+    let bare = recording.ask("").packets.pop().unwrap();
+    recording.packets.extend([icmp_error(1, &request), icmp_error(4, &request), icmp_error(1, &bare)]);
+    recording.read()
+}
+
+#[test]
+fn a_request_that_shows_only_in_an_icmp_error_is_counted() {
+    assert_eq!(undelivered_call().unseen("undelivered_packets"), 1);
+}
+
+#[test]
+#[should_panic(expected = "a call has no span")]
+fn known_issue_a_request_that_shows_only_in_an_icmp_error_has_no_span() {
+    assert_eq!(undelivered_call().calls().len(), 1, "a call has no span");
+}
+
+/// The client closed long before, but its FIN waited behind the request.
+#[test]
+#[should_panic(expected = "a call that was given up succeeds")]
+fn known_issue_without_its_socket_a_call_that_was_given_up_in_a_cut_takes_the_late_answer() {
+    let mut recording = Recording::connected();
+    let request = recording.ask(get("/a")).packets.last().unwrap().clone();
+    idle(&mut recording, 60);
+    recording.packets.push(Packet { time_ns: recording.now_ns, ..request });
+    let found = recording.answer(OK).send(CLIENT, Flag::BareReset, b"").read();
+    assert_eq!(found.calls(), ["GET /a 0 failed"], "a call that was given up succeeds");
+}
+
 #[test]
 fn the_batch_that_covers_a_missed_call_is_lossy_though_the_watermark_lags() {
     for before_ms in (0..250).step_by(25) {
