@@ -268,14 +268,20 @@ async fn start_shipper(
 async fn ship(reports: &mut Reports, shipper: &Shipper, is_live: bool) -> Result<()> {
     let mut signalled = reports.signalled.clone();
     let all_shipped = async {
-        let mut has_greeted = false;
+        let (mut has_greeted, mut has_waited) = (false, false);
         while let Some(Report { batch, unseen, gap, .. }) = reports.next().await? {
             if !std::mem::replace(&mut has_greeted, true) {
                 shipper.greet(batch.addresses.clone()).await;
             }
             unseen.into_iter().for_each(|(reason, amount)| shipper.count_unseen(reason, amount));
             gap.into_iter().for_each(|gap| shipper.note_gap(gap));
-            if is_live { shipper.ship(batch).await } else { shipper.ship_waiting(batch).await }
+            match is_live {
+                true if has_waited => shipper.ship_in_haste(batch).await,
+                true => shipper.ship(batch).await,
+                false => shipper.ship_waiting(batch).await,
+            }
+            // A report comes unasked only if it is full, and the next would hold the capture up.
+            has_waited = !reports.received.is_empty();
         }
         shipper.finish().await;
         Ok(())

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -21,7 +22,10 @@ use tokio::time::Instant;
 use crate::clock::{ClusterTime, Undated};
 use crate::sender::Sender;
 use crate::split::{self, Piece};
-use crate::spool::{Entry, Log, Place, Queued, Spool, Stream, Tally, recover};
+use crate::spool::{
+    CatchUp, Entry, Frame, Log, Place, Queued, Spool, Stream, Tally, WRITE_ERRORS, WRITE_LIMIT, Written, no_answer,
+    recover,
+};
 use crate::{Transport, Urls};
 
 /// With a disk, a backlog beyond this is kept only there.
@@ -29,6 +33,8 @@ const MEMORY_BYTES_MAX: u64 = 16 << 20;
 /// Of batches that a failing disk did not take. Their buffers may be twice as large, and `deploy/` allows 256 MiB.
 pub const UNWRITTEN_BYTES_MAX: u64 = 48 << 20;
 const SEGMENT_BYTES_MAX: u64 = 4 << 20;
+/// How often a stream that has ended looks whether a slow disk is ready for the rest.
+const LAST_WRITES_PAUSE: Duration = Duration::from_millis(50);
 
 /// Unix nanoseconds on the clock that times the host's spans.
 pub type HostClock = Arc<dyn Fn() -> i64 + Send + Sync>;
@@ -103,6 +109,14 @@ impl State {
     }
 }
 
+/// What a source can wait for.
+#[derive(Clone, Copy, PartialEq)]
+enum Patience {
+    None,
+    ForDisk,
+    ForRoom,
+}
+
 /// What the previous write left for the next.
 #[derive(Default)]
 struct Tail {
@@ -116,6 +130,10 @@ struct Tail {
     /// A batch was dropped, perhaps one with no spans but word of a loss.
     lossy: bool,
     disk_is_failing: bool,
+    /// The disk does not keep up with a sync for each batch, so nothing waits for it and all goes by way of `catch_up`.
+    disk_is_behind: bool,
+    catch_up: CatchUp,
+    is_in_haste: bool,
 }
 
 impl Shipper {
@@ -174,12 +192,17 @@ impl Shipper {
     /// Returns once the batch is in the spool, or is counted as dropped because that is full. It never waits for the
     /// cluster. Do not cancel it, unless the shipper is dropped too.
     pub async fn ship(&self, batch: Batch) {
-        self.take(batch, false).await;
+        self.take(batch, Patience::ForDisk).await;
+    }
+
+    /// Like `ship`, for a source that has its next batch ready and would lose spans while it waited for the disk.
+    pub async fn ship_in_haste(&self, batch: Batch) {
+        self.take(batch, Patience::None).await;
     }
 
     /// Like `ship`, but waits for room instead of dropping, for a source that can be paused.
     pub async fn ship_waiting(&self, batch: Batch) {
-        self.take(batch, true).await;
+        self.take(batch, Patience::ForRoom).await;
     }
 
     /// Spans that were captured but will be in no batch. Like the other counts, they leave with the next batch.
@@ -217,7 +240,9 @@ impl Shipper {
         if !std::mem::replace(&mut self.counts.lock().ended, true) {
             self.end_blindness(&mut tail, (self.clock)());
             self.commit(&mut tail, None).await;
-            while self.write_missed(&mut tail).await {}
+            while self.write_missed(&mut tail).await || tail.disk_is_behind && self.has_unwritten() {
+                tokio::time::sleep(if tail.disk_is_behind { LAST_WRITES_PAUSE } else { Duration::ZERO }).await;
+            }
         }
         drop(tail);
         self.wait_until(|state| state.finished).await;
@@ -225,9 +250,11 @@ impl Shipper {
         self.status().report
     }
 
-    async fn take(&self, mut batch: Batch, wait_for_room: bool) {
+    async fn take(&self, mut batch: Batch, patience: Patience) {
         let tail = &mut *self.tail.lock().await;
         assert!(!self.counts.lock().ended, "a batch was shipped after `finish`");
+        tail.is_in_haste = patience == Patience::None;
+        tail.disk_is_behind |= tail.is_in_haste;
         batch.host = self.host;
         split::remove_invalid(&mut batch).into_iter().for_each(|reason| self.count_dropped(reason, 1));
         let dropped = self.counts.lock().dropped.values().sum();
@@ -248,7 +275,7 @@ impl Shipper {
                 let fits_memory = self.shared.log.is_none() || state.spool.unwritten_bytes() < UNWRITTEN_BYTES_MAX;
                 state.spool.bytes() == 0 || (state.spool.bytes() + cost <= bytes_max && fits_memory)
             };
-            if wait_for_room {
+            if patience == Patience::ForRoom {
                 self.wait_until(has_room).await;
             } else if !has_room(&self.shared.state.lock()) {
                 break;
@@ -270,19 +297,40 @@ impl Shipper {
         self.write_missed(tail).await;
     }
 
-    /// Gives a disk that works again some of the batches that it did not take. Says whether it did.
+    /// Gives a disk that works again, or is merely behind, some of the batches that it lacks. Says whether it took any.
     async fn write_missed(&self, tail: &mut Tail) -> bool {
-        let Some(log) = self.shared.log.as_ref().filter(|_| !tail.disk_is_failing) else { return false };
+        let Some(log) = &self.shared.log else { return false };
+        let has_written = self.await_catch_up(tail, Duration::ZERO).await;
+        if tail.catch_up.is_under_way() || log.is_hung() || tail.disk_is_failing && !tail.disk_is_behind {
+            return has_written;
+        }
         let (order, frames) = {
             let mut state = self.shared.state.lock();
             let stream = state.spool.running();
             (stream.order, stream.unwritten_frames(tail.serial, log.segment_bytes))
         };
-        let Some(segment) = frames.first().map(|frame| frame.shipment.batches[0].number) else { return false };
-        let written = log.write_segment(order, segment, &frames).await;
-        let written = written.map(|places| self.shared.state.lock().spool.running().note_written(segment, places));
-        self.note_write(tail, written);
-        !tail.disk_is_failing
+        tail.catch_up.begin(log, order, frames);
+        tail.disk_is_behind |= tail.is_in_haste;
+        !tail.disk_is_behind && self.await_catch_up(tail, WRITE_LIMIT).await || has_written
+    }
+
+    /// Says whether a segment has been written.
+    async fn await_catch_up(&self, tail: &mut Tail, limit: Duration) -> bool {
+        match tail.catch_up.outcome(limit).await {
+            Some(Ok(Written { segment, places, was_slow })) => {
+                self.shared.state.lock().spool.running().note_written(segment, places);
+                (tail.disk_is_failing, tail.disk_is_behind) = (tail.disk_is_failing && was_slow, was_slow);
+                return true;
+            }
+            Some(Err(cause)) => self.note_write(tail, Err(cause)),
+            None if tail.catch_up.is_overdue() && !tail.disk_is_failing => self.note_write(tail, Err(no_answer())),
+            None => {}
+        }
+        false
+    }
+
+    fn has_unwritten(&self) -> bool {
+        self.shared.state.lock().spool.unwritten_bytes() > 0
     }
 
     /// Only a batch shows that the source is at work again.
@@ -315,17 +363,12 @@ impl Shipper {
             (stream.order, stream.frame(tail.serial, counts.clone(), batch))
         };
         let mut safe_spans = counts.captured;
-        if let Some(log) = &self.shared.log {
-            let written = match frame.shipment.batches.is_empty() {
-                true => log.write_counts(order, &frame).await,
-                false => log.append(order, &frame, tail.place.take()).await.map(|place| tail.place = Some(place)),
-            };
-            if written.is_err() {
-                // What waits only in memory would go with a crash, and so would a count that no node has heard.
-                let heard = self.shared.state.lock().spool.running().confirmed_drops();
-                safe_spans = frame.shipment.report.acknowledged + heard;
-            }
-            self.note_write(tail, written);
+        if let Some(log) = &self.shared.log
+            && !self.write(tail, log, order, &frame).await
+        {
+            // What waits only in memory would go with a crash, and so would a count that no node has heard.
+            let heard = self.shared.state.lock().spool.running().confirmed_drops();
+            safe_spans = frame.shipment.report.acknowledged + heard;
         }
         if let Some(tally) = &self.tally {
             // Until the new stream takes the tally over, it must still tell of the old one.
@@ -350,15 +393,32 @@ impl Shipper {
         safe_spans
     }
 
+    /// Says whether the frame is on the disk.
+    async fn write(&self, tail: &mut Tail, log: &Log, order: u64, frame: &Frame) -> bool {
+        let has_batch = !frame.shipment.batches.is_empty();
+        if tail.disk_is_behind && (has_batch || tail.catch_up.is_under_way() || self.has_unwritten()) {
+            self.count_unseen(WRITE_ERRORS, tail.disk_is_failing.into());
+            tail.place = None;
+            return false;
+        }
+        let written = match has_batch {
+            true => log.append(order, frame, tail.place.take()).await.map(|place| tail.place = Some(place)),
+            false => log.write_counts(order, frame).await,
+        };
+        self.note_write(tail, written);
+        !tail.disk_is_failing
+    }
+
     /// A host whose disk is full is one worth tracing, so shipping goes on from memory.
     fn note_write(&self, tail: &mut Tail, written: io::Result<()>) {
         if let Err(cause) = &written {
-            self.count_unseen("spool_write_errors", 1);
+            self.count_unseen(WRITE_ERRORS, 1);
             if !tail.disk_is_failing {
                 tracing::error!(%cause, "cannot write the spool; batches are kept in memory until that works again");
             }
         }
         tail.disk_is_failing = written.is_err();
+        tail.disk_is_behind = written.is_err_and(|cause| cause.kind() == io::ErrorKind::TimedOut);
     }
 
     async fn wait_until(&self, done: impl Fn(&State) -> bool) {

@@ -22,7 +22,9 @@ pub(super) const ALIAS: &str = "alias";
 const READ_ATTEMPTS: usize = 5;
 const READ_PAUSE: Duration = Duration::from_millis(200);
 /// About as long as the kernel's ring holds packets for an agent that is held up.
-const WRITE_LIMIT: Duration = Duration::from_secs(2);
+pub(crate) const WRITE_LIMIT: Duration = Duration::from_secs(2);
+/// What a stream counts its failed writes as.
+pub(crate) const WRITE_ERRORS: &str = "spool_write_errors";
 
 /// Where a batch's frame is. A segment is named for the number of its first batch.
 #[derive(Clone)]
@@ -43,6 +45,10 @@ fn path(order: u64, part: impl std::fmt::Display) -> String {
     format!("{FOLDER}/{order}.{part}.{VERSION}")
 }
 
+pub(crate) fn no_answer() -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, "the disk does not answer")
+}
+
 impl Log {
     pub fn new(disk: Arc<dyn Disk>, segment_bytes: u64) -> Self {
         Log { disk, segment_bytes, overdue: Arc::default() }
@@ -60,10 +66,10 @@ impl Log {
                 Err(_) => drop(self.overdue.lock().spawn(reqpath_platform::owned(change))),
             }
         }
-        Err(io::Error::new(io::ErrorKind::TimedOut, "the disk does not answer"))
+        Err(no_answer())
     }
 
-    fn is_hung(&self) -> bool {
+    pub fn is_hung(&self) -> bool {
         let mut overdue = self.overdue.lock();
         while overdue.try_join_next().is_some() {}
         !overdue.is_empty()
@@ -88,15 +94,15 @@ impl Log {
         written.map(|()| place)
     }
 
-    /// Durably writes a whole segment, in place of whatever a failed append left of its first batch.
-    pub async fn write_segment(&self, order: u64, segment: u64, frames: &[Frame]) -> io::Result<Vec<Place>> {
-        let (parts, mut end): (Vec<_>, u64) = (frames.iter().map(Frame::encode).collect(), 0);
+    /// Durably writes a whole segment, in place of whatever a failed append left of its first batch. It has no limit.
+    pub(super) async fn write_segment(&self, order: u64, segment: u64, frames: Vec<Frame>) -> io::Result<Vec<Place>> {
+        let (parts, mut end): (Vec<_>, u64) = (frames.into_iter().map(|frame| frame.encode()).collect(), 0);
         let place = |part: &Bytes| {
             end += part.len() as u64;
             Place { segment, range: end - part.len() as u64..end }
         };
         let places = parts.iter().map(place).collect();
-        self.change(|disk| async move { disk.write(&path(order, segment), parts).await }).await.map(|()| places)
+        self.disk.write(&path(order, segment), parts).await.map(|()| places)
     }
 
     pub async fn write_counts(&self, order: u64, frame: &Frame) -> io::Result<()> {

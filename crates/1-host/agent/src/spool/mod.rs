@@ -1,5 +1,6 @@
 //! Batches that are not yet acknowledged, and the counts that go with them.
 
+mod catch_up;
 mod errand;
 mod frame;
 mod log;
@@ -11,7 +12,9 @@ use std::collections::VecDeque;
 
 use reqpath_records::Shipment;
 
-pub(crate) use log::{Log, Place};
+pub(crate) use catch_up::{CatchUp, Written};
+pub(crate) use frame::Frame;
+pub(crate) use log::{Log, Place, WRITE_ERRORS, WRITE_LIMIT, no_answer};
 pub(crate) use recover::recover;
 pub(crate) use stream::{Alias, Queued, Stream};
 pub(crate) use tally::Entry;

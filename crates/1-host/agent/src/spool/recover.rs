@@ -8,7 +8,7 @@ use bytes::Bytes;
 use reqpath_records::{AGENT_CRASHED, Batch, EncodedBatch, StreamReport};
 
 use super::frame::Frame;
-use super::log::{ALIAS, FOLDER, VERSION};
+use super::log::{ALIAS, FOLDER, VERSION, WRITE_ERRORS};
 use super::{Alias, Entry, Log, Place, Queued, Stream};
 
 #[derive(Default)]
@@ -55,6 +55,8 @@ struct Found {
     segments: Vec<u64>,
     /// The number that follows each one's last batch. A write that hung and landed late leaves batches in two.
     ends: BTreeMap<u64, u64>,
+    /// Some frame was written while later batches waited in memory.
+    was_behind: bool,
 }
 
 pub(crate) async fn recover(log: &Log) -> io::Result<Recovered> {
@@ -116,6 +118,7 @@ impl Found {
             }
             if let (Some(segment), Some(batch)) = (segment, frame.shipment.batches.pop()) {
                 self.ends.insert(segment, batch.number.saturating_add(1));
+                self.was_behind |= batch.number.saturating_add(1) < frame.next_number;
                 let (body_bytes, place) = (batch.body.len(), Some(Place { segment, range }));
                 let batch = EncodedBatch { body: Bytes::new(), ..batch };
                 self.batches.push(Queued { batch, body_bytes, place });
@@ -126,17 +129,21 @@ impl Found {
         }
     }
 
-    /// A damaged batch keeps its number and an empty body, so that the cluster counts its spans as refused.
+    /// A damaged batch keeps its number and an empty body, so that the cluster counts its spans as refused. But where
+    /// writes have failed or lagged, the missing batches never reached the disk and went with the crash.
     fn into_stream(mut self, order: u64, latest: Frame) -> Stream {
-        let Frame { first_number, next_number, shipment, .. } = latest;
+        let Frame { first_number, next_number, mut shipment, .. } = latest;
         let waiting = first_number..next_number.max(first_number);
         self.batches.retain(|found| waiting.contains(&found.batch.number));
         let spans_found: u64 = self.batches.iter().map(|found| u64::from(found.batch.spans)).sum();
-        let spans_missing = shipment.report.in_flight.saturating_sub(spans_found) as u32;
+        let mut spans_missing = shipment.report.in_flight.saturating_sub(spans_found);
+        if spans_missing > 0 && (self.was_behind || shipment.report.unseen.contains_key(&WRITE_ERRORS.into())) {
+            *shipment.report.dropped.entry(AGENT_CRASHED.into()).or_default() += std::mem::take(&mut spans_missing);
+        }
         let missing: Vec<_> =
             waiting.filter(|number| self.batches.binary_search_by_key(number, number_of).is_err()).collect();
         self.batches.extend(missing.iter().map(|&number| {
-            let spans = if Some(&number) == missing.last() { spans_missing } else { 0 };
+            let spans = if Some(&number) == missing.last() { spans_missing as u32 } else { 0 };
             let batch = EncodedBatch { number, spans, cut_ns: 0, body: Bytes::new() };
             Queued { batch, body_bytes: 0, place: None }
         }));

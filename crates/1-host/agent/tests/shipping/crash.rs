@@ -228,3 +228,69 @@ fn a_write_that_hung_and_landed_late_costs_no_batch() {
         });
     }
 }
+
+#[test]
+fn a_disk_whose_every_write_is_overdue_still_gets_the_backlog() {
+    for rounds in 100..125 {
+        run(rounds, |world| async move {
+            let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
+            let (shipper, tally) = boot(&rig, &folder).await;
+            rig.ingest().unable_to_commit = true;
+            rig.host.disk.set_latency(Duration::from_millis(2500)..=Duration::from_millis(2500));
+            for round in 0..rounds {
+                tally.add(10);
+                shipper.ship(batch(round * 10..round * 10 + 10)).await;
+                wait_ms(250).await;
+            }
+            rig.host.process().kill();
+            rig.host.disk.set_latency(Duration::ZERO..=Duration::ZERO);
+            rig.ingest().unable_to_commit = false;
+            rig.finish(&boot(&rig, &folder).await.0).await;
+            let ledger = rig.ingest().ledger();
+            assert_eq!((ledger.captured, ledger.refused), (rounds * 10, 0));
+            assert!(ledger.dropped <= 220, "more than two writes' worth is lost: {ledger:?}");
+        });
+    }
+}
+
+#[test]
+fn batches_that_never_reached_the_disk_are_not_taken_for_damaged() {
+    run(1, |world| async move {
+        let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
+        let tally = Arc::new(Tally::open(folder.path()).unwrap());
+        let shipper = rig.try_boot_with(1 << 20, Some(tally.clone())).await.unwrap();
+        rig.ingest().unable_to_commit = true;
+        // More than one segment's worth is missed.
+        for round in 0..50 {
+            rig.host.disk.set_full((1..49).contains(&round));
+            tally.add(400);
+            shipper.ship(batch(round * 400..round * 400 + 400)).await;
+        }
+        rig.host.process().kill();
+        rig.ingest().unable_to_commit = false;
+        rig.finish(&boot(&rig, &folder).await.0).await;
+        let ledger = rig.ingest().ledger();
+        assert!(ledger.dropped > 0 && (ledger.captured, ledger.refused) == (20_000, 0), "{ledger:?}");
+    });
+}
+
+#[test]
+fn a_source_in_haste_does_not_wait_for_the_disk_which_gets_its_batches_all_the_same() {
+    for latency in [1, 1500].map(Duration::from_millis) {
+        run(1, |world| async move {
+            let rig = Rig::new(world);
+            let (shipper, began) = (rig.boot(ROOMY).await, tokio::time::Instant::now());
+            rig.ingest().unable_to_commit = true;
+            rig.host.disk.set_latency(latency..=latency);
+            for round in 0..40 {
+                shipper.ship_in_haste(batch(round * 10..round * 10 + 10)).await;
+                wait_ms(100).await;
+            }
+            assert!(began.elapsed() < Duration::from_secs(9), "the source was held up");
+            tokio::time::timeout(Duration::from_secs(20), shipper.finish()).await.unwrap_err();
+            rig.ingest().unable_to_commit = false;
+            rig.finish(&*rig.boot(ROOMY).await).await;
+            assert_eq!(rig.ingest().span_ids().len(), 400);
+        });
+    }
+}
