@@ -4,14 +4,26 @@
 
 **How it showed.** After a machine went back to a snapshot with memory, 12,000 of 18,000 spans were neither stored nor counted.
 
-**Cause.** Ingest and the ledger took a batch for a repeat by its number alone.
+**Cause.** Ingest and the ledger took a batch for a repeat by its number alone. The first fix took the stream back when a used number had a later cut than any. That missed what the agent cuts before its first answer,
+while it reckons cluster time on from the snapshot, and a copy that runs beside the original.
 
-**Fix.** Both compare its cut too. A used number with a later cut than any takes the stream back there (`Account::follow_rewind`), and the counts beyond that point are folded. The latest cuts are in an appendix to the checkpoint, which earlier releases do not read, so its version stays.
+**Fix.** A batch is known by its number and its cut. Ingest leaves out only the very batches that it took. The owner keeps each stream's last 32 cuts, and from the first batch that differs it keeps a branch with counts of its
+own (`ledger/branches.rs`). Older numbers with early cuts are noted as a run, and counted as missing once a branch follows on from it. Agents and the wire are unchanged, so old agents are covered too.
 
-**Tests.** `a_stream_that_goes_back_to_a_snapshot_has_its_new_batches_stored`.
+**Tried.**
 
-**Cost and limits.** It rests on the agent's reckoning of cluster time. Batches that it cuts after the revert and before any answer has put that right can still pass for repeats, and so can those of a copy that runs beside the original (two `known_issue` tests in `books/tests.rs`). Streams that began before the upgrade are not protected.
+| Option | Why not |
+| --- | --- |
+| Keeping every cut | A snapshot can be of any age. Even two bytes a batch are 700 kB a day for each host, in every checkpoint |
+| A hash chain, or an answer that proves what was taken | The cluster would still need every old link. Ingest answers before the owner has read the pack |
+| A new stream when the agent sees cluster time leap | It does not know which batches it cut before the snapshot, a paused machine sees the same leap, and old agents would stay exposed |
+| Storing the doubtful batches | Those in flight at the snapshot would be in two traces |
 
-**Weighed for those, on paper.** Only a batch's own cut tells a repeat from a new batch with its number, and a snapshot can be of any age, so the cluster would have to keep every batch's cut. The agent
-learns of the leap from its first answer, but not which of its batches it cut before the snapshot, so sending them again in a new stream could store some twice. Opening a new stream at such a leap, for
-later batches only, would end the loss of a copy that runs beside its original. That is not built.
+The seeded test found that two copies with equal counts change places between their branches, which left spans in flight for good. While they run side by side, only a report that brings a new batch is believed.
+
+**Cost.** About 300 bytes for each running host in a checkpoint. What was in flight at an old snapshot is counted though it may be stored. What was in flight at a revert is `spool_lost` a minute later, not at once.
+
+**Left.** An agent that restarts between the revert and its first answer ships those batches in an ended stream, just as an old copy of its disk ships repeats. They are not counted:
+`known_issue_they_are_counted_too_if_the_agent_restarts_before_that_answer`. A checkpoint that is written off takes the branches with it.
+
+**Tests.** `books/tests/snapshots.rs`, of which five failed before the fix, and ingest's `only_the_very_batches_that_were_taken_are_left_out`.

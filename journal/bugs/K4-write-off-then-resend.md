@@ -14,10 +14,11 @@
 | A lost checkpoint took a quiet agent's batch numbers with it: 276 spans twice in the simulation | Checkpoints tell the catalog how far quiet streams have come |
 | A new stream got the ordinals that receipts had given to a lost pack, so as many of its spans were left out | It skips them. If it is in the feed already, the stored traces are asked instead of the receipts |
 | But if the lost pack held that very stream's first spans, their repeat got new ordinals, and the sealed ones were stored twice (by reading) | It keeps the ordinals if it was cut before those receipts, and no other stream broke off then |
+| Where lost packs held the end of one stream and the first spans of the next, nothing tells which ordinals were whose. A repeat got new ones, and its sealed spans were stored twice | The book keeps the period of those receipts. A job with batches that were cut by then first looks for their spans in that period's traces |
 | A checkpoint within a second of an agent's last shipment neither told the catalog nor kept that pack, if all of it was sealed (by reading) | The feed keeps each host's last arrival until the catalog is told |
 
 **Tried.** Dropping by the agent's counts alone stored 259 spans twice, and would drop an ended agent's pending batches. The time of the count tells the two cases apart.
 
-**Cost.** One entry in a checkpoint's command for each host that falls quiet. Packs are kept for at least a second. Where lost packs held the end of one stream and the first spans of the next, a repeat of the latter gets new ordinals, since the old ones could hide spans that were never sealed. Its sealed spans are then stored twice: `known_issue_so_do_they_if_it_also_held_the_end_of_the_stream_before`.
+**Cost.** One entry in a checkpoint's command for each host that falls quiet. Packs are kept for at least a second.
 
 **Tests.** `write_off.rs` in the fault simulation, and in `books/tests.rs` the tests of missing spans, lost checkpoints and lost packs, and `the_feed_keeps_a_hosts_last_arrival_until_the_catalog_is_told_of_it`.

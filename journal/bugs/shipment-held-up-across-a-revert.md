@@ -6,10 +6,10 @@
 
 **Cause.** Its numbers lay beyond the stream's new end, so it passed for new. Its report also made the spans in between count as missing.
 
-**Fix.** The account keeps where and when the stream went back. An arrival that reaches that number, and was cut wholly before that time, is passed over.
+**Fix.** It belongs to the branch of the stream that ended at the revert, and is judged there (see K30).
 
-**Tried.** Passing over single batches would leave the old report to be believed.
+**Tried.** The first fix passed over such a shipment whole, which lost a batch that only it held.
 
-**Cost.** None. A batch that only such a shipment held is lost with the rest of what was in flight at the revert.
+**Cost.** None.
 
-**Test.** `a_shipment_that_is_held_up_across_a_revert_changes_nothing`.
+**Test.** `a_shipment_that_is_held_up_across_a_revert_doubles_nothing`.

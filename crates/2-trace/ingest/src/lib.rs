@@ -70,7 +70,7 @@ pub struct Ingest {
     blobs: Blobs,
     room: Arc<Semaphore>,
     waiting: mpsc::UnboundedSender<Waiting>,
-    /// Of the streams that this node has taken from: their last batch here.
+    /// Of the streams that this node has taken from: their last batches here.
     taken: Mutex<FxHashMap<(Name, StreamId), Last>>,
     pub counters: Counters,
 }
@@ -156,7 +156,7 @@ impl Ingest {
         let now_ns = self.catalog.now_ns();
         let parcels = self.catalog.read(|state| {
             let taken = self.taken.lock();
-            let parcel = |it: Shipment| Parcel::new(taken.get(&(it.host, it.stream)).copied(), it, state, now_ns);
+            let parcel = |it: Shipment| Parcel::new(taken.get(&(it.host, it.stream)), it, state, now_ns);
             shipments.into_iter().map(parcel).collect()
         });
         let mut pack = self.platform.compute(move || Pack::new(parcels, now_ns)).await;
@@ -174,10 +174,7 @@ impl Ingest {
         if taken.len() > STREAMS_REMEMBERED {
             taken.clear();
         }
-        for arrival in pack.arrivals() {
-            let last = arrival.batches.last().map(|batch| Last { number: batch.number, cut_ns: batch.cut_ns });
-            taken.extend(last.map(|last| ((arrival.host, arrival.stream), last)));
-        }
+        taken.extend(pack.lasts);
         Ok(pack.next_numbers)
     }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use reqpath_catalog::{Arrival, BatchArrival, HostNews, State, Taken};
-use reqpath_records::{Batch, EncodedBatch, MILLISECOND_NS, Name, SECOND_NS, Seat, Shipment};
+use reqpath_records::{Batch, EncodedBatch, MILLISECOND_NS, Name, SECOND_NS, Seat, Shipment, StreamId};
 
 /// Batches cut more than this after the time that their owner has linked stay in their agents' spools. That bounds the
 /// feed, and makes all agents catch up together, so that the parts of a trace still arrive together.
@@ -20,24 +20,34 @@ pub(crate) struct Parcel {
     /// Of the shipment as it was sent: its spans, and the number after its batches that are known to be taken.
     sent_spans: u64,
     next_number: u64,
+    /// Of its batches before that number.
+    cuts_ns: Vec<i64>,
 }
 
-#[derive(Clone, Copy)]
+/// The batches of a stream's last shipment that are taken.
 pub(crate) struct Last {
-    pub number: u64,
-    pub cut_ns: i64,
+    next_number: u64,
+    cuts_ns: Vec<i64>,
+}
+
+impl Last {
+    /// The number after those of a shipment's batches that are among these. A number alone proves nothing, since a
+    /// machine that has gone back to a snapshot uses it again.
+    fn next_number(&self, batches: &[EncodedBatch]) -> u64 {
+        let first_number = self.next_number - self.cuts_ns.len() as u64;
+        let cut_ns = |number: u64| self.cuts_ns.get(number.checked_sub(first_number)? as usize).copied();
+        batches.iter().rfind(|batch| cut_ns(batch.number) == Some(batch.cut_ns)).map_or(0, |batch| batch.number + 1)
+    }
 }
 
 impl Parcel {
-    /// Leaves out the batches up to the last that is known to be taken, so that an agent that timed out on a slow write
-    /// is answered without another. If one of them was cut later, only its owner can tell whether it is a repeat.
-    pub fn new(last: Option<Last>, mut shipment: Shipment, state: &State, now_ns: i64) -> Self {
+    /// Leaves out the batches that are known to be taken, so that an agent that timed out on a slow write is answered
+    /// without another.
+    pub fn new(last: Option<&Last>, mut shipment: Shipment, state: &State, now_ns: i64) -> Self {
         let sent_spans = shipment.batches.iter().map(|batch| u64::from(batch.spans)).sum();
-        let is_in_line =
-            |last: &Last| shipment.batches.iter().all(|it| it.number > last.number || it.cut_ns <= last.cut_ns);
-        let next_number = last.filter(is_in_line).map_or(0, |last| last.number.saturating_add(1));
+        let next_number = last.map_or(0, |last| last.next_number(&shipment.batches));
         let next_number = shipment.batches.first().map_or(0, |first| first.number).max(next_number);
-        shipment.batches.retain(|batch| batch.number >= next_number);
+        let cuts_ns = shipment.batches.extract_if(.., |batch| batch.number < next_number).map(|it| it.cut_ns).collect();
         let owner = state.groups.of_host(shipment.host).owner;
         let standing = state.roster.standing(owner);
         let limit_ns = standing.map_or(state.roster.linked_ns(), |it| it.linked_ns) + AHEAD_OF_LINKING_NS_MAX;
@@ -51,7 +61,7 @@ impl Parcel {
             false if limit_ns < now_ns => limit_ns,
             false => i64::MAX,
         };
-        Parcel { shipment, owner, cut_ns_max, sent_spans, next_number }
+        Parcel { shipment, owner, cut_ns_max, sent_spans, next_number, cuts_ns }
     }
 }
 
@@ -70,6 +80,8 @@ pub(crate) struct Pack {
     pub pushed_back: u64,
     /// In the order of the parcels, what each agent is told once the pack is committed.
     pub next_numbers: Vec<u64>,
+    /// What each of its streams then had last.
+    pub lasts: Vec<((Name, StreamId), Last)>,
     arrivals: Vec<Arrival>,
     sightings: Vec<Sighting>,
 }
@@ -97,6 +109,11 @@ impl Pack {
             arrival.batches.last().map_or(parcel.next_number, |last| last.number.saturating_add(1))
         };
         let next_numbers = parcels.iter().zip(&arrivals).map(next_number).collect();
+        let last = |(parcel, arrival): (&Parcel, &Arrival)| {
+            let cuts_ns = parcel.cuts_ns.iter().copied().chain(arrival.batches.iter().map(|it| it.cut_ns)).collect();
+            Some(((arrival.host, arrival.stream), Last { next_number: arrival.batches.last()?.number + 1, cuts_ns }))
+        };
+        let lasts = parcels.iter().zip(&arrivals).filter_map(last).collect();
         let range = offset..offset + head.len() as u32;
         parts.push(head.into());
         Pack {
@@ -104,13 +121,10 @@ impl Pack {
             head: range,
             pushed_back,
             next_numbers,
+            lasts,
             arrivals,
             sightings: sightings.into_iter().flatten().collect(),
         }
-    }
-
-    pub fn arrivals(&self) -> &[Arrival] {
-        &self.arrivals
     }
 
     /// The seats that own its hosts now.
@@ -177,4 +191,26 @@ fn examine(encoded: &EncodedBatch, host: Name) -> Result<Batch, &'static str> {
         return Err("miscounted");
     }
     Ok(batch)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parcel(last: Option<&Last>, numbers: Range<u64>, later_ns: i64) -> Parcel {
+        let batch =
+            |number| EncodedBatch { number, spans: 1, cut_ns: number as i64 * 10 + later_ns, body: Bytes::new() };
+        let batches = numbers.map(batch).collect();
+        let shipment = Shipment { host: "h".into(), stream: StreamId(1), report: Default::default(), batches };
+        Parcel::new(last, shipment, &State::default(), 0)
+    }
+
+    #[test]
+    fn only_the_very_batches_that_were_taken_are_left_out() {
+        let (_, first) = Pack::new(vec![parcel(None, 2..6, 0)], 0).lasts.remove(0);
+        let (_, last) = Pack::new(vec![parcel(Some(&first), 4..8, 0)], 0).lasts.remove(0);
+        let left = |numbers, later_ns| parcel(Some(&last), numbers, later_ns).shipment.batches.len();
+        assert_eq!([left(4..5, 0), left(4..8, 0), left(6..9, 0)], [0, 0, 1]);
+        assert_eq!([left(4..6, 1), left(6..8, -1), left(0..2, 1)], [2; 3], "these were cut after a revert");
+    }
 }

@@ -41,7 +41,7 @@ impl Accounts {
         let hosts = books.hosts.iter().map(|(&host, book)| HostAccount {
             host,
             heard_ns: book.heard.time_ns,
-            watermark_ns: book.watermark_ns,
+            watermark_ns: book.reported_ns(),
             is_closed: book.account.is_closed(),
             ledger: book.ledger(),
             gaps: book.account.gaps(),

@@ -1,13 +1,16 @@
 //! One host's account of its spans: what its agent says that it captured, against what the cluster took.
 
+mod branches;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use reqpath_records::status::Ledger;
 use reqpath_records::{AGENT_CRASHED, CaptureGap, Name, SECOND_NS, StreamId, StreamReport};
 use serde::{Deserialize, Serialize};
 
+use self::branches::Branches;
 use crate::command::QuietStream;
-use crate::pack::{Arrival, BatchArrival, Taken};
+use crate::pack::{BatchArrival, Taken};
 
 /// Older streams are folded into one total.
 const STREAMS_MAX: usize = 64;
@@ -43,14 +46,9 @@ pub struct StreamMemo {
     running: Option<StreamId>,
     /// When such a stream last brought more than a greeting. Its agent had no earlier stream left to ship by then.
     shipping_ns: Option<i64>,
-    /// The latest cut of each stream that has been known from its first batch, but for cuts that lay in the future.
-    cuts_ns: Vec<(StreamId, i64)>,
-    /// Of those, the last batch's number and the latest cut. An agent goes by its host's clock until its first answer.
-    future_cuts_ns: Vec<(StreamId, u64, i64)>,
+    branches: Branches,
     folded: VecDeque<StreamId>,
     missed: Vec<Missed>,
-    /// Of the latest time that a stream went back: the number that it went on from, and a time that no cut was before.
-    rewound: Option<(StreamId, u64, i64)>,
 }
 
 /// The latest time at which a stream's spans were counted as missing. Their batches' numbers are not known.
@@ -73,20 +71,6 @@ pub(crate) struct Stream {
     pub broken_off: bool,
     report: StreamReport,
     heard_ns: i64,
-}
-
-impl StreamMemo {
-    fn note_cut(&mut self, id: StreamId, batch: &BatchArrival, now_ns: i64) {
-        if batch.number == 0 && self.cuts_ns.iter().all(|&(known, _)| known != id) {
-            self.cuts_ns.push((id, i64::MIN));
-        }
-        let Some((_, latest_ns)) = self.cuts_ns.iter_mut().find(|(known, _)| *known == id) else { return };
-        match self.future_cuts_ns.iter_mut().find(|(known, ..)| *known == id) {
-            _ if batch.cut_ns <= now_ns => *latest_ns = batch.cut_ns.max(*latest_ns),
-            Some((_, last, latest_ns)) => (*last, *latest_ns) = (batch.number.max(*last), batch.cut_ns.max(*latest_ns)),
-            None => self.future_cuts_ns.push((id, batch.number, batch.cut_ns)),
-        }
-    }
 }
 
 impl Stream {
@@ -131,8 +115,11 @@ impl Account {
         let stream = self.note_report(id, report, now_ns);
         let (missing, has_ended) = (stream.report.acknowledged.saturating_sub(stream.taken), stream.report.ended);
         (stream.taken, stream.broken_off) = (stream.taken + missing, false);
+        let missed = Missed { stream: id, taken: stream.taken, at_ns: now_ns };
+        if stream.is_done() {
+            self.memo.branches.note_done(id);
+        }
         if missing > 0 {
-            let missed = Missed { stream: id, taken: stream.taken, at_ns: now_ns };
             self.memo.missed.retain(|it| it.stream != id);
             self.memo.missed.push(missed);
         }
@@ -178,43 +165,10 @@ impl Account {
         let Some(oldest) = (0..self.streams.len()).min_by_key(|&index| claim(&self.streams[index])) else { return };
         let stream = self.streams.remove(oldest);
         stream.add_to(&mut self.folded, Some("spool_lost"));
-        self.memo.cuts_ns.retain(|&(id, _)| id != stream.id);
-        self.memo.future_cuts_ns.retain(|&(id, ..)| id != stream.id);
+        self.memo.branches.fold(&stream);
         self.memo.missed.retain(|missed| missed.stream != stream.id);
         self.memo.folded.extend(stream.is_done().then_some(stream.id));
         self.memo.folded.drain(..self.memo.folded.len().saturating_sub(FOLDED_STREAMS_MAX));
-    }
-
-    /// Whether it was sent before its agent's machine went back to a snapshot, and held up on its way. Its batches were
-    /// taken then or counted as lost, and nobody waits for the answer.
-    pub fn is_from_before_rewind(&self, Arrival { stream, batches, .. }: &Arrival) -> bool {
-        let Some((_, number, since_ns)) = self.memo.rewound.filter(|(id, ..)| id == stream) else { return false };
-        batches.last().is_some_and(|last| last.number >= number) && batches.iter().all(|batch| batch.cut_ns < since_ns)
-    }
-
-    /// To be called before an arrival is heard. An old number with a later cut than any is no repeat: the agent's
-    /// machine has gone back to a snapshot. The stream then goes back too, and what it had beyond that is folded.
-    pub fn follow_rewind(&mut self, Arrival { stream: id, report, batches, .. }: &Arrival, now_ns: i64) {
-        let Some(&(_, latest_ns)) = self.memo.cuts_ns.iter().find(|(known, _)| known == id) else { return };
-        let Some(stream) = self.streams.iter_mut().rfind(|stream| stream.id == *id) else { return };
-        let is_new = |batch: &BatchArrival| {
-            let future =
-                self.memo.future_cuts_ns.iter().find(|&&(known, last, _)| known == *id && batch.number <= last);
-            batch.number < stream.next_number && batch.cut_ns > future.map_or(latest_ns, |it| it.2.max(latest_ns))
-        };
-        let Some(first) = batches.iter().position(is_new) else { return };
-        let before = batches[..first].iter().map(|batch| u64::from(batch.spans));
-        let taken = before.fold(report.acknowledged, u64::saturating_add).min(stream.taken);
-        let mut dropped = BTreeMap::new();
-        for (&reason, &count) in &stream.report.dropped {
-            add_count(&mut dropped, reason, count.saturating_sub(report.dropped.get(&reason).copied().unwrap_or(0)));
-        }
-        add_count(&mut dropped, "spool_lost".into(), stream.in_flight());
-        add_counts(&mut self.folded.dropped, &dropped);
-        self.folded.captured = self.folded.captured.saturating_add(sum(&dropped)).saturating_add(stream.taken - taken);
-        (stream.next_number, stream.taken, stream.report) = (batches[first].number, taken, report.clone());
-        self.memo.missed.retain(|missed| missed.stream != *id);
-        self.memo.rewound = Some((*id, batches[first].number, batches[first].cut_ns.min(now_ns)));
     }
 
     /// For a stream that was just heard. Returns false if the batch is a repeat.
@@ -227,7 +181,7 @@ impl Account {
             true => _ = take_count(&mut self.folded.dropped, MISSING.into(), batch.spans.into()),
             false => stream.taken += u64::from(batch.spans),
         }
-        self.memo.note_cut(id, batch, stream.heard_ns);
+        self.memo.branches.note(id, batch, stream.heard_ns);
         if !stream.report.ended && !matches!(batch.taken, Taken::Greeting) {
             self.memo.shipping_ns = Some(stream.heard_ns);
         }
@@ -322,8 +276,7 @@ impl Account {
     /// The agent said that it was stopping, and has shipped everything.
     pub fn is_closed(&self) -> bool {
         // A slow node can commit an earlier start's greeting after the present one's.
-        let newest = self.memo.cuts_ns.iter().max_by_key(|&&(_, cut_ns)| cut_ns).map(|&(id, _)| id);
-        let present = [self.memo.running, newest].into_iter().filter_map(|id| self.stream(id?));
+        let present = [self.memo.running, self.memo.branches.newest()].into_iter().filter_map(|id| self.stream(id?));
         self.retired || present.chain(self.streams.last()).map(Stream::is_done).min() == Some(true)
     }
 

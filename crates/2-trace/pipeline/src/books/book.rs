@@ -51,9 +51,14 @@ pub(crate) struct Book {
     /// Of its last arrival, unless a checkpoint had that.
     #[serde(skip)]
     pub(super) heard_position: Option<u64>,
-    /// Since when receipts name ordinals that no batch here has, as they do after a pack is lost.
     #[serde(skip)]
-    pub(super) overrun_ns: Option<i64>,
+    pub(super) first_heard_ns: Option<i64>,
+    /// From the first to the last of the receipts that name ordinals which no batch here has, as after a pack is lost.
+    #[serde(skip)]
+    pub(super) overrun_ns: Option<(i64, i64)>,
+    /// The same, once a new stream has passed over those ordinals. What it cut by then may be in those receipts' traces.
+    #[serde(skip)]
+    pub unexplained_ns: Option<(i64, i64)>,
     #[serde(skip)]
     pub former_clocks: FormerClocks,
     #[serde(skip)]
@@ -114,14 +119,14 @@ impl Book {
     }
 
     /// Takes the batches that are not repeats.
-    pub(super) fn hear(&mut self, arrival: Arrival, Entered { position, blob, at, horizon_ns }: Entered) {
-        if self.account.is_from_before_rewind(&arrival) {
+    pub(super) fn hear(&mut self, mut arrival: Arrival, Entered { position, blob, at, horizon_ns }: Entered) {
+        if !self.account.follow_branches(&mut arrival, at.time_ns) {
             return;
         }
-        self.account.follow_rewind(&arrival, at.time_ns);
         self.doubt.hear(&arrival, &self.account, self.next_ordinal);
         self.losses.hear(&arrival, &self.account, at.time_ns);
         (self.heard, self.heard_position) = (at, Some(position));
+        self.first_heard_ns.get_or_insert(at.time_ns);
         self.shipped_through_ns = arrival.backlog_since_ns.unwrap_or(i64::MAX).min(at.time_ns);
         let mut spans_before = arrival.report.acknowledged;
         let missing = self.account.hear(arrival.stream, arrival.report, at.time_ns);
@@ -137,9 +142,10 @@ impl Book {
                 continue;
             }
             self.losses.take(arrival.stream, &batch, at.time_ns);
-            if is_new_start && !self.repeats_lost_pack(batch.cut_ns) {
+            if is_new_start && self.sealed.end() > self.next_ordinal && !self.repeats_lost_pack(batch.cut_ns) {
                 // Receipts have used the ordinals of a lost pack, whose stream has not said how many there were.
-                self.pass_over(self.sealed.end().saturating_sub(self.next_ordinal));
+                self.unexplained_ns = self.overrun_ns;
+                self.pass_over(self.sealed.end() - self.next_ordinal);
             }
             let Taken::Stored { bytes, watermark_ns } = batch.taken else {
                 self.pass_over(u64::from(batch.spans).min(BATCH_SPANS_MAX as u64));
@@ -157,15 +163,20 @@ impl Book {
 
     /// For a stream's first spans: whether a lost pack held them too, so that they must get the same ordinals again.
     fn repeats_lost_pack(&self, cut_ns: i64) -> bool {
-        self.overrun_ns.is_some_and(|at_ns| cut_ns <= at_ns && !self.account.has_broken_off_before(at_ns))
+        self.overrun_ns.is_some_and(|(at_ns, _)| cut_ns <= at_ns && !self.account.has_broken_off_before(at_ns))
     }
 
     /// Takes what a receipt of that time says.
     pub(super) fn seal(&mut self, ordinals: &[u64], at_ns: i64) {
         let was_overrun = self.sealed.end() > self.next_ordinal;
         ordinals.iter().for_each(|&ordinal| self.sealed.insert(ordinal));
-        let earlier_ns = self.overrun_ns.filter(|_| was_overrun);
-        self.overrun_ns = (self.sealed.end() > self.next_ordinal).then(|| earlier_ns.unwrap_or(at_ns));
+        let earlier_ns = self.overrun_ns.filter(|_| was_overrun).map(|(first_ns, _)| first_ns);
+        self.overrun_ns = (self.sealed.end() > self.next_ordinal).then(|| (earlier_ns.unwrap_or(at_ns), at_ns));
+    }
+
+    /// How far it has reported. One that has only greeted owes nothing from before that.
+    pub fn reported_ns(&self) -> i64 {
+        if self.watermark_ns == 0 { self.first_heard_ns.unwrap_or(self.heard.time_ns) } else { self.watermark_ns }
     }
 
     /// When its oldest overdue batch was cut that is not yet wholly in traces.

@@ -27,6 +27,7 @@ use self::doubt::Doubt;
 pub(crate) use self::former_clocks::Dated;
 pub(crate) use self::load::{load, load_accounts, resumes};
 pub(crate) use self::read::{Read, read_packs, read_receipts};
+pub(crate) use self::recount::sealed_ids;
 use crate::fetch::Piece;
 use crate::receipt::SealedOrdinals;
 

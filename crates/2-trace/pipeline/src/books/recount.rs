@@ -1,4 +1,4 @@
-//! Finds out from the stored traces which spans are sealed, when a receipt or a checkpoint was written off.
+//! Finds out from the stored traces which spans are sealed, when a receipt, a checkpoint or a pack was written off.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use reqpath_catalog::State;
 use reqpath_records::{Batch, Name, SECOND_NS, SpanId};
 use reqpath_store::{Segment, for_each_trace};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Books, Stored};
 use crate::Context;
@@ -21,24 +21,12 @@ impl Books {
     /// Marks the pending spans that are in traces which were committed between these times. Returns false, and does
     /// nothing, if some of those traces have expired.
     pub(super) async fn recount(&mut self, context: &Context, from_ns: i64, until_ns: i64) -> Result<bool> {
-        let from_ns = from_ns - context.catalog.ahead_ns();
-        let Some(segments) = context.catalog.read(|state| committed(state, from_ns, until_ns))? else {
-            return Ok(false);
-        };
-        let pending = Arc::new(self.pending_spans(context).await?);
-        for segment in segments.into_iter().filter(|_| !pending.is_empty()) {
-            let (bytes, pending) = (context.blobs.read(segment.blob, 0..segment.summary.bytes).await?, pending.clone());
-            let find = move || {
-                let mut sealed = Vec::new();
-                for_each_trace(&segment, &bytes, |trace| {
-                    let keys = trace.spans.iter().map(|placed| (placed.span.instance.host(), placed.span.id));
-                    sealed.extend(keys.filter_map(|key| Some((key.0, *pending.get(&key)?))));
-                })
-                .map(|()| sealed)
-            };
-            for (host, ordinal) in context.platform.compute_bulk(find).await? {
-                self.hosts.entry(host).and_modify(|book| book.sealed.insert(ordinal));
-            }
+        let Some(segments) = committed(context, from_ns, until_ns)? else { return Ok(false) };
+        let pending = self.pending_spans(context).await?;
+        let segments = if pending.is_empty() { Vec::new() } else { segments };
+        for (host, ordinal) in find(context, segments, move |host, id| Some((host, *pending.get(&(host, id))?))).await?
+        {
+            self.hosts.entry(host).and_modify(|book| book.sealed.insert(ordinal));
         }
         Ok(true)
     }
@@ -60,8 +48,43 @@ impl Books {
     }
 }
 
+/// The host's spans in the traces that were committed between these times. None, if some of those have expired.
+pub(crate) async fn sealed_ids(
+    context: &Context,
+    host: Name,
+    (from_ns, until_ns): (i64, i64),
+) -> Result<FxHashSet<SpanId>> {
+    let segments = committed(context, from_ns, until_ns)?.unwrap_or_default();
+    Ok(find(context, segments, move |of, id| (of == host).then_some(id)).await?.into_iter().collect())
+}
+
+async fn find<T: Send + 'static>(
+    context: &Context,
+    segments: Vec<Segment>,
+    pick: impl Fn(Name, SpanId) -> Option<T> + Send + Sync + 'static,
+) -> Result<Vec<T>> {
+    let (mut all, pick) = (Vec::new(), Arc::new(pick));
+    for segment in segments {
+        let (bytes, pick) = (context.blobs.read(segment.blob, 0..segment.summary.bytes).await?, pick.clone());
+        let look = move || {
+            let mut found = Vec::new();
+            for_each_trace(&segment, &bytes, |trace| {
+                found.extend(trace.spans.iter().filter_map(|it| pick(it.span.instance.host(), it.span.id)));
+            })
+            .map(|()| found)
+        };
+        all.extend(context.platform.compute_bulk(look).await?);
+    }
+    Ok(all)
+}
+
+fn committed(context: &Context, from_ns: i64, until_ns: i64) -> Result<Option<Vec<Segment>>> {
+    let from_ns = from_ns - context.catalog.ahead_ns();
+    context.catalog.read(|state| committed_in(state, from_ns, until_ns))
+}
+
 /// A trace is assembled before its commit, and stamped after it.
-fn committed(state: &State, from_ns: i64, until_ns: i64) -> Result<Option<Vec<Segment>>> {
+fn committed_in(state: &State, from_ns: i64, until_ns: i64) -> Result<Option<Vec<Segment>>> {
     ensure!(state.has_shown_all_before(until_ns), "some traces are not yet visible");
     let [kept_since_ns, _] = state.segments.kept_since_ns(state.now().time_ns);
     let is_wanted = |segment: &Segment| {

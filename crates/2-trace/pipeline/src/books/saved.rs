@@ -36,7 +36,9 @@ struct Appendix {
     /// Of each batch, unless all are of one.
     batch_streams: Vec<StreamId>,
     losses: Losses,
-    overrun_ns: Option<i64>,
+    first_heard_ns: Option<i64>,
+    overrun_between_ns: Option<(i64, i64)>,
+    unexplained_ns: Option<(i64, i64)>,
     former_clocks: FormerClocks,
     /// A next owner answers with these until its first step.
     reports: Option<Vec<InstanceReport>>,
@@ -45,20 +47,29 @@ struct Appendix {
 impl Appendix {
     fn of(book: &Book) -> Self {
         let overdue_ns = book.batches().map(|batch| batch.due_ns.saturating_sub(batch.cut_ns)).collect();
-        let (losses, reports) = (book.losses.clone(), book.work.reports.clone());
         let mut batch_streams = Vec::from_iter(book.batches().map(|batch| batch.stream));
         if batch_streams.windows(2).all(|pair| pair[0] == pair[1]) {
             batch_streams.clear();
         }
-        let (streams, robbed) = (book.account.memo.clone(), book.robbed.clone());
-        let (overrun_ns, former_clocks) = (book.overrun_ns, book.former_clocks.clone());
-        Appendix { streams, robbed, overdue_ns, batch_streams, losses, overrun_ns, former_clocks, reports }
+        Appendix {
+            streams: book.account.memo.clone(),
+            robbed: book.robbed.clone(),
+            overdue_ns,
+            batch_streams,
+            losses: book.losses.clone(),
+            first_heard_ns: book.first_heard_ns.filter(|_| book.watermark_ns == 0),
+            overrun_between_ns: book.overrun_ns,
+            unexplained_ns: book.unexplained_ns,
+            former_clocks: book.former_clocks.clone(),
+            reports: book.work.reports.clone(),
+        }
     }
 
     fn add_to(self, book: &mut Book) {
         (book.account.memo, book.robbed) = (self.streams, self.robbed);
         (book.losses, book.work.reports) = (self.losses, self.reports);
-        (book.overrun_ns, book.former_clocks) = (self.overrun_ns, self.former_clocks);
+        (book.first_heard_ns, book.former_clocks) = (self.first_heard_ns, self.former_clocks);
+        (book.overrun_ns, book.unexplained_ns) = (self.overrun_between_ns, self.unexplained_ns);
         for (batch, overdue_ns) in book.unlinked.iter_mut().zip(self.overdue_ns.into_iter().chain(repeat(0))) {
             batch.cut_ns = batch.due_ns.saturating_sub(overdue_ns);
         }

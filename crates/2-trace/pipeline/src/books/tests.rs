@@ -1,3 +1,5 @@
+mod snapshots;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -5,11 +7,11 @@ use reqpath_blobs::BlobId;
 use reqpath_catalog::released::LeftHost;
 use reqpath_catalog::{Arrival, BatchArrival, Taken};
 use reqpath_platform::NodeId;
-use reqpath_records::{StreamId, StreamReport};
+use reqpath_records::{Batch, SpanId, StreamId, StreamReport};
 
 use super::*;
 use crate::horizon::Horizon;
-use crate::linking::tests::{call, hanging};
+use crate::linking::tests::{call, hanging, link};
 
 const BLOB: BlobId = BlobId { writer: NodeId(1), generation: 1, number: 1 };
 const START_NS: i64 = 1000 * SECOND_NS;
@@ -183,21 +185,6 @@ fn after_a_lost_checkpoint_an_ended_stream_keeps_what_the_feed_has_and_takes_no_
 }
 
 #[test]
-fn a_reverted_agent_is_noticed_though_its_clock_was_ahead_at_its_start() {
-    let (mut books, hour_ns) = (Books::of_all(), 3600 * SECOND_NS);
-    let mut ship = |number: u64, cut_ns: i64, at_s: f64| {
-        let mut arrival = arrival("h", 1, number..number + 1);
-        arrival.batches[0].cut_ns = START_NS + cut_ns;
-        books.enter(pack(), at(at_s), Some(vec![arrival]));
-        books.ledger("h").stored
-    };
-    let before = [ship(0, hour_ns, 0.0), ship(1, hour_ns + 1, 0.0), ship(2, 2, 1.0), ship(3, 3, 1.0)];
-    assert_eq!(before, [10, 20, 30, 40]);
-    assert_eq!([ship(0, hour_ns, 2.0), ship(1, hour_ns + 1, 2.0), ship(3, 3, 2.0)], [40; 3], "these are repeats");
-    assert_eq!(ship(3, 2 * SECOND_NS, 3.0), 50);
-}
-
-#[test]
 fn a_stream_that_waits_behind_an_old_one_is_not_taken_for_lost_after_a_further_restart() {
     let mut books = Books::of_all();
     let greeting = |stream, in_flight| {
@@ -242,14 +229,30 @@ fn a_streams_first_spans_get_their_ordinals_again_if_a_lost_pack_held_them() {
 
 /// The lost pack held the first stream's last report and the second one's first batch, of which seven spans are sealed.
 #[test]
-#[should_panic(expected = "sealed spans are linked again")]
-fn known_issue_so_do_they_if_it_also_held_the_end_of_the_stream_before() {
+fn they_are_looked_for_in_the_traces_if_it_also_held_the_end_of_the_stream_before() {
     let mut books = Books::of_all();
     books.ship(arrival("h", 1, 0..1));
     books.enter(pack(), at(0.0), None);
     books.seal("h", 0..17);
     books.enter(pack(), at(9.0), Some(vec![cut_from(999, arrival("h", 2, 0..1))]));
+    let mut books = books.through_checkpoint();
+    let batch = |ids: Range<u64>| Batch { spans: ids.map(call).collect(), ..Batch::empty("host".into(), 2 * START_NS) };
+    books.book("h").unlinked.pop_front();
+    let linked = link(books.book("h"), &[batch(10..20)], |between_ns| {
+        assert_eq!(between_ns, (START_NS, START_NS));
+        (0..17).map(SpanId).collect()
+    });
+    let ids = linked.fragments.iter().flat_map(|it| it.spans()).map(|span| span.id.0);
+    assert_eq!(BTreeSet::from_iter(ids), [17, 18, 19].into());
     assert_eq!(books.ledger("h").pending, 3, "sealed spans are linked again");
+}
+
+#[test]
+fn a_host_that_has_only_greeted_is_behind_since_then() {
+    let (mut books, mut greeting) = (Books::of_all(), arrival("h", 1, 0..1));
+    greeting.batches[0].taken = Taken::Greeting;
+    [1.0, 5.0].into_iter().for_each(|at_s| books.enter(pack(), at(at_s), Some(vec![greeting.clone()])));
+    assert_eq!(books.through_checkpoint().book("h").reported_ns(), at(1.0).time_ns);
 }
 
 #[test]
@@ -439,57 +442,6 @@ impl Books {
         }
         books
     }
-}
-
-#[test]
-fn a_stream_that_goes_back_to_a_snapshot_has_its_new_batches_stored() {
-    let mut books = Books::of_all();
-    books.ship(cut_from(0, arrival("h", 1, 0..5)));
-    let mut books = books.through_checkpoint();
-    for _repeat in 0..2 {
-        books.ship(cut_from(2, arrival("h", 1, 2..3)));
-        books.ship(cut_from(100, arrival("h", 1, 2..4)));
-    }
-    books.ship(cut_from(102, arrival("h", 1, 4..7)));
-    let ledger = books.ledger("h");
-    assert_eq!((ledger.captured, ledger.stored, ledger.dropped, ledger.in_flight), (100, 100, 0, 0));
-}
-
-/// Until its first answer it reckons cluster time on from the snapshot's.
-#[test]
-#[should_panic(expected = "neither stored nor counted")]
-fn known_issue_a_reverted_agents_batches_are_stored_before_its_first_answer() {
-    let mut books = Books::of_all();
-    books.ship(cut_from(0, arrival("h", 1, 0..8)));
-    let mut after_revert = cut_from(2, arrival("h", 1, 2..3));
-    after_revert.batches[0].cut_ns += 1;
-    [after_revert, cut_from(100, arrival("h", 1, 3..4))].into_iter().for_each(|arrival| books.ship(arrival));
-    assert_eq!(books.ledger("h").captured, 100, "some spans are neither stored nor counted");
-}
-
-#[test]
-#[should_panic(expected = "neither stored nor counted")]
-fn known_issue_a_running_agent_and_its_clone_both_have_their_spans_stored() {
-    let mut books = Books::of_all();
-    books.ship(cut_from(0, arrival("h", 1, 0..1)));
-    for number in 1..5 {
-        let [original, mut clone] = [(); 2].map(|()| cut_from(number as i64, arrival("h", 1, number..number + 1)));
-        clone.batches[0].cut_ns -= 1;
-        [original, clone].into_iter().for_each(|arrival| books.ship(arrival));
-    }
-    assert_eq!(books.ledger("h").captured, 90, "some spans are neither stored nor counted");
-}
-
-#[test]
-fn a_shipment_that_is_held_up_across_a_revert_changes_nothing() {
-    let mut books = Books::of_all();
-    books.ship(cut_from(0, arrival("h", 1, 0..8)));
-    books.ship(cut_from(100, arrival("h", 1, 2..4)));
-    let mut books = books.through_checkpoint();
-    [7..8, 6..9, 8..9].into_iter().for_each(|it| books.ship(cut_from(it.start as i64, arrival("h", 1, it))));
-    books.ship(cut_from(102, arrival("h", 1, 4..9)));
-    let ledger = books.ledger("h");
-    assert_eq!((ledger.captured, ledger.stored, ledger.dropped, ledger.in_flight), (150, 150, 0, 0));
 }
 
 #[test]

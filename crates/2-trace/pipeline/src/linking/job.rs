@@ -9,10 +9,11 @@ use reqpath_records::{Batch, Fragment, HostProgress, Linked, Name, Seat, Span, S
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
+use super::SharedLibrary;
 use super::namesakes::Namesakes;
 use super::pace::Effort;
 use crate::Context;
-use crate::books::{Dated, Stored};
+use crate::books::{Dated, Stored, sealed_ids};
 use crate::fetch::{Piece, fetch_each};
 use crate::ordinals::Ordinals;
 
@@ -36,6 +37,8 @@ pub(super) struct Job {
     pub robbed: Robbed,
     pub survivors: Vec<Span>,
     pub batches: Vec<Stored>,
+    /// Traces that were committed between these times may hold some of their spans, under other ordinals.
+    pub unexplained_ns: Option<(i64, i64)>,
     pub effort: f32,
     /// The agent has gone silent, so nothing more is waited for.
     pub flushes: bool,
@@ -69,6 +72,8 @@ pub(super) struct Output {
     pub heard_ns: Option<i64>,
     /// The spans whose batches were written off.
     pub lost: Vec<u64>,
+    /// Those that turned out to be in traces.
+    pub found: Vec<u64>,
     pub redone: Vec<Seat>,
     pub retired: Vec<(Range<u64>, Vec<Span>)>,
     pub given_up: Vec<Span>,
@@ -84,20 +89,27 @@ type Bodies = std::vec::IntoIter<Option<Bytes>>;
 pub(super) async fn run(context: &Arc<Context>, jobs: Vec<Job>) -> Vec<Done> {
     let pieces: Vec<Piece> = jobs.iter().flat_map(Job::pieces).collect();
     let (mut fetched, shared) = (fetch_each(context, &pieces).await.into_iter(), context.clone());
+    let mut sealed = Vec::new();
+    for job in &jobs {
+        sealed.push(match job.unexplained_ns {
+            Some(between_ns) => sealed_ids(context, job.host, between_ns).await,
+            None => Ok(FxHashSet::default()),
+        });
+    }
     let run_all = move || {
         let (began, library) = (Instant::now(), shared.library.copy());
         jobs.iter().for_each(|job| _ = job.computing_since.set(began));
-        let run = |job: Job| {
+        let run = |(job, sealed): (Job, anyhow::Result<_>)| {
             let fetched: Vec<_> = fetched.by_ref().take(job.pieces().count()).collect();
-            match fetched.into_iter().collect::<Result<Vec<_>, _>>() {
-                Ok(bodies) => job.run(bodies.into_iter(), &library, &shared),
+            match sealed.and_then(|sealed| Ok((fetched.into_iter().collect::<Result<Vec<_>, _>>()?, sealed))) {
+                Ok((bodies, sealed)) => job.run(bodies.into_iter(), &sealed, &library, &shared.library),
                 Err(cause) => {
                     tracing::debug!(host = %job.host, "linking waits: {cause:#}");
                     Done { host: job.host, linker: (!job.is_new).then_some(job.linker), output: None }
                 }
             }
         };
-        let done = jobs.into_iter().map(run).collect();
+        let done = jobs.into_iter().zip(sealed).map(run).collect();
         shared.busy.linking.add(began.elapsed());
         done
     };
@@ -127,7 +139,13 @@ impl Job {
         self.batches.iter().chain(redone).chain(&self.old_batches).map(|batch| (batch.blob, batch.bytes.clone()))
     }
 
-    fn run(mut self, mut bodies: Bodies, library: &Library, context: &Context) -> Done {
+    pub fn run(
+        mut self,
+        mut bodies: Bodies,
+        sealed: &FxHashSet<SpanId>,
+        library: &Library,
+        shared: &SharedLibrary,
+    ) -> Done {
         let (began, mut output) = (Instant::now(), Output { batches: self.batches.len(), ..Output::default() });
         let (mut batches, mut sources) = (Vec::new(), Vec::new());
         for stored in &self.batches {
@@ -141,6 +159,12 @@ impl Job {
             }
         }
         output.given_up.extend(batches.iter().flat_map(|batch| &batch.spans).filter(|span| span.went_unanswered()));
+        if !sealed.is_empty() {
+            let spans = batches.iter().flat_map(|batch| &batch.spans);
+            output.found = spans.filter(|span| sealed.contains(&span.id)).map(|span| span.ordinal).collect();
+            output.found.iter().for_each(|&ordinal| self.linker.finished.insert(ordinal));
+            batches.iter_mut().for_each(|batch| batch.open.retain(|span| !sealed.contains(&span.id)));
+        }
         output.heard_ns = batches.last().map(Batch::cluster_watermark_ns);
         self.linker.knows_open_spans |= !batches.is_empty();
         self.linker.lacks_anchor = batches.last().map_or(self.linker.lacks_anchor, |batch| batch.anchor.is_none());
@@ -175,7 +199,7 @@ impl Job {
         output.retired = self.old_batches.iter().filter_map(retire).collect();
         if self.saves {
             self.linker.finished.shrink();
-            context.library.latest.lock().learn_from(&self.linker.matcher);
+            shared.latest.lock().learn_from(&self.linker.matcher);
             output.models = Some(self.linker.matcher.save().into());
         }
         Done { host: self.host, linker: Some(self.linker), output: Some(output) }

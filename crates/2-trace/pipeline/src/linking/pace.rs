@@ -184,6 +184,45 @@ mod tests {
         (least, backlog_s)
     }
 
+    /// Runs 40 hosts on 4 threads for a minute, oldest batch first, with a cost in proportion to their effort. At full
+    /// effort they would keep `load` of the threads busy. Gives the least effort, and the worst backlog of the last 20 s.
+    fn run_node((load, backlog_s): (f64, i64)) -> (f32, f64) {
+        const CORES: usize = 4;
+        let (start, mut hosts) =
+            (Instant::now(), Vec::from_iter((0..40).map(|_| (Pace::default(), -backlog_s * SECOND_NS, 0))));
+        let (mut hurry, mut running) = (Hurry::new(start, Duration::ZERO), Vec::<(i64, Duration)>::new());
+        let (mut busy, mut least, mut worst_ns) = (Duration::ZERO, 1f32, 0);
+        for now_ns in (0..60_000).map(|it| it * MILLISECOND_NS) {
+            busy += running.extract_if(.., |it| it.0 <= now_ns).map(|(_, took)| took / CORES as u32).sum();
+            let is_due =
+                |(_, linked_ns, free_ns): &&mut (Pace, i64, i64)| (linked_ns + BATCH_NS).max(*free_ns) <= now_ns;
+            let mut due = Vec::from_iter(hosts.iter_mut().filter(is_due));
+            due.sort_by_key(|(_, linked_ns, _)| *linked_ns);
+            let backlogs_ns = Vec::from_iter(due.iter().map(|(_, linked_ns, _)| now_ns - linked_ns - BATCH_NS));
+            let effort_max = hurry.effort_max(start + Duration::from_nanos(now_ns as u64), busy, &backlogs_ns, CORES);
+            for ((pace, linked_ns, free_ns), backlog_ns) in due.into_iter().zip(backlogs_ns).take(CORES - running.len())
+            {
+                let share = pace.effort(backlog_ns).min(effort_max);
+                let covered_ns = ((backlog_ns / BATCH_NS + 1) * BATCH_NS).min(SECOND_NS);
+                let took =
+                    Duration::from_nanos(covered_ns as u64).mul_f64(load * f64::from(share) * CORES as f64 / 40.0);
+                pace.note(Effort { share, spans: 0, covered_ns, took });
+                (*linked_ns, *free_ns) = (*linked_ns + covered_ns, now_ns + took.as_nanos() as i64);
+                running.push((*free_ns, took));
+                least = least.min(share);
+                worst_ns = if now_ns > 40 * SECOND_NS { worst_ns.max(backlog_ns) } else { 0 };
+            }
+        }
+        (least, worst_ns as f64 / 1e9)
+    }
+
+    #[test]
+    fn every_host_gives_up_work_when_the_cores_are_too_few_and_only_then() {
+        let [calm, short @ ..] = [(0.4, 0), (1.0, 0), (1.5, 0), (0.4, 5), (1.5, 5)].map(run_node);
+        assert!(calm.0 == 1.0 && calm.1 < 0.5, "{calm:?}");
+        assert!(short.iter().all(|&(least, backlog_s)| (0.5..0.6).contains(&least) && backlog_s < 1.5), "{short:?}");
+    }
+
     #[test]
     fn a_node_hurries_while_it_is_busy_or_hosts_queue_and_a_little_longer() {
         let (start, seconds) = (Instant::now(), Duration::from_secs_f32);

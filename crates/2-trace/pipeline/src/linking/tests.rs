@@ -1,10 +1,11 @@
 use reqpath_link::InstanceReport;
 use reqpath_records::{Batch, ClockAnchor, Endpoint, FormerClock, Instance, Kind, Linked, Seats, Span, SpanId, Stuck};
 
+use rustc_hash::FxHashSet;
+
 use super::job::Output;
 use super::work::Moment;
 use super::*;
-use crate::books::Dated;
 
 const START_NS: i64 = 1000 * SECOND_NS;
 
@@ -69,6 +70,15 @@ fn step(book: &mut Book, output: Output) -> Vec<u64> {
     let Job { host, linker, .. } = begin(book);
     let (_, told) = book.finish(Done { host, linker: Some(linker), output: Some(output) }, at(START_NS));
     ordinals(told)
+}
+
+/// Runs a real job on the book's next batches, with these contents. `sealed_ids` stands for the stored traces.
+pub(crate) fn link(book: &mut Book, batches: &[Batch], sealed_ids: impl Fn((i64, i64)) -> FxHashSet<SpanId>) -> Linked {
+    let job = Job { batches: book.unlinked.range(..batches.len()).cloned().collect(), flushes: true, ..begin(book) };
+    let bodies = Vec::from_iter(batches.iter().map(|batch| Some(batch.encode())));
+    let sealed = job.unexplained_ns.map(sealed_ids).unwrap_or_default();
+    let done = job.run(bodies.into_iter(), &sealed, &Library::default(), &SharedLibrary::default());
+    book.finish(done, at(START_NS)).0.unwrap()
 }
 
 fn ordinals(spans: impl IntoIterator<Item = Span>) -> Vec<u64> {
@@ -180,14 +190,13 @@ fn a_host_that_waits_for_a_blob_is_not_left_behind_as_greedy() {
 #[test]
 fn a_next_owner_tells_of_a_former_clock_once_the_batches_of_the_jump_are_gone() {
     let told = |book: &mut Book, batches: &[(usize, i64)]| {
-        let dated = batches.iter().filter_map(|&(number, offset_ns)| {
+        let batch = |&(_, offset_ns): &(usize, i64)| {
             let anchor = Some(ClockAnchor { offset_ns, uncertainty_ns: 1 });
-            let batch = Batch { anchor, ..Batch::empty("host".into(), START_NS + offset_ns) };
-            Dated::of(&with_backlog().unlinked[number], &batch)
-        });
-        let (Job { host, linker, .. }, linked) = (begin(book), Some(Linked::empty("host".into())));
-        let output = Some(Output { linked, dated: dated.collect(), ..Output::default() });
-        book.finish(Done { host, linker: Some(linker), output }, at(START_NS)).0.unwrap().former_clocks
+            Batch { anchor, ..Batch::empty("host".into(), START_NS + offset_ns) }
+        };
+        let stored = |&(number, _): &(usize, i64)| with_backlog().unlinked[number].clone();
+        (book.linked, book.unlinked) = (Default::default(), batches.iter().map(stored).collect());
+        link(book, &Vec::from_iter(batches.iter().map(batch)), |_| unreachable!()).former_clocks
     };
     let (mut books, host, offset_ns) = (Books::of_all(), Name::new("host"), 60 * SECOND_NS);
     let (book, former) = (books.hosts.entry(host).or_default(), [FormerClock { until_ordinal: 2000, offset_ns }]);

@@ -200,6 +200,7 @@ impl Book {
         let backlog_ns = batches.first().map_or(0, |first| now.shipped_ns - first.due_ns);
         let job = Job {
             host,
+            unexplained_ns: self.unexplained_ns.filter(|it| batches.iter().any(|batch| batch.cut_ns <= it.1)),
             flushes: !is_leaving && self.has_gone_silent(now),
             effort: self.work.pace.effort(backlog_ns).min(self.work.pace.effort_max(spans)),
             old_batches: self.old_batches(now).filter(|_| saves).cloned().collect(),
@@ -225,8 +226,21 @@ impl Book {
             self.work.failing.get_or_insert(now.instant);
             return (None, Vec::new());
         };
-        let Output { mut linked, batches, heard_ns, lost, redone, retired, given_up, dated, models, reports, effort } =
-            output;
+        let Output {
+            mut linked,
+            batches,
+            heard_ns,
+            lost,
+            found,
+            redone,
+            retired,
+            given_up,
+            dated,
+            models,
+            reports,
+            effort,
+        } = output;
+        found.into_iter().for_each(|ordinal| self.sealed.insert(ordinal));
         let work = &mut self.work;
         let jumps = dated.into_iter().filter(|&batch| self.former_clocks.follow(batch)).count();
         if let Some(linked) = linked.as_mut().filter(|_| jumps > 0 || work.progress.is_none()) {

@@ -1,0 +1,199 @@
+//! Agents whose machines go back to a snapshot with their memory, or are copied while they run.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+#[test]
+fn a_stream_that_goes_back_to_a_snapshot_has_its_new_batches_stored() {
+    let mut books = Books::of_all();
+    books.ship(cut_from(0, arrival("h", 1, 0..5)));
+    let mut books = books.through_checkpoint();
+    for _repeat in 0..2 {
+        books.ship(cut_from(2, arrival("h", 1, 2..3)));
+        books.ship(cut_from(100, arrival("h", 1, 2..4)));
+    }
+    books.ship(cut_from(102, arrival("h", 1, 4..7)));
+    let ledger = books.ledger("h");
+    assert_eq!((ledger.captured, ledger.stored, ledger.dropped, ledger.in_flight), (100, 100, 0, 0));
+}
+
+#[test]
+fn a_reverted_agent_is_noticed_though_its_clock_was_ahead_at_its_start() {
+    let (mut books, hour_ns) = (Books::of_all(), 3600 * SECOND_NS);
+    let mut ship = |number: u64, cut_ns: i64, at_s: f64| {
+        let mut arrival = arrival("h", 1, number..number + 1);
+        arrival.batches[0].cut_ns = START_NS + cut_ns;
+        books.enter(pack(), at(at_s), Some(vec![arrival]));
+        books.ledger("h").stored
+    };
+    let before = [ship(0, hour_ns, 0.0), ship(1, hour_ns + 1, 0.0), ship(2, 2, 1.0), ship(3, 3, 1.0)];
+    assert_eq!(before, [10, 20, 30, 40]);
+    assert_eq!([ship(0, hour_ns, 2.0), ship(1, hour_ns + 1, 2.0), ship(3, 3, 2.0)], [40; 3], "these are repeats");
+    assert_eq!(ship(3, 2 * SECOND_NS, 3.0), 50);
+}
+
+/// Until its first answer it reckons cluster time on from the snapshot's.
+fn after_revert(numbers: Range<u64>) -> Arrival {
+    let mut arrival = cut_from(numbers.start as i64, arrival("h", 1, numbers));
+    arrival.batches.iter_mut().for_each(|batch| batch.cut_ns += 1);
+    arrival
+}
+
+#[test]
+fn a_reverted_agents_batches_are_stored_before_its_first_answer() {
+    let mut books = Books::of_all();
+    books.ship(cut_from(0, arrival("h", 1, 0..8)));
+    [after_revert(2..3), cut_from(100, arrival("h", 1, 3..4))].into_iter().for_each(|arrival| books.ship(arrival));
+    let ledger = books.ledger("h");
+    assert_eq!((ledger.captured, ledger.stored), (100, 100), "some spans are neither stored nor counted");
+}
+
+#[test]
+fn they_are_counted_if_the_snapshot_is_too_old_to_tell_them_from_repeats() {
+    for later_starts in [0, 70] {
+        let mut books = Books::of_all();
+        books.ship(cut_from(0, arrival("h", 1, 0..500)));
+        books.ship(ended(arrival("h", 1, 500..500)));
+        (2..2 + later_starts).for_each(|stream| books.ship(ended(arrival("h", stream, 0..0))));
+        let held_up = cut_from(100, arrival("h", 1, 100..102));
+        for arrival in [after_revert(2..4), held_up, after_revert(2..3), after_revert(3..6)] {
+            books.ship(arrival);
+            books = books.through_checkpoint();
+            assert_eq!(books.ledger("h").captured, 5000, "a node that was paused may have held them");
+        }
+        let mut answered = after_revert(6..8);
+        answered.batches[1].cut_ns = START_NS + SECOND_NS;
+        (0..2).for_each(|_| books.enter(pack(), at(2.0), Some(vec![answered.clone()])));
+        let ledger = books.ledger("h");
+        assert_eq!((ledger.captured, ledger.stored, ledger.dropped, ledger.in_flight), (5060, 5010, 50, 0));
+    }
+}
+
+/// Its next start ships them just as an old copy of the disk ships its repeats.
+#[test]
+#[should_panic(expected = "neither stored nor counted")]
+fn known_issue_they_are_counted_too_if_the_agent_restarts_before_that_answer() {
+    let mut books = Books::of_all();
+    [cut_from(0, arrival("h", 1, 0..500)), ended(after_revert(2..4))].into_iter().for_each(|it| books.ship(it));
+    assert_eq!(books.ledger("h").captured, 5020, "some spans are neither stored nor counted");
+}
+
+#[test]
+fn a_machine_can_go_back_to_one_snapshot_any_number_of_times() {
+    let mut books = Books::of_all();
+    books.ship(cut_from(0, arrival("h", 1, 0..8)));
+    for round in 1..=100 {
+        let at_s = 10 * round;
+        books.enter(pack(), at(at_s as f64), Some(vec![cut_from(997 + at_s, arrival("h", 1, 2..5))]));
+    }
+    let ledger = books.ledger("h");
+    assert_eq!((ledger.captured, ledger.stored), (3080, 3080));
+}
+
+#[test]
+fn a_running_agent_and_its_clone_both_have_their_spans_stored() {
+    let mut books = Books::of_all();
+    books.ship(cut_from(0, arrival("h", 1, 0..1)));
+    for number in 1..5 {
+        let [original, mut clone] = [(); 2].map(|()| cut_from(number as i64, arrival("h", 1, number..number + 1)));
+        clone.batches[0].cut_ns -= 1;
+        [original, clone].into_iter().for_each(|arrival| books.ship(arrival));
+    }
+    assert_eq!(books.ledger("h").captured, 90, "some spans are neither stored nor counted");
+}
+
+#[test]
+fn a_shipment_that_is_held_up_across_a_revert_doubles_nothing() {
+    let mut books = Books::of_all();
+    books.ship(cut_from(0, arrival("h", 1, 0..8)));
+    books.ship(cut_from(100, arrival("h", 1, 2..4)));
+    let mut books = books.through_checkpoint();
+    for (numbers, stored) in [(7..8, 100), (6..9, 110), (8..9, 110)] {
+        books.ship(cut_from(numbers.start as i64, arrival("h", 1, numbers)));
+        assert_eq!(books.ledger("h").stored, stored);
+    }
+    books.ship(cut_from(102, arrival("h", 1, 4..9)));
+    let ledger = books.ledger("h");
+    assert_eq!((ledger.captured, ledger.stored, ledger.dropped, ledger.in_flight), (160, 160, 0, 0));
+}
+
+/// All that a snapshot holds of an agent.
+#[derive(Clone, Default)]
+struct Agent {
+    waiting: VecDeque<BatchArrival>,
+    next_number: u64,
+    report: StreamReport,
+    /// Its monotonic clock stood still while it was a snapshot.
+    behind_ns: i64,
+}
+
+impl Agent {
+    /// Each batch has other `bytes`.
+    fn cut(&mut self, spans: u32, now_ns: i64, serial: u32) {
+        let taken = Taken::Stored { bytes: serial..serial + 1, watermark_ns: 0 };
+        let cut_ns = now_ns - self.behind_ns + i64::from(serial);
+        self.waiting.push_back(BatchArrival { number: self.next_number, spans, cut_ns, taken });
+        self.next_number += 1;
+        self.report.captured += u64::from(spans);
+        self.report.in_flight += u64::from(spans);
+    }
+
+    fn shipment(&self, count: usize) -> Arrival {
+        let batches = self.waiting.iter().take(count).cloned().collect();
+        let backlog_since_ns = self.waiting.get(count).map(|batch| batch.cut_ns);
+        Arrival { report: self.report.clone(), batches, backlog_since_ns, ..arrival("h", 1, 0..0) }
+    }
+
+    fn hear_answer(&mut self, count: usize) {
+        let spans: u64 = self.waiting.drain(..count).map(|batch| u64::from(batch.spans)).sum();
+        self.report.acknowledged += spans;
+        self.report.in_flight -= spans;
+        self.behind_ns = 0;
+    }
+}
+
+#[test]
+fn copies_with_lost_answers_and_held_up_shipments_have_each_span_stored_once_or_counted() {
+    for seed in 0..400 {
+        let (mut random, mut books) = (SmallRng::seed_from_u64(seed), Books::of_all());
+        let (mut agents, mut snapshot, mut held) = (vec![Agent::default()], Agent::default(), Vec::new());
+        let (age, copies, is_steady) = ([0, 3, 20, 100][seed as usize % 4], seed / 4 % 4, seed / 16 % 2 == 0);
+        let (mut made, mut serial) = (0, 0);
+        for tick in 0..320 {
+            let now = at(tick as f64 / 4.0);
+            if tick == 50 {
+                snapshot = agents[0].clone();
+            }
+            if (0..copies).any(|copy| tick == 50 + age + 7 * copy) {
+                agents.push(Agent { behind_ns: now.time_ns - at(12.5).time_ns, ..snapshot.clone() });
+            }
+            let is_calm = tick >= 300;
+            for agent in &mut agents {
+                let spans = if is_steady { 10 } else { random.random_range(0..30) };
+                (made, serial) = (made + u64::from(spans), serial + 1);
+                agent.cut(spans, now.time_ns, serial);
+                let shipment = agent.shipment(if is_calm { 999 } else { random.random_range(0..8) });
+                let (count, fate) = (shipment.batches.len(), if is_calm { 9 } else { random.random_range(0..10) });
+                match fate {
+                    0 => held.push((tick + random.random_range(1..80), shipment)),
+                    1 | 2 => {}
+                    _ => books.enter(pack(), now, Some(vec![shipment])),
+                }
+                if fate > 4 {
+                    agent.hear_answer(count);
+                }
+            }
+            let due = held.extract_if(.., |(due, _)| *due == tick).map(|(_, shipment)| shipment);
+            books.enter(pack(), now, Some(due.collect()));
+        }
+        let ledger = books.ledger("h");
+        let stored = Vec::from_iter(books.book("h").batches().map(|batch| batch.bytes.start));
+        assert_eq!(BTreeSet::from_iter(&stored).len(), stored.len(), "seed {seed}: a batch is stored twice");
+        // What was on its way at the snapshot may be counted though it is stored.
+        let doubted = copies * snapshot.report.in_flight;
+        assert!((made..=made + doubted).contains(&ledger.captured), "seed {seed}: {made} {ledger:?}");
+        assert!(ledger.in_flight == 0 && (age > 3 || ledger.stored == made), "seed {seed}: {made} {ledger:?}");
+    }
+}
