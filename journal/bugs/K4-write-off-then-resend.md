@@ -15,6 +15,7 @@
 | A new stream got the ordinals that receipts had given to a lost pack, so as many of its spans were left out | It skips them. If it is in the feed already, the stored traces are asked instead of the receipts |
 | But if the lost pack held that very stream's first spans, their repeat got new ordinals, and the sealed ones were stored twice (by reading) | It keeps the ordinals if it was cut before those receipts, and no other stream broke off then |
 | Where lost packs held the end of one stream and the first spans of the next, nothing tells which ordinals were whose. A repeat got new ones, and its sealed spans were stored twice | The book keeps the period of those receipts. A job with batches that were cut by then first looks for their spans in that period's traces |
+| A lost pack that held an ended stream's last report left its spans uncounted: 12 of a host's 713, in the new simulated test | The books take that report from the catalog, for the counts alone |
 | A checkpoint within a second of an agent's last shipment neither told the catalog nor kept that pack, if all of it was sealed (by reading) | The feed keeps each host's last arrival until the catalog is told |
 
 **Tried.** Dropping by the agent's counts alone stored 259 spans twice, and would drop an ended agent's pending batches. The time of the count tells the two cases apart.

@@ -165,7 +165,7 @@ impl Follower {
         let unread = between(&reading.entries, books.lock().packs_position, reading.end);
         let packs = read_packs(context, unread, &[*seat]).await?;
         let (has_news, horizon_ns) = (!packs.is_empty(), self.stay.horizon.lock().linked_ns.max(reading.linked_ns));
-        books.lock().take_packs(packs, reading.end, horizon_ns);
+        books.lock().take_packs_with(context, packs, reading.end, horizon_ns);
         if has_news {
             self.stay.link_now.notify_one();
         }

@@ -1,5 +1,6 @@
 //! What every node must know of each host whose agent has made contact. It changes only when the host does.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use reqpath_records::status::Ledger;
@@ -15,6 +16,13 @@ const HISTORY_NS: i64 = 600 * SECOND_NS;
 const RETURN_NS: i64 = 3600 * SECOND_NS;
 /// A host with more changes than this has the rest taken from its later batches.
 const CHANGES_MAX: usize = 512;
+/// Machines that run under one name each list only their own addresses, so those come and go with every batch. One that
+/// has been lost so often in this time is such a *shared* one.
+const FLICKERS_MIN: usize = 3;
+const FLICKERS_WITHIN_NS: i64 = 5 * SECOND_NS;
+/// It is news again after the first of these, and is lost only if no batch has listed it for the second.
+const SHARED_RENEWED_NS: i64 = 30 * SECOND_NS;
+const SHARED_KEPT_NS: i64 = 150 * SECOND_NS;
 /// How far agents can move cluster time past the end of an outage, which bounds the harm that a wrong one does.
 const HIDDEN_NS_MAX: i64 = 24 * 3600 * SECOND_NS;
 
@@ -36,6 +44,9 @@ pub struct Host {
     since_ns: i64,
     /// In order, each with when the host got it and lost it.
     addresses: Vec<(IpAddr, i64, i64)>,
+    /// Each with when it was last renewed.
+    #[serde(default)]
+    shared: BTreeMap<IpAddr, i64>,
     stopped_ns: Option<i64>,
     change: u64,
     /// The last reports of its streams that have ended or fallen quiet, which no agent would send again if its books were lost.
@@ -62,7 +73,31 @@ impl Host {
         self.addresses.iter().filter(move |it| (it.1..it.2).contains(&time_ns)).map(|&(address, ..)| address)
     }
 
-    fn change_addresses(&mut self, time_ns: i64, gained: Vec<IpAddr>, lost: &[IpAddr], now_ns: i64) {
+    /// How long before then a shared address was renewed.
+    fn shared_age_ns(&self, address: IpAddr, time_ns: i64) -> Option<i64> {
+        self.shared.get(&address).map(|&renewed_ns| time_ns.saturating_sub(renewed_ns))
+    }
+
+    fn can_lose(&self, address: IpAddr, time_ns: i64) -> bool {
+        self.shared_age_ns(address, time_ns).is_none_or(|age_ns| age_ns > SHARED_KEPT_NS)
+    }
+
+    /// For an address that it has just gained. One that turns out to be shared was never lost.
+    fn renew_if_shared(&mut self, address: IpAddr, time_ns: i64) {
+        let first =
+            self.addresses.partition_point(|it| (it.0, it.2) < (address, time_ns.saturating_sub(FLICKERS_WITHIN_NS)));
+        let present = self.addresses.partition_point(|it| (it.0, it.2) < (address, i64::MAX));
+        if present - first >= FLICKERS_MIN && self.addresses.get(present).is_some_and(|it| it.0 == address) {
+            self.addresses[present].1 = self.addresses[first].1;
+            self.addresses.drain(first..present);
+            self.shared.entry(address).or_insert(time_ns);
+        }
+        self.shared.entry(address).and_modify(|renewed_ns| *renewed_ns = time_ns.max(*renewed_ns));
+    }
+
+    fn change_addresses(&mut self, time_ns: i64, gained: Vec<IpAddr>, mut lost: Vec<IpAddr>, now_ns: i64) {
+        lost.retain(|&address| self.can_lose(address, time_ns));
+        self.shared.retain(|address, _| lost.binary_search(address).is_err());
         // Calls that were under way at its first contact were to this host too.
         let from_ns = if self.change == 0 { i64::MIN } else { time_ns };
         self.addresses.retain(|&(_, _, until_ns)| until_ns > now_ns - HISTORY_NS);
@@ -77,6 +112,7 @@ impl Host {
                 None if has_room => self.addresses.insert(later, (address, from_ns, i64::MAX)),
                 None => {}
             }
+            self.renew_if_shared(address, time_ns);
         }
     }
 }
@@ -103,16 +139,26 @@ impl Hosts {
         let host = self.get(name).filter(|host| host.change > 0);
         let has_returned = host.is_none_or(|host| host.stopped_ns.is_some_and(|stopped_ns| stopped_ns < time_ns));
         let known = host.into_iter().flat_map(|host| host.addresses_at(time_ns));
-        if !is_stopping && !has_returned && (time_ns < now_ns - HISTORY_NS || known.eq(addresses.iter().copied())) {
+        let is_usual = !is_stopping && !has_returned;
+        let is_same = host.is_none_or(|host| host.shared.is_empty()) && known.eq(addresses.iter().copied());
+        if is_usual && (time_ns < now_ns - HISTORY_NS || is_same) {
             return None;
         }
         let known = Vec::from_iter(host.into_iter().flat_map(|host| host.addresses_at(time_ns)));
-        let not_in = |these: &[IpAddr], those: &[IpAddr]| {
-            these.iter().copied().filter(|it| those.binary_search(it).is_err()).take(CHANGES_MAX).collect()
+        let is_gained = |&address: &IpAddr| {
+            let age_ns = host.and_then(|host| host.shared_age_ns(address, time_ns));
+            known.binary_search(&address).is_err() || age_ns > Some(SHARED_RENEWED_NS)
         };
         // An agent's last batch may be an empty one.
-        let lost = if is_stopping { Vec::new() } else { not_in(&known, addresses) };
-        Some(HostNews::Addresses { time_ns, gained: not_in(addresses, &known), lost, is_stopping })
+        let is_lost = |&address: &IpAddr| {
+            !is_stopping
+                && addresses.binary_search(&address).is_err()
+                && host.is_some_and(|it| it.can_lose(address, time_ns))
+        };
+        let gained = Vec::from_iter(addresses.iter().copied().filter(is_gained).take(CHANGES_MAX));
+        let lost = Vec::from_iter(known.iter().copied().filter(is_lost).take(CHANGES_MAX));
+        let is_news = !is_usual || !gained.is_empty() || !lost.is_empty();
+        is_news.then_some(HostNews::Addresses { time_ns, gained, lost, is_stopping })
     }
 
     /// Those whose addresses have changed since `seen` was last passed to this. The first call gives all, also the
@@ -155,7 +201,7 @@ impl Hosts {
             HostNews::Ended(stream, report) => _ = host.ended.hear(stream, report, now_ns),
             HostNews::Addresses { time_ns, gained, lost, is_stopping } => {
                 host.since_ns = if host.change == 0 { time_ns } else { host.since_ns };
-                host.change_addresses(time_ns, gained, &lost, now_ns);
+                host.change_addresses(time_ns, gained, lost, now_ns);
                 host.stopped_ns = if is_stopping { Some(time_ns) } else { host.stopped_ns.filter(|&it| it >= time_ns) };
                 self.changes += 1;
                 host.change = self.changes;
@@ -167,6 +213,7 @@ impl Hosts {
     pub(crate) fn retire(&mut self, name: Name, now_ns: i64) -> bool {
         let Some(host) = self.by_name.get_mut(&name) else { return false };
         host.addresses.iter_mut().for_each(|tenure| tenure.2 = tenure.2.min(now_ns));
+        host.shared.clear();
         host.ended.retire();
         self.changes += 1;
         host.change = self.changes;

@@ -49,6 +49,8 @@ pub struct StreamMemo {
     branches: Branches,
     folded: VecDeque<StreamId>,
     missed: Vec<Missed>,
+    /// Last reports that only the catalog has, since their packs were lost. They count, and decide no batch's fate.
+    unread: Vec<Stream>,
 }
 
 /// The latest time at which a stream's spans were counted as missing. Their batches' numbers are not known.
@@ -150,6 +152,25 @@ impl Account {
         Account { memo, ..self.clone() }
     }
 
+    /// After a pack is lost, with the catalog's account: no agent sends the last report of an ended stream again.
+    pub fn note_unread(&mut self, known: &Account) {
+        let is_unread = |it: &&Stream| {
+            let is_ahead =
+                self.stream(it.id).is_none_or(|own| own.report.captured < it.report.captured || !own.is_done());
+            it.report.ended && is_ahead && !self.memo.folded.contains(&it.id) && !self.memo.branches.has_any(it.id)
+        };
+        let unread = Vec::from_iter(known.streams.iter().filter(is_unread).cloned());
+        self.memo.unread.retain(|old| unread.iter().all(|new| new.id != old.id));
+        self.memo.unread.extend(unread);
+    }
+
+    /// A stream as it counts.
+    fn with_last_report(&self, stream: &Stream) -> Stream {
+        let last =
+            self.memo.unread.iter().find(|it| it.id == stream.id && it.report.captured >= stream.report.captured);
+        Stream { report: last.unwrap_or(stream).report.clone(), ..*stream }
+    }
+
     /// Whether a batch that came then, after so many spans of its stream, repeats spans that were counted as missing.
     /// Some of them may be in traces all the same.
     pub fn was_given_up(&self, id: StreamId, batch: &BatchArrival, spans_before: u64, now_ns: i64) -> bool {
@@ -164,7 +185,8 @@ impl Account {
         let claim = |stream: &Stream| (Some(stream.id) == self.memo.running, !stream.is_done(), stream.heard_ns);
         let Some(oldest) = (0..self.streams.len()).min_by_key(|&index| claim(&self.streams[index])) else { return };
         let stream = self.streams.remove(oldest);
-        stream.add_to(&mut self.folded, Some("spool_lost"));
+        self.with_last_report(&stream).add_to(&mut self.folded, Some("spool_lost"));
+        self.memo.unread.retain(|unread| unread.id != stream.id);
         self.memo.branches.fold(&stream);
         self.memo.missed.retain(|missed| missed.stream != stream.id);
         self.memo.folded.extend(stream.is_done().then_some(stream.id));
@@ -252,6 +274,16 @@ impl Account {
         self.streams.iter().any(|stream| !stream.is_done() && stream.heard_ns <= time_ns)
     }
 
+    /// Whether any other stream may have more to ship.
+    pub fn has_unfinished_besides(&self, id: StreamId) -> bool {
+        self.streams.iter().any(|stream| stream.id != id && !stream.is_done())
+    }
+
+    /// The running stream, if no more than a greeting has been taken of it.
+    pub fn new_stream(&self) -> Option<StreamId> {
+        self.stream(self.memo.running?).filter(|it| !it.report.ended && it.next_number <= 1).map(|stream| stream.id)
+    }
+
     pub fn next_number(&self, id: StreamId) -> u64 {
         self.stream(id).map_or(0, |stream| stream.next_number)
     }
@@ -295,7 +327,11 @@ impl Account {
         for stream in &self.streams {
             let waits_its_turn = Some(stream.id) == self.memo.running && !stream.report.ended;
             let abandoned = !waits_its_turn && shipping_ns - stream.heard_ns > ABANDONED_AFTER_NS;
-            stream.add_to(&mut total, self.retired.then_some("host_retired").or(abandoned.then_some("spool_lost")));
+            let lost_as = self.retired.then_some("host_retired").or(abandoned.then_some("spool_lost"));
+            self.with_last_report(stream).add_to(&mut total, lost_as);
+        }
+        for unheard in self.memo.unread.iter().filter(|unread| self.stream(unread.id).is_none()) {
+            Stream { taken: 0, ..unheard.clone() }.add_to(&mut total, None);
         }
         Ledger {
             captured: total.captured,

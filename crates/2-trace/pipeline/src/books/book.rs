@@ -127,7 +127,7 @@ impl Book {
         self.losses.hear(&arrival, &self.account, at.time_ns);
         (self.heard, self.heard_position) = (at, Some(position));
         self.first_heard_ns.get_or_insert(at.time_ns);
-        self.shipped_through_ns = arrival.backlog_since_ns.unwrap_or(i64::MAX).min(at.time_ns);
+        self.shipped_through_ns = self.shipped_through_ns(&arrival).min(at.time_ns);
         let mut spans_before = arrival.report.acknowledged;
         let missing = self.account.hear(arrival.stream, arrival.report, at.time_ns);
         self.pass_over(missing);
@@ -159,6 +159,24 @@ impl Book {
             let (due_ns, stream) = (cut_ns.max(horizon_ns), arrival.stream);
             self.unlinked.push_back(Stored { position, blob, bytes, ordinals, due_ns, cut_ns, stream });
         }
+    }
+
+    /// To be called before the arrival is heard. It speaks of one stream, and a restarted agent may have more in others.
+    fn shipped_through_ns(&self, Arrival { stream, report, batches, backlog_since_ns, .. }: &Arrival) -> i64 {
+        let last_cut_ns = batches.iter().rfind(|it| !matches!(it.taken, Taken::Greeting)).map(|batch| batch.cut_ns);
+        let is_beginning = !report.ended && last_cut_ns.is_none() && self.account.next_number(*stream) <= 1;
+        match *backlog_since_ns {
+            _ if !self.account.has_unfinished_besides(*stream) => backlog_since_ns.unwrap_or(i64::MAX),
+            since_ns if is_beginning => since_ns.unwrap_or(i64::MAX).min(self.shipped_through_ns),
+            None if report.ended => last_cut_ns.unwrap_or(i64::MIN).max(self.shipped_through_ns),
+            since_ns => since_ns.unwrap_or(i64::MAX),
+        }
+    }
+
+    /// Whether batches are known to follow those that are linked, so that a farewell among them was not the host's last.
+    pub fn has_more_to_come(&self) -> bool {
+        let is_awaited = |id| self.losses.last_stream().is_some_and(|last| last != id);
+        !self.unlinked.is_empty() || self.account.new_stream().is_some_and(is_awaited)
     }
 
     /// For a stream's first spans: whether a lost pack held them too, so that they must get the same ordinals again.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
-use reqpath_catalog::{Arrival, FeedEntry, FeedItem, Group, Holding, Resume, Start, State};
+use reqpath_catalog::{Arrival, FeedEntry, Group, Holding, Resume, Start, State};
 use reqpath_records::{Name, SECOND_NS, Seat};
 
 use super::{Book, Books, Kept, Read, read_packs, read_receipts, released, saved};
@@ -50,7 +50,7 @@ pub(crate) async fn load_accounts(context: &Context, resume: &Resume, groups: &[
     let mut books = load_checkpoint(context, resume, groups).await?;
     let (entries, end) = context.catalog.read(|state| (state.feed.since(books.packs_position), state.feed.end()));
     let packs = read_packs(context, &entries.context("the feed has moved on")?, &resume.readers).await?;
-    books.take_packs(packs, end, context.catalog.read(|state| state.roster.linked_ns()));
+    books.take_packs_with(context, packs, end, context.catalog.read(|state| state.roster.linked_ns()));
     Ok(books)
 }
 
@@ -83,8 +83,7 @@ async fn load_checkpoint(context: &Context, resume: &Resume, groups: &[(Group, u
 /// Each with the pack's position. A stream's next report tells how many ordinals a lost pack took, but a new stream's
 /// does not, so the last owner's receipts may go by other ordinals than these books do.
 pub(super) fn restarted_after_a_lost_pack(packs: &[Read<Vec<Arrival>>]) -> BTreeMap<Name, u64> {
-    let is_lost = |read: &Read<_>| matches!(read.entry.item, FeedItem::Pack { .. }) && read.content.is_none();
-    let Some(lost) = packs.iter().position(is_lost) else { return BTreeMap::new() };
+    let Some(lost) = packs.iter().position(Read::is_lost_pack) else { return BTreeMap::new() };
     let arrivals = packs[lost..].iter().flat_map(|read| read.content.iter().flatten());
     let first = arrivals.filter(|it| it.report.acknowledged == 0 && it.batches.iter().any(|batch| batch.spans > 0));
     first.map(|arrival| (arrival.host, packs[lost].entry.position)).collect()
@@ -102,7 +101,7 @@ impl Books {
         )?;
         let linked_ns = context.catalog.read(|state| state.roster.linked_ns());
         let restarted = restarted_after_a_lost_pack(&packs);
-        self.take_packs(packs, self.packs_position.max(last.position + 1), linked_ns);
+        self.take_packs_with(context, packs, self.packs_position.max(last.position + 1), linked_ns);
         let misnumbered = self.take_out_misnumbered(&mut receipts, &restarted);
         // The position moves on only if all goes well, since a failed turn is taken again.
         self.take_receipts(&receipts, self.receipts_position);

@@ -45,6 +45,11 @@ impl Losses {
         }
     }
 
+    /// Of the last batch that was more than a greeting.
+    pub(super) fn last_stream(&self) -> Option<StreamId> {
+        self.reached.map(|(stream, _)| stream)
+    }
+
     fn note(&mut self, mut from_ns: i64, mut until_ns: i64) {
         if from_ns >= until_ns {
             return;

@@ -16,7 +16,7 @@ mod saved;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use reqpath_catalog::{FeedEntry, FeedItem, Group, Moment, QuietStream, State, add_intake};
+use reqpath_catalog::{Arrival, FeedEntry, FeedItem, Group, Moment, QuietStream, State, add_intake};
 use reqpath_records::status::Ledger;
 use reqpath_records::{Name, SECOND_NS, Seats, Span};
 use rustc_hash::FxHashMap;
@@ -28,6 +28,7 @@ pub(crate) use self::former_clocks::Dated;
 pub(crate) use self::load::{load, load_accounts, resumes};
 pub(crate) use self::read::{Read, read_packs, read_receipts};
 pub(crate) use self::recount::sealed_ids;
+use crate::Context;
 use crate::fetch::Piece;
 use crate::receipt::SealedOrdinals;
 
@@ -94,7 +95,7 @@ impl Books {
     }
 
     /// Applies what [`read_packs`] gave for the entries up to `end`.
-    pub fn take_packs(&mut self, reads: Vec<Read<Vec<reqpath_catalog::Arrival>>>, end: u64, horizon_ns: i64) {
+    fn take_packs(&mut self, reads: Vec<Read<Vec<Arrival>>>, end: u64, horizon_ns: i64) {
         for Read { entry, content } in reads {
             let FeedEntry { position, at, .. } = *entry;
             match &entry.item {
@@ -121,6 +122,15 @@ impl Books {
             }
         }
         self.packs_position = end;
+    }
+
+    /// The same, and what the catalog knows of the reports in packs that are lost.
+    pub fn take_packs_with(&mut self, context: &Context, reads: Vec<Read<Vec<Arrival>>>, end: u64, horizon_ns: i64) {
+        let is_any_lost = reads.iter().any(Read::is_lost_pack);
+        self.take_packs(reads, end, horizon_ns);
+        for (&name, book) in self.hosts.iter_mut().take_while(|_| is_any_lost) {
+            context.catalog.read(|state| state.hosts.get(name).map(|host| book.account.note_unread(&host.ended)));
+        }
     }
 
     /// Applies what [`read_receipts`] gave for the entries up to `end`.

@@ -18,6 +18,12 @@ pub(crate) struct Read<T> {
     pub content: Option<T>,
 }
 
+impl<T> Read<T> {
+    pub fn is_lost_pack(&self) -> bool {
+        matches!(self.entry.item, FeedItem::Pack { .. }) && self.content.is_none()
+    }
+}
+
 /// Every entry but the receipts that concerns one of the seats.
 pub(crate) async fn read_packs(
     context: &Context,

@@ -256,6 +256,44 @@ fn a_host_that_has_only_greeted_is_behind_since_then() {
 }
 
 #[test]
+fn an_agent_that_restarted_in_an_outage_has_shipped_only_as_far_as_its_backlog_has_come() {
+    let (mut books, mut greeting) = (Books::of_all(), cut_from(1005, arrival("h", 2, 0..1)));
+    (greeting.batches[0].taken, greeting.batches[0].spans) = (Taken::Greeting, 0);
+    books.ship(cut_from(1000, arrival("h", 1, 0..1)));
+    books.book("h").unlinked.clear();
+    let shipped_s = |books: &mut Books, arrival| {
+        books.enter(pack(), at(20.0), Some(vec![arrival]));
+        (books.book("h").shipped_through_ns - START_NS) / SECOND_NS
+    };
+    let old = [cut_from(1001, arrival("h", 1, 1..2)), arrival("h", 1, 2..2)].map(ended);
+    let arrivals = [arrival("h", 2, 0..0), greeting].into_iter().chain(old);
+    assert_eq!(Vec::from_iter(arrivals.map(|arrival| shipped_s(&mut books, arrival))), [0, 0, 1, 1]);
+    let farewell = [Batch { last: true, ..Batch::empty("host".into(), START_NS) }];
+    assert!(!link(books.book("h"), &farewell, |_| unreachable!()).progress.last, "the next stream is awaited");
+
+    let mut new = cut_from(1006, arrival("h", 2, 0..1));
+    new.batches[0].number = 1;
+    assert_eq!(shipped_s(&mut books, new), 20);
+    assert!(link(books.book("h"), &farewell, |_| unreachable!()).progress.last);
+}
+
+#[test]
+fn the_spans_of_an_ended_stream_are_counted_though_its_last_report_was_in_a_lost_pack() {
+    let (mut books, mut known) = (Books::of_all(), reqpath_catalog::Account::default());
+    books.ship(arrival("h", 1, 0..1));
+    for (stream, batches) in [(1, 3), (2, 4)] {
+        known.hear(StreamId(stream), ended(arrival("h", stream, batches..batches)).report, START_NS);
+    }
+    books.book("h").account.note_unread(&known);
+    let mut books = books.through_checkpoint();
+    for (repeat, stored) in [(0..1, 10), (1..2, 20), (1..3, 30)] {
+        books.ship(arrival("h", 1, repeat));
+        let ledger = books.ledger("h");
+        assert_eq!((ledger.captured, ledger.stored, ledger.dropped), (70, stored, 70 - stored));
+    }
+}
+
+#[test]
 fn the_feed_keeps_a_hosts_last_arrival_until_the_catalog_is_told_of_it() {
     let mut books = Books::of_all();
     [0..1, 1..2].into_iter().for_each(|numbers| books.ship(arrival("h", 1, numbers)));

@@ -278,6 +278,10 @@ impl Book {
         // Empty ones stay among the others, or a next owner would take their place for a pause of the agent.
         let done = self.unlinked.drain(..batches);
         self.linked.extend(done.map(|batch| Stored { due_ns: batch.due_ns.max(work.put_off_until_ns), ..batch }));
+        if self.has_more_to_come() {
+            let told = linked.iter_mut().map(|linked| &mut linked.progress);
+            told.chain(&mut self.work.progress).for_each(|progress| progress.last = false);
+        }
         for (ordinals, spans) in retired {
             self.linked.retain(|batch| batch.ordinals != ordinals);
             self.survivors.extend(spans.into_iter().filter(|span| !self.sealed.contains(span.ordinal)));

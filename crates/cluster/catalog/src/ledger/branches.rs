@@ -151,6 +151,10 @@ impl Branches {
         self.folded_ns = self.folded_ns.max(stream.heard_ns.saturating_add(CLOCK_SLACK_NS));
     }
 
+    pub fn has_any(&self, origin: StreamId) -> bool {
+        self.trails.iter().any(|trail| trail.origin == origin && trail.base.is_some())
+    }
+
     /// Of the streams that have been known from their first batch, the one with the latest cut.
     pub fn newest(&self) -> Option<StreamId> {
         self.trails.iter().filter(|trail| !trail.is_partial).max_by_key(|it| it.latest_ns()).map(|trail| trail.id)

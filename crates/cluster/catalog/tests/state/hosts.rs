@@ -55,6 +55,25 @@ fn a_backlog_that_follows_a_greeting_fills_in_the_past() {
 }
 
 #[test]
+fn a_silent_machine_keeps_its_address_while_others_ship_under_its_name() {
+    let mut rig = Rig::with_nodes(1);
+    let mut ship_for = |seconds: i64, machines: &[u8]| {
+        let mut news = 0;
+        for &machine in machines.iter().cycle().take(12 * seconds as usize) {
+            rig.at.time_ns += SECOND_NS / 12;
+            news += usize::from(rig.sight("h", 0, &[machine, 9], false));
+        }
+        (news, [1, 2, 3].map(|it| (0..seconds).all(|ago_s| rig.has_had(it, ago_s))), rig.has_had(3, 0))
+    };
+    ship_for(2, &[1, 2, 3]);
+    let (news, has_had, _) = ship_for(200, &[1, 2, 3]);
+    assert!(news <= 21 && has_had == [true; 3], "{news} {has_had:?}");
+    assert_eq!(ship_for(110, &[1, 2]).1, [true; 3]);
+    let (_, has_had, has_third) = ship_for(50, &[1, 2]);
+    assert_eq!((has_had, has_third), ([true, true, false], false));
+}
+
+#[test]
 fn an_agent_that_stops_is_expected_back_for_an_hour() {
     let mut rig = Rig::with_nodes(1);
     rig.sight("h", 9, &[1], false);

@@ -41,8 +41,12 @@ impl Uplink {
 
     /// Delivers the latest shipments again, in order, even during a cut. Returns how many were answered.
     pub async fn repeat_latest(&self) -> usize {
+        self.repeat_latest_if(|_| true).await
+    }
+
+    pub async fn repeat_latest_if(&self, mut is_chosen: impl FnMut(&Shipment) -> bool) -> usize {
         let (latest, mut answered) = (self.0.latest.lock().clone(), 0);
-        for (url, shipment) in latest {
+        for (url, shipment) in latest.into_iter().filter(|(_, shipment)| is_chosen(shipment)) {
             answered += usize::from(self.0.wire.send(&url, &shipment).await.is_ok());
         }
         answered

@@ -1,12 +1,15 @@
 //! Every copy of one blob is lost, while many spans of other blobs are pending.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use reqpath_blobs::BlobId;
 use reqpath_catalog::{Arrival, FeedItem, Start, State};
 use reqpath_faults::Reader;
-use reqpath_faults::simulated::{Rig, SECOND, eventually};
+use reqpath_faults::simulated::{Mishap, Rig, SECOND, eventually};
 use reqpath_node::operator::Order;
 use reqpath_platform::Disk;
+use reqpath_records::Shipment;
 use reqpath_records::status::Ledger;
 use tokio::time::sleep;
 
@@ -46,16 +49,23 @@ async fn lose_and_write_off(rig: &Rig, path: &str) -> Result<()> {
 }
 
 async fn lose(rig: &Rig, path: &str) -> Result<()> {
+    lose_all(rig, &[path.to_owned()]).await
+}
+
+async fn lose_all(rig: &Rig, paths: &[String]) -> Result<()> {
     let servers = &rig.cluster.servers;
     let leader = rig.cluster.leader().and_then(|leader| leader.catalog()).context("no leader")?;
     let hosts = leader.read(|state| state.hosts.iter().count());
     servers.iter().for_each(|server| server.kill());
     for server in servers {
-        server.host.disk.remove(path).await?;
+        for path in paths {
+            server.host.disk.remove(path).await?;
+        }
     }
     servers.iter().for_each(|server| server.release());
     let is_noticed = async || {
-        ensure!(rig.cluster.any().partial_status().await?.storage.blobs_lost == 1, "not one blob is lost");
+        let lost = rig.cluster.any().partial_status().await?.storage.blobs_lost;
+        ensure!(lost == paths.len() as u64, "{lost} blobs are lost");
         Ok(())
     };
     eventually("the loss to be noticed", 60 * SECOND, is_noticed).await?;
@@ -191,5 +201,45 @@ fn a_pack_that_is_written_off_and_sent_again_puts_no_span_in_two_traces() {
         println!("{ledger:?}\n{verdict}");
         assert!(verdict.breaches.0.keys().all(|(_, fault)| OF_ANY_LOSS.contains(fault)), "more than a loss: {verdict}");
         assert_eq!(ledger.in_traces + counted_as_lost(&ledger), verdict.acknowledged_spans);
+    }
+}
+
+#[test]
+fn nor_do_packs_that_held_the_end_of_one_stream_and_the_start_of_the_next() {
+    for seed in 71..74 {
+        let script = async |rig: &Rig| {
+            sleep(WARM).await;
+            let catalog = rig.cluster.leader().and_then(|leader| leader.catalog()).context("no leader")?;
+            let checkpoints =
+                || catalog.read(|state| BTreeSet::from_iter(state.groups.iter().map(|it| it.1.resume.packs_position)));
+            // Its seat's next checkpoint is then seconds away.
+            let earlier = checkpoints();
+            while checkpoints() == earlier {
+                sleep(SECOND / 100).await;
+            }
+            let position = catalog.read(|state| state.feed.end());
+            sleep(SECOND / 4).await;
+            rig.fleet.agents.iter().for_each(|(_, mishaps)| drop(mishaps.send(Mishap::default())));
+            sleep(SECOND).await;
+            rig.fleet.uplink.set_cut(true);
+            sleep(SECOND).await;
+            let entries = catalog.read(|state| state.feed.since(position)).context("the feed is short")?;
+            let packs = entries.iter().filter(|entry| matches!(entry.item, FeedItem::Pack { .. }));
+            let paths = Vec::from_iter(packs.filter_map(|it| Some(format!("blobs/{}.v1", it.item.head()?.0))));
+            lose_all(rig, &paths).await?;
+            rig.cluster.order(Order::WriteOff).await?;
+            sleep(3 * SECOND).await;
+            let mut new_streams = BTreeSet::new();
+            let is_new = |shipment: &Shipment| {
+                new_streams.extend(Some(shipment.stream).filter(|_| shipment.report.captured == 0));
+                new_streams.contains(&shipment.stream)
+            };
+            ensure!(rig.fleet.uplink.repeat_latest_if(is_new).await > 0, "no repeat was answered");
+            rig.fleet.uplink.set_cut(false);
+            Ok(())
+        };
+        let (verdict, history) = prompt(seed, &[]).run_with(script).unwrap();
+        println!("{:?}\n{verdict}", closing_ledger(&history));
+        assert!(verdict.breaches.0.keys().all(|(_, fault)| OF_ANY_LOSS.contains(fault)), "more than a loss: {verdict}");
     }
 }
