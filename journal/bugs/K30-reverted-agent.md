@@ -19,7 +19,8 @@ own (`ledger/branches.rs`). Older numbers with early cuts are noted as a run, an
 | A new stream when the agent sees cluster time leap | It does not know which batches it cut before the snapshot, a paused machine sees the same leap, and old agents would stay exposed |
 | Storing the doubtful batches | Those in flight at the snapshot would be in two traces |
 
-The seeded test found that two copies with equal counts change places between their branches, which left spans in flight for good. While they run side by side, only a report that brings a new batch is believed.
+The seeded test found that two copies with equal counts change places between their branches, which left spans in flight for good. While they run side by side, only a report that brings a new batch is believed. It also found batches stored twice when
+such copies took each other's branch, so the one whose last cut is nearest is preferred, and spans uncounted when the first copy used up the run of a second.
 
 **Cost.** About 300 bytes for each running host in a checkpoint. What was in flight at an old snapshot is counted though it may be stored. What was in flight at a revert is `spool_lost` a minute later, not at once.
 

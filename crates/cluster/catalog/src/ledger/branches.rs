@@ -167,11 +167,15 @@ impl Branches {
             .rposition(|it| it.origin == origin && (it.numbers.start..=it.numbers.end).contains(&number))
     }
 
-    /// Takes out the earlier part of this run, and gives the whole.
-    fn extend_run(&mut self, run: Run) -> Run {
-        let Some(index) = self.run_up_to(run.origin, run.numbers.start) else { return run };
-        let earlier = self.doubtful.remove(index);
-        Run { numbers: earlier.numbers.start..earlier.numbers.end.max(run.numbers.end), ..earlier }
+    /// Joins it to any earlier part, and returns the spans before the whole. It stays for other copies of one snapshot.
+    fn note_run(&mut self, mut run: Run) -> u64 {
+        if let Some(earlier) = self.run_up_to(run.origin, run.numbers.start).map(|index| self.doubtful.remove(index)) {
+            run = Run { numbers: earlier.numbers.start..earlier.numbers.end.max(run.numbers.end), ..earlier };
+        }
+        let spans_before = run.spans_before;
+        self.doubtful.extend(Some(run).filter(|run| !run.numbers.is_empty()));
+        self.doubtful.drain(..self.doubtful.len().saturating_sub(DOUBTFUL_RUNS_MAX));
+        spans_before
     }
 }
 
@@ -196,7 +200,9 @@ impl Account {
             Way::Along(id) => id,
             Way::Fork(index) => self.fork(arrival, repeats..index),
             Way::Repeat(id) => {
-                self.doubt(arrival, repeats..arrival.batches.len());
+                if repeats < arrival.batches.len() {
+                    self.memo.branches.note_run(run_of(arrival, repeats..arrival.batches.len()));
+                }
                 let Some(id) = id else { return false };
                 if !is_alone {
                     arrival.batches.clear();
@@ -220,19 +226,10 @@ impl Account {
         true
     }
 
-    fn doubt(&mut self, arrival: &Arrival, indexes: Range<usize>) {
-        if !indexes.is_empty() {
-            let branches = &mut self.memo.branches;
-            let run = branches.extend_run(run_of(arrival, indexes));
-            branches.doubtful.drain(..branches.doubtful.len().saturating_sub(DOUBTFUL_RUNS_MAX - 1));
-            branches.doubtful.push(run);
-        }
-    }
-
     /// Begins a branch after these doubtful batches, which the arrival then calls acknowledged so that they are counted.
     fn fork(&mut self, arrival: &mut Arrival, doubtful: Range<usize>) -> StreamId {
         let (origin, BatchArrival { number, cut_ns, .. }) = (arrival.stream, arrival.batches[doubtful.end].clone());
-        let acknowledged = self.memo.branches.extend_run(run_of(arrival, doubtful.clone())).spans_before;
+        let acknowledged = self.memo.branches.note_run(run_of(arrival, doubtful.clone()));
         let spans = spans_before(arrival, doubtful.end).saturating_sub(arrival.report.acknowledged);
         let report = &mut arrival.report;
         (report.acknowledged, report.in_flight) = (report.acknowledged + spans, report.in_flight.saturating_sub(spans));
@@ -341,7 +338,10 @@ impl<'a> Family<'a> {
 
     fn nearest(&self, is_possible: impl Fn(&Trail, &Stream) -> bool) -> Option<StreamId> {
         let distance = |&&(trail, stream): &&(&Trail, &Stream)| {
-            (!self.has_last_repeat(trail), trail.spans_taken(stream), stream.report.ended, Reverse(stream.heard_ns))
+            let cuts_ns = self.arrival.batches.get(self.repeats).zip(trail.recent_ns.back());
+            let pause_ns = cuts_ns.map(|(next, &last_ns)| next.cut_ns.abs_diff(last_ns));
+            let by_counts = (!self.has_last_repeat(trail), trail.spans_taken(stream));
+            (by_counts, pause_ns, stream.report.ended, Reverse(stream.heard_ns))
         };
         let possible = self.members.iter().filter(|(trail, stream)| is_possible(trail, stream));
         possible.min_by_key(distance).map(|(trail, _)| trail.id)

@@ -160,11 +160,13 @@ fn copies_with_lost_answers_and_held_up_shipments_have_each_span_stored_once_or_
         let (mut random, mut books) = (SmallRng::seed_from_u64(seed), Books::of_all());
         let (mut agents, mut snapshot, mut held) = (vec![Agent::default()], Agent::default(), Vec::new());
         let (age, copies, is_steady) = ([0, 3, 20, 100][seed as usize % 4], seed / 4 % 4, seed / 16 % 2 == 0);
-        let (mut made, mut serial) = (0, 0);
+        let (mut made, mut serial, mut on_their_way) = (0, 0, 0);
         for tick in 0..320 {
             let now = at(tick as f64 / 4.0);
             if tick == 50 {
                 snapshot = agents[0].clone();
+                let held = held.iter().flat_map(|(_, shipment): &(_, Arrival)| &shipment.batches);
+                on_their_way = snapshot.report.in_flight + held.map(|batch| u64::from(batch.spans)).sum::<u64>();
             }
             if (0..copies).any(|copy| tick == 50 + age + 7 * copy) {
                 agents.push(Agent { behind_ns: now.time_ns - at(12.5).time_ns, ..snapshot.clone() });
@@ -192,7 +194,7 @@ fn copies_with_lost_answers_and_held_up_shipments_have_each_span_stored_once_or_
         let stored = Vec::from_iter(books.book("h").batches().map(|batch| batch.bytes.start));
         assert_eq!(BTreeSet::from_iter(&stored).len(), stored.len(), "seed {seed}: a batch is stored twice");
         // What was on its way at the snapshot may be counted though it is stored.
-        let doubted = copies * snapshot.report.in_flight;
+        let doubted = copies * on_their_way;
         assert!((made..=made + doubted).contains(&ledger.captured), "seed {seed}: {made} {ledger:?}");
         assert!(ledger.in_flight == 0 && (age > 3 || ledger.stored == made), "seed {seed}: {made} {ledger:?}");
     }
