@@ -1,6 +1,7 @@
 //! The `reqpath` command. Each subcommand has a file of its own, with its `Args` and a `run`.
 
 mod agent;
+mod allocator;
 mod bench;
 mod cluster;
 mod completions;

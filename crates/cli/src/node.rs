@@ -4,9 +4,6 @@ use std::path::PathBuf;
 
 use reqpath_node::Config;
 
-/// A node frees and takes back gigabytes within seconds, and faulting them in again cost 4% of its cores.
-const FREED_MEMORY_KEPT_MS: std::ffi::c_long = 15_000;
-
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's configuration, as `reqpath init` or `reqpath cluster up` writes it
@@ -21,7 +18,6 @@ pub struct Args {
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let config = Config::load(&args.config)?;
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, FREED_MEMORY_KEPT_MS);
     // After a broken invariant the other nodes should take over, and they do so only when this one is gone.
     // A reader's question would go to each of them in turn, so it fails alone.
     let report = std::panic::take_hook();
@@ -37,5 +33,5 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             std::process::exit(0);
         });
     }
-    reqpath_node::serve(config).await
+    reqpath_node::serve(config, crate::allocator::tune()).await
 }

@@ -1,6 +1,8 @@
 //! Runs a node on this machine. It listens from the start, so that a node that has to wait can say why.
 
+use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use axum::Router;
@@ -15,10 +17,12 @@ use reqpath_api::Problem;
 use reqpath_catalog::Catalog;
 use reqpath_ingest::{Ingest, IngestError};
 use reqpath_platform::{LocalDisk, LocalMachine, Platform, TcpNetwork};
-use reqpath_records::{SHIPMENT_BYTES_MAX, Shipment};
+use reqpath_records::{FINAL_WITHIN_NS, SHIPMENT_BYTES_MAX, Shipment};
 use tower::ServiceExt;
 
 use crate::{Config, Node, operator};
+
+const BACKLOG_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Front {
     catalog: Catalog,
@@ -26,7 +30,8 @@ struct Front {
 }
 
 /// Returns only with the reason why the node cannot go on.
-pub async fn serve(config: Config) -> Result<()> {
+/// `on_backlog` is told whenever the cluster begins or ends catching up.
+pub async fn serve(config: Config, on_backlog: impl FnMut(bool)) -> Result<()> {
     let disk = LocalDisk::open(&config.data).with_context(|| format!("cannot open {}", config.data.display()))?;
     let keys = config.credentials.as_deref().map(|file| Keys::follow(file, &config.peer_address)).transpose()?;
     let network = TcpNetwork::bind_with(&config.peer_listen, keys.as_ref().map(|keys| keys.peers())).await?;
@@ -39,7 +44,21 @@ pub async fn serve(config: Config) -> Result<()> {
     tokio::select! {
         biased;
         never = server.serve(routes) => match never {},
+        never = follow_backlog(catalog.clone(), on_backlog) => match never {},
         worked = work(platform, catalog, &config, &front) => worked,
+    }
+}
+
+async fn follow_backlog(catalog: Catalog, mut tell: impl FnMut(bool)) -> Infallible {
+    let mut was_catching_up = false;
+    loop {
+        tokio::time::sleep(BACKLOG_INTERVAL).await;
+        let is_catching_up = catalog.read(|state| {
+            state.now().time_ns - state.roster.linked_ns() > FINAL_WITHIN_NS || !state.roster.fronts_ns(None).is_empty()
+        });
+        if std::mem::replace(&mut was_catching_up, is_catching_up) != is_catching_up {
+            tell(is_catching_up);
+        }
     }
 }
 

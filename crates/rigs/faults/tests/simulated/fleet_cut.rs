@@ -7,6 +7,15 @@ use tokio::time::sleep;
 
 use crate::{WARM, lasting, survive_with};
 
+async fn most_held_in(rig: &Rig, time: Duration) -> u64 {
+    let mut most = 0;
+    for _ in 0..time.as_millis() / 30 {
+        sleep(Duration::from_millis(30)).await;
+        most = most.max(rig.cluster.servers.iter().map(Server::held_spans).sum());
+    }
+    most
+}
+
 /// Returns the most that was held, in seconds of traffic.
 fn cut_off_for(cut: Duration, seed: u64) -> f64 {
     let (drain, mut most) = (cut / 4, 0);
@@ -16,10 +25,7 @@ fn cut_off_for(cut: Duration, seed: u64) -> f64 {
         rig.fleet.uplink.set_cut(true);
         sleep(cut).await;
         rig.fleet.uplink.set_cut(false);
-        for _ in 0..drain.as_millis() / 30 {
-            sleep(Duration::from_millis(30)).await;
-            most = most.max(rig.cluster.servers.iter().map(Server::held_spans).sum());
-        }
+        most = most_held_in(rig, drain).await;
         Ok(())
     });
     let held_s = most as f64 * seconds / verdict.acknowledged_spans as f64;
@@ -35,6 +41,22 @@ fn a_backlog_of_minutes_is_not_held_in_memory_at_once() {
 #[test]
 fn a_cut_five_times_as_long_takes_no_more_memory() {
     assert!(cut_off_for(1200 * SECOND, 72) < 60.0);
+}
+
+/// Hosts keep in step by way of pulses, so several seconds of a backlog are under way at once.
+#[test]
+#[should_panic(expected = "more than usual")]
+fn known_issue_catching_up_holds_no_more_spans_than_usual() {
+    let (mut usual, mut most) = (0, 0);
+    survive_with(&lasting(100 * SECOND, 75), async |rig: &Rig| {
+        usual = most_held_in(rig, WARM).await;
+        rig.fleet.uplink.set_cut(true);
+        sleep(60 * SECOND).await;
+        rig.fleet.uplink.set_cut(false);
+        most = most_held_in(rig, 20 * SECOND).await;
+        Ok(())
+    });
+    assert!(most <= usual, "{most} spans are held, which is more than usual: {usual}");
 }
 
 #[test]
