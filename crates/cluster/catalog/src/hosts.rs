@@ -87,7 +87,8 @@ impl Host {
         let first =
             self.addresses.partition_point(|it| (it.0, it.2) < (address, time_ns.saturating_sub(FLICKERS_WITHIN_NS)));
         let present = self.addresses.partition_point(|it| (it.0, it.2) < (address, i64::MAX));
-        if present - first >= FLICKERS_MIN && self.addresses.get(present).is_some_and(|it| it.0 == address) {
+        let is_then = |it: &(IpAddr, i64, i64)| it.0 == address && it.1 <= time_ns.saturating_add(FLICKERS_WITHIN_NS);
+        if present - first >= FLICKERS_MIN && self.addresses.get(present).is_some_and(is_then) {
             self.addresses[present].1 = self.addresses[first].1;
             self.addresses.drain(first..present);
             self.shared.entry(address).or_insert(time_ns);

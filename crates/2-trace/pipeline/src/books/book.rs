@@ -166,6 +166,8 @@ impl Book {
         let last_cut_ns = batches.iter().rfind(|it| !matches!(it.taken, Taken::Greeting)).map(|batch| batch.cut_ns);
         let is_beginning = !report.ended && last_cut_ns.is_none() && self.account.next_number(*stream) <= 1;
         match *backlog_since_ns {
+            // It was pushed back, so this stream is the oldest that its agent has.
+            Some(since_ns) if batches.is_empty() => since_ns,
             _ if !self.account.has_unfinished_besides(*stream) => backlog_since_ns.unwrap_or(i64::MAX),
             since_ns if is_beginning => since_ns.unwrap_or(i64::MAX).min(self.shipped_through_ns),
             None if report.ended => last_cut_ns.unwrap_or(i64::MIN).max(self.shipped_through_ns),

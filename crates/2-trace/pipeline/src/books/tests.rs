@@ -278,6 +278,15 @@ fn an_agent_that_restarted_in_an_outage_has_shipped_only_as_far_as_its_backlog_h
 }
 
 #[test]
+fn a_stream_whose_spool_was_lost_does_not_keep_its_host_back() {
+    let mut books = Books::of_all();
+    books.ship(cut_from(1000, arrival("h", 1, 0..1)));
+    let pushed_back = Arrival { backlog_since_ns: Some(at(50.0).time_ns), ..arrival("h", 2, 0..0) };
+    books.enter(pack(), at(60.0), Some(vec![pushed_back]));
+    assert_eq!(books.book("h").shipped_through_ns, at(50.0).time_ns);
+}
+
+#[test]
 fn the_spans_of_an_ended_stream_are_counted_though_its_last_report_was_in_a_lost_pack() {
     let (mut books, mut known) = (Books::of_all(), reqpath_catalog::Account::default());
     books.ship(arrival("h", 1, 0..1));

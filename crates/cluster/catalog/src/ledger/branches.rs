@@ -322,7 +322,8 @@ impl<'a> Family<'a> {
 
     fn is_new(&self, batch: &BatchArrival) -> bool {
         self.members.iter().all(|(trail, _)| self.has_taken(trail, batch) == Taken::Never)
-            && (!self.is_folded || by_age(batch, self.branches.folded_ns, self.now_ns) == Taken::Never)
+            && (!self.is_folded
+                || !self.arrival.report.ended && by_age(batch, self.branches.folded_ns, self.now_ns) == Taken::Never)
     }
 
     fn has_last_repeat(&self, trail: &Trail) -> bool {
