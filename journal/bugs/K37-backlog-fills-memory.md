@@ -12,7 +12,9 @@
 
 **Cost.** A backlog drains at about ten times its own speed at most, after a wait of 3 s. Hosts within a minute of each other go at the pace of the slowest. An agent that ships less than 1.25 times as fast as time passes is left behind.
 
-**Left.** On real processes the memory is not flat. At 60,000 spans a second, three nodes together took:
+## The allocator
+
+On real processes the memory was still not flat. At 60,000 spans a second, three nodes together took:
 
 | Run | Before | Peak |
 | --- | --- | --- |
@@ -20,8 +22,20 @@
 | A cut of 1,500 s, with 94 million spans, all stored | 784 | 2,539 |
 | No cut, stopped after 41 million spans | | 1,220 |
 
-After the long cut they were at 1,450 MiB within 7 s, rose slowly for 60 million spans, and stayed between 2,300 and 2,540 for the rest. Pending spans stayed under 20 million. The rise was not profiled. Merges of larger
-segments and the allocator's free lists are the guesses. That run was made before the changes below, which do not pace overdue batches.
+After the long cut they were at 1,450 MiB within 7 s, rose slowly for 60 million spans, and stayed between 2,300 and 2,540 for the rest. Pending spans stayed under 20 million.
+
+A profile of one node showed a level heap: 83 MiB soon after the start, and 213 to 245 throughout the backlog. The cache of blobs took about 90 of that, as it does in any long run, and the spans under way about 50. The rest of the
+memory was the allocator's. It kept freed memory for 60 s, since it multiplies the 15 s that it is given by four, and gave back only whole huge pages.
+
+| Three nodes, after cuts of 6 to 7 minutes | Before | Peak |
+| --- | --- | --- |
+| As it was | 796 MiB | 1,927, rising |
+| Freed memory kept for 0.4 s | 788 | 1,733, rising |
+| And no huge pages | 555 | 1,226 |
+| jemalloc | 526 | 1,070 |
+
+A node now takes the third setting while traces are late or any host is overdue (`cli/src/allocator.rs`), so its usual speed is unchanged. What that costs in a backlog was not measured. No test holds the setting, since only real
+processes show it. A backlog still holds 2.3 times the usual spans: `known_issue_catching_up_holds_no_more_spans_than_usual`.
 
 ## After an outage of all nodes
 
