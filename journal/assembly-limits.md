@@ -24,6 +24,7 @@ was not built, and say so. Each test is expected to fail, and its name begins wi
 | `agent_dropped` on a request that lost nothing | An agent knows that it lost packets, and not whose | `a_request_that_lost_nothing_in_a_lossy_batch_is_complete` |
 | `peer_unproven` while an agent is late | The late host may hold the other side. Excusing it was [K2](bugs/K2-virtual-ip-hides-callee.md) | `a_call_to_a_new_database_is_complete_while_another_agent_is_late` |
 | `caller_missing` names the other host that claims the address of one that has been silent for 2 minutes | They are those of a dead host whose address was reused, which would be blamed until it is retired | `nor_is_that_of_one_that_is_silent_for_minutes` |
+| `caller_missing` through a NAT, before the caller's first contact | They are those of a call that a known host lost | `a_call_through_a_nat_before_its_hosts_first_contact_is_not_denied` |
 | `callee_missing` on the first misses at a partly monitored address | They look like the first unreported losses at a fully monitored one | `the_first_calls_to_a_partly_monitored_address_are_complete` |
 | `peer_unproven` for an agent that died just as all nodes restarted | A checkpoint says how far a host had come only if it was silent by then. Saying it of all would rule hosts out before their spans are linked again, which risks a false `complete`. Not built | `a_new_process_does_not_doubt_a_host_that_died_later_than_the_call` |
 

@@ -20,6 +20,9 @@ The aim was 5,000. A busy machine gave about 1,100, over four versions of the co
 | 3,300,106 | [A call went to a request that vanished](bugs/call-given-to-a-vanished-request.md) | Mended |
 | 10,001,015 and 620,023 | [A long request's callee was forgotten](bugs/long-request-forgets-its-callee.md) | Mended |
 | 3,300,169 | [A clock's step passed for a pause](bugs/clock-step-reads-as-a-pause.md) | Mended |
+| 10,100,011 and 10,100,093 | [A new agent passed for a user](bugs/new-agent-passes-for-a-user.md) | Mended |
+| 1,100,029 and 1,100,216 | [A stale call moved clocks](bugs/stale-call-moves-clocks.md) | Mended |
+| 1,100,258 | [Two views parted a call](bugs/views-part-a-call.md) | Mended |
 
 Seeds that strike nodes print untrue reasons, and do not fail by them. 620,023 and 3,300,169 were such.
 

@@ -5,7 +5,7 @@
 
 use std::cell::LazyCell;
 
-use reqpath_records::{Kind, MILLISECOND_NS, Name, SECOND_NS, Span};
+use reqpath_records::{FINAL_WITHIN_NS, Kind, MILLISECOND_NS, Name, SECOND_NS, Span};
 
 use crate::WAIT_NS;
 use crate::connections::{Connection, Peer};
@@ -16,6 +16,8 @@ use crate::reasons::Gap;
 use crate::renumbering::End;
 use crate::routes::{Outcome, Route, RouteKey, RouteLesson};
 
+/// Between two seats, with a step at each.
+const ROUND_TRIP_NS_MAX: i64 = SECOND_NS;
 const WATCHED_NS_MIN: i64 = 3 * SECOND_NS;
 /// What is known of routes and hosts changes, so no wait is much longer than this.
 pub(crate) const RECHECK_NS: i64 = 500 * MILLISECOND_NS;
@@ -43,7 +45,11 @@ pub(crate) struct LoneSpan<'a> {
     /// Its address has agents behind it, and its connection is proven to lead to none.
     bypasses_agents: bool,
     /// Its other side may have been given up at its deadline, and forgotten since.
+    may_be_forgotten: bool,
+    /// And its peer is not as far behind, so that is likely.
     is_too_late: bool,
+    /// It is of the backlog that an outage of the cluster left, whose traces are late and not broken.
+    is_of_outage: bool,
 }
 
 impl<'a> LoneSpan<'a> {
@@ -56,23 +62,44 @@ impl<'a> LoneSpan<'a> {
         let owner = connected.or_else(|| fleet.peer_owner(span));
         let has_answered = owner.is_some() && route.is_some_and(|route| route.has_joined() && !route.translated);
         let (is_direct, bypasses_agents) = (connected.is_some() || has_answered, peer == Some(Peer::Unmonitored));
-        LoneSpan { span, fleet, key, route, proof, owner, is_direct, bypasses_agents, is_too_late: false }
+        LoneSpan {
+            span,
+            fleet,
+            key,
+            route,
+            proof,
+            owner,
+            is_direct,
+            bypasses_agents,
+            may_be_forgotten: false,
+            is_too_late: false,
+            is_of_outage: false,
+        }
     }
 
-    /// For one whose fragment ended then, at a seat that took its sector over then, and keeps a gap's spans that long.
-    pub fn after(self, fragment_end_ns: i64, took_over_ns: i64, kept_ns: i64) -> Self {
+    /// For one whose fragment ended then, at a seat that keeps a gap's spans that long.
+    pub fn after(self, fragment_end_ns: i64, kept_ns: i64) -> Self {
         let (fleet, host) = (self.fleet, self.span.instance.host());
         // The other side of a long request's call has a deadline of its own, which holds if the call is not announced in time.
         let ended_ns = fleet.clocks.correct_at_latest(host, self.span.last_ns(), fleet.now_ns).min(fragment_end_ns);
         let deadline_ns = ended_ns.saturating_add(WAIT_NS);
         // Nothing waits for a host before its first contact, and what is let go as unobserved is soon forgotten.
-        let was_unknown = Some(ended_ns) < fleet.first_contact_ns(host);
-        let may_be_forgotten = deadline_ns < took_over_ns
+        let was_unknown = Some(ended_ns.saturating_add(MARGIN_NS)) < fleet.first_contact_ns(host);
+        // Its sector may have moved, or it may have been linked again after it had met that side.
+        let [view_ns, view_horizon_ns] = fleet.view_began_ns();
+        let may_be_forgotten = deadline_ns < view_ns
             || fragment_end_ns.saturating_add(WAIT_NS) < fleet.horizon_ns.saturating_sub(kept_ns)
-            || was_unknown && (ended_ns < took_over_ns || deadline_ns < fleet.horizon_ns);
+            || was_unknown && (ended_ns < view_ns || deadline_ns < fleet.horizon_ns);
         // A peer that is as far behind has not had its side given up.
-        let is_peer_ahead = || self.owner.is_none_or(|host| fleet.reported_until_ns(host) > deadline_ns);
-        LoneSpan { is_too_late: may_be_forgotten && is_peer_ahead(), ..self }
+        let is_ahead = |peer| fleet.reported_until_ns(peer) > deadline_ns;
+        let is_of_outage = fragment_end_ns.saturating_add(FINAL_WITHIN_NS) < fleet.now_ns
+            && (view_horizon_ns..view_ns).contains(&deadline_ns);
+        LoneSpan {
+            may_be_forgotten,
+            is_too_late: may_be_forgotten && self.owner.is_none_or(is_ahead),
+            is_of_outage,
+            ..self
+        }
     }
 
     pub fn judge(&self, past_deadline: bool) -> Absence {
@@ -82,6 +109,9 @@ impl<'a> LoneSpan<'a> {
         }
         if !self.fleet.is_settled && !self.is_user() {
             return Absence::Wait(0);
+        }
+        if !past_deadline && self.may_be_sent_again() {
+            return Absence::Wait(RECHECK_NS / 2);
         }
         let wait = |behind_ns: i64| Absence::Wait(behind_ns.min(6 * RECHECK_NS));
         if !past_deadline
@@ -93,12 +123,11 @@ impl<'a> LoneSpan<'a> {
                 self.route.is_none_or(|route| !route.has_joined()) || self.fleet.all_reported_ns == i64::MIN;
             return wait(if is_learning { behind_ns.min(RECHECK_NS) } else { behind_ns });
         }
-        // An agent may just have been installed behind an address that had none.
+        // An agent may just have been installed behind an address that had none, or on a host that passed for a user.
         if !past_deadline
-            && self.span.kind == Kind::Client
-            && self.is_proven()
-            && let behind_ns @ 1.. =
-                self.needed_ns().saturating_sub(self.fleet.recruits_reported_ns(self.proof.proven_ns))
+            && let Some(reported_ns) = self.fleet.recruits_reported_ns(self.proof.proven_ns)
+            && (self.is_proven() || self.is_user())
+            && let behind_ns @ 1.. = self.needed_ns().saturating_sub(reported_ns)
         {
             return wait(behind_ns.min(RECHECK_NS));
         }
@@ -116,17 +145,25 @@ impl<'a> LoneSpan<'a> {
             None if let Some(gap) = self.blind_candidate() => Absence::Gap(gap),
             None if self.could_not_be_joined() => Absence::Gap(Gap::AmbiguousJoin),
             None if let Some(host) = self.renumbered_peer() => Absence::Gap(Gap::Renumbered(host)),
-            None if self.is_too_late && self.may_have_led_to_agent() => Absence::Gap(apart),
+            None if self.is_too_late && !self.is_of_outage && self.may_have_led_to_agent() => Absence::Gap(apart),
             None if !self.should_have_been_seen() => Absence::Unobserved,
             None if self.span.went_unanswered() => Absence::Elsewhere,
             None if let Some(host) = self.fleet.lagging_claimant(self.span, self.needed_ns()) => match past_deadline {
                 true => Absence::Gap(self.fleet.blame(host)),
                 false => Absence::Wait(RECHECK_NS / 2),
             },
-            None if self.is_too_late => Absence::Gap(apart),
+            None if self.may_be_forgotten => Absence::Gap(apart),
             None if self.span.kind == Kind::Client => Absence::Gap(Gap::CalleeMissing(self.owner)),
             None => Absence::Gap(Gap::CallerMissing(self.owner)),
         }
+    }
+
+    /// A side that was joined to a lost seat's just before the view is sent again only once its home has heard of that.
+    fn may_be_sent_again(&self) -> bool {
+        let [view_ns, _] = self.fleet.view_began_ns();
+        self.fleet.now_ns < view_ns.saturating_add(ROUND_TRIP_NS_MAX)
+            && self.fleet.may_be_monitored(self.span.peer)
+            && self.began_by_ns() < view_ns
     }
 
     /// Its peer's address is, or may be, a front for other hosts.

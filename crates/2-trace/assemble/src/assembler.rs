@@ -141,7 +141,7 @@ impl Assembler {
             shard.start_afresh(Post::new(place(me, number), self.stay.view.clone()));
         });
         self.fleet.forget_progress();
-        (self.fleet.horizon_ns, self.fleet.seated_ns, self.fleet.views) = (i64::MIN, i64::MAX, Vec::new());
+        (self.fleet.horizon_ns, self.fleet.seated_ns) = (i64::MIN, i64::MAX);
     }
 
     /// Repairs what the lost seats and the moved sectors touched. Exactly the fragments that were committed before the
@@ -309,6 +309,7 @@ impl Assembler {
         let are_all_heard = self.stay.horizons_ns.len() == self.stay.view.seats.iter().count();
         let least_ns = self.stay.horizons_ns.values().copied().min().filter(|_| are_all_heard);
         (self.fleet.now_ns, self.fleet.horizon_ns) = (now_ns, self.fleet.horizon_ns.max(least_ns.unwrap_or(i64::MIN)));
+        self.fleet.was_settled = self.fleet.is_settled;
         (self.fleet.is_settled, self.fleet.is_caught_up) = (are_all_heard, least_ns >= Some(self.fleet.horizon_ns));
         self.fleet.seated_ns = self.fleet.seated_ns.min(if are_all_heard { now_ns } else { i64::MAX });
         if are_all_heard {

@@ -27,6 +27,8 @@ const UNKNOWN_UNCERTAINTY_NS: i64 = 500 * MILLISECOND_NS;
 /// Samples from before a jump keep arriving for as long as agents may be late.
 const UNSETTLED_NS: i64 = 10 * SECOND_NS;
 const FAR_OFF_NS: i64 = SECOND_NS;
+/// A call this young is believed against anchors, which in a long file do not follow drift.
+const RECENT_NS: i64 = 3 * SECOND_NS;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClockReport {
@@ -240,6 +242,21 @@ impl Clocks {
         !fits(caller.offset_ns, callee.offset_ns)
             && (caller.leapt_from.iter().any(|&(former_ns, _)| fits(former_ns, callee.offset_ns))
                 || callee.leapt_from.iter().any(|&(former_ns, _)| fits(caller.offset_ns, former_ns)))
+    }
+
+    /// Whether it contradicts its hosts' anchors, and by those is not of just now. A long request's early call can come
+    /// minutes after a leap that this seat has never heard of.
+    pub(crate) fn is_stale(&self, sample: &ClockSample, sides: [&Span; 2], now_ns: i64) -> bool {
+        let [Some(caller), Some(callee)] = sample.hosts.map(|host| self.clocks.get(&host)?.anchor) else {
+            return false;
+        };
+        let allowed_ns = [caller.uncertainty_ns, callee.uncertainty_ns, sample.uncertainty_ns];
+        let error_ns = callee.offset_ns.saturating_sub(caller.offset_ns).saturating_sub(sample.offset_ns);
+        let is_recent = |(span, anchor): (&Span, ClockAnchor)| {
+            span.last_ns().saturating_sub(anchor.offset_ns).abs_diff(now_ns) < RECENT_NS as u64
+        };
+        error_ns.saturating_abs() > allowed_ns.into_iter().fold(FAR_OFF_NS, i64::saturating_add)
+            && !sides.into_iter().zip([caller, callee]).all(is_recent)
     }
 
     pub fn observe(&mut self, sample: ClockSample) {

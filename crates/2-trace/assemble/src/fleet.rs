@@ -47,10 +47,12 @@ pub(crate) struct Fleet {
     pub out_of_reach: Vec<Name>,
     /// Its first step in its present seat.
     pub seated_ns: i64,
-    /// Each view of its present seat, with the horizon when all seats had been heard in it.
-    pub views: Vec<(u64, i64)>,
+    /// The latest view in which all seats have been heard, with the time and the horizon when they first had.
+    view: Option<(u64, [i64; 2])>,
     /// Every seat has been heard in the present view, so all stubs that are sent again have come.
     pub is_settled: bool,
+    /// It was so in the step before too, so those stubs have also been taken.
+    pub was_settled: bool,
     /// And none is still linking again what it took over, so a host that is not heard is really quiet.
     pub is_caught_up: bool,
     /// How far all hosts had reported in this view when last found, but for those that are out of reach.
@@ -108,7 +110,7 @@ struct Host {
     /// By the catalog, in cluster time.
     gone_ns: Option<i64>,
     /// Its first contact, once the catalog has told of it.
-    since_ns: Option<i64>,
+    contact_ns: Option<i64>,
 }
 
 impl Host {
@@ -123,7 +125,7 @@ impl Host {
         blind: Vec::new(),
         stopped: false,
         gone_ns: None,
-        since_ns: None,
+        contact_ns: None,
     };
 
     /// When it left, if it will not be heard in this view: the horizon has passed all that it shipped.
@@ -191,6 +193,7 @@ impl Fleet {
             fronts_ns: Vec::new(),
             out_of_reach: Vec::new(),
             is_settled: false,
+            was_settled: false,
             is_caught_up: false,
             all_reported_ns: never,
             recruits: Vec::new(),
@@ -205,7 +208,7 @@ impl Fleet {
             unreported,
             lost_calls: LostCalls::default(),
             seated_ns: never,
-            views: Vec::new(),
+            view: None,
             renumbering: Renumbering::default(),
             addresses,
             hosts,
@@ -223,6 +226,7 @@ impl Fleet {
 
     /// Progress says that stubs have been sent, and in a new view some must be sent again.
     pub fn forget_progress(&mut self) {
+        self.is_settled = false;
         (self.all_reported_ns, self.laggard_horizon_ns) = (i64::MIN, i64::MIN);
         for host in self.hosts.values_mut() {
             (host.linked_ns, host.reported_ns, host.stopped) = (i64::MIN, i64::MIN, false);
@@ -234,12 +238,14 @@ impl Fleet {
         let host = self.hosts.entry(name).or_insert(Host::UNHEARD);
         (host.reached_ns, host.gone_ns) = (host.reached_ns.max(since_ns), gone_ns);
         // Only a running agent changes what the catalog says.
-        self.roll.hosts.extend(host.since_ns.replace(since_ns).map(|_| name));
+        self.roll.hosts.extend(host.contact_ns.map(|_| name));
+        // The catalog goes by its agent's start, which may be long before any node answered.
+        let contact_ns = *host.contact_ns.get_or_insert(since_ns.max(self.now_ns));
         if host.heard_ns == i64::MIN {
             // The last look for laggards did not count it.
             (self.all_reported_ns, self.laggard_horizon_ns) = (i64::MIN, i64::MIN);
         }
-        self.newcomers.push((name, since_ns));
+        self.newcomers.push((name, contact_ns));
     }
 
     /// Whether the host's own records show that it has no process for the span's other side.
@@ -349,7 +355,7 @@ impl Fleet {
                 let is_told = host.linked_ns > i64::MIN || is_awaited;
                 let reported_ns = if is_told { host.reported_ns } else { host.reached_ns };
                 all_reported_ns = all_reported_ns.min(reported_ns);
-                let since_ns = host.since_ns.filter(|&ns| ns > self.horizon_ns.saturating_sub(GIVEN_UP_AFTER_NS));
+                let since_ns = host.contact_ns.filter(|&ns| ns > self.horizon_ns.saturating_sub(GIVEN_UP_AFTER_NS));
                 recruits.extend(since_ns.map(|since_ns| (since_ns, reported_ns)));
             }
         }
@@ -367,9 +373,9 @@ impl Fleet {
     }
 
     /// How far the hosts have reported that are new since this time.
-    pub fn recruits_reported_ns(&self, after_ns: Option<i64>) -> i64 {
+    pub fn recruits_reported_ns(&self, after_ns: Option<i64>) -> Option<i64> {
         let newer = self.recruits.iter().filter(|&&(since_ns, _)| Some(since_ns) > after_ns);
-        newer.map(|&(_, reported_ns)| reported_ns).min().unwrap_or(i64::MAX)
+        newer.map(|&(_, reported_ns)| reported_ns).min()
     }
 
     pub fn learn(&mut self, lessons: &mut Lessons) {
@@ -414,16 +420,14 @@ impl Fleet {
         self.lost_calls.tidy(self.horizon_ns);
     }
 
-    /// The horizon when this seat took a sector over in that view. Only the seat before knew the spans that were let go by then.
-    pub fn took_over_ns(&self, view: u64) -> i64 {
-        self.views.iter().find(|&&(number, _)| number >= view).map_or(self.horizon_ns, |&(_, horizon_ns)| horizon_ns)
+    /// The time and the horizon when the present view began. That horizon may have fallen back from an earlier seat's.
+    pub fn view_began_ns(&self) -> [i64; 2] {
+        self.view.map_or([self.now_ns, self.horizon_ns], |(_, began_ns)| began_ns)
     }
 
     pub fn note_view(&mut self, view: u64) {
-        if self.horizon_ns > i64::MIN && self.views.last().is_none_or(|&(last, _)| last < view) {
-            self.views.push((view, self.horizon_ns));
-            // No stub is remembered from so long ago anyway.
-            self.views.dedup_by(|later, _| later.1 < self.horizon_ns.saturating_sub(FORGET_AFTER_NS));
+        if self.horizon_ns > i64::MIN && self.view.is_none_or(|(known, _)| known != view) {
+            self.view = Some((view, [self.now_ns, self.horizon_ns]));
         }
     }
 
@@ -474,7 +478,7 @@ impl Fleet {
     }
 
     pub fn first_contact_ns(&self, name: Name) -> Option<i64> {
-        self.hosts.get(&name)?.since_ns
+        self.hosts.get(&name)?.contact_ns
     }
 
     /// The cluster time before which every span that began on the host has surely sent a stub.

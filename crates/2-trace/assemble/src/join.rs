@@ -37,6 +37,8 @@ pub(crate) struct Joiner {
     table: Table,
     pub lessons: Lessons,
     to_examine: Vec<Slot>,
+    /// They have met while a view was unsettled. Either may yet be sent again, and that copy would meet nobody.
+    unsettled: Vec<Slot>,
     sample_one_in: usize,
 }
 
@@ -129,6 +131,9 @@ impl Joining<'_> {
     /// Looks at the stubs that are new, and at those whose alarms have rung.
     pub fn examine_due(&mut self) {
         let mut due = std::mem::take(&mut self.joiner.to_examine);
+        if self.fleet.is_settled {
+            due.append(&mut self.joiner.unsettled);
+        }
         self.joiner.table.alarms.take_due(self.fleet.horizon_ns, &mut due);
         due.iter().take(CHUNK).for_each(|&slot| self.joiner.table.warm(slot));
         for (index, &slot) in due.iter().enumerate() {
@@ -159,7 +164,7 @@ impl Joining<'_> {
             return Some(slot);
         }
         match last {
-            Some(only) if sharing == 1 && self.is_plain_partner(only, stub) => {
+            Some(only) if sharing == 1 && self.fleet.was_settled && self.is_plain_partner(only, stub) => {
                 self.settle(Side { stub, answered: false, unobserved: false }, only)
             }
             _ if sharing >= STUBS_PER_SEQ_MAX => self.send(stub, Beyond::Nothing, Some(Gap::AmbiguousJoin), None),
@@ -230,6 +235,7 @@ impl Joining<'_> {
             return partner.into_iter().for_each(|partner| self.examine(partner));
         }
         match waiting.partner.map_or_else(|| search(table, slot, self.fleet), Search::Found) {
+            Search::Found(_) if !self.fleet.is_settled => self.joiner.unsettled.push(slot),
             Search::Found(partner) => self.examine_pair(slot, partner),
             Search::Nobody if waiting.answered && waiting.awaits_proof => self.examine_for_proof(slot),
             _ if waiting.is_open() || waiting.answered => self.sleep(slot),
@@ -241,8 +247,7 @@ impl Joining<'_> {
 
     fn examine_alone(&mut self, slot: Slot, is_past_deadline: bool) {
         let Stub { span, fragment_end_ns, .. } = &self.joiner.table[slot].stub;
-        let took_over_ns = self.fleet.took_over_ns(self.post.last_move(span));
-        let lone = LoneSpan::new(span, self.fleet).after(*fragment_end_ns, took_over_ns, GAP_KEPT_NS);
+        let lone = LoneSpan::new(span, self.fleet).after(*fragment_end_ns, GAP_KEPT_NS);
         let absence = lone.judge(is_past_deadline);
         self.joiner.lessons.missing_calls.extend(lone.missing_call());
         self.joiner.lessons.unjoined_ends.extend(lone.unjoined_end());
@@ -358,7 +363,10 @@ impl Joining<'_> {
         lessons.routes.extend(route_lesson(pair.server, pair.client, server.unobserved && fits, sampled, self.fleet));
         if sampled {
             lessons.services.push([pair.client, pair.server].map(|span| span.instance.service()));
-            lessons.clocks.extend(ClockSample::of(pair.client, pair.server));
+            let is_stale = |sample: &ClockSample| {
+                self.fleet.clocks.is_stale(sample, [pair.client, pair.server], self.fleet.now_ns)
+            };
+            lessons.clocks.extend(ClockSample::of(pair.client, pair.server).filter(|sample| !is_stale(sample)));
         }
         // The callee needs its cause once more if its seat is lost before it is committed.
         let given_up = (!fits && pair.client.went_unanswered()).then_some(Stub { spot: None, ..*client.stub });

@@ -88,12 +88,7 @@ impl Post {
 
     /// Whether the span's sector has changed hands after that view.
     pub fn has_moved(&self, span: &Span, since_view: u64) -> bool {
-        self.last_move(span) > since_view
-    }
-
-    /// The view in which the span's sector last changed hands.
-    pub fn last_move(&self, span: &Span) -> u64 {
-        self.view.joins_since[SeqHash::of(span.seq).sector()]
+        self.view.joins_since[SeqHash::of(span.seq).sector()] > since_view
     }
 
     #[inline]

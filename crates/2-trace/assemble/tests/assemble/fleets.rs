@@ -138,7 +138,7 @@ fn seats_come_and_go_and_each_trace_is_still_sealed_once_and_whole() {
         cluster.finish();
         let report = fleet.score(&cluster.sealed);
         assert_eq!(report.faults, Default::default(), "seed {seed}");
-        assert!(report.share("joined links").percent() > 99.5, "seed {seed}");
+        assert_eq!(report.share("joined links").percent(), 100.0, "seed {seed}");
     }
 }
 

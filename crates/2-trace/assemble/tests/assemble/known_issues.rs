@@ -4,7 +4,10 @@
 use std::ops::Range;
 
 use reqpath_assemble::Assembler;
-use reqpath_records::{ClockAnchor, FormerClock, Fragment, KnownHost, MILLISECOND_NS, SECOND_NS, Span, SpanId, Trace};
+use reqpath_records::{
+    ClockAnchor, Endpoint, FormerClock, Fragment, HostProgress, KnownHost, MILLISECOND_NS, SECOND_NS, Span, SpanId,
+    Trace,
+};
 
 use crate::scenes::{
     START_NS, Way, assemble, assemble_inputs, assemble_with_loss, batch, behind_nat, call, hold_up, host_name, lone,
@@ -99,6 +102,42 @@ fn the_first_call_from_a_new_nat_address_is_not_taken_for_a_users() {
 #[should_panic(expected = "a damaged trace is complete")]
 fn known_issue_a_silent_hosts_first_call_from_a_new_nat_address_is_not_taken_for_a_users() {
     assert_marked_unless_it_has(2, &first_call_through_a_nat(19..29));
+}
+
+/// Host 2 calls host 1 through a NAT, on one connection, and its agent's first contact is in second 20.
+#[test]
+fn an_agent_that_is_installed_behind_a_nat_is_waited_for_on_its_old_connections() {
+    let sides = |number: u32| {
+        let [client, server] = behind_nat(call(number, 2, 1, 20 * i64::from(number), 20 * i64::from(number) + 5));
+        let server = Span { peer: Endpoint { port: 1, ..server.peer }, ..server };
+        [(number > 1000).then(|| lone(client)), Some(request(server, &[]))]
+    };
+    let is_running = |it: &mut HostProgress| it.host != host_name(2) || it.watermark_ns >= START_NS + 20 * SECOND_NS;
+    let mut inputs = shipped((1..1500).flat_map(sides).flatten().collect(), is_running);
+    hold_up(&mut inputs, 2, 20..23);
+    let traces = assemble_inputs(inputs);
+    assert_eq!(traces.iter().filter(|trace| trace.is_complete() && trace.spans.len() == 2).count(), 499);
+}
+
+#[test]
+#[should_panic(expected = "a stored call is denied")]
+fn known_issue_a_call_through_a_nat_before_its_hosts_first_contact_is_not_denied() {
+    // Host 3 has used the NAT all along. Host 2 calls in second 10, and is first heard in second 20.
+    let sides = |number: u32| {
+        let from_ms = 20 * i64::from(number);
+        let [client, server] = behind_nat(call(number, if number == 500 { 2 } else { 3 }, 1, from_ms, from_ms + 5));
+        [lone(client), request(server, &[])]
+    };
+    let mut inputs = shipped((1..1000).flat_map(sides).collect(), |_| true);
+    inputs.retain(|it| it.1.progress.host != host_name(2) || it.0 > START_NS + 10 * SECOND_NS);
+    hold_up(&mut inputs, 2, 0..20);
+    let (mut assembler, mut sealed) = (Assembler::new(1, 0), Vec::new());
+    for (now_ns, linked) in inputs {
+        assembler.accept(&[&linked]);
+        sealed.extend(assembler.step(now_ns, now_ns - MILLISECOND_NS).sealed);
+    }
+    let is_denied = trace_of(&sealed, 1001).reasons.iter().any(|reason| reason.code.as_str() == "caller_missing");
+    assert!(!is_denied, "a stored call is denied");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use reqpath_assemble::Assembler;
-use reqpath_records::{Fragment, KnownHost, Linked, MILLISECOND_NS, SECOND_NS, Span, SpanId, Trace};
+use reqpath_records::{ClockAnchor, Fragment, KnownHost, Linked, MILLISECOND_NS, SECOND_NS, Span, SpanId, Trace};
 
 use crate::cluster::Cluster;
 use crate::scenes::{
@@ -142,4 +142,40 @@ fn what_a_linker_lets_go_of_a_silent_agent_is_no_sign_of_life() {
     inputs.push((START_NS + 11 * SECOND_NS, Linked { unfinished, is_flush: true, ..last }));
     inputs.sort_by_key(|input| input.0);
     assert_eq!(outline(&assemble_inputs(inputs)), ["3 agent_silent:h1 caller_missing:h1"]);
+}
+
+#[test]
+fn a_long_requests_call_from_before_a_leap_moves_no_clock_on_a_seat_that_never_heard_of_it() {
+    // Host 2 served the call in second 1, and has been an hour ahead since before any seat heard it.
+    let [client, server] = call(1, 1, 2, 1000, 1010);
+    let fragments = vec![request(server, &[]), request(call(2, 250, 1, 0, 6000)[1], &[client])];
+    let offset_ns = |host| if host == host_name(2) { 3600 * SECOND_NS } else { 0 };
+    let mut cluster = Cluster::new(&[1], 0);
+    let mut inputs = shipped(fragments, |progress| {
+        let offset_ns = offset_ns(progress.host);
+        progress.anchor = Some(ClockAnchor { offset_ns, uncertainty_ns: 1 });
+        progress.linked_ns += offset_ns;
+        progress.watermark_ns += offset_ns;
+        true
+    });
+    inputs[0].1.unfinished.push(client);
+    cluster.start(inputs);
+    cluster.finish();
+    for report in cluster.members[0].assembler.clock_reports() {
+        assert_eq!(report.offset_ns, offset_ns(report.host), "{report:?}");
+    }
+}
+
+#[test]
+fn a_late_callee_does_not_deny_the_calls_of_an_agent_that_has_died_since() {
+    // Host 1 dies in second 11, before the deadlines of its last calls.
+    let mut inputs = shipped(calls(40), |it| it.host != host_name(1) || it.watermark_ns < START_NS + 11 * SECOND_NS);
+    hold_up(&mut inputs, 2, 5..30);
+    let mut cluster = Cluster::new(&[1, 1], 0);
+    cluster.start(inputs);
+    cluster.run_until(START_NS + 25 * SECOND_NS);
+    cluster.grow();
+    cluster.finish();
+    let denies = |line: &String| line.contains("caller_missing") && !line.contains("agent_silent");
+    assert_eq!(outline(&cluster.sealed).into_iter().find(denies), None);
 }

@@ -172,8 +172,11 @@ fn finish(stay: &Stay, books: &mut Books, done: Done, now: Moment) {
         stay.tell_assembler(Input::Again { since_view: 0, unfinished: Vec::new(), sealed_calls });
     }
     // The progress says that all open spans are known, so those that a new view forgot must come first.
-    book.announce_again(stay, books.view);
+    let is_new_view = book.announce_again(stay, books.view);
     if let Some(mut linked) = linked {
+        if is_new_view {
+            linked.former_clocks.clone_from(&book.former_clocks.clocks);
+        }
         if book.has_lost_lender(&books.seats) {
             linked.progress.linked_ns = i64::MIN;
         }

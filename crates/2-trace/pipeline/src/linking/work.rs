@@ -343,7 +343,9 @@ pub(super) fn announce_again(stay: &Stay, books: &mut Books) {
         if book.announce_again(stay, books.view)
             && let Some(progress) = book.work.progress.clone()
         {
-            stay.tell_assembler(Input::Linked(Linked::with(HostProgress { lossy_ns: None, ..progress }).into()));
+            let (linked, former_clocks) =
+                (Linked::with(HostProgress { lossy_ns: None, ..progress }), book.former_clocks.clocks.clone());
+            stay.tell_assembler(Input::Linked(Linked { former_clocks, ..linked }.into()));
         }
     }
 }

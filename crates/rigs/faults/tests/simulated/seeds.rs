@@ -33,7 +33,10 @@ fn a_seed_replays_exactly() {
 /// Each once had a damaged trace that was complete, or an untrue reason. journal/seed-sweeps.md has their causes.
 #[test]
 fn seeds_that_once_failed_pass_with_true_reasons() {
-    for seed in [620_023, 3_300_018, 3_300_050, 3_300_106, 3_300_138, 3_300_169, 10_000_129, 10_001_015] {
+    for seed in [
+        620_023, 1_100_029, 1_100_258, 3_300_018, 3_300_050, 3_300_106, 3_300_138, 3_300_169, 10_000_129, 10_001_015,
+        10_100_011,
+    ] {
         let verdict = Scenario::drawn(seed).run().unwrap().0;
         assert!(verdict.is_clean() && verdict.untrue_reasons.0.is_empty(), "seed {seed}: {verdict}");
     }
