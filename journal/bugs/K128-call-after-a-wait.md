@@ -29,3 +29,6 @@
 - **Left:** it finds a request's last call only. At 99% right a live run has 75% of links sure, and is still flagged: the beliefs themselves are that low, since they
   trust the event loop's order too little (`known_issue_an_event_loop_that_waits_before_its_last_call_is_not_flagged`). A process that is
   saturated as it starts takes 30 s to get there.
+- **The flag cannot be dropped on timing alone.** That test draws independent gaps and then deals the same times out in order. Left as drawn, the process has like records, and on three seeds gets 80.6, 80.1 and 78.6%,
+  of which it says 84%. Whatever trusted the order would be sure and unflagged there (`a_process_that_keeps_no_order_and_waits_before_its_last_call_is_flagged`). Thread ids could show that one thread
+  serves all requests, which has not been tried.

@@ -29,6 +29,6 @@
   Behind nginx 3% of links are wrong, mostly connects that two requests made within microseconds. Nothing was changed for that, as the ratings say so.
 - **Cost:** good traces of a doubtful method or process are rated lower. The error of traces' confidence rose from 1.5 to 2.4 points on `production`, from 3.7 to 4.4 on `marrowgate`,
   and to about 6 where gaps are 4 to 6 ms. No row of links fell by over 0.1.
-- **Left:** one rare method of `production`, whose hundred like calls follow no event promptly, loses them for background work, and half of its requests are sure. The flag misses about one bad
+- **Left:** a rare method whose like calls follow no event promptly loses them, and [its first requests are sure](long-requests-lose-their-calls.md). The flag misses about one bad
   5 s in 50, mostly of such methods. A 2 s recording of a cold Java process was not measured again.
 - **Tests:** `crates/2-trace/link/tests/link/late.rs` and `honesty.rs`. `.ci/checks/accuracy` holds the recording of Express.

@@ -20,6 +20,17 @@
 
   Leaving out every process with an exact hint left Go as it was, since its reused connections count as one. The disorder of returns alone left Node.js as it was.
   Counting single twins flagged workers that were 97% right.
-- **Cost:** traces of such requests are rated up to 11 points too low.
-- **Left:** the links are no more often right. With parallel calls an instance at 86% is flagged only a third of the time. The cheap matcher does not weigh such trades, so a process that it took over before the bursts began keeps its ratings.
-- **Test:** `requests_that_arrive_ten_at_once_are_not_sure_of_calls_that_they_may_have_traded`.
+- **Then:** three more causes of a missed flag.
+
+| cause | change | before | after |
+| --- | --- | --- | --- |
+| Twins' parallel calls mingle, and the formula overrates their unsure links | The odds against such a link grow up to 2.5 times | real Node.js with a fan-out, 81% right: flagged 38% of the time. Generated, 88%: 8% | 86%; 68%, with the next |
+| A burst is right or wrong as a whole, so the flag flickered | The expected accuracy remembers 12 bursts | real Go, 85% right: flagged 68% | 85% |
+| The cheap matcher weighs no trades | It hands a quiet process back when a fifth of its requests come in bursts | generated, three seeds: 80 to 87% of sure traces exact | 96 to 99% |
+
+  Raising the odds for calls in turn too left a Node.js service that was 99% right with 64% of its links sure, so that was dropped. A new live run of eight services, with bursts of eight, flagged those
+  under 90% in 35, 53 and 53 of 53 s, and those over 97% never. Sure links and traces were 97% right or more.
+- **Cost:** traces of such requests are rated up to 17 points too low. A process with under 100 requests a second that come in bursts stays with the full matcher, unless its host hurries.
+- **Left:** the links are no more often right. An instance at 86 to 89% is flagged only about two thirds of the time. The cheap matcher still misses the trades of a busier process.
+- **Tests:** `requests_that_arrive_ten_at_once_are_not_sure_of_calls_that_they_may_have_traded`, `bursts_that_begin_after_a_process_has_settled_are_doubted_too`,
+  `bursts_of_requests_with_parallel_calls_are_mostly_flagged` and `known_issue_bursts_of_requests_with_parallel_calls_are_always_flagged`. The second failed without the change, and the third's input was flagged 8% of the time.

@@ -5,7 +5,7 @@ use super::share::Share;
 /// Counts fade over this long, or over this many if that is longer.
 const MEMORY_NS: f32 = 1e9;
 const MEMORY_COUNT: f32 = 40.0;
-/// A long request is right or wrong as a whole, so the counts of calls cover this many requests too.
+/// A long request is right or wrong as a whole, and so is a burst. So the counts of calls cover this many of those too.
 const MEMORY_REQUESTS: f32 = 12.0;
 /// A quiet process's first links are unsure, and would keep it flagged for a minute. So it remembers only this share of all.
 const YOUNG_MEMORY_SHARE: f32 = 0.25;
@@ -22,7 +22,7 @@ pub struct Health {
     wrong_links: Share,
     /// Of the requests decided: those with a surprising move or no search.
     surprised_requests: Share,
-    /// For each request: its links.
+    /// For each request or burst: its links.
     length: Share,
     /// All that there have been.
     links: u64,
@@ -55,8 +55,8 @@ impl Health {
         self.lost_calls.add(1.0, 1.0);
     }
 
-    pub fn note_request(&mut self, is_surprised: bool, links: usize) {
-        self.length.add(1.0, links as f32);
+    pub fn note_request(&mut self, is_surprised: bool, links: usize, twins: f32) {
+        self.length.add(1.0 / (1.0 + twins), links as f32);
         self.surprised_requests.add(1.0, f32::from(is_surprised));
     }
 

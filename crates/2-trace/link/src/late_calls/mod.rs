@@ -3,9 +3,11 @@
 //! A request leaves soon after its response, so neither matcher sees that such a call is its own, and the class passes for
 //! background work. But its calls follow responses far more often than they precede them (`lags`). Once that is shown, each
 //! goes to the response that best explains it, and later requests of that kind are only as sure as those links are. Background work that
-//! only waited for a request to end follows responses too, and is told apart by `waiters`.
+//! only waited for a request to end follows responses too, and is told apart by `waiters`. The same lone calls
+//! may instead be `confined` to the requests of one method, which then lack them.
 
 mod callee;
+mod confined;
 mod lags;
 mod responses;
 mod waiters;
@@ -13,11 +15,12 @@ mod waiters;
 use std::collections::VecDeque;
 
 use reqpath_records::{Call, Fragment, Inference, Kind, Name, Parentless, RunnerUp, SECOND_NS, Span};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::belief::{Share, kept_over};
 use crate::window::{Tally, clamp_time};
 use callee::Callee;
+use confined::{Confined, Request};
 use lags::REACH_NS;
 use responses::{Response, ResponseKind, Spacing, kind_of, trailed};
 
@@ -48,6 +51,7 @@ pub struct LateCalls {
     known_from_ns: i64,
     responders: FxHashMap<ResponseKind, Responder>,
     callees: FxHashMap<Name, Callee>,
+    confined: Confined,
     /// Of all calls: the late ones that are expected to be linked wrongly.
     errors: Share,
 }
@@ -73,6 +77,7 @@ impl LateCalls {
         let kept = kept_over((watermark_ns - std::mem::replace(&mut self.watermark_ns, watermark_ns)) as f32);
         if watermark_ns < self.watched_until_ns {
             self.note_finished(finished, kept);
+            self.note_confined(open, fragments);
         } else {
             (self.responses, self.responders, self.errors) = Default::default();
             self.known_from_ns = watermark_ns;
@@ -82,6 +87,9 @@ impl LateCalls {
         fragments.iter_mut().for_each(|fragment| self.doubt_trailing(fragment, tally));
         if self.callees.values().any(Callee::has_late_calls) {
             fragments.iter_mut().for_each(|fragment| self.link(fragment, tally));
+        }
+        if self.callees.values().any(Callee::has_late_calls) || self.confined.is_any_shown() {
+            fragments.iter_mut().for_each(|fragment| self.count_as_lost(fragment));
             fragments.iter_mut().for_each(|fragment| self.rate(fragment));
         }
     }
@@ -130,6 +138,36 @@ impl LateCalls {
             if self.callees.entry(call.method).or_default().note_lone(call, known_ns.clone()) {
                 self.watched_until_ns = self.watermark_ns + WATCH_NS;
             }
+        }
+    }
+
+    /// Samples one lone call of each class.
+    fn note_confined(&mut self, open: &[&Span], fragments: &[Fragment]) {
+        let open = open.iter().filter(|span| span.kind == Kind::Server);
+        self.confined.note_round(open.clone().map(|request| request.method).collect());
+        let mut classes = FxHashSet::default();
+        let sample = |fragment: &Fragment| match fragment {
+            Fragment::Lone { call, why: Parentless::Background } if call.start_ns >= self.known_from_ns => {
+                (!call.is_blind_mark() && classes.insert(call.method)).then(|| (call.method, clamp_time(call.start_ns)))
+            }
+            _ => None,
+        };
+        let samples: Vec<_> = fragments.iter().filter_map(sample).collect();
+        let Some(from_ns) = samples.iter().map(|sample| sample.1).min() else { return };
+        let ended = self.responses.range(self.responses.partition_point(|it| it.at_ns < from_ns)..);
+        let ended = ended.map(|it| Request { id: it.request, method: it.kind.0, times_ns: it.arrived_ns..it.at_ns });
+        let open = open.map(|it| Request { id: it.id, method: it.method, times_ns: it.start_ns..i64::MAX });
+        let requests: Vec<_> = ended.chain(open).filter(|it| self.confined.is_seldom_open(it.method)).collect();
+        samples.into_iter().for_each(|(class, start_ns)| self.confined.note_call(class, start_ns, &requests));
+    }
+
+    fn count_as_lost(&mut self, fragment: &mut Fragment) {
+        if let Fragment::Lone { call, why: why @ Parentless::Background } = fragment
+            && let Some(method) = self.confined.method_of(call.method)
+        {
+            *why = Parentless::NotFound;
+            self.errors.add(0.0, 1.0);
+            self.responders.entry((method, false)).or_default().errors.add(0.0, 1.0);
         }
     }
 

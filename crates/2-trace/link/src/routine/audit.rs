@@ -1,9 +1,9 @@
 //! Says, before each round is decided, whether the process still follows its routine.
 
-use reqpath_records::SECOND_NS;
+use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 
 use super::ladder::{SURPRISE_MAX, Track};
-use super::timeline::Timeline;
+use super::timeline::{Request, Timeline};
 use crate::belief::Share;
 
 /// An older request is one for the search, which decides a long one in pieces: in general, and in a hurry.
@@ -34,6 +34,11 @@ const BACKLOG_NS: f32 = 4e8;
 const CROWDED_REQUESTS_MIN: f32 = 300.0;
 const UPHEAVAL_FACTOR: f32 = 1.4;
 const TIED_SHARE_MAX: f32 = 0.02;
+/// Three requests of one method within this time are a burst, unless they come so fast that chance does that.
+const BURST_NS: i64 = 2 * MILLISECOND_NS;
+const REQUESTS_PER_NS_MAX: f32 = 1e-7;
+const BUNCHED_SHARE_MAX: f32 = 0.2;
+const BUNCHED_MEMORY: f32 = 100.0;
 /// Calls that no request takes, beyond the background work that was known.
 const LOST_SHARE_MAX: f32 = 0.015;
 const LOST_MEMORY_CALLS: f32 = 2000.0;
@@ -47,6 +52,7 @@ pub enum Lapse {
     Backlog,
     Upheaval,
     Packets,
+    Bursts,
     Timer,
     Leisure,
     LostCalls,
@@ -62,6 +68,10 @@ pub struct Audit {
     usual_doubt: Share,
     lost: Share,
     tied: Share,
+    /// Of the requests: those that came third or later in a burst. The calls and the time fade with them.
+    bunched: Share,
+    calls: f32,
+    time_ns: f32,
     /// Weighted by time.
     usual_surplus: Share,
     usual_open: Share,
@@ -89,6 +99,19 @@ impl Audit {
         self.tied.fade((LOST_MEMORY_CALLS / self.tied.all).min(1.0));
         are_tied.for_each(|is_tied| self.tied.add(1.0, f32::from(is_tied)));
         if self.tied.leaning_on(0.0, 200.0) > TIED_SHARE_MAX { Err(Lapse::Packets) } else { Ok(()) }
+    }
+
+    /// Requests that arrive together may trade calls between their returns, which only the full matcher weighs.
+    pub fn check_bursts(&mut self, arrived: &[Request], calls: u32, elapsed_ns: f32) -> Result<(), Lapse> {
+        let is_burst = |three: &&[Request]| {
+            three[2].start_ns - three[0].start_ns < BURST_NS && three.iter().all(|it| it.method == three[0].method)
+        };
+        let kept = (BUNCHED_MEMORY / self.bunched.all).min(1.0);
+        self.bunched.fade(kept);
+        self.bunched.add(arrived.len() as f32, arrived.windows(3).filter(is_burst).count() as f32);
+        (self.calls, self.time_ns) = (kept * self.calls + calls as f32, kept * self.time_ns + elapsed_ns);
+        let can_trade = self.calls > 1.5 * self.bunched.all && self.bunched.all < REQUESTS_PER_NS_MAX * self.time_ns;
+        if can_trade && self.bunched.leaning_on(0.0, 10.0) > BUNCHED_SHARE_MAX { Err(Lapse::Bursts) } else { Ok(()) }
     }
 
     pub fn note_calls(&mut self, decided: usize, lost: usize) {

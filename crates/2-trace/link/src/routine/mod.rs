@@ -147,6 +147,11 @@ impl Routine {
             let first_call = self.timeline.calls.end();
             let from_ns = self.admit(window, changes, model, horizon, buffers);
             self.audit.check_ties(self.timeline.calls.from(first_call).map(|(_, call)| call.is_tied))?;
+            if !horizon.is_hurried() {
+                let Timeline { requests, calls, .. } = &self.timeline;
+                let arrived = &requests[requests.partition_point(|request| request.start_ns < from_ns)..];
+                self.audit.check_bursts(arrived, calls.end() - first_call, self.elapsed_ns)?;
+            }
             self.market.hot_ns = from_ns - YOUNG_NS;
             self.market.young_ns = if horizon.is_final { NEVER_NS } else { horizon.watermark_ns - YOUNG_NS };
             self.climb(model, horizon, buffers)?;

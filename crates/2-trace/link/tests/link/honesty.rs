@@ -1,13 +1,14 @@
 //! What the matcher says of itself when it is wrong.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rand::Rng;
 use reqpath_link::{HostLinker, Library, Options};
 use reqpath_records::{Fragment, Kind, Parentless, SECOND_NS, Span};
 
 use crate::evidence::prefork;
-use crate::process::{BATCH_NS, EPOCH_NS, Outcome, Process, assert_at_least, ms, serve_shop};
+use crate::process::{BATCH_NS, EPOCH_NS, Handler, Outcome, Process, assert_at_least, ms, serve_shop};
 
 fn prefork_without_ids() -> Process {
     let mut process = prefork();
@@ -198,4 +199,101 @@ fn requests_that_arrive_ten_at_once_are_not_sure_of_calls_that_they_may_have_tra
     assert!(outcome.percent() < 90.0 && outcome.linker.reports()[0].below_floor);
     assert_at_least(100.0 * f64::from(sure_shares(&outcome).1), 95.0);
     assert_at_least(outcome.percent_exact_if_sure_from(0.0), 90.0);
+}
+
+/// After these seconds of requests that come one by one, 120 bursts of so many.
+fn with_bursts(seed: u64, calm_s: f64, size: i64, handle: impl Fn(&mut Handler)) -> Process {
+    let (mut process, mut at_ns) = (Process::new(seed), EPOCH_NS + ms(1e3 * calm_s));
+    process.gap_ms = 0.5;
+    process.serve("GET /page", 20.0, 0.0..calm_s, &handle);
+    for _ in 0..120 {
+        at_ns += process.about_ns(400.0);
+        (0..size).for_each(|place| _ = process.serve_one("GET /page", at_ns + ms(0.03) * place, &handle));
+    }
+    process
+}
+
+fn call_in_parallel(handler: &mut Handler) {
+    handler.call("auth", 5.0);
+    handler.fan_out(&["items", "price", "reviews"], 20.0);
+}
+
+#[test]
+fn bursts_that_begin_after_a_process_has_settled_are_doubted_too() {
+    for seed in 0..3 {
+        let process = with_bursts(seed, 60.0, 4, call_in_parallel);
+        assert_at_least(process.link().percent_exact_if_sure_from(70.0), 90.0);
+    }
+}
+
+/// Bursts of eight get under 90% of links. Returns the share of the time in which they are flagged.
+pub fn flagged_share_in_bursts_with_parallel_calls() -> f64 {
+    let processes = [0, 1, 2, 3].map(|seed| with_bursts(seed, 0.0, 8, call_in_parallel));
+    let mean = |of: fn(&Process) -> f64| processes.iter().map(of).sum::<f64>() / 4.0;
+    assert!(mean(|process| process.link().percent_right_during(10.0..50.0)) < 90.0, "they were to be hard");
+    mean(|process| process.flagged_share_from(10.0))
+}
+
+#[test]
+fn bursts_of_requests_with_parallel_calls_are_mostly_flagged() {
+    assert_at_least(100.0 * flagged_share_in_bursts_with_parallel_calls(), 50.0);
+}
+
+/// Beside steady traffic, a report is asked for every 8 s or so. It works for a while before each of its hundred calls.
+fn with_reports() -> Process {
+    let (mut process, mut at_ns) = (Process::new(1), EPOCH_NS);
+    process.serve("GET /page", 30.0, 0.0..160.0, |handler| _ = handler.call("query", 200.0));
+    for _ in 0..18 {
+        at_ns += ms(process.rng.random_range(5e3..11e3));
+        process.serve_one("PUT /report", at_ns, |handler| {
+            for _ in 0..100 {
+                handler.now_ns += ms(handler.process.rng.random_range(5.0..30.0));
+                handler.call("row", 1.5);
+            }
+            handler.wait(50.0);
+        });
+    }
+    process
+}
+
+/// How many of the reports that began in these seconds are sure, and lack a call.
+pub fn sure_but_robbed_reports(seconds: Range<f64>) -> usize {
+    let process = with_reports();
+    let outcome = process.link();
+    let lacks = |id| process.truth.iter().any(|(&call, &request)| request == Some(id) && !outcome.is_right(call));
+    let requests = outcome.requests_from(seconds.start).filter(|it| it.0.start_ns < EPOCH_NS + ms(1e3 * seconds.end));
+    requests
+        .filter(|(it, confidence)| it.method.as_str() == "PUT /report" && *confidence >= 0.9 && lacks(it.id))
+        .count()
+}
+
+#[test]
+fn long_requests_whose_calls_follow_no_event_are_not_sure_without_them() {
+    assert_eq!(sure_but_robbed_reports(80.0..160.0), 0);
+    let process = with_reports();
+    assert!(process.link().percent() >= 90.0 || process.flagged_share_from(80.0) > 0.2);
+}
+
+#[test]
+fn a_job_that_runs_beside_some_long_requests_by_chance_stays_background_work() {
+    for seed in 0..4 {
+        let mut process = Process::new(seed);
+        process.serve("GET /page", 30.0, 0.0..200.0, |handler| _ = handler.call("query", 200.0));
+        for (method, per_second) in [("GET /export", 0.05), ("GET /search", 0.2), ("GET /poll", 0.5)] {
+            process.serve(method, per_second, 0.0..200.0, |handler| _ = handler.call(method, 2000.0));
+        }
+        for _ in 0..30 {
+            let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..2e5));
+            (0..50).for_each(|place| process.background("row", at_ns + place * ms(20.0)));
+        }
+        let is_lost = |it: &&Fragment| matches!(it, Fragment::Lone { call, why: Parentless::NotFound } if call.start_ns > EPOCH_NS + ms(4e4));
+        assert!(process.link().fragments.iter().filter(is_lost).count() < 15, "seed {seed}");
+    }
+}
+
+/// The records are like those of `known_issue_an_event_loop_that_waits_before_its_last_call_is_not_flagged`.
+#[test]
+fn a_process_that_keeps_no_order_and_waits_before_its_last_call_is_flagged() {
+    let process = crate::known_issues::waiting_before_the_last_call();
+    assert!(process.link().percent_right_during(10.0..20.0) < 90.0 && process.flagged_share_from(10.0) > 0.9);
 }

@@ -82,10 +82,7 @@ fn known_issue_a_periodic_request_that_lacks_its_late_call_is_not_sure() {
     assert_at_least(process.link().percent_exact_if_sure_from(30.0), 90.0);
 }
 
-/// Its order makes the links right, and the ratings do not trust that enough.
-#[test]
-#[should_panic(expected = "flagged")]
-fn known_issue_an_event_loop_that_waits_before_its_last_call_is_not_flagged() {
+pub fn waiting_before_the_last_call() -> Process {
     let mut process = Process::new(1);
     process.gap_ms = 1.5;
     process.serve("GET /checkout", 250.0, 0.0..20.0, |handler| {
@@ -93,6 +90,14 @@ fn known_issue_an_event_loop_that_waits_before_its_last_call_is_not_flagged() {
         handler.now_ns += ms(handler.process.rng.random_range(1500.0..2500.0));
         handler.call("order", 4.0);
     });
+    process
+}
+
+/// Only its order makes the links right, and no record shows that: the same times, answered in no order, give 80%.
+#[test]
+#[should_panic(expected = "flagged")]
+fn known_issue_an_event_loop_that_waits_before_its_last_call_is_not_flagged() {
+    let mut process = waiting_before_the_last_call();
     // Each request is three spans. Arrivals are answered in turn, and so are the last returns.
     let mut requests: Vec<&mut [Span]> = process.spans.chunks_mut(3).collect();
     let mut times_ns: Vec<i64> = requests.iter().map(|spans| spans[1].start_ns).collect();
@@ -128,4 +133,16 @@ fn known_issue_background_calls_to_a_callee_of_the_requests_are_left_alone() {
 #[should_panic(expected = "is below 90%")]
 fn known_issue_background_calls_beside_requests_that_only_wait_are_left_alone() {
     assert_at_least(crate::honesty::waiting_beside_background_work(0).link().percent(), 90.0);
+}
+
+#[test]
+#[should_panic(expected = "a sure request lacks")]
+fn known_issue_the_first_long_requests_that_lose_their_calls_are_not_sure() {
+    assert!(crate::honesty::sure_but_robbed_reports(0.0..20.0) == 0, "a sure request lacks its calls");
+}
+
+#[test]
+#[should_panic(expected = "is below 95%")]
+fn known_issue_bursts_of_requests_with_parallel_calls_are_always_flagged() {
+    assert_at_least(100.0 * crate::honesty::flagged_share_in_bursts_with_parallel_calls(), 95.0);
 }

@@ -8,6 +8,7 @@ use crate::belief::Share;
 use crate::belief::board::Board;
 use crate::belief::lattice::Lattice;
 use crate::model::Model;
+use crate::model::plans::Trigger;
 use crate::window::Slot;
 
 /// The odds of a trade with one rival, for each unit of the share of such returns that are answered out of turn. It was
@@ -15,6 +16,8 @@ use crate::window::Slot;
 const ODDS_PER_DISORDER: f32 = 0.4;
 /// Two requests meet by chance in any traffic, and the formula was fitted to that.
 const TWINS_MIN: f32 = 2.0;
+/// What parallel calls add to the odds against a link, as a multiple of those. It was set on real Go, Node.js and Python services.
+const MINGLING_ODDS: f32 = 1.5;
 const MEMORY_PAIRS: f32 = 2000.0;
 /// The share taken at first, and how many pairs that counts as.
 const DISORDER_PRIOR: (f32, f32) = (0.1, 10.0);
@@ -22,14 +25,25 @@ const DISORDER_PRIOR: (f32, f32) = (0.1, 10.0);
 const RETURNS_DISORDER_MIN: f32 = 0.15;
 const ARRIVALS_DISORDER: (f32, f32) = (0.01, 0.5);
 
-/// The moments at which one request may have traded its earlier calls, each with the odds of that.
 #[derive(Default)]
-pub struct Trades(Vec<(i64, f32)>);
+pub struct Trades {
+    /// The moments at which one request may have traded its earlier calls, each with the odds of that.
+    moments: Vec<(i64, f32)>,
+    /// The others of its burst, if it was in one.
+    pub twins: f32,
+    /// If it makes parallel calls: their share of the requests that are open with it.
+    mingling: f32,
+}
 
 impl Trades {
+    /// The formula takes a link's rivals to be few and unrelated. But twins' parallel calls mingle, and most set nothing off.
+    pub fn discount(&self, confidence: f32) -> f32 {
+        confidence / (confidence + (1.0 - confidence) * (1.0 + MINGLING_ODDS * self.mingling))
+    }
+
     /// That no trade has touched the call which began at this time.
     pub fn limit(&self, start_ns: i64) -> f32 {
-        self.0.iter().filter(|(at_ns, _)| *at_ns > start_ns).map(|(_, odds)| (1.0 + odds).recip()).product()
+        self.moments.iter().filter(|(at_ns, _)| *at_ns > start_ns).map(|(_, odds)| (1.0 + odds).recip()).product()
     }
 }
 
@@ -54,6 +68,10 @@ impl Bursts {
         if twins.all < TWINS_MIN || first.any(|it| model.exact_hints(it.state, it.step).is_some()) {
             return trades;
         }
+        trades.twins = twins.all;
+        if taken.clone().any(|it| it.step.trigger == Trigger::Sibling) {
+            trades.mingling = twins.all / (twins.all + others);
+        }
         self.arrivals.add_fading(twins.all, twins.part, MEMORY_PAIRS);
         // A trade with a twin reverses the order in which the two were taken up, or restores it.
         let reversed = disorder(self.arrivals).clamp(ARRIVALS_DISORDER.0, ARRIVALS_DISORDER.1);
@@ -63,7 +81,7 @@ impl Bursts {
         for source in taken.filter(|it| it.step.trigger.is_input() && it.source != request).map(|it| it.source) {
             let rivals = rivals_of(source);
             self.returns.add_fading(rivals.all, rivals.part, MEMORY_PAIRS);
-            trades.0.extend((rivals.all > 0.0).then_some((board[source].end_ns, odds * rivals.all)));
+            trades.moments.extend((rivals.all > 0.0).then_some((board[source].end_ns, odds * rivals.all)));
         }
         trades
     }

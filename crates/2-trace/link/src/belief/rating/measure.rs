@@ -149,7 +149,6 @@ impl Belief {
         history.method(method).own_leftovers.add(1.0, 0.0);
         history.method(method).lost_paths.add(1.0, lattice.lost.min(1.0));
         let is_unexplained = is_unsearched || lattice.surprise > 0.5;
-        self.health.note_request(is_unexplained && board.chain(request).is_empty(), links.len());
         let length = log_count(links.len() as f32);
         let signs = RequestSigns {
             length,
@@ -174,6 +173,7 @@ impl Belief {
         };
         let others = signs.exposure * board.calls_per_ns() / (links.len() as f32).max(1.0);
         let trades = self.rater.bursts.trades(request, lattice, board, &self.model, others);
+        self.health.note_request(is_unexplained && board.chain(request).is_empty(), links.len(), trades.twins);
         self.rater.leaving.push(Leaving { request, method, signs, whole, shortfall, trades });
     }
 }

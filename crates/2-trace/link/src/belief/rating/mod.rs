@@ -149,7 +149,7 @@ impl Belief {
             let confidence = if self.board[head].is_witnessed_for(request) {
                 confidence
             } else {
-                (of_order * confidence).min(trades.limit(self.board[head].start_ns))
+                trades.discount(of_order * confidence).min(trades.limit(self.board[head].start_ns))
             };
             let confidence = confidence.min(self.limit_by_presence(head, request));
             let confidence = confidence.max(by_exclusion.get(place).copied().unwrap_or(0.0));
