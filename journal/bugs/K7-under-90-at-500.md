@@ -35,9 +35,29 @@
 | grpcio | 544 | 100% | 78% |
 
   Flask and grpcio make one call and then wait for seconds, so only the gap after the arrival speaks for a link, and on that machine it was several milliseconds.
-- **Not tried:** anything new for those from timing alone, for a slowed Java process or for the storm. Their bounds are in [matcher-haze.md](../matcher-haze.md) and [matcher-storm.md](../matcher-storm.md).
 - **Cost:** none.
 - **Tests:** the four `known_issue_..._at_500_at_once` in `crates/2-trace/link/tests/link/known_issues.rs`. They are generated stand-ins.
+
+## Bounds from timing alone
+
+`scripts/measure_bound.py` takes each step of each plan in turn. It is told every other link, which calls belong to the step, the true distributions of the gaps on either side for each quarter of a second, and
+that of how far out of turn a call leaves. It then assigns the calls exactly. That is generous, since no matcher knows the other links. It is no proof either: the oracle reads no connections, and
+treats gaps as independent. The simulated inputs are seed 901.
+
+| instance | the matcher | the oracle, by gaps | and with order | so |
+| --- | --- | --- | --- | --- |
+| real Flask | 58% | 76.5% | **78.1%** | the signal for 90% is not there |
+| real grpcio | 78% | 83.9% | 92.5% | it is barely there, and only if each call's method of request is known |
+| real Express | 56% | 95.9% | 99.0% | it is there. [The attempts](../matcher-counting.md) failed |
+| Java in `incident`, whole run | 92.3% | 96.2% | 95.7% | the promise is kept |
+| its slow phase | 80.5% | 91.4% | 90.3% | at the edge. A sampler that is not told the other links [gets 88%](../matcher-haze.md) |
+| the storm's `ports-status` | 55% | **75.8%** | 74.2% | the signal for 90% is not there |
+| its `tariffs-limits` | 80% | 90.2% | 96.3% | it is there, mostly in the order |
+| its `booking-status` | 88% | 92.1% | 98.9% | the same |
+| its `returns-limits` | 96% | 98.1% | 97.7% | the promise is kept |
+
+Each of grpcio's requests makes one call, so the plainest use of its order was tried on the recording: the n-th call goes to the n-th request. That gets 88.1%, which still misses. It was not built in, since
+the same rule is wrong for threads that race, and no record says which of the two a process is. Nothing new was tried for the storm's two instances whose signal is there.
 
 ## The report's other leads
 
