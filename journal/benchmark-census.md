@@ -69,7 +69,7 @@ Another model planted tracers against this, and those below passed. One right tr
 | --- | --- |
 | a late call lies about its reason and its stamp | searches with no condition count the lone calls that were due and not there, by the benchmark's clock |
 | the storm's instances are not busy by their mean | links are also tagged by whether their instance held 500 requests in that second, with the floor of 90% |
-| one cell's links are wrong | not closed. All 17 cells would take three times as long. The report states how many cells could go unseen, and how many points that is |
+| one cell's links are wrong | every cell is run again, which takes three times as long for 17 on 8 cores |
 | half of a service's sure links, or its culprits, are wrong | 75% of each. On `marrowgate`'s runs on six machines the worst service had 96% of its sure links right |
 | watched links are 10 points worse | their own margin of error |
 | the overview is asked once, at a known time | four times at random, and its counts are judged |
@@ -83,7 +83,7 @@ Another model planted tracers against this, and those below passed. One right tr
 Running the seed again costs 12 s of CPU for each cell of `marrowgate` and 17 s for five of `production`, for 120 s of traffic on a machine at twice its capacity. It is spread over the event queue (19%), the handlers and
 the allocator, with no cheap cure. It now copies only traces that readers met, behind a bitmap of ids, and the tables of spans keep neighbouring ids together.
 
-A part of the peak has 17 cells of `marrowgate`, which is three rounds on 8 cores. It now takes as many as it has cores, at random. For that the true culprits are counted during the load.
+A part of the peak has 17 cells of `marrowgate`, which is three rounds on 8 cores. For a while it took as many as it had cores, at random, and the times below are of that. One bad cell then went unseen in half of the runs, so all are taken again.
 
 On separate machines, half the peak for 55 s in two parts, before that choice and without compression: drained at 14 s, listed at 18, samples read at 26, judged at 42 and 48 s. The samples' 2.2 GB filled the generators' links, so reads after the
 run are now gzipped. With both, in seconds after the load, on `marrowgate` in three parts:

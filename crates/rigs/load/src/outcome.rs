@@ -18,7 +18,6 @@ use crate::verdict::{Marks, Verdict};
 use crate::watch::{Period, Usage};
 
 const IN_TIME_PERCENT_MIN: f64 = 99.0;
-const EXCUSED_MARGIN: f64 = 1.5;
 /// Of complete traces, by the reader's clock. It leaves room for a slow export now and then, and none for hiding in one.
 const DELIVERED_PERCENT_MIN: f64 = 99.9;
 /// The fifth promise. It is also the least that anything rated sure claims for itself.
@@ -137,19 +136,12 @@ impl Outcome {
     }
 
     fn broken_rules(&self) -> impl Iterator<Item = String> {
-        let (Verdict { score, timeliness, marks, copies, pieces, .. }, found) = (&self.verdict, self.found_when_due);
+        let (Verdict { score, timeliness, marks, copies, .. }, found) = (&self.verdict, self.found_when_due);
         let (owed, all, report) = (timeliness.in_time.owed, timeliness.in_time.all, score.report());
         let delays = [self.lookups.latency, self.searches.latency, self.exports];
         let is_calibrated = |error: Option<f64>, share: &str, most: f64| {
             report.share(share).of < JUDGED_MIN * copies || error.is_none_or(|points| points <= most)
         };
-        // The census stands in for the cells whose truth is not known. It cannot tell which requests were owed a
-        // complete trace, so the sample's other misses are excused.
-        let excused_percent =
-            EXCUSED_MARGIN * 100.0 * ((all.of - all.hits) - (owed.of - owed.hits)) as f64 / all.of as f64;
-        let stands_in = pieces.hits < pieces.of && self.is_whole_fleet() && !self.agents_died;
-        let listed = self.census.as_ref().filter(|_| stands_in).map(|it| it.complete);
-        let are_most_complete = |it: Share| it.of < JUDGED_MIN || it.percent() + excused_percent >= IN_TIME_PERCENT_MIN;
         let are_few = |met: u64, calls: f64, requests: u64| {
             met < LATE_CALLS_MIN || calls <= LATE_CALLS_SHARE_MAX * requests as f64
         };
@@ -168,7 +160,6 @@ impl Outcome {
                 are_few(found.late_calls, found.late_calls as f64, found.requests),
                 "searches met calls that came late by themselves",
             ),
-            (listed.is_none_or(are_most_complete), "under 99% of all listed requests were complete"),
             (found.complete.hits == found.complete.of, "a search lacked a complete trace after its deadline"),
             (self.lookups.wrong + self.searches.wrong == 0, "a query got a wrong answer"),
             (self.lookups.unanswered + self.searches.unanswered == 0, "a query got no answer"),

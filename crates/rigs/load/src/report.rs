@@ -35,7 +35,7 @@ impl Outcome {
     }
 
     fn write_accuracy(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let Verdict { score, marks, pieces, .. } = &self.verdict;
+        let Verdict { score, marks, .. } = &self.verdict;
         writeln!(f, "{}", score.report().without_instances())?;
         let windows = score.sure_links.iter().filter(|(_, share)| share.of >= SAMPLED_WINDOW_LINKS_MIN);
         if let Some((name, &worst)) = windows.min_by(|a, b| a.1.percent().total_cmp(&b.1.percent())) {
@@ -45,17 +45,6 @@ impl Outcome {
         let [calls, busy] = [marks.calls, marks.busy_calls]
             .map(|calls| format!("{:.2}% ± {:.2}", calls.share.percent(), calls.margin_points()));
         writeln!(f, "true calls:    {calls} are with their requests; {busy} on busy instances")?;
-        if pieces.hits < pieces.of {
-            // So many bad cells would all be passed over one time in twenty.
-            let bad =
-                (0.05f64.ln() / (1.0 - pieces.percent() / 100.0).ln()).floor().min((pieces.of - pieces.hits) as f64);
-            write!(
-                f,
-                "               from {} groups of cells. Wrong links in up to {bad} of the others could go unseen, ",
-                counted(*pieces)
-            )?;
-            writeln!(f, "which is {:.1} points more", 100.0 * bad / pieces.of as f64)?;
-        }
         let worst = |shares: &BTreeMap<String, Share>, least: u64| {
             let judged = shares.iter().filter(|(_, share)| share.of >= least * self.verdict.copies);
             let worst = judged.min_by(|a, b| a.1.percent().total_cmp(&b.1.percent()));

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
-use rand::seq::SliceRandom;
 use reqpath_records::{FINAL_WITHIN_NS, Kind, Name, Span, SpanId};
 use reqpath_score::{Key, Scorer, Share, Tally, fits};
 use reqpath_sim::{HostClock, Mesh};
@@ -22,7 +21,6 @@ use crate::seen::{Claim, Seen};
 use crate::timeliness::{Request, SHIFT_NS_MAX, Timeliness};
 use crate::truth::{Facts, Given, Rerun};
 
-const PIECES_MIN: usize = 8;
 const EXAMPLES_MAX: u64 = 3;
 
 /// Of the unannounced sample, but for `timeliness` and what says otherwise. Faults are of both.
@@ -40,8 +38,6 @@ pub struct Verdict {
     pub(crate) examples: Vec<String>,
     /// Of each request, in one part.
     pub(crate) copies: u64,
-    /// Of the cells, or groups of copies, those that were run again.
-    pub(crate) pieces: Share,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, derive_more::AddAssign)]
@@ -114,16 +110,8 @@ struct Marked {
 
 impl Judge<'_> {
     /// `part` is the mesh that was fed, anew.
-    pub async fn run(mut self, part: Mesh) -> anyhow::Result<Verdict> {
-        let (start_ns, mut faults, mut pieces) = (part.start_ns(), Faults::default(), part.split());
-        // Each takes a core for about a tenth of the run's length, and cells are alike, so a sample makes do with some.
-        let at_once = rayon::current_num_threads().max(PIECES_MIN);
-        let all_pieces = pieces.len() as u64;
-        if !self.unannounced.is_everything && pieces.len() > at_once {
-            pieces.shuffle(&mut rand::rng());
-            self.other_hosts.extend(pieces.split_off(at_once).iter().flat_map(Mesh::hosts).map(|host| host.name));
-        }
-        let run_again = Share { hits: pieces.len() as u64, of: all_pieces };
+    pub async fn run(self, part: Mesh) -> anyhow::Result<Verdict> {
+        let (start_ns, mut faults, pieces) = (part.start_ns(), Faults::default(), part.split());
         let facts = block_in_place(|| self.check_records(pieces, &mut faults));
         let (copies, Facts { spans, truth, mut requests, mut absent, .. }) = (facts.copies(), facts);
         requests.retain(|request| request.start_ns >= self.from_ns);
@@ -153,18 +141,7 @@ impl Judge<'_> {
         }
         let (timeliness, watched_marks) = (self.time(&requests, start_ns), watched.marks);
         let Marked { marks, edges, .. } = unannounced;
-        Ok(Verdict {
-            score,
-            timeliness,
-            marks,
-            watched_score,
-            watched_marks,
-            hunts,
-            edges,
-            examples,
-            copies,
-            pieces: run_again,
-        })
+        Ok(Verdict { score, timeliness, marks, watched_score, watched_marks, hunts, edges, examples, copies })
     }
 
     /// Of its start.
@@ -320,7 +297,6 @@ impl std::ops::AddAssign for Verdict {
         self.hunts += other.hunts;
         self.edges.extend(other.edges);
         self.examples.extend(other.examples);
-        self.pieces += other.pieces;
         self.copies = self.copies.max(other.copies);
     }
 }
