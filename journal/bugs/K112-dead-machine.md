@@ -49,6 +49,10 @@ The same tester found that a call on an open connection waits for the neighbour 
 is quoted in the kernel's message, and is now counted as `undelivered_packets`. A span from that would be up to 3 s late, and
 so lie in another request.
 
+Behind a dead gateway, 1,464 of 3,000 attempts at 200 a second had no span, as only their server's address was compared with the
+silent neighbours. Each look now asks for the route's next hop, and all 3,000 have one. Of 3,000 with a limit of 0.2 s to a dead
+neighbour, 1 has none, where 363 had. The count below covers that time.
+
 In a container not even the message shows, as that passes over the container's own loopback: 3 of 3 attempts had no span or
 count. Only its repeated ARP requests and neighbour solicitations reach the host, and they are now counted. Its sockets could be
 read from `/proc/PID/net/tcp`, but that walks the kernel's whole table for each container at each look. Once the budget ran out,
@@ -60,13 +64,13 @@ up to 2% of a core while one is silent.
 **Test.** `an_icmp_error_fails_an_attempt_to_connect`,
 `an_attempt_that_goes_on_after_an_icmp_error_ends_as_its_next_syn_does`,
 `an_icmp_error_that_comes_after_the_client_has_given_up_is_no_second_attempt`, `a_syn_that_shows_again_long_after_its_icmp_error_is_no_second_attempt`,
-`a_request_that_shows_only_in_an_icmp_error_is_counted`, and the six checks of neighbours in `capture/checks/changes.py`.
+`a_request_that_shows_only_in_an_icmp_error_is_counted`, and the seven checks of neighbours in `capture/checks/changes.py`.
 The last two tests and two of the checks were seen to fail first.
 
-**Left.** Where no look saw the socket, as in a file, or behind a dead gateway or the host's NAT, the span has no length and is
+**Left.** Where no look saw the socket, as in a file or behind the host's NAT, the span has no length and is
 dated at the message. No packet holds the earlier time, since ARP dates only the first attempt of each search:
-`known_issue_an_attempt_that_shows_only_in_an_icmp_error_is_dated_at_that`. Behind a gateway that came back, 1 of 60 attempts
-had failed though its span did not, probably as its repeated SYN was answered after its socket had gone.
+`known_issue_an_attempt_that_shows_only_in_an_icmp_error_is_dated_at_that`. Of attempts that end just as their machine comes back,
+about 1 in 100 has failed though its span has not, probably as its SYN is answered after its socket has gone.
 Where the socket cannot be seen, an attempt that passes over an error fails at that error, whatever follows.
 Behind the host's source NAT, an attempt whose SYN is on the wire just as its neighbour is lost is seen under both addresses. One or two
 of 440 then had two failed spans, or a failed one though they succeeded. That has no test.

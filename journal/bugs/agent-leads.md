@@ -10,9 +10,26 @@
 | `UNSUBSCRIBE a b` has two replies, so a pipeline's later calls got each other's outcomes | One reply is awaited for each channel | `an_unsubscribe_has_a_reply_for_each_channel` |
 | `h2c` anywhere in a 101, as in a WebSocket's key, began HTTP/2 | Only the `Upgrade` header counts | `a_websockets_key_does_not_pass_for_an_upgrade_to_http2` |
 | RESP 3 answers `UNSUBSCRIBE` with a push, so later replies were shifted | That push is its answer | `the_push_that_answers_an_unsubscribe_shifts_no_later_reply` |
-| A container's oldest process was its lowest id | Start times are compared | None |
+| A container's oldest process was its lowest id | Start times are compared. Process 30,001 names a container that also has a younger 401 | None |
 | The agent would not start on a read-only disk | It spools in memory, and counts a write error | "a read-only disk" in `capture/checks/live.py` |
 | A stop on a full disk said that lost spans stay in the spool | It says how many are lost | `batches_that_a_disk_missed_are_written_once_it_works_again` checks the count |
-| A compressed MySQL connection gives no spans | Not changed: it is counted as `unparsed_bytes` | |
+| A compressed MySQL connection gives no spans | Not changed. Its queries are opaque `TCP` calls: 45 of 45 plain ones, and 4 of 20 that compress to random bytes. The rest is `unparsed_bytes` | |
 | A TLS goodbye after the server's close might be a failed call | It is not. But a small request that passed for one was in no count, and is now `unparsed_bytes` | `a_goodbye_after_the_servers_close_is_no_call`, `a_request_that_passes_for_a_goodbye_is_counted` |
 | A bare health check of port 3306 might be a failed call | It is not, unless it waits 0.6 s for a greeting or the server closes first without one, as for a real client | `a_bare_health_check_of_mysql_is_no_call_however_it_ends` |
+
+## What the tester had not tried
+
+Each was run on the real programs, and none showed a fault.
+
+| Lead | Result |
+| --- | --- |
+| Connects with `tcp_syn_linear_timeouts=0` | 10 attempts of 36 s gave 10 spans, each within 0.4 s of that |
+| Memory under heavy load, and with a failing disk and no cluster | A flood of Redis calls for 40 s peaks at 170 MiB with a full disk and 164 MiB with a hung one. Pipelines of 1,000 peak at 175 MiB |
+| A hung disk | It had been [a bug](hung-spool.md) |
+| Tunnels | VXLAN on both ports and a TUN device: 20 of 20 calls at each end, and once each in a file of all interfaces. The kernel at hand has no Geneve, GRE, ERSPAN or IP in IP, which only made-up captures test |
+| Real gRPC | `capture/checks/protocols.py` holds grpcio's calls against tshark. A call that is [given up in a cut](given-up-in-a-cut.md) stays wrong |
+| Route rules | 15 paths under 8 rules kept every value out of their names. Six malformed rules were refused, and `{x:[0-9]+}` passes for `{x}` |
+| Reduced capabilities | Under six sets all 20 spans came, and the agent named what it lacked. Without `CAP_NET_RAW` it stops |
+| A damaged spool | One changed byte cost one batch, 100 of 1,000 spans, as `malformed`. An unknown format stops the agent, which names the file |
+| A name or time past its limit | A file of records with one is refused at its line, before the shipper, whose own tests cover the drop. A name of 1,024 bytes is stored |
+| A node that is silent, refuses, redirects or answers nonsense | In 20 starts beside one, all spans were stored within 1.6 s. Neither the redirect's target nor the environment's proxy was called |

@@ -14,7 +14,7 @@ If no process holds it, and it is in `FIN_WAIT1` with data unacknowledged, the c
 **Tried.** On paper, the socket's mere absence, as for an attempt to connect. That would fail a call whose answer and FIN the
 ring had dropped. A socket with the request still in it proves that no answer came.
 
-**Cost.** One look-up for each such call four times a second, within the search's budget.
+**Cost.** One look-up for each such call four times a second, within the budget for waiting clients.
 
 **Test.** "a cut path" in `capture/checks/changes.py`, which was seen to fail without the fix.
 

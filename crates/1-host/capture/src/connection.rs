@@ -335,6 +335,13 @@ impl Connection {
         }
     }
 
+    /// Its ports have been taken again, so an attempt that is still unanswered has been given up.
+    pub fn supersede(&mut self, findings: &mut Findings) {
+        if self.failure.is_none() {
+            self.end_connecting(None, Some(Breakdown::TimedOut), findings);
+        }
+    }
+
     pub fn close(&mut self, ending: Ending, harvest: &mut Harvest) {
         if let Some((at_ns, breakdown)) = self.failure {
             self.end_connecting(Some(at_ns), Some(breakdown), &mut harvest.findings);

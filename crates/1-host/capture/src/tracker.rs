@@ -276,6 +276,13 @@ impl<I: Identity> Tracker<I> {
 
     fn open(&mut self, first: &Segment) {
         let (ends, sender) = ends_and_sender(first);
+        if let Some(earlier) = self.connections.get_mut(&ends).filter(|it| first.opens() && !it.has_opened()) {
+            self.memory_bytes -= earlier.memory_bytes();
+            self.open_spans -= earlier.open_spans();
+            earlier.supersede(&mut self.harvest.findings);
+            self.memory_bytes += earlier.memory_bytes();
+            self.open_spans += earlier.open_spans();
+        }
         self.remove(ends);
         let mut connection = Box::new(Connection::new(first, &mut self.identity));
         if self.first_packets.len() >= FIRST_PACKETS_MAX {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use reqpath_records::{Endpoint, Kind};
 
 use super::clock::thread_time;
-use super::holders::{Budget, Holders, LOOK_UP_TIME, RESERVE};
+use super::holders::{Budget, Holders, LOOK_UP_TIME};
 use super::naming::is_sidecar;
 use super::programs::{Member, Program, Programs};
 use super::sockets::{Found, Listed, Sockets};
@@ -68,6 +68,8 @@ pub(super) struct Census {
     /// The processes of the watched namespace. The last to be found holding a socket stands first.
     pids: Vec<i32>,
     holders: Holders,
+    /// For looks at clients that wait. The search for owners would leave them too little.
+    watch_budget: Budget,
     /// When a walk last found no socket of a connection to each server.
     walked_in_vain: foldhash::HashMap<(Kind, Endpoint), Instant>,
     counted_at: Instant,
@@ -88,6 +90,7 @@ impl Census {
             enters_containers: adopts_containers && processes::has_capability(CAP_SYS_ADMIN),
             pids: Vec::new(),
             holders: Holders::default(),
+            watch_budget: Budget::default(),
             walked_in_vain: Default::default(),
             counted_at: Instant::now(),
         };
@@ -123,10 +126,10 @@ impl Census {
 
     /// For a look at a client's socket that can be done without.
     pub fn spare_look(&mut self, client: Endpoint) -> Option<&Sockets> {
-        if !self.can_see(client.ip()) || self.budget().share_left() <= RESERVE {
+        if !self.can_see(client.ip()) || self.watch_budget.share_left() <= 0.0 {
             return None;
         }
-        self.budget().spend(LOOK_UP_TIME);
+        self.watch_budget.spend(LOOK_UP_TIME);
         self.sockets_at(client)
     }
 

@@ -61,19 +61,13 @@ fn own_icmp() -> [SockFilter; 12] {
     ]
 }
 
-/// TCP, ICMP and incoming ARP, without loopback's second copy of each packet.
+/// TCP, ICMP and ARP, without loopback's second copy of each packet.
 pub(super) fn tcp(interfaces: &[u32]) -> Vec<SockFilter> {
     let mut program = on_interfaces(interfaces);
     if !interfaces.is_empty() {
         program.splice(..0, own_icmp());
     }
-    program.extend([
-        load_fact(libc::SKF_AD_PROTOCOL),
-        jump(BPF_JEQ, libc::ETH_P_ARP as u32, 0, 3),
-        load_fact(libc::SKF_AD_PKTTYPE),
-        jump(BPF_JEQ, libc::PACKET_OUTGOING as u32, 1, 0),
-        KEEP,
-    ]);
+    program.extend([load_fact(libc::SKF_AD_PROTOCOL), jump(BPF_JEQ, libc::ETH_P_ARP as u32, 0, 1), KEEP]);
     program.extend([
         load_fact(libc::SKF_AD_HATYPE),
         jump(BPF_JEQ, libc::ARPHRD_LOOPBACK as u32, 0, 2),

@@ -198,7 +198,7 @@ impl Capture {
                     self.tracker.identity.forget_departed_addresses();
                 }
                 let repeater = self.solicitations.repeater(packet.bytes, time_ns);
-                if repeater.is_some_and(|address| self.tracker.identity.is_container(address)) {
+                if repeater.is_some_and(|address| self.tracker.identity.speaks_for(address)) {
                     self.tracker.count("unanswered_neighbour_requests", 1);
                 }
                 if !solicitations::is_arp(packet.bytes) && self.interfaces.cover(&packet) {

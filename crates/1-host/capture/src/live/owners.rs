@@ -93,8 +93,9 @@ impl HostOwners {
         }
     }
 
-    pub fn is_container(&self, address: IpAddr) -> bool {
-        self.state.lock().census.container(Endpoint::new(address, 0)).is_some()
+    pub fn speaks_for(&self, address: IpAddr) -> bool {
+        let census = &self.state.lock().census;
+        census.is_own_address(address) || census.containers.contains_key(&address)
     }
 
     pub fn see_new_addresses(&self) {

@@ -1,5 +1,6 @@
 //! A container's calls to a dead machine on its own subnet never leave it, and neither do its kernel's messages about
-//! them. All that shows is its asking again and again for that machine's hardware address.
+//! them. All that shows is its asking again and again for that machine's hardware address. So it is for those
+//! of the host's own attempts that overflow the kernel's queue and are too brief for a look at their sockets.
 
 use std::net::IpAddr;
 use std::ops::Range;

@@ -335,6 +335,17 @@ fn a_syn_that_shows_again_long_after_its_icmp_error_is_no_second_attempt() {
     }
 }
 
+#[test]
+fn an_unanswered_attempt_whose_port_is_taken_again_has_failed() {
+    for wait in [1, 9] {
+        let mut recording = Recording::midway();
+        idle(recording.send(CLIENT, Flag::Syn, b""), wait);
+        let next = Connection { next: [7, 9], ..recording.on };
+        let found = recording.connect(next).ask(get("/a")).answer(OK).read();
+        assert_eq!(found.calls(), ["connect 65002 failed", "GET /a 200 ok"], "{wait}");
+    }
+}
+
 /// A call on an open connection, which waits in its host for a dead neighbour.
 fn undelivered_call() -> Found {
     let mut recording = Recording::connected();
