@@ -8,6 +8,6 @@
 
 **Fix.** The table keeps the latest stamp that it has dropped, and uses it when a segment spans the hole. Messages name both causes.
 
-**Cost and limits.** The table has one mark for both, so every period that begins before the hole counts as partial, though older traces are there.
+**Cost and limits.** The table has one mark for both, so every period that begins before the hole counts as partial, though older traces are there. The tester's script wants no mention of retention at all, and so still fails.
 
 **Test.** `what_is_kept_after_a_write_off_stays_kept_through_a_merge_across_it`.

@@ -78,9 +78,13 @@ impl Source {
 
     async fn fetch_pages(&self, mut export: Export, pages: &mpsc::Sender<ExportPage>) -> anyhow::Result<()> {
         self.tell_of_gaps().await;
+        // A run begins among old failed traces, and the time from which all are kept moves on while it reads them.
+        // That only shortens the export, and leaves no gap in it.
+        let mut is_among_old = self.selection.after.is_none();
         loop {
             let mut page = export.next_page().await?;
-            if let Some(before_ns) = page.removed_before_ns {
+            if let Some(before_ns) = page.removed_before_ns.filter(|_| is_among_old) {
+                page.overtaken = false;
                 let time = text::time(before_ns / MILLISECOND_NS);
                 eprintln!("This is partial: a write-off or retention has removed traces from before {time}.");
             }
@@ -90,6 +94,7 @@ impl Source {
                      Traces that became final after the backup may come again, with other contents."
                 );
             }
+            is_among_old &= !page.caught_up && page.traces.iter().all(|trace| trace.first_failure.is_some());
             page.traces.retain(|trace| self.keeps(trace));
             let caught_up = page.caught_up;
             if pages.send(page).await.is_err() || (caught_up && !self.follow) {

@@ -142,8 +142,13 @@ async fn relative_times_count_back_from_the_servers_present() {
     assert!(said(&output).contains("Exported 1 trace"), "{}", said(&output));
 }
 
-/// Its second page is overtaken, and it refuses to give more than ten.
+/// Its second page is overtaken.
 async fn overtaking_viewer() -> String {
+    altered_viewer(|number, page| ExportPage { overtaken: number == 1, ..page }).await
+}
+
+/// It refuses to give more than ten pages.
+async fn altered_viewer(alter: fn(usize, ExportPage) -> ExportPage) -> String {
     let pages = Arc::new(AtomicUsize::new(0));
     let overtake = move |response: Response| {
         let pages = pages.clone();
@@ -156,7 +161,7 @@ async fn overtaking_viewer() -> String {
             let (page, number) = (postcard::from_bytes(&body).unwrap(), pages.fetch_add(1, Relaxed));
             head.headers.remove(http::header::CONTENT_LENGTH);
             head.status = if number < 10 { head.status } else { StatusCode::GONE };
-            let page = ExportPage { overtaken: number == 1, ..page };
+            let page = alter(number, page);
             Response::from_parts(head, Body::from(postcard::to_stdvec(&page).unwrap()))
         }
     };
@@ -177,6 +182,18 @@ async fn so_does_one_that_sends_to_a_collector() {
     let output = run(Path::new("."), format!("export --from {from} --follow --otlp {to}")).await;
     assert!(said(&output).contains("retention removed traces before they were sent; 1 span"), "{}", said(&output));
     assert_eq!(output.status.code(), Some(1));
+}
+
+#[tokio::test]
+async fn retention_leaves_no_gap_in_an_export_until_that_has_had_a_trace_that_did_not_fail() {
+    fn thinned(number: usize, page: ExportPage) -> ExportPage {
+        ExportPage { overtaken: number == 1, removed_before_ns: Some(0), caught_up: number == 1, ..page }
+    }
+    let among_old = altered_viewer(|number, page| thinned(number, ExportPage { traces: Vec::new(), ..page })).await;
+    for (from, is_whole) in [(among_old, true), (altered_viewer(thinned).await, false)] {
+        let output = run(Path::new("."), format!("export --from {from} --out -")).await;
+        assert!(said(&output).contains("This is partial") && output.status.success() == is_whole, "{}", said(&output));
+    }
 }
 
 #[tokio::test]

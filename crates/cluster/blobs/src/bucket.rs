@@ -12,14 +12,14 @@ use std::{fmt, io};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::client::{HttpClient, HttpConnector};
 use object_store::path::Path;
-use object_store::{ClientOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use reqpath_platform::NodeId;
 use reqwest::{Certificate, Client, Url};
 use serde::{Deserialize, Serialize};
 
 use crate::format::{self, BlobFile};
+use crate::store_client::StoreClient;
 use crate::{BlobId, Peer, Registry};
 
 /// Listed as the one holder of a blob that is in the store.
@@ -121,15 +121,6 @@ impl S3Config {
     }
 }
 
-#[derive(Debug)]
-struct Connector(Client);
-
-impl HttpConnector for Connector {
-    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.0.clone()))
-    }
-}
-
 pub(crate) struct Bucket {
     store: AmazonS3,
     prefix: Path,
@@ -154,7 +145,7 @@ impl Bucket {
             .with_retry(RetryConfig { max_retries: RETRIES, ..RetryConfig::default() })
             // Many stores lack the bulk request.
             .with_disable_bulk_delete(true)
-            .with_http_connector(Connector(config.client(&endpoint)?))
+            .with_http_connector(StoreClient(config.client(&endpoint)?))
             .build()
             .map_err(|cause| cause.to_string())?;
         Ok(Bucket { store, prefix: Path::parse(&config.prefix).map_err(|cause| format!("`prefix`: {cause}"))? })
@@ -231,7 +222,7 @@ impl Folder<'_> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
     use tokio::net::TcpListener;
 
     use super::*;
@@ -255,7 +246,10 @@ mod tests {
             let mut socket = BufReader::new(listener.accept().await.unwrap().0);
             let mut head = String::new();
             while socket.read_line(&mut head).await.unwrap() > 2 {}
-            let answer = format!("HTTP/1.1 200 OK\r\nContent-Length: {}\r\nConnection: close\r\n\r\n", object.len());
+            let sent = head.to_lowercase().lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            socket.read_exact(&mut vec![0; sent.unwrap_or(0)]).await.unwrap();
+            let answer =
+                format!("HTTP/1.1 200 OK\r\nETag: 1\r\nContent-Length: {}\r\nConnection: close\r\n\r\n", object.len());
             let body = if head.starts_with("HEAD ") { &[] } else { object };
             socket.write_all(&[answer.as_bytes(), body].concat()).await.unwrap();
         }
@@ -279,6 +273,20 @@ mod tests {
             tokio::select! {
                 () = serve_object(&listener, object) => {}
                 has = folder.has(id, 6, is_read) => assert_eq!(has.unwrap(), is_copy),
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_proxys_page_passes_neither_for_a_write_nor_for_a_listing() {
+        let ((listener, bucket), file) = (open().await, BlobFile::new(BlobId::default(), Bytes::new()));
+        let folder = bucket.folder(1);
+        let ask = async || [folder.write(&file).await.is_ok(), folder.list(None).try_collect::<Vec<_>>().await.is_ok()];
+        let page = "<html><body>Back soon</body></html>";
+        for (body, passes) in [(page, [false; 2]), ("", [true, false]), ("<ListBucketResult/>", [false, true])] {
+            tokio::select! {
+                () = serve_object(&listener, body.as_bytes()) => {}
+                passed = ask() => assert_eq!(passed, passes, "{body}"),
             }
         }
     }

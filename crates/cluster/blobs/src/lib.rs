@@ -19,6 +19,7 @@ mod put;
 mod read;
 mod registry;
 mod shelf;
+mod store_client;
 mod table;
 mod upkeep;
 

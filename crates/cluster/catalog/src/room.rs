@@ -34,13 +34,12 @@ impl Disks {
     }
 
     pub fn pooled(&self) -> u64 {
-        self.pooled_up_to(u64::MAX)
+        self.pooled_without_largest(0)
     }
 
-    /// What fits before puts fail, which is when only one disk has room.
+    /// What fits with all its copies, as a drain needs. No disk takes two of them, however large it is.
     pub fn placeable(&self) -> u64 {
-        let second = *self.0.get(1).unwrap_or(&self.0[0]);
-        self.pooled_up_to(second).max(second)
+        (1..copies_among(self.0.len())).map(|disks| self.pooled_without_largest(disks)).fold(self.pooled(), u64::min)
     }
 
     /// `granted_bytes` is the default budget of one copy. It holds unless the disks together, and the largest alone,
@@ -52,8 +51,8 @@ impl Disks {
         Room { default_bytes: of_all_copies(granted_bytes).min(brim_bytes), brim_bytes, placeable_bytes }
     }
 
-    fn pooled_up_to(&self, bytes_max: u64) -> u64 {
-        self.0.iter().map(|&bytes| bytes.min(bytes_max)).fold(0, u64::saturating_add)
-            / copies_among(self.0.len()) as u64
+    /// Each of those disks takes one copy, and the others share the rest.
+    fn pooled_without_largest(&self, disks: usize) -> u64 {
+        self.0[disks..].iter().copied().fold(0, u64::saturating_add) / (copies_among(self.0.len()) - disks) as u64
     }
 }

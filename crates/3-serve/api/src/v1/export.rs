@@ -25,7 +25,7 @@ const USUAL_SPANS: usize = 50_000;
             ("Reqpath-Caught-Up" = bool, description = "No later trace was final when this page was asked for"),
             ("Reqpath-Overtaken" = bool, description = "Retention has removed traces that lay after `after`"),
             ("Reqpath-Rewound" = bool, description = "The cluster was restored from a backup that is older than `after`, so the page begins where the backup ended"),
-            ("Reqpath-Removed-Before" = Option<String>, description = "Only without `after`: retention had removed chosen traces from before this Unix time in nanoseconds"),
+            ("Reqpath-Removed-Before" = Option<String>, description = "Only without `after`, or when overtaken with no failed trace lost: retention had removed chosen traces from before this Unix time in nanoseconds"),
         )),
     (status = "default", body = Problem),
 ))]

@@ -78,5 +78,6 @@ pub struct ExportPage {
     /// `after` lay in a history that a restore has undone, so the page begins where that parted from this one.
     pub rewound: bool,
     /// On a first page: retention had removed traces that the filter may want, from before this time.
+    /// Also on one that is overtaken, if all failed traces are still there.
     pub removed_before_ns: Option<i64>,
 }

@@ -23,10 +23,10 @@ impl<B: Backend> Engine<B> {
                 break;
             }
             let rest = ExportQuery { after: page.next, spans: query.spans - spans, filter: query.filter.clone() };
-            // The next page will meet the same trouble, and say so.
-            let Ok((more, were_read)) = self.export_round(&rest, reach).await else { break };
+            // The next page will meet the same trouble or gap, and say so.
+            let round = self.export_round(&rest, reach).await.ok().filter(|(more, _)| !more.overtaken);
+            let Some((more, were_read)) = round else { break };
             page.traces.extend(more.traces);
-            page.overtaken |= more.overtaken;
             (page.next, page.caught_up, all_were_read) = (more.next, more.caught_up, were_read);
         }
         Ok(page)
@@ -71,14 +71,18 @@ fn plan(
     drop(ahead);
     let wants_only_failed = query.filter.wants_only_failed();
     let kept_since_ns = || table.kept_since_ns(table.clock().cluster_ns().unwrap_or(0))[usize::from(wants_only_failed)];
-    let removed_before_ns = (query.after == ExportCursor::default()).then(kept_since_ns).flatten();
+    let overtaken = table.has_overtaken(after, wants_only_failed);
+    let removed_before_ns = match query.after == ExportCursor::default() {
+        true => kept_since_ns().filter(|&before_ns| before_ns > query.filter.start_ns().min),
+        false => (overtaken && !table.has_overtaken(after, true)).then(kept_since_ns).flatten(),
+    };
     let page = ExportPage {
         traces: Vec::new(),
         next: table.cursor_at(beyond.unwrap_or(table.next_sequence()), cluster),
         caught_up: beyond.is_none(),
-        overtaken: table.has_overtaken(after, wants_only_failed),
+        overtaken,
         rewound: (after.sequence, after.id) != (query.after.sequence, query.after.id),
-        removed_before_ns: removed_before_ns.filter(|&before_ns| before_ns > query.filter.start_ns().min),
+        removed_before_ns,
     };
     Ok((task, segments, page))
 }

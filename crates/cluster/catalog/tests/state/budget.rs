@@ -188,5 +188,5 @@ fn a_removal_that_leaves_one_large_disk_goes_by_the_small_ones() {
     let mut rig = with_disks(&[1000, 300, 300, 1000]);
     let (blob, all) = (rig.blob().id, members(&[1, 2, 3, 4]));
     rig.state.segments.add(blob, SegmentSummary { bytes: 360, ..SegmentSummary::default() }, 0);
-    assert_eq!([4, 3].map(|node| rig.state.budget_too_small_without(NodeId(node), &all)), [Some(810), None]);
+    assert_eq!([4, 3].map(|node| rig.state.budget_too_small_without(NodeId(node), &all)), [Some(810); 2]);
 }

@@ -1,0 +1,14 @@
+# A proxy's page with status 200 passed for the store's answer
+
+**Found by** an independent tester (a model).
+
+**How it showed.** MinIO was down for 15 s behind an nginx that then shows a static page with 200. Spans were acknowledged meanwhile, and 78 and 3,000 of 3,000 were gone. In a second case such a page made every blob count as lost,
+and the advised write-off deleted 500 sound traces; that one came with our own check for absent objects.
+
+**Cause.** The library takes any 200 with an ETag for a stored object, and reads any XML-like text as an empty listing. An empty listing was our proof that the bucket is there.
+
+**Fix.** Our HTTP client refuses a successful PUT or DELETE that has a body, and a listing that is no `ListBucketResult`. Going by `Content-Type` was considered: a page need not have `text/html`, and a store may give that to an empty answer.
+
+**Cost and limits.** An empty page with an ETag still passes for a write. Reading each object back would catch it, at twice the requests.
+
+**Test.** `a_proxys_page_passes_neither_for_a_write_nor_for_a_listing`.
