@@ -1,4 +1,4 @@
-//! What requests do when all goes well, from a sample of the traces in which nothing failed.
+//! What requests do when all goes well, from a sample of the traces that did not fail.
 
 use reqpath_records::{Endpoint, Kind, Name, PlacedSpan, Span};
 use rustc_hash::FxHashMap;
@@ -19,6 +19,7 @@ const REQUESTS_REMEMBERED: f32 = 256.0;
 enum Feature {
     Method(Name),
     Peer(Endpoint),
+    MethodAt(Name, Endpoint),
     Answer(Name, u16),
     /// By [`size_step`].
     Size(Name, u32),
@@ -60,9 +61,9 @@ impl Custom {
             } else if inference.as_ref().is_some_and(|link| link.confidence >= TEACHING_CONFIDENCE_MIN) {
                 let answer = Trouble::of(span).map(|_| Feature::Answer(span.method, span.status));
                 let size = size_step(span).map(|step| Feature::Size(span.method, step));
-                for feature in
-                    [Feature::Method(span.method), Feature::Peer(span.peer)].into_iter().chain(answer).chain(size)
-                {
+                let places =
+                    [Feature::Method(span.method), Feature::Peer(span.peer), Feature::MethodAt(span.method, span.peer)];
+                for feature in places.into_iter().chain(answer).chain(size) {
                     *counts.calls.entry(feature).or_default() += 1.0;
                 }
             }
@@ -73,6 +74,15 @@ impl Custom {
     pub fn makes(&self, request: &Span, call: &Span) -> bool {
         let is_connect = call.method.as_str() == "connect";
         self.has(request, if is_connect { Feature::Peer(call.peer) } else { Feature::Method(call.method) })
+    }
+
+    /// Whether they call the address of this connect too, but never with the other call's method.
+    pub fn tells_apart(&self, request: &Span, connect: &Span, call: &Span) -> bool {
+        let is_there = |it: &Counts| it.calls.contains_key(&Feature::MethodAt(call.method, connect.peer));
+        call.method != connect.method
+            && self.makes(request, connect)
+            && self.makes(request, call)
+            && !self.counts.get(&operation(request)).is_some_and(is_there)
     }
 
     /// Whether they go well with this rejection.

@@ -6,6 +6,7 @@
 use reqpath_records::{FirstFailure, Kind, MILLISECOND_NS, Name, PlacedSpan, Span, SpanId};
 
 use crate::Awaited;
+use crate::custom::Custom;
 use crate::experience::Experience;
 use crate::trouble::{Trouble, is_hidden};
 
@@ -63,6 +64,10 @@ impl Walker {
         let tree = Tree::new(spans, &self.experience);
         let failure = (tree.fates[0] == Fate::Failed).then(|| self.descend(&tree, awaited));
         self.learn(&tree);
+        // An optional callee may always fail, and then no trace is free of errors.
+        if tree.fates[0] == Fate::Fine {
+            self.experience.custom.sample(spans);
+        }
         failure
     }
 
@@ -214,8 +219,8 @@ impl<'a> Tree<'a> {
             let rival = self.span(other);
             rival.peer != own.peer
                 && (rival.method != own.method || rival.peer.port != own.peer.port)
-                && !is_retry(own, rival)
-                && !is_retry(rival, own)
+                && !is_retry(served, own, rival, &experience.custom)
+                && !is_retry(served, rival, own, &experience.custom)
                 && !experience.is_routine(served, rival, self.is_last(request, other))
         })
     }
@@ -262,6 +267,7 @@ impl<'a> Tree<'a> {
     /// The first attempt of the call that would have made the request fail, and how surely it would.
     fn fatal_call(&self, request: usize, experience: &Experience) -> Option<(usize, Fate)> {
         let is_routine = |call| experience.is_routine(self.span(request), self.span(call), self.is_last(request, call));
+        let is_retry = |earlier, later| is_retry(self.span(request), earlier, later, &experience.custom);
         let is_mild = |call| Trouble::of(self.span(call)) == Some(Trouble::Rejected);
         let failed = self.children(request).filter(|&call| self.fates[call] != Fate::Fine);
         failed.clone().next()?;
@@ -344,10 +350,13 @@ fn cancels(answered: &Span, call: &Span) -> bool {
         && (0..=CANCELLED_WITHIN_NS).contains(&call.last_ns().saturating_sub(answered.last_ns()))
 }
 
-/// A connect has no method, so any later call to its port may be its retry, on this instance or another.
-fn is_retry(earlier: &Span, later: &Span) -> bool {
+/// A connect has no method, so a later call to its port may be its retry, on this instance or another.
+fn is_retry(request: &Span, earlier: &Span, later: &Span, custom: &Custom) -> bool {
     let is_same = match earlier.method.as_str() {
-        "connect" => earlier.peer.port == later.peer.port,
+        "connect" => {
+            earlier.peer.port == later.peer.port
+                && (earlier.peer == later.peer || !custom.tells_apart(request, earlier, later))
+        }
         _ => earlier.method == later.method && (!earlier.opaque || earlier.peer.port == later.peer.port),
     };
     is_same && earlier.start_ns < later.start_ns && earlier.last_ns() <= later.start_ns
