@@ -54,9 +54,10 @@ impl Span {
         self.error == Some(true)
     }
 
-    /// Whether it is no call, but an agent's sign that a connection is in use whose calls it cannot read.
+    /// Whether it is no call, but an agent's sign that a connection is in use whose calls it cannot read, or that one failed
+    /// before any call. Neither has another side.
     pub fn is_blind_mark(&self) -> bool {
-        self.opaque && self.method.as_str() == "unreadable"
+        self.opaque && matches!(self.method.as_str(), "unreadable" | "handshake")
     }
 
     /// Whether it is a call whose caller gave up or lost the connection.

@@ -83,6 +83,18 @@ def a_rejection_is_a_refusal(folder: Path) -> None:
     expect(found, {("127.0.0.1:81", 65001), ("[::1]:81", 65001)}, "refusals")
 
 
+def a_server_whose_host_drops_its_syns_is_marked(folder: Path) -> None:
+    host = Host("dropping", folder)
+    host.serve("web", 8000, sys.executable, "-m", "http.server", 8000)
+    agent = host.start_agent(REQPATH, "--out", folder / "spans.jsonl")
+    host.run("curl", "--silent", "--head", "127.0.0.1:8000")
+    host.run("nft", "table inet wall { chain in { type filter hook input priority 0; tcp dport 8000 drop; }; }")
+    host.run("curl", "--silent", "--connect-timeout", 3, "127.0.0.1:8000", check=False)
+    agent.stop()
+    served = [span for span in read_spans(folder / "spans.jsonl") if span["kind"] == "server"]
+    expect({(span["method"], span["status"]) for span in served}, {("HEAD /", 200), ("handshake", 65002)}, "served")
+
+
 def an_abandoned_attempt_ends_before_its_client(folder: Path) -> None:
     host = Host("abandoning", folder)
     host.run("nft", "--file", "-", input="table inet wall { chain in { type filter hook input priority 0; drop; }; }")
@@ -241,6 +253,7 @@ def main() -> None:
         "programs that share a host": lambda: programs_share_a_host(folder),
         "rejection": lambda: a_rejection_is_a_refusal(folder),
         "an abandoned attempt": lambda: an_abandoned_attempt_ends_before_its_client(folder),
+        "dropped SYNs": lambda: a_server_whose_host_drops_its_syns_is_marked(folder),
         "ledger": lambda: ledger_is_honest(folder),
         "deep pipelines": lambda: deep_pipelines_fit_the_memory_limit(folder),
         "a read-only disk": lambda: a_read_only_disk_stops_nothing(folder),

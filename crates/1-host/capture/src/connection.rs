@@ -153,6 +153,12 @@ impl Connection {
         self.conversation.is_unreadable().then(|| self.exchange.mark(segment, is_asking, findings)).flatten()
     }
 
+    /// Whether this is a SYN that comes again, because nothing has answered it.
+    pub fn is_repeating_syn(&self, segment: &Segment) -> bool {
+        segment.opens()
+            && matches!(self.phase, Phase::Connecting { since_ns, .. } if segment.time_ns - since_ns > REPEAT_NS_MIN)
+    }
+
     pub fn has_opened(&self) -> bool {
         self.opened
     }

@@ -1,5 +1,5 @@
 //! Spans that stand for no call, but show what the calls cannot: that a service is spoken to in a way that cannot be
-//! read, or that its port refuses connections. Each kind comes at most once a second.
+//! read, or that its port refuses connections or fails their handshakes. Each kind comes at most once a second.
 
 use foldhash::HashMap;
 use reqpath_records::{Endpoint, Instance, Kind, Name, SECOND_NS, Span};

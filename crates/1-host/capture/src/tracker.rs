@@ -242,6 +242,7 @@ impl<I: Identity> Tracker<I> {
         let multiplexed = self.harvest.findings.losses.multiplexed_connections;
         self.memory_bytes -= connection.memory_bytes();
         self.open_spans -= connection.open_spans();
+        self.harvest.findings.is_handshake_broken = false;
         connection.handle(segment, sender, &mut self.identity, &mut self.harvest);
         self.memory_bytes += connection.memory_bytes();
         let findings = &mut self.harvest.findings;
@@ -249,6 +250,11 @@ impl<I: Identity> Tracker<I> {
         let mark = match connection.numbers().syn_seq {
             Some(seq) if is_refusal && !connection.has_opened() && sender != connection.conversation.client() => {
                 Some(findings.refusal_mark(seq, segment.time_ns))
+            }
+            // No call has the number before the SYN's, so these are joined to none.
+            Some(seq) if findings.is_handshake_broken || connection.is_repeating_syn(segment) => {
+                let how = if segment.syn { Breakdown::TimedOut } else { Breakdown::Closed };
+                Some(findings.handshake_mark(seq.wrapping_sub(1), segment.time_ns, how))
             }
             _ => connection.blind_mark(segment, sender, findings).filter(|mark| {
                 mark.for_server || self.marks_unknown_callers || connection.conversation.is_recognised()

@@ -131,6 +131,8 @@ pub struct Findings {
     pub names: Names,
     pub finished: Vec<Call>,
     pub losses: Losses,
+    /// Set as an alert ends a TLS handshake.
+    pub is_handshake_broken: bool,
     /// Calls that began before this time may have been reported as open.
     pub(crate) reported_ns: i64,
     pub(crate) greeters: Greeters,
@@ -164,6 +166,12 @@ impl Findings {
     pub fn refusal_mark(&mut self, seq: u32, time_ns: i64) -> Call {
         let (call, status) = (self.new_call("connect".into(), Position { seq, time_ns }), Breakdown::Refused.status());
         Call { end_ns: Some(time_ns), status, error: Some(true), for_client: false, ..call }
+    }
+
+    /// The server's sign that a connection failed in TCP's or TLS's handshake.
+    pub fn handshake_mark(&mut self, seq: u32, time_ns: i64, how: Breakdown) -> Call {
+        let call = self.new_call("handshake".into(), Position { seq, time_ns });
+        Call { end_ns: Some(time_ns), status: how.status(), opaque: true, for_client: false, ..call }
     }
 
     fn new_call(&mut self, method: Name, at: Position) -> Call {

@@ -12,6 +12,7 @@ const HEADER_BYTES: usize = 5;
 const RECORD_BYTES_MAX: usize = (1 << 14) + 2048;
 
 const CHANGE_CIPHER_SPEC: u8 = 20;
+const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
 const APPLICATION_DATA: u8 = 23;
 
@@ -131,6 +132,13 @@ impl Tls {
         self.client_pads && body_bytes == ALERT_BYTES + PADDING_BYTES && is_between_calls
     }
 
+    /// Whether a record ends the handshake: a fatal alert in the clear, or a client's hidden one before its Finished.
+    fn breaks_handshake(&self, role: Role, record: &[u8], body_bytes: usize) -> bool {
+        let is_hidden_alert = role == Role::Client && record[0] == APPLICATION_DATA && body_bytes == ALERT_BYTES;
+        matches!(self.phase, Phase::Hello | Phase::CipherChanged)
+            && (is_hidden_alert || matches!(record, [ALERT, _, _, 0, 2, 2, ..]))
+    }
+
     fn may_be_last_word(&self, body_bytes: usize) -> bool {
         let hides_goodbye = |overhead: usize| GOODBYE_BYTES.iter().any(|bytes| bytes + overhead == body_bytes);
         body_bytes <= OVERHEAD_BYTES + LAST_WORD_BYTES_MAX
@@ -216,6 +224,7 @@ impl Protocol for Tls {
         }
         let (record, body_bytes) = (&head.bytes[..length.min(head.bytes.len())], length - HEADER_BYTES);
         let is_alert = body_bytes == ALERT_BYTES;
+        calls.findings.is_handshake_broken |= self.breaks_handshake(role, record, body_bytes);
         if role == Role::Client && is_client_hello(record) {
             calls.opening = Some(head.at);
         }

@@ -53,6 +53,8 @@ pub struct Evidence {
     pub(crate) edges: Vec<Edge>,
     /// By service: the signs, in each step, that its host has refused connections to it.
     pub(crate) refusals: BTreeMap<Name, Flow>,
+    /// The same for connections that failed in their handshake. Those may be a scanner's, or a client's fault.
+    pub(crate) handshakes: BTreeMap<Name, Flow>,
     /// Whether it is known what is open now.
     pub(crate) is_live: bool,
     /// Indexes into `edges`.
@@ -100,7 +102,7 @@ impl Evidence {
         let (mut directory, length) = (Directory::default(), timeline.seconds.len());
         sheets.iter().for_each(|(sheet, _)| directory.learn(sheet));
         let (mut served, mut edges) = (BTreeMap::<Name, Flow>::new(), BTreeMap::new());
-        let (mut refusals, mut first_step) = (BTreeMap::<Name, Flow>::new(), 0);
+        let (mut refusals, mut handshakes, mut first_step) = (BTreeMap::new(), BTreeMap::new(), 0);
         for &(sheet, sheet_steps) in sheets {
             for (site, steps) in &sheet.sites {
                 if site.is_unreadable() {
@@ -110,7 +112,11 @@ impl Evidence {
                     continue;
                 }
                 if site.kind == Kind::Server {
-                    let flows = if site.is_mark() { &mut refusals } else { &mut served };
+                    let flows = match site.method.as_str() {
+                        "handshake" => &mut handshakes,
+                        "connect" => &mut refusals,
+                        _ => &mut served,
+                    };
                     flows.entry(site.service).or_default().add(site, first_step, steps, length);
                     continue;
                 }
@@ -149,6 +155,7 @@ impl Evidence {
             edges,
             inbound,
             refusals,
+            handshakes,
             is_live: stuck.is_some(),
             directory,
             fronts: Vec::new(),

@@ -134,9 +134,9 @@ impl Site {
         }
     }
 
-    /// Whether its spans are no calls, but an agent's signs of an unreadable connection or of a port that refuses.
+    /// Whether its spans are no calls, but an agent's signs of an unreadable connection, a failed handshake or a port that refuses.
     pub fn is_mark(&self) -> bool {
-        self.is_unreadable() || self.kind == Kind::Server && self.method.as_str() == "connect"
+        self.is_unreadable() || self.kind == Kind::Server && matches!(self.method.as_str(), "connect" | "handshake")
     }
 
     pub(crate) fn is_unreadable(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use reqpath_records::{MILLISECOND_NS, Name};
 
-use crate::change::{BROKEN, Change, DEVIATIONS};
+use crate::change::{BROKEN, Change, DEVIATIONS, is_beyond};
 use crate::culprit::{NEARLY, SURE_FROM, TOSS_UP};
 use crate::evidence::Edge;
 use crate::inquiry::Inquiry;
@@ -81,6 +81,7 @@ impl Inquiry<'_> {
             self.answering_oddly(edge, &change, complaint),
             self.sampling(edge, complaint),
             self.vanishing(edge, complaint),
+            self.failing_handshakes(edge, &change, complaint),
         ];
         leads.into_iter().flatten().max_by(|a, b| a.strength.total_cmp(&b.strength))
     }
@@ -232,6 +233,22 @@ impl Inquiry<'_> {
             strength: (lost / requests).min(0.9),
             doubt: Some((Doubt::OtherEnd(Party::Service(edge.caller)), SURE_FROM)),
             ..Lead::new(Fault::Gone, complaint)
+        })
+    }
+
+    /// A call whose TLS handshake fails is only missing, but the callee's agent leaves a mark. Either end may have the wrong
+    /// certificates.
+    fn failing_handshakes(&self, edge: &Edge, change: &Change, complaint: Complaint) -> Option<Lead> {
+        let (Complaint::Errors(requests), Party::Service(callee)) = (complaint, edge.callee) else { return None };
+        let (marks, seconds) = (self.evidence.handshakes.get(&callee)?, &self.evidence.timeline.seconds);
+        let Contrast { hot, calm } = self.contrast;
+        let [failed, earlier] = [hot, calm].map(|steps| marks.over(steps).troubled(&[Trouble::Dropped]).spans);
+        let have_risen = is_beyond(failed, earlier * hot.sum(seconds) / calm.sum(seconds).max(1.0));
+        let missing = change.missing(&self.load_of(edge.caller));
+        (failed >= BROKEN_CALLS_MIN && have_risen && missing >= CALLS_PER_FAILURE_MIN * requests).then_some(Lead {
+            strength: (missing / requests).min(1.0),
+            doubt: Some((Doubt::OtherEnd(Party::Service(edge.caller)), TOSS_UP)),
+            ..Lead::new(Fault::Drops, complaint)
         })
     }
 

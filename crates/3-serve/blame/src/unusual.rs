@@ -24,6 +24,8 @@ const MOVED_MIN: f64 = 15.0;
 const LEFT_SHARE_MAX: f64 = 0.2;
 const DISTANT_LEFT_SHARE_MAX: f64 = 0.04;
 const EXPECTED_MIN: f64 = 50.0;
+/// While handshakes fail, it is enough that this share has gone.
+const SHUT_OUT_SHARE_MIN: f64 = 0.1;
 /// An error page's or a login's requests are unusual if they have risen to this share of their service's.
 const DIVERTED_SHARE_MIN: f64 = 0.01;
 
@@ -69,6 +71,11 @@ pub enum Sign {
         requests: f64,
         from_ns: f64,
     },
+    /// Connections to this service fail in their handshake, and this share of its requests is left.
+    ShutOut {
+        service: Name,
+        share_left: f64,
+    },
     Fewer {
         share_left: f64,
     },
@@ -104,7 +111,15 @@ impl Evidence {
             Some(Unusual { entry: Some((service, series.method)), sign })
         });
         // That traffic has gone says least, since another entry may show where to.
-        let found = at_entries.chain(in_answers).min_by_key(|unusual| matches!(unusual.sign, Sign::Fewer { .. }));
+        let shut_out = self.handshakes.iter().filter(|&(&service, _)| self.has_entries(service)).filter_map(
+            |(&service, marks)| {
+                Some(Unusual { entry: None, sign: comparisons.iter().find_map(|it| it.shut_out(service, marks))? })
+            },
+        );
+        let found = at_entries
+            .chain(in_answers)
+            .chain(shut_out)
+            .min_by_key(|unusual| matches!(unusual.sign, Sign::Fewer { .. }));
         let fewer = || comparisons.iter().find_map(|it| it.fewer(|step| request_counts[step]));
         found.or_else(|| fewer().map(|sign| Unusual { entry: None, sign }))
     }
@@ -211,6 +226,16 @@ impl Comparison<'_> {
         let (count, expected) = change.odd_answers(self.evidence, service)?;
         let is_clear = count >= MOVED_MIN.max(RISEN_SHARE_MIN * expected);
         (is_clear && !self.is_distant()).then(|| Sign::NewSizes { share: count / change.now.spans })
+    }
+
+    /// Users whose handshakes fail send no request. A scanner's fail too, but take none away.
+    fn shut_out(&self, service: Name, marks: &Flow) -> Option<Sign> {
+        let [[failed, earlier], [count, usual_count]] =
+            [marks, &self.evidence.served[&service]].map(|flow| [self.now, self.before].map(|it| flow.over(it).spans));
+        let expected = self.scaled(usual_count);
+        let have_risen = failed >= SPANS_MIN && is_beyond(failed, self.scaled(earlier + 1.0));
+        (have_risen && expected - count >= (SHUT_OUT_SHARE_MIN * expected).max(DEVIATIONS * expected.sqrt()))
+            .then(|| Sign::ShutOut { service, share_left: count / expected })
     }
 
     /// Whether a sort of answer that is no error has taken a larger share. Users who try again hide that from the count of

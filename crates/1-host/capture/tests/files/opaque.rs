@@ -75,6 +75,24 @@ fn an_unreadable_connection_is_marked_at_both_ends_once_a_second_while_it_is_use
 }
 
 #[test]
+fn a_tls_handshake_that_either_end_breaks_off_marks_the_server() {
+    let marks = |recording: &Recording| {
+        let found = recording.read();
+        assert_eq!(found.calls(), [""; 0]);
+        Vec::from_iter(found.select(|it| it.is_blind_mark()).iter().map(|it| (it.kind, it.method.as_str(), it.status)))
+    };
+    let (marked, fatal) = ([(Kind::Server, "handshake", 65_004)], record(21, &[2, 70]));
+    assert_eq!(marks(Recording::connected().ask(hello(1, b"\0\x02\x13\x02\x01\0", b"")).answer(&fatal)), marked);
+    for alert in [fatal.clone(), [record(20, &[1]), record(23, &[0; 19])].concat()] {
+        assert_eq!(marks(hellos(&[], b"\0\x2b\0\x02\x03\x04").answer(data(900)).ask(alert)), marked);
+    }
+    // A client that changes its mind only warns, and a later alert is a goodbye.
+    assert_eq!(marks(hellos(&[], b"").ask(record(21, &[1, 90]))), []);
+    assert_eq!(marks(tls13(&[]).ask(record(23, &[0; 19]))), []);
+    assert_eq!(marks(tls12("http/1.1").ask(record(21, &[2; 26]))), []);
+}
+
+#[test]
 fn tls_turns_are_calls_but_tickets_and_goodbyes_are_not() {
     let mut recording = tls13(&[]);
     recording.ask(data(100)).answer(data(250)).answer(data(250)).wait_ms(2000).answer(data(300)).answer(data(40));

@@ -104,6 +104,10 @@ fn describe(Unusual { entry, sign }: Unusual) -> String {
         Sign::Stalling { requests, from_ns } => {
             format!("{}{to} took over {}, which is new", counted(requests as u64, "request"), duration(from_ns as i64))
         }
+        Sign::ShutOut { service, share_left } => format!(
+            "Connections to {service} fail before they carry a request, and its requests have fallen to {} of their usual rate",
+            percent(share_left)
+        ),
         Sign::Fewer { share_left } => {
             format!("Requests{to} have fallen to {} of their usual rate", percent(share_left))
         }

@@ -314,6 +314,13 @@ async fn stalls_that_recur_within_one_step_get_no_all_clear() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "three stalls pass for chance")]
+async fn known_issue_three_separate_stalls_get_no_all_clear() {
+    let order = |tick| hop("web", "GET /orders", if [9_600, 9_750, 9_900].contains(&tick) { 1_200 } else { 200 });
+    assert!(verdict(&play(0..1000, |tick| [order(tick)])).await != "Calm", "three stalls pass for chance");
+}
+
+#[tokio::test]
 async fn answers_that_an_unreadable_entry_begins_to_compress_are_calm() {
     let scene = async |new_bytes: fn(i64) -> i64, is_passed_on: bool| {
         let edge =
@@ -343,6 +350,20 @@ async fn an_entry_that_cannot_be_read_gets_no_all_clear_when_it_answers_a_route_
     let turned_to_tls =
         incident(|broken, _| [if broken { edge(300) } else { hop("edge", "GET /", 1) }.calling([home()])]);
     assert_eq!(verdict(&turned_to_tls).await, "Calm");
+}
+
+#[tokio::test]
+async fn users_whose_handshakes_fail_get_no_all_clear_and_a_scanner_does() {
+    let scene = async |is_failing: fn(bool) -> bool, later_requests| {
+        let traces = incident(|broken, tick| {
+            let mark = (is_failing(broken) && tick % 10 == 0).then(|| home().failed_handshake());
+            mark.into_iter().chain(vec![home(); if broken { later_requests } else { 3 }])
+        });
+        verdict(&traces).await
+    };
+    assert!(scene(|broken| broken, 2).await.starts_with("Connections to web fail before"));
+    assert_eq!(scene(|broken| broken, 3).await, "Calm");
+    assert_eq!(scene(|_| true, 2).await, "Calm");
 }
 
 /// A sound cluster with a changed status. If that has no agents, its linkers do not answer either.

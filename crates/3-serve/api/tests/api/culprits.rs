@@ -362,6 +362,28 @@ async fn failures_that_keep_following_answers_of_a_new_size_point_at_their_sende
     assert_eq!(first_failures(&incident(scene(|tick| if tick % 30 == 0 { 130 } else { 400 }))), ["web"]);
 }
 
+/// Half the requests fail with no call, as when one of two instances has a bad certificate.
+fn failed_handshakes(has_agent: bool) -> Vec<Trace> {
+    incident(|broken, tick| {
+        let (fails, call) = (broken && tick % 2 == 0, cart(5).hidden(300));
+        let mark = (fails && has_agent && tick % 10 == 0).then(|| cart(0).failed_handshake());
+        let call = if has_agent { call } else { call.without_callee() };
+        mark.into_iter().chain([web((!fails).then_some(call)).failing_if(fails)])
+    })
+}
+
+#[tokio::test]
+async fn calls_that_are_missing_lead_to_a_callee_whose_handshakes_fail() {
+    assert_eq!(verdict_on(&failed_handshakes(true)).await, "cart drops?");
+}
+
+/// Such records are also those of a service that fails before it calls.
+#[tokio::test]
+#[should_panic(expected = "the caller is named surely")]
+async fn known_issue_handshakes_that_fail_with_an_unmonitored_callee_do_not_name_the_caller_surely() {
+    assert!(verdict_on(&failed_handshakes(false)).await != "web errors", "the caller is named surely");
+}
+
 /// 16 is gRPC's UNAUTHENTICATED.
 #[tokio::test]
 async fn failures_that_keep_following_a_new_rejection_point_at_that_call() {
@@ -458,6 +480,17 @@ fn an_optional_callee_is_not_named_wherever_it_is_called_and_however_many_reques
             assert_eq!(first_failures(&traces), ["cart"], "{failing_of_five} {order}");
         }
     }
+}
+
+/// No trace is free of errors, and the optional callee's error changes during the outage.
+#[tokio::test]
+async fn what_good_requests_do_is_learned_though_an_optional_callee_always_fails() {
+    let traces = play(700..1000, |tick| {
+        let ads = if tick >= 8_700 { hop("ads", "", 0).refused() } else { hop("ads", "GET /ads", 2).status(500) };
+        [web([ads, cart(5).failing_if(tick >= 8_500)]).failing_if(tick >= 8_500)]
+    });
+    assert_eq!(first_failures(&traces), ["cart"]);
+    assert!(verdict_on(&traces).await.starts_with("cart errors"));
 }
 
 #[tokio::test]

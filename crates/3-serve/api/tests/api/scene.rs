@@ -68,6 +68,11 @@ impl Hop {
         Hop { method: "TLS", status: 0, bytes, is_hidden: true, ..self }
     }
 
+    /// Its agent's sign that a connection to it failed before any request.
+    pub fn failed_handshake(self) -> Self {
+        Hop { method: "handshake", own_ms: 0, ..self.hidden(0).status(Breakdown::Closed.status()) }
+    }
+
     pub fn sized(self, bytes: u32) -> Self {
         Hop { bytes, ..self }
     }
