@@ -44,6 +44,8 @@ pub(crate) struct LoneSpan<'a> {
     is_direct: bool,
     /// Its address has agents behind it, and its connection is proven to lead to none.
     bypasses_agents: bool,
+    /// In cluster time, by the anchor that came with it.
+    fragment_end_ns: i64,
     /// Its other side may have been given up at its deadline, and forgotten since.
     may_be_forgotten: bool,
     /// And its peer is not as far behind, so that is likely.
@@ -71,6 +73,7 @@ impl<'a> LoneSpan<'a> {
             owner,
             is_direct,
             bypasses_agents,
+            fragment_end_ns: i64::MAX,
             may_be_forgotten: false,
             is_too_late: false,
             is_of_outage: false,
@@ -95,6 +98,7 @@ impl<'a> LoneSpan<'a> {
         let is_of_outage = fragment_end_ns.saturating_add(FINAL_WITHIN_NS) < fleet.now_ns
             && (view_horizon_ns..view_ns).contains(&deadline_ns);
         LoneSpan {
+            fragment_end_ns,
             may_be_forgotten,
             is_too_late: may_be_forgotten && self.owner.is_none_or(is_ahead),
             is_of_outage,
@@ -374,9 +378,11 @@ impl<'a> LoneSpan<'a> {
         self.hosts_behind().max_by_key(|&(behind_ns, _)| behind_ns)
     }
 
-    /// One that has left since is not at fault. Its side, if it had one, was sealed without this.
+    /// One that has left since is not at fault. Nor is one that is behind only if this span was timed by a former clock.
     fn culprit(&self) -> Option<Name> {
-        let at_fault = self.hosts_behind().filter(|&(_, host)| !self.fleet.has_left_after(host, self.began_by_ns()));
+        let has_passed = |host| self.fleet.reported_until_ns(host) > self.fragment_end_ns.saturating_add(SECOND_NS);
+        let is_excused = |host| has_passed(host) || self.fleet.has_left_after(host, self.began_by_ns());
+        let at_fault = self.hosts_behind().filter(|&(_, host)| !is_excused(host));
         at_fault.max_by_key(|&(behind_ns, _)| behind_ns).map(|(_, host)| host)
     }
 

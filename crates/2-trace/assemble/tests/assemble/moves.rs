@@ -179,3 +179,19 @@ fn a_late_callee_does_not_deny_the_calls_of_an_agent_that_has_died_since() {
     let denies = |line: &String| line.contains("caller_missing") && !line.contains("agent_silent");
     assert_eq!(outline(&cluster.sealed).into_iter().find(denies), None);
 }
+
+#[test]
+fn a_span_that_may_be_of_either_clock_blames_no_agent_that_reported_past_its_own_time() {
+    // Host 2 leaps 20 s ahead in second 3, serves a lost call in second 4, and is heard in second 30. Host 1 dies in second 15.
+    let mut inputs = shipped(vec![request(call(2, 250, 3, 30_000, 30_010)[1], &[])], |it| {
+        let offset_ns =
+            20 * SECOND_NS * i64::from(it.host == host_name(2) && it.watermark_ns > START_NS + 3 * SECOND_NS);
+        it.anchor = Some(ClockAnchor { offset_ns, uncertainty_ns: 1 });
+        (it.linked_ns, it.watermark_ns) = (it.linked_ns + offset_ns, it.watermark_ns + offset_ns);
+        it.host != host_name(1) || it.watermark_ns < START_NS + 15 * SECOND_NS
+    });
+    let is_next = |it: &&mut (i64, Linked)| it.1.progress.host == host_name(2) && it.0 > START_NS + 4 * SECOND_NS;
+    inputs.iter_mut().find(is_next).unwrap().1.fragments.push(request(call(1, 1, 2, 24_000, 24_010)[1], &[]));
+    hold_up(&mut inputs, 2, 2..30);
+    assert_eq!(reasons(&assemble_inputs(inputs)[..1]), ["caller_apart", "late"]);
+}
