@@ -23,6 +23,7 @@ The aim was 5,000. A busy machine gave about 1,100, over four versions of the co
 | 10,100,011 and 10,100,093 | [A new agent passed for a user](bugs/new-agent-passes-for-a-user.md) | Mended |
 | 1,100,029 and 1,100,216 | [A stale call moved clocks](bugs/stale-call-moves-clocks.md) | Mended |
 | 1,100,258 | [Two views parted a call](bugs/views-part-a-call.md) | Mended |
+| 1,100,083 | [A span of either clock](bugs/stale-call-moves-clocks.md) | Mended |
 
 Seeds that strike nodes print untrue reasons, and do not fail by them. 620,023 and 3,300,169 were such.
 

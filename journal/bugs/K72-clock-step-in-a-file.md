@@ -22,6 +22,10 @@ With eras and without the assembler's part, 3 of 14 hosts still got a neighbour 
 **Repeated seconds.** A clock that is set back into times that its records already have gave half of those spans the wrong era. `offline/src/repeats.rs` now asks the other side of each call, which fits only one offset.
 It costs one more reading of the file's records for each such jump. The test is `a_clock_that_is_set_back_into_its_own_records_is_corrected_by_their_other_sides`.
 
+A tester found that a host whose own clock had jumped at any time was not asked. It now is, outside its own repeated seconds. That alone changed nothing in the test, since the first host
+was also given its neighbour's jump. A jump now needs no other neighbour to have seen the clock run on then.
+The test is `repeated_seconds_are_sorted_by_a_host_whose_own_clock_jumped_at_another_time`, which was seen to fail first.
+
 **Processes that cannot be sorted.** A user's request, or a call to a database, has no other side, and lines may come in any order, so nothing tells which pass it is from. In the test 8 of 300 requests then passed
 as complete without all their calls. Counting the repeated seconds as a loss was tried, and some still did, since a loss marks only a request with fewer calls than usual. Now every request of such a process in the
 repeated seconds is marked `calls_missing`. The test is `requests_of_repeated_seconds_that_cannot_be_sorted_are_marked_and_no_others`, which was seen to fail first.

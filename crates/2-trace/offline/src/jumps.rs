@@ -101,7 +101,11 @@ fn likeliest(pairs: &[([Name; 2], [Stretches; 2])]) -> Option<(Name, Vec<i64>)> 
         by_host.entry(host).or_default().push(stretches);
     }
     let (_, host) = by_host.iter().filter_map(|(&host, own)| Some((evidence(own)?, host))).max()?;
-    Some((host, partings(by_host[&host].iter().flat_map(|stretches| gaps(stretches)).collect())))
+    // A jump that another neighbour saw nothing of is the other host's.
+    let own = &by_host[&host];
+    let has_alibi = |gap: &(i64, i64)| own.iter().copied().flatten().any(|it| it.0 < gap.0 && gap.1 < it.1);
+    let (of_others, of_own): (Vec<_>, Vec<_>) = own.iter().flat_map(|stretches| gaps(stretches)).partition(has_alibi);
+    Some((host, partings(if of_own.is_empty() { of_others } else { of_own })))
 }
 
 /// Gaps that overlap show one jump.

@@ -140,22 +140,18 @@ impl Builder {
         hosts.sort_by_key(|host| host.name);
         hosts.iter_mut().for_each(|host| host.losses.sort_unstable_by_key(|loss| loss.from_ns));
         let offsets = calls.solve(hosts.iter().map(|host| (host.name, host.guess_clock())));
-        let (mut eras, mut jumped) = (Vec::new(), Vec::new());
-        for host in hosts {
-            match offsets.of(host.name)[..] {
-                [(_, offset_ns)] => eras.push(Host { offset_ns, ..host }),
-                _ => jumped.push(host),
-            }
-        }
-        let steady = eras.len();
-        for host in jumped {
-            let several = offsets.of(host.name);
-            let (strays, unsorted) = find_strays(&host, &several, &eras[..steady], &spill)?;
+        let periods = Vec::from_iter(hosts.iter().map(|host| offsets.of(host.name)));
+        let timed = Vec::from_iter(hosts.into_iter().zip(periods));
+        let mut eras = Vec::new();
+        for jumped @ (host, several) in timed.iter().filter(|(_, eras)| eras.len() > 1) {
+            let (strays, unsorted) = find_strays(jumped, &timed, &spill)?;
             let strays = strays.into();
-            for (starts, offset_ns) in several {
+            for &(starts, offset_ns) in several {
                 eras.push(Host { offset_ns, unsorted: unsorted.clone(), ..host.era(starts, &strays, &spill)? });
             }
         }
+        let steady = timed.into_iter().filter(|(_, eras)| eras.len() == 1);
+        eras.extend(steady.map(|(host, only)| Host { offset_ns: only[0].1, ..host }));
         eras.retain(|era| era.spans > 0);
         eras.sort_by_key(|era| (era.name, era.to_timeline(era.active.from_ns)));
         keep_unshared_addresses_always(&mut eras);

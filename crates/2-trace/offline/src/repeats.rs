@@ -37,17 +37,27 @@ impl Unsorted {
     }
 }
 
-/// `eras` are the host's, with their offsets. `others` are the hosts whose clocks did not jump.
-pub(crate) fn find_strays(
-    host: &Host,
-    eras: &[(Period, i64)],
-    others: &[Host],
-    spill: &Spill,
-) -> Result<(Strays, Unsorted)> {
-    let (mut strays, mut all_unsorted) = (Strays::default(), Unsorted::default());
-    for pair in eras.windows(2).filter(|pair| pair[0].1 > pair[1].1) {
+/// A host with all its records, and its eras with their offsets.
+pub(crate) type Timed = (Host, Vec<(Period, i64)>);
+
+/// Each two eras between which the clock went back, with the times that may be of either.
+fn steps_back(eras: &[(Period, i64)]) -> impl Iterator<Item = (&[(Period, i64)], Period)> {
+    eras.windows(2).filter(|pair| pair[0].1 > pair[1].1).map(|pair| {
         let (parting_ns, back_ns) = (pair[0].0.until_ns, pair[0].1.saturating_sub(pair[1].1));
-        let near = Period { from_ns: parting_ns.saturating_sub(back_ns), until_ns: parting_ns.saturating_add(back_ns) };
+        (pair, Period { from_ns: parting_ns.saturating_sub(back_ns), until_ns: parting_ns.saturating_add(back_ns) })
+    })
+}
+
+/// `None` if the time may have come twice.
+fn to_timeline(eras: &[(Period, i64)], host_ns: i64) -> Option<i64> {
+    let (_, offset_ns) = eras.iter().find(|(starts, _)| starts.contains(host_ns))?;
+    steps_back(eras).all(|(_, near)| !near.contains(host_ns)).then(|| host_ns.saturating_sub(*offset_ns))
+}
+
+pub(crate) fn find_strays((host, eras): &Timed, others: &[Timed], spill: &Spill) -> Result<(Strays, Unsorted)> {
+    let (mut strays, mut all_unsorted) = (Strays::default(), Unsorted::default());
+    for (pair, near) in steps_back(eras) {
+        let (parting_ns, back_ns) = (pair[0].0.until_ns, pair[0].1.saturating_sub(pair[1].1));
         let mut spans = Vec::new();
         for page in &host.pages {
             spans.extend(page.load(spill)?.map(|record| record.span).filter(|span| near.contains(span.start_ns)));
@@ -72,15 +82,16 @@ pub(crate) fn find_strays(
 }
 
 /// For each span, the offset under which it meets its other side, if it does.
-fn find_passes(spans: &[Span], offsets_ns: [i64; 2], others: &[Host], spill: &Spill) -> Result<Vec<Option<usize>>> {
+fn find_passes(spans: &[Span], offsets_ns: [i64; 2], others: &[Timed], spill: &Spill) -> Result<Vec<Option<usize>>> {
     let by_seq: FxHashMap<_, _> = spans.iter().enumerate().map(|(index, span)| (span.seq, index)).collect();
     let mut passes = vec![None; spans.len()];
-    for (host, page) in others.iter().flat_map(|host| host.pages.iter().map(move |page| (host, page))) {
+    for (eras, page) in others.iter().flat_map(|(host, eras)| host.pages.iter().map(move |page| (eras, page))) {
         for other in page.load(spill)?.map(|record| record.span) {
             let Some(&index) = by_seq.get(&other.seq).filter(|&&index| spans[index].kind != other.kind) else {
                 continue;
             };
-            let offset_ns = spans[index].start_ns.saturating_sub(host.to_timeline(other.start_ns));
+            let Some(began_ns) = to_timeline(eras, other.start_ns) else { continue };
+            let offset_ns = spans[index].start_ns.saturating_sub(began_ns);
             passes[index] = offsets_ns.iter().position(|ns| ns.abs_diff(offset_ns) < TRANSIT_NS_MAX).or(passes[index]);
         }
     }

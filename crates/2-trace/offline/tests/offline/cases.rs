@@ -150,6 +150,17 @@ fn a_clock_that_is_set_back_into_its_own_records_is_corrected_by_their_other_sid
 }
 
 #[test]
+fn repeated_seconds_are_sorted_by_a_host_whose_own_clock_jumped_at_another_time() {
+    let mut scene = Scene::traffic(90, &[2, 3]);
+    // A third host tells whose clock it was.
+    (100..90_000).step_by(200).for_each(|from_ms| _ = scene.call(3, 2, from_ms + 50, from_ms + 53));
+    scene.shift_clock("h1", 60_100, 3_600_000);
+    scene.shift_clock("h2", 30_100, -5000);
+    let traces = scene.reconstruct().traces;
+    assert_eq!((traces.len(), traces.iter().filter(|trace| trace.is_complete()).count()), (900, 900));
+}
+
+#[test]
 fn requests_of_repeated_seconds_that_cannot_be_sorted_are_marked_and_no_others() {
     for by_s in [2, 5, 12, 25] {
         let mut scene = Scene::traffic(60, &[2, 3]);
