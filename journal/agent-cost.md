@@ -27,3 +27,19 @@ runs of each build differ among themselves by as much as the builds do. None of 
 | On a proxy | 9.3 µs, 76 MiB | 9.5 µs, 74 MiB |
 
 Fuzzing them for nine minutes each, 7.3 million inputs to `protocols` and 0.14 million to `tcp`, found no fault.
+
+## TLS, dead neighbours and the third round
+
+Four agents watch one client at once, on two cores of a busy machine that also run the load and nginx. No node takes their
+batches. Medians of three runs of 6 s. The last two columns are debug builds, before and after the fixes to cuts, gateways and
+Java's records. The budgets for looks begin with half a second saved up, which is 8% of so short a run.
+
+| Load | `5935a2f` | Second round | Debug, before | Debug, after |
+| --- | --- | --- | --- | --- |
+| 5,000 requests a second on 100 connections | 8.0 µs a span, 61 MiB | 10.8 µs, 67 MiB | 11.7 µs, 69 MiB | 11.3 µs, 70 MiB |
+| The same in TLS 1.3 | 7.0 µs, 63 MiB | 8.6 µs, 66 MiB | 9.7 µs, 66 MiB | 9.2 µs, 69 MiB |
+| 100 attempts a second to a dead neighbour | 0.8% of a core, 57 MiB | 11.2%, 60 MiB | 11.5%, 61 MiB | 11.2%, 62 MiB |
+
+Fuzzing after the third round found no fault: 12.2 million inputs to `protocols` in ten minutes, from seeds with whole TLS
+handshakes, and 0.29 million to `tcp` in five. `files` had 0.54 million, before the last change to the tracker. What only a live agent
+reads, which is netlink's answers and the addresses in ARP, has no target.
