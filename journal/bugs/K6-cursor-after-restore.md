@@ -19,6 +19,9 @@ A cursor that was never in a lost history always has its newest leg in the table
 
 Each patch guessed at history from clocks. The mistake was to use times for their order; legs use them only as names.
 
+**What the next tester found.** At first all that came before a table's first leg was taken as shared. An upgrade that was undone with its backup, and made again later, then skipped 1,237 of 3,800 traces. An earlier release's commits are now a
+leg of their own, whose end each history states.
+
 **Considered.** A leg for each Raft leader is as exact, but needs a hook in the consensus, and misses a snapshot with memory. Listing the 16 newest legs would lose the backup's leg in one rolling restart of a large cluster, so the cursor lists
 those that are longest for their age. Dropping legs that made no commit would let nodes that replayed an earlier release's log from different snapshots disagree on the newest.
 

@@ -14,7 +14,7 @@ use crate::ExportCursor;
 const KEPT_MAX: usize = 4096;
 const TOLD_MAX: usize = 16;
 
-/// Oldest first. What came before the first leg is taken to be every cursor's history.
+/// Oldest first. What came before the oldest that is kept is taken to be every cursor's history.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct History(VecDeque<Leg>);
 
@@ -44,6 +44,10 @@ impl Leg {
 
 impl History {
     pub fn begin(&mut self, leg: Leg) {
+        // What an earlier release committed is one leg, with the same name in every history.
+        if self.0.is_empty() && leg.next_sequence > 1 {
+            self.0.push_back(Leg { began_ns: 0, next_sequence: 1, spans_expired: 0 });
+        }
         self.0.push_back(leg);
         if self.0.len() > KEPT_MAX {
             self.0.pop_front();
@@ -167,6 +171,17 @@ mod tests {
         (0..60).for_each(|_| table.run(10, &mut random));
         restored.run(5, &mut random);
         assert_eq!(restored.credited_and_shared(&table), (50_000, 50_000));
+    }
+
+    #[test]
+    fn an_upgrade_that_was_undone_and_made_again_shares_only_the_backup() {
+        let mut random = SmallRng::seed_from_u64(4);
+        let [first, second] = [vec![1, 2, 3], vec![1, 2, 3, 4, 5]].map(|earlier_releases| {
+            let mut table = Table(History::default(), earlier_releases);
+            table.run(10, &mut random);
+            table
+        });
+        assert_eq!(second.credited_and_shared(&first), (3, 3));
     }
 
     #[test]
