@@ -21,6 +21,9 @@ raise it first.
 | Five nodes were upgraded with one dead, which takes the override. 309,343 of 1.66 million spans expired | At level 1 the budget followed the members, and only `remove` was guarded | What is held when the first upgraded node speaks is granted, and until then whatever is held | `what_was_held_at_an_upgrade_stays_though_a_member_is_given_up_first` |
 | Under a given budget no removal was refused. The drain filled the other disks, and ingest stopped | The check compared budgets, and a given one ignores the disks | It also holds the traces against nine tenths of the disks that would be left | `a_removal_that_would_fill_the_other_disks_is_known_under_a_given_budget_too` |
 | On unequal disks that still let a drain fill the small ones, and wait without a reason | Every disk counted as the largest | It goes by what can be placed | `a_removal_that_leaves_one_large_disk_goes_by_the_small_ones` |
-| So did the removal of one of two small disks | What can be placed was reckoned for two copies, and a drain ends only with three | It is reckoned for all copies | The same test, which had expected that removal to pass |
+| So did the removal of one of two small disks | What can be placed was reckoned for two copies, and a drain ends only with three | It is reckoned for all copies. The tester's disks count as larger than they are, by the rule that a disk offers at least a tenth of its size, so a drain also names the full disks that it waits for | The same test, which had expected that removal to pass |
 
 Suspending the budget until level 2 was the tester's suggestion. A dead member can hold a cluster at level 1 for good, and its disks would then fill.
+
+The first form of that last fix changed a measure that the default budget shares, so that one small disk would have lowered it. No test noticed, and we saw it only because the script still failed.
+`one_small_disk_of_three_does_not_lower_the_default_budget` holds it now.

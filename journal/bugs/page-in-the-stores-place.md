@@ -9,6 +9,9 @@ and the advised write-off deleted 500 sound traces; that one came with our own c
 
 **Fix.** Our HTTP client refuses a successful PUT or DELETE that has a body, and a listing that is no `ListBucketResult`. Going by `Content-Type` was considered: a page need not have `text/html`, and a store may give that to an empty answer.
 
-**Cost and limits.** An empty page with an ETag still passes for a write. Reading each object back would catch it, at twice the requests.
+The next tester gave the page to only half of the requests, as one of two proxies would, and a write-off again deleted 50 to 331 of 500 traces: one sound listing vouched for every other answer. An object now counts as lost only if a
+listing from just before its name lacks it or gives another size, or if a body of just the right size fails its checksums.
 
-**Test.** `a_proxys_page_passes_neither_for_a_write_nor_for_a_listing`.
+**Cost and limits.** One listing for each lost object. An empty page with an ETag still passes for a write. Reading each object back would catch it, at twice the requests.
+
+**Test.** `a_proxys_page_passes_neither_for_a_write_nor_for_a_listing` and `a_page_in_an_objects_place_proves_no_lack_of_what_is_listed`.

@@ -52,7 +52,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     args.otlp.check(&args.selection)?;
     let client = args.remote.client()?;
     let selection = client.with_fixed_times(args.selection).await?;
-    let source = Source { client, selection, follow: args.follow, sample: args.sample };
+    let source = Source { client, selection, follow: args.follow, sample: args.sample, is_among_old: true };
     match args.out {
         Some(path) => file::export(source, path, args.parquet).await,
         None => otlp::export(source, args.otlp).await,
@@ -64,6 +64,13 @@ struct Source {
     selection: Selection,
     follow: bool,
     sample: f64,
+    /// An export begins among old failed traces, and the time from which all are kept moves on while it reads them.
+    /// That only shortens it, and leaves no gap in it.
+    is_among_old: bool,
+}
+
+fn may_be_all_old(page: &ExportPage) -> bool {
+    !page.caught_up && page.traces.iter().all(|trace| trace.first_failure.is_some())
 }
 
 impl Source {
@@ -78,9 +85,7 @@ impl Source {
 
     async fn fetch_pages(&self, mut export: Export, pages: &mpsc::Sender<ExportPage>) -> anyhow::Result<()> {
         self.tell_of_gaps().await;
-        // A run begins among old failed traces, and the time from which all are kept moves on while it reads them.
-        // That only shortens the export, and leaves no gap in it.
-        let mut is_among_old = self.selection.after.is_none();
+        let mut is_among_old = self.is_among_old;
         loop {
             let mut page = export.next_page().await?;
             if let Some(before_ns) = page.removed_before_ns.filter(|_| is_among_old) {
@@ -94,8 +99,8 @@ impl Source {
                      Traces that became final after the backup may come again, with other contents."
                 );
             }
-            is_among_old &= !page.caught_up && page.traces.iter().all(|trace| trace.first_failure.is_some());
             page.traces.retain(|trace| self.keeps(trace));
+            is_among_old &= may_be_all_old(&page);
             let caught_up = page.caught_up;
             if pages.send(page).await.is_err() || (caught_up && !self.follow) {
                 return Ok(());

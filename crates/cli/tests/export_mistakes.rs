@@ -197,6 +197,23 @@ async fn retention_leaves_no_gap_in_an_export_until_that_has_had_a_trace_that_di
 }
 
 #[tokio::test]
+async fn nor_in_one_that_resumes_among_the_old_traces() {
+    let from = altered_viewer(|number, page| {
+        let (overtaken, caught_up) = (number == 1, number == 1);
+        ExportPage { traces: Vec::new(), overtaken, removed_before_ns: Some(0), caught_up, ..page }
+    });
+    let (folder, from, to) = (tempfile::tempdir().unwrap(), from.await, http_collector(200, PROTOBUF, "").await);
+    let after = "1.00000000000000000000000000000000.0";
+    let state = serde_json::json!({
+        "after": after, "is_among_old": true, "accepted_spans": 0, "rejected_spans": 0, "times_overtaken": 0
+    });
+    std::fs::write(folder.path().join("state.json"), state.to_string()).unwrap();
+    let output = run(folder.path(), format!("export --from {from} --otlp {to} --state state.json")).await;
+    assert!(output.status.success(), "{}", said(&output));
+    assert!(std::fs::read_to_string(folder.path().join("state.json")).unwrap().contains(r#""is_among_old":false"#));
+}
+
+#[tokio::test]
 async fn a_state_that_is_a_link_is_kept_in_its_target() {
     let (folder, from) = (tempfile::tempdir().unwrap(), serve(viewer()).await);
     let to = http_collector(200, PROTOBUF, "").await;

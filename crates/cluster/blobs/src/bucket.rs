@@ -195,6 +195,21 @@ impl Folder<'_> {
         }
     }
 
+    /// Whether the store itself shows that the object is absent or damaged. A 404, or a page of another size, may be a
+    /// proxy's, so only a listing counts, or a body of just the right size.
+    pub async fn proves_lack(&self, id: BlobId, bytes: u64) -> io::Result<bool> {
+        let (name, path, size) = (format::file_name(id), self.path(id), format::file_bytes(bytes));
+        let just_before = self.path.clone().join(&name[..name.len() - 1]);
+        let listed = self.store.list_with_offset(Some(&self.path), &just_before);
+        let first =
+            listed.try_skip_while(|object| ready(Ok(object.location.filename() < Some(&name)))).try_next().await?;
+        if first.is_none_or(|object| object.location.filename() != Some(&name) || object.size != size) {
+            return Ok(true);
+        }
+        let file = self.store.get(&path).await?.bytes().await?;
+        Ok(file.len() as u64 == size && BlobFile::parse(id, &file).is_none())
+    }
+
     /// With their files' sizes, in the order of their names. Pages are asked for as they are needed.
     pub fn list(&self, after: Option<BlobId>) -> impl Stream<Item = io::Result<(BlobId, u64)>> + use<> {
         let objects = match after {
@@ -287,6 +302,23 @@ mod tests {
             tokio::select! {
                 () = serve_object(&listener, body.as_bytes()) => {}
                 passed = ask() => assert_eq!(passed, passes, "{body}"),
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_page_in_an_objects_place_proves_no_lack_of_what_is_listed() {
+        let ((listener, bucket), id) = (open().await, BlobId::default());
+        let (folder, size) = (bucket.folder(1), format::file_bytes(6));
+        let (key, time) = (folder.path(id), "<LastModified>2027-01-01T00:00:00Z</LastModified>");
+        // It is also the answer to a request for the object.
+        let listing = format!(
+            "<ListBucketResult><Contents><Key>{key}</Key><Size>{size}</Size>{time}</Contents></ListBucketResult>"
+        );
+        for (bytes, is_proved) in [(6, false), (7, true)] {
+            tokio::select! {
+                () = serve_object(&listener, listing.as_bytes()) => {}
+                proved = folder.proves_lack(id, bytes) => assert_eq!(proved.unwrap(), is_proved),
             }
         }
     }

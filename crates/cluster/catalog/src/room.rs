@@ -12,11 +12,11 @@ pub(crate) struct Room {
     /// Beyond this the disks are all but full.
     pub brim_bytes: u64,
     /// Beyond this a drain would fill the smaller ones.
-    pub placeable_bytes: u64,
+    pub drainable_bytes: u64,
 }
 
 impl Room {
-    pub const UNLIMITED: Room = Room { default_bytes: u64::MAX, brim_bytes: u64::MAX, placeable_bytes: u64::MAX };
+    pub const UNLIMITED: Room = Room { default_bytes: u64::MAX, brim_bytes: u64::MAX, drainable_bytes: u64::MAX };
 }
 
 pub(crate) fn copies_among(members: usize) -> usize {
@@ -37,8 +37,15 @@ impl Disks {
         self.pooled_without_largest(0)
     }
 
-    /// What fits with all its copies, as a drain needs. No disk takes two of them, however large it is.
+    /// What fits before puts fail, which is when only one disk has room.
     pub fn placeable(&self) -> u64 {
+        let second = *self.0.get(1).unwrap_or(&self.0[0]);
+        let pooled = self.0.iter().map(|&bytes| bytes.min(second)).fold(0, u64::saturating_add);
+        (pooled / copies_among(self.0.len()) as u64).max(second)
+    }
+
+    /// What fits with all its copies, as a drain needs. No disk takes two of them, however large it is.
+    fn drainable(&self) -> u64 {
         (1..copies_among(self.0.len())).map(|disks| self.pooled_without_largest(disks)).fold(self.pooled(), u64::min)
     }
 
@@ -47,8 +54,8 @@ impl Disks {
     pub fn room(&self, granted_bytes: u64) -> Room {
         let of_all_copies = |bytes: u64| bytes.saturating_mul(copies_among(self.0.len()) as u64);
         let brim_bytes = of_all_copies(self.pooled().max(self.0[0]) / 10 * 9);
-        let placeable_bytes = of_all_copies(self.placeable() / 10 * 9);
-        Room { default_bytes: of_all_copies(granted_bytes).min(brim_bytes), brim_bytes, placeable_bytes }
+        let drainable_bytes = of_all_copies(self.drainable() / 10 * 9);
+        Room { default_bytes: of_all_copies(granted_bytes).min(brim_bytes), brim_bytes, drainable_bytes }
     }
 
     /// Each of those disks takes one copy, and the others share the rest.

@@ -143,7 +143,7 @@ impl State {
     /// What the budget and the disks would allow without this node, if that is too little for the traces.
     pub fn budget_too_small_without(&self, node: NodeId, members: &[Member]) -> Option<u64> {
         let rest = Vec::from_iter(members.iter().filter(|member| member.id != node).cloned());
-        let allowed = |members: &[Member]| self.kept(members).bytes.min(self.granted_room(members).placeable_bytes);
+        let allowed = |members: &[Member]| self.kept(members).bytes.min(self.granted_room(members).drainable_bytes);
         let of_one_copy = |members: &[Member]| allowed(members) / copies_among(members.len()) as u64;
         (of_one_copy(&rest) < of_one_copy(members).min(self.segments.totals().bytes)).then(|| allowed(&rest))
     }

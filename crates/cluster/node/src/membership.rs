@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use reqpath_blobs::{Registry, lacks_takers};
+use reqpath_blobs::{Peer, Registry, lacks_takers};
 use reqpath_catalog::{Catalog, Command, ProposeError};
 use reqpath_platform::NodeId;
 
@@ -40,14 +40,26 @@ pub(crate) fn is_drained(catalog: &Catalog, node: NodeId) -> bool {
 }
 
 pub(crate) fn obstacle_to_draining(catalog: &Catalog, node: NodeId) -> Option<String> {
-    let peers = catalog.peers();
-    let down = Vec::from_iter(peers.iter().filter(|peer| !peer.up && !peer.draining).map(|peer| peer.id.to_string()));
-    (lacks_takers(&peers) && !catalog.read(|state| state.blobs.is_drained(node, &peers))).then(|| {
-        match down.join(", ") {
+    let mut peers = catalog.peers();
+    if catalog.read(|state| state.blobs.is_drained(node, &peers)) {
+        return None;
+    }
+    let ids = |peers: &[Peer], is_meant: &dyn Fn(&Peer) -> bool| {
+        Vec::from_iter(peers.iter().filter(|peer| !peer.draining && is_meant(peer)).map(|it| it.id.to_string()))
+            .join(", ")
+    };
+    if lacks_takers(&peers) {
+        return Some(match ids(&peers, &|peer| !peer.up) {
             none if none.is_empty() => "No node is left to take its copies. Add or resume one.".into(),
             down => {
                 format!("Too few nodes can take its copies. Add one, or start or remove those that are down: {down}.")
             }
-        }
+        });
+    }
+    let is_full = |peer: &Peer| catalog.read(|state| state.settings.profile(peer.id).is_some_and(|it| it.is_full));
+    let full = ids(&peers, &is_full);
+    peers.iter_mut().for_each(|peer| peer.up &= !is_full(peer));
+    lacks_takers(&peers).then(|| {
+        format!("Too few nodes have room for its copies. Add one, or give room to those that are full: {full}.")
     })
 }

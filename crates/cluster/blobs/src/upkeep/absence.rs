@@ -3,10 +3,9 @@
 //! A read or a listing only raises a doubt, and a request for the object itself settles it. An absent or damaged
 //! object is recorded as a damaged copy: it shows as lost, and is still asked for.
 
-use std::pin::pin;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt};
+use futures::StreamExt;
 use tokio::time::{sleep, timeout};
 
 use super::{TICK, propose};
@@ -30,9 +29,6 @@ pub(super) async fn run(node: Arc<Node>) {
                 _ => {}
             }
         }
-        if !damaged.is_empty() && !is_bucket_there(&node).await {
-            damaged.clear();
-        }
         if let Some(first) = damaged.first() {
             tracing::warn!(blobs = damaged.len(), %first, "the S3-compatible store lacks blobs, or has damaged them");
             node.count("lost_copies_reported", damaged.len() as u64);
@@ -43,13 +39,11 @@ pub(super) async fn run(node: Arc<Node>) {
     }
 }
 
+/// Whether the object is there, if that is certain or changes nothing.
 async fn ask(node: &Node, (id, is_misread): (BlobId, bool)) -> Option<(BlobId, bool)> {
-    let (bytes, is_read) = node.table(|table| Some((table.size(id)?, is_misread || table.is_lost(id))))?;
-    Some((id, timeout(time_limit(bytes), node.bucket_folder().ok()?.has(id, bytes, is_read)).await.ok()?.ok()?))
-}
-
-/// A store that has lost the bucket for a while, or a gateway with no store behind it, says of every object that it is absent.
-async fn is_bucket_there(node: &Node) -> bool {
-    let Ok(folder) = node.bucket_folder() else { return false };
-    matches!(timeout(LISTING_LIMIT, pin!(folder.list(None)).try_next()).await, Ok(Ok(_)))
+    let (bytes, is_lost) = node.table(|table| Some((table.size(id)?, table.is_lost(id))))?;
+    let folder = node.bucket_folder().ok()?;
+    let is_there = timeout(time_limit(bytes), folder.has(id, bytes, is_misread || is_lost)).await.ok()?.ok()?;
+    let is_proved = async || timeout(LISTING_LIMIT + time_limit(bytes), folder.proves_lack(id, bytes)).await.ok()?.ok();
+    (is_there || is_lost || is_proved().await?).then_some((id, is_there))
 }

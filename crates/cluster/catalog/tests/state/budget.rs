@@ -190,3 +190,9 @@ fn a_removal_that_leaves_one_large_disk_goes_by_the_small_ones() {
     rig.state.segments.add(blob, SegmentSummary { bytes: 360, ..SegmentSummary::default() }, 0);
     assert_eq!([4, 3].map(|node| rig.state.budget_too_small_without(NodeId(node), &all)), [Some(810); 2]);
 }
+
+#[test]
+fn one_small_disk_of_three_does_not_lower_the_default_budget() {
+    let budget = |disks| with_disks(disks).state.kept(&members(&[1, 2, 3])).bytes;
+    assert_eq!(budget(&[1000, 1000, 100]), budget(&[1000, 1000, 1000]));
+}
