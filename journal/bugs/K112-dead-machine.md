@@ -73,7 +73,7 @@ dated at the message. No packet holds the earlier time, since ARP dates only the
 about 1 in 100 has failed though its span has not, probably as its SYN is answered after its socket has gone.
 Where the socket cannot be seen, an attempt that passes over an error fails at that error, whatever follows.
 Behind the host's source NAT, an attempt whose SYN is on the wire just as its neighbour is lost is seen under both addresses. One or two
-of 440 then had two failed spans, or a failed one though they succeeded. That has no test.
+of 440 then had two failed spans, or a failed one though they succeeded. `known_issue_so_has_one_behind_its_hosts_source_nat` is expected to fail.
 
 The two counts give no spans and mark no trace: `known_issue_a_request_that_shows_only_in_an_icmp_error_has_no_span`, and
 "a container's dead neighbour" in `changes.py`.

@@ -255,6 +255,16 @@ fn a_host_that_has_only_greeted_is_behind_since_then() {
     assert_eq!(books.through_checkpoint().book("h").reported_ns(), at(1.0).time_ns);
 }
 
+/// As that of an agent that has restarted under a clock set ahead, until it has an anchor.
+#[test]
+#[should_panic(expected = "it passes as prompt")]
+fn known_issue_a_watermark_from_the_future_says_nothing_of_how_far_a_host_has_come() {
+    let (mut books, mut ahead) = (Books::of_all(), arrival("h", 1, 0..1));
+    ahead.batches[0].taken = Taken::Stored { bytes: 0..1, watermark_ns: at(3600.0).time_ns };
+    books.enter(pack(), at(30.0), Some(vec![ahead]));
+    assert!(books.book("h").watermark_ns < at(30.0).time_ns, "it passes as prompt");
+}
+
 #[test]
 fn an_agent_that_restarted_in_an_outage_has_shipped_only_as_far_as_its_backlog_has_come() {
     let (mut books, mut greeting) = (Books::of_all(), cut_from(1005, arrival("h", 2, 0..1)));

@@ -207,6 +207,22 @@ fn a_next_owner_tells_of_a_former_clock_once_the_batches_of_the_jump_are_gone() 
     }
 }
 
+/// As after an agent has restarted twice in an outage.
+#[test]
+#[should_panic(expected = "deadlines pass it")]
+fn known_issue_a_batch_that_waits_for_an_anchor_holds_the_horizon() {
+    let (mut book, empty) = (with_backlog(), Batch::empty("host".into(), START_NS));
+    book.unlinked.truncate(2);
+    let anchored = Batch { anchor: Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 }), ..empty.clone() };
+    link(&mut book, &[anchored], |_| unreachable!());
+    let watermark_ns = START_NS + SECOND_NS;
+    let job = Job { batches: book.unlinked.iter().cloned().collect(), flushes: false, ..begin(&mut book) };
+    let bodies = vec![Some(Batch { watermark_ns, ..empty }.encode())].into_iter();
+    let done = job.run(bodies, &FxHashSet::default(), &Library::default(), &SharedLibrary::default());
+    let is_linked = book.finish(done, at(START_NS)).0.is_some_and(|it| it.progress.watermark_ns == watermark_ns);
+    assert!(is_linked || book.oldest_due_ns().is_some(), "deadlines pass it");
+}
+
 #[test]
 fn one_slow_step_does_not_leave_a_host_behind_in_a_backlog() {
     let (mut books, host) = (Books::default(), Name::new("host"));
