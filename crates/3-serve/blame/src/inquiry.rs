@@ -9,7 +9,7 @@ use crate::flow::{Flow, Series};
 use crate::lead::{BROKEN_CALLS_MIN, Complaint, Lead};
 use crate::purpose::is_proxy;
 use crate::steps::Contrast;
-use crate::{Culprit, Doubt, Fault, Party, Site, Trouble, is_web};
+use crate::{Beyond, Culprit, Doubt, Fault, Party, Site, Trouble, is_web};
 
 /// To go on to a service that no seen call leads to takes this many failures.
 const LEAP_FAILURES_MIN: f64 = 10.0;
@@ -40,6 +40,14 @@ impl Inquiry<'_> {
             "failed_in_transit" => Fault::Network,
             _ => Fault::Errors,
         };
+        if site.kind == Kind::Server
+            && reason.as_str() == "own_error"
+            && let Some(edge) = self.cut_short_by(site)
+        {
+            let call =
+                Site { service: edge.caller, kind: Kind::Client, beyond: Beyond::Service(site.service), ..*site };
+            return self.after_failure(&call, "timeout".into(), requests);
+        }
         if site.kind == Kind::Server {
             let mut culprit = self.question(Culprit::new(party, fault, site.method), complaint);
             if reason.as_str() == "own_error"
@@ -132,6 +140,19 @@ impl Inquiry<'_> {
             && requests.min(other_failures) >= OWN_FAILURES_MIN
             && amiss - other_failures < 0.25 * requests;
         are_besides.then_some(skipped)
+    }
+
+    /// The edge whose caller gives up as early as these requests fail, if nearly all of them only ended with their call.
+    fn cut_short_by(&self, site: &Site) -> Option<&Edge> {
+        let now = self.evidence.series(site.service, site.method)?.over(self.contrast.hot);
+        let (gave_up, failed) = (now.troubled(&[Trouble::GaveUp]).spans, now.troubled(&BROKEN).spans);
+        let mut edges = self.evidence.edges_to(Party::Service(site.service)).filter(|_| gave_up > 0.9 * failed);
+        edges.find(|edge| {
+            let change = self.change(edge);
+            change.excess(&[Trouble::GaveUp]) >= 0.5 * gave_up
+                && self.is_impatient(edge)
+                && change.delay().factor() < 1.5
+        })
     }
 
     /// Whether its calls were turned down about as often while no request failed for it.

@@ -100,6 +100,19 @@ async fn a_timeout_is_compared_with_its_own_method() {
     assert_eq!(verdict(scene).await, "cart hangs");
 }
 
+/// The callee ends its request as its caller gives up.
+#[tokio::test]
+async fn a_callee_that_is_cut_short_by_a_lowered_timeout_is_not_named() {
+    let scene = |limit_ms: i64| {
+        move |broken, tick| {
+            let (usual_ms, is_cut) = (14 + tick % 13, broken && tick % 13 > 8);
+            [web([if is_cut { cart(limit_ms).status(0) } else { cart(usual_ms) }]).failing_if(is_cut)]
+        }
+    };
+    assert!(verdict(scene(22)).await.starts_with("web impatient"));
+    assert!(verdict(scene(2_000)).await.starts_with("cart"));
+}
+
 #[tokio::test]
 async fn a_spent_deadline_or_an_open_breaker_leads_to_the_slower_callee() {
     let deadline = |broken, _| match broken {
