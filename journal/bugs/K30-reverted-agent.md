@@ -26,5 +26,7 @@ such copies took each other's branch, so the one whose last cut is nearest is pr
 
 **Left.** An agent that restarts between the revert and its first answer ships those batches in an ended stream, just as an old copy of its disk ships repeats. They are not counted:
 `known_issue_they_are_counted_too_if_the_agent_restarts_before_that_answer`. A checkpoint that is written off takes the branches with it.
+An independent tester (a model) also restored the cluster after a revert, and 12 of 30 hosts lacked 2 to 172 spans with no count; two kept spans in flight for good. What the original shipped after both the snapshot and the backup is
+known to nobody who is left, so no count is possible: `known_issue_what_a_revert_and_a_restore_both_forget_is_counted`. That this explains all of the tester's hosts is a guess.
 
 **Tests.** `books/tests/snapshots.rs`, of which five failed before the fix, and ingest's `only_the_very_batches_that_were_taken_are_left_out`.

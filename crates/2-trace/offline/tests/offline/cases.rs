@@ -179,6 +179,16 @@ fn known_issue_a_clock_that_is_set_back_into_records_with_no_other_side_is_corre
 }
 
 #[test]
+#[should_panic(expected = "right times are spoilt")]
+fn known_issue_a_clock_that_is_far_off_for_some_seconds_spoils_no_others() {
+    let mut scene = Scene::traffic(90, &[2, 3]);
+    scene.shift_clock("h1", 30_100, 3_600_000);
+    scene.shift_clock("h1", 3_635_100, -3_600_000);
+    let traces = scene.reconstruct().traces;
+    assert!(traces.iter().filter(|trace| trace.is_complete()).count() >= 5 * 80, "right times are spoilt");
+}
+
+#[test]
 fn a_long_request_holds_its_timely_parts_and_is_named_by_the_late_one() {
     let mut scene = Scene::default();
     let root = scene.call(USER, 1, 0, 90_000).server;

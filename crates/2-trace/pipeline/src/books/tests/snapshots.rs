@@ -80,6 +80,20 @@ fn known_issue_they_are_counted_too_if_the_agent_restarts_before_that_answer() {
     assert_eq!(books.ledger("h").captured, 5020, "some spans are neither stored nor counted");
 }
 
+/// The original went on to batch 8, in a history that the restore gave up.
+#[test]
+#[should_panic(expected = "neither stored nor counted")]
+fn known_issue_what_a_revert_and_a_restore_both_forget_is_counted() {
+    let mut books = Books::of_all();
+    books.ship(cut_from(0, arrival("h", 1, 0..2)));
+    let mut restored = books.through_checkpoint();
+    books.ship(cut_from(2, arrival("h", 1, 2..8)));
+    let reverted = cut_from(100, arrival("h", 1, 4..6));
+    [&mut books, &mut restored].into_iter().for_each(|books| books.ship(reverted.clone()));
+    assert_eq!(books.ledger("h").captured, 100);
+    assert_eq!(restored.ledger("h").captured, 100, "some spans are neither stored nor counted");
+}
+
 #[test]
 fn a_machine_can_go_back_to_one_snapshot_any_number_of_times() {
     let mut books = Books::of_all();
