@@ -129,6 +129,7 @@ impl Book {
         self.first_heard_ns.get_or_insert(at.time_ns);
         self.shipped_through_ns = self.shipped_through_ns(&arrival).min(at.time_ns);
         let mut spans_before = arrival.report.acknowledged;
+        let is_earlier_start = arrival.report.ended && self.account.has_unfinished_besides(arrival.stream);
         let missing = self.account.hear(arrival.stream, arrival.report, at.time_ns);
         self.pass_over(missing);
         for mut batch in arrival.batches {
@@ -152,6 +153,8 @@ impl Book {
                 continue;
             };
             let ordinals = self.next_ordinal..self.next_ordinal + u64::from(batch.spans);
+            // A start that never had an answer went by its host's clock, so a time to come says nothing of its age.
+            let watermark_ns = if is_earlier_start && watermark_ns > at.time_ns { i64::MIN } else { watermark_ns };
             // A node that was paused can commit a batch of an earlier stream long after. No clock may set it ahead.
             (self.next_ordinal, self.watermark_ns) =
                 (ordinals.end, self.watermark_ns.max(watermark_ns).min(at.time_ns));

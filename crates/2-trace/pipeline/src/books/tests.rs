@@ -101,6 +101,19 @@ fn a_belated_batch_of_an_earlier_stream_does_not_set_the_watermark_back() {
 }
 
 #[test]
+fn an_earlier_starts_backlog_on_a_clock_that_is_ahead_does_not_show_its_host_as_prompt() {
+    let mut books = Books::of_all();
+    let dated = |mut arrival: Arrival, watermark_ns| {
+        arrival.batches[0].taken = Taken::Stored { bytes: 0..1, watermark_ns };
+        arrival
+    };
+    books.ship(dated(arrival("h", 1, 0..1), START_NS));
+    let backlog = dated(ended(arrival("h", 2, 0..1)), START_NS + 3600 * SECOND_NS);
+    books.enter(pack(), at(15.0), Some(vec![arrival("h", 3, 0..0), backlog]));
+    assert_eq!(books.book("h").reported_ns(), START_NS);
+}
+
+#[test]
 fn refused_and_abandoned_spans_are_counted_by_reason() {
     let (mut books, mut shipped) = (Books::of_all(), arrival("h", 1, 0..5));
     shipped.batches.truncate(2);
