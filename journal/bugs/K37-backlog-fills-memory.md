@@ -24,7 +24,7 @@ On real processes the memory was still not flat. At 60,000 spans a second, three
 
 After the long cut they were at 1,450 MiB within 7 s, rose slowly for 60 million spans, and stayed between 2,300 and 2,540 for the rest. Pending spans stayed under 20 million.
 
-A profile of one node showed a level heap: 83 MiB soon after the start, and 213 to 245 throughout the backlog. The cache of blobs took about 90 of that, as it does in any long run, and the spans under way about 50. The rest of the
+A profile of one node after a cut of 6 minutes showed a level heap: 83 MiB soon after the start, and 213 to 245 throughout the backlog. The cache of blobs took about 90 of that, as it does in any long run, and the spans under way about 50. The rest of the
 memory was the allocator's. It kept freed memory for 60 s, since it multiplies the 15 s that it is given by four, and gave back only whole huge pages.
 
 | Three nodes, after cuts of 6 to 7 minutes | Before | Peak |
@@ -34,7 +34,10 @@ memory was the allocator's. It kept freed memory for 60 s, since it multiplies t
 | And no huge pages | 555 | 1,226 |
 | jemalloc | 526 | 1,070 |
 
-A node now takes the third setting while traces are late or any host is overdue (`cli/src/allocator.rs`), so its usual speed is unchanged. What that costs in a backlog was not measured. No test holds the setting, since only real
+A node now takes the third setting while traces are late or any host is overdue (`cli/src/allocator.rs`), so its usual speed is unchanged. What that costs in a backlog was not measured.
+
+**Left.** It is lower, and still not flat. After a cut of 1,500 s, with all 94 million spans stored, the nodes went from 799 MiB to 1,314 within 15 s, and to 1,992 at the end, where it had been 2,539. Most of the rise came
+between 30 and 70 million spans. That run was not profiled; sieves, digests and larger merges, which grow with the store whether or not there was a cut, are the guess. No test holds the setting, since only real
 processes show it. A backlog still holds 2.3 times the usual spans: `known_issue_catching_up_holds_no_more_spans_than_usual`.
 
 ## After an outage of all nodes

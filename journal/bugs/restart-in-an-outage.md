@@ -11,7 +11,7 @@ The old stream's farewell also told the assemblers that nothing more would come.
 
 **Cost.** An agent that returns from a crash holds the horizon until its first batch, as any straggler may.
 
-**Test.** `an_agent_that_restarted_in_an_outage_has_shipped_only_as_far_as_its_backlog_has_come`.
+**Test.** `an_agent_that_restarted_in_an_outage_has_shipped_only_as_far_as_its_backlog_has_come`. It was written with the fix, and not run without it.
 
 **Left.** The next tester restarted the agent twice, 12 s apart, and 98 to 236 calls were still parted; so were 74 to 124 after one restart of an agent of an earlier release. By reading, those batches have no anchor, so the linker keeps them
 until one comes, and nothing holds the horizon for them meanwhile. No fix was tried. `known_issue_a_batch_that_waits_for_an_anchor_holds_the_horizon` is expected to fail.

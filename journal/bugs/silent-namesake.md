@@ -13,3 +13,4 @@
 **Cost.** An address that such a machine really gives up stays with the name for up to 150 s. The catalog gains: each of their batches used to be a change.
 
 **Test.** `a_silent_machine_keeps_its_address_while_others_ship_under_its_name`.
+Written with the fix, and not run without it. Only the script showed the fault.

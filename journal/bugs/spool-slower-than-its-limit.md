@@ -15,3 +15,4 @@ The first write that is quick ends that. Holes in a stream whose writes have fai
 **Cost.** While the disk is behind, a batch ships before it is durable. Real damage in such a stream counts as `agent_crashed` too.
 
 **Tests.** `a_disk_whose_every_write_is_overdue_still_gets_the_backlog`, `batches_that_never_reached_the_disk_are_not_taken_for_damaged` and `a_source_in_haste_does_not_wait_for_the_disk_which_gets_its_batches_all_the_same`.
+Written with the fix, and not run without it. Only the scripts showed the fault.
