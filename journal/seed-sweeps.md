@@ -1,6 +1,6 @@
 # Sweeps of new seeds
 
-The aim was 5,000. A busy machine gave about 1,100, over four versions of the code.
+The aim was 5,000 on one version of the code. A busy machine gave those below.
 
 | Code | Plain | Troubled agents | Ordeals | Failed |
 | --- | --- | --- | --- | --- |
@@ -9,6 +9,8 @@ The aim was 5,000. A busy machine gave about 1,100, over four versions of the co
 | About `4ffb349` | 111 from 610,000 | 98 from 3,100,000 | | 3,100,034 and 3,100,080 |
 | Just before `f654eb2` | | 51 from 3,200,000 | | None |
 | `f654eb2` | 43 from 620,000 | 194 from 3,300,000 | 48 from 10,001,000 | 3,300,018, 3,300,050, 3,300,106, 3,300,138 and 10,001,015 |
+| `5ea3ba6` | 30 from 100,000 | 400 from 1,100,000 | 200 from 10,100,000 | 10,100,011 and 10,100,093 |
+| `94fd5bf` | 300 from 200,000, and 700 from 300,000 | 300 from 1,200,000, and 700 from 1,300,000 | 100 from 10,200,000 | 1,200,039 and 1,300,575 |
 
 | Seed | Cause | State |
 | --- | --- | --- |
@@ -24,6 +26,8 @@ The aim was 5,000. A busy machine gave about 1,100, over four versions of the co
 | 1,100,029 and 1,100,216 | [A stale call moved clocks](bugs/stale-call-moves-clocks.md) | Mended |
 | 1,100,258 | [Two views parted a call](bugs/views-part-a-call.md) | Mended |
 | 1,100,083 | [A span of either clock](bugs/stale-call-moves-clocks.md) | Mended |
+| 1,200,039 | [An undated backlog](bugs/late-agent-with-a-fast-clock-shows-as-prompt.md) | Mended |
+| 1,300,575 | [Not traced](bugs/complete-without-its-call-after-hand-overs.md) | Open |
 
 Seeds that strike nodes print untrue reasons, and do not fail by them. 620,023 and 3,300,169 were such.
 

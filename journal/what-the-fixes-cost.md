@@ -59,6 +59,20 @@ No miss was a late trace. All were marked `agent_dropped`, but for three `calls_
 
 It now keeps about five of 32 cores busy, where it kept nine.
 
+## The later fixes
+
+`5ea3ba6` against `b982db9`, on `production` by the same method. All six runs passed. The ranges overlap, but for memory. Catching up, which now gives memory back sooner, was not timed.
+
+| | Before | After |
+| --- | --- | --- |
+| Thousands of spans per CPU second | 33.3 (33.1–35.7) | 32.3 (30.5–33.8) |
+| Time to final, p50, s | 0.67 (0.66–0.68) | 0.69 (0.68–0.73) |
+| Time to final, p99, s | 3.64 (2.80–4.05) | 3.15 (3.08–4.68) |
+| Longest acknowledgement, s | 1.50 (1.44–1.58) | 1.76 (1.57–1.94) |
+| Requests complete in time, % | 99.20 (99.15–99.21) | 99.24 (99.20–99.31) |
+| Links right, % | 96.09 (95.91–96.77) | 96.25 (96.11–96.73) |
+| Peak memory of a node, MiB | 1,492 (1,438–1,553) | 1,407 (1,392–1,409) |
+
 ## Installing and testing `216d3cc`
 
 | Command | Outcome |

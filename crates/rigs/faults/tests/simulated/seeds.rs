@@ -41,3 +41,10 @@ fn seeds_that_once_failed_pass_with_true_reasons() {
         assert!(verdict.is_clean() && verdict.untrue_reasons.0.is_empty(), "seed {seed}: {verdict}");
     }
 }
+
+/// An agent restarts under a stepped clock while the nodes are restarted and replaced.
+#[test]
+#[should_panic(expected = "a complete trace lacks a stored call")]
+fn known_issue_a_request_keeps_its_call_through_hand_overs_and_a_clocks_step() {
+    survive_all([1_300_575].into_iter());
+}
