@@ -10,7 +10,7 @@ The aim was 5,000 on one version of the code. A busy machine gave those below.
 | Just before `f654eb2` | | 51 from 3,200,000 | | None |
 | `f654eb2` | 43 from 620,000 | 194 from 3,300,000 | 48 from 10,001,000 | 3,300,018, 3,300,050, 3,300,106, 3,300,138 and 10,001,015 |
 | `5ea3ba6` | 30 from 100,000 | 400 from 1,100,000 | 200 from 10,100,000 | 10,100,011 and 10,100,093 |
-| `94fd5bf` | 300 from 200,000, and 700 from 300,000 | 300 from 1,200,000, and 700 from 1,300,000 | 100 from 10,200,000 | 1,200,039 and 1,300,575 |
+| `94fd5bf` | 300 from 200,000, and 700 from 300,000 | 300 from 1,200,000, 700 from 1,300,000 and 248 from 1,400,000 | 100 from 10,200,000, and 200 from 10,300,000 | 1,200,039, 1,300,575, 10,300,040, 10,300,089 and 10,300,136 |
 
 | Seed | Cause | State |
 | --- | --- | --- |
@@ -27,8 +27,8 @@ The aim was 5,000 on one version of the code. A busy machine gave those below.
 | 1,100,258 | [Two views parted a call](bugs/views-part-a-call.md) | Mended |
 | 1,100,083 | [A span of either clock](bugs/stale-call-moves-clocks.md) | Mended |
 | 1,200,039 | [An undated backlog](bugs/late-agent-with-a-fast-clock-shows-as-prompt.md) | Mended |
-| 1,300,575 | [Not traced](bugs/complete-without-its-call-after-hand-overs.md) | Open |
+| 1,300,575 and 10,300,089 | [Not traced](bugs/complete-without-its-call-after-hand-overs.md) | Open |
+| 10,300,040 | By its log, the ordeal's: the nodes that were left elected a leader, so the override was rightly refused, and the write-off that should follow it never came | The ordeal is unchanged, and the seed fails |
+| 10,300,136 | By its log, the ordeal's: the only node was lost for good under 2 s after a second had joined, and its traces were written off. The ordeal takes every blob to have two copies, and does not wait for them | The same |
 
-Seeds that strike nodes print untrue reasons, and do not fail by them. 620,023 and 3,300,169 were such.
-
-The ordeals found no fault in the cluster or the ledger.
+Seeds that strike nodes print untrue reasons, and do not fail by them. 620,023 and 3,300,169 were such. About 2% of the runs on `94fd5bf` printed one.

@@ -48,3 +48,10 @@ fn seeds_that_once_failed_pass_with_true_reasons() {
 fn known_issue_a_request_keeps_its_call_through_hand_overs_and_a_clocks_step() {
     survive_all([1_300_575].into_iter());
 }
+
+/// A call through a virtual IP, seconds before its one-node cluster grows and is restored.
+#[test]
+#[should_panic(expected = "a complete trace lacks a stored caller")]
+fn known_issue_a_callee_keeps_its_caller_through_growth_and_a_restore() {
+    survive_all([10_300_089].into_iter());
+}
