@@ -22,7 +22,7 @@ own (`ledger/branches.rs`). Older numbers with early cuts are noted as a run, an
 The seeded test found that two copies with equal counts change places between their branches, which left spans in flight for good. While they run side by side, only a report that brings a new batch is believed. It also found batches stored twice when
 such copies took each other's branch, so the one whose last cut is nearest is preferred, and spans uncounted when the first copy used up the run of a second.
 
-**Cost.** About 300 bytes for each running host in a checkpoint. What was in flight at an old snapshot is counted though it may be stored. What was in flight at a revert is `spool_lost` a minute later, not at once.
+**Cost.** About 300 bytes for each running host in a checkpoint. What was in flight at an old snapshot is counted though it may be stored (`known_issue_no_span_of_a_copy_is_both_stored_and_counted`), and in 3 of the test's 400 seeds so is a shipment that a paused node held. What was in flight at a revert is `spool_lost` a minute later, not at once.
 
 **Left.** An agent that restarts between the revert and its first answer ships those batches in an ended stream, just as an old copy of its disk ships repeats. They are not counted:
 `known_issue_they_are_counted_too_if_the_agent_restarts_before_that_answer`. A checkpoint that is written off takes the branches with it.

@@ -170,6 +170,23 @@ impl Agent {
 
 #[test]
 fn copies_with_lost_answers_and_held_up_shipments_have_each_span_stored_once_or_counted() {
+    let beyond_flight = overcounts().into_iter().filter(|(_, over, in_flight)| over > in_flight);
+    assert_eq!(
+        Vec::from_iter(beyond_flight.map(|(seed, ..)| seed)),
+        [47, 75, 103],
+        "only these count held-up shipments too"
+    );
+}
+
+#[test]
+#[should_panic(expected = "stored spans are counted as lost")]
+fn known_issue_no_span_of_a_copy_is_both_stored_and_counted() {
+    assert!(overcounts().iter().all(|&(_, over, _)| over == 0), "stored spans are counted as lost");
+}
+
+/// By seed: how many more spans are counted than were made, and how many the copies had in flight at the snapshot.
+fn overcounts() -> Vec<(u64, u64, u64)> {
+    let mut overcounts = Vec::new();
     for seed in 0..400 {
         let (mut random, mut books) = (SmallRng::seed_from_u64(seed), Books::of_all());
         let (mut agents, mut snapshot, mut held) = (vec![Agent::default()], Agent::default(), Vec::new());
@@ -211,5 +228,7 @@ fn copies_with_lost_answers_and_held_up_shipments_have_each_span_stored_once_or_
         let doubted = copies * on_their_way;
         assert!((made..=made + doubted).contains(&ledger.captured), "seed {seed}: {made} {ledger:?}");
         assert!(ledger.in_flight == 0 && (age > 3 || ledger.stored == made), "seed {seed}: {made} {ledger:?}");
+        overcounts.push((seed, ledger.captured - made, copies * snapshot.report.in_flight));
     }
+    overcounts
 }
