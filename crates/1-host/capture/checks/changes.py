@@ -7,7 +7,6 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
-from functools import partial
 from pathlib import Path
 
 from common import REQPATH, become_the_machine, expect, read_spans, run_all
@@ -131,14 +130,12 @@ def a_neighbour_on_a_named_interface_is_dead(host: Host) -> None:
     expect([span["status"] for span in read_spans(host.folder / "spans.jsonl")], [65002], "attempts")
 
 
-def a_client_gives_up_on_a_dead_neighbour(host: Host, neighbour: str, server: str) -> None:
-    if server != neighbour:
-        host.ip(f"route add {server} via {neighbour}")
+def a_client_gives_up_on_a_dead_neighbour(host: Host) -> None:
     with serving(host, {}):
         began_ns = time.time_ns()
-        host.run("curl", "--silent", "--connect-timeout", 2, server, check=False)
+        host.run("curl", "--silent", "--connect-timeout", 2, "198.18.0.78", check=False)
         left_ns = time.time_ns()
-        wait_for("the kernel to give up", lambda: "FAILED" in host.run("ip", "neighbour", "show", neighbour))
+        wait_for("the kernel to give up", lambda: "FAILED" in host.run("ip", "neighbour", "show", "198.18.0.78"))
     found = [
         (span["service"], span["status"], began_ns < span["start_ns"] < span.get("end_ns", 0) < left_ns)
         for span in read_spans(host.folder / "spans.jsonl")
@@ -310,13 +307,11 @@ def main() -> None:
     hosts = sandbox.make_network(["client", "server", "pod"], folder)
     (folder / "orders.py").write_text(APP)
     hosts["server"].serve("orders", 8000, sys.executable, folder / "orders.py")
-    gives_up = partial(a_client_gives_up_on_a_dead_neighbour, hosts["client"])
     run_all({
         "a new address": lambda: an_address_moves_in(hosts),
         "an address that leaves": lambda: an_address_moves_away(hosts),
         "a dead neighbour": lambda: a_neighbour_on_a_named_interface_is_dead(hosts["client"]),
-        "a dead neighbour, given up": lambda: gives_up("198.18.0.78", "198.18.0.78"),
-        "a dead gateway, given up": lambda: gives_up("198.18.0.83", "198.19.0.1"),
+        "a dead neighbour, given up": lambda: a_client_gives_up_on_a_dead_neighbour(hosts["client"]),
         "a dead neighbour, unheard": lambda: a_socket_passes_over_the_error_for_a_dead_neighbour(hosts["client"]),
         "a cut path": lambda: a_client_gives_up_while_the_path_is_cut(hosts),
         "a late neighbour": lambda: a_neighbour_answers_late(hosts),

@@ -19,6 +19,8 @@ const NEW_SHARE_MAX: f64 = 0.1;
 /// A route under a new name takes as long as it did, within this factor. One that was busy already is held to less.
 const RENAMED_FACTOR_MAX: f64 = 2.0;
 const MERGED_FACTOR_MAX: f64 = 1.3;
+/// A like name that answers faster than this does none of the work, as a static page or a redirect.
+const SPEEDUP_MAX: f64 = 10.0;
 
 fn is_within(factor: f64, [one, other]: [f64; 2]) -> bool {
     one <= factor * other && other <= factor * one
@@ -38,7 +40,8 @@ impl Comparison<'_> {
         let (count, expected) = self.served(heir);
         let usually = self.quiet_rate(|step| heir.steps[step].served().0) * self.now.sum(&self.timeline.seconds);
         let means_ns = [heir.over(self.now), route.over(self.before)].map(|figures| figures.served().1);
-        let is_same_name = is_same_resource(heir.method, route.method);
+        let is_credible = (1.0 / SPEEDUP_MAX..=RENAMED_FACTOR_MAX).contains(&(means_ns[0] / means_ns[1]));
+        let is_same_name = is_credible && is_same_resource(heir.method, route.method);
         let is_alike = match (verb(route.method), verb(heir.method)) {
             // All routes become one as an entry turns to TLS.
             _ if is_web(heir.method) != is_web(route.method) => true,

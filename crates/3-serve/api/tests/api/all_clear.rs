@@ -271,6 +271,10 @@ async fn a_route_that_lives_on_under_a_new_version_or_verb_is_calm() {
     for (from, to) in [("POST /orders", "GET /orders"), ("GET /orders/{id}", "GET /orders")] {
         assert_ne!(moved(from, to, 3).await, "Calm", "{to}");
     }
+    // A page that does none of the work, and a version that is far slower.
+    for ms in [1, 100] {
+        assert_ne!(moved("GET /api/search", "GET /search", ms).await, "Calm", "{ms} ms");
+    }
     // The other verb was in use, so this is no new name.
     let retried = incident(|broken, _| {
         [hop("web", if broken { "POST /cart" } else { "PUT /cart" }, 5), hop("web", "POST /cart", 5)]
