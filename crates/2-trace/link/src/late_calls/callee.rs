@@ -83,7 +83,10 @@ impl Callee {
                 let followed = self.followed(responses, start_ns);
                 let clear = followed.first().filter(|(_, odds)| *odds >= CLEAR_ODDS);
                 match clear {
-                    Some((response, _)) => self.waiters.note_following(start_ns - response.at_ns, calls_each),
+                    Some((response, _)) => {
+                        self.waiters.note_following(start_ns - response.at_ns, calls_each);
+                        self.waiters.note_followed(&busy, response.at_ns, calls_each);
+                    }
                     None => self.waiters.note_other(&busy, start_ns, calls_each),
                 }
             }
@@ -142,7 +145,7 @@ impl Callee {
     pub fn causes<'a>(&self, responses: &'a VecDeque<Response>, start_ns: i64) -> Vec<(&'a Response, f32)> {
         let mut causes = self.followed(responses, start_ns);
         let total = self.background_share() + causes.iter().map(|cause| cause.1).sum::<f32>();
-        let own_share = 1.0 - self.waiters.share(WAITING_PRIOR + self.background_share());
+        let own_share = 1.0 - self.waiters.share(WAITING_PRIOR + self.background_share() * self.waiters.may_wait());
         causes.iter_mut().for_each(|cause| cause.1 *= own_share / total);
         causes
     }

@@ -2,7 +2,8 @@
 //!
 //! A job that needs a lock or a thread of the requests calls just after a response, as a late call does. But waiting only moves
 //! its calls, so as many are missing from the time in which those requests were open. The rate of the class while none is open
-//! says how many that is. A process that is never idle cannot show it, and its links stay in doubt.
+//! says how many that is. A process that is never idle cannot show it, and its links stay in doubt. But a job that also calls
+//! while as many requests are open as at those responses is no likelier to wait than if there were no such job.
 
 use std::ops::Range;
 
@@ -10,26 +11,35 @@ use crate::belief::Share;
 
 /// How many calls of an idle process the assumed share of waiters counts as.
 const PRIOR_CALLS: f32 = 2.0;
+/// A job that waits for nothing makes at least this share of its calls under the load at which its class follows responses.
+const FREE_SHARE_MIN: f32 = 0.15;
+/// How many of a job's calls it takes to half believe that.
+const FREE_CALLS_HALF: f32 = 10.0;
 
-/// The times at which some request was open, the latest first.
 #[derive(Default)]
-pub struct Busy(Vec<Range<i64>>);
+pub struct Busy {
+    requests: Vec<Range<i64>>,
+    /// The times at which any was open, the latest first.
+    spells: Vec<Range<i64>>,
+}
 
 impl Busy {
     /// Requests come in the order of their ends, the latest first.
     pub fn add(&mut self, request_ns: Range<i64>) {
-        match self.0.last_mut() {
+        self.requests.push(request_ns.clone());
+        match self.spells.last_mut() {
             Some(last) if request_ns.end >= last.start => last.start = last.start.min(request_ns.start),
-            _ => self.0.push(request_ns),
+            _ => self.spells.push(request_ns),
         }
     }
 
-    fn contains(&self, at_ns: i64) -> bool {
-        self.0.iter().any(|spell| spell.contains(&at_ns))
+    /// How many requests were open.
+    fn load(&self, at_ns: i64) -> f32 {
+        self.requests.iter().filter(|request| request.contains(&at_ns)).count() as f32
     }
 
     fn time_within(&self, times_ns: &Range<i64>) -> i64 {
-        self.0.iter().map(|spell| (spell.end.min(times_ns.end) - spell.start.max(times_ns.start)).max(0)).sum()
+        self.spells.iter().map(|spell| (spell.end.min(times_ns.end) - spell.start.max(times_ns.start)).max(0)).sum()
     }
 }
 
@@ -45,6 +55,10 @@ pub struct Waiters {
     /// Of the other calls: those that began while a request was open. A job may work for a while before it calls, so they are
     /// also counted by the time one lag earlier.
     others: [Share; 2],
+    /// For each response that was followed: the load that it ended.
+    load: Share,
+    /// Of the other calls, by the same two times: those that began under at least that load.
+    loaded: [Share; 2],
 }
 
 impl Waiters {
@@ -58,16 +72,31 @@ impl Waiters {
         (self.following, self.lags_ns) = (self.following + weight, self.lags_ns + weight * lag_ns as f32);
     }
 
+    pub fn note_followed(&mut self, busy: &Busy, response_ns: i64, weight: f32) {
+        self.load.add(weight, weight * busy.load(response_ns - 1));
+    }
+
     pub fn note_other(&mut self, busy: &Busy, start_ns: i64, weight: f32) {
         let lag_ns = (self.lags_ns / self.following.max(f32::MIN_POSITIVE)) as i64;
-        for (others, at_ns) in self.others.iter_mut().zip([start_ns, start_ns - lag_ns]) {
-            others.add(weight, if busy.contains(at_ns) { weight } else { 0.0 });
+        let followed_load = (self.load.all > 0.0).then(|| (self.load.part / self.load.all).round().max(1.0));
+        for (side, load) in [start_ns, start_ns - lag_ns].map(|at_ns| busy.load(at_ns)).into_iter().enumerate() {
+            self.others[side].add(weight, weight * f32::from(load > 0.0));
+            if let Some(followed_load) = followed_load {
+                self.loaded[side].add(weight, weight * f32::from(load >= followed_load));
+            }
         }
     }
 
     pub fn fade(&mut self, kept: f32) {
-        self.others.iter_mut().chain([&mut self.busy]).for_each(|share| share.fade(kept));
+        let shares = self.others.iter_mut().chain(&mut self.loaded).chain([&mut self.busy, &mut self.load]);
+        shares.for_each(|share| share.fade(kept));
         [&mut self.responses, &mut self.following, &mut self.lags_ns].into_iter().for_each(|count| *count *= kept);
+    }
+
+    /// From 0 to 1: how far the class's background work may be of a kind that waits.
+    pub fn may_wait(&self) -> f32 {
+        let loaded = self.loaded.map(|calls| calls.leaning_on(0.0, FREE_CALLS_HALF));
+        (1.0 - loaded[0].min(loaded[1]) / FREE_SHARE_MIN).max(0.0)
     }
 
     /// Of the calls that follow a response: those that only waited for it. `assumed` holds if few responses have a call.
@@ -78,7 +107,10 @@ impl Waiters {
         // Both counts are of idle calls: those beyond the busy time's rate, and those that there would be if all had waited.
         let surplus = |others: Share| others.all - others.part - idle_per_busy * others.part;
         let part = surplus(self.others[0]).max(surplus(self.others[1])).max(0.0);
-        let idle_calls = Share { all: idle_per_busy * self.following, part };
+        let mut idle_calls = Share { all: idle_per_busy * self.following, part };
+        // A job that calls all the time adds noise to the surplus, which then shows less.
+        let noise = idle_per_busy * (1.0 + idle_per_busy) * self.others[0].part.min(self.others[1].part);
+        idle_calls.fade((idle_calls.all + 1.0) / (idle_calls.all + 1.0 + noise));
         idle_calls.leaning_on(unfollowed * assumed, PRIOR_CALLS).min(1.0)
     }
 }

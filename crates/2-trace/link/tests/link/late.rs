@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use rand::Rng;
+use reqpath_records::Span;
 
 use crate::process::{EPOCH_NS, Outcome, Process, assert_at_least, ms};
 
@@ -174,23 +175,51 @@ fn known_issue_a_job_that_always_waits_and_then_calls_at_once_is_in_no_sure_link
     assert!(percent_adopted(&process, &process.link(), 0.9) < 10.0, "surely adopted");
 }
 
-#[test]
-fn late_calls_of_only_some_requests_are_sure_beside_a_job_that_waits_for_nothing() {
-    let mut process = Process::new(4);
-    process.serve("POST /order", 4.0, 0.0..200.0, |handler| {
-        handler.call("store", 88.0);
-        if handler.chance(0.3) {
+/// This share of the requests sends a late call. A job that waits for nothing makes so many calls of the same class.
+fn with_late_calls_beside_a_job(seed: u64, per_second: f64, store_ms: f64, share: f64, jobs: usize) -> Process {
+    let mut process = Process::new(seed);
+    process.serve("POST /order", per_second, 0.0..200.0, |handler| {
+        handler.call("store", store_ms);
+        if handler.chance(share) {
             let lag_ns = ms(handler.process.rng.random_range(3.0..4.0));
             handler.send_at(handler.now_ns + lag_ns, "audit", 5.0);
         }
     });
-    for _ in 0..40 {
+    for _ in 0..jobs {
         let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..2e5));
         process.background("audit", at_ns);
     }
+    process
+}
+
+#[test]
+fn late_calls_of_only_some_requests_are_sure_beside_a_job_that_waits_for_nothing() {
+    let process = with_late_calls_beside_a_job(4, 4.0, 88.0, 0.3, 40);
     let outcome = process.link();
     assert_at_least(outcome.percent_right_during(60.0..200.0), 97.0);
     assert_at_least(outcome.percent_sure_from(60.0), 90.0);
+}
+
+/// Of those from second 100 on.
+fn percent_of_late_calls_linked(process: &Process) -> f64 {
+    let is_late = |call: &Span| call.method.as_str() == "audit" && process.truth[&call.id].is_some();
+    process.link().percent_right(|call| is_late(call) && call.start_ns > EPOCH_NS + ms(1e5))
+}
+
+#[test]
+fn late_calls_of_a_method_that_is_never_idle_are_linked_beside_a_busy_job() {
+    for (seed, share, jobs) in [(0, 0.05, 200), (1, 0.2, 600)] {
+        let process = with_late_calls_beside_a_job(seed, 20.0, 500.0, share, jobs);
+        assert_at_least(percent_of_late_calls_linked(&process), 90.0);
+        assert!(percent_adopted(&process, &process.link(), 0.9) < 1.0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "is below 90%")]
+fn known_issue_rare_late_calls_are_linked_beside_a_job_that_calls_far_more_often() {
+    let percent = |seed| percent_of_late_calls_linked(&with_late_calls_beside_a_job(seed, 4.0, 88.0, 0.05, 600));
+    assert_at_least((0..4).map(percent).sum::<f64>() / 4.0, 90.0);
 }
 
 /// A third of the customers give up. The handler goes on, or is cancelled.
