@@ -14,9 +14,15 @@ If no process holds it, and it is in `FIN_WAIT1` with data unacknowledged, the c
 **Tried.** On paper, the socket's mere absence, as for an attempt to connect. That would fail a call whose answer and FIN the
 ring had dropped. A socket with the request still in it proves that no answer came.
 
+**A fault of that fix.** Another independent tester (a model) posted 30 kB and closed unanswered over a round trip of 300 ms, and 17 of 20
+served calls failed. Their bytes were only on their way. Now the socket must also have timed out since its last acknowledgement
+(`idiag_retrans` in the kernel's `inet_diag.c`, which counts unanswered probes too). A FIN that hides behind a timeout always has that.
+A client that only shuts its sending half still holds its socket, and never met the rule. One that closes without waiting for its answer,
+and whose request then times out, has given up for all that the agent can tell.
+
 **Cost.** One look-up for each such call four times a second, within the budget for waiting clients.
 
-**Test.** "a cut path" in `capture/checks/changes.py`, which was seen to fail without the fix.
+**Test.** "a cut path" in `capture/checks/changes.py`, and "a long path". Each was seen to fail without its fix.
 
 **Left.** The socket cannot be seen in a file, behind the host's own NAT, or in a container unless it has workers and the agent
 has `CAP_SYS_ADMIN`. A gRPC client keeps it open, and its reset of the stream waits as a FIN does. Up to the answer the packets are

@@ -38,6 +38,17 @@ if "has-helper" in sys.argv:
     subprocess.Popen(["curl", "--silent", "127.0.0.1:%d" % deaf.getsockname()[1]], close_fds=False)
 server.serve_forever()
 """
+SINK = """
+import socket
+client, _ = socket.create_server(("", 8001)).accept()
+client.makefile("rb").read()
+client.sendall(b"HTTP/1.1 204 No Content\\r\\n\\r\\n")
+"""
+POST_AND_LEAVE = """
+import socket
+with socket.create_connection(("server", 8001)) as server:
+    server.sendall(b"POST /events HTTP/1.1\\r\\nContent-Length: 8000\\r\\n\\r\\n" + b"a" * 8000)
+"""
 SLOW_SYNC = """
 #include <unistd.h>
 int fsync(int file) { return usleep(600000); }
@@ -173,6 +184,22 @@ def a_client_gives_up_while_the_path_is_cut(hosts: dict[str, Host]) -> None:
     expect(
         found, {("GET /orders", True, True), ("GET /items", False, False)}, "failed, and ended before the first left"
     )
+
+
+def a_client_posts_and_leaves_over_a_long_path(hosts: dict[str, Host]) -> None:
+    """Its FIN waits behind its request, whose acknowledgement is late but not overdue."""
+    client, server, spans = hosts["client"], hosts["server"], hosts["client"].folder / "spans.jsonl"
+    client.ip("route add 198.18.0.2 dev eth0 rto_min 5s initcwnd 2")
+    held = "tcp sport 8001 tcp flags & syn == 0 drop"
+    server.run("nft", f"table ip far {{ chain output {{ type filter hook output priority 0; {held}; }}; }}")
+    server.serve("sink", 8001, sys.executable, "-c", SINK)
+    with serving(client, {}):
+        client.run(sys.executable, "-c", POST_AND_LEAVE)
+        time.sleep(1.5)
+        server.run("nft", "delete table ip far")
+        wait_for("a span", spans.read_text)
+    client.ip("route delete 198.18.0.2")
+    expect([(span["method"], span["status"]) for span in read_spans(spans)], [("POST /events", 204)], "calls")
 
 
 def a_containers_neighbour_is_dead(hosts: dict[str, Host]) -> None:
@@ -314,6 +341,7 @@ def main() -> None:
         "a dead neighbour, given up": lambda: a_client_gives_up_on_a_dead_neighbour(hosts["client"]),
         "a dead neighbour, unheard": lambda: a_socket_passes_over_the_error_for_a_dead_neighbour(hosts["client"]),
         "a cut path": lambda: a_client_gives_up_while_the_path_is_cut(hosts),
+        "a long path": lambda: a_client_posts_and_leaves_over_a_long_path(hosts),
         "a late neighbour": lambda: a_neighbour_answers_late(hosts),
         "a late neighbour, behind translation": lambda: a_neighbour_answers_late_behind_translation(hosts),
         "an interface made again": lambda: an_interface_is_made_again(hosts),

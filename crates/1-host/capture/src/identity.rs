@@ -46,7 +46,7 @@ pub(crate) trait Identity {
         None
     }
 
-    /// Whether the client's socket is known to have been closed while it still held bytes that were not acknowledged.
+    /// Whether the client's socket is known to have been closed while it still held bytes that had timed out.
     fn has_left_unheard(&mut self, _pair: Pair) -> bool {
         false
     }

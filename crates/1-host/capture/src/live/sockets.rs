@@ -98,11 +98,13 @@ impl Sockets {
         }
     }
 
-    /// Whether its process has closed it, and more than its FIN has yet to be acknowledged.
+    /// Whether its process has closed it, and the kernel has waited in vain for more than its FIN to be acknowledged.
+    /// Bytes that are merely on their way prove nothing.
     pub fn is_left_unheard(&self, local: Endpoint, remote: Endpoint) -> bool {
         let is_so = |answer: &[u8]| {
             (answer[ANSWER_STATE], word(answer, ANSWER_INODE)) == (TCP_FIN_WAIT1, 0)
                 && word(answer, ANSWER_UNACKNOWLEDGED) > 1
+                && answer[ANSWER_REPEATS] > 0
         };
         self.ask(local, remote, is_so) == Some(true)
     }
