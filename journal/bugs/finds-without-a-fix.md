@@ -6,7 +6,5 @@ All are from independent testers (models). The causes come from reading.
 | --- | --- | --- |
 | A caller begins to answer its callee's usual 404 with 500, and 99% of traces name the callee at 0.5. The headline is right | What is usual is not learnt from requests that end in a 4xx | `01a738f` |
 | A scan or HAProxy's `ssl-hello-chk`, beside a dip in traffic, gives "Connections fail before they carry a request". A scan of 900 ports made 5,400 marks | The marks and the loss need not share their time or port | `a100894` |
-| A client posts 30 kB and closes unanswered over a round trip of 300 ms, and 17 of 20 served calls fail | Bytes that are not yet acknowledged are taken for a cut path, with no retransmission seen | `c066f6e` |
 | Java's TLS 1.3 request of exactly 2 bytes gives no span | It has the size of a padded goodbye | `bcd351b` |
-| Masqueraded calls between two containers on one bridge mark 100 of 100 traces `agent_dropped` | Bytes are counted as missed | It is in `5935a2f` |
 | After an override from a lagging node, a write-off counted fewer spans than it reported in 2 of about 18 runs | Perhaps the second `take_back` in `restore_sealed`. It could not be repeated at will | Unknown |

@@ -237,6 +237,8 @@ def containers_behind_a_virtual_address(hosts: dict[str, Host]) -> None:
 
     found = watch(machine, work)
     expect(found, Counter({"web-1 client GET /a": 3, "nginx-1 server GET /a": 3}), "spans")
+    summary = (machine.folder / f"agent-{machine.name}.log").read_text()
+    expect("missed_bytes" in summary, False, summary)
 
 
 def main() -> None:

@@ -46,8 +46,9 @@ pub(crate) struct Connection {
     pub active_ns: i64,
     /// When the last bytes that were read in order were seen.
     read_ns: i64,
-    /// A translated connection is seen twice. Each copy speaks only for the end that it is nearer to.
-    pub muted: [bool; 2],
+    /// A translated connection is seen twice or more. For each end, the copy that is nearer to it and speaks for it.
+    pub nearer: [Option<(Ends, Side)>; 2],
+    has_seen_fin: bool,
     /// The source and destination that the server's packets bear, if those are not `ends`.
     pub replies_seen_as: Option<[Endpoint; 2]>,
     /// When and how its attempt to connect seems to have failed, which holds unless the SYN is repeated or answered.
@@ -94,7 +95,8 @@ impl Connection {
             conversation: Conversation::new(client, ends, first.syn),
             active_ns: first.time_ns,
             read_ns: first.time_ns,
-            muted: [false; 2],
+            nearer: [None; 2],
+            has_seen_fin: false,
             replies_seen_as: None,
             failure: None,
             dialling_ns: None,
@@ -196,7 +198,8 @@ impl Connection {
     pub fn open_spans(&self) -> usize {
         let Some((owners, client, _)) = self.owners else { return 0 };
         let sides = [(owners.client, client), (owners.server, client.other())];
-        let sides = sides.iter().filter(|(owner, side)| owner.is_some() && !self.muted[*side as usize]).count();
+        let sides =
+            sides.iter().filter(|(owner, side)| owner.is_some() && self.nearer[*side as usize].is_none()).count();
         sides * self.conversation.open_calls().len()
     }
 
@@ -228,8 +231,14 @@ impl Connection {
                 self.owners.insert((owners, client, self.active_ns)).0
             }
         };
-        let client = owners.client.filter(|_| !self.muted[client_index]);
-        Owners { client, server: owners.server.filter(|_| !self.muted[server_index]), ..owners }
+        let client = owners.client.filter(|_| self.nearer[client_index].is_none());
+        Owners { client, server: owners.server.filter(|_| self.nearer[server_index].is_none()), ..owners }
+    }
+
+    /// Whether it gives the spans of this end.
+    pub fn speaks_for(&mut self, end: Side, identity: &mut dyn Identity) -> bool {
+        let owners = self.owners(identity);
+        if end == self.conversation.client() { owners.client.is_some() } else { owners.server.is_some() }
     }
 
     fn is_watched(&mut self, identity: &mut dyn Identity) -> bool {
@@ -302,6 +311,7 @@ impl Connection {
             return self.close(Ending::Reset(sender), harvest);
         }
         if segment.fin {
+            self.has_seen_fin = true;
             self.directions[from].end_at(seq.wrapping_add(segment.wire_bytes()));
         }
         self.tell_endings(&mut harvest.findings);
@@ -424,6 +434,12 @@ impl Connection {
         // One that is passed over is forgotten, so that it is joined afresh should it turn out to have an owner.
         let unowned = self.owners.is_some_and(|(owners, ..)| owners.client.or(owners.server).is_none());
         idle_ns < IDLE_NS_MAX && !(unowned && (idle_ns > UNOWNED_IDLE_NS_MAX || self.has_stale_owners(now_ns)))
+    }
+
+    /// A copy that speaks for nobody is not read, so its directions never come to their end.
+    pub fn is_spent_copy(&mut self, now_ns: i64, identity: &mut dyn Identity) -> bool {
+        let is_over = self.has_seen_fin && now_ns - self.active_ns > UNOWNED_IDLE_NS_MAX;
+        is_over && self.nearer != [None; 2] && !self.is_watched(identity)
     }
 
     fn has_stale_owners(&self, now_ns: i64) -> bool {

@@ -5,6 +5,7 @@
 
 mod closed;
 mod connection;
+mod copies;
 pub mod file;
 mod identity;
 #[cfg(target_os = "linux")]

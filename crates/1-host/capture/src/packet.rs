@@ -8,6 +8,9 @@ use crate::tunnel;
 const IPV6_HEADER_BYTES: usize = 40;
 const ICMP_HEADER_BYTES: usize = 8;
 const NESTED_TUNNELS_MAX: usize = 3;
+const COOKED_V2_PACKET_TYPE: usize = 10;
+/// Linux's `PACKET_OUTGOING`.
+pub(crate) const OUTGOING: u8 = 4;
 
 /// What stands before the IP header (see tcpdump's list of link-layer header types).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +28,8 @@ pub(crate) struct Packet<'a> {
     /// How many bytes the snap length cut off.
     pub cut_bytes: u32,
     pub interface: u32,
+    /// False if that is not known.
+    pub is_outgoing: bool,
     pub time_ns: i64,
 }
 
@@ -43,6 +48,7 @@ pub(crate) struct Segment<'a> {
     /// How much more payload there was.
     pub missing: u32,
     pub interface: u32,
+    pub is_outgoing: bool,
     pub time_ns: i64,
 }
 
@@ -101,6 +107,8 @@ impl<'a> Packet<'a> {
             payload: tcp.payload(),
             missing: missing.min(1 << 24),
             interface,
+            is_outgoing: self.is_outgoing
+                || (self.link == Link::CookedV2 && self.bytes.get(COOKED_V2_PACKET_TYPE) == Some(&OUTGOING)),
             time_ns: self.time_ns,
         })
     }

@@ -1,13 +1,12 @@
 //! All connections in view, within a fixed amount of memory, and the batches of their spans.
 
-use std::collections::hash_map::Entry;
-
 use foldhash::{HashMap, HashSet};
 use reqpath_records::{Batch, Breakdown, Endpoint, Kind, MILLISECOND_NS, Name, Span, SpanId};
 use reqpath_wire::{Call, Ending, Findings, Losses, Names, Side, UNDECIDED_NS_MAX};
 
 use crate::closed::{Closed, Numbers};
 use crate::connection::{Connection, Ends, Harvest, ends_and_sender};
+use crate::copies::{Sighting, Sightings};
 use crate::identity::{Identity, Owners};
 use crate::marks::Marks;
 use crate::packet::{Packet, Segment, Skipped};
@@ -39,8 +38,9 @@ pub(crate) struct Tracker<I> {
     rejected: Closed<70>,
     unsent: Unsent,
     memory_bytes: usize,
-    /// The sequence and acknowledgement numbers that began recent connections, and on which interface.
-    first_packets: HashMap<(u32, Option<u32>), (Ends, Side, u32)>,
+    /// The sequence and acknowledgement numbers that began recent connections.
+    first_packets: HashMap<(u32, Option<u32>), Sighting>,
+    sightings: Sightings,
     /// The source and destination of a server's packets, as seen and as its connection has them, where those differ.
     translated_replies: HashMap<[Endpoint; 2], [Endpoint; 2]>,
     harvest: Harvest,
@@ -75,6 +75,7 @@ impl<I: Identity> Tracker<I> {
             unsent: Unsent::default(),
             memory_bytes: 0,
             first_packets: HashMap::default(),
+            sightings: Sightings::default(),
             translated_replies: HashMap::default(),
             harvest: Harvest { findings: Findings::new(names), missed_bytes: 0, missed_since_ns: None },
             marks: Marks::default(),
@@ -162,7 +163,8 @@ impl<I: Identity> Tracker<I> {
     fn undo_translation(&mut self, segment: &mut Segment) {
         let seen = [segment.source, segment.destination];
         if let Some(ack) = segment.ack.filter(|_| segment.syn || segment.reset)
-            && let Some(&(ends, client, interface)) = self.first_packets.get(&(ack.wrapping_sub(1), None))
+            && let Some(&Sighting { ends, sender: client, interface, .. }) =
+                self.first_packets.get(&(ack.wrapping_sub(1), None))
             && interface == segment.interface
             && !self.connections.contains_key(&ends_and_sender(segment).0)
             && let Some(connection) = self.connections.get_mut(&ends).filter(|connection| connection.awaits(ack))
@@ -239,6 +241,7 @@ impl<I: Identity> Tracker<I> {
             }
             _ => return,
         };
+        self.sightings.add(segment, Sighting::new(segment, ends, sender));
         let multiplexed = self.harvest.findings.losses.multiplexed_connections;
         self.memory_bytes -= connection.memory_bytes();
         self.open_spans -= connection.open_spans();
@@ -294,18 +297,40 @@ impl<I: Identity> Tracker<I> {
         if self.first_packets.len() >= FIRST_PACKETS_MAX {
             self.first_packets.clear();
         }
-        // Address translation keeps a packet's numbers, and the copy that is seen first is the nearer to its sender.
-        let earlier = self.first_packets.insert((first.seq, first.ack), (ends, sender, first.interface));
-        if let Some((twin_ends, twin_sender, _)) = earlier.filter(|(_, _, interface)| *interface != first.interface)
-            && let Entry::Occupied(mut twin) = self.connections.entry(twin_ends)
+        let earlier = self.first_packets.insert((first.seq, first.ack), Sighting::new(first, ends, sender));
+        let [for_sender, for_receiver] = if let Some(earlier) = earlier.filter(|it| it.is_elsewhere(first))
+            && let Some(twin) = self.connections.get(&earlier.ends)
         {
-            self.open_spans -= twin.get().open_spans();
-            twin.get_mut().muted[twin_sender.other() as usize] = true;
-            self.open_spans += twin.get().open_spans();
-            connection.muted[sender as usize] = true;
-        }
+            // Of copies that begin together, the first is the nearest to the sender, and the last to the receiver.
+            let foremost = twin.nearer[earlier.sender as usize].unwrap_or((earlier.ends, earlier.sender));
+            let beyond = twin.nearer[earlier.sender.other() as usize];
+            for (copy, its_sender) in [foremost, (earlier.ends, earlier.sender)] {
+                if let Some(copy) = self.connections.get_mut(&copy) {
+                    self.open_spans -= copy.open_spans();
+                    copy.nearer[its_sender.other() as usize] = beyond.or(Some((ends, sender.other())));
+                    self.open_spans += copy.open_spans();
+                }
+            }
+            [Some(foremost), beyond]
+        } else if let Some(earlier) = self.sightings.earlier_copy(first) {
+            // One that begins later may show one direction only, as a bridge does of a masqueraded connection.
+            [earlier.sender, earlier.sender.other()].map(|end| self.speaker(earlier.ends, end))
+        } else {
+            [None; 2]
+        };
+        (connection.nearer[sender as usize], connection.nearer[sender.other() as usize]) = (for_sender, for_receiver);
         self.memory_bytes += connection.memory_bytes();
         self.connections.insert(ends, connection);
+    }
+
+    /// The copy that gives the spans of a connection's end.
+    fn speaker(&mut self, ends: Ends, end: Side) -> Option<(Ends, Side)> {
+        let (ends, end) = self.connections.get(&ends)?.nearer[end as usize].unwrap_or((ends, end));
+        let connection = self.connections.get_mut(&ends)?;
+        self.open_spans -= connection.open_spans();
+        let speaks = connection.speaks_for(end, &mut self.identity);
+        self.open_spans += connection.open_spans();
+        speaks.then_some((ends, end))
     }
 
     /// Says whether a call was open on it.
@@ -360,7 +385,7 @@ impl<I: Identity> Tracker<I> {
             let is_kept = connection.tick(now_ns, &mut self.harvest);
             collect(connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.waiting);
             self.memory_bytes += connection.memory_bytes();
-            if !is_kept || connection.is_closed() {
+            if !is_kept || connection.is_closed() || connection.is_spent_copy(now_ns, &mut self.identity) {
                 ended.push(connection.ends);
                 continue;
             }
@@ -377,7 +402,7 @@ impl<I: Identity> Tracker<I> {
         }
         self.open_spans = self.connections.values().map(|connection| connection.open_spans()).sum();
         ended.into_iter().for_each(|ends| _ = self.remove(ends));
-        self.first_packets.retain(|_, (ends, ..)| self.connections.get(ends).is_some_and(|it| !it.has_opened()));
+        self.first_packets.retain(|_, seen| self.connections.get(&seen.ends).is_some_and(|it| !it.has_opened()));
         self.marks.forget_old(now_ns);
         self.closed.forget_old(now_ns);
         self.rejected.forget_old(now_ns);
@@ -507,6 +532,28 @@ mod tests {
         tracker.handle_segment(&Segment { source: Endpoint::new(source.into(), 40_000), seq: 7, ..attempt.syn() });
         tracker.see_unsent(&attempt, SECOND_NS);
         (2..200).map(|second| tracker.cut(second * SECOND_NS).batch.spans.len()).sum()
+    }
+
+    /// As the copy of a container's call that leaves under its host's address.
+    #[test]
+    fn a_copy_that_speaks_for_nobody_does_not_outlive_its_connection() {
+        let options = Options::new("host".into());
+        let mut tracker = Tracker::new(&options, Clients, Names::new(&options.rules.routes()), 0);
+        for (interface, address) in [(1, [172, 17, 0, 2]), (2, [10, 0, 0, 1])] {
+            let (client, server) = (Endpoint::new(address.into(), 40_000), Endpoint::new([10, 0, 0, 9].into(), 80));
+            let syn = Segment { interface, ..Attempt { client, server, inode: 1, since_ns: SECOND_NS }.syn() };
+            tracker.handle_segment(&syn);
+        }
+        for [first, second] in Vec::from_iter(tracker.connections.keys().copied()) {
+            let (client, server) = if first.port == 80 { (second, first) } else { (first, second) };
+            let syn = Attempt { client, server, inode: 1, since_ns: SECOND_NS }.syn();
+            let back = Segment { source: server, destination: client, seq: 50, ack: Some(2), ..syn };
+            tracker.handle_segment(&back);
+            tracker.handle_segment(&Segment { seq: 2, ack: Some(51), syn: false, fin: true, payload: b"hi", ..syn });
+            tracker.handle_segment(&Segment { seq: 51, ack: Some(5), syn: false, fin: true, ..back });
+        }
+        tracker.cut(5 * SECOND_NS);
+        assert_eq!(tracker.connections.len(), 0);
     }
 
     #[test]

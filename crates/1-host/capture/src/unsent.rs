@@ -33,6 +33,7 @@ impl Attempt {
             payload: &[],
             missing: 0,
             interface: 0,
+            is_outgoing: false,
             time_ns: self.since_ns,
         }
     }

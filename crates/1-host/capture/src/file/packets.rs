@@ -139,7 +139,7 @@ impl<Sink: FnMut(Item) -> Result<()>> Reader<'_, Sink> {
         };
         self.read_any = true;
         let cut_bytes = wire_bytes.saturating_sub(bytes.len() as u32);
-        (self.sink)(Item::Packet(Packet { link, bytes, cut_bytes, interface, time_ns }))
+        (self.sink)(Item::Packet(Packet { link, bytes, cut_bytes, interface, is_outgoing: false, time_ns }))
     }
 
     /// A recorder that is killed leaves half a packet, and all before it is good.

@@ -130,7 +130,8 @@ impl HostOwners {
 fn next_handshake(mut socket: &Socket) -> Option<Pair> {
     let mut bytes = [0; 256];
     let length = socket.read(&mut bytes).ok()?;
-    let packet = Packet { link: Link::Raw, bytes: &bytes[..length], cut_bytes: 0, interface: 0, time_ns: 0 };
+    let packet =
+        Packet { link: Link::Raw, bytes: &bytes[..length], cut_bytes: 0, interface: 0, is_outgoing: false, time_ns: 0 };
     let syn = packet.segment().ok()?;
     Some(match syn.ack {
         None => Pair { client: syn.source, server: syn.destination, syn_seq: Some(syn.seq) },

@@ -12,7 +12,7 @@ use nix::poll::{PollFd, PollFlags, poll};
 use reqpath_records::SECOND_NS;
 use socket2::{Domain, SockFilter, Socket, Type};
 
-use crate::packet::{Link, Packet};
+use crate::packet::{Link, OUTGOING, Packet};
 
 /// Holds a few of the largest segments that offload makes.
 const BLOCK_BYTES: usize = 256 << 10;
@@ -117,6 +117,7 @@ fn packet_at(frame: &[u8]) -> Packet<'_> {
         bytes: &frame[start..start + captured as usize],
         cut_bytes: sent.saturating_sub(captured),
         interface: field(PACKET_ADDRESS + offset_of!(sockaddr_ll, sll_ifindex)),
+        is_outgoing: frame[PACKET_ADDRESS + offset_of!(sockaddr_ll, sll_pkttype)] == OUTGOING,
         time_ns: seconds * SECOND_NS + i64::from(field(offset_of!(tpacket3_hdr, tp_nsec))),
     }
 }
