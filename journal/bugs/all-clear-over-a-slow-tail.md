@@ -14,6 +14,6 @@
   | the same with 50 s of history | 6, 0 | 3, 0 |
 
 - **Cost:** one more roll-up query while an entry has had a pause. Ten healthy routes with heavy tails, rare slow answers, hiccups or a pause every 200 s were `calm` in 540 looks of 540.
-- **Left:** stalls that are fewer than four or lie within 20 s, as in the runs above that stayed `calm`. They cannot be told from chance, or from one pause. `known_issue_three_separate_stalls_get_no_all_clear` is expected to fail.
+- **Left:** stalls that are fewer than four or lie within 20 s, as in the runs above that stayed `calm`. [A later fix](first-stalls-keep-the-all-clear.md) took most of those, and replaced the second read.
 - **Test:** `a_few_very_slow_answers_get_no_all_clear_unless_they_are_usual_or_one_pause` and `stalls_that_recur_within_one_step_get_no_all_clear`,
   which was seen to fail first, in `crates/3-serve/api/tests/api/all_clear.rs`.

@@ -8,6 +8,6 @@
 
 **Fix.** Such an heir may take at most twice as long, and no less than a tenth.
 
-**Left.** A useless page that takes over a tenth as long still passes. A new version's stalls have no usual rate to be held against, and can keep the all-clear for minutes.
+**Left.** A useless page that takes over a tenth as long still passes. A new version's stalls were [mended later](new-version-stalls.md).
 
 **Test.** `a_route_that_lives_on_under_a_new_version_or_verb_is_calm`.

@@ -14,7 +14,9 @@ pub struct Directory {
 
 impl Directory {
     pub fn learn(&mut self, sheet: &Sheet) {
-        for &(listener, count) in &sheet.listeners {
+        let marked =
+            sheet.failed_connections.iter().map(|(listener, marks)| (*listener, marks.iter().sum::<f64>() as u64));
+        for (listener, count) in sheet.listeners.iter().copied().chain(marked) {
             self.listeners.entry(listener.address).or_default().push((listener, count));
         }
         for (site, steps) in &sheet.sites {

@@ -10,6 +10,7 @@ use rustc_hash::FxHashSet;
 use crate::directory::Directory;
 use crate::flow::{Flow, Series};
 use crate::purpose::{is_probe, is_web};
+use crate::strays::strays;
 use crate::{Beyond, Figures, Sheet, Site, Steps};
 
 /// An entry gets at least this many requests from outside for each one from a monitored service.
@@ -55,6 +56,8 @@ pub struct Evidence {
     pub(crate) refusals: BTreeMap<Name, Flow>,
     /// The same for connections that failed in their handshake. Those may be a scanner's, or a client's fault.
     pub(crate) handshakes: BTreeMap<Name, Flow>,
+    /// How many of both, in each step, were on ports where the service has no requests.
+    pub(crate) strays: BTreeMap<Name, Vec<f64>>,
     /// Whether it is known what is open now.
     pub(crate) is_live: bool,
     /// Indexes into `edges`.
@@ -156,6 +159,7 @@ impl Evidence {
             inbound,
             refusals,
             handshakes,
+            strays: strays(sheets, length),
             is_live: stuck.is_some(),
             directory,
             fronts: Vec::new(),

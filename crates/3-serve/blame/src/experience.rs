@@ -4,6 +4,7 @@ use reqpath_records::{Name, Span};
 use rustc_hash::FxHashMap;
 
 use crate::custom::Custom;
+use crate::rejections::Rejections;
 
 pub(crate) const ENTRIES_MAX: usize = 1 << 14;
 /// An error is routine once requests have got past it this many times more often than they have not. The bounds say
@@ -27,6 +28,7 @@ const FAILURES_REMEMBERED: f32 = 256.0;
 #[derive(Default)]
 pub(crate) struct Experience {
     pub custom: Custom,
+    pub rejections: Rejections,
     balances: FxHashMap<Error, Balance>,
     /// By service and method.
     failures: FxHashMap<[Name; 2], Failures>,

@@ -98,6 +98,8 @@ pub struct Sheet {
     pub sites: Vec<(Site, Vec<Figures>)>,
     /// Each with how often it was in a sample.
     pub listeners: Vec<(Listener, u64)>,
+    /// Where connections were refused or their handshakes failed, with the marks in each step. Nothing need listen there.
+    pub failed_connections: Vec<(Listener, Vec<f64>)>,
     /// The services that made calls for no request that was seen, each with whether any was HTTP or gRPC.
     pub relays: Vec<(Name, bool)>,
 }
@@ -136,7 +138,11 @@ impl Site {
 
     /// Whether its spans are no calls, but an agent's signs of an unreadable connection, a failed handshake or a port that refuses.
     pub fn is_mark(&self) -> bool {
-        self.is_unreadable() || self.kind == Kind::Server && matches!(self.method.as_str(), "connect" | "handshake")
+        self.is_unreadable() || self.is_failed_connection()
+    }
+
+    pub fn is_failed_connection(&self) -> bool {
+        self.kind == Kind::Server && matches!(self.method.as_str(), "connect" | "handshake")
     }
 
     pub(crate) fn is_unreadable(&self) -> bool {

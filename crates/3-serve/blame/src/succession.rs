@@ -16,6 +16,7 @@ const TAKEN_SHARE_MIN: f64 = 0.5;
 /// Only this share of an heir's requests are usual ones, or this share if it is new.
 const DOUBLED_SHARE_MAX: f64 = 0.5;
 const NEW_SHARE_MAX: f64 = 0.1;
+const NEW_REQUESTS_MIN: f64 = 50.0;
 /// A route under a new name takes as long as it did, within this factor. One that was busy already is held to less.
 const RENAMED_FACTOR_MAX: f64 = 2.0;
 const MERGED_FACTOR_MAX: f64 = 1.3;
@@ -33,6 +34,34 @@ impl Comparison<'_> {
         let heirs = flow.series.iter().filter(|heir| heir.method != route.method);
         heirs.clone().map(|heir| self.taken_over(heir, route)).sum::<f64>() >= TAKEN_SHARE_MIN * lost
             || heirs.into_iter().any(|heir| self.has_absorbed(service, heir, route, lost))
+    }
+
+    /// The routes whose users may have come to this one, so that it is held to their figures until it has its own.
+    pub(crate) fn forerunners<'a>(&self, flow: &'a Flow, heir: &Series) -> Vec<&'a Series> {
+        let (count, expected) = self.served(heir);
+        if expected > DOUBLED_SHARE_MAX * count {
+            return Vec::new();
+        }
+        let fallen = flow.series.iter().filter(|route| {
+            let (left, usually) = self.served(route);
+            usually > 0.0 && (left == 0.0 || usually - left >= DEVIATIONS * usually.sqrt())
+        });
+        let is_source = |route: &Series| {
+            let (left, usually) = self.served(route);
+            usually > left && usually - left >= TAKEN_SHARE_MIN * (count - expected)
+        };
+        let is_namesake =
+            |route: &Series| verb(route.method) == verb(heir.method) && is_same_resource(route.method, heir.method);
+        // A route that is seldom used may also appear by chance.
+        let is_new = |route: &&Series| count >= NEW_REQUESTS_MIN || fallen.clone().any(|it| it.method == route.method);
+        if let Some(namesake) = flow.series.iter().filter(|it| is_source(it) && is_namesake(it)).find(is_new) {
+            return vec![namesake];
+        }
+        // Over hours any route may have lost requests. One of another name may have taken in several.
+        let is_heir = !self.is_distant()
+            && expected <= NEW_SHARE_MAX * count
+            && fallen.clone().any(|route| is_source(route) && self.taken_over(heir, route) > 0.0);
+        fallen.filter(|_| is_heir).collect()
     }
 
     /// How many requests a route has gained, if it has at least doubled and may be the other under a new name.

@@ -68,7 +68,7 @@ impl Case<'_> {
     pub(crate) fn dead_entries(&self) -> Vec<Charge> {
         let timeline = &self.fleet.timeline;
         let dead = self.fleet.refusals.iter().filter_map(|(&service, signs)| {
-            let counts: Vec<f64> = signs.steps.iter().map(|figures| figures.spans).collect();
+            let counts = self.fleet.without_strays(service, signs);
             let (party, contrast) = (Party::Service(service), self.fleet.contrast_of(&counts));
             let served = Change::new(self.requests.served.get(&service)?, contrast);
             let (amount, method) = (served.lost(&timeline.seconds), served.worst_method(&[])?);

@@ -24,8 +24,6 @@ const MOVED_MIN: f64 = 15.0;
 const LEFT_SHARE_MAX: f64 = 0.2;
 const DISTANT_LEFT_SHARE_MAX: f64 = 0.04;
 const EXPECTED_MIN: f64 = 50.0;
-/// While handshakes fail, it is enough that this share has gone.
-const SHUT_OUT_SHARE_MIN: f64 = 0.1;
 /// An error page's or a login's requests are unusual if they have risen to this share of their service's.
 const DIVERTED_SHARE_MIN: f64 = 0.01;
 
@@ -113,7 +111,8 @@ impl Evidence {
         // That traffic has gone says least, since another entry may show where to.
         let shut_out = self.handshakes.iter().filter(|&(&service, _)| self.has_entries(service)).filter_map(
             |(&service, marks)| {
-                Some(Unusual { entry: None, sign: comparisons.iter().find_map(|it| it.shut_out(service, marks))? })
+                let marks = self.without_strays(service, marks);
+                Some(Unusual { entry: None, sign: comparisons.iter().find_map(|it| it.shut_out(service, &marks))? })
             },
         );
         let found = at_entries
@@ -159,23 +158,24 @@ fn open(series: &Series, timeline: &Timeline) -> Option<Sign> {
 }
 
 impl Comparison<'_> {
-    fn is_distant(&self) -> bool {
+    pub(crate) fn is_distant(&self) -> bool {
         !(self.before & self.timeline.distant).is_empty()
     }
 
     /// What a count of the earlier steps would come to in the later ones.
-    fn scaled(&self, count: f64) -> f64 {
+    pub(crate) fn scaled(&self, count: f64) -> f64 {
         count * self.now.sum(&self.timeline.seconds) / self.before.sum(&self.timeline.seconds).max(1.0)
     }
 
     fn sign(&self, service: Name, flow: &Flow, series: &Series) -> Option<Sign> {
         let (now, mut usual) = (series.over(self.now), series.over(self.before));
-        // A method that has taken over from another, as under a new name, is held to its service's figures.
+        // A method that has taken over from another, as under a new name, is held to that one's figures or its service's.
         if usual.spans == 0.0 && !self.is_distant() {
             let all = flow.over(self.before);
             let others = flow.over(self.now).spans - now.spans;
             if now.spans >= EXPECTED_MIN && others <= self.scaled(all.spans) - 0.5 * now.spans {
-                usual = all;
+                let inherited: Vec<_> = self.forerunners(flow, series).iter().map(|it| it.over(self.before)).collect();
+                usual = if inherited.is_empty() { all } else { Figures::sum(&inherited) };
             }
         }
         if self.turns_down_anothers_users(flow, series) {
@@ -226,16 +226,6 @@ impl Comparison<'_> {
         let (count, expected) = change.odd_answers(self.evidence, service)?;
         let is_clear = count >= MOVED_MIN.max(RISEN_SHARE_MIN * expected);
         (is_clear && !self.is_distant()).then(|| Sign::NewSizes { share: count / change.now.spans })
-    }
-
-    /// Users whose handshakes fail send no request. A scanner's fail too, but take none away.
-    fn shut_out(&self, service: Name, marks: &Flow) -> Option<Sign> {
-        let [[failed, earlier], [count, usual_count]] =
-            [marks, &self.evidence.served[&service]].map(|flow| [self.now, self.before].map(|it| flow.over(it).spans));
-        let expected = self.scaled(usual_count);
-        let have_risen = failed >= SPANS_MIN && is_beyond(failed, self.scaled(earlier + 1.0));
-        (have_risen && expected - count >= (SHUT_OUT_SHARE_MIN * expected).max(DEVIATIONS * expected.sqrt()))
-            .then(|| Sign::ShutOut { service, share_left: count / expected })
     }
 
     /// Whether a sort of answer that is no error has taken a larger share. Users who try again hide that from the count of

@@ -20,6 +20,7 @@ const CANCELLED_WITHIN_NS: i64 = 10 * MILLISECOND_NS;
 #[derive(Default)]
 pub struct Walker {
     experience: Experience,
+    traces: u64,
 }
 
 /// Why a span was named as the first failure. A code that is not known here is returned as it is.
@@ -53,8 +54,12 @@ impl Walker {
     /// `spans` is in depth-first order. `awaited` holds the requests that waited for a call of another trace.
     #[inline]
     pub fn first_failure(&mut self, spans: &[PlacedSpan], awaited: &[(SpanId, Awaited)]) -> Option<FirstFailure> {
-        if spans.iter().any(|placed| is_bad(&placed.span)) {
-            return self.walk(spans, awaited);
+        self.traces += 1;
+        if spans.iter().any(|placed| Trouble::of(&placed.span).is_some()) {
+            self.experience.rejections.learn(spans, self.traces);
+            if spans.iter().any(|placed| is_bad(&placed.span)) {
+                return self.walk(spans, awaited);
+            }
         }
         self.experience.custom.sample(spans);
         None
@@ -229,7 +234,8 @@ impl<'a> Tree<'a> {
     fn odd_answer(&self, request: usize, experience: &Experience) -> Option<(usize, &'static str)> {
         let (served, custom) = (self.span(request), &experience.custom);
         let is_rejected = |call: &Span| Trouble::of(call) == Some(Trouble::Rejected) && !call.failed();
-        let is_new_rejection = |&call: &usize| is_rejected(self.span(call)) && !custom.expects(served, self.span(call));
+        let is_usual = |call: &Span| custom.expects(served, call) || experience.rejections.is_as_ever(served, call);
+        let is_new_rejection = |&call: &usize| is_rejected(self.span(call)) && !is_usual(self.span(call));
         let has_new_size = |&call: &usize| !is_gateway_error(served) && custom.lacks_size(served, self.span(call));
         let rejected = self.last_calls(request).find(is_new_rejection).map(|call| (call, "rejected"));
         rejected.or_else(|| self.last_calls(request).find(has_new_size).map(|call| (call, "odd_answer")))

@@ -105,7 +105,8 @@ fn describe(Unusual { entry, sign }: Unusual) -> String {
             format!("{}{to} took over {}, which is new", counted(requests as u64, "request"), duration(from_ns as i64))
         }
         Sign::ShutOut { service, share_left } => format!(
-            "Connections to {service} fail before they carry a request, and its requests have fallen to {} of their usual rate",
+            "Connections to {service} fail before they carry a request, and its requests have fallen to {} of their usual rate, \
+             though those connections may be a scanner's or a health check's",
             percent(share_left)
         ),
         Sign::Fewer { share_left } => {

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use futures::future::{OptionFuture, try_join_all};
-use reqpath_blame::{Accusation, Culprit, Evidence, Site, Stalls, Steps, Timeline, Unusual};
+use reqpath_blame::{Accusation, Culprit, Evidence, Site, Steps, Timeline};
 use reqpath_records::{MILLISECOND_NS, Name};
-use reqpath_store::{OPERATION_GRAIN_NS, ROLLUP_OPERATION_STEPS_MAX, Rollup, RollupQuery};
+use reqpath_store::{OPERATION_GRAIN_NS, Rollup, RollupQuery};
 
 use super::tally::whole;
 use crate::Period;
@@ -160,31 +160,6 @@ impl Inquest {
     pub fn culprit(&self, site: &Site, reason: Name) -> Culprit {
         let known = self.history.iter().find(|it| it.site == *site && it.reason == reason);
         self.fleet.culprit(site, reason, known.map_or(&[], |it| &it.steps))
-    }
-
-    /// The first of these that are more than one pause. One long step can hold many, so it is read again in shorter ones.
-    pub async fn recurring(
-        &self,
-        sources: &Sources,
-        scope: &Scope,
-        all: &[Stalls],
-    ) -> Result<Option<Unusual>, Problem> {
-        if let Some(stalls) = all.iter().find(|stalls| stalls.are_spread) {
-            return Ok(Some(stalls.unusual()));
-        }
-        let steps = all.iter().fold(Steps::default(), |steps, stalls| steps | stalls.steps);
-        let (Some(first), Some(last)) = (self.each_of(steps).next(), self.last_of(steps)) else { return Ok(None) };
-        let period = Period { since_ms: first.since_ms, ..last };
-        let step_ms = (period.length_ms() - 1) / ROLLUP_OPERATION_STEPS_MAX as i64 + 1;
-        let query = RollupQuery { step_ns: step_ms.saturating_mul(MILLISECOND_NS), ..whole(period, true) };
-        let closer = scope.rollup(sources, query).await?;
-        let parts: Vec<Period> = steps_of(&closer).collect();
-        let recur = |stalls: &&Stalls| {
-            stalls.are_spread_on(&closer.sheet, |part| {
-                self.each_of(stalls.steps).any(|it| it.overlap(parts[part]).is_some())
-            })
-        };
-        Ok(all.iter().find(recur).map(Stalls::unusual))
     }
 
     pub fn last_of(&self, steps: Steps) -> Option<Period> {

@@ -12,6 +12,7 @@ mod inquest;
 mod map;
 mod names;
 mod overview;
+mod recurrence;
 mod search;
 mod selection;
 mod tally;

@@ -13,6 +13,7 @@ use super::comparison::{Entry, FailureGroup, Slowdown, Tally, Totals, failure_gr
 use super::example::slow_example;
 use super::finding::Grounds;
 use super::inquest::{Inquest, Scope};
+use super::recurrence::recurring;
 use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
 use super::{Coverage, Finding, Place};
 use crate::problem::{Answer, Problem, Query};
@@ -132,7 +133,7 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
         baseline: before.as_ref().map(Tally::failed),
     };
     let mut verdict = case.decide();
-    verdict.unusual = verdict.unusual.or(inquest.recurring(&sources, &scope, &verdict.stalls).await?);
+    verdict.unusual = verdict.unusual.or(recurring(&sources, &scope, &inquest, &verdict.stalls).await?);
     if scope.unread.cause().is_some() {
         let named = verdict.headline.iter_mut().map(|charge| &mut charge.culprit);
         named

@@ -317,11 +317,45 @@ async fn stalls_that_recur_within_one_step_get_no_all_clear() {
     assert_eq!(orders(|tick| if (9_800..9_830).contains(&tick) { 100 * (9_830 - tick) } else { 0 }).await, "Calm");
 }
 
+async fn stalling_at(ticks: &[i64]) -> String {
+    verdict(&play(0..1000, |tick| [hop("web", "GET /orders", if ticks.contains(&tick) { 1_200 } else { 200 })])).await
+}
+
 #[tokio::test]
-#[should_panic(expected = "three stalls pass for chance")]
-async fn known_issue_three_separate_stalls_get_no_all_clear() {
-    let order = |tick| hop("web", "GET /orders", if [9_600, 9_750, 9_900].contains(&tick) { 1_200 } else { 200 });
-    assert!(verdict(&play(0..1000, |tick| [order(tick)])).await != "Calm", "three stalls pass for chance");
+async fn three_separate_stalls_get_no_all_clear_unless_there_were_such_before() {
+    assert_ne!(stalling_at(&[9_600, 9_750, 9_900]).await, "Calm");
+    assert_ne!(stalling_at(&[9_810, 9_811, 9_890, 9_891, 9_970, 9_971]).await, "Calm");
+    assert_eq!(stalling_at(&[2_000, 6_000, 9_600, 9_750, 9_900]).await, "Calm");
+    // One pause across the edge of two steps.
+    assert_eq!(stalling_at(&[9_798, 9_799, 9_800, 9_801]).await, "Calm");
+}
+
+#[tokio::test]
+#[should_panic(expected = "two stalls pass for chance")]
+async fn known_issue_two_separate_stalls_get_no_all_clear() {
+    assert!(stalling_at(&[9_750, 9_900]).await != "Calm", "two stalls pass for chance");
+}
+
+#[tokio::test]
+async fn a_routes_new_version_is_held_to_the_stalls_of_the_old() {
+    let released = async |to, moved_every: i64, stalled_before: bool| {
+        let search = |broken, tick: i64| {
+            let is_new = broken && tick % moved_every == 0;
+            let stalls = (is_new || stalled_before) && tick % 60 == 0;
+            hop("web", if is_new { to } else { "GET /v1/search" }, if stalls { 1_500 } else { 100 })
+        };
+        verdict(&play(0..1000, |tick| [search(tick >= 9_600, tick), home()])).await
+    };
+    for (to, moved_every) in [("GET /v2/search", 1), ("GET /v2/search", 2), ("GET /find", 1)] {
+        let headline = released(to, moved_every, false).await;
+        assert!(headline.contains(&format!("{to} took over")), "{to} {moved_every}: {headline}");
+        assert_eq!(released(to, moved_every, true).await, "Calm", "{to}");
+    }
+    // A new feature takes nobody from another route.
+    let export = |tick| hop("web", "GET /export", if tick % 60 == 0 { 1_500 } else { 100 });
+    let added =
+        play(0..1000, |tick| (tick >= 9_600).then(|| export(tick)).into_iter().chain([hop("web", "GET /", 100)]));
+    assert_eq!(verdict(&added).await, "Calm");
 }
 
 #[tokio::test]
@@ -368,6 +402,42 @@ async fn users_whose_handshakes_fail_get_no_all_clear_and_a_scanner_does() {
     assert!(scene(|broken| broken, 2).await.starts_with("Connections to web fail before"));
     assert_eq!(scene(|broken| broken, 3).await, "Calm");
     assert_eq!(scene(|_| true, 2).await, "Calm");
+}
+
+#[tokio::test]
+async fn failed_handshakes_explain_a_dip_only_if_they_share_its_port_and_time() {
+    let scene = async |marked: std::ops::Range<i64>, port: fn(i64) -> u16, dip: std::ops::Range<i64>| {
+        let traces = incident(|_, tick| {
+            let mark =
+                (marked.contains(&tick) && tick % 20 == 0).then(|| home().failed_handshake().on_port(port(tick)));
+            mark.into_iter().chain(vec![home(); if dip.contains(&tick) { 2 } else { 3 }])
+        });
+        verdict(&traces).await
+    };
+    const END: i64 = 10_000;
+    assert!(scene(ONSET..END, |_| 80, ONSET..END).await.starts_with("Connections to web fail before"));
+    assert!(scene(9_000..9_400, |_| 80, 9_000..9_400).await.starts_with("Connections to web fail before"));
+    assert_eq!(scene(ONSET..END, |tick| tick as u16, ONSET..END).await, "Calm");
+    // They begin after the dip, begin before it, or end long before it does.
+    for marked in [9_700..END, 8_800..END, ONSET..9_600] {
+        assert_eq!(scene(marked.clone(), |_| 80, ONSET..END).await, "Calm", "{marked:?}");
+    }
+}
+
+#[tokio::test]
+async fn refusals_explain_a_dip_only_on_a_port_that_is_served() {
+    let scene = async |port: fn(i64) -> u16| {
+        let refusal = |tick| hop("web", "connect", 0).status(Breakdown::Refused.status()).on_port(port(tick));
+        let traces = incident(|broken, tick| {
+            (broken && tick % 10 == 0)
+                .then(|| refusal(tick))
+                .into_iter()
+                .chain(vec![home(); if broken { 2 } else { 3 }])
+        });
+        verdict(&traces).await
+    };
+    assert_eq!(scene(|_| 80).await, "web refuses");
+    assert_eq!(scene(|tick| tick as u16).await, "Calm");
 }
 
 /// A sound cluster with a changed status. If that has no agents, its linkers do not answer either.

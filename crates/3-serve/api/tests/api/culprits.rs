@@ -426,6 +426,23 @@ async fn a_service_that_begins_to_fail_on_rejections_that_it_always_got_is_named
 }
 
 #[tokio::test]
+async fn traces_name_a_service_that_begins_to_fail_on_rejections_that_it_passed_on() {
+    let scene = |usual_every: i64, every: i64, calm_status: u16| {
+        play(400..1000, move |tick| match (tick >= 8_500, tick % every, tick % usual_every) {
+            (true, 0, _) => [web([cart(5).status(404)]).status(500)],
+            (false, _, 0) => [web([cart(5).status(404)]).status(calm_status)],
+            _ => [web([cart(5)])],
+        })
+    };
+    for (every, calm_status) in [(5, 404), (30, 404), (30, 200)] {
+        let traces = scene(every, every, calm_status);
+        assert_eq!((first_failures(&traces), verdict_on(&traces).await), (vec!["web".into()], "web errors".into()));
+    }
+    // They have become far more common, so the callee has changed.
+    assert_eq!(first_failures(&scene(30, 1, 404)), [address_of("cart")]);
+}
+
+#[tokio::test]
 async fn a_callee_that_was_a_little_slower_does_not_explain_a_frozen_caller() {
     let traces = incident(|broken, tick| {
         let queries = vec![database(if tick >= ONSET - 100 { 4 } else { 1 }); 5];

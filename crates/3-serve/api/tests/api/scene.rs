@@ -22,6 +22,7 @@ pub struct Hop {
     calls: Vec<Hop>,
     /// It begins together with the call before it.
     is_parallel: bool,
+    port: u16,
 }
 
 pub fn hop(service: &'static str, method: &'static str, own_ms: i64) -> Hop {
@@ -36,6 +37,7 @@ pub fn hop(service: &'static str, method: &'static str, own_ms: i64) -> Hop {
         is_seen: true,
         calls: Vec::new(),
         is_parallel: false,
+        port: 80,
     }
 }
 
@@ -73,6 +75,10 @@ impl Hop {
         Hop { method: "handshake", own_ms: 0, ..self.hidden(0).status(Breakdown::Closed.status()) }
     }
 
+    pub fn on_port(self, port: u16) -> Self {
+        Hop { port, ..self }
+    }
+
     pub fn sized(self, bytes: u32) -> Self {
         Hop { bytes, ..self }
     }
@@ -98,7 +104,7 @@ impl Hop {
     fn lay_out(&self, caller: Option<(&str, Option<usize>)>, start_ns: i64, spans: &mut Vec<Value>) -> i64 {
         let (first, mut parent) = (spans.len(), caller.and_then(|(_, parent)| parent));
         let mut add = |service: &str, kind: &str, start_ns: i64| {
-            let ends = [address_of(self.service), "203.0.113.7:5000".into()];
+            let ends = [address_of(self.service).replace(":80", &format!(":{}", self.port)), "203.0.113.7:5000".into()];
             let is_client = kind == "client";
             spans.push(json!({
                 "parent": parent.replace(spans.len()), "confidence": (is_client && !spans.is_empty()).then_some(1.0),

@@ -121,11 +121,15 @@ impl Cells {
         let root = &trace.root().span;
         let is_sampled = self.scratch.traces <= LISTENER_STRIDE || self.scratch.traces.is_multiple_of(LISTENER_STRIDE);
         // These roots may be all that tells who is behind a call.
-        let is_telling = trace.caused_by.is_some() || root.is_blind_mark() || root.went_unanswered();
+        let has_failed = Site::alone(trace.root()).is_failed_connection();
+        let is_mark = has_failed || root.is_blind_mark();
+        let is_telling = trace.caused_by.is_some() || is_mark || root.went_unanswered();
         if !is_sampled && !is_telling {
             return;
         }
-        let facts = self.groups.entry(Group { origin: Origin::Probe, ..Group::for_all(Detail::Operations, summary) });
+        // Nothing need listen where a connection fails, so those addresses are kept apart.
+        let origin = if has_failed { Origin::Loose } else { Origin::Probe };
+        let facts = self.groups.entry(Group { origin, ..Group::for_all(Detail::Operations, summary) });
         let facts = facts.or_default();
         let requests = trace.spans.iter().take(if is_sampled { usize::MAX } else { 1 });
         for PlacedSpan { span, parent, .. } in requests.filter(|placed| placed.span.kind == Kind::Server) {
@@ -133,7 +137,7 @@ impl Cells {
             let (address, seen_by) = call.map_or((span.local, span.instance), |call| (call.peer, call.instance));
             let fact =
                 Fact::Listens(Listener { address, service: span.instance.service(), seen_by: seen_by.service() });
-            if facts.len() < LISTENERS_MAX || root.is_blind_mark() || facts.contains_key(&fact) {
+            if facts.len() < LISTENERS_MAX || is_mark || facts.contains_key(&fact) {
                 facts.entry(fact).or_default().count += 1;
             }
         }

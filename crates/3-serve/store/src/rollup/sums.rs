@@ -22,6 +22,7 @@ pub(super) struct Sums {
     /// By caller and method, how often each service was seen to answer.
     callees: BTreeMap<[Name; 2], BTreeMap<Name, u64>>,
     listeners: BTreeMap<Listener, u64>,
+    failed_connections: BTreeMap<Listener, Vec<f64>>,
     relays: BTreeMap<Name, bool>,
     gaps: BTreeMap<Reason, u64>,
 }
@@ -76,6 +77,9 @@ impl Sums {
                     sizes.resize(sizes.len().max(class + 1), 0.0);
                     sizes[class] += count;
                 }
+            }
+            Fact::Listens(listener) if group.origin == Origin::Loose => {
+                self.failed_connections.entry(listener).or_insert_with(|| vec![0.0; steps])[step] += count;
             }
             Fact::Listens(listener) => *self.listeners.entry(listener).or_default() += tally.count,
             Fact::Gap(reason) => *self.gaps.entry(reason).or_default() += tally.count,
@@ -133,7 +137,12 @@ impl Sums {
             loose: busiest_first(&self.loose),
             failures,
             gaps: Vec::from_iter(self.gaps),
-            sheet: Sheet { sites, listeners: Vec::from_iter(self.listeners), relays: Vec::from_iter(self.relays) },
+            sheet: Sheet {
+                sites,
+                listeners: Vec::from_iter(self.listeners),
+                failed_connections: Vec::from_iter(self.failed_connections),
+                relays: Vec::from_iter(self.relays),
+            },
             services,
             calls: Calls { sites: calls, callees: self.callees },
             partial,

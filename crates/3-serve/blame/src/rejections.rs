@@ -1,0 +1,75 @@
+//! Which rejections requests have been living with, whether they go on after them or pass them on.
+//!
+//! If requests begin to fail on such a rejection, and it comes no more often than it did, their own service has changed.
+
+use reqpath_records::{Kind, Name, PlacedSpan, Span};
+use rustc_hash::FxHashMap;
+
+use crate::experience::{ENTRIES_MAX, operation};
+use crate::{Trouble, is_hidden};
+
+/// Fewer in a row may be calls that were linked to the wrong requests.
+const SURVIVED_MIN: u32 = 8;
+const GAPS_REMEMBERED: f32 = 16.0;
+/// So few gaps give their mean only roughly.
+const RISEN_FACTOR: f32 = 3.0;
+
+#[derive(Default)]
+pub(crate) struct Rejections {
+    /// By the request's service and method, and the call's method and status.
+    paces: FxHashMap<([Name; 2], Name, u16), Pace>,
+}
+
+/// It is counted in traces, so that it does not change with the load.
+#[derive(Default)]
+struct Pace {
+    last_trace: u64,
+    gaps: f32,
+    gap_mean: f32,
+    survived_in_a_row: u32,
+    /// As it was when requests last kept surviving.
+    usual_gap: Option<f32>,
+}
+
+fn key(request: &Span, call: &Span) -> ([Name; 2], Name, u16) {
+    (operation(request), call.method, call.status)
+}
+
+impl Rejections {
+    /// `trace` is this one's number among all traces.
+    pub fn learn(&mut self, spans: &[PlacedSpan], trace: u64) {
+        if self.paces.len() >= ENTRIES_MAX {
+            self.paces.clear();
+        }
+        for PlacedSpan { span, parent, .. } in spans {
+            if span.kind == Kind::Client
+                && Trouble::of(span) == Some(Trouble::Rejected)
+                && let Some(request) = parent.map(|it| &spans[it as usize].span).filter(|it| !is_hidden(it))
+            {
+                let first = || Pace { last_trace: trace, ..Pace::default() };
+                self.paces.entry(key(request, span)).or_insert_with(first).note(trace, request.failed());
+            }
+        }
+    }
+
+    /// Whether such requests used to survive this rejection, and it has not become more common since.
+    pub fn is_as_ever(&self, request: &Span, call: &Span) -> bool {
+        let pace = self.paces.get(&key(request, call));
+        pace.is_some_and(|pace| pace.usual_gap.is_some_and(|usual| usual <= RISEN_FACTOR * pace.gap_mean))
+    }
+}
+
+impl Pace {
+    fn note(&mut self, trace: u64, has_failed: bool) {
+        if trace == self.last_trace {
+            return;
+        }
+        self.gaps = (self.gaps + 1.0).min(GAPS_REMEMBERED);
+        self.gap_mean += ((trace - self.last_trace) as f32 - self.gap_mean) / self.gaps;
+        self.last_trace = trace;
+        self.survived_in_a_row = if has_failed { 0 } else { self.survived_in_a_row.saturating_add(1) };
+        if self.survived_in_a_row >= SURVIVED_MIN {
+            self.usual_gap = Some(self.gap_mean);
+        }
+    }
+}
