@@ -36,6 +36,8 @@ const BLIND_LAG_MS: u64 = 15_000;
 const BLIND_GAP_MS: i64 = 2_000;
 /// A host whose agent has been gone for this long is taken to be retired. The traces of its callers tell if it is not.
 const RETIRED_AFTER_MS: i64 = 10 * 60_000;
+/// Nearly all requests end within this time.
+const CUT_OFF_WITHIN_MS: i64 = 60_000;
 
 pub(crate) type Shared = State<Arc<Sources>>;
 
@@ -204,6 +206,16 @@ impl Pulse {
     /// Whether what is open now belongs to the period.
     pub fn is_present(&self, period: Period) -> bool {
         self.is_live && period.until_ns() >= self.now_ns - FINAL_WITHIN_NS
+    }
+
+    /// The most gaps that one host's capture had in the period, or soon enough after it to cut its requests off.
+    pub fn restarts(&self, period: Period) -> usize {
+        let times_ms = period.since_ms..period.until_ms.saturating_add(CUT_OFF_WITHIN_MS);
+        let mut counts = BTreeMap::<Name, usize>::new();
+        for (host, _) in self.gaps.iter().filter(|(_, gap)| times_ms.contains(&gap.since_ms)) {
+            *counts.entry(*host).or_default() += 1;
+        }
+        counts.into_values().max().unwrap_or(0)
     }
 
     /// The hosts of which more of the period than this is missing, though their agents are not silent.

@@ -35,6 +35,8 @@ pub struct Timeline {
     pub period: Steps,
     /// Samples from long before, which come first.
     pub distant: Steps,
+    /// How often one host's capture may have broken off while spans of the period were open.
+    pub restarts: usize,
 }
 
 pub(crate) struct Edge {
@@ -132,7 +134,7 @@ impl Evidence {
             }
             first_step += sheet_steps;
         }
-        let newest = sheets.last().map(|&(sheet, _)| sheet);
+        let recent = sheets.iter().max_by_key(|(_, steps)| steps).map(|&(sheet, _)| sheet);
         let flows = served.values_mut().chain(edges.values_mut().map(|edge| &mut edge.flow));
         flows.flat_map(|flow| &mut flow.series).for_each(|series| series.find_patience(&timeline));
         for (service, stuck @ Stuck { kind, method, peer, .. }) in stuck.into_iter().flatten() {
@@ -164,7 +166,7 @@ impl Evidence {
             directory,
             fronts: Vec::new(),
         };
-        evidence.fronts = newest.map_or_else(Vec::new, |sheet| evidence.find_fronts(sheet));
+        evidence.fronts = recent.map_or_else(Vec::new, |sheet| evidence.find_fronts(sheet));
         evidence
     }
 

@@ -176,7 +176,11 @@ impl Series {
         let unended: f64 = timeline.period.iter().map(in_step).sum();
         let rate = |step: usize| self.steps[step].spans / timeline.seconds[step].max(UNENDED_SECONDS_MIN);
         let is_quick = || !sounds_patient(self.method) && !self.is_patient && self.quick_ns().is_some();
-        if unended < UNENDED_SECONDS_MIN * timeline.period.iter().map(rate).fold(1.0, f64::max) || !is_quick() {
+        let per_second = timeline.period.iter().map(rate).fold(1.0, f64::max);
+        // Each end cuts off those that are usually open, and loses the answers of a few seconds.
+        let open = per_second * self.over(timeline.recent()).durations.mean_ns() / SECOND_NS as f64;
+        let cut_off = UNENDED_SECONDS_MIN * per_second + open + DEVIATIONS * open.sqrt();
+        if unended < cut_off * timeline.restarts.max(1) as f64 || !is_quick() {
             return 0.0;
         }
         counts.iter_mut().enumerate().for_each(|(step, count)| *count += in_step(step));

@@ -119,6 +119,11 @@ pub(crate) fn is_same_resource(one: Name, other: Name) -> bool {
     is_web(one) && is_web(other) && parts(one).eq(parts(other))
 }
 
+/// The same with the same verb.
+pub(crate) fn is_same_route(one: Name, other: Name) -> bool {
+    verb(one) == verb(other) && is_same_resource(one, other)
+}
+
 /// Whether the last fixed part of its path has one of these words.
 fn ends_in(method: Name, words: &[&str]) -> bool {
     let last = method.as_str().rsplit('/').find(|part| !part.is_empty() && !part.starts_with('{')).unwrap_or_default();

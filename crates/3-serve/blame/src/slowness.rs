@@ -8,7 +8,7 @@ use crate::evidence::{Evidence, Timeline};
 use crate::flow::Series;
 use crate::inquiry::Inquiry;
 use crate::lead::{Complaint, Lead};
-use crate::purpose::is_probe;
+use crate::purpose::{is_probe, is_same_route};
 use crate::steps::Contrast;
 use crate::{Culprit, Doubt, Durations, Fault, Figures, Party, Steps};
 
@@ -26,6 +26,8 @@ const SPOILED_FACTOR: f64 = 1.3;
 /// Roll-ups keep times to this.
 const RESOLUTION_NS: f64 = 1_000.0;
 const STEP_DEVIATIONS: f64 = 2.0;
+/// An entry may have lost its users to another if it has this many deviations fewer.
+const LOST_DEVIATIONS: f64 = 3.0;
 /// A lone step is slow only if its typical span is, since one pause of a process moves a mean.
 const LONE_STEP_FACTOR: f64 = 1.3;
 
@@ -201,7 +203,7 @@ pub(crate) fn expenses(requests: &Evidence, fleet: &Evidence) -> Vec<Expense> {
     expenses.retain(|expense| expense.all_ns > 0.0);
     let entries: Vec<&Series> = requests.entries().map(|(.., series)| series).filter(counts).collect();
     for expense in &mut expenses {
-        if expense.slowdown.as_ref().is_some_and(|it| is_a_shift(&entries, it, expense.added_ns)) {
+        if expense.slowdown.as_ref().is_some_and(|it| is_a_shift(&entries, it, expense.added_ns, &requests.timeline)) {
             (expense.usual_ns, expense.added_ns, expense.slowdown) = (expense.usual_ns + expense.added_ns, 0.0, None);
         }
     }
@@ -210,15 +212,39 @@ pub(crate) fn expenses(requests: &Evidence, fleet: &Evidence) -> Vec<Expense> {
 
 /// One method, such as `SELECT`, is quick for one entry and slow for another. So time is not added if it is what a
 /// new mix of entries would take anyway, and the entries take as long as ever.
-fn is_a_shift(entries: &[&Series], slowdown: &Slowdown, added_ns: f64) -> bool {
+fn is_a_shift(entries: &[&Series], slowdown: &Slowdown, added_ns: f64, timeline: &Timeline) -> bool {
     let (mut now, mut usual, mut expected_ns) = (Durations::default(), Durations::default(), 0.0);
+    let mut new_ns = 0.0;
     for series in entries {
         let [its_now, its_usual] = [slowdown.hot, slowdown.calm].map(|steps| series.over(steps).durations);
         now += its_now;
         usual += its_usual;
         expected_ns += its_now.count * its_usual.mean_ns();
+        new_ns += if is_added_entry(entries, series, slowdown, timeline) { its_now.ns } else { 0.0 };
     }
-    now.ns - expected_ns < 0.3 * added_ns && expected_ns - now.count * usual.mean_ns() >= 0.5 * added_ns
+    // A new entry's own time must not hide that it slows the others.
+    let tolerated_ns = 0.3 * if new_ns > 0.0 { added_ns.min(expected_ns) } else { added_ns };
+    expected_ns += new_ns;
+    now.ns - expected_ns < tolerated_ns && expected_ns - now.count * usual.mean_ns() >= 0.5 * added_ns
+}
+
+/// Whether an entry is new and comes on top of the others, as a nightly job's does. It has never been quicker. One that has
+/// another's name or its users is that one's new version.
+fn is_added_entry(
+    entries: &[&Series],
+    entry: &Series,
+    &Slowdown { hot, calm, .. }: &Slowdown,
+    timeline: &Timeline,
+) -> bool {
+    let lost = |other: &Series| {
+        let expected = other.over(calm).spans * hot.sum(&timeline.seconds) / calm.sum(&timeline.seconds);
+        Some(expected - other.over(hot).spans).filter(|&lost| lost >= LOST_DEVIATIONS * expected.sqrt()).unwrap_or(0.0)
+    };
+    let is_namesake = |other: &&Series| is_same_route(other.method, entry.method) && other.over(calm).spans > 0.0;
+    entry.over(calm).spans == 0.0
+        && entry.over(hot).spans > 0.0
+        && !entries.iter().any(is_namesake)
+        && entries.iter().map(|other| lost(other)).sum::<f64>() < 0.5 * entry.over(hot).spans
 }
 
 fn own_expense(requests: &Evidence, fleet: &Evidence, service: Name, series: &Series) -> Expense {

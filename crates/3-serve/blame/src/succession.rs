@@ -7,7 +7,7 @@ use reqpath_records::Name;
 
 use crate::change::DEVIATIONS;
 use crate::flow::{Flow, Series};
-use crate::purpose::{is_same_resource, is_web, verb};
+use crate::purpose::{is_same_resource, is_same_route, is_web, verb};
 use crate::unusual::Comparison;
 use crate::{Evidence, Party};
 
@@ -50,8 +50,7 @@ impl Comparison<'_> {
             let (left, usually) = self.served(route);
             usually > left && usually - left >= TAKEN_SHARE_MIN * (count - expected)
         };
-        let is_namesake =
-            |route: &Series| verb(route.method) == verb(heir.method) && is_same_resource(route.method, heir.method);
+        let is_namesake = |route: &Series| is_same_route(route.method, heir.method);
         // A route that is seldom used may also appear by chance.
         let is_new = |route: &&Series| count >= NEW_REQUESTS_MIN || fallen.clone().any(|it| it.method == route.method);
         if let Some(namesake) = flow.series.iter().filter(|it| is_source(it) && is_namesake(it)).find(is_new) {

@@ -60,8 +60,8 @@ impl Scope {
     }
 }
 
-/// The distant samples, and last the recent steps, of which one begins with the period.
-fn queries(period: Period, stored: Period) -> Vec<RollupQuery> {
+/// The distant samples and then the recent steps, of which one begins with the period. With the number of samples.
+fn queries(period: Period, stored: Period) -> (Vec<RollupQuery>, usize) {
     let period = period.widened(OPERATION_GRAIN_NS);
     let earlier_ms =
         (EARLIER_LENGTHS * period.length_ms()).max(EARLIER_MS_MIN).min(period.since_ms - stored.since_ms).max(0);
@@ -72,12 +72,16 @@ fn queries(period: Period, stored: Period) -> Vec<RollupQuery> {
     distant.dedup();
     let distant =
         distant.into_iter().map(|from_ms| Period { since_ms: from_ms, until_ms: since_ms.min(from_ms + DISTANT_MS) });
-    let recent =
-        RollupQuery { step_ns: step_ms.saturating_mul(MILLISECOND_NS), ..whole(Period { since_ms, ..period }, true) };
-    distant
-        .map(|sample| RollupQuery { step_ns: 2 * OPERATION_GRAIN_NS, ..whole(sample, true) })
-        .chain([recent])
-        .collect()
+    let mut queries: Vec<_> =
+        distant.map(|sample| RollupQuery { step_ns: 2 * OPERATION_GRAIN_NS, ..whole(sample, true) }).collect();
+    let samples = queries.len();
+    // A whole last step would reach into what came after a past period, so that one is read by itself.
+    let rest_ms = if period.until_ms < stored.until_ms { period.length_ms() % step_ms } else { 0 };
+    let until_ms = period.until_ms - rest_ms;
+    let step_ns = step_ms.saturating_mul(MILLISECOND_NS);
+    queries.push(RollupQuery { step_ns, ..whole(Period { since_ms, until_ms }, true) });
+    queries.extend((rest_ms > 0).then(|| whole(Period { since_ms: until_ms, ..period }, true)));
+    (queries, samples)
 }
 
 fn steps_of(rollup: &Rollup) -> impl Iterator<Item = Period> {
@@ -97,6 +101,7 @@ fn timeline(steps: &[Period], distant: usize, period: Period, stored: Period) ->
         seconds: (0..steps.len()).map(|step| length_ms(step, stored) as f64 / 1e3).collect(),
         period: if suffices { inside.collect() } else { touched.collect() },
         distant: (0..distant).collect(),
+        restarts: 0,
     }
 }
 
@@ -123,7 +128,7 @@ impl Inquest {
         pulse: &Pulse,
     ) -> Result<Self, Problem> {
         let stored = pulse.observed(stored.unwrap_or(period));
-        let queries = queries(period, stored);
+        let (queries, samples) = queries(period, stored);
         scope.fronts = sources.fronts.lock().clone();
         let stuck = OptionFuture::from(pulse.is_present(period).then(|| sources.stuck()));
         let mut everything = Scope { entry_service: None, entry_method: None, ..scope.clone() };
@@ -131,7 +136,8 @@ impl Inquest {
         let lacks_open_requests = matches!(stuck, Some(None));
         let (mut rollups, stuck) = (rollups?, stuck.flatten());
         let steps: Vec<Period> = rollups.iter().flat_map(steps_of).collect();
-        let timeline = timeline(&steps, steps.len() - rollups[queries.len() - 1].steps.len(), period, stored);
+        let distant = rollups[..samples].iter().map(|rollup| rollup.steps.len()).sum();
+        let timeline = Timeline { restarts: pulse.restarts(period), ..timeline(&steps, distant, period, stored) };
         let evidence = |rollups: &[Rollup], stuck| {
             let sheets: Vec<_> = rollups.iter().map(|rollup| (&rollup.sheet, rollup.steps.len())).collect();
             Evidence::new(timeline.clone(), &sheets, stuck)

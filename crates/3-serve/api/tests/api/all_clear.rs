@@ -12,7 +12,7 @@ use reqpath_records::{Breakdown, CaptureGap, Kind, Name, SECOND_NS, Stuck, Trace
 use reqpath_store::MemoryTraces;
 
 use crate::scene::{Hop, hop, play};
-use crate::support::{Cluster, NOW_NS, Server, client};
+use crate::support::{Cluster, NOW_NS, START_NS, Server, client};
 
 /// Incidents begin at this tick, 60 s before the present.
 const ONSET: i64 = 9_400;
@@ -440,6 +440,42 @@ async fn refusals_explain_a_dip_only_on_a_port_that_is_served() {
     assert_eq!(scene(|tick| tick as u16).await, "Calm");
 }
 
+#[tokio::test]
+async fn a_past_period_is_not_judged_by_what_came_after_it() {
+    let traces =
+        play(-2000..1000, |tick| (tick % 5 == 0).then(|| hop("web", "GET /", if tick >= 8_000 { 2_000 } else { 20 })));
+    let server =
+        Server::of(reqpath_api::router(Arc::new(MemoryTraces::new(&traces)), Arc::new(Cluster::default()))).await;
+    for (since_s, until_s, mood) in [(500, 800, Mood::Calm), (-110, 790, Mood::Calm), (540, 840, Mood::Slow)] {
+        let [since, until] = [since_s, until_s].map(|s| (START_NS / SECOND_NS + s).to_string().parse().ok());
+        let query = OverviewQuery { since, until, ..OverviewQuery::default() };
+        assert_eq!(client(&[&server.url]).overview(&query).await.unwrap().finding.mood, mood, "{until_s}");
+    }
+}
+
+#[tokio::test]
+async fn a_new_entrys_heavy_queries_are_no_added_time_unless_it_takes_anothers_users() {
+    let page = |method, ms| hop("web", method, 3).calling([hop("database", "SELECT", ms)]);
+    let scene = async |heavy: Hop, replaces: bool| {
+        let traces = incident(|broken, tick| {
+            let is_heavy = broken && tick % 5 == 0;
+            let usual = (!(is_heavy && replaces)).then(|| page("GET /products", 3));
+            usual.into_iter().chain(is_heavy.then(|| heavy.clone()))
+        });
+        verdict(&traces).await
+    };
+    assert_eq!(scene(page("GET /export", 1_500), false).await, "Calm");
+    assert_eq!(scene(hop("job", "GET /run", 1).calling([page("GET /export", 1_500)]), false).await, "Calm");
+    let crowded = incident(|broken, tick| {
+        let export = (broken && tick % 5 == 0).then(|| page("GET /export", 1_500));
+        export.into_iter().chain([page("GET /products", if broken { 20 } else { 3 })])
+    });
+    assert_eq!(verdict(&crowded).await, "database slow");
+    for method in ["GET /v2/products", "GET /items"] {
+        assert_eq!(scene(page(method, 1_500), true).await, "database slow", "{method}");
+    }
+}
+
 /// A sound cluster with a changed status. If that has no agents, its linkers do not answer either.
 struct Amended(fn(&mut Status));
 
@@ -503,6 +539,33 @@ async fn time_that_was_not_seen_gets_no_all_clear() {
     assert!(outline(&traces, Amended(|it| it.agents.clear())).await.ends_with("open requests are out of reach"));
     let unknown = Cluster { out_of_reach: true, ..Cluster::default() };
     assert_ne!(outline(&traces, unknown).await, "Calm");
+}
+
+#[tokio::test]
+async fn requests_that_an_agents_restarts_cut_off_do_not_hang() {
+    // A tenth take 25 s, and the agent stops at these seconds. The requests that begin in `hung` never end.
+    let scene = |stops_s: &[i64], hung: std::ops::Range<i64>| {
+        let usual_ms = if hung.is_empty() { 2_800 } else { 200 };
+        let report = |tick: i64| hop("web", "POST /reports", if tick % 50 == 0 { 25_000 } else { usual_ms });
+        let mut traces = play(800..1000, |tick| (tick % 5 == 0).then(|| report(tick)));
+        for placed in traces.iter_mut().flat_map(|trace| &mut trace.spans) {
+            let open_ns = placed.start_ns - START_NS..placed.span.last_ns() - START_NS;
+            if stops_s.iter().any(|s| open_ns.contains(&(s * SECOND_NS))) || hung.contains(&(open_ns.start / SECOND_NS))
+            {
+                (placed.end_ns, placed.span.end_ns, placed.span.error, placed.span.status) = (None, None, None, 0);
+            }
+        }
+        traces
+    };
+    fn restarted(status: &mut Status, stops_s: &[i64]) {
+        let stops_ns = stops_s.iter().map(|s| START_NS + s * SECOND_NS);
+        status.agents[0].gaps =
+            stops_ns.map(|from_ns| CaptureGap { from_ns, until_ns: from_ns + SECOND_NS / 4 }).collect();
+    }
+    const OFTEN: [i64; 5] = [860, 890, 920, 950, 980];
+    assert_eq!(outline(&scene(&[950], 0..0), Amended(|it| restarted(it, &[950]))).await, "Calm");
+    assert_eq!(outline(&scene(&OFTEN, 0..0), Amended(|it| restarted(it, &OFTEN))).await, "Calm");
+    assert_eq!(outline(&scene(&[950], 920..950), Amended(|it| restarted(it, &[950]))).await, "web hangs");
 }
 
 #[tokio::test]
