@@ -81,6 +81,7 @@ impl Walker {
         loop {
             let span = tree.span(at);
             let next = match span.kind {
+                Kind::Server if Trouble::of(span) == Some(Trouble::Refused) => Err("refused"),
                 Kind::Server => tree.fatal_call(at, &self.experience).map(|(call, _)| call).ok_or("own_error"),
                 Kind::Client => tree.failed_callee(at),
             };
@@ -259,8 +260,9 @@ impl<'a> Tree<'a> {
         match (Trouble::of(span), failed) {
             (Some(Trouble::GaveUp), Some(callee)) if self.span(callee).status == span.status => Ok(callee),
             (Some(Trouble::GaveUp), _) => Err("timeout"),
-            (_, Some(callee)) => Ok(callee),
+            // Its other side is only the host's sign of that.
             (Some(Trouble::Refused), _) => Err("refused"),
+            (_, Some(callee)) => Ok(callee),
             (Some(Trouble::Unreachable), _) => Err("unreachable"),
             (Some(Trouble::Dropped), _) => Err("dropped"),
             (Some(Trouble::Rejected), _) => Err("rejected"),

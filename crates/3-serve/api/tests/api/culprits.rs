@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use reqpath_api::v1::OverviewQuery;
-use reqpath_records::{Kind, SECOND_NS, Stuck, Trace};
+use reqpath_records::{Breakdown, Kind, SECOND_NS, Stuck, Trace};
 
 use crate::blame::{ONSET, cart, database, finding_in, incident, outline, verdict, web};
 use crate::scene::{address_of, hop, play};
@@ -440,6 +440,19 @@ async fn traces_name_a_service_that_begins_to_fail_on_rejections_that_it_passed_
     }
     // They have become far more common, so the callee has changed.
     assert_eq!(first_failures(&scene(30, 1, 404)), [address_of("cart")]);
+}
+
+#[tokio::test]
+async fn a_refusal_that_the_dead_host_recorded_too_is_still_a_refusal() {
+    let refusal = || hop("cart", "connect", 0).status(Breakdown::Refused.status());
+    let traces = incident(|broken, tick| match broken {
+        true if tick % 2 == 0 => [web([refusal()]).status(502)],
+        true => [refusal()],
+        false => [web([cart(5)])],
+    });
+    let reasons = traces.iter().filter_map(|trace| Some(trace.first_failure?.reason.as_str()));
+    assert_eq!(Vec::from_iter(BTreeSet::from_iter(reasons)), ["refused"]);
+    assert_eq!(verdict_on(&traces).await, "cart refuses");
 }
 
 #[tokio::test]
