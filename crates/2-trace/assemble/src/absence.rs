@@ -177,14 +177,17 @@ impl<'a> LoneSpan<'a> {
 
     /// Agents have been met behind its peer's address, or the fleet calls that too, so it may be a proxy's.
     fn is_at_front(&self) -> bool {
-        let is_from_proxy = || self.span.kind == Kind::Server && self.fleet.routes.is_called(self.span.peer);
-        self.route.is_some_and(Route::has_joined) || self.owner.is_none() && is_from_proxy()
+        self.route.is_some_and(Route::has_joined) || self.is_from_proxy()
     }
 
-    /// Its address has agents behind it, and nothing says that its connection leads past them.
+    fn is_from_proxy(&self) -> bool {
+        self.owner.is_none() && self.span.kind == Kind::Server && self.fleet.routes.is_called(self.span.peer)
+    }
+
+    /// Its address has agents behind it or is called by them, and nothing says that its connection leads past them.
     fn may_have_led_to_agent(&self) -> bool {
         let has_agents = self.route.is_some_and(|route| route.translated && route.has_joined());
-        has_agents && !self.bypasses_agents && !self.span.went_unanswered()
+        (has_agents || self.is_from_proxy()) && !self.bypasses_agents && !self.span.went_unanswered()
     }
 
     fn is_proven(&self) -> bool {
@@ -378,10 +381,10 @@ impl<'a> LoneSpan<'a> {
         self.hosts_behind().max_by_key(|&(behind_ns, _)| behind_ns)
     }
 
-    /// One that has left since is not at fault. Nor is one that is behind only if this span was timed by a former clock.
+    /// One that has left or died since is not at fault. Nor is one that is behind only if this span was timed by a former clock.
     fn culprit(&self) -> Option<Name> {
         let has_passed = |host| self.fleet.reported_until_ns(host) > self.fragment_end_ns.saturating_add(SECOND_NS);
-        let is_excused = |host| has_passed(host) || self.fleet.has_left_after(host, self.began_by_ns());
+        let is_excused = |host| has_passed(host) || self.fleet.has_gone_after(host, self.began_by_ns());
         let at_fault = self.hosts_behind().filter(|&(_, host)| !is_excused(host));
         at_fault.max_by_key(|&(behind_ns, _)| behind_ns).map(|(_, host)| host)
     }

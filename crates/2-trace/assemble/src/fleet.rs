@@ -471,10 +471,11 @@ impl Fleet {
         self.addresses.holders(span.peer, time_ns).find(lags)
     }
 
-    /// Whether the host ran past this time and left, having shipped all, before this view could hear it.
-    pub fn has_left_after(&self, name: Name, time_ns: i64) -> bool {
-        let left_ns = self.hosts.get(&name).and_then(|host| host.left_ns(self.horizon_ns));
-        left_ns > Some(time_ns) && self.out_of_reach.binary_search(&name).is_err()
+    /// Whether the host shipped past this time, and left or died before this view could hear it.
+    pub fn has_gone_after(&self, name: Name, time_ns: i64) -> bool {
+        let died_ns = |host: &Host| (host.linked_ns == i64::MIN && self.is_quiet(host)).then_some(host.reached_ns);
+        let gone_ns = self.hosts.get(&name).and_then(|host| host.left_ns(self.horizon_ns).or(died_ns(host)));
+        gone_ns > Some(time_ns) && self.out_of_reach.binary_search(&name).is_err()
     }
 
     pub fn first_contact_ns(&self, name: Name) -> Option<i64> {

@@ -363,16 +363,20 @@ impl Joining<'_> {
         lessons.routes.extend(route_lesson(pair.server, pair.client, server.unobserved && fits, sampled, self.fleet));
         if sampled {
             lessons.services.push([pair.client, pair.server].map(|span| span.instance.service()));
-            let is_stale = |sample: &ClockSample| {
-                self.fleet.clocks.is_stale(sample, [pair.client, pair.server], self.fleet.now_ns)
+            // Stubs that are sent again can come before their hosts' anchors, which alone show that a call is stale.
+            let is_sound = |sample: &ClockSample| {
+                sample.hosts.iter().all(|&host| self.fleet.has_heard(host))
+                    && !self.fleet.clocks.is_stale(sample, [pair.client, pair.server], self.fleet.now_ns)
             };
-            lessons.clocks.extend(ClockSample::of(pair.client, pair.server).filter(|sample| !is_stale(sample)));
+            lessons.clocks.extend(ClockSample::of(pair.client, pair.server).filter(is_sound));
         }
         // The callee needs its cause once more if its seat is lost before it is committed.
         let given_up = (!fits && pair.client.went_unanswered()).then_some(Stub { spot: None, ..*client.stub });
+        // A new seat's horizon, or one that has fallen back, may be far behind the callee's own deadline.
+        let ended_ns = server.stub.fragment_end_ns.max(client.stub.fragment_end_ns).min(self.fleet.now_ns);
         self.joiner.table.remove(other);
         if let Some(call) = given_up.filter(|_| self.post.view.number > 0 && self.joiner.stubs() < STUBS_KEPT_MAX) {
-            let deadline_ns = self.fleet.horizon_ns.saturating_add(WAIT_NS);
+            let deadline_ns = self.fleet.horizon_ns.max(ended_ns).saturating_add(WAIT_NS);
             let slot = self.joiner.table.insert(&call, deadline_ns, true);
             self.joiner.table[slot].answered = true;
             self.sleep(slot);

@@ -1,13 +1,17 @@
 //! Work that moves between seats, or spans that come very late, get no reason that blames an agent for a loss.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use reqpath_assemble::Assembler;
-use reqpath_records::{ClockAnchor, Fragment, KnownHost, Linked, MILLISECOND_NS, SECOND_NS, Span, SpanId, Trace};
+use reqpath_records::{
+    ClockAnchor, Fragment, KnownHost, Linked, MILLISECOND_NS, SECOND_NS, Seat, Span, SpanId, Trace, View,
+};
 
 use crate::cluster::Cluster;
 use crate::scenes::{
-    START_NS, assemble_inputs, batch, call, hold_up, host_name, lone, outline, request, shipped, through_virtual_ip,
+    START_NS, assemble_inputs, batch, behind_nat, call, hold_up, host_name, lone, outline, request, shipped,
+    through_virtual_ip,
 };
 
 fn reasons(traces: &[Trace]) -> Vec<String> {
@@ -194,4 +198,91 @@ fn a_span_that_may_be_of_either_clock_blames_no_agent_that_reported_past_its_own
     inputs.iter_mut().find(is_next).unwrap().1.fragments.push(request(call(1, 1, 2, 24_000, 24_010)[1], &[]));
     hold_up(&mut inputs, 2, 2..30);
     assert_eq!(reasons(&assemble_inputs(inputs)[..1]), ["caller_apart", "late"]);
+}
+
+/// Steps a lone assembler through these seconds, in each of which `batches` gives the linkers' output.
+fn step_through(assembler: &mut Assembler, seconds: Range<i64>, batches: impl Fn(i64) -> Vec<Linked>) -> Vec<Trace> {
+    let step = |second| {
+        let now_ns = START_NS + second * SECOND_NS;
+        assembler.accept(&Vec::from_iter(&batches(second)));
+        assembler.step(now_ns, now_ns).sealed
+    };
+    seconds.flat_map(step).collect()
+}
+
+/// A batch of this second, with the fragment if that is `due_s`.
+fn batch_with(host: u8, second: i64, (due_s, fragment): (i64, Fragment)) -> Linked {
+    batch(host, START_NS + second * SECOND_NS, Vec::from_iter((second == due_s).then_some(fragment))).1
+}
+
+#[test]
+fn a_host_that_died_after_a_call_is_not_blamed_by_a_seat_that_never_heard_it() {
+    // Host 2 dies in second 20, and the next process begins in second 40.
+    for (at_s, expected) in [(10, "2 sealed_apart"), (25, "2 agent_silent:h2")] {
+        let (client, [mut earlier, mut later]) =
+            (call(1, 1, 2, 1000 * at_s, 1000 * at_s + 10)[0], [(); 2].map(|()| Assembler::new(1, 0)));
+        let addresses = vec![(client.peer.ip(), i64::MIN, i64::MAX)];
+        later.know(KnownHost { name: host_name(2), since_ns: START_NS, gone_ns: None, addresses });
+        let of_callee = |second| (second < 20).then(|| batch(2, START_NS + second * SECOND_NS, Vec::new()).1);
+        step_through(&mut earlier, 0..40, |second| of_callee(second).into_iter().collect());
+        later.take_lore(&earlier.lore());
+        let sealed = step_through(&mut later, 40..55, |second| vec![batch_with(1, second, (41, lone(client)))]);
+        assert_eq!(outline(&sealed), [expected]);
+    }
+}
+
+#[test]
+fn a_request_from_before_its_hosts_first_contact_is_not_complete_without_its_call_through_a_nat() {
+    // Host 1 calls in second 1. Host 2 is first heard in second 6, when that call's sector has just moved.
+    let [client, server] = behind_nat(call(1, 1, 2, 1000, 1010));
+    let from_user = call(1, 250, 2, 1000, 1010)[1];
+    for (server, expected) in [(server, "3 caller_apart"), (from_user, "3")] {
+        let (mut earlier, mut later) = (Assembler::new(1, 0), Assembler::new(1, 0));
+        let calls = Vec::from_iter((1..4).map(|seq| lone(Span { seq, ..client })));
+        let of_caller = |second, calls| batch(1, START_NS + second * SECOND_NS, calls).1;
+        step_through(&mut earlier, 2..6, |it| vec![of_caller(it, if it == 2 { calls.clone() } else { Vec::new() })]);
+        later.take_lore(&earlier.lore());
+        let since_ns = START_NS + 6 * SECOND_NS;
+        later.know(KnownHost { name: host_name(2), since_ns, gone_ns: None, addresses: Vec::new() });
+        let sealed = step_through(&mut later, 6..20, |it| vec![batch_with(2, it, (6, request(server, &[])))]);
+        assert_eq!(outline(&sealed), [expected]);
+    }
+}
+
+#[test]
+fn a_callee_that_is_linked_again_still_names_the_call_that_gave_it_up() {
+    // The two sides meet while the seat has no horizon yet, or one that is far behind.
+    for horizon_ns in [i64::MIN, START_NS] {
+        let ([client, _], [_, server]) = (call(1, 1, 2, 10_000, 10_050), call(1, 1, 2, 10_010, 10_200));
+        let client = Span { status: 0, error: Some(true), ..client };
+        let (mut assembler, addresses) = (Assembler::new(1, 0), vec![(client.local.ip(), i64::MIN, i64::MAX)]);
+        assembler.take_seat(Seat(1));
+        assembler.enter_view(View::alone(Seat(1)).next([Seat(1)].into_iter().collect(), []).into());
+        assembler.know(KnownHost { name: host_name(1), since_ns: START_NS, gone_ns: None, addresses });
+        let batches = |second, due_s| {
+            vec![batch_with(1, second, (11, lone(client))), batch_with(2, second, (due_s, request(server, &[])))]
+        };
+        assembler.accept(&Vec::from_iter(&batches(11, 11)));
+        assembler.step(START_NS + 11 * SECOND_NS, horizon_ns);
+        let sealed = step_through(&mut assembler, 12..25, |second| batches(second, 14));
+        assert_eq!(outline(&sealed), ["3"]);
+        assert_eq!(sealed[0].caused_by.map(|cause| cause.span), Some(client.id));
+    }
+}
+
+#[test]
+fn an_early_call_moves_no_clock_on_a_seat_that_has_yet_to_hear_one_of_its_hosts() {
+    // Host 1 called in second 1, and has leapt 20 s since. The callee's home sends its side again before any progress.
+    let ([client, server], mut assembler) = (call(1, 1, 2, 1000, 1010), Assembler::new(1, 0));
+    let offset_ns = |host| if host == host_name(1) { 20 * SECOND_NS } else { 0 };
+    let of_host = |second, (host, fragment)| {
+        let mut linked = batch_with(host, second, (10, fragment));
+        linked.progress.anchor = Some(ClockAnchor { offset_ns: offset_ns(host_name(host)), uncertainty_ns: 1 });
+        Linked { is_flush: host == 2 && second == 10, ..linked }
+    };
+    let sides = [(1, lone(client)), (2, request(server, &[]))];
+    step_through(&mut assembler, 10..14, |second| sides.clone().map(|side| of_host(second, side)).into());
+    for report in assembler.clock_reports() {
+        assert_eq!(report.offset_ns, offset_ns(report.host), "{report:?}");
+    }
 }
