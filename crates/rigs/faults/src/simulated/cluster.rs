@@ -133,9 +133,16 @@ impl Cluster {
         let attempt = async || {
             let (server, order) = (self.any(), order.clone());
             let catalog = server.catalog().context("the node is down")?;
-            // A removal whose answer was lost is refused the second time.
+            // A removal or an override whose answer was lost is refused the second time.
             let is_member = |node| catalog.readiness().is_err() || catalog.members().iter().any(|it| it.id == node);
-            let was_done = matches!(order, Order::Remove { node, .. } if !is_member(node));
+            let is_running = |node| self.in_service().iter().filter_map(|it| it.catalog()).any(|it| it.id() == node);
+            let was_done = match order {
+                Order::Remove { node, .. } => !is_member(node),
+                Order::AbandonMissing => {
+                    catalog.readiness().is_ok() && catalog.members().iter().all(|member| is_running(member.id))
+                }
+                _ => false,
+            };
             match server.serve(async move { obey(&catalog, order).await }).await? {
                 Ok(Outcome::Draining { obstacle }) => bail!("it is still draining. {}", obstacle.unwrap_or_default()),
                 Err((_, cause)) if !was_done => bail!(cause),

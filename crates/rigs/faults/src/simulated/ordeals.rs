@@ -31,8 +31,15 @@ struct Backup<'a> {
     whole_until_ns: i64,
 }
 
+fn blobs_on(servers: &[&Server]) -> BTreeSet<String> {
+    let paths = servers.iter().flat_map(|server| server.host.disk.paths());
+    paths.filter(|path| path.starts_with(BLOB_FOLDER)).collect()
+}
+
 impl Rig {
     pub(super) async fn grow_and_override(&self, pause: Duration) -> Result<()> {
+        let founders = self.cluster.in_service();
+        let written_alone = if founders.len() == 1 { blobs_on(&founders) } else { BTreeSet::new() };
         self.grow().await?;
         sleep(pause).await;
         let is_voter = |server: &&Server| {
@@ -50,6 +57,7 @@ impl Rig {
         // What was committed a moment ago may not have reached the nodes that are left.
         let copied_until_ns = self.history.now_ns() - 2 * SECOND_NS;
         lost.iter().for_each(|server| server.lose_power());
+        let only_on_lost = &blobs_on(&lost) - &blobs_on(&self.cluster.in_service());
         sleep(5 * SECOND).await;
         self.cluster.order(Order::AbandonMissing).await?;
         if self.world.dice.chance(0.7) {
@@ -57,8 +65,9 @@ impl Rig {
             self.start_all(&lost).await?;
         }
         let has_written_off = self.write_off_what_is_lost().await?;
-        // Every blob has two copies, so one lost disk takes none.
-        self.go_on_after_loss(copied_until_ns, has_written_off && lost.len() > 1);
+        // One lost disk takes no blob, unless that was written in a cluster of one and had yet to be copied.
+        let may_have_lost = lost.len() > 1 || !only_on_lost.is_disjoint(&written_alone);
+        self.go_on_after_loss(copied_until_ns, has_written_off && may_have_lost);
         Ok(())
     }
 
@@ -93,10 +102,7 @@ impl Rig {
     /// Every copy of a few blobs is lost, and shipments from before that come again after the write-off.
     pub(super) async fn write_off_and_resend(&self, quiet: Duration) -> Result<()> {
         let (dice, uplink, servers) = (&self.world.dice, &self.fleet.uplink, self.cluster.in_service());
-        let blobs = || {
-            let paths = servers.iter().flat_map(|server| server.host.disk.paths());
-            BTreeSet::from_iter(paths.filter(|path| path.starts_with(BLOB_FOLDER)))
-        };
+        let blobs = || blobs_on(&servers);
         let older = if dice.chance(0.7) { blobs() } else { Default::default() };
         sleep(SECOND / 2).await;
         // No later report then tells the owners what the blobs held.
