@@ -17,3 +17,13 @@ and its own last input is ten times further back.
 **Test.** `a_request_is_named_if_it_answers_on_a_call_that_went_to_one_that_vanished`. The seed failed before the fix, and passes.
 
 **Left.** A request that has left before its rival vanishes has an ordinary wrong link, which its confidence must cover.
+
+## Across a hand-over
+
+Seed 1500024 had the same wrong guess, and the host was handed over between the call's leaving and its request's. The next owner knew of no such call, and the request was complete at 0.97.
+
+**Fix.** An owner that hands a host over within 3 s of such a call notes the requests that were open when the process's latest one began, and the next owner marks them `calls_missing`. That is wider than the rule above, and as rare as such a hand-over.
+
+**Test.** `a_next_owner_marks_the_requests_that_may_have_made_a_call_which_went_to_a_vanished_one` failed before the fix.
+
+**Left.** An owner that is lost in that moment notes nothing.

@@ -14,7 +14,7 @@ const SHIPPING_SLACK_NS: i64 = SECOND_NS;
 /// The most that a minority of the fleet's agents may hold the horizon back.
 const STRAGGLER_HOLD_NS_MAX: i64 = 5 * SECOND_NS;
 /// A horizon this far behind the clock is catching up after an outage.
-const CATCHING_UP_NS: i64 = 4 * SECOND_NS;
+pub(crate) const CATCHING_UP_NS: i64 = 4 * SECOND_NS;
 /// An agent this far behind the horizon has missed its traces' deadlines, so waiting for it gains nothing.
 const OUT_OF_REACH_NS: i64 = 7 * SECOND_NS;
 const CREDIT_NS: i64 = 10 * SECOND_NS;

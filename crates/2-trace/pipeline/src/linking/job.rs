@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use reqpath_link::{HostLinker, InstanceReport, Library, Options, Robbed};
-use reqpath_records::{Batch, Fragment, HostProgress, Linked, Name, Seat, Span, SpanId};
+use reqpath_records::{Batch, Fragment, HostProgress, Linked, Name, Parentless, SECOND_NS, Seat, Span, SpanId};
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
@@ -17,6 +17,9 @@ use crate::books::{Dated, Stored, sealed_ids};
 use crate::fetch::{Piece, fetch_each};
 use crate::ordinals::Ordinals;
 
+/// By this long after a call's answer, a request that acted on it has mostly left.
+const ORPHANS_KEPT_NS: i64 = 3 * SECOND_NS;
+
 pub(super) struct Linker {
     pub matcher: HostLinker,
     /// The spans that are in a fragment, here or on an earlier owner, or that were sealed before this linker began.
@@ -26,6 +29,8 @@ pub(super) struct Linker {
     /// Its agent's newest batch had none. The batches that are made here, as for survivors, never have one.
     lacks_anchor: bool,
     namesakes: Namesakes,
+    /// Recent calls that left alone since their supposed request vanished. The true one may not have left yet.
+    orphans: Vec<Fragment>,
 }
 
 pub(super) struct Job {
@@ -46,6 +51,8 @@ pub(super) struct Job {
     /// Those whose unsealed spans become survivors.
     pub old_batches: Vec<Stored>,
     pub saves: bool,
+    /// It is the last before a hand-over.
+    pub is_leaving: bool,
     /// Set once its batches have been read and it has a thread.
     pub computing_since: Arc<OnceLock<Instant>>,
 }
@@ -70,6 +77,8 @@ pub(super) struct Output {
     /// How many were linked, and how far the last reached in cluster time.
     pub batches: usize,
     pub heard_ns: Option<i64>,
+    /// The matcher keeps those back until a batch with an anchor follows.
+    pub awaits_anchor: bool,
     /// The spans whose batches were written off.
     pub lost: Vec<u64>,
     /// Those that turned out to be in traces.
@@ -125,7 +134,14 @@ impl Linker {
             knows_open_spans: false,
             lacks_anchor: false,
             namesakes: Namesakes::default(),
+            orphans: Vec::new(),
         })
+    }
+
+    pub fn follow_orphans(&mut self, Linked { fragments, progress, .. }: &Linked) {
+        let is_orphan = |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::NotRecorded, .. });
+        self.orphans.extend(fragments.iter().filter(is_orphan).cloned());
+        self.orphans.retain(|call| call.head().last_ns().abs_diff(progress.watermark_ns) < ORPHANS_KEPT_NS as u64);
     }
 }
 
@@ -180,6 +196,8 @@ impl Job {
             self.linker.matcher.set_effort(self.effort);
             self.linker.namesakes.merge_all(&sources, &mut batches, self.flushes);
             let mut linked = link(&mut self.linker.matcher, &batches, self.flushes, library);
+            output.awaits_anchor =
+                batches.last().is_some_and(|it| it.anchor.is_none() && it.watermark_ns != linked.progress.watermark_ns);
             if !self.linker.knows_open_spans {
                 self.linker.matcher.robbed.note_unknown(&mut linked.fragments);
             }
@@ -191,8 +209,13 @@ impl Job {
             for redo in &self.redos {
                 add(&mut linked, self.redo(redo, &mut bodies, library, &mut output));
             }
+            self.linker.follow_orphans(&linked);
             linked.is_undated &= self.linker.lacks_anchor;
             (output.linked, output.reports) = (Some(linked), Some(self.linker.matcher.reports()));
+        }
+        if self.is_leaving {
+            // The next owner will not see these calls, so it cannot tell which request acted on one.
+            self.linker.matcher.robbed.note_unknown(&mut self.linker.orphans);
         }
         output.effort.took = began.elapsed();
         let retire = |stored: &Stored| Some((stored.ordinals.clone(), decode(stored, &mut bodies)?.spans));

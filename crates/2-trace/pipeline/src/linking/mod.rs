@@ -194,7 +194,7 @@ fn horizon_ns(stay: &Stay, books: &Books, now: Moment) -> Option<i64> {
         return None;
     }
     let shipped_ns = stay.horizon.lock().shipped_ns.min(books.inherited_ns.unwrap_or(i64::MAX));
-    let others_ns = books.hosts.values().filter(counts).filter_map(Book::oldest_due_ns).fold(shipped_ns, i64::min);
+    let others_ns = books.hosts.values().filter(counts).filter_map(Book::unlinked_since_ns).fold(shipped_ns, i64::min);
     let greedy = books.hosts.values().filter(|book| book.work.is_greedy).filter_map(Book::oldest_due_ns);
     Some(greedy.filter(|&due_ns| others_ns - due_ns < GREEDY_HOLD_NS_MAX).fold(others_ns, i64::min))
 }

@@ -1,5 +1,7 @@
 use reqpath_link::InstanceReport;
-use reqpath_records::{Batch, ClockAnchor, Endpoint, FormerClock, Instance, Kind, Linked, Seats, Span, SpanId, Stuck};
+use reqpath_records::{
+    Batch, ClockAnchor, Endpoint, FormerClock, Fragment, Instance, Kind, Linked, Parentless, Seats, Span, SpanId, Stuck,
+};
 
 use rustc_hash::FxHashSet;
 
@@ -207,20 +209,58 @@ fn a_next_owner_tells_of_a_former_clock_once_the_batches_of_the_jump_are_gone() 
     }
 }
 
-/// As after an agent has restarted twice in an outage.
+/// Of a host whose agent has restarted twice in an outage: where the horizon waits at the end of each step, in seconds.
+/// The steps have a batch with an anchor, this many with none, and then one more or else a flush.
+fn horizons_s(undated: i64, behind_s: i64, goes_on: bool) -> Vec<Option<i64>> {
+    let mut book = Book::default();
+    let step = |second: i64| {
+        let (time_ns, is_last) = (START_NS + second * SECOND_NS, second > undated);
+        let stored = crate::books::Stored { due_ns: time_ns, cut_ns: time_ns, ..with_backlog().unlinked[0].clone() };
+        book.unlinked.extend((goes_on || !is_last).then_some(stored));
+        book.shipped_through_ns = time_ns;
+        let anchor = (second == 0 || is_last).then_some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 });
+        let bodies = vec![Some(Batch { anchor, ..Batch::empty("host".into(), time_ns) }.encode())].into_iter();
+        let job = Job { flushes: is_last && !goes_on, ..begin(&mut book) };
+        let done = job.run(bodies, &FxHashSet::default(), &Library::default(), &SharedLibrary::default());
+        book.finish(done, at(time_ns + behind_s * SECOND_NS));
+        book.unlinked_since_ns().map(|ns| (ns - START_NS) / SECOND_NS)
+    };
+    (0..undated + 2).map(step).collect()
+}
+
 #[test]
-#[should_panic(expected = "deadlines pass it")]
-fn known_issue_a_batch_that_waits_for_an_anchor_holds_the_horizon() {
-    let (mut book, empty) = (with_backlog(), Batch::empty("host".into(), START_NS));
-    book.unlinked.truncate(2);
-    let anchored = Batch { anchor: Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 }), ..empty.clone() };
-    link(&mut book, &[anchored], |_| unreachable!());
-    let watermark_ns = START_NS + SECOND_NS;
-    let job = Job { batches: book.unlinked.iter().cloned().collect(), flushes: false, ..begin(&mut book) };
-    let bodies = vec![Some(Batch { watermark_ns, ..empty }.encode())].into_iter();
-    let done = job.run(bodies, &FxHashSet::default(), &Library::default(), &SharedLibrary::default());
-    let is_linked = book.finish(done, at(START_NS)).0.is_some_and(|it| it.progress.watermark_ns == watermark_ns);
-    assert!(is_linked || book.oldest_due_ns().is_some(), "deadlines pass it");
+fn batches_that_wait_for_an_anchor_hold_a_horizon_that_is_catching_up() {
+    for goes_on in [true, false] {
+        assert_eq!(horizons_s(2, 30, goes_on), [None, Some(1), Some(1), None]);
+        assert_eq!(horizons_s(2, 1, goes_on), [None; 4]);
+    }
+    assert_eq!(horizons_s(15, 30, true)[15], Some(5), "ingest must take the next batch");
+}
+
+#[test]
+#[should_panic(expected = "deadlines pass them")]
+fn known_issue_half_a_minute_of_batches_that_wait_for_an_anchor_hold_the_horizon() {
+    assert_eq!(horizons_s(30, 60, true)[30], Some(1), "deadlines pass them");
+}
+
+#[test]
+fn a_next_owner_marks_the_requests_that_may_have_made_a_call_which_went_to_a_vanished_one() {
+    let span = |id, kind, [start_ns, end_ns]: [i64; 2]| {
+        let [start_ns, end_ns] = [start_ns, end_ns].map(|ms| START_NS + ms * SECOND_NS / 1000);
+        Span { kind, start_ns, end_ns: Some(end_ns), status: 200, error: Some(false), ..call(id) }
+    };
+    let batch = |spans| [Batch { spans, ..Batch::empty("host".into(), START_NS + SECOND_NS) }];
+    let mut book = with_backlog();
+    let fragments = vec![Fragment::Lone { call: span(2, Kind::Client, [101, 200]), why: Parentless::NotRecorded }];
+    let linked = Linked { fragments, ..link(&mut book, &batch(Vec::new()), |_| unreachable!()) };
+    let mut job = book.begin("host".into(), at(START_NS), &Seats::default(), true);
+    job.linker.follow_orphans(&linked);
+    let done = job.run(Vec::new().into_iter(), &FxHashSet::default(), &Library::default(), &SharedLibrary::default());
+    book.finish(done, at(START_NS));
+    book.note_robbed();
+    book.lend(Default::default());
+    let requests = vec![span(3, Kind::Server, [50, 600]), span(4, Kind::Server, [300, 600])];
+    assert_eq!(link(&mut book, &batch(requests), |_| unreachable!()).robbed, [SpanId(3)]);
 }
 
 #[test]

@@ -16,6 +16,7 @@ use super::pace::Pace;
 use super::pin::Pin;
 use crate::assemble_stage::Input;
 use crate::books::{Book, Books, Loan, Stored};
+use crate::horizon::CATCHING_UP_NS;
 use crate::stay::Stay;
 
 /// Short steps keep a backlog flowing, since the other seats hear of each only when it ends.
@@ -27,6 +28,9 @@ pub(super) const SILENT_AFTER_NS: i64 = 6500 * MILLISECOND_NS;
 const AHEAD_OF_HORIZON_NS_MAX: i64 = 15 * SECOND_NS;
 /// A span that is unsealed after the slowest seat has linked this far past it belongs to a long request.
 const SURVIVOR_AFTER_NS: i64 = 12 * SECOND_NS;
+/// Batches that wait for an anchor hold the horizon at most this far behind their host. Ingest takes batches only up to
+/// 12 s past the horizon, and must take the one with the anchor.
+const UNDATED_HOLD_NS_MAX: i64 = 10 * SECOND_NS;
 const SAVE_INTERVAL: Duration = Duration::from_secs(4);
 /// A host that is silent this long needs no linker, and its models are out of date.
 const DORMANT_AFTER_NS: i64 = 600 * SECOND_NS;
@@ -68,6 +72,8 @@ pub(crate) struct Work {
     progress: Option<HostProgress>,
     /// How far its last batch reached, until it has been flushed.
     heard_ns: Option<i64>,
+    /// When the first batch was due that its linker keeps back for want of an anchor, if the horizon was catching up.
+    undated_since_ns: Option<i64>,
     began: Option<Instant>,
     computing_since: Arc<OnceLock<Instant>>,
     saved: Option<Instant>,
@@ -131,6 +137,13 @@ impl Book {
         self.unlinked.front().map(|batch| batch.due_ns.max(self.work.put_off_until_ns))
     }
 
+    /// The horizon waits here.
+    pub(super) fn unlinked_since_ns(&self) -> Option<i64> {
+        let Some(undated_ns) = self.work.undated_since_ns else { return self.oldest_due_ns() };
+        let next_ns = self.oldest_due_ns().unwrap_or(self.shipped_through_ns);
+        Some(undated_ns.max(next_ns.saturating_sub(UNDATED_HOLD_NS_MAX)))
+    }
+
     pub(super) fn has_lost_lender(&self, seats: &Seats) -> bool {
         self.loans.iter().any(|loan| !seats.contains(loan.lender))
     }
@@ -158,7 +171,7 @@ impl Book {
         self.linked.iter().take_while(move |batch| now.slowest_ns - batch.due_ns > SURVIVOR_AFTER_NS)
     }
 
-    /// No batch that is due after `until_ns` is linked yet.
+    /// No batch that is due after `until_ns` is linked yet, unless the horizon waits for the anchor that it may have.
     pub(super) fn is_due(&self, now: Moment, until_ns: i64, seats: &Seats, is_leaving: bool) -> bool {
         let work = &self.work;
         if work.running || work.failing.is_some() && !work.has_waited(now, RETRY_AFTER) {
@@ -170,7 +183,8 @@ impl Book {
         if work.is_greedy && now.time_ns - now.linked_ns > HURRY_NS && !work.has_waited(now, GREEDY_WAIT) {
             return false;
         }
-        self.oldest_due_ns().is_some_and(|due_ns| due_ns <= until_ns) && !self.is_held()
+        let may_link = |due_ns| due_ns <= until_ns || work.undated_since_ns.is_some();
+        self.oldest_due_ns().is_some_and(may_link) && !self.is_held()
             || self.has_gone_silent(now)
             || self.has_lost_lender(seats)
             || work.is_due_to_save(now) && self.old_batches(now).next().is_some()
@@ -212,6 +226,7 @@ impl Book {
             batches,
             redos,
             saves,
+            is_leaving,
             computing_since: Arc::default(),
         };
         self.work.computing_since = job.computing_since.clone();
@@ -230,6 +245,7 @@ impl Book {
             mut linked,
             batches,
             heard_ns,
+            awaits_anchor,
             lost,
             found,
             redone,
@@ -251,8 +267,12 @@ impl Book {
         if let Some(last) = batches.checked_sub(1) {
             let due_ns = self.unlinked[last].due_ns.max(work.put_off_until_ns);
             work.heard_ns = Some(heard_ns.unwrap_or(due_ns).clamp(due_ns, due_ns + AHEAD_OF_HORIZON_NS_MAX));
+            // Otherwise an agent that died now would make prompt traces late.
+            let first_ns = self.unlinked[0].due_ns.max(work.put_off_until_ns);
+            let behind_ns = (now.time_ns - first_ns >= CATCHING_UP_NS).then_some(first_ns);
+            work.undated_since_ns = work.undated_since_ns.or(behind_ns).filter(|_| awaits_anchor);
         } else if linked.is_some() && redone.is_empty() {
-            work.heard_ns = None;
+            (work.heard_ns, work.undated_since_ns) = (None, None);
         }
         if work.linker.as_ref().is_some_and(|linker| linker.matcher.is_in_doubt()) {
             work.pin.note_doubt(now.linked_ns);
@@ -321,7 +341,7 @@ impl Book {
 
     /// Leaves to this seat the spans that it has linked, so that the next owner does not link them again.
     pub fn lend(&mut self, seat: Seat) {
-        self.work.progress = None;
+        (self.work.progress, self.work.undated_since_ns) = (None, None);
         if let Some(linker) = self.work.linker.take() {
             let loan = self.loan(seat, &linker.finished);
             self.loans.push(loan);

@@ -1,10 +1,11 @@
 //! Agents that are dead, or far behind. The judge fails a complete trace that takes their hosts for unmonitored.
 
 use reqpath_faults::History;
-use reqpath_faults::simulated::{Fault, SECOND, Scenario, Strike};
+use reqpath_faults::simulated::{Fault, Mishap, Rig, SECOND, Scenario, Server, Strike};
 use reqpath_records::Trace;
+use tokio::time::sleep;
 
-use crate::{WARM, prompt, survive};
+use crate::{WARM, lasting, prompt, survive, survive_with};
 
 fn marked(history: &History, code: &str) -> Vec<Trace> {
     let mut traces = history.traces();
@@ -51,4 +52,22 @@ fn a_hosts_next_owner_does_not_take_the_place_of_its_empty_batches_for_a_pause()
         let untrue = Scenario::drawn(seed).run().unwrap().0.untrue_reasons;
         assert!(untrue.0.is_empty(), "{untrue:?}");
     }
+}
+
+/// What it cuts between the two restarts has no anchor.
+#[test]
+fn an_agent_that_restarts_twice_in_an_outage_has_its_backlog_joined() {
+    let (_, history) = survive_with(&lasting(55 * SECOND, 46), async |rig: &Rig| {
+        sleep(WARM).await;
+        rig.cluster.servers.iter().for_each(Server::kill);
+        for pause in [5 * SECOND, 14 * SECOND] {
+            sleep(pause).await;
+            rig.fleet.agents[3].1.send(Mishap::default()).expect("the agent runs");
+        }
+        sleep(15 * SECOND).await;
+        rig.cluster.servers.iter().for_each(Server::release);
+        Ok(())
+    });
+    assert_eq!(["agent_late", "caller_apart"].map(|code| marked(&history, code).len()), [0, 0]);
+    assert!(marked(&history, "sealed_apart").iter().all(|trace| trace.caused_by.is_none()), "a callee is parted");
 }
