@@ -27,8 +27,9 @@ The aim was 5,000 on one version of the code. A busy machine gave those below.
 | 1,100,258 | [Two views parted a call](bugs/views-part-a-call.md) | Mended |
 | 1,100,083 | [A span of either clock](bugs/stale-call-moves-clocks.md) | Mended |
 | 1,200,039 | [An undated backlog](bugs/late-agent-with-a-fast-clock-shows-as-prompt.md) | Mended |
-| 1,300,575 and 10,300,089 | [Not traced](bugs/complete-without-its-call-after-hand-overs.md) | Open |
-| 10,300,040 | By its log, the ordeal's: the nodes that were left elected a leader, so the override was rightly refused, and the write-off that should follow it never came | The ordeal is unchanged, and the seed fails |
-| 10,300,136 | By its log, the ordeal's: the only node was lost for good under 2 s after a second had joined, and its traces were written off. The ordeal takes every blob to have two copies, and does not wait for them | The same |
+| 1,300,575 | [A request left beside an unclaimed call](bugs/sure-beside-an-unclaimed-call.md) | Open |
+| 10,300,089 | [A request through a NAT came too late](bugs/too-late-request-through-a-nat.md) | Mended |
+| 10,300,040 and 10,300,136 | [The ordeal's](bugs/ordeals-that-expected-too-much.md) | Mended |
+| 1,500,024 | [A call went to a request that vanished, just before a hand-over](bugs/call-given-to-a-vanished-request.md#across-a-hand-over) | Mended |
 
-Seeds that strike nodes print untrue reasons, and do not fail by them. 620,023 and 3,300,169 were such. About 2% of the runs on `94fd5bf` printed one.
+Seeds that strike nodes print untrue reasons, and do not fail by them. 620,023 and 3,300,169 were such. About 2% of the runs on `94fd5bf` printed one. [The commonest causes](bugs/untrue-reasons-after-node-faults.md) are mended.

@@ -296,3 +296,26 @@ fn a_call_that_is_closed_just_after_its_request_failed_makes_that_a_timeout() {
         assert_eq!((failure.reason.as_str(), failure.confidence > 0.5), expected);
     }
 }
+
+/// Requests wait, sometimes make a call, and then answer at once. A few pause for 25 ms before they answer.
+#[test]
+#[should_panic(expected = "sure without their calls")]
+fn known_issue_a_request_that_pauses_after_its_call_is_not_sure_without_it() {
+    let (mut scene, mut paused) = (Scene::default(), Vec::new());
+    for number in 0..6000_i64 {
+        let from_ms = 30 * number + number * number * 7919 % 29;
+        let pauses = number % 499 == 498;
+        let call_ms = from_ms + if pauses { 11 } else { 5 + number * number * 104_729 % 67 };
+        let length_ms = if pauses { 11 } else { 10 + number * 7907 % 83 };
+        let call = (pauses || number % 10 < 3).then(|| scene.call(1, 101, call_ms, call_ms + length_ms));
+        let until_ms = call.map_or(call_ms, |_| call_ms + length_ms) + if pauses { 25 } else { 1 };
+        let request = scene.call(USER, 1, from_ms, until_ms);
+        paused.extend(pauses.then_some(request.server));
+    }
+    let outcome = scene.reconstruct();
+    paused.retain(|&request| {
+        let trace = outcome.trace_of(request);
+        trace.is_complete() && trace.spans.len() == 1 && trace.confidence.is_none_or(|it| it > 0.9)
+    });
+    assert!(paused.is_empty(), "{paused:?} are sure without their calls");
+}
