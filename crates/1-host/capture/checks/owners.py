@@ -32,6 +32,21 @@ for _ in range(5):
 print("done", flush=True)
 signal.pause()
 """
+# It calls once, and twenty times more when that server has gone.
+CALLS_ACROSS_A_DEATH = """
+import contextlib, signal, socket, time
+line = socket.create_connection(("198.18.0.2", 8001))
+print("connected", flush=True)
+with contextlib.suppress(OSError):
+    line.recv(1)
+time.sleep(1)
+for _ in range(20):
+    socket.socket().connect_ex(("198.18.0.2", 8001))
+    time.sleep(0.02)
+print("done", flush=True)
+signal.pause()
+"""
+DEAF = "import signal, socket; server = socket.create_server(('', 8001)); signal.pause()"
 SITE = 'server { listen 8000; return 200 "ok"; }'
 
 
@@ -39,8 +54,8 @@ def call(host: Host, service: str, program: str, *arguments: Word) -> Process:
     return host.start(service, "env", f"OTEL_SERVICE_NAME={service}", sys.executable, "-c", program, *arguments)
 
 
-def start_agent(host: Host) -> Process:
-    command = (REQPATH, "agent", "--out", host.folder / "spans.jsonl")
+def start_agent(host: Host, *wrapper: Word) -> Process:
+    command = (*wrapper, REQPATH, "agent", "--out", host.folder / "spans.jsonl")
     return host.start("agent", *command).wait_to_say("capturing")
 
 
@@ -52,7 +67,7 @@ def stop(agent: Process, *others: Process) -> Counter[str]:
 
 
 def known_issue_brief_connections_lose_their_process(host: Host) -> str:
-    agent = start_agent(host)
+    agent = start_agent(host, "setpriv", "--bounding-set=-bpf")
     callers = [call(host, name, BRIEF_CALLS, 8000, name) for name in ("orders", "stock")]
     callers += [call(host, name, BRIEF_CALLS, 81, name) for name in ("billing", "search")]
     found = stop(agent, *[caller.wait_to_say("done") for caller in callers])
@@ -63,6 +78,19 @@ def known_issue_brief_connections_lose_their_process(host: Host) -> str:
     expect(guessed >= 400 - right, True, f"{guessed} counted guesses cover {400 - right} wrong owners")
     expect(right < 400, True, "the known issue still shows")
     return f"known issue: {right} of 400 spans have their process"
+
+
+def refused_attempts_go_to_their_own_copy(hosts: dict[str, Host]) -> None:
+    host = hosts["client"]
+    server = hosts["server"].serve("deaf", 8001, sys.executable, "-c", DEAF)
+    command = ("env", "OTEL_SERVICE_NAME=web", sys.executable, "-c", CALLS_ACROSS_A_DEATH)
+    copies = [host.start(f"web-{number}", *command, number).wait_to_say("connected") for number in range(6)]
+    agent = start_agent(host)
+    server.stop()
+    stop(agent, *[copy.wait_to_say("done") for copy in copies])
+    found = Counter(span["instance"] for span in read_spans(host.folder / "spans.jsonl"))
+    if "threads are not told apart" not in agent.log.read_text():
+        expect(found, Counter({f"web-{number}": 20 for number in range(1, 7)}), "attempts")
 
 
 def sockets_are_found_behind_translation(hosts: dict[str, Host]) -> None:
@@ -103,6 +131,7 @@ def main() -> None:
     start_nginx(hosts["server"], 8000, SITE)
     run_all({
         "brief connections": lambda: known_issue_brief_connections_lose_their_process(hosts["client"]),
+        "copies of a service": lambda: refused_attempts_go_to_their_own_copy(hosts),
         "address translation": lambda: sockets_are_found_behind_translation(hosts),
         "rewritten titles": lambda: a_rewritten_title_hides_no_declared_name(folder),
     })  # fmt: skip

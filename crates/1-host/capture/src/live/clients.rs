@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 
 use foldhash::HashMap;
-use reqpath_records::{Endpoint, Kind};
+use reqpath_records::{Endpoint, Instance, Kind};
 
 use super::census::Census;
 use super::holders::{LOOK_UP_TIME, RESERVE};
@@ -49,7 +49,8 @@ impl Clients {
         }
     }
 
-    pub fn find(&mut self, pair: Pair, opened: bool, census: &mut Census) -> Option<Caller> {
+    /// `running` is the process that ran as its SYN passed.
+    pub fn find(&mut self, pair: Pair, opened: bool, running: Option<i32>, census: &mut Census) -> Option<Caller> {
         let container = census.container(pair.client).map(|container| container.program);
         let has_guess = container.is_some() || self.callers.contains_key(&pair.server);
         // A look that came late leaves its result here, and the process may have been named again since.
@@ -70,7 +71,8 @@ impl Clients {
             }
             // A program seldom calls itself, where a command that has gone since may well have.
             let sole = census.sole_program.filter(|_| !opened || !census.is_own_address(pair.server.ip()));
-            let program = container.or_else(|| self.likely_caller(pair.server)).or(sole)?;
+            let running = running.and_then(|pid| census.programs.known(pid));
+            let program = container.or_else(|| self.likely_caller(pair.server, running)).or(sole)?;
             return Some(Caller { program, worker: 0, is_certain: container.is_some() });
         };
         // What a master opened before it forked, all its workers hold.
@@ -90,9 +92,14 @@ impl Clients {
         remember(&mut self.callers, server, callers);
     }
 
-    /// A service that still runs is likelier than a command that has come and gone since.
-    fn likely_caller(&self, server: Endpoint) -> Option<Program> {
+    /// A SYN that waited in a queue passes under any process, so the one that ran counts only if its service is known to
+    /// call that server. Otherwise a service that still runs is likelier than a command that has come and gone since.
+    fn likely_caller(&self, server: Endpoint, running: Option<Instance>) -> Option<Program> {
         let callers = self.callers.get(&server)?;
+        let mut services = callers.iter().filter_map(|caller| Some(caller.program.instance()?.service()));
+        if let Some(running) = running.filter(|running| services.any(|service| service == running.service())) {
+            return Some(Program::Service(running));
+        }
         let living = callers.iter().find(|caller| callers.len() > 1 && processes::lives(caller.founder));
         living.or(callers.first()).map(|caller| caller.program)
     }

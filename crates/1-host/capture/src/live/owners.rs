@@ -210,7 +210,9 @@ impl Identity for HostOwners {
         let mut caller = census.container(pair.client).map(|container| container.program);
         if census.can_see(pair.client.ip()) {
             census.budget().note_connection();
-            let found = clients.find(pair, opened, census);
+            let running =
+                self.senders.as_ref().zip(pair.syn_seq).and_then(|(senders, seq)| senders.process_at_syn(seq));
+            let found = clients.find(pair, opened, running, census);
             note_certainty(found.as_ref().is_some_and(|found| found.is_certain));
             caller = Some(found.as_ref().map_or(unknown, |found| found.program));
             owners.client_worker = found.map_or(0, |found| found.worker);

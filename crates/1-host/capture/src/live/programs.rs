@@ -93,6 +93,11 @@ impl Programs {
         }
     }
 
+    /// Only if it has been named already.
+    pub fn known(&self, pid: i32) -> Option<Instance> {
+        self.by_pid.get(&pid)?.0.program.instance()
+    }
+
     /// `addresses` are those of its network namespace. `None` if the process has gone.
     pub fn of(&mut self, pid: i32, addresses: &[IpAddr], has_own_network: bool) -> Option<Member> {
         if let Some((member, _)) = self.by_pid.get(&pid) {
