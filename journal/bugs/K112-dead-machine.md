@@ -81,3 +81,17 @@ The two counts give no spans and mark no trace: `known_issue_a_request_that_show
 **The gateway's part was undone.** `aa344fd` also looked at sockets whose next hop is silent. An independent tester (a model) then got 37 to 40 false failed spans for 60 good calls to a virtual IP while the gateway missed ARP for 1.5 s, since
 such a SYN leaves under the real server's address and nothing withdrew the attempt. That is commoner than a dead gateway, so the look and its check were taken out, and what this file says of gateways holds only for that commit. Behind a dead one
 attempts are again dated late, and about half of 200 a second are lost. A sound fix must withdraw an attempt whose socket has connected.
+
+**Those attempts are now counted**, as `attempts_behind_silent_gateway`. The look at next hops is back, but makes no span: it notes each waiting client, and counts those whose SYN never shows.
+Withdrawing a span once its socket has connected is not enough, on paper, as a short connection is gone before the next look, and that looks like giving up.
+
+| Load | Spans before | Spans and count after |
+| --- | --- | --- |
+| 1,500 attempts at 200 a second, each with a limit of 2 s | 768 | 768 and 732 |
+| The same with a limit of 0.3 s | 768 | 535 and 955 |
+| 60 good calls while the gateway misses ARP for 1.5 s | 60 good | 60 good and 0 |
+| The same to a virtual IP | 60 good | 60 good and 15 |
+
+The 15 probably left from another port, as the first two loads had left their entries in the kernel's table of translations. Ten of the brief attempts ended between two looks, and show only in `unanswered_neighbour_requests`.
+The count comes 10 s late and marks no trace. It costs one look-up of a route for each server that is being dialled while a neighbour is silent. The tests are
+`an_attempt_behind_a_silent_gateway_is_counted_once_unless_its_syn_shows`, and "a dead gateway" in `changes.py`, which was seen to fail first.

@@ -154,6 +154,20 @@ def a_client_gives_up_on_a_dead_neighbour(host: Host) -> None:
     expect(found, [("curl", 65002, True)], "attempts, and whether each lies within its client's life")
 
 
+def attempts_overflow_the_queue_of_a_dead_gateway(hosts: dict[str, Host]) -> None:
+    """Known issue: those that the kernel drops have no span. They are counted."""
+    host, spans = hosts["client"], hosts["client"].folder / "spans.jsonl"
+    host.ip("route add 198.19.0.1 via 198.18.0.83")
+    host.run("sysctl", "net.ipv4.neigh.eth0.unres_qlen=3")
+    agent = host.start_agent(REQPATH, "--out", spans)
+    host.run("curl", "--silent", "--parallel", "--parallel-immediate", "198.19.0.1/[1-30]", "-m", 0.95, check=False)
+    wait_for("the kernel to give up", lambda: "FAILED" in host.run("ip", "neighbour", "show", "198.18.0.83"))
+    summary = agent.stop()
+    host.run("sysctl", "net.ipv4.neigh.eth0.unres_qlen=101")
+    counted = sum(map(int, re.findall(r"(\d+) attempts_behind_silent_gateway", summary)))
+    expect((counted > 0, counted + len(read_spans(spans))), (True, 30), summary)
+
+
 def a_socket_passes_over_the_error_for_a_dead_neighbour(host: Host) -> None:
     """A firewall keeps every error from it."""
     host.run("nft", "table ip deaf { chain input { type filter hook input priority 0; ip protocol icmp drop; }; }")
@@ -339,6 +353,7 @@ def main() -> None:
         "an address that leaves": lambda: an_address_moves_away(hosts),
         "a dead neighbour": lambda: a_neighbour_on_a_named_interface_is_dead(hosts["client"]),
         "a dead neighbour, given up": lambda: a_client_gives_up_on_a_dead_neighbour(hosts["client"]),
+        "a dead gateway": lambda: attempts_overflow_the_queue_of_a_dead_gateway(hosts),
         "a dead neighbour, unheard": lambda: a_socket_passes_over_the_error_for_a_dead_neighbour(hosts["client"]),
         "a cut path": lambda: a_client_gives_up_while_the_path_is_cut(hosts),
         "a long path": lambda: a_client_posts_and_leaves_over_a_long_path(hosts),

@@ -14,6 +14,7 @@ mod marks;
 mod packet;
 mod reassembly;
 mod rules;
+mod stranded;
 mod tracker;
 mod tunnel;
 mod unsent;

@@ -5,11 +5,12 @@ use reqpath_records::{Batch, Breakdown, Endpoint, Kind, MILLISECOND_NS, Name, Sp
 use reqpath_wire::{Call, Ending, Findings, Losses, Names, Side, UNDECIDED_NS_MAX};
 
 use crate::closed::{Closed, Numbers};
-use crate::connection::{Connection, Ends, Harvest, ends_and_sender};
+use crate::connection::{Connection, Ends, Harvest, UNSENT_NS_MAX, ends_and_sender};
 use crate::copies::{Sighting, Sightings};
 use crate::identity::{Identity, Owners};
 use crate::marks::Marks;
 use crate::packet::{Packet, Segment, Skipped};
+use crate::stranded::Stranded;
 use crate::unsent::{Attempt, Unsent};
 use crate::{Options, Report, Unseen};
 
@@ -37,6 +38,7 @@ pub(crate) struct Tracker<I> {
     /// a socket that passes over the error repeats its SYN up to about a minute apart.
     rejected: Closed<70>,
     unsent: Unsent,
+    stranded: Stranded,
     memory_bytes: usize,
     /// The sequence and acknowledgement numbers that began recent connections.
     first_packets: HashMap<(u32, Option<u32>), Sighting>,
@@ -73,6 +75,7 @@ impl<I: Identity> Tracker<I> {
             closed: Closed::default(),
             rejected: Closed::default(),
             unsent: Unsent::default(),
+            stranded: Stranded::default(),
             memory_bytes: 0,
             first_packets: HashMap::default(),
             sightings: Sightings::default(),
@@ -194,10 +197,19 @@ impl<I: Identity> Tracker<I> {
         }
     }
 
+    #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
+    pub fn see_stranded(&mut self, attempt: &Attempt) {
+        let (ends, _) = ends_and_sender(&attempt.syn());
+        if self.is_wanted(&attempt.syn()) {
+            self.stranded.add(attempt, self.connections.contains_key(&ends));
+        }
+    }
+
     /// Gives an attempt that was known only from its socket its true number. Its SYN waits for the neighbour even if
     /// the client has given up, and whatever becomes of it then is no second attempt.
     fn claim_unsent(&mut self, syn: &Segment) {
         let (ends, client) = ends_and_sender(syn);
+        self.stranded.see_syn(syn.source);
         if !self.unsent.remove(ends) {
             return;
         }
@@ -435,6 +447,8 @@ impl<I: Identity> Tracker<I> {
             std::mem::take(&mut self.harvest.findings.losses);
         let missed_bytes = std::mem::take(&mut self.harvest.missed_bytes);
         let unnamed_calls = self.harvest.findings.names.take_refused();
+        let stranded = self.stranded.take_lost(if last { now_ns + UNSENT_NS_MAX } else { now_ns });
+        self.count("attempts_behind_silent_gateway", stranded);
         self.count("unparsed_bytes", unparsed_bytes);
         self.count("stray_responses", stray_responses);
         self.count("multiplexed_connections", multiplexed_connections);
@@ -554,6 +568,25 @@ mod tests {
         }
         tracker.cut(5 * SECOND_NS);
         assert_eq!(tracker.connections.len(), 0);
+    }
+
+    #[test]
+    fn an_attempt_behind_a_silent_gateway_is_counted_once_unless_its_syn_shows() {
+        let options = Options::new("host".into());
+        let mut tracker = Tracker::new(&options, Clients, Names::new(&options.rules.routes()), 0);
+        let server = Endpoint::new([10, 9, 0, 9].into(), 80);
+        let attempts = [40_000, 40_001, 40_002].map(|port| Attempt {
+            client: Endpoint::new([10, 0, 0, 1].into(), port),
+            server,
+            inode: port.into(),
+            since_ns: SECOND_NS,
+        });
+        attempts.iter().chain(&attempts).for_each(|attempt| tracker.see_stranded(attempt));
+        // The server is a virtual IP.
+        tracker.claim_unsent(&Segment { destination: Endpoint::new([10, 9, 1, 1].into(), 80), ..attempts[0].syn() });
+        let reports = Vec::from_iter((2..30).map(|second| tracker.cut(second * SECOND_NS)));
+        assert!(reports.iter().all(|report| report.batch.spans.is_empty()));
+        assert_eq!(reports.iter().flat_map(|it| it.unseen.get("attempts_behind_silent_gateway")).sum::<u64>(), 2);
     }
 
     #[test]

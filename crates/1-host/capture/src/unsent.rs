@@ -9,7 +9,7 @@ use reqpath_records::Endpoint;
 use crate::connection::{Ends, UNSENT_NS_MAX};
 use crate::packet::Segment;
 
-const ATTEMPTS_MAX: usize = 16_384;
+pub(crate) const ATTEMPTS_MAX: usize = 16_384;
 
 #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
 pub(crate) struct Attempt {

@@ -213,8 +213,11 @@ impl Capture {
     }
 
     fn find_unsent_attempts(&mut self) {
-        for attempt in self.neighbours.waiting_attempts(&self.interfaces.indexes, self.clock) {
-            self.tracker.see_unsent(&attempt, self.clock.now_ns());
+        for (attempt, neighbour) in self.neighbours.waiting_attempts(&self.interfaces.indexes, self.clock) {
+            match neighbour == attempt.server.ip() {
+                true => self.tracker.see_unsent(&attempt, self.clock.now_ns()),
+                false => self.tracker.see_stranded(&attempt),
+            }
         }
     }
 
