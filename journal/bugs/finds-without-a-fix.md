@@ -4,5 +4,4 @@ All are from independent testers (models). The causes come from reading.
 
 | Find | Cause | Came with |
 | --- | --- | --- |
-| Java's TLS 1.3 request of exactly 2 bytes gives no span | It has the size of a padded goodbye | `bcd351b` |
 | After an override from a lagging node, a write-off counted fewer spans than it reported in 2 of about 18 runs | Perhaps the second `take_back` in `restore_sealed`. It could not be repeated at will | Unknown |

@@ -13,7 +13,9 @@ earlier packet. Such a client's record of an alert's size begins no call, and is
 **Tried.** One recording has 32 connections of two calls each from Java 17 to OpenSSL: with and without a certificate, Nagle's
 algorithm, resumption and a pause after the handshake. 15 had their two true spans, and now 29 do. None got worse.
 
-**Cost.** A whole request of two bytes from Java has no span, as from any other client.
+**Cost.** A whole request of two bytes from Java has no span, as from any other client, and its bytes are counted: `known_issue_a_request_of_two_bytes_has_no_span`.
+Only what follows tells it from an answered goodbye, and the close may come after the span is due. A connection could learn that from two such requests. That was not built,
+as its true goodbye would then be a false call.
 
 **Test.** `the_padded_finished_of_java_ends_its_flight_and_is_no_call` and
 `the_padded_goodbye_of_java_is_no_call_if_it_is_answered_or_the_close_is_slow`. Both were seen to fail first.

@@ -9,7 +9,7 @@ use crate::probation::Probation;
 use crate::routes::{Caller, Ticket, Visit};
 use crate::tickets::Tickets;
 use crate::values::{Scanner, Searched, Shared, Values};
-use crate::{Names, Position, Role};
+use crate::{Names, Position, Role, WATERMARK_LAG_NS};
 
 /// Deep enough for a bulk pipeline. A connection that passes it is no longer read.
 const OPEN_CALLS_MAX: usize = 16_384;
@@ -51,6 +51,8 @@ pub struct Call {
     pub(crate) is_challenged: bool,
     /// An opaque request has a size that no known goodbye has.
     pub(crate) is_no_last_word: bool,
+    /// Its `end_ns` and `resp_bytes` before the latest part of its response, if that may be the server's goodbye.
+    pub(crate) before_goodbye: Option<(i64, u32)>,
     pub(crate) is_behind_shifted: bool,
     pub(crate) ticket: Option<Ticket>,
 }
@@ -107,8 +109,20 @@ impl Call {
     }
 
     pub(crate) fn settle(&mut self, now_ns: i64, quiet_ns: i64) {
-        self.end_ns = Some(now_ns);
+        (self.end_ns, self.before_goodbye) = (Some(now_ns), None);
         self.stage = Stage::Settling { until_ns: now_ns + quiet_ns };
+    }
+
+    /// For the server's close, which follows its goodbye at once.
+    pub(crate) fn take_back_goodbye(&mut self, closed_ns: i64) {
+        let is_prompt = self.end_ns.is_some_and(|end_ns| closed_ns - end_ns < WATERMARK_LAG_NS);
+        if let Some((end_ns, bytes)) = self.before_goodbye.take().filter(|_| is_prompt) {
+            (self.end_ns, self.resp_bytes) = (Some(end_ns), bytes);
+        }
+    }
+
+    pub(crate) fn earliest_end_ns(&self) -> Option<i64> {
+        self.end_ns.map(|end_ns| self.before_goodbye.map_or(end_ns, |(earlier_ns, _)| earlier_ns))
     }
 
     pub(crate) fn is_settling(&self) -> bool {
@@ -199,6 +213,7 @@ impl Findings {
             has_streamed: false,
             is_challenged: false,
             is_no_last_word: false,
+            before_goodbye: None,
             is_behind_shifted: false,
             ticket: None,
         }

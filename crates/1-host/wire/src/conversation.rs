@@ -31,6 +31,12 @@ pub enum Ending {
     Unwatched,
 }
 
+impl Ending {
+    fn is_by(self, side: Side) -> bool {
+        self == Ending::Closed(side) || self == Ending::Reset(side)
+    }
+}
+
 enum State {
     /// The bytes are too few to tell their protocol, and come from the side that spoke last.
     Sniffing {
@@ -152,7 +158,7 @@ impl Conversation {
             Some(Opening::Awaited(at)) => Some(at.time_ns),
             _ => None,
         };
-        unread.into_iter().chain(doubted).chain(awaited).chain(self.open.front().and_then(|call| call.end_ns)).min()
+        unread.into_iter().chain(doubted).chain(awaited).chain(self.open.front().and_then(Call::earliest_end_ns)).min()
     }
 
     pub fn feed(&mut self, from: Side, chunk: &Chunk, findings: &mut Findings) {
@@ -358,7 +364,7 @@ impl Conversation {
 
     /// An opening that is still unanswered gets its span if the server broke it off, or its client has waited long.
     fn end_opening(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
-        let is_broken = matches!(ending, Ending::Closed(side) | Ending::Reset(side) if side != self.client);
+        let is_broken = ending.is_by(self.client.other());
         self.show_opening_after(if is_broken { 0 } else { SLOW_CONNECT_NS }, now_ns, findings);
         // A health check leaves without a word. One that leaves a hello early has a short limit or, like Go's client,
         // has found another connection, so its outcome is unknown.
@@ -378,6 +384,9 @@ impl Conversation {
     }
 
     pub fn end(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
+        if ending.is_by(self.client.other()) {
+            self.open.front_mut().into_iter().for_each(|call| call.take_back_goodbye(now_ns));
+        }
         self.end_opening(ending, now_ns, findings);
         self.fail_late_calls(findings);
         self.end_calls(ending, now_ns, findings);

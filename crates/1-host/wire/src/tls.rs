@@ -64,6 +64,8 @@ pub(crate) struct Tls {
     has_asked: bool,
     /// The client's Finished was Java's.
     client_pads: bool,
+    /// The latest record was the client's, and had the size of an alert.
+    may_be_leaving: bool,
     /// How many hidden records the server sent before the client's Finished.
     flight_records: u8,
     /// The size of the last of those.
@@ -130,6 +132,13 @@ impl Tls {
     fn is_padded_goodbye(&self, body_bytes: usize, calls: &Calls) -> bool {
         let is_between_calls = calls.open.front().is_none_or(Call::is_settling);
         self.client_pads && body_bytes == ALERT_BYTES + PADDING_BYTES && is_between_calls
+    }
+
+    /// Whether a server's record of an alert's size may end the passing response, as a body of `{}` does. An alert
+    /// answers the client's, or is taken back at the close that follows it.
+    fn may_be_short_body(&self, calls: &Calls) -> bool {
+        let heard_ns = calls.open.front().filter(|call| call.is_settling()).and_then(|call| call.end_ns);
+        !self.may_be_leaving && heard_ns.is_some_and(|heard_ns| calls.now_ns - heard_ns <= QUIET_NS)
     }
 
     /// Whether a record ends the handshake: a fatal alert in the clear, or a client's hidden one before its Finished.
@@ -242,7 +251,12 @@ impl Protocol for Tls {
         } else if self.alpn.http2 == Http2::Unseen && is_data && self.passes_over(role, length, head, calls) {
             self.passing = None;
         } else if role == Role::Server {
-            let quiet_ns = if is_data { self.server_record(body_bytes, calls) } else { None };
+            // Nothing follows a goodbye.
+            calls.open.front_mut().into_iter().for_each(|call| call.before_goodbye = None);
+            let quiet_ns = match is_data {
+                true => self.server_record(body_bytes, calls),
+                false => (record[0] == APPLICATION_DATA && self.may_be_short_body(calls)).then_some(QUIET_NS),
+            };
             self.passing = quiet_ns.map(|quiet_ns| (length as u64, quiet_ns));
         } else if self.is_padded_goodbye(body_bytes, calls) {
             // Some servers answer it.
@@ -260,6 +274,7 @@ impl Protocol for Tls {
             }
             self.turns.request("TLS".into(), head.at, length as u64, self.may_be_last_word(body_bytes), calls);
         }
+        self.may_be_leaving = role == Role::Client && is_alert;
         Step::Unit(length as u64)
     }
 
@@ -269,7 +284,11 @@ impl Protocol for Tls {
             *until_ns = calls.now_ns;
         }
         if let Some((bytes, quiet_ns)) = self.passing.take_if(|_| role == Role::Server) {
+            let before = calls.open.front().and_then(|call| Some((call.end_ns?, call.resp_bytes)));
             self.turns.response(bytes, quiet_ns, calls);
+            if let Some(call) = calls.open.front_mut().filter(|_| bytes == (HEADER_BYTES + ALERT_BYTES) as u64) {
+                call.before_goodbye = before;
+            }
         }
     }
 

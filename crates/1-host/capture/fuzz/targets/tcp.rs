@@ -4,7 +4,8 @@
 use etherparse::{Icmpv4Type, PacketBuilder};
 use reqpath_capture_fuzz::{PCAP_HEADER, read_capture};
 
-const PAYLOADS: [&[u8]; 10] = [
+const LINUX_SLL2: u32 = 276;
+const PAYLOADS: [&[u8]; 13] = [
     b"",
     b"GET /a HTTP/1.1\r\n",
     b"\r\n",
@@ -13,12 +14,15 @@ const PAYLOADS: [&[u8]; 10] = [
     b"*1\r\n$4\r\nPING\r\n",
     b"+PONG\r\n",
     b"\x17\x03\x03\0\x02hi",
+    b"\x17\x03\x03\0\x13an alert or a body.",
+    b"\x17\x03\x03\0\x20a record of a call, and no alert",
+    b"\x15\x03\x03\0\x02\x02\x28",
     b"\x16\x03\x01\0\x02\x01\0",
     b"\0\0\0\x08\x04\xd2\x16\x2f",
 ];
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let (mut pcap, mut next, mut time_us) = (PCAP_HEADER.to_vec(), [u32::MAX - 40; 2], 1 << 40);
+    let (mut pcap, mut next, mut time_us) = ([&PCAP_HEADER[..20], &LINUX_SLL2.to_le_bytes()].concat(), [u32::MAX - 40; 2], 1 << 40);
     for &[flags, payload, seq_shift, ack_shift, wait, cut] in input.as_chunks().0 {
         let (from, has) = (usize::from(flags & 1), |bit: u8| flags >> bit & 1 == 1);
         let shifted = |number: u32, shift: u8| number.wrapping_add_signed(i32::from(shift as i8).wrapping_pow(3));
@@ -28,7 +32,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         tcp = if has(2) { tcp.syn() } else { tcp };
         tcp = if has(3) { tcp.fin() } else { tcp };
         tcp = if has(4) { tcp.rst() } else { tcp };
-        let (payload, mut packet) = (PAYLOADS[usize::from(payload) % PAYLOADS.len()], Vec::new());
+        let (copies, payload, mut packet) = (payload >> 4, PAYLOADS[usize::from(payload & 15) % PAYLOADS.len()], Vec::new());
         tcp.write(&mut packet, payload).unwrap();
         if has(7) {
             // The packet is only quoted, in an ICMP error.
@@ -39,10 +43,15 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             next[from] = next[from].wrapping_add(payload.len() as u32 + u32::from(has(2)));
         }
         time_us += i64::from(wait as i8).pow(5);
-        let kept = packet.len().saturating_sub(cut.into());
-        let header = [time_us / 1_000_000, time_us % 1_000_000, kept as i64, packet.len() as i64];
-        pcap.extend(header.into_iter().flat_map(|field| (field as u32).to_le_bytes()));
-        pcap.extend(&packet[..kept]);
+        // A host that translates the client's address shows it on other interfaces too.
+        for copy in (0..4).filter(|copy| copies >> copy & 1 == u8::from(*copy > 0)) {
+            packet[15 + 4 * from] = 1 + copy;
+            let frame = [&[8, 0, 0, 0, 0, 0, 0, copy / 2, 0, 0, copy % 2 * 4][..], &[0; 9], &packet].concat();
+            let kept = frame.len().saturating_sub(cut.into());
+            let header = [time_us / 1_000_000, time_us % 1_000_000, kept as i64, frame.len() as i64];
+            pcap.extend(header.into_iter().flat_map(|field| (field as u32).to_le_bytes()));
+            pcap.extend(&frame[..kept]);
+        }
     }
     read_capture(&pcap);
 });

@@ -435,6 +435,32 @@ fn the_padded_goodbye_of_java_is_no_call_if_it_is_answered_or_the_close_is_slow(
     assert_eq!((found.durations_ms(Kind::Client), found.unseen("unparsed_bytes")), (vec![20, 30, 10], 0), "a body");
 }
 
+/// It has the size of an alert, as it has from any other client, and a server may answer either.
+#[test]
+#[should_panic(expected = "a request is taken for a goodbye")]
+fn known_issue_a_request_of_two_bytes_has_no_span() {
+    let found = calls_of_java(&[&[85], &[96]]).ask(data(35)).wait_ms(9).answer(data(73)).read();
+    assert_eq!(found.durations_ms(Kind::Client), [20, 30, 10], "a request is taken for a goodbye");
+}
+
+#[test]
+fn a_body_of_two_bytes_in_its_own_record_ends_its_response() {
+    for mut recording in [tls13(&[]), Recording::midway()] {
+        for request_body in [&[][..], &data(19), &[]] {
+            recording.ask([&data(100), request_body].concat()).answer(data(150)).wait_ms(98).answer(data(19));
+        }
+        let found = recording.ask(data(19)).answer(data(19)).send(SERVER, Flag::Fin, b"").read();
+        assert_eq!(found.durations_ms(Kind::Client), [100; 3]);
+    }
+    for (wait_ms, flag) in (0..600).step_by(40).zip([Flag::Fin, Flag::Reset].into_iter().cycle()) {
+        let mut recording = tls13(&[]);
+        recording.wait_ms(150).ask(data(100)).answer(data(150)).wait_ms(19).answer(data(19));
+        let found = recording.wait_ms(wait_ms).answer(data(19)).send(SERVER, flag, b"").read();
+        let ended = (found.durations_ms(Kind::Client), found.spans(Kind::Client)[0].resp_bytes);
+        assert_eq!(ended, (vec![21], 179), "the server's goodbye after {wait_ms} ms");
+    }
+}
+
 #[test]
 fn a_goodbye_after_the_servers_close_is_no_call() {
     // TLS 1.3's alert, Java's two padded ones, and PostgreSQL's or MySQL's last word.
