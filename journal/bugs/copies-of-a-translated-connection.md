@@ -11,7 +11,8 @@ different interfaces. And a copy that speaks for neither end is not read, so it 
 Every call that a container makes to the outside leaves such a copy.
 
 **Fix.** A connection whose first packet has the numbers of one of the last 256 leaves each end to the copy that already gives its spans.
-Coming in and going out count as different places. A copy that speaks for nobody is forgotten after a FIN and 2 s of silence.
+Coming in and going out count as different places. A copy that speaks for nobody is forgotten after a FIN and 2 s of silence,
+unless it is the first to show an end that may still send. Without that proviso, which a second reading added, a pool's call to a published port that had closed would have had a false server span.
 Of the 34 arrangements whose calls work, 32 now give their 40 spans and no missed bytes, where 24 did.
 
 **Tried.** On paper, pairing the answer to a SYN alone, which misses connections that are older than the agent. Also pairing copies on one interface
@@ -19,7 +20,7 @@ whatever their direction: two of 10,000 new connections a second share a first n
 
 **Cost.** 80 bytes for each connection, and one write of 52 bytes for each packet with data.
 
-**Test.** `crates/1-host/capture/tests/files/copies.rs`, `a_copy_that_speaks_for_nobody_does_not_outlive_its_connection`, and "containers and address translation" in `live.py`.
+**Test.** `crates/1-host/capture/tests/files/copies.rs`, `a_copy_that_speaks_for_nobody_does_not_outlive_its_connection`, `the_copy_that_first_sees_a_pools_calls_outlives_the_servers_close`, and "containers and address translation" in `live.py`.
 
 **Left.** On a promiscuous bridge with `br_netfilter`, the kernel that we tried also routes a half-translated clone of each request to the server, which resets it. That clone
 is seen last, so it speaks for the server, and all 20 server spans are lost: `known_issue_a_stray_copy_that_is_reset_takes_the_servers_spans_along`. A copy that

@@ -30,6 +30,13 @@ enum Phase {
     Closed,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Heard {
+    Nothing,
+    Packets,
+    Fin,
+}
+
 /// What reading a segment adds to.
 #[derive(Default)]
 pub(crate) struct Harvest {
@@ -48,7 +55,8 @@ pub(crate) struct Connection {
     read_ns: i64,
     /// A translated connection is seen twice or more. For each end, the copy that is nearer to it and speaks for it.
     pub nearer: [Option<(Ends, Side)>; 2],
-    has_seen_fin: bool,
+    /// By side.
+    heard: [Heard; 2],
     /// The source and destination that the server's packets bear, if those are not `ends`.
     pub replies_seen_as: Option<[Endpoint; 2]>,
     /// When and how its attempt to connect seems to have failed, which holds unless the SYN is repeated or answered.
@@ -96,7 +104,7 @@ impl Connection {
             active_ns: first.time_ns,
             read_ns: first.time_ns,
             nearer: [None; 2],
-            has_seen_fin: false,
+            heard: [Heard::Nothing; 2],
             replies_seen_as: None,
             failure: None,
             dialling_ns: None,
@@ -278,6 +286,7 @@ impl Connection {
         }
         let seq = segment.seq.wrapping_add(segment.syn.into());
         let (from, to) = (sender as usize, sender.other() as usize);
+        self.heard[from] = self.heard[from].max(if segment.fin { Heard::Fin } else { Heard::Packets });
         if segment.syn {
             self.directions[from].start_at(seq);
             segment.ack.into_iter().for_each(|ack| self.directions[to].start_at(ack));
@@ -311,7 +320,6 @@ impl Connection {
             return self.close(Ending::Reset(sender), harvest);
         }
         if segment.fin {
-            self.has_seen_fin = true;
             self.directions[from].end_at(seq.wrapping_add(segment.wire_bytes()));
         }
         self.tell_endings(&mut harvest.findings);
@@ -438,7 +446,9 @@ impl Connection {
 
     /// A copy that speaks for nobody is not read, so its directions never come to their end.
     pub fn is_spent_copy(&mut self, now_ns: i64, identity: &mut dyn Identity) -> bool {
-        let is_over = self.has_seen_fin && now_ns - self.active_ns > UNOWNED_IDLE_NS_MAX;
+        // If it is the first to show an end's packets, the next of those would begin it again as no copy.
+        let is_needed = (0..2).any(|side| self.heard[side] == Heard::Packets && self.nearer[side].is_none());
+        let is_over = self.heard.contains(&Heard::Fin) && !is_needed && now_ns - self.active_ns > UNOWNED_IDLE_NS_MAX;
         is_over && self.nearer != [None; 2] && !self.is_watched(identity)
     }
 

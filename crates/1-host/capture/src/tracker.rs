@@ -570,6 +570,35 @@ mod tests {
         assert_eq!(tracker.connections.len(), 0);
     }
 
+    /// It would be joined afresh by the pool's next call, and would then speak for the server too.
+    #[test]
+    fn the_copy_that_first_sees_a_pools_calls_outlives_the_servers_close() {
+        struct Servers;
+        impl Identity for Servers {
+            fn owners(&mut self, _: Pair, _: bool) -> Owners {
+                Owners { server: Some(Instance::named("host", "shop", "shop-1")), ..Owners::default() }
+            }
+
+            fn listens(&mut self, _: Endpoint) -> bool {
+                false
+            }
+        }
+        let options = Options::new("host".into());
+        let mut tracker = Tracker::new(&options, Servers, Names::new(&options.rules.routes()), 0);
+        let syns = [(1, [10, 0, 0, 1]), (2, [172, 17, 0, 2])].map(|(interface, address)| {
+            let (client, server) = (Endpoint::new([10, 0, 0, 9].into(), 40_000), Endpoint::new(address.into(), 80));
+            Segment { interface, ..Attempt { client, server, inode: 1, since_ns: SECOND_NS }.syn() }
+        });
+        syns.iter().for_each(|syn| tracker.handle_segment(syn));
+        for syn in syns.iter().rev() {
+            let back = Segment { source: syn.destination, destination: syn.source, seq: 50, ack: Some(2), ..*syn };
+            tracker.handle_segment(&back);
+            tracker.handle_segment(&Segment { seq: 51, syn: false, fin: true, ..back });
+        }
+        tracker.cut(5 * SECOND_NS);
+        assert_eq!(tracker.connections.len(), 2);
+    }
+
     #[test]
     fn an_attempt_behind_a_silent_gateway_is_counted_once_unless_its_syn_shows() {
         let options = Options::new("host".into());
