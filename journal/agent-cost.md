@@ -43,3 +43,8 @@ Java's records. The budgets for looks begin with half a second saved up, which i
 Fuzzing after the third round found no fault: 12.2 million inputs to `protocols` in ten minutes, from seeds with whole TLS
 handshakes, and 0.29 million to `tcp` in five. `files` had 0.54 million, before the last change to the tracker. What only a live agent
 reads, which is netlink's answers and the addresses in ARP, has no target.
+
+## Copies, gateways and bodies of two bytes
+
+Four minutes of fuzzing each found no fault: 7.3 million inputs to `protocols`, from seeds with TLS alerts, and 0.5 million to `tcp`, which now shows
+packets on several interfaces and has alerts among its payloads. One small change to when a copy is forgotten came after that. The CPU cost of these fixes was not measured.

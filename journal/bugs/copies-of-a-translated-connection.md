@@ -15,6 +15,8 @@ Coming in and going out count as different places. A copy that speaks for nobody
 unless it is the first to show an end that may still send. Without that proviso, which a second reading added, a pool's call to a published port that had closed would have had a false server span.
 Of the 34 arrangements whose calls work, 32 now give their 40 spans and no missed bytes, where 24 did.
 
+6,000 calls, half on connections older than the agent, have their 12,000 spans, and no missed bytes where they had 181,826.
+
 **Tried.** On paper, pairing the answer to a SYN alone, which misses connections that are older than the agent. Also pairing copies on one interface
 whatever their direction: two of 10,000 new connections a second share a first number every few minutes.
 
