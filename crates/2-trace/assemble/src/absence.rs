@@ -151,7 +151,7 @@ impl<'a> LoneSpan<'a> {
             None if let Some(host) = self.renumbered_peer() => Absence::Gap(Gap::Renumbered(host)),
             None if self.is_too_late && !self.is_of_outage && self.may_have_led_to_agent() => Absence::Gap(apart),
             None if !self.should_have_been_seen() => Absence::Unobserved,
-            None if self.span.went_unanswered() => Absence::Elsewhere,
+            None if self.needs_no_callee() => Absence::Elsewhere,
             None if let Some(host) = self.fleet.lagging_claimant(self.span, self.needed_ns()) => match past_deadline {
                 true => Absence::Gap(self.fleet.blame(host)),
                 false => Absence::Wait(RECHECK_NS / 2),
@@ -168,6 +168,11 @@ impl<'a> LoneSpan<'a> {
         self.fleet.now_ns < view_ns.saturating_add(ROUND_TRIP_NS_MAX)
             && self.fleet.may_be_monitored(self.span.peer)
             && self.began_by_ns() < view_ns
+    }
+
+    /// Its caller gave up, or it is only a connection's opening, which the server's program never sees.
+    fn needs_no_callee(&self) -> bool {
+        self.span.went_unanswered() || self.span.kind == Kind::Client && self.span.method.as_str() == "connect"
     }
 
     /// Its peer's address is, or may be, a front for other hosts.
@@ -187,7 +192,7 @@ impl<'a> LoneSpan<'a> {
     /// Its address has agents behind it or is called by them, and nothing says that its connection leads past them.
     fn may_have_led_to_agent(&self) -> bool {
         let has_agents = self.route.is_some_and(|route| route.translated && route.has_joined());
-        (has_agents || self.is_from_proxy()) && !self.bypasses_agents && !self.span.went_unanswered()
+        (has_agents || self.is_from_proxy()) && !self.bypasses_agents && !self.needs_no_callee()
     }
 
     fn is_proven(&self) -> bool {
@@ -244,7 +249,7 @@ impl<'a> LoneSpan<'a> {
 
     /// How long until it shows that no agent is at its connection's end. `None` if it never will, or need not.
     pub fn proof_due_ns(&self) -> Option<i64> {
-        let is_call = !self.span.went_unanswered() && !self.span.is_blind_mark();
+        let is_call = !self.needs_no_callee() && !self.span.is_blind_mark();
         let has_agents = self.route.is_some_and(|route| route.translated);
         if !is_call || self.is_direct || self.is_at_front() && !has_agents {
             return None;
@@ -281,7 +286,7 @@ impl<'a> LoneSpan<'a> {
 
     /// From a host that is or may be behind the address, and whose agent may have missed the other side.
     fn blind_candidate(&self) -> Option<Gap> {
-        let route = self.route.filter(|_| self.is_indirect() && !self.span.went_unanswered())?;
+        let route = self.route.filter(|_| self.is_indirect() && !self.needs_no_callee())?;
         // A replica can get its first connection at any time.
         let roles = &self.fleet.roles;
         let may_be_replica =
@@ -324,7 +329,7 @@ impl<'a> LoneSpan<'a> {
 
     /// Its end of the connection, if the peer's agent has reported past it and no such call has ever joined.
     pub fn unjoined_end(&self) -> Option<End> {
-        let is_call = !self.span.went_unanswered() && !self.span.is_blind_mark();
+        let is_call = !self.needs_no_callee() && !self.span.is_blind_mark();
         let has_never_joined = self.owner.is_some() && !self.route.is_some_and(Route::has_joined);
         (has_never_joined && is_call && self.would_have_met()).then(|| End::of(self.span))
     }
@@ -347,7 +352,7 @@ impl<'a> LoneSpan<'a> {
             }
             Absence::Gap(Gap::AgentLate(_) | Gap::AgentSilent(_) | Gap::AgentDropped(_) | Gap::OutOfReach(_)) => None,
             Absence::Gap(Gap::SealedApart | Gap::CallerApart) => None,
-            _ if self.span.went_unanswered() || self.span.is_blind_mark() || self.is_direct => None,
+            _ if self.needs_no_callee() || self.span.is_blind_mark() || self.is_direct => None,
             _ => {
                 let is_news = || self.route.map_or_else(|| !self.is_user(), |it| !it.is_mature() || is_unproven());
                 (sampled || is_news()).then(|| {

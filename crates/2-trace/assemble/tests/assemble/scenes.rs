@@ -575,3 +575,20 @@ fn a_call_without_a_parent_says_why() {
     assert_eq!(outline(&traces), expected);
     assert_eq!(Vec::from_iter(traces.iter().filter_map(|trace| trace.confidence)), [1.0, 0.0, 0.0, 0.0, 0.0]);
 }
+
+#[test]
+fn a_slow_connect_that_succeeds_lacks_no_callee() {
+    for way in [|sides| sides, behind_nat] as [fn([Span; 2]) -> [Span; 2]; 2] {
+        let sides = |number: u32| {
+            let [client, server] = way(call(number, 1, 2, 20 * i64::from(number), 20 * i64::from(number) + 5));
+            match number {
+                500..600 => vec![lone(Span { method: "connect".into(), status: 0, ..client })],
+                700 => vec![lone(client)],
+                _ => vec![lone(client), request(server, &[])],
+            }
+        };
+        let mut traces = assemble((1..800).flat_map(sides).collect());
+        traces.retain(|trace| !trace.is_complete() || trace.root().unobserved_beyond);
+        assert_eq!(Vec::from_iter(traces.iter().map(|trace| trace.root().span.seq)), [700], "only this one was lost");
+    }
+}
