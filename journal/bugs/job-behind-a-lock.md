@@ -18,6 +18,6 @@
   Chance is now at least the responses' overall rate, since a job that calls only when the process is idle has none soon after it. In 17 generated cases of true late calls, on three seeds, these shares changed no link.
 - **Cost:** true late calls of a minority of requests are rated about 0.75 if their method is never idle. With three in ten of them, sure links fell from 99% to 77%. Beside a job of the same class they fell by up to 9 points.
 - **Left:** a process that is never idle shows nothing. A job that always waits for a full pool writes the same records as requests of which some send a late call, so no method can tell them apart. Such
-  links are made, and are not sure. Within 2 ms they are still sure, since doubting them would doubt every optional call that is not awaited.
+  links are made, and are not sure. Within 2 ms they are still sure unless the class [has been background work](sure-before-late-calls-are-shown.md), since doubting them would doubt every optional call that is not awaited.
 - **Tests:** in `crates/2-trace/link/tests/link/late.rs`, `a_job_that_waits_for_a_lock_...` and `a_job_that_always_waits_is_in_no_sure_link`, both seen to fail without the fix,
   `late_calls_of_only_some_requests_are_sure_...` against doubting too much, and `known_issue_a_job_that_always_waits_and_then_calls_at_once_...`.

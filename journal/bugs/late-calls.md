@@ -21,7 +21,7 @@
   The last two take 20 to 30 s of their 40 to be shown. A lower bar would be quicker, but about a hundred stretches of lag are tried for each pair of
   class and method. In a crowd the matcher takes a third of such calls for ones that another request did not await, so those are moved too.
 - **Cost:** a process with irregular background work keeps its last 10 s of responses, up to 8,192.
-- **Left:** the first 20 or so calls, also after a move to another node; a lag of over 2 s or 64 responses; and periodic requests, whose late call cannot be told from a timer's.
-- **Tests:** `crates/2-trace/link/tests/link/late.rs`, which has a `known_issue` test for the first calls, for the whole run's flag and for a lag of 3 s, and `known_issue_a_periodic_request_that_lacks_its_late_call_is_not_sure`.
+- **Left:** these are not linked, though their requests are [mostly doubted](sure-before-late-calls-are-shown.md): the first 20 or so calls, also after a move to another node; a lag of over 2 s or 64 responses; and periodic requests, whose late call cannot be told from a timer's.
+- **Tests:** `crates/2-trace/link/tests/link/late.rs`, with its `known_issue` tests.
 
 The fix took [a job that waits for a lock](job-behind-a-lock.md) for a late call.

@@ -6,12 +6,13 @@
 
 use std::ops::Range;
 
-use reqpath_records::{Name, SpanId};
+use reqpath_records::{Call, Name, SECOND_NS, Span, SpanId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::belief::Share;
 
 const MEMORY_ROUNDS: f32 = 2000.0;
+const MEMORY_CALLS: f32 = 2000.0;
 const MEMORY_SAMPLES: f32 = 200.0;
 /// A method that is open for more of the time shows too little, and one that is open for less counts as this.
 const OPEN_SHARES: Range<f32> = 0.02..0.8;
@@ -20,6 +21,12 @@ const SURPRISE_MIN: f32 = 7.0;
 const HELD_SHARE_MIN: f32 = 0.9;
 /// What a call outside its requests leaves of a method's surprise, which chance would otherwise pile up without end.
 const KEPT_AT_MISS: f32 = 0.8;
+/// The surprise at which it is as likely as not that a request made the calls within it.
+const SURPRISE_EVEN: f32 = 3.0;
+/// Shorter requests overlap a lone call by the dozen, and the matcher's own `presence` judges them.
+const LONG_NS: i64 = SECOND_NS / 2;
+/// A method that is open for more of the time holds the first few calls of most timers.
+const RARE_OPEN_SHARE_MAX: f32 = 0.5;
 const NAMES_MAX: usize = 1024;
 
 pub struct Request {
@@ -41,12 +48,20 @@ struct Holder {
 struct Class {
     samples: f32,
     holders: Vec<Holder>,
+    /// Of all its calls since the first lone one: the lone ones.
+    lone: Share,
+    /// The start of the latest of all, which the matcher may still hold.
+    last_ns: i64,
 }
 
 impl Class {
+    fn main_holders(&self) -> impl Iterator<Item = &Holder> {
+        self.holders.iter().filter(|it| it.samples > HELD_SHARE_MIN * self.samples)
+    }
+
     fn method(&self) -> Option<Name> {
-        let is_shown = |it: &&Holder| it.surprise > SURPRISE_MIN && it.samples > HELD_SHARE_MIN * self.samples;
-        self.holders.iter().filter(is_shown).max_by(|a, b| a.surprise.total_cmp(&b.surprise)).map(|it| it.method)
+        let shown = self.main_holders().filter(|it| it.surprise > SURPRISE_MIN);
+        shown.max_by(|a, b| a.surprise.total_cmp(&b.surprise)).map(|it| it.method)
     }
 }
 
@@ -101,6 +116,39 @@ impl Confined {
             holder.surprise += if holder.last_request.replace(id) == Some(id) { 0.0 } else { surprise };
         }
         class.holders.retain(|holder| methods.contains(&holder.method) || 2.0 * holder.samples > class.samples);
+    }
+
+    /// For a round's calls: those that finished, and those that were left alone.
+    pub fn note_calls<'a>(&mut self, finished: impl Iterator<Item = &'a Span>, lone: impl Iterator<Item = &'a Span>) {
+        for call in finished {
+            if let Some(class) = self.classes.get_mut(&call.method) {
+                class.lone.add_fading(1.0, 0.0, MEMORY_CALLS);
+                class.last_ns = class.last_ns.max(call.start_ns);
+            }
+        }
+        lone.for_each(|call| _ = self.classes.get_mut(&call.method).map(|class| class.lone.add(0.0, 1.0)));
+    }
+
+    pub fn has_holders(&self) -> bool {
+        self.classes.values().any(|class| class.main_holders().next().is_some())
+    }
+
+    /// The chance that a long request lacks no call of a class that has so far kept to its method. It takes one earlier request.
+    pub fn chance_of_whole(&self, request: &Span, calls: &[Call]) -> f32 {
+        if request.last_ns().saturating_sub(request.start_ns) < LONG_NS
+            || self.open_share(request.method) > RARE_OPEN_SHARE_MAX
+        {
+            return 1.0;
+        }
+        let chance = |(name, class): (&Name, &Class)| {
+            let holder = class.main_holders().find(|holder| holder.method == request.method)?;
+            let may_lack = class.last_ns >= request.start_ns && calls.iter().all(|call| call.span.method != *name);
+            let is_counted = holder.last_request == Some(request.id);
+            let surprise = holder.surprise - if is_counted { 0.0 } else { self.open_share(request.method).ln() };
+            let lone_share = class.lone.leaning_on(0.0, 1.0).min(1.0);
+            may_lack.then(|| 1.0 - lone_share / (1.0 + (SURPRISE_EVEN - surprise).exp()))
+        };
+        self.classes.iter().filter_map(chance).fold(1.0, f32::min)
     }
 
     /// The method whose requests are shown to make these calls.

@@ -2,16 +2,18 @@
 //!
 //! A request leaves soon after its response, so neither matcher sees that such a call is its own, and the class passes for
 //! background work. But its calls follow responses far more often than they precede them (`lags`). Once that is shown, each
-//! goes to the response that best explains it, and later requests of that kind are only as sure as those links are. Background work that
-//! only waited for a request to end follows responses too, and is told apart by `waiters`. The same lone calls
-//! may instead be `confined` to the requests of one method, which then lack them.
+//! goes to the response that best explains it, and later requests of that kind are only as sure as those links are. Until then,
+//! `suspects` can only doubt them. Background work that only waited for a request to end follows responses too, and is told apart
+//! by `waiters`. The same lone calls may instead be `confined` to the requests of one method, which then lack them.
 
 mod callee;
 mod confined;
 mod lags;
 mod responses;
+mod suspects;
 mod waiters;
 
+use std::cell::LazyCell;
 use std::collections::VecDeque;
 
 use reqpath_records::{Call, Fragment, Inference, Kind, Name, Parentless, RunnerUp, SECOND_NS, Span};
@@ -23,9 +25,12 @@ use callee::Callee;
 use confined::{Confined, Request};
 use lags::REACH_NS;
 use responses::{Response, ResponseKind, Spacing, kind_of, trailed};
+use suspects::Suspicion;
 
 /// Responses are noted for this long after a call that no timer explains was left alone.
 const WATCH_NS: i64 = 120 * SECOND_NS;
+/// They are also noted for a while after a round with at most this many spans, which costs little.
+const QUIET_SPANS_MAX: usize = 128;
 /// A call that nobody wants can be held for 6 s.
 const KEPT_NS: i64 = 10 * SECOND_NS;
 const RESPONSES_MAX: usize = 8192;
@@ -46,6 +51,7 @@ struct Responder {
 pub struct LateCalls {
     watermark_ns: i64,
     watched_until_ns: i64,
+    quiet_until_ns: i64,
     /// In order. None is missing from `known_from_ns` on.
     responses: VecDeque<Response>,
     known_from_ns: i64,
@@ -71,25 +77,38 @@ impl LateCalls {
         watermark_ns: i64,
     ) {
         let watermark_ns = clamp_time(watermark_ns);
-        if watermark_ns < self.watermark_ns {
-            *self = LateCalls::default();
+        if watermark_ns < self.watermark_ns || self.watermark_ns == 0 {
+            let known_from_ns = finished.iter().map(|span| clamp_time(span.last_ns())).fold(watermark_ns, i64::min);
+            *self = LateCalls { known_from_ns, ..LateCalls::default() };
         }
         let kept = kept_over((watermark_ns - std::mem::replace(&mut self.watermark_ns, watermark_ns)) as f32);
-        if watermark_ns < self.watched_until_ns {
+        if finished.len() <= QUIET_SPANS_MAX {
+            self.quiet_until_ns = watermark_ns + KEPT_NS;
+        }
+        let is_noting = watermark_ns < self.watched_until_ns.max(self.quiet_until_ns);
+        if is_noting {
             self.note_finished(finished, kept);
-            self.note_confined(open, fragments);
+            self.confined
+                .note_round(open.iter().filter(|span| span.kind == Kind::Server).map(|it| it.method).collect());
         } else {
             (self.responses, self.responders, self.errors) = Default::default();
             self.known_from_ns = watermark_ns;
         }
         self.note_lone_calls(fragments);
+        if is_noting && watermark_ns < self.watched_until_ns {
+            self.note_confined(open, fragments);
+            self.doubt_confined(finished, fragments);
+        }
         self.learn(open);
+        self.suspect();
         fragments.iter_mut().for_each(|fragment| self.doubt_trailing(fragment, tally));
         if self.callees.values().any(Callee::has_late_calls) {
             fragments.iter_mut().for_each(|fragment| self.link(fragment, tally));
         }
-        if self.callees.values().any(Callee::has_late_calls) || self.confined.is_any_shown() {
+        if self.confined.is_any_shown() {
             fragments.iter_mut().for_each(|fragment| self.count_as_lost(fragment));
+        }
+        if self.responders.values().any(|responder| responder.errors.part > 0.0) {
             fragments.iter_mut().for_each(|fragment| self.rate(fragment));
         }
     }
@@ -109,9 +128,9 @@ impl LateCalls {
             let responder = self.responders.entry(kind).or_default();
             responder.errors.add(1.0, 0.0);
             if self.responses.back().is_none_or(|last| last.at_ns <= at_ns) {
-                let is_irregular = responder.spacing.is_irregular(at_ns);
+                let beat = responder.spacing.note(at_ns);
                 let arrived_ns = clamp_time(request.start_ns);
-                self.responses.push_back(Response { arrived_ns, at_ns, request: request.id, kind, is_irregular });
+                self.responses.push_back(Response { arrived_ns, at_ns, request: request.id, kind, beat });
             }
         }
         let old = self.responses.partition_point(|response| response.at_ns < self.watermark_ns - KEPT_NS);
@@ -144,7 +163,6 @@ impl LateCalls {
     /// Samples one lone call of each class.
     fn note_confined(&mut self, open: &[&Span], fragments: &[Fragment]) {
         let open = open.iter().filter(|span| span.kind == Kind::Server);
-        self.confined.note_round(open.clone().map(|request| request.method).collect());
         let mut classes = FxHashSet::default();
         let sample = |fragment: &Fragment| match fragment {
             Fragment::Lone { call, why: Parentless::Background } if call.start_ns >= self.known_from_ns => {
@@ -159,6 +177,19 @@ impl LateCalls {
         let open = open.map(|it| Request { id: it.id, method: it.method, times_ns: it.start_ns..i64::MAX });
         let requests: Vec<_> = ended.chain(open).filter(|it| self.confined.is_seldom_open(it.method)).collect();
         samples.into_iter().for_each(|(class, start_ns)| self.confined.note_call(class, start_ns, &requests));
+    }
+
+    fn doubt_confined(&mut self, finished: &[&Span], fragments: &mut [Fragment]) {
+        if !self.confined.has_holders() {
+            return;
+        }
+        let lone = fragments.iter().filter(|it| matches!(it, Fragment::Lone { .. })).map(Fragment::head);
+        self.confined.note_calls(finished.iter().copied().filter(|span| span.kind == Kind::Client), lone);
+        for fragment in fragments {
+            if let Fragment::Request { request, calls, confidence } = fragment {
+                *confidence *= self.confined.chance_of_whole(request, calls);
+            }
+        }
     }
 
     fn count_as_lost(&mut self, fragment: &mut Fragment) {
@@ -177,6 +208,23 @@ impl LateCalls {
         if self.callees.values().map(|callee| 1 + callee.lags.len()).sum::<usize>() > PAIRS_MAX {
             self.callees.retain(|_, callee| callee.has_late_calls());
             self.callees.values_mut().for_each(|callee| callee.lags.retain(|_, lags| lags.calls > 0.0));
+        }
+    }
+
+    fn suspect(&mut self) {
+        let counts = LazyCell::new(|| {
+            let mut counts = FxHashMap::<ResponseKind, f32>::default();
+            self.responses.iter().for_each(|response| *counts.entry(response.kind).or_default() += 1.0);
+            counts
+        });
+        let time_ns = (self.watermark_ns - self.known_from_ns.max(self.watermark_ns - KEPT_NS)).max(1) as f32;
+        let rate_of = |kind| counts.get(&kind).copied().unwrap_or(1.0) / time_ns;
+        for callee in self.callees.values_mut() {
+            for Suspicion { kind, calls, pace } in callee.suspect(&self.responses, self.known_from_ns, rate_of) {
+                self.responders.entry(kind).or_default().errors.add(0.0, calls);
+                // A job that waits for the requests is suspected too, but does not keep pace with them.
+                self.errors.add(0.0, calls * pace);
+            }
         }
     }
 

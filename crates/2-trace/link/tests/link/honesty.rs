@@ -275,6 +275,11 @@ fn long_requests_whose_calls_follow_no_event_are_not_sure_without_them() {
 }
 
 #[test]
+fn one_long_request_that_loses_its_calls_is_enough_to_doubt_the_next() {
+    assert_eq!(sure_but_robbed_reports(11.0..80.0), 0);
+}
+
+#[test]
 fn a_job_that_runs_beside_some_long_requests_by_chance_stays_background_work() {
     for seed in 0..4 {
         let mut process = Process::new(seed);

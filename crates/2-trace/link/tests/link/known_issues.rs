@@ -68,20 +68,6 @@ fn known_issue_loops_that_share_a_connection_are_told_apart() {
     assert_at_least(crate::rivals::loops(false).link().percent(), 90.0);
 }
 
-/// Nothing tells such calls from a timer's that keeps step with the requests.
-#[test]
-#[should_panic(expected = "is below 90%")]
-fn known_issue_a_periodic_request_that_lacks_its_late_call_is_not_sure() {
-    let mut process = Process::new(1);
-    for second in 0..100 {
-        process.serve_one("POST /sync", EPOCH_NS + ms(1e3 * f64::from(second)), |handler| {
-            handler.call("store", 1.0);
-            handler.send_at(handler.now_ns + ms(10.0), "audit", 5.0);
-        });
-    }
-    assert_at_least(process.link().percent_exact_if_sure_from(30.0), 90.0);
-}
-
 pub fn waiting_before_the_last_call() -> Process {
     let mut process = Process::new(1);
     process.gap_ms = 1.5;

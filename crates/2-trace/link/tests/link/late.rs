@@ -59,9 +59,84 @@ fn known_issue_the_first_requests_that_lack_a_late_call_are_not_sure() {
 }
 
 #[test]
+fn a_few_late_calls_are_enough_to_doubt_their_requests_and_raise_the_flag() {
+    let process = with_constant_lag(0.3, 60.0, 10.0);
+    assert!(process.link().requests_from(0.0).skip(4).all(|(_, confidence)| confidence < 0.9));
+    assert_at_least(100.0 * process.flagged_share_from(20.0), 95.0);
+}
+
+#[test]
+fn a_request_whose_call_is_seconds_late_is_not_sure() {
+    let process = with_constant_lag(1.0, 300.0, 3000.0);
+    assert_at_least(process.link().percent_exact_if_sure_from(20.0), 90.0);
+    assert_at_least(100.0 * process.flagged_share_from(20.0), 95.0);
+}
+
+#[test]
 #[should_panic(expected = "is below 90%")]
-fn known_issue_a_request_whose_call_is_seconds_late_is_not_sure() {
-    assert_at_least(with_constant_lag(1.0, 300.0, 3000.0).link().percent_exact_if_sure_from(150.0), 90.0);
+fn known_issue_a_request_whose_call_is_over_8_s_late_is_not_sure() {
+    assert_at_least(with_constant_lag(1.0, 300.0, 12_000.0).link().percent_exact_if_sure_from(150.0), 90.0);
+}
+
+/// A request a second, which awaits a call of about this length.
+fn with_periodic_late_calls(store_ms: f64, lag_ms: Range<f64>) -> Process {
+    let mut process = Process::new(1);
+    for second in 0..100 {
+        process.serve_one("POST /sync", EPOCH_NS + ms(1e3 * f64::from(second)), |handler| {
+            handler.call("store", store_ms);
+            let lag_ns = ms(handler.process.rng.random_range(lag_ms.clone()));
+            handler.send_at(handler.now_ns + lag_ns, "audit", 5.0);
+        });
+    }
+    process
+}
+
+#[test]
+fn a_periodic_request_that_lacks_its_late_call_is_not_sure() {
+    let mut process = Process::new(1);
+    for second in 0..100 {
+        process.serve_one("POST /sync", EPOCH_NS + ms(1e3 * f64::from(second)), |handler| {
+            handler.call("store", 1.0);
+            handler.send_at(handler.now_ns + ms(10.0), "audit", 5.0);
+        });
+    }
+    assert_at_least(process.link().percent_exact_if_sure_from(30.0), 90.0);
+}
+
+#[test]
+fn a_periodic_request_is_not_sure_though_the_lag_of_its_late_call_varies() {
+    assert_at_least(with_periodic_late_calls(10.0, 10.0..11.0).link().percent_exact_if_sure_from(10.0), 90.0);
+}
+
+/// Nothing tells such calls from a timer's that keeps step with the requests.
+#[test]
+#[should_panic(expected = "is below 90%")]
+fn known_issue_a_periodic_request_that_is_steadier_than_its_late_call_is_not_sure() {
+    assert_at_least(with_periodic_late_calls(0.3, 10.0..12.0).link().percent_exact_if_sure_from(30.0), 90.0);
+}
+
+#[test]
+fn timers_and_trains_of_calls_cost_probes_and_rare_requests_no_confidence() {
+    for seed in 0..4 {
+        let mut process = Process::new(seed);
+        process.serve("GET /rare", 0.2, 0.0..200.0, |handler| _ = handler.call("query", 20.0));
+        for second in 0..200 {
+            let at_ns = EPOCH_NS + ms(1e3 * f64::from(second));
+            process.serve_one("GET /status", at_ns, |handler| _ = handler.call("ping", 1.0));
+            for (method, lag_ms, jitter_ms) in [("flush", 20.0, 1.5), ("renew", 150.0, 0.1), ("sweep", 400.0, 20.0)] {
+                let lag_ns = ms(lag_ms + process.rng.random_range(0.0..jitter_ms));
+                process.background(method, at_ns + lag_ns);
+            }
+        }
+        for _ in 0..20 {
+            let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..2e5));
+            (0..30).for_each(|place| process.background("row", at_ns + place * ms(20.0)));
+        }
+        let outcome = process.link();
+        let sure = outcome.requests_from(20.0).filter(|(_, confidence)| *confidence >= 0.9).count();
+        assert_at_least(100.0 * sure as f64 / outcome.requests_from(20.0).count() as f64, 95.0);
+        assert!(process.flagged_share_from(20.0) < 0.02, "seed {seed}");
+    }
 }
 
 #[test]
@@ -150,9 +225,9 @@ fn a_job_that_waits_for_a_lock_of_the_requests_is_seldom_adopted_and_not_surely(
 
 /// A job always waits for a thread of a full pool, and calls this long after it. The records are just those of requests of which
 /// one in ten sends a call after its response.
-fn with_a_job_behind_a_full_pool(lag_ms: Range<f64>) -> Process {
+fn with_a_job_behind_a_full_pool(seconds: Range<f64>, lag_ms: Range<f64>) -> Process {
     let mut process = Process::new(5);
-    process.serve("GET /page", 20.0, 0.0..100.0, |handler| {
+    process.serve("GET /page", 20.0, seconds, |handler| {
         handler.call("query", 500.0);
         if handler.chance(0.1) {
             let lag_ns = ms(handler.process.rng.random_range(lag_ms.clone()));
@@ -164,14 +239,24 @@ fn with_a_job_behind_a_full_pool(lag_ms: Range<f64>) -> Process {
 
 #[test]
 fn a_job_that_always_waits_is_in_no_sure_link() {
-    let process = with_a_job_behind_a_full_pool(3.0..4.0);
+    let process = with_a_job_behind_a_full_pool(0.0..100.0, 3.0..4.0);
     assert!(percent_adopted(&process, &process.link(), 0.9) < 1.0);
+}
+
+#[test]
+fn a_known_job_that_begins_to_wait_and_then_calls_at_once_is_in_no_sure_link() {
+    let mut process = with_a_job_behind_a_full_pool(20.0..100.0, 0.3..0.6);
+    for _ in 0..40 {
+        let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..2e4));
+        process.background("sync", at_ns);
+    }
+    assert!(percent_adopted(&process, &process.link(), 0.9) < 10.0);
 }
 
 #[test]
 #[should_panic(expected = "surely adopted")]
 fn known_issue_a_job_that_always_waits_and_then_calls_at_once_is_in_no_sure_link() {
-    let process = with_a_job_behind_a_full_pool(0.3..0.6);
+    let process = with_a_job_behind_a_full_pool(0.0..100.0, 0.3..0.6);
     assert!(percent_adopted(&process, &process.link(), 0.9) < 10.0, "surely adopted");
 }
 
