@@ -61,3 +61,21 @@ same traffic, so a calm start is itself a matter of chance there.
 
 A new recording that saturated for 30 s and then had gaps of 1 ms shows it more clearly: 91% afterwards, against 97% for a cold start there. Starting a trial once
 the gaps have shrunk and the doubt has eased changed nothing, since the challenger had not won 13 s later. Why was not found.
+
+## Annealing the whole recording
+
+Bids settle one call at a time, and plans are learned from them. So would a search that changes whole runs of calls, and the plans with them, do better? A throwaway program annealed
+all 15,180 links of Express in `examples/shop/recorded`, blind and with hindsight. It moved or swapped calls, runs, heads and tails between two requests. Its score was the plans with their probabilities integrated out,
+learned gaps, and a cost for overtaking. The matcher gets 56%. Each row is one run.
+
+| annealer | from nothing | its Redis reads | begun at the truth |
+| --- | --- | --- | --- |
+| one distribution of gaps after inputs, and no order | 72.2% | 49% | |
+| with order among calls that follow like inputs | 73.0% | 50% | 85.2% |
+| with gaps for each class, returns served before arrivals in a packet, and three times the sweeps | 77.4%; 75.5% with another seed and weights | 50% | 85.6% |
+
+The last takes over 10 ms a span, a hundred times the matcher. It gets 87 to 100% of every other class, but **even from the truth it drifts below 90%**, since it keeps only 63% of the Redis reads.
+They are 35% of the links. Most requests make two, which return within a millisecond, and 42% share a packet and its reply with another. Nothing in a record says which read is a first and which a second.
+
+The oracle of `scripts/measure_bound.py` is told just that. With the steps of each class pooled, and still told every other link, it gets **87.6%** by gaps and 86.9% with order, against 95.9% and 99.0%.
+That is no proof, since pooling blurs its distributions too: inside the packets alone, one fixed order is right for 92% of the reads. But the signal is thinner than it seemed, and nothing was built in.

@@ -48,7 +48,7 @@ treats gaps as independent. The simulated inputs are seed 901.
 | --- | --- | --- | --- | --- |
 | real Flask | 58% | 76.5% | **78.1%** | the signal for 90% is not there |
 | real grpcio | 78% | 83.9% | 92.5% | it is barely there, and only if each call's method of request is known |
-| real Express | 56% | 95.9% | 99.0% | it is there. [The attempts](../matcher-counting.md) failed |
+| real Express | 56% | 95.9% | 99.0% | it is there, but mostly if each call's step is known. [The attempts](../matcher-counting.md) failed |
 | Java in `incident`, whole run | 92.3% | 96.2% | 95.7% | the promise is kept |
 | its slow phase | 80.5% | 91.4% | 90.3% | at the edge. A sampler that is not told the other links [gets 88%](../matcher-haze.md) |
 | the storm's `ports-status` | 55% | **75.8%** | 74.2% | the signal for 90% is not there |
