@@ -35,6 +35,7 @@ mod saved;
 #[cfg(test)]
 mod testing;
 mod tiers;
+mod unwanted;
 mod window;
 
 #[cfg(feature = "signs")]

@@ -389,6 +389,11 @@ impl Window {
         *self = Window { dropped_ns, fragments, outliving_calls, tally, robbed, ..Self::default() };
     }
 
+    pub fn undecided_requests(&self) -> impl Iterator<Item = &Span> {
+        let undecided = self.held.iter().filter(|held| matches!(held.fate, Fate::Undecided));
+        undecided.map(|held| &held.span).filter(|span| span.kind == Kind::Server)
+    }
+
     pub fn open_spans(&self) -> impl Iterator<Item = Span> {
         self.open.values().map(|&slot| *self.span(slot))
     }

@@ -8,6 +8,7 @@ use super::event::Event;
 use super::lattice::Claim;
 use super::search::DEPTH_MAX;
 use crate::horizon::Horizon;
+use crate::unwanted::doubt_requests_around;
 use crate::window::{Phase, Slot, Window};
 
 /// An open request's calls are decided when they are this old.
@@ -42,7 +43,14 @@ impl Belief {
         }
         self.adopt_if_alone(window, !leaving.is_empty());
         leaving.into_iter().for_each(|place| self.release(place, window));
+        let first = window.fragments.len();
         self.send_off(window);
+        let calls = self.board.offers.iter().map(|&(_, call)| call).filter(|&call| !self.board[call].decided);
+        doubt_requests_around(
+            calls.filter(|&call| self.is_unclaimed(call) && !self.is_background_work(call)),
+            window,
+            first,
+        );
         self.tracks.retain(|track| !track.has_left);
         for track in self
             .tracks
@@ -142,6 +150,10 @@ impl Belief {
                 leaders.swap(0, heir);
             }
         }
+    }
+
+    pub(super) fn is_unclaimed(&self, call: Slot) -> bool {
+        !self.board[call].is_kept && self.leaders[call as usize][0].1 < 0.1
     }
 
     /// Whether some request is fairly sure of this call.

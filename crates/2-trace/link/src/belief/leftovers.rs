@@ -76,7 +76,7 @@ impl Belief {
                 }
                 continue;
             }
-            let is_background = self.is_background_work(slot);
+            let (is_background, is_unclaimed) = (self.is_background_work(slot), self.is_unclaimed(slot));
             let call = &mut self.board.events[slot as usize];
             let callee = self.model.callee_mut(call.class);
             let (had_no_claim, is_tick) = (call.unclaimed() > 0.5, call.is_tick());
@@ -84,9 +84,7 @@ impl Belief {
             let is_bound = lane.presence.bound_share() > 0.5 || lane.is_confirmed(None);
             let is_likely_lone = !call.is_within_request || (is_tick || callee.is_background()) && !is_bound;
             let patience_ns = if is_likely_lone { BACKGROUND_PATIENCE_NS } else { PATIENCE_NS };
-            let is_unwanted = !call.is_kept
-                && self.leaders[slot as usize][0].1 < 0.1
-                && horizon.watermark_ns - call.end_ns > patience_ns;
+            let is_unwanted = is_unclaimed && horizon.watermark_ns - call.end_ns > patience_ns;
             let is_overdue = !(0..2 * UNDECIDED_NS_MAX).contains(&(horizon.watermark_ns - start_ns));
             if is_unwanted || is_overdue || earliest_ns.is_none_or(|earliest_ns| start_ns < earliest_ns) {
                 call.decided = true;

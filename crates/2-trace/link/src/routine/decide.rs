@@ -11,6 +11,7 @@ use super::timers::Lookout;
 use crate::belief::{Health, TRAILING_NS};
 use crate::horizon::Horizon;
 use crate::model::Model;
+use crate::unwanted::doubt_requests_around;
 use crate::window::{Phase, Window};
 
 /// A request that expects fewer wrong links than this leaves at once.
@@ -106,6 +107,14 @@ impl Decider<'_> {
         let of_doubts = (1.0 - 0.25 * lattice.doubt).max(0.0).powi(2);
         window.release(request, (least.min(of_doubts) * (1.0 - links * self.lost_share)).clamp(0.0, 1.0));
         window.forget(request);
+    }
+
+    /// For the requests that have just left, and the calls from `first` on.
+    pub fn doubt_beside_unwanted(&mut self, first: CallId, first_fragment: usize) {
+        let calls = (first..self.timeline.calls.end()).map(|id| &self.timeline.calls[id]);
+        let unwanted = calls.filter(|call| !call.is_decided && call.price < UNWANTED_PRICE_MAX);
+        let unwanted = unwanted.filter(|call| !self.model.callee(call.class).may_be_background());
+        doubt_requests_around(unwanted.map(|call| call.slot), self.window, first_fragment);
     }
 
     /// Lets go the calls from `first` on that no request will take. Returns the first that is still undecided.

@@ -234,12 +234,14 @@ impl Routine {
             leaving_methods(decider.timeline, are_leaving),
             decider.model.methods.entries.len(),
         );
+        let first_fragment = decider.window.fragments.len();
         for (place, track) in tracks.iter().enumerate().filter(|(place, _)| are_leaving[*place]) {
             decider.release(place, &track.lattice);
             if track.searches > 0 {
                 teacher.teach(place, track, decider.timeline, decider.model, pace);
             }
         }
+        decider.doubt_beside_unwanted(self.undecided, first_fragment);
         let first = decider.timeline.requests.iter().zip(&*are_leaving).find(|(_, is_leaving)| !**is_leaving);
         let end_ns = if horizon.is_final { NEVER_NS } else { horizon.watermark_ns };
         self.undecided = decider.release_lone_calls(self.undecided, first.map_or(end_ns, |it| it.0.start_ns), horizon);

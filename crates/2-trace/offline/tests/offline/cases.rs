@@ -299,8 +299,7 @@ fn a_call_that_is_closed_just_after_its_request_failed_makes_that_a_timeout() {
 
 /// Requests wait, sometimes make a call, and then answer at once. A few pause for 25 ms before they answer.
 #[test]
-#[should_panic(expected = "sure without their calls")]
-fn known_issue_a_request_that_pauses_after_its_call_is_not_sure_without_it() {
+fn a_request_that_pauses_after_its_call_is_not_sure_without_it() {
     let (mut scene, mut paused) = (Scene::default(), Vec::new());
     for number in 0..6000_i64 {
         let from_ms = 30 * number + number * number * 7919 % 29;
