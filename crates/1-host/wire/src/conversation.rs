@@ -18,6 +18,8 @@ const HALF_CLOSE_NS: i64 = 5 * MILLISECOND_NS;
 
 /// A small opaque message just before a close is a goodbye, such as PostgreSQL's, or Java's two padded TLS alerts.
 const GOODBYE_BYTES_MAX: u32 = 80;
+/// Java's database drivers send both, padded. The server may close before the second alert.
+const JAVA_GOODBYES_BYTES: [u32; 2] = [43 + 40, 43 + 2 * 40];
 
 /// A protocol's own state and its box, roughly.
 const PROTOCOL_BYTES: usize = 256;
@@ -411,7 +413,11 @@ impl Conversation {
             // What the server never got cannot be why it closed, so only the sizes of known goodbyes pass for one.
             let was_unheard = self.server_left || self.was_forgotten;
             let is_small = |call: &Call| {
-                call.opaque && call.req_bytes <= GOODBYE_BYTES_MAX && !(was_unheard && call.is_no_last_word)
+                let fits = match call.is_no_last_word {
+                    true => call.req_bytes <= GOODBYE_BYTES_MAX && !was_unheard,
+                    false => call.req_bytes <= GOODBYE_BYTES_MAX || JAVA_GOODBYES_BYTES.contains(&call.req_bytes),
+                };
+                call.opaque && fits
             };
             calls.take_back(|call| is_small(call) && now_ns - call.start_ns < WATERMARK_LAG_NS);
         }

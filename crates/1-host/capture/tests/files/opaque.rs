@@ -444,6 +444,32 @@ fn known_issue_a_request_of_two_bytes_has_no_span() {
 }
 
 #[test]
+fn a_databases_last_word_and_both_alerts_of_java_are_no_call() {
+    for (from, flag) in [(CLIENT, Flag::Fin), (SERVER, Flag::Reset)] {
+        for is_old in [false, true] {
+            let calls_with = |sizes: &[usize]| {
+                let mut recording = if is_old { Recording::midway() } else { calls_of_java(&[&[85], &[96]]) };
+                recording.ask(data(100)).answer(data(300)).wait_ms(2100).step_ns = 100_000;
+                sizes.iter().for_each(|bytes| _ = recording.ask(data(*bytes)));
+                recording.send(from, flag, b"").read().calls().len()
+            };
+            assert_eq!(
+                [calls_with(&[38, 35, 35]), calls_with(&[38, 35]), calls_with(&[118]) - 1],
+                [calls_with(&[]); 3]
+            );
+        }
+    }
+}
+
+/// Until the close it may be a request, and the watermark does not wait for that.
+#[test]
+#[should_panic(expected = "a goodbye is taken for a call")]
+fn known_issue_a_databases_last_word_is_a_call_if_the_close_is_slow() {
+    let found = calls_of_java(&[&[85], &[96]]).ask(data(38)).wait_ms(20).send(SERVER, Flag::Fin, b"").read();
+    assert_eq!(found.calls().len(), 2, "a goodbye is taken for a call");
+}
+
+#[test]
 fn a_body_of_two_bytes_in_its_own_record_ends_its_response() {
     for mut recording in [tls13(&[]), Recording::midway()] {
         for request_body in [&[][..], &data(19), &[]] {
