@@ -32,19 +32,15 @@ impl WrittenOff {
     }
 
     /// An owner gives up all that it cannot tell is sealed. The catalog knows how much is, and so how much is `stored`.
-    /// Spans of lost traces that were linked again are no longer lost.
+    /// Any more than the owners have counted is of accounts that were lost, and takes nothing off the lost traces.
     pub fn restore_sealed(self, total: &mut Ledger, stored: u64) {
         let mut unexplained = stored.saturating_sub(total.stored);
         total.stored += unexplained;
-        let mut take_back = |total: &mut Ledger, reason: &str| {
+        for reason in [WRITTEN_OFF, MISSING] {
             let sealed = take_count(&mut total.dropped_by_reason, reason.into(), unexplained);
             (total.dropped, unexplained) = (total.dropped - sealed, unexplained - sealed);
-        };
-        [WRITTEN_OFF, MISSING].into_iter().for_each(|reason| take_back(total, reason));
-        *total = self.move_to_dropped(std::mem::take(total));
-        if self.has_pending_spans {
-            take_back(total, WRITTEN_OFF);
         }
+        *total = self.move_to_dropped(std::mem::take(total));
         total.captured += unexplained;
     }
 }

@@ -1,6 +1,7 @@
 use reqpath_blobs::{BlobCommand, BlobId};
-use reqpath_catalog::{Command, Rejection, Reply, Start};
+use reqpath_catalog::{Command, Intake, Rejection, Reply, Seal, Start};
 use reqpath_platform::NodeId;
+use reqpath_store::SegmentSummary;
 
 use crate::rig::Rig;
 
@@ -55,5 +56,26 @@ fn writing_off_a_checkpoint_touches_only_its_groups() {
     let first = rig.seat(1).unwrap();
     assert!(
         rig.state.groups.iter().all(|(_, it)| matches!(it.resume.start, Start::Loss { .. }) == (it.owner == first))
+    );
+}
+
+/// As after an override, when the agents have stopped and no account is left of what they shipped.
+#[test]
+fn lost_traces_stay_counted_though_their_hosts_accounts_are_lost_too() {
+    let mut rig = Rig::with_nodes(1);
+    let (seat, epoch, blobs) = (rig.seat(1).unwrap(), rig.state.groups.epoch(), [rig.blob(), rig.blob()]);
+    let segment = |(blob, spans)| (blob, SegmentSummary { spans, ..SegmentSummary::default() });
+    let (segments, receipt) = (blobs.clone().into_iter().zip([30, 70]).map(segment).collect(), rig.blob());
+    rig.apply(Command::Seal(Seal { seat, epoch, number: 0, segments, spans: 100, receipt, head: 0..1 })).unwrap();
+    rig.run(400, &[1], |_| {});
+    for blob in [blobs[0].id, rig.checkpoint(1, Vec::new())] {
+        rig.lose(blob);
+    }
+    assert_eq!(rig.apply(Command::WriteOff), Ok(Reply::WrittenOff(30)));
+    let ledger = rig.state.draft_status(&[], None, 0).finish(Intake::default()).ledger;
+    assert!(ledger.adds_up(), "{ledger:?}");
+    assert_eq!(
+        (ledger.captured, ledger.in_traces, ledger.dropped_by_reason),
+        (100, 70, [("written_off".into(), 30)].into())
     );
 }
