@@ -24,7 +24,7 @@ such copies took each other's branch, so the one whose last cut is nearest is pr
 
 **Cost.** About 300 bytes for each running host in a checkpoint. What was in flight at an old snapshot is counted though it may be stored (`known_issue_no_span_of_a_copy_is_both_stored_and_counted`), and in 3 of the test's 400 seeds so is a shipment that a paused node held. What was in flight at a revert is `spool_lost` a minute later, not at once.
 
-**Left.** An agent that restarts between the revert and its first answer ships those batches in an ended stream, just as an old copy of its disk ships repeats. They are not counted:
+**Left.** An agent that restarts between the revert and its first answer ships those batches in an ended stream, just as an old copy of its disk ships repeats. They are not [always](revert-and-restart.md) counted:
 `known_issue_they_are_counted_too_if_the_agent_restarts_before_that_answer`. A checkpoint that is written off takes the branches with it.
 An independent tester (a model) also restored the cluster after a revert, and 12 of 30 hosts lacked 2 to 172 spans with no count; two kept spans in flight for good. What the original shipped after both the snapshot and the backup is
 known to nobody who is left, so no count is possible: `known_issue_what_a_revert_and_a_restore_both_forget_is_counted`. That this explains all of the tester's hosts is a guess.

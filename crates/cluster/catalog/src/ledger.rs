@@ -114,6 +114,9 @@ impl Account {
             self.fold_oldest();
         }
         self.memo.shipping_ns = Some(self.shipping_ns());
+        if let Some(stream) = self.streams.iter().rfind(|stream| stream.id == id) {
+            self.memo.branches.note_backlog(stream, &report);
+        }
         let stream = self.note_report(id, report, now_ns);
         let (missing, has_ended) = (stream.report.acknowledged.saturating_sub(stream.taken), stream.report.ended);
         (stream.taken, stream.broken_off) = (stream.taken + missing, false);
@@ -203,7 +206,7 @@ impl Account {
             true => _ = take_count(&mut self.folded.dropped, MISSING.into(), batch.spans.into()),
             false => stream.taken += u64::from(batch.spans),
         }
-        self.memo.branches.note(id, batch, stream.heard_ns);
+        self.memo.branches.note(stream, batch);
         if !stream.report.ended && !matches!(batch.taken, Taken::Greeting) {
             self.memo.shipping_ns = Some(stream.heard_ns);
         }

@@ -7,6 +7,9 @@
 //! Only recent cuts are kept. An older number is new if its cut is later than all that were forgotten. But until its
 //! first answer such an agent reckons cluster time on from the snapshot's, so its batches look like repeats that a paused
 //! node has held up. They are passed over, and counted as missing once a branch follows on from them.
+//!
+//! If it restarts first, it ships them as an old copy of its disk ships repeats. But such a copy holds no more than the
+//! stream has had waiting at once, so what lies beyond that is new.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -54,6 +57,10 @@ struct Trail {
     future: Option<(u64, i64)>,
     /// Its first batches were taken before their cuts were kept.
     is_partial: bool,
+    /// The most spans by which a report has reached past all that were acknowledged before it. Of the batches that wait
+    /// in its spool at any time, the first report to acknowledge one has all but the last, so that one begins within this.
+    /// `None` unless it has been kept from the stream's first batch on.
+    backlog_max: Option<u64>,
 }
 
 /// Consecutive batches that were passed over without proof that they are repeats.
@@ -134,11 +141,22 @@ fn by_age(batch: &BatchArrival, latest_ns: i64, now_ns: i64) -> Taken {
 
 impl Branches {
     /// For a batch that is taken.
-    pub fn note(&mut self, id: StreamId, batch: &BatchArrival, now_ns: i64) {
+    pub fn note(&mut self, stream: &Stream, batch: &BatchArrival) {
+        let (id, is_partial) = (stream.id, batch.number > 0);
         if self.trails.iter().all(|trail| trail.id != id) {
-            self.trails.push(Trail { id, origin: id, is_partial: batch.number > 0, ..Trail::default() });
+            let backlog_max = (!is_partial).then(|| spooled(&stream.report));
+            self.trails.push(Trail { id, origin: id, is_partial, backlog_max, ..Trail::default() });
         }
-        self.trails.iter_mut().filter(|trail| trail.id == id).for_each(|trail| trail.note(batch, now_ns));
+        self.trails.iter_mut().filter(|trail| trail.id == id).for_each(|trail| trail.note(batch, stream.heard_ns));
+    }
+
+    /// To be called before the stream takes the report. One from its past proves no backlog, as it may be a copy's.
+    pub fn note_backlog(&mut self, Stream { id, report: known, .. }: &Stream, report: &StreamReport) {
+        let own = if spooled(report) >= spooled(known) { report.in_flight } else { 0 };
+        let backlog = spooled(report).saturating_sub(known.acknowledged).max(own);
+        for trail in self.trails.iter_mut().filter(|trail| trail.id == *id) {
+            trail.backlog_max = trail.backlog_max.map(|max| max.max(backlog));
+        }
     }
 
     /// A stream that is done needs only the cut that tells whether a batch follows on from it.
@@ -196,6 +214,7 @@ impl Account {
         let (repeats, is_alone, way) = (family.repeats, family.is_alone(), family.way());
         let is_heard = |(_, stream): &&(&Trail, &Stream)| now_ns - stream.heard_ns < ABANDONED_AFTER_NS;
         let are_side_by_side = family.members.iter().filter(is_heard).count() > 1;
+        let goes_on = matches!(way, Way::Along(_));
         let id = match way {
             Way::Along(id) => id,
             Way::Fork(index) => self.fork(arrival, repeats..index),
@@ -214,6 +233,9 @@ impl Account {
         if let Some((trail, base)) = trail.and_then(|trail| Some((trail, trail.base.as_ref()?))) {
             arrival.batches.retain(|batch| batch.number >= trail.first_number);
             (arrival.stream, arrival.report) = (id, since(&arrival.report, base));
+        }
+        if let Some(stream) = self.streams.iter_mut().rfind(|it| it.id == id).filter(|_| goes_on) {
+            stream.report.ended &= !outlives_its_end(stream, arrival, now_ns);
         }
         // Copies that ship equal counts can be mistaken for each other, so just the report that brings a batch is believed.
         let is_running = |stream: &&mut Stream| stream.id == id && !stream.report.ended && !arrival.report.ended;
@@ -291,13 +313,14 @@ impl<'a> Family<'a> {
                 return Way::Along(id);
             }
         }
-        if let Some(index) = (self.repeats..batches.len()).find(|&index| self.is_new(&batches[index])) {
+        let is_new = |&index: &usize| self.is_new(&batches[index]) || self.is_beyond_any_backlog(index);
+        if let Some(index) = (self.repeats..batches.len()).find(is_new) {
             return self.after_gap(index).map_or(Way::Fork(index), Way::Along);
         }
         Way::Repeat(self.nearest(|trail, stream| match self.is_alone() {
             // A running agent that has captured more than the stream, and been answered for less, is another.
             true => {
-                report.ended
+                report.ended && !self.may_branch_later(trail, stream)
                     || report.captured <= stream.report.captured
                     || report.acknowledged >= stream.report.acknowledged
             }
@@ -326,6 +349,24 @@ impl<'a> Family<'a> {
                 || !self.arrival.report.ended && by_age(batch, self.branches.folded_ns, self.now_ns) == Taken::Never)
     }
 
+    /// Whether no spool of the stream can have held the batch of this index together with the arrival's oldest.
+    fn is_beyond_any_backlog(&self, index: usize) -> bool {
+        let Arrival { report, batches, .. } = self.arrival;
+        let is_beyond = |max: u64| spans_before(self.arrival, index) - report.acknowledged > max;
+        report.ended
+            && self.is_alone()
+            && batches[index].cut_ns != UNKNOWN_CUT_NS
+            && self.members[0].0.backlog_max.is_some_and(is_beyond)
+    }
+
+    /// Whether doubtful batches come from a spool that has more than the stream ever had waiting.
+    fn may_branch_later(&self, trail: &Trail, stream: &Stream) -> bool {
+        let Arrival { report, batches, .. } = self.arrival;
+        self.repeats < batches.len()
+            && spooled(report) > spooled(&stream.report)
+            && trail.backlog_max.is_some_and(|max| report.in_flight > max)
+    }
+
     fn has_last_repeat(&self, trail: &Trail) -> bool {
         self.arrival.batches[..self.repeats].last().is_some_and(|last| self.has_taken(trail, last) == Taken::Surely)
     }
@@ -347,6 +388,17 @@ impl<'a> Family<'a> {
         let possible = self.members.iter().filter(|(trail, stream)| is_possible(trail, stream));
         possible.min_by_key(distance).map(|(trail, _)| trail.id)
     }
+}
+
+/// A machine that starts from an image of a running host ends that host's stream. A shipment that was merely held up has
+/// nothing from after the end.
+fn outlives_its_end(stream: &Stream, Arrival { report, batches, .. }: &Arrival, now_ns: i64) -> bool {
+    let is_cut_since = batches.last().is_some_and(|last| (stream.heard_ns + 1..=now_ns).contains(&last.cut_ns));
+    stream.is_done() && !report.ended && (is_cut_since || spooled(report) > stream.taken)
+}
+
+fn spooled(report: &StreamReport) -> u64 {
+    report.acknowledged.saturating_add(report.in_flight)
 }
 
 fn spans_of(batches: &[BatchArrival]) -> u64 {

@@ -5,5 +5,6 @@ mod first_tables;
 mod hosts;
 mod rig;
 mod settings;
+mod spools;
 mod views;
 mod write_off;
