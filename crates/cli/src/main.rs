@@ -1,5 +1,12 @@
 //! The `reqpath` command. Each subcommand has a file of its own, with its `Args` and a `run`.
 
+/// Takes the place of the standard macro, which panics once the terminal has closed or the log's disk is full.
+macro_rules! eprintln {
+    ($($text:tt)*) => {{
+        _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($text)*)));
+    }};
+}
+
 mod agent;
 mod allocator;
 mod bench;
@@ -108,7 +115,9 @@ fn main() -> ExitCode {
     let filter =
         EnvFilter::try_from_env("REQPATH_LOG").unwrap_or_else(|_| EnvFilter::new("warn,reqpath=info,openraft=off"));
     let coloured = std::io::stderr().is_terminal();
-    tracing_subscriber::fmt().with_env_filter(filter).with_ansi(coloured).with_writer(std::io::stderr).init();
+    // It would tell of a failed write with the standard macro.
+    let log = tracing_subscriber::fmt().log_internal_errors(false);
+    log.with_env_filter(filter).with_ansi(coloured).with_writer(std::io::stderr).init();
     match run(Cli::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

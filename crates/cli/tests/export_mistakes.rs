@@ -252,6 +252,18 @@ async fn a_closed_terminal_ends_a_follower_properly_unless_it_runs_under_nohup()
 }
 
 #[tokio::test]
+async fn messages_and_logs_that_cannot_be_written_change_no_outcome() {
+    let (from, folder) = (serve(viewer()).await, tempfile::tempdir().unwrap());
+    for (file, log, code) in [("t.jsonl", "off", 0), ("t.jsonl", "trace", 0), ("t.csv", "off", 1)] {
+        let mut export = tokio::process::Command::new(env!("CARGO_BIN_EXE_reqpath"));
+        export.args(["export", "--from", &from, "--out", file]).current_dir(&folder);
+        let (_, closed) = std::io::pipe().unwrap();
+        let status = export.env("NO_PROXY", "*").env("REQPATH_LOG", log).stderr(closed).status().await.unwrap();
+        assert_eq!(status.code(), Some(code), "{file} {log}");
+    }
+}
+
+#[tokio::test]
 async fn text_from_a_name_or_a_collector_never_steers_the_terminal() {
     let (from, to) = (serve(viewer()).await, http_collector(403, PROTOBUF, REFUSAL).await);
     for command in ["search".into(), "search --json".into(), format!("export --otlp {to}")] {
