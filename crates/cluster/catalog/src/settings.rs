@@ -218,7 +218,8 @@ impl Catalog {
     /// Keeps this node's profile in the catalog. The leader also raises the level once all members have reached it.
     pub async fn keep_introduced(self, mut profile: Profile, blobs: Blobs) {
         for review in (0..REVIEWS_PER_MEASUREMENT).cycle() {
-            if review == 0
+            // Otherwise the status would name disks that fill together one by one, and for long after they have room.
+            if (review == 0 || profile.is_full || blobs.is_full())
                 && let Ok(Ok(space)) = tokio::time::timeout(REVIEW_INTERVAL, blobs.space()).await
             {
                 let bytes = space.capacity_bytes();

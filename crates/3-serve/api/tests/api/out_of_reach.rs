@@ -206,3 +206,10 @@ async fn a_tree_doubts_its_culprit_while_earlier_traces_are_out_of_reach() {
     let short = Server::of(router(&[&earlier, &later], 2)).await.json(&address, 200).await;
     assert_eq!(short["first_failure"]["culprit"]["sure"], false);
 }
+
+#[tokio::test]
+async fn hosts_that_wait_for_a_store_do_not_make_the_cluster_unreachable() {
+    let server = Server::of(router_of(&[], 0, Seats::Unaccounted, None)).await;
+    let page = answer(&server, "/metrics").await.2;
+    assert!(page.contains("reqpath_cluster_reachable 1") && page.contains("reqpath_hosts_unaccounted 1"), "{page}");
+}
