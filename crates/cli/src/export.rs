@@ -10,7 +10,7 @@ use anyhow::bail;
 use reqpath_api::v1::Selection;
 use reqpath_api::{Export, Moment, text};
 use reqpath_records::{MILLISECOND_NS, Trace};
-use reqpath_store::ExportPage;
+use reqpath_store::{ExportPage, TraceSummary, outlasts};
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -70,7 +70,7 @@ struct Source {
 }
 
 fn may_be_all_old(page: &ExportPage) -> bool {
-    !page.caught_up && page.traces.iter().all(|trace| trace.first_failure.is_some())
+    !page.caught_up && page.traces.iter().all(|trace| outlasts(&TraceSummary::of(trace)))
 }
 
 impl Source {

@@ -12,7 +12,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{self, StatusCode};
 use axum::middleware::map_response;
 use axum::response::Response;
-use reqpath_records::TraceLine;
+use reqpath_records::{Cause, SpanId, TraceLine};
 use reqpath_store::{ExportPage, MemoryTraces};
 use serde_json::Value;
 use tokio::net::TcpListener;
@@ -194,6 +194,18 @@ async fn retention_leaves_no_gap_in_an_export_until_that_has_had_a_trace_that_di
         let output = run(Path::new("."), format!("export --from {from} --out -")).await;
         assert!(said(&output).contains("This is partial") && output.status.success() == is_whole, "{}", said(&output));
     }
+}
+
+#[tokio::test]
+async fn abandoned_callees_are_among_the_old_traces_too() {
+    let from = altered_viewer(|number, mut page| {
+        for trace in &mut page.traces {
+            trace.caused_by = Some(Cause { span: SpanId(2), instance: trace.root().span.instance });
+        }
+        ExportPage { overtaken: number == 1, removed_before_ns: Some(0), caught_up: number == 1, ..page }
+    });
+    let output = run(Path::new("."), format!("export --from {} --out -", from.await)).await;
+    assert!(said(&output).contains("This is partial") && output.status.success(), "{}", said(&output));
 }
 
 #[tokio::test]

@@ -24,7 +24,7 @@ pub use critical_path::critical_path_ns;
 pub use format::Corrupt;
 pub use format::draft::{EncodedSegment, encode};
 pub use memory::{MemoryBackend, MemoryTraces};
-pub use merge::Merger;
+pub use merge::{Merger, outlasts};
 pub use pieces::Pieces;
 pub use plan::{Action, Job, Limits, plan};
 pub use query::{Backend, Effort, Engine, Outcome, ReadError, Reader, Source, Task, Warmed, digest_number};

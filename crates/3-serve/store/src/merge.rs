@@ -19,7 +19,7 @@ use crate::{Bounds, Cut, EncodedSegment, Operation, Pieces, Segment, TraceSummar
 const SMALL_PART_SPANS: u64 = 32_000;
 
 /// Failed traces, and the abandoned callees that explain their timeouts, have the longer retention.
-pub(crate) fn outlasts(trace: &TraceSummary) -> bool {
+pub fn outlasts(trace: &TraceSummary) -> bool {
     trace.failure.is_some() || (trace.caused && trace.entry.kind == Kind::Server)
 }
 
