@@ -127,10 +127,11 @@ impl Blobs {
         self.node.found_full.lock().is_some_and(|found| found.elapsed() < FULL_FOR)
     }
 
-    /// Why some of this node's puts, or its reads from the S3-compatible store, have failed for some seconds.
+    /// Why some of this node's puts, or its reads from the S3-compatible store, have failed for some seconds, or find no room.
     pub fn store_fault(&self) -> Option<String> {
         let of_reads = || self.node.store_reads.cause().map(|cause| format!("the S3 store fails reads: {cause}"));
-        self.put_fault().or_else(|| self.node.store_writes_by_size.cause()).or_else(of_reads)
+        let of_room = || self.is_full().then(|| "the nodes' disks are full".into());
+        self.put_fault().or_else(|| self.node.store_writes_by_size.cause()).or_else(of_reads).or_else(of_room)
     }
 
     /// Why the store takes none of its writes. It is tried again until it takes one, so this ends soon after the fault.

@@ -38,6 +38,18 @@ fn a_put_is_refused_as_full_only_if_full_disks_alone_prevent_it() {
 }
 
 #[test]
+fn full_disks_are_a_fault_of_storage_while_they_refuse_puts() {
+    run(1, |world| async move {
+        let cluster = Cluster::start(world, 3).await;
+        cluster.hosts.iter().for_each(|host| host.disk.set_full(true));
+        assert!(cluster.put(0, &content(0, 10)).await.is_err());
+        assert!(cluster.nodes[0].store_fault().is_some_and(|fault| fault.contains("full")));
+        wait(6).await;
+        assert_eq!(cluster.nodes[0].store_fault(), None);
+    });
+}
+
+#[test]
 fn puts_that_keep_failing_are_named_until_one_succeeds() {
     run(1, |world| async move {
         let cluster = Cluster::start(world, 3).await;
