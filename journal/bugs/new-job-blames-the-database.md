@@ -4,6 +4,8 @@
 - **How it showed:** a nightly job began to call an export whose query takes 1.5 s. Users were as quick as ever, and the database was surely said to add 71 ms to the average request.
 - **Cause:** the export's `SELECT` was held against the users'. The test for a shift in traffic expected an entry with no past to take no time.
 - **Fix:** such an entry is expected to take what it takes, unless it has another's name or its users, or the others have become 30% slower.
+  A route that such a job calls is an entry however few its requests are beside its service's others.
 - **Tried:** nothing else was built. The job's calls count as requests because it serves nothing. But so does an app behind a Unix socket, or a load generator, so that stays.
 - **Cost:** a new route that is slow from its first request, under a new name and with too few users to be missed elsewhere, is taken for a new feature.
-- **Test:** `a_new_entrys_heavy_queries_are_no_added_time_unless_it_takes_anothers_users` in `crates/3-serve/api/tests/api/all_clear.rs`, seen to fail first.
+- **Test:** `a_new_entrys_heavy_queries_are_no_added_time_unless_it_takes_anothers_users` and `a_new_jobs_few_calls_to_a_busy_inner_service_are_no_added_time`
+  in `crates/3-serve/api/tests/api/all_clear.rs`, each seen to fail first.

@@ -204,10 +204,12 @@ impl Evidence {
             all_calls += in_requests(&called.steps);
             calls += if called.method == series.method { in_requests(&called.steps) } else { 0.0 };
         }
+        let mut from_fronts = self.edges_to(Party::Service(service)).filter(|edge| self.fronts.contains(&edge.caller));
+        let has_method = |edge: &Edge| edge.flow.series.iter().any(|called| called.method == series.method);
         // The two sides of a call may name its method differently, so the service's sums must agree.
         let is_outside = |served: f64, calls: f64| served > (1.0 + OUTSIDE_SHARE_MIN) * calls;
         is_outside(in_requests(&series.steps), calls)
-            && is_outside(in_requests(&self.served[&service].steps), all_calls)
+            && (is_outside(in_requests(&self.served[&service].steps), all_calls) || from_fronts.any(has_method))
     }
 
     pub(crate) fn has_entries(&self, service: Name) -> bool {

@@ -26,6 +26,10 @@ const SPOILED_FACTOR: f64 = 1.3;
 /// Roll-ups keep times to this.
 const RESOLUTION_NS: f64 = 1_000.0;
 const STEP_DEVIATIONS: f64 = 2.0;
+/// The typical span speaks for all if it has grown by this factor. The spread of durations' logarithms is not kept, and is
+/// taken to be as wide as this.
+const TYPICAL_FACTOR_MIN: f64 = 2.0;
+const LOGARITHM_SPREAD_MAX: f64 = 2.0;
 /// An entry may have lost its users to another if it has this many deviations fewer.
 const LOST_DEVIATIONS: f64 = 3.0;
 /// A lone step is slow only if its typical span is, since one pause of a process moves a mean.
@@ -75,7 +79,15 @@ impl Sample {
     }
 
     fn deviations_above(&self, usual: &Sample) -> f64 {
-        deviations(self.mean_ns() - usual.mean_ns(), self.mean_ns(), &self.durations, &usual.durations)
+        let rise_ns = self.mean_ns() - usual.mean_ns();
+        let of_mean = deviations(rise_ns, self.mean_ns(), &self.durations, &usual.durations);
+        // A few heavy spans outside requests, as a job's queries, widen the spread and barely move the typical span.
+        let [typical_ns, usual_ns] = [self, usual].map(|it| it.durations.typical_ns());
+        let is_telling = self.spans < self.durations.count
+            && typical_ns >= TYPICAL_FACTOR_MIN * usual_ns
+            && rise_ns >= 0.5 * (typical_ns - usual_ns);
+        let error = LOGARITHM_SPREAD_MAX * (1.0 / self.spans + 1.0 / usual.spans).sqrt();
+        if is_telling { of_mean.max((typical_ns / usual_ns).ln() / error) } else { of_mean }
     }
 }
 

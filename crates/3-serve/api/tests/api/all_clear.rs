@@ -454,6 +454,37 @@ async fn a_past_period_is_not_judged_by_what_came_after_it() {
 }
 
 #[tokio::test]
+async fn a_jobs_heavy_queries_hide_no_slowdown_of_the_users_own() {
+    let scene = async |later_ms| {
+        let traces = play(400..1000, |tick| {
+            let query = hop("database", "SELECT", if tick >= 9_700 { later_ms } else { 2 });
+            let heavy = (tick >= 9_700 && tick % 4 == 0).then(|| hop("database", "SELECT", 1_500));
+            let job = heavy.map(|heavy| hop("job", "GET /healthz", 0).calling([heavy]));
+            job.into_iter().chain(vec![hop("web", "GET /", 20).calling([query]); 2])
+        });
+        verdict(&traces).await
+    };
+    assert_eq!(scene(24).await, "database slow");
+    assert_eq!(scene(2).await, "Calm");
+}
+
+#[tokio::test]
+async fn a_new_jobs_few_calls_to_a_busy_inner_service_are_no_added_time() {
+    let catalog = |method, ms| hop("catalog", method, 3).calling([hop("database", "SELECT", ms)]);
+    let page = hop("web", "GET /", 3).calling([catalog("GET /products", 3)]);
+    let mut traces = incident(|broken, tick| {
+        let export = (broken && tick % 10 == 0).then(|| hop("job", "", 0).calling([catalog("GET /export", 1_500)]));
+        export.into_iter().chain(vec![page.clone(); 4])
+    });
+    // The job serves nothing, so its call is the root.
+    for trace in traces.iter_mut().filter(|trace| trace.root().span.method.as_str().is_empty()) {
+        trace.spans.remove(0);
+        trace.spans.iter_mut().for_each(|placed| placed.parent = placed.parent.and_then(|it| it.checked_sub(1)));
+    }
+    assert_eq!(verdict(&traces).await, "Calm");
+}
+
+#[tokio::test]
 async fn a_new_entrys_heavy_queries_are_no_added_time_unless_it_takes_anothers_users() {
     let page = |method, ms| hop("web", method, 3).calling([hop("database", "SELECT", ms)]);
     let scene = async |heavy: Hop, replaces: bool| {
