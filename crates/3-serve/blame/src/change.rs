@@ -213,6 +213,20 @@ impl<'a> Change<'a> {
         new.len() < 2 || new.windows(2).any(|pair| 2.0 * (pair[0] + pair[1]) >= all)
     }
 
+    /// The hidden answers of a new size, if that is about one, and not next to a size that has lost as many, as when a number
+    /// gains a digit.
+    pub fn error_like_answers(&self) -> Option<f64> {
+        let new = self.new_by_size()?;
+        let [now, usual] = [&self.now, &self.usual].map(|figures| {
+            let all: f64 = figures.hidden.iter().sum();
+            move |class: usize| figures.hidden.get(class).map_or(0.0, |count| count / all)
+        });
+        let lost = |class: usize| (usual(class) - now(class)).max(0.0);
+        // `new` begins with class 1.
+        let leaps = (1..).zip(new).filter(|&(class, _)| lost(class - 1) + lost(class + 1) < 0.5 * now(class));
+        self.has_one_new_size().then(|| leaps.map(|(_, count)| count).sum())
+    }
+
     fn new_by_size(&self) -> Option<Vec<f64>> {
         let [now, usual] = [&self.now, &self.usual].map(|figures| figures.hidden.iter().skip(1).sum::<f64>());
         let usual_at = |class: usize| self.usual.hidden.get(class).copied().unwrap_or(0.0);

@@ -16,6 +16,7 @@ mod evidence;
 mod experience;
 mod figures;
 mod flow;
+mod hidden_errors;
 mod inquiry;
 mod lead;
 mod network;

@@ -119,8 +119,12 @@ impl Evidence {
             .chain(in_answers)
             .chain(shut_out)
             .min_by_key(|unusual| matches!(unusual.sign, Sign::Fewer { .. }));
+        let hidden_errors = || {
+            let edges = self.hidden_ways();
+            comparisons.iter().find_map(|it| it.hidden_errors(&edges))
+        };
         let fewer = || comparisons.iter().find_map(|it| it.fewer(|step| request_counts[step]));
-        found.or_else(|| fewer().map(|sign| Unusual { entry: None, sign }))
+        found.or_else(hidden_errors).or_else(|| fewer().map(|sign| Unusual { entry: None, sign }))
     }
 
     /// The methods whose answers are the first on users' way that can be read.
@@ -224,8 +228,13 @@ impl Comparison<'_> {
     fn new_sizes(&self, service: Name, flow: &Flow) -> Option<Sign> {
         let change = Change::new(flow, Contrast { hot: self.now, calm: self.before });
         let (count, expected) = change.odd_answers(self.evidence, service)?;
-        let is_clear = count >= MOVED_MIN.max(RISEN_SHARE_MIN * expected);
-        (is_clear && !self.is_distant()).then(|| Sign::NewSizes { share: count / change.now.spans })
+        (Self::are_many(count, expected) && !self.is_distant())
+            .then(|| Sign::NewSizes { share: count / change.now.spans })
+    }
+
+    /// Whether this many odd answers matter, among those that were expected.
+    pub(crate) fn are_many(count: f64, expected: f64) -> bool {
+        count >= MOVED_MIN.max(RISEN_SHARE_MIN * expected)
     }
 
     /// Whether a sort of answer that is no error has taken a larger share. Users who try again hide that from the count of

@@ -373,6 +373,29 @@ async fn answers_that_an_unreadable_entry_begins_to_compress_are_calm() {
 }
 
 #[tokio::test]
+async fn new_sizes_that_are_passed_up_through_tls_get_no_all_clear() {
+    // The sizes of a third of the answers of payments and orders, and whether those orders are still stored.
+    let scene = async |later_bytes: [u32; 2], is_stored: bool| {
+        let traces = play(400..1000, |tick| {
+            let is_changed = tick >= 9_400 && tick % 3 == 0;
+            let [paid, ordered] = if is_changed { later_bytes } else { [179, 153] };
+            let payment = hop("payments", "", 5).hidden(paid).calling([hop("bank", "POST /charges", 5)]);
+            let insert = (is_stored || !is_changed).then(|| hop("database", "INSERT", 1));
+            let order = hop("orders", "", 2).hidden(ordered).calling([payment].into_iter().chain(insert));
+            [hop("edge", "", 1).hidden(284).calling([order])]
+        });
+        verdict(&traces).await
+    };
+    for (later_bytes, is_stored) in [([198, 172], true), ([198, 153], false)] {
+        assert!(scene(later_bytes, is_stored).await.ends_with("to payments TLS get answers of a new size"));
+    }
+    // Nothing follows from it, or a number in the answers has gained a digit.
+    for later_bytes in [[179, 153], [198, 153], [185, 161]] {
+        assert_eq!(scene(later_bytes, true).await, "Calm", "{later_bytes:?}");
+    }
+}
+
+#[tokio::test]
 async fn an_entry_that_cannot_be_read_gets_no_all_clear_when_it_answers_a_route_itself() {
     let edge = |bytes| hop("edge", "", 1).hidden(bytes);
     let scene = |bytes, is_passed_on: bool| {
