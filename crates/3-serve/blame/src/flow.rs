@@ -3,6 +3,7 @@
 use reqpath_records::{Kind, Name, SECOND_NS, Stuck};
 
 use crate::change::{DEVIATIONS, is_far_slower};
+use crate::figures::TAIL_FROM_NS;
 use crate::purpose::{is_blocking, is_web, sounds_patient};
 use crate::{Beyond, Figures, Site, Steps, Timeline, Trouble};
 
@@ -116,11 +117,14 @@ impl Series {
         Figures::sum(steps.iter().map(|step| &self.steps[step]))
     }
 
-    /// None that ended can have taken longer, given each step's mean and variance. Steps in which none went well do
-    /// not count, since a stream's refusals are quick too.
+    /// None that ended can have taken longer, given each step's mean and variance, and its tail. Steps in which none went
+    /// well do not count, since a stream's refusals are quick too.
     fn longest_ns(&self) -> Option<f64> {
-        let ended = self.steps.iter().filter(|figures| figures.served().0 > 0.0).map(|figures| figures.durations);
-        ended.map(|it| it.mean_ns() + ((it.count - 1.0) * it.variance()).sqrt()).max_by(f64::total_cmp)
+        let longest_ns = |Figures { durations, tail, .. }: &Figures| {
+            let by_spread = durations.mean_ns() + ((durations.count - 1.0) * durations.variance()).sqrt();
+            by_spread.min(TAIL_FROM_NS * (tail.len() as f64).exp2())
+        };
+        self.steps.iter().filter(|figures| figures.served().0 > 0.0).map(longest_ns).max_by(f64::total_cmp)
     }
 
     /// The mean duration in the quicker steps.

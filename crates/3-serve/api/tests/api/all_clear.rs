@@ -82,6 +82,12 @@ async fn a_few_overdue_requests_withhold_the_all_clear_but_old_streams_do_not() 
 }
 
 #[tokio::test]
+async fn a_slow_start_does_not_excuse_requests_that_are_open_for_far_longer() {
+    let traces = incident(|_, tick| vec![hop("web", "GET /", if tick < 8_020 { 1_000 } else { 5 }); 4]);
+    assert!(outline(&traces, holding("GET /", 9, 7)).await.ends_with("have been open for unusually long"));
+}
+
+#[tokio::test]
 async fn streams_are_not_stuck_because_a_few_of_their_method_end_at_once() {
     for status in [200, 401] {
         let traces = incident(|_, tick| {
@@ -393,6 +399,25 @@ async fn new_sizes_that_are_passed_up_through_tls_get_no_all_clear() {
     for later_bytes in [[179, 153], [198, 153], [185, 161]] {
         assert_eq!(scene(later_bytes, true).await, "Calm", "{later_bytes:?}");
     }
+    let warming = play(400..1000, |tick| {
+        let is_hit = tick >= 9_400;
+        let get = hop("cache", "", 1).hidden(if is_hit { 400 } else { 27 });
+        let calls = [get].into_iter().chain((!is_hit).then(|| hop("database", "SELECT", 1))).chain([home()]);
+        [hop("edge", "", 1).hidden(284).calling(calls)]
+    });
+    assert_eq!(verdict(&warming).await, "Calm");
+}
+
+/// Such records are also those of orders that need no storing.
+#[tokio::test]
+#[should_panic(expected = "hidden errors of a usual size go unseen")]
+async fn known_issue_hidden_errors_of_a_usual_size_get_no_all_clear() {
+    let traces = incident(|broken, tick| {
+        let insert = (!broken || tick % 3 != 0).then(|| hop("database", "INSERT", 1));
+        let calls = [hop("stock", "GET /items", 1)].into_iter().chain(insert);
+        [hop("edge", "", 1).hidden(284).calling([hop("orders", "", 2).hidden(153).calling(calls)])]
+    });
+    assert!(verdict(&traces).await != "Calm", "hidden errors of a usual size go unseen");
 }
 
 #[tokio::test]
