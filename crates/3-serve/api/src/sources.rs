@@ -125,6 +125,8 @@ pub(crate) struct Pulse {
     absences: Arc<[(Name, AgentState, Period)]>,
     /// The times within which a host's spans were lost.
     losses: Arc<[(Name, Period)]>,
+    /// The hosts with such times but no lost span in their ledgers. Those lie between two runs of their agents.
+    restarted: Arc<[Name]>,
     lag_ms: u64,
     is_live: bool,
     unknown: bool,
@@ -179,7 +181,10 @@ impl Pulse {
             let since_ms = now_ms - agent.lag_ms as i64;
             (agent.host, agent.state, Period { since_ms, until_ms: now_ms.min(since_ms + RETIRED_AFTER_MS) })
         });
+        let is_restarted =
+            |it: &&AgentStatus| !it.losses.is_empty() && it.ledger.dropped == 0 && it.ledger.refused == 0;
         Pulse {
+            restarted: status.agents.iter().filter(is_restarted).map(|agent| agent.host).collect(),
             gaps: periods(|agent| &agent.gaps),
             losses: periods(|agent| &agent.losses),
             absences: absences.collect(),
@@ -225,8 +230,9 @@ impl Pulse {
         let stops = stops.filter(|(.., gap)| gap.length_ms() > BLIND_LAG_MS as i64).map(|&(host, _, gap)| (host, gap));
         let gaps = worst_host(self.gaps.iter().copied().chain(stops), period, tolerated_ms);
         let losses = || worst_host(self.losses.iter().copied(), period, tolerated_ms);
+        let doubt = |host| if self.restarted.contains(&host) { "no agent ran, or " } else { "" };
         gaps.map(|(host, time)| format!("nothing was captured on {host} for {time}"))
-            .or_else(|| losses().map(|(host, time)| format!("spans of {host} were lost within {time}")))
+            .or_else(|| losses().map(|(host, time)| format!("{}spans of {host} were lost within {time}", doubt(host))))
     }
 
     /// What is missing from the period, if that is enough to hide an incident.

@@ -621,6 +621,17 @@ async fn time_that_was_not_seen_gets_no_all_clear() {
 }
 
 #[tokio::test]
+async fn a_pause_between_two_runs_is_a_sure_loss_only_if_the_ledger_counts_one() {
+    let traces = incident(|_, _| [home()]);
+    let paused = Amended(|it| it.agents[0].losses = flickers(60..100));
+    let dropping = Amended(|it| (it.agents[0].losses, it.agents[0].ledger.dropped) = (flickers(60..100), 1));
+    for (health, why) in [(paused, "no agent ran, or spans of web-host"), (dropping, "spans of web-host were lost")] {
+        let coverage = overview(&traces, health).await.coverage;
+        assert!(coverage.partial_because[0].starts_with(why), "{coverage:?}");
+    }
+}
+
+#[tokio::test]
 async fn requests_that_an_agents_restarts_cut_off_do_not_hang() {
     // A tenth take 25 s, and the agent stops at these seconds. The requests that begin in `hung` never end.
     let scene = |stops_s: &[i64], hung: std::ops::Range<i64>| {
