@@ -3,6 +3,7 @@
 use reqpath_records::{Instance, Kind, Span, Stuck};
 
 use crate::abandoned::Abandoned;
+use crate::blind::Blind;
 use crate::containment::{contain, unmatch};
 use crate::greedy::Greedy;
 use crate::horizon::Horizon;
@@ -50,6 +51,7 @@ pub struct InstanceLinker {
     engine: Engine,
     late_calls: LateCalls,
     abandoned: Abandoned,
+    blind: Blind,
     orphans: Orphans,
     concurrency: f32,
     stuck: Vec<Stuck>,
@@ -68,13 +70,14 @@ impl InstanceLinker {
             Matcher::Greedy => Engine::Greedy(Greedy::default()),
         };
         let (window, concurrency, stuck, overflowed, idle_ns, failures, failed_ns) = Default::default();
-        let (late_calls, abandoned, orphans) = Default::default();
+        let (late_calls, abandoned, blind, orphans) = Default::default();
         InstanceLinker {
             instance,
             window,
             engine,
             late_calls,
             abandoned,
+            blind,
             orphans,
             concurrency,
             stuck,
@@ -132,6 +135,7 @@ impl InstanceLinker {
             let (fragments, tally) = (&mut self.window.fragments[earlier_fragments..], &mut self.window.tally);
             self.late_calls.follow([finished, open], fragments, tally, horizon.watermark_ns);
             self.abandoned.follow(finished, fragments);
+            self.blind.follow([finished, open], fragments, horizon.watermark_ns);
             let reach_ns = || tiers.belief.model.shapes.reaction.quantile_ns(0.99) as i64;
             self.orphans.follow(fragments, horizon.watermark_ns, reach_ns, &mut self.window.robbed);
         }

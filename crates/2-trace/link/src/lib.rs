@@ -19,6 +19,7 @@
 mod abandoned;
 mod belief;
 mod bidding;
+mod blind;
 mod containment;
 mod greedy;
 mod horizon;
