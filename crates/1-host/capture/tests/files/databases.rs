@@ -25,6 +25,20 @@ fn redis_replies_are_counted_through_nesting_and_pushes() {
 }
 
 #[test]
+fn a_command_that_fails_in_a_transaction_fails_its_exec() {
+    for (reply, expected) in [
+        ("*3\r\n*2\r\n:1\r\n:2\r\n-WRONGTYPE no\r\n+OK\r\n", "EXEC 0 failed"),
+        ("*2\r\n+OK\r\n-ERR no\r\n", "EXEC 0 failed"),
+        ("*3\r\n*1\r\n-ERR a script's value\r\n$2\r\n-a\r\n-BUSYGROUP exists\r\n", "EXEC 0 ok"),
+        ("*-1\r\n", "EXEC 0 ok"),
+    ] {
+        let (commands, replies) = (redis(&["EXEC"]) + &redis(&["EVAL", "s", "0"]), format!("{reply}*1\r\n-ERR a\r\n"));
+        let messages = [(CLIENT, commands.as_bytes()), (SERVER, replies.as_bytes())];
+        assert_calls_however_split(&messages, &[expected, "EVAL 0 ok"]);
+    }
+}
+
+#[test]
 fn a_redis_capture_that_opens_with_a_reply_shifts_nothing() {
     for stray in ["+OK\r\n", "$5\r\nhello\r\n", "-ERR something went wrong\r\n", "*2\r\n$1\r\na\r\n$1\r\nb\r\n"] {
         let mut recording = Recording::midway();

@@ -36,6 +36,8 @@ enum Replies {
 pub(crate) struct Redis {
     /// How many values remain of each direction's message. Nested values just add to the count.
     remaining: [u64; 2],
+    /// How many commands of a transaction have yet to give their results in the passing reply.
+    results: u64,
     /// The passing reply is a push, which answers no command.
     pushing: bool,
     replies: Replies,
@@ -242,7 +244,7 @@ impl Redis {
             calls.handover = Some(Handover::Ignore);
             return Ok(unit);
         }
-        self.has_replied = true;
+        (self.has_replied, self.results) = (true, 0);
         // In RESP 3 a channel's reply is a push.
         let is_of_channel =
             matches!(head.bytes, [b'*' | b'>', b'3', b'\r', ..]) && calls.open.front().is_some_and(|call| call.tag > 0);
@@ -252,6 +254,17 @@ impl Redis {
         {
             call.error = Some(is_failure(call.method, head.bytes));
             call.tag = if is_of_channel { call.tag - 1 } else { 0 };
+            self.results = if call.method.as_str() == "EXEC" { unit.1 } else { 0 };
+        }
+        Ok(unit)
+    }
+
+    /// A queued command's error shows only here, in the reply to `EXEC`.
+    fn begin_result(&mut self, head: &Head, calls: &mut Calls) -> Result<(u64, u64), Step> {
+        let unit = value(head)?;
+        self.results -= 1;
+        if let Some(call) = calls.answering().filter(|call| is_failure(call.method, head.bytes)) {
+            call.error = Some(true);
         }
         Ok(unit)
     }
@@ -268,6 +281,7 @@ impl Protocol for Redis {
     fn head(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Step {
         let remaining = self.remaining[role as usize];
         let unit = match role {
+            Role::Server if remaining > 0 && remaining == self.results => self.begin_result(head, calls),
             _ if remaining > 0 => value(head),
             Role::Client => self.begin_command(head, calls),
             Role::Server => self.begin_reply(head, calls),
