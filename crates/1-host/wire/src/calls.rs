@@ -47,6 +47,10 @@ pub struct Call {
     /// A stream has delivered data, or a login has been accepted. Both give their status only at the end, so this is
     /// their one sign of health.
     pub(crate) has_streamed: bool,
+    /// From then on its client leaves because its time is up.
+    pub(crate) deadline_ns: i64,
+    /// Its name if it proves to be gRPC, as its content type says.
+    pub(crate) claimed_method: Option<Name>,
     /// A login has been asked for a password, and has not sent one.
     pub(crate) is_challenged: bool,
     /// An opaque request has a size that no known goodbye has.
@@ -94,7 +98,8 @@ impl Call {
     /// client that has waited for the rest has given up, unless the response may never have been meant to end.
     pub(crate) fn outcome_if_left(&self, role: Role, now_ns: i64) -> Option<bool> {
         let has_waited = role == Role::Client && now_ns - self.heard_ns > QUIET_NS;
-        match (self.error.or(self.has_streamed.then_some(false)), self.stage) {
+        let is_flowing = self.has_streamed && now_ns < self.deadline_ns;
+        match (self.error.or(is_flowing.then_some(false)), self.stage) {
             // A probe such as `pg_isready` leaves there, and so does a client that has no password.
             (None, _) if self.is_challenged && !has_waited => None,
             (None, _) => self.outcome_if_cut(),
@@ -211,6 +216,8 @@ impl Findings {
             stage: Stage::Asked,
             heard_ns: 0,
             has_streamed: false,
+            deadline_ns: i64::MAX,
+            claimed_method: None,
             is_challenged: false,
             is_no_last_word: false,
             before_goodbye: None,

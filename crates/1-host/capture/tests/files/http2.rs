@@ -178,6 +178,71 @@ fn cancelling_a_stream_fails_it_only_before_it_has_delivered() {
 }
 
 #[test]
+fn a_content_type_alone_does_not_make_a_path_a_methods_name() {
+    let (mut client, mut server) = (Encoder::default(), Encoder::default());
+    let mut post = |stream, path, kind| {
+        let head = client.headers(stream, 0, &[(":method", "POST"), (":path", path), ("content-type", kind)]);
+        [head, frame(0, END_STREAM, stream, b"a=b")].concat()
+    };
+    let requests = [
+        post(1, "/users/xkalice", "application/grpc"),
+        post(3, "/Smith/Alice", "application/grpc-web"),
+        post(5, "/users/xkalice", "application/grpc"),
+    ];
+    let responses = [
+        server.headers(1, END_STREAM, &[(":status", "200"), ("content-type", "text/html")]),
+        server.headers(3, END_STREAM, &[(":status", "404")]),
+        server.headers(
+            5,
+            END_STREAM,
+            &[(":status", "200"), ("content-type", "application/grpc"), ("grpc-status", "12")],
+        ),
+    ];
+    assert_calls_however_split(
+        &[(CLIENT, &[PREFACE, &requests.concat()].concat()), (SERVER, &responses.concat())],
+        &["POST /users/{id} 200 ok", "POST /{id}/{id} 404 ok", "POST /users/{id} 12 failed"],
+    );
+}
+
+#[test]
+fn any_other_sign_of_grpc_names_a_method_however_it_is_spelled() {
+    let (mut client, mut server) = (Encoder::default(), Encoder::default());
+    let head = |path, kind| [(":method", "POST"), (":path", path), ("content-type", kind), ("te", "trailers")];
+    let requests = [
+        client.headers(1, 0, &head("/greeter/chat", "application/grpc")),
+        client.call(3, "/greeter/say_hello"),
+        client.headers(5, 0, &head("/Greeter/FromBrowser", "application/grpc-web-text")[..3]),
+        frame(0, END_STREAM, 5, b"AAAAAAA="),
+    ];
+    let responses = [server.headers(3, END_STREAM, &[(":status", "503")]), server.reply(5, "0")];
+    assert_calls_however_split(
+        &[(CLIENT, &[PREFACE, &requests.concat()].concat()), (SERVER, &responses.concat())],
+        &["/greeter/chat 0 endless", "/greeter/say_hello 14 failed", "/Greeter/FromBrowser 0 ok"],
+    );
+}
+
+#[test]
+fn a_stream_that_is_cancelled_at_its_deadline_fails() {
+    let outcome = |timeout, waited_ms| {
+        let (mut client, mut server) = (Encoder::default(), Encoder::default());
+        let kind = ("content-type", "application/grpc");
+        let fields = [(":method", "POST"), (":path", "/a.B/List"), kind, ("te", "trailers"), ("grpc-timeout", timeout)];
+        let mut recording = Recording::connected();
+        recording.ask(PREFACE).ask(client.headers(1, 0, &fields));
+        recording.answer(server.headers(1, 0, &[(":status", "200"), kind])).wait_ms(waited_ms);
+        let found = recording.answer(frame(0, 0, 1, &[0; 5])).ask(frame(3, 0, 1, &[0, 0, 0, 8])).read();
+        [Kind::Client, Kind::Server].map(|kind| found.spans(kind)[0].error)
+    };
+    for timeout in ["2S", "2050m", "1999870u"] {
+        assert_eq!(outcome(timeout, 1996), [Some(true); 2], "{timeout}");
+        assert_eq!(outcome(timeout, 1800), [Some(false); 2], "{timeout}");
+    }
+    for timeout in ["1M", "99999999H", "2", "S", ""] {
+        assert_eq!(outcome(timeout, 1996), [Some(false); 2], "{timeout}");
+    }
+}
+
+#[test]
 fn streams_above_a_goaways_last_end_with_it() {
     let (mut client, mut server) = (Encoder::default(), Encoder::default());
     let mut recording = Recording::connected();

@@ -29,7 +29,9 @@ enum Key {
     Path,
     Status,
     ContentType,
+    Te,
     GrpcStatus,
+    GrpcTimeout,
     /// One of [`CALLER_HEADERS`].
     Caller(u8),
     /// The application's own, which may hold an id.
@@ -52,7 +54,10 @@ pub(super) struct Fields {
     pub status: Option<u16>,
     /// Whether the content type, if one was read, is gRPC's.
     pub is_grpc: Option<bool>,
+    /// `te: trailers`, which gRPC requires of a request.
+    pub wants_trailers: bool,
     pub grpc_status: Option<u16>,
+    pub grpc_timeout: Option<Arc<[u8]>>,
     /// A small number whose name is in the unknown part of the table. At a response's end it is gRPC's status.
     pub nameless_code: Option<u16>,
     of_caller: [Option<Arc<[u8]>>; CALLER_HEADERS.len()],
@@ -78,6 +83,8 @@ impl Fields {
             Key::Status => self.status = number().and_then(|status| status.try_into().ok()),
             Key::ContentType => self.is_grpc = Some(value.is_some_and(|value| value.starts_with(b"application/grpc"))),
             Key::GrpcStatus => self.grpc_status = number().and_then(|status| status.try_into().ok()),
+            Key::Te => self.wants_trailers = value.as_deref() == Some(b"trailers"),
+            Key::GrpcTimeout => self.grpc_timeout = value,
             Key::Unknown => {
                 self.partial = true;
                 let code = number().filter(|code| *code <= GRPC_STATUS_MAX).map(|code| code as u16);
@@ -179,7 +186,9 @@ impl Decoder {
                 b":path" => Key::Path,
                 b":status" => Key::Status,
                 b"content-type" => Key::ContentType,
+                b"te" => Key::Te,
                 b"grpc-status" => Key::GrpcStatus,
+                b"grpc-timeout" => Key::GrpcTimeout,
                 name if let Some(index) = CALLER_HEADERS.iter().position(|known| known.as_bytes() == name) => {
                     Key::Caller(index as u8)
                 }

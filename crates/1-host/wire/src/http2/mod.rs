@@ -74,8 +74,13 @@ fn begin<'a>(fields: &Fields, at: Position, calls: &'a mut Calls) -> &'a mut Cal
     };
     let looks_like_rpc = || fields.partial && **method == *b"POST" && grpc::looks_like_method(path);
     match fields.is_grpc.unwrap_or_else(looks_like_rpc).then(|| calls.findings.names.rpc(path)).flatten() {
-        Some(name) => calls.begin(name, at),
-        None => calls.begin_http(method, path, fields.path_is_cut(), |name| fields.header(name), at),
+        Some(name) if fields.wants_trailers || grpc::looks_like_method(path) => calls.begin(name, at),
+        // Any request can bear gRPC's content type, and its path may hold a user's values.
+        claimed_method => {
+            let call = calls.begin_http(method, path, fields.path_is_cut(), |name| fields.header(name), at);
+            call.claimed_method = claimed_method;
+            call
+        }
     }
 }
 
@@ -125,7 +130,11 @@ impl Http2 {
         let may_be_trailers = fields.method.is_none() && fields.path.is_none() && frame.has(END_STREAM);
         if frame.stream > self.newest_stream && !(may_be_trailers && self.newest_stream == 0) {
             self.newest_stream = frame.stream;
-            begin(fields, at, calls).tag = frame.stream;
+            let call = begin(fields, at, calls);
+            call.tag = frame.stream;
+            if let Some(patience_ns) = fields.grpc_timeout.as_deref().and_then(grpc::patience_ns) {
+                call.deadline_ns = at.time_ns.saturating_add(patience_ns);
+            }
             calls.search(Role::Client, |scanner| {
                 // A method's name is no value.
                 scanner.text(fields.path.as_deref().filter(|_| fields.is_grpc != Some(true)).unwrap_or_default());
@@ -143,6 +152,9 @@ impl Http2 {
         };
         let call = &mut calls.open[index];
         call.stage = Stage::Streaming;
+        if grpc::is_from_method(fields) {
+            grpc::believe_claim(call);
+        }
         let may_be_rpc = grpc::is_rpc(call) || call.method.as_str() == UNKNOWN;
         let code = fields.grpc_status.or(fields.nameless_code.filter(|_| is_last && may_be_rpc));
         match (code, fields.status) {
@@ -179,6 +191,16 @@ impl Protocol for Http2 {
             HEADERS | PUSH_PROMISE | CONTINUATION => self.block_part(role, frame, head, calls),
             DATA if role == Role::Server && frame.has(END_STREAM) => {
                 self.directions[role as usize].ending = Some(frame.stream);
+            }
+            DATA if role == Role::Client
+                && let Some(index) = index_of(frame.stream, calls)
+                && calls.open[index].claimed_method.is_some() =>
+            {
+                match frame.block(head.bytes) {
+                    [] if head.bytes.len() < frame.length && !head.cut => return Step::NeedMore,
+                    data if grpc::may_begin_message(data) => grpc::believe_claim(&mut calls.open[index]),
+                    _ => {}
+                }
             }
             GOAWAY if role == Role::Server => {
                 let Some(last) = Frame::last_stream(head.bytes) else { return Step::NeedMore };
