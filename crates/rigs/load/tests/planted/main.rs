@@ -132,10 +132,12 @@ fn failures(outcome: &Outcome) -> Vec<String> {
     outcome.failures().into_iter().filter(|why| !why.contains("generator") && !why.contains("stalled")).collect()
 }
 
-/// Each on a thread of its own, since a run's checks block.
+/// Each on a thread of its own, since a run's checks block. A small machine takes a few at a time, or all would be late.
 fn side_by_side<T: Sync>(cases: &[T], check: impl AsyncFn(&T) + Sync) {
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    std::thread::scope(|scope| cases.iter().for_each(|case| drop(scope.spawn(|| runtime.block_on(check(case))))));
+    for cases in cases.chunks(2 * std::thread::available_parallelism().map_or(1, usize::from)) {
+        std::thread::scope(|scope| cases.iter().for_each(|case| drop(scope.spawn(|| runtime.block_on(check(case))))));
+    }
 }
 
 #[test]
