@@ -153,7 +153,8 @@ impl Node {
         }
         let (merged, expired) = self.platform.compute_bulk(move || merger.finish()).await;
         let parts = vec![merged.bytes];
-        let blob = if is_thinning { blobs.put_to_free_room(parts).await? } else { blobs.put(parts).await? };
+        let blob =
+            if is_thinning { blobs.put_to_free_room(parts).await? } else { blobs.put_replacement(parts).await? };
         Ok(job.command(Some((blob, merged.summary)), expired))
     }
 

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 
 use crate::node::Node;
 use crate::protocol::Server;
+use crate::put::Until;
 use crate::shelf::Claim;
 use crate::table::Fate;
 use crate::{BlobId, NewBlob, Registry, S3Config, upkeep};
@@ -114,12 +115,18 @@ impl Blobs {
     /// Writes the parts as one blob to three nodes, and returns once two have synced it (one, in a cluster of one),
     /// in different zones if there are any. The catalog must then admit it within two minutes.
     pub async fn put(&self, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
-        self.node.put(self.class, Claim::Usual, parts).await
+        self.node.put(self.class, Claim::Usual, Until::Quorum, parts).await
     }
 
-    /// Like `put`, for a blob that replaces larger ones. It may take half of each disk's reserve.
+    /// Like `put`, for a blob that replaces others. It waits for its last copy too, or a node would give up old
+    /// data before it has the new.
+    pub async fn put_replacement(&self, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
+        self.node.put(self.class, Claim::Usual, Until::AllTried, parts).await
+    }
+
+    /// Like `put_replacement`, for a blob that replaces larger ones. It may take half of each disk's reserve.
     pub async fn put_to_free_room(&self, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
-        self.node.put(self.class, Claim::Freeing, parts).await
+        self.node.put(self.class, Claim::Freeing, Until::AllTried, parts).await
     }
 
     /// Whether a put has just failed with [`BlobError::Full`].

@@ -26,6 +26,10 @@ impl Newest {
         self.ids.push_back((self.now_ns, id));
     }
 
+    pub fn remove(&mut self, id: BlobId) {
+        self.ids.retain(|&(_, other)| other != id);
+    }
+
     pub fn advance_to(&mut self, now_ns: i64) {
         self.now_ns = now_ns;
         self.ids.drain(..self.ids.partition_point(|&(admitted_ns, _)| now_ns - admitted_ns > SETTLE_NS));

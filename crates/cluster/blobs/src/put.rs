@@ -29,8 +29,22 @@ const PUSH_BYTES_MAX: u64 = 16 << 20;
 
 type Outcome = Result<Vec<NodeId>, BlobError>;
 
+/// The copies that a put waits for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Until {
+    Quorum,
+    /// It still succeeds with a quorum, once the last copy has failed.
+    AllTried,
+}
+
 impl Node {
-    pub async fn put(self: &Arc<Self>, class: Class, claim: Claim, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
+    pub async fn put(
+        self: &Arc<Self>,
+        class: Class,
+        claim: Claim,
+        until: Until,
+        parts: Vec<Bytes>,
+    ) -> Result<NewBlob, BlobError> {
         let bytes = parts.iter().map(|part| part.len() as u64).sum();
         if bytes > BLOB_BYTES_MAX {
             return Err(BlobError::TooLarge(bytes));
@@ -38,9 +52,9 @@ impl Node {
         let id = self.take_id().await?;
         let file = self.seal(id, parts).await;
         let (quorum, reached) = oneshot::channel();
-        reqpath_platform::spawn(self.clone().replicate(class, claim, file, quorum));
+        let last_copies = reqpath_platform::spawn(self.clone().replicate(class, claim, file, quorum));
         let stopping = |_| Err(BlobError::Unavailable("cannot store a blob: the node is stopping".into()));
-        let copies = reached.await.unwrap_or_else(stopping).inspect_err(|error| {
+        let mut copies = reached.await.unwrap_or_else(stopping).inspect_err(|error| {
             self.count("failed_puts", 1);
             match error {
                 BlobError::Full(_) => *self.found_full.lock() = Some(Instant::now()),
@@ -49,6 +63,9 @@ impl Node {
         })?;
         self.puts.end();
         self.count("put_bytes", bytes);
+        if until == Until::AllTried {
+            copies.extend(last_copies.await.unwrap_or_default());
+        }
         Ok(NewBlob { id, bytes, copies })
     }
 
@@ -87,14 +104,15 @@ impl Node {
         if is_large { self.platform.compute_bulk(seal).await } else { seal() }
     }
 
-    /// Reports once a quorum has the blob, and goes on until all copies are made. Their holders record those.
+    /// Reports once a quorum has the blob, and goes on until all copies are made. It returns the holders of those later ones,
+    /// who also record them.
     async fn replicate(
         self: Arc<Self>,
         class: Class,
         claim: Claim,
         file: BlobFile,
         mut quorum: oneshot::Sender<Outcome>,
-    ) {
+    ) -> Vec<NodeId> {
         let is_pulled = file.bytes() > PUSH_BYTES_MAX;
         match is_pulled {
             true => self.cache.lock().pin(file.id, file.data.clone()),
@@ -126,6 +144,7 @@ impl Node {
             () = quorum.closed() => None,
             outcome = make_quorum => Some(outcome),
         };
+        let mut last_copies = Vec::new();
         if outcome.is_some_and(|outcome| quorum.send(outcome).is_ok()) {
             // A draining node gets only a last copy, so that no blob depends on it.
             let takes_last = |peer: &&Peer| peer.takes_copies() || peer.up && is_each_a_holder(&peers);
@@ -133,12 +152,13 @@ impl Node {
             hedge.untried.retain(|&id| peers.iter().filter(takes_last).any(|peer| peer.id == id));
             (hedge.patience, hedge.budget) = (hedge.patience + LAST_COPY_PATIENCE, &self.last_copy_budget);
             for _ in copies.len()..wanted {
-                let _ = hedge.next_success().await;
+                last_copies.extend(hedge.next_success().await.map(|(holder, ())| holder));
             }
         }
         if is_pulled {
             self.cache.lock().remove(file.id);
         }
+        last_copies
     }
 
     /// Nodes that are down or draining come last, but they come: the cluster's view of them may be stale.

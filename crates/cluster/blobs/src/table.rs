@@ -87,6 +87,11 @@ impl BlobTable {
         Ok(())
     }
 
+    /// The blob was admitted with all the copies that its writer could make, so one that it lacks counts at once.
+    pub fn settle(&mut self, id: BlobId) {
+        self.newest.remove(id);
+    }
+
     /// Holders remove their copies a few seconds later.
     pub fn release(&mut self, id: BlobId) {
         self.blobs.remove(id);

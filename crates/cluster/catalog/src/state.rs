@@ -250,6 +250,7 @@ impl State {
             return Err(Rejection::Conflict);
         }
         self.admit(effects.admit.iter())?;
+        effects.admit.iter().for_each(|blob| self.blobs.settle(blob.id));
         effects.release.into_iter().for_each(|blob| self.blobs.release(blob));
         Ok(effects.expired)
     }

@@ -1,6 +1,7 @@
 //! Queries, compaction and retention on five simulated nodes.
 
 mod budget;
+mod copies;
 mod restore;
 mod rig;
 mod thinning;

@@ -22,7 +22,7 @@ pub const NODES: usize = 5;
 pub struct Node {
     pub catalog: Catalog,
     pub traces: Arc<ClusterTraces>,
-    blobs: Blobs,
+    pub blobs: Blobs,
     _tasks: JoinSet<()>,
 }
 

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::BlobCommand;
 use crate::node::Node;
+use crate::put::Until;
 use crate::shelf::Claim;
 
 const TICK: Duration = Duration::from_secs(1);
@@ -45,7 +46,7 @@ async fn keep_trying_failed_store(node: Arc<Node>) {
     loop {
         sleep(TICK).await;
         if node.store_writes.cause().or(node.puts.cause()).is_some() {
-            let _ = node.put(Class::Bulk, Claim::Freeing, Vec::new()).await;
+            let _ = node.put(Class::Bulk, Claim::Freeing, Until::Quorum, Vec::new()).await;
         }
     }
 }

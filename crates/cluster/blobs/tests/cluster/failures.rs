@@ -83,16 +83,3 @@ fn a_draining_node_of_three_still_gets_every_blob() {
         cluster.assert_three_sound_copies(missed, &content(1, 100)).await;
     });
 }
-
-/// A merge releases old traces for such a blob, so a backup of the slow node lacks them.
-#[test]
-#[should_panic(expected = "the status does not say so")]
-fn known_issue_a_new_blob_that_one_of_three_nodes_lacks_is_short_of_copies_at_once() {
-    let is_hidden = run(1, |world| async move {
-        let cluster = Cluster::start(world, 3).await;
-        cluster.hosts[2].disk.stall(std::time::Duration::from_secs(2));
-        cluster.commit(0, &content(0, 100)).await;
-        cluster.hosts[2].disk.paths().is_empty() && cluster.short_of_copies() == 0
-    });
-    assert!(!is_hidden, "a node lacks a blob, and the status does not say so");
-}
