@@ -167,6 +167,16 @@ fn a_proxys_answer_without_a_code_fails_a_grpc_call() {
 }
 
 #[test]
+fn an_answer_with_no_content_type_fails_a_grpc_call_unless_a_code_follows() {
+    let (mut client, mut server) = (Encoder::default(), Encoder::default());
+    let mut recording = Recording::connected();
+    recording.ask(PREFACE).ask(client.call(1, "/a.B/Plain")).ask(client.call(3, "/a.B/Terse"));
+    recording.answer([1, 3].map(|stream| server.headers(stream, 0, &[(":status", "200")])).concat());
+    recording.answer(frame(0, END_STREAM, 1, b"hello")).answer(server.headers(3, END_STREAM, &[("grpc-status", "0")]));
+    assert_eq!(recording.read().calls(), ["/a.B/Plain 2 failed", "/a.B/Terse 0 ok"]);
+}
+
+#[test]
 fn cancelling_a_stream_fails_it_only_before_it_has_delivered() {
     let (mut client, mut server) = (Encoder::default(), Encoder::default());
     let mut recording = Recording::connected();

@@ -163,7 +163,7 @@ impl Http2 {
             (None, None | Some(200)) if is_last && may_be_rpc && fields.partial => {
                 (call.status, call.error) = (0, None)
             }
-            (None, Some(200)) if grpc::is_rpc(call) && !is_last && fields.is_grpc != Some(false) => {}
+            (None, Some(200)) if grpc::is_rpc(call) && !is_last && fields.is_grpc.unwrap_or(fields.partial) => {}
             (None, Some(status @ 200..)) if grpc::is_rpc(call) => {
                 (call.status, call.error) = (grpc::code_for_http(status), Some(true));
             }
