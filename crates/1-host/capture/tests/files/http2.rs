@@ -253,6 +253,31 @@ fn a_stream_that_is_cancelled_at_its_deadline_fails() {
 }
 
 #[test]
+#[should_panic(expected = "the deadline went unseen")]
+fn known_issue_a_stream_on_an_old_channel_succeeds_at_its_deadline() {
+    let (mut client, mut server) = (Encoder::default(), Encoder::default());
+    let kind = ("content-type", "application/grpc");
+    let mut call = |stream, path| {
+        client.headers(stream, 0, &[(":method", "POST"), (":path", path), kind, ("grpc-timeout", "100m")])
+    };
+    call(1, "/a.B/Unseen");
+    let mut recording = Recording::midway();
+    recording.ask(call(3, "/a.B/List")).answer(server.headers(3, 0, &[(":status", "200"), kind]));
+    let found = recording.answer(frame(0, 0, 3, &[0; 5])).wait_ms(100).ask(frame(3, 0, 3, &[0, 0, 0, 8])).read();
+    assert!(found.spans(Kind::Client)[0].failed(), "the deadline went unseen");
+}
+
+#[test]
+#[should_panic(expected = "the path is whole")]
+fn known_issue_a_path_that_is_spelled_and_typed_as_a_method_is_a_name() {
+    let fields = [(":method", "POST"), (":path", "/xk.Smith/Alice"), ("content-type", "application/grpc")];
+    let mut recording = Recording::connected();
+    recording.ask([PREFACE, &Encoder::default().headers(1, END_STREAM, &fields)].concat());
+    recording.answer(Encoder::default().headers(1, END_STREAM, &[(":status", "200")]));
+    assert!(!recording.read().calls()[0].contains("Alice"), "the path is whole");
+}
+
+#[test]
 fn streams_above_a_goaways_last_end_with_it() {
     let (mut client, mut server) = (Encoder::default(), Encoder::default());
     let mut recording = Recording::connected();
