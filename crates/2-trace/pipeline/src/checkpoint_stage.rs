@@ -74,6 +74,7 @@ fn draft(stay: &Stay, lore: Vec<u8>) -> (Bytes, Progress) {
         book.rest_if_dormant(horizon_ns);
         *costs.entry(Group::of(host)).or_default() += book.work.cost(horizon_ns);
     }
+    books.saved_horizon_ns = Some(horizon_ns);
     let (bytes, head) = books.encode(lore);
     let cost = |group| costs.get(group).copied().unwrap_or_default();
     let progress = Progress {

@@ -59,6 +59,10 @@ pub(crate) struct Book {
     /// The same, once a new stream has passed over those ordinals. What it cut by then may be in those receipts' traces.
     #[serde(skip)]
     pub unexplained_ns: Option<(i64, i64)>,
+    /// Its last owner's at the checkpoint, until it is taken over. The feed since then goes by this, as a backlog moves the
+    /// horizon so fast that batches which came in time would seem overdue by today's.
+    #[serde(skip)]
+    pub former_horizon_ns: Option<i64>,
     #[serde(skip)]
     pub former_clocks: FormerClocks,
     #[serde(skip)]
@@ -128,6 +132,7 @@ impl Book {
         (self.heard, self.heard_position) = (at, Some(position));
         self.first_heard_ns.get_or_insert(at.time_ns);
         self.shipped_through_ns = self.shipped_through_ns(&arrival).min(at.time_ns);
+        let horizon_ns = horizon_ns.min(self.former_horizon_ns.unwrap_or(i64::MAX));
         let mut spans_before = arrival.report.acknowledged;
         let is_earlier_start = arrival.report.ended && self.account.has_unfinished_besides(arrival.stream);
         let missing = self.account.hear(arrival.stream, arrival.report, at.time_ns);

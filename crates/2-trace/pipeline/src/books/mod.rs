@@ -54,6 +54,8 @@ pub(crate) struct Books {
     pub leaving: BTreeSet<Group>,
     /// While groups are on their way here: how far their owners had linked.
     pub inherited_ns: Option<i64>,
+    /// The horizon that the next checkpoint records.
+    pub saved_horizon_ns: Option<i64>,
     /// Of hosts that were handed over, and whose traces this seat may yet seal.
     pub lent_doubts: FxHashMap<Name, Doubt>,
     /// Where the checkpoint that these were loaded from has its assembler's lore.

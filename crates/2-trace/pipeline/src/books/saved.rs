@@ -42,10 +42,11 @@ struct Appendix {
     former_clocks: FormerClocks,
     /// A next owner answers with these until its first step.
     reports: Option<Vec<InstanceReport>>,
+    horizon_ns: Option<i64>,
 }
 
 impl Appendix {
-    fn of(book: &Book) -> Self {
+    fn of(book: &Book, horizon_ns: Option<i64>) -> Self {
         let overdue_ns = book.batches().map(|batch| batch.due_ns.saturating_sub(batch.cut_ns)).collect();
         let mut batch_streams = Vec::from_iter(book.batches().map(|batch| batch.stream));
         if batch_streams.windows(2).all(|pair| pair[0] == pair[1]) {
@@ -62,6 +63,7 @@ impl Appendix {
             unexplained_ns: book.unexplained_ns,
             former_clocks: book.former_clocks.clone(),
             reports: book.work.reports.clone(),
+            horizon_ns,
         }
     }
 
@@ -69,6 +71,7 @@ impl Appendix {
         (book.account.memo, book.robbed) = (self.streams, self.robbed);
         (book.losses, book.work.reports) = (self.losses, self.reports);
         (book.first_heard_ns, book.former_clocks) = (self.first_heard_ns, self.former_clocks);
+        book.former_horizon_ns = self.horizon_ns;
         (book.overrun_ns, book.unexplained_ns) = (self.overrun_between_ns, self.unexplained_ns);
         for (batch, overdue_ns) in book.unlinked.iter_mut().zip(self.overdue_ns.into_iter().chain(repeat(0))) {
             batch.cut_ns = batch.due_ns.saturating_sub(overdue_ns);
@@ -87,7 +90,8 @@ impl Books {
             let (hosts, start) = (by_group.remove(&group).unwrap_or_default(), bytes.len() as u32);
             if !hosts.is_empty() || kept.forgotten.captured > 0 {
                 bytes = postcard::to_extend(&(&kept.forgotten, &hosts), bytes).expect("books serialize");
-                bytes.extend(tagged::encode(&Vec::from_iter(hosts.iter().map(|(_, book)| Appendix::of(book)))));
+                let appendices = hosts.iter().map(|(_, book)| Appendix::of(book, self.saved_horizon_ns));
+                bytes.extend(tagged::encode(&Vec::from_iter(appendices)));
                 parts.push((group, start..bytes.len() as u32));
             }
         }

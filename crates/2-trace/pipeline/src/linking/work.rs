@@ -337,6 +337,7 @@ impl Book {
     /// Its survivors wait for its next batch, as they did on its last owner.
     pub fn take_over(&mut self, horizon_ns: i64) {
         self.work.heard_ns = (!self.survivors.is_empty()).then_some(horizon_ns);
+        self.former_horizon_ns = None;
     }
 
     /// Leaves to this seat the spans that it has linked, so that the next owner does not link them again.

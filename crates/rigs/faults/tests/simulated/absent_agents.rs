@@ -71,3 +71,18 @@ fn an_agent_that_restarts_twice_in_an_outage_has_its_backlog_joined() {
     assert_eq!(["agent_late", "caller_apart"].map(|code| marked(&history, code).len()), [0, 0]);
     assert!(marked(&history, "sealed_apart").iter().all(|trace| trace.caused_by.is_none()), "a callee is parted");
 }
+
+#[test]
+fn nodes_that_restart_while_they_drain_a_backlog_keep_its_traces_whole() {
+    let (_, history) = survive_with(&lasting(75 * SECOND, 47), async |rig: &Rig| {
+        for (after, down_for) in [(WARM, 50 * SECOND), (5 * SECOND / 2, 3 * SECOND)] {
+            sleep(after).await;
+            rig.cluster.servers.iter().for_each(Server::kill);
+            sleep(down_for).await;
+            rig.cluster.servers.iter().for_each(Server::release);
+        }
+        Ok(())
+    });
+    let counts = ["agent_late", "agent_silent", "peer_unproven"].map(|code| marked(&history, code).len());
+    assert_eq!(counts, [0; 3]);
+}
