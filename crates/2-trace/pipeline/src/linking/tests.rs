@@ -264,6 +264,22 @@ fn a_next_owner_marks_the_requests_that_may_have_made_a_call_which_went_to_a_van
 }
 
 #[test]
+#[should_panic(expected = "its next owner tells of no pause")]
+fn known_issue_an_agents_pause_is_told_though_its_host_moved_meanwhile() {
+    let pause_ns = |book: &mut Book, number: usize| {
+        let anchor = Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 });
+        let batch = Batch { anchor, ..Batch::empty("host".into(), START_NS + number as i64 * 4 * SECOND_NS) };
+        (book.linked, book.unlinked) = (Default::default(), [with_backlog().unlinked[number].clone()].into());
+        link(book, &[batch], |_| unreachable!()).progress.paused_ns
+    };
+    let (mut books, host) = (Books::of_all(), Name::new("host"));
+    let book = books.hosts.entry(host).or_default();
+    assert_eq!([0, 1].map(|number| pause_ns(book, number).is_some()), [false, true]);
+    let told = pause_ns(books.through_checkpoint().hosts.get_mut(&host).unwrap(), 2);
+    assert!(told.is_some(), "its next owner tells of no pause");
+}
+
+#[test]
 fn one_slow_step_does_not_leave_a_host_behind_in_a_backlog() {
     let (mut books, host) = (Books::default(), Name::new("host"));
     begin(books.hosts.entry(host).or_insert_with(with_backlog)).computing_since.set(Instant::now()).unwrap();
