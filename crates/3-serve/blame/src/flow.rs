@@ -12,6 +12,8 @@ use crate::{Beyond, Figures, Site, Steps, Timeline, Trouble};
 pub(crate) const PATIENT_FROM_NS: f64 = 3.0 * SECOND_NS as f64;
 const POLL_FROM_NS: f64 = 0.1 * SECOND_NS as f64;
 const UNENDED_SECONDS_MIN: f64 = 4.0;
+/// Spans are often long if this share of them are.
+const LONG_SHARE_MIN: f64 = 0.1;
 /// A distant sample shows that a method can be quick if it has this many spans.
 const SAMPLE_SPANS_MIN: f64 = 10.0;
 
@@ -82,7 +84,8 @@ impl Flow {
     /// Only what usually ends much sooner is stuck. What has never been seen to end may be a stream.
     pub fn note_stuck(&mut self, stuck: &Stuck, length: usize) {
         let series = self.series_mut(stuck.method, length);
-        let is_quick = series.quick_ns().is_some_and(|quick_ns| 4.0 * quick_ns < Stuck::AFTER_NS as f64);
+        let is_quick = series.quick_ns().is_some_and(|quick_ns| 4.0 * quick_ns < Stuck::AFTER_NS as f64)
+            && !series.is_often_long();
         let (count, age_ns) = (f64::from(stuck.count), stuck.oldest_age_ns as f64);
         let open = Overdue { count, age_seconds: age_ns / 1e9 };
         let is_overdue = series.longest_ns().is_some_and(|longest_ns| age_ns > 2.0 * longest_ns);
@@ -125,6 +128,15 @@ impl Series {
             by_spread.min(TAIL_FROM_NS * (tail.len() as f64).exp2())
         };
         self.steps.iter().filter(|figures| figures.served().0 > 0.0).map(longest_ns).max_by(f64::total_cmp)
+    }
+
+    /// Whether in most of the older steps some took as long as stuck ones have. The newest hold only those that were quick.
+    fn is_often_long(&self) -> bool {
+        let ended: Vec<_> = self.steps.iter().filter(|figures| figures.durations.count > 0.0).collect();
+        let older = &ended[..ended.len() / 2];
+        let class = (Stuck::AFTER_NS as f64 / TAIL_FROM_NS).log2().round() as usize;
+        let long = older.iter().filter(|it| it.in_tail(class) >= LONG_SHARE_MIN * it.durations.count);
+        2 * long.count() > older.len()
     }
 
     /// The mean duration in the quicker steps.

@@ -2,7 +2,7 @@
 //!
 //! If requests begin to fail on such a rejection, and it comes no more often than it did, their own service has changed.
 
-use reqpath_records::{Kind, Name, PlacedSpan, Span};
+use reqpath_records::{Kind, Name, PlacedSpan, SECOND_NS, Span};
 use rustc_hash::FxHashMap;
 
 use crate::experience::{ENTRIES_MAX, operation};
@@ -13,6 +13,11 @@ const SURVIVED_MIN: u32 = 8;
 const GAPS_REMEMBERED: f32 = 16.0;
 /// So few gaps give their mean only roughly.
 const RISEN_FACTOR: f32 = 3.0;
+/// A burst is not usual, nor is what a cache hides for a while. So they must have been survived for this long, or through
+/// half of all traces.
+const LASTING_NS: i64 = 600 * SECOND_NS;
+/// After a gap of this many times their mean, they had stopped.
+const STOPPED_FACTOR: f32 = 20.0;
 
 #[derive(Default)]
 pub(crate) struct Rejections {
@@ -23,6 +28,8 @@ pub(crate) struct Rejections {
 /// It is counted in traces, so that it does not change with the load.
 #[derive(Default)]
 struct Pace {
+    first_trace: u64,
+    first_ns: i64,
     last_trace: u64,
     gaps: f32,
     gap_mean: f32,
@@ -46,8 +53,8 @@ impl Rejections {
                 && Trouble::of(span) == Some(Trouble::Rejected)
                 && let Some(request) = parent.map(|it| &spans[it as usize].span).filter(|it| !is_hidden(it))
             {
-                let first = || Pace { last_trace: trace, ..Pace::default() };
-                self.paces.entry(key(request, span)).or_insert_with(first).note(trace, request.failed());
+                let pace = self.paces.entry(key(request, span)).or_insert_with(|| Pace::begun(trace, request));
+                pace.note(trace, request);
             }
         }
     }
@@ -60,15 +67,23 @@ impl Rejections {
 }
 
 impl Pace {
-    fn note(&mut self, trace: u64, has_failed: bool) {
+    fn begun(trace: u64, request: &Span) -> Self {
+        Pace { first_trace: trace, first_ns: request.start_ns, last_trace: trace, ..Pace::default() }
+    }
+
+    fn note(&mut self, trace: u64, request: &Span) {
+        if self.gaps >= SURVIVED_MIN as f32 && (trace - self.last_trace) as f32 > STOPPED_FACTOR * self.gap_mean {
+            *self = Pace::begun(trace, request);
+        }
         if trace == self.last_trace {
             return;
         }
         self.gaps = (self.gaps + 1.0).min(GAPS_REMEMBERED);
         self.gap_mean += ((trace - self.last_trace) as f32 - self.gap_mean) / self.gaps;
         self.last_trace = trace;
-        self.survived_in_a_row = if has_failed { 0 } else { self.survived_in_a_row.saturating_add(1) };
-        if self.survived_in_a_row >= SURVIVED_MIN {
+        self.survived_in_a_row = if request.failed() { 0 } else { self.survived_in_a_row.saturating_add(1) };
+        let has_lasted = 2 * self.first_trace <= trace || request.start_ns.saturating_sub(self.first_ns) >= LASTING_NS;
+        if self.survived_in_a_row >= SURVIVED_MIN && has_lasted {
             self.usual_gap = Some(self.gap_mean);
         }
     }

@@ -88,6 +88,16 @@ async fn a_slow_start_does_not_excuse_requests_that_are_open_for_far_longer() {
 }
 
 #[tokio::test]
+async fn requests_that_often_take_seconds_do_not_hang_while_only_the_quick_ones_have_ended() {
+    let search = |tick: i64| {
+        let ms = if tick % 10 == 0 { 6_000 } else { 20 };
+        (tick % 5 == 0 && (ms == 20 || tick < 9_900)).then(|| hop("web", "POST /search", ms))
+    };
+    let traces = play(930..1000, |tick| search(tick).into_iter().chain([home()]));
+    assert_ne!(outline(&traces, holding("POST /search", 5, 6)).await, "web hangs");
+}
+
+#[tokio::test]
 async fn streams_are_not_stuck_because_a_few_of_their_method_end_at_once() {
     for status in [200, 401] {
         let traces = incident(|_, tick| {

@@ -440,6 +440,14 @@ async fn traces_name_a_service_that_begins_to_fail_on_rejections_that_it_passed_
     }
     // They have become far more common, so the callee has changed.
     assert_eq!(first_failures(&scene(30, 1, 404)), [address_of("cart")]);
+    // Nor are they usual because a cache hid the first of them, or an earlier burst.
+    for survived in [8_500..8_520, 8_450..8_500, 4_100..4_120, 4_000..4_060] {
+        let traces = play(400..1000, |tick| match (survived.contains(&tick), tick >= 8_500) {
+            (false, false) => [web([cart(5)])],
+            (survives, _) => [web([cart(5).status(404)]).failing_if(!survives)],
+        });
+        assert_eq!(first_failures(&traces), [address_of("cart")], "{survived:?}");
+    }
 }
 
 #[tokio::test]
