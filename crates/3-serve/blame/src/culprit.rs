@@ -84,6 +84,8 @@ pub enum Doubt {
     UsersLeft,
     /// It is an entry, and may only be waiting for what its users send or take.
     SlowUsers,
+    /// The added time is that of a new entry's requests, which may be meant to be heavy.
+    NewEntry,
 }
 
 #[derive(Clone, Debug)]
@@ -108,7 +110,9 @@ impl Doubt {
             | Uncalled(party) | MaybeBehind(party) | Upstream(party) | Uncompared(party) | OtherEnd(party)
             | Shared(party) => Some(party),
             JudgedBySize | Sampled | Unreported | Unobserved | Proxied(_) | UnsureLinks | Gateway | Unconnected(_)
-            | BadRequests | InCompany | UnseenUpstream | OutOfReach | Unchanged | UsersLeft | SlowUsers => None,
+            | BadRequests | InCompany | UnseenUpstream | OutOfReach | Unchanged | UsersLeft | SlowUsers | NewEntry => {
+                None
+            }
         }
     }
 }

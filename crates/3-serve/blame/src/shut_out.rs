@@ -14,9 +14,6 @@ const LOST_SHARE_MIN: f64 = 0.1;
 const STRETCH_SECONDS_MIN: f64 = 20.0;
 /// A client that backs off waits for less than this share of the time for which it has tried.
 const BACK_OFF_SHARE_MAX: f64 = 0.75;
-/// An agent makes at most one mark a second, so from about this rate on more failures give hardly more marks.
-const SATURATED_PER_SECOND: f64 = 0.7;
-const STEADY_FACTOR_MAX: f64 = 1.25;
 
 impl Comparison<'_> {
     pub(crate) fn shut_out(&self, service: Name, marks: &[f64]) -> Option<Sign> {
@@ -33,7 +30,8 @@ impl Comparison<'_> {
         expected - self.now.sum(requests) > (LOST_SHARE_MIN * expected).max(deviations * expected.sqrt())
     }
 
-    /// Whether the requests were missing without the marks, or the marks came without that. It takes clear evidence.
+    /// Whether the requests were missing without the marks. It takes clear evidence. Marks may well come first,
+    /// since users on old connections are served until those close.
     fn are_apart(&self, marks: &[f64], requests: &[f64]) -> bool {
         let (recent, spell) = (self.timeline.recent(), self.spell_of(marks));
         let seconds = |steps: Steps| steps.sum(&self.timeline.seconds);
@@ -43,16 +41,7 @@ impl Comparison<'_> {
             seconds(recent.filter(|step| Some(step) > spell.last())) >= BACK_OFF_SHARE_MAX * seconds(spell)
         });
         let are_missing_anyway = |beside| has_lost(beside, self.before, 3.0) && !has_lost(spell, beside, 2.0);
-        // The marks may have begun at the very end of their first step.
-        let ends = self.stretch(spell.iter().skip(1)).zip(self.stretch(spell.iter().rev()));
-        let began_harmlessly = ends.is_some_and(|(head, tail)| {
-            let [first_rate, last_rate] = [head, tail].map(|steps| steps.sum(marks) / seconds(steps));
-            first_rate < SATURATED_PER_SECOND
-                && last_rate <= STEADY_FACTOR_MAX * first_rate
-                && !has_lost(head, self.before, 1.0)
-                && has_lost(tail, head, DEVIATIONS)
-        });
-        earlier.into_iter().chain(later).any(are_missing_anyway) || began_harmlessly
+        earlier.into_iter().chain(later).any(are_missing_anyway)
     }
 
     /// The run of steps that holds the rise in marks, which may have begun before the later steps.

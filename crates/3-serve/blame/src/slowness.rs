@@ -215,24 +215,28 @@ pub(crate) fn expenses(requests: &Evidence, fleet: &Evidence) -> Vec<Expense> {
     expenses.retain(|expense| expense.all_ns > 0.0);
     let entries: Vec<&Series> = requests.entries().map(|(.., series)| series).filter(counts).collect();
     for expense in &mut expenses {
-        if expense.slowdown.as_ref().is_some_and(|it| is_a_shift(&entries, it, expense.added_ns, &requests.timeline)) {
+        let Some(slowdown) = &mut expense.slowdown else { continue };
+        let is_added = |entry: &&&Series| is_added_entry(&entries, entry, slowdown, &requests.timeline);
+        let new_ns = entries.iter().filter(is_added).map(|entry| entry.over(slowdown.hot).durations.ns).sum();
+        if is_a_shift(&entries, slowdown, expense.added_ns, 0.0) {
             (expense.usual_ns, expense.added_ns, expense.slowdown) = (expense.usual_ns + expense.added_ns, 0.0, None);
+        } else if is_a_shift(&entries, slowdown, expense.added_ns, new_ns) {
+            // It may also have taken a few users from a quick route, so its time is still added.
+            slowdown.culprit.doubt(Doubt::NewEntry, TOSS_UP);
         }
     }
     expenses
 }
 
 /// One method, such as `SELECT`, is quick for one entry and slow for another. So time is not added if it is what a
-/// new mix of entries would take anyway, and the entries take as long as ever.
-fn is_a_shift(entries: &[&Series], slowdown: &Slowdown, added_ns: f64, timeline: &Timeline) -> bool {
+/// new mix of entries would take anyway, and the entries take as long as ever. `new_ns` is allowed for new entries.
+fn is_a_shift(entries: &[&Series], slowdown: &Slowdown, added_ns: f64, new_ns: f64) -> bool {
     let (mut now, mut usual, mut expected_ns) = (Durations::default(), Durations::default(), 0.0);
-    let mut new_ns = 0.0;
     for series in entries {
         let [its_now, its_usual] = [slowdown.hot, slowdown.calm].map(|steps| series.over(steps).durations);
         now += its_now;
         usual += its_usual;
         expected_ns += its_now.count * its_usual.mean_ns();
-        new_ns += if is_added_entry(entries, series, slowdown, timeline) { its_now.ns } else { 0.0 };
     }
     // A new entry's own time must not hide that it slows the others.
     let tolerated_ns = 0.3 * if new_ns > 0.0 { added_ns.min(expected_ns) } else { added_ns };

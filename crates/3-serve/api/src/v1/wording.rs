@@ -46,6 +46,7 @@ pub(super) fn doubt(doubt: Doubt) -> String {
         Doubt::OutOfReach => "some traces that might point elsewhere are out of reach".into(),
         Doubt::Unchanged => "it fails no more of its calls than it did before".into(),
         Doubt::UsersLeft => "the users went away sooner than such requests usually end".into(),
+        Doubt::NewEntry => "that time is spent for a new route, whose work may be meant to be heavy".into(),
         Doubt::SlowUsers => "it may only be waiting for users on slow links".into(),
         Doubt::UnsureLinks => "the links of its calls are unsure".into(),
         Doubt::BadRequests => "the requests themselves may be wrong".into(),

@@ -45,6 +45,11 @@ async fn verdict(traces: &[Trace]) -> String {
     outline(traces, Cluster::default()).await
 }
 
+/// The same with a question mark after a culprit that is not sure.
+async fn graded(traces: &[Trace]) -> String {
+    crate::blame::outline(&overview(traces, Cluster::default()).await.finding)
+}
+
 fn holding(method: &str, count: u32, age_s: i64) -> Cluster {
     let stuck =
         Stuck { kind: Kind::Server, method: method.into(), peer: None, count, oldest_age_ns: age_s * SECOND_NS };
@@ -476,8 +481,10 @@ async fn failed_handshakes_explain_a_dip_only_if_they_share_its_port_and_time() 
     assert!(scene(ONSET..END, |_| 80, ONSET..END).await.starts_with("Connections to web fail before"));
     assert!(scene(9_000..9_400, |_| 80, 9_000..9_400).await.starts_with("Connections to web fail before"));
     assert_eq!(scene(ONSET..END, |tick| tick as u16, ONSET..END).await, "Calm");
-    // They begin after the dip, begin before it, or end long before it does.
-    for marked in [9_700..END, 8_800..END, ONSET..9_600] {
+    // Users on old connections are lost only later.
+    assert_ne!(scene(8_800..END, |_| 80, ONSET..END).await, "Calm");
+    // They begin after the dip, or end long before it does.
+    for marked in [9_700..END, ONSET..9_600] {
         assert_eq!(scene(marked.clone(), |_| 80, ONSET..END).await, "Calm", "{marked:?}");
     }
 }
@@ -527,7 +534,7 @@ async fn a_jobs_heavy_queries_hide_no_slowdown_of_the_users_own() {
 }
 
 #[tokio::test]
-async fn a_new_jobs_few_calls_to_a_busy_inner_service_are_no_added_time() {
+async fn a_new_jobs_few_calls_to_a_busy_inner_service_name_nobody_surely() {
     let catalog = |method, ms| hop("catalog", method, 3).calling([hop("database", "SELECT", ms)]);
     let page = hop("web", "GET /", 3).calling([catalog("GET /products", 3)]);
     let mut traces = incident(|broken, tick| {
@@ -539,11 +546,11 @@ async fn a_new_jobs_few_calls_to_a_busy_inner_service_are_no_added_time() {
         trace.spans.remove(0);
         trace.spans.iter_mut().for_each(|placed| placed.parent = placed.parent.and_then(|it| it.checked_sub(1)));
     }
-    assert_eq!(verdict(&traces).await, "Calm");
+    assert_eq!(graded(&traces).await, "database slow?");
 }
 
 #[tokio::test]
-async fn a_new_entrys_heavy_queries_are_no_added_time_unless_it_takes_anothers_users() {
+async fn a_new_entrys_heavy_queries_name_nobody_surely_unless_it_takes_anothers_users() {
     let page = |method, ms| hop("web", method, 3).calling([hop("database", "SELECT", ms)]);
     let scene = async |heavy: Hop, replaces: bool| {
         let traces = incident(|broken, tick| {
@@ -551,15 +558,15 @@ async fn a_new_entrys_heavy_queries_are_no_added_time_unless_it_takes_anothers_u
             let usual = (!(is_heavy && replaces)).then(|| page("GET /products", 3));
             usual.into_iter().chain(is_heavy.then(|| heavy.clone()))
         });
-        verdict(&traces).await
+        graded(&traces).await
     };
-    assert_eq!(scene(page("GET /export", 1_500), false).await, "Calm");
-    assert_eq!(scene(hop("job", "GET /run", 1).calling([page("GET /export", 1_500)]), false).await, "Calm");
+    assert_eq!(scene(page("GET /export", 1_500), false).await, "database slow?");
+    assert_eq!(scene(hop("job", "GET /run", 1).calling([page("GET /export", 1_500)]), false).await, "database slow?");
     let crowded = incident(|broken, tick| {
         let export = (broken && tick % 5 == 0).then(|| page("GET /export", 1_500));
         export.into_iter().chain([page("GET /products", if broken { 20 } else { 3 })])
     });
-    assert_eq!(verdict(&crowded).await, "database slow");
+    assert_eq!(graded(&crowded).await, "database slow");
     for method in ["GET /v2/products", "GET /items"] {
         assert_eq!(scene(page(method, 1_500), true).await, "database slow", "{method}");
     }
