@@ -46,11 +46,8 @@ impl Belief {
         let first = window.fragments.len();
         self.send_off(window);
         let calls = self.board.offers.iter().map(|&(_, call)| call).filter(|&call| !self.board[call].decided);
-        doubt_requests_around(
-            calls.filter(|&call| self.is_unclaimed(call) && !self.is_background_work(call)),
-            window,
-            first,
-        );
+        let unwanted = calls.filter(|&call| self.is_unclaimed(call) && !self.is_background_work(call));
+        doubt_requests_around(unwanted.map(|call| (call, self.board[call].class)), &self.model, window, first);
         self.tracks.retain(|track| !track.has_left);
         for track in self
             .tracks

@@ -27,7 +27,7 @@ pub use callee::{Callee, LONE_SHARE_MIN};
 use delays::Delays;
 use lag::Lag;
 use named::Named;
-use plans::{Plans, Trigger};
+use plans::{Plans, StateKey, Trigger};
 use shapes::{Shapes, WIDE};
 use spells::Spells;
 use state::State;
@@ -324,6 +324,14 @@ impl Model {
 
     pub fn requests_of(&self, method: Method) -> f32 {
         self.methods.entries[usize::from(method.0)].1.seen
+    }
+
+    pub fn calls_per_request(&self, method: Name, class: Class) -> f32 {
+        let Some(method) = self.methods.find(method).map(Method) else { return 0.0 };
+        let steps_after = |after| -> f32 {
+            self.plans.state(self.plans.find(StateKey::general(method, after))).rows.iter().map(|row| row.count).sum()
+        };
+        steps_after(class) / steps_after(Class::START).max(1.0)
     }
 
     /// Gives new names the numbers that they have in the model of which this is a copy.

@@ -34,8 +34,12 @@ impl<T: Default> Named<T> {
         original.entries.iter().skip(self.entries.len()).for_each(|(name, _)| _ = self.place(*name));
     }
 
+    pub fn find(&self, name: Name) -> Option<u16> {
+        self.places.get(&name).copied()
+    }
+
     pub fn get(&self, name: Name) -> Option<&T> {
-        Some(&self.entries[usize::from(*self.places.get(&name)?)].1)
+        Some(&self.entries[usize::from(self.find(name)?)].1)
     }
 
     pub fn is_full(&self) -> bool {

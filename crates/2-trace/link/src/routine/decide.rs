@@ -114,7 +114,7 @@ impl Decider<'_> {
         let calls = (first..self.timeline.calls.end()).map(|id| &self.timeline.calls[id]);
         let unwanted = calls.filter(|call| !call.is_decided && call.price < UNWANTED_PRICE_MAX);
         let unwanted = unwanted.filter(|call| !self.model.callee(call.class).may_be_background());
-        doubt_requests_around(unwanted.map(|call| call.slot), self.window, first_fragment);
+        doubt_requests_around(unwanted.map(|call| (call.slot, call.class)), self.model, self.window, first_fragment);
     }
 
     /// Lets go the calls from `first` on that no request will take. Returns the first that is still undecided.

@@ -3,7 +3,7 @@
 use rand::Rng;
 use reqpath_records::{Kind, SECOND_NS};
 
-use crate::process::{EPOCH_NS, Outcome, Process, serve_shop};
+use crate::process::{EPOCH_NS, Outcome, Process, assert_at_least, ms, serve_shop};
 
 /// Its plans are learned while gaps are short.
 fn slowed_shop(seed: u64, gap_ms: f64) -> Process {
@@ -47,4 +47,21 @@ fn loops_whose_firm_bids_hide_their_doubt_are_flagged() {
     assert!(outcome.percent_right_during(7.0..10.0) < 90.0, "the input is meant to be too hard");
     assert!(outcome.linker.reports()[0].below_floor);
     assert!(error.abs() < 5.0, "confidence is off by {error} points");
+}
+
+#[test]
+fn background_calls_of_a_class_that_requests_use_leave_them_sure() {
+    let mut process = Process::new(43);
+    process.serve("GET /order", 15.0, 0.0..120.0, |handler| {
+        handler.call("price", 300.0);
+        handler.call("query", 3.0);
+    });
+    process.serve("GET /price", 5.0, 0.0..120.0, |handler| _ = handler.call("price", 300.0));
+    for _ in 0..240 {
+        let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..12e4));
+        process.background("query", at_ns);
+    }
+    let outcome = process.link();
+    let sure = outcome.requests_from(30.0).filter(|(_, confidence)| *confidence >= 0.9).count();
+    assert_at_least(100.0 * sure as f64 / outcome.requests_from(30.0).count() as f64, 97.0);
 }
