@@ -1,7 +1,9 @@
 //! One host: routes its batches to its instances, and keeps the promise about progress.
 
 use rayon::prelude::*;
-use reqpath_records::{Batch, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS, Span};
+use reqpath_records::{
+    Batch, ClockAnchor, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS, Span,
+};
 use rustc_hash::FxHashMap;
 
 use crate::horizon::Horizon;
@@ -52,6 +54,8 @@ pub struct HostLinker {
     unanchored: Vec<Batch>,
     /// Here or on an earlier owner. Until then nothing says that one will come.
     has_had_anchor: bool,
+    /// The watermark and anchor with which an earlier linker left off.
+    resumed_from: Option<(i64, ClockAnchor)>,
     /// The watermark when all unfinished spans were last announced.
     announced_ns: i64,
     /// The spans that were open when its agent fell silent. They stay announced until it is back.
@@ -129,6 +133,7 @@ impl HostLinker {
             robbed: Robbed::default(),
             unanchored: Vec::new(),
             has_had_anchor: false,
+            resumed_from: None,
             announced_ns: 0,
             left_open: Vec::new(),
         }
@@ -145,6 +150,11 @@ impl HostLinker {
             linker.instances.push(restored);
         }
         Ok(linker)
+    }
+
+    /// Says that its first batch follows one with this watermark and anchor, so that a pause between them is told.
+    pub fn resume_from(&mut self, watermark_ns: i64, anchor: ClockAnchor) {
+        self.resumed_from = Some((watermark_ns, anchor));
     }
 
     /// The learned models, without any span.
@@ -181,7 +191,12 @@ impl HostLinker {
 
     fn link(&mut self, batches: &[Batch], library: &Library) -> Linked {
         self.progress.lossy_ns = lossy_period_ns(&self.progress, batches);
-        self.progress.paused_ns = last_pause_ns(&self.progress, batches);
+        let resumed = self.resumed_from.filter(|_| self.rounds == 0).map(|(watermark_ns, anchor)| HostProgress {
+            watermark_ns,
+            anchor: Some(anchor),
+            ..self.progress.clone()
+        });
+        self.progress.paused_ns = last_pause_ns(resumed.as_ref().unwrap_or(&self.progress), batches);
         Lull::follow(&mut self.progress.lulls, batches);
         let mut first = 0;
         for (index, batch) in batches.iter().enumerate() {

@@ -24,9 +24,13 @@ pub(crate) struct Dated(Place, ClockAnchor, i64);
 /// The ordinal after its spans, its position in the feed, and its offset in the pack.
 type Place = (u64, u64, u32);
 
+fn place(stored: &Stored) -> Place {
+    (stored.ordinals.end, stored.position, stored.bytes.start)
+}
+
 impl Dated {
     pub fn of(stored: &Stored, batch: &Batch) -> Option<Self> {
-        Some(Dated((stored.ordinals.end, stored.position, stored.bytes.start), batch.anchor?, batch.watermark_ns))
+        Some(Dated(place(stored), batch.anchor?, batch.watermark_ns))
     }
 }
 
@@ -46,6 +50,12 @@ impl FormerClocks {
             self.clocks.push(FormerClock { until_ordinal, offset_ns: old.offset_ns });
         }
         has_jumped
+    }
+
+    /// The watermark and anchor of the last dated batch, unless a new linker that begins with `next` meets it again.
+    pub fn left_off_before(&self, next: Option<&Stored>) -> Option<(i64, ClockAnchor)> {
+        let Dated(last, anchor, watermark_ns) = self.newest?;
+        next.is_none_or(|next| place(next) > last).then_some((watermark_ns, anchor))
     }
 
     pub(super) fn forget_before(&mut self, ordinal: u64) {

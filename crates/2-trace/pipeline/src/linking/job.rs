@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use reqpath_link::{HostLinker, InstanceReport, Library, Options, Robbed};
-use reqpath_records::{Batch, Fragment, HostProgress, Linked, Name, Parentless, SECOND_NS, Seat, Span, SpanId};
+use reqpath_records::{
+    Batch, ClockAnchor, Fragment, HostProgress, Linked, Name, Parentless, SECOND_NS, Seat, Span, SpanId,
+};
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
@@ -40,6 +42,8 @@ pub(super) struct Job {
     pub is_new: bool,
     pub models: Bytes,
     pub robbed: Robbed,
+    /// The watermark and anchor of the batch before a new linker's first.
+    pub left_off: Option<(i64, ClockAnchor)>,
     pub survivors: Vec<Span>,
     pub batches: Vec<Stored>,
     /// Traces that were committed between these times may hold some of their spans, under other ordinals.
@@ -186,6 +190,9 @@ impl Job {
         self.linker.lacks_anchor = batches.last().map_or(self.linker.lacks_anchor, |batch| batch.anchor.is_none());
         if self.is_new {
             self.linker.matcher = self.restore();
+            if let Some((watermark_ns, anchor)) = self.left_off {
+                self.linker.matcher.resume_from(watermark_ns, anchor);
+            }
             batches = self.only(batches, |ordinal| !self.linker.finished.contains(ordinal));
         } else if self.batches.first().is_some_and(|first| first.ordinals.start < self.linker.finished.end()) {
             // Their pack was written off after some of them were sealed, and they have been sent again.

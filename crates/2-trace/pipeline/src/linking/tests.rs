@@ -264,19 +264,20 @@ fn a_next_owner_marks_the_requests_that_may_have_made_a_call_which_went_to_a_van
 }
 
 #[test]
-#[should_panic(expected = "its next owner tells of no pause")]
-fn known_issue_an_agents_pause_is_told_though_its_host_moved_meanwhile() {
-    let pause_ns = |book: &mut Book, number: usize| {
+fn an_agents_pause_is_told_though_its_host_moved_meanwhile() {
+    let pause_ns = |book: &mut Book, number: usize, after_ms: i64| {
         let anchor = Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 });
-        let batch = Batch { anchor, ..Batch::empty("host".into(), START_NS + number as i64 * 4 * SECOND_NS) };
+        let batch = Batch { anchor, ..Batch::empty("host".into(), START_NS + after_ms * 1_000_000) };
         (book.linked, book.unlinked) = (Default::default(), [with_backlog().unlinked[number].clone()].into());
         link(book, &[batch], |_| unreachable!()).progress.paused_ns
     };
     let (mut books, host) = (Books::of_all(), Name::new("host"));
     let book = books.hosts.entry(host).or_default();
-    assert_eq!([0, 1].map(|number| pause_ns(book, number).is_some()), [false, true]);
-    let told = pause_ns(books.through_checkpoint().hosts.get_mut(&host).unwrap(), 2);
-    assert!(told.is_some(), "its next owner tells of no pause");
+    assert_eq!([(0, 0), (1, 4000)].map(|(number, ms)| pause_ns(book, number, ms).is_some()), [false, true]);
+    let mut told = |number, ms| pause_ns(books.through_checkpoint().hosts.get_mut(&host).unwrap(), number, ms);
+    assert_eq!(told(2, 8000), Some((START_NS + 4 * SECOND_NS, START_NS + 8 * SECOND_NS)));
+    // The agent ran on, or the next owner links a batch again.
+    assert_eq!([told(2, 4250), told(0, 0), told(1, 4000)], [None; 3]);
 }
 
 #[test]

@@ -221,6 +221,7 @@ impl Book {
             survivors: if is_new || !redos.is_empty() { self.survivors.clone() } else { Vec::new() },
             models: self.models.clone(),
             robbed: if is_new || !redos.is_empty() { self.robbed.clone() } else { Robbed::default() },
+            left_off: self.former_clocks.left_off_before(self.unlinked.front()),
             linker,
             is_new,
             batches,
