@@ -153,7 +153,9 @@ impl Follower {
         books.leaving = owned.iter().filter(|(_, holding)| holding.heir.is_some()).map(|&(group, _)| group).collect();
         let is_new = |(group, _): &&(Group, _)| !books.groups.contains_key(group) && !books.loading.contains_key(group);
         for (_, groups) in resumes(owned.iter().filter(is_new).map(|(group, holding)| (*group, holding))) {
-            books.loading.extend(groups.iter().map(|&(group, tenure)| (group, Loading { tenure, is_stuck: false })));
+            books
+                .loading
+                .extend(groups.iter().map(|&(group, tenure)| (group, Loading { tenure, ..Loading::default() })));
             self.adoptions.spawn(reqpath_platform::owned(load_patiently(self.stay.clone(), groups)));
             self.stay.horizon.lock().fall_back_to(linked_ns);
         }
@@ -238,12 +240,13 @@ async fn load_patiently(stay: Arc<Stay>, groups: Vec<(Group, u64)>) -> Vec<(Book
         });
         match futures::future::try_join_all(loads).await {
             Ok(loaded) => return loaded,
-            Err(cause) if began.elapsed() > stay.stuck_after() => {
+            Err(cause) if began.elapsed() > stay.stuck_after() / 2 => {
+                let is_overdue = began.elapsed() > stay.stuck_after();
                 let mut books = stay.books.lock();
                 for (group, _) in &groups {
                     let Some(loading) = books.loading.get_mut(group).filter(|it| !it.is_stuck) else { continue };
-                    loading.is_stuck = true;
-                    if Some(group) == groups.first().map(|(group, _)| group) {
+                    (loading.is_stuck, loading.is_failing) = (is_overdue && loading.is_failing, true);
+                    if loading.is_stuck && Some(group) == groups.first().map(|(group, _)| group) {
                         tracing::warn!("some hosts cannot be taken over yet: {cause:#}");
                     }
                 }

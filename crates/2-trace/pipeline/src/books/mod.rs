@@ -71,9 +71,12 @@ pub(crate) struct Kept {
     pub forgotten: Ledger,
 }
 
+#[derive(Default)]
 pub(crate) struct Loading {
     pub tenure: u64,
-    /// Its blobs cannot be read, so nothing waits for it.
+    /// Its blobs cannot be read. The other seats hear of that before it is stuck.
+    pub is_failing: bool,
+    /// Nothing waits for it any more.
     pub is_stuck: bool,
 }
 

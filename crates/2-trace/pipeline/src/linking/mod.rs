@@ -202,8 +202,8 @@ fn horizon_ns(stay: &Stay, books: &Books, now: Moment) -> Option<i64> {
 /// In order. A host is named before the horizon leaves it behind, so that every seat knows of it by its first deadline.
 fn out_of_reach(books: &Books, now: Moment) -> Vec<Group> {
     let failing = books.hosts.iter().filter(|(_, book)| book.work.has_failed_for(now, now.stuck_after / 2));
-    let stuck = books.loading.iter().filter(|(_, loading)| loading.is_stuck).map(|(&group, _)| group);
-    Vec::from_iter(BTreeSet::from_iter(failing.map(|(&host, _)| Group::of(host)).chain(stuck)))
+    let unloaded = books.loading.iter().filter(|(_, loading)| loading.is_failing).map(|(&group, _)| group);
+    Vec::from_iter(BTreeSet::from_iter(failing.map(|(&host, _)| Group::of(host)).chain(unloaded)))
 }
 
 /// The groups to hand over whose hosts have all stopped.
