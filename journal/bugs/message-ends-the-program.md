@@ -8,6 +8,8 @@
 
 **Fix.** The program has its own `eprintln!`, which ignores the failure, and the log no longer tells of one.
 
+**Then.** A second tester (a model) found the same on standard output, in `cluster up`, `view` and an order's "Done.". The program now has its own `println!` too.
+
 **Cost.** None.
 
-**Test.** `messages_and_logs_that_cannot_be_written_change_no_outcome`.
+**Test.** `messages_and_logs_that_cannot_be_written_change_no_outcome`, and `an_order_succeeds_though_it_cannot_say_so`, which was seen to fail first.

@@ -7,6 +7,13 @@ macro_rules! eprintln {
     }};
 }
 
+/// The same for messages on standard output. Results are written with `writeln!`, and fail the command.
+macro_rules! println {
+    ($($text:tt)*) => {{
+        _ = std::io::Write::write_fmt(&mut std::io::stdout(), format_args!("{}\n", format_args!($($text)*)));
+    }};
+}
+
 mod agent;
 mod allocator;
 mod bench;

@@ -35,3 +35,13 @@ fn one_short_file_deletes_nothing_and_an_order_does() {
         eventually(|| says_so(command));
     }
 }
+
+#[test]
+fn an_order_succeeds_though_it_cannot_say_so() {
+    let mut cluster = Cluster::new(1);
+    cluster.start();
+    let (_, closed) = std::io::pipe().unwrap();
+    let mut order = reqpath(cluster.dir(), &format!("cluster retention --all 7h --from {}", cluster.urls()));
+    assert!(order.stdout(closed).status().unwrap().success());
+    cluster.until(|status| status.retention.all_seconds == Some(7 * 3600));
+}
