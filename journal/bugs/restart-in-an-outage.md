@@ -23,7 +23,7 @@ The next tester restarted the agent twice, 12 s apart, and 98 to 236 calls were 
 
 **Tried.** Only thought through. A longer hold would stall, since ingest takes no batch that is over 12 s past the horizon, and the anchor would never come. Linking them sooner would [misdate them](unanchored-backlog-passes-as-prompt.md) if the clock was set.
 
-**Cost.** If the agent dies in the middle of them, catching up pauses until it counts as silent.
+**Cost.** If the agent dies in the middle of them, catching up pauses for 7 s. At first it [stopped for good](dead-agent-stops-a-drain.md).
 
 **Tests.** `an_agent_that_restarts_twice_in_an_outage_has_its_backlog_joined` had 64 traces with `agent_late` before the fix, and has none. `batches_that_wait_for_an_anchor_hold_a_horizon_that_is_catching_up` was written with it.
 

@@ -75,6 +75,7 @@ pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
         let books = &mut *stay.books.lock();
         done.into_iter().for_each(|done| finish(&stay, books, done, now));
         announce_again(&stay, books);
+        books.hosts.values_mut().for_each(|book| book.give_up_on_anchor(now));
         let fronts_ns = overdue::pace(books, &other_fronts_ns, now);
         if fronts_ns != told_fronts_ns {
             stay.tell_assembler(Input::Fronts(fronts_ns.clone()));

@@ -238,6 +238,22 @@ fn batches_that_wait_for_an_anchor_hold_a_horizon_that_is_catching_up() {
 }
 
 #[test]
+fn an_agent_that_dies_before_its_anchor_holds_the_horizon_only_for_seconds() {
+    let mut book = with_backlog();
+    book.unlinked.truncate(1);
+    let now = at(START_NS + 600 * SECOND_NS);
+    let Job { host, linker, .. } = begin(&mut book);
+    let output = Some(Output { batches: 1, awaits_anchor: true, ..Output::default() });
+    book.finish(Done { host, linker: Some(linker), output }, now);
+    // The horizons stand still, as they do while it holds them.
+    let holds = [5, 8].map(|seconds| {
+        book.give_up_on_anchor(Moment { instant: now.instant + Duration::from_secs(seconds), ..now });
+        book.unlinked_since_ns().is_some()
+    });
+    assert_eq!(holds, [true, false]);
+}
+
+#[test]
 #[should_panic(expected = "deadlines pass them")]
 fn known_issue_half_a_minute_of_batches_that_wait_for_an_anchor_hold_the_horizon() {
     assert_eq!(horizons_s(30, 60, true)[30], Some(1), "deadlines pass them");

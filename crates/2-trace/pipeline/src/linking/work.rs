@@ -31,6 +31,8 @@ const SURVIVOR_AFTER_NS: i64 = 12 * SECOND_NS;
 /// Batches that wait for an anchor hold the horizon at most this far behind their host. Ingest takes batches only up to
 /// 12 s past the horizon, and must take the one with the anchor.
 const UNDATED_HOLD_NS_MAX: i64 = 10 * SECOND_NS;
+/// That hold ends when no batch has come for this long. It keeps the horizon from ever finding the agent silent.
+const UNDATED_PATIENCE: Duration = Duration::from_secs(7);
 const SAVE_INTERVAL: Duration = Duration::from_secs(4);
 /// A host that is silent this long needs no linker, and its models are out of date.
 const DORMANT_AFTER_NS: i64 = 600 * SECOND_NS;
@@ -74,6 +76,7 @@ pub(crate) struct Work {
     heard_ns: Option<i64>,
     /// When the first batch was due that its linker keeps back for want of an anchor, if the horizon was catching up.
     undated_since_ns: Option<i64>,
+    had_batch: Option<Instant>,
     began: Option<Instant>,
     computing_since: Arc<OnceLock<Instant>>,
     saved: Option<Instant>,
@@ -142,6 +145,11 @@ impl Book {
         let Some(undated_ns) = self.work.undated_since_ns else { return self.oldest_due_ns() };
         let next_ns = self.oldest_due_ns().unwrap_or(self.shipped_through_ns);
         Some(undated_ns.max(next_ns.saturating_sub(UNDATED_HOLD_NS_MAX)))
+    }
+
+    pub(super) fn give_up_on_anchor(&mut self, now: Moment) {
+        let has_stopped = self.work.had_batch.is_some_and(|at| now.instant - at > UNDATED_PATIENCE);
+        self.work.undated_since_ns.take_if(|_| has_stopped && self.unlinked.is_empty());
     }
 
     pub(super) fn has_lost_lender(&self, seats: &Seats) -> bool {
@@ -268,6 +276,7 @@ impl Book {
         if let Some(last) = batches.checked_sub(1) {
             let due_ns = self.unlinked[last].due_ns.max(work.put_off_until_ns);
             work.heard_ns = Some(heard_ns.unwrap_or(due_ns).clamp(due_ns, due_ns + AHEAD_OF_HORIZON_NS_MAX));
+            work.had_batch = Some(now.instant);
             // Otherwise an agent that died now would make prompt traces late.
             let first_ns = self.unlinked[0].due_ns.max(work.put_off_until_ns);
             let behind_ns = (now.time_ns - first_ns >= CATCHING_UP_NS).then_some(first_ns);
