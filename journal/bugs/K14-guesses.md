@@ -35,7 +35,7 @@ packets can be right for both of either pair. A count of such turns would be a c
 the sign alone would silence every client or server that writes a header and then a body. Giving no spans until a
 connection has proved itself would blind the agent to every database pool after its own restart, and was not built.
 
-**Test.** `overlapping_calls_on_an_old_tls_connection_give_no_span_until_they_take_turns_again`. "brief connections" in
+**Test.** `overlapping_calls_on_an_old_tls_connection_give_no_span_until_they_take_turns_again`. "brief connections, no CAP_BPF" in
 `capture/checks/owners.py`, `known_issue_calls_that_overlap_evenly_on_an_old_tls_connection_give_false_spans` and
 `known_issue_calls_that_overlap_from_the_first_bytes_seen_of_an_old_tls_connection_give_a_false_span` expect
 the faults that are left.

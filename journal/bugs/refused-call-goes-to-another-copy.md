@@ -17,4 +17,4 @@ Six copies that each made 20 refused attempts now have 20 each, where they had 7
 **Test.** "copies of a service" in `capture/checks/owners.py`, which was seen to fail first.
 
 **Left.** Without `CAP_BPF`, before Linux 6.10, or for a service that the agent has never seen call that server, the guess is as before, and its traces do not say so.
-"brief connections" in `owners.py` expects that fault, and now runs its agent without `CAP_BPF`.
+"brief connections, no CAP_BPF" in `owners.py` expects that fault. With or without `CAP_BPF`, each connection must have a span, and each wrong owner must count as a guess.

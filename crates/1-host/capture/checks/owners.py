@@ -66,8 +66,9 @@ def stop(agent: Process, *others: Process) -> Counter[str]:
     return Counter(f"{span['service']} {span['kind']} {span['method']}" for span in spans)
 
 
-def known_issue_brief_connections_lose_their_process(host: Host) -> str:
-    agent = start_agent(host, "setpriv", "--bounding-set=-bpf")
+def count_right_owners_of_brief_connections(host: Host, *wrapper: Word) -> int:
+    """Each must have a span, and each wrong owner must be counted as a guess."""
+    agent = start_agent(host, *wrapper)
     callers = [call(host, name, BRIEF_CALLS, 8000, name) for name in ("orders", "stock")]
     callers += [call(host, name, BRIEF_CALLS, 81, name) for name in ("billing", "search")]
     found = stop(agent, *[caller.wait_to_say("done") for caller in callers])
@@ -76,11 +77,22 @@ def known_issue_brief_connections_lose_their_process(host: Host) -> str:
     right = (found & Counter(dict.fromkeys(calls, 100))).total()
     guessed = sum(map(int, re.findall(r"(\d+) connections_with_guessed_owner", agent.log.read_text())))
     expect(guessed >= 400 - right, True, f"{guessed} counted guesses cover {400 - right} wrong owners")
+    return right
+
+
+def brief_connections_have_their_process_or_count_as_guesses(host: Host) -> str:
+    return f"{count_right_owners_of_brief_connections(host)} of 400 spans have their process"
+
+
+def known_issue_brief_connections_lose_their_process(host: Host) -> str:
+    right = count_right_owners_of_brief_connections(host, "setpriv", "--bounding-set=-bpf")
     expect(right < 400, True, "the known issue still shows")
     return f"known issue: {right} of 400 spans have their process"
 
 
-def refused_attempts_go_to_their_own_copy(hosts: dict[str, Host]) -> None:
+def refused_attempts_go_to_their_own_copy(hosts: dict[str, Host]) -> str:
+    if tuple(map(int, os.uname().release.split(".")[:2])) < (6, 10):
+        return "SKIPPED: this kernel does not show the sending thread"
     host = hosts["client"]
     server = hosts["server"].serve("deaf", 8001, sys.executable, "-c", DEAF)
     command = ("env", "OTEL_SERVICE_NAME=web", sys.executable, "-c", CALLS_ACROSS_A_DEATH)
@@ -89,8 +101,8 @@ def refused_attempts_go_to_their_own_copy(hosts: dict[str, Host]) -> None:
     server.stop()
     stop(agent, *[copy.wait_to_say("done") for copy in copies])
     found = Counter(span["instance"] for span in read_spans(host.folder / "spans.jsonl"))
-    if "threads are not told apart" not in agent.log.read_text():
-        expect(found, Counter({f"web-{number}": 20 for number in range(1, 7)}), "attempts")
+    expect(found, Counter({f"web-{number}": 20 for number in range(1, 7)}), "attempts")
+    return "ok"
 
 
 def sockets_are_found_behind_translation(hosts: dict[str, Host]) -> None:
@@ -130,7 +142,8 @@ def main() -> None:
     hosts = sandbox.make_network(["client", "server", "gateway"], folder)
     start_nginx(hosts["server"], 8000, SITE)
     run_all({
-        "brief connections": lambda: known_issue_brief_connections_lose_their_process(hosts["client"]),
+        "brief connections": lambda: brief_connections_have_their_process_or_count_as_guesses(hosts["client"]),
+        "brief connections, no CAP_BPF": lambda: known_issue_brief_connections_lose_their_process(hosts["client"]),
         "copies of a service": lambda: refused_attempts_go_to_their_own_copy(hosts),
         "address translation": lambda: sockets_are_found_behind_translation(hosts),
         "rewritten titles": lambda: a_rewritten_title_hides_no_declared_name(folder),
