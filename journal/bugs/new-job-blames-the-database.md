@@ -10,3 +10,4 @@
 - **Cost:** a new route that is slow from its first request, under a new name and with too few users to be missed elsewhere, gets its culprit named only with a hedge. A harmless job still withholds the all-clear.
 - **Test:** `a_new_entrys_heavy_queries_name_nobody_surely_unless_it_takes_anothers_users` and `a_new_jobs_few_calls_to_a_busy_inner_service_name_nobody_surely`
   in `crates/3-serve/api/tests/api/all_clear.rs`, each seen to fail first.
+  `a_tenth_of_users_who_move_to_a_slow_route_in_growing_traffic_get_no_all_clear` has the second tester's scene, and `known_issue_a_new_jobs_heavy_queries_keep_the_all_clear` the cost.

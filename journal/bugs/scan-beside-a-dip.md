@@ -9,3 +9,4 @@
   A port in each mark's site would use up the 32 addresses that a segment keeps for a service's callees.
 - **Cost:** a fact for each scanned port and 10 s. Marks on a served port that begin with or before a dip leave the records of a real incident, so they still withhold the all-clear. The headline now allows for a scanner.
 - **Test:** `failed_handshakes_explain_a_dip_only_if_they_share_its_port_and_time` and `refusals_explain_a_dip_only_on_a_port_that_is_served` in `crates/3-serve/api/tests/api/all_clear.rs`, each seen to fail first.
+  `known_issue_a_scanner_that_began_before_a_dip_keeps_the_all_clear` shows the cost.

@@ -1,5 +1,6 @@
 //! The all-clear must be earned: every entry is as usual, and nothing is missing from the period.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -16,6 +17,7 @@ use crate::support::{Cluster, NOW_NS, START_NS, Server, client};
 
 /// Incidents begin at this tick, 60 s before the present.
 const ONSET: i64 = 9_400;
+const END: i64 = 10_000;
 
 fn incident<Roots: IntoIterator<Item = Hop>>(roots: impl Fn(bool, i64) -> Roots) -> Vec<Trace> {
     play(800..1000, |tick| roots(tick >= ONSET, tick))
@@ -467,26 +469,34 @@ async fn users_whose_handshakes_fail_get_no_all_clear_and_a_scanner_does() {
     assert_eq!(scene(|_| true, 2).await, "Calm");
 }
 
+async fn handshakes_and_dip(marked: Range<i64>, port: fn(i64) -> u16, dip: Range<i64>) -> String {
+    let traces = incident(|_, tick| {
+        let mark = (marked.contains(&tick) && tick % 20 == 0).then(|| home().failed_handshake().on_port(port(tick)));
+        mark.into_iter().chain(vec![home(); if dip.contains(&tick) { 2 } else { 3 }])
+    });
+    verdict(&traces).await
+}
+
 #[tokio::test]
 async fn failed_handshakes_explain_a_dip_only_if_they_share_its_port_and_time() {
-    let scene = async |marked: std::ops::Range<i64>, port: fn(i64) -> u16, dip: std::ops::Range<i64>| {
-        let traces = incident(|_, tick| {
-            let mark =
-                (marked.contains(&tick) && tick % 20 == 0).then(|| home().failed_handshake().on_port(port(tick)));
-            mark.into_iter().chain(vec![home(); if dip.contains(&tick) { 2 } else { 3 }])
-        });
-        verdict(&traces).await
-    };
-    const END: i64 = 10_000;
+    let scene = handshakes_and_dip;
     assert!(scene(ONSET..END, |_| 80, ONSET..END).await.starts_with("Connections to web fail before"));
     assert!(scene(9_000..9_400, |_| 80, 9_000..9_400).await.starts_with("Connections to web fail before"));
     assert_eq!(scene(ONSET..END, |tick| tick as u16, ONSET..END).await, "Calm");
     // Users on old connections are lost only later.
-    assert_ne!(scene(8_800..END, |_| 80, ONSET..END).await, "Calm");
+    assert!(scene(8_800..END, |_| 80, ONSET..END).await.starts_with("Connections to web fail before"));
     // They begin after the dip, or end long before it does.
     for marked in [9_700..END, ONSET..9_600] {
         assert_eq!(scene(marked.clone(), |_| 80, ONSET..END).await, "Calm", "{marked:?}");
     }
+}
+
+/// Users who drain away behind an expired certificate leave the same records.
+#[tokio::test]
+#[should_panic(expected = "a scanner passes for users who are shut out")]
+async fn known_issue_a_scanner_that_began_before_a_dip_keeps_the_all_clear() {
+    let verdict = handshakes_and_dip(8_800..END, |_| 80, ONSET..END).await;
+    assert_eq!(verdict, "Calm", "a scanner passes for users who are shut out");
 }
 
 #[tokio::test]
@@ -533,8 +543,7 @@ async fn a_jobs_heavy_queries_hide_no_slowdown_of_the_users_own() {
     assert_eq!(scene(2).await, "Calm");
 }
 
-#[tokio::test]
-async fn a_new_jobs_few_calls_to_a_busy_inner_service_name_nobody_surely() {
+fn a_new_job_calls_a_busy_inner_service() -> Vec<Trace> {
     let catalog = |method, ms| hop("catalog", method, 3).calling([hop("database", "SELECT", ms)]);
     let page = hop("web", "GET /", 3).calling([catalog("GET /products", 3)]);
     let mut traces = incident(|broken, tick| {
@@ -546,30 +555,75 @@ async fn a_new_jobs_few_calls_to_a_busy_inner_service_name_nobody_surely() {
         trace.spans.remove(0);
         trace.spans.iter_mut().for_each(|placed| placed.parent = placed.parent.and_then(|it| it.checked_sub(1)));
     }
-    assert_eq!(graded(&traces).await, "database slow?");
+    traces
+}
+
+fn querying(method: &'static str, query_ms: i64) -> Hop {
+    hop("web", method, 3).calling([hop("database", "SELECT", query_ms)])
+}
+
+fn a_new_entry_begins(heavy: Hop, replaces: bool) -> Vec<Trace> {
+    incident(|broken, tick| {
+        let is_heavy = broken && tick % 5 == 0;
+        let usual = (!(is_heavy && replaces)).then(|| querying("GET /products", 3));
+        usual.into_iter().chain(is_heavy.then(|| heavy.clone()))
+    })
+}
+
+/// A new route that is called from outside, and by a job.
+fn harmless_exports() -> [Vec<Trace>; 2] {
+    let export = querying("GET /export", 1_500);
+    [export.clone(), hop("job", "GET /run", 1).calling([export])].map(|heavy| a_new_entry_begins(heavy, false))
+}
+
+async fn assert_hedged_for_a_new_route(traces: &[Trace]) {
+    let finding = overview(traces, Cluster::default()).await.finding;
+    assert_eq!(crate::blame::outline(&finding), "database slow?");
+    let wording = "that time is spent for a new route, whose work may be meant to be heavy";
+    assert!(finding.headline.contains(wording), "{}", finding.headline);
+}
+
+#[tokio::test]
+async fn a_new_jobs_few_calls_to_a_busy_inner_service_name_nobody_surely() {
+    assert_hedged_for_a_new_route(&a_new_job_calls_a_busy_inner_service()).await;
 }
 
 #[tokio::test]
 async fn a_new_entrys_heavy_queries_name_nobody_surely_unless_it_takes_anothers_users() {
-    let page = |method, ms| hop("web", method, 3).calling([hop("database", "SELECT", ms)]);
-    let scene = async |heavy: Hop, replaces: bool| {
-        let traces = incident(|broken, tick| {
-            let is_heavy = broken && tick % 5 == 0;
-            let usual = (!(is_heavy && replaces)).then(|| page("GET /products", 3));
-            usual.into_iter().chain(is_heavy.then(|| heavy.clone()))
-        });
-        graded(&traces).await
-    };
-    assert_eq!(scene(page("GET /export", 1_500), false).await, "database slow?");
-    assert_eq!(scene(hop("job", "GET /run", 1).calling([page("GET /export", 1_500)]), false).await, "database slow?");
+    for traces in harmless_exports() {
+        assert_hedged_for_a_new_route(&traces).await;
+    }
     let crowded = incident(|broken, tick| {
-        let export = (broken && tick % 5 == 0).then(|| page("GET /export", 1_500));
-        export.into_iter().chain([page("GET /products", if broken { 20 } else { 3 })])
+        let export = (broken && tick % 5 == 0).then(|| querying("GET /export", 1_500));
+        export.into_iter().chain([querying("GET /products", if broken { 20 } else { 3 })])
     });
     assert_eq!(graded(&crowded).await, "database slow");
     for method in ["GET /v2/products", "GET /items"] {
-        assert_eq!(scene(page(method, 1_500), true).await, "database slow", "{method}");
+        assert_eq!(graded(&a_new_entry_begins(querying(method, 1_500), true)).await, "database slow", "{method}");
     }
+}
+
+/// Traffic grows by as much as moves, so the old route misses nobody.
+#[tokio::test]
+async fn a_tenth_of_users_who_move_to_a_slow_route_in_growing_traffic_get_no_all_clear() {
+    let traces = incident(|broken, tick| {
+        let users = if broken && tick % 3 == 0 { 4 } else { 3 };
+        let has_moved = move |user| broken && (tick + user) % 10 == 0;
+        (0..users)
+            .map(move |it| if has_moved(it) { querying("GET /items", 1_500) } else { querying("GET /products", 3) })
+    });
+    assert_hedged_for_a_new_route(&traces).await;
+}
+
+/// The users of the test above leave the same records.
+#[tokio::test]
+#[should_panic(expected = "a harmless job names the database")]
+async fn known_issue_a_new_jobs_heavy_queries_keep_the_all_clear() {
+    let mut verdicts = vec![verdict(&a_new_job_calls_a_busy_inner_service()).await];
+    for traces in harmless_exports() {
+        verdicts.push(verdict(&traces).await);
+    }
+    assert_eq!(verdicts, ["Calm"; 3], "a harmless job names the database");
 }
 
 /// A sound cluster with a changed status. If that has no agents, its linkers do not answer either.
