@@ -177,6 +177,9 @@ fn program(map: &OwnedFd, pid_namespace: &std::fs::Metadata) -> Vec<Instruction>
         op(SKIP_UNLESS_SAME, 0, note, 2, 0),
         op(SET, 0, 0, 0, 0),
         op(EXIT, 0, 0, 0, 0),
+        // Without CAP_PERFMON the verifier does not count the helper's answer as written.
+        op(SET, 0, 0, 0, 0),
+        op(STORE, stack, 0, -16, 0),
         // The process's id in the agent's namespace, if it is in just that one, and else in the machine's first.
         op(SET_WORD, 1, 0, 0, pid_namespace.dev() as i32),
         op(SET_WORD, 2, 0, 0, pid_namespace.ino() as i32),
