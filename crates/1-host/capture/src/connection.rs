@@ -3,6 +3,7 @@
 use reqpath_records::{Breakdown, Endpoint, Instance, MILLISECOND_NS, SECOND_NS, Span};
 use reqpath_wire::{Call, Chunk, Conversation, Ending, Findings, SLOW_CONNECT_NS, Side, UNDECIDED_NS_MAX};
 
+use crate::backlog::Backlog;
 use crate::closed::Numbers;
 use crate::identity::{Identity, Owners, Pair};
 use crate::marks::Exchange;
@@ -68,6 +69,7 @@ pub(crate) struct Connection {
     abandoned_ns: Option<i64>,
     /// While the client has sent data and the server nothing since, when the client is last known to have waited.
     unheard_ns: Option<i64>,
+    backlog: Backlog,
     /// It is known only from its socket, and `syn_seq` is made up.
     is_unsent: bool,
     phase: Phase,
@@ -110,6 +112,7 @@ impl Connection {
             dialling_ns: None,
             abandoned_ns: None,
             unheard_ns: None,
+            backlog: Backlog::default(),
             is_unsent: false,
             phase: if first.opens() { connecting } else { Phase::Open },
             syn_seq: first.opens().then_some(first.seq),
@@ -298,6 +301,9 @@ impl Connection {
         } else if has_data {
             self.unheard_ns.get_or_insert(segment.time_ns + FIRST_TIMEOUT_NS);
         }
+        if has_data {
+            self.backlog.handle_data(sender == self.conversation.client(), segment.wire_bytes());
+        }
         let proves_loss = has_data || segment.fin || segment.reset || self.directions[to].waiting_since_ns().is_some();
         if proves_loss && (self.owners.is_some() || has_data) && self.is_watched(identity) {
             if let Some(ack) = segment.ack {
@@ -404,12 +410,24 @@ impl Connection {
     pub fn watch_unheard_call(&mut self, now_ns: i64, identity: &mut dyn Identity, findings: &mut Findings) {
         let Some(waited_ns) = self.unheard_ns.filter(|waited_ns| *waited_ns < now_ns) else { return };
         self.unheard_ns = Some(now_ns);
-        let client = self.conversation.client();
-        let is_waiting =
-            !self.told_ended[client as usize] && self.conversation.open_calls().any(|call| call.for_client);
-        if is_waiting && identity.has_left_unheard(self.pair()) {
-            self.conversation.end(Ending::Closed(client), waited_ns, findings);
+        if self.is_client_waiting() && identity.has_left_unheard(self.pair()) {
+            self.conversation.end(Ending::Closed(self.conversation.client()), waited_ns, findings);
         }
+    }
+
+    /// Nor does one while the server's window is shut.
+    pub fn watch_backlog(&mut self, now_ns: i64, identity: &mut dyn Identity, findings: &mut Findings) {
+        if self.backlog.wants_look()
+            && self.is_client_waiting()
+            && let Some(waited_ns) = self.backlog.handle_look(identity.queue(self.pair()), now_ns)
+        {
+            self.conversation.end(Ending::Closed(self.conversation.client()), waited_ns, findings);
+        }
+    }
+
+    fn is_client_waiting(&self) -> bool {
+        !self.told_ended[self.conversation.client() as usize]
+            && self.conversation.open_calls().any(|call| call.for_client)
     }
 
     /// Does what the passing of time calls for, and says whether the connection is still worth keeping.

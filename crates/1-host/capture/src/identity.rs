@@ -26,6 +26,16 @@ pub(crate) struct Owners {
     pub provisional: bool,
 }
 
+/// A socket's bytes that are unsent or not acknowledged.
+#[derive(Clone, Copy)]
+pub(crate) struct Queue {
+    pub bytes: u32,
+    /// A process has the socket open.
+    pub is_held: bool,
+    /// They wait for the peer's window, or have timed out.
+    pub is_stalled: bool,
+}
+
 pub(crate) trait Identity {
     /// `opened` is false for a mere attempt to connect.
     fn owners(&mut self, pair: Pair, opened: bool) -> Owners;
@@ -49,6 +59,11 @@ pub(crate) trait Identity {
     /// Whether the client's socket is known to have been closed while it still held bytes that had timed out.
     fn has_left_unheard(&mut self, _pair: Pair) -> bool {
         false
+    }
+
+    /// What the client's socket has yet to deliver, if that can be found out.
+    fn queue(&mut self, _pair: Pair) -> Option<Queue> {
+        None
     }
 
     /// The instances whose processes may have been given another name since the last time.

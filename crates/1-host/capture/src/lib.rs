@@ -3,6 +3,7 @@
 //! A packet becomes a TCP segment (`packet`), joins its connection (`connection`, `reassembly`), and gives calls
 //! (the `reqpath-wire` crate). The `tracker` holds all connections and cuts the batches.
 
+mod backlog;
 mod closed;
 mod connection;
 mod copies;

@@ -394,6 +394,7 @@ impl<I: Identity> Tracker<I> {
             }
             connection.watch_attempt(now_ns, &mut self.identity);
             connection.watch_unheard_call(now_ns, &mut self.identity, &mut self.harvest.findings);
+            connection.watch_backlog(now_ns, &mut self.identity, &mut self.harvest.findings);
             let is_kept = connection.tick(now_ns, &mut self.harvest);
             collect(connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.waiting);
             self.memory_bytes += connection.memory_bytes();

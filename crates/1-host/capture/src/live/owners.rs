@@ -22,7 +22,7 @@ use super::senders::Senders;
 use super::servers::Servers;
 use super::sockets::Found;
 use super::{remember, ring};
-use crate::identity::{Identity, Owners, Pair};
+use crate::identity::{Identity, Owners, Pair, Queue};
 use crate::packet::{Link, Packet};
 
 const FIRST_ANSWER_RESERVE: f64 = 0.9;
@@ -251,6 +251,10 @@ impl Identity for HostOwners {
     fn has_left_unheard(&mut self, pair: Pair) -> bool {
         let census = &mut self.state.lock().census;
         census.spare_look(pair.client).is_some_and(|sockets| sockets.is_left_unheard(pair.client, pair.server))
+    }
+
+    fn queue(&mut self, pair: Pair) -> Option<Queue> {
+        self.state.lock().census.spare_look(pair.client)?.queue(pair.client, pair.server)
     }
 
     fn take_renamed(&mut self) -> Vec<Instance> {

@@ -11,6 +11,7 @@ use socket2::Socket;
 
 use super::netlink::{self, HEADER_BYTES};
 use super::ring::word;
+use crate::identity::Queue;
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const TCP_ESTABLISHED: u8 = 1;
@@ -20,6 +21,8 @@ const TCP_FIN_WAIT1: u8 = 4;
 const TCP_CLOSE: u8 = 7;
 const TCP_CLOSE_WAIT: u8 = 8;
 const TCP_LISTEN: u8 = 10;
+/// The timer that probes a shut window.
+const PROBE_TIMER: u8 = 4;
 /// One bit for each state up to that of a new SYN.
 const CONNECTION_STATES: u32 = 0x1ffe & !(1 << TCP_CLOSE | 1 << TCP_LISTEN);
 /// How many clients' ports are tried to learn whether several sockets share a port, and then to find them all.
@@ -27,6 +30,7 @@ const FIRST_PROBES: u16 = 10;
 const PROBES_MAX: u16 = 200;
 /// Offsets into an answer, a header and then `struct inet_diag_msg`.
 const ANSWER_STATE: usize = HEADER_BYTES + 1;
+const ANSWER_TIMER: usize = HEADER_BYTES + 2;
 const ANSWER_REPEATS: usize = HEADER_BYTES + 3;
 const ANSWER_PORTS: usize = HEADER_BYTES + 4;
 const ANSWER_ADDRESSES: usize = HEADER_BYTES + 8;
@@ -107,6 +111,17 @@ impl Sockets {
                 && answer[ANSWER_REPEATS] > 0
         };
         self.ask(local, remote, is_so) == Some(true)
+    }
+
+    pub fn queue(&self, local: Endpoint, remote: Endpoint) -> Option<Queue> {
+        let read = |answer: &[u8]| {
+            (answer[ANSWER_STATE] != TCP_LISTEN).then(|| Queue {
+                bytes: word(answer, ANSWER_UNACKNOWLEDGED),
+                is_held: word(answer, ANSWER_INODE) != 0,
+                is_stalled: answer[ANSWER_TIMER] == PROBE_TIMER || answer[ANSWER_REPEATS] > 0,
+            })
+        };
+        self.ask(local, remote, read)?
     }
 
     /// The connections with these local and remote ports, of which zero fits any. The kernel walks its whole table.
