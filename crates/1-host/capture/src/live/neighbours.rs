@@ -25,6 +25,7 @@ const ANSWER_STATE: usize = HEADER_BYTES + 8;
 const ANSWER_ATTRIBUTES: usize = HEADER_BYTES + 12;
 /// `struct rtmsg` is as long as `struct ndmsg`. An attribute begins with its length and its kind.
 const ATTRIBUTE_HEADER_BYTES: usize = 4;
+const RTA_VIA: u16 = 18;
 
 pub(super) struct Neighbours {
     table: Socket,
@@ -100,24 +101,85 @@ impl Neighbours {
         let mut gateway = None;
         netlink::dump(&self.table, &netlink::request(libc::RTM_GETROUTE, 0, &parts), |answer| {
             if netlink::is_of_kind(answer, libc::RTM_NEWROUTE) {
-                gateway = address(answer, libc::RTA_GATEWAY);
+                gateway = address(answer, libc::RTA_GATEWAY).or_else(|| gateway_of_other_family(answer));
             }
         });
         gateway
     }
 }
 
-/// The attribute of this kind in an answer about a neighbour or a route.
 fn address(answer: &[u8], kind: u16) -> Option<IpAddr> {
+    let octets = attribute(answer, kind)?;
+    address_of_family(answer[HEADER_BYTES].into(), octets)
+}
+
+/// A route of IPv4 may lead through a gateway of IPv6, which a `struct rtvia` names.
+fn gateway_of_other_family(answer: &[u8]) -> Option<IpAddr> {
+    let (family, octets) = attribute(answer, RTA_VIA)?.split_first_chunk()?;
+    address_of_family(u16::from_ne_bytes(*family).into(), octets)
+}
+
+/// An answer about a neighbour or a route, from the value of its attribute of this kind on.
+fn attribute(answer: &[u8], kind: u16) -> Option<&[u8]> {
     let mut rest = answer.get(ANSWER_ATTRIBUTES..)?;
     while rest.get(2..ATTRIBUTE_HEADER_BYTES)? != kind.to_ne_bytes() {
         let length = usize::from(u16::from_ne_bytes([rest[0], rest[1]]));
         rest = rest.get(length.max(ATTRIBUTE_HEADER_BYTES).next_multiple_of(4)..)?;
     }
-    let octets = &rest[ATTRIBUTE_HEADER_BYTES..];
-    match i32::from(answer[HEADER_BYTES]) {
+    Some(&rest[ATTRIBUTE_HEADER_BYTES..])
+}
+
+fn address_of_family(family: i32, octets: &[u8]) -> Option<IpAddr> {
+    match family {
         libc::AF_INET => octets.first_chunk::<4>().copied().map(IpAddr::from),
         libc::AF_INET6 => octets.first_chunk::<16>().copied().map(IpAddr::from),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+    use std::process::Command;
+    use std::time::Duration;
+
+    use nix::sched::{CloneFlags, unshare};
+    use socket2::{Domain, Type};
+
+    use super::*;
+
+    /// The neighbours that one attempt is found to wait for, in a new network whose gateways are dead.
+    fn awaited(gateway: &'static str, is_given_up: bool) -> Option<Vec<String>> {
+        let in_new_network = move || {
+            unshare(CloneFlags::CLONE_NEWNET).ok()?;
+            let setup = format!(
+                "ip link add near type veth peer name far; ip link set near up; ip link set far up
+                 ip address add 198.18.0.1/24 dev near; ip route add 198.19.0.0/24 via {gateway} dev near"
+            );
+            Command::new("sh").args(["-ec", &setup]).status().ok().filter(|status| status.success())?;
+            let mut neighbours = Neighbours::open().unwrap();
+            let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None).unwrap();
+            socket.connect(&SocketAddr::from(([198, 19, 0, 9], 80)).into()).unwrap_err();
+            std::thread::sleep(Duration::from_millis(50));
+            let _open = (!is_given_up).then_some(socket);
+            let attempts = neighbours.waiting_attempts(&[], SteadyClock::start());
+            Some(attempts.iter().map(|(_, neighbour)| neighbour.to_string()).collect())
+        };
+        std::thread::spawn(in_new_network).join().unwrap()
+    }
+
+    #[test]
+    fn an_attempt_is_found_behind_a_gateway_of_either_family() {
+        for (gateway, address) in [("198.18.0.2", "198.18.0.2"), ("inet6 fe80::2", "fe80::2")] {
+            let Some(found) = awaited(gateway, false) else { return eprintln!("skipped: this needs root and `ip`") };
+            assert_eq!(found, [address]);
+        }
+    }
+
+    /// Without root it fails for want of a network.
+    #[test]
+    #[should_panic(expected = "it is not counted")]
+    fn known_issue_an_attempt_that_is_given_up_between_two_looks_is_not_found() {
+        assert_eq!(awaited("198.18.0.2", true).map(|found| found.len()), Some(1), "it is not counted");
     }
 }
