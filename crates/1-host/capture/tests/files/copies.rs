@@ -109,3 +109,21 @@ fn known_issue_a_stray_copy_that_is_reset_takes_the_servers_spans_along() {
     host.send(SERVER, Flag::BareReset, "").paths[SERVER] = back;
     host.send(CLIENT, Flag::Ack, &get("/a")).send(SERVER, Flag::Ack, OK).assert_calls(1);
 }
+
+/// A container calls its own host through a virtual IP, and the bridge shows the real address on requests only.
+#[test]
+#[should_panic(expected = "the server's span has no outcome")]
+fn known_issue_a_server_whose_address_shows_on_requests_only_has_no_answers() {
+    let mut host = Host::new(&[(DIALLED, 2, IN), (HALFWAY, 3, IN)], &[(DIALLED, 3, OUT), (DIALLED, 2, OUT)]);
+    let found = host.connect().call().read();
+    let statuses = Vec::from_iter(found.spans(Kind::Server).iter().map(|span| span.status));
+    assert_eq!(statuses, [200], "the server's span has no outcome");
+}
+
+/// Only a handshake pairs the two directions of a connection that is translated on loopback.
+#[test]
+#[should_panic(expected = "no call has an outcome")]
+fn known_issue_an_old_connection_that_is_translated_within_its_host_has_no_answers() {
+    let found = Host::new(&[(HALFWAY, 1, IN)], &[(DIALLED, 1, IN)]).call().call().read();
+    assert!(found.spans(Kind::Client).iter().any(|span| span.status == 200), "no call has an outcome");
+}
