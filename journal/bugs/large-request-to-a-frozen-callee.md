@@ -19,3 +19,6 @@ up if one look finds the socket open, and the next finds it closed and stalled, 
 
 **Left.** The late answer still counts if no look fell within the wait, or if the server took bytes between the two looks:
 `known_issue_a_client_that_gives_up_a_large_request_before_the_first_look_is_missed`. The limits of a cut path hold too: a file, most containers, and a connection that stays open.
+
+**Measured.** The tester's five calls now fail, after 248 to 294 ms of their 500. Two of three with a timeout of 0.3 s still succeed. Of 300 posts of up to 2 MB to a slow reader, a third of
+them wanting no answer and a third half closing, none fails.
