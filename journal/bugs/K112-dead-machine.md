@@ -79,8 +79,8 @@ The two counts give no spans and mark no trace: `known_issue_a_request_that_show
 "a container's dead neighbour" in `changes.py`.
 
 **The gateway's part was undone.** `aa344fd` also looked at sockets whose next hop is silent. An independent tester (a model) then got 37 to 40 false failed spans for 60 good calls to a virtual IP while the gateway missed ARP for 1.5 s, since
-such a SYN leaves under the real server's address and nothing withdrew the attempt. That is commoner than a dead gateway, so the look and its check were taken out, and what this file says of gateways holds only for that commit. Behind a dead one
-attempts are again dated late, and about half of 200 a second are lost. A sound fix must withdraw an attempt whose socket has connected.
+such a SYN leaves under the real server's address and nothing withdrew the attempt. That is commoner than a dead gateway, so the look was taken out, and what this file says of gateways holds only for that commit. Behind a dead one
+attempts are again dated late, and about half of 200 a second are lost. A sound fix must withdraw an attempt whose socket has connected. "a dead gateway, given up" in `changes.py` expects the late date.
 
 **Those attempts are now counted**, as `attempts_behind_silent_gateway`. The look at next hops is back, but makes no span: it notes each waiting client, and counts those whose SYN never shows.
 Withdrawing a span once its socket has connected is not enough, on paper, as a short connection is gone before the next look, and that looks like giving up.

@@ -49,6 +49,12 @@ import socket
 with socket.create_connection(("server", 8001)) as server:
     server.sendall(b"POST /events HTTP/1.1\\r\\nContent-Length: 8000\\r\\n\\r\\n" + b"a" * 8000)
 """
+GIVE_UP = """
+import socket, sys
+with socket.socket() as line:
+    line.settimeout(2)
+    line.connect_ex((sys.argv[1], 80))
+"""
 SLOW_SYNC = """
 #include <unistd.h>
 int fsync(int file) { return usleep(600000); }
@@ -152,6 +158,22 @@ def a_client_gives_up_on_a_dead_neighbour(host: Host) -> None:
         for span in read_spans(host.folder / "spans.jsonl")
     ]
     expect(found, [("curl", 65002, True)], "attempts, and whether each lies within its client's life")
+
+
+def known_issue_an_attempt_behind_a_dead_gateway_is_dated_late(host: Host) -> str:
+    """It shows only in the kernel's error, once the gateway has been asked for three times, a second apart."""
+    host.ip("route add 198.19.0.2 via 198.18.0.84")
+    with serving(host, {}):
+        began_ns = time.time_ns()
+        host.run(sys.executable, "-c", GIVE_UP, "198.19.0.2")
+        wait_for("the kernel to give up", lambda: "FAILED" in host.run("ip", "neighbour", "show", "198.18.0.84"))
+        wait_for("a span", (host.folder / "spans.jsonl").read_text)
+        seen_ns = time.time_ns()
+    spans = read_spans(host.folder / "spans.jsonl")
+    expect([(span["peer"], span["status"]) for span in spans], [("198.19.0.2:80", 65002)], "attempts")
+    # The kernel's timer is never early, so both bounds hold on a busy machine too.
+    expect(began_ns + 2e9 < spans[0]["start_ns"] < seen_ns, True, "the known issue still shows")
+    return f"known issue: dated {(spans[0]['start_ns'] - began_ns) / 1e9:.1f} s late"
 
 
 def attempts_overflow_the_queue_of_a_dead_gateway(hosts: dict[str, Host]) -> None:
@@ -353,6 +375,7 @@ def main() -> None:
         "an address that leaves": lambda: an_address_moves_away(hosts),
         "a dead neighbour": lambda: a_neighbour_on_a_named_interface_is_dead(hosts["client"]),
         "a dead neighbour, given up": lambda: a_client_gives_up_on_a_dead_neighbour(hosts["client"]),
+        "a dead gateway, given up": lambda: known_issue_an_attempt_behind_a_dead_gateway_is_dated_late(hosts["client"]),
         "a dead gateway": lambda: attempts_overflow_the_queue_of_a_dead_gateway(hosts),
         "a dead neighbour, unheard": lambda: a_socket_passes_over_the_error_for_a_dead_neighbour(hosts["client"]),
         "a cut path": lambda: a_client_gives_up_while_the_path_is_cut(hosts),
