@@ -27,7 +27,7 @@ The aim was 5,000 on one version of the code. A busy machine gave those below.
 | 1,100,258 | [Two views parted a call](bugs/views-part-a-call.md) | Mended |
 | 1,100,083 | [A span of either clock](bugs/stale-call-moves-clocks.md) | Mended |
 | 1,200,039 | [An undated backlog](bugs/late-agent-with-a-fast-clock-shows-as-prompt.md) | Mended |
-| 1,300,575 | [A request left beside an unclaimed call](bugs/sure-beside-an-unclaimed-call.md) | Open |
+| 1,300,575 | [A request left beside an unclaimed call](bugs/sure-beside-an-unclaimed-call.md) | Mended |
 | 10,300,089 | [A request through a NAT came too late](bugs/too-late-request-through-a-nat.md) | Mended |
 | 10,300,040 and 10,300,136 | [The ordeal's](bugs/ordeals-that-expected-too-much.md) | Mended |
 | 1,500,024 | [A call went to a request that vanished, just before a hand-over](bugs/call-given-to-a-vanished-request.md#across-a-hand-over) | Mended |

@@ -15,6 +15,7 @@ Assembly cannot help, since the request may be sealed before the call comes.
 **Cost.** Sure requests fell by 0.2 and 0.5 points there, and not at all without the pauses.
 
 **Left.** A process with over 64 spans in hand, a call that lies in seven or more requests, and one that lies in a request which is still open and may not have bid.
+Even in a quiet process, a request is not doubted if it has another call of that method, if its method makes that call in 5% of requests or fewer, or if such calls often have no taker.
 
 **Tests.** `a_request_that_pauses_after_its_call_is_not_sure_without_it`, seen to fail without the fix: of its 12 such requests two lose their call, and one was at 0.997.
-`known_issue_a_request_that_pauses_after_its_call_in_a_crowd_...` shows what is left.
+`known_issue_a_request_that_pauses_after_its_call_in_a_crowd_...` shows the first case that is left. The seed is in `seeds_that_once_failed_pass_with_true_reasons`.

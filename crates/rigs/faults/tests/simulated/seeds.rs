@@ -35,11 +35,20 @@ fn a_seed_replays_exactly() {
 fn seeds_that_once_failed_pass_with_true_reasons() {
     for seed in [
         620_023, 1_100_029, 1_100_258, 3_300_018, 3_300_050, 3_300_106, 3_300_138, 3_300_169, 10_000_129, 10_001_015,
-        10_100_011, 1_100_083, 1_100_216, 1_200_039, 10_100_093, 10_300_089, 300_066, 1_500_024,
+        10_100_011, 1_100_083, 1_100_216, 1_200_039, 10_100_093, 10_300_089, 300_066, 1_500_024, 1_300_575,
     ] {
         let verdict = Scenario::drawn(seed).run().unwrap().0;
         assert!(verdict.is_clean() && verdict.untrue_reasons.0.is_empty(), "seed {seed}: {verdict}");
     }
+}
+
+/// An agent dies just as all nodes restart.
+#[test]
+#[should_panic(expected = "a reason blames a prompt agent")]
+fn known_issue_no_reason_names_an_agent_that_was_prompt_and_died_later() {
+    let verdict = Scenario::drawn(300_022).run().unwrap().0;
+    assert!(verdict.is_clean(), "{:?}", verdict.breaches.0.keys());
+    assert!(verdict.untrue_reasons.0.is_empty(), "{verdict}");
 }
 
 /// In the first the override's answer is lost. In the second the only node is lost just after a second has joined.
