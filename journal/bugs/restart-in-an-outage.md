@@ -27,4 +27,5 @@ The next tester restarted the agent twice, 12 s apart, and 98 to 236 calls were 
 
 **Tests.** `an_agent_that_restarts_twice_in_an_outage_has_its_backlog_joined` had 64 traces with `agent_late` before the fix, and has none. `batches_that_wait_for_an_anchor_hold_a_horizon_that_is_catching_up` was written with it.
 
-**Left.** Of a longer run of such batches, all but the last 17 s are still sealed apart: `known_issue_half_a_minute_of_batches_that_wait_for_an_anchor_hold_the_horizon`. They can be too if only the agents were cut off, since that horizon is prompt.
+**Left.** Of a longer run of such batches, all but the last 17 s are still sealed apart: `known_issue_half_a_minute_of_batches_that_wait_for_an_anchor_hold_the_horizon`. They can be too if only the agents were cut off, since that horizon is prompt:
+`known_issue_an_agent_that_restarts_twice_while_agents_are_cut_off_has_its_backlog_joined` has 89 traces with `agent_late` on a link of twice the agent's need. An unlimited link gives none, and so does an outage of the nodes on either link.

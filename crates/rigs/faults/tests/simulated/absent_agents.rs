@@ -55,21 +55,42 @@ fn a_hosts_next_owner_does_not_take_the_place_of_its_empty_batches_for_a_pause()
 }
 
 /// What it cuts between the two restarts has no anchor.
-#[test]
-fn an_agent_that_restarts_twice_in_an_outage_has_its_backlog_joined() {
+/// Agents reach no node for 34 s, and one of them restarts twice meanwhile. Its link may then carry only so many
+/// times what it needs.
+fn join_a_backlog_with_two_restarts(link_times: Option<f64>, set_away: fn(&Rig, bool)) {
     let (_, history) = survive_with(&lasting(55 * SECOND, 46), async |rig: &Rig| {
         sleep(WARM).await;
-        rig.cluster.servers.iter().for_each(Server::kill);
+        let link = &rig.fleet.agents[3].0.capacity;
+        let need = link.usage().sent as f64 / WARM.as_secs_f64();
+        set_away(rig, true);
         for pause in [5 * SECOND, 14 * SECOND] {
             sleep(pause).await;
             rig.fleet.agents[3].1.send(Mishap::default()).expect("the agent runs");
         }
         sleep(15 * SECOND).await;
-        rig.cluster.servers.iter().for_each(Server::release);
+        link.limit_bandwidth(link_times.map(|times| times * need));
+        set_away(rig, false);
         Ok(())
     });
-    assert_eq!(["agent_late", "caller_apart"].map(|code| marked(&history, code).len()), [0, 0]);
+    let counts = ["agent_late", "caller_apart"].map(|code| marked(&history, code).len());
+    assert_eq!(counts, [0, 0], "the backlog is sealed apart");
     assert!(marked(&history, "sealed_apart").iter().all(|trace| trace.caused_by.is_none()), "a callee is parted");
+}
+
+#[test]
+fn an_agent_that_restarts_twice_in_an_outage_has_its_backlog_joined() {
+    for link_times in [None, Some(2.0)] {
+        join_a_backlog_with_two_restarts(link_times, |rig, is_away| {
+            rig.cluster.servers.iter().for_each(if is_away { Server::kill } else { Server::release });
+        });
+    }
+}
+
+/// The horizon is then prompt, and does not wait for batches that have no anchor. On a wide link it comes in time.
+#[test]
+#[should_panic(expected = "the backlog is sealed apart")]
+fn known_issue_an_agent_that_restarts_twice_while_agents_are_cut_off_has_its_backlog_joined() {
+    join_a_backlog_with_two_restarts(Some(2.0), |rig, is_away| rig.fleet.uplink.set_cut(is_away));
 }
 
 #[test]
