@@ -130,20 +130,27 @@ impl Cluster {
 
     /// Gives the order to one node after another until it has been carried out.
     pub async fn order(&self, order: Order) -> Result<()> {
+        let may_have_been_obeyed = AtomicBool::new(false);
         let attempt = async || {
             let (server, order) = (self.any(), order.clone());
             let catalog = server.catalog().context("the node is down")?;
+            let is_repeated = may_have_been_obeyed.swap(true, Relaxed);
             // A removal or an override whose answer was lost is refused the second time.
             let is_member = |node| catalog.readiness().is_err() || catalog.members().iter().any(|it| it.id == node);
             let is_running = |node| self.in_service().iter().filter_map(|it| it.catalog()).any(|it| it.id() == node);
             let was_done = match order {
                 Order::Remove { node, .. } => !is_member(node),
                 Order::AbandonMissing => {
-                    catalog.readiness().is_ok() && catalog.members().iter().all(|member| is_running(member.id))
+                    is_repeated && catalog.readiness().is_ok() && catalog.members().iter().all(|it| is_running(it.id))
                 }
                 _ => false,
             };
-            match server.serve(async move { obey(&catalog, order).await }).await? {
+            let answer = server.serve(async move { obey(&catalog, order).await }).await?;
+            // Only this refusal says for certain that the attempt did nothing.
+            if matches!(&answer, Err((status, _)) if status.as_u16() == 409) {
+                may_have_been_obeyed.store(is_repeated, Relaxed);
+            }
+            match answer {
                 Ok(Outcome::Draining { obstacle }) => bail!("it is still draining. {}", obstacle.unwrap_or_default()),
                 Err((_, cause)) if !was_done => bail!(cause),
                 _ => Ok(()),
