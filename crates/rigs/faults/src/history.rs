@@ -46,8 +46,8 @@ pub(crate) struct Record {
 pub(crate) struct AcceptedLoss {
     /// The traces that the catalog still knows to have been shown, and that have not been shown again.
     pub unseen: BTreeMap<TraceId, Seen>,
-    /// Any of those may have been in a blob that was written off.
-    pub may_lack_traces: bool,
+    /// Any of those that was sealed before this may have been in a blob that was written off.
+    pub may_lack_until_ns: Option<i64>,
     /// Those that were first shown later. Each may be gone, or be shown again under a new stamp.
     pub forgotten: BTreeMap<TraceId, Seen>,
 }
@@ -151,10 +151,10 @@ impl History {
     }
 
     /// An order has given up some spans, and what was first shown after this time. Every watcher must begin again.
-    pub fn accept_loss(&self, kept_until_ns: i64, may_lack_traces: bool) {
+    pub fn accept_loss(&self, kept_until_ns: i64, may_lack_until_ns: Option<i64>) {
         let record = &mut *self.record();
         let (unseen, forgotten) = record.traces.drain().partition(|(_, seen)| seen.first_ns < kept_until_ns);
-        record.accepted_loss = Some(AcceptedLoss { unseen, may_lack_traces, forgotten });
+        record.accepted_loss = Some(AcceptedLoss { unseen, may_lack_until_ns, forgotten });
         (record.trace_ids, record.exports, record.lookups, record.searches, record.statuses) = Default::default();
     }
 

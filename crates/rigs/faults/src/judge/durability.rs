@@ -47,8 +47,10 @@ pub(super) fn check(record: &Record, kept: Kept, breaches: &mut Breaches) -> FxH
 /// No more is gone than the order gave up, and each span that is gone is counted once.
 fn check_accepted_loss(record: &Record, breaches: &mut Breaches) {
     let Some(loss) = &record.accepted_loss else { return };
-    for id in loss.unseen.keys() {
-        breaches.require(loss.may_lack_traces, Durable, "a trace is gone that no order gave up", || id.to_string());
+    for (id, seen) in &loss.unseen {
+        let sealed_ns = seen.trace.sealed_ns.unwrap_or(seen.first_ns);
+        let is_given_up = loss.may_lack_until_ns.is_some_and(|until_ns| sealed_ns < until_ns);
+        breaches.require(is_given_up, Durable, "a trace is gone that no order gave up", || id.to_string());
     }
     let batches = record.batches.values().filter(|batch| batch.acknowledged_ns.is_some());
     let acknowledged: u64 = batches.map(|batch| batch.count).sum();

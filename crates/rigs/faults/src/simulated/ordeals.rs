@@ -23,6 +23,8 @@ use crate::Reader;
 pub(super) const SPARES: usize = 3;
 /// How long the operator keeps looking for blobs that no node has.
 const LOOKS_FOR_LOST_BLOBS: u32 = 15;
+/// By then a second node must have a copy of all that the first wrote alone. Repair begins after 3 s.
+const TIME_TO_COPY_NS: i64 = 6 * SECOND_NS;
 
 struct Backup<'a> {
     disks: Vec<(&'a Server, DiskImage)>,
@@ -40,7 +42,8 @@ impl Rig {
     pub(super) async fn grow_and_override(&self, pause: Duration) -> Result<()> {
         let founders = self.cluster.in_service();
         let written_alone = if founders.len() == 1 { blobs_on(&founders) } else { BTreeSet::new() };
-        self.grow().await?;
+        let added = self.grow().await?;
+        let grown_ns = self.history.now_ns();
         sleep(pause).await;
         let is_voter = |server: &&Server| {
             server.catalog().is_some_and(|it| it.members().iter().any(|member| member.id == it.id() && member.voter))
@@ -58,6 +61,8 @@ impl Rig {
         let copied_until_ns = self.history.now_ns() - 2 * SECOND_NS;
         lost.iter().for_each(|server| server.lose_power());
         let only_on_lost = &blobs_on(&lost) - &blobs_on(&self.cluster.in_service());
+        // Before a further node was added, a status had shown no blob short of copies.
+        let was_copying = added == 1 && self.history.now_ns() - grown_ns < TIME_TO_COPY_NS;
         sleep(5 * SECOND).await;
         self.cluster.order(Order::AbandonMissing).await?;
         if self.world.dice.chance(0.7) {
@@ -66,8 +71,11 @@ impl Rig {
         }
         let has_written_off = self.write_off_what_is_lost().await?;
         // One lost disk takes no blob, unless that was written in a cluster of one and had yet to be copied.
-        let may_have_lost = lost.len() > 1 || !only_on_lost.is_disjoint(&written_alone);
-        self.go_on_after_loss(copied_until_ns, has_written_off && may_have_lost);
+        let may_lack_until_ns = match lost.len() {
+            1 => (was_copying && !only_on_lost.is_disjoint(&written_alone)).then_some(grown_ns),
+            _ => Some(i64::MAX),
+        };
+        self.go_on_after_loss(copied_until_ns, may_lack_until_ns.filter(|_| has_written_off));
         Ok(())
     }
 
@@ -95,7 +103,7 @@ impl Rig {
         }
         self.start_all(&others).await?;
         self.write_off_what_is_lost().await?;
-        self.go_on_after_loss(backup.whole_until_ns, false);
+        self.go_on_after_loss(backup.whole_until_ns, None);
         Ok(())
     }
 
@@ -115,7 +123,7 @@ impl Rig {
         self.start_all(&servers).await?;
         uplink.set_cut(dice.chance(0.7));
         let has_written_off = self.write_off_what_is_lost().await?;
-        self.go_on_after_loss(i64::MAX, has_written_off);
+        self.go_on_after_loss(i64::MAX, has_written_off.then_some(i64::MAX));
         uplink.repeat_latest().await;
         uplink.set_cut(false);
         Ok(())
@@ -147,12 +155,14 @@ impl Rig {
         Ok(())
     }
 
-    async fn grow(&self) -> Result<()> {
-        for _ in 0..=self.world.dice.below(SPARES) {
+    /// Returns how many nodes it added, as soon as the last is ready.
+    async fn grow(&self) -> Result<usize> {
+        let added = 1 + self.world.dice.below(SPARES);
+        for _ in 0..added {
             self.wait_until_whole().await?;
             self.cluster.add_node().await?;
         }
-        Ok(())
+        Ok(added)
     }
 
     async fn back_up(&self) -> Result<Backup<'_>> {
@@ -209,8 +219,8 @@ impl Rig {
         Ok(has_written_off.into_inner())
     }
 
-    fn go_on_after_loss(&self, kept_until_ns: i64, may_lack_traces: bool) {
-        self.history.accept_loss(kept_until_ns, may_lack_traces);
+    fn go_on_after_loss(&self, kept_until_ns: i64, may_lack_until_ns: Option<i64>) {
+        self.history.accept_loss(kept_until_ns, may_lack_until_ns);
         self.reads_begin_again.notify_one();
     }
 
