@@ -73,6 +73,27 @@ It now keeps about five of 32 cores busy, where it kept nine.
 | Links right, % | 96.09 (95.91–96.77) | 96.25 (96.11–96.73) |
 | Peak memory of a node, MiB | 1,492 (1,438–1,553) | 1,407 (1,392–1,409) |
 
+## Nearly all the fixes
+
+`5935a2f` against `ccf54b3`, by the same method. All twelve runs passed. The machine that ran `marrowgate` was slower and noisier than before, so compare its gain of 49%, and not its figures.
+`reconstruct` was not timed, nor the agent. The few later fixes were not measured.
+
+| | `marrowgate`, before | After | `production`, before | After |
+| --- | --- | --- | --- | --- |
+| Thousands of spans per CPU second | 69.0 (63.7–69.8) | 102.8 (91.2–104.0) | 37.2 (37.1–38.7) | **33.7 (32.8–35.9)** |
+| Time to final, p50, s | 1.29 (1.28–1.30) | 0.70 (0.70–0.71) | 0.96 (0.93–0.99) | 0.67 (0.66–0.69) |
+| Time to final, p99, s | 3.55 (2.67–3.68) | 3.14 (2.98–3.50) | 3.73 (3.11–4.09) | 3.07 (2.63–3.76) |
+| Longest acknowledgement, s | 1.58 (1.56–1.70) | 1.87 (1.68–1.95) | 1.65 (1.48–1.85) | 1.83 (1.67–1.93) |
+| Requests complete in time, % | 99.78 (99.72–99.80) | 99.68 (99.66–99.85) | 99.64 (99.64–99.72) | **99.25 (99.11–99.34)** |
+| Traces marked complete, % | 98.66 (98.53–98.86) | **98.34 (98.07–98.41)** | 97.49 (96.97–97.56) | 97.36 (97.11–97.55) |
+| Links right, % | 98.63 (98.63–98.65) | 98.52 (98.48–98.65) | 96.27 (96.07–96.52) | 96.66 (95.67–97.14) |
+| On busy instances, % | 99.25 (99.04–99.33) | **98.52 (97.86–98.63)** | 94.99 (94.41–95.13) | 95.94 (95.39–96.34) |
+| Peak memory of a node, MiB | 1,752 (1,660–1,995) | 1,738 (1,710–1,742) | 1,505 (1,451–1,597) | 1,423 (1,392–1,466) |
+| Bytes a span and copy on disk | 14.8 (all three) | **15.4 (15.4–15.5)** | 16.2 (16.0–16.2) | **19.1 (19.1–19.2)** |
+| Runs that passed | 3 | 3 | 3 | 3 |
+
+Every miss was marked `agent_dropped`. On `production` they rose from 44–59 a run to 107–147.
+
 ## Installing and testing `216d3cc`
 
 | Command | Outcome |

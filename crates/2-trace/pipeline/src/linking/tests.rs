@@ -290,7 +290,7 @@ fn an_agents_pause_is_told_though_its_host_moved_meanwhile() {
     let (mut books, host) = (Books::of_all(), Name::new("host"));
     let book = books.hosts.entry(host).or_default();
     assert_eq!([(0, 0), (1, 4000)].map(|(number, ms)| pause_ns(book, number, ms).is_some()), [false, true]);
-    let mut told = |number, ms| pause_ns(books.through_checkpoint().hosts.get_mut(&host).unwrap(), number, ms);
+    let told = |number, ms| pause_ns(books.through_checkpoint().hosts.get_mut(&host).unwrap(), number, ms);
     assert_eq!(told(2, 8000), Some((START_NS + 4 * SECOND_NS, START_NS + 8 * SECOND_NS)));
     // The agent ran on, or the next owner links a batch again.
     assert_eq!([told(2, 4250), told(0, 0), told(1, 4000)], [None; 3]);
