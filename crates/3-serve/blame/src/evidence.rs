@@ -145,8 +145,8 @@ impl Evidence {
                 beyond: peer.map_or(Beyond::Nothing, Beyond::MissingAt),
             };
             match kind {
-                Kind::Server => served.entry(*service).or_default().note_stuck(stuck, length),
-                Kind::Client => edge_of(&mut edges, &directory, &site, length).flow.note_stuck(stuck, length),
+                Kind::Server => served.entry(*service).or_default().note_stuck(stuck, &timeline),
+                Kind::Client => edge_of(&mut edges, &directory, &site, length).flow.note_stuck(stuck, &timeline),
             }
         }
         let flows = served.values_mut().chain(edges.values_mut().map(|edge| &mut edge.flow));

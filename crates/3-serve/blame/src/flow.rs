@@ -2,7 +2,7 @@
 
 use reqpath_records::{Kind, Name, SECOND_NS, Stuck};
 
-use crate::change::{DEVIATIONS, is_far_slower};
+use crate::change::{DEVIATIONS, is_beyond, is_far_slower};
 use crate::figures::TAIL_FROM_NS;
 use crate::purpose::{is_blocking, is_web, sounds_patient};
 use crate::{Beyond, Figures, Site, Steps, Timeline, Trouble};
@@ -29,7 +29,7 @@ pub(crate) struct Series {
     pub held: Vec<Overdue>,
     /// The same for methods that are slow or sound like streams. They are held only if answers are missing.
     doubtful: Vec<Overdue>,
-    /// For each process, those that are open if the oldest has outlasted all that were seen to end.
+    /// For each process, those that are open if the oldest has outlasted all that were seen to end, or they are far more than usual.
     pub overdue: Vec<Overdue>,
 }
 
@@ -82,11 +82,15 @@ impl Flow {
     }
 
     /// Only what usually ends much sooner is stuck. What has never been seen to end may be a stream.
-    pub fn note_stuck(&mut self, stuck: &Stuck, length: usize) {
-        let series = self.series_mut(stuck.method, length);
-        let is_quick = series.quick_ns().is_some_and(|quick_ns| 4.0 * quick_ns < Stuck::AFTER_NS as f64)
-            && !series.is_often_long();
+    pub fn note_stuck(&mut self, stuck: &Stuck, timeline: &Timeline) {
+        let series = self.series_mut(stuck.method, timeline.seconds.len());
         let (count, age_ns) = (f64::from(stuck.count), stuck.oldest_age_ns as f64);
+        let is_quicker = |ns: f64| series.quick_ns().is_some_and(|quick_ns| 4.0 * quick_ns < ns);
+        let usually_open = series.usually_open(timeline);
+        let are_usual = series.is_often_long() && count <= usually_open + DEVIATIONS * usually_open.sqrt();
+        let is_quick = is_quicker(Stuck::AFTER_NS as f64) && !are_usual;
+        // One long span that ended excuses their age, but not their number.
+        let have_piled_up = !series.is_patient && is_quicker(age_ns) && is_beyond(count, usually_open);
         let open = Overdue { count, age_seconds: age_ns / 1e9 };
         let is_overdue = series.longest_ns().is_some_and(|longest_ns| age_ns > 2.0 * longest_ns);
         if stuck.method.as_str() == "connect" || is_quick && !series.is_patient && !sounds_patient(stuck.method) {
@@ -94,7 +98,7 @@ impl Flow {
         } else if is_overdue && !series.is_patient {
             series.doubtful.push(open);
         }
-        if is_overdue && !sounds_patient(stuck.method) && !is_blocking(stuck.method) {
+        if (is_overdue || have_piled_up) && !sounds_patient(stuck.method) && !is_blocking(stuck.method) {
             series.overdue.push(open);
         }
     }
@@ -137,6 +141,15 @@ impl Series {
         let class = (Stuck::AFTER_NS as f64 / TAIL_FROM_NS).log2().round() as usize;
         let long = older.iter().filter(|it| it.in_tail(class) >= LONG_SHARE_MIN * it.durations.count);
         2 * long.count() > older.len()
+    }
+
+    /// How many are open at once in the median step, among those in which some ended.
+    fn usually_open(&self, timeline: &Timeline) -> f64 {
+        let ended = self.steps.iter().zip(&timeline.seconds).filter(|(figures, _)| figures.durations.count > 0.0);
+        let mut open: Vec<f64> =
+            ended.map(|(figures, seconds)| figures.durations.ns / 1e9 / seconds.max(1.0)).collect();
+        open.sort_by(f64::total_cmp);
+        open.get(open.len() / 2).copied().unwrap_or(0.0)
     }
 
     /// The mean duration in the quicker steps.

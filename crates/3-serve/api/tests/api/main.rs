@@ -6,6 +6,7 @@ mod client;
 mod culprits;
 mod description;
 mod export;
+mod hedges;
 mod jaeger;
 mod out_of_reach;
 mod overview;
