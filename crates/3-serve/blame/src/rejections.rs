@@ -13,6 +13,9 @@ const SURVIVED_MIN: u32 = 8;
 const GAPS_REMEMBERED: f32 = 16.0;
 /// So few gaps give their mean only roughly.
 const RISEN_FACTOR: f32 = 3.0;
+/// A smaller rise is enough for doubt. Against a long mean, chance seldom gives it.
+const DOUBTED_FACTOR: f32 = 1.5;
+const HARMLESS_GAPS_REMEMBERED: f32 = 128.0;
 /// A burst is not usual, nor is what a cache hides for a while. So they must have been survived for this long, or through
 /// half of all traces.
 const LASTING_NS: i64 = 600 * SECOND_NS;
@@ -36,6 +39,9 @@ struct Pace {
     survived_in_a_row: u32,
     /// As it was when requests last kept surviving.
     usual_gap: Option<f32>,
+    /// A long mean of `gap_mean` while requests kept surviving. A few survivors in an incident barely move it.
+    harmless_gaps: f32,
+    harmless_gap_mean: f32,
 }
 
 fn key(request: &Span, call: &Span) -> ([Name; 2], Name, u16) {
@@ -64,6 +70,11 @@ impl Rejections {
         let pace = self.paces.get(&key(request, call));
         pace.is_some_and(|pace| pace.usual_gap.is_some_and(|usual| usual <= RISEN_FACTOR * pace.gap_mean))
     }
+
+    /// Whether it comes clearly more often than while it was harmless. The added ones may then be of another sort.
+    pub fn has_risen(&self, request: &Span, call: &Span) -> bool {
+        self.paces.get(&key(request, call)).is_some_and(|pace| pace.harmless_gap_mean > DOUBTED_FACTOR * pace.gap_mean)
+    }
 }
 
 impl Pace {
@@ -82,6 +93,10 @@ impl Pace {
         self.gap_mean += ((trace - self.last_trace) as f32 - self.gap_mean) / self.gaps;
         self.last_trace = trace;
         self.survived_in_a_row = if request.failed() { 0 } else { self.survived_in_a_row.saturating_add(1) };
+        if self.survived_in_a_row >= SURVIVED_MIN {
+            self.harmless_gaps = (self.harmless_gaps + 1.0).min(HARMLESS_GAPS_REMEMBERED);
+            self.harmless_gap_mean += (self.gap_mean - self.harmless_gap_mean) / self.harmless_gaps;
+        }
         let has_lasted = 2 * self.first_trace <= trace || request.start_ns.saturating_sub(self.first_ns) >= LASTING_NS;
         if self.survived_in_a_row >= SURVIVED_MIN && has_lasted {
             self.usual_gap = Some(self.gap_mean);

@@ -123,8 +123,9 @@ impl Walker {
                     "bad_gateway"
                 }
                 Err("own_error") => {
-                    let rival =
-                        if awaited.is_some() || matches!(odd, Some((_, "rejected"))) { AFTER_HIDDEN } else { 1.0 };
+                    let has_risen = |call| self.experience.rejections.has_risen(span, tree.span(call));
+                    let is_rejected = matches!(odd, Some((_, "rejected"))) || tree.last_calls(at).any(has_risen);
+                    let rival = if awaited.is_some() || is_rejected { AFTER_HIDDEN } else { 1.0 };
                     confidence *= rival * self.experience.note_own_error(span);
                     "own_error"
                 }

@@ -1,8 +1,8 @@
 //! Evidence that is enough to take away the all-clear or a culprit's certainty, and evidence that is not.
 
-use reqpath_records::{Kind, SECOND_NS, Stuck};
+use reqpath_records::{Kind, SECOND_NS, Stuck, Trace};
 
-use crate::blame::{finding_in, outline};
+use crate::blame::{cart, finding_in, outline, web};
 use crate::scene::{hop, play};
 use crate::support::Cluster;
 
@@ -29,4 +29,42 @@ async fn a_frozen_route_with_slow_cache_misses_is_named() {
 async fn one_long_request_does_not_excuse_far_more_open_ones_than_a_slow_route_has() {
     assert_eq!(with_cache_misses(4, 15, 130).await, "Unknown");
     assert_eq!(with_cache_misses(4, 0, 12).await, "Calm");
+}
+
+/// So many look-ups in a hundred get a harmless 404. Later so many more get one, and their requests fail.
+fn with_lost_files(harmless: i64, lost: i64) -> Vec<Trace> {
+    play(400..1000, |tick| match tick * 37 % 100 {
+        draw if draw < harmless => [web([cart(5).status(404)])],
+        draw if draw < harmless + lost && tick >= 8_000 => [web([cart(5).status(404)]).status(500)],
+        _ => [web([cart(5)])],
+    })
+}
+
+/// Among the failures of the last 100 s.
+fn share_that_surely_names_the_caller(traces: &[Trace]) -> f64 {
+    let failures: Vec<_> = traces.iter().rev().take(1_000).filter_map(|trace| trace.first_failure).collect();
+    failures.iter().filter(|it| it.span == 0 && it.confidence >= 0.9).count() as f64 / failures.len() as f64
+}
+
+#[test]
+fn a_usual_rejection_that_has_become_more_common_is_the_callers_rival() {
+    let shares = [(3, 4), (8, 28), (8, 92)].map(|(harmless, lost)| with_lost_files(harmless, lost));
+    assert_eq!(shares.map(|traces| share_that_surely_names_the_caller(&traces)), [0.0; 3]);
+}
+
+#[test]
+fn a_rejection_that_is_as_common_as_ever_leaves_the_caller_sure() {
+    for rejected in [3, 8, 50] {
+        let traces = play(400..1000, |tick| match tick * 37 % 100 < rejected {
+            true => [web([cart(5).status(404)]).failing_if(tick >= 8_000)],
+            false => [web([cart(5)])],
+        });
+        assert_eq!(share_that_surely_names_the_caller(&traces), 1.0, "{rejected}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "surely names the caller")]
+fn known_issue_a_few_lost_files_among_many_harmless_rejections_do_not_name_the_caller() {
+    assert!(share_that_surely_names_the_caller(&with_lost_files(20, 3)) < 0.1, "it surely names the caller");
 }
