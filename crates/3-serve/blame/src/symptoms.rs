@@ -175,11 +175,13 @@ impl Case<'_> {
             (count >= TURNED_DOWN_MIN.max(0.05 * expected)).then(|| {
                 let mut accused = Culprit::new(Party::Service(service), Fault::Errors, change.worst_method(&[])?);
                 accused.doubt(Doubt::JudgedBySize, TOSS_UP);
-                Some((
-                    Inquiry { evidence: self.fleet, contrast }.question(accused, Complaint::Errors(count)),
-                    count,
-                    hot,
-                ))
+                let mut culprit =
+                    Inquiry { evidence: self.fleet, contrast }.question(accused, Complaint::Errors(count));
+                // A callee's new sizes bear out failures that were seen, but not other sizes: a new field is passed up too.
+                if culprit.doubts().any(|doubt| doubt == Doubt::JudgedBySize) {
+                    culprit.doubt(Doubt::JudgedBySize, TOSS_UP);
+                }
+                Some((culprit, count, hot))
             })?
         });
         by_party(Symptom::OddAnswers, &odd.collect::<Vec<_>>())

@@ -68,3 +68,28 @@ fn a_rejection_that_is_as_common_as_ever_leaves_the_caller_sure() {
 fn known_issue_a_few_lost_files_among_many_harmless_rejections_do_not_name_the_caller() {
     assert!(share_that_surely_names_the_caller(&with_lost_files(20, 3)) < 0.1, "it surely names the caller");
 }
+
+/// With TLS on every hop, a release adds a field to an answer that is passed up.
+async fn with_a_new_field() -> String {
+    let traces = play(400..1000, |tick| {
+        let bytes = if tick >= 8_000 { 526 } else { 346 };
+        let page = hop("edge", "", 1).hidden(9_000).calling([hop("catalog", "", 2).hidden(8_800)]);
+        let query = hop("database", "GET /rows", 2);
+        let stock = hop("edge", "", 1).hidden(bytes + 30).calling([hop("stock", "", 1).hidden(bytes).calling([query])]);
+        [page.clone(), page, stock]
+    });
+    outline(&finding_in(&traces, Cluster::default()).await)
+}
+
+#[tokio::test]
+async fn sizes_alone_make_no_sure_failure() {
+    let verdict = with_a_new_field().await;
+    assert!(verdict.ends_with('?') || ["Calm", "Unknown"].contains(&verdict.as_str()), "{verdict}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "is accused")]
+async fn known_issue_a_new_field_behind_tls_accuses_nobody() {
+    let verdict = with_a_new_field().await;
+    assert!(["Calm", "Unknown"].contains(&verdict.as_str()), "a healthy release is accused: {verdict}");
+}
