@@ -50,6 +50,19 @@ fn known_issue_a_method_that_is_never_idle_and_makes_unreadable_calls_is_not_sur
 }
 
 #[test]
+#[should_panic(expected = "is below 90%")]
+fn known_issue_a_method_that_is_asked_for_beside_one_with_unreadable_calls_stays_sure() {
+    let (mut process, mut at_ns) = (Process::new(1), EPOCH_NS);
+    for _ in 0..300 {
+        process.serve_one("GET /profile", at_ns, |handler| _ = handler.call("query", 20.0));
+        process.serve_one("GET /offers", at_ns + ms(2.0), |handler| _ = handler.call("hidden", 10.0));
+        at_ns += ms(process.rng.random_range(100.0..600.0));
+    }
+    hide(&mut process);
+    assert_at_least(percent_sure(&process, "GET /profile"), 90.0);
+}
+
+#[test]
 fn unreadable_background_work_costs_no_confidence() {
     for (seed, per_second) in (0..).zip([1.0, 5.0, 20.0, 40.0]) {
         let mut process = Process::new(seed);

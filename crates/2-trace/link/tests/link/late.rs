@@ -115,6 +115,24 @@ fn known_issue_a_periodic_request_that_is_steadier_than_its_late_call_is_not_sur
     assert_at_least(with_periodic_late_calls(0.3, 10.0..12.0).link().percent_exact_if_sure_from(30.0), 90.0);
 }
 
+/// The ping keeps a steady lag after a response, as a late call does.
+#[test]
+#[should_panic(expected = "is below 90%")]
+fn known_issue_a_ping_after_idle_seconds_costs_requests_no_confidence() {
+    let (mut process, mut at_ns) = (Process::new(1), EPOCH_NS);
+    for _ in 0..100 {
+        let end_ns = process.serve_one("GET /page", at_ns, |handler| _ = handler.call("query", 20.0));
+        let idle_ms = process.rng.random_range(100.0..5_000.0);
+        if idle_ms > 2_000.0 {
+            process.background("ping", end_ns + ms(2_000.0));
+        }
+        at_ns = end_ns + ms(idle_ms);
+    }
+    let outcome = process.link();
+    let sure = outcome.requests_from(20.0).filter(|(_, confidence)| *confidence >= 0.9).count();
+    assert_at_least(100.0 * sure as f64 / outcome.requests_from(20.0).count() as f64, 90.0);
+}
+
 #[test]
 fn timers_and_trains_of_calls_cost_probes_and_rare_requests_no_confidence() {
     for seed in 0..4 {
