@@ -93,3 +93,21 @@ async fn known_issue_a_new_field_behind_tls_accuses_nobody() {
     let verdict = with_a_new_field().await;
     assert!(["Calm", "Unknown"].contains(&verdict.as_str()), "a healthy release is accused: {verdict}");
 }
+
+/// A quarter of a rare route's requests fail before their query, with an answer of a size of its own.
+#[tokio::test]
+#[should_panic(expected = "has the all-clear")]
+async fn known_issue_a_rare_routes_errors_behind_tls_get_no_all_clear() {
+    let traces = play(400..1000, |tick| {
+        let through_web = |bytes: u32, callee| {
+            hop("edge", "", 1).hidden(bytes + 70).calling([hop("web", "", 1).hidden(bytes + 40).calling([callee])])
+        };
+        let query = || hop("database", "GET /rows", 2);
+        let fails = tick >= 8_000 && tick % 48 == 0;
+        let bytes = if fails { 70 } else { 346 };
+        let stock = through_web(bytes, hop("stock", "", 1).hidden(bytes).calling((!fails).then(query)));
+        let page = through_web(9_000, hop("catalog", "", 2).hidden(8_800).calling([query()]));
+        [page.clone(), page].into_iter().chain((tick % 12 == 0).then_some(stock))
+    });
+    assert_ne!(outline(&finding_in(&traces, Cluster::default()).await), "Calm", "it has the all-clear");
+}
