@@ -111,3 +111,16 @@ async fn known_issue_a_rare_routes_errors_behind_tls_get_no_all_clear() {
     });
     assert_ne!(outline(&finding_in(&traces, Cluster::default()).await), "Calm", "it has the all-clear");
 }
+
+/// Of every seven requests one takes 3 s. Among the first few seconds', none did.
+#[tokio::test]
+#[should_panic(expected = "is surely slow")]
+async fn known_issue_a_short_history_does_not_make_a_route_with_cache_misses_slow() {
+    for since in [938, 948, 958, 968] {
+        let traces = play(since..1000, |tick| {
+            let ms = if tick >= (since + 2) * 10 && tick < 9_970 { 3_000 } else { 10 };
+            [ms, 10, 10, 10, 10, 10, 10].map(|ms| hop("web", "GET /report", ms))
+        });
+        assert_ne!(outline(&finding_in(&traces, Cluster::default()).await), "web slow", "it is surely slow");
+    }
+}
