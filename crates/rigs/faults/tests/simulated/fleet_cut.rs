@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use reqpath_faults::simulated::{Rig, SECOND, Server};
+use reqpath_records::Name;
 use tokio::time::sleep;
 
 use crate::{WARM, lasting, survive_with};
@@ -90,4 +91,54 @@ fn return_on_narrow_links(times: f64) {
         let broken = traces.iter().filter(|trace| trace.reasons.iter().any(|it| is_gap(it.code.as_str()))).count();
         assert!(broken < traces.len() / 100, "{broken} of {} traces are in pieces", traces.len());
     }
+}
+
+/// Cuts all agents off, lets them return one by one within `spread`, and goes on with `then`.
+/// The traces that began after the cut's first second must be whole.
+fn stay_whole(seed: u64, cut: Duration, spread: Duration, then: impl AsyncFnOnce(&Rig) + Send) {
+    let (_, history) = survive_with(&lasting(WARM + cut + 25 * SECOND, seed), async |rig: &Rig| {
+        let hosts = Vec::from_iter(rig.fleet.agents.iter().map(|(host, _)| Name::new(&host.address)));
+        sleep(WARM).await;
+        hosts.iter().for_each(|&host| rig.fleet.uplink.set_host_cut(host, true));
+        sleep(cut).await;
+        for &host in &hosts {
+            rig.fleet.uplink.set_host_cut(host, false);
+            sleep(spread / hosts.len() as u32).await;
+        }
+        then(rig).await;
+        Ok(())
+    });
+    let mut traces = history.traces();
+    let began_ns = traces.iter().map(|trace| trace.root().start_ns).min().unwrap();
+    traces.retain(|trace| trace.root().start_ns - began_ns > (WARM + SECOND).as_nanos() as i64);
+    let is_gap = |code: &str| ["agent_late", "agent_silent", "sealed_apart"].contains(&code);
+    traces.retain(|trace| trace.reasons.iter().any(|it| is_gap(it.code.as_str())));
+    assert!(traces.is_empty(), "{} traces are in pieces", traces.len());
+}
+
+async fn restart_nodes(rig: &Rig, after: Duration, down_for: Duration) {
+    sleep(after).await;
+    rig.cluster.servers.iter().for_each(Server::kill);
+    sleep(down_for).await;
+    rig.cluster.servers.iter().for_each(Server::release);
+}
+
+#[test]
+#[should_panic(expected = "traces are in pieces")]
+fn known_issue_a_cut_of_about_ten_seconds_leaves_traces_whole() {
+    for cut in [10 * SECOND, 9 * SECOND] {
+        stay_whole(76, cut, SECOND, async |_| ());
+    }
+}
+
+#[test]
+#[should_panic(expected = "traces are in pieces")]
+fn known_issue_a_restart_in_the_drain_after_a_cut_leaves_traces_whole() {
+    stay_whole(77, 12 * SECOND, SECOND / 2, async |rig| restart_nodes(rig, 5 * SECOND / 2, 7 * SECOND / 2).await);
+}
+
+#[test]
+#[should_panic(expected = "traces are in pieces")]
+fn known_issue_an_outage_soon_after_a_cut_leaves_traces_whole() {
+    stay_whole(78, 12 * SECOND, SECOND / 2, async |rig| restart_nodes(rig, 4 * SECOND, 20 * SECOND).await);
 }
