@@ -28,6 +28,8 @@ const GAP_KEPT_NS: i64 = 120 * SECOND_NS;
 const OPEN_KEPT_NS: i64 = REQUEST_NS_MAX + WAIT_NS;
 /// No prompt agent's span is this old when it comes.
 const BACKLOGGED_AFTER_NS: i64 = 3 * SECOND_NS;
+/// The least that is left of a span's wait when it comes. The agent that has its other side may be just behind its own.
+const WAIT_NS_MIN: i64 = WAIT_NS - BACKLOGGED_AFTER_NS;
 const FIRST_CHECK_NS: i64 = 400 * MILLISECOND_NS;
 /// About this many of a shard's letters in each pass teach the clocks and routes, which are updated on one thread.
 const SAMPLED_LETTERS: usize = 64;
@@ -212,7 +214,10 @@ impl Joining<'_> {
         let passed_ns = if *horizon_ns == i64::MIN { now_ns } else { horizon_ns };
         let is_backlogged =
             passed_ns.saturating_sub(ended_ns) > BACKLOGGED_AFTER_NS && self.fleet.awaits_backlog(ended_ns);
-        if deadline_ns > *passed_ns && !is_backlogged { deadline_ns } else { now_ns.saturating_add(WAIT_NS) }
+        match deadline_ns > *passed_ns && !is_backlogged {
+            true => deadline_ns.max(passed_ns.saturating_add(WAIT_NS_MIN)),
+            false => now_ns.saturating_add(WAIT_NS),
+        }
     }
 
     /// One that was given a new deadline also waits for the backlogs of its time.

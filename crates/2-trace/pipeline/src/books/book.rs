@@ -24,7 +24,7 @@ use crate::ordinals::Ordinals;
 /// More than any packs hold that an owner had read since its checkpoint. An agent's counts can claim any number.
 const PASSED_OVER_MAX: u64 = 1 << 20;
 /// Less than this behind the horizon is only a late agent's usual delay.
-const OVERDUE_NS_MIN: i64 = 10 * SECOND_NS;
+pub(crate) const OVERDUE_NS_MIN: i64 = 10 * SECOND_NS;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Book {

@@ -22,7 +22,7 @@ use reqpath_records::{Name, SECOND_NS, Seats, Span};
 use rustc_hash::FxHashMap;
 
 use self::book::Entered;
-pub(crate) use self::book::{Book, Loan, Stored};
+pub(crate) use self::book::{Book, Loan, OVERDUE_NS_MIN, Stored};
 use self::doubt::Doubt;
 pub(crate) use self::former_clocks::Dated;
 pub(crate) use self::load::{load, load_accounts, resumes};

@@ -12,13 +12,13 @@ use reqpath_records::SECOND_NS;
 use tokio::time::Instant;
 
 use super::work::Moment;
-use crate::books::{Book, Books};
+use crate::books::{Book, Books, OVERDUE_NS_MIN};
 use crate::horizon::raise_floor;
 
 /// How far past a front a host may be linked. Fronts travel with pulses, so this drains about ten seconds in each.
 const LEAD_NS_MAX: i64 = 3 * SECOND_NS;
 /// Agents that were cut off together are all back this long after the first.
-const GATHER_TIME: Duration = Duration::from_secs(3);
+const GATHER_TIME_MAX: Duration = Duration::from_secs(3);
 /// One shipment of a backlog on a narrow link can take seconds.
 const SILENT_AFTER_NS: i64 = 10 * SECOND_NS;
 /// A span may have to wait until its host is this far past it. Older ones that are unsealed are piling up.
@@ -31,7 +31,8 @@ const FRONTS_MAX: usize = 32;
 
 /// A host's way from its first overdue batch back to the horizon.
 pub(super) struct CatchUp {
-    began: (Instant, i64),
+    /// Until this instant its front stays where it began.
+    gathering: (Instant, i64),
     updated: Instant,
     /// Nobody waits for it further back than this.
     floor_ns: i64,
@@ -64,8 +65,12 @@ impl Book {
         let reached_ns = self.reached_ns();
         if self.work.catch_up.is_none() && self.unlinked.front()?.is_overdue() {
             tracing::debug!(behind_ms = (now.shipped_ns - reached_ns) / 1_000_000, "a host is overdue");
-            let (began, updated) = ((now.instant, reached_ns), now.instant);
-            self.work.catch_up = Some(CatchUp { began, updated, floor_ns: i64::MIN, front_ns: None, is_held: false });
+            // Hosts that came back just before were not overdue and have been linked, so their deadlines are running.
+            let excess_ns = now.shipped_ns.saturating_sub(reached_ns).saturating_sub(OVERDUE_NS_MIN).max(0);
+            let gather_time = Duration::from_nanos(excess_ns as u64).min(GATHER_TIME_MAX);
+            let (gathering, updated) = ((now.instant + gather_time, reached_ns), now.instant);
+            self.work.catch_up =
+                Some(CatchUp { gathering, updated, floor_ns: i64::MIN, front_ns: None, is_held: false });
         }
         let (work, caught_up_ns) = (&mut self.work, now.shipped_ns - LEAD_NS_MAX);
         let has_ended = self.unlinked.is_empty() && now.time_ns - self.heard.time_ns > SILENT_AFTER_NS;
@@ -77,8 +82,8 @@ impl Book {
         // While it has batches here, it is the cluster that keeps it back.
         let passed_ns = if self.unlinked.is_empty() { passed.as_nanos() as i64 } else { 0 };
         catch_up.floor_ns = raise_floor(catch_up.floor_ns, passed_ns, reached_ns).min(now.shipped_ns);
-        let is_gathering = now.instant - catch_up.began.0 < GATHER_TIME;
-        let front_ns = if is_gathering { catch_up.began.1 } else { reached_ns.max(catch_up.floor_ns) };
+        let is_gathering = now.instant < catch_up.gathering.0;
+        let front_ns = if is_gathering { catch_up.gathering.1 } else { reached_ns.max(catch_up.floor_ns) };
         catch_up.front_ns = Some(front_ns).filter(|&front_ns| front_ns < caught_up_ns && !is_left_behind);
         catch_up.front_ns
     }

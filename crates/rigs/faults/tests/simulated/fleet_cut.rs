@@ -124,11 +124,17 @@ async fn restart_nodes(rig: &Rig, after: Duration, down_for: Duration) {
 }
 
 #[test]
-#[should_panic(expected = "traces are in pieces")]
-fn known_issue_a_cut_of_about_ten_seconds_leaves_traces_whole() {
+fn a_cut_of_about_ten_seconds_leaves_traces_whole() {
     for cut in [10 * SECOND, 9 * SECOND] {
         stay_whole(76, cut, SECOND, async |_| ());
     }
+}
+
+/// The last agents are overdue and gather, while the deadlines of the first ones' newest spans run.
+#[test]
+#[should_panic(expected = "traces are in pieces")]
+fn known_issue_agents_that_return_from_ten_seconds_within_three_leave_traces_whole() {
+    stay_whole(76, 10 * SECOND, 14 * SECOND / 5, async |_| ());
 }
 
 #[test]
