@@ -9,4 +9,11 @@ In the simulation, kills 1 to 4 s after the return left 93 to 275 traces in piec
 **Cause.** After the restart some hosts' first batches are overdue and others' are not. The first kind gather, and do not hold the horizon, which leaps to the present. The second kind are linked at once.
 Their spans are in time by the horizon that they meet, so their deadlines did not wait for the fronts, and the leap passed them.
 
-**Tests.** `known_issue_a_restart_in_the_drain_after_a_cut_leaves_traces_whole` and `known_issue_an_outage_soon_after_a_cut_leaves_traces_whole`.
+**Fix.** Whether a span came late now goes by the clock and not by the horizon. Such a span's deadline waits for the fronts. A prompt span's never does, and the horizon waits for nothing new, so a pause of a seat still ends by itself.
+
+**Tried.** The fix of [ten-second-cut](ten-second-cut.md) alone took the two tests from 275 and 619 traces in pieces to 156 and 13. With this one both have none.
+Only thought through: letting overdue hosts hold the horizon, which their own pause waits on; and saving who is catching up, which a checkpoint from before the return cannot know.
+
+**Cost.** After a stop of the nodes, a trace that waits for a dead agent also waits for any host that is catching up and is up to a minute behind it.
+
+**Tests.** `a_restart_in_the_drain_after_a_cut_leaves_traces_whole` and `an_outage_soon_after_a_cut_leaves_traces_whole`.

@@ -160,9 +160,9 @@ impl Joining<'_> {
             (sharing, last) = (sharing + 1, Some(slot));
         }
         if let Some(slot) = announced {
-            let deadline_ns = self.deadline_ns(stub);
+            let (deadline_ns, came_late) = (self.deadline_ns(stub), self.comes_late(stub));
             let waiting = &mut self.joiner.table[slot];
-            *waiting = Waiting { stub: *stub, deadline_ns, answered: false, unobserved: false, ..*waiting };
+            *waiting = Waiting { stub: *stub, deadline_ns, came_late, answered: false, unobserved: false, ..*waiting };
             return Some(slot);
         }
         match last {
@@ -173,11 +173,11 @@ impl Joining<'_> {
             Some(other) => {
                 // If there are several, they have met already.
                 self.joiner.table[other].has_company = true;
-                return Some(self.joiner.table.insert(stub, self.deadline_ns(stub), true));
+                return Some(self.insert(stub, true));
             }
             None => {
-                let deadline_ns = self.deadline_ns(stub);
-                let slot = self.joiner.table.insert(stub, deadline_ns, false);
+                let slot = self.insert(stub, false);
+                let deadline_ns = self.joiner.table[slot].deadline_ns;
                 let alarm_ns = match stub.spot {
                     None => deadline_ns,
                     // Most such stubs are met within moments, so judging them now would be wasted.
@@ -190,6 +190,18 @@ impl Joining<'_> {
             }
         }
         None
+    }
+
+    fn insert(&mut self, stub: &Stub, has_company: bool) -> Slot {
+        let slot = self.joiner.table.insert(stub, self.deadline_ns(stub), has_company);
+        self.joiner.table[slot].came_late = self.comes_late(stub);
+        slot
+    }
+
+    /// By the clock, since a horizon that has stood still leaps ahead without the hosts that are overdue.
+    fn comes_late(&self, stub: &Stub) -> bool {
+        let Fleet { now_ns, horizon_ns, .. } = self.fleet;
+        now_ns.max(horizon_ns).saturating_sub(stub.fragment_end_ns) > BACKLOGGED_AFTER_NS
     }
 
     /// The usual case, which needs neither clocks nor routes.
@@ -220,12 +232,10 @@ impl Joining<'_> {
         }
     }
 
-    /// One that was given a new deadline also waits for the backlogs of its time.
     fn is_past_deadline(&self, slot: Slot) -> bool {
         let waiting = &self.joiner.table[slot];
         let ended_ns = waiting.stub.fragment_end_ns;
-        let came_late =
-            !waiting.is_open() && !waiting.answered && waiting.deadline_ns > ended_ns.saturating_add(WAIT_NS);
+        let came_late = waiting.came_late && !waiting.is_open() && !waiting.answered;
         self.fleet.horizon_ns >= waiting.deadline_ns && !(came_late && self.fleet.awaits_backlog(ended_ns))
     }
 

@@ -22,6 +22,8 @@ pub(super) struct Waiting {
     pub stub: Stub,
     /// In horizon time. For an answered stub it is when the stub is forgotten.
     pub deadline_ns: i64,
+    /// It came too long after its end for a prompt span, so its deadline also waits for the backlogs of its time.
+    pub came_late: bool,
     /// Set while one of the two is in no fragment yet.
     pub partner: Option<Slot>,
     /// It has had its verdict, and stays so that a late partner can name it.
@@ -81,6 +83,7 @@ impl Table {
         let waiting = Waiting {
             stub: *stub,
             deadline_ns,
+            came_late: false,
             partner: None,
             answered: false,
             unobserved: false,

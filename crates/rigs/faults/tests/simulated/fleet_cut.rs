@@ -138,13 +138,11 @@ fn known_issue_agents_that_return_from_ten_seconds_within_three_leave_traces_who
 }
 
 #[test]
-#[should_panic(expected = "traces are in pieces")]
-fn known_issue_a_restart_in_the_drain_after_a_cut_leaves_traces_whole() {
+fn a_restart_in_the_drain_after_a_cut_leaves_traces_whole() {
     stay_whole(77, 12 * SECOND, SECOND / 2, async |rig| restart_nodes(rig, 5 * SECOND / 2, 7 * SECOND / 2).await);
 }
 
 #[test]
-#[should_panic(expected = "traces are in pieces")]
-fn known_issue_an_outage_soon_after_a_cut_leaves_traces_whole() {
+fn an_outage_soon_after_a_cut_leaves_traces_whole() {
     stay_whole(78, 12 * SECOND, SECOND / 2, async |rig| restart_nodes(rig, 4 * SECOND, 20 * SECOND).await);
 }
