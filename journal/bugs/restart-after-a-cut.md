@@ -17,3 +17,6 @@ Only thought through: letting overdue hosts hold the horizon, which their own pa
 **Cost.** After a stop of the nodes, a trace that waits for a dead agent also waits for any host that is catching up and is up to a minute behind it.
 
 **Tests.** `a_restart_in_the_drain_after_a_cut_leaves_traces_whole` and `an_outage_soon_after_a_cut_leaves_traces_whole`.
+On real processes the tester's scripts parted no call in four rounds of the restart, nor in one run of the outage on crowded cores.
+
+**Left.** Two of eight simulated timings still had one trace in pieces: an outage of 20 s that began 2 s after the return, and a restart 4 s after a cut of 40 s. Their cause was not looked for, and no test has them.

@@ -16,7 +16,7 @@ The shorter gathering took those 9 to none, and with a return within 1.5 s it to
 
 **Cost.** If a span comes 3 to 7.2 s late and its other side never does, its trace is sealed up to 4.2 s later, and can be `late`. Spans that are linked again after a node's loss count too. A prompt span's deadline is unchanged.
 
-**Test.** `a_cut_of_about_ten_seconds_leaves_traces_whole`.
+**Test.** `a_cut_of_about_ten_seconds_leaves_traces_whole`. On real processes, with both fixes, the tester's script parted no call in four rounds.
 
 **Left.** If the agents return over 2.8 s, cuts of 9.5 and 10 s leave 12 and 77 traces in pieces; 9, 10.5 and 11.5 s leave none. The first agents' newest spans look prompt, and to make those wait would let one late agent hold back prompt traces.
 `known_issue_agents_that_return_from_ten_seconds_within_three_leave_traces_whole` shows it.
