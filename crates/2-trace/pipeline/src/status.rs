@@ -6,12 +6,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use reqpath_blobs::Registry;
 use reqpath_catalog::{DraftStatus, Group, HostAccount, Intake, Worker, add_intake};
+use reqpath_records::MILLISECOND_NS;
 use reqpath_records::status::{Ledger, Status, StorageStatus};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Pipeline;
-use crate::books::{Books, load_accounts, resumes};
+use crate::books::{Book, Books, Stored, load_accounts, resumes};
 
 /// An owner that pulses is waited for this long, since working out its books here would only add to its trouble.
 const ANSWER_LIMIT: Duration = Duration::from_secs(4);
@@ -21,6 +22,9 @@ const WHOLE_WAIT: Duration = Duration::from_secs(2);
 const RECEIPTS_WAIT: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// The spans of a batch that came this far behind the horizon may miss their deadlines, and then wait for new ones while
+/// the horizon is up to date. It is more than the 5 s by which the agents of a healthy fleet may be late.
+const BELATED_NS_MIN: i64 = 6500 * MILLISECOND_NS;
 
 /// Of some groups of hosts, as of at least a given position in the feed.
 #[derive(Default, Serialize, Deserialize)]
@@ -50,10 +54,18 @@ impl Accounts {
         let pending: u64 = books.hosts.values().map(|book| book.pending()).sum();
         // Books that lack receipts take sealed spans for pending.
         let were_pending = if books.receipts_position >= position { pending + books.sealed_since(position) } else { 0 };
-        let backlog_since_ns = books.hosts.values().filter_map(|book| book.backlog_since_ns()).min();
+        let backlog_since_ns =
+            books.hosts.values().flat_map(|book| [book.backlog_since_ns(), belated_since_ns(book)]).flatten().min();
         let groups = books.groups.keys().copied().collect();
         Accounts { groups, hosts: hosts.collect(), forgotten, were_pending, backlog_since_ns }
     }
+}
+
+/// When the oldest batch was cut that is not yet wholly in traces, and came too late without being overdue.
+fn belated_since_ns(book: &Book) -> Option<i64> {
+    let is_belated = |batch: &Stored| batch.due_ns.saturating_sub(batch.cut_ns) > BELATED_NS_MIN && !batch.is_overdue();
+    let is_pending = |batch: &Stored| book.sealed.missing(batch.ordinals.clone()).next().is_some();
+    book.batches().find(|batch| is_belated(batch) && is_pending(batch)).map(|batch| batch.cut_ns)
 }
 
 impl Pipeline {

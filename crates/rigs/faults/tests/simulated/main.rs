@@ -2,6 +2,7 @@ mod absent_agents;
 mod clocks;
 mod fleet_cut;
 mod full_disks;
+mod lag;
 mod membership;
 mod operations;
 mod out_of_reach;
