@@ -51,6 +51,7 @@ fn parse_share(text: &str) -> Result<f64, &'static str> {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     args.otlp.check(&args.selection)?;
     let client = args.remote.client()?;
+    let client = if args.follow { client.awaiting_start() } else { client };
     let selection = client.with_fixed_times(args.selection).await?;
     let source = Source { client, selection, follow: args.follow, sample: args.sample, is_among_old: true };
     match args.out {

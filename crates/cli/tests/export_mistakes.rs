@@ -142,6 +142,28 @@ async fn relative_times_count_back_from_the_servers_present() {
     assert!(said(&output).contains("Exported 1 trace"), "{}", said(&output));
 }
 
+#[tokio::test]
+async fn a_follower_waits_for_a_node_that_does_not_listen_yet() {
+    for period in ["", " --since 5s"] {
+        // It refuses connections until it listens.
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let (address, folder) = (socket.local_addr().unwrap(), tempfile::tempdir().unwrap());
+        let start_late = async {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            tokio::spawn(axum::serve(socket.listen(16).unwrap(), viewer()).into_future());
+            while !folder.path().join("out.jsonl").exists() {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let export = run(folder.path(), format!("export --from {address} --follow --out out.jsonl{period}"));
+        tokio::select! {
+            output = export => panic!("it has ended: {}", said(&output)),
+            () = start_late => {}
+        }
+    }
+}
+
 /// Its second page is overtaken.
 async fn overtaking_viewer() -> String {
     altered_viewer(|number, page| ExportPage { overtaken: number == 1, ..page }).await

@@ -51,6 +51,8 @@ pub struct Client {
     http: reqwest::Client,
     urls: Urls,
     current: Arc<AtomicUsize>,
+    /// An export waits even for addresses at which nothing has listened yet.
+    awaits_start: bool,
     hedging: Arc<(Health<usize>, Budget)>,
 }
 
@@ -84,7 +86,7 @@ impl From<Elapsed> for Miss {
 
 impl Client {
     pub fn new(http: reqwest::Client, urls: Urls) -> Self {
-        Client { http, urls, current: Arc::default(), hedging: Arc::default() }
+        Client { http, urls, current: Arc::default(), awaits_start: false, hedging: Arc::default() }
     }
 
     /// The address of the node that answered last.
@@ -131,20 +133,26 @@ impl Client {
         }
     }
 
+    /// For an export that runs as a service, and so may be started before the nodes are.
+    pub fn awaiting_start(self) -> Self {
+        Client { awaits_start: true, ..self }
+    }
+
     /// Counts relative times back from the server's present, as a search does. This machine's clock may be wrong.
     pub async fn with_fixed_times(&self, selection: Selection) -> Result<Selection, ClientError> {
         if !selection.is_relative() {
             return Ok(selection);
         }
         let newest = Selection { since: Some(Moment::Ago(Length(1))), limit: Some(1), ..Selection::default() };
-        let now_ns = patiently(&mut false, || self.search(&newest)).await?.period.until_ms * MILLISECOND_NS;
+        let now_ns =
+            patiently(&mut { self.awaits_start }, || self.search(&newest)).await?.period.until_ms * MILLISECOND_NS;
         let [since, until] = [selection.since, selection.until].map(|time| Some(time?.fixed(now_ns)));
         Ok(Selection { since, until, ..selection })
     }
 
     /// Relative times would move from page to page, so [fix them](Self::with_fixed_times) first.
     pub fn export(&self, selection: Selection) -> Export {
-        Export { client: self.clone(), selection, has_listened: false }
+        Export { client: self.clone(), selection, has_listened: self.awaits_start }
     }
 
     async fn json<T: DeserializeOwned + Send>(
