@@ -6,6 +6,7 @@ use reqpath_records::{
 };
 use rustc_hash::FxHashMap;
 
+use crate::aftermath::Aftermath;
 use crate::horizon::Horizon;
 use crate::instance::InstanceLinker;
 use crate::model::Model;
@@ -60,6 +61,7 @@ pub struct HostLinker {
     announced_ns: i64,
     /// The spans that were open when its agent fell silent. They stay announced until it is back.
     left_open: Vec<Span>,
+    aftermath: Aftermath,
 }
 
 /// One instance's share of a round.
@@ -136,6 +138,7 @@ impl HostLinker {
             resumed_from: None,
             announced_ns: 0,
             left_open: Vec::new(),
+            aftermath: Aftermath::default(),
         }
     }
 
@@ -200,6 +203,14 @@ impl HostLinker {
         Lull::follow(&mut self.progress.lulls, batches);
         let mut first = 0;
         for (index, batch) in batches.iter().enumerate() {
+            // A quick restart is too short for a pause.
+            let restart =
+                (index == first && self.progress.last).then_some((self.progress.watermark_ns, batch.watermark_ns));
+            if let Some((from_ns, until_ns)) =
+                self.progress.paused_ns.filter(|it| it.1 == batch.watermark_ns).or(restart)
+            {
+                self.aftermath.note_gap(from_ns, until_ns);
+            }
             let moved_ns = batch.watermark_ns.saturating_sub(self.progress.watermark_ns);
             let is_final = batch.last || moved_ns < -CLOCK_STEP_NS;
             let left_ns = batches[batches.len() - 1].watermark_ns.saturating_sub(batch.watermark_ns);
@@ -332,6 +343,7 @@ impl HostLinker {
                 fragments.append(&mut window.fragments);
             }
         }
+        self.aftermath.review(&mut fragments);
         self.forget_gone_instances();
         let held = self.instances.iter().filter(|_| !self.robbed.is_empty()).flat_map(|it| it.window.announced());
         let oldest_open_ns = held.map(|span| span.start_ns).fold(self.progress.watermark_ns, i64::min);

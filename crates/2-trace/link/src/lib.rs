@@ -17,6 +17,7 @@
 //! It reads no clock, socket or disk, and the same batches at the same effort always give the same fragments.
 
 mod abandoned;
+mod aftermath;
 mod belief;
 mod bidding;
 mod blind;

@@ -68,3 +68,34 @@ fn a_request_is_named_if_it_answers_on_a_call_that_went_to_one_that_vanished() {
     assert!(fragments.any(|it| *it == Fragment::Lone { call, why: Parentless::NotRecorded }));
     assert_eq!(Vec::from_iter(linked.into_iter().flat_map(|it| it.robbed)), [waiting.id]);
 }
+
+/// The calls that are not taken for background work, of a timer's and one more that comes just after a gap.
+fn doubted_after_gap(gap_ms: i64, is_clean_stop: bool) -> Vec<String> {
+    let call = |method: &str, ms: i64| Span {
+        method: method.into(),
+        ..span(Kind::Client, ms * MILLISECOND_NS, (ms + 5) * MILLISECOND_NS)
+    };
+    let (mut linker, library) = (HostLinker::new("host".into(), Options::default()), Library::default());
+    let mut fragments = Vec::new();
+    for step in 1..120 {
+        let ms = 250 * step + if step > 60 { gap_ms } else { 0 };
+        let timer = (step % 4 == 2).then(|| call("GET /timer", ms - 100));
+        let spans = Vec::from_iter(timer.into_iter().chain((step == 61).then(|| call("GET /stock", ms - 50))));
+        let batch = Batch { last: step == 60 && is_clean_stop, ..batch(ms, &spans, &[]) };
+        fragments.extend(linker.step(&[batch], &library).fragments);
+    }
+    let is_doubted = |it: &&Fragment| !matches!(it, Fragment::Lone { why: Parentless::Background, .. });
+    fragments.iter().filter(is_doubted).map(|it| it.head().method.to_string()).collect()
+}
+
+#[test]
+fn a_call_just_after_a_gap_is_background_work_only_if_its_like_has_been() {
+    assert_eq!(doubted_after_gap(0, false), [""; 0]);
+    assert_eq!([doubted_after_gap(2000, false), doubted_after_gap(300, true)], [["GET /stock"]; 2]);
+}
+
+#[test]
+#[should_panic(expected = "the gap is not noticed")]
+fn known_issue_a_call_just_after_a_brief_kill_is_no_background_work() {
+    assert_eq!(doubted_after_gap(300, false), ["GET /stock"], "the gap is not noticed");
+}
