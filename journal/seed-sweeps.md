@@ -1,6 +1,6 @@
 # Sweeps of new seeds
 
-The aim was 5,000 on one version of the code. A busy machine gave those below.
+The aim was 5,000 on one version of the code, with no failure. The last sweep had that many, and nine failed.
 
 | Code | Plain | Troubled agents | Ordeals | Failed |
 | --- | --- | --- | --- | --- |
@@ -11,6 +11,7 @@ The aim was 5,000 on one version of the code. A busy machine gave those below.
 | `f654eb2` | 43 from 620,000 | 194 from 3,300,000 | 48 from 10,001,000 | 3,300,018, 3,300,050, 3,300,106, 3,300,138 and 10,001,015 |
 | `5ea3ba6` | 30 from 100,000 | 400 from 1,100,000 | 200 from 10,100,000 | 10,100,011 and 10,100,093 |
 | `94fd5bf` | 300 from 200,000, and 700 from 300,000 | 300 from 1,200,000, 700 from 1,300,000 and 248 from 1,400,000 | 100 from 10,200,000, and 200 from 10,300,000 | 1,200,039, 1,300,575, 10,300,040, 10,300,089 and 10,300,136 |
+| `e7ad635` | 2,300 from 400,000 | 2,300 from 1,700,000 | 400 from 10,400,000 | The nine [below](#open) |
 
 | Seed | Cause | State |
 | --- | --- | --- |
@@ -33,3 +34,14 @@ The aim was 5,000 on one version of the code. A busy machine gave those below.
 | 1,500,024 | [A call went to a request that vanished, just before a hand-over](bugs/call-given-to-a-vanished-request.md#across-a-hand-over) | Mended |
 
 Seeds that strike nodes print untrue reasons, and do not fail by them. 620,023 and 3,300,169 were such. About 2% of the runs on `94fd5bf` printed one. [The commonest causes](bugs/untrue-reasons-after-node-faults.md) are mended.
+
+## Open
+
+None of these was traced to its cause, and no fix was tried. All nine also fail before the fixes for short cuts. None lost, doubled or changed a span. Another 40 lines of that sweep printed an untrue reason.
+
+| Seeds | What the checker found | Expected to fail |
+| --- | --- | --- |
+| 1,700,076, 1,700,462, 1,701,732, 1,701,762 and 1,701,816 | One to six times, a complete and sure request lacks a call that the matcher let go. All five restart an agent repeatedly | `known_issue_no_request_is_sure_without_its_call_beside_an_agents_restart` |
+| 401,837 and 1,700,367 | One trace calls a prompt agent silent, beside an emptied spool or a reused address | `known_issue_no_prompt_agent_is_called_silent_beside_a_reused_address` |
+| 1,701,265 | One status shows an agent that is behind as prompt, after restarts and a cut | `known_issue_an_agent_that_restarts_in_a_cut_is_not_shown_as_prompt` |
+| 10,400,372 | After an override on a lossy network, a running node says that it was removed, and the audit never gets its status. The ordeal may expect too much | `known_issue_an_override_on_a_lossy_network_leaves_every_running_node_serving` |

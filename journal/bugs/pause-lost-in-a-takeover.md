@@ -12,3 +12,11 @@ They serve only to find a pause. Setting the linker's progress to them was thoug
 **Cost.** No format changes. Empty undated batches that the last owner had dropped count as part of the pause, which they follow anyway.
 
 **Test.** `an_agents_pause_is_told_though_its_host_moved_meanwhile`, which was expected to fail before. It also checks that no [false pause](false-pause-after-takeover.md) is told.
+
+## A pause that had been told
+
+The next tester (a model) found that a restarted node forgot a pause from before its checkpoint. Beside a callee's agent that was 5 s late, that lost it in 6 of 18 runs, and in two a third of the callees were complete.
+
+**Fix.** The books keep the latest pause, in the appendix that earlier releases pass over, and a next owner tells it again, as it does a loss. The same test covers it.
+
+**Left.** Of two pauses just before a restart, only the later is kept.

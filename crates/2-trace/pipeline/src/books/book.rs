@@ -63,6 +63,9 @@ pub(crate) struct Book {
     /// horizon so fast that batches which came in time would seem overdue by today's.
     #[serde(skip)]
     pub former_horizon_ns: Option<i64>,
+    /// Its agent's latest pause, on the host's clock. A new process would not hear of it from anyone else.
+    #[serde(skip)]
+    pub paused_ns: Option<(i64, i64)>,
     #[serde(skip)]
     pub former_clocks: FormerClocks,
     #[serde(skip)]

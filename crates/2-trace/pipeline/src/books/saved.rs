@@ -43,6 +43,7 @@ struct Appendix {
     /// A next owner answers with these until its first step.
     reports: Option<Vec<InstanceReport>>,
     horizon_ns: Option<i64>,
+    paused_ns: Option<(i64, i64)>,
 }
 
 impl Appendix {
@@ -64,6 +65,7 @@ impl Appendix {
             former_clocks: book.former_clocks.clone(),
             reports: book.work.reports.clone(),
             horizon_ns,
+            paused_ns: book.paused_ns,
         }
     }
 
@@ -71,7 +73,7 @@ impl Appendix {
         (book.account.memo, book.robbed) = (self.streams, self.robbed);
         (book.losses, book.work.reports) = (self.losses, self.reports);
         (book.first_heard_ns, book.former_clocks) = (self.first_heard_ns, self.former_clocks);
-        book.former_horizon_ns = self.horizon_ns;
+        (book.former_horizon_ns, book.paused_ns) = (self.horizon_ns, self.paused_ns);
         (book.overrun_ns, book.unexplained_ns) = (self.overrun_between_ns, self.unexplained_ns);
         for (batch, overdue_ns) in book.unlinked.iter_mut().zip(self.overdue_ns.into_iter().chain(repeat(0))) {
             batch.cut_ns = batch.due_ns.saturating_sub(overdue_ns);

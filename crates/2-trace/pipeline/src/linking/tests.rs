@@ -292,8 +292,8 @@ fn an_agents_pause_is_told_though_its_host_moved_meanwhile() {
     assert_eq!([(0, 0), (1, 4000)].map(|(number, ms)| pause_ns(book, number, ms).is_some()), [false, true]);
     let told = |number, ms| pause_ns(books.through_checkpoint().hosts.get_mut(&host).unwrap(), number, ms);
     assert_eq!(told(2, 8000), Some((START_NS + 4 * SECOND_NS, START_NS + 8 * SECOND_NS)));
-    // The agent ran on, or the next owner links a batch again.
-    assert_eq!([told(2, 4250), told(0, 0), told(1, 4000)], [None; 3]);
+    // The agent ran on, or the next owner links a batch again. It tells only of the earlier pause.
+    assert_eq!([told(2, 4250), told(0, 0), told(1, 4000)], [Some((START_NS, START_NS + 4 * SECOND_NS)); 3]);
 }
 
 #[test]

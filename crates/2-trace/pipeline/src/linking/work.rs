@@ -292,6 +292,9 @@ impl Book {
             self.lossy_ns = recent.into_iter().chain(progress.lossy_ns).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
             // A long request may have been open during a loss that only an earlier owner saw.
             progress.lossy_ns = if work.progress.is_none() { self.lossy_ns } else { progress.lossy_ns };
+            let is_recent = |it: &(i64, i64)| it.1 > progress.watermark_ns.saturating_sub(REQUEST_NS_MAX);
+            self.paused_ns = progress.paused_ns.or(self.paused_ns.filter(is_recent));
+            progress.paused_ns = if work.progress.is_none() { self.paused_ns } else { progress.paused_ns };
         }
         work.progress = linked.as_ref().map(|linked| linked.progress.clone()).or(work.progress.take());
         if let Some(mut reports) = reports {

@@ -1,3 +1,4 @@
+use reqpath_faults::Verdict;
 use reqpath_faults::simulated::{Scenario, run_seeds};
 
 fn survive_all(seeds: impl Iterator<Item = u64> + Send) {
@@ -55,4 +56,36 @@ fn known_issue_no_reason_names_an_agent_that_was_prompt_and_died_later() {
 #[test]
 fn ordeals_that_once_failed_pass() {
     survive_all([10_300_040, 10_300_136].into_iter());
+}
+
+fn verdict_of(seed: u64) -> Verdict {
+    Scenario::drawn(seed).run().unwrap().0
+}
+
+/// Its agent restarts, and a request is rated over 0.9 or 0.99 though the matcher has let its call go.
+#[test]
+#[should_panic(expected = "a complete trace lacks a stored call")]
+fn known_issue_no_request_is_sure_without_its_call_beside_an_agents_restart() {
+    let verdicts = [1_700_462, 1_701_762].map(verdict_of);
+    assert!(verdicts.iter().any(Verdict::is_clean), "{}", verdicts[0]);
+}
+
+#[test]
+#[should_panic(expected = "a reason blames a prompt agent")]
+fn known_issue_no_prompt_agent_is_called_silent_beside_a_reused_address() {
+    let verdict = verdict_of(1_700_367);
+    assert!(verdict.is_clean(), "{verdict}");
+}
+
+#[test]
+#[should_panic(expected = "an agent that is behind is shown as prompt")]
+fn known_issue_an_agent_that_restarts_in_a_cut_is_not_shown_as_prompt() {
+    let verdict = verdict_of(1_701_265);
+    assert!(verdict.is_clean(), "{verdict}");
+}
+
+#[test]
+#[should_panic(expected = "it was removed")]
+fn known_issue_an_override_on_a_lossy_network_leaves_every_running_node_serving() {
+    survive_all([10_400_372].into_iter());
 }
