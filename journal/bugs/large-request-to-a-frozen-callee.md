@@ -9,7 +9,7 @@
 stopped server's kernel still acknowledges.
 
 **Fix.** While a call waits with 16 KiB sent and no data in return, each report asks for the client's socket, until that is empty. The client has given
-up if one look finds the socket open, and the next finds it closed and stalled, with the same bytes in it or up to 256 more. The span ends at the first of the two.
+up if one look finds the socket open, and the next finds it closed and stalled, with the same bytes in it or in TLS an alert more, and none was sent between. The span ends at the first of the two.
 
 **Tried.** On paper, failing every closed socket behind a shut window. That fails a client that posts to a slow reader and wants no answer, as the fix for a cut path once did.
 
@@ -22,3 +22,6 @@ up if one look finds the socket open, and the next finds it closed and stalled, 
 
 **Measured.** The tester's five calls now fail, after 248 to 294 ms of their 500. Two of three with a timeout of 0.3 s still succeed. Of 300 posts of up to 2 MB to a slow reader, a third of
 them wanting no answer and a third half closing, none fails.
+
+**Then.** The next tester (a model) found that the first version, which allowed any 256 bytes, failed a delivered upload whose last write was small, in 18 of 18 runs. It also took two queues of one length for the same bytes.
+Both are mended. A client that wants no answer, and pauses before it closes behind a shut window, still fails: its socket looks just like one that gave up. The fix stays, since a timeout shown as a success is worse.

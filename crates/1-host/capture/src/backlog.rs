@@ -8,8 +8,8 @@ use crate::identity::Queue;
 
 /// Fewer bytes shut no usual window, so ordinary calls cost no look. Linux's window begins at 64 KiB.
 const WATCHED_BYTES_MIN: u32 = 16 << 10;
-/// What a close may add: a FIN, a TLS alert, and HTTP/2's last frames.
-const PARTING_BYTES_MAX: u32 = 256;
+/// What a close may add in TLS, where it is else only a FIN. With any more data the client has not merely waited.
+const TLS_PARTING_BYTES_MAX: u32 = 32;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -25,6 +25,8 @@ impl Backlog {
     pub fn handle_data(&mut self, is_from_client: bool, bytes: u32) {
         if is_from_client {
             (self.unanswered_bytes, self.is_settled) = (self.unanswered_bytes.saturating_add(bytes), false);
+            // The server has taken some, so a queue of the same length holds other bytes.
+            self.waiting = None;
         } else {
             *self = Backlog::default();
         }
@@ -35,7 +37,7 @@ impl Backlog {
     }
 
     /// If the client has given up, gives the time when it was last seen to wait.
-    pub fn handle_look(&mut self, queue: Option<Queue>, now_ns: i64) -> Option<i64> {
+    pub fn handle_look(&mut self, queue: Option<Queue>, is_opaque: bool, now_ns: i64) -> Option<i64> {
         let (before, queue) = (self.waiting.take(), queue.filter(|queue| queue.bytes > 0));
         self.is_settled = queue.is_none_or(|queue| !queue.is_held);
         let queue = queue?;
@@ -44,7 +46,8 @@ impl Backlog {
             return None;
         }
         let (waited_ns, bytes) = before?;
-        (queue.is_stalled && queue.bytes.checked_sub(bytes)? <= PARTING_BYTES_MAX).then_some(waited_ns)
+        let parting_bytes_max = if is_opaque { TLS_PARTING_BYTES_MAX } else { 1 };
+        (queue.is_stalled && queue.bytes.checked_sub(bytes)? <= parting_bytes_max).then_some(waited_ns)
     }
 }
 
@@ -60,7 +63,7 @@ mod tests {
         let mut backlog = Backlog::default();
         backlog.handle_data(true, sent_bytes);
         let mut looks = looks.iter().zip(0..);
-        looks.find_map(|(queue, time)| backlog.wants_look().then(|| backlog.handle_look(Some(*queue), time))?)
+        looks.find_map(|(queue, time)| backlog.wants_look().then(|| backlog.handle_look(Some(*queue), true, time))?)
     }
 
     #[test]
@@ -73,6 +76,24 @@ mod tests {
     fn one_that_writes_the_rest_and_closes_has_not() {
         assert_eq!(verdict(65_000, &[OPEN, Queue { bytes: 260_000, ..CLOSED }]), None);
         assert_eq!(verdict(65_000, &[OPEN, Queue { bytes: 150_000, ..CLOSED }]), None);
+    }
+
+    #[test]
+    fn nor_has_one_whose_last_write_is_small_or_whose_server_reads_on() {
+        assert_eq!(verdict(65_000, &[OPEN, Queue { bytes: 200_052, ..CLOSED }]), None);
+        for (last_write, read) in [(5, 0), (0, 1000)] {
+            let mut backlog = Backlog::default();
+            backlog.handle_look(Some(OPEN), false, 0);
+            (read > 0).then(|| backlog.handle_data(true, read));
+            assert_eq!(backlog.handle_look(Some(Queue { bytes: 200_001 + last_write, ..CLOSED }), false, 1), None);
+        }
+    }
+
+    /// It cannot be told from one that gives up.
+    #[test]
+    #[should_panic(expected = "it has failed")]
+    fn known_issue_a_client_that_wants_no_answer_and_pauses_before_its_close_does_not_fail() {
+        assert!(verdict(65_000, &[OPEN, CLOSED]).is_none(), "it has failed");
     }
 
     #[test]
@@ -89,7 +110,7 @@ mod tests {
         assert!(!backlog.wants_look());
         backlog.handle_data(true, 10_000);
         assert!(backlog.wants_look());
-        backlog.handle_look(Some(Queue { bytes: 0, ..OPEN }), 0);
+        backlog.handle_look(Some(Queue { bytes: 0, ..OPEN }), true, 0);
         assert!(!backlog.wants_look());
     }
 

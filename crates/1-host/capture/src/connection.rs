@@ -417,9 +417,10 @@ impl Connection {
 
     /// Nor does one while the server's window is shut.
     pub fn watch_backlog(&mut self, now_ns: i64, identity: &mut dyn Identity, findings: &mut Findings) {
+        let is_opaque = || self.conversation.open_calls().any(|call| call.opaque);
         if self.backlog.wants_look()
             && self.is_client_waiting()
-            && let Some(waited_ns) = self.backlog.handle_look(identity.queue(self.pair()), now_ns)
+            && let Some(waited_ns) = self.backlog.handle_look(identity.queue(self.pair()), is_opaque(), now_ns)
         {
             self.conversation.end(Ending::Closed(self.conversation.client()), waited_ns, findings);
         }
