@@ -25,3 +25,6 @@ them wanting no answer and a third half closing, none fails.
 
 **Then.** The next tester (a model) found that the first version, which allowed any 256 bytes, failed a delivered upload whose last write was small, in 18 of 18 runs. It also took two queues of one length for the same bytes.
 Both are mended. A client that wants no answer, and pauses before it closes behind a shut window, still fails: its socket looks just like one that gave up. The fix stays, since a timeout shown as a success is worse.
+
+That tester also found that 5,000 healthy streaming uploads used up the budget, so that 8 to 16 of 30 calls given up in a cut were successes. Uploads now leave four fifths of it to the others, and go unwatched
+beyond that. Only the tester's script checks this. With 2,500 to 5,000 uploads the looks took the agent 2.1 to 2.6 times its CPU, for as long as the budget lasted.

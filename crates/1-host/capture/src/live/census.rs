@@ -21,6 +21,8 @@ use crate::identity::Pair;
 const RECOUNT_PERIOD: Duration = Duration::from_secs(5);
 /// A walk of the kernel's table takes milliseconds, so it leaves this share of the budget to all else.
 const WALK_RESERVE: f64 = 0.75;
+/// The share of the budget for waiting clients that uploads leave to the others.
+const WATCH_RESERVE: f64 = 0.8;
 
 /// These hold a namespace open for the program that really uses it.
 const STAND_INS: [&str; 16] = [
@@ -131,6 +133,11 @@ impl Census {
         }
         self.watch_budget.spend(LOOK_UP_TIME);
         self.sockets_at(client)
+    }
+
+    /// The same for a look that healthy uploads ask for, which must not starve those of calls in trouble.
+    pub fn idle_look(&mut self, client: Endpoint) -> Option<&Sockets> {
+        (self.watch_budget.share_left() > WATCH_RESERVE).then(|| self.spare_look(client))?
     }
 
     /// The socket at one end of a connection whose server's address this host translates. The client's is the same on

@@ -254,7 +254,7 @@ impl Identity for HostOwners {
     }
 
     fn queue(&mut self, pair: Pair) -> Option<Queue> {
-        self.state.lock().census.spare_look(pair.client)?.queue(pair.client, pair.server)
+        self.state.lock().census.idle_look(pair.client)?.queue(pair.client, pair.server)
     }
 
     fn take_renamed(&mut self) -> Vec<Instance> {
