@@ -67,6 +67,11 @@ enum Action {
         #[command(flatten)]
         remote: Remote,
     },
+    /// Let the cluster use all that this release adds, once every node runs it. No node can go back afterwards
+    FinishUpgrade {
+        #[command(flatten)]
+        remote: Remote,
+    },
     /// Count what a dead host's agent had not shipped as lost
     RetireHost {
         host: String,
@@ -113,6 +118,7 @@ pub async fn run(args: Args) -> Result<()> {
         Action::Retention { all, failed, disk_budget, accept_data_loss: may_shorten, remote } => {
             (remote, Order::Retain { retention: RetentionOrder { all, failed, disk_budget }, may_shorten })
         }
+        Action::FinishUpgrade { remote } => (remote, Order::FinishUpgrade),
         Action::RetireHost { host, remote } => (remote, Order::RetireHost { host }),
         Action::AbandonMissing { remote, .. } => (remote, Order::AbandonMissing),
         Action::WriteOff { remote, .. } => (remote, Order::WriteOff),

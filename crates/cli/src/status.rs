@@ -71,6 +71,12 @@ fn write_nodes(out: &mut impl Write, status: &Status) -> std::io::Result<()> {
     for zone in BTreeSet::from_iter(voters().filter_map(|node| node.zone.as_deref()).filter(is_vital)) {
         writeln!(out, "Losing zone {} would stop the cluster. Use three zones of equal size.", zone.escape_debug())?;
     }
+    if status.nodes.iter().all(|node| node.level > Some(status.level)) {
+        writeln!(
+            out,
+            "Every node is upgraded, and can still go back. To use what is new: reqpath cluster finish-upgrade"
+        )?;
+    }
     let storage = &status.storage;
     let (blobs, short, unreachable) = (storage.blobs, storage.blobs_short_of_copies, storage.blobs_unreachable);
     writeln!(out, "\n{}: {short} short of copies, {unreachable} out of reach", counted(blobs, "blob"))?;

@@ -13,11 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::retention::{Kept, Policy, Retention, RetentionOrder};
 use crate::room::{Disks, Room, copies_among};
-use crate::{Budget, Catalog, Command, State, Store};
-
-/// What this release can do. A release that adds a command or a message, or changes what one does, raises this, and
-/// uses the novelty only once [`Settings::level`] has risen too.
-pub const LEVEL: u32 = 2;
+use crate::{Budget, Catalog, Command, LEVEL, State, Store};
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 const REVIEWS_PER_MEASUREMENT: u32 = 30;
@@ -64,6 +60,11 @@ impl Settings {
     /// Whether the commands and rules of level 2 may be used. All nodes agree on this at any place in the log.
     pub fn has_second_level(&self) -> bool {
         self.level >= 2
+    }
+
+    /// The same for level 3.
+    pub fn has_third_level(&self) -> bool {
+        self.level >= 3
     }
 
     pub fn check_level(&self) -> Result<(), Unreadable> {
@@ -123,10 +124,6 @@ impl Settings {
 
     fn unheard<'a>(&'a self, members: &'a [Member]) -> impl Iterator<Item = NodeId> + 'a {
         members.iter().map(|member| member.id).filter(|&id| self.profile(id).is_none())
-    }
-
-    fn level_of_all(&self, members: &[Member]) -> u32 {
-        members.iter().map(|member| self.profile(member.id).map_or(0, |profile| profile.level)).min().unwrap_or(0)
     }
 }
 
@@ -200,22 +197,14 @@ impl Catalog {
     pub async fn keep_level_raised(self) {
         loop {
             tokio::time::sleep(REVIEW_INTERVAL).await;
-            if let Some(command) = self.due_raise() {
+            if let Some(command) = self.automatic_raise() {
                 // The next review tries again if this fails.
                 let _ = self.propose(Command::Settings(command)).await;
             }
         }
     }
 
-    fn due_raise(&self) -> Option<SettingsCommand> {
-        let (members, leads) = (self.members(), self.leader() == Some(self.id()));
-        self.read(|State { settings, .. }| {
-            let level = settings.level_of_all(&members);
-            (leads && level > settings.level()).then_some(SettingsCommand::RaiseLevel(level))
-        })
-    }
-
-    /// Keeps this node's profile in the catalog. The leader also raises the level once all members have reached it.
+    /// Keeps this node's profile in the catalog.
     pub async fn keep_introduced(self, mut profile: Profile, blobs: Blobs) {
         for review in (0..REVIEWS_PER_MEASUREMENT).cycle() {
             // Otherwise the status would name disks that fill together one by one, and for long after they have room.
@@ -229,7 +218,7 @@ impl Catalog {
             }
             let due = match self.read(|state| state.settings.profile(self.id()) == Some(&profile)) {
                 false => Some(SettingsCommand::Introduce(self.id(), profile.clone())),
-                true => self.due_raise(),
+                true => self.automatic_raise(),
             };
             if let Some(command) = due {
                 // The next review tries again if this fails.

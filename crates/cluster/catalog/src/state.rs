@@ -96,6 +96,11 @@ impl State {
         self.now
     }
 
+    /// No command of any release has been applied.
+    pub(crate) fn is_new(&self) -> bool {
+        !self.has_moved_on && self.released.is_none()
+    }
+
     /// Whether it has missed no more than a pulse or two.
     pub fn is_pulsing(&self, worker: &Worker) -> bool {
         let node = self.roster.nodes().get(&worker.node).filter(|node| node.incarnation == worker.incarnation);

@@ -40,6 +40,7 @@ impl Node {
     /// Waits for the catalog. The node works while the returned tasks run, and none of them ends unless by a panic.
     pub async fn start(platform: Platform, catalog: Catalog, config: &Config) -> Result<(Node, JoinSet<()>)> {
         catalog.ready().await;
+        catalog.await_first_level().await;
         let mut profile = profile(&catalog, config);
         // A node that waits may lead meanwhile, and the others then depend on it.
         tokio::select! {

@@ -5,7 +5,7 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use reqpath_catalog::{
-    Catalog, Command, ProposeError, Rejection, Reply, RetentionOrder, SettingsCommand, State as Cluster,
+    Catalog, Command, ProposeError, RaiseError, Rejection, Reply, RetentionOrder, SettingsCommand, State as Cluster,
 };
 use reqpath_consensus::NotOverridden;
 use reqpath_platform::NodeId;
@@ -44,6 +44,8 @@ pub enum Order {
     AbandonMissing,
     /// Asks whether the node would obey `AbandonMissing`.
     CheckOverride,
+    /// Raises the feature level to this release's.
+    FinishUpgrade,
     /// Goes on without the blobs that no member has.
     WriteOff,
     /// Sets the cluster's retention, whatever the nodes' files say.
@@ -112,6 +114,11 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
             let host = Name::existing(&host).ok_or((StatusCode::CONFLICT, Rejection::UnknownHost.to_string()))?;
             commit(catalog, Command::RetireHost(host)).await
         }
+        Order::FinishUpgrade => match catalog.raise_level().await {
+            Ok(()) => Ok(Outcome::Done),
+            Err(cause @ RaiseError::NotUpgraded(_)) => Err((StatusCode::CONFLICT, cause.to_string())),
+            Err(cause) => Err(unavailable(cause)),
+        },
         Order::WriteOff => {
             forget_departed_nodes(catalog).await.map_err(unavailable)?;
             commit(catalog, Command::WriteOff).await
