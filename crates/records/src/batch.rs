@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Span, TIME_NS_MAX};
+use crate::{Coverage, Name, Process, Span, TIME_NS_MAX};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Batch {
@@ -23,6 +23,9 @@ pub struct Batch {
     pub lossy: bool,
     /// The agent is stopping: nothing that began before the watermark will follow.
     pub last: bool,
+    /// `None` from an agent or a file that declares none.
+    pub coverage: Option<Coverage>,
+    pub processes: Vec<Process>,
 }
 
 impl Batch {
@@ -32,8 +35,19 @@ impl Batch {
     }
 
     pub fn empty(host: Name, watermark_ns: i64) -> Self {
-        let (spans, open, addresses) = Default::default();
-        Batch { host, watermark_ns, spans, open, addresses, anchor: None, lossy: false, last: false }
+        let (spans, open, addresses, coverage, processes) = Default::default();
+        Batch {
+            host,
+            watermark_ns,
+            spans,
+            open,
+            addresses,
+            anchor: None,
+            lossy: false,
+            last: false,
+            coverage,
+            processes,
+        }
     }
 
     /// An agent's first word, which makes its addresses known. It says nothing of time, so it may pass a backlog.

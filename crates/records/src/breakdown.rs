@@ -1,5 +1,7 @@
 //! How a call's connection failed it before any answer came.
 
+use crate::Outcome;
+
 /// It travels in a span's `status`, above the codes of every protocol. A caller that gives up leaves the status 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u16)]
@@ -21,6 +23,15 @@ impl Breakdown {
 
     pub const fn status(self) -> u16 {
         self as u16
+    }
+
+    pub fn outcome(self) -> Outcome {
+        match self {
+            Self::Refused => Outcome::Refused,
+            Self::TimedOut => Outcome::Unreachable,
+            Self::Reset => Outcome::Reset,
+            Self::Closed => Outcome::Closed,
+        }
     }
 
     pub fn word(self) -> &'static str {

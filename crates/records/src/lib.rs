@@ -3,6 +3,8 @@
 mod batch;
 mod breakdown;
 mod codec;
+mod coverage;
+mod facts;
 pub mod files;
 mod fragment;
 mod in_order;
@@ -19,14 +21,17 @@ mod text;
 mod trace;
 mod trace_line;
 mod view;
+mod vocabulary;
 
 pub use batch::{Batch, ClockAnchor};
 pub use breakdown::Breakdown;
 pub use codec::wire;
 pub use codec::{
-    BATCH_ADDRESSES_MAX, BATCH_BYTES_MAX, BATCH_SPANS_MAX, DecodeError, NAME_TABLE_BYTES_MAX, REPORT_ITEMS_MAX,
-    SHIPMENT_BATCHES_MAX, TIME_NS_MAX,
+    BATCH_ADDRESSES_MAX, BATCH_BYTES_MAX, BATCH_LOSSES_MAX, BATCH_PROCESSES_MAX, BATCH_SPANS_MAX, DecodeError,
+    NAME_TABLE_BYTES_MAX, PROCESS_LABELS_MAX, REPORT_ITEMS_MAX, SHIPMENT_BATCHES_MAX, TIME_NS_MAX,
 };
+pub use coverage::{Coverage, Loss, Process};
+pub use facts::{Facts, Fingerprint, Form, Ids};
 pub use fragment::{Call, FormerClock, Fragment, HostProgress, Inference, Linked, Parentless, RunnerUp};
 pub use lull::Lull;
 pub use name::{Instance, NAME_BYTES_MAX, Name};
@@ -39,6 +44,7 @@ pub use stuck::Stuck;
 pub use trace::{Cause, FirstFailure, PlacedSpan, Reason, Trace, TraceId};
 pub use trace_line::TraceLine;
 pub use view::{KnownHost, SEATS, SECTORS, Seat, Seats, View};
+pub use vocabulary::{Exchange, Outcome, Protocol, Rule};
 
 pub const MILLISECOND_NS: i64 = 1_000_000;
 pub const SECOND_NS: i64 = 1_000_000_000;

@@ -4,7 +4,7 @@ pub(crate) mod parse;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Endpoint, Instance, Kind, Name, Span, SpanId, TIME_NS_MAX};
+use crate::{Batch, Endpoint, Facts, Instance, Kind, Name, Span, SpanId, TIME_NS_MAX};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "Line", into = "Line")]
@@ -72,6 +72,8 @@ struct Line {
     end_thread: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     shares: Option<SpanId>,
+    #[serde(flatten)]
+    facts: Facts,
     #[serde(skip_serializing_if = "Option::is_none")]
     shipped_ns: Option<i64>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -109,6 +111,7 @@ impl TryFrom<Line> for Record {
             thread: thread(line.thread),
             end_thread: thread(line.end_thread),
             shares: line.shares,
+            facts: line.facts,
         };
         Ok(Record { span, shipped_ns: line.shipped_ns, lossy_ns: line.lossy_ns })
     }
@@ -137,6 +140,7 @@ impl From<Record> for Line {
             thread: known(span.thread),
             end_thread: known(span.end_thread),
             shares: span.shares,
+            facts: span.facts,
             shipped_ns,
             lossy_ns,
         }

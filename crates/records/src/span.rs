@@ -1,5 +1,7 @@
 //! One side of one call, as the agent on that host saw it.
 
+mod positional;
+
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
@@ -7,9 +9,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::json::whole_number;
 use crate::text::{Text, parse_hex, serialize_as_text, with_hex};
-use crate::{Breakdown, Instance, Name};
+use crate::{Breakdown, Exchange, Facts, Instance, Name, Outcome, Protocol};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "positional::Positional", try_from = "positional::Positional")]
 pub struct Span {
     pub id: SpanId,
     /// Its place among all the spans that the cluster took from its host; zero elsewhere.
@@ -38,11 +41,69 @@ pub struct Span {
     pub end_thread: u32,
     /// On a call: the request, or the earlier call whose reply, held a rare value that this call holds too.
     /// It is evidence for the matcher alone, so it travels in batches and call records, and is not stored with traces.
-    #[serde(skip)]
     pub shares: Option<SpanId>,
+    pub facts: Facts,
 }
 
 impl Span {
+    /// An open span of which nothing else is known, to be completed with `..`.
+    pub fn new(id: SpanId, instance: Instance, kind: Kind, method: Name, start_ns: i64) -> Span {
+        let nowhere = Endpoint::new(Ipv4Addr::UNSPECIFIED.into(), 0);
+        Span {
+            id,
+            ordinal: 0,
+            instance,
+            kind,
+            method,
+            start_ns,
+            end_ns: None,
+            local: nowhere,
+            peer: nowhere,
+            seq: 0,
+            status: 0,
+            error: None,
+            opaque: false,
+            req_bytes: 0,
+            resp_bytes: 0,
+            thread: 0,
+            end_thread: 0,
+            shares: None,
+            facts: Facts::default(),
+        }
+    }
+
+    /// As it was before its response.
+    pub fn reopened(self) -> Span {
+        let facts = Facts { outcome: None, end_lag_us: None, ..self.facts };
+        Span { end_ns: None, status: 0, error: None, resp_bytes: 0, end_thread: 0, facts, ..self }
+    }
+
+    /// A record that does not state it has one of three reserved names, or is a call.
+    #[inline]
+    pub fn exchange(&self) -> Exchange {
+        self.facts.exchange.unwrap_or_else(|| match self.method.as_str() {
+            "connect" => Exchange::Connect,
+            "handshake" if self.opaque => Exchange::Handshake,
+            "unreadable" if self.opaque => Exchange::Unread,
+            _ => Exchange::Call,
+        })
+    }
+
+    /// `None` if it was not seen. In a record that states neither it nor its protocol, a status is HTTP's or gRPC's.
+    pub fn outcome(&self) -> Option<Outcome> {
+        let is_web = matches!(self.facts.protocol, None | Some(Protocol::Http1 | Protocol::Http2 | Protocol::Grpc));
+        self.facts.outcome.or_else(|| Breakdown::of(self.status).map(Breakdown::outcome)).or_else(|| {
+            Some(match (if is_web { self.status } else { 0 }, self.error?) {
+                (8 | 429, _) => Outcome::Throttled,
+                (1 | 4 | 408 | 499 | 504, true) => Outcome::GaveUp,
+                (3 | 5..=11 | 16 | 400..500, _) => Outcome::Rejected,
+                (_, false) => Outcome::Ok,
+                (_, true) if self.lacks_answer() => Outcome::GaveUp,
+                (_, true) => Outcome::Error,
+            })
+        })
+    }
+
     /// The end, or the start if there is no end or a clock step put it earlier.
     #[inline]
     pub fn last_ns(&self) -> i64 {
@@ -57,7 +118,7 @@ impl Span {
     /// Whether it is no call, but an agent's sign that a connection is in use whose calls it cannot read, or that one failed
     /// before any call. Neither has another side.
     pub fn is_blind_mark(&self) -> bool {
-        self.opaque && matches!(self.method.as_str(), "unreadable" | "handshake")
+        matches!(self.exchange(), Exchange::Unread | Exchange::Handshake)
     }
 
     /// Whether it is a call whose caller gave up or lost the connection.

@@ -6,8 +6,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cause, Endpoint, FirstFailure, Inference, Instance, Kind, Name, PlacedSpan, Reason, RunnerUp, Span, SpanId, Trace,
-    TraceId,
+    Cause, Endpoint, Facts, FirstFailure, Inference, Instance, Kind, Name, PlacedSpan, Reason, RunnerUp, Span, SpanId,
+    Trace, TraceId,
 };
 
 /// Made with `TraceLine::from(&trace)`, and read back with `Trace::try_from(line)`.
@@ -93,6 +93,8 @@ struct SpanLine {
     end_thread: u32,
     #[serde(default, skip_serializing_if = "is_default")]
     ordinal: u64,
+    #[serde(flatten)]
+    facts: Facts,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -208,6 +210,7 @@ impl SpanLine {
             thread: span.thread,
             end_thread: span.end_thread,
             ordinal: span.ordinal,
+            facts: span.facts,
         }
     }
 
@@ -231,6 +234,7 @@ impl SpanLine {
             thread: self.thread,
             end_thread: self.end_thread,
             shares: None,
+            facts: self.facts,
         };
         PlacedSpan {
             span,
@@ -259,7 +263,8 @@ mod tests {
         r#""runners_up":[{"parent":"0000000000000009","confidence":0.25}],"host":"h1","service":"cart","#,
         r#""instance":"cart-1","kind":"client","method":"SELECT","start_ns":2,"end_ns":7,"raw_start_ns":12,"#,
         r#""raw_end_ns":17,"local":"10.0.0.1:6000","peer":"10.0.0.9:5432","seq":8,"status":4,"error":true,"#,
-        r#""unobserved_beyond":true,"opaque":true,"req_bytes":1,"resp_bytes":2,"thread":3,"end_thread":4,"ordinal":5}]}"#
+        r#""unobserved_beyond":true,"opaque":true,"req_bytes":1,"resp_bytes":2,"thread":3,"end_thread":4,"ordinal":5,"#,
+        r#""protocol":"postgresql","real_peer":"10.0.0.8:5432","start_lag_us":-3,"ids":["0000000000ab"]}]}"#
     );
 
     pub fn read(text: &str) -> Result<Trace, String> {

@@ -22,7 +22,44 @@ fn endpoint() -> impl Strategy<Value = Endpoint> {
 }
 
 prop_compose! {
+    fn facts()(
+        [protocol, outcome, exchange, rule] in any::<[Option<u8>; 4]>().prop_map(|codes| codes.map(|it| Some(it? % 16))),
+        (real_peer, statement) in (option::of(endpoint()), option::of(name())),
+        [observed, join_key, message_key] in any::<[Option<u64>; 3]>(),
+        (start_lag_us, end_lag_us) in any::<(Option<i32>, Option<i32>)>(),
+        ids in vec(any::<u64>().prop_map(Fingerprint::of), 0..=Ids::MAX),
+    ) -> Facts {
+        Facts {
+            protocol: protocol.map(Into::into), outcome: outcome.map(Into::into), exchange: exchange.map(Into::into),
+            real_peer, statement, observed: observed.map(SpanId), observed_by: rule.map(Into::into),
+            start_lag_us, end_lag_us, ids: ids.try_into().unwrap(),
+            join_key: join_key.map(Fingerprint::of), message_key: message_key.map(Fingerprint::of),
+        }
+    }
+}
+
+fn instance() -> impl Strategy<Value = Instance> {
+    (name(), name()).prop_map(|(service, name)| Instance::new("h1".into(), service, name))
+}
+
+prop_compose! {
+    fn coverage()(
+        (boot, run, began_ns, from_ns) in (any::<u64>(), any::<u64>(), time(), time()),
+        losses in vec((time(), time(), option::of(instance()), option::of((endpoint(), endpoint()))), 0..3),
+    ) -> Coverage {
+        let loss = |(from_ns, until_ns, instance, connection)| Loss { from_ns, until_ns, instance, connection };
+        Coverage { boot, run, began_ns, from_ns, losses: losses.into_iter().map(loss).collect() }
+    }
+}
+
+fn process() -> impl Strategy<Value = Process> {
+    let pairs = || vec((name(), name()), 0..3);
+    (instance(), pairs(), pairs()).prop_map(|(instance, labels, evidence)| Process { instance, labels, evidence })
+}
+
+prop_compose! {
     fn span()(
+        facts in option::weighted(0.2, facts()).prop_map(Option::unwrap_or_default),
         (id, id_shift) in (any::<u64>(), 0..64u32),
         (service, method) in (name(), name()),
         (start_ns, end_ns) in (time(), option::of(time())),
@@ -35,7 +72,7 @@ prop_compose! {
             id: SpanId(!(id >> id_shift)), ordinal: 0, instance: Instance::new("h1".into(), service, service),
             kind: if client { Kind::Client } else { Kind::Server },
             method, start_ns, end_ns, local, peer, seq, status, error, opaque,
-            req_bytes, resp_bytes, thread, end_thread,
+            req_bytes, resp_bytes, thread, end_thread, facts,
             shares: extras[0].map(|other| SpanId(u64::from(other) << (other % 33))),
         }
     }
@@ -48,9 +85,10 @@ prop_compose! {
         addresses in vec(endpoint().prop_map(Endpoint::ip), 0..3),
         anchor in option::of((time(), time())),
         (lossy, last) in any::<(bool, bool)>(),
+        (coverage, processes) in (option::of(coverage()), vec(process(), 0..2)),
     ) -> Batch {
         let anchor = anchor.map(|(offset_ns, uncertainty_ns)| ClockAnchor { offset_ns, uncertainty_ns });
-        Batch { host: "h1".into(), watermark_ns, spans, open, addresses, anchor, lossy, last }
+        Batch { host: "h1".into(), watermark_ns, spans, open, addresses, anchor, lossy, last, coverage, processes }
     }
 }
 
@@ -102,6 +140,24 @@ proptest! {
         let bytes = batch.encode();
         prop_assert_eq!(Batch::decode(&bytes), Ok(batch));
         prop_assert!(Batch::decode(&bytes[..cut.index(bytes.len())]).is_err());
+    }
+
+    #[test]
+    fn sections_of_a_later_release_are_skipped(batch in batch(), coverage in coverage()) {
+        let batch = Batch { coverage: Some(coverage), ..batch };
+        let mut later = wire::Writer(batch.encode().into());
+        later.0.pop();
+        [9, 70, 500].into_iter().for_each(|tag| later.section(tag, |out| out.text("news")));
+        later.end_sections();
+        prop_assert!(!Batch::has_sections(&batch.clone().without_sections().encode()));
+        prop_assert_eq!(Batch::decode(&later.0), Ok(batch));
+    }
+
+    #[test]
+    fn a_span_keeps_its_facts_in_a_call_record_and_in_a_checkpoint(span in span(), facts in facts()) {
+        let span = Span { facts, shares: None, ..span };
+        prop_assert_eq!(serde_json::from_str::<Record>(&serde_json::to_string(&Record::of(span))?)?.span, span);
+        prop_assert_eq!(postcard::from_bytes::<Span>(&postcard::to_stdvec(&span)?)?, span);
     }
 
     #[test]

@@ -70,6 +70,15 @@ fn split_off_earlier_half(batch: &mut Batch, floor_ns: i64) -> Batch {
     let spans = batch.spans.drain(..batch.spans.len() / 2).collect();
     let watermark_ns = batch.spans[0].last_ns().max(floor_ns).min(batch.watermark_ns);
     let begun = batch.spans.iter().chain(&batch.open).filter(|span| span.start_ns < watermark_ns);
-    let open = begun.map(|&span| Span { end_ns: None, status: 0, error: None, resp_bytes: 0, end_thread: 0, ..span });
-    Batch { watermark_ns, spans, open: open.collect(), addresses: batch.addresses.clone(), last: false, ..*batch }
+    let open = begun.map(|&span| span.reopened());
+    Batch {
+        watermark_ns,
+        spans,
+        open: open.collect(),
+        addresses: batch.addresses.clone(),
+        last: false,
+        coverage: batch.coverage.clone(),
+        processes: batch.processes.clone(),
+        ..*batch
+    }
 }

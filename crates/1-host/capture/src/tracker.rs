@@ -507,6 +507,7 @@ fn spans_of(call: &Call, connection: &Connection, owners: Owners, first_id: u64)
         thread: sender(kind, Kind::Client, call.asking_thread),
         end_thread: sender(kind, Kind::Server, call.answering_thread),
         shares: call.shares.filter(|_| kind == Kind::Client).map(|shared| id(shared.number, shared.kind)),
+        facts: Default::default(),
     };
     let of_client = owners.client.filter(|_| call.for_client).map(|instance| span(instance, Kind::Client, client));
     let of_server =

@@ -24,5 +24,6 @@ pub fn span(kind: Kind, start_ns: i64, end_ns: i64) -> Span {
         thread: 0,
         end_thread: 0,
         shares: None,
+        facts: Default::default(),
     }
 }

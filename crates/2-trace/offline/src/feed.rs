@@ -116,13 +116,13 @@ impl<'a> Feed<'a> {
         self.spans_cut += spans.len() as u64;
         let open = self.begun.iter().map(|record| record.span);
         let open =
-            open.filter(|span| span.end_ns.is_none() || span.last_ns() >= watermark_ns).map(while_open).collect();
+            open.filter(|span| span.end_ns.is_none() || span.last_ns() >= watermark_ns).map(Span::reopened).collect();
         let addresses = self.host.addresses_during(Period { from_ns, until_ns: watermark_ns });
         let anchor = Some(self.host.anchor());
         self.losses = &self.losses[self.losses.iter().take_while(|loss| loss.until_ns <= from_ns).count()..];
         let has_lost = self.losses.first().is_some_and(|loss| loss.from_ns < watermark_ns);
         let lossy = std::mem::take(&mut self.has_jumped) || has_lost;
-        Ok(Batch { host: self.host.name, watermark_ns, spans, open, addresses, anchor, lossy, last })
+        Ok(Batch { spans, open, addresses, anchor, lossy, last, ..Batch::empty(self.host.name, watermark_ns) })
     }
 
     /// In order of end. Records are large, so only references to them are sorted.
@@ -191,9 +191,4 @@ impl<'a> Feed<'a> {
             .chain(jump_ns)
             .min()
     }
-}
-
-/// An agent knows nothing of a span's outcome until it ends.
-fn while_open(span: Span) -> Span {
-    Span { end_ns: None, status: 0, error: None, resp_bytes: 0, end_thread: 0, ..span }
 }

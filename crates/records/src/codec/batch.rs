@@ -1,4 +1,4 @@
-//! A batch as bytes: a header, then one row per span.
+//! A batch as bytes: a header, one row per span, and [tagged sections](super::sections).
 //!
 //! Most of a span repeats, so a row refers to a *shape* (instance, method, outcome and the like) and to a peer's
 //! address. Each is spelled out where it first occurs, and is a small index from then on. What remains is close to
@@ -12,12 +12,14 @@ use rustc_hash::FxHashMap;
 
 use super::allowance::Allowance;
 use super::wire::{Reader, Writer, low_bytes_mask};
-use super::{DecodeError, check_limit};
-use crate::{Batch, ClockAnchor, Endpoint, Instance, Kind, Name, Span, SpanId};
+use super::{DecodeError, check_limit, sections};
+use crate::{Batch, ClockAnchor, Endpoint, Facts, Instance, Kind, Name, Span, SpanId};
 
 const VERSION: u8 = 1;
 /// Adds [`Span::shares`]. A batch with none is written in the first version.
 const VERSION_WITH_SHARES: u8 = 2;
+/// Adds sections, likewise only if there are any.
+const VERSION_WITH_SECTIONS: u8 = 3;
 
 /// Applies to `spans` and to `open`, each.
 pub const BATCH_SPANS_MAX: usize = 65_536;
@@ -35,7 +37,12 @@ impl Batch {
     pub fn encode(&self) -> Bytes {
         let rows = || self.spans.iter().chain(&self.open);
         let mut out = Writer(Vec::with_capacity(256 + ROW_BYTES_TYPICAL * (self.spans.len() + self.open.len())));
-        out.0.push(if rows().any(|span| span.shares.is_some()) { VERSION_WITH_SHARES } else { VERSION });
+        let has_sections = sections::are_needed(self);
+        out.0.push(match has_sections {
+            true => VERSION_WITH_SECTIONS,
+            false if rows().any(|span| span.shares.is_some()) => VERSION_WITH_SHARES,
+            false => VERSION,
+        });
         out.text(self.host.as_str());
         out.signed(self.watermark_ns);
         out.flags([self.lossy, self.last, self.anchor.is_some()]);
@@ -57,7 +64,21 @@ impl Batch {
             out.number(spans.len() as u64);
             spans.iter().for_each(|span| encoder.row(span, &mut out));
         }
+        if has_sections {
+            sections::write(self, &mut out);
+        }
         out.0.into()
+    }
+
+    /// Whether an encoded batch needs a cluster that reads sections.
+    pub fn has_sections(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&VERSION_WITH_SECTIONS)
+    }
+
+    /// As much of it as a cluster can take that does not read sections.
+    pub fn without_sections(mut self) -> Batch {
+        self.spans.iter_mut().chain(&mut self.open).for_each(|span| span.facts = Facts::default());
+        Batch { coverage: None, processes: Vec::new(), ..self }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Batch, DecodeError> {
@@ -82,7 +103,7 @@ impl Batch {
     ) -> Result<(Batch, usize), DecodeError> {
         check_limit(bytes.len() as u64, BATCH_BYTES_MAX, "bytes in a batch")?;
         let mut input = Reader(bytes);
-        input.version(if bytes.first() == Some(&VERSION_WITH_SHARES) { VERSION_WITH_SHARES } else { VERSION })?;
+        input.version(bytes.first().map_or(VERSION, |&found| found.clamp(VERSION, VERSION_WITH_SECTIONS)))?;
         let host = for_host.name(input.text()?)?;
         let watermark_ns = checked_time(input.signed()?)?;
         let [lossy, last, anchored] = input.flags()?;
@@ -97,9 +118,13 @@ impl Batch {
         let (shapes, peers) = Default::default();
         let mut decoder = RowDecoder { id_bytes, id_high, previous_start_ns: watermark_ns, names, shapes, peers };
         let (spans, count) = decoder.rows(&mut input, kept_max)?;
-        let (open, _) = decoder.rows(&mut input, kept_max)?;
+        let (open, open_count) = decoder.rows(&mut input, kept_max)?;
+        let mut batch = Batch { spans, open, addresses, anchor, lossy, last, ..Batch::empty(host, watermark_ns) };
+        if Self::has_sections(bytes) {
+            sections::read(&mut batch, [count, open_count], of_host(host), &mut input)?;
+        }
         input.finish()?;
-        Ok((Batch { host, watermark_ns, spans, open, addresses, anchor, lossy, last }, count))
+        Ok((batch, count))
     }
 }
 
@@ -139,7 +164,7 @@ struct RowEncoder {
 
 /// Writes the key's index, and says whether the key is new, so that its definition must follow.
 #[inline]
-fn write_index<Key: Hash + Eq>(table: &mut FxHashMap<Key, u64>, key: Key, out: &mut Writer) -> bool {
+pub(super) fn write_index<Key: Hash + Eq>(table: &mut FxHashMap<Key, u64>, key: Key, out: &mut Writer) -> bool {
     let next = table.len() as u64;
     let index = *table.entry(key).or_insert(next);
     out.number(index);
@@ -221,7 +246,7 @@ struct RowDecoder {
 }
 
 #[inline(always)]
-fn read_indexed<'table, 'input, T>(
+pub(super) fn read_indexed<'table, 'input, T>(
     table: &'table mut Vec<T>,
     input: &mut Reader<'input>,
     define: impl FnOnce(&mut Reader<'input>) -> Result<T, DecodeError>,
@@ -289,6 +314,7 @@ impl RowDecoder {
             thread,
             end_thread: thread ^ change,
             shares,
+            facts: Facts::default(),
         })
     }
 }

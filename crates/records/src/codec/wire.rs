@@ -6,7 +6,7 @@
 use std::net::Ipv6Addr;
 
 use super::{DecodeError, check_limit};
-use crate::NAME_BYTES_MAX;
+use crate::{Endpoint, NAME_BYTES_MAX, Name};
 
 #[derive(Default)]
 pub struct Writer(pub Vec<u8>);
@@ -51,6 +51,35 @@ impl Writer {
         let octets = if Ipv6Addr::from(octets).to_ipv4_mapped().is_some() { &octets[12..] } else { &octets[..] };
         self.0.push(octets.len() as u8);
         self.0.extend_from_slice(octets);
+    }
+
+    pub fn name(&mut self, name: Name) {
+        self.text(name.as_str());
+    }
+
+    pub fn endpoint(&mut self, endpoint: Endpoint) {
+        self.address(endpoint.octets);
+        self.fixed(endpoint.port.into(), 2);
+    }
+
+    pub fn list<T>(&mut self, items: &[T], mut write: impl FnMut(&T, &mut Self)) {
+        self.number(items.len() as u64);
+        items.iter().for_each(|item| write(item, self));
+    }
+
+    /// A length, a tag and what `write` writes, so that a reader can skip it. An empty section is left out.
+    pub fn section(&mut self, tag: usize, write: impl FnOnce(&mut Self)) {
+        let start = self.0.len();
+        write(self);
+        if let length @ 1.. = self.0.len() - start {
+            self.number(length as u64);
+            self.number(tag as u64);
+            self.0[start..].rotate_left(length);
+        }
+    }
+
+    pub fn end_sections(&mut self) {
+        self.number(0);
     }
 }
 
@@ -132,6 +161,16 @@ impl<'a> Reader<'a> {
         let mut octets = std::net::Ipv4Addr::UNSPECIFIED.to_ipv6_mapped().octets();
         octets[16 - length..].copy_from_slice(self.take(length)?);
         Ok(octets)
+    }
+
+    pub fn endpoint(&mut self) -> Result<Endpoint, DecodeError> {
+        Ok(Endpoint { octets: self.address()?, port: self.fixed(2)? as u16 })
+    }
+
+    /// The next section with its tag, or `None` at their end.
+    pub fn section(&mut self) -> Result<Option<(usize, Reader<'a>)>, DecodeError> {
+        let length @ 1.. = self.narrow::<usize>()? else { return Ok(None) };
+        Ok(Some((self.narrow()?, Reader(self.take(length)?))))
     }
 
     pub fn version(&mut self, known: u8) -> Result<(), DecodeError> {

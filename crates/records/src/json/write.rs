@@ -1,7 +1,7 @@
 //! Writes structs, lists and their plain values, without searching each field's name for what needs escaping.
 
 use serde::Serialize;
-use serde::ser::{Impossible, SerializeSeq, SerializeStruct, Serializer};
+use serde::ser::{Impossible, SerializeMap, SerializeSeq, SerializeStruct, Serializer};
 
 use super::{Unusual, plain_length};
 
@@ -54,7 +54,7 @@ impl Serializer for Writer<'_> {
     type SerializeTuple = Never;
     type SerializeTupleStruct = Never;
     type SerializeTupleVariant = Never;
-    type SerializeMap = Never;
+    type SerializeMap = Self;
     type SerializeStructVariant = Never;
 
     integers! {
@@ -72,7 +72,6 @@ impl Serializer for Writer<'_> {
         serialize_tuple(usize) -> Never;
         serialize_tuple_struct(&'static str, usize) -> Never;
         serialize_tuple_variant(&'static str, u32, &'static str, usize) -> Never;
-        serialize_map(Option<usize>) -> Never;
         serialize_struct_variant(&'static str, u32, &'static str, usize) -> Never;
     }
 
@@ -121,6 +120,11 @@ impl Serializer for Writer<'_> {
     }
 
     #[inline]
+    fn serialize_map(self, _: Option<usize>) -> Result<Self> {
+        self.serialize_struct("", 0)
+    }
+
+    #[inline]
     fn serialize_struct(self, _: &'static str, _: usize) -> Result<Self> {
         self.0.push(b'{');
         Ok(self)
@@ -139,6 +143,28 @@ impl SerializeSeq for Writer<'_> {
 
     fn end(self) -> Result {
         self.close("]")
+    }
+}
+
+/// A struct with a flattened field is written as a map.
+impl SerializeMap for Writer<'_> {
+    type Ok = ();
+    type Error = Unusual;
+
+    #[inline(always)]
+    fn serialize_key<T: ?Sized + Serialize>(&mut self, key: &T) -> Result {
+        let start = self.0.len();
+        key.serialize(Writer(self.0))?;
+        if self.0[start] == b'"' { Writer(self.0).put(":") } else { Err(Unusual) }
+    }
+
+    #[inline(always)]
+    fn serialize_value<T: ?Sized + Serialize>(&mut self, value: &T) -> Result {
+        self.serialize_element(value)
+    }
+
+    fn end(self) -> Result {
+        self.close("}")
     }
 }
 

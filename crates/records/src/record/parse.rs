@@ -148,7 +148,7 @@ impl Line {
         Line {
             id: SpanId(0), host, service, instance, kind: Kind::Server, method, start_ns, end_ns, local: nowhere,
             peer: nowhere, seq, status, error, opaque, req_bytes, resp_bytes, thread, end_thread, shares, shipped_ns,
-            lossy_ns: None,
+            facts: Default::default(), lossy_ns: None,
         }
     }
 }

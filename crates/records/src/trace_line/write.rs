@@ -208,6 +208,13 @@ impl Out {
         self.unless_zero(r#","thread":"#, span.thread);
         self.unless_zero(r#","end_thread":"#, span.end_thread);
         self.unless_zero(r#","ordinal":"#, span.ordinal);
+        if !span.facts.is_empty() {
+            // They are written as an object, whose fields join the span's.
+            let brace = self.0.len();
+            json::append(&span.facts, &mut self.0);
+            self.0[brace] = b',';
+            self.0.pop();
+        }
         self.put("},");
     }
 }

@@ -100,6 +100,7 @@ impl Batches {
             thread: 0,
             end_thread: 0,
             shares: None,
+            facts: Default::default(),
         }
     }
 

@@ -101,6 +101,7 @@ impl Cell {
             thread,
             end_thread: thread,
             shares,
+            facts: Default::default(),
         };
         layout.machines[process.machine].agent.begin(span, self.now_ns, &mut self.rng)
     }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rand::SeedableRng;
-use reqpath_records::{Batch, Endpoint, Instance, Kind, Name, Record, Span, SpanId};
+use reqpath_records::{Batch, Endpoint, Facts, Instance, Kind, Name, Record, Span, SpanId};
 
 use crate::agent::{self, Agent};
 use crate::journey::Journey;
@@ -292,6 +292,7 @@ impl Fleet {
             peer,
             seq: span.seq.wrapping_add(salt as u32),
             shares: span.shares.map(|id| self.id(id, cell)),
+            facts: Facts { observed: span.facts.observed.map(|id| self.id(id, cell)), ..span.facts },
             ..*span
         }
     }

@@ -40,6 +40,7 @@ pub fn span(id: u64) -> Span {
         thread: 0,
         end_thread: 0,
         shares: None,
+        facts: Default::default(),
     }
 }
 

@@ -138,6 +138,7 @@ pub(super) fn read_core(input: &mut Reader, glossary: &Glossary, twin: Option<&S
         thread: 0,
         end_thread: 0,
         shares: None,
+        facts: Default::default(),
     };
     Ok((span, base))
 }
@@ -153,8 +154,9 @@ pub(super) fn begin_at(span: &mut Span, start_ns: i64) {
 pub(crate) fn write_details(span: &Span, inference: Option<&Inference>, previous: &mut Base, out: &mut Writer) {
     let (has_sizes, has_threads) = (span.req_bytes | span.resp_bytes != 0, span.thread | span.end_thread != 0);
     let runners_up = inference.map(|inference| &inference.runners_up).filter(|runners_up| !runners_up.is_empty());
+    let has_facts = !span.facts.is_empty();
     // The last flag is for a later build: it says that a length and that many extra bytes end the details.
-    out.flags([has_sizes, has_threads, inference.is_some(), runners_up.is_some(), false]);
+    out.flags([has_sizes, has_threads, inference.is_some(), runners_up.is_some(), has_facts, false]);
     write_change(id_less_ordinal(span), &mut previous.id_less_ordinal, out);
     write_change(span.start_ns, &mut previous.start_ns, out);
     write_change(span.ordinal as i64, &mut previous.ordinal, out);
@@ -165,6 +167,9 @@ pub(crate) fn write_details(span: &Span, inference: Option<&Inference>, previous
     if has_threads {
         out.number(span.thread.into());
         out.number((span.thread ^ span.end_thread).into());
+    }
+    if has_facts {
+        span.write_facts(out);
     }
     if let Some(inference) = inference {
         write_confidence(inference.confidence, out);
@@ -198,7 +203,7 @@ fn read_runners_up(mut input: Reader<'_>, id: SpanId) -> Result<(Box<[RunnerUp]>
 
 #[inline(always)]
 pub(super) fn read_details(input: &mut Reader, previous: &mut Base, span: &mut Span) -> Result<Option<Inference>> {
-    let [has_sizes, has_threads, is_inferred, has_runners_up, has_extra] = input.flags()?;
+    let [has_sizes, has_threads, is_inferred, has_runners_up, has_facts, has_extra] = input.flags()?;
     let id_less_ordinal = read_change(&mut previous.id_less_ordinal, input)?;
     begin_at(span, read_change(&mut previous.start_ns, input)?);
     span.ordinal = read_change(&mut previous.ordinal, input)? as u64;
@@ -209,6 +214,9 @@ pub(super) fn read_details(input: &mut Reader, previous: &mut Base, span: &mut S
     if has_threads {
         span.thread = input.narrow()?;
         span.end_thread = span.thread ^ input.narrow::<u32>()?;
+    }
+    if has_facts {
+        span.read_facts(input)?;
     }
     let confidence = if is_inferred { Some(read_confidence(input)?) } else { None };
     let mut runners_up = Box::default();

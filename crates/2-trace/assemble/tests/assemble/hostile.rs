@@ -54,6 +54,7 @@ impl Generator {
             req_bytes: self.random.random_range(0..2),
             end_thread: self.random.random_range(0..2),
             shares: None,
+            facts: Default::default(),
             ..span
         }
     }

@@ -86,7 +86,7 @@ impl Oracle {
         let lulls = self.lulls.entry(batch.host).or_default();
         Lull::follow(lulls, std::slice::from_ref(&batch));
         let lulls = lulls.clone();
-        let Batch { host, watermark_ns, spans, open, addresses, anchor, lossy, last } = batch;
+        let Batch { host, watermark_ns, spans, open, addresses, anchor, lossy, last, .. } = batch;
         let waiting = self.waiting.entry(host).or_default();
         let mut fragments = Vec::new();
         for &span in spans.iter().filter(|span| span.kind == Kind::Client) {

@@ -42,6 +42,7 @@ pub fn call(number: u32, caller: u8, callee: u8, from_ms: i64, until_ms: i64) ->
         thread: 0,
         end_thread: 0,
         shares: None,
+        facts: Default::default(),
     })
 }
 

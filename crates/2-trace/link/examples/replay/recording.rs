@@ -122,7 +122,7 @@ impl Host {
         let mut batches: Vec<Batch> =
             (1..=count).map(|end| Batch::empty(self.name, from_ns + end * batch_ns)).collect();
         for span in &self.spans {
-            let open = Span { end_ns: None, status: 0, error: None, resp_bytes: 0, end_thread: 0, ..*span };
+            let open = span.reopened();
             batches[place(span.start_ns)..place(closes_ns(span))].iter_mut().for_each(|batch| batch.open.push(open));
             batches[place(closes_ns(span))].spans.push(*span);
         }

@@ -66,6 +66,7 @@ impl Process {
             thread: 0,
             end_thread: 0,
             shares: None,
+            facts: Default::default(),
         });
         self.spans.len() - 1
     }

@@ -62,6 +62,7 @@ impl Scene {
                 thread: 0,
                 end_thread: 0,
                 shares: None,
+                facts: Default::default(),
             };
             self.records.extend((host < 100).then_some(Record::of(span)));
         }

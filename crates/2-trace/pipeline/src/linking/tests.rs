@@ -33,6 +33,7 @@ pub(crate) fn call(ordinal: u64) -> Span {
         thread: 0,
         end_thread: 0,
         shares: None,
+        facts: Default::default(),
     }
 }
 

@@ -163,6 +163,7 @@ fn one_call(random: u64, assembler: u16, now_ns: i64) -> Trace {
             thread: 0,
             end_thread: 0,
             shares: None,
+            facts: Default::default(),
         };
         PlacedSpan { span, parent, start_ns, end_ns, inference: None, unobserved_beyond: false }
     };

@@ -87,6 +87,11 @@ impl<'a> BitReader<'a> {
         BitReader { bytes, position }
     }
 
+    /// What follows the padding to a whole byte.
+    pub fn rest(&self) -> &'a [u8] {
+        self.bytes.get(self.position.div_ceil(8)..).unwrap_or_default()
+    }
+
     /// Only the lowest [`STEP_BITS`] are sure to be filled.
     #[inline(always)]
     fn peek(&self) -> u64 {

@@ -197,7 +197,12 @@ pub(crate) struct Unpacker<'a> {
     reader: BitReader<'a>,
 }
 
-impl Unpacker<'_> {
+impl<'a> Unpacker<'a> {
+    /// What follows the run that was read.
+    pub fn rest(&self) -> &'a [u8] {
+        self.reader.rest()
+    }
+
     #[inline(always)]
     pub fn get(&mut self, context: u32) -> i64 {
         let code = self.codes.get(context as usize).copied().unwrap_or_default();

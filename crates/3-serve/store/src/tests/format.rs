@@ -1,5 +1,5 @@
 use rand::Rng;
-use reqpath_records::Kind;
+use reqpath_records::{Fingerprint, Kind, Protocol};
 
 use super::*;
 use crate::format::packing::Packer;
@@ -62,6 +62,23 @@ fn very_wide_and_very_deep_traces_fit() {
     let ids: Vec<_> = rig.published.iter().map(|trace| trace.id).collect();
     assert!(block_on(rig.store.traces(&ids[..2])).unwrap() == rig.published[..2]);
     assert!(matches!(block_on(rig.store.traces(&ids)), Err(QueryError::Invalid(_))));
+}
+
+#[test]
+fn facts_come_back_after_a_merge() {
+    let mut rig = Rig::new(6);
+    for traces in Rig::filled(6).published.chunks_mut(50) {
+        for placed in traces.iter_mut().flat_map(|trace| &mut trace.spans) {
+            let (facts, number) = (&mut placed.span.facts, rig.traffic.random.random::<u64>());
+            facts.protocol = (number % 2 == 0).then(|| Protocol::from(number as u8 % 9));
+            facts.statement = (number % 3 == 0).then(|| "SELECT ? FROM orders".into());
+            facts.start_lag_us = (number % 5 < 3).then_some(number as i32 >> 20);
+            (0..number % 7).for_each(|turn| _ = facts.ids.insert(Fingerprint::of(number + turn)));
+        }
+        rig.commit(traces.to_vec());
+    }
+    rig.merge_all();
+    assert!(rig.export(&Filter::default()) == rig.published);
 }
 
 #[test]

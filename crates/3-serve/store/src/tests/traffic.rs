@@ -46,6 +46,7 @@ impl Traffic {
             thread: 7,
             end_thread: 7,
             shares: None,
+            facts: Default::default(),
         };
         PlacedSpan { span, parent: None, start_ns, end_ns: Some(end_ns), inference: None, unobserved_beyond: false }
     }

@@ -122,6 +122,7 @@ async fn ship(cluster: Arc<Cluster>, urls: Urls, number: u32) {
             thread: 0,
             end_thread: 0,
             shares: None,
+            facts: Default::default(),
         });
         shipper
             .ship(Batch {

@@ -1,17 +1,19 @@
 use std::sync::OnceLock;
 
 use reqpath_records::{
-    Cause, Endpoint, FirstFailure, Inference, Instance, PlacedSpan, RunnerUp, Span, SpanId, Trace, TraceId,
+    Cause, Endpoint, Facts, FirstFailure, Inference, Instance, PlacedSpan, RunnerUp, Span, SpanId, Trace, TraceId,
 };
 
+use super::facts::FactsDictionary;
 use super::{CHILDREN_IN_SHAPE, Dictionary, Frame, Header, OfInstance, OfOperation, OfPart, Shape, flag};
 use crate::format::packing::{Unpacker, menu};
 use crate::format::{Corrupt, confidence_of, read_page};
 
 impl Dictionary {
     pub fn decode(page: &[u8]) -> Result<Self, Corrupt> {
-        let (dictionary, _) = read_page::<Dictionary>(page)?;
-        Ok(Dictionary { instances: vec![OnceLock::new(); dictionary.hosts.count()], ..dictionary })
+        let (dictionary, rest) = read_page::<Dictionary>(page)?;
+        let facts = (!rest.is_empty()).then(|| FactsDictionary::decode(rest)).transpose()?;
+        Ok(Dictionary { instances: vec![OnceLock::new(); dictionary.hosts.count()], facts, ..dictionary })
     }
 
     fn instance(&self, number: u32, service: u32) -> Result<Instance, Corrupt> {
@@ -40,7 +42,8 @@ impl Dictionary {
         });
         let has = |flag| header.flags & flag != 0;
         let confidence = has(Header::HAS_CONFIDENCE).then(|| confidence_of(values.get(OfPart::Doubt as u32)));
-        let decoder = Decoder { dictionary: self, values, spans: Vec::with_capacity(spans as usize) };
+        let decoder =
+            Decoder { dictionary: self, values, spans: Vec::with_capacity(spans as usize), operations: Vec::new() };
         let spans = decoder.tree(spans as usize, has(Header::REORDERED))?;
         Ok(Trace { id, sealed_ns, confidence, reasons: header.reasons.clone(), caused_by, first_failure, spans })
     }
@@ -51,6 +54,7 @@ struct Decoder<'a> {
     values: Unpacker<'a>,
     /// Depth first.
     spans: Vec<PlacedSpan>,
+    operations: Vec<u32>,
 }
 
 impl Decoder<'_> {
@@ -65,6 +69,9 @@ impl Decoder<'_> {
             while let Some((frame, _)) = path.pop_if(|(_, children)| *children == 0) {
                 let last_ns = self.leave(&frame);
                 let Some((parent, children)) = path.last_mut() else {
+                    if let Some(facts) = &self.dictionary.facts {
+                        facts.fill(&mut self.spans, &self.operations, self.values.rest())?;
+                    }
                     return if reordered { reorder(self.spans, &places) } else { Ok(self.spans) };
                 };
                 parent.child_left(frame.start_ns, last_ns);
@@ -102,6 +109,7 @@ impl Decoder<'_> {
         let inference = shape.has(flag::INFERRED).then(|| self.inference(&frame));
         let (parent, unobserved_beyond) = (parent.map(|parent| parent.at), shape.has(flag::UNOBSERVED_BEYOND));
         self.spans.push(PlacedSpan { span, parent, start_ns, end_ns: None, inference, unobserved_beyond });
+        self.operations.push(shape.operation);
         Ok((frame, children))
     }
 
@@ -165,6 +173,7 @@ impl Decoder<'_> {
             thread,
             end_thread,
             shares: None,
+            facts: Facts::default(),
         })
     }
 

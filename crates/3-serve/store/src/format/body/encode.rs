@@ -1,6 +1,7 @@
 use reqpath_records::{Inference, Instance, Kind, Name, PlacedSpan, Span, Trace};
 use rustc_hash::FxHashMap;
 
+use super::facts::FactsEncoder;
 use super::occurrences::{Occurrences, run};
 use super::{CHILDREN_IN_SHAPE, Dictionary, Frame, Header, OfInstance, OfOperation, OfPart, Shape, flag};
 use crate::Operation;
@@ -27,6 +28,8 @@ pub(crate) struct EncodedPart {
 pub(crate) fn encode_part(traces: &[&Trace], mut visit: impl FnMut(usize)) -> EncodedPart {
     let spans: usize = traces.iter().map(|trace| trace.spans.len()).sum();
     let mut encoder = Encoder { packer: Packer::with_capacity(spans * VALUES_PER_SPAN), ..Encoder::default() };
+    let has_facts = traces.iter().flat_map(|trace| &trace.spans).any(|placed| !placed.span.facts.is_empty());
+    encoder.facts = has_facts.then(FactsEncoder::default);
     let likeness = |(at, trace): (usize, &&Trace)| {
         (trace.root().span.method.stable_hash(), trace.root().span.instance.stable_hash(), at)
     };
@@ -79,6 +82,7 @@ impl Tree {
 #[derive(Default)]
 struct Encoder {
     packer: Packer,
+    facts: Option<FactsEncoder>,
     headers: Numbering<Header>,
     operations: Numbering<Operation>,
     services: Numbering<Name>,
@@ -120,6 +124,7 @@ impl Encoder {
 
     fn end_trace(&mut self) {
         self.packer.mark();
+        self.facts.iter_mut().for_each(FactsEncoder::end_trace);
         self.service_traces.end_trace();
         self.operation_traces.end_trace();
         self.instance_traces.end_trace();
@@ -187,6 +192,7 @@ impl Encoder {
         let frame = Frame::new(at, shape, instance, placed.start_ns, shift_ns);
         self.endpoints(span, &frame);
         self.numbers(span, &frame);
+        self.facts.iter_mut().for_each(|facts| facts.span(span, shape.operation));
         placed.inference.iter().for_each(|inference| self.inference(inference, &frame));
         frame
     }
@@ -262,7 +268,7 @@ impl Encoder {
 
     /// `turns` says for each trace when it was encoded.
     fn finish(self, turns: &[usize]) -> EncodedPart {
-        let packed = self.packer.finish();
+        let (packed, facts) = (self.packer.finish(), self.facts.map(FactsEncoder::finish));
         let mut methods = Numbering::default();
         let operation =
             |(operation, service): (&Operation, u32)| (service, methods.number(operation.method), operation.kind);
@@ -282,14 +288,16 @@ impl Encoder {
             instances_by_service: self.instances_by_service.lists,
             addresses_by_instance: self.addresses.lists,
             peers_by_operation: self.peers.lists,
+            facts: None,
         };
         let mut bodies = Vec::with_capacity(packed.bytes.len());
         let append = |&turn: &usize| {
             bodies.extend_from_slice(&packed.bytes[run(&packed.ends, turn)]);
+            facts.iter().for_each(|facts| bodies.extend_from_slice(facts.of_trace(turn)));
             bodies.len() as u32
         };
         EncodedPart {
-            dictionary: write_page(&dictionary, &[]),
+            dictionary: write_page(&dictionary, facts.as_ref().map_or(&[], |facts| &facts.page)),
             ends: turns.iter().map(append).collect(),
             bodies,
             services: self.services.list.into_iter().zip(self.service_traces.rows(turns)).collect(),

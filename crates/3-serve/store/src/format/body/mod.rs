@@ -6,6 +6,7 @@
 
 mod decode;
 mod encode;
+mod facts;
 mod occurrences;
 
 use std::sync::OnceLock;
@@ -36,6 +37,8 @@ pub(crate) struct Dictionary {
     instances_by_service: Vec<Vec<u32>>,
     addresses_by_instance: Vec<Vec<[u8; 16]>>,
     peers_by_operation: Vec<Vec<[u8; 16]>>,
+    #[serde(skip)]
+    facts: Option<facts::FactsDictionary>,
 }
 
 /// What a trace has besides numbers and spans.

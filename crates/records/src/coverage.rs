@@ -1,0 +1,40 @@
+//! What an agent declares beside its spans: what it captured fully, and which processes it speaks for.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Endpoint, Instance, Name};
+
+/// Every call that began between `from_ns` and the batch's watermark was captured, but for `losses`.
+/// Times are on the host's clock.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coverage {
+    /// Changes with each start of the machine.
+    pub boot: u64,
+    /// Changes with each start of the agent.
+    pub run: u64,
+    /// When this run's capture was fully under way.
+    pub began_ns: i64,
+    /// The watermark of the run's batch before this one, or `began_ns`.
+    pub from_ns: i64,
+    pub losses: Vec<Loss>,
+}
+
+/// A time in which calls may have gone unrecorded. With neither a process nor a connection, any of the host's may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    pub from_ns: i64,
+    pub until_ns: i64,
+    pub instance: Option<Instance>,
+    /// Its local end, then its peer.
+    pub connection: Option<(Endpoint, Endpoint)>,
+}
+
+/// What holds for all of an instance's spans.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Process {
+    pub instance: Instance,
+    /// Keys and values, such as its `version`.
+    pub labels: Vec<(Name, Name)>,
+    /// Each kind of evidence and its state, such as `parents` and `goroutine`.
+    pub evidence: Vec<(Name, Name)>,
+}

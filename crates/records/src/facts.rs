@@ -1,0 +1,284 @@
+//! The optional fields of a span, which every format carries by tag.
+//!
+//! To add one, declare it in [`Facts`] and append it to `REPEATING` or to `NUMBERS`. Call records, trace lines,
+//! batches, checkpoints, messages and segments then carry it, and a reader that does not know it skips it.
+
+use std::str::FromStr;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::text::{Text, parse_hex, serialize_as_text, with_hex};
+use crate::wire::{Reader, Writer};
+use crate::{DecodeError, Endpoint, Exchange, Name, Outcome, Protocol, Rule, Span, SpanId};
+
+/// What an agent observed of a span beyond its packets' times and sizes. Each is absent where it is unknown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Facts {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub protocol: Option<Protocol>,
+    /// Read it by [`Span::outcome`], which also serves records that lack it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub outcome: Option<Outcome>,
+    /// Read it by [`Span::exchange`], likewise.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub exchange: Option<Exchange>,
+    /// The peer beyond this host's own translation of addresses, if that differs from `peer`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub real_peer: Option<Endpoint>,
+    /// A query's text, without its literals and comments.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub statement: Option<Name>,
+    /// On a call: the request that it was seen to be made for, or another call of that request. Not stored.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub observed: Option<SpanId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub observed_by: Option<Rule>,
+    /// From `start_ns` to when the process read the request, or wrote it, which makes this negative.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub start_lag_us: Option<i32>,
+    /// The same from `end_ns`, for the response.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub end_lag_us: Option<i32>,
+    /// The same on both sides of a call whose `seq` may differ, as inside TLS. Not stored.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub join_key: Option<Fingerprint>,
+    /// The same where a message is sent and where it is processed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub message_key: Option<Fingerprint>,
+    #[serde(skip_serializing_if = "Ids::is_empty")]
+    pub ids: Ids,
+}
+
+impl Facts {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        *self == Facts::default()
+    }
+
+    /// Without those that only serve to build the tree.
+    pub fn stored(self) -> Facts {
+        Facts { observed: None, join_key: None, ..self }
+    }
+}
+
+type Intern<'a> = &'a dyn Fn(&str) -> Result<Name, DecodeError>;
+
+/// A field with few values, which formats keep in a dictionary.
+struct Repeating {
+    /// Writes nothing if the field is absent.
+    write: fn(&Facts, &mut Writer),
+    read: fn(&mut Facts, &mut Reader, Intern) -> Result<(), DecodeError>,
+}
+
+macro_rules! repeating {
+    ($field:ident) => {
+        repeating!($field, |out: &mut Writer, word| out.0.push(word as u8), |input, _| (input.fixed(1)? as u8).into())
+    };
+    ($field:ident, $write:expr, |$input:pat_param, $intern:pat_param| $read:expr) => {
+        Repeating {
+            write: |facts, out| facts.$field.into_iter().for_each(|value| $write(out, value)),
+            read: |facts, $input, $intern| {
+                facts.$field = Some($read);
+                Ok(())
+            },
+        }
+    };
+}
+
+/// A field's tag is its place here.
+const REPEATING: [Repeating; 6] = [
+    repeating!(protocol),
+    repeating!(outcome),
+    repeating!(exchange),
+    repeating!(observed_by),
+    repeating!(real_peer, Writer::endpoint, |input, _| input.endpoint()?),
+    repeating!(statement, Writer::name, |input, intern| intern(input.text()?)?),
+];
+
+/// A field that differs from span to span, as a number. Both functions are given the span's id.
+struct Number {
+    take: fn(&mut Facts, u64) -> Option<i64>,
+    set: fn(&mut Facts, u64, i64),
+}
+
+macro_rules! number {
+    ([$($field:tt)+], $to:expr, $from:expr) => {
+        Number {
+            take: |facts, id| facts.$($field)+.take().map(|value| $to(value, id)),
+            set: |facts, id, number| facts.$($field)+ = Some($from(number, id)),
+        }
+    };
+    (fingerprint $($field:tt)+) => {
+        number!([$($field)+], |key: Fingerprint, _| key.bits() as i64, |number, _| Fingerprint::of(number as u64))
+    };
+    ($field:ident) => {
+        number!([$field], |value, _| i64::from(value), |number, _| number as _)
+    };
+}
+
+/// A field's tag is its place here.
+const NUMBERS: [Number; 9] = [
+    number!([observed], |SpanId(other), id: u64| id.wrapping_sub(other) as i64, |back, id: u64| SpanId(
+        id.wrapping_sub(back as u64)
+    )),
+    number!(start_lag_us),
+    number!(end_lag_us),
+    number!(fingerprint join_key),
+    number!(fingerprint message_key),
+    number!(fingerprint ids.0[0]),
+    number!(fingerprint ids.0[1]),
+    number!(fingerprint ids.0[2]),
+    number!(fingerprint ids.0[3]),
+];
+
+/// What many spans' facts have in common: the repeating fields, and which numbers they have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Form {
+    repeating: Facts,
+    /// A bit for each tag.
+    numbers: u64,
+}
+
+impl Form {
+    pub const TAGS: usize = u64::BITS as usize;
+
+    /// A span's form, and its numbers with their tags, in order.
+    #[inline]
+    pub fn split(span: &Span) -> (Form, impl Iterator<Item = (usize, i64)> + use<>) {
+        let (mut form, mut values) = (Form { repeating: span.facts, numbers: 0 }, [0; NUMBERS.len()]);
+        for (tag, field) in NUMBERS.iter().enumerate() {
+            if let Some(value) = (field.take)(&mut form.repeating, span.id.0) {
+                (form.numbers, values[tag]) = (form.numbers | 1 << tag, value);
+            }
+        }
+        (form, tags(form.numbers).map(move |tag| (tag, values[tag])))
+    }
+
+    /// The reverse of [`split`](Self::split). It asks for each of its numbers by tag, unknown ones too.
+    #[inline]
+    pub fn fill<E>(&self, id: SpanId, mut number: impl FnMut(usize) -> Result<i64, E>) -> Result<Facts, E> {
+        let mut facts = self.repeating;
+        for tag in tags(self.numbers) {
+            let value = number(tag)?;
+            NUMBERS.get(tag).into_iter().for_each(|field| (field.set)(&mut facts, id.0, value));
+        }
+        Ok(facts)
+    }
+
+    pub fn write(&self, out: &mut Writer) {
+        out.number(self.numbers);
+        for (tag, field) in (0..).zip(&REPEATING) {
+            out.section(tag, |out| (field.write)(&self.repeating, out));
+        }
+        out.end_sections();
+    }
+
+    pub fn read(input: &mut Reader) -> Result<Form, DecodeError> {
+        Self::read_with(input, &|text| Ok(Name::new(text)))
+    }
+
+    pub(crate) fn read_with(input: &mut Reader, intern: Intern) -> Result<Form, DecodeError> {
+        let mut form = Form { numbers: input.number()?, ..Form::default() };
+        while let Some((tag, mut section)) = input.section()? {
+            if let Some(field) = REPEATING.get(tag) {
+                (field.read)(&mut form.repeating, &mut section, intern)?;
+            }
+        }
+        Ok(form)
+    }
+}
+
+fn tags(mut bits: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let tag = (bits != 0).then(|| bits.trailing_zeros() as usize)?;
+        bits &= bits - 1;
+        Some(tag)
+    })
+}
+
+impl Span {
+    /// For a span that travels alone, with no dictionary.
+    pub fn write_facts(&self, out: &mut Writer) {
+        let (form, numbers) = Form::split(self);
+        form.write(out);
+        numbers.for_each(|(_, value)| out.signed(value));
+    }
+
+    /// The span must have its id.
+    pub fn read_facts(&mut self, input: &mut Reader) -> Result<(), DecodeError> {
+        self.facts = Form::read(input)?.fill(self.id, |_| input.signed())?;
+        Ok(())
+    }
+}
+
+/// 48 bits of a hash. Among the ids of six hours at the fleet's peak, one look-up in 40,000 finds a stranger too.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Fingerprint([u8; 6]);
+
+impl Fingerprint {
+    #[inline]
+    pub fn of(hash: u64) -> Self {
+        let [_, _, low @ ..] = hash.to_be_bytes();
+        Fingerprint(low)
+    }
+
+    #[inline]
+    pub fn bits(self) -> u64 {
+        self.0.iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte))
+    }
+}
+
+impl Text for Fingerprint {
+    fn with_text<T>(&self, take: impl FnOnce(&str) -> T) -> T {
+        with_hex(self.0, take)
+    }
+}
+
+impl FromStr for Fingerprint {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        parse_hex(text).map(Fingerprint)
+    }
+}
+
+serialize_as_text!(Fingerprint, u64, Fingerprint::bits, Fingerprint::of);
+
+/// Keyed hashes of the values that people find a request by, such as its `X-Request-Id`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "Vec<Fingerprint>", into = "Vec<Fingerprint>")]
+pub struct Ids([Option<Fingerprint>; Ids::MAX]);
+
+impl Ids {
+    pub const MAX: usize = 4;
+
+    pub fn iter(&self) -> impl Iterator<Item = Fingerprint> + use<> {
+        self.0.into_iter().flatten()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.iter().next().is_none()
+    }
+
+    /// Says whether it now holds the id, which a full one may not.
+    pub fn insert(&mut self, id: Fingerprint) -> bool {
+        self.0.iter_mut().any(|slot| *slot.get_or_insert(id) == id)
+    }
+}
+
+impl From<Ids> for Vec<Fingerprint> {
+    fn from(ids: Ids) -> Self {
+        ids.iter().collect()
+    }
+}
+
+impl TryFrom<Vec<Fingerprint>> for Ids {
+    type Error = String;
+
+    fn try_from(list: Vec<Fingerprint>) -> Result<Self, String> {
+        let mut ids = Ids::default();
+        let is_held = list.into_iter().all(|id| ids.insert(id));
+        if is_held { Ok(ids) } else { Err(format!("a span has more than {} ids", Ids::MAX)) }
+    }
+}

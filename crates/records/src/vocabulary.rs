@@ -1,0 +1,114 @@
+//! The fixed words by which a span says what it is. Codes and words are stored, so neither may change.
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! vocabulary {
+    ($(#[$about:meta])* $name:ident { $($(#[$note:meta])* $variant:ident = $code:literal $word:literal,)* }) => {
+        $(#[$about])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+        #[repr(u8)]
+        pub enum $name {
+            $($(#[$note])* #[serde(rename = $word)] $variant = $code,)*
+            /// A word that this release does not know.
+            #[serde(other, rename = "other")]
+            Other = 0,
+        }
+
+        impl $name {
+            pub fn word(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $word,)*
+                    Self::Other => "other",
+                }
+            }
+        }
+
+        impl From<u8> for $name {
+            fn from(code: u8) -> Self {
+                match code {
+                    $($code => Self::$variant,)*
+                    _ => Self::Other,
+                }
+            }
+        }
+    };
+}
+
+vocabulary! {
+    /// What a span was read from. It gives `status` its meaning.
+    Protocol {
+        /// Only the connection was seen.
+        Tcp = 1 "tcp",
+        /// Only the encrypted records were seen.
+        Tls = 2 "tls",
+        Http1 = 3 "http1",
+        Http2 = 4 "http2",
+        Grpc = 5 "grpc",
+        Redis = 6 "redis",
+        Postgres = 7 "postgresql",
+        Mysql = 8 "mysql",
+        Mongodb = 9 "mongodb",
+        Memcached = 10 "memcached",
+        Dns = 11 "dns",
+        Fastcgi = 12 "fastcgi",
+        Kafka = 13 "kafka",
+        Amqp = 14 "amqp",
+        Nats = 15 "nats",
+    }
+}
+
+vocabulary! {
+    /// How a call ended, in terms that hold for every protocol. Whether that is a failure is the span's `error`.
+    Outcome {
+        Ok = 1 "ok",
+        /// The callee found fault with the request.
+        Rejected = 2 "rejected",
+        /// The callee reported a fault of its own.
+        Error = 3 "error",
+        /// The callee turned it away for load or a quota.
+        Throttled = 4 "throttled",
+        /// A deadline passed, or the caller cancelled it.
+        GaveUp = 5 "gave_up",
+        /// An attempt to connect was answered with a reset.
+        Refused = 6 "refused",
+        /// An attempt to connect was never answered.
+        Unreachable = 7 "unreachable",
+        /// The callee's end reset the connection.
+        Reset = 8 "reset",
+        /// The callee's end closed the connection.
+        Closed = 9 "closed",
+    }
+}
+
+vocabulary! {
+    /// What passed between the two ends.
+    Exchange {
+        /// A request and its response.
+        Call = 1 "call",
+        /// An attempt to connect that failed or was slow.
+        Connect = 2 "connect",
+        /// A handshake that failed before any call.
+        Handshake = 3 "handshake",
+        /// A heartbeat, long poll or subscription, whose length says nothing of the callee's speed.
+        Wait = 4 "wait",
+        /// A message that is put on a queue.
+        Send = 5 "send",
+        /// The handling of a message from a queue.
+        Process = 6 "process",
+        /// No call, but a sign that a connection is in use whose calls cannot be read.
+        Unread = 7 "unread",
+    }
+}
+
+vocabulary! {
+    /// What tied a call to its observed parent.
+    Rule {
+        /// The thread that serves one request at a time.
+        Thread = 1 "thread",
+        /// What an event loop read last.
+        LastRead = 2 "last_read",
+        /// Python's `contextvars` context.
+        Context = 3 "context",
+        Goroutine = 4 "goroutine",
+    }
+}

@@ -1,0 +1,155 @@
+# The known bugs of `f070e7d`, and how each was closed
+
+A number is a line of that commit's `README.md`. Entries with an N were found after it. An entry is closed in one of three ways:
+**right**, with a test that fails without the fix; **said**, where the records cannot give the answer and the answer now says so;
+or **limit**, where two truths leave the same evidence.
+
+## The cluster's history
+
+| Entry | Fault | State | How, and what shows it |
+| --- | --- | --- | --- |
+| 77 | Disks rolled back together | open | |
+| 78 | Emptied founders found a second cluster | open | |
+| 79 | A foreign disk is served | open | |
+| 80 | A backup lacks its last 3 s | open | |
+| 84 | A restart beside a lost voter stops the cluster | open | |
+| 85 | An upgrade from `5935a2f` needs a stop | open | |
+| 90 | An override removes a running node | open | |
+| 91 | A minority that cannot call the leader stays out | open | |
+| N1 | Process 1 ignores SIGTERM | open | |
+| N32 | A node reads its file while `init` rewrites it | open | |
+
+## An agent's runs
+
+| Entry | Fault | State | How, and what shows it |
+| --- | --- | --- | --- |
+| 81 | A power loss or lost spool is not counted | open | |
+| 82 | A reverted agent loses spans uncounted | open | |
+| 83 | Stored spans are counted as lost | open | |
+| 95 | A prompt agent is called silent | open | |
+| 104 | A late agent shows as prompt | open | |
+| 105 | A new host's first spans are misdated | open | |
+| N34 | Kills of an agent leave spans uncounted | open | |
+
+## Completeness
+
+| Entry | Fault | State | How, and what shows it |
+| --- | --- | --- | --- |
+| 92 | Uncounted and unusual losses pass as complete | open | |
+| 94 | Restarts leave a sure request without a call | open | |
+| 96 | A call after a restart passes for background work | open | |
+| 97 | A silent host passes as unmonitored | open | |
+| 98 | Whole traces are marked | open | |
+| 99 | A reason names an agent that died later | open | |
+| 100 | `caller_missing` denies a call through a NAT | open | |
+| 101 | Two hosts claim one address | open | |
+| 106 | A clock is set back within a file | open | |
+| Seeds | Nine of 5,000 seeds fail | open | |
+| N2 | A stalled connection parts traces | open | |
+| N6 | A trace behind a silent agent is rated exact | open | |
+
+## Waiting
+
+| Entry | Fault | State | How, and what shows it |
+| --- | --- | --- | --- |
+| 86 | Memory grows in a catch-up | open | |
+| 87 | Packs and names are never freed | open | |
+| 88 | In an overload a trace is neither final nor marked | open | |
+| 89 | The lag omits spans that are linked again | open | |
+| 102 | Two restarts in an outage part traces | open | |
+| 103 | A short cut parts traces | open | |
+| N3 | The present waits behind the backlog | open | |
+| N4 | One slow agent reads as the cluster's lag | open | |
+| N5 | A hot process or slow node delays others | open | |
+
+## Parents
+
+| Entry | Fault | State | How, and what shows it |
+| --- | --- | --- | --- |
+| 93 | A request is sure without its optional call | open | |
+| 107 | Under 90% at 500 requests at once | open | |
+| 108 | Late calls pass for background work | open | |
+| 109 | A right event loop is flagged | open | |
+| 110 | The flag misses bad seconds | open | |
+| 111 | Requests adopt background calls | open | |
+| 112 | A job that waits for a lock is adopted | open | |
+| 113 | Rare late calls are not linked | open | |
+| 116 | Timers pass for late calls | open | |
+| 117 | An overloaded pool loses links | open | |
+| 118 | Loops on one connection, and polling | open | |
+| N7 | Lone calls of a cold process are sure | open | |
+| N8 | Traces are rated too high | open | |
+| N33 | Requests adopt a queue's jobs | open | |
+
+## Packets in place of sockets
+
+| Entry | Fault | State | How, and what shows it |
+| --- | --- | --- | --- |
+| 133 | Calls to dead machines are lost or misdated | open | |
+| 135 | A stray copy on a bridge loses a span | open | |
+| 136 | A virtual IP into the host's namespace | open | |
+| 137 | Old translated connections | open | |
+| 139 | False outcomes behind source NAT | open | |
+| 140 | A call that is given up takes the late answer | open | |
+| 141 | A large request that wants no answer fails | open | |
+| N9 | A NodePort hides failures | open | |
+| N10 | An ingress in the host's network | open | |
+| N11 | Unix sockets | open | |
+| N12 | A socket that is bound to a device | open | |
+
+## Unread traffic
+
+| Entry | Fault | State | How, and what shows it |
+| --- | --- | --- | --- |
+| 114 | A request is sure without its unread call | open | |
+| 115 | Whole traces are unsure beside unread calls | open | |
+| 121 | A failed handshake gives no span | open | |
+| 122 | Errors in TLS keep the all-clear | open | |
+| 123 | A change of size passes for failure | open | |
+| 131 | False spans on old TLS connections; guessed owners | open | |
+| 132 | Tickets and certificates are misread | open | |
+| 138 | Goodbyes are misread | open | |
+| N13 | An unanswered message starts the next call | open | |
+| N14 | A heartbeat passes for a slow query | open | |
+| N15 | A frozen consumer or broker gets the all-clear | open | |
+| N16 | An expired certificate "refuses connections" | open | |
+| N17 | MongoDB turns into MySQL | open | |
+
+## Parsers and names
+
+| Entry | Fault | State | How, and what shows it |
+| --- | --- | --- | --- |
+| 130 | A user's name appears in a route | open | |
+| 134 | A path spelled like gRPC's is kept whole | open | |
+| N18 | A Java argument becomes the service's name | open | |
+| N19 | gRPC-Web's failures are successes | open | |
+| N20 | Redis calls vanish after `SUBSCRIBE` | open | |
+| N21 | MySQL's query attributes hide the verb | open | |
+| N22 | A file's order outranks its times | open | |
+| N23 | PROXY headers, launchers and `DEALLOCATE` | open | |
+| N24 | Names on Kubernetes | open | |
+
+## Blame and pages
+
+| Entry | Fault | State | How, and what shows it |
+| --- | --- | --- | --- |
+| 119 | A caller's own errors are charged to its callee | open | |
+| 120 | A machine that is short of CPU | open | |
+| 124 | Stalls keep the all-clear | open | |
+| 125 | One caller's bad queries name the database | open | |
+| 126 | A new job's heavy queries name the database | open | |
+| 127 | A scanner withholds the all-clear | open | |
+| 128 | A healthy mixed route is called slow | open | |
+| 129 | A store's lost files are charged to its caller | open | |
+| N25 | A slow statement is charged to the network | open | |
+| N26 | A healthy worker is named for PHP's failures | open | |
+| N27 | Failures are put on an unharmed cache | open | |
+| N28 | Pages disagree or mislead | open | |
+| N29 | Jaeger's v3 routes and exports | open | |
+
+## Checks
+
+| Entry | Fault | State | How, and what shows it |
+| --- | --- | --- | --- |
+| N30 | Checks that pass what they find | open | |
+| N31 | A checker's false miscounts | open | |
