@@ -1,12 +1,13 @@
 //! Turns packets, live or from a file, into batches of spans.
 //!
 //! A packet becomes a TCP segment (`packet`), joins its connection (`connection`, `reassembly`), and gives calls
-//! (the `reqpath-wire` crate). The `tracker` holds all connections and cuts the batches.
+//! (the `reqpath-wire` crate). The `tracker` holds all connections, and the `cutter` makes batches of their spans.
 
 mod backlog;
 mod closed;
 mod connection;
 mod copies;
+mod cutter;
 pub mod file;
 mod identity;
 #[cfg(target_os = "linux")]

@@ -1,23 +1,22 @@
-//! All connections in view, within a fixed amount of memory, and the batches of their spans.
+//! All connections in view, within a fixed amount of memory, and their spans.
 
 use foldhash::{HashMap, HashSet};
-use reqpath_records::{Batch, Breakdown, Endpoint, Kind, MILLISECOND_NS, Name, Span, SpanId};
+use reqpath_records::{Breakdown, Endpoint, Kind, MILLISECOND_NS, Span, SpanId};
 use reqpath_wire::{Call, Ending, Findings, Losses, Names, Side, UNDECIDED_NS_MAX};
 
 use crate::closed::{Closed, Numbers};
 use crate::connection::{Connection, Ends, Harvest, UNSENT_NS_MAX, ends_and_sender};
 use crate::copies::{Sighting, Sightings};
+use crate::cutter::Cutter;
 use crate::identity::{Identity, Owners};
 use crate::marks::Marks;
 use crate::packet::{Packet, Segment, Skipped};
 use crate::stranded::Stranded;
 use crate::unsent::{Attempt, Unsent};
-use crate::{Options, Report, Unseen};
+use crate::{Options, Report};
 
 /// For the connections and all that they hold: about 50,000 ordinary ones.
 const MEMORY_BYTES_MAX: usize = 40 << 20;
-/// A batch is cut early once this many spans wait.
-const WAITING_SPANS_MAX: usize = 50_000;
 const FIRST_PACKETS_MAX: usize = 16_384;
 const WARNED_SERVERS_MAX: usize = 100;
 /// A look at a socket is up to about this far ahead of the packets.
@@ -27,7 +26,7 @@ const FOUND_WITHIN_NS: i64 = 450 * MILLISECOND_NS;
 
 pub(crate) struct Tracker<I> {
     pub identity: I,
-    host: Name,
+    pub cutter: Cutter,
     ports: Vec<u16>,
     marks_unknown_callers: bool,
     first_id: u64,
@@ -47,18 +46,8 @@ pub(crate) struct Tracker<I> {
     translated_replies: HashMap<[Endpoint; 2], [Endpoint; 2]>,
     harvest: Harvest,
     marks: Marks,
-    /// Ended, but not yet behind the watermark.
-    waiting: Vec<Span>,
-    /// Those in earlier reports, and those of calls that are open now.
-    reported_spans: usize,
+    /// Those of calls that are open now.
     open_spans: usize,
-    watermark_ns: i64,
-    unseen: Unseen,
-    lossy: bool,
-    /// When a loss was last noticed. The watermark lags, so batches are lossy until it has passed that.
-    lossy_until_ns: i64,
-    /// The time of the latest packet.
-    handled_ns: i64,
     warned_servers: HashSet<Endpoint>,
     warnings_max: usize,
 }
@@ -67,7 +56,7 @@ impl<I: Identity> Tracker<I> {
     pub fn new(options: &Options, identity: I, names: Names, first_id: u64) -> Self {
         Tracker {
             identity,
-            host: options.host,
+            cutter: Cutter::new(options.host),
             ports: options.ports.clone(),
             marks_unknown_callers: options.marks_unknown_callers,
             first_id,
@@ -82,14 +71,7 @@ impl<I: Identity> Tracker<I> {
             translated_replies: HashMap::default(),
             harvest: Harvest { findings: Findings::new(names), missed_bytes: 0, missed_since_ns: None },
             marks: Marks::default(),
-            waiting: Vec::new(),
-            reported_spans: 0,
             open_spans: 0,
-            watermark_ns: 0,
-            unseen: Unseen::new(),
-            lossy: false,
-            lossy_until_ns: i64::MIN,
-            handled_ns: i64::MIN,
             warned_servers: HashSet::default(),
             warnings_max: WARNED_SERVERS_MAX,
         }
@@ -105,30 +87,13 @@ impl<I: Identity> Tracker<I> {
         self.harvest.findings.names
     }
 
-    pub fn count(&mut self, reason: &'static str, amount: u64) {
-        if amount > 0 {
-            let total = self.unseen.entry(reason).or_default();
-            *total = total.saturating_add(amount);
-        }
-    }
-
-    /// Counts something that may have held whole spans.
-    pub fn count_loss(&mut self, reason: &'static str, amount: u64) {
-        self.lossy |= amount > 0;
-        self.count(reason, amount);
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.waiting.len() >= WAITING_SPANS_MAX
-    }
-
     #[cfg(target_os = "linux")]
     pub fn begun_spans(&self) -> usize {
-        self.reported_spans + self.waiting.len() + self.open_spans
+        self.cutter.ended_spans() + self.open_spans
     }
 
     pub fn handle(&mut self, packet: &Packet) {
-        self.handled_ns = packet.time_ns;
+        self.cutter.advance(packet.time_ns);
         match packet.segment() {
             Ok(mut segment) => {
                 self.undo_translation(&mut segment);
@@ -145,12 +110,12 @@ impl<I: Identity> Tracker<I> {
                 Some((syn, how)) if syn.opens() => self.reject(&syn, how),
                 // It may have waited for a dead neighbour, and so be on no wire. When it was sent is unknown.
                 Some((data, Breakdown::TimedOut)) if data.wire_bytes() > 0 && self.is_wanted(&data) => {
-                    self.count("undelivered_packets", 1);
+                    self.cutter.count("undelivered_packets", 1);
                 }
                 _ => {}
             },
-            Err(Skipped::Unreadable) => self.count("unreadable_packets", 1),
-            Err(Skipped::Encrypted) => self.count("encrypted_tunnel_packets", 1),
+            Err(Skipped::Unreadable) => self.cutter.count("unreadable_packets", 1),
+            Err(Skipped::Encrypted) => self.cutter.count("encrypted_tunnel_packets", 1),
         }
         if self.memory_bytes > MEMORY_BYTES_MAX {
             self.evict();
@@ -187,7 +152,7 @@ impl<I: Identity> Tracker<I> {
 
     #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
     pub fn see_unsent(&mut self, attempt: &Attempt, now_ns: i64) {
-        let syn = Segment { time_ns: attempt.since_ns.max(self.watermark_ns), ..attempt.syn() };
+        let syn = Segment { time_ns: attempt.since_ns.max(self.cutter.watermark_ns()), ..attempt.syn() };
         let (ends, _) = ends_and_sender(&syn);
         // A socket that passed over its ICMP error goes on trying, and has had its span.
         let has_ended = now_ns - attempt.since_ns > FOUND_WITHIN_NS && self.closed.knows(ends);
@@ -277,10 +242,10 @@ impl<I: Identity> Tracker<I> {
         };
         if let Some(mark) = mark {
             let owners = connection.owners(&mut self.identity);
-            self.waiting
+            self.cutter
                 .extend(spans_of(&mark, connection, owners, self.first_id).filter(|span| self.marks.admit(span)));
         }
-        collect(connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.waiting);
+        collect(connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.cutter);
         self.open_spans += connection.open_spans();
         if self.harvest.findings.losses.multiplexed_connections > multiplexed {
             let server = ends[connection.conversation.client().other() as usize];
@@ -358,7 +323,7 @@ impl<I: Identity> Tracker<I> {
         }
         let was_busy = connection.conversation.open_calls().next().is_some();
         connection.close(Ending::Unwatched, &mut self.harvest);
-        collect(&mut connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.waiting);
+        collect(&mut connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.cutter);
         was_busy
     }
 
@@ -375,8 +340,10 @@ impl<I: Identity> Tracker<I> {
             if self.memory_bytes <= MEMORY_BYTES_MAX / 8 * 7 {
                 break;
             }
-            self.lossy |= self.remove(ends);
-            self.count("evicted_connections", 1);
+            match self.remove(ends) {
+                true => self.cutter.count_loss("evicted_connections", 1),
+                false => self.cutter.count("evicted_connections", 1),
+            }
         }
     }
 
@@ -396,7 +363,7 @@ impl<I: Identity> Tracker<I> {
             connection.watch_unheard_call(now_ns, &mut self.identity, &mut self.harvest.findings);
             connection.watch_backlog(now_ns, &mut self.identity, &mut self.harvest.findings);
             let is_kept = connection.tick(now_ns, &mut self.harvest);
-            collect(connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.waiting);
+            collect(connection, &mut self.harvest, &mut self.identity, self.first_id, &mut self.cutter);
             self.memory_bytes += connection.memory_bytes();
             if !is_kept || connection.is_closed() || connection.is_spent_copy(now_ns, &mut self.identity) {
                 ended.push(connection.ends);
@@ -420,51 +387,31 @@ impl<I: Identity> Tracker<I> {
         self.closed.forget_old(now_ns);
         self.rejected.forget_old(now_ns);
         self.unsent.forget_old(now_ns);
-        let newest_ns = self.waiting.iter().map(|span| span.last_ns() + 1).max().filter(|_| self.is_full());
-        self.report(now_ns, newest_ns.unwrap_or(undecided_ns), open, false)
+        self.count_losses(now_ns);
+        self.cutter.cut(now_ns, undecided_ns, open)
     }
 
     /// The last report, in which calls that are still open have no end.
     pub fn finish(&mut self, now_ns: i64) -> Report {
         let all: Vec<_> = self.connections.keys().copied().collect();
         all.into_iter().for_each(|ends| _ = self.remove(ends));
-        let newest_ns = self.waiting.iter().map(|span| span.last_ns() + 1).fold(now_ns, i64::max);
-        self.report(now_ns, newest_ns, Vec::new(), true)
+        self.count_losses(now_ns + UNSENT_NS_MAX);
+        self.cutter.finish(now_ns)
     }
 
-    fn report(&mut self, now_ns: i64, watermark_ns: i64, mut open: Vec<Span>, last: bool) -> Report {
-        let watermark_ns = self.watermark_ns.max(watermark_ns);
-        let began_ns = std::mem::replace(&mut self.watermark_ns, watermark_ns);
-        let later = self.waiting.extract_if(.., |span| span.last_ns() >= watermark_ns).collect();
-        let mut spans = std::mem::replace(&mut self.waiting, later);
-        self.reported_spans += spans.len();
-        spans.sort_unstable_by_key(|span| (span.last_ns(), span.id));
-        open.extend(&self.waiting);
-        open.retain(|span| span.start_ns < watermark_ns);
-        open.iter_mut().for_each(|span| (span.end_ns, span.status, span.error, span.resp_bytes) = (None, 0, None, 0));
-        open.sort_unstable_by_key(|span| span.id);
-
+    fn count_losses(&mut self, now_ns: i64) {
         let Losses { unparsed_bytes, stray_responses, multiplexed_connections, overfull_connections } =
             std::mem::take(&mut self.harvest.findings.losses);
         let missed_bytes = std::mem::take(&mut self.harvest.missed_bytes);
         let unnamed_calls = self.harvest.findings.names.take_refused();
-        let stranded = self.stranded.take_lost(if last { now_ns + UNSENT_NS_MAX } else { now_ns });
-        self.count("attempts_behind_silent_gateway", stranded);
-        self.count("unparsed_bytes", unparsed_bytes);
-        self.count("stray_responses", stray_responses);
-        self.count("multiplexed_connections", multiplexed_connections);
-        self.count("calls_past_name_limit", unnamed_calls);
-        self.count_loss("evicted_connections", overfull_connections);
-        self.count_loss("missed_bytes", missed_bytes);
-        self.lossy_until_ns = if self.lossy { now_ns.max(self.handled_ns) } else { self.lossy_until_ns };
-        let lossy = std::mem::take(&mut self.lossy) || began_ns < self.lossy_until_ns;
-        let batch = Batch { spans, open, lossy, last, ..Batch::empty(self.host, watermark_ns) };
-        Report {
-            batch,
-            unseen: std::mem::take(&mut self.unseen),
-            gap: None,
-            missed_since_ns: self.harvest.missed_since_ns.take(),
-        }
+        let stranded = self.stranded.take_lost(now_ns);
+        self.cutter.count("attempts_behind_silent_gateway", stranded);
+        self.cutter.count("unparsed_bytes", unparsed_bytes);
+        self.cutter.count("stray_responses", stray_responses);
+        self.cutter.count("multiplexed_connections", multiplexed_connections);
+        self.cutter.count("calls_past_name_limit", unnamed_calls);
+        self.cutter.count_loss("evicted_connections", overfull_connections);
+        self.cutter.count_loss_since("missed_bytes", missed_bytes, self.harvest.missed_since_ns.take());
     }
 }
 
@@ -474,7 +421,7 @@ fn collect(
     harvest: &mut Harvest,
     identity: &mut dyn Identity,
     first_id: u64,
-    spans: &mut Vec<Span>,
+    spans: &mut Cutter,
 ) {
     if !harvest.findings.finished.is_empty() {
         let owners = connection.owners_with_workers(identity, true);

@@ -67,15 +67,15 @@ fn run(
         match item {
             Item::Packet(packet) => {
                 now_ns = packet.time_ns.max(now_ns);
-                if now_ns - *cut_ns.get_or_insert(now_ns) >= BATCH_NS || tracker.is_full() {
+                if now_ns - *cut_ns.get_or_insert(now_ns) >= BATCH_NS || tracker.cutter.is_full() {
                     ensure!(!stop.load(Ordering::Relaxed), "stopped before the end of {}", path.display());
                     cut_ns = Some(now_ns);
                     sink(tracker.cut(now_ns - DISORDER_NS))?;
                 }
                 tracker.handle(&packet);
             }
-            Item::Note(reason, amount) => tracker.count(reason, amount),
-            Item::Loss(reason, amount) => tracker.count_loss(reason, amount),
+            Item::Note(reason, amount) => tracker.cutter.count(reason, amount),
+            Item::Loss(reason, amount) => tracker.cutter.count_loss(reason, amount),
         }
         Ok(())
     })?;

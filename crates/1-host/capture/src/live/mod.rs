@@ -133,7 +133,7 @@ impl Capture {
         let mut cut_ns = None;
         while !stop.load(Ordering::Relaxed) {
             if cut_ns.is_none_or(|cut_ns| self.handled_ns - cut_ns >= BATCH_NS && is_sink_ready())
-                || self.tracker.is_full()
+                || self.tracker.cutter.is_full()
             {
                 cut_ns = Some(self.handled_ns);
                 let report = self.report(Tracker::cut)?;
@@ -147,7 +147,7 @@ impl Capture {
             tell(&self.tracker);
         }
         let stopped_ns = self.clock.now_ns();
-        while self.handled_ns < stopped_ns && !self.tracker.is_full() {
+        while self.handled_ns < stopped_ns && !self.tracker.cutter.is_full() {
             self.read_block()?;
         }
         let report = self.report(Tracker::finish)?;
@@ -170,7 +170,7 @@ impl Capture {
         let remade = self.interfaces.look_up();
         if remade > 0 {
             // Its first packets may have passed already.
-            self.tracker.count_loss("remade_interfaces", remade);
+            self.tracker.cutter.count_loss("remade_interfaces", remade);
             let indexes = &self.interfaces.indexes;
             self.ring.socket.attach_filter(&filter::tcp(indexes))?;
             for (socket, answer) in self.handshakes.iter().zip([false, true]) {
@@ -191,7 +191,7 @@ impl Capture {
         self.follow_interfaces().context("cannot watch an interface that was made again")?;
         if has_block {
             let stepped = self.restamper.observe(self.clock.wall_lead_ns(), self.clock.now_ns());
-            self.tracker.count("clock_steps", stepped.into());
+            self.tracker.cutter.count("clock_steps", stepped.into());
             self.ring.read_block(|packet| {
                 let time_ns = self.restamper.restamp(packet.time_ns);
                 if self.addresses_changed_ns.take_if(|changed_ns| time_ns >= *changed_ns).is_some() {
@@ -199,7 +199,7 @@ impl Capture {
                 }
                 let repeater = self.solicitations.repeater(packet.bytes, time_ns);
                 if repeater.is_some_and(|address| self.tracker.identity.speaks_for(address)) {
-                    self.tracker.count("unanswered_neighbour_requests", 1);
+                    self.tracker.cutter.count("unanswered_neighbour_requests", 1);
                 }
                 if !solicitations::is_arp(packet.bytes) && self.interfaces.cover(&packet) {
                     self.tracker.identity.see_interface(&packet);
@@ -225,9 +225,9 @@ impl Capture {
         let dropped = self.ring.take_dropped().context("cannot read the count of dropped packets")?;
         let until_ns = self.clock.now_ns();
         let from_ns = std::mem::replace(&mut self.drops_counted_ns, until_ns);
-        self.tracker.count_loss("kernel_dropped_packets", dropped);
-        self.tracker.count("connections_with_guessed_owner", self.tracker.identity.take_guessed());
-        self.tracker.count("programs_past_name_limit", self.tracker.identity.take_unnamed());
+        self.tracker.cutter.count_loss("kernel_dropped_packets", dropped);
+        self.tracker.cutter.count("connections_with_guessed_owner", self.tracker.identity.take_guessed());
+        self.tracker.cutter.count("programs_past_name_limit", self.tracker.identity.take_unnamed());
         self.find_unsent_attempts();
         let mut report = cut(&mut self.tracker, self.handled_ns);
         report.batch.addresses = self.tracker.identity.addresses();
