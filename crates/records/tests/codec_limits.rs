@@ -59,7 +59,7 @@ fn a_batch_is_taken_at_each_limit_and_refused_past_it() {
     assert_eq!((refusal(ending(TIME_NS_MAX)), refusal(ending(TIME_NS_MAX + 1))), (None, Some("malformed")));
     assert_eq!(refusal(Batch { host: "h2".into(), ..batch_of(vec![span()]) }), Some("malformed"));
     assert_eq!(Batch::decode(&vec![1; BATCH_BYTES_MAX + 1]).unwrap_err().reason(), "over_limit");
-    assert_eq!(Batch::decode(&[3]), Err(DecodeError::UnknownVersion(3)));
+    assert_eq!(Batch::decode(&[4]), Err(DecodeError::UnknownVersion(4)));
 }
 
 #[test]
