@@ -1,0 +1,143 @@
+//! What the probes and their loader share. Both compile this file.
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Action {
+    /// `len` bytes from `seq` on.
+    #[default]
+    Write,
+    Read,
+    /// `seq` is the SYN's number.
+    Connect,
+    /// The process has closed the socket, and `seq` is its FIN's number. `len` bytes were not yet acknowledged.
+    Close,
+    /// A read found that the peer sends no more. Only for `is_hidden` sockets.
+    End,
+    /// A part of a write that no captured packet may show. Up to `len` bytes follow the event.
+    Payload,
+    /// `task` has given the socket's next call to another task to write.
+    HandOver,
+    /// `parent` has made `task`.
+    Spawn,
+}
+
+/// Something that a watched thread did.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C)]
+pub struct Event {
+    /// On `CLOCK_BOOTTIME`.
+    pub time_ns: i64,
+    /// The runtime's own unit of work, such as a goroutine, and the one that made it. Zero if unknown.
+    pub task: u64,
+    pub parent: u64,
+    /// The socket's own, then its peer's. IPv4 is in its IPv6-mapped form.
+    pub addresses: [[u8; 16]; 2],
+    pub ports: [u16; 2],
+    /// Its inode.
+    pub socket: u32,
+    /// The inode of the thread's network namespace.
+    pub network: u32,
+    /// As the agent's own pid namespace has them.
+    pub pid: u32,
+    pub thread: u32,
+    /// How often the thread has come back from `epoll_wait`.
+    pub round: u32,
+    pub seq: u32,
+    pub len: u32,
+    /// The next byte to be read or, for a read, written.
+    pub ack: u32,
+    pub action: Action,
+    /// No packet of this socket is in view: it is a Unix socket, or on a container's loopback.
+    pub is_hidden: bool,
+    pub padding: [u8; 2],
+}
+
+/// A Unix socket is given addresses as if it were TCP on loopback. The server's is this one, with a port made from its
+/// path. The client's follows from its inode.
+pub const UNIX_SERVER: [u8; 4] = [127, 255, 0, 1];
+
+/// What is watched in a network namespace.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C)]
+pub struct Network {
+    /// No capture sees its loopback.
+    pub hides_loopback: bool,
+    pub with_unix_sockets: bool,
+}
+
+/// Where a process keeps its running task. Zero is nowhere.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C)]
+pub struct Layout {
+    /// Offsets in Go's `runtime.g` and `http.persistConn`.
+    pub goroutine_id: u64,
+    pub goroutine_parent: u64,
+    pub http_connection: u64,
+    /// Where the Go program's file is mapped, from and to.
+    pub image: [u64; 2],
+    /// The address of `context` in the `PyThreadState` of the main thread.
+    pub python_context: u64,
+    /// Nothing but its attempts to connect is reported.
+    pub is_muted: u64,
+}
+
+macro_rules! fields {
+    ($($name:ident = $owner:ident . $member:ident,)*) => {
+        /// A member of one of the kernel's structures.
+        #[derive(Clone, Copy)]
+        pub enum Field { $($name,)* }
+
+        pub const FIELDS: &[(&str, &str)] = &[$((stringify!($owner), stringify!($member)),)*];
+    };
+}
+
+fields! {
+    Namespaces = task_struct.nsproxy,
+    Started = task_struct.start_time,
+    Leader = task_struct.group_leader,
+    Pid = task_struct.thread_pid,
+    Files = task_struct.files,
+    Net = nsproxy.net_ns,
+    NetCommon = net.ns,
+    PidCommon = pid_namespace.ns,
+    NamespaceInode = ns_common.inum,
+    PidLevel = pid.level,
+    PidNumbers = pid.numbers,
+    FileTable = files_struct.fdt,
+    FileCount = fdtable.max_fds,
+    FileArray = fdtable.fd,
+    FileData = file.private_data,
+    SocketFile = socket.file,
+    SocketSock = socket.sk,
+    SocketInode = socket_alloc.vfs_inode,
+    InodeNumber = inode.i_ino,
+    Family = sock_common.skc_family,
+    PeerPort = sock_common.skc_dport,
+    PeerV4 = sock_common.skc_daddr,
+    LocalV4 = sock_common.skc_rcv_saddr,
+    PeerV6 = sock_common.skc_v6_daddr,
+    LocalV6 = sock_common.skc_v6_rcv_saddr,
+    LocalPort = inet_sock.inet_sport,
+    Socket = sock.sk_socket,
+    Type = sock.sk_type,
+    Protocol = sock.sk_protocol,
+    Shutdown = sock.sk_shutdown,
+    Repeats = inet_connection_sock.icsk_retransmits,
+    WriteSeq = tcp_sock.write_seq,
+    ReadSeq = tcp_sock.copied_seq,
+    Unacknowledged = tcp_sock.snd_una,
+    UnixPeer = unix_sock.peer,
+    UnixAddress = unix_sock.addr,
+    UnixNameBytes = unix_address.len,
+    UnixName = unix_address.name,
+}
+
+/// The loader sets these, and the verifier takes them for constants.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct Settings {
+    /// The inode of the agent's own.
+    pub pid_namespace: u64,
+    /// By [`Field`], from the running kernel's BTF.
+    pub offsets: [u64; FIELDS.len()],
+}

@@ -1,0 +1,41 @@
+//! Go: the running goroutine, and which one an HTTP call is made for.
+
+use crate::abi::{Action, Event, Layout};
+use crate::kernel::read_user;
+use crate::watch::{Task, emit, layout_of};
+use crate::{machine, program, sockets};
+
+/// Of `pfd.Sysfd` in `net.netFD`.
+const DESCRIPTOR: u64 = 16;
+const WRAPPERS_MAX: u32 = 4;
+
+#[inline(always)]
+pub unsafe fn name_task(task: Task, layout: &Layout, event: &mut Event) {
+    if layout.goroutine_id != 0 {
+        let goroutine: u64 = task.registers().register(machine::GOROUTINE);
+        event.task = read_user(goroutine + layout.goroutine_id);
+        if layout.goroutine_parent != 0 {
+            event.parent = read_user(goroutine + layout.goroutine_parent);
+        }
+    }
+}
+
+program! {
+    /// On `(*persistConn).roundTrip`, whose request another goroutine writes.
+    "uprobe" fn go_round_trip(task, registers) {
+        let event = &mut Event::default();
+        task.begin(event, Action::HandOver)?;
+        let layout = layout_of(event.pid)?;
+        // An interface is a table in the program's image and a value. TLS and other wrappers begin with the interface
+        // that they wrap, and a plain connection with its `netFD`.
+        let mut value: [u64; 2] = read_user(registers.register::<u64>(machine::RESULT) + layout.http_connection);
+        for _ in 0..WRAPPERS_MAX {
+            if value[0].wrapping_sub(layout.image[0]) >= layout.image[1] - layout.image[0] {
+                break;
+            }
+            value = read_user(value[1]);
+        }
+        event.socket = sockets::inode(task.socket(read_user(value[0] + DESCRIPTOR))?)?;
+        emit(event)
+    }
+}

@@ -1,0 +1,40 @@
+//! Offsets in `struct pt_regs`, and the numbers of system calls.
+
+pub use of_target::*;
+
+pub const EPOLL_PWAIT2: u32 = 441;
+
+#[cfg(for_x86_64)]
+mod of_target {
+    pub const CALL_NUMBER: u64 = 120;
+    pub const CALL_ARGUMENTS: [u64; 2] = [112, 104];
+    /// Also Go's first argument.
+    pub const RESULT: u64 = 80;
+    pub const GOROUTINE: u64 = 8;
+
+    pub const WRITE: u32 = 1;
+    pub const CLOSE: u32 = 3;
+    pub const WRITEV: u32 = 20;
+    pub const CONNECT: u32 = 42;
+    pub const SENDTO: u32 = 44;
+    pub const SENDMSG: u32 = 46;
+    pub const EPOLL_WAIT: u32 = 232;
+    pub const EPOLL_PWAIT: u32 = 281;
+}
+
+#[cfg(for_aarch64)]
+mod of_target {
+    pub const CALL_NUMBER: u64 = 280;
+    pub const CALL_ARGUMENTS: [u64; 2] = [272, 8];
+    pub const RESULT: u64 = 0;
+    pub const GOROUTINE: u64 = 224;
+
+    pub const WRITE: u32 = 64;
+    pub const CLOSE: u32 = 57;
+    pub const WRITEV: u32 = 66;
+    pub const CONNECT: u32 = 203;
+    pub const SENDTO: u32 = 206;
+    pub const SENDMSG: u32 = 211;
+    pub const EPOLL_WAIT: u32 = EPOLL_PWAIT;
+    pub const EPOLL_PWAIT: u32 = 22;
+}

@@ -1,0 +1,58 @@
+//! Copies what a system call has just written, for bytes that no captured packet may show.
+
+use crate::abi::{Action, Event};
+use crate::kernel::{masked, probe_read_user, read_user};
+use crate::machine::{CALL_ARGUMENTS, SENDMSG, SENDTO, WRITE, WRITEV};
+use crate::map;
+use crate::watch::{Task, emit_with};
+
+const PART_BYTES_MAX: u64 = 4095;
+/// Of one write. The rest is reported by its length alone, as with a snap length. So is all of a `sendfile`.
+const PARTS_MAX: u32 = 16;
+/// Of `msg_iov` in `struct msghdr`.
+const MESSAGE_VECTOR: u64 = 16;
+
+#[repr(C)]
+struct Part {
+    event: Event,
+    bytes: [u8; PART_BYTES_MAX as usize],
+    /// The rest of the current buffer, the next `struct iovec`, and the bytes that are left in all.
+    /// The verifier does not follow values through a map, and so has few paths to try.
+    buffer: [u64; 2],
+    vector: u64,
+    left: u64,
+}
+
+map!(PARTS: PER_CPU_ARRAY<u32, Part>, 1);
+
+#[inline(always)]
+pub unsafe fn emit_written(task: Task, write: &Event) -> Option<()> {
+    let part = PARTS.get(0)?;
+    part.event = *write;
+    (part.event.action, part.left) = (Action::Payload, write.len.into());
+    let source = task.registers().register(CALL_ARGUMENTS[1]);
+    (part.buffer, part.vector) = match task.system_call() {
+        WRITE | SENDTO => ([source, part.left], 0),
+        WRITEV => ([0; 2], source),
+        SENDMSG => ([0; 2], read_user(source + MESSAGE_VECTOR)),
+        _ => return emit_with(&part.event, 0),
+    };
+    for _ in 0..PARTS_MAX {
+        if part.buffer[1] == 0 {
+            part.buffer = read_user(part.vector);
+            part.vector += 16;
+        }
+        let [address, available] = part.buffer;
+        let bytes = masked(available.min(part.left).min(PART_BYTES_MAX), PART_BYTES_MAX);
+        if probe_read_user(part.bytes.as_mut_ptr() as u64, bytes, address) != 0 {
+            break;
+        }
+        part.event.len = bytes as u32;
+        emit_with((&raw const *part).cast(), bytes);
+        part.event.seq = part.event.seq.wrapping_add(bytes as u32);
+        (part.buffer, part.left) = ([address + bytes, available - bytes], part.left - bytes);
+        (part.left > 0).then_some(())?;
+    }
+    part.event.len = part.left as u32;
+    emit_with(&part.event, 0)
+}

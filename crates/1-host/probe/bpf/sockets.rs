@@ -1,0 +1,90 @@
+//! The tracepoints on sockets. Each runs in the thread that acts.
+
+use crate::abi::Field::*;
+use crate::abi::{Action, Event};
+use crate::kernel::{offset, read};
+use crate::machine::{CALL_ARGUMENTS, CLOSE, CONNECT, EPOLL_PWAIT, EPOLL_PWAIT2, EPOLL_WAIT};
+use crate::watch::{Task, emit};
+use crate::{payload, program, tcp, unix};
+
+/// `MSG_OOB`, `MSG_PEEK` and `MSG_ERRQUEUE` take nothing from the stream.
+const BESIDE_STREAM: u64 = 0x2003;
+
+#[inline(always)]
+pub unsafe fn inode(sock: u64) -> Option<u32> {
+    let socket: u64 = read(sock, Socket);
+    (socket != 0).then_some(())?;
+    Some(read(socket + offset(SocketInode), InodeNumber))
+}
+
+#[inline(always)]
+pub const fn mapped([a, b, c, d]: [u8; 4]) -> [u8; 16] {
+    [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, a, b, c, d]
+}
+
+/// For a write or a read of `len` bytes that has just ended.
+#[inline(always)]
+unsafe fn describe(task: Task, sock: u64, action: Action, len: u32, event: &mut Event) -> Option<()> {
+    let is_tcp = tcp::is_tcp(sock);
+    (is_tcp || unix::is_watched(task, sock)).then_some(())?;
+    task.begin(event, action)?;
+    event.len = len;
+    if is_tcp { tcp::describe(task, sock, event) } else { unix::describe(sock, event) }
+}
+
+#[inline(always)]
+unsafe fn report_unix(task: Task, action: Action) -> Option<()> {
+    let sock = task.socket(task.registers().register::<u64>(CALL_ARGUMENTS[0]) as u32)?;
+    unix::is_watched(task, sock).then_some(())?;
+    let event = &mut Event::default();
+    task.begin(event, action)?;
+    unix::describe(sock, event)?;
+    emit(event)
+}
+
+program! {
+    "tp_btf/sock_send_length" fn sock_send_length(task, context) {
+        let (sock, len) = (context.argument(0), context.argument(1) as i32);
+        (len > 0).then_some(())?;
+        let event = &mut Event::default();
+        describe(task, sock, Action::Write, len as u32, event)?;
+        emit(event);
+        if event.is_hidden || tcp::is_held_up(task, sock)? {
+            payload::emit_written(task, event);
+        }
+        Some(())
+    }
+}
+
+program! {
+    "tp_btf/sock_recv_length" fn sock_recv_length(task, context) {
+        let (sock, len) = (context.argument(0), context.argument(1) as i32);
+        (len >= 0 && context.argument(2) & BESIDE_STREAM == 0).then_some(())?;
+        let event = &mut Event::default();
+        describe(task, sock, Action::Read, len as u32, event)?;
+        if len == 0 {
+            event.action = event.is_hidden.then_some(Action::End)?;
+        }
+        emit(event)
+    }
+}
+
+program! {
+    "tp_btf/sys_enter" fn sys_enter(task, context) {
+        (context.argument(1) as u32 == CLOSE).then_some(())?;
+        report_unix(task, Action::Close)
+    }
+}
+
+program! {
+    "tp_btf/sys_exit" fn sys_exit(task, context) {
+        let call = task.system_call();
+        if call == EPOLL_WAIT || call == EPOLL_PWAIT || call == EPOLL_PWAIT2 {
+            let thread = task.thread()?;
+            thread.round = thread.round.wrapping_add(1);
+        } else if call == CONNECT && tcp::report_connect(task).is_none() && context.argument(1) == 0 {
+            report_unix(task, Action::Connect);
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,106 @@
+//! TCP sockets: their ends and numbers, and their opening and closing.
+
+use crate::abi::Field::*;
+use crate::abi::{Action, Event};
+use crate::kernel::{ktime_get_boot_ns, read};
+use crate::program;
+use crate::sockets::{inode, mapped};
+use crate::watch::{Task, emit};
+
+const AF_INET: u16 = 2;
+pub const SOCK_STREAM: u16 = 1;
+const IPPROTO_TCP: u16 = 6;
+const ESTABLISHED: u32 = 1;
+const SYN_SENT: u32 = 2;
+const CLOSE_WAIT: u32 = 8;
+/// `close` shuts both directions before it changes the state. Whatever else ends a connection does so afterwards.
+const SHUT_BOTH: u8 = 3;
+
+#[inline(always)]
+pub unsafe fn is_tcp(sock: u64) -> bool {
+    read::<u16>(sock, Protocol) == IPPROTO_TCP && read::<u16>(sock, Type) == SOCK_STREAM
+}
+
+#[inline(always)]
+pub unsafe fn describe(task: Task, sock: u64, event: &mut Event) -> Option<()> {
+    event.socket = inode(sock)?;
+    event.ports = [u16::from_be(read(sock, LocalPort)), u16::from_be(read(sock, PeerPort))];
+    event.addresses = match read(sock, Family) {
+        AF_INET => [mapped(read(sock, LocalV4)), mapped(read(sock, PeerV4))],
+        _ => [read(sock, LocalV6), read(sock, PeerV6)],
+    };
+    event.is_hidden = task.network.hides_loopback && is_on_loopback(event);
+    let (written, taken): (u32, u32) = (read(sock, WriteSeq), read(sock, ReadSeq));
+    (event.seq, event.ack) = if event.action == Action::Read { (taken, written) } else { (written, taken) };
+    event.seq = event.seq.wrapping_sub(event.len);
+    Some(())
+}
+
+/// A connection from outside that is redirected to 127.0.0.1 is not, so only the peer counts.
+#[inline(always)]
+unsafe fn is_on_loopback(event: &Event) -> bool {
+    let [local_high, local_low, high, low] = (&raw const event.addresses).cast::<[u64; 4]>().read();
+    let is_loopback = high == 0 && (u64::from_be(low) == 1 || u64::from_be(low) >> 24 == 0xff_ff7f);
+    is_loopback || (high == local_high && low == local_low)
+}
+
+/// Whether the bytes that were just written wait in this host, behind a dead neighbour or bytes that have timed out.
+#[inline(always)]
+pub unsafe fn is_held_up(task: Task, sock: u64) -> Option<bool> {
+    Some(core::mem::take(&mut task.known_thread()?.is_held_up) || read::<u8>(sock, Repeats) > 0)
+}
+
+/// An attempt has its port and its number only after it has changed its state. It is reported as its SYN reaches a
+/// device or begins to wait for a neighbour, or else as `connect` returns.
+#[inline(always)]
+pub unsafe fn report_connect(task: Task) -> Option<()> {
+    let thread = task.known_thread()?;
+    let sock = thread.dialling;
+    // An interrupt may send a packet before the SYN is made.
+    (sock != 0 && read::<u32>(sock, Unacknowledged) != 0).then_some(())?;
+    thread.dialling = 0;
+    let event = &mut Event::default();
+    task.begin(event, Action::Connect)?;
+    describe(task, sock, event)?;
+    (event.seq, event.time_ns) = (read(sock, Unacknowledged), thread.dialled_ns);
+    emit(event)
+}
+
+program! {
+    /// It also fires in interrupts, under any task, but not for the changes that are used here.
+    "tp_btf/inet_sock_set_state" fn inet_sock_set_state(task, context) {
+        let (sock, from, to) = (context.argument(0), context.argument(1) as u32, context.argument(2) as u32);
+        is_tcp(sock).then_some(())?;
+        if to == SYN_SENT {
+            let thread = task.thread()?;
+            (thread.dialling, thread.dialled_ns) = (sock, ktime_get_boot_ns() as i64);
+            return Some(());
+        }
+        if from == SYN_SENT && let Some(thread) = task.known_thread() && thread.dialling == sock {
+            report_connect(task);
+            thread.dialling = 0;
+        }
+        (matches!(from, ESTABLISHED | SYN_SENT | CLOSE_WAIT) && read::<u8>(sock, Shutdown) == SHUT_BOTH).then_some(())?;
+        let event = &mut Event::default();
+        task.begin(event, Action::Close)?;
+        describe(task, sock, event)?;
+        event.len = event.seq.wrapping_sub(read(sock, Unacknowledged));
+        emit(event)
+    }
+}
+
+program! {
+    "tp_btf/net_dev_queue" fn net_dev_queue(task, _) {
+        report_connect(task)
+    }
+}
+
+program! {
+    "tp_btf/neigh_event_send_done" fn neigh_event_send_done(task, context) {
+        (context.argument(1) as u32 != 0).then_some(())?;
+        if report_connect(task).is_none() {
+            task.thread()?.is_held_up = true;
+        }
+        Some(())
+    }
+}

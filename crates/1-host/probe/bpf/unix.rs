@@ -1,0 +1,93 @@
+//! Unix stream sockets, which are given addresses and sequence numbers as if they were TCP.
+
+use crate::abi::Field::*;
+use crate::abi::{Action, Event, UNIX_SERVER};
+use crate::kernel::{masked, offset, probe_read_kernel, read};
+use crate::map;
+use crate::sockets::{inode, mapped};
+use crate::tcp::SOCK_STREAM;
+use crate::watch::Task;
+
+const AF_UNIX: u16 = 1;
+const SHUT_RECEIVING: u8 = 1;
+const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// Counted here, so that a lost event shows as a hole.
+#[repr(C)]
+struct Stream {
+    /// The next byte that is written, and that is read, of what the client sends.
+    requests: [u32; 2],
+    responses: [u32; 2],
+    port: u16,
+}
+
+map!(
+    /// By the client's inode.
+    STREAMS: LRU_HASH<u32, Stream>, 32_768
+);
+
+/// Not a pair that a process made for itself, of which neither has a name.
+#[inline(always)]
+pub unsafe fn is_watched(task: Task, sock: u64) -> bool {
+    if !task.network.with_unix_sockets || read::<u16>(sock, Family) != AF_UNIX || read::<u16>(sock, Type) != SOCK_STREAM
+    {
+        return false;
+    }
+    let peer: u64 = read(sock, UnixPeer);
+    peer != 0 && is_server(sock) != is_server(peer)
+}
+
+/// A client that can hear no answer, as when a service's output goes to the journal.
+#[inline(always)]
+unsafe fn is_log(sock: u64) -> bool {
+    read::<u8>(sock, Shutdown) == SHUT_RECEIVING && !is_server(sock)
+}
+
+#[inline(always)]
+unsafe fn is_server(sock: u64) -> bool {
+    read::<u64>(sock, UnixAddress) != 0
+}
+
+#[inline(always)]
+pub unsafe fn describe(sock: u64, event: &mut Event) -> Option<()> {
+    (event.action != Action::Write || !is_log(sock)).then_some(())?;
+    let (peer, is_server): (u64, bool) = (read(sock, UnixPeer), is_server(sock));
+    (event.socket, event.is_hidden) = (inode(sock)?, true);
+    let client = if is_server { inode(peer)? } else { event.socket };
+    let stream = match STREAMS.get(client) {
+        Some(stream) => stream,
+        None => {
+            let first = (event.time_ns as u64 ^ u64::from(client)).wrapping_mul(SCATTER);
+            let (requests, responses) = ([(first >> 32) as u32; 2], [(first >> 8) as u32; 2]);
+            let port = port_of(if is_server { sock } else { peer });
+            STREAMS.get_or_insert(client, Stream { requests, responses, port })?
+        }
+    };
+    let of_client = mapped([127, 254, (client >> 24) as u8, (client >> 16) as u8]);
+    let ([written, _], [_, taken]) = if is_server {
+        (event.addresses, event.ports) = ([mapped(UNIX_SERVER), of_client], [stream.port, client as u16]);
+        (&mut stream.responses, &mut stream.requests)
+    } else {
+        (event.addresses, event.ports) = ([of_client, mapped(UNIX_SERVER)], [client as u16, stream.port]);
+        (&mut stream.requests, &mut stream.responses)
+    };
+    let (moved, other) = if event.action == Action::Read { (taken, written) } else { (written, taken) };
+    (event.seq, event.ack) = (moved.wrapping_sub((event.action == Action::Connect).into()), *other);
+    if event.len > 0 {
+        *moved = moved.wrapping_add(event.len);
+    }
+    Some(())
+}
+
+/// Above those that mean a protocol.
+#[inline(always)]
+unsafe fn port_of(server: u64) -> u16 {
+    let (address, mut name): (u64, _) = (read(server, UnixAddress), [0_u64; 16]);
+    let bytes = masked(read::<u32>(address, UnixNameBytes).into(), 127);
+    probe_read_kernel(name.as_mut_ptr() as u64, bytes, address + offset(UnixName));
+    let mut hash = 0_u64;
+    for word in &name {
+        hash = (hash.rotate_left(29) ^ word).wrapping_mul(SCATTER);
+    }
+    (hash >> 48) as u16 | 0x8000
+}

@@ -1,0 +1,154 @@
+//! Which tasks are watched, and how their events reach the agent.
+//!
+//! A hook sees the whole machine. A task is watched only if the agent has listed its network namespace, and gives events
+//! only if it also has an id in the agent's pid namespace. The list starts empty.
+
+use core::ptr::read_volatile;
+
+use crate::abi::Field::*;
+use crate::abi::{Action, Event, Layout, Network};
+use crate::kernel::*;
+use crate::{go, machine, map, program, python};
+
+map!(NETWORKS: HASH<u32, Network>, 4096);
+map!(LAYOUTS: HASH<u32, Layout>, 4096);
+map!(THREADS: LRU_HASH<[u64; 2], Thread>, 32_768);
+map!(EVENTS: RING<(), ()>, 16 << 20);
+map!(LOST: PER_CPU_ARRAY<u32, u64>, 1);
+
+const PID_LEVELS_MAX: u64 = 8;
+/// The agent polls, so that no service pays for waking it.
+const NO_WAKE_UP: u64 = 1;
+
+#[repr(C)]
+pub struct Thread {
+    /// The socket that it is connecting, while that has no port yet, and since when.
+    pub dialling: u64,
+    pub dialled_ns: i64,
+    pid: u32,
+    id: u32,
+    pub round: u32,
+    /// A packet of its current write waits for a neighbour's hardware address.
+    pub is_held_up: bool,
+    /// It was watched as it began to exit. It leaves its namespaces before its sockets are closed.
+    is_exiting: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Task {
+    address: u64,
+    network_inode: u32,
+    pub network: Network,
+}
+
+impl Task {
+    #[inline(always)]
+    pub unsafe fn if_watched() -> Option<Task> {
+        let address = get_current_task_btf();
+        let namespaces: u64 = load(address, Namespaces);
+        if namespaces == 0 {
+            let task = Task { address, network_inode: 0, network: Network::default() };
+            return THREADS.get(task.key())?.is_exiting.then_some(task);
+        }
+        let network_inode = load(load::<u64>(namespaces, Net) + offset(NetCommon), NamespaceInode);
+        Some(Task { address, network_inode, network: *NETWORKS.get(network_inode)? })
+    }
+
+    /// Ids alone are used again.
+    #[inline(always)]
+    unsafe fn key(self) -> [u64; 2] {
+        [get_current_pid_tgid(), load(self.address, Started)]
+    }
+
+    #[inline(always)]
+    pub unsafe fn known_thread(self) -> Option<&'static mut Thread> {
+        THREADS.get(self.key())
+    }
+
+    #[inline(always)]
+    pub unsafe fn thread(self) -> Option<&'static mut Thread> {
+        if let Some(thread) = self.known_thread() {
+            return Some(thread);
+        }
+        let (id, pid) = (visible_id(self.address)?, visible_id(read(self.address, Leader))?);
+        THREADS.get_or_insert(self.key(), Thread { pid, id, ..core::mem::zeroed() })
+    }
+
+    /// As they were when it entered the kernel.
+    #[inline(always)]
+    pub unsafe fn registers(self) -> Context {
+        Context(task_pt_regs(self.address))
+    }
+
+    #[inline(always)]
+    pub unsafe fn system_call(self) -> u32 {
+        self.registers().register(machine::CALL_NUMBER)
+    }
+
+    /// The `struct sock` behind a descriptor.
+    #[inline(always)]
+    pub unsafe fn socket(self, descriptor: u32) -> Option<u64> {
+        let table: u64 = read(read(self.address, Files), FileTable);
+        (descriptor < read(table, FileCount)).then_some(())?;
+        let file: u64 = read_at(read::<u64>(table, FileArray) + 8 * u64::from(descriptor));
+        let socket: u64 = read(file, FileData);
+        (file != 0 && socket != 0 && read::<u64>(socket, SocketFile) == file).then_some(())?;
+        Some(read(socket, SocketSock))
+    }
+
+    /// With its time and its actor.
+    #[inline(always)]
+    pub unsafe fn begin(self, event: &mut Event, action: Action) -> Option<()> {
+        let thread = self.thread()?;
+        (event.action, event.time_ns, event.network) = (action, ktime_get_boot_ns() as i64, self.network_inode);
+        (event.pid, event.thread, event.round) = (thread.pid, thread.id, thread.round);
+        if let Some(layout) = LAYOUTS.get(thread.pid) {
+            (layout.is_muted == 0 || action == Action::Connect).then_some(())?;
+            go::name_task(self, layout, event);
+            python::name_task(layout, event);
+        }
+        Some(())
+    }
+}
+
+#[inline(always)]
+pub unsafe fn layout_of(pid: u32) -> Option<&'static mut Layout> {
+    LAYOUTS.get(pid)
+}
+
+/// A task's id in the agent's pid namespace.
+#[inline(always)]
+unsafe fn visible_id(task: u64) -> Option<u32> {
+    let pid: u64 = read(task, Pid);
+    let deepest = u64::from(read::<u32>(pid, PidLevel));
+    for level in 0..PID_LEVELS_MAX {
+        (level <= deepest).then_some(())?;
+        let [id, namespace]: [u64; 2] = read(pid + 16 * level, PidNumbers);
+        let inode: u32 = read(namespace + offset(PidCommon), NamespaceInode);
+        if u64::from(inode) == read_volatile(&SETTINGS.pid_namespace) {
+            return Some(id as u32);
+        }
+    }
+    None
+}
+
+#[inline(always)]
+pub unsafe fn emit(event: &Event) -> Option<()> {
+    emit_with(event, 0)
+}
+
+/// With this many of the bytes that follow it.
+#[inline(always)]
+pub unsafe fn emit_with(event: *const Event, bytes: u64) -> Option<()> {
+    if ringbuf_output(EVENTS.address(), event as u64, size_of::<Event>() as u64 + bytes, NO_WAKE_UP) != 0 {
+        *LOST.get(0)? += 1;
+    }
+    Some(())
+}
+
+program! {
+    "tp_btf/sched_process_exit" fn sched_process_exit(task, _) {
+        task.thread()?.is_exiting = true;
+        Some(())
+    }
+}

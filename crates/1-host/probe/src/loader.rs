@@ -1,0 +1,172 @@
+//! Loads the probes, and keeps their lists of what to watch.
+#![allow(unsafe_code)]
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
+use std::os::unix::fs::MetadataExt;
+
+use aya::maps::{HashMap, Map, MapData, PerCpuArray, RingBuf};
+use aya::programs::uprobe::{UProbeLink, UProbeScope};
+use aya::programs::{Program, UProbe};
+use aya::{Btf, Ebpf, EbpfLoader, Pod};
+
+use crate::abi::{Event, FIELDS, Layout, Network, Settings};
+use crate::btf::Types;
+use crate::runtimes::Plan;
+
+static OBJECT: &[u8] = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/probes.o"));
+
+const CAP_SYS_ADMIN: u32 = 21;
+const CAP_PERFMON: u32 = 38;
+const CAP_BPF: u32 = 39;
+
+// SAFETY: these have no padding, and are only written to the kernel.
+unsafe impl Pod for Settings {}
+unsafe impl Pod for Network {}
+unsafe impl Pod for Layout {}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The machine, or the agent's rights on it, do not allow the probe.
+    #[error("needs {0}")]
+    Lacks(&'static str),
+    /// It should have worked.
+    #[error("failed: {0}")]
+    Failed(String),
+}
+
+fn failed(cause: impl std::error::Error) -> Error {
+    let causes = std::iter::successors(cause.source(), |cause| cause.source());
+    Error::Failed(causes.fold(cause.to_string(), |text, cause| format!("{text}: {cause}")))
+}
+
+fn has_capability(number: u32) -> bool {
+    let status = procfs::process::Process::myself().and_then(|agent| agent.status());
+    status.is_ok_and(|status| status.capeff >> number & 1 == 1)
+}
+
+/// The attached probes. They watch nothing until they are told to.
+pub struct Probes {
+    programs: Ebpf,
+    networks: HashMap<MapData, u32, Network>,
+    watched: BTreeSet<u32>,
+    layouts: HashMap<MapData, u32, Layout>,
+    uprobes: BTreeMap<u32, Vec<UProbeLink>>,
+}
+
+pub struct Events {
+    ring: RingBuf<MapData>,
+    lost: PerCpuArray<MapData, u64>,
+    lost_before: u64,
+}
+
+impl Probes {
+    pub fn load() -> Result<(Probes, Events), Error> {
+        if OBJECT.is_empty() {
+            return Err(Error::Lacks("a build for x86-64 or Arm64 by a rustc with a shared LLVM"));
+        }
+        // Asked first, since a sandbox that does not expect the system call may end the process for it.
+        if !has_capability(CAP_BPF) || !has_capability(CAP_PERFMON) {
+            return Err(Error::Lacks("the capabilities CAP_BPF and CAP_PERFMON"));
+        }
+        let settings = settings()?;
+        let mut programs =
+            EbpfLoader::new().override_global("SETTINGS", &settings, true).load(OBJECT).map_err(failed)?;
+        let kernel = Btf::from_sys_fs().map_err(failed)?;
+        for (name, program) in programs.programs_mut() {
+            if let Program::BtfTracePoint(program) = program {
+                program.load(name, &kernel).and_then(|()| program.attach()).map_err(failed)?;
+            }
+        }
+        let (networks, layouts) = (take_map(&mut programs, "NETWORKS")?, take_map(&mut programs, "LAYOUTS")?);
+        let (ring, lost) = (take_map(&mut programs, "EVENTS")?, take_map(&mut programs, "LOST")?);
+        let probes = Probes { programs, networks, watched: BTreeSet::new(), layouts, uprobes: BTreeMap::new() };
+        Ok((probes, Events { ring, lost, lost_before: 0 }))
+    }
+
+    /// Watches just these network namespaces, by their inodes.
+    pub fn watch(&mut self, networks: &BTreeMap<u32, Network>) -> Result<(), Error> {
+        for gone in self.watched.extract_if(.., |inode| !networks.contains_key(inode)) {
+            self.networks.remove(&gone).map_err(failed)?;
+        }
+        for (inode, network) in networks {
+            if !self.watched.contains(inode) {
+                self.networks.insert(inode, network, 0).map_err(failed)?;
+                self.watched.insert(*inode);
+            }
+        }
+        Ok(())
+    }
+
+    /// From now on the process's events name its runtime's tasks.
+    pub fn follow(&mut self, plan: &Plan) -> Result<(), Error> {
+        if !plan.uprobes.is_empty() && !has_capability(CAP_SYS_ADMIN) {
+            return Err(Error::Lacks("the capability CAP_SYS_ADMIN"));
+        }
+        let network = std::fs::metadata(format!("/proc/{}/ns/net", plan.pid)).map_err(failed)?.ino() as u32;
+        let pid = NonZeroU32::new(plan.pid).filter(|_| self.watched.contains(&network));
+        let scope = UProbeScope::OneProcess(pid.ok_or(Error::Lacks("a process that is watched"))?);
+        let mut links = Vec::new();
+        for &(name, offset) in &plan.uprobes {
+            let program = self.programs.program_mut(name).expect("a plan names programs of `bpf/`");
+            let program: &mut UProbe = program.try_into().map_err(failed)?;
+            if program.fd().is_err() {
+                program.load().map_err(failed)?;
+            }
+            let link = program.attach(offset, &plan.file, scope).map_err(failed)?;
+            links.push(program.take_link(link).map_err(failed)?);
+        }
+        self.layouts.insert(plan.pid, plan.layout, 0).map_err(failed)?;
+        self.uprobes.insert(plan.pid, links);
+        Ok(())
+    }
+
+    /// From now on only the process's attempts to connect are reported, and its memory is not read.
+    pub fn mute(&mut self, pid: u32) -> Result<(), Error> {
+        self.layouts.insert(pid, Layout { is_muted: 1, ..Layout::default() }, 0).map_err(failed)
+    }
+
+    /// Undoes `follow` and `mute`. Dropping the result removes the uprobes, which takes the kernel a while.
+    pub fn forget(&mut self, pid: u32) -> impl Sized + use<> {
+        drop(self.layouts.remove(&pid));
+        self.uprobes.remove(&pid)
+    }
+}
+
+fn take_map<T: TryFrom<Map, Error: std::error::Error>>(programs: &mut Ebpf, name: &str) -> Result<T, Error> {
+    programs.take_map(name).expect("`bpf/` has this map").try_into().map_err(failed)
+}
+
+fn settings() -> Result<Settings, Error> {
+    let too_old = || Error::Lacks("Linux 6.3 or later, with BTF and the tracepoints of system calls");
+    let description = std::fs::read("/sys/kernel/btf/vmlinux").map_err(|_| too_old())?;
+    let types = Types::parse(&description).ok_or_else(|| Error::Failed("the kernel's BTF cannot be read".into()))?;
+    if !types.has("btf_trace_sock_send_length") || !types.has("btf_trace_sys_exit") {
+        return Err(too_old());
+    }
+    let mut offsets = [0; FIELDS.len()];
+    for (offset, (structure, member)) in offsets.iter_mut().zip(FIELDS) {
+        let absent = || Error::Failed(format!("this kernel has no {structure}.{member}"));
+        *offset = types.offset(structure, member).ok_or_else(absent)?;
+    }
+    Ok(Settings { pid_namespace: std::fs::metadata("/proc/self/ns/pid").map_err(failed)?.ino(), offsets })
+}
+
+impl Events {
+    /// Hands over the events that wait, each with its payload, for as long as `take` asks for more.
+    pub fn drain(&mut self, mut take: impl FnMut(&Event, &[u8]) -> bool) {
+        while let Some(record) = self.ring.next() {
+            let (event, payload) = record.split_at(size_of::<Event>());
+            // SAFETY: only the probes write to the ring, and each of their records begins with an event.
+            if !take(&unsafe { event.as_ptr().cast::<Event>().read_unaligned() }, payload) {
+                break;
+            }
+        }
+    }
+
+    /// How many found the ring full since the last time.
+    pub fn take_lost(&mut self) -> Result<u64, Error> {
+        let lost = self.lost.get(&0, 0).map_err(failed)?.iter().sum();
+        Ok(lost - std::mem::replace(&mut self.lost_before, lost))
+    }
+}

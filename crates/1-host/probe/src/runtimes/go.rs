@@ -1,0 +1,124 @@
+//! Go 1.18 and later. A stripped program still names its functions, for stack traces, and its structures' fields, for
+//! reflection. So nothing here depends on a table of versions.
+
+use object::{Object, ObjectSection, ObjectSegment};
+use procfs::process::Process;
+
+use super::Plan;
+use super::image::{Elf, Image, bytes_at, file_offset, find, word_at};
+use crate::Error;
+use crate::abi::Layout;
+
+const ROUND_TRIP: &str = "net/http.(*persistConn).roundTrip";
+/// How `runtime.pcHeader` begins since Go 1.20, and in 1.18.
+const TABLE_MAGICS: [&[u8]; 2] = [b"\xf1\xff\xff\xff\0\0", b"\xf0\xff\xff\xff\0\0"];
+/// Offsets in `runtime.moduledata`, which begins with the header's address.
+const MODULE_NAMES: u64 = 8;
+const MODULE_FUNCTIONS: u64 = 128;
+const MODULE_LOWEST_PC: u64 = 160;
+const MODULE_TEXT: u64 = 176;
+/// Of `funcnameOffset` in the header.
+const HEADER_NAMES: u64 = 32;
+/// An `abi.StructField` has a name, a type and an offset.
+const FIELD_BYTES: u64 = 24;
+const FIELD_OFFSET: u64 = 16;
+const FIELDS_MAX: u64 = 128;
+/// It follows the two bounds of the stack in every version, since compiled code reads it.
+const STACK_GUARD_OFFSET: u64 = 16;
+
+pub(super) fn inspect(process: &Process) -> Option<Result<Plan, Error>> {
+    let image = Image::of_program(process)?;
+    let elf = image.elf().filter(|elf| elf.section_by_name(".go.buildinfo").is_some())?;
+    Some(plan(process, &image, &elf).ok_or(Error::Lacks("a known version of Go")))
+}
+
+fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<Plan> {
+    let goroutine = Fields::beside(elf, "stackguard0")?;
+    // Go 1.18 doubles its offsets.
+    let scale = Some(goroutine.offset("stackguard0")? / STACK_GUARD_OFFSET).filter(|scale| matches!(scale, 1 | 2))?;
+    let end = elf.segments().map(|segment| segment.address().saturating_add(segment.size())).max()?;
+    let mut layout = Layout {
+        goroutine_id: goroutine.offset("goid")? / scale,
+        goroutine_parent: goroutine.offset("parentGoid").unwrap_or(0),
+        image: [image.start, image.mapped(elf, end)?],
+        ..Layout::default()
+    };
+    let mut uprobes = Vec::new();
+    if let Some(entry) = function(elf, module(elf)?, ROUND_TRIP) {
+        layout.http_connection = Fields::beside(elf, "writeErrCh")?.offset("conn")? / scale;
+        uprobes.push(("go_round_trip", file_offset(elf, entry)? + cheap_place(bytes_at(elf, entry)?)?));
+    }
+    Some(Plan { pid: process.pid as u32, layout, file: image.path.clone(), uprobes })
+}
+
+fn module(elf: &Elf) -> Option<u64> {
+    TABLE_MAGICS.iter().flat_map(|magic| find(elf, magic)).find_map(|header| {
+        let names = header.checked_add(word_at(elf, header + HEADER_NAMES).filter(|offset| *offset < 4096)?)?;
+        find(elf, &header.to_le_bytes()).find(|module| word_at(elf, module + MODULE_NAMES) == Some(names))
+    })
+}
+
+/// Its entry's address.
+fn function(elf: &Elf, module: u64, name: &str) -> Option<u64> {
+    let word = |offset| word_at(elf, module + offset);
+    let (names, table) = (bytes_at(elf, word(MODULE_NAMES)?)?, bytes_at(elf, word(MODULE_FUNCTIONS)?)?);
+    let number = |at: usize| Some(u32::from_le_bytes(*table.get(at..)?.first_chunk()?) as usize);
+    let entry = |index: usize| word(MODULE_TEXT)?.checked_add(number(8 * index)? as u64);
+    // Go checks the same as it starts.
+    (entry(0)? == word(MODULE_LOWEST_PC)?).then_some(())?;
+    let after_name = |index| names.get(number(number(8 * index + 4)? + 4)?..)?.strip_prefix(name.as_bytes())?.first();
+    let count = (word(MODULE_FUNCTIONS + 8)? as usize).min(table.len() / 8);
+    entry((0..count).find(|&index| after_name(index) == Some(&0))?)
+}
+
+/// The branch of the stack check that a function begins with. The kernel emulates a branch, and steps through other
+/// instructions at ten times the cost. Code that begins otherwise is not the function, and must not be touched.
+#[cfg(target_arch = "x86_64")]
+fn cheap_place(code: &[u8]) -> Option<u64> {
+    match code {
+        // lea r12, [rsp - frame]; cmp r12, [r14 + 16]; jbe
+        [0x4c, 0x8d, 0xa4, 0x24, _, _, _, _, 0x4d, 0x3b, 0x66, 0x10, 0x0f, 0x86, ..] => Some(12),
+        [0x4c, 0x8d, 0x64, 0x24, _, 0x4d, 0x3b, 0x66, 0x10, 0x0f, 0x86, ..] => Some(9),
+        _ => None,
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn cheap_place(code: &[u8]) -> Option<u64> {
+    // ldr x16, [x28, #16]
+    code.starts_with(&[0x90, 0x0b, 0x40, 0xf9]).then_some(0)
+}
+
+/// The names and offsets of one structure's fields.
+struct Fields<'a>(Vec<(&'a [u8], u64)>);
+
+impl<'a> Fields<'a> {
+    /// Of the structure that has a field of this name.
+    fn beside(elf: &Elf<'a>, name: &str) -> Option<Self> {
+        let field = |address: u64| {
+            let [_flags, length, text @ ..] = bytes_at(elf, word_at(elf, address)?)? else { return None };
+            Some((text.get(..usize::from(*length))?, word_at(elf, address + FIELD_OFFSET)?))
+        };
+        let mut places = find(elf, &[&[0, name.len() as u8], name.as_bytes()].concat());
+        let known =
+            places.find_map(|name| find(elf, &name.to_le_bytes()).find(|at| at % 8 == 0 && is_field(elf, *at)))?;
+        let mut earlier = (0..FIELDS_MAX).map_while(|back| known.checked_sub(back * FIELD_BYTES));
+        let first = earlier.find(|&address| field(address).is_none_or(|(_, offset)| offset == 0))?;
+        let mut fields = Vec::from_iter((0..FIELDS_MAX).map_while(|index| field(first + index * FIELD_BYTES)));
+        fields.truncate(1 + fields.windows(2).take_while(|pair| pair[0].1 <= pair[1].1).count());
+        Some(Fields(fields))
+    }
+
+    fn offset(&self, name: &str) -> Option<u64> {
+        self.0.iter().find(|field| field.0 == name.as_bytes()).map(|field| field.1)
+    }
+}
+
+/// A relocation holds a name's address too.
+fn is_field(elf: &Elf, address: u64) -> bool {
+    let is_relocation = |section: object::read::elf::ElfSection64| {
+        section.name().is_ok_and(|name| name.starts_with(".rela"))
+            && address.wrapping_sub(section.address()) < section.size()
+    };
+    !elf.sections().any(is_relocation)
+}

@@ -1,0 +1,77 @@
+//! An ELF file that a process has mapped.
+#![allow(unsafe_code)]
+
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use memmap2::Mmap;
+use object::{Object, ObjectSegment};
+use procfs::process::{MMapPath, Process};
+
+pub(super) type Elf<'a> = object::read::elf::ElfFile64<'a>;
+
+pub(super) struct Image {
+    /// As the agent can open it.
+    pub path: PathBuf,
+    /// Where its first byte is mapped.
+    pub start: u64,
+    bytes: Mmap,
+}
+
+impl Image {
+    pub fn of_program(process: &Process) -> Option<Image> {
+        let program = process.exe().ok()?;
+        Image::all(process, move |path| path == program).next()
+    }
+
+    /// A library that has been replaced since it was mapped is left out.
+    pub fn all(process: &Process, is_wanted: impl Fn(&Path) -> bool) -> impl Iterator<Item = Image> {
+        process.maps().into_iter().flatten().filter(|map| map.offset == 0).filter_map(move |map| {
+            let MMapPath::Path(name) = map.pathname else { return None };
+            is_wanted(&name).then_some(())?;
+            let path = match process.exe().is_ok_and(|program| program == name) {
+                true => format!("/proc/{}/exe", process.pid),
+                false => format!("/proc/{}/root{}", process.pid, name.display()),
+            };
+            std::fs::metadata(&path).ok().filter(|file| file.is_file() && file.size() > 0)?;
+            // SAFETY: a process runs this file, so nobody writes to it.
+            let bytes = unsafe { Mmap::map(&File::open(&path).ok()?) }.ok()?;
+            Some(Image { path: path.into(), start: map.address.0, bytes })
+        })
+    }
+
+    pub fn elf(&self) -> Option<Elf<'_>> {
+        Elf::parse(&self.bytes).ok()
+    }
+
+    /// Where the process has what the file puts at this address.
+    pub fn mapped(&self, elf: &Elf, address: u64) -> Option<u64> {
+        address.checked_sub(elf.segments().next()?.address())?.checked_add(self.start)
+    }
+}
+
+pub(super) fn file_offset(elf: &Elf, address: u64) -> Option<u64> {
+    elf.segments().find_map(|segment| {
+        let (start, size) = segment.file_range();
+        start.checked_add(address.checked_sub(segment.address()).filter(|inside| *inside < size)?)
+    })
+}
+
+/// From this address to the file's end.
+pub(super) fn bytes_at<'a>(elf: &Elf<'a>, address: u64) -> Option<&'a [u8]> {
+    elf.data().get(file_offset(elf, address)? as usize..)
+}
+
+pub(super) fn word_at(elf: &Elf, address: u64) -> Option<u64> {
+    Some(u64::from_le_bytes(*bytes_at(elf, address)?.first_chunk()?))
+}
+
+/// Every address at which these bytes stand.
+pub(super) fn find<'a>(elf: &'a Elf, needle: &[u8]) -> impl Iterator<Item = u64> + use<'a> {
+    let finder = memchr::memmem::Finder::new(needle).into_owned();
+    let segments = Vec::from_iter(elf.segments().filter_map(|segment| Some((segment.address(), segment.data().ok()?))));
+    segments.into_iter().flat_map(move |(start, bytes)| {
+        finder.find_iter(bytes).into_owned().map(move |index| start.wrapping_add(index as u64))
+    })
+}

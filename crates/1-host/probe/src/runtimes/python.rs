@@ -1,0 +1,79 @@
+//! CPython, whose main thread's state says which `contextvars.Context` it runs in.
+
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use object::{Object, ObjectSymbol};
+use procfs::KernelVersion;
+use procfs::process::Process;
+
+use super::Plan;
+use super::image::{Elf, Image, file_offset};
+use crate::Error;
+use crate::abi::Layout;
+
+/// `offsetof(PyThreadState, context)`, which is the same in all releases of a minor version.
+const CONTEXT_OFFSETS: [(&str, u64); 7] =
+    [("3.8", 240), ("3.9", 240), ("3.10", 240), ("3.11", 224), ("3.12", 208), ("3.13", 208), ("3.14", 208)];
+/// A `PyThreadState` begins with the newer state, the older one, and their interpreter.
+const OLDER: u64 = 8;
+const INTERPRETER: u64 = 16;
+/// How far into `_PyRuntime` its interpreter is sought, and into that its threads.
+const RUNTIME_WORDS: u64 = 256;
+const INTERPRETER_WORDS: u64 = 1024;
+const THREADS_MAX: usize = 10_000;
+
+pub(super) fn inspect(process: &Process) -> Option<Result<Plan, Error>> {
+    Image::all(process, |path| version(path).is_some()).find_map(|image| {
+        let elf = image.elf()?;
+        symbol(&elf, "_PyRuntime")?;
+        Some(match dies_of_return_probes(process) {
+            true => Err(Error::Lacks("Linux 6.14 or later, for a process under seccomp")),
+            false => plan(process, &image, &elf).ok_or(Error::Lacks("a known version of Python")),
+        })
+    })
+}
+
+/// These kernels return from a probe by a system call, which a container's filter refuses.
+fn dies_of_return_probes(process: &Process) -> bool {
+    KernelVersion::current().is_ok_and(|linux| linux.major == 6 && (11..14).contains(&linux.minor))
+        && !process.status().is_ok_and(|status| status.seccomp == Some(0))
+}
+
+/// `3.11` for `python3.11` or `libpython3.11.so.1.0`. Other builds keep their letter, as in `3.13t`.
+fn version(path: &Path) -> Option<&str> {
+    let name = path.file_name()?.to_str()?.trim_end_matches(" (deleted)");
+    name.trim_start_matches("lib").strip_prefix("python")?.split(".so").next()
+}
+
+fn symbol(elf: &Elf, name: &str) -> Option<u64> {
+    elf.dynamic_symbols().find(|symbol| symbol.is_definition() && symbol.name() == Ok(name)).map(|it| it.address())
+}
+
+fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<Plan> {
+    let name = std::fs::read_link(&image.path).unwrap_or_else(|_| image.path.clone());
+    let (_, context) = CONTEXT_OFFSETS.iter().find(|(known, _)| Some(*known) == version(&name))?;
+    let state = main_thread(process, image.mapped(elf, symbol(elf, "_PyRuntime")?)?)?;
+    Some(Plan {
+        pid: process.pid as u32,
+        layout: Layout { python_context: state + context, ..Layout::default() },
+        file: image.path.clone(),
+        uprobes: vec![("python_copy_context", file_offset(elf, symbol(elf, "PyContext_CopyCurrent")?)?)],
+    })
+}
+
+/// The lists of interpreters and threads move between releases, but only a thread's state points back at its holder.
+fn main_thread(process: &Process, runtime: u64) -> Option<u64> {
+    let memory = process.mem().ok()?;
+    let word = |address: u64| {
+        let mut bytes = [0; 8];
+        memory.read_exact_at(&mut bytes, address).ok().map(|()| u64::from_ne_bytes(bytes))
+    };
+    let pointer = |address| word(address).filter(|value| (1 << 16..1 << 56).contains(value) && value % 8 == 0);
+    let pointers = |start: u64, words| (0..words).filter_map(move |index| pointer(start + 8 * index));
+    let newest = pointers(runtime, RUNTIME_WORDS).find_map(|interpreter| {
+        let is_newest = |&state: &u64| word(state + INTERPRETER) == Some(interpreter) && word(state) == Some(0);
+        pointers(interpreter, INTERPRETER_WORDS).find(is_newest)
+    })?;
+    std::iter::successors(Some(newest), |state| pointer(state + OLDER)).take(THREADS_MAX).last()
+}

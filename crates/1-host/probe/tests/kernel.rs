@@ -1,0 +1,187 @@
+//! The probes in the running kernel. Each test watches only a network namespace that it has made.
+#![cfg(target_os = "linux")]
+
+use std::collections::BTreeMap;
+use std::io::{IoSlice, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::process::{Command, Stdio};
+use std::sync::Mutex;
+
+use nix::sched::{CloneFlags, unshare};
+use reqpath_probe::{Action, Error, Event, Events, Network, Probes, Runtime};
+
+const HOST: Network = Network { hides_loopback: false, with_unix_sockets: true };
+const CONTAINER: Network = Network { hides_loopback: true, ..HOST };
+
+/// Runs in a thread that has a new network namespace, whose inode it is given.
+fn in_new_network(work: impl FnOnce(u32) + Send) {
+    let enter = || {
+        if unshare(CloneFlags::CLONE_NEWNET).is_err() {
+            return eprintln!("skipped: making a network namespace needs CAP_SYS_ADMIN");
+        }
+        bring_up_loopback();
+        work(std::fs::metadata("/proc/thread-self/ns/net").unwrap().ino() as u32);
+    };
+    std::thread::scope(|scope| scope.spawn(enter).join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+}
+
+#[allow(unsafe_code)]
+fn bring_up_loopback() {
+    use std::os::fd::AsRawFd;
+
+    use nix::libc;
+    let (socket, mut request) = (std::net::UdpSocket::bind("0.0.0.0:0").unwrap(), [0; size_of::<libc::ifreq>()]);
+    (request[0], request[1], request[libc::IFNAMSIZ]) = (b'l', b'o', libc::IFF_UP as u8);
+    // SAFETY: `request` is a `struct ifreq` with a name and flags.
+    assert_eq!(unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCSIFFLAGS as _, request.as_ptr()) }, 0);
+}
+
+fn watching(network: Network, work: impl FnOnce(&mut Probes, &mut Events) + Send) {
+    // A child that another test has just forked would hold this one's sockets open.
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock();
+    in_new_network(|inode| match Probes::load() {
+        Ok((mut probes, mut events)) => {
+            call_over_tcp();
+            assert_eq!(drain(&mut events), [], "the list starts empty");
+            probes.watch(&BTreeMap::from([(inode, network)])).unwrap();
+            work(&mut probes, &mut events);
+        }
+        Err(lack @ Error::Lacks(_)) if !lack.to_string().contains("build") => eprintln!("skipped: this {lack}"),
+        Err(refusal) => panic!("{refusal}"),
+    });
+}
+
+fn drain(events: &mut Events) -> Vec<(Event, Vec<u8>)> {
+    let mut all = Vec::new();
+    events.drain(|event, payload| {
+        all.push((*event, payload.to_vec()));
+        true
+    });
+    all
+}
+
+fn exchange(mut client: impl Read + Write, mut server: impl Read + Write) {
+    assert_eq!(client.write_vectored(&[IoSlice::new(b"pi"), IoSlice::new(b"ng")]).unwrap(), 4);
+    server.read_exact(&mut [0; 4]).unwrap();
+    server.write_all(b"pong!").unwrap();
+    client.read_exact(&mut [0; 5]).unwrap();
+    drop(client);
+}
+
+/// Gives the client's port and the server's.
+fn call_over_tcp() -> [u16; 2] {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let ports = [client.local_addr(), client.peer_addr()].map(|address| address.unwrap().port());
+    exchange(client, listener.accept().unwrap().0);
+    ports
+}
+
+fn unix_connection() -> (UnixStream, UnixStream) {
+    let address = SocketAddr::from_abstract_name("app").unwrap();
+    let listener = UnixListener::bind_addr(&address).unwrap();
+    (UnixStream::connect_addr(&address).unwrap(), listener.accept().unwrap().0)
+}
+
+fn assert_one_exchange(events: &[(Event, Vec<u8>)]) {
+    let events = Vec::from_iter(events.iter().map(|(event, _)| *event).filter(|it| it.action != Action::Payload));
+    let found = Vec::from_iter(events.iter().take(6).map(|event| event.action));
+    assert_eq!(found, [Action::Connect, Action::Write, Action::Read, Action::Write, Action::Read, Action::Close]);
+    let [connect, ask, take, answer, hear, close, ..] = events[..] else { unreachable!() };
+    assert_eq!([ask.seq, take.seq, close.seq.wrapping_sub(4)], [connect.seq.wrapping_add(1); 3]);
+    assert_eq!((answer.seq, answer.len, answer.ack), (hear.seq, 5, close.seq));
+    assert_eq!([ask.socket, hear.socket, close.socket], [connect.socket; 3]);
+    assert_eq!((ask.ports, take.ports), (connect.ports, [connect.ports[1], connect.ports[0]]));
+    let actor = (std::process::id(), nix::unistd::gettid().as_raw() as u32);
+    assert!(events.iter().all(|event| (event.pid, event.thread) == actor));
+}
+
+fn payload(events: &[(Event, Vec<u8>)]) -> Vec<u8> {
+    events.iter().flat_map(|(_, payload)| payload.clone()).collect()
+}
+
+#[test]
+fn a_call_gives_its_thread_ports_and_numbers_but_no_bytes() {
+    watching(HOST, |_, events| {
+        let ports = call_over_tcp();
+        let events = drain(events);
+        assert_one_exchange(&events);
+        assert_eq!((events[0].0.ports, payload(&events)), (ports, Vec::new()));
+    });
+}
+
+#[test]
+fn a_containers_loopback_and_a_unix_socket_give_their_bytes() {
+    watching(CONTAINER, |_, events| {
+        call_over_tcp();
+        let over_tcp = drain(events);
+        let (client, server) = unix_connection();
+        exchange(client, server);
+        for events in [over_tcp, drain(events)] {
+            assert_one_exchange(&events);
+            assert_eq!(payload(&events), b"pingpong!");
+        }
+    });
+}
+
+#[test]
+fn a_pair_of_sockets_and_a_log_give_no_bytes() {
+    watching(HOST, |_, events| {
+        let (one, other) = UnixStream::pair().unwrap();
+        exchange(one, other);
+        let (mut log, _journal) = unix_connection();
+        log.shutdown(std::net::Shutdown::Read).unwrap();
+        log.write_all(b"a line\n").unwrap();
+        assert_eq!(payload(&drain(events)), b"");
+    });
+}
+
+#[test]
+fn a_process_outside_the_watched_namespace_gives_no_event_and_gets_no_uprobe() {
+    const CALLER: &str = "import socket, sys
+server = socket.create_server(('127.0.0.1', 0))
+socket.create_connection(server.getsockname()).send(b'ping')
+print(flush=True)
+sys.stdin.read()";
+    let follow_caller = |probes: &mut Probes| {
+        let mut python = Command::new("python3");
+        let mut python = python.args(["-c", CALLER]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        python.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let (runtime, plan) = Runtime::of(python.id()).unwrap();
+        assert_eq!(runtime, Runtime::Python);
+        let outcome = probes.follow(&plan.unwrap());
+        python.wait().unwrap();
+        outcome.map_err(|cause| cause.to_string())
+    };
+    watching(CONTAINER, |probes, events| {
+        in_new_network(|_| {
+            call_over_tcp();
+            assert_eq!(follow_caller(probes), Err("needs a process that is watched".into()));
+        });
+        assert_eq!(drain(events), []);
+        assert_eq!(follow_caller(probes), Ok(()));
+        assert_eq!(payload(&drain(events)), b"ping");
+        probes.watch(&BTreeMap::new()).unwrap();
+        call_over_tcp();
+        assert_eq!(drain(events), []);
+    });
+}
+
+#[test]
+fn events_that_find_the_ring_full_are_counted() {
+    watching(HOST, |_, events| {
+        let (mut client, mut server) = unix_connection();
+        drain(events);
+        for _ in 0..5000 {
+            client.write_all(&[7; 4000]).unwrap();
+            server.read_exact(&mut [0; 4000]).unwrap();
+        }
+        let (kept, lost) = (drain(events).len() as u64, events.take_lost().unwrap());
+        assert!(lost > 0);
+        assert_eq!(kept + lost, 3 * 5000);
+    });
+}
