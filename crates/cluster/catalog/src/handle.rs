@@ -9,7 +9,7 @@ use reqpath_platform::NodeId;
 use reqpath_records::SECOND_NS;
 use tokio::sync::watch;
 
-use crate::{Command, Controller, DraftStatus, Rejection, Reply, State};
+use crate::{Command, Controller, DraftStatus, LEVEL, Rejection, Reply, State};
 
 const CONTROL_INTERVAL: Duration = Duration::from_millis(50);
 /// Linking this far behind is close to making traces late.
@@ -46,9 +46,16 @@ impl Catalog {
         let mut controller = Controller::default();
         loop {
             tokio::time::sleep(CONTROL_INTERVAL).await;
-            if self.leader() != Some(self.id()) {
+            let leader = self.leader();
+            let decision = self.read(|state| {
+                if leader == Some(self.id()) {
+                    return controller.decide(state);
+                }
                 controller = Controller::default();
-            } else if let Some(decision) = self.read(|state| controller.decide(state)) {
+                state.settings.profile(leader?).filter(|profile| profile.level < LEVEL)?;
+                Controller::keep_releases_apart(state)
+            });
+            if let Some(decision) = decision {
                 // If it fails, the next look finds the same need.
                 let _ = self.propose(Command::Decide(decision)).await;
             }

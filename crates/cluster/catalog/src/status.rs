@@ -156,6 +156,8 @@ impl State {
             None => NodeState::Down,
             Some(_) if seated.is_some() => NodeState::Working,
             Some(node) if node.draining => NodeState::Draining,
+            // It takes shipments, keeps copies and answers, and a rolling restart waits for this state.
+            Some(_) if self.of_idle_release().contains(&member.id) => NodeState::Working,
             Some(_) => NodeState::Benched,
         };
         NodeStatus {

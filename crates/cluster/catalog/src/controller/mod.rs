@@ -2,6 +2,7 @@
 //! are logged, so nodes of different releases never disagree about them.
 
 mod health;
+mod release;
 mod spread;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,13 +36,23 @@ pub struct Controller {
 }
 
 impl Controller {
+    /// For any node, while the leader is of the earlier release: only what keeps the two releases apart.
+    pub fn keep_releases_apart(state: &State) -> Option<Decision> {
+        let idle = state.of_idle_release();
+        if let barred @ Some(_) = release::next_bar(state, &idle) {
+            return Some(Decision { number: state.roster.decisions, barred, ..Decision::default() });
+        }
+        state.roster.workers().find(|(_, worker)| idle.contains(&worker.node))?;
+        Controller::default().decide(state)
+    }
+
     pub fn decide(&mut self, state: &State) -> Option<Decision> {
         let (roster, now) = (&state.roster, state.now);
         let mut decision = Decision { number: roster.decisions, barred: self.health.bar(state), ..Decision::default() };
-        let barred = decision.barred.map(|(node, _)| node);
+        let (barred, idle) = (decision.barred.map(|(node, _)| node), state.of_idle_release());
         let node_of = |worker: &Worker| {
             let node = roster.nodes().get(&worker.node).filter(|node| node.incarnation == worker.incarnation);
-            node.filter(|node| node.is_alive(now) && barred != Some(worker.node))
+            node.filter(|node| node.is_alive(now) && barred != Some(worker.node) && !idle.contains(&worker.node))
         };
         let (mut staying, mut draining) = (BTreeMap::<NodeId, (Seat, &Node)>::new(), Vec::new());
         for (seat, worker) in roster.workers() {
@@ -53,10 +64,12 @@ impl Controller {
         }
         let seated = BTreeSet::from_iter(staying.keys().copied().chain(draining.iter().map(|&(id, _)| id)));
         let is_seated = |id: &NodeId| seated.contains(id);
-        let waiting = roster.nodes().iter().filter(|(id, node)| node.is_alive(now) && !is_seated(id));
+        let waiting =
+            roster.nodes().iter().filter(|(id, node)| node.is_alive(now) && !is_seated(id) && !idle.contains(id));
         let is_welcome = |&(&id, node): &(&NodeId, &Node)| {
             let is_connected = !node.cannot_reach.iter().any(|peer| is_seated(peer) || *peer == BUCKET);
-            is_connected && !node.draining && barred != Some(id) && now.uptime_ns >= node.bar.until_ns
+            let is_barred = barred == Some(id) || node.bar.length_ns > 0 && now.uptime_ns < node.bar.until_ns;
+            is_connected && !node.draining && !is_barred
         };
         let mut newcomers = Vec::from_iter(waiting.clone().filter(is_welcome));
         if staying.is_empty() && newcomers.is_empty() {

@@ -1,0 +1,43 @@
+use reqpath_catalog::{Command, Controller, LEVEL, Profile, SettingsCommand};
+use reqpath_platform::NodeId;
+
+use crate::rig::Rig;
+
+const NODES: [u64; 4] = [1, 2, 3, 4];
+
+fn set_level(rig: &mut Rig, node: u64, level: u32) {
+    let profile = Profile { level, ..Profile::default() };
+    rig.apply(Command::Settings(SettingsCommand::Introduce(NodeId(node), profile))).unwrap();
+}
+
+fn of_earlier_release() -> Rig {
+    let mut rig = Rig::with_nodes(4);
+    NODES.into_iter().for_each(|node| set_level(&mut rig, node, LEVEL - 1));
+    rig
+}
+
+#[test]
+fn seats_pass_to_the_release_of_most_nodes_in_one_view_and_back() {
+    let mut rig = of_earlier_release();
+    let first_view = rig.view();
+    let mut workers_after = |node, level| {
+        set_level(&mut rig, node, level);
+        rig.run(1000, &NODES, |_| ());
+        rig.workers()
+    };
+    assert_eq!([1, 2, 3].map(|node| workers_after(node, LEVEL)), [vec![2, 3, 4], vec![3, 4], vec![1, 2, 3]]);
+    assert_eq!([3, 2, 1].map(|node| workers_after(node, LEVEL - 1)), [vec![1, 2], vec![2, 3, 4], NODES.into()]);
+    assert_eq!(rig.view(), first_view + 6);
+}
+
+#[test]
+fn under_an_earlier_leader_the_other_release_is_barred_before_it_is_unseated() {
+    let mut rig = of_earlier_release();
+    (1..=3).for_each(|node| set_level(&mut rig, node, LEVEL));
+    let mut steps = Vec::new();
+    while let Some(decision) = Controller::keep_releases_apart(&rig.state) {
+        steps.push((decision.barred.map(|(node, _)| node.0), decision.unseated.len()));
+        rig.apply(Command::Decide(decision)).unwrap();
+    }
+    assert_eq!((steps, rig.workers()), (vec![(Some(4), 0), (None, 1)], vec![1, 2, 3]));
+}
