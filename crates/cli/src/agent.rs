@@ -146,15 +146,16 @@ fn file_source(path: PathBuf, options: Options, local: Vec<IpAddr>) -> Source {
 
 #[cfg(target_os = "linux")]
 fn live_source(options: Options, args: &Args) -> Result<(Source, HostClock)> {
-    use reqpath_capture::live::{Capture, Scope, SteadyClock};
+    use reqpath_capture::live::{Capture, Scope, SteadyClock, Tap};
     // Under a flood, reports of tens of megabytes come and go many times a second. Kept for the usual second, their
     // memory would take the agent past its limit.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
     let clock = SteadyClock::start();
     let scope = Scope { namespace: args.netns.clone(), interfaces: args.interfaces.clone() };
+    let tap = Tap::open(&scope, clock)?;
     let nodes = args.to.clone().filter(|_| scope.namespace.is_none());
     let source: Source = Box::new(move |flags, tally, sink| {
-        let capture = Capture::open(&options, &scope, clock)?;
+        let capture = Capture::open(&options, &scope, tap, clock)?;
         if let Some(nodes) = nodes {
             capture.leave_out_own_calls(move || nodes.resolve())?;
         }

@@ -34,6 +34,19 @@ impl Batch {
         self.watermark_ns.saturating_sub(self.anchor.map_or(0, |anchor| anchor.offset_ns))
     }
 
+    /// Moves all its times, as if its host's clock were so much further ahead.
+    pub fn shift(&mut self, by_ns: i64) {
+        let shift = |time_ns: &mut i64| *time_ns = time_ns.saturating_add(by_ns);
+        shift(&mut self.watermark_ns);
+        for span in self.spans.iter_mut().chain(&mut self.open) {
+            span.end_ns.iter_mut().chain([&mut span.start_ns]).for_each(shift);
+        }
+        if let Some(Coverage { began_ns, from_ns, losses, .. }) = &mut self.coverage {
+            let losses = losses.iter_mut().flat_map(|loss| [&mut loss.from_ns, &mut loss.until_ns]);
+            losses.chain([began_ns, from_ns]).for_each(shift);
+        }
+    }
+
     pub fn empty(host: Name, watermark_ns: i64) -> Self {
         let (spans, open, addresses, coverage, processes) = Default::default();
         Batch {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Endpoint, Instance, Name};
+use crate::{Endpoint, Instance, Name, Span};
 
 /// Every call that began between `from_ns` and the batch's watermark was captured, but for `losses`.
 /// Times are on the host's clock.
@@ -27,6 +27,24 @@ pub struct Loss {
     pub instance: Option<Instance>,
     /// Its local end, then its peer.
     pub connection: Option<(Endpoint, Endpoint)>,
+}
+
+impl Coverage {
+    /// As a source declares it. Its shipper names the boot and the run.
+    pub fn since(began_ns: i64, from_ns: i64, losses: Vec<Loss>) -> Self {
+        Coverage { began_ns, from_ns: from_ns.max(began_ns), losses, ..Coverage::default() }
+    }
+}
+
+impl Loss {
+    pub fn of_host(from_ns: i64, until_ns: i64) -> Self {
+        Loss { from_ns, until_ns, instance: None, connection: None }
+    }
+
+    pub fn of_span(span: &Span) -> Self {
+        let (instance, connection) = (Some(span.instance), Some((span.local, span.peer)));
+        Loss { from_ns: span.start_ns, until_ns: span.start_ns.saturating_add(1), instance, connection }
+    }
 }
 
 /// What holds for all of an instance's spans.

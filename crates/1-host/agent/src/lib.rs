@@ -3,6 +3,7 @@
 //! A [`Shipper`] numbers batches, keeps them in a bounded spool, and sends them until a node acknowledges them.
 
 mod clock;
+mod coverage;
 mod http;
 mod nodes;
 mod request_size;

@@ -12,14 +12,15 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use reqpath_platform::Disk;
 use reqpath_records::{
-    AGENT_CRASHED, BATCH_ADDRESSES_MAX, Batch, CaptureGap, ClockAnchor, EncodedBatch, MILLISECOND_NS, NAME_BYTES_MAX,
-    Name, REPORT_ITEMS_MAX, StreamId, StreamReport, TIME_NS_MAX,
+    AGENT_CRASHED, BATCH_ADDRESSES_MAX, Batch, CaptureGap, ClockAnchor, Coverage, EncodedBatch, MILLISECOND_NS,
+    NAME_BYTES_MAX, Name, REPORT_ITEMS_MAX, StreamId, StreamReport, TIME_NS_MAX,
 };
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::clock::{ClusterTime, Undated};
+use crate::coverage::Declarer;
 use crate::sender::Sender;
 use crate::split::{self, Piece};
 use crate::spool::{
@@ -123,6 +124,7 @@ struct Tail {
     serial: u64,
     place: Option<Place>,
     watermark_ns: Option<i64>,
+    declarer: Declarer,
     /// Nothing has been captured since this time, which an earlier start reached.
     blind_since_ns: Option<i64>,
     /// The count of dropped spans that an earlier batch has already owned up to.
@@ -161,14 +163,18 @@ impl Shipper {
             .next_order
             .max(entry.order.saturating_add(u64::from(tally.is_some())))
             .max((clock() / MILLISECOND_NS).max(0) as u64);
-        earlier.streams.push(Stream::new(order, host, StreamId(random.random())));
+        let run = StreamId(random.random());
+        earlier.streams.push(Stream::new(order, host, run));
         let (spool, undated) = (Spool::new(earlier.streams), Undated::default());
         let state = State { spool, cluster_time: None, undated, error: None, finished: false };
         let shared = Arc::new(Shared { state: state.into(), log, spooled: Notify::new(), acknowledged: Notify::new() });
 
         let mut sender = JoinSet::new();
         sender.spawn(reqpath_platform::owned(Sender::new(shared.clone(), transport, &urls, random).run()));
-        let (counts, tail) = (Mutex::default(), Tail { blind_since_ns, lossy, ..Tail::default() }.into());
+        let (counts, tail) = (
+            Mutex::default(),
+            Tail { blind_since_ns, lossy, declarer: Declarer::new(0, run.0), ..Tail::default() }.into(),
+        );
         let shipper = Shipper { shared, host, clock, spool_bytes_max, tally, counts, tail, _sender: sender };
         let mut accounted = 0;
         if lost > 0 {
@@ -256,15 +262,17 @@ impl Shipper {
         tail.is_in_haste = patience == Patience::None;
         tail.disk_is_behind |= tail.is_in_haste;
         batch.host = self.host;
-        split::remove_invalid(&mut batch).into_iter().for_each(|reason| self.count_dropped(reason, 1));
-        let dropped = self.counts.lock().dropped.values().sum();
-        batch.lossy |= dropped > std::mem::replace(&mut tail.dropped_flagged, dropped);
-        batch.lossy |= std::mem::take(&mut tail.lossy);
+        batch.lossy |= self.has_dropped_more(tail);
+        let (reasons, invalid): (Vec<_>, _) = split::remove_invalid(&mut batch).into_iter().unzip();
+        reasons.into_iter().for_each(|reason| self.count_dropped(reason, 1));
+        tail.declarer.declare(&mut batch, invalid);
+        batch.lossy |= self.has_dropped_more(tail) | std::mem::take(&mut tail.lossy);
         let (host_now_ns, now) = ((self.clock)(), Instant::now());
         batch.anchor = self.shared.state.lock().anchor(host_now_ns);
         let cut_ns = (host_now_ns - batch.anchor.map_or(0, |anchor| anchor.offset_ns)).clamp(-TIME_NS_MAX, TIME_NS_MAX);
 
         let (watermark_ns, last, is_undated) = (batch.watermark_ns, batch.last, batch.anchor.is_none());
+        let is_declared = batch.coverage.is_some();
         self.end_blindness(tail, watermark_ns);
         let mut pieces = Vec::new();
         split::encode(batch, tail.watermark_ns.replace(watermark_ns).unwrap_or(i64::MIN), &mut pieces);
@@ -287,14 +295,27 @@ impl Shipper {
         }
 
         // Dropping the newest, before it has a number, means that nothing dropped was ever sent.
-        if let Some(spans) = pieces.map(|piece| u64::from(piece.spans)).reduce(|sum, spans| sum + spans) {
-            self.count_dropped("spool_full", spans);
+        if pieces.peek().is_some() {
+            for Piece { spans, body } in pieces {
+                self.count_dropped("spool_full", spans.into());
+                Batch::decode_stored(&body).into_iter().for_each(|dropped| tail.declarer.take_back(dropped));
+            }
+            self.has_dropped_more(tail);
             tail.lossy = true;
-            let farewell = Batch { lossy: true, last, ..Batch::empty(self.host, watermark_ns) };
+            let mut farewell = Batch { last, ..Batch::empty(self.host, watermark_ns) };
+            farewell.coverage = (last && is_declared).then(|| Coverage::since(watermark_ns, watermark_ns, Vec::new()));
+            tail.declarer.declare(&mut farewell, Vec::new());
+            farewell.lossy = true;
             self.commit(tail, last.then(|| (Piece { spans: 0, body: farewell.encode() }, cut_ns))).await;
         }
         self.change_tally(|entry| entry.watermark_ns = watermark_ns);
         self.write_missed(tail).await;
+    }
+
+    /// Since this was last asked.
+    fn has_dropped_more(&self, tail: &mut Tail) -> bool {
+        let dropped = self.counts.lock().dropped.values().sum();
+        dropped > std::mem::replace(&mut tail.dropped_flagged, dropped)
     }
 
     /// Gives a disk that works again, or is merely behind, some of the batches that it lacks. Says whether it took any.

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use reqpath_records::{
-    BATCH_ADDRESSES_MAX, BATCH_BYTES_MAX, BATCH_SPANS_MAX, Batch, NAME_BYTES_MAX, Name, Span, TIME_NS_MAX,
+    BATCH_ADDRESSES_MAX, BATCH_BYTES_MAX, BATCH_PROCESSES_MAX, BATCH_SPANS_MAX, Batch, Loss, NAME_BYTES_MAX, Name,
+    PROCESS_LABELS_MAX, Process, Span, TIME_NS_MAX,
 };
 
 pub(crate) struct Piece {
@@ -11,13 +12,23 @@ pub(crate) struct Piece {
 }
 
 /// Removes the spans for which a node would refuse the whole batch, and says why for each one that counts.
-pub(crate) fn remove_invalid(batch: &mut Batch) -> Vec<&'static str> {
+pub(crate) fn remove_invalid(batch: &mut Batch) -> Vec<(&'static str, Loss)> {
     let mut reasons = Vec::new();
-    batch.spans.retain(|span| fault(span, batch.host).inspect(|&reason| reasons.push(reason)).is_none());
+    batch.spans.retain(|span| {
+        fault(span, batch.host).inspect(|&reason| reasons.push((reason, Loss::of_span(span)))).is_none()
+    });
     batch.open.retain(|span| fault(span, batch.host).is_none());
     batch.addresses.truncate(BATCH_ADDRESSES_MAX);
+    batch.processes.retain(is_valid);
+    batch.processes.truncate(BATCH_PROCESSES_MAX);
     batch.watermark_ns = batch.watermark_ns.clamp(-TIME_NS_MAX, TIME_NS_MAX);
     reasons
+}
+
+fn is_valid(Process { instance, labels, evidence }: &Process) -> bool {
+    let names = labels.iter().chain(evidence).flat_map(|&(key, value)| [key, value]);
+    labels.len().max(evidence.len()) <= PROCESS_LABELS_MAX
+        && names.chain([instance.service(), instance.name()]).all(|name| name.as_str().len() <= NAME_BYTES_MAX)
 }
 
 fn fault(span: &Span, host: Name) -> Option<&'static str> {
@@ -42,6 +53,10 @@ pub(crate) fn encode(mut batch: Batch, floor_ns: i64, pieces: &mut Vec<Piece>) {
         let body = batch.encode();
         if body.len() <= BATCH_BYTES_MAX {
             return pieces.push(Piece { spans: batch.spans.len() as u32, body });
+        }
+        if batch.processes.len() > batch.spans.len().max(batch.open.len()) {
+            batch.processes.truncate(batch.processes.len() / 2);
+            return encode(batch, floor_ns, pieces);
         }
         if batch.open.len() > batch.spans.len() {
             let half = batch.open.len() / 2;
@@ -71,13 +86,15 @@ fn split_off_earlier_half(batch: &mut Batch, floor_ns: i64) -> Batch {
     let watermark_ns = batch.spans[0].last_ns().max(floor_ns).min(batch.watermark_ns);
     let begun = batch.spans.iter().chain(&batch.open).filter(|span| span.start_ns < watermark_ns);
     let open = begun.map(|&span| span.reopened());
+    let coverage = batch.coverage.clone();
+    batch.coverage.iter_mut().for_each(|later| later.from_ns = later.from_ns.max(watermark_ns));
     Batch {
         watermark_ns,
         spans,
         open: open.collect(),
         addresses: batch.addresses.clone(),
         last: false,
-        coverage: batch.coverage.clone(),
+        coverage,
         processes: batch.processes.clone(),
         ..*batch
     }

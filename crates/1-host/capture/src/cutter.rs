@@ -1,6 +1,6 @@
 //! Cuts a source's spans into batches, and keeps count of what the source missed. It knows nothing of packets.
 
-use reqpath_records::{Batch, Name, Span};
+use reqpath_records::{Batch, Coverage, Loss, Name, Span};
 
 use crate::{Report, Unseen};
 
@@ -10,13 +10,16 @@ const WAITING_SPANS_MAX: usize = 50_000;
 pub(crate) struct Cutter {
     host: Name,
     /// Ended, but not yet behind the watermark.
-    waiting: Vec<Span>,
+    pub waiting: Vec<Span>,
     reported_spans: usize,
     watermark_ns: i64,
     unseen: Unseen,
+    /// From when the source has seen everything. A file has since its first event.
+    began_ns: Option<i64>,
+    /// Something was lost since the last cut, at a time that is not known.
     lossy: bool,
-    /// When a loss was last noticed. The watermark lags, so batches are lossy until it has passed that.
-    lossy_until_ns: i64,
+    /// The watermark lags, so each is in every batch until it has passed.
+    losses: Vec<Loss>,
     missed_since_ns: Option<i64>,
     /// The time of the source's latest event.
     handled_ns: i64,
@@ -37,16 +40,23 @@ impl Cutter {
             reported_spans: 0,
             watermark_ns: 0,
             unseen: Unseen::new(),
+            began_ns: None,
             lossy: false,
-            lossy_until_ns: i64::MIN,
+            losses: Vec::new(),
             missed_since_ns: None,
             handled_ns: i64::MIN,
         }
     }
 
+    #[cfg(target_os = "linux")]
+    pub fn begin(&mut self, time_ns: i64) {
+        self.began_ns = Some(time_ns);
+    }
+
     /// The source is about to handle an event of this time.
     pub fn advance(&mut self, time_ns: i64) {
         self.handled_ns = time_ns;
+        self.began_ns.get_or_insert(time_ns);
     }
 
     pub fn count(&mut self, reason: &'static str, amount: u64) {
@@ -66,6 +76,18 @@ impl Cutter {
         self.lossy |= amount > 0;
         self.missed_since_ns = self.missed_since_ns.into_iter().chain(since_ns).min();
         self.count(reason, amount);
+    }
+
+    /// For a loss whose time or place is known. It counts nothing.
+    pub fn declare(&mut self, loss: Loss) {
+        let goes_on = |last: &&mut Loss| {
+            (last.instance, last.connection) == (loss.instance, loss.connection)
+                && (last.from_ns..=last.until_ns).contains(&loss.from_ns)
+        };
+        match self.losses.last_mut().filter(goes_on) {
+            Some(last) => last.until_ns = last.until_ns.max(loss.until_ns),
+            None => self.losses.push(loss),
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -98,20 +120,26 @@ impl Cutter {
 
     fn report(&mut self, now_ns: i64, watermark_ns: i64, mut open: Vec<Span>, last: bool) -> Report {
         let watermark_ns = self.watermark_ns.max(watermark_ns);
-        let began_ns = std::mem::replace(&mut self.watermark_ns, watermark_ns);
+        let from_ns = std::mem::replace(&mut self.watermark_ns, watermark_ns);
         let later = self.waiting.extract_if(.., |span| span.last_ns() >= watermark_ns).collect();
         let mut spans = std::mem::replace(&mut self.waiting, later);
         self.reported_spans += spans.len();
         spans.sort_unstable_by_key(|span| (span.last_ns(), span.id));
         open.extend(&self.waiting);
         open.retain(|span| span.start_ns < watermark_ns);
-        open.iter_mut().for_each(|span| (span.end_ns, span.status, span.error, span.resp_bytes) = (None, 0, None, 0));
+        open.iter_mut().for_each(|span| *span = span.reopened());
         open.sort_unstable_by_key(|span| span.id);
 
-        self.lossy_until_ns = if self.lossy { now_ns.max(self.handled_ns) } else { self.lossy_until_ns };
-        let lossy = std::mem::take(&mut self.lossy) || began_ns < self.lossy_until_ns;
+        let began_ns = self.began_ns.unwrap_or(watermark_ns);
+        if std::mem::take(&mut self.lossy) {
+            let since_ns = self.missed_since_ns.map_or(from_ns, |since_ns| since_ns.min(from_ns)).max(began_ns);
+            self.declare(Loss::of_host(since_ns, now_ns.max(self.handled_ns).max(since_ns)));
+        }
+        let lossy = self.losses.iter().any(|loss| loss.instance.is_none() && loss.connection.is_none());
+        let coverage = Some(Coverage::since(began_ns, from_ns, self.losses.clone()));
+        self.losses.retain(|loss| loss.until_ns > watermark_ns);
         Report {
-            batch: Batch { spans, open, lossy, last, ..Batch::empty(self.host, watermark_ns) },
+            batch: Batch { spans, open, lossy, last, coverage, ..Batch::empty(self.host, watermark_ns) },
             unseen: std::mem::take(&mut self.unseen),
             gap: None,
             missed_since_ns: self.missed_since_ns.take(),

@@ -1,7 +1,7 @@
 //! Plays the part of one host's agent: cuts its records into batches as the timeline advances.
 
 use anyhow::Result;
-use reqpath_records::{Batch, KnownHost, MILLISECOND_NS, Record, SECOND_NS, Span, TIME_NS_MAX};
+use reqpath_records::{Batch, Coverage, KnownHost, Loss, MILLISECOND_NS, Record, SECOND_NS, Span, TIME_NS_MAX};
 
 use crate::host::{Host, Page, Period, by_start};
 use crate::spill::Spill;
@@ -122,7 +122,19 @@ impl<'a> Feed<'a> {
         self.losses = &self.losses[self.losses.iter().take_while(|loss| loss.until_ns <= from_ns).count()..];
         let has_lost = self.losses.first().is_some_and(|loss| loss.from_ns < watermark_ns);
         let lossy = std::mem::take(&mut self.has_jumped) || has_lost;
-        Ok(Batch { spans, open, addresses, anchor, lossy, last, ..Batch::empty(self.host.name, watermark_ns) })
+        let losses = self.losses.iter().take_while(|loss| loss.from_ns < watermark_ns);
+        let losses = losses.map(|loss| Loss::of_host(loss.from_ns, loss.until_ns)).collect();
+        let coverage = Some(Coverage::since(self.host.active.from_ns, from_ns, losses));
+        Ok(Batch {
+            spans,
+            open,
+            addresses,
+            anchor,
+            lossy,
+            last,
+            coverage,
+            ..Batch::empty(self.host.name, watermark_ns)
+        })
     }
 
     /// In order of end. Records are large, so only references to them are sorted.

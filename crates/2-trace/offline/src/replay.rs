@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use reqpath_agent::{Shipper, ShipperConfig, Transport, Urls};
-use reqpath_records::{Batch, SECOND_NS};
+use reqpath_records::SECOND_NS;
 use tokio::time::{Instant, sleep_until};
 
 use crate::feed::{BATCH_NS, Feed};
@@ -68,9 +68,10 @@ async fn play(mut feed: Feed<'_>, shipper: &Shipper, pace: Pace, bar: &ProgressB
     loop {
         sleep_until(pace.instant(now_ns)).await;
         let last = now_ns > pace.timeline.until_ns;
-        if let Some(batch) = feed.cut(now_ns, last)? {
+        if let Some(mut batch) = feed.cut(now_ns, last)? {
             bar.inc(batch.spans.len() as u64);
-            shipper.ship_waiting(pace.shift(batch)).await;
+            batch.shift(pace.shift_ns);
+            shipper.ship_waiting(batch).await;
         }
         if last {
             return Ok(shipper.finish().await.acknowledged);
@@ -82,14 +83,5 @@ async fn play(mut feed: Feed<'_>, shipper: &Shipper, pace: Pace, bar: &ProgressB
 impl Pace {
     fn instant(self, timeline_ns: i64) -> Instant {
         self.began + Duration::from_nanos(timeline_ns.abs_diff(self.timeline.from_ns))
-    }
-
-    fn shift(self, mut batch: Batch) -> Batch {
-        let shift = |time_ns: i64| time_ns.saturating_add(self.shift_ns);
-        batch.watermark_ns = shift(batch.watermark_ns);
-        for span in batch.spans.iter_mut().chain(&mut batch.open) {
-            (span.start_ns, span.end_ns) = (shift(span.start_ns), span.end_ns.map(shift));
-        }
-        batch
     }
 }

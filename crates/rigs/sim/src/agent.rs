@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use rand::Rng as _;
 use rand::seq::SliceRandom;
 use rand_distr::Exp1;
-use reqpath_records::{Batch, MILLISECOND_NS, Name, Record, Span, SpanId};
+use reqpath_records::{Batch, Coverage, MILLISECOND_NS, Name, Record, Span, SpanId};
 use slab::Slab;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -81,6 +81,8 @@ pub struct Agent {
     loss: Option<Loss>,
     loss_from_ns: i64,
     missed: u64,
+    /// The times of those, as an agent knows them from the kernel's count of dropped packets.
+    losses: Vec<reqpath_records::Loss>,
 }
 
 impl Agent {
@@ -107,6 +109,7 @@ impl Agent {
             loss: agents.loss,
             loss_from_ns: agents.loss.map_or(i64::MAX, |loss| until_next(loss, rng)),
             missed: 0,
+            losses: Vec::new(),
         }
     }
 
@@ -124,7 +127,13 @@ impl Agent {
         while now_ns >= self.loss_from_ns + length_ns {
             self.loss_from_ns += length_ns + until_next(loss, rng);
         }
-        now_ns >= self.loss_from_ns
+        if now_ns < self.loss_from_ns {
+            return false;
+        }
+        let [from_ns, until_ns] = [0, length_ns].map(|after_ns| self.clock.after(self.loss_from_ns + after_ns));
+        let loss = reqpath_records::Loss::of_host(from_ns, until_ns);
+        self.losses.extend((self.losses.last() != Some(&loss)).then_some(loss));
+        true
     }
 
     /// Gives the span its id and its start.
@@ -173,12 +182,14 @@ impl Agent {
         // A reused slot would hint at which span had just ended when this one began.
         open.sort_unstable_by_key(|span| span.id);
         self.addresses.retain(|&(_, until_ns)| self.next_cut_ns < until_ns);
+        let [began_ns, from_ns] = [0, self.next_cut_ns - BATCH_NS].map(|ns| self.clock.after(ns));
         let batch = Batch {
             spans: std::mem::replace(&mut self.ended, room),
             open,
             addresses: self.addresses(),
             lossy: missed > 0,
             last,
+            coverage: Some(Coverage::since(began_ns, from_ns, std::mem::take(&mut self.losses))),
             ..Batch::empty(self.host, self.clock.after(self.next_cut_ns))
         };
         let handover = Handover { at_ns: self.handover_ns(), batch, missed };

@@ -2,6 +2,7 @@
 
 mod chaos;
 mod cluster;
+mod coverage;
 mod crash;
 mod http;
 mod limits;

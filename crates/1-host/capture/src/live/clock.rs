@@ -44,7 +44,12 @@ impl SteadyClock {
     }
 
     pub fn now_ns(self) -> i64 {
-        self.boot_ns + read_ns(ClockId::CLOCK_BOOTTIME)
+        self.at_boot_ns(read_ns(ClockId::CLOCK_BOOTTIME))
+    }
+
+    /// What it shows when the machine has been up for so long, by `CLOCK_BOOTTIME`.
+    pub fn at_boot_ns(self, uptime_ns: i64) -> i64 {
+        self.boot_ns + uptime_ns
     }
 
     /// How far the wall clock has been set since the start.

@@ -29,7 +29,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, anyhow};
 use nix::sched::{CloneFlags, setns};
-use reqpath_records::{CaptureGap, MILLISECOND_NS};
+use reqpath_records::{CaptureGap, Loss, MILLISECOND_NS};
 use reqpath_wire::{Names, WATERMARK_LAG_NS};
 use socket2::Socket;
 
@@ -58,6 +58,33 @@ pub struct Scope {
     pub interfaces: Vec<String>,
 }
 
+impl Scope {
+    fn enter(&self) -> Result<()> {
+        self.namespace.as_ref().map_or(Ok(()), |namespace| enter(&Path::new("/run/netns").join(namespace)))
+    }
+}
+
+/// Keeps packets for a [`Capture`] that is yet to start. An agent opens it before anything else, since calls are in no
+/// count until then, and reading its spool and the host's processes can take long.
+pub struct Tap {
+    ring: Ring,
+    interfaces: Interfaces,
+    opened_ns: i64,
+}
+
+impl Tap {
+    pub fn open(scope: &Scope, clock: SteadyClock) -> Result<Tap> {
+        let open = || {
+            scope.enter()?;
+            let interfaces = Interfaces::open(&scope.interfaces)?;
+            let ring = Ring::open(&filter::tcp(&interfaces.indexes)).map_err(refused)?;
+            Ok(Tap { ring, interfaces, opened_ns: clock.now_ns() })
+        };
+        // The caller stays in its own namespace.
+        std::thread::scope(|threads| threads.spawn(open).join().expect("opening does not panic"))
+    }
+}
+
 pub struct Capture {
     ring: Ring,
     interfaces: Interfaces,
@@ -73,18 +100,17 @@ pub struct Capture {
     handled_ns: i64,
     /// Packets have been dropped since this time, if at all.
     drops_counted_ns: i64,
+    has_dropped: bool,
+    reported_ns: i64,
     /// An address may have left by this time, and earlier packets are still to be handled.
     addresses_changed_ns: Option<i64>,
 }
 
 impl Capture {
     /// The calling thread moves into the scope's namespace and stays there.
-    pub fn open(options: &Options, scope: &Scope, clock: SteadyClock) -> Result<Capture> {
-        if let Some(namespace) = &scope.namespace {
-            enter(&Path::new("/run/netns").join(namespace))?;
-        }
-        let interfaces = Interfaces::open(&scope.interfaces)?;
-        let refused = |cause| explain(cause, "capturing packets", "CAP_NET_RAW");
+    pub fn open(options: &Options, scope: &Scope, tap: Tap, clock: SteadyClock) -> Result<Capture> {
+        scope.enter()?;
+        let Tap { ring, interfaces, opened_ns: now_ns } = tap;
         let census = Census::new(options).context("cannot look up sockets")?;
         let enters_containers = census.enters_containers;
         let handshakes = |answer| {
@@ -96,9 +122,9 @@ impl Capture {
         let handshakes = [syns.try_clone()?, syn_acks.try_clone()?];
         warn_of_hidden_processes();
         let owners = HostOwners::start(census, syns, syn_acks).context("cannot watch handshakes")?;
-        let tracker = Tracker::new(options, owners, Names::new(&options.rules.routes()), rand::random());
-        let ring = Ring::open(&filter::tcp(&interfaces.indexes)).map_err(refused)?;
-        let now_ns = clock.now_ns();
+        let mut tracker = Tracker::new(options, owners, Names::new(&options.rules.routes()), rand::random());
+        // Earlier calls are captured too, but their sockets may be gone before anyone has asked whose they were.
+        tracker.cutter.begin(clock.now_ns());
         Ok(Capture {
             ring,
             interfaces,
@@ -111,6 +137,8 @@ impl Capture {
             restamper: Restamper::default(),
             handled_ns: now_ns,
             drops_counted_ns: now_ns,
+            has_dropped: false,
+            reported_ns: now_ns,
             addresses_changed_ns: None,
         })
     }
@@ -209,6 +237,19 @@ impl Capture {
         }
         // Cores stamp their packets a little before they queue them, so the newest time is not quite a bound.
         self.handled_ns = self.handled_ns.max(self.restamper.latest_ns() - WATERMARK_LAG_NS);
+        self.count_drops()
+    }
+
+    /// A full ring drops its newest packets, which may be seconds ahead of those that have been handled.
+    fn count_drops(&mut self) -> Result<()> {
+        let from_ns = std::mem::replace(&mut self.drops_counted_ns, self.clock.now_ns());
+        let dropped = self.ring.take_dropped().context("cannot read the count of dropped packets")?;
+        if dropped > 0 {
+            let until_ns = self.clock.now_ns();
+            self.tracker.cutter.count("kernel_dropped_packets", dropped);
+            self.tracker.cutter.declare(Loss::of_host(from_ns, until_ns));
+            self.has_dropped = true;
+        }
         Ok(())
     }
 
@@ -222,16 +263,15 @@ impl Capture {
     }
 
     fn report(&mut self, cut: fn(&mut Tracker<HostOwners>, i64) -> Report) -> Result<Report> {
-        let dropped = self.ring.take_dropped().context("cannot read the count of dropped packets")?;
-        let until_ns = self.clock.now_ns();
-        let from_ns = std::mem::replace(&mut self.drops_counted_ns, until_ns);
-        self.tracker.cutter.count_loss("kernel_dropped_packets", dropped);
+        self.count_drops()?;
         self.tracker.cutter.count("connections_with_guessed_owner", self.tracker.identity.take_guessed());
         self.tracker.cutter.count("programs_past_name_limit", self.tracker.identity.take_unnamed());
         self.find_unsent_attempts();
         let mut report = cut(&mut self.tracker, self.handled_ns);
         report.batch.addresses = self.tracker.identity.addresses();
-        report.gap = (dropped > 0).then_some(CaptureGap { from_ns, until_ns });
+        let (from_ns, until_ns) = (self.reported_ns, self.clock.now_ns());
+        report.gap = std::mem::take(&mut self.has_dropped).then_some(CaptureGap { from_ns, until_ns });
+        self.reported_ns = until_ns;
         Ok(report)
     }
 }
@@ -247,6 +287,10 @@ fn enter(namespace: &Path) -> Result<()> {
     let action = format!("entering the network namespace {}", namespace.display());
     let file = File::open(namespace).map_err(|cause| explain(cause, &action, "CAP_SYS_PTRACE"))?;
     setns(file, CloneFlags::CLONE_NEWNET).map_err(|cause| explain(cause.into(), &action, "CAP_SYS_ADMIN"))
+}
+
+fn refused(cause: io::Error) -> anyhow::Error {
+    explain(cause, "capturing packets", "CAP_NET_RAW")
 }
 
 fn explain(cause: io::Error, action: &str, capability: &str) -> anyhow::Error {

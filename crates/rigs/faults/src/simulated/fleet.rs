@@ -143,13 +143,12 @@ impl Agent {
     /// Makes the mesh's batch what this run of the agent would have cut.
     fn see(&self, batch: &mut Batch) {
         let by_ns = self.set_by_ns.get();
+        let from_ns = self.sees_from_ns.get();
         for spans in [&mut batch.spans, &mut batch.open] {
-            spans.retain(|span| span.start_ns >= self.sees_from_ns.get());
-            for span in spans {
-                (span.start_ns, span.end_ns) = (span.start_ns + by_ns, span.end_ns.map(|end_ns| end_ns + by_ns));
-            }
+            spans.retain(|span| span.start_ns >= from_ns);
         }
-        batch.watermark_ns += by_ns;
+        batch.coverage.iter_mut().for_each(|coverage| coverage.from_ns = coverage.from_ns.max(from_ns));
+        batch.shift(by_ns);
         if by_ns != 0 {
             self.history.note_set_clock(batch, by_ns);
         }
