@@ -155,8 +155,8 @@ pub(crate) fn write_details(span: &Span, inference: Option<&Inference>, previous
     let (has_sizes, has_threads) = (span.req_bytes | span.resp_bytes != 0, span.thread | span.end_thread != 0);
     let runners_up = inference.map(|inference| &inference.runners_up).filter(|runners_up| !runners_up.is_empty());
     let has_facts = !span.facts.is_empty();
-    // The last flag is for a later build: it says that a length and that many extra bytes end the details.
-    out.flags([has_sizes, has_threads, inference.is_some(), runners_up.is_some(), has_facts, false]);
+    // The fifth flag is for a later build: it says that a length and that many extra bytes end the details.
+    out.flags([has_sizes, has_threads, inference.is_some(), runners_up.is_some(), false, has_facts]);
     write_change(id_less_ordinal(span), &mut previous.id_less_ordinal, out);
     write_change(span.start_ns, &mut previous.start_ns, out);
     write_change(span.ordinal as i64, &mut previous.ordinal, out);
@@ -203,7 +203,7 @@ fn read_runners_up(mut input: Reader<'_>, id: SpanId) -> Result<(Box<[RunnerUp]>
 
 #[inline(always)]
 pub(super) fn read_details(input: &mut Reader, previous: &mut Base, span: &mut Span) -> Result<Option<Inference>> {
-    let [has_sizes, has_threads, is_inferred, has_runners_up, has_facts, has_extra] = input.flags()?;
+    let [has_sizes, has_threads, is_inferred, has_runners_up, has_extra, has_facts] = input.flags()?;
     let id_less_ordinal = read_change(&mut previous.id_less_ordinal, input)?;
     begin_at(span, read_change(&mut previous.start_ns, input)?);
     span.ordinal = read_change(&mut previous.ordinal, input)? as u64;
