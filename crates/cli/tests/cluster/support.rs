@@ -3,7 +3,8 @@ use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net as unix;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
@@ -50,12 +51,14 @@ pub fn start_node(dir: &Path, number: u16) -> Running {
     Running(node.stdin(Stdio::piped()).stderr(log).spawn().unwrap())
 }
 
-/// The first of a hundred free ports. Each call, and each process, looks in another place first.
+/// The first of a hundred free ports. A socket of that name keeps other tests off them until this process ends.
 pub fn free_ports() -> u16 {
-    static CALLS: AtomicU32 = AtomicU32::new(0);
-    let next = || 17_000 + ((std::process::id() % 150 * 7 + CALLS.fetch_add(1, Relaxed)) % 150) as u16 * 100;
+    let reserve = |first: &u16| {
+        let name = unix::SocketAddr::from_abstract_name(format!("reqpath-test-ports-{first}")).unwrap();
+        unix::UnixDatagram::bind_addr(&name).map(std::mem::forget).is_ok()
+    };
     let are_free = |first: &u16| (*first..first + 100).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok());
-    std::iter::repeat_with(next).take(150).find(are_free).expect("some ports are free")
+    (17_000..32_000).step_by(100).filter(reserve).find(are_free).expect("some ports are free")
 }
 
 /// `reqpath cluster up`, in a folder of its own that also holds the test's other files.
