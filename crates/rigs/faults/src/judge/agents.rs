@@ -39,15 +39,15 @@ impl Conduct<'_> {
     }
 }
 
-pub(super) fn check(record: &Record, of_states: &mut Breaches, of_reasons: &mut Breaches) {
+pub(super) fn check(record: &Record, breaches: &mut Breaches) {
     let mut conducts: FxHashMap<Name, Conduct> = FxHashMap::default();
     for (&(host, ..), batch) in &record.batches {
         let watermark_ns = batch.watermark_ns.map(|ns| record.agents[&host].true_ns(ns));
         conducts.entry(host).or_insert(Conduct(Vec::new())).0.extend(watermark_ns.map(|ns| (batch, ns)));
     }
     conducts.values_mut().for_each(|conduct| conduct.0.sort_by_key(|(batch, _)| batch.acknowledged_ns));
-    check_reasons(record, &conducts, of_reasons);
-    check_states(record, &conducts, of_states);
+    check_reasons(record, &conducts, breaches);
+    check_states(record, &conducts, breaches);
 }
 
 fn check_reasons(record: &Record, conducts: &FxHashMap<Name, Conduct>, breaches: &mut Breaches) {

@@ -55,10 +55,6 @@ impl Breaches {
 #[derive(Clone, Debug)]
 pub struct Verdict {
     pub breaches: Breaches,
-    /// Calls that complete traces lack, and agents' states, against the truth. A drawn scenario makes these breaches.
-    pub misstatements: Breaches,
-    /// The same, unless a fault strikes a node, which can still be put down to an agent.
-    pub untrue_reasons: Breaches,
     pub acknowledged_spans: u64,
     pub traces: usize,
     /// Pages, look-ups, searches and ledgers that were answered.
@@ -87,18 +83,15 @@ pub fn judge(history: &History, kept: Kept) -> Verdict {
     retention::check(record, kept, &mut breaches);
     finality::check(record, kept, &written_off, &mut breaches);
     completeness::check(record, &mut breaches);
-    let (mut misstatements, mut untrue_reasons) = Default::default();
-    completeness::check_calls(record, &mut misstatements);
-    completeness::check_denials(record, &mut untrue_reasons);
-    agents::check(record, &mut misstatements, &mut untrue_reasons);
+    completeness::check_calls(record, &mut breaches);
+    completeness::check_denials(record, &mut breaches);
+    agents::check(record, &mut breaches);
     let accuracy = trees::check(record, &mut breaches);
     let (prompt_complete, prompt_misses) = recovery::prompt_complete(record);
     let acknowledged = record.batches.values().filter(|batch| batch.acknowledged_ns.is_some());
     let pages: usize = record.exports.iter().map(Vec::len).sum();
     Verdict {
         breaches,
-        misstatements,
-        untrue_reasons,
         acknowledged_spans: acknowledged.map(|batch| batch.count).sum(),
         traces: record.traces.len(),
         reads: pages + record.lookups.len() + record.searches.len() + record.statuses.len(),
@@ -123,9 +116,6 @@ impl fmt::Display for Verdict {
         write!(f, "prompt requests complete {complete} {prompt_misses:?}")?;
         for ((promise, fault), Breach { count, first }) in &self.breaches.0 {
             write!(f, "\n  promise {} broken, {count} x {fault}: {first}", *promise as u8)?;
-        }
-        for ((_, fault), Breach { count, first }) in &self.untrue_reasons.0 {
-            write!(f, "\n  {count} x {fault}: {first}")?;
         }
         Ok(())
     }

@@ -51,12 +51,7 @@ pub struct Rig {
 impl Scenario {
     /// Fails if the cluster does not come back.
     pub fn run(&self) -> Result<(Verdict, History)> {
-        let (mut verdict, history) = self.run_with(async |_| Ok(()))?;
-        verdict.breaches.0.append(&mut verdict.misstatements.0);
-        if self.strikes.iter().all(|strike| strike.fault.spares_nodes()) {
-            verdict.breaches.0.append(&mut verdict.untrue_reasons.0);
-        }
-        Ok((verdict, history))
+        self.run_with(async |_| Ok(()))
     }
 
     /// Runs `script` beside the traffic and the strikes.

@@ -42,15 +42,15 @@ fn no_reason_blames_a_prompt_agent_beside_one_that_dies() {
     // In the first every node restarts. In the second the agent dies with long requests open.
     for seed in [15, 1_000_075] {
         let verdict = Scenario::drawn(seed).run().unwrap().0;
-        assert!(verdict.untrue_reasons.0.is_empty() && verdict.is_clean(), "{verdict}");
+        assert!(verdict.is_clean(), "{verdict}");
     }
 }
 
 #[test]
 fn a_hosts_next_owner_does_not_take_the_place_of_its_empty_batches_for_a_pause() {
     for seed in [22, 49] {
-        let untrue = Scenario::drawn(seed).run().unwrap().0.untrue_reasons;
-        assert!(untrue.0.is_empty(), "{untrue:?}");
+        let verdict = Scenario::drawn(seed).run().unwrap().0;
+        assert!(verdict.is_clean(), "{verdict}");
     }
 }
 

@@ -39,7 +39,7 @@ fn seeds_that_once_failed_pass_with_true_reasons() {
         10_100_011, 1_100_083, 1_100_216, 1_200_039, 10_100_093, 10_300_089, 300_066, 1_500_024, 1_300_575,
     ] {
         let verdict = Scenario::drawn(seed).run().unwrap().0;
-        assert!(verdict.is_clean() && verdict.untrue_reasons.0.is_empty(), "seed {seed}: {verdict}");
+        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
     }
 }
 
@@ -48,8 +48,7 @@ fn seeds_that_once_failed_pass_with_true_reasons() {
 #[should_panic(expected = "a reason blames a prompt agent")]
 fn known_issue_no_reason_names_an_agent_that_was_prompt_and_died_later() {
     let verdict = Scenario::drawn(300_022).run().unwrap().0;
-    assert!(verdict.is_clean(), "{:?}", verdict.breaches.0.keys());
-    assert!(verdict.untrue_reasons.0.is_empty(), "{verdict}");
+    assert!(verdict.is_clean(), "{verdict}");
 }
 
 /// In the first the override's answer is lost. In the second the only node is lost just after a second has joined.
