@@ -60,10 +60,8 @@ END
 
 need jq jq
 need openssl openssl
-if ! command -v minio >/dev/null; then
-  micromamba create --quiet --yes --prefix "$scratch/tools" --channel conda-forge minio-server
-  PATH=$PATH:$scratch/tools/bin
-fi
+command -v minio >/dev/null || conda_with minio-server
+own_network "$@"
 make_store
 start_store check-secret
 start_cluster

@@ -4,18 +4,60 @@ set -euo pipefail
 scratch=$(mktemp -d)
 trap 'jobs -p | xargs -r kill 2>/dev/null; wait; rm -rf "$scratch"' EXIT
 
+# Tools and earlier releases, which no commit changes. It is safe to delete.
+cache=${XDG_CACHE_HOME:-/var/tmp}/reqpath-ci-$UID
+mkdir -p "$cache"
+
 # need PROGRAM DEBIAN_PACKAGE
-need() {
+need() (
   command -v "$1" >/dev/null && return
+  exec 9>"$cache/apt.lock" && flock 9
   apt-get update -qq
-  DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "$2" >/dev/null
+  DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "$2" >/dev/null 9>&-
+)
+
+# once FOLDER COMMAND...: has the command fill the folder, unless that has been done.
+once() (
+  exec 9>"$1.lock" && flock 9
+  [[ ! -e $1/.done ]] || return 0
+  rm -rf "$1"
+  "${@:2}"
+  touch "$1/.done"
+)
+
+make_python() {
+  python3 -m venv "$1"
+  "$1/bin/pip" install -q --disable-pip-version-check "${@:2}"
 }
 
-# Puts a fresh Python with these packages on the path.
+# Puts a Python with just these packages on the path.
 python_with() {
-  python3 -m venv "$scratch/python"
-  PATH=$scratch/python/bin:$PATH
-  pip install -q --disable-pip-version-check "$@"
+  local folder
+  folder=$cache/python-$(sha256sum <<<"$*" | cut -c -16)
+  once "$folder" make_python "$folder" "$@"
+  PATH=$folder/bin:$PATH
+}
+
+# Puts a package of conda-forge on the path.
+conda_with() {
+  once "$cache/conda-$1" micromamba create --quiet --yes --prefix "$cache/conda-$1" --channel conda-forge "$1"
+  PATH=$PATH:$cache/conda-$1/bin
+}
+
+# Installs the UI's tools beside it, unless they are as its lock file says.
+ui_tools() (
+  cd crates/3-serve/api/ui
+  exec 9<package-lock.json && flock 9
+  [[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --silent
+)
+
+# Starts the check again with a loopback of its own and no other network, so that checks share no port.
+# Call it with the check's arguments, once everything is installed.
+own_network() {
+  [[ ! ${HAS_OWN_NETWORK:-} && $UID == 0 ]] || return 0
+  need ip iproute2
+  rmdir "$scratch"
+  HAS_OWN_NETWORK=1 exec unshare --net sh -c 'ip link set lo up && exec "$@"' sh "$0" "$@"
 }
 
 # eventually SECONDS COMMAND...

@@ -1,0 +1,52 @@
+# Runs steps side by side, and prints each one's output whole.
+# shellcheck shell=bash disable=SC2154
+
+STAGE_CORES=32
+mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
+started=" "
+
+run_step() {
+  local began=$SECONDS log verdict=passed
+  log=$(mktemp -p "$scratch")
+  "$@" >"$log" 2>&1 </dev/null || verdict=FAILED
+  {
+    flock 9
+    printf '\n== %s\n' "$*"
+    cat "$log"
+    printf '== %s in %d s, at %d s: %s\n' $verdict $((SECONDS - began)) $SECONDS "$*" | tee -a "$scratch/verdicts"
+  } 9>"$scratch/output.lock"
+}
+
+# start FIRST-LAST|all COMMAND...: on those of the cores that this process may use.
+start() {
+  started+="${*:2} "
+  if ((${#cores[@]} < STAGE_CORES)); then
+    run_step "${@:2}"
+    return
+  fi
+  local own=("${cores[@]}")
+  [[ $1 == all ]] || own=("${cores[@]:${1%-*}:${1#*-}-${1%-*}+1}")
+  (
+    self=$BASHPID
+    taskset --pid --cpu-list "$(IFS=, && echo "${own[*]}")" $self >/dev/null
+    run_step "${@:2}"
+  ) &
+}
+
+in_turn() {
+  local check status=0
+  for check; do
+    "$check" || { echo "FAILED: $check" && status=1; }
+  done
+  return $status
+}
+
+was_started() {
+  [[ $started == *" $1 "* ]]
+}
+
+# Ends a stage, and the run if any step has failed.
+finish() {
+  wait
+  if grep '^== FAILED' "$scratch/verdicts"; then exit 1; fi
+}
