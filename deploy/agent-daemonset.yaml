@@ -1,4 +1,4 @@
-# One agent on each Linux node. Set the image and the nodes' addresses; docs/agent.md has the other steps.
+# One agent on each Linux node. Set the image and the nodes' addresses; docs/guide/agent.md has the other steps.
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:

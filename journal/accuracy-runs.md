@@ -176,7 +176,7 @@ inputs running at once on a 32-core AMD EPYC virtual machine whose host was busy
 | --- | --- | --- | --- | --- | --- | --- |
 | 17 | 27 | 37 | 53 | 20 | 32 | 11 |
 
-A saturated process costs 10 to 100 µs a span, and up to 300 if it is slow and shuffles its queue. [performance.md](../docs/performance.md) has the cluster's figures.
+A saturated process costs 10 to 100 µs a span, and up to 300 if it is slow and shuffles its queue. [performance.md](../docs/reference/performance.md) has the cluster's figures.
 
 ## The manual's present tables, against the release
 

@@ -1,7 +1,7 @@
 # The wrong answers that remain in assembly
 
 A trace must be final in 10 s and never change, and 99% of prompt agents' requests must be complete. Where two worlds give a cluster the same input until
-the deadline, one whole and one damaged, it is wrong in one of them. Most limits in [docs/assembly.md](../docs/assembly.md#limits) are such pairs. The others have a fix that
+the deadline, one whole and one damaged, it is wrong in one of them. Most limits in [docs/assembly.md](../docs/internals/assembly.md#limits) are such pairs. The others have a fix that
 was not built, and say so. Each test is expected to fail, and its name begins with `known_issue_`.
 
 ## Damaged traces that pass as complete
@@ -30,5 +30,5 @@ was not built, and say so. Each test is expected to fail, and its name begins wi
 
 ## Where the promises end
 
-No row of that table in [docs/guarantees.md](../docs/guarantees.md#where-the-promises-end) is a wrong answer of assembly. Traces that an outage, a backlog or a greedy host makes late or splits
+No row of that table in [docs/guarantees.md](../docs/reference/guarantees.md#where-the-promises-end) is a wrong answer of assembly. Traces that an outage, a backlog or a greedy host makes late or splits
 are marked. A trace that is sealed just before all nodes stop was final in time, and no system can be read while all of it is down.

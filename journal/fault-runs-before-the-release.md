@@ -1,7 +1,7 @@
 # Fault runs up to `5aeb9ab`
 
 These were taken before nodes had seats, when every change of membership restarted the pipeline on all nodes. "The present build" is
-`5aeb9ab` or one shortly before it. [Guarantees](../docs/guarantees.md) has the method.
+`5aeb9ab` or one shortly before it. [Guarantees](../docs/reference/guarantees.md) has the method.
 
 ## Seeds, and a second checker
 
@@ -82,7 +82,7 @@ quick failover, 99.66% were complete within 10 s, and 98.51% of their links were
 
 ### On separate machines
 
-One run on three virtual machines of 2 cores, with the [witness](../docs/cluster.md#trying-faults-yourself) on a fourth:
+One run on three virtual machines of 2 cores, with the [witness](../docs/guide/cluster.md#trying-faults-yourself) on a fourth:
 `--workload marrowgate --scale 0.02 --seconds 72 --seed 71 --prompt-agents`, which is 62,000 spans a second. A power loss
 dropped all that had not been synced. All five promises held for its 4.4 million spans, and 98.8 to 99.1% of links were
 right in every 5 s after the first.

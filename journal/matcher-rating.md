@@ -99,5 +99,5 @@ Cold starts on that traffic vary by about 4 points.
 
 ## What is left
 
-[The manual](../docs/accuracy.md#confidence) has the figures on input that was not in the fit. The worst is a real Express process that was saturated throughout and had all evidence:
+[The manual](../docs/reference/accuracy.md#confidence) has the figures on input that was not in the fit. The worst is a real Express process that was saturated throughout and had all evidence:
 its traces were 28 points off, and it was not warned of at 89.9%. The fit had no such recording.

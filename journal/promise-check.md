@@ -185,7 +185,7 @@ Cells are as above: the longest wait in seconds / the percentage complete.
 
 When a thread other than a process's main one both makes a call over loopback and answers it, the two sides have the same times and the same thread.
 The matcher links the call under its own server side, at a confidence of about 0.92. That is a cycle, which a cluster
-[cuts only after about 17 minutes](../docs/assembly.md). On seed 9201, 10,980 acknowledged spans were still pending 66 s after the last call, and again
+[cuts only after about 17 minutes](../docs/internals/assembly.md). On seed 9201, 10,980 acknowledged spans were still pending 66 s after the last call, and again
 after a restart of every node. The ledger showed them, and other hosts' traces were in time. We did not wait for the cut.
 
 One node and one agent show it with no fault: all 1,200 spans of 600 such calls stay pending, and none do on `5aeb9ab`. `reconstruct` gives 600 inverted traces

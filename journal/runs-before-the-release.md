@@ -70,7 +70,7 @@ less. With three local nodes on links of 24 Mbit/s for 30 s (`process-faults`, s
 With 24 nodes and 9,600 agents the catalog commits 310 entries a second, and its leader sends 42 MB/s: 47 bytes for each
 batch and member. At ten times the peak on 60 nodes that makes 270 MB/s, on top of the leader's own 100 MB/s, so voters then
 need 10 Gbit/s links. The entries stay near 700 a second. Six hours would be more than the 400,000 segments above which
-[merging](../docs/storage.md#compaction) resumes, which costs about 66 bytes a span on the network.
+[merging](../docs/internals/storage.md#compaction) resumes, which costs about 66 bytes a span on the network.
 
 ## Against the baseline
 
@@ -94,4 +94,4 @@ time reqpath reconstruct mesh/spans.jsonl --out traces.jsonl
 
 `reconstruct` took 0.6 GB for 30 s of this traffic and for 120 s. Ten times the hosts for 10 s took 2.5 GB, at 81,000
 to 86,000 spans per CPU second, since every matcher starts cold. [Accuracy](accuracy-runs.md#cost) has the cost on real
-captures, and [storage](../docs/storage.md#cost) the cost of each query and the comparison with ClickHouse and Jaeger.
+captures, and [storage](../docs/internals/storage.md#cost) the cost of each query and the comparison with ClickHouse and Jaeger.

@@ -1,4 +1,4 @@
-"""Measures the tables of docs/accuracy.md: each input is linked with `reconstruct --live` and scored.
+"""Measures the tables of docs/reference/accuracy.md: each input is linked with `reconstruct --live` and scored.
 
 Inputs are made once and kept in the work folder, and so are each program's scores. With `--against`, a figure that is
 over 0.2 points lower than that program's is marked, and so is each broken promise about confidence.

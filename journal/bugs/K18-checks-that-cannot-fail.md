@@ -9,7 +9,7 @@ requests called complete. No checker held a complete request against its calls, 
 
 **Fix.** Seeds from 1,000,000 add faults of single agents and long requests, and a quarter of them hold up seals. Each of the two bugs was caught by 1 of the first 8 seeds that aim at it.
 Which seed does is luck, so `scripts/plant-bugs` requires it of the two tests that are written for them. Earlier seeds draw what they did. The checker has the three new checks, which
-[docs/guarantees.md](../../docs/guarantees.md#how-it-is-tested) describes. A share of nothing prints as a dash. `bench` asks for 95% less two deviations, which is at least 85%.
+[docs/guarantees.md](../../docs/reference/guarantees.md#how-it-is-tested) describes. A share of nothing prints as a dash. `bench` asks for 95% less two deviations, which is at least 85%.
 With `--timing-alone` it asked for 50% of links, and now has the usual floors, so it fails where [timing alone misses the promise](K7-under-90-at-500.md).
 
 **Tried.** Three first forms of the checks were wrong. A restart of under a second passed as prompt, though `agent_silent` is then true. An agent that ends a crashed stream was not allowed to show as stopped

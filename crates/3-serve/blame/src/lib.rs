@@ -1,4 +1,4 @@
-//! The model of blame, which docs/blame.md explains. It reads no clock, socket or disk.
+//! The model of blame, which docs/internals/blame.md explains. It reads no clock, socket or disk.
 //!
 //! One trace names its first failure (`walk`). Over a period those, and the places that have become slower
 //! (`slowness`), are only accusations. Each is followed down the graph of services (`inquiry`) for as long as a callee

@@ -1,4 +1,4 @@
-//! Traces as a flat Parquet table, one row for each span. `docs/storage.md` describes the columns.
+//! Traces as a flat Parquet table, one row for each span. `docs/internals/storage.md` describes the columns.
 
 use std::io::Write;
 use std::sync::Arc;

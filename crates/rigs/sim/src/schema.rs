@@ -1,4 +1,4 @@
-//! A workload file as written. `docs/workloads.md` describes each key.
+//! A workload file as written. `docs/reference/workloads.md` describes each key.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! The wrong answers among the limits in docs/assembly.md, each beside the nearest case that is right.
+//! The wrong answers among the limits in docs/internals/assembly.md, each beside the nearest case that is right.
 //! journal/assembly-limits.md says why each remains.
 
 use std::ops::Range;

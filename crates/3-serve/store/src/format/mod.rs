@@ -1,4 +1,4 @@
-//! The bytes of a segment. `docs/storage.md` shows the layout.
+//! The bytes of a segment. `docs/internals/storage.md` shows the layout.
 
 mod bits;
 pub(crate) mod body;

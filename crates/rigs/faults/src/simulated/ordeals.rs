@@ -1,4 +1,4 @@
-//! What an operator does in several steps, each as docs/cluster.md tells it. The dice choose among the ways that it allows.
+//! What an operator does in several steps, each as docs/guide/cluster.md tells it. The dice choose among the ways that it allows.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
