@@ -121,13 +121,13 @@ or **limit**, where two truths leave the same evidence.
 | --- | --- | --- | --- |
 | 130 | A user's name appears in a route | open | |
 | 134 | A path spelled like gRPC's is kept whole | open | |
-| N18 | A Java argument becomes the service's name | open | |
+| N18 | A Java argument becomes the service's name | right | Each runtime's command line is read by its own grammar, up to what it runs and no further. `no_secret_becomes_a_name_whatever_its_spelling_and_place`; [service-names.md](service-names.md) |
 | N19 | gRPC-Web's failures are successes | open | |
 | N20 | Redis calls vanish after `SUBSCRIBE` | open | |
 | N21 | MySQL's query attributes hide the verb | open | |
 | N22 | A file's order outranks its times | open | |
 | N23 | PROXY headers, launchers and `DEALLOCATE` | open | |
-| N24 | Names on Kubernetes | open | |
+| N24 | Names on Kubernetes | right | A pod is known by the UID in its cgroup, and its namespace is part of its names. `a_pod_is_known_under_either_cgroup_driver_and_keeps_its_namespace`, `every_length_of_a_deployments_name_gives_one_service_through_a_rollout` |
 
 ## Blame and pages
 

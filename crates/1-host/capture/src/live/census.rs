@@ -312,7 +312,7 @@ fn main_process(pids: &[i32]) -> Option<i32> {
     named.sort_by_cached_key(|(pid, _)| processes::seniority(*pid));
     let (mut sidecar, mut script) = (None, None);
     for (pid, name) in named {
-        if is_sidecar(&name) {
+        if is_sidecar(&name) || is_sidecar(&processes::executable_name(pid)) {
             sidecar.get_or_insert(pid);
         } else if STAND_INS.contains(&processes::executable_name(pid).as_str()) {
             // A shell that runs a script has the script's short name.

@@ -15,7 +15,6 @@ mod owners;
 mod processes;
 mod programs;
 mod ring;
-mod scripts;
 mod senders;
 mod servers;
 mod sockets;

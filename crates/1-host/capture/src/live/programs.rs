@@ -6,6 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::net::IpAddr;
+use std::path::{Path, PathBuf};
 
 use procfs::net::TcpState;
 use procfs::process::{Process, StatFlags};
@@ -13,7 +14,7 @@ use reqpath_records::{Instance, Name};
 
 use super::environment;
 use super::names::Names;
-use super::naming::Facts;
+use super::naming::{Facts, Pod};
 use super::processes::{self, Image};
 use crate::Options;
 use crate::rules::Subject;
@@ -135,8 +136,6 @@ impl Programs {
         if facts.executable_name == "reqpath" || process.exe().ok() == std::env::current_exe().ok() {
             return Some(Program::Tracer);
         }
-        // A pod on the host's network has the host's name.
-        facts.hostname = facts.hostname.filter(|name| name.as_str() != gethostname::gethostname());
         facts.stands_for_container = has_own_network;
         let listening_ports =
             if self.options.rules.use_ports() { listening_ports(process.pid, has_own_network) } else { Vec::new() };
@@ -144,10 +143,25 @@ impl Programs {
         let subject =
             Subject { addresses, listening_ports: &listening_ports, command: &command, cgroup: &facts.cgroup };
         let service = self.options.rules.service(&subject).unwrap_or_else(|| self.names.service(&facts.service()));
-        let container = facts.container().filter(|_| has_own_network).and_then(|name| self.names.container(name));
+        let container = facts.container().filter(|_| has_own_network).and_then(|name| self.names.container(&name));
+        let container = container.map(|name| self.apart_from_namesake(name, facts.pod.as_ref(), founder));
         // Numbers are used again, so they need no limit.
         let name = container.unwrap_or_else(|| Name::new(&format!("{service}-{}", self.slot(service, founder) + 1)));
         Some(Program::Service(Instance::new(self.options.host, service, name)))
+    }
+
+    /// Two pods may have one name if their namespaces are unknown.
+    fn apart_from_namesake(&mut self, name: Name, pod: Option<&Pod>, founder: i32) -> Name {
+        if pod.is_none_or(|pod| pod.namespace.is_some()) {
+            return name;
+        }
+        let network = processes::network_of(founder);
+        let holders = self.slots.get(&name).into_iter().flatten();
+        let holder = holders.copied().find(|holder| processes::network_of(holder) == network);
+        match self.slot(name, holder.unwrap_or(founder)) {
+            0 => name,
+            slot => Name::new(&format!("{name}.{}", slot + 1)),
+        }
     }
 
     fn slot(&mut self, service: Name, pid: i32) -> usize {
@@ -198,16 +212,27 @@ fn facts_of(process: &Process) -> Option<Facts> {
     let is_abridged = |executable: &String| executable.starts_with(&stat.comm) || stat.comm.ends_with("MainThread");
     let cgroups = process.cgroups().map(|groups| groups.0).unwrap_or_default();
     let parent = Process::new(stat.ppid).and_then(|parent| parent.stat());
+    let cgroup = cgroups.into_iter().map(|group| group.pathname).collect::<Vec<_>>().join("\n");
+    let root = PathBuf::from(format!("/proc/{}/root", process.pid));
+    // A pod on the host's network has the host's name.
+    let hostname = hostname.filter(|name| name.as_str() != gethostname::gethostname());
     Some(Facts {
+        pod: Pod::find(&cgroup, hostname, &root, Path::new("/proc/1/root/var/log/pods")),
+        root,
         executable_name: executable.filter(is_abridged).unwrap_or(stat.comm.clone()),
-        arguments: process.cmdline().unwrap_or_default(),
+        arguments: arguments_of(process.pid),
         working_folder: process.cwd().unwrap_or_default(),
-        cgroup: cgroups.into_iter().map(|group| group.pathname).collect::<Vec<_>>().join("\n"),
+        cgroup,
         started_by_systemd: parent.is_ok_and(|parent| parent.comm == "systemd"),
         declared_name,
-        hostname,
         stands_for_container: false,
     })
+}
+
+/// With the empty ones, or an option would seem to take the word after its value. A title is padded with zeros.
+fn arguments_of(pid: i32) -> Vec<String> {
+    let line = std::fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    String::from_utf8_lossy(&line).trim_end_matches('\0').split('\0').map(str::to_owned).collect()
 }
 
 fn listening_ports(pid: i32, of_whole_container: bool) -> Vec<u16> {
