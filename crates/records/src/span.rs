@@ -93,13 +93,12 @@ impl Span {
     pub fn outcome(&self) -> Option<Outcome> {
         let is_web = matches!(self.facts.protocol, None | Some(Protocol::Http1 | Protocol::Http2 | Protocol::Grpc));
         self.facts.outcome.or_else(|| Breakdown::of(self.status).map(Breakdown::outcome)).or_else(|| {
-            Some(match (if is_web { self.status } else { 0 }, self.error?) {
-                (8 | 429, _) => Outcome::Throttled,
-                (1 | 4 | 408 | 499 | 504, true) => Outcome::GaveUp,
-                (3 | 5..=11 | 16 | 400..500, _) => Outcome::Rejected,
-                (_, false) => Outcome::Ok,
-                (_, true) if self.lacks_answer() => Outcome::GaveUp,
-                (_, true) => Outcome::Error,
+            let failed = self.error?;
+            Some(match Outcome::of_web_status(self.status, failed).filter(|_| is_web) {
+                Some(outcome) => outcome,
+                None if !failed => Outcome::Ok,
+                None if self.lacks_answer() => Outcome::GaveUp,
+                None => Outcome::Error,
             })
         })
     }
@@ -115,10 +114,19 @@ impl Span {
         self.error == Some(true)
     }
 
-    /// Whether it is no call, but an agent's sign that a connection is in use whose calls it cannot read, or that one failed
-    /// before any call. Neither has another side.
+    /// Whether it is no call, but an agent's sign that a connection is in use whose calls it cannot read, or that a
+    /// server's handshakes fail. A client's failed handshake is a call.
     pub fn is_blind_mark(&self) -> bool {
-        matches!(self.exchange(), Exchange::Unread | Exchange::Handshake)
+        matches!((self.exchange(), self.kind), (Exchange::Unread, _) | (Exchange::Handshake, Kind::Server))
+    }
+
+    /// Whether the other end has no span for it, even with an agent.
+    pub fn is_one_sided(&self) -> bool {
+        match self.exchange() {
+            Exchange::Unread | Exchange::Handshake | Exchange::Process | Exchange::OneWay => true,
+            Exchange::Send => self.error == Some(false) && self.resp_bytes == 0,
+            _ => false,
+        }
     }
 
     /// Whether it is a call whose caller gave up or lost the connection.

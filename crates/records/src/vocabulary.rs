@@ -77,6 +77,20 @@ vocabulary! {
         Reset = 8 "reset",
         /// The callee's end closed the connection.
         Closed = 9 "closed",
+        /// The caller broke off a handshake, nearly always over the callee's certificate.
+        Distrusted = 10 "distrusted",
+    }
+}
+
+impl Outcome {
+    /// What a status of HTTP or gRPC says beyond whether the call failed.
+    pub fn of_web_status(status: u16, failed: bool) -> Option<Outcome> {
+        match (status, failed) {
+            (8 | 429, _) => Some(Outcome::Throttled),
+            (1 | 4 | 408 | 499 | 504, true) => Some(Outcome::GaveUp),
+            (3 | 5..=11 | 16 | 400..500, _) => Some(Outcome::Rejected),
+            _ => None,
+        }
     }
 }
 
@@ -97,6 +111,8 @@ vocabulary! {
         Process = 6 "process",
         /// No call, but a sign that a connection is in use whose calls cannot be read.
         Unread = 7 "unread",
+        /// A request that asks for no response.
+        OneWay = 8 "one_way",
     }
 }
 
