@@ -125,7 +125,7 @@ or **limit**, where two truths leave the same evidence.
 | N19 | gRPC-Web's failures are successes | open | |
 | N20 | Redis calls vanish after `SUBSCRIBE` | open | |
 | N21 | MySQL's query attributes hide the verb | open | |
-| N22 | A file's order outranks its times | open | |
+| N22 | A file's order outranks its times | right | Files are read by time. `capture/tests/files/order.rs` |
 | N23 | PROXY headers, launchers and `DEALLOCATE` | open | |
 | N24 | Names on Kubernetes | right | A pod is known by the UID in its cgroup, and its namespace is part of its names. `a_pod_is_known_under_either_cgroup_driver_and_keeps_its_namespace`, `every_length_of_a_deployments_name_gives_one_service_through_a_rollout` |
 

@@ -1,22 +1,25 @@
 //! Spans from a pcap or pcapng file.
 //!
-//! The file is read twice. The first reading learns who listens where and which words are routes, so that the second
+//! Once its order is known, the file is read twice. The first reading learns who listens where and which words are routes, so that the second
 //! names the first call just as it names the last.
 
 mod addresses;
+mod clocks;
+mod order;
 mod packets;
 mod pcapng;
 
 use std::net::IpAddr;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use reqpath_records::Kind;
 use reqpath_records::files::FileError;
 use reqpath_wire::Names;
 
 use self::addresses::Addresses;
+use self::order::Order;
 use self::packets::Item;
 pub use self::packets::is_capture;
 use crate::tracker::Tracker;
@@ -36,11 +39,12 @@ pub fn read(
     if path.metadata().is_ok_and(|file| !file.is_file()) {
         return Err(FileError::new(path, None, "a capture is read twice, so it must be a plain file").into());
     }
+    let order = Order::of(path, stop)?;
     let mut addresses = Addresses::new(options, local);
     let mut survey = Tracker::new(options, addresses.surveyor(), Names::new(&options.rules.routes()), 0).surveying();
     // Ids follow from the content, so that two readings of one file agree on them.
     let mut first_id = options.host.stable_hash();
-    run(path, stop, &mut survey, |report| {
+    run(&order, &mut survey, |report| {
         for span in &report.batch.spans {
             first_id = (first_id.rotate_left(5) ^ span.start_ns as u64 ^ u64::from(span.seq))
                 .wrapping_mul(0x9e37_79b9_7f4a_7c15);
@@ -50,29 +54,23 @@ pub fn read(
     })?;
     let listed = addresses.listed();
     let mut tracker = Tracker::new(options, addresses, survey.into_names().frozen(), first_id);
-    run(path, stop, &mut tracker, |mut report| {
+    run(&order, &mut tracker, |mut report| {
         report.batch.addresses.clone_from(&listed);
         sink(report)
     })
 }
 
-fn run(
-    path: &Path,
-    stop: &AtomicBool,
-    tracker: &mut Tracker<Addresses>,
-    mut sink: impl FnMut(Report) -> Result<()>,
-) -> Result<()> {
+fn run(order: &Order, tracker: &mut Tracker<Addresses>, mut sink: impl FnMut(Report) -> Result<()>) -> Result<()> {
     let (mut now_ns, mut cut_ns) = (0, None);
-    packets::read(path, |item| {
+    order.read(|item| {
         match item {
             Item::Packet(packet) => {
                 now_ns = packet.time_ns.max(now_ns);
                 if now_ns - *cut_ns.get_or_insert(now_ns) >= BATCH_NS || tracker.cutter.is_full() {
-                    ensure!(!stop.load(Ordering::Relaxed), "stopped before the end of {}", path.display());
                     cut_ns = Some(now_ns);
                     sink(tracker.cut(now_ns - DISORDER_NS))?;
                 }
-                tracker.handle(&packet);
+                tracker.handle(&packet.view());
             }
             Item::Note(reason, amount) => tracker.cutter.count(reason, amount),
             Item::Loss(reason, amount) => tracker.cutter.count_loss(reason, amount),

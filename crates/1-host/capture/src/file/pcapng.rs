@@ -31,6 +31,8 @@ pub(super) enum Block<'a> {
         wire_bytes: u32,
     },
     PacketWithoutTime,
+    /// A recording begins, with interfaces of its own.
+    Section,
     /// Since the interface's previous statistics.
     Dropped(u64),
     Other,
@@ -82,6 +84,7 @@ impl<Input: BufRead> Blocks<Input> {
         let body = Fields { bytes: &self.rest[..length - FRAME_BYTES], ..fields };
         let undescribed = || invalid("it names an interface that is not described");
         Ok(Some(match kind {
+            SECTION => Block::Section,
             INTERFACE => {
                 self.interfaces.push(Interface::read(body)?);
                 Block::Other

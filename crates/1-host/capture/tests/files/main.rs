@@ -7,6 +7,7 @@ mod http1;
 mod http2;
 mod limits;
 mod opaque;
+mod order;
 mod privacy;
 mod recording;
 mod routes;
