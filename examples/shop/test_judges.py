@@ -79,6 +79,12 @@ class Links(unittest.TestCase):
         self.assertEqual(report.missed_floors(scores, False), expected)
         self.assertEqual(report.missed_floors(scores, True), ["catalog's links, live"])
 
+    def test_a_run_that_scored_nothing_fails(self):
+        missed = report.missed_floors(
+            {report.TIMING_ALONE: {}, "live": {"edge": {"links": 50, "right_links": 50}}}, True
+        )
+        self.assertEqual(missed, ["the number of web's links, timing alone", "the number of edge's trees, live"])
+
 
 class Declarations(unittest.TestCase):
     def test_ours_are_valid(self):

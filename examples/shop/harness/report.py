@@ -13,8 +13,10 @@ RIGHT_SHARE_MIN = 0.9
 TIMING_ALONE = "timing alone"
 # Web's links from timing alone; and with all evidence, each service's links and the exact whole traces.
 TIMED_LINKS_MIN, LINKS_MIN, TRACES_MIN = 0.9, 0.97, 0.85
-# If a tenth of web's requests wait this long for their first call, the machine had too little CPU for the declared run.
-STARVED_REACTION_MS = 10
+# The machine had too little CPU for the declared run if the kernel kept web waiting for this share of the time that it
+# ran, and a tenth of its requests took this long to make their first call.
+STARVED_CORE_WAIT, STARVED_REACTION_MS = 0.1, 10
+SAMPLES_MIN = 20
 
 
 def verdict_on(run: Run) -> Verdict:
@@ -70,9 +72,10 @@ def print_links(run: Run, scores: dict[str, Score], excuses_starved: bool) -> bo
         if shared := run.shared_values.get(service):
             row += f"{shared[0]:13.0%}{shared[1]:9.0%}"
         print(row)
-    is_starved = excuses_starved and run.slow_reaction_ms > STARVED_REACTION_MS
+    has_waited = (run.core_wait or 0) > STARVED_CORE_WAIT
+    is_starved = excuses_starved and has_waited and run.slow_reaction_ms > STARVED_REACTION_MS
     if is_starved:
-        print("SKIPPED: the floors for web and for whole traces, as the machine was short of CPU")
+        print("NOT RUN: the floors for web and for whole traces, as the machine was short of CPU")
     missed = missed_floors(scores, is_starved)
     print(*(f"Below its floor: {what}\n" for what in missed), sep="", end="")
     return not run.void and not missed
@@ -86,8 +89,10 @@ def missed_floors(scores: dict[str, Score], is_starved: bool) -> list[str]:
             floors = [(service, "right_links", "links", LINKS_MIN) for service in score]
             floors.append(("edge", "exact_trees", "trees", TRACES_MIN))
         for service, part, whole, least in floors:
-            counts = score[service]
+            counts = score.get(service, Counter())
             is_excused = is_starved and (service == "web" or whole == "trees")
-            if counts.get(part, 0) < least * counts.get(whole, 0) and not is_excused:
+            if counts.get(whole, 0) < (SAMPLES_MIN if service in ("web", "edge") else 0):
+                missed.append(f"the number of {service}'s {whole}, {title}")
+            elif counts.get(part, 0) < least * counts.get(whole, 0) and not is_excused:
                 missed.append(f"{service}'s {whole}, {title}")
     return missed

@@ -40,7 +40,7 @@ impl Bounds {
         length(self.min.max(other.min), self.max.min(other.max)) / length(self.min, self.max)
     }
 
-    pub(crate) fn holds(self, time_ns: i64) -> bool {
+    pub fn holds(self, time_ns: i64) -> bool {
         self.overlaps(Bounds::at(time_ns))
     }
 }
@@ -75,7 +75,7 @@ impl Coverage {
         }
     }
 
-    pub(crate) fn may_hold(&self, id: TraceId) -> bool {
+    pub fn may_hold(&self, id: TraceId) -> bool {
         self.assemblers & assembler_bit(id) != 0 && self.assembled_ns.holds(id.assembled_ns())
     }
 

@@ -10,7 +10,7 @@ use reqpath_agent::{HostClock, Transport};
 use reqpath_records::status::Status;
 use reqpath_records::{Ack, Batch, EncodedBatch, Name, Shipment, Span, StreamId, Trace, TraceId};
 use reqpath_sim::{Concurrency, Host, Mesh, Step, TrueTrace};
-use reqpath_store::{ExportPage, Filter};
+use reqpath_store::{ExportPage, Filter, Segment};
 use rustc_hash::FxHashMap;
 
 use crate::Hits;
@@ -46,10 +46,16 @@ pub(crate) struct Record {
 pub(crate) struct AcceptedLoss {
     /// The traces that the catalog still knows to have been shown, and that have not been shown again.
     pub unseen: BTreeMap<TraceId, Seen>,
-    /// Any of those that was sealed before this may have been in a blob that was written off.
-    pub may_lack_until_ns: Option<i64>,
+    pub written_off: Option<WrittenOff>,
     /// Those that were first shown later. Each may be gone, or be shown again under a new stamp.
     pub forgotten: BTreeMap<TraceId, Seen>,
+}
+
+/// The segments of which a fault took every copy, and that an operator then gave up.
+pub struct WrittenOff {
+    pub segments: Vec<Segment>,
+    /// The fault can excuse no trace that was sealed from then on.
+    pub until_ns: i64,
 }
 
 pub(crate) struct Agent {
@@ -151,10 +157,10 @@ impl History {
     }
 
     /// An order has given up some spans, and what was first shown after this time. Every watcher must begin again.
-    pub fn accept_loss(&self, kept_until_ns: i64, may_lack_until_ns: Option<i64>) {
+    pub fn accept_loss(&self, kept_until_ns: i64, written_off: Option<WrittenOff>) {
         let record = &mut *self.record();
         let (unseen, forgotten) = record.traces.drain().partition(|(_, seen)| seen.first_ns < kept_until_ns);
-        record.accepted_loss = Some(AcceptedLoss { unseen, may_lack_until_ns, forgotten });
+        record.accepted_loss = Some(AcceptedLoss { unseen, written_off, forgotten });
         (record.trace_ids, record.exports, record.lookups, record.searches, record.statuses) = Default::default();
     }
 

@@ -2,11 +2,12 @@
 
 use reqpath_records::status::Status;
 use reqpath_records::{Span, SpanId, TraceId};
+use reqpath_store::Segment;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Promise::{Counted, Durable};
 use super::{Breaches, Kept};
-use crate::history::Record;
+use crate::history::{Record, Seen, WrittenOff};
 
 /// Returns the traces that an operator wrote off, each of which is a breach here.
 pub(super) fn check(record: &Record, kept: Kept, breaches: &mut Breaches) -> FxHashSet<TraceId> {
@@ -48,10 +49,14 @@ pub(super) fn check(record: &Record, kept: Kept, breaches: &mut Breaches) -> FxH
 fn check_accepted_loss(record: &Record, breaches: &mut Breaches) {
     let Some(loss) = &record.accepted_loss else { return };
     for (id, seen) in &loss.unseen {
-        let sealed_ns = seen.trace.sealed_ns.unwrap_or(seen.first_ns);
-        let is_given_up = loss.may_lack_until_ns.is_some_and(|until_ns| sealed_ns < until_ns);
+        let is_given_up = loss.written_off.as_ref().is_some_and(|written_off| may_have_held(written_off, seen));
         breaches.require(is_given_up, Durable, "a trace is gone that no order gave up", || id.to_string());
     }
+    let held: u64 = loss.written_off.iter().flat_map(|it| &it.segments).map(|segment| segment.summary.traces).sum();
+    let gone = loss.unseen.len() as u64;
+    breaches.require(gone <= held, Durable, "more traces are gone than the lost blobs held", || {
+        format!("{gone} against {held}")
+    });
     let batches = record.batches.values().filter(|batch| batch.acknowledged_ns.is_some());
     let acknowledged: u64 = batches.map(|batch| batch.count).sum();
     for (status, _) in &record.audits {
@@ -60,6 +65,12 @@ fn check_accepted_loss(record: &Record, breaches: &mut Breaches) {
         let counts = || format!("{acknowledged} acknowledged, against {ledger:?}");
         breaches.require(is_exact, Counted, "an accepted loss is miscounted", counts);
     }
+}
+
+fn may_have_held(written_off: &WrittenOff, seen: &Seen) -> bool {
+    let (id, sealed_ns) = (seen.trace.id, seen.trace.sealed_ns.unwrap_or(seen.first_ns));
+    let holds = |segment: &Segment| segment.sealed_ns.holds(sealed_ns) && segment.summary.coverage.may_hold(id);
+    sealed_ns < written_off.until_ns && written_off.segments.iter().any(holds)
 }
 
 fn lost_spans(status: &Status) -> u64 {

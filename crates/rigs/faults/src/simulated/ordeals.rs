@@ -1,11 +1,11 @@
 //! What an operator does in several steps, each as docs/guide/cluster.md tells it. The dice choose among the ways that it allows.
 
-use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use rand::{SeedableRng, rngs::SmallRng};
 use reqpath_node::operator::{Order, obey};
@@ -13,11 +13,13 @@ use reqpath_platform::Disk;
 use reqpath_platform::simulation::DiskImage;
 use reqpath_records::SECOND_NS;
 use reqpath_records::status::NodeState;
+use reqpath_store::Segment;
 use tokio::time::sleep;
 
 use super::hardware::BLOB_FOLDER;
 use super::{Rig, SECOND, SETTLE_LIMIT, Server, eventually};
 use crate::Reader;
+use crate::history::WrittenOff;
 
 /// No ordeal adds more nodes.
 pub(super) const SPARES: usize = 3;
@@ -60,7 +62,8 @@ impl Rig {
         // What was committed a moment ago may not have reached the nodes that are left.
         let copied_until_ns = self.history.now_ns() - 2 * SECOND_NS;
         lost.iter().for_each(|server| server.lose_power());
-        let only_on_lost = &blobs_on(&lost) - &blobs_on(&self.cluster.in_service());
+        let survived = blobs_on(&self.cluster.in_service());
+        let only_on_lost = &blobs_on(&lost) - &survived;
         // Before a further node was added, a status had shown no blob short of copies.
         let was_copying = added == 1 && self.history.now_ns() - grown_ns < TIME_TO_COPY_NS;
         sleep(5 * SECOND).await;
@@ -69,13 +72,13 @@ impl Rig {
             lost.iter().for_each(|server| server.host.disk.restore(DiskImage::default()));
             self.start_all(&lost).await?;
         }
-        let has_written_off = self.write_off_what_is_lost().await?;
+        let segments = self.write_off_what_is_lost(&survived).await?;
         // One lost disk takes no blob, unless that was written in a cluster of one and had yet to be copied.
         let may_lack_until_ns = match lost.len() {
             1 => (was_copying && !only_on_lost.is_disjoint(&written_alone)).then_some(grown_ns),
             _ => Some(i64::MAX),
         };
-        self.go_on_after_loss(copied_until_ns, may_lack_until_ns.filter(|_| has_written_off));
+        self.go_on_after_loss(copied_until_ns, may_lack_until_ns.map(|until_ns| WrittenOff { segments, until_ns }));
         Ok(())
     }
 
@@ -102,7 +105,7 @@ impl Rig {
             self.cluster.order(Order::AbandonMissing).await?;
         }
         self.start_all(&others).await?;
-        self.write_off_what_is_lost().await?;
+        self.write_off_what_is_lost(&blobs_on(&self.cluster.in_service())).await?;
         self.go_on_after_loss(backup.whole_until_ns, None);
         Ok(())
     }
@@ -120,10 +123,11 @@ impl Rig {
         for path in self.shuffled(blobs().difference(&older).collect()).into_iter().take(1 + dice.below(3)) {
             try_join_all(servers.iter().map(|server| server.host.disk.remove(path))).await?;
         }
+        let survived = blobs();
         self.start_all(&servers).await?;
         uplink.set_cut(dice.chance(0.7));
-        let has_written_off = self.write_off_what_is_lost().await?;
-        self.go_on_after_loss(i64::MAX, has_written_off.then_some(i64::MAX));
+        let segments = self.write_off_what_is_lost(&survived).await?;
+        self.go_on_after_loss(i64::MAX, Some(WrittenOff { segments, until_ns: i64::MAX }));
         uplink.repeat_latest().await;
         uplink.set_cut(false);
         Ok(())
@@ -198,17 +202,23 @@ impl Rig {
         try_join_all(servers.iter().map(|server| server.wait_until_ready())).await.map(drop)
     }
 
-    /// Returns whether anything was.
-    async fn write_off_what_is_lost(&self) -> Result<bool> {
-        let has_written_off = AtomicBool::new(false);
+    /// Returns the segments that it gave up, of those that the fault left no copy of.
+    async fn write_off_what_is_lost(&self, survived: &BTreeSet<String>) -> Result<Vec<Segment>> {
+        let lost = Mutex::new(BTreeMap::new());
         // The order is refused if the blob has gone out of use meanwhile, so only the next status tells that it is done.
         let write_off = async || {
             let server = self.cluster.any();
             if server.partial_status().await?.storage.blobs_lost == 0 {
                 return Ok(());
             }
-            has_written_off.store(true, Relaxed);
             let catalog = server.catalog().context("the node is down")?;
+            let copies = survived | &blobs_on(&self.cluster.in_service());
+            for segment in catalog.read(|state| Vec::from_iter(state.segments.visible())) {
+                let name = format!("{BLOB_FOLDER}{}.", segment.blob);
+                if !copies.iter().any(|path| path.starts_with(&name)) {
+                    lost.lock().insert(segment.blob, segment);
+                }
+            }
             let answer = server.serve(async move { obey(&catalog, Order::WriteOff).await }).await?;
             bail!("blobs are lost, and a write-off gives {answer:?}")
         };
@@ -216,11 +226,11 @@ impl Rig {
             eventually("a write-off", SETTLE_LIMIT, &write_off).await?;
             sleep(SECOND).await;
         }
-        Ok(has_written_off.into_inner())
+        Ok(lost.into_inner().into_values().collect())
     }
 
-    fn go_on_after_loss(&self, kept_until_ns: i64, may_lack_until_ns: Option<i64>) {
-        self.history.accept_loss(kept_until_ns, may_lack_until_ns);
+    fn go_on_after_loss(&self, kept_until_ns: i64, written_off: Option<WrittenOff>) {
+        self.history.accept_loss(kept_until_ns, written_off);
         self.reads_begin_again.notify_one();
     }
 
