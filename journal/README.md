@@ -1,0 +1,133 @@
+# The journal
+
+One file for each design decision: the problem, every option that was tried with its numbers, and the wrong guesses. An entry describes the code of its day;
+the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file for each earlier bug, with its cause and what was tried.
+
+## Start here
+
+- [One catalog, immutable blobs, and views in place of rounds](architecture.md)
+- [The known bugs of `f070e7d`, and how each was closed](known-bugs.md)
+- [Changing the span once](span-facts.md)
+- [The baseline](baseline.md)
+
+## Agents and protocols
+
+- [What the agent's fixes cost](agent-cost.md)
+- [Finding the process behind a connection](agent-owners.md)
+- [Reading protocols as an observer](agent-parsers.md)
+- [The agent's spool](agent-spool.md)
+- [Workers, names, and calls that break](agent-workers.md)
+- [Keeping people out of route names](route-names.md)
+- [Comparing values on the host](shared-values.md)
+- [The batch format](batch-format.md)
+- [Reading record files](record-files.md)
+
+## Matching
+
+- [Matching whole requests by belief propagation](matcher.md)
+- [What each mechanism of the full matcher earns](matcher-ablation.md)
+- [Confidence where there is little signal](matcher-confidence.md)
+- [Spending work only where links are in doubt](matcher-cost.md)
+- [Express, by how long it takes over an input](matcher-counting.md)
+- [Following a process that changes](matcher-deploys.md)
+- [Evidence names a request, and order breaks ties](matcher-evidence.md)
+- [A margin over the promise: connections and a trellis](matcher-haze.md)
+- [Knowing when a whole run is wrong](matcher-honesty.md)
+- [Linking through an incident](matcher-incident.md)
+- [Learning plans blind, without feeding on mistakes](matcher-learning.md)
+- [Why `marrowgate` stays near 98.4% of links](matcher-limit.md)
+- [Thousands of methods in one process](matcher-many-methods.md)
+- [Why the search was not replaced by one pass](matcher-one-pass.md)
+- [Rating links by measured signs](matcher-rating.md)
+- [Why the real Java capture stays under 99%](matcher-real-java.md)
+- [A cheap matcher for settled processes](matcher-routine.md)
+- [A saturated process, and a ceiling on work](matcher-saturation.md)
+- [Requests of other shapes](matcher-shapes.md)
+- [Busy instances in a retry storm](matcher-storm.md)
+- [Calls that no plan explains](matcher-strays.md)
+- [Calls that no plan accounts for](matcher-unplanned.md)
+- [A call that waited belongs to the request that waited](matcher-waiting.md)
+- [Runs behind the tables of accuracy](accuracy-runs.md)
+- [The live cluster against `reconstruct`](live-accuracy.md)
+
+## Assembly
+
+- [The wrong answers that remain in assembly](assembly-limits.md)
+- [How fragments get to their root](fragment-exchange.md)
+- [When is a peer unmonitored?](known-addresses.md)
+- [When to stop waiting](sealing.md)
+- [Requests whose calls were never recorded](unrecorded-calls.md)
+- [Sealing on full links](full-links.md)
+
+## The pipeline
+
+- [Seats: repairing only what a lost node held](seats.md)
+- [Hosts' books belong to their owners](books.md)
+- [A host that holds up its node](busy-hosts.md)
+- [The urgent first, and no more work under overload](urgent-first.md)
+
+## The cluster
+
+- [Links that flap, and links that are full](bad-networks.md)
+- [Replicating blobs](blob-replication.md)
+- [Clocks that are set back](cluster-time.md)
+- [Nodes that come back with the wrong disk](coming-back.md)
+- [What 200 nodes say to each other](control-traffic.md)
+- [Credentials](credentials.md)
+- [The leader's traffic in a large cluster](log-relay.md)
+- [Raft's log, snapshots and timing](raft-storage.md)
+- [Tagged messages and feature levels](tagged-messages.md)
+- [Outages that no clock measured](unmeasured-outages.md)
+- [Zones and copy sets](zones.md)
+
+## Storage and queries
+
+- [Compaction](compaction.md)
+- [A default budget that does not fall](default-budget.md)
+- [Export: pages with a cursor, pulled by the client](export.md)
+- [Six hours and 14 days in the catalog](long-retention.md)
+- [Retention as a setting of the cluster](retention-setting.md)
+- [Roll-ups for the first view](rollups.md)
+- [Queries over 13,000 segments](searching.md)
+- [The format of stored traces](segment-format.md)
+- [Queries while the disk budget thins their range](thinning.md)
+
+## Blame and the UI
+
+- [The all-clear must be earned](all-clear.md)
+- [One model of blame](blame.md)
+- [The sentence at the top of the overview](finding.md)
+- [A page that is never wrongly green, and keeps out of the way](ui-honesty.md)
+- [Blame on incidents that it had not seen](unseen-incidents.md)
+- [The web UI and the API under it](web-ui.md)
+
+## Simulators and checks
+
+- [Accounting for every trace in the benchmark](benchmark-census.md)
+- [A review of the benchmark](benchmark-review.md)
+- [A second review of the benchmark](benchmark-second-review.md)
+- [A benchmark that can fail](benchmark-verdict.md)
+- [Fault runs up to `5aeb9ab`](fault-runs-before-the-release.md)
+- [What the fault simulation found](faults-found.md)
+- [Judging the cluster in a simulation](faults-simulation.md)
+- [Generating and checking 3.1M spans a second](load-generator.md)
+- [A workload as hard as production](production-workload.md)
+- [An independent check of the promises under seats](promise-check.md)
+- [Faults on real processes](real-faults.md)
+- [The scoreboard](scoreboard.md)
+- [Sweeps of new seeds](seed-sweeps.md)
+- [Making the simulator as hard as real services](simulated-gaps.md)
+- [Overload in the seeded simulation](simulated-overload.md)
+- [Killing a process inside a simulation](simulated-processes.md)
+- [The tests of losses and false completeness, run on `5aeb9ab`](tests-on-the-release.md)
+- [Closing the holes in the checks](strict-checks.md)
+
+## Speed
+
+- [What broke at full load](full-load.md)
+- [What a span costs outside linking and assembly](node-overheads.md)
+- [What `reconstruct` costs besides matching](reconstruct-cost.md)
+- [Runs on `marrowgate` before `5aeb9ab`](runs-before-the-release.md)
+- [Where `5aeb9ab` starts](starting-point.md)
+- [What the fixes cost](what-the-fixes-cost.md)
+- [The worst day: what was gained, and what stands in the way](worst-day.md)
