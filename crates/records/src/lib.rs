@@ -20,6 +20,7 @@ mod stuck;
 mod text;
 mod trace;
 mod trace_line;
+mod trouble;
 mod view;
 mod vocabulary;
 
@@ -43,6 +44,7 @@ pub use span::{Endpoint, Kind, Span, SpanId};
 pub use stuck::Stuck;
 pub use trace::{Cause, FirstFailure, PlacedSpan, Reason, Trace, TraceId};
 pub use trace_line::TraceLine;
+pub use trouble::Trouble;
 pub use view::{KnownHost, SEATS, SECTORS, Seat, Seats, View};
 pub use vocabulary::{Exchange, Outcome, Protocol, Rule};
 

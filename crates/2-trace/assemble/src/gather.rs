@@ -2,7 +2,7 @@
 
 mod repair;
 
-use reqpath_blame::Sharing;
+use reqpath_failure::Sharing;
 use reqpath_records::wire::{Reader, Writer};
 use reqpath_records::{
     Cause, Fragment, HostProgress, Inference, Kind, Linked, Name, Parentless, REQUEST_NS_MAX, Reason, SECOND_NS,

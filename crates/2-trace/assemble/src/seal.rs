@@ -1,6 +1,6 @@
 //! Lays a gathered tree out as a trace, depth first, with every child inside its parent.
 
-use reqpath_blame::{Awaited, Walker};
+use reqpath_failure::{Awaited, Walker};
 use reqpath_records::{Cause, Kind, MILLISECOND_NS, PlacedSpan, Reason, SpanId, Trace, TraceId};
 
 use crate::fleet::Fleet;

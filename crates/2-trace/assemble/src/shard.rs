@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use reqpath_blame::Walker;
+use reqpath_failure::Walker;
 use reqpath_records::{Trace, View};
 
 use crate::Origin;

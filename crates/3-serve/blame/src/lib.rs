@@ -4,17 +4,13 @@
 //! (`slowness`), are only accusations. Each is followed down the graph of services (`inquiry`) for as long as a callee
 //! has changed in a way that explains it (`lead`), and `verdict` says which of the culprits is the news.
 
-mod answer;
 mod attribution;
 mod change;
 mod company;
 mod conviction;
 mod culprit;
-mod custom;
 mod directory;
 mod evidence;
-mod experience;
-mod figures;
 mod flow;
 mod hidden_errors;
 mod inquiry;
@@ -22,8 +18,6 @@ mod lead;
 mod network;
 mod purpose;
 mod queueing;
-mod rejections;
-mod sharing;
 mod shut_out;
 mod slowness;
 mod stalls;
@@ -31,23 +25,19 @@ mod steps;
 mod strays;
 mod succession;
 mod symptoms;
-mod trouble;
 mod unusual;
 mod verdict;
-mod walk;
 
-pub use answer::Answer;
 pub use attribution::{Blame, Earlier};
 pub use culprit::{Culprit, Doubt, Fault};
 pub use directory::Directory;
 pub use evidence::{Evidence, Party, Timeline};
-pub use figures::{Accusation, Beyond, Durations, Figures, Listener, Sheet, Site, Troubled, size_class};
 pub use purpose::{is_probe, is_web};
-pub use sharing::{Awaited, Sharing};
+use reqpath_records::Trouble;
+use reqpath_store::figures::{self, Answer, Beyond, Durations, Figures, Listener, Sheet};
+pub use reqpath_store::figures::{Accusation, Site};
 pub use slowness::{Expense, Slowdown};
 pub use stalls::Stalls;
 pub use steps::Steps;
-pub use trouble::{Trouble, is_hidden};
 pub use unusual::{Sign, Unusual};
 pub use verdict::{Case, Charge, Failed, Symptom, Verdict};
-pub use walk::{Walker, explain_first_failure};

@@ -1,29 +1,9 @@
 //! What a method's or a service's name says of its purpose.
 
 use reqpath_records::Name;
+use reqpath_store::figures::is_among;
+pub use reqpath_store::figures::{is_probe, is_web};
 
-const PROBE_WORDS: [&str; 17] = [
-    "alive",
-    "hc",
-    "health",
-    "healthcheck",
-    "healthy",
-    "healthz",
-    "heartbeat",
-    "live",
-    "liveness",
-    "livez",
-    "metrics",
-    "ping",
-    "readiness",
-    "ready",
-    "readyz",
-    "startupz",
-    "up",
-];
-/// Words that may stand before one of those, as in `/api/v1/health` and `/actuator/health/db`.
-const PROBE_PREFIXES: [&str; 10] =
-    ["", "actuator", "admin", "api", "internal", "management", "q", "status", "v1", "v2"];
 const WAITING_WORDS: [&str; 11] =
     ["events", "listen", "longpoll", "poll", "sse", "stream", "streaming", "subscribe", "updates", "wait", "watch"];
 const BLOCKING_COMMANDS: [&str; 11] = [
@@ -64,24 +44,6 @@ const PROXIES: [&str; 8] = ["apache2", "caddy", "envoy", "haproxy", "httpd", "ng
 /// By the name that an agent gives it, such as `nginx` or `cart-envoy`.
 pub(crate) fn is_proxy(service: Name) -> bool {
     service.as_str().split('-').any(|word| is_among(word, &PROXIES))
-}
-
-fn is_among(word: &str, words: &[&str]) -> bool {
-    words.iter().any(|known| known.eq_ignore_ascii_case(word))
-}
-
-/// A health check or a scrape, which no user is waiting for.
-pub fn is_probe(method: Name) -> bool {
-    match method.as_str().split_once(' ') {
-        Some(("GET" | "HEAD", path)) => {
-            let mut words = path.split(['/', '-', '_']).skip_while(|word| is_among(word, &PROBE_PREFIXES));
-            let first = words.next().unwrap_or_default();
-            let is_parent = is_among(first, &["health", "healthz", "livez", "readyz"]);
-            is_among(first, &PROBE_WORDS) && words.all(|word| word.is_empty() || is_parent && !word.starts_with('{'))
-        }
-        Some(("OPTIONS", path)) => matches!(path, "/" | "*"),
-        _ => matches!(method.as_str(), "PING" | "/grpc.health.v1.Health/Check" | "/grpc.health.v1.Health/Watch"),
-    }
 }
 
 /// A read of a queue, which lasts until there is work.
@@ -132,23 +94,9 @@ fn ends_in(method: Name, words: &[&str]) -> bool {
     is_web(method) && starts.zip(ends).any(|(from, to)| is_among(last[from..to].trim_matches(['-', '_']), words))
 }
 
-/// HTTP or gRPC, and not a database's command.
-pub fn is_web(method: Name) -> bool {
-    method.as_str().contains('/')
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn probes_are_told_from_pages_with_like_names() {
-        let probes = ["GET /healthz", "HEAD /-/ready", "GET /api/v1/health/", "GET /actuator/health/db", "OPTIONS /"];
-        assert!(probes.iter().all(|&method| is_probe(method.into())));
-        let pages =
-            ["GET /", "POST /metrics", "GET /patients/{id}/health", "GET /live/{id}", "GET /health/{id}", "GET"];
-        assert!(!pages.iter().any(|&method| is_probe(method.into())));
-    }
 
     #[test]
     fn polls_and_streams_are_known_by_their_last_word() {

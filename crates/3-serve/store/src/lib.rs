@@ -3,6 +3,7 @@
 
 mod api;
 mod critical_path;
+pub mod figures;
 mod format;
 mod history;
 mod memory;

@@ -1,8 +1,8 @@
 //! A trace and those linked to it, as one tree in reading order.
 
 use reqpath_assemble::explain_reason;
-use reqpath_blame::{Trouble, explain_first_failure};
-use reqpath_records::{Kind, MILLISECOND_NS, PlacedSpan, SpanId, Trace, TraceId};
+use reqpath_failure::explain_first_failure;
+use reqpath_records::{Kind, MILLISECOND_NS, PlacedSpan, SpanId, Trace, TraceId, Trouble};
 use reqpath_store::{Operation, critical_path_ns};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};

@@ -1,6 +1,6 @@
 //! Made-up traffic of any shape, with its first failures named as the seal names them.
 
-use reqpath_blame::Walker;
+use reqpath_failure::Walker;
 use reqpath_records::{Breakdown, MILLISECOND_NS, Trace, TraceLine};
 use serde_json::{Value, json};
 

@@ -1,4 +1,4 @@
-use reqpath_blame::{Accusation, Sheet};
+use crate::figures::{Accusation, Sheet};
 use reqpath_records::{Name, Reason, SECOND_NS};
 use serde::{Deserialize, Serialize};
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use reqpath_blame::{Beyond, Site};
+use crate::figures::{Beyond, Site};
 use reqpath_records::Name;
 
 use super::Tally;

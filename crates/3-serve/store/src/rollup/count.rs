@@ -2,8 +2,8 @@
 
 use std::cmp::Reverse;
 
-use reqpath_blame::{Answer, Beyond, Listener, Site, Trouble, is_hidden, is_web, size_class};
-use reqpath_records::{Endpoint, Kind, Name, PlacedSpan, Reason, Trace};
+use crate::figures::{Answer, Beyond, Listener, Site, size_class};
+use reqpath_records::{Endpoint, Kind, Name, PlacedSpan, Reason, Trace, Trouble};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::tally::microseconds;
@@ -79,10 +79,10 @@ impl Cells {
             tally.amount += u64::from(1000 - doubt);
             tally.add_examples(&[(doubt, Reverse(trace.id))]);
         }
-        if is_hidden(root) {
+        if root.is_hidden() {
             let tally = facts.entry(Fact::HiddenRequests).or_default();
             tally.count += 1;
-            tally.amount += u64::from(trace.spans.iter().all(|it| it.span.error.is_none() || !is_web(it.span.method)));
+            tally.amount += u64::from(trace.spans.iter().all(|it| it.span.error.is_none() || !it.span.is_web()));
         }
     }
 
@@ -110,7 +110,7 @@ impl Cells {
                 tally.count_one(false, duration_ns);
                 tally.amount +=
                     u64::from(request.is_some_and(|it| it.error == Some(false) && Trouble::of(it).is_none()));
-            } else if is_hidden(span) && (span.kind == Kind::Client || placed.parent.is_none()) {
+            } else if span.is_hidden() && (span.kind == Kind::Client || placed.parent.is_none()) {
                 facts.entry(Fact::Hidden(*site)).or_default().latency.add_to(size_class(span.resp_bytes));
             }
         }

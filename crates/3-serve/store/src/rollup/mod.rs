@@ -7,8 +7,8 @@ mod sums;
 mod tally;
 mod window;
 
-use reqpath_blame::{Listener, Site, Trouble, is_probe, is_web};
-use reqpath_records::{Kind, Name, Reason, SECOND_NS};
+use crate::figures::{Listener, Site, is_probe, is_web};
+use reqpath_records::{Kind, Name, Reason, SECOND_NS, Trouble};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 

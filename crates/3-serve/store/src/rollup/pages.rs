@@ -2,8 +2,8 @@
 
 use std::cmp::Reverse;
 
+use crate::figures::{Beyond, Site};
 use bytes::Bytes;
-use reqpath_blame::{Beyond, Site};
 use reqpath_records::{Kind, Name, TraceId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};

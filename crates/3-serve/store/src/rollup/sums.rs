@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use reqpath_blame::{Accusation, Beyond, Figures, Listener, Sheet, Site, Troubled};
+use crate::figures::{Accusation, Beyond, Figures, Listener, Sheet, Site, Troubled};
 use reqpath_records::{Kind, Name, Reason};
 use rustc_hash::FxHashMap;
 

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use reqpath_blame::Durations;
+use crate::figures::Durations;
 use reqpath_records::TraceId;
 
 use crate::Load;

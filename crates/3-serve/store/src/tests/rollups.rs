@@ -1,6 +1,6 @@
 use std::collections::BTreeMap;
 
-use reqpath_blame::{Figures, Site};
+use crate::figures::{Figures, Site};
 use reqpath_records::{Kind, Name, PlacedSpan};
 
 use super::*;

@@ -2,11 +2,10 @@
 //!
 //! If requests begin to fail on such a rejection, and it comes no more often than it did, their own service has changed.
 
-use reqpath_records::{Kind, Name, PlacedSpan, SECOND_NS, Span};
+use reqpath_records::{Kind, Name, PlacedSpan, SECOND_NS, Span, Trouble};
 use rustc_hash::FxHashMap;
 
 use crate::experience::{ENTRIES_MAX, operation};
-use crate::{Trouble, is_hidden};
 
 /// Fewer in a row may be calls that were linked to the wrong requests.
 const SURVIVED_MIN: u32 = 8;
@@ -57,7 +56,7 @@ impl Rejections {
         for PlacedSpan { span, parent, .. } in spans {
             if span.kind == Kind::Client
                 && Trouble::of(span) == Some(Trouble::Rejected)
-                && let Some(request) = parent.map(|it| &spans[it as usize].span).filter(|it| !is_hidden(it))
+                && let Some(request) = parent.map(|it| &spans[it as usize].span).filter(|it| !it.is_hidden())
             {
                 let pace = self.paces.entry(key(request, span)).or_insert_with(|| Pace::begun(trace, request));
                 pace.note(trace, request);

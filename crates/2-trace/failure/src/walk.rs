@@ -3,12 +3,11 @@
 //! The walk follows failed calls down from the root. At each request it asks which failed call the request did not
 //! get past. A span whose outcome is hidden is taken to have failed if a failure below it was not got past.
 
-use reqpath_records::{FirstFailure, Kind, MILLISECOND_NS, Name, PlacedSpan, Span, SpanId};
+use reqpath_records::{Exchange, FirstFailure, Kind, MILLISECOND_NS, Name, PlacedSpan, Span, SpanId, Trouble};
 
 use crate::Awaited;
 use crate::custom::Custom;
 use crate::experience::Experience;
-use crate::trouble::{Trouble, is_hidden};
 
 /// What a step through a hidden outcome leaves of the confidence, where nothing above it was seen to fail.
 const UNCONFIRMED: f32 = 0.8;
@@ -104,7 +103,7 @@ impl Walker {
                     confidence *= link;
                     "timeout"
                 }
-                Err("own_error") if tree.last_calls(at).any(|call| is_hidden(tree.span(call))) => {
+                Err("own_error") if tree.last_calls(at).any(|call| tree.span(call).is_hidden()) => {
                     confidence *= AFTER_HIDDEN;
                     "hidden_outcome"
                 }
@@ -142,7 +141,7 @@ impl Walker {
     fn learn(&mut self, tree: &Tree) {
         for (at, placed) in tree.spans.iter().enumerate().filter(|(_, placed)| is_bad(&placed.span)) {
             if let (Kind::Client, Some(parent), Some(link)) = (placed.span.kind, placed.parent, &placed.inference)
-                && !is_hidden(tree.span(parent as usize))
+                && !tree.span(parent as usize).is_hidden()
             {
                 let request = parent as usize;
                 let (served, is_last) = (tree.span(request), tree.is_last(request, at));
@@ -188,7 +187,7 @@ impl<'a> Tree<'a> {
         for (at, PlacedSpan { span, parent, .. }) in spans.iter().enumerate().rev() {
             let fate = match span.kind {
                 _ if span.failed() => Fate::Failed,
-                _ if !is_hidden(span) => Fate::Fine,
+                _ if !span.is_hidden() => Fate::Fine,
                 Kind::Server => tree.fatal_call(at, experience).map_or(Fate::Fine, |(_, fate)| fate),
                 Kind::Client => tree.children(at).next().map_or(Fate::Fine, |callee| tree.fates[callee]),
             };
@@ -339,12 +338,13 @@ impl<'a> Tree<'a> {
 }
 
 fn is_gateway_error(request: &Span) -> bool {
-    matches!(request.status, 502 | 504)
+    request.is_web() && matches!(request.status, 502 | 504)
 }
 
 /// Whether an instance took no work at all. 14 is gRPC's code for that.
 fn is_unavailable(call: &Span) -> bool {
-    matches!(call.status, 14 | 503) || matches!(Trouble::of(call), Some(Trouble::Refused | Trouble::Unreachable))
+    call.is_web() && matches!(call.status, 14 | 503)
+        || matches!(Trouble::of(call), Some(Trouble::Refused | Trouble::Unreachable))
 }
 
 /// Whether a proxy passed its request on in this call, and gave its answer back.
@@ -361,8 +361,8 @@ fn cancels(answered: &Span, call: &Span) -> bool {
 
 /// A connect has no method, so a later call to its port may be its retry, on this instance or another.
 fn is_retry(request: &Span, earlier: &Span, later: &Span, custom: &Custom) -> bool {
-    let is_same = match earlier.method.as_str() {
-        "connect" => {
+    let is_same = match earlier.exchange() {
+        Exchange::Connect => {
             earlier.peer.port == later.peer.port
                 && (earlier.peer == later.peer || !custom.tells_apart(request, earlier, later))
         }

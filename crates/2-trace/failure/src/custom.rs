@@ -1,10 +1,9 @@
 //! What requests do when all goes well, from a sample of the traces that did not fail.
 
-use reqpath_records::{Endpoint, Kind, Name, PlacedSpan, Span};
+use reqpath_records::{Endpoint, Exchange, Kind, Name, PlacedSpan, Span, Trouble};
 use rustc_hash::FxHashMap;
 
 use crate::experience::{ENTRIES_MAX, TEACHING_CONFIDENCE_MIN, operation};
-use crate::{Trouble, is_web};
 
 /// A prime, so that it keeps step with no round of requests.
 const STRIDE: u64 = 13;
@@ -72,7 +71,7 @@ impl Custom {
 
     /// Whether such requests make this call when they go well. A connect that failed is known by its address.
     pub fn makes(&self, request: &Span, call: &Span) -> bool {
-        let is_connect = call.method.as_str() == "connect";
+        let is_connect = call.exchange() == Exchange::Connect;
         self.has(request, if is_connect { Feature::Peer(call.peer) } else { Feature::Method(call.method) })
     }
 
@@ -108,7 +107,7 @@ impl Custom {
 
 /// Two steps to each doubling, for an HTTP or gRPC call that went well.
 fn size_step(call: &Span) -> Option<u32> {
-    let is_read = call.error == Some(false) && Trouble::of(call).is_none() && is_web(call.method);
+    let is_read = call.error == Some(false) && Trouble::of(call).is_none() && call.is_web();
     u64::from(call.resp_bytes).pow(2).checked_ilog2().filter(|_| is_read)
 }
 

@@ -1,8 +1,6 @@
 //! The sorts of answer that users get. Many are no error, and yet tell that a user did not get what was asked for.
 
-use reqpath_records::{Kind, PlacedSpan};
-
-use crate::{Trouble, is_hidden, is_web};
+use reqpath_records::{Kind, PlacedSpan, Trouble};
 
 /// Roll-ups store it by position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,9 +21,9 @@ impl Answer {
     /// `None` unless the span is a request whose answer is the first on its way that can be read.
     #[inline]
     pub fn to_user(placed: &PlacedSpan, spans: &[PlacedSpan]) -> Option<Self> {
-        let is_read = |placed: &PlacedSpan| placed.span.kind == Kind::Server && !is_hidden(&placed.span);
+        let is_read = |placed: &PlacedSpan| placed.span.kind == Kind::Server && !placed.span.is_hidden();
         let upwards = std::iter::successors(Some(placed), |it| spans.get(it.parent? as usize));
-        if !is_read(placed) || upwards.skip(1).any(is_read) || !is_web(placed.span.method) {
+        if !is_read(placed) || upwards.skip(1).any(is_read) || !placed.span.is_web() {
             return None;
         }
         // 5 is gRPC's NOT_FOUND.

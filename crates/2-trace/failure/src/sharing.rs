@@ -7,10 +7,8 @@
 //! A request's own call is in another trace too if it ends after the request, as when the error is sent before the call
 //! that timed out is closed.
 
-use reqpath_records::{Call, Instance, Linked, MILLISECOND_NS, Name, RunnerUp, SECOND_NS, Span, SpanId};
+use reqpath_records::{Call, Instance, Linked, MILLISECOND_NS, Name, RunnerUp, SECOND_NS, Span, SpanId, Trouble};
 use rustc_hash::FxHashMap;
-
-use crate::Trouble;
 
 const ENTRIES_MAX: usize = 1 << 18;
 /// A request may be this long in the matcher's hands.

@@ -1,18 +1,22 @@
 //! What roll-ups say of each place, step by step: all that the verdict on a period rests on.
 
+mod answer;
+mod methods;
+
 use std::ops::AddAssign;
 
-use reqpath_records::{Endpoint, Kind, Name, PlacedSpan, TraceId};
+use reqpath_records::{Endpoint, Exchange, Kind, Name, PlacedSpan, TraceId, Trouble};
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Trouble};
+pub use answer::Answer;
+pub use methods::{is_among, is_probe, is_web};
 
 /// Hidden answers are told apart by size: short ones, as errors are, to the byte, and others more coarsely.
 const EXACT_BYTES_MAX: u32 = 128;
 const SIZE_GRAIN_BYTES: u32 = 8;
 const SIZE_CLASS_MAX: u32 = 240;
 /// About an eighth of a second, at the edge of a histogram's bucket.
-pub(crate) const TAIL_FROM_NS: f64 = 131_072_000.0;
+pub const TAIL_FROM_NS: f64 = 131_072_000.0;
 
 /// Where spans ran. As in a span, `service` is the side that recorded them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -119,7 +123,14 @@ impl Site {
             (Kind::Client, true) => Beyond::UnobservedAt(span.peer),
             (Kind::Client, false) => Beyond::MissingAt(span.peer),
         };
-        Site { service: span.instance.service(), method: span.method, kind: span.kind, beyond }
+        // These are told from calls by their names alone.
+        let method = match span.facts.exchange {
+            Some(Exchange::Connect) => "connect".into(),
+            Some(Exchange::Handshake) => "handshake".into(),
+            Some(Exchange::Unread) => "unreadable".into(),
+            _ => span.method,
+        };
+        Site { service: span.instance.service(), method, kind: span.kind, beyond }
     }
 
     /// Replaces `sites` with those of a trace's spans.
@@ -145,7 +156,7 @@ impl Site {
         self.kind == Kind::Server && matches!(self.method.as_str(), "connect" | "handshake")
     }
 
-    pub(crate) fn is_unreadable(&self) -> bool {
+    pub fn is_unreadable(&self) -> bool {
         self.method.as_str() == "unreadable"
     }
 
@@ -162,25 +173,25 @@ impl Durations {
         self.ns / self.count.max(1.0)
     }
 
-    pub(crate) fn variance(&self) -> f64 {
+    pub fn variance(&self) -> f64 {
         (self.squares / self.count.max(1.0) - self.mean_ns().powi(2)).max(0.0)
     }
 
     /// The geometric mean, which a few very slow spans barely move.
-    pub(crate) fn typical_ns(&self) -> f64 {
+    pub fn typical_ns(&self) -> f64 {
         (self.logarithms / self.count.max(1.0)).exp()
     }
 }
 
 impl Figures {
-    pub(crate) fn troubled(&self, kinds: &[Trouble]) -> Troubled {
+    pub fn troubled(&self, kinds: &[Trouble]) -> Troubled {
         let mut sum = Troubled::default();
         self.troubles.iter().filter(|(kind, _)| kinds.contains(kind)).for_each(|&(_, more)| sum += more);
         sum
     }
 
     /// The number and the mean duration of those that went well.
-    pub(crate) fn served(&self) -> (f64, f64) {
+    pub fn served(&self) -> (f64, f64) {
         let troubled = self.troubles.iter().filter(|(kind, _)| *kind != Trouble::NoEnd);
         let (count, ns) = troubled
             .fold((self.durations.count, self.durations.ns), |(count, ns), (_, it)| (count - it.spans, ns - it.ns));
@@ -188,12 +199,12 @@ impl Figures {
     }
 
     /// Those that were given up are taken to be alike, as a timeout makes them.
-    pub(crate) fn without_given_up(&self) -> Durations {
+    pub fn without_given_up(&self) -> Durations {
         let (Troubled { spans, ns, .. }, all) = (self.troubled(&[Trouble::GaveUp]), self.durations);
         Durations { count: all.count - spans, ns: all.ns - ns, squares: all.squares - ns * ns / spans.max(1.0), ..all }
     }
 
-    pub(crate) fn answered(&self, sorts: &[Answer]) -> f64 {
+    pub fn answered(&self, sorts: &[Answer]) -> f64 {
         sorts.iter().map(|&sort| self.answers[sort as usize]).sum()
     }
 
@@ -203,7 +214,7 @@ impl Figures {
         self.tail[..classes].iter_mut().for_each(|count| *count += spans);
     }
 
-    pub(crate) fn in_tail(&self, class: usize) -> f64 {
+    pub fn in_tail(&self, class: usize) -> f64 {
         self.tail.get(class).copied().unwrap_or(0.0)
     }
 
@@ -214,7 +225,7 @@ impl Figures {
         }
     }
 
-    pub(crate) fn sum<'a>(all: impl IntoIterator<Item = &'a Figures>) -> Figures {
+    pub fn sum<'a>(all: impl IntoIterator<Item = &'a Figures>) -> Figures {
         let mut sum = Figures::default();
         all.into_iter().for_each(|more| sum += more);
         sum

@@ -1,0 +1,10 @@
+//! A trace's first failure, which docs/blame.md explains. It reads no clock, socket or disk.
+
+mod custom;
+mod experience;
+mod rejections;
+mod sharing;
+mod walk;
+
+pub use sharing::{Awaited, Sharing};
+pub use walk::{Walker, explain_first_failure};
